@@ -1,15 +1,17 @@
 # Bridges that knew of a fork went on trusting a key that the other side had retired
 
-**State:** partly fixed
+**State:** fixed
 
 **Found** by reading the code, and then shown by the test. The retired key's holder kept its feeds, and so could read every channel until `reconcile`.
 
 **Cause.** Bridges heeded a rival's issuers and retention, and not its retired keys.
 
-**Fix.** They go by their map less the bridges that a rival has retired, by the rule of `reconcile`.
+**Fix.** They go by their map less the bridges that a rival has retired. One that has a seat is listed under a key that nobody has, so its shard takes it for dead.
+`reconcile` used to trust such a key again. It now gives its seats to those who have them on the other side.
 
-**What remains.** By that rule a key stays trusted while it has a seat on the bridge's own side. It may hold the second copy of messages, and a forced shard does not begin without it. `network check` fails meanwhile.
-Shutting it out was tried, by giving its seat a key that nobody has. That stops the leak, but with one more bridge down the shard refused posts that it saves today.
-By reading, `reconcile`, which goes by the side that runs, could then give up the messages of the side that had been saving. A loss is worse than the leak, so it was taken back.
+Shutting a seated key out had been tried once and taken back. The map then said who held a seat, so a fork could split a shard, and `reconcile` could give up the side that had been saving.
+Now a shard changes its holders only through its own log, and has one history whatever the maps say.
 
-**Test.** `TestABridgeShutsOutASpareKeyThatARivalMapHasRetired`. `TestABridgeShutsOutASeatedKeyThatARivalMapHasRetired` shows the rest, and is expected to fail.
+**Cost.** During the fork that shard has two bridges, and stalls if one more is down.
+
+**Tests.** `TestABridgeShutsOutASpareKeyThatARivalMapHasRetired`, `TestABridgeShutsOutASeatedKeyThatARivalMapHasRetired` and `TestAMergeTrustsNoRetiredKeyEvenIfNoBridgeCanTakeItsSeat`.

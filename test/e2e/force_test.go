@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/shardline/shardline/internal/cli/operate"
+	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/test/e2e/cluster"
 )
 
@@ -107,4 +108,40 @@ func TestAForceThatWasCutShortSendsNoReaderBackToTheStart(t *testing.T) {
 	if history, _ := cluster.History(t, c.Peers[0], url.Values{"channel": channels[:1], "after": {meanwhile.ID.String()}}); len(history) != 1 {
 		t.Errorf("want only the post since the force, got %+v", history)
 	}
+}
+
+func TestAForceBesideAVacantSeatLosesNothingAndRefusesTheVacatedCopy(t *testing.T) {
+	t.Parallel()
+	c, ledger := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1}), cluster.NewLedger(t)
+	vacated, dead, spare := c.Bridges[2], c.Bridges[1], c.AddBridge("spare")
+	ledger.Post(c.Peers[0], "talk")
+	mustBackUp(t, c, vacated)
+	vacated.Kill()
+	cluster.Eventually(t, func() error { return containing(c.Operate("status"), "(vacant)") })
+	ledger.Post(c.Peers[0], "talk")
+	dead.Kill()
+	vacated.Launch()
+	vacated.AwaitAnswer()
+	force := []string{"force", "0", "--survivor", vacated.Name, "--replace", dead.Name + "=" + spare.Name, "--yes"}
+	wantFailure(t, networkIn(t, c.Dir, force...), "bridge-0 holds a later copy")
+	wantText(t, networkIn(t, c.Dir, append(force, "--survivor", "bridge-0")...).Stdout, "No bridge that answers knows", "has begun epoch 1")
+	eachNode([]*cluster.Node{vacated, spare}, (*cluster.Node).AwaitReady)
+	wantText(t, c.Operate("export"), `"key":"post-0"`, `"key":"post-1"`)
+}
+
+func TestAForceStartsFromAHolderThatTheMapNoLongerSeats(t *testing.T) {
+	t.Parallel()
+	c, ledger := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1}), cluster.NewLedger(t)
+	holder, emptied, newcomer := c.Bridges[0], c.Bridges[1:3], c.AddBridge("newcomer")
+	ledger.Post(c.Peers[0], "talk")
+	mustBackUp(t, c, holder)
+	eachNode(emptied, (*cluster.Node).Kill)
+	eachNode(emptied, (*cluster.Node).Wipe)
+	moved := signAlone(c.Dir, operate.Move{From: holder.Name, To: newcomer.Name}.Apply)
+	restartWith(c, map[*cluster.Node]*netmap.Map{holder: moved, newcomer: moved})
+	eachNode(emptied, (*cluster.Node).Launch)
+	awaitAnswers(t, c.Bridges...)
+	c.Operate("network", "force", "0", "--survivor", holder.Name, "--yes")
+	c.AwaitHealthy()
+	wantText(t, c.Operate("export"), `"key":"post-0"`)
 }

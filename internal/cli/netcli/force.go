@@ -90,7 +90,7 @@ func (f forceFlags) plan(ctx context.Context, network *operate.Network, args []s
 			return p, err
 		}
 		if err = p.survey.CheckRunning(p.draft, p.shards); err == nil {
-			return p, p.survey.CheckSurvivors(p.draft, p.shards)
+			return p, p.survey.CheckSurvivors(network.Map, p.draft, p.shards)
 		} else if time.Now().After(deadline) {
 			return p, err
 		}
@@ -189,8 +189,10 @@ func describeLoss(m *netmap.Map, survey operate.Survey, shard uint32, next netma
 		say(fmt.Sprintf("  By this machine's clock, messages from before %s have expired. They are deleted if the bridges' clocks agree.",
 			time.Unix(max(next.ForcedMs/1000-keep, 0), 0).UTC().Format(time.RFC3339)))
 	}
-	for _, name := range m.Shards[shard].Seats {
-		if seat := survey.Of(name).Seat(shard); seat != nil {
+	for _, name := range survey.Holders(m, shard) {
+		if name == "" {
+			say("  One seat is vacant, so every saved message is on both of the other two.")
+		} else if seat := survey.Of(name).Seat(shard); seat != nil {
 			say(fmt.Sprintf("  %s has applied the log up to entry %d.", name, seat.Applied))
 			if spare := survey.Of(name).Status.Copies[shard]; seat.Applied == 0 && spare.Index > 0 && spare.Epoch < seat.Epoch {
 				say(fmt.Sprintf("  %s keeps a copy of epoch %d up to entry %d, which a force can start from.", name, spare.Epoch, spare.Index))

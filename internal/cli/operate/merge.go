@@ -14,7 +14,7 @@ import (
 )
 
 // merge drafts the map that follows every side of a fork, and says what it decides. The first side
-// settles what nothing else does. No dropped issuer is trusted again, nor a retired key unless a shard rests on it.
+// settles what nothing else does. No dropped issuer is trusted again, nor a retired key.
 func merge(sides []side, say func(string)) *netmap.Map {
 	tuned := sides[0]
 	if !tuned.kept {
@@ -46,7 +46,42 @@ func merge(sides []side, say func(string)) *netmap.Map {
 	for shard, best := range layouts {
 		mergeShard(draft, uint32(shard), best, sides, say)
 	}
+	for _, key := range slices.Clone(draft.Retired) {
+		if seated := draft.WithKey(key); seated != nil {
+			unseatRetired(draft, *seated, sides, say)
+		}
+	}
 	return draft
+}
+
+// unseatRetired gives each seat of a bridge that one side has retired to a bridge that has a seat there on some side.
+// That loses nothing, since a shard changes its holders only through its log.
+func unseatRetired(draft *netmap.Map, retired netmap.Bridge, sides []side, say func(string)) {
+	for _, number := range draft.ShardsOf(retired.Name) {
+		shard := &draft.Shards[number]
+		if heir := heirIn(draft, number, sides); heir != "" {
+			seat := slices.Index(shard.Seats[:], retired.Name)
+			shard.Seats[seat], shard.Before[seat], shard.Since[seat] = heir, shard.Since[seat], draft.Version
+			say(fmt.Sprintf("one side has retired %s, so its seat in shard %d goes to %s", retired.Name, number, heir))
+		}
+	}
+	if len(draft.ShardsOf(retired.Name)) == 0 {
+		draft.Bridges = slices.DeleteFunc(draft.Bridges, func(b netmap.Bridge) bool { return b == retired })
+		return
+	}
+	draft.Named(retired.Name).Key = netmap.VoidKey(retired.Key)
+	say(fmt.Sprintf("one side has retired %s, and no bridge can take its seats: it is listed as dead until you replace it", retired.Name))
+}
+
+func heirIn(draft *netmap.Map, shard uint32, sides []side) string {
+	for _, s := range sides {
+		for _, theirs := range s.Seated(shard) {
+			if heir := draft.WithKey(theirs.Key); heir != nil && !draft.HasSeat(heir.Name, shard) && !slices.Contains(draft.Retired, heir.Key) {
+				return heir.Name
+			}
+		}
+	}
+	return ""
 }
 
 func mapsOf(sides []side) (all []*netmap.Map) {
@@ -125,10 +160,6 @@ func mergeBridges(draft *netmap.Map, sides, layouts []side, say func(string)) {
 		retired := slices.Contains(draft.Retired, bridge.Key)
 		if draft.WithKey(bridge.Key) != nil || retired && !slices.Contains(seated, bridge) {
 			continue
-		}
-		if retired {
-			draft.Retired = slices.DeleteFunc(draft.Retired, func(key identity.Key) bool { return key == bridge.Key })
-			say(fmt.Sprintf("one side has retired %s, which stays trusted since it has seats: replace it again", bridge.Name))
 		}
 		name := bridge.Name
 		taken := draft.Named(name) != nil

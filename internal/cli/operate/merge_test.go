@@ -244,3 +244,11 @@ func TestAnIssuerStaysDroppedThoughAnOldToolHasLeftOutTheRecordOfThat(t *testing
 		t.Error("a side that parted before the issuer was added has dropped it")
 	}
 }
+
+func TestAMergeTrustsNoRetiredKeyEvenIfNoBridgeCanTakeItsSeat(t *testing.T) {
+	h := newHistory(t, 1)
+	one, other := h.after(h.first, Replace("b0", "b3")), h.after(h.first, Remove("b3"))
+	if m := h.merge(running(other, 0, "b0", "b1"), side{Map: one}); len(m.Retired) != 2 || m.TrustsAny(m.Retired) {
+		t.Errorf("the bridges are %+v, and %v are retired", m.Bridges, m.Retired)
+	}
+}

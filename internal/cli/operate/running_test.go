@@ -147,22 +147,27 @@ func TestABridgeShutsOutASpareKeyThatARivalMapHasRetired(t *testing.T) {
 
 func TestABridgeShutsOutASeatedKeyThatARivalMapHasRetired(t *testing.T) {
 	t.Parallel()
-	running := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 4})
+	running, say := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 4}), func(string) {}
 	spare := seatless(running.Map)
 	seated := (spare + 1) % len(running.Bridges)
-	retiring := folderOf(t, running, Replace(running.Map.Bridges[seated].Name, running.Map.Bridges[spare].Name))
-	_, err := folderOf(t, running, Add(nil)).Publish(t.Context(), func(string) {})
+	retired, heir := running.Map.Bridges[seated], running.Map.Bridges[spare].Name
+	retiring, stale := folderOf(t, running, Replace(retired.Name, heir)), folderOf(t, running, Add(nil))
+	_, err := stale.Publish(t.Context(), say)
 	check(t, err)
 	survey, err := retiring.handOut(t.Context())
 	if check(t, err); slices.ContainsFunc(survey, func(r Report) bool { return len(r.rivals) == 0 }) {
 		t.Fatalf("a bridge does not know the fork: %+v", survey)
 	}
-	_, err = running.Peer(t).Send(t.Context(), "club", nil)
-	check(t, err)
-	testnet.Eventually(t, "the bug of journal/bugs/operator-fork-trusts-retired-key.md shows", func() bool {
-		return running.Bridges[seated].Status("club").Channel.Head == 1
+	peer := running.Peer(t)
+	testnet.Eventually(t, "the other two save a post", func() bool {
+		_, err := peer.Send(t.Context(), "club", nil, shardline.WithKey("k"))
+		return err == nil
 	})
-	t.Skip("expected to fail, see journal/bugs/operator-fork-trusts-retired-key.md: the retired key gets new messages")
+	check(t, stale.Reconcile(t.Context(), "", true, say))
+	testnet.Eventually(t, "the heir has the post", func() bool { return running.Bridges[spare].Status("club").Channel.Head == 1 })
+	if got := running.Bridges[seated].Status("club").Channel.Head; got > 0 || stale.Map.WithKey(retired.Key) != nil {
+		t.Errorf("the retired key has got %d messages, and the bridges are %+v", got, stale.Map.Bridges)
+	}
 }
 
 func TestABackendsLeadOutlastsARestartOfEveryBridge(t *testing.T) {

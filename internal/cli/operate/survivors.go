@@ -35,6 +35,12 @@ func (s Survey) LaterCopies(shard uint32, than string) (names []string) {
 func (s Survey) ForceFromBest(shards []uint32, survivors []string) Edit {
 	return func(m *netmap.Map) error {
 		before := slices.Clone(m.Shards)
+		for _, number := range shards {
+			if err := checkShard(m, number); err != nil {
+				return err
+			}
+			s.keepHolders(m, number, survivors)
+		}
 		if err := Force(shards, survivors)(m); err != nil {
 			return err
 		}
@@ -52,6 +58,19 @@ func (s Survey) ForceFromBest(shards []uint32, survivors []string) Edit {
 			}
 		}
 		return nil
+	}
+}
+
+// keepHolders takes back each move away from a survivor that the shard has not carried out, since the map's bridge has no full copy yet.
+func (s Survey) keepHolders(m *netmap.Map, number uint32, survivors []string) {
+	holders, seats := s.Holders(m, number), &m.Shards[number].Seats
+	for seat, holder := range holders {
+		if slices.Contains(survivors, holder) && !m.HasSeat(holder, number) {
+			if slices.Contains(holders[:], seats[seat]) {
+				seat = slices.IndexFunc(seats[:], func(wanted string) bool { return !slices.Contains(holders[:], wanted) })
+			}
+			seats[seat] = holder
+		}
 	}
 }
 
@@ -74,13 +93,16 @@ func (s Survey) CheckRunning(forced *netmap.Map, shards []uint32) (err error) {
 }
 
 // CheckSurvivors refuses a force whose survivor is seen to hold nothing, or to be outranked on any bridge.
-func (s Survey) CheckSurvivors(forced *netmap.Map, shards []uint32) (err error) {
+func (s Survey) CheckSurvivors(before, forced *netmap.Map, shards []uint32) (err error) {
 	for _, number := range shards {
 		shard := forced.Shards[number]
 		own, known := s.copyAt(shard.Survivor, number)
 		if shard.Empty || !known {
 			continue
 		}
+		// A copy stops growing when its seat is vacated, and so can be as old as a backup.
+		holders := s.Holders(before, number)
+		own.Restored = own.Restored || !slices.Contains(holders[:], shard.Survivor)
 		if own.Index == 0 {
 			err = errors.Join(err, fmt.Errorf("%s holds nothing of shard %d", shard.Survivor, number))
 		}

@@ -2,6 +2,7 @@ package netmap
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"maps"
 	"reflect"
 	"slices"
@@ -59,20 +60,27 @@ func (m *Map) droppedBy(rival *Map, key identity.Key) bool {
 }
 
 // HeededBy returns what one of m's bridges goes by: Heeding, less the other bridges that a rival has retired.
-// Those with a seat stay, as they do when the fork is joined, since they may hold messages that no other has.
+// One with a seat stays listed, under a key that nobody has, so its shard takes it for dead.
 func (m *Map) HeededBy(self identity.Key, rivals ...*Map) *Map {
 	heeding := m.Heeding(rivals...)
 	retired := func(b Bridge) bool {
-		return b.Key != self && slices.ContainsFunc(rivals, func(rival *Map) bool { return slices.Contains(rival.Retired, b.Key) }) &&
-			len(m.ShardsOf(b.Name)) == 0
+		return b.Key != self && slices.ContainsFunc(rivals, func(rival *Map) bool { return slices.Contains(rival.Retired, b.Key) })
 	}
 	if !slices.ContainsFunc(m.Bridges, retired) {
 		return heeding
 	}
 	less := *heeding
-	less.Bridges = slices.DeleteFunc(slices.Clone(m.Bridges), retired)
+	less.Bridges = slices.DeleteFunc(slices.Clone(m.Bridges), func(b Bridge) bool { return retired(b) && len(m.ShardsOf(b.Name)) == 0 })
+	for i, seated := range less.Bridges {
+		if retired(seated) {
+			less.Bridges[i].Key = VoidKey(seated.Key)
+		}
+	}
 	return &less
 }
+
+// VoidKey returns a key that nobody has, to stand in for a retired one.
+func VoidKey(retired identity.Key) identity.Key { return sha256.Sum256(retired[:]) }
 
 // KeepsLess reports whether l's retention deletes messages that other's keeps.
 func (l Limits) KeepsLess(other Limits) bool {
