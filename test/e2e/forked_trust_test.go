@@ -53,7 +53,7 @@ func TestARestoreFromAnOldFolderTrustsNoDroppedIssuer(t *testing.T) {
 				backup = mustBackUp(t, c, survivor)
 			}
 			if putBack(c, map[*cluster.Node]string{survivor: backup}); remembers == "the backup" {
-				forgetMaps(c)
+				loseNotes(c, c.Bridges...)
 			}
 			copyFolder(stale, c.Dir)
 			startWithTheMap(c)
@@ -64,10 +64,12 @@ func TestARestoreFromAnOldFolderTrustsNoDroppedIssuer(t *testing.T) {
 	}
 }
 
-// forgetMaps is part of the loss of every host.
-func forgetMaps(c *cluster.Cluster) {
-	for _, bridge := range c.Bridges {
-		must(os.RemoveAll(filepath.Join(c.Dir, "config", bridge.Name+".map.forks")))
+// loseNotes is part of the loss of whole hosts.
+func loseNotes(c *cluster.Cluster, bridges ...*cluster.Node) {
+	for _, bridge := range bridges {
+		for _, note := range cluster.Must(filepath.Glob(filepath.Join(c.Dir, "config", bridge.Name+".map.*"))) {
+			must(os.Remove(note))
+		}
 	}
 }
 
@@ -115,6 +117,8 @@ func TestReconcileKeepsTheAddressAtWhichABridgeAnswers(t *testing.T) {
 	c.Peers[0].Kill()
 	restartWith(c, map[*cluster.Node]*netmap.Map{c.Bridges[0]: kept, c.Bridges[1]: kept, c.Bridges[2]: other})
 	awaitAnswers(t, c.Bridges...)
+	// The folder has the wrong address, so it hears of the other side only once the bridges have met.
+	awaitFault(t, c, "network reconcile")
 	wantText(t, c.Operate("network", "reconcile", "--yes"), fmt.Sprintf("%s is at %s", right.Name, right.Address))
 	if c.AwaitHealthy(); !slices.Contains(c.Map().Bridges, right) || !c.Map().Follows(moved) {
 		t.Errorf("the bridges are %+v", c.Map().Bridges)

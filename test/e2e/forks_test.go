@@ -260,10 +260,7 @@ func restoreFromAnOldFolder(t *testing.T, changes func(c *cluster.Cluster)) (*cl
 	awaitDeliveries(t, reader, 2)
 
 	putBack(c, map[*cluster.Node]string{survivor: backup})
-	for _, bridge := range c.Bridges {
-		must(os.Remove(filepath.Join(c.Dir, "config", bridge.Name+".map.witness")))
-	}
-	forgetMaps(c)
+	loseNotes(c, c.Bridges...)
 	copyFolder(old, c.Dir)
 	// A peer would hand the bridges its own map.
 	c.Peers[0].Pause()

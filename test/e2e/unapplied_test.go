@@ -47,12 +47,8 @@ func strandAPost(t *testing.T, bridges int) (c *cluster.Cluster, leader *cluster
 // forceFromTheOldLeader loses the other two hosts with all their notes, and returns what the command says.
 func forceFromTheOldLeader(c *cluster.Cluster, leader *cluster.Node, others []*cluster.Node) string {
 	eachNode(others, (*cluster.Node).Kill)
-	for _, lost := range others {
-		lost.Wipe()
-		for _, note := range cluster.Must(filepath.Glob(filepath.Join(c.Dir, "config", lost.Name+".map.*"))) {
-			must(os.Remove(note))
-		}
-	}
+	eachNode(others, (*cluster.Node).Wipe)
+	loseNotes(c, others...)
 	for _, bridge := range c.Bridges {
 		if bridge.Running() {
 			bridge.Kill()
