@@ -65,7 +65,10 @@ func (s Survey) ForceFromBest(shards []uint32, survivors []string) Edit {
 func (s Survey) keepHolders(m *netmap.Map, number uint32, survivors []string) {
 	holders, seats := s.Holders(m, number), &m.Shards[number].Seats
 	for seat, holder := range holders {
-		if slices.Contains(survivors, holder) && !m.HasSeat(holder, number) {
+		// A backup or an old disk still names the holders from before a move that has long been carried out.
+		held, _ := s.copyAt(holder, number)
+		stale := held.Restored || m.Shards[number].Settled()
+		if slices.Contains(survivors, holder) && !m.HasSeat(holder, number) && !stale {
 			if slices.Contains(holders[:], seats[seat]) {
 				seat = slices.IndexFunc(seats[:], func(wanted string) bool { return !slices.Contains(holders[:], wanted) })
 			}
