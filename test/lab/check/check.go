@@ -224,8 +224,8 @@ func (c *checker) checkTimes(r *record.Record) record.Figures {
 			all.AddDelivery(slow.Kind, took*1000, slow.Count)
 		}
 		if took > record.PromiseMS {
-			c.count(late, slow.Count, "late: channel %q, seq %d, posted at %d ms, took %d ms to reach %d peers",
-				slow.Channel, slow.Seq, slow.Clock, took, slow.Count)
+			c.count(late, slow.Count, "late: channel %q, seq %d, posted at %d ms, took %d ms to reach peer %d and %d others",
+				slow.Channel, slow.Seq, slow.Clock, took, slow.Peer, slow.Count-1)
 		}
 	}
 	c.count(late, machine.Overflow, "late: %d more deliveries on machine %d", machine.Overflow, r.Machine)

@@ -56,6 +56,8 @@ type Slow struct {
 	Kind
 	// Arrived is rounded up to 100 ms.
 	Arrived, Count int64
+	// Peer is one of those that they reached.
+	Peer int
 }
 
 // Return is what the peers that came back at one time had to fetch.
