@@ -1,5 +1,6 @@
 import { expect, onTestFinished, test } from "vitest";
 import { WebSocket } from "ws";
+import { Role } from "../src/gen/wire_pb.js";
 import type { Client } from "../src/index.js";
 import { decodeFrames, FrameReader } from "../src/protocol/frames.js";
 import { Network } from "./support/network.js";
@@ -56,4 +57,38 @@ test("a client that full bridges refused a standby gets one when its bridge fall
   expect(client.status.bridge).not.toBe(bridge);
   expect(states).not.toContain("connecting");
   for (const socket of sockets) socket.resume();
+});
+
+test("a client whose first welcome was slow keeps its place in a full shard when it fails over", async () => {
+  const network = await Network.start({ shards: 1, peers: 0 });
+  onTestFinished(() => network.stop());
+  await network.command("network", "set", "--shard-peers=3");
+
+  let first: WebSocket | undefined;
+  const SlowlyWelcomed = class extends WebSocket {
+    /** The first welcome, with its pass, is held back until a second bridge has been greeted. */
+    override send(data: Uint8Array): void {
+      const [frame] = decodeFrames(data);
+      const role = frame?.case === "hello" ? frame.value.role : undefined;
+      if (role === Role.PRIMARY && !first) {
+        first = this;
+        this.pause();
+      }
+      if (role === Role.STANDBY) first?.resume();
+      super.send(data);
+    }
+  };
+  const client = await network.client("late", { WebSocket: SlowlyWelcomed });
+  const heard = listen(client, "club");
+  await heard.ready;
+  const talker = await network.client("talker");
+  await connected(talker);
+  await connected(await network.client("other"));
+  await expect.poll(() => client.status.standby).toBeDefined();
+
+  const { standby } = client.status;
+  first?.pause();
+  await say(talker, "club", ["in time"]);
+  await expect.poll(() => heard.texts, { timeout: 5000 }).toEqual(["in time"]);
+  expect(client.status.bridge).toBe(standby);
 });

@@ -24,7 +24,9 @@ type link struct {
 	id     wire.LinkID
 	socket *socket
 	// proved is set once the bridge has answered the dial with its challenge.
-	proved, welcomed, urgent, closed bool
+	proved, welcomed, closed bool
+	// urgent and hadPass are of its Hello.
+	urgent, hadPass bool
 
 	dialledAt, heardAt, pingedAt time.Duration
 	// askedAt is when the oldest unanswered ping left, or never, and flowedAt when a page or part of a frame last came.

@@ -59,6 +59,8 @@ export class Link {
   private lagMs = 0;
   /** Whether its Hello asked a bridge that is short of links to make room. */
   urgent = false;
+  /** Whether its Hello showed a pass for the shard. */
+  hadPass = false;
   closed = false;
   /** The newest grant that has provably reached the bridge. */
   grant?: Grant;

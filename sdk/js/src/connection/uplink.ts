@@ -153,6 +153,7 @@ export class Uplink implements LinkOwner {
     link.urgent = urgent;
     const [pass, primary] = [this.profile.passFor(shard), signerOf(this.primary)];
     link.send({ case: "hello", value: { ...hello, role, shard, grants, urgent, pass, primary, drawnBy } });
+    link.hadPass = pass !== undefined;
     link.ping();
     if (this.primary) this.standby = link;
     else this.attach(link, false);
@@ -274,7 +275,10 @@ export class Uplink implements LinkOwner {
     this.displaced = undefined;
     this.user = welcome.user;
     this.error = undefined;
-    if (welcome.pass) this.profile.savePass(this.dialler.shard, welcome.pass);
+    if (!welcome.pass) return;
+    this.profile.savePass(this.dialler.shard, welcome.pass);
+    // A full shard would refuse its promotion, as a newcomer's.
+    if (this.standby?.hadPass === false) this.standby.close(new ShardlineError("unavailable", "it showed no pass"));
   }
 
   private takeRejection(rejected: Rejected): void {
