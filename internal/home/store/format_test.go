@@ -17,6 +17,7 @@ import (
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -40,6 +41,11 @@ func sample(t *testing.T, files vfs.FS, dir string) *seat {
 	records := chain.AppendRecord(nil, chain.Fields{ID: deleted, User: "ada", Key: "d", Payload: []byte("deleted")})
 	records = chain.AppendRecord(records, chain.Fields{ID: chain.NewID(stampOf(2), s.number, 1, 2), User: "ada", Key: "e", Payload: deleted[:], Kind: wire.Kind_KIND_DELETION})
 	ok(s.Stage(1, "staged", must(chain.NewRun(0, chain.Hash{}, records))))
+	ok(Deletions{s.Shard}.Merge(identity.Key{2}, []apply.Tombstone{apply.NewErasure("eve", deleted)}, Place{3}))
+	// The data of a former seat, whose one logged post has expired.
+	former, _, err := s.store.Load(s.number + 1)
+	ok(must(former, err).Write([]*replica.Write{{Entries: []*raftpb.Entry{s.entry(1, 1, "gone", "a", []byte("expired"))}}}))
+	ok(s.store.EraseInFormerSeat(t.Context(), s.number+1, stampOf(2), func(step func() error) error { return step() }))
 	return s
 }
 
