@@ -109,11 +109,8 @@ func (sp *spreader) spread(ctx context.Context, ends map[uint32]store.Place) (er
 		if !needed && e.end == (store.Place{}) {
 			continue
 		}
-		if sp.keepers[shard] == nil {
-			sp.keepers[shard] = keepersOf(m, shard)
-		}
 		handedOver := !needed && !seated && strays != nil
-		for _, keeper := range sp.keepers[shard] {
+		for _, keeper := range sp.partners(shard) {
 			handedOver = handedOver && sp.courierTo(keeper.Key).hasDone(e)
 			if keeper.Key != h.self {
 				errands[keeper.Key] = append(errands[keeper.Key], e)
@@ -127,6 +124,22 @@ func (sp *spreader) spread(ctx context.Context, ends map[uint32]store.Place) (er
 		sp.dispatch(ctx, m.WithKey(key), own)
 	}
 	return err
+}
+
+// partners returns a shard's keepers, and any that holds a seat beside this bridge though the map has since moved it.
+func (sp *spreader) partners(shard uint32) []*netmap.Bridge {
+	if sp.keepers[shard] == nil {
+		sp.keepers[shard] = keepersOf(sp.netmap, shard)
+	}
+	partners := slices.Clip(sp.keepers[shard])
+	if s := sp.host.seat(shard); s != nil {
+		for _, other := range s.others() {
+			if holder := sp.netmap.WithKey(other.Key); holder != nil && !slices.Contains(partners, holder) {
+				partners = append(partners, holder)
+			}
+		}
+	}
+	return partners
 }
 
 // dropUnlessHeld lets go of a set that all its keepers have.
