@@ -27,7 +27,7 @@ func (h *Host) keepErasing(ctx context.Context, s *store.Store) {
 		}
 		current, doubtful := h.folder.Asides(m)
 		if slices.Sort(doubtful); len(doubtful) > 0 && !slices.Equal(doubtful, warned) {
-			h.config.Logger.Warn("keeping damaged data that may have what a force has lost, and deleted text with it: delete it once you need nothing of it", "folders", doubtful)
+			h.config.Logger.Warn("keeping damaged data that may have what a force has lost: delete it once you need nothing of it", "folders", doubtful)
 		}
 		if pause, warned = asideInterval, doubtful; len(current) == 0 || !h.looksWhole(m) {
 			continue

@@ -207,7 +207,7 @@ func (s *seat) takeAllDeletions() error {
 			case slices.ContainsFunc(fellows, func(fellow *netmap.Bridge) bool { return fellow.Key == bridge.Key }):
 				failures[i] = fmt.Errorf("%s: %w", bridge.Name, err)
 			default:
-				s.logger.Info("a bridge does not tell its deletions, so the epoch may begin without some", "bridge", bridge.Name, "error", err)
+				s.logger.Info("a bridge does not tell its deletions, so the epoch may begin without some", "asked", bridge.Name, "error", err)
 			}
 		})
 	}

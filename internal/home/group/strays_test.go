@@ -46,7 +46,6 @@ func TestDeletedAndExpiredTextLeavesDamagedDataThatStays(t *testing.T) {
 	c.stop(c.nodes...)
 	victim.wreck()
 	c.forceOnto(c.nodes[0], victim, c.nodes[3])
-	c.start(former)
 	aside := &node{dir: victim.dir + "/damaged-1"}
 	before := aside.filesWith(kept)
 	if len(aside.filesWith(regretted)) < 2 {
@@ -59,7 +58,10 @@ func TestDeletedAndExpiredTextLeavesDamagedDataThatStays(t *testing.T) {
 		t.Errorf("other text was in %v, and is now in %v", before, after)
 	}
 	c.publish(func(m *netmap.Map) { m.Limits.RetentionSeconds = 1 })
-	c.awaitGone(kept, aside, former)
+	c.awaitGone(kept, aside)
+	// It starts only now, since a busy bridge may rest for two minutes between two purges.
+	c.start(former)
+	c.awaitGone(kept, former)
 	if !victim.hasSetAside() {
 		t.Error("the folder has gone")
 	}
