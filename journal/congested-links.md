@@ -12,7 +12,7 @@ peers were cut off and when they returned. Machines that had stayed connected we
 
 I first took it for a shortage of processor time, and for a possible regression. But the peers used only 73 of the 256 cores. I inferred
 that the rest went to the machines' tunnels, which cost by the packet. So I built a bed that limits packets: 4,000 peers on ten
-hosts that each need 5,000 to 7,500 a second ([`narrow-links.sh`](../test/lab/narrow-links.sh)). At 9,000 with a deep queue it failed in the same way.
+hosts that each need 5,000 to 7,500 a second (a script that [the rig](rig.md) has replaced). At 9,000 with a deep queue it failed in the same way.
 
 **Cause.** A queue of 100 ms makes every parent look slow. Each channel then asks two neighbours and its bridge, which doubles the
 packets. Two such repairs cost a parent its place, and dials rose from about 40 a second on a host to 200. Pings then came late, and

@@ -5,7 +5,7 @@
 [The million collapsed](million.md#the-collapse) when one bridge was killed. Two rigs show the same in small:
 
 - **Real machines:** the `million` script with 31,250 peers and six two-core bridge hosts, which run out of packets. One host is much weaker than the rest, so runs vary widely.
-- **One machine:** each bridge in a network namespace, whose link passes only so many packets a second and queues 3,000, as in `narrow-links.sh`. The limit is a share of that bridge's own traffic in calm.
+- **One machine:** each bridge in a network namespace, whose link passes only so many packets a second and queues 3,000. The limit is a share of that bridge's own traffic in calm.
 
 A throwaway build counted every frame by kind, and every dial and move by cause, each second. Each figure below is one run.
 

@@ -15,6 +15,7 @@ import (
 	"github.com/shardline/shardline/test/lab/bridgenode"
 	"github.com/shardline/shardline/test/lab/floors"
 	"github.com/shardline/shardline/test/lab/node"
+	"github.com/shardline/shardline/test/lab/rig"
 	"github.com/shardline/shardline/test/lab/trace"
 	"github.com/shardline/shardline/test/sim"
 )
@@ -43,6 +44,9 @@ func execute(args []string) error {
 	if len(args) == 1 && args[0] == floors.RelayArgument {
 		return floors.RunRelays()
 	}
+	if len(args) == 1 && args[0] == rig.HostArgument {
+		return rig.RunHost()
+	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
 	defer stop()
 	root := &cobra.Command{
@@ -52,7 +56,7 @@ func execute(args []string) error {
 		SilenceErrors: true,
 	}
 	root.CompletionOptions.DisableDefaultCmd = true
-	root.AddCommand(trace.Command(), runCommand(), reportCommand(), sim.Command(), floors.Command())
+	root.AddCommand(trace.Command(), runCommand(), reportCommand(), sim.Command(), floors.Command(), rig.Command())
 	root.SetArgs(args)
 	err := root.ExecuteContext(ctx)
 	if err != nil && ctx.Err() != nil {

@@ -1,0 +1,82 @@
+package rig
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/test/lab/trace"
+)
+
+// The seconds of a case, on the trace's clock.
+const (
+	// Links are narrow only from narrowFrom, once standbys and meshes have formed.
+	narrowFrom = 3
+	// Calm load is measured from calmFrom until faultAt.
+	calmFrom = 5
+	faultAt  = 10
+	// The limits are lifted this long after the last post, so that a collapsed run can end and be checked.
+	liftedAfter = 6
+)
+
+// weakHosts is how many hosts of peers the case weak-host slows, and weakShare what they keep of their calm use.
+const weakHosts, weakShare = 2, 0.6
+
+// hardCase is a fault on hosts that are nearly full.
+type hardCase struct {
+	name, summary string
+	seconds       int
+	faults        func(*trace.Trace)
+	// weakPeers puts the shortage on hosts of peers, and not on the bridges.
+	weakPeers bool
+	// chokeS is for how many seconds the bridges have only a tenth.
+	chokeS int
+}
+
+var cases = []hardCase{
+	{name: "calm", summary: "no fault: the control, and a timed cold start", seconds: 15},
+	{name: "storm", summary: "a fifth of the peers leave for 20 s, and return at once", seconds: 42, faults: storm},
+	{name: "failover", summary: "the town square's leader is killed", seconds: 25, faults: failover},
+	{name: "freeze", summary: "that leader is dead for 6 s, and 8 s later the next is frozen for 6", seconds: 50, faults: freeze},
+	{name: "weak-host", summary: "two hosts of peers keep 60% of what they used", seconds: 30, weakPeers: true},
+	{name: "choke", summary: "the bridges have a tenth for 4 s", seconds: 30, chokeS: 4},
+}
+
+func (c hardCase) trace(spec trace.Spec) (*trace.Trace, error) {
+	spec.Duration, spec.NoChurn = time.Duration(c.seconds)*time.Second, true
+	t, err := trace.Generate(spec)
+	if err != nil || c.faults == nil {
+		return t, err
+	}
+	c.faults(t)
+	slices.SortStableFunc(t.Events, func(a, b trace.Event) int { return cmp.Compare(a.AtMS, b.AtMS) })
+	return t, nil
+}
+
+func storm(t *trace.Trace) {
+	const leavesMS = faultAt * 1000
+	var crowd []int
+	for peer := 0; peer < t.Network.Peers; peer += 5 {
+		crowd = append(crowd, peer)
+	}
+	// As in every trace, nobody posts in the 2 s before leaving.
+	t.Events = slices.DeleteFunc(t.Events, func(e trace.Event) bool {
+		return e.Op == trace.OpSend && e.Peer%5 == 0 && e.AtMS > leavesMS-2000 && e.AtMS <= leavesMS
+	})
+	t.Events = append(t.Events,
+		trace.Event{AtMS: leavesMS, Op: trace.OpOffline, Peers: crowd},
+		trace.Event{AtMS: leavesMS + 20_000, Op: trace.OpOnline, Peers: crowd})
+}
+
+func failover(t *trace.Trace) {
+	t.Events = append(t.Events, trace.Event{AtMS: faultAt * 1000, Op: trace.OpKill, BridgeOf: trace.TownSquare})
+}
+
+// freeze has the million's two bridge faults. The second meets peers that are still mending after the first.
+func freeze(t *trace.Trace) {
+	failover(t)
+	t.Events = append(t.Events,
+		trace.Event{AtMS: (faultAt + 6) * 1000, Op: trace.OpStart, LastBridges: true, Disk: trace.DiskKept},
+		trace.Event{AtMS: (faultAt + 14) * 1000, Op: trace.OpPause, BridgeOf: trace.TownSquare},
+		trace.Event{AtMS: (faultAt + 20) * 1000, Op: trace.OpResume, LastBridges: true})
+}
