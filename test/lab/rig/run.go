@@ -118,8 +118,6 @@ func (r *run) direct(ctx context.Context) error {
 		select {
 		case <-time.After(time.Until(zero.Add(time.Duration(second) * time.Second))):
 		case <-ctx.Done():
-		}
-		if ctx.Err() != nil {
 			return nil
 		}
 		samples := make([]Sample, len(r.hosts))
@@ -152,5 +150,5 @@ func (r *run) awaitClock(ctx context.Context) (time.Time, error) {
 		}
 		time.Sleep(20 * time.Millisecond)
 	}
-	return time.Time{}, nil
+	return time.Now(), nil
 }
