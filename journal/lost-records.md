@@ -35,6 +35,9 @@ Every write in Pebble's files has a number, so the newest sound value of each ke
 One guess was wrong: that setting a database aside keeps all of it. After damage in the manifest, Pebble opens the database as of the last sound record and deletes the later tables as obsolete. The store now puts those removals off until its own checks have passed.
 The new test then showed that damage in the manifest's last record passed those checks, so they now also read the tables that Pebble wanted to remove.
 
+A throwaway test zeroed one or two sectors of a random file in each of 240 small stores, with three messages to a block. No message came back altered, and 239 lost at most three for each sector.
+The other lost four, from the end of its newest write-ahead log, where damage looks like a power cut.
+
 ## A table that nobody can mend yet
 
 It [stopped all compactions](bugs/store-unmended-table-stops-compactions.md). Checking each read against a list of missing ranges would have needed a check wherever an iterator is used, and one that was forgotten would pass a hole for the end of a channel.
