@@ -40,3 +40,12 @@ test("a saved post from before the newest screenful does not stay below it", asy
   room.merge(stretch("a", 12, 61));
   expect(room.posts.size).toBe(0);
 });
+
+test("the seqs of kinds that the client skips make no gap in what is shown", async () => {
+  const history = async () => ({ messages: stretch("a", 1, 2), more: false });
+  const room = new Room("club", 0, { status: { state: "connected" }, history } as unknown as Client, () => {});
+  room.take({ kind: "messages", messages: stretch("a", 5, 6) });
+  room.take({ kind: "messages", messages: stretch("a", 9, 9) });
+  await room.loadEarlier();
+  expect(room.messages.map(({ seq }) => seq)).toEqual([1, 2, 5, 6, 9]);
+});
