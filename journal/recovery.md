@@ -17,6 +17,8 @@ call from a dead process cannot undo it. A leader resigns by stepping to the nex
 wait for its writes.
 
 ## Replacing a seat
+This section's design, with its tenures and claims, has been [replaced](seats.md): it could lose a message. The rows of the last table that concern it name tests that have since changed.
+
 The plan was to log each newcomer's clearance, and refuse a map more than one seat from the logged one. On paper that failed
 twice: a bridge restored from before two finished replacements would refuse for ever, and a bridge that got its old seat back
 would pass for current. So nothing is logged. Each seat keeps, beside its vote, who has taken part in each seat and when it

@@ -32,8 +32,6 @@ type Status struct {
 	// Only an operator's Inspect has them.
 	Copies  map[uint32]replica.Copy `json:"copies,omitzero"`
 	Purging bool                    `json:"purging,omitempty"`
-	// Kept lists the shards whose seat it has lost, and whose data it still has.
-	Kept []uint32 `json:"kept,omitempty"`
 	// Marks says how far it knows each shard of the network to have committed.
 	Marks []marks.Mark `json:"marks"`
 	// Feeds has an entry for every shard of the network.
@@ -103,7 +101,7 @@ type Counters struct {
 // Status reports on the bridge, and on a channel if one is named.
 func (b *Bridge) Status(channel string) Status {
 	m, seats := b.netmap.Load(), b.host.Status()
-	status := Status{Name: b.name, Process: b.process, MapVersion: m.Version, Shards: []ShardStatus{}, Unlinked: b.host.Unlinked(), Kept: b.host.Kept()}
+	status := Status{Name: b.name, Process: b.process, MapVersion: m.Version, Shards: []ShardStatus{}, Unlinked: b.host.Unlinked()}
 	status.DiskLow, status.RolledBack = b.host.DiskLow(), b.rollbacks.provenIn(m)
 	status.LostMap, status.NotesWeakness = b.lostMap(), b.notesWeakness()
 	status.Marks = b.marks.All()

@@ -85,4 +85,4 @@ So the retries on a hint have the fixed bound again. The others on real sockets 
 
 A third model-run reader found that `TestALinkCannotStartFeedsAsFastAsItLikes` had become wrong once pings passed joins, and that its new form is as strict. So is `TestAForceKeepsAnotherCopyUntilASecondSeatHasRefilled`, whose old set-up no longer tested the wait.
 The old set-up of `TestASurvivorThatGoesBadAfterItsCheckKeepsItsDataForAnotherForce` could not be shown wrong. Its assertions are unchanged.
-A fourth found the set-ups that ecd3c2c and 6e7d583 changed as strict as before. It could make no test fail by disabling `blankTerm`, which keeps an epoch that is begun again from using a term twice. That is only in memory, so by reading a restart forgets it.
+A fourth found the set-ups that ecd3c2c and 6e7d583 changed as strict as before. It could make no test fail by disabling `blankTerm`, which keeps an epoch that is begun again from using a term twice. That was only in memory, and a restart [did defeat it](refounded-epoch-reuses-term.md).

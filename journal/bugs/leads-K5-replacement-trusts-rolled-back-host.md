@@ -11,3 +11,5 @@ Trusting a third seat that stayed cleared was rejected: it cannot tell a partner
 replacement was rejected too, since it would give the last messages new IDs and reset readers after a plain restart.
 
 Ending the stall of one dead and one restarted bridge costs the operator that flag. Test: `TestAReplacementDoesNotVouchForADiskThatNothingVouchesFor`.
+
+Since [seats change through the log](../seats.md), no replacement can go ahead in that stall, and `--yes` has no effect.

@@ -1,6 +1,6 @@
 # One bridge down while a second restarts stalls the shard, with two sound disks up (K19)
 
-**State:** open
+**State:** fixed, once the dead bridge's seat has been vacated
 
 **Found** by a model-run tester of the clients' records, on the real programs.
 
@@ -22,13 +22,10 @@ the find suggested, to trust the witness and the note of what all three had sync
 | B promises C to have no more to do with A's process, once that looks dead. C can then vouch alone. | Safe for the log, as far as we can see. But if A was only cut off and C then dies, A and B stall, where today they go on. It trades one stall for another. |
 | A bridge that is stopped in order tells the others its last term and entry. | Safe for the log too, and stalls nothing new. It does nothing for a kill, a crash or a power cut, so the find would still show. |
 
-The last two also need a second proof for revocations: a bridge takes a cleared seat to mean that it has both fellows' bans. Neither was built.
+**Fix.** The second idea, made part of the log: the leader [vacates](../seats.md) the dead bridge's seat, at once if its host refuses links and after 30 s of silence. From then on no message can be saved with that bridge, so one holder's answer is enough for the other.
+Restarts are far more common than a death at the end of a long cut, so we took the trade.
 
-**The ways out,** each tested on the real programs with messages that were saved while the first bridge was down:
+**The limit.** If the second bridge stops before the `Vacate` is committed, the two scenes above still look the same to B and C, and the shard waits for the first bridge or for a force.
 
-- Start the dead bridge, or force the shard with both others as `--survivor`: `TestTheStallOfASecondRestartEndsWithTheDeadBridgeOrAForce`.
-- `network replace --yes`, by which the operator vouches for the disk: `TestReplacingADeadBridgeEndsTheStallOfASecondRestart`. Without `--yes` it refuses, and names all three ways.
-
-The table of faults had left out the `--yes` and the force, and the manual did not say to name both survivors.
-
-**Tests.** `test/known/run record-K19-down-and-restart-stalls` is expected to fail. `TestARestartBesideADeadSeatLooksLikeAMachineThatHasGoneBack` plays both scenes, and fails if B is cleared.
+**Tests.** `TestBesideADeadBridgeEachOtherCanRestart` has real programs and clients, and `TestBesideAVacantSeatASecondCanRestart` adds old and empty disks. `TestARestartBesideADeadSeatLooksLikeAMachineThatHasGoneBack` plays both scenes of the limit,
+and `TestTheStallOfASecondRestartEndsWithTheDeadBridgeOrAForce` both ways out.

@@ -24,6 +24,17 @@ func (s Survey) Holders(m *netmap.Map, shard uint32) [netmap.Seats]string {
 	return holders
 }
 
+// Involved returns the bridges that the map wants in a shard, and then those that have yet to leave it.
+func (s Survey) Involved(m *netmap.Map, shard uint32) []string {
+	names := slices.Clone(m.Shards[shard].Seats[:])
+	for _, holder := range s.Holders(m, shard) {
+		if holder != "" && !slices.Contains(names, holder) {
+			names = append(names, holder)
+		}
+	}
+	return names
+}
+
 // stall names the bridges that a shard without a quorum waits for, or returns "".
 func (s Survey) stall(m *netmap.Map, shard uint32) string {
 	holders := s.Holders(m, shard)

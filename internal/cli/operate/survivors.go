@@ -127,7 +127,7 @@ func (s Survey) Stalled(m *netmap.Map) (shards []uint32) {
 	m = s.InForce(m)
 	for shard := range uint32(len(m.Shards)) {
 		ready := 0
-		for _, name := range m.Shards[shard].Seats {
+		for _, name := range s.Involved(m, shard) {
 			if s.Unready(m, name, shard) == "" {
 				ready++
 			}

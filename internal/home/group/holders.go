@@ -73,7 +73,7 @@ func (s *seat) nameHolders(before replica.Record) {
 	s.desk.SetMap(s.names, s.netmap.Limits)
 }
 
-// reportRefusals comes before each tick.
+// reportRefusals belongs to the loop.
 func (s *seat) reportRefusals() {
 	for _, key := range s.seating.Load().Holders {
 		if s.netmap.WithKey(key) == nil && slices.Contains(s.netmap.Retired, key) || s.host.links.refuses(key) {

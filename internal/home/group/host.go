@@ -46,8 +46,6 @@ type Host struct {
 	arranged     *netmap.Map
 	leftovers    []uint32
 	asideRetryAt time.Time
-	// kept is replaced, never changed.
-	kept atomic.Pointer[[]uint32]
 	// seating is held while seats start and stop, and asideMu while a damaged-N folder is purged or deleted.
 	seating, asideMu sync.Mutex
 	// strays are the shards of which the bridge has stray text, or nil until that is known. cutoffs has a toldCutoff for some shards.

@@ -18,8 +18,6 @@ import (
 // findLeftovers lists the shards that lack only the second proof.
 func (h *Host) findLeftovers(m *netmap.Map, running map[uint32]*seat) error {
 	h.arranged, h.leftovers = m, nil
-	var kept []uint32
-	defer h.kept.Store(&kept)
 	for shard := range uint32(len(m.Shards)) {
 		if running[shard] != nil {
 			continue
@@ -33,8 +31,6 @@ func (h *Host) findLeftovers(m *netmap.Map, running map[uint32]*seat) error {
 			}
 		case held && m.Shards[shard].Settled():
 			h.leftovers = append(h.leftovers, shard)
-		case held:
-			kept = append(kept, shard)
 		}
 	}
 	return nil
@@ -91,9 +87,6 @@ func (h *Host) dropRottenLeftover() error {
 	}
 	return nil
 }
-
-// Kept returns the shards whose seat this bridge has lost and could be given back, with its data.
-func (h *Host) Kept() []uint32 { return *h.kept.Load() }
 
 // Copies says how far the bridge's log of each shard goes, with or without a seat there, and whether
 // text that it has deleted is still on the disk. It returns nil if the store cannot tell.

@@ -135,11 +135,15 @@ func (ls *links) dial(ctx context.Context, address string, key identity.Key) (*l
 }
 
 func (ls *links) keepDialling(p *partner) {
-	const minRedial = 20 * time.Millisecond
+	// The first dial after a link has ended shows whether its bridge has died, and must not wait.
+	const minRedial = time.Millisecond
 	for pause := minRedial; p.ctx.Err() == nil; pause = min(2*pause, maxRedial) {
 		began := time.Now()
 		l, err := ls.dial(p.ctx, p.address, p.key)
 		p.refused.Store(errors.Is(err, syscall.ECONNREFUSED))
+		if p.refused.Load() {
+			ls.host.eachSeat((*seat).reportRefusals)
+		}
 		if err == nil {
 			if err = ls.keepAlive(p, l); time.Since(began) > maxRedial {
 				pause = minRedial
@@ -270,9 +274,10 @@ func (h *Host) Accept(l *link.Link, _ *wire.Hello) {
 		h.deliver(p.key, packet)
 	}
 	if p.in.CompareAndSwap(l, nil) {
-		for _, s := range *h.seats.Load() {
-			s.do(func() { s.core.Disconnected(p.key) })
-		}
+		h.eachSeat(func(s *seat) {
+			s.core.Disconnected(p.key)
+			s.reportRefusals()
+		})
 	}
 }
 

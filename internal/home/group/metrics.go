@@ -1,12 +1,14 @@
 package group
 
 import (
+	"slices"
 	"strconv"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -66,6 +68,9 @@ var seatGauges = []struct {
 	{seatGauge("cleared", "1 if the seat may vote and answer."), func(s Status) uint64 { return oneIf(s.Cleared) }},
 	{seatGauge("has_leader", "1 if the seat knows of a leader."), func(s Status) uint64 { return oneIf(s.Leader != "") }},
 	{seatGauge("is_leader", "1 if the seat leads."), func(s Status) uint64 { return oneIf(s.leads) }},
+	{seatGauge("holders", "How many of the shard's seats are not vacant."), func(s Status) uint64 {
+		return netmap.Seats - oneIf(slices.Contains(s.Holders[:], ""))
+	}},
 	{seatGauge("applied_index", "The last log entry applied."), func(s Status) uint64 { return s.Applied }},
 }
 

@@ -125,9 +125,14 @@ func (r *Replica) Written(progress *savepb.Progress) {
 
 // Applied reports the oldest Apply done.
 func (r *Replica) Applied(progress *savepb.Progress) {
+	newTerm := progress.Term != r.disk.progress.Term
 	r.disk.progress = progress
 	r.disk.applying[0]()
 	r.disk.applying[0], r.disk.applying = nil, r.disk.applying[1:]
+	if newTerm {
+		// A dead leader's seat is vacated ahead of the sends that have waited for its successor.
+		r.reseat.act()
+	}
 	r.trimLog()
 }
 

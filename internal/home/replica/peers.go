@@ -15,8 +15,8 @@ type peer struct {
 
 	heardAt int
 	last    *savepb.Envelope
-	// refused counts the ticks since then at which it was Refused.
-	refused int
+	// refusedUntil is the tick at which the last report of Refused since then grows old.
+	refusedUntil int
 	// steady counts the ticks for which it has been in touch and willing to lead.
 	steady                     int
 	offerAt                    int

@@ -9,10 +9,8 @@ import (
 )
 
 const (
-	// A holder is taken for dead once its host has refused links for refusedTicks, which a quick restart does not
-	// last, or once it has been silent for deadTicks.
-	refusedTicks = 10
-	deadTicks    = 300
+	// deadTicks of silence make a leader take a holder for dead.
+	deadTicks = 300
 	// A learner is nearly level for levelTicks after a copy has ended. After a failure, the next begins in recopyTicks.
 	levelTicks  = 30
 	recopyTicks = 10
@@ -52,10 +50,11 @@ type applicant struct {
 }
 
 // Refused reports that a bridge has no link to this one, and that its host refuses a new one or the map has retired its
-// key. It comes before each Tick for as long as that lasts.
+// key. It comes at once, and then before each Tick for as long as that lasts.
 func (r *Replica) Refused(bridge identity.Key) {
 	if seat := r.members.record.SeatOf(bridge); seat != Nobody {
-		r.peers.of[seat].refused++
+		r.peers.of[seat].refusedUntil = r.pace.ticks + 2
+		r.reseat.act()
 	}
 }
 
@@ -112,7 +111,7 @@ func (rs *reseater) review(seat int) {
 		// Two clocks could not settle that.
 		return
 	}
-	if !vacant && (p.refused >= refusedTicks || rs.pace.ticks-max(p.heardAt, rs.since) >= deadTicks) {
+	if !vacant && (rs.pace.ticks < p.refusedUntil || rs.pace.ticks-max(p.heardAt, rs.since) >= deadTicks) {
 		rs.propose(seat, identity.Key{})
 		return
 	}

@@ -70,7 +70,7 @@ func (r *Replica) hear(from int, e *savepb.Envelope) {
 		return
 	}
 	p := &r.peers.of[from]
-	p.heardAt, p.last, p.refused = r.pace.ticks, e, 0
+	p.heardAt, p.last, p.refusedUntil = r.pace.ticks, e, 0
 	r.backing.noteWord()
 	if r.clock.sample(from, e); r.clock.woken() {
 		// This envelope may confirm a read, whose answer must have the new time.

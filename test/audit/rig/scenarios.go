@@ -55,7 +55,7 @@ var Scenarios = []Scenario{
 	{Name: "surges", About: "every channel flooded beyond the network's budget, with a freeze and a kill", play: surges, refuses: true, Phones: 2},
 	{Name: "stutters", About: "a bridge short of processor time, while another is frozen or killed", play: stutters, lurkerCount: 12, Phones: 2},
 	{Name: "throttled", About: "ten times the load with a third of the peers throttled; a burst against slow acks", play: throttled, conditions: true, deviceCount: 18},
-	{Name: "replace-stall", About: "one bridge dead and a second restarted, mended by replacing the first", play: replaceInStall},
+	{Name: "replace-stall", About: "one bridge dead and a second restarted, and then the first replaced", play: replaceInStall},
 	{Name: "replace", About: "a dead bridge and a live one replaced, with old maps and disks about", play: replace},
 	{Name: "moves", About: "a seat of each shard moved and given back, and a bridge removed", play: moves},
 	{Name: "drain", About: "a rolling restart with SIGTERM", play: drain},

@@ -90,7 +90,12 @@ func (b *bridge) kill() {
 	b.closed = true
 	for _, other := range b.bridges {
 		if !b.blocked[b.number][other.number] {
-			other.Soon(b.delay+b.jitter, func() { other.process.Core.Disconnected(b.key) })
+			other.Soon(b.delay+b.jitter, func() {
+				other.process.Core.Disconnected(b.key)
+				if other.Refuses(b.key) {
+					other.process.Core.Refused(b.key)
+				}
+			})
 		}
 	}
 }

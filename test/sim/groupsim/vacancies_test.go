@@ -95,18 +95,17 @@ func TestASilentSeatIsVacatedAfterThirtySeconds(t *testing.T) {
 	})
 }
 
-func TestAQuickRestartVacatesNothing(t *testing.T) {
-	script(t, fair, func(w *world, _, _, c *bridge) {
-		for range 5 {
-			c.kill()
-			w.run(700 * ms)
-			c.start()
-			w.confirm(c)
-		}
-		if w.record.Entry.Index > 0 {
-			broken("the seats changed")
-		}
-	})
+func TestADeadSeatIsVacatedBeforeTheNextMessageIsSaved(t *testing.T) {
+	for dead := range 3 {
+		script(t, fair, func(w *world, _, _, _ *bridge) {
+			w.bridges[dead].kill()
+			w.run(w.delay + w.jitter)
+			w.save()
+			if w.holds(w.bridges[dead]) {
+				broken("b%d still has its seat", dead)
+			}
+		})
+	}
 }
 
 func TestAShardKeepsTwoHolders(t *testing.T) {
