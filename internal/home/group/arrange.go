@@ -10,8 +10,8 @@ import (
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
-// A bridge runs a seat of a shard while the map wants it there or the shard's record names it. It also starts one when it
-// is called, since it may be a holder that has lost its disk, or be named by a Fill that it knows nothing of.
+// A bridge runs a seat of a shard while the map wants it there or the shard's record names it. It also starts one when
+// another bridge takes it for a holder: see replica.NeedsSeat.
 
 // arrangeSeats starts and stops seats accordingly.
 func (h *Host) arrangeSeats() error {
@@ -57,7 +57,7 @@ func (h *Host) needsSeat(m *netmap.Map, shard uint32, running *seat) (bool, erro
 	return record.Epoch == layout.Epoch && record.SeatOf(h.self) != replica.Nobody, err
 }
 
-// summon starts a seat for a roll call, which repeats its call.
+// summon starts a seat for another bridge, which will repeat what it has sent.
 func (h *Host) summon(shard uint32) {
 	if int(shard) < len(h.netmap.Load().Shards) {
 		h.called.Store(shard, true)
@@ -71,7 +71,7 @@ func (h *Host) answerStranger(l *link.Link, packet *savepb.Packet) bool {
 	switch s := h.seat(packet.Shard); {
 	case s != nil:
 		l.Send(s.frame(&savepb.Envelope{SeatRecord: s.seating.Load().Encode()}))
-	case packet.GetEnvelope().GetCall() != nil:
+	case replica.NeedsSeat(packet.GetEnvelope()):
 		h.summon(packet.Shard)
 	default:
 		return false

@@ -36,7 +36,7 @@ type Host struct {
 	netmap atomic.Pointer[netmap.Map]
 	// seats is replaced, never changed, and only by the supervisor.
 	seats atomic.Pointer[map[uint32]*seat]
-	// called has the shards in which a roll call has asked for a seat that does not run.
+	// called has the shards in which another bridge has asked for a seat that does not run.
 	called sync.Map
 	// storeMu keeps the supervisor from closing the store under a backup.
 	storeMu    sync.RWMutex

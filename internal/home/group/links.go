@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/proto/identity"
@@ -326,7 +327,7 @@ func (h *Host) watchInbound(l *link.Link) (read func() (*savepb.Packet, error)) 
 func (h *Host) deliver(key identity.Key, packet *savepb.Packet) {
 	if s, envelope := h.seat(packet.Shard), packet.GetEnvelope(); s != nil && envelope != nil {
 		s.do(func() { s.core.Receive(key, envelope) })
-	} else if envelope.GetCall() != nil {
+	} else if replica.NeedsSeat(envelope) {
 		h.summon(packet.Shard)
 	}
 }

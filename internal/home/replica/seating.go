@@ -147,3 +147,7 @@ func (r *Replica) enquire() {
 		}
 	}
 }
+
+// NeedsSeat reports whether an envelope is for a holder or an invited bridge. One that runs no seat of the shard must then
+// start one, since it may have lost its disk, or be named by a Fill that it knows nothing of.
+func NeedsSeat(e *savepb.Envelope) bool { return e.GetCall() != nil || e.GetRaft() != nil }

@@ -156,7 +156,7 @@ func (b *bridge) do(p *process, event func()) {
 }
 
 func (b *bridge) receive(from *bridge, e *savepb.Envelope) {
-	if !b.down && e.GetCall() != nil {
+	if !b.down && replica.NeedsSeat(e) {
 		b.startSeat()
 	}
 	p := b.process

@@ -161,6 +161,19 @@ func TestAHolderThatIsLeavingAndHasLostItsDiskStillAnswers(t *testing.T) {
 	})
 }
 
+// a has no reason to call the roll, and only asks c for its vote.
+func TestAHolderThatIsLeavingAPairAndHasLostItsDiskStillVotes(t *testing.T) {
+	script(t, fair, func(w *world, _, b, c *bridge) {
+		w.bridges[3].kill()
+		w.move(c, w.bridges[3])
+		w.vacate(b)
+		c.rollBack(0)
+		w.run(3 * time.Second)
+		c.start()
+		w.save()
+	})
+}
+
 func TestAHolderThatWasAwayWhileEverySeatMovedLearnsThat(t *testing.T) {
 	script(t, fair, func(w *world, a, b, c *bridge) {
 		c.kill()
