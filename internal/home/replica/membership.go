@@ -38,7 +38,7 @@ func (ms *membership) load(self identity.Key, saved Saved) {
 		return
 	}
 	if !slices.ContainsFunc(hard.Seats, func(tenure *savepb.Tenure) bool { return bytes.Equal(tenure.Holder, self[:]) }) {
-		hard.ClearedAt, hard.Founding = 0, false
+		hard.ClearedAt, hard.Founding, hard.Vote = 0, false, ownFormerVote
 	}
 	ms.upgraded = len(hard.Seats) > 0
 	hard.Owner, hard.Seats = self[:], nil
@@ -106,8 +106,21 @@ func (ms *membership) invited() (keys [][]byte) {
 	return keys
 }
 
+// ownFormerVote stands for a vote that a bridge gave itself in a seat that it has left. A force must still know that the
+// bridge may have led that term. Raft never sees the value, since every roll call spends the vote.
+const ownFormerVote = netmap.Seats + 1
+
+func (ms *membership) leaveSeat() {
+	if hard := ms.disk.hard; ms.seated() && hard.Vote == raftID(ms.record.SeatOf(ms.self)) {
+		hard.Vote = ownFormerVote
+	}
+}
+
 // setRecord stores the record ahead of every entry and answer that follows it.
 func (ms *membership) setRecord(record Record) {
+	if record.SeatOf(ms.self) != ms.record.SeatOf(ms.self) {
+		ms.leaveSeat()
+	}
 	if record != ms.record && !record.provisional() {
 		ms.disk.hard.SeatRecord = record.Encode()
 		ms.disk.write(&Write{Hard: ms.disk.hard, Sync: true})

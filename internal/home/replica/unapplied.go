@@ -44,7 +44,7 @@ func (rc *rollCall) knowsCommitted(entry *raftpb.Entry) bool {
 		return m.Epoch == hard.Epoch && m.Term == entry.GetTerm() && m.Index >= entry.GetIndex()
 	}
 	// Two seats have had an entry that came from its own term's leader, so every later leader has it too.
-	fromItsLeader := entry.GetTerm() == hard.Term && hard.Vote != raftID(rc.peers.self)
+	fromItsLeader := entry.GetTerm() == hard.Term && hard.Vote != raftID(rc.peers.self) && hard.Vote != ownFormerVote
 	// Nobody can have deleted a message that was never saved.
 	purged := len(batchIn(entry).Erased) > 0
 	return fromItsLeader || purged || entry.GetIndex() <= hard.Everywhere || slices.ContainsFunc(rc.order.Marks, covers) ||
@@ -60,7 +60,7 @@ func (rc *rollCall) knowsReplaced(entry *raftpb.Entry) bool {
 	})
 }
 
-// postpone moves entries on by one span, so that the first is stamped after now, unless they have all expired by then.
+// postpone has each entry stamped just after now, unless they have all expired by then.
 func postpone(entries []*raftpb.Entry, now, keep chain.Stamp) []*raftpb.Entry {
 	var first, last chain.Stamp
 	for _, entry := range slices.Backward(entries) {
@@ -71,11 +71,10 @@ func postpone(entries []*raftpb.Entry, now, keep chain.Stamp) []*raftpb.Entry {
 	if first == 0 || first > now || keep > 0 && last+keep < now {
 		return entries
 	}
-	ms := now.UnixMilli() - first.UnixMilli() + 1
 	moved := slices.Clone(entries)
 	for i, entry := range entries {
 		if batch := batchIn(entry); batch.Stamp != 0 {
-			postponeBatch(batch, ms)
+			postponeBatch(batch, max(now.UnixMilli()-chain.Stamp(batch.Stamp).UnixMilli()+1, 0))
 			moved[i] = &raftpb.Entry{Term: entry.Term, Index: entry.Index, Data: savepb.Encode(batch)}
 		}
 	}

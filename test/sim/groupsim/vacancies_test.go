@@ -135,6 +135,41 @@ func TestAVacatedBridgeCannotStandInForADeadHolder(t *testing.T) {
 	})
 }
 
+// The others may have told readers that the time of those sends is over.
+func TestAForceFromAVacatedLeaderSavesItsLastSendsAtThePresentTime(t *testing.T) {
+	for survivorSeat := range 3 {
+		script(t, fair, func(w *world, a, _, _ *bridge) {
+			w.isolate(a)
+			first, last := w.newSend(0, nil), w.newSend(0, nil)
+			w.attempt(a, first)
+			w.run(800 * ms)
+			w.attempt(a, last)
+			w.must(time.Minute, "a's seat to be vacated", func() bool { return !w.holds(a) })
+			a.receive(w.bridges[1], &savepb.Envelope{SeatRecord: w.record.Encode()})
+			w.run(time.Second)
+			w.carryOver(a)
+			for _, b := range w.bridges {
+				b.crash()
+			}
+			w.publish(func(l *replica.Layout) {
+				l.Epoch, l.Survivor, l.Keys[0], l.Keys[survivorSeat] = 1, survivorSeat, l.Keys[survivorSeat], a.key
+			})
+			forcedAt := w.trueTime()
+			w.calm()
+			w.must(5*time.Second, "a to begin the epoch", func() bool { return a.disk.Now().Hard.Epoch == 1 })
+			messages := a.disk.Now().Messages[channels[0]]
+			if len(messages) != 3 {
+				broken("the epoch begins with %d messages", len(messages))
+			}
+			for _, m := range messages[1:] {
+				if at := m.ID().Time(); at.Before(forcedAt) || at.After(w.trueTime().Add(10*ms)) {
+					broken("a send is stamped %v from the force", at.Sub(forcedAt))
+				}
+			}
+		})
+	}
+}
+
 // Each test from here on fails if one rule is weakened, as the model in test/model does.
 
 func TestANewLeaderChangesNoSeatBeforeItHasCommitted(t *testing.T) {
