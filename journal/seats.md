@@ -47,6 +47,9 @@ And it bought nothing: a bridge that has restarted needs both others for its rol
 | Behind a slow link, a follower's messages under the old record were dropped for over a second, and the leader resigned. | A scripted case | They still count as signs of life. |
 | A moving seat stayed vacant for 400 ms, since each step waited for a tick. | A scripted case | The learner and the leader answer each other at once. |
 
+The audit's `mishaps` found one more. A holder that restarted while its seat was moving was not filled back, since the map no longer wanted it, and the next death stalled the shard. The record now names the bridge that is away.
+And 1 of 300 runs stalled when a leaving holder of a pair lost its disk: it ran no seat, and only a roll call would start one. Any of Raft's messages now does.
+
 ## Evidence
 Each rule was weakened in a copy of the code, and the scripted cases of `test/sim/groupsim` were run against it.
 

@@ -88,12 +88,14 @@ func (s Survey) takesBack(m *netmap.Map, move Move) bool {
 	return slices.Contains(holders[:], move.To) && !slices.Contains(holders[:], move.From)
 }
 
-// checkRetirements keeps a bridge in the map until a move away from it has been carried out.
+// checkRetirements keeps a bridge in the map while it holds a seat that is moving, and its shard cannot do without it.
 func checkRetirements(m, draft *netmap.Map, survey Survey) error {
 	for shard := range uint32(len(m.Shards)) {
-		for _, name := range survey.Holders(m, shard) {
-			if m.Named(name) != nil && draft.Named(name) == nil && !m.HasSeat(name, shard) {
-				return fmt.Errorf("nothing was changed: %s still holds a seat of shard %d, which is moving: see `shardline status`", name, shard)
+		holders := survey.Holders(m, shard)
+		for _, name := range holders {
+			needed := slices.ContainsFunc(holders[:], func(other string) bool { return other != name && survey.Unready(m, other, shard) != "" })
+			if needed && m.Named(name) != nil && draft.Named(name) == nil && !m.HasSeat(name, shard) {
+				return fmt.Errorf("nothing was changed: %s still holds a seat of shard %d, which would stall without it: see `shardline status`", name, shard)
 			}
 		}
 	}

@@ -54,7 +54,7 @@ func (h *Host) needsSeat(m *netmap.Map, shard uint32, running *seat) (bool, erro
 		return !running.finished.Load() && running.seating.Load().Epoch >= layout.Epoch, nil
 	}
 	record, err := h.store.Record(shard)
-	return record.Epoch == layout.Epoch && record.SeatOf(h.self) != replica.Nobody, err
+	return record.Epoch == layout.Epoch && record.Names(h.self), err
 }
 
 // summon starts a seat for another bridge, which will repeat what it has sent.

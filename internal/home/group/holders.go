@@ -100,7 +100,7 @@ func (s *seat) others() (others []*netmap.Bridge) {
 // contacts returns the keys of those that have a part in the shard, by its record or by a map.
 func (s *seat) contacts(m *netmap.Map) []identity.Key {
 	seating, wanted := s.seating.Load(), replica.LayoutOf(m, s.shard).Keys
-	return slices.Concat(seating.Holders[:], wanted[:], []identity.Key{seating.Invited})
+	return slices.Concat(seating.Holders[:], wanted[:], []identity.Key{seating.Away, seating.Invited})
 }
 
 func (s *seat) showHolders(status *Status) {

@@ -65,7 +65,7 @@ var seatGauges = []struct {
 	desc  *prometheus.Desc
 	value func(Status) uint64
 }{
-	{seatGauge("cleared", "1 if the seat may vote and answer."), func(s Status) uint64 { return oneIf(s.Cleared) }},
+	{seatGauge("cleared", "1 if the seat may lead and answer."), func(s Status) uint64 { return oneIf(s.Cleared) }},
 	{seatGauge("has_leader", "1 if the seat knows of a leader."), func(s Status) uint64 { return oneIf(s.Leader != "") }},
 	{seatGauge("is_leader", "1 if the seat leads."), func(s Status) uint64 { return oneIf(s.leads) }},
 	{seatGauge("holders", "How many of the shard's seats are not vacant."), func(s Status) uint64 {

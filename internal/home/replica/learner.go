@@ -8,7 +8,7 @@ import (
 // WaitingForSeat is Status.Waiting while the record gives the bridge no seat.
 const WaitingForSeat = "the shard's leader to seat it, once it has a copy"
 
-// learner is a bridge's part in a shard while it holds no seat there. It asks for one if the map wants that, and takes
+// learner is a bridge's part in a shard while it holds no seat there. It asks for one if it is eligible, and takes
 // copies from the leader. It neither votes nor acknowledges, so nothing rests on what it has.
 type learner struct {
 	pace    *pace
@@ -24,7 +24,7 @@ type learner struct {
 
 // apply goes to every holder, since any may be the leader, and a newcomer must be able to call them all.
 func (l *learner) apply() {
-	if l.members.seated() || !l.members.wanted(l.members.self) {
+	if l.members.seated() || !l.members.eligible(l.members.self) {
 		return
 	}
 	application := new(savepb.Application)

@@ -57,6 +57,11 @@ func (ms *membership) wanted(bridge identity.Key) bool {
 	return slices.Contains(ms.layout.Keys[:], bridge)
 }
 
+// eligible reports whether a bridge may ask for a seat.
+func (ms *membership) eligible(bridge identity.Key) bool {
+	return ms.wanted(bridge) || ms.record.Away == bridge
+}
+
 // leaving reports whether a holder is to give its seat up. A map that has gone back asks for nothing.
 func (ms *membership) leaving(holder identity.Key) bool {
 	return !ms.wanted(holder) && ms.layout.Version >= ms.disk.hard.Version

@@ -23,6 +23,8 @@ type Record struct {
 	Holders [netmap.Seats]identity.Key
 	// Filled is the index of each holder's Fill. It tells a bridge that has stayed from one that has been away.
 	Filled [netmap.Seats]uint64
+	// Away is the bridge whose seat is vacant because it was taken for dead. It may return even if its seat is to move.
+	Away identity.Key
 	// MapVersion is as in savepb.SeatRecord.
 	MapVersion uint64
 }
@@ -40,6 +42,11 @@ func (r Record) Newer(other Record) bool {
 
 // SeatOf returns the seat that a bridge holds, or Nobody.
 func (r Record) SeatOf(bridge identity.Key) int { return slices.Index(r.Holders[:], bridge) }
+
+// Names reports whether a bridge holds a seat, or may return to one.
+func (r Record) Names(bridge identity.Key) bool {
+	return r.SeatOf(bridge) != Nobody || r.Away == bridge
+}
 
 // Vacancy returns the vacant seat, or Nobody.
 func (r Record) Vacancy() int { return r.SeatOf(identity.Key{}) }
@@ -66,6 +73,9 @@ func (r Record) Encode() *savepb.SeatRecord {
 		}
 		encoded.Holders = append(encoded.Holders, holder)
 	}
+	if r.Away != (identity.Key{}) {
+		encoded.Away = r.Away[:]
+	}
 	return encoded
 }
 
@@ -75,6 +85,7 @@ func DecodeRecord(encoded *savepb.SeatRecord) (Record, bool) {
 		return Record{}, false
 	}
 	r := Record{Epoch: encoded.Epoch, Entry: Position{encoded.Term, encoded.Index}, MapVersion: encoded.MapVersion}
+	copy(r.Away[:], encoded.Away)
 	for seat, holder := range encoded.Holders {
 		copy(r.Holders[seat][:], holder.Key)
 		r.Filled[seat] = holder.Filled

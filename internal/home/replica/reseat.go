@@ -62,7 +62,7 @@ func (rs *reseater) forget() { rs.since, rs.applicants = rs.pace.ticks, nil }
 
 // takeApplication answers with a receipt, which from a settled leader also shows that two seats have the epoch.
 func (rs *reseater) takeApplication(from identity.Key, e *savepb.Envelope) {
-	if !rs.members.wanted(from) {
+	if !rs.members.eligible(from) {
 		return
 	}
 	rs.sender.sendTo(from, e.Boot, &savepb.Envelope{Kind: &savepb.Envelope_Receipt{Receipt: rs.settled()}})
@@ -112,7 +112,7 @@ func (rs *reseater) review(seat int) {
 		return
 	}
 	if !vacant && (rs.pace.ticks < p.refusedUntil || rs.pace.ticks-max(p.heardAt, rs.since) >= deadTicks) {
-		rs.propose(seat, identity.Key{})
+		rs.vacate(seat, record.Holders[seat])
 		return
 	}
 	if !vacant && !rs.members.leaving(record.Holders[seat]) {
@@ -126,9 +126,9 @@ func (rs *reseater) review(seat int) {
 	switch {
 	case vacant && (a.last.GetApplication().Applied > 0 || rs.health.doubt != ""):
 		// Any copy is better than none. A leader in doubt gives none, and needs a third holder to compare with.
-		rs.propose(seat, bridge)
+		rs.fill(seat, bridge)
 	case !vacant && rs.nearlyLevel(a):
-		rs.propose(seat, identity.Key{})
+		rs.vacate(seat, identity.Key{})
 	default:
 		rs.copyTo(bridge, a)
 	}
@@ -137,9 +137,13 @@ func (rs *reseater) review(seat int) {
 // successor returns the learner that has most of the shard, among those that reach both holders which stay.
 func (rs *reseater) successor(seat int) (bridge identity.Key, best *applicant) {
 	staying := uint32(1<<rs.peers.self | 1<<rs.peers.third(seat))
-	for _, key := range rs.members.layout.Keys {
+	for _, key := range append(rs.members.layout.Keys[:], rs.members.record.Away) {
 		a := rs.applicants[key]
 		if a == nil || a.last.ReleaseLevel < rs.disk.progress.Level || rs.pace.ticks-a.heardAt > touchTicks || a.last.GetApplication().Reaches&staying != staying {
+			continue
+		}
+		if !rs.members.wanted(key) && a.last.GetApplication().Applied == 0 {
+			// No copy is made for a bridge that is leaving.
 			continue
 		}
 		if best == nil || a.last.GetApplication().Applied > best.last.GetApplication().Applied {
@@ -164,17 +168,23 @@ func (rs *reseater) copyTo(bridge identity.Key, a *applicant) {
 	}
 }
 
-// propose logs a Fill, or a Vacate if the bridge is the zero key.
-func (rs *reseater) propose(seat int, bridge identity.Key) {
+func (rs *reseater) vacate(seat int, away identity.Key) {
+	rs.propose(func(next *Record) { next.Holders[seat], next.Filled[seat], next.Away = identity.Key{}, 0, away })
+}
+
+func (rs *reseater) fill(seat int, bridge identity.Key) {
+	rs.propose(func(next *Record) {
+		next.Holders[seat], next.Filled[seat], next.Away = bridge, next.Entry.Index, identity.Key{}
+	})
+}
+
+func (rs *reseater) propose(change func(next *Record)) {
 	// If the two that stay restart, only the log can say which of their clocks is wrong.
 	rs.logTime()
 	rs.drain()
 	next := rs.members.record
 	next.Entry, next.MapVersion = Position{rs.disk.tail.Term, rs.disk.tail.Index + 1}, 0
-	next.Holders[seat], next.Filled[seat] = bridge, 0
-	if seat != next.Vacancy() {
-		next.Filled[seat] = next.Entry.Index
-	}
+	change(&next)
 	_ = rs.raft.node.Propose(savepb.Encode(&savepb.Batch{SeatRecord: next.Encode()}))
 	rs.drain()
 }

@@ -38,7 +38,7 @@ func (r *Replica) Seating() Seating {
 // Finished reports whether the bridge has nothing more to do in the shard, and its disk knows that.
 func (r *Replica) Finished() bool {
 	ms := &r.members
-	return !ms.seated() && !ms.wanted(ms.self) && len(r.disk.writing) == 0 && r.pace.ticks-r.learner.calledAt > lingerTicks
+	return !ms.seated() && !ms.eligible(ms.self) && len(r.disk.writing) == 0 && r.pace.ticks-r.learner.calledAt > lingerTicks
 }
 
 // SetLayout follows a newer map. That decides who holds the seats only until its epoch has a record.

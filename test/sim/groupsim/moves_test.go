@@ -87,6 +87,20 @@ func TestAPlannedMoveSurvivesOneFault(t *testing.T) {
 	}
 }
 
+func TestAHolderThatRestartsWhileItsSuccessorCopiesIsFilledBack(t *testing.T) {
+	script(t, fair, func(w *world, _, b, c *bridge) {
+		w.transferTime = 20 * time.Second
+		w.move(c, w.bridges[3])
+		w.vacate(c)
+		c.start()
+		w.must(time.Second, "c to be cleared", func() bool { return c.status().Cleared })
+		b.kill()
+		s := w.newSend(0, nil)
+		w.attempt(w.leader(), s)
+		w.must(time.Second, "a send to be saved", func() bool { return s.acked })
+	})
+}
+
 func TestAHostThatGoesBackAtAnyMomentOfAHandoverLosesNothing(t *testing.T) {
 	for victim := range 4 {
 		for _, delay := range []time.Duration{0, 2 * ms, 4 * ms} {

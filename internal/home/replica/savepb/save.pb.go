@@ -619,7 +619,9 @@ type SeatRecord struct {
 	// One for each seat.
 	Holders []*Holder `protobuf:"bytes,4,rep,name=holders,proto3" json:"holders,omitempty"`
 	// The map that a first record was taken from. It is 0 until a roll call has ended under that record.
-	MapVersion    uint64 `protobuf:"varint,5,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	MapVersion uint64 `protobuf:"varint,5,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	// The key of the bridge whose seat is vacant because it was taken for dead.
+	Away          []byte `protobuf:"bytes,6,opt,name=away,proto3" json:"away,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -687,6 +689,13 @@ func (x *SeatRecord) GetMapVersion() uint64 {
 		return x.MapVersion
 	}
 	return 0
+}
+
+func (x *SeatRecord) GetAway() []byte {
+	if x != nil {
+		return x.Away
+	}
+	return nil
 }
 
 type Holder struct {
@@ -2421,7 +2430,7 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"seatRecord\x12\x14\n" +
 	"\x05owner\x18\r \x01(\fR\x05owner\x12\x1d\n" +
 	"\n" +
-	"later_term\x18\x0e \x01(\x04R\tlaterTerm\"\xa2\x01\n" +
+	"later_term\x18\x0e \x01(\x04R\tlaterTerm\"\xb6\x01\n" +
 	"\n" +
 	"SeatRecord\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x12\n" +
@@ -2429,7 +2438,8 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x123\n" +
 	"\aholders\x18\x04 \x03(\v2\x19.shardline.save.v1.HolderR\aholders\x12\x1f\n" +
 	"\vmap_version\x18\x05 \x01(\x04R\n" +
-	"mapVersion\"2\n" +
+	"mapVersion\x12\x12\n" +
+	"\x04away\x18\x06 \x01(\fR\x04away\"2\n" +
 	"\x06Holder\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
 	"\x06filled\x18\x02 \x01(\x04R\x06filled\"&\n" +
