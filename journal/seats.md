@@ -43,6 +43,7 @@ And it bought nothing: a bridge that has restarted needs both others for its rol
 | finding | how often | the change |
 | --- | --- | --- |
 | A pair that restarted had two clocks, and took the word of one that was a day slow. | 2 of 3,000 runs were traced to it; 6 more stalled alike | The leader logs the time before it changes a seat, and vacates none while its clocks are in dispute. A pair takes the slower clock, unless that is behind the log. |
+| With that rule, a right clock whose word came 2 s late passed for wrong, and the pair leapt a day ahead. | 1 of 300 | It must be behind by over 30 s and a round trip. |
 | A move that was taken back made a restarting holder count as new, so one lost disk needed an operator. | 1 of 300 | The map's history marks a disk as new only at the upgrade from format 5. |
 | Behind a slow link, a follower's messages under the old record were dropped for over a second, and the leader resigned. | A scripted case | They still count as signs of life. |
 | A moving seat stayed vacant for 400 ms, since each step waited for a tick. | A scripted case | The learner and the leader answer each other at once. |

@@ -217,6 +217,7 @@ func TestARestoreOfEverySeatBringsNoDeletedTextBack(t *testing.T) {
 	survivor, ada := seats[0], c.Open(c.Options("ada"))
 	restore := func() {
 		awaitMerges(t, c)
+		eachNode(seats, (*cluster.Node).Pause)
 		for _, bridge := range seats {
 			bridge.Kill()
 			bridge.Wipe()

@@ -38,6 +38,13 @@ func (c *clock) roundTrip(e *savepb.Envelope) chain.Stamp {
 	return chain.Stamp(max(c.leadOver(e)+*e.WallLead, 0))
 }
 
+func (c *clock) longestRoundTrip() (longest chain.Stamp) {
+	for _, s := range c.samples {
+		longest = max(longest, s.roundTrip)
+	}
+	return longest
+}
+
 func agree(a, b chain.Stamp) bool { return max(a, b)-min(a, b) <= span(agreement) }
 
 // walls returns the wall clocks of this seat and those in touch, slowest first.
@@ -67,8 +74,8 @@ func (c *clock) agreed(walls []chain.Stamp) (chain.Stamp, bool) {
 		// The time so far stands in for the third.
 		return min(max(c.trusted, walls[0]), walls[1]), true
 	case len(walls) == 2 && !c.running:
-		// Two holders start beside a vacant seat. The slower clock does less harm, unless it is behind the log, and so wrong.
-		if walls[0]+span(agreement) < c.now {
+		// Two holders start beside a vacant seat. The slower clock does less harm, unless it is far behind the log, and so wrong.
+		if walls[0]+c.longestRoundTrip()+span(startWait) < c.now {
 			return walls[1], true
 		}
 		return walls[0], true
