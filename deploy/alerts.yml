@@ -28,7 +28,7 @@ groups:
         labels: { severity: page }
         annotations: { summary: "Over 5% of the peers of {{ $labels.instance }} get messages more than 5 s late. shardline status names the busiest channels." }
       - alert: ShardlineShardRolledBack
-        expr: increase(shardline_rollback_signs_total{by="feed"}[1h]) > 0
+        expr: increase(shardline_rollback_signs_total{by=~"feed|mark"}[1h]) > 0
         labels: { severity: page }
         annotations: { summary: "Shard {{ $labels.shard }} has lost saved messages that it fed {{ $labels.instance }}." }
       - alert: ShardlinePeersClaimARollback

@@ -35,3 +35,18 @@ Group time first waited the same 10 s before it slowed down. An older test showe
 Giving a confirmation two times broke the bridges for five minutes on main. One caller rebuilt a confirmation from its public fields, and so had a group time of zero.
 
 Twice the speed did expire messages early, also with no wrong clock. [What replaced it](bugs/core-posts-after-sleep-expire-early.md) never does.
+
+## Asking the other bridges
+
+Two seats whose clocks stayed ahead still gave messages wrong times ([K9](bugs/K9.md)). The seats cannot tell that from an outage that the third has missed, but the network has more clocks.
+
+| option | |
+| --- | --- |
+| Take the other bridges' clocks only at a cold start, with their marks | Not enough. The two seats then look like a step, which the leader follows after 39 s for a night. |
+| Use the median of the homes' times, which each bridge has already | Those are shards' times and not bridges' clocks, and after a power cut there are none. |
+| Have all bridges tell each other their clocks all the time | 36,000 pairs at 192 bridges, for a rare fault. |
+| Poll at a start, and every 10 s while the seats' clocks differ from the time so far | Built. A sound network that runs asks nobody. |
+
+With an even number of clocks the two in the middle can differ. A running shard takes the one that is nearer to its time. One that starts takes the earlier, since only that mistake can be made up, unless it is over 30 s behind the log.
+
+A wrong guess: only posts need wait for the poll. A leader that was cleared without a cold start confirmed reads meanwhile, and grants were judged by a time 8 hours ahead. It now confirms none until the poll has ended, for 2 s at most.

@@ -1,6 +1,6 @@
 # Saved messages are lost, and their numbers used again, when every record of them goes back
 
-**State:** partly fixed
+**State:** fixed where any bridge can tell. The rest is a limit.
 
 It was known from [the work on rollbacks](../rollbacks.md), and model-run testers reproduced two of its five cases.
 
@@ -9,10 +9,10 @@ It was known from [the work on rollbacks](../rollbacks.md), and model-run tester
 | Data folders go back by a few seconds | [Fixed](leads-K5-two-data-folders-go-back.md) |
 | A replacement trusts a rolled-back disk | [Fixed](leads-K5-replacement-trusts-rolled-back-host.md) |
 | Nothing tells the operator | Fixed where a bridge has proof. It keeps that beside its map, `status` says so, and `network check` fails until the shard is forced. |
-| Whole hosts go back to snapshots: all three, or two while the third has heard nothing since | Open |
-| Virtual machines resume with old memory | Open |
-| Three hosts lose all, and start from a map older than the first `network check` | Open |
-| Nothing tells the senders | Open |
+| Whole hosts go back to snapshots: all three, or two while the third has heard nothing since | Fixed by [marks](../marks.md). The shard stalls, and `status` says why. |
+| Virtual machines resume with old memory | Fixed. A jump of the clocks counts as a restart. |
+| Three hosts lose all, and start from a map older than the first `network check` | Fixed by marks. |
+| Nothing tells the senders | A limit, below. |
 
 ## Why the seats cannot tell
 
@@ -20,12 +20,22 @@ Take two runs that are the same until the snapshots are made. In one, the hosts 
 byte on the three hosts is the same in both runs, and so are their clocks and all that they say to each other. So the seats do the same in both. They must go on in the first, since a power cut needs no
 operator, and so they go on in the second. With old memory the first run is a pause, and with empty hosts it is the network's first start.
 
-Only a record on another machine parts the runs. Waiting for one at every start would stall a network of three bridges for good, and a peer's word can be made up.
-Bridges outside the shard have such a record only for channels that they follow, and show it only once the shard feeds them again. That is the proof above.
+Only a record on another machine parts the runs. This entry once concluded that nothing could be done, since waiting for such a record would stall a network of three bridges. That was the wrong guess:
+a start can wait for half of however many other bridges there are, which on three is none.
+
+## The limit
+
+Marks move the same argument out to the bridges that answer. If none of them has a mark beyond the snapshots, every byte that the seats can learn is again the same in both runs. That is so in four cases.
+
+- The network has three bridges, or the others went back too.
+- The messages were saved in the last second, or while the shard was cut off from the other bridges. Only storing the mark before the ack would change that, which would make every ack depend on bridges outside the shard.
+- The bridges that have the mark are in the half that does not answer. They prove the rollback when they are back.
+- A machine resumes with old memory, and its clocks show nothing: they are not set, or both are put forward by under 30 s. To itself and to the other seats it has then been paused.
 
 ## The senders
 
 An acknowledged send has returned, so no call is left to answer. A client could compare each ack with its last in that channel, and warn of a later time with no higher `seq`. That misses a sender
 that stays quiet or has been overtaken, so its silence would prove nothing. It is not built. A sender that subscribes, or queries after its message's ID, gets a `reset`.
 
-Tests: `TestTheCheckFailsFromProofOfARollbackUntilAForce`, and `TestThreeHostsThatGoBackWholeLoseNothing`, which is expected to fail.
+Tests: `TestThreeHostsThatGoBackWholeStallUntilTheyAreForced`, `TestABridgeThatMissedTheColdStartProvesTheRollbackByItsMark` and `TestTheCheckFailsFromProofOfARollbackUntilAForce` on real processes, and
+`TestHostsThatResumeWithOldMemoryCallTheRoll` in the simulator. `TestWhatMarksCannotShow` has the limit in the model.

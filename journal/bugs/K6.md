@@ -1,6 +1,6 @@
 # After a rollback, a reader that resumed after another shard's ID got no `reset`
 
-**State:** partly fixed
+**State:** fixed, but for a rollback that no bridge can tell from a power cut, which is a limit
 
 It was a documented exception, and a model-run tester of the readers reproduced it (`readers-K6-no-reset-after-rollback`). The same held after a force or a restore.
 
@@ -11,7 +11,9 @@ So the reader's bridge [first hears the ID's own home](typescript-K6-history-aft
 
 **Cost.** One more round trip after a rollback. A channel that lost nothing can then get a `reset` that drops nothing, as it can after a force.
 
-**What is left, and why.** To its seats a rollback is a power cut, and a gap is what any election leaves. Resetting at every gap would give false resets on sound networks, which
+**Marks.** Hosts that go back now [stall their shard](../marks.md) until it is forced, so these readers get the force's `reset`.
+
+**The limit.** If no bridge that answers has a later mark ([K5](K5.md)), a rollback is a power cut to every node, and a gap is what any election leaves. Resetting at every gap would give false resets on sound networks, which
 `TestNoIDIsTakenForALostOneAfterElectionsAndAPowerCut` forbids. So these get no `reset` after a rollback that is not followed by a force:
 
 - A reader after a time, or after an ID that its own home still has. A time names no message, so it gets none after a force either.
@@ -19,4 +21,4 @@ So the reader's bridge [first hears the ID's own home](typescript-K6-history-aft
 - A reader after a bare ID, if the clocks went back too and have passed the ID again. It looks just like another channel's ID. Only an index of all stamps could tell, at one more key for each message.
 
 **Tests.** `TestARollbackResetsEveryChannelOfAReaderAfterOneShardsID`, `TestAResetKeepsWhatAQuietChannelHasFromEarlierEpochs`.
-`TestAReaderWhosePlaceNamesNoLostMessageOfTheShardIsResetToo` is expected to fail.
+`TestThreeHostsThatGoBackWholeStallUntilTheyAreForced` has the marks, and `TestAPlaceThatNamesNoLostMessageOfTheShardIsNotReset` the limit.

@@ -1,6 +1,6 @@
 # After a rollback, a relay handed a peer a lost message from just before that peer joined
 
-**State:** partly fixed
+**State:** fixed, but for a rollback that no bridge can tell from a power cut, which is a limit
 
 It was a documented exception, and a model-run tester of the core reproduced it with an honest relay (`core-K7-relay-replays-lost-message`). The `reset` followed.
 
@@ -12,6 +12,9 @@ It costs only the peers of a bridge that has just started, which fetch such mess
 **What failed.** Refusing all that is older than the join, and asking the bridge for it at once, would cover every case. But then one plain fault made delivery late
 in three of the simulator's tests at 300 ms, where it took up to 6.1 s. Those messages are the ones in flight at any failover.
 
-**What is left.** A peer that joins a bridge which kept running, within 5 s of a rollback of other hosts, can still get a lost message from a relay. Its `reset` follows within about 10 s.
+**Marks.** A bridge that kept running has the shard's [mark](../marks.md), so the shard now stalls until it is forced. A peer takes no run of an earlier epoch from a relay.
 
-**Tests.** `TestOnlyTheBridgeBringsWhatIsFromBeforeItStarted`, `TestAYoungBridgeSaysWhenItStarted`. `TestNoRelayBringsWhatIsFromBeforeAJoinAtABridgeThatKeptRunning` is expected to fail.
+**The limit.** If the rollback passes for a power cut ([K5](K5.md)), a peer that joins a bridge which kept running, within 5 s of the lost message, can still get it from a relay. Its `reset` follows within about 10 s.
+The peer sees a sealed message from just before its join, exactly as at any failover, and no bridge knows better at that moment.
+
+**Tests.** `TestOnlyTheBridgeBringsWhatIsFromBeforeItStarted`, `TestAYoungBridgeSaysWhenItStarted`, `TestThreeHostsThatGoBackWholeStallUntilTheyAreForced`. `TestARelayBringsWhatWasInFlightAtAJoin` has the other side of the limit.

@@ -1,6 +1,6 @@
 # Wrong clocks expired messages early, and two that are wrong alike give messages wrong times
 
-**State:** partly fixed
+**State:** fixed while most bridges' clocks are right. The rest is a limit.
 
 It was known from [the work on clocks](../wrong-clocks.md), and a model-run tester of the core showed both halves.
 
@@ -9,7 +9,10 @@ The price is lateness: by the length of a sleep, an outage or a step, for the me
 
 **Also fixed:** [two clocks that are briefly ahead at a start](core-K9-two-fast-clocks-at-start.md), and [a sleep that the kernel counts](clocks-sleep-is-not-counted.md).
 
-**Open, and why no fix is possible.** In each row the seats see exactly the same in both cases, and the right answers differ.
+**Fixed on four or more bridges:** seats' clocks that stay wrong alike. Before they move a shard's time by a step, its leader [takes the median of all bridges' clocks](../wrong-clocks.md#asking-the-other-bridges).
+A fourth bridge overrules two that are ahead, and six bridges overrule all three.
+
+**The limit.** On three bridges there is nobody to ask, and on more the same holds if most of those that answer are wrong alike. In each row the bridges see exactly the same in both cases, and the right answers differ.
 
 | they see | one case | the other | they choose |
 | --- | --- | --- | --- |
@@ -19,4 +22,4 @@ The price is lateness: by the length of a sleep, an outage or a step, for the me
 
 A stamp that is ahead cannot be taken back: IDs must ascend, and no message may come before a time that a reader was told is complete. So messages' times stay ahead for twice the error, and queries by time go by them.
 
-`TestTwoClocksThatStayAheadAfterAStartLeaveNoTimeAhead` shows the first row, and is expected to fail.
+Tests: `TestTwoClocksThatStayAheadAfterAStartLeaveNoTimeAhead`, and the rest of `test/sim/groupsim/outsideclocks_test.go`.

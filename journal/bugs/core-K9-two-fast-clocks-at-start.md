@@ -1,6 +1,6 @@
 # Two clocks that were ahead for a moment at a restart left messages' times ahead for a day
 
-**State:** partly fixed: for clocks that are put right within 30 s. The rest is [K9](K9.md).
+**State:** fixed. On three bridges the clocks must be put right within 30 s, which is [K9](K9.md)'s limit.
 
 A model-run tester of the core restarted three bridges, two of them 12 hours ahead, and put those right once they were ready. Posts were stamped 12 hours ahead, and a query by time lacked them.
 

@@ -38,9 +38,11 @@ type rollback struct {
 	*cluster.Cluster
 	t                *testing.T
 	seats, outsiders []*cluster.Node
-	channels         []string
-	writer           *shardline.Peer
-	snapshots        string
+	// forgetful are the bridges outside the shard whose marks go back with it, so that the rollback passes for a power cut.
+	forgetful []*cluster.Node
+	channels  []string
+	writer    *shardline.Peer
+	snapshots string
 	// saved is each channel as it should be now.
 	saved map[string][]shardline.ID
 	// offline keeps the peers that copy channels from dialling.
@@ -57,6 +59,7 @@ func newRollback(t *testing.T) *rollback {
 			r.outsiders = append(r.outsiders, bridge)
 		}
 	}
+	r.forgetful = r.outsiders
 	for _, name := range slices.Sorted(maps.Keys(newPosts)) {
 		r.channels = append(r.channels, localnet.ChannelIn(m, 0, name))
 	}
@@ -104,16 +107,46 @@ func (r *rollback) copyHosts(hosts []*cluster.Node) {
 	}
 }
 
+// addForgetfulBridges adds just enough to answer a cold start. Shard 1's bridges then keep their memory, and only miss that start.
+func (r *rollback) addForgetfulBridges() {
+	r.forgetful = nil
+	for i := range r.outsiders {
+		r.forgetful = append(r.forgetful, r.AddBridge(fmt.Sprint("forgetful-", i)))
+	}
+}
+
+func (r *rollback) forgetMarks(bridge *cluster.Node) {
+	must(os.RemoveAll(filepath.Join(bridge.Dir, marksFile)))
+	must(os.RemoveAll(filepath.Join(r.Dir, "config", bridge.Name+".map."+marksFile)))
+}
+
+// restore has the shard go on from its snapshots, since no bridge that answers has a mark.
 func (r *rollback) restore(hosts int) {
-	eachNode(r.seats[:hosts], (*cluster.Node).Kill)
+	eachNode(r.restoreUnseen(hosts), (*cluster.Node).Resume)
+}
+
+// restoreUnseen leaves the bridges that have a mark paused, and returns them.
+func (r *rollback) restoreUnseen(hosts int) (paused []*cluster.Node) {
+	paused = slices.DeleteFunc(slices.Clone(r.outsiders), func(n *cluster.Node) bool { return slices.Contains(r.forgetful, n) })
+	eachNode(slices.Concat(r.seats[:hosts], r.forgetful), (*cluster.Node).Kill)
+	eachNode(paused, (*cluster.Node).Pause)
+	eachNode(r.forgetful, r.forgetMarks)
+	r.putBack(hosts)
+	eachNode(slices.Concat(r.forgetful, r.seats), (*cluster.Node).Launch)
+	eachNode(r.seats, (*cluster.Node).AwaitReady)
+	return paused
+}
+
+// putBack is for hosts that are down.
+func (r *rollback) putBack(hosts int) {
 	for _, bridge := range r.seats[:hosts] {
+		r.forgetMarks(bridge)
 		bridge.Wipe()
 		must(os.CopyFS(bridge.Dir, os.DirFS(filepath.Join(r.snapshots, bridge.Name))))
 		for _, file := range r.hostFiles(bridge) {
 			copyFile(file, filepath.Join(r.snapshots, filepath.Base(file)))
 		}
 	}
-	eachNode(r.seats, (*cluster.Node).Launch)
 	for channel, ids := range r.saved {
 		r.saved[channel] = slices.Clone(ids[:keptPosts])
 	}
@@ -266,7 +299,7 @@ func (r *rollback) openMesh(shard int) (peers []*shardline.Peer, copies []*local
 	return peers, copies
 }
 
-// The seats cannot tell these from a power cut, and go on in the same epoch.
+// Nobody who answers can tell these from a power cut, so the shard goes on in the same epoch.
 func TestWhoeverHasSeenMessagesThatARollbackLostIsReset(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
@@ -282,6 +315,7 @@ func TestWhoeverHasSeenMessagesThatARollbackLostIsReset(t *testing.T) {
 }
 
 func testRollback(r *rollback, hosts int, away bool) {
+	r.addForgetfulBridges()
 	streamed, _ := r.stream("running stream", r.Peers[0], nil)
 	resumedStream, reader := r.stream("resumed stream", r.Peers[1], nil)
 	r.post("kept", func(string) int { return keptPosts })
@@ -305,21 +339,23 @@ func testRollback(r *rollback, hosts int, away bool) {
 
 	lastLost, held := r.saved[r.channels[0]][keptPosts+lostPosts-1], maps.Clone(r.saved)
 	for _, bridge := range r.Bridges {
-		if bridge.Running() && (signsAt(bridge, "feed") || signsAt(bridge, "peer")) {
+		if bridge.Running() && (signsAt(bridge, "feed") || signsAt(bridge, "mark") || signsAt(bridge, "peer")) {
 			r.t.Errorf("%s took a restart for a rollback", bridge.Name)
 		}
 	}
-	fed, others := map[string]bool{}, slices.Concat(r.outsiders, r.Peers)
+	fed := map[string]bool{}
 	for _, peer := range farPeers {
 		fed[peer.Status().Bridge] = true
 	}
 	if r.offline.Store(away); away {
-		eachNode(others, (*cluster.Node).Pause)
+		eachNode(r.Peers, (*cluster.Node).Pause)
+		r.restoreUnseen(hosts)
+	} else {
+		r.restore(hosts)
 	}
-	r.restore(hosts)
 	r.post("new", func(kind string) int { return newPosts[kind] })
 	if r.offline.Store(false); away {
-		eachNode(others, (*cluster.Node).Resume)
+		eachNode(slices.Concat(r.outsiders, r.Peers), (*cluster.Node).Resume)
 	}
 	for shard := range 2 {
 		peer := r.open(shard, nil)

@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"fmt"
-	"net/url"
 	"path/filepath"
 	"testing"
 
@@ -17,22 +16,6 @@ func expectedToFail(t *testing.T, entry string, bug error) {
 		t.Fatalf("the bug of journal/bugs/%s has not shown", entry)
 	}
 	t.Skipf("expected to fail, see journal/bugs/%s: %v", entry, bug)
-}
-
-func TestThreeHostsThatGoBackWholeLoseNothing(t *testing.T) {
-	t.Parallel()
-	r := newRollback(t)
-	r.post("kept", func(string) int { return keptPosts })
-	r.snapshot(len(r.seats))
-	r.post("lost", func(string) int { return lostPosts })
-	r.restore(len(r.seats))
-	eachNode(r.seats, (*cluster.Node).AwaitReady)
-	cluster.Eventually(t, func() error { _, err := r.Peers[0].Client.Heads(patient(t), r.channels[0]); return err })
-	var bug error
-	if history, _ := cluster.History(t, r.Peers[0], url.Values{"channel": r.channels[:1]}); len(history) < keptPosts+lostPosts {
-		bug = fmt.Errorf("the shard goes on with %d of %d saved messages", len(history), keptPosts+lostPosts)
-	}
-	expectedToFail(t, "K5.md", bug)
 }
 
 func TestTwoCopiesOfTheFolderDoNotForkTheMapWhileTheBridgesAreDown(t *testing.T) {

@@ -51,6 +51,7 @@ func TestAReplacementDoesNotVouchForADiskThatNothingVouchesFor(t *testing.T) {
 func TestTheCheckFailsFromProofOfARollbackUntilAForce(t *testing.T) {
 	t.Parallel()
 	r := newRollback(t)
+	r.addForgetfulBridges()
 	held := newCopy("reader")
 	r.subscribe(held, r.open(1, nil))
 	r.post("kept", func(string) int { return keptPosts })

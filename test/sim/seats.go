@@ -6,6 +6,7 @@ import (
 	"github.com/shardline/shardline/internal/bridge/feed"
 	"github.com/shardline/shardline/internal/home/admit"
 	"github.com/shardline/shardline/internal/home/apply"
+	"github.com/shardline/shardline/internal/home/marks"
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
@@ -176,6 +177,26 @@ func (h *home) Transmit(m replica.Message) {
 		must(0, received.UnmarshalVTUnsafe(envelope))
 		other.process.Core.Receive(h.bridge.key, &received)
 	})
+}
+
+// Mark is none, since no host goes back here. Package groupsim has those that do.
+func (h *home) Mark() marks.Mark { return marks.Mark{} }
+
+func (h *home) Inquire(inquiry replica.Inquiry) {
+	b, to, asker := h.bridge, h.bridge.world.keyed[inquiry.To], h.process
+	if b.world.blocked(&b.host, &to.host) {
+		return
+	}
+	// It has a link of its own.
+	b.region.post(event{at: b.region.now + 2*b.world.RoundTrip + b.oneWay(&to.host), host: &to.host, task: func() {
+		outsider := to.home(h.shard)
+		_, wall := outsider.Clocks()
+		outsider.tell(b.key, func(back *home) {
+			if back.process == asker {
+				asker.Core.InquiryEnded(inquiry, &savepb.Recollection{Wall: uint64(chain.StampAt(wall))})
+			}
+		})
+	}})
 }
 
 func (h *home) Offer(offer replica.Transfer) {

@@ -97,3 +97,18 @@ func TestNetworkTimeComesBackFromClocksThatWereWrongAtTheStart(t *testing.T) {
 		c.await(n.name+" to tell the true time", func() bool { return c.networkTimeAhead(n) < time.Minute })
 	}
 }
+
+func TestASeatlessBridgeOverrulesTwoClocksThatAreAheadAtAStart(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4, 1)
+	c.nodes[0].skew.Store(int64(day))
+	c.nodes[1].skew.Store(int64(day))
+	c.start(c.nodes[3])
+	c.start(c.nodes[:3]...)
+	if off := time.Until(c.save("club", "first", nil).Time()); off.Abs() > time.Minute {
+		t.Errorf("a message's time is off by %v", off)
+	}
+	for _, n := range c.nodes[:3] {
+		c.await(n.name+" to tell the true time", func() bool { return c.networkTimeAhead(n) < time.Minute })
+	}
+}

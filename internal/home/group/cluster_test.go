@@ -255,6 +255,13 @@ func (c *cluster) start(nodes ...*node) {
 	}
 }
 
+// beginAndStopSpares leaves only the seats running. A first start is cold, and so needs the spares' answers.
+func (c *cluster) beginAndStopSpares() {
+	c.start(c.nodes...)
+	c.awaitCleared(c.nodes[:3]...)
+	c.stop(c.nodes[3:]...)
+}
+
 func (c *cluster) stop(nodes ...*node) {
 	for _, n := range nodes {
 		if h := n.host.Swap(nil); h != nil {

@@ -110,7 +110,7 @@ func TestARestoreKeepsTheKeyOfADeletedPostThatItLoses(t *testing.T) {
 func TestALateBridgeHasARetryDeletedAndNoOtherPostUnderItsKey(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 5, 1)
-	c.start(c.nodes[:3]...)
+	c.beginAndStopSpares()
 	survivor, late, retried := c.nodes[0], c.nodes[1:3], newSend("club", "retried", []byte("secret"))
 	c.wantHistory("club", []chain.ID{c.save("club", "first", nil)}, c.nodes[:3]...)
 	c.stop(survivor)
@@ -133,7 +133,7 @@ func TestALateBridgeHasARetryDeletedAndNoOtherPostUnderItsKey(t *testing.T) {
 func TestADeletionOutlastsAForceThoughAPostHasTakenItsKey(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 5, 1)
-	c.start(c.nodes[:3]...)
+	c.beginAndStopSpares()
 	survivor, secret := c.nodes[0], c.save("club", "secret", []byte("secret"))
 	c.wantHistory("club", []chain.ID{secret}, c.nodes[:3]...)
 	c.stop(survivor)
@@ -149,7 +149,7 @@ func TestADeletionOutlastsAForceThoughAPostHasTakenItsKey(t *testing.T) {
 func TestABridgeThatIsUnseatedInMidRefillKeepsItsDeletions(t *testing.T) {
 	t.Parallel()
 	c := stalled{cluster: newCluster(t, 5, 1)}
-	c.start(c.nodes[:3]...)
+	c.beginAndStopSpares()
 	survivor, full, keeper := c.nodes[0], c.nodes[1], c.nodes[2]
 	secret := c.save("club", "secret", []byte("secret"))
 	for _, dir := range []string{"/backup", "/same-backup"} {
@@ -187,7 +187,7 @@ func TestAnErasureCoversAPostThatItsEpochLackedAndAForceBringsBack(t *testing.T)
 			t.Parallel()
 			c := newCluster(t, 6, 1)
 			first, second := []*node{c.nodes[0], c.nodes[3], c.nodes[4]}, []*node{c.nodes[1], c.nodes[2], c.nodes[5]}
-			c.start(c.nodes[:3]...)
+			c.beginAndStopSpares()
 			c.wantHistory("club", []chain.ID{c.save("club", "shared", nil)}, c.nodes[:3]...)
 			c.stop(first[0])
 			c.save("club", "only in the first epoch", []byte("secret"))

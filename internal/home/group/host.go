@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/shardline/shardline/internal/home/marks"
 	"github.com/shardline/shardline/internal/home/store"
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
@@ -69,6 +70,9 @@ func Open(config Config) (*Host, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	if config.Clock == nil {
 		config.Clock = time.Now
+	}
+	if config.Mark == nil {
+		config.Mark = func(uint32) marks.Mark { return marks.Mark{} }
 	}
 	if config.Served == nil {
 		config.Served = func(uint32) bool { return false }

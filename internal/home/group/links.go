@@ -255,8 +255,8 @@ func (h *Host) Accept(l *link.Link, _ *wire.Hello) {
 		}
 		return
 	}
-	if err == nil && packet.GetMerge() != nil {
-		h.serveMerges(l, packet)
+	if err == nil && (packet.GetMerge() != nil || packet.GetInquiry()) {
+		h.serveAnyBridge(l, packet)
 		return
 	}
 	if mend := packet.GetMend(); err == nil && mend != nil {
@@ -282,13 +282,22 @@ func (h *Host) Accept(l *link.Link, _ *wire.Hello) {
 	}
 }
 
+// serveAnyBridge takes the first packet of a link whose two ends need share no shard.
+func (h *Host) serveAnyBridge(l *link.Link, packet *savepb.Packet) {
+	if packet.GetInquiry() {
+		h.answerInquiry(l, packet.Shard)
+	} else {
+		h.serveMerges(l, packet)
+	}
+}
+
 // acceptStranger serves a bridge that is no partner. It ends the link once that has changed, so that the next one
 // brings its opening, and after a while in any case.
 func (h *Host) acceptStranger(l *link.Link) {
 	defer context.AfterFunc(h.ctx, l.Close)()
 	packet, err := readPacket(l, deadTime)
 	if err == nil && packet.GetEnvelope() == nil {
-		h.serveMerges(l, packet)
+		h.serveAnyBridge(l, packet)
 		return
 	}
 	answered := map[uint32]bool{}

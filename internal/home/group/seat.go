@@ -12,6 +12,7 @@ import (
 
 	"github.com/shardline/shardline/internal/base/uptime"
 	"github.com/shardline/shardline/internal/home/admit"
+	"github.com/shardline/shardline/internal/home/marks"
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/home/store"
@@ -112,7 +113,7 @@ func startSeat(h *Host, m *netmap.Map, shard uint32) (*seat, error) {
 	s.ctx, s.cancel = context.WithCancel(h.ctx)
 	s.core = replica.New(replica.Config{
 		Self: h.self, KeepBytes: replica.MostKeepBytes, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-		Logger: newRaftLogger(s.logger),
+		Logger: newRaftLogger(s.logger), Mark: func() marks.Mark { return h.config.Mark(shard) },
 	}, replica.LayoutOf(m, shard), saved)
 	s.core.SetSpace(h.folder.Space())
 	s.core.SetSpare(spare)
@@ -273,6 +274,9 @@ func (s *seat) perform(out replica.Output) {
 		s.logger.Info("lost the leader", "leader", s.status().Leader, "term", loss.Term, "reason", loss.Reason)
 	}
 	s.followTransfers(out)
+	for _, inquiry := range out.Inquiries {
+		s.inquire(inquiry)
+	}
 }
 
 func (s *seat) frame(e *savepb.Envelope) wire.Group {

@@ -51,6 +51,8 @@ type Config struct {
 	Served func(shard uint32) bool
 	// Order returns the order that is in effect for a shard. It is asked in the loop of a survivor, and may be nil.
 	Order func(shard uint32) replica.Order
+	// Mark returns how far the bridge knows any shard to have committed. It may be nil.
+	Mark func(shard uint32) marks.Mark
 	// Fatal reports a failure of the disk, after which the Host saves nothing.
 	Fatal func(error)
 	// Ahead may be nil.

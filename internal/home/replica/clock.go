@@ -46,6 +46,7 @@ type clock struct {
 	proposed chain.Stamp
 
 	aging
+	outsideClocks
 }
 
 func span(d time.Duration) chain.Stamp {
@@ -144,6 +145,7 @@ func (c *clock) advance(elapsed time.Duration, wall chain.Stamp, leading bool) {
 func (c *clock) followWalls(step chain.Stamp) {
 	walls := c.walls()
 	agreed, ok := c.agreed(walls)
+	agreed, ok = c.overrule(walls, agreed, ok)
 	if ok {
 		slept := c.missedUntil(agreed)
 		c.trusted, c.missed = c.trusted+slept, c.missed-slept
@@ -152,7 +154,7 @@ func (c *clock) followWalls(step chain.Stamp) {
 	} else {
 		agreed = c.trusted
 	}
-	if c.trusted == 0 || !c.running && c.awaitsSlowest(walls[0]) {
+	if c.trusted == 0 || c.awaitsOutsiders() || !c.running && c.awaitsSlowest(walls[0]) {
 		c.slowSince = 0
 		return
 	}

@@ -38,12 +38,12 @@ func (rc *rollCall) awaitedGuest() identity.Key {
 // callGuests sends the record along. A guest with a newer one sends that instead of an answer.
 func (rc *rollCall) callGuests() {
 	if key := rc.awaitedGuest(); key != (identity.Key{}) {
-		rc.sender.sendTo(key, 0, &savepb.Envelope{SeatRecord: rc.members.record.Encode(), Kind: &savepb.Envelope_Call{Call: new(savepb.Call)}})
+		rc.sender.sendTo(key, 0, &savepb.Envelope{SeatRecord: rc.members.record.Encode(), Kind: &savepb.Envelope_Call{Call: &savepb.Call{Again: rc.again()}}})
 	}
 }
 
 func (rc *rollCall) takeGuestAnswer(from identity.Key, answer *savepb.Answer) {
-	if i := slices.IndexFunc(rc.guests, func(g guest) bool { return g.key == from }); i >= 0 && rc.calling {
+	if i := slices.IndexFunc(rc.guests, func(g guest) bool { return g.key == from }); i >= 0 && rc.calling && answer.Again == rc.again() {
 		rc.guests[i].answer = answer
 		rc.conclude()
 	}

@@ -28,11 +28,14 @@ type Layout struct {
 	// Survivor is the seat from whose disk the epoch starts, or Nobody.
 	Survivor  int
 	Retention time.Duration
+	// Bridges are all of the network's.
+	Bridges []netmap.Bridge
 }
 
 // LayoutOf reads a shard's Layout from the map.
 func LayoutOf(m *netmap.Map, shard uint32) Layout {
 	layout := Layout{
+		Bridges:   m.Bridges,
 		Version:   m.Version,
 		Epoch:     m.Shards[shard].Epoch,
 		Names:     m.Shards[shard].Seats,

@@ -53,6 +53,7 @@ func (l *learner) receive(seat int, e *savepb.Envelope) {
 		// A Fill names this bridge. By answering under the caller's record, it shows that it has not acted on that.
 		l.calledAt = l.pace.ticks
 		answer := l.roll.ownAnswer()
+		answer.Again = kind.Call.Again
 		l.roll.thenInThisBoot(func() {
 			l.sender.sendTo(holder, e.Boot, &savepb.Envelope{Kind: &savepb.Envelope_Answer{Answer: answer}})
 		})

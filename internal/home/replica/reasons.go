@@ -18,7 +18,9 @@ const (
 	Resigned   Reason = "it resigned"
 	LaterTerm  Reason = "a later term has begun"
 	RollCall   Reason = "this seat calls the roll again"
-	Reseated   Reason = "the seats have changed"
+	// ClockJumped makes a seat call the roll again.
+	ClockJumped Reason = "this host's clock jumped, as when it resumes from a snapshot"
+	Reseated    Reason = "the seats have changed"
 
 	NoQuorum     Reason = "it hears neither follower"
 	FollowerLost Reason = "a follower restarted without entries that it had acknowledged"

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/shardline/shardline/internal/home/marks"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/identity"
@@ -29,6 +30,8 @@ type Config struct {
 	KeepBytes int
 	Rand      *rand.Rand
 	Logger    raft.Logger
+	// Mark returns the bridge's own mark of the shard.
+	Mark func() marks.Mark
 }
 
 // Saved is what the disk held at the start.
@@ -52,6 +55,8 @@ type Output struct {
 	// Transfers are to be streamed, each reported by TransferEnded. Cancelled then has the IDs of those to break off.
 	Transfers []Transfer
 	Cancelled []uint64
+	// Inquiries are each reported by InquiryEnded.
+	Inquiries []Inquiry
 	// Losses are for the operator's log.
 	Losses []Loss
 }
@@ -118,6 +123,8 @@ type Replica struct {
 	reseat    reseater
 	learner   learner
 	transfers transfers
+	poll      poll
+	cold      coldStart
 }
 
 // New starts a seat, which is suspect until its roll call clears it.
@@ -125,6 +132,7 @@ func New(config Config, layout Layout, saved Saved) *Replica {
 	r := &Replica{config: config}
 	r.connectParts()
 	r.copies.setAside = saved.SetAside
+	r.clock.unpolled = true
 	r.disk.load(saved)
 	r.members.load(config.Self, saved)
 	r.disk.mostBytes = patience * config.KeepBytes
@@ -154,8 +162,10 @@ func (r *Replica) connectParts() {
 	r.roll = rollCall{
 		config: &r.config, clock: &r.clock, pace: &r.pace, disk: &r.disk, peers: &r.peers,
 		raft: &r.raft, members: &r.members, copies: &r.copies, evidence: &r.evidence, reads: &r.reads,
-		sender: &r.sender, vote: &r.vote, drain: r.drain,
+		sender: &r.sender, vote: &r.vote, cold: &r.cold, drain: r.drain,
 	}
+	r.poll = poll{pace: &r.pace, members: &r.members, out: &r.out}
+	r.cold = coldStart{config: &r.config, clock: &r.clock, members: &r.members, poll: &r.poll, roll: &r.roll}
 	r.members = membership{disk: &r.disk}
 	r.reseat = reseater{
 		clock: &r.clock, pace: &r.pace, disk: &r.disk, peers: &r.peers, raft: &r.raft, members: &r.members,
@@ -175,7 +185,11 @@ func (r *Replica) connectParts() {
 
 // SetTime tells the time, before each round of events. Elapsed comes from a monotonic clock.
 func (r *Replica) SetTime(elapsed time.Duration, wall time.Time) {
-	r.clock.advance(elapsed, chain.StampAt(wall), r.Leads())
+	stamp := chain.StampAt(wall)
+	if r.clock.jumps(elapsed, stamp) {
+		r.restartAfterJump(elapsed, stamp)
+	}
+	r.clock.advance(elapsed, stamp, r.Leads())
 	r.learnTimeFromLog()
 }
 
@@ -199,6 +213,7 @@ func (r *Replica) Tick() {
 		return
 	}
 	r.roll.tick()
+	r.cold.tick()
 	r.learner.apply()
 	r.enquire()
 	r.reseat.act()
@@ -214,11 +229,14 @@ func (r *Replica) Tick() {
 // Take returns the work that the events so far have caused.
 func (r *Replica) Take() Output {
 	r.drain()
-	r.reads.ask()
+	if !r.withholdsReads() {
+		r.reads.ask()
+	}
 	r.drain()
 	r.adoptCommitted()
 	r.drain()
 	r.transfers.cancelStale()
+	r.pollClocks()
 	out := r.out
 	r.out = Output{}
 	return out

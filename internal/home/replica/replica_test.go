@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/home/marks"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/identity"
@@ -41,7 +42,7 @@ func FuzzReceive(f *testing.F) {
 			return
 		}
 		layout := Layout{Version: 1, Keys: [3]identity.Key{{1}, {2}, {3}}, Survivor: Nobody}
-		r := New(Config{Self: layout.Keys[0], Rand: rand.New(rand.NewPCG(1, 2))}, layout, Saved{Hard: new(savepb.Hard), Progress: new(savepb.Progress)})
+		r := New(Config{Self: layout.Keys[0], Mark: func() marks.Mark { return marks.Mark{} }, Rand: rand.New(rand.NewPCG(1, 2))}, layout, Saved{Hard: new(savepb.Hard), Progress: new(savepb.Progress)})
 		e.Assignment, e.ToBoot = r.members.assignment, r.roll.boot
 		for range 3 {
 			for range r.Take().Writes {

@@ -1,6 +1,9 @@
 package replica
 
 import (
+	"cmp"
+	"strings"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 
@@ -49,6 +52,7 @@ type rollCall struct {
 	reads    *reads
 	sender   *sender
 	vote     *election
+	cold     *coldStart
 	drain    func()
 
 	attempt
@@ -86,16 +90,15 @@ func (rc *rollCall) suspend(waiting string) {
 }
 
 func (rc *rollCall) begin() {
-	rc.suspend(WaitingForAnswers)
+	rc.suspend(rc.waitingForHolders())
 	rc.boot = rc.config.nonce()
 	for seat := range rc.peers.of {
 		rc.peers.of[seat] = peer{nonce: rc.config.nonce()}
 	}
+	rc.cold.reset()
 	if !rc.members.seated() {
 		rc.waiting = WaitingForSeat
 		return
-	} else if rc.members.record.Vacancy() != Nobody {
-		rc.waiting = WaitingForPartner
 	}
 	rc.thenInThisBoot(func() {
 		rc.calling = true
@@ -133,7 +136,7 @@ func (r *Replica) HeldUp(from identity.Key) {
 func (rc *rollCall) call(seat int) {
 	if rc.calling && rc.answers[seat] == nil {
 		own := rc.ownAnswer()
-		call := &savepb.Call{LastTerm: own.LastTerm, LastIndex: own.LastIndex, Echo: rc.echoes[seat]}
+		call := &savepb.Call{LastTerm: own.LastTerm, LastIndex: own.LastIndex, Echo: rc.echoes[seat], Again: rc.again()}
 		rc.sender.send(seat, 0, &savepb.Envelope{SeatRecord: rc.members.record.Encode(), Kind: &savepb.Envelope_Call{Call: call}})
 	}
 }
@@ -141,6 +144,7 @@ func (rc *rollCall) call(seat int) {
 // ownAnswer is true of the disk once the writes so far are done.
 func (rc *rollCall) ownAnswer() *savepb.Answer {
 	answer := &savepb.Answer{Invited: rc.members.invited(), Damaged: rc.copies.setAside}
+	answer.Cleared, answer.Mark = rc.cleared, rc.config.Mark().Encode()
 	witnessed := rc.evidence.witnessed.in(rc.members.layout.Epoch)
 	answer.WitnessedTerm, answer.Witnessed = witnessed.Term, witnessed.Index
 	if rc.disk.hard.Epoch != rc.members.layout.Epoch {
@@ -170,6 +174,7 @@ func (rc *rollCall) answerCall(from int, boot uint64, call *savepb.Call) {
 	}
 	rc.drain()
 	answer, assignment := rc.ownAnswer(), rc.members.assignment
+	answer.Again = call.Again
 	rc.thenInThisBoot(func() {
 		if rc.members.assignment == assignment && p.boot == boot {
 			rc.sender.send(from, boot, &savepb.Envelope{Kind: &savepb.Envelope_Answer{Answer: answer}})
@@ -191,7 +196,7 @@ func (rc *rollCall) countsOnMore(caller int, call *savepb.Call) (lacks bool) {
 
 func (rc *rollCall) takeAnswer(from int, boot uint64, answer *savepb.Answer) {
 	p := &rc.peers.of[from]
-	if !rc.calling {
+	if !rc.calling || answer.Again != rc.again() {
 		return
 	}
 	if p.boot != 0 && p.boot != boot {
@@ -213,6 +218,24 @@ func (rc *rollCall) forgetAnswers() {
 	}
 }
 
+// again reports whether only answers to a cold start's second round count.
+func (rc *rollCall) again() bool { return rc.cold.phase == secondRound }
+
+func (rc *rollCall) callAgain() {
+	rc.forgetAnswers()
+	if strings.HasPrefix(rc.waiting, WaitingForOutsiders) {
+		rc.waiting = rc.waitingForHolders()
+	}
+	rc.tick()
+}
+
+func (rc *rollCall) waitingForHolders() string {
+	if rc.members.record.Vacancy() != Nobody {
+		return WaitingForPartner
+	}
+	return WaitingForAnswers
+}
+
 // conclude ends the roll call once every other holder and every invited bridge has answered, if their answers allow it.
 func (rc *rollCall) conclude() {
 	for _, seat := range rc.peers.others() {
@@ -226,13 +249,15 @@ func (rc *rollCall) conclude() {
 	}
 	rc.answers[rc.peers.self] = rc.ownAnswer()
 	tally := rc.tally()
-	obstacle := rc.obstacle(tally)
+	coldObstacle := rc.cold.review(&tally)
+	obstacle := cmp.Or(rc.obstacle(tally), coldObstacle)
 	if obstacle == "" {
 		obstacle = rc.awaitedBeforeFounding(tally)
 	}
 	if obstacle != "" {
 		rc.forgetAnswers()
 		rc.waiting = obstacle
+		rc.cold.advance()
 		return
 	}
 	if record := rc.members.record; record.provisional() {

@@ -7,6 +7,8 @@ type tally struct {
 	term uint64
 	// floor covers the others' logs, and the seat record.
 	floor Position
+	// best is the latest of the holders' logs, this seat's own among them.
+	best Position
 	// blank is set if no seat has a log of this epoch.
 	blank    bool
 	founding bool
@@ -25,14 +27,13 @@ func (rc *rollCall) tally() tally {
 	record := rc.members.record
 	t := tally{term: record.Entry.Term, floor: record.Entry}
 	var everywhere uint64
-	var best Position
 	for seat, answer := range rc.answers {
 		if answer == nil {
 			continue
 		}
 		t.term, t.founding = max(t.term, answer.Term), t.founding || answer.Founding
 		everywhere, t.damaged = max(everywhere, answer.Everywhere), t.damaged || answer.Damaged
-		best = later(best, logEnd(answer))
+		t.best = later(t.best, logEnd(answer))
 		if seat != rc.peers.self {
 			t.floor, t.outdated = later(t.floor, logEnd(answer)), t.outdated || answer.Outdated
 		}
@@ -40,13 +41,13 @@ func (rc *rollCall) tally() tally {
 	for _, g := range rc.guests {
 		t.term, t.floor = max(t.term, g.answer.Term), later(t.floor, logEnd(g.answer))
 	}
-	t.blank, t.lost = best.Index == 0, best.compare(record.Entry) < 0
+	t.blank, t.lost = t.best.Index == 0, t.best.compare(record.Entry) < 0
 	for seat, answer := range rc.answers {
 		if answer == nil {
 			continue
 		}
 		// A deposed leader's log can be long enough, and have other entries.
-		t.lost = t.lost || best.Index < answer.Witnessed || best.Term < answer.WitnessedTerm
+		t.lost = t.lost || t.best.Index < answer.Witnessed || t.best.Term < answer.WitnessedTerm
 		if answer.ClearedAt == 0 {
 			t.newcomers++
 		}

@@ -102,7 +102,8 @@ func (r *Replica) step(from int, e *savepb.Envelope, m *raftpb.Message) {
 	// A seat that applies more slowly than it logs must not grow without end. The leader sends again.
 	swamped := len(m.Entries) > 0 && m.GetType() == raftpb.MsgApp && len(r.disk.applying) > 0 &&
 		r.disk.log.bytes > r.disk.mostBytes
-	if swamped || r.late.ignores(from, m.GetTerm()) || !r.vote.mayStep(from, m) {
+	tooEarly := m.GetType() == raftpb.MsgReadIndex && r.withholdsReads()
+	if swamped || tooEarly || r.late.ignores(from, m.GetTerm()) || !r.vote.mayStep(from, m) {
 		return
 	}
 	if after := r.vote.step(m); seatOf(after.Lead) == from && m.GetTerm() == after.GetTerm() {

@@ -207,8 +207,8 @@ func TestAGuessedStartGoesBackPastWhatTheLastTermMayNotHaveCommitted(t *testing.
 	}
 }
 
-// These are expected to fail: see journal/bugs/K6.md.
-func TestAReaderWhosePlaceNamesNoLostMessageOfTheShardIsResetToo(t *testing.T) {
+// Each of these places can also be a sound reader's after a power cut. See journal/bugs/K6.md.
+func TestAPlaceThatNamesNoLostMessageOfTheShardIsNotReset(t *testing.T) {
 	s := rolledBack(t, vfs.NewMem())
 	for name, id := range map[string]chain.ID{
 		"after a time": chain.NewID(stampOf(4), 0, 0, 0),
@@ -216,10 +216,9 @@ func TestAReaderWhosePlaceNamesNoLostMessageOfTheShardIsResetToo(t *testing.T) {
 		"after a lost ID, with clocks that went back": chain.NewID(stampOf(5)+9, 7, 0, 5),
 	} {
 		t.Run(name, func(t *testing.T) {
-			if got := s.locate(t, after(id)); !strings.HasPrefix(got, "reset") {
-				t.Skipf("expected to fail (K6): it goes on after #%s", got)
+			if got := s.locate(t, after(id)); strings.HasPrefix(got, "reset") {
+				t.Errorf("it got a %s", got)
 			}
-			t.Error("it is reset, so this is no longer a known issue")
 		})
 	}
 }

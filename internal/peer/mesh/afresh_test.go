@@ -78,18 +78,18 @@ func TestOnlyTheBridgeBringsWhatIsFromBeforeItStarted(t *testing.T) {
 	}
 }
 
-// This is expected to fail: see journal/bugs/K7.md.
-func TestNoRelayBringsWhatIsFromBeforeAJoinAtABridgeThatKeptRunning(t *testing.T) {
+// Refusing it would make delivery late at every failover. See journal/bugs/K7.md for the price.
+func TestARelayBringsWhatWasInFlightAtAJoin(t *testing.T) {
 	const joined = time.Minute
 	r := newRig()
 	r.Checker = trusting{}
 	r.FromBridge(joined, wire.Wrap(&wire.Beat{}))
 	r.SetBridge(joined, r.bridge+100, r.shard)
 	window, _ := r.Window("club")
-	if r.FromNeighbour(joined, parent, wire.Wrap(twoSavedAt(t, joined-time.Second).Frame("club", nil))); window.Head.Seq == 2 {
-		t.Skip("expected to fail (K7): the run was taken, though a rollback may have lost it")
+	r.FromNeighbour(joined, parent, wire.Wrap(twoSavedAt(t, joined-time.Second).Frame("club", nil)))
+	if window.Head.Seq != 2 {
+		t.Errorf("the window is at %+v", window.Head)
 	}
-	t.Error("it was not taken, so this is no longer a known issue")
 }
 
 func TestTheBridgeIsShownAHeadThatARelayBroughtFromJustBeforeAJoin(t *testing.T) {

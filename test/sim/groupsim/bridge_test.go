@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/home/apply"
+	"github.com/shardline/shardline/internal/home/marks"
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/identity"
@@ -23,7 +24,11 @@ type bridge struct {
 	key    identity.Key
 	layout replica.Layout
 	disk   *seat.Disk
-	skew   time.Duration
+	mark   marks.Mark
+	// skew is how far its wall clock is ahead, and unnoticed the time that its monotonic one has missed.
+	skew, unnoticed time.Duration
+	// slowAnswers is added to each inquiry.
+	slowAnswers time.Duration
 	// slowness is added to each sync, and slowReads to each apply.
 	slowness, slowReads time.Duration
 	process             *process
@@ -177,7 +182,9 @@ func (b *bridge) read(done func()) {
 }
 
 // Clocks and the methods below make a bridge a seat.Machine.
-func (b *bridge) Clocks() (time.Duration, time.Time) { return b.now, b.trueTime().Add(b.skew) }
+func (b *bridge) Clocks() (time.Duration, time.Time) {
+	return b.now - b.unnoticed, b.trueTime().Add(b.skew)
+}
 
 func (b *bridge) TimeFor(job seat.Job) time.Duration {
 	switch job {

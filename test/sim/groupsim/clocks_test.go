@@ -14,7 +14,7 @@ func (w *world) wantStampWithin(limit time.Duration) {
 }
 
 func TestALeadersClockThatIsOffByUnderASecondDoesNotMoveGroupTime(t *testing.T) {
-	script(t, fair, func(w *world, a, _, c *bridge) {
+	scriptOnThreeBridges(t, func(w *world, a, _, c *bridge) {
 		for _, a.skew = range []time.Duration{-900 * ms, 0, 900 * ms, 0} {
 			w.run(3 * time.Second)
 			w.wantStampWithin(50 * ms)
@@ -27,7 +27,7 @@ func TestALeadersClockThatIsOffByUnderASecondDoesNotMoveGroupTime(t *testing.T) 
 }
 
 func TestClocksThatAllDisagreeAfterAnOutageGiveTheMiddleTime(t *testing.T) {
-	script(t, fair, func(w *world, a, b, c *bridge) {
+	scriptOnThreeBridges(t, func(w *world, a, b, c *bridge) {
 		w.save()
 		for _, seat := range w.seated() {
 			seat.crash()

@@ -15,10 +15,10 @@ func (b *bridge) keepFolder() (putBack func()) {
 	return func() { b.rollBack(image) }
 }
 
-// keepMachine is keepFolder for the whole disk, with the witness.
+// keepMachine is keepFolder for the whole disk, with the witness and the mark.
 func (b *bridge) keepMachine() (putBack func()) {
-	folder, witnessed := b.keepFolder(), b.disk.Witnessed
-	return func() { folder(); b.disk.Witnessed = witnessed }
+	folder, witnessed, mark := b.keepFolder(), b.disk.Witnessed, b.mark
+	return func() { folder(); b.disk.Witnessed, b.mark = witnessed, mark }
 }
 
 // wantOperator starts the seats, demands that they stall and say why, and then forces the shard.

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/home/marks"
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/test/sim/seat"
 )
@@ -103,6 +104,7 @@ func randomRun(seed uint64, extras ...func(*storm)) (*world, string) {
 			w.afterWrite = s.forgetWrite
 		}
 		s.every(pick(w, 30*ms, 300*ms), s.post)
+		s.every(400*ms, s.spreadMarks)
 		s.every(100*ms, func() { pick(w, w.bridges[:]...).read(func() {}); pick(w, w.seated()...).read(func() {}) })
 		s.every(pick(w, 500*ms, 2*time.Second), func() { pick(w, faults...)() })
 		if seed%2 == 0 {
@@ -224,6 +226,7 @@ func (s *storm) mayDamage(b *bridge) bool {
 func (s *storm) rollBack() {
 	if b := s.victim(); s.mayDamage(b) {
 		last := len(b.disk.Images) - 1
+		b.mark = pick(s.world, b.mark, marks.Mark{})
 		b.rollBack(pick(s.world, 0, s.rand.IntN(last+1), max(last-s.rand.IntN(8), 0)))
 		s.after(s.outage(), b.start)
 	}

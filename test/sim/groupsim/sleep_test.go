@@ -7,6 +7,15 @@ import (
 
 const night = 8 * time.Hour
 
+// scriptOnThreeBridges leaves the seats no other clocks to ask.
+func scriptOnThreeBridges(t *testing.T, scene func(w *world, a, b, c *bridge)) {
+	t.Helper()
+	script(t, fair, func(w *world, a, b, c *bridge) {
+		w.remove(w.outsiders()...)
+		scene(w, a, b, c)
+	})
+}
+
 // wantTime confirms a read on each seat and saves a message, all at the true time.
 func (w *world) wantTime() {
 	for _, b := range w.seated() {
@@ -39,7 +48,7 @@ func TestHostsThatHaveSleptTogetherWakeWithTheRightTime(t *testing.T) {
 		"one a year fast": {365 * 24 * time.Hour, 0, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
-			script(t, fair, func(w *world, a, _, _ *bridge) {
+			scriptOnThreeBridges(t, func(w *world, a, _, _ *bridge) {
 				w.skipped = night
 				for i, b := range w.seated() {
 					b.skew = errors[i]
@@ -56,7 +65,7 @@ func TestHostsThatHaveSleptTogetherWakeWithTheRightTime(t *testing.T) {
 }
 
 func TestASleepExcusesNoLongerStep(t *testing.T) {
-	script(t, fair, func(w *world, _, _, _ *bridge) {
+	scriptOnThreeBridges(t, func(w *world, _, _, _ *bridge) {
 		w.skipped = night
 		for _, b := range w.seated() {
 			b.skew = night
@@ -69,7 +78,7 @@ func TestASleepExcusesNoLongerStep(t *testing.T) {
 
 func TestTwoClocksThatAreBrieflyAheadAtAStartLeaveNoTimeAhead(t *testing.T) {
 	for right := range 3 {
-		script(t, fair, func(w *world, a, b, c *bridge) {
+		scriptOnThreeBridges(t, func(w *world, a, b, c *bridge) {
 			skews := []time.Duration{night, night, night}
 			skews[right] = 0
 			w.restartWith(skews...)
@@ -87,7 +96,7 @@ func TestTwoClocksThatAreBrieflyAheadAtAStartLeaveNoTimeAhead(t *testing.T) {
 
 // The seats see the same as when two clocks are ahead.
 func TestAClockThatHasMissedAnOutageCostsOnlyTime(t *testing.T) {
-	script(t, fair, func(w *world, _, _, _ *bridge) {
+	scriptOnThreeBridges(t, func(w *world, _, _, _ *bridge) {
 		w.skipped = night
 		w.restartWith(0, 0, -night)
 		w.wantTime()
@@ -95,7 +104,7 @@ func TestAClockThatHasMissedAnOutageCostsOnlyTime(t *testing.T) {
 }
 
 func TestAClockThatIsBehindTheLogAtAStartCostsNothing(t *testing.T) {
-	script(t, fair, func(w *world, _, _, _ *bridge) {
+	scriptOnThreeBridges(t, func(w *world, _, _, _ *bridge) {
 		w.skipped = night
 		w.restartWith(0, 0, -2*night)
 		w.must(time.Second, "the leader to take sends", func() bool { return w.leader() != nil })

@@ -9,6 +9,7 @@ import (
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/test/sim/agenda"
 	"github.com/shardline/shardline/test/sim/seat"
 )
@@ -50,6 +51,7 @@ type world struct {
 	// afterWrite, if set, runs when a bridge has acted on a finished write.
 	afterWrite func(b *bridge, before, after seat.Image)
 	snapshots  int
+	inquiries  int
 	lastOffer  *savepb.Envelope
 	story      []string
 	checker
@@ -61,6 +63,7 @@ func newWorld(seed uint64, conditions weather) *world {
 	w.layout = replica.Layout{Version: 1, Survivor: replica.Nobody}
 	for i := range w.bridges {
 		w.bridges[i] = &bridge{world: w, number: i, key: identity.Key{byte(i + 1)}, disk: &seat.Disk{Images: []seat.Image{seat.Image{}.Emptied()}}}
+		w.layout.Bridges = append(w.layout.Bridges, netmap.Bridge{Name: w.bridges[i].String(), Key: w.bridges[i].key})
 	}
 	for seat := range w.layout.Keys {
 		w.layout.Keys[seat], w.bridges[seat].suspect, w.bridges[seat].damaged = w.bridges[seat].key, true, true

@@ -12,11 +12,15 @@ import (
 
 	"github.com/shardline/shardline/internal/home/admit"
 	"github.com/shardline/shardline/internal/home/apply"
+	"github.com/shardline/shardline/internal/home/marks"
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
+
+// dialTime is when an inquiry is given up.
+const dialTime = 3 * time.Second
 
 var silent = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
 
@@ -44,6 +48,9 @@ type Machine interface {
 	// Transmit sends an envelope. Offer takes a while, passes what Snapshot then returns to Install, and calls EndTransfer.
 	Transmit(replica.Message)
 	Offer(replica.Transfer)
+	// Inquire passes an answer to InquiryEnded, if one comes. Mark is the bridge's own.
+	Inquire(replica.Inquiry)
+	Mark() marks.Mark
 	// The rest tell what has been done to the disk. Written follows a sync.
 	Applied(replica.Apply, *apply.Changes)
 	Rebuilt(rebuild *replica.Rebuild, before, after Image)
@@ -90,7 +97,7 @@ func (l deskLog) SetBudget(bytes int) { l.Replica.SetBudget(max(bytes, l.process
 
 // New returns a process, which needs SetLimits. The machine then calls StartTicking.
 func New(machine Machine, shard uint32, disk *Disk, config replica.Config, layout replica.Layout) *Process {
-	config.Logger = silent
+	config.Logger, config.Mark = silent, machine.Mark
 	p := &Process{Core: replica.New(config, layout, disk.saved()), machine: machine, shard: shard, disk: disk}
 	p.Sending = map[uint64]bool{}
 	p.started, _ = machine.Clocks()
@@ -149,6 +156,10 @@ func (p *Process) Turn(event func()) []replica.Loss {
 	}
 	for _, id := range out.Cancelled {
 		delete(p.Sending, id)
+	}
+	for _, inquiry := range out.Inquiries {
+		p.machine.Inquire(inquiry)
+		p.machine.Soon(dialTime, func() { p.Core.InquiryEnded(inquiry, nil) })
 	}
 	for _, reply := range p.Desk.Replies() {
 		reply.Done(reply.Ack)

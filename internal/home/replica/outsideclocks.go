@@ -1,0 +1,87 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/identity"
+)
+
+// The seats' clocks can be wrong alike. So before they move a shard's time by a step, its leader polls the other
+// bridges, and goes by the median of all. While the seats agree with the time so far, nobody is asked.
+
+const (
+	// clockPollTicks lie between the polls for as long as the seats' clocks are in question.
+	clockPollTicks = 100
+	// outsiderSampleAge outlasts two polls that fail.
+	outsiderSampleAge = 35 * time.Second
+)
+
+// outsideClocks is the part of a clock that holds the other bridges'.
+type outsideClocks struct {
+	outsiders map[identity.Key]sample
+	// unpolled is set from the start until the outsiders have had their say, and questioned while a leader needs that.
+	unpolled, questioned bool
+	// pollAt is the tick of the next poll.
+	pollAt int
+}
+
+func (c *clock) sampleOutsider(bridge identity.Key, wall chain.Stamp) {
+	if c.outsiders == nil {
+		c.outsiders = map[identity.Key]sample{}
+	}
+	c.outsiders[bridge] = sample{wall: wall, at: c.elapsed}
+}
+
+// overrule takes the seats' wall clocks and what they agree on, if anything. It returns the median of all bridges' if that differs.
+func (c *clock) overrule(walls []chain.Stamp, agreed chain.Stamp, vouched bool) (chain.Stamp, bool) {
+	c.questioned = !c.running || vouched && !agree(agreed, c.trusted)
+	if !c.questioned {
+		c.outsiders, c.pollAt = nil, 0
+		return agreed, vouched
+	}
+	all := slices.Clone(walls)
+	for _, s := range c.outsiders {
+		if age := c.elapsed - s.at; age <= outsiderSampleAge || !c.running {
+			all = append(all, s.wall+span(age))
+		}
+	}
+	if len(all) == len(walls) {
+		return agreed, vouched
+	}
+	if median := c.median(all); !vouched || !agree(median, agreed) {
+		return median, true
+	}
+	return agreed, true
+}
+
+// median settles a tie by the time so far. At a start it takes the earlier, which can be made up, unless that is far behind the log.
+func (c *clock) median(walls []chain.Stamp) chain.Stamp {
+	slices.Sort(walls)
+	early, late := walls[(len(walls)-1)/2], walls[len(walls)/2]
+	if c.running && c.trusted > early+(late-early)/2 || !c.running && early+span(startWait) < c.now {
+		return late
+	}
+	return early
+}
+
+// awaitsOutsiders holds back a first time that is far from the log's, and that only the seats vouch for.
+func (c *clock) awaitsOutsiders() bool {
+	return c.unpolled && !c.running && max(c.trusted, c.now)-min(c.trusted, c.now) > span(startWait)
+}
+
+// withholdsReads reports whether this leader must confirm no read yet, since grants are judged by the time in the answer.
+func (r *Replica) withholdsReads() bool { return r.clock.awaitsOutsiders() && r.Leads() }
+
+func (r *Replica) pollClocks() {
+	c := &r.clock
+	if !c.questioned || !r.Leads() {
+		return
+	}
+	if r.pace.ticks >= c.pollAt {
+		c.pollAt = r.pace.ticks + clockPollTicks
+		r.poll.begin()
+	}
+	c.unpolled = c.unpolled && !r.poll.triedAll() && r.poll.age() <= stragglerTicks
+}

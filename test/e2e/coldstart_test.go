@@ -1,0 +1,133 @@
+package e2e
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/cli/localnet"
+	"github.com/shardline/shardline/internal/cli/operate"
+	"github.com/shardline/shardline/test/e2e/cluster"
+)
+
+const marksFile = "marks.1"
+
+// awaitMarks returns once every bridge that runs has the mark of all that a shard's seats have applied.
+func awaitMarks(t *testing.T, c *cluster.Cluster, shard uint32) (index uint64) {
+	t.Helper()
+	cluster.Eventually(t, func() error {
+		var status struct{ Bridges operate.Survey }
+		must(json.Unmarshal([]byte(c.Operate("status", "--json")), &status))
+		index = 0
+		for _, report := range status.Bridges {
+			if seat := report.Seat(shard); seat != nil {
+				index = max(index, seat.Applied)
+			}
+		}
+		for _, report := range status.Bridges {
+			if report.Status == nil {
+				continue
+			}
+			if mark := report.Status.Marks[shard]; mark.Index != index || mark.TermStart == 0 || mark.TermStart > index {
+				return fmt.Errorf("shard %d has applied %d entries, and %s has the mark %v", shard, index, report.Name, mark.Encode())
+			}
+		}
+		return nil
+	})
+	return index
+}
+
+func TestEveryBridgeKeepsEveryShardsMarkAndWritesNoneWhenIdle(t *testing.T) {
+	t.Parallel()
+	c, ledger := cluster.Up(t, cluster.Size{Shards: 2, Bridges: 4, Peers: 1}), cluster.NewLedger(t)
+	seatless := c.AddBridge("seatless")
+	for shard := range uint32(2) {
+		ledger.Post(c.Peers[0], localnet.ChannelIn(c.Map(), shard, "talk"))
+		index := awaitMarks(t, c, shard)
+		wantText(t, c.Operate("status"), fmt.Sprintf(" %d (term ", index))
+	}
+	writtenAt := func() time.Time { return cluster.Must(os.Stat(filepath.Join(seatless.Dir, marksFile))).ModTime() }
+	cluster.Eventually(t, func() error {
+		before := writtenAt()
+		time.Sleep(5 * c.Map().Limits.Tick())
+		if !writtenAt().Equal(before) {
+			return fmt.Errorf("%s writes its marks though nothing is saved", seatless.Name)
+		}
+		return nil
+	})
+}
+
+func TestThreeHostsThatGoBackWholeStallUntilTheyAreForced(t *testing.T) {
+	t.Parallel()
+	r := newRollback(t)
+	r.post("kept", func(string) int { return keptPosts })
+	// The next entry's sync stores that those are committed, so a force keeps their IDs.
+	awaitMarks(t, r.Cluster, 0)
+	cluster.Must(r.writer.Send(patient(t), localnet.ChannelIn(r.Map(), 0, "other"), nil))
+	awaitMarks(t, r.Cluster, 0)
+	r.snapshot(len(r.seats))
+	held := newCopy("reader")
+	r.subscribe(held, r.open(1, nil))
+	r.post("lost", func(string) int { return lostPosts })
+	r.await([]*localCopy{held})
+	elsewhere := cluster.Must(r.writer.Send(patient(t), localnet.ChannelIn(r.Map(), 1, "elsewhere"), nil)).ID
+	index := awaitMarks(t, r.Cluster, 0)
+
+	// One mark is enough, and it comes from a disk.
+	keeper := r.outsiders[0]
+	keeper.Terminate()
+	eachNode(slices.Concat(r.seats, r.outsiders[1:]), (*cluster.Node).Kill)
+	eachNode(r.outsiders[1:], r.forgetMarks)
+	r.putBack(len(r.seats))
+	eachNode(r.outsiders, (*cluster.Node).Launch)
+	eachNode(r.outsiders, (*cluster.Node).AwaitAnswer)
+	eachNode(r.seats, (*cluster.Node).Launch)
+	awaitFault(t, r.Cluster, fmt.Sprintf("its hosts have gone back to old copies: %s has seen the shard commit entry %d of", keeper.Name, index))
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	if heads, err := r.Peers[1].Client.Heads(ctx, r.channels[0]); err == nil {
+		t.Fatalf("the shard answers %+v", heads)
+	}
+
+	r.Operate("network", "force", "0", "--survivor", r.seats[0].Name, "--yes")
+	r.post("new", func(kind string) int { return newPosts[kind] })
+	r.await([]*localCopy{held}, keptPosts)
+	// Without the force, an ID that its own shard still has would get no reset.
+	if _, end := cluster.History(t, r.Peers[0], url.Values{"channel": r.channels[:1], "after": {elsewhere.String()}}); end.Reset == nil || end.Reset.Seq != keptPosts {
+		t.Errorf("a reader after another shard's ID has the reset %+v", end.Reset)
+	}
+}
+
+func TestAColdStartWaitsForHalfOfTheOtherBridgesAndSaysSo(t *testing.T) {
+	t.Parallel()
+	r := newRollback(t)
+	r.post("kept", func(string) int { return keptPosts })
+	eachNode(r.Bridges, (*cluster.Node).Kill)
+	eachNode(slices.Concat(r.seats, r.outsiders[:1]), (*cluster.Node).Launch)
+	awaitFault(t, r.Cluster, fmt.Sprintf("start 1 of %s, %s", r.outsiders[1].Name, r.outsiders[2].Name))
+	r.outsiders[1].Launch()
+	eachNode(r.seats, (*cluster.Node).AwaitReady)
+	r.post("new", func(string) int { return 1 })
+	if history, _ := cluster.History(t, r.Peers[0], url.Values{"channel": r.channels[:1]}); len(history) != keptPosts+1 {
+		t.Errorf("the shard has %d of %d messages", len(history), keptPosts+1)
+	}
+}
+
+// Nobody subscribes, so the bridges that were away have nothing but their marks.
+func TestABridgeThatMissedTheColdStartProvesTheRollbackByItsMark(t *testing.T) {
+	t.Parallel()
+	r := newRollback(t)
+	r.addForgetfulBridges()
+	r.post("kept", func(string) int { return keptPosts })
+	r.snapshot(len(r.seats))
+	r.post("lost", func(string) int { return lostPosts })
+	awaitMarks(t, r.Cluster, 0)
+	r.restore(len(r.seats))
+	awaitFault(t, r.Cluster, "has proof that shard 0 was rolled back")
+}

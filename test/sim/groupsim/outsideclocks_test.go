@@ -1,0 +1,101 @@
+package groupsim
+
+import (
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/shardline/shardline/internal/home/replica/savepb"
+)
+
+// wantTimeUnderEachLeader checks the time for longer than a leader takes to follow a step of a night.
+func (w *world) wantTimeUnderEachLeader() {
+	for range 2 {
+		for range 12 {
+			w.wantTime()
+			w.run(5 * time.Second)
+		}
+		w.cutPower(w.leader())
+	}
+	w.wantTime()
+}
+
+func TestTwoClocksThatStayAheadAfterAStartLeaveNoTimeAhead(t *testing.T) {
+	for right := range 3 {
+		script(t, fair, func(w *world, _, _, _ *bridge) {
+			// That leaves four, five or six bridges.
+			w.remove(w.bridges[4+right:]...)
+			skews := []time.Duration{night, night, night}
+			skews[right] = 0
+			w.restartWith(skews...)
+			w.wantTimeUnderEachLeader()
+		})
+	}
+}
+
+func TestTheOtherBridgesOverruleThreeSeatsThatAreWrongAlike(t *testing.T) {
+	for _, off := range []time.Duration{night, -night} {
+		script(t, fair, func(w *world, _, _, _ *bridge) {
+			// Three of six are a tie. Against clocks that are behind, what the seats have applied and synced settles it.
+			w.save()
+			w.run(time.Second)
+			w.skipped = time.Hour
+			w.restartWith(off, off, off)
+			w.wantTimeUnderEachLeader()
+		})
+	}
+}
+
+func TestTheOtherBridgesOverruleAStepOfTheSeatsClocks(t *testing.T) {
+	for _, off := range []time.Duration{night, -night} {
+		script(t, fair, func(w *world, a, b, c *bridge) {
+			a.skew, b.skew, c.skew = off, off, off
+			w.wantTimeUnderEachLeader()
+		})
+	}
+}
+
+// a is the last to be cleared, so its start is not cold, and it is then elected.
+func TestALeaderThatHasNotStartedColdAsksBeforeItsFirstLeap(t *testing.T) {
+	script(t, fair, func(w *world, a, b, c *bridge) {
+		for _, outsider := range w.outsiders() {
+			outsider.slowAnswers = time.Second
+			w.separate(a, outsider)
+		}
+		w.intercept = func(_, _ *bridge, e *savepb.Envelope) bool { return e.GetRaft() != nil }
+		a.skew, b.skew, c.skew = night, night, night
+		w.cutPower(a, b, c)
+		w.must(10*time.Second, "a to be cleared", func() bool { return a.status().Cleared })
+		w.reconnect()
+		w.separate(b, c)
+		w.intercept = func(from, _ *bridge, e *savepb.Envelope) bool { return from != a && isPreVote(e) }
+		w.must(10*time.Second, "a to lead", func() bool { return w.leader() == a })
+		w.wantTime()
+	})
+}
+
+func isPreVote(e *savepb.Envelope) bool {
+	var m raftpb.Message
+	check(proto.Unmarshal(e.GetRaft(), &m))
+	return m.GetType() == raftpb.MsgPreVote
+}
+
+func TestAMinorityOfWrongOutsidersMovesNoTime(t *testing.T) {
+	for _, off := range []time.Duration{night, -night} {
+		script(t, fair, func(w *world, _, _, _ *bridge) {
+			w.bridges[3].skew, w.bridges[4].skew, w.skipped = off, off, 2*night
+			w.restartWith(0, 0, 0)
+			w.wantTime()
+		})
+	}
+}
+
+func TestAStepOfAllBridgesClocksIsFollowed(t *testing.T) {
+	script(t, fair, func(w *world, _, _, _ *bridge) {
+		w.skipped = night
+		w.run(45 * time.Second)
+		w.wantTime()
+	})
+}
