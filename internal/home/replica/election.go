@@ -145,7 +145,8 @@ func (e *election) tickLeader() {
 // handOver passes the lead to a fitter seat that has kept up, or back to the first seat when
 // all three are there.
 func (e *election) handOver() {
-	if e.raft.node.BasicStatus().LeadTransferee != raft.None {
+	// An heir with another seat record would not hear that it is to stand.
+	if e.raft.node.BasicStatus().LeadTransferee != raft.None || len(e.members.pending) > 0 {
 		return
 	}
 	heir, best := Nobody, e.health.fitness()
@@ -156,7 +157,7 @@ func (e *election) handOver() {
 	}
 	e.raft.eachFollower(func(seat int, progress tracker.Progress) {
 		p := &e.peers.of[seat]
-		if !e.peers.inTouch(seat) || progress.State != tracker.StateReplicate || p.steady < 0 ||
+		if !e.peers.inTouch(seat) || progress.State != tracker.StateReplicate || p.steady < 0 || p.last.Assignment != e.members.assignment ||
 			progress.Match < e.committed || e.late.wouldLeadLate(seat) && !e.late.lastResort(seat) {
 			return
 		}
