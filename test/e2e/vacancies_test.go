@@ -34,13 +34,17 @@ func TestBesideADeadBridgeEachOtherCanRestart(t *testing.T) {
 	awaitVacated(t, c, dead)
 	wantText(t, c.Operate("status"), "(vacant)")
 	wantText(t, c.Operate("status"), "to be seated: "+dead.Name)
-	for _, restarted := range [][]*cluster.Node{c.Bridges[1:2], c.Bridges[2:], c.Bridges[1:]} {
+	for _, restarted := range [][]*cluster.Node{c.Bridges[1:2], c.Bridges[2:]} {
 		eachNode(restarted, (*cluster.Node).Kill)
 		eachNode(restarted, (*cluster.Node).Launch)
 		eachNode(restarted, (*cluster.Node).AwaitReady)
 		ledger.AwaitPosts(20)
 	}
 	c.Operate("revoke", "mallory")
+	// Both at once is a cold start, and only the vacated bridge could have a mark.
+	eachNode(c.Bridges[1:], (*cluster.Node).Kill)
+	eachNode(c.Bridges[1:], (*cluster.Node).Launch)
+	awaitFault(t, c, "start 1 of "+dead.Name)
 	dead.Start()
 	c.AwaitHealthy()
 	// The bridge that is back now has to count toward every quorum.
