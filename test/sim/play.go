@@ -160,9 +160,9 @@ func (b *bridge) hit(e trace.Event) {
 	case trace.OpStart:
 		for disk := range b.disks.All {
 			if image, copied := b.snapshot[disk]; e.Disk == trace.DiskOld && copied {
-				disk.Images = []seat.Image{image}
+				disk.Images, disk.Synced = []seat.Image{image}, 0
 			} else if e.Disk != trace.DiskKept {
-				disk.Images = []seat.Image{disk.Now().Emptied()}
+				disk.Images, disk.Synced = []seat.Image{disk.Now().Emptied()}, 0
 			}
 		}
 		b.start()
