@@ -14,7 +14,7 @@ The simulator runs the real code, but its random faults seldom line up so.
 | Every state, in `go test` | Two terms, two changes of seats, two rollbacks, not all together: 0.3 to 1.4 million states each | Seconds |
 | The shortest loss for each of 17 weakened rules | The least that each needs | Seconds |
 | Seeded random walks | Five bridges, four terms, six changes, four copies, four rollbacks | 4,000 in `go test`, and a million with `-deep` |
-| Every state, with `-deep` | Up to three terms, four changes or three rollbacks: up to 222 million states each | About half an hour on one core |
+| Every state, with `-deep` | Up to three terms, four changes or three rollbacks: up to 286 million states each | About half an hour on one core |
 
 An earlier model also had two rival designs, which lost and were left out of this one. Moves that are decided outside the log lose a message to one rollback in 12 steps.
 Witnesses that vote lose to one rollback in 12 steps, and are safe only with crash vectors, witnessed elections and roll calls of their own.
