@@ -37,9 +37,18 @@ class LocalCopy {
   }
 }
 
-/** Stops the hosts, copies their folders, maps and witnesses one way or the other, and starts them again. */
+/**
+ * Stops the hosts, copies their folders, maps and witnesses one way or the other, and starts them again.
+ * On the way back every bridge loses its marks, so that the rollback passes for a power cut.
+ */
 async function copyHosts(hosts: Node[], way: "to snapshots" | "back"): Promise<void> {
-  for (const { name } of hosts) await network.kill(name);
+  const stopped = way === "back" ? network.bridges : hosts;
+  for (const { name } of stopped) await network.kill(name);
+  for (const { name, dir } of stopped) {
+    for (const marks of [join(dir, "marks.1"), join(network.dir, "config", `${name}.map.marks.1`)]) {
+      await rm(marks, { force: true });
+    }
+  }
   for (const { name, dir } of hosts) {
     const map = join(network.dir, "config", `${name}.map`);
     for (const path of [dir, map, `${map}.witness`]) {
@@ -48,8 +57,8 @@ async function copyHosts(hosts: Node[], way: "to snapshots" | "back"): Promise<v
       await cp(from, to, { recursive: true });
     }
   }
-  for (const { name } of hosts) network.launch(name);
-  for (const { name } of hosts) await network.until(name, "readyz");
+  for (const { name } of stopped) network.launch(name);
+  for (const { name } of stopped) await network.until(name, "readyz");
 }
 
 test("whoever has seen messages that a rollback of three hosts lost is reset", async () => {

@@ -1,18 +1,20 @@
 package rig
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
 	"github.com/shardline/shardline/test/audit/record"
 )
 
-// In these scenarios whole hosts go back to snapshots, and nobody forces. The seats cannot tell, so the shards
-// give the lost messages' numbers to others. Every subscriber must get a reset, and then all that is new.
+// In these scenarios whole hosts go back to snapshots. If no bridge is left with a later mark, the shards give the lost
+// messages' numbers to others. Otherwise they must stall, and are forced. Every subscriber must get a reset, and then all that is new.
 
 func rollbacks(r *rig) {
 	r.rollBack("every host back to a snapshot", r.bridges, nil)
@@ -39,8 +41,11 @@ func rollbacksFed(r *rig) {
 // rollBack takes snapshots of some hosts as others go down, and later starts them all.
 func (r *rig) rollBack(what string, hosts, down []*node) {
 	all := slices.Concat(hosts, down)
-	forced := record.Window{Kind: record.Forced, SameEpoch: true}
-	if len(all) < len(r.bridges) {
+	marked := len(all) < len(r.bridges)
+	forced := record.Window{Kind: record.Forced, SameEpoch: !marked}
+	if marked {
+		// A force gives new IDs to what its survivor did not know to be committed.
+		forced.From = record.Now().Add(-time.Second)
 		forced.Channels = r.sharedBy(all...)
 	}
 	over, frozen := r.note(forced), r.note(record.Window{Kind: record.Stall})
@@ -64,7 +69,11 @@ func (r *rig) rollBack(what string, hosts, down []*node) {
 	r.rest(time.Second)
 	comeBack := r.sendAway(3 * outage)
 	r.rest(time.Second)
-	start(all...)
+	if marked {
+		r.startAndForce(all)
+	} else {
+		start(all...)
+	}
 	stalled()
 	over()
 	comeBack()
@@ -73,7 +82,25 @@ func (r *rig) rollBack(what string, hosts, down []*node) {
 	r.rest(outage)
 }
 
-// snapshot copies a frozen bridge's folder, map and witness, and returns the function that puts them back.
+// startAndForce starts hosts whose shard must stall on the other bridges' marks.
+func (r *rig) startAndForce(hosts []*node) {
+	command := r.forceShardsOf(hosts...)
+	for _, b := range hosts {
+		b.launch()
+		command = append(command, "--survivor", b.Name)
+	}
+	await("the shard to stall", func() error {
+		if status := r.operate("status"); !strings.Contains(status, "gone back") {
+			return errors.New(status)
+		}
+		return nil
+	})
+	awaitAnswers(hosts)
+	r.operate(command...)
+	awaitReady(hosts...)
+}
+
+// snapshot copies a frozen bridge's folder, map and notes, and returns the function that puts them back.
 func (r *rig) snapshot(b *node) (putBack func()) {
 	folder, files := b.keepCopy(), map[string][]byte{}
 	for _, path := range need(filepath.Glob(r.config(b.Name, ".map*"))) {

@@ -71,7 +71,7 @@ var Scenarios = []Scenario{
 	{Name: "all-emptied", About: "every disk emptied at once, then every host rebuilt, and forced only later", play: allEmptied},
 	{Name: "old-disks", About: "two disks and then all back to old copies at once, and forced only later", play: oldDisks},
 	{Name: "rollbacks", About: "whole hosts back to snapshots, witnesses included, and never forced", play: rollbacks, lurkerCount: 4, Phones: 4},
-	{Name: "rollbacks-fed", About: "the same for one shard, while the bridges that it feeds run on", play: rollbacksFed, lurkerCount: 4, Phones: 4},
+	{Name: "rollbacks-fed", About: "one shard's hosts back to snapshots, so that it stalls on the other bridges' marks, and is forced", play: rollbacksFed, lurkerCount: 4, Phones: 4},
 	{Name: "retention", About: "a short retention, with bridges away while the others prune", play: retention},
 	{Name: "strays", About: "shards forced while a bridge holds attempts of posts that the force undoes", play: strays, conditions: true, Phones: 2},
 	{Name: "doubts", About: "a backup and an old disk brought back, with posts in their logs that were turned away later", play: doubts, conditions: true, refuses: true},
