@@ -159,6 +159,7 @@ func TestAShardThatWasDownAdmitsNobodyWithoutTheBansThatItMissed(t *testing.T) {
 	}
 	each(0, stop)
 	each(1, restart)
+	answerColdStart(t, network, 1, network.Map.Shards[0].Seats[:2]...)
 	each(1, func(i int) {
 		testnet.Eventually(t, "the shard runs", func() bool { return network.Bridges[i].Status("").Feeds[1].Leader != "" })
 	})
@@ -229,6 +230,7 @@ func TestABridgeThatLostItsBansIsNotOneOfMost(t *testing.T) {
 	each(have, stop)
 	network.Restart(t, index(have[0]), func(config *bridge.Config) { config.Dir = t.TempDir() })
 	each(lack, restart)
+	answerColdStart(t, network, 1, have[2])
 	testnet.Eventually(t, "the shard runs", func() bool { return network.Bridges[index(lack[0])].Status("").Feeds[1].Leader != "" })
 	for range 10 {
 		if _, welcomed := sayHello(t, network, lack[0], "eve", issued); welcomed {
@@ -278,7 +280,27 @@ func loseAFailedRevocation(t *testing.T, seen uint64) (_ *testnet.Network, fello
 	for _, name := range fellows {
 		network.Restart(t, index(name))
 	}
+	answerColdStart(t, network, 0, m.Shards[1].Seats[:2]...)
 	return network, index(fellows[0]), issued
+}
+
+// answerColdStart gets a shard through its cold start without any ban reaching it. Some bridges that are down run
+// meanwhile on empty folders, and then have their own again.
+func answerColdStart(t *testing.T, network *testnet.Network, shard uint32, outsiders ...string) {
+	for i, b := range network.Map.Bridges {
+		if slices.Contains(outsiders, b.Name) {
+			var config *bridge.Config
+			var own string
+			network.Restart(t, i, func(c *bridge.Config) { config, own, c.Dir = c, c.Dir, t.TempDir() })
+			config.Dir = own
+			defer network.Bridges[i].Close()
+		}
+	}
+	for i, b := range network.Map.Bridges {
+		if network.Map.HasSeat(b.Name, shard) {
+			testnet.Eventually(t, "the cold start ends", func() bool { return network.Bridges[i].Status("").Feeds[shard].Source == b.Name })
+		}
+	}
 }
 
 func TestAFailedRevocationOutlastsALostDiskAmongFellowsThatMissedIt(t *testing.T) {
