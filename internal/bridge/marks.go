@@ -24,7 +24,7 @@ func (b *Bridge) keepMarks() {
 }
 
 // noteMark needs the hub's lock. It believes only the seat that feeds this bridge, since a false mark would stall the shard.
-func (b *Bridge) noteMark(from string, fresh *wire.Fresh) {
+func (b *Bridge) noteMark(now time.Duration, from string, fresh *wire.Fresh) {
 	m, shard := b.netmap.Load(), fresh.Shard
 	if shard >= uint32(len(m.Shards)) || fresh.Epoch != m.Shards[shard].Epoch || from != b.feeds.Source(shard) {
 		return
@@ -34,7 +34,13 @@ func (b *Bridge) noteMark(from string, fresh *wire.Fresh) {
 	if mark.Compare(before) > 0 && !sameTerm(mark, before) {
 		b.pastTerms.add(shard, before, mark)
 	}
-	if before.Contradicts(mark) {
+	if mark.Compare(before) > 0 {
+		b.markedAt[shard] = now
+	}
+	// A quorum check covers all that was committed before it began. This shows a rollback that has used a term again.
+	checked := time.Duration(fresh.Checked)
+	wentBack := mark.Epoch == before.Epoch && mark.Compare(before) < 0 && b.markedAt[shard] < checked && checked <= now
+	if wentBack || before.Contradicts(mark) {
 		b.hub.Go(func() { b.rollbacks.byMarks(m, shard, before) })
 	}
 }

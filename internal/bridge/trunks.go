@@ -95,7 +95,7 @@ func (b *Bridge) hearTrunk(t *feed.Trunk, frame *wire.Frame) (err error) {
 		b.feeds.Run(now, t.To, kind.Run, run)
 	case *wire.Frame_Fresh:
 		b.history.Observe(kind.Fresh.Shard, b.feeds.Fresh(now, t.To, kind.Fresh))
-		b.noteMark(t.To, kind.Fresh)
+		b.noteMark(now, t.To, kind.Fresh)
 		b.reviewStay(kind.Fresh.Shard)
 		if b.roster.Chased() {
 			b.history.Hurry()

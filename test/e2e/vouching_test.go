@@ -5,6 +5,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/shardline/shardline/test/e2e/cluster"
@@ -69,9 +70,10 @@ func TestTheCheckFailsFromProofOfARollbackUntilAForce(t *testing.T) {
 	awaitFault(t, r.Cluster, "has proof that shard 0 was rolled back")
 	eachNode(r.Bridges, (*cluster.Node).Kill)
 	eachNode(r.Bridges, (*cluster.Node).Launch)
-	eachNode(r.Bridges, (*cluster.Node).AwaitReady)
+	// This cold start stalls unless the shard has passed the marks by now.
+	eachNode(r.Bridges, (*cluster.Node).AwaitAnswer)
 	wantText(t, r.Operate("status"), "has proof that shard 0 was rolled back")
-	r.Operate("network", "force", "0", "--survivor", r.Leader(0).Name, "--yes")
+	r.Operate("network", "force", "0", "--survivor", strings.Join(r.Map().Shards[0].Seats[:], ","), "--yes")
 	r.AwaitHealthy()
 }
 
