@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -95,7 +96,7 @@ func TestThreeHostsThatGoBackWholeStallUntilTheyAreForced(t *testing.T) {
 		t.Fatalf("the shard answers %+v", heads)
 	}
 
-	r.Operate("network", "force", "0", "--survivor", r.seats[0].Name, "--yes")
+	r.Operate("network", "force", "0", "--survivor", strings.Join(r.Map().Shards[0].Seats[:], ","), "--yes")
 	r.post("new", func(kind string) int { return newPosts[kind] })
 	r.await([]*localCopy{held}, keptPosts)
 	// Without the force, an ID that its own shard still has would get no reset.
@@ -108,6 +109,8 @@ func TestAColdStartWaitsForHalfOfTheOtherBridgesAndSaysSo(t *testing.T) {
 	t.Parallel()
 	r := newRollback(t)
 	r.post("kept", func(string) int { return keptPosts })
+	// As in a power cut, no bridge has time to vacate another's seat.
+	eachNode(r.Bridges, (*cluster.Node).Pause)
 	eachNode(r.Bridges, (*cluster.Node).Kill)
 	eachNode(slices.Concat(r.seats, r.outsiders[:1]), (*cluster.Node).Launch)
 	awaitFault(t, r.Cluster, fmt.Sprintf("start 1 of %s, %s", r.outsiders[1].Name, r.outsiders[2].Name))
