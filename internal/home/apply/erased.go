@@ -29,15 +29,48 @@ func EraseSends(data []byte, chosen func(*wire.Content) (bool, error)) ([]byte, 
 		if erase, err := chosen(post); err != nil {
 			return nil, err
 		} else if erase {
-			post.Payload = chain.AppendErased(nil, chain.AppendRecord(nil, fieldsOf(post, chain.ID{})))
-			post.Salt = make([]byte, chain.SaltBytes)
-			batch.Sends[i], batch.Erased = savepb.Encode(post), append(batch.Erased, uint32(i))
+			eraseSend(&batch, i, post)
 		}
 	}
 	if len(batch.Erased) == before {
 		return nil, nil
 	}
 	return savepb.Encode(&batch), nil
+}
+
+func eraseSend(batch *savepb.Batch, i int, post *wire.Content) {
+	post.Payload = chain.AppendErased(nil, chain.AppendRecord(nil, fieldsOf(post, chain.ID{})))
+	post.Salt = make([]byte, chain.SaltBytes)
+	batch.Sends[i], batch.Erased = savepb.Encode(post), append(batch.Erased, uint32(i))
+}
+
+// IsBlank reports whether some bytes are all zeros, as a purge of damaged data leaves a salt and a payload.
+func IsBlank(parts ...[]byte) bool {
+	return !slices.ContainsFunc(parts, func(part []byte) bool {
+		return slices.ContainsFunc(part, func(b byte) bool { return b != 0 })
+	})
+}
+
+// Blanked has the names of the posts that such a purge has overwritten.
+type Blanked map[Name]bool
+
+// Restore takes each of a purged log's batches in turn, and has it save the same messages as before. A blanked post
+// becomes an erased one, which keeps its seq. A send behind one no longer asks for the salt that has gone.
+func (b Blanked) Restore(batch *savepb.Batch) {
+	for i, encoded := range batch.Sends {
+		send := new(wire.Content)
+		if send.UnmarshalVTUnsafe(slices.Clone(encoded)) != nil || !wellFormed(send) {
+			continue
+		}
+		if send.Behind != nil && b[Name{Channel: send.Channel, User: send.User, Key: send.Behind.Key}] {
+			send.Behind.Salt = make([]byte, chain.SaltBytes)
+			batch.Sends[i] = savepb.Encode(send)
+		}
+		b[NameOf(send)] = send.Kind == wire.Kind_KIND_POST && IsBlank(send.Salt, send.Payload)
+		if b[NameOf(send)] {
+			eraseSend(batch, i, send)
+		}
+	}
 }
 
 func fieldsOf(send *wire.Content, id chain.ID) chain.Fields {

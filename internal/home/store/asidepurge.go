@@ -4,11 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"math"
 	"slices"
-	"strconv"
 	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -22,6 +23,9 @@ import (
 // draftSuffix marks a file of a damaged-N folder that is being written again.
 const draftSuffix = ".purging"
 
+// sectorPatience is how long a sector must be unreadable before a purge, which replaces its file, gives it up.
+const sectorPatience = 2 * time.Minute
+
 // AsidePurge takes deleted and expired text out of the databases that have been set aside, and nothing else. It remembers
 // which times each file has text of, and reads one again only for a tombstone or a cutoff that reaches those.
 type AsidePurge struct {
@@ -30,12 +34,22 @@ type AsidePurge struct {
 	files map[string]stampsByShard
 	// seen is the place in each shard's set through which those files are purged.
 	seen map[uint32]Place
+	// badSince has the files that cannot be read whole.
+	badSince map[string]badSectors
+	patience time.Duration
+}
+
+type badSectors struct {
+	sectors []int
+	at      time.Time
 }
 
 type stampsByShard map[uint32]struct{ first, last chain.Stamp }
 
 // AsidePurge returns one for a single goroutine.
-func (s *Store) AsidePurge() *AsidePurge { return &AsidePurge{store: s} }
+func (s *Store) AsidePurge() *AsidePurge {
+	return &AsidePurge{store: s, badSince: map[string]badSectors{}, patience: sectorPatience}
+}
 
 // Shards returns those of which the last Run has left text.
 func (p *AsidePurge) Shards() map[uint32]bool {
@@ -103,53 +117,74 @@ func (p *AsidePurge) forgetReached(shard uint32, cutoff chain.Stamp) error {
 
 // purgeFile replaces a file and never writes into it, since a backup or the database may have a link to it.
 func (p *AsidePurge) purgeFile(path string, chooser *asideChooser) error {
-	data, err := readPastBadSectors(p.store.folder.fs, path)
+	folder := p.store.folder
+	data, unread, err := readPastBadSectors(folder.fs, path)
 	if err != nil {
+		delete(p.badSince, path)
+		return err
+	}
+	if err := p.awaitSectors(path, unread); err != nil {
 		return err
 	}
 	var changed bool
-	if number, err := strconv.ParseUint(strings.TrimSuffix(p.store.folder.fs.PathBase(path), ".log"), 10, 64); err == nil {
-		data, changed = blank.Log(data, uint32(number), chooser)
+	if number, isLog := logNumber(folder.fs.PathBase(path)); isLog {
+		changed = blank.Log(data, uint32(number), chooser)
 	} else {
 		changed = blank.Table(data, p.store.tables.MakeReaderOptions(), chooser)
 	}
 	if !changed {
 		return chooser.err
 	}
-	return errors.Join(chooser.err, p.store.folder.replaceFile(path, data))
+	return errors.Join(chooser.err, folder.replaceFile(path, data, unread))
 }
 
-// readPastBadSectors gives zeros for what the disk cannot read, and fails if that is most of the file: the disk may then come back.
-func readPastBadSectors(files vfs.FS, path string) ([]byte, error) {
+// awaitSectors fails until the same ones have been unreadable for long enough.
+func (p *AsidePurge) awaitSectors(path string, unread []int) error {
+	if len(unread) == 0 {
+		delete(p.badSince, path)
+		return nil
+	} else if !slices.Equal(p.badSince[path].sectors, unread) {
+		p.badSince[path] = badSectors{unread, time.Now()}
+	}
+	if time.Since(p.badSince[path].at) < p.patience {
+		return fmt.Errorf("%d sectors of %s cannot be read, and may come back", len(unread), path)
+	}
+	return nil
+}
+
+// readPastBadSectors gives zeros for the sectors that the disk cannot read, and their offsets. It fails if they are most
+// of the file: the disk may then come back.
+func readPastBadSectors(files vfs.FS, path string) (data []byte, unread []int, err error) {
 	const sectorBytes = 4 << 10
 	file, err := files.Open(path)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer file.Close()
 	info, err := file.Stat()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	data := make([]byte, info.Size())
+	data = make([]byte, info.Size())
 	if _, err = io.ReadFull(file, data); err == nil {
-		return data, nil
+		return data, nil, nil
 	}
-	unread := 0
+	unreadBytes := 0
 	for at := 0; at < len(data); at += sectorBytes {
 		sector := data[at:min(at+sectorBytes, len(data))]
 		if n, _ := file.ReadAt(sector, int64(at)); n < len(sector) {
 			clear(sector[n:])
-			unread += len(sector) - n
+			unread, unreadBytes = append(unread, at), unreadBytes+len(sector)-n
 		}
 	}
-	if unread > len(data)/2 {
-		return nil, err
+	if unreadBytes > len(data)/2 {
+		return nil, nil, err
 	}
-	return data, nil
+	return data, unread, nil
 }
 
-func (f *Folder) replaceFile(path string, data []byte) error {
+// replaceFile gives up the sectors that were unread only if they still are once the disk has shown that it works.
+func (f *Folder) replaceFile(path string, data []byte, unread []int) error {
 	if !f.HasReserve() {
 		return errNoRoom
 	}
@@ -159,7 +194,12 @@ func (f *Folder) replaceFile(path string, data []byte) error {
 		return err
 	}
 	_, err = file.Write(data)
-	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+	if err = errors.Join(err, file.Sync(), file.Close()); err == nil && len(unread) > 0 {
+		if _, still, _ := readPastBadSectors(f.fs, path); !slices.Equal(still, unread) {
+			err = fmt.Errorf("the unreadable sectors of %s have changed", path)
+		}
+	}
+	if err != nil {
 		return errors.Join(err, f.fs.Remove(draft))
 	}
 	return errors.Join(f.fs.Rename(draft, path), syncDir(f.fs, f.fs.PathDir(path)))

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/shardline/shardline/internal/home/apply"
+	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -78,9 +79,14 @@ func (s *Shard) eraseCovered(ctx context.Context, step stepper) error {
 }
 
 func (s *Shard) erasePage(batch *pebble.Batch, page []apply.Tombstone) error {
+	var progress savepb.Progress
+	if err := s.read(s.store.db, kindProgress, &progress); err != nil {
+		return err
+	}
 	for _, t := range slices.DeleteFunc(page, apply.Tombstone.IsErasure) {
 		retry, err := s.Find(t.Name())
-		if err == nil && retry != nil && retry.ID() != t.Message.ID() {
+		// Once retention has freed the key, the same text under it is a new post.
+		if err == nil && retry != nil && retry.ID() != t.Message.ID() && uint64(t.Stamp()) >= progress.Cutoff {
 			err = s.eraseIfCovered(batch, t, retry.ID())
 		}
 		if err = cmp.Or(err, s.eraseIfCovered(batch, t, t.Message.ID())); err != nil {
@@ -129,7 +135,10 @@ func (s *Shard) doomed(post *wire.Content, cutoff chain.Stamp) (bool, error) {
 		return true, nil
 	}
 	all, err := s.Tombstones(apply.NameOf(post))
-	return slices.ContainsFunc(all, func(t apply.Tombstone) bool { return t.Message.Held(post.Salt, post.Payload) }), err
+	return slices.ContainsFunc(all, func(t apply.Tombstone) bool {
+		// An attempt from well after the message may be a new post under a key that has expired. A retry gets its own tombstone.
+		return post.ExpiresMs <= t.Stamp().UnixMilli()+2*apply.MaxLifetime.Milliseconds() && t.Message.Held(post.Salt, post.Payload)
+	}), err
 }
 
 // expiredBefore returns the stamp before which a message may have been erased only because it had expired.

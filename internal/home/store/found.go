@@ -27,11 +27,25 @@ func (s survivor) Find(name apply.Name) (chain.Record, error) {
 	if record, err = s.shard.remembered(name); record == nil {
 		return nil, err
 	}
-	end, _ := (&View{Epoch: s.shard.epoch, Progress: s.shard.progress}).endOf(record.ID().Epoch())
-	if record.ID().Stamp() > min(end, chain.Stamp(s.shard.progress.Stamp)) {
-		return nil, nil
+	if givenUp, err := s.shard.hasGivenUp(name.Channel, record.ID()); !givenUp {
+		return nil, err
 	}
 	return record, nil
+}
+
+// hasGivenUp reports whether the copy has had an ID's time and seq, and has no other message there. A tombstone can be of
+// another history, and clients carry a deletion out by its seq.
+func (s *Shard) hasGivenUp(name string, id chain.ID) (bool, error) {
+	end, _ := (&View{Epoch: s.epoch, Progress: s.progress}).endOf(id.Epoch())
+	c, err := s.channel(s.store.db, name)
+	switch {
+	case err != nil || id.Stamp() > min(end, chain.Stamp(s.progress.Stamp)) || id.Seq() > c.head.ID.Seq():
+		return false, err
+	case id.Seq() <= c.gone.ID.Seq():
+		return id.Stamp() <= c.gone.ID.Stamp(), nil
+	}
+	record, _, err := s.recordAt(name, id.Seq())
+	return err == nil && record.Lost(), err
 }
 
 // remembered returns a deleted message as the set has it, or nil.

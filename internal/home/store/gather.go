@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"iter"
 	"slices"
 	"strconv"
 	"strings"
@@ -20,21 +21,29 @@ import (
 
 // readFile visits what is sound of a table or a write-ahead log. One that is mostly bad sectors has nothing.
 func (s *Store) readFile(path string, visit func(rawfile.Write) error) error {
-	data, err := readPastBadSectors(s.folder.fs, path)
+	data, _, err := readPastBadSectors(s.folder.fs, path)
 	if err != nil && !errors.Is(err, syscall.EIO) {
 		return err
 	}
-	writes := rawfile.Table(data, s.tables.MakeReaderOptions())
-	if name, isLog := strings.CutSuffix(s.folder.fs.PathBase(path), ".log"); isLog {
-		number, _ := strconv.ParseUint(name, 10, 64)
-		writes = rawfile.Log(data, number)
-	}
-	for w := range writes {
+	for w := range s.writesOf(path, data) {
 		if err := visit(w); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (s *Store) writesOf(path string, data []byte) iter.Seq[rawfile.Write] {
+	if number, isLog := logNumber(s.folder.fs.PathBase(path)); isLog {
+		return rawfile.Log(data, number)
+	}
+	return rawfile.Table(data, s.tables.MakeReaderOptions())
+}
+
+func logNumber(fileName string) (number uint64, isLog bool) {
+	digits, isLog := strings.CutSuffix(fileName, ".log")
+	number, _ = strconv.ParseUint(digits, 10, 64)
+	return number, isLog
 }
 
 // remains are the files of one folder of damaged data, and what a first pass has found there of one shard.

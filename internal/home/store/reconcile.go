@@ -18,8 +18,9 @@ type reconciliation struct {
 	channels map[string]*reconciled
 	holes    []Hole
 	// rehash has each channel's first seq whose hash does not follow from the one before.
-	rehash map[string]uint64
-	newest chain.ID
+	rehash  map[string]uint64
+	newest  chain.ID
+	blanked apply.Blanked
 }
 
 // reconciled is a channel as it was found, and how far its records have been followed.
@@ -30,7 +31,7 @@ type reconciled struct {
 }
 
 func (s *Shard) reconcile(ctx context.Context) (*reconciliation, error) {
-	r := &reconciliation{Shard: s, channels: map[string]*reconciled{}, rehash: map[string]uint64{}}
+	r := &reconciliation{Shard: s, channels: map[string]*reconciled{}, rehash: map[string]uint64{}, blanked: apply.Blanked{}}
 	return r, s.repair(func(batch *pebble.Batch) error {
 		r.batch = batch
 		err := s.eachChannel(s.store.db, func(name string, c channel) error {
@@ -65,9 +66,11 @@ func (r *reconciliation) take(key, value []byte) {
 		_ = r.batch.Delete(key, nil)
 		return
 	}
+	delete(r.blanked, apply.NameOfRecord(name, record))
 	if record.Extend(c.last.Hash) != mark.Hash {
 		r.rehash[name] = cmp.Or(r.rehash[name], seq)
 		if blanked(record) {
+			r.blanked[apply.NameOfRecord(name, record)] = true
 			put(r.batch, key, mark.Hash[:], chain.AppendErased(nil, record))
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
@@ -77,7 +76,7 @@ func (s *Shard) recoverIn(ctx context.Context, scratch *Shard, found *remains, e
 		return Losses{}, err
 	}
 	losses := Losses{Holes: r.holes}
-	if losses.Entries, err = scratch.recoverLog(r.newest, epoch); err != nil {
+	if losses.Entries, err = scratch.recoverLog(r.newest, r.blanked, epoch); err != nil {
 		return Losses{}, err
 	}
 	if err := scratch.rechain(ctx, r.holes, r.rehash); err != nil {
@@ -92,13 +91,13 @@ func (s *Shard) recoverIn(ctx context.Context, scratch *Shard, found *remains, e
 }
 
 // recoverLog makes the progress agree with the newest record, and keeps the entries that follow. It returns how many of those are missing.
-func (s *Shard) recoverLog(newest chain.ID, before uint32) (missing int, err error) {
+func (s *Shard) recoverLog(newest chain.ID, blanked apply.Blanked, before uint32) (missing int, err error) {
 	hard, progress := new(savepb.Hard), new(savepb.Progress)
 	gaps, err := s.readGaps(s.store.db)
 	if err = errors.Join(err, s.read(s.store.db, kindHard, hard), s.read(s.store.db, kindProgress, progress)); err != nil {
 		return 0, err
 	}
-	entries, err := s.unappliedRemains(progress, newest.Stamp())
+	entries, err := s.unappliedRemains(progress, newest.Stamp(), blanked)
 	if err != nil {
 		return 0, err
 	}
@@ -130,7 +129,7 @@ func (s *Shard) recoverLog(newest chain.ID, before uint32) (missing int, err err
 }
 
 // unappliedRemains moves a progress that is lost or old past the entries that a record's stamp shows to be applied, and returns the rest.
-func (s *Shard) unappliedRemains(progress *savepb.Progress, newest chain.Stamp) (entries []*raftpb.Entry, err error) {
+func (s *Shard) unappliedRemains(progress *savepb.Progress, newest chain.Stamp, blanked apply.Blanked) (entries []*raftpb.Entry, err error) {
 	outdated := progress.Stamp < uint64(newest)
 	err = s.store.scan(s.store.db, s.logKey(max(progress.Index, 1)+1), s.logKey(math.MaxUint64), func(key, value []byte) (bool, error) {
 		var batch savepb.Batch
@@ -143,13 +142,7 @@ func (s *Shard) unappliedRemains(progress *savepb.Progress, newest chain.Stamp) 
 			progress.Cutoff, progress.Level = max(progress.Cutoff, batch.Cutoff), max(progress.Level, batch.Level)
 			return true, nil
 		}
-		for i, encoded := range batch.Sends {
-			var send wire.Content
-			if send.UnmarshalVTUnsafe(encoded) == nil && !send.Deletes() && isBlank(send.Salt) && isBlank(send.Payload) {
-				// A purge has been here. An empty send is turned away, and keeps the others' places.
-				batch.Sends[i] = nil
-			}
-		}
+		blanked.Restore(&batch)
 		batch.SeatRecord = nil
 		entries = append(entries, &raftpb.Entry{Index: &index, Term: &term, Data: savepb.Encode(&batch)})
 		return true, nil
@@ -157,11 +150,7 @@ func (s *Shard) unappliedRemains(progress *savepb.Progress, newest chain.Stamp) 
 	return entries, err
 }
 
-func isBlank(data []byte) bool {
-	return !slices.ContainsFunc(data, func(b byte) bool { return b != 0 })
-}
-
 // blanked reports whether a record looks as a purge leaves one in a folder of damaged data.
 func blanked(record chain.Record) bool {
-	return !record.Erased() && record.Kind() != wire.Kind_KIND_LOST && isBlank(record.Text())
+	return !record.Erased() && record.Kind() != wire.Kind_KIND_LOST && apply.IsBlank(record.Text())
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -72,7 +73,8 @@ func TestARecoveryServesNoTextThatAPurgeHasBlanked(t *testing.T) {
 	ok(c.store.AsidePurge().Run(t.Context(), network, func(uint32) chain.Stamp { return 0 }))
 	c.force()
 	after := must(c.Page("club", 0, must(c.Head("club")).ID.Seq()))
-	if after.Len() != 4 || !after.Record(2).Erased() || !bytes.Equal(after.Record(3), before.Record(3)) || after.Record(4).Deletes() != before.Record(2).ID() {
+	if after.Len() != 6 || !after.Record(2).Erased() || !bytes.Equal(after.Record(3), before.Record(3)) || !after.Record(4).Erased() ||
+		!slices.Equal(after.Deleted(), []chain.ID{before.Record(2).ID(), after.Record(4).ID()}) {
 		t.Errorf("the channel has %d records, which delete %v, and the second is %.80q", after.Len(), after.Deleted(), after.Record(2))
 	}
 }

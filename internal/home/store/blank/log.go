@@ -5,6 +5,9 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/batchrepr"
+
+	"github.com/shardline/shardline/internal/home/apply"
+	"github.com/shardline/shardline/internal/home/store/rawfile"
 )
 
 // A write-ahead log is pages of chunks, and a batch can run over several. Each chunk begins with its checksum (4), its
@@ -27,51 +30,48 @@ var chunkHeaderBytes = [...]int{7, 11, 19}
 // piece is a chunk's payload, or loose bytes that damage has left outside any chunk.
 type piece struct {
 	bytes []byte
-	// end is its place in the file.
-	end int
-	// These are unset unless it is a sound chunk of this log, and not of the older one whose file this reuses.
-	sound                  bool
-	chunk                  checked
+	// These are unset unless it is a sound chunk of this log, and not of the older one whose file this reuses. The first has its header too.
+	sound                  []byte
 	beginsBatch, endsBatch bool
 }
 
 // Log blanks what is chosen in the content of the write-ahead log with a number, and reports whether anything was.
 //
-// It also cuts off all that follows the last sound batch, which the database would itself have dropped. That is a write
-// that a crash has cut short, and what is left of an older log. Both have pieces of text that nothing names.
-func Log(data []byte, number uint32, chooser Chooser) (kept []byte, changed bool) {
-	pieces, end := splitLog(data, number), 0
-	for len(pieces) > 0 && !pieces[len(pieces)-1].endsBatch {
-		pieces = pieces[:len(pieces)-1]
+// What follows the last sound batch is a write that a crash has cut short, the rest of an older log, or saved batches that are damaged.
+// The messages there stay too, unless they are chosen. All else there is cleared, since it has pieces of text that nothing names.
+func Log(data []byte, number uint32, chooser Chooser) (changed bool) {
+	b, pieces := &blanker{Chooser: chooser}, splitLog(data, number)
+	end := len(pieces)
+	for end > 0 && !pieces[end-1].endsBatch {
+		end--
 	}
-	var chunks []checked
+	first := 0
+	for i, p := range pieces[:end] {
+		if p.endsBatch || pieces[i+1].beginsBatch {
+			b.batch(pieces[first : i+1])
+			first = i + 1
+		}
+	}
+	across(append(bytesOf(pieces[end:]), make([]byte, maxBytes)), b.keepOnlyNamed)
 	for _, p := range pieces {
-		end = p.end
-		if p.sound {
-			chunks = append(chunks, p.chunk)
+		if b.changed && p.sound != nil {
+			binary.LittleEndian.PutUint32(p.sound, rawfile.Sum(p.sound[chunkTypeAt:]))
 		}
 	}
-	b := &blanker{Chooser: chooser}
-	b.keepingSums(chunks, func() {
-		first := 0
-		for i, p := range pieces {
-			if p.endsBatch || pieces[i+1].beginsBatch {
-				b.batch(pieces[first : i+1])
-				first = i + 1
-			}
-		}
-	})
-	// A log that was closed ends with an empty header.
-	return data[:end], b.changed || !isBlank(data[min(end+chunkHeaderBytes[1], len(data)):])
+	return b.changed
+}
+
+func bytesOf(pieces []piece) (parts [][]byte) {
+	for _, p := range pieces {
+		parts = append(parts, p.bytes)
+	}
+	return parts
 }
 
 // batch takes the pieces of one, or a stretch of damage between two.
 func (b *blanker) batch(pieces []piece) {
-	var parts [][]byte
-	for _, p := range pieces {
-		parts = append(parts, p.bytes)
-	}
-	if !pieces[0].beginsBatch || !pieces[len(pieces)-1].endsBatch || slices.ContainsFunc(pieces, func(p piece) bool { return !p.sound }) {
+	parts := bytesOf(pieces)
+	if !pieces[0].beginsBatch || !pieces[len(pieces)-1].endsBatch || slices.ContainsFunc(pieces, func(p piece) bool { return p.sound == nil }) {
 		across(parts, b.search)
 		return
 	}
@@ -90,20 +90,20 @@ func splitLog(data []byte, number uint32) (pieces []piece) {
 	for start := 0; start < len(data); start += logPageBytes {
 		page, loose := data[start:min(start+logPageBytes, len(data))], 0
 		takeLoose := func(end int) {
-			if !isBlank(page[loose:end]) {
-				pieces = append(pieces, piece{bytes: page[loose:end], end: start + end})
+			if !apply.IsBlank(page[loose:end]) {
+				pieces = append(pieces, piece{bytes: page[loose:end]})
 			}
 		}
 		for at := 0; at < len(page); {
 			p, size := chunkAt(page[at:], number)
 			// Among loose bytes, only a checksum shows where the next chunk begins.
-			if size == 0 || at > loose && !p.sound {
+			if size == 0 || at > loose && p.sound == nil {
 				at++
 				continue
 			}
 			takeLoose(at)
 			at += size
-			p.end, loose = start+at, at
+			loose = at
 			pieces = append(pieces, p)
 		}
 		takeLoose(len(page))
@@ -122,9 +122,9 @@ func chunkAt(rest []byte, number uint32) (p piece, size int) {
 		return piece{}, 0
 	}
 	p.bytes = rest[chunkHeaderBytes[encoding]:size]
-	chunk := checked{rest[chunkTypeAt:size], rest}
-	if own := encoding == 0 || binary.LittleEndian.Uint32(rest[chunkTypeAt+1:]) == number; own && !chunk.damaged() {
-		p.sound, p.chunk = true, chunk
+	own := encoding == 0 || binary.LittleEndian.Uint32(rest[chunkTypeAt+1:]) == number
+	if own && binary.LittleEndian.Uint32(rest) == rawfile.Sum(rest[chunkTypeAt:size]) {
+		p.sound = rest[:size]
 		p.beginsBatch, p.endsBatch = part == wholeBatch || part == firstPart, part == wholeBatch || part == lastPart
 	}
 	return p, size

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -20,18 +21,40 @@ const (
 
 // search tries every offset of damaged bytes. It steps over each text that it finds, so that no payload is read as a record.
 // A false find would hide the texts behind it, so each test is as narrow as it can be.
-func (b *blanker) search(data []byte) {
-	for len(data) > 0 {
-		size := 1
-		if record := b.recordAt(data); record != nil {
-			b.record(record)
-			size = len(record)
-		} else if send, sendBytes := sendAt(data); send != nil {
-			b.send(send)
-			size = sendBytes
+func (b *blanker) search(data []byte) { b.searchAround(data, func([]byte) {}) }
+
+// keepOnlyNamed is search, which also clears all that lies outside a message.
+func (b *blanker) keepOnlyNamed(data []byte) {
+	b.searchAround(data, func(between []byte) {
+		b.changed = b.changed || !apply.IsBlank(between)
+		clear(between)
+	})
+}
+
+func (b *blanker) searchAround(data []byte, visitBetween func([]byte)) {
+	lastEnd := 0
+	for at := 0; at < len(data); {
+		if size := b.takeText(data[at:]); size == 0 {
+			at++
+		} else {
+			visitBetween(data[lastEnd:at])
+			at, lastEnd = at+size, at+size
 		}
-		data = data[size:]
 	}
+	visitBetween(data[lastEnd:])
+}
+
+// takeText judges the record or send with which data begins, and returns its size, or 0.
+func (b *blanker) takeText(data []byte) int {
+	if record := b.recordAt(data); record != nil {
+		b.record(record)
+		return len(record)
+	}
+	send, size := sendAt(data)
+	if send != nil {
+		b.send(send)
+	}
+	return size
 }
 
 // recordAt returns the record with which data begins, or nil.

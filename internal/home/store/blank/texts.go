@@ -5,6 +5,7 @@ package blank
 import (
 	"slices"
 
+	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -54,24 +55,18 @@ func (b *blanker) entry(data []byte) {
 }
 
 func (b *blanker) record(record chain.Record) {
-	if !record.Erased() && record.Kind() == wire.Kind_KIND_POST && !isBlank(record.Text()) && b.Record(record) {
+	if !record.Erased() && record.Kind() == wire.Kind_KIND_POST && !apply.IsBlank(record.Text()) && b.Record(record) {
 		clear(record.Text())
 		b.changed = true
 	}
 }
 
 func (b *blanker) send(send *wire.Content) {
-	if send.Kind == wire.Kind_KIND_POST && !isBlank(send.Salt, send.Payload) && b.Logged(send) {
+	if send.Kind == wire.Kind_KIND_POST && !apply.IsBlank(send.Salt, send.Payload) && b.Logged(send) {
 		clear(send.Salt)
 		clear(send.Payload)
 		b.changed = true
 	}
-}
-
-func isBlank(parts ...[]byte) bool {
-	return !slices.ContainsFunc(parts, func(part []byte) bool {
-		return slices.ContainsFunc(part, func(b byte) bool { return b != 0 })
-	})
 }
 
 // across runs a change on pieces as if they followed each other.

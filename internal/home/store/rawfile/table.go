@@ -50,15 +50,21 @@ func opOf(kind pebble.InternalKeyKind) Op {
 // schema is the one that Pebble uses unless it is told otherwise.
 var schema = colblk.DefaultKeySchema(pebble.DefaultComparer, 16)
 
+// Part is a stretch of a table in which values can lie.
+type Part struct {
+	// Content shares the table's memory.
+	Content []byte
+	// Sound is set for a block whose checksum fits. HasWrites is set if it has keys too.
+	Sound, HasWrites bool
+}
+
 // Table yields the writes in the content of a table that is not compressed.
 func Table(data []byte, options sstable.ReaderOptions) iter.Seq[Write] {
 	return func(yield func(Write) bool) {
-		blocks, ranges := indexOf(data, options)
-		if blocks == nil {
-			blocks = blocksBySums(data)
-		}
-		for _, content := range blocks {
-			if !readBlock(content, yield) {
+		parts, ranges := split(data, options)
+		for _, part := range parts {
+			// The copy is aligned.
+			if part.HasWrites && !readBlock(slices.Clone(part.Content), yield) {
 				return
 			}
 		}
@@ -66,26 +72,57 @@ func Table(data []byte, options sstable.ReaderOptions) iter.Seq[Write] {
 	}
 }
 
-// indexOf returns a table's sound data blocks and its deleted ranges, unless the way to them is damaged.
-func indexOf(data []byte, options sstable.ReaderOptions) (blocks [][]byte, ranges []Write) {
+// Parts returns those of a table, in order. If its index is damaged, the last is all that follows the first sound blocks.
+func Parts(data []byte, options sstable.ReaderOptions) []Part {
+	parts, _ := split(data, options)
+	return parts
+}
+
+// EditWrites lets edit overwrite bytes of each write's value.
+func (p Part) EditWrites(edit func(Write)) {
+	aligned := slices.Clone(p.Content)
+	readBlock(aligned, func(w Write) bool {
+		edit(w)
+		return true
+	})
+	copy(p.Content, aligned)
+}
+
+// RenewSum makes a block that was sound so again, after a change.
+func (p Part) RenewSum() {
+	if sumAt := len(p.Content) + 1; p.Sound {
+		whole := p.Content[:len(p.Content)+block.TrailerLen]
+		binary.LittleEndian.PutUint32(whole[sumAt:], Sum(whole[:sumAt]))
+	}
+}
+
+func split(data []byte, options sstable.ReaderOptions) (parts []Part, ranges []Write) {
 	table, err := sstable.NewMemReader(data, options)
 	if err != nil {
-		return nil, nil
+		return partsBySums(data), nil
 	}
 	defer table.Close()
 	layout, err := table.Layout()
 	if err != nil {
-		return nil, rangesOf(table)
+		return partsBySums(data), rangesOf(table)
 	}
 	for _, handle := range layout.Data {
-		whole := data[handle.Offset:][:handle.Length+block.TrailerLen]
-		// Another program may have written a table, and compressed it.
-		plain, sumAt := whole[handle.Length] == 0 && beginsWithDataBlock(whole), handle.Length+1
-		if plain && hasSum(whole[sumAt:], crc32.Checksum(whole[:sumAt], castagnoli)) {
-			blocks = append(blocks, whole[:handle.Length])
-		}
+		part := partAt(data, handle.Handle)
+		part.HasWrites = part.Sound && beginsWithDataBlock(part.Content)
+		parts = append(parts, part)
 	}
-	return blocks, rangesOf(table)
+	// These have only values that a later one has replaced, end to end.
+	for _, handle := range layout.ValueBlock {
+		parts = append(parts, partAt(data, handle))
+	}
+	return parts, rangesOf(table)
+}
+
+func partAt(data []byte, handle block.Handle) Part {
+	whole := data[handle.Offset:][:handle.Length+block.TrailerLen]
+	// Another program may have written a table, and compressed it.
+	plain, sumAt := whole[handle.Length] == 0, handle.Length+1
+	return Part{Content: whole[:handle.Length], Sound: plain && binary.LittleEndian.Uint32(whole[sumAt:]) == Sum(whole[:sumAt])}
 }
 
 func rangesOf(table *sstable.Reader) (ranges []Write) {
@@ -102,24 +139,24 @@ func rangesOf(table *sstable.Reader) (ranges []Write) {
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// hasSum reports whether data begins with a checksum, in the masked form that Pebble stores.
-func hasSum(data []byte, sum uint32) bool {
-	return binary.LittleEndian.Uint32(data) == bits.RotateLeft32(sum, 17)+0xa282ead8
-}
+// Sum returns the checksum that Pebble stores for a block of a table, or a chunk of a log.
+func Sum(content []byte) uint32 { return masked(crc32.Checksum(content, castagnoli)) }
 
-// blocksBySums needs no index. The data blocks come first, and each ends with a zero and the checksum of all through that.
-// It finds none behind one that is damaged.
-func blocksBySums(data []byte) (blocks [][]byte) {
+func masked(sum uint32) uint32 { return bits.RotateLeft32(sum, 17) + 0xa282ead8 }
+
+// partsBySums needs no index. The data blocks come first, and each ends with a zero and the checksum of all through that.
+// It looks for none behind one that is damaged, where a payload could pass for one.
+func partsBySums(data []byte) (parts []Part) {
 	for sum, end := uint32(0), 0; end+block.TrailerLen <= len(data) && beginsWithDataBlock(data); {
 		sum = crc32.Update(sum, castagnoli, data[end:end+1])
-		if data[end] == 0 && hasSum(data[end+1:], sum) {
-			blocks = append(blocks, data[:end])
+		if data[end] == 0 && binary.LittleEndian.Uint32(data[end+1:]) == masked(sum) {
+			parts = append(parts, Part{Content: data[:end], Sound: true, HasWrites: true})
 			data, sum, end = data[end+block.TrailerLen:], 0, 0
 		} else {
 			end++
 		}
 	}
-	return blocks
+	return append(parts, Part{Content: data})
 }
 
 func beginsWithDataBlock(data []byte) bool {
@@ -135,7 +172,7 @@ func beginsWithDataBlock(data []byte) bool {
 func readBlock(content []byte, yield func(Write) bool) bool {
 	var decoder colblk.DataBlockDecoder
 	var rows colblk.DataBlockIter
-	decoder.Init(&schema, slices.Clone(content)) // The copy is aligned.
+	decoder.Init(&schema, content)
 	rows.InitOnce(&schema, pebble.DefaultComparer, nil)
 	_ = rows.Init(&decoder, sstable.NoTransforms) // It has no failing case.
 	for row := rows.First(); row != nil; row = rows.Next() {
