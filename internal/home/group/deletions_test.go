@@ -266,3 +266,17 @@ func TestADamagedTableOfASetCostsNoCopyAndNoTombstone(t *testing.T) {
 		c.wantNothingSetAside(n)
 	}
 }
+
+func TestADeletionThatOnlyDamagedDataHasOutlastsAForce(t *testing.T) {
+	t.Parallel()
+	c := startOnDisk(t, 5)
+	survivor, victim := c.nodes[0], c.nodes[1]
+	secret := c.save("club", "secret", []byte("a regretted post"))
+	c.wantHistory("club", []chain.ID{secret}, c.nodes[:3]...)
+	c.stop(survivor, c.nodes[3], c.nodes[4])
+	c.wantHistory("club", []chain.ID{secret, c.delete(secret)}, victim)
+	c.stop(c.nodes...)
+	victim.wreck()
+	c.forceOnto(survivor, victim, c.nodes[3])
+	c.await("the deletion", func() bool { return c.history(survivor, "club")[0].Erased() })
+}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"math"
 	"slices"
 	"strings"
@@ -14,7 +15,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardline/shardline/internal/home/apply"
+	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/home/store/blank"
+	"github.com/shardline/shardline/internal/home/store/rawfile"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -34,6 +37,8 @@ type AsidePurge struct {
 	files map[string]stampsByShard
 	// seen is the place in each shard's set through which those files are purged.
 	seen map[uint32]Place
+	// merged has the files whose own tombstones the sets have had.
+	merged map[string]bool
 	// badSince has the files that cannot be read whole.
 	badSince map[string]badSectors
 	patience time.Duration
@@ -48,7 +53,7 @@ type stampsByShard map[uint32]struct{ first, last chain.Stamp }
 
 // AsidePurge returns one for a single goroutine.
 func (s *Store) AsidePurge() *AsidePurge {
-	return &AsidePurge{store: s, badSince: map[string]badSectors{}, patience: sectorPatience}
+	return &AsidePurge{store: s, merged: map[string]bool{}, badSince: map[string]badSectors{}, patience: sectorPatience}
 }
 
 // Shards returns those of which the last Run has left text.
@@ -67,6 +72,7 @@ func (p *AsidePurge) Run(ctx context.Context, m *netmap.Map, cutoffOf func(shard
 	paths := p.store.folder.asideFiles(m)
 	if len(paths) == 0 {
 		p.files = nil
+		clear(p.merged)
 		return nil
 	}
 	ends, err := p.store.DeletionEnds()
@@ -123,7 +129,11 @@ func (p *AsidePurge) purgeFile(path string, chooser *asideChooser) error {
 		delete(p.badSince, path)
 		return err
 	}
-	if err := p.awaitSectors(path, unread); err != nil {
+	if !p.merged[path] {
+		err = chooser.mergeTombstones(p.store.writesOf(path, data))
+		p.merged[path] = err == nil && len(unread) == 0
+	}
+	if err := cmp.Or(err, p.awaitSectors(path, unread)); err != nil {
 		return err
 	}
 	var changed bool
@@ -237,6 +247,25 @@ type asideChooser struct {
 	cutoffOf func(shard uint32) chain.Stamp
 	kept     stampsByShard
 	err      error
+}
+
+// mergeTombstones adds those among a file's writes to the bridge's sets, since no other copy may have them.
+func (c *asideChooser) mergeTombstones(writes iter.Seq[rawfile.Write]) error {
+	for w := range writes {
+		if w.Op == rawfile.DeleteRange || len(w.Key) < prefixBytes || w.Key[0] != kindTombstone || int(shardOf(w.Key)) >= len(c.netmap.Shards) {
+			continue
+		}
+		var encoded savepb.Tombstones
+		if encoded.UnmarshalVTUnsafe(w.Value) != nil {
+			continue
+		}
+		all, _ := apply.DecodeTombstones(&encoded) // What is garbled here says nothing about the database.
+		all = slices.DeleteFunc(all, func(t apply.Tombstone) bool { return t.Stamp() < c.cutoffOf(shardOf(w.Key)) })
+		if err := c.store.Deletions(shardOf(w.Key)).Add(all...); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (c *asideChooser) Possible(id chain.ID) bool {

@@ -108,6 +108,12 @@ func (s *Shard) addTombstone(batch *pebble.Batch, t apply.Tombstone) error {
 	if err != nil && !errors.Is(err, ErrRotten) || !t.AddsTo(known) {
 		return err
 	}
+	_ = batch.Merge(key, savepb.Encode(apply.EncodeTombstones(t)), nil)
+	return s.place(batch, t)
+}
+
+// place gives a tombstone the next one, so that all who follow the set meet it.
+func (s *Shard) place(batch *pebble.Batch, t apply.Tombstone) error {
 	if s.lastPlace == (Place{}) {
 		ends, err := s.store.setEnds(s.bounds(kindByPlace))
 		if err != nil {
@@ -115,12 +121,29 @@ func (s *Shard) addTombstone(batch *pebble.Batch, t apply.Tombstone) error {
 		}
 		s.lastPlace = ends[s.number]
 	}
-	encoded := savepb.Encode(apply.EncodeTombstones(t))
-	s.lastPlace = s.lastPlace.next(encoded)
-	_ = batch.Merge(key, encoded, nil)
+	key := s.tombstoneKey(t.Name())
+	s.lastPlace = s.lastPlace.next(savepb.Encode(apply.EncodeTombstones(t)))
 	_ = batch.Set(s.setKey(kindByPlace, s.lastPlace[:]), key[prefixBytes:], nil)
 	_ = batch.Set(append(s.byStampKey(t.Stamp()), s.lastPlace[:]...), key[prefixBytes:], nil)
 	return nil
+}
+
+// noticeRetry places a tombstone again if a new record is a retry of its message, which a force has lost. The leader that
+// saved it did not know, and this seat may have passed the tombstone when there was nothing to delete.
+func (s *Shard) noticeRetry(batch *pebble.Batch, name apply.Name, record chain.Record) error {
+	if record.ID().Epoch() == 0 || !hasText(record) {
+		return nil
+	}
+	known, err := s.Tombstones(name)
+	for _, t := range known {
+		if t.Message.ID() != record.ID() && t.Covers(record) {
+			return s.place(batch, t)
+		}
+	}
+	if errors.Is(err, ErrRotten) {
+		return nil // The table's tombstones get new places when they are merged again.
+	}
+	return err
 }
 
 func (s *Shard) addTombstones(batch *pebble.Batch, all []apply.Tombstone) (err error) {
@@ -199,6 +222,8 @@ var (
 	purgedCursor = []byte("purged")
 	// expiredCursor is the stamp before which a former seat has erased all its messages.
 	expiredCursor = []byte("expired")
+	// fromSpareCursor has no value. It says that the copy is a spare that has been taken back.
+	fromSpareCursor = []byte("spare")
 )
 
 func (s *Shard) cursor(name []byte) (Place, error) {
@@ -207,7 +232,7 @@ func (s *Shard) cursor(name []byte) (Place, error) {
 }
 
 func (s *Shard) clearCopyCursors(batch *pebble.Batch) {
-	for _, name := range [][]byte{honouredCursor, purgedCursor, expiredCursor} {
+	for _, name := range [][]byte{honouredCursor, purgedCursor, expiredCursor, fromSpareCursor} {
 		_ = batch.Delete(s.setKey(kindCursor, name), nil)
 	}
 }

@@ -169,3 +169,19 @@ func TestAMigrationKeepsAKeyThatOnlyADeletionHeld(t *testing.T) {
 	s.found(2)
 	s.wantKeyHeld(t, "secret", givenUp)
 }
+
+// Its leader may die before it hears of the deletion.
+func TestASeatMeetsATombstoneAgainWhenItStoresARetryOfItsMessage(t *testing.T) {
+	lost, follower := open(t, vfs.NewMem(), "/data"), open(t, vfs.NewMem(), "/data")
+	follower.found(1)
+	for seq, key := range []string{"retried", "reused"} {
+		lost.save("club", key, []byte("secret"))
+		ok(Deletions{follower.Shard}.Add(apply.NewTombstone("club", must(lost.Page("club", 0, uint64(seq+1))).Record(uint64(seq+1)), nil)))
+	}
+	deleted, honoured := follower.deletedAfter(Place{})
+	follower.save("club", "retried", []byte("secret"))
+	follower.save("club", "reused", []byte("another text"))
+	if again, _ := follower.deletedAfter(honoured); !slices.Equal(again, deleted[:1]) {
+		t.Errorf("of %v the seat meets %v again", deleted, again)
+	}
+}

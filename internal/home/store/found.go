@@ -36,16 +36,21 @@ func (s survivor) Find(name apply.Name) (chain.Record, error) {
 // hasGivenUp reports whether the copy has had an ID's time and seq, and has no other message there. A tombstone can be of
 // another history, and clients carry a deletion out by its seq.
 func (s *Shard) hasGivenUp(name string, id chain.ID) (bool, error) {
-	end, _ := (&View{Epoch: s.epoch, Progress: s.progress}).endOf(id.Epoch())
 	c, err := s.channel(s.store.db, name)
 	switch {
-	case err != nil || id.Stamp() > min(end, chain.Stamp(s.progress.Stamp)) || id.Seq() > c.head.ID.Seq():
+	case err != nil || !s.reaches(id) || id.Seq() > c.head.ID.Seq():
 		return false, err
 	case id.Seq() <= c.gone.ID.Seq():
 		return id.Stamp() <= c.gone.ID.Stamp(), nil
 	}
 	record, _, err := s.recordAt(name, id.Seq())
 	return err == nil && record.Lost(), err
+}
+
+// reaches reports whether the copy has had an ID's epoch until its time. The state must stand still.
+func (s *Shard) reaches(id chain.ID) bool {
+	end, _ := (&View{Epoch: s.epoch, Progress: s.progress}).endOf(id.Epoch())
+	return id.Stamp() <= min(end, chain.Stamp(s.progress.Stamp))
 }
 
 // remembered returns a deleted message as the set has it, or nil.

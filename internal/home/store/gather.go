@@ -55,6 +55,15 @@ type remains struct {
 	newest chain.Stamp
 	// deleted has the ranges that reach into each kind of key.
 	deleted map[byte]deletedRanges
+	// fromSpare is the newest write of fromSpareCursor, if there is any.
+	fromSpare *rawfile.Write
+}
+
+// hides reports whether a range has deleted a write. A spare's tables have their number only in the manifest,
+// and came after the ranges that made room for them.
+func (r *remains) hides(w rawfile.Write) bool {
+	ofSpare := w.Number == 0 && r.fromSpare != nil && r.fromSpare.Op == rawfile.Set
+	return !ofSpare && r.deleted[w.Key[0]].hide(w)
 }
 
 // gathered are the kinds of key that a recovery takes. It makes the others again.
@@ -95,6 +104,10 @@ func (s *Shard) survey(r *remains, w rawfile.Write) {
 				r.deleted[kind] = append(r.deleted[kind], kept(w))
 			}
 		}
+	case len(w.Key) > 0 && w.Key[0] == kindCursor && bytes.Equal(w.Key, s.setKey(kindCursor, fromSpareCursor)):
+		if r.fromSpare == nil || w.Number > r.fromSpare.Number {
+			r.fromSpare = new(kept(w))
+		}
 	case w.Op != rawfile.Set || !s.gathers(w.Key):
 	case w.Key[0] == kindLog:
 		r.newest = max(r.newest, 1)
@@ -109,7 +122,7 @@ func (s *Shard) gather(ctx context.Context, r *remains) error {
 	for _, path := range slices.Sorted(slices.Values(r.paths)) {
 		batch := s.store.db.NewIndexedBatch()
 		err := s.store.readFile(path, func(w rawfile.Write) error {
-			if w.Op == rawfile.DeleteRange || !s.gathers(w.Key) || r.deleted[w.Key[0]].hide(w) {
+			if w.Op == rawfile.DeleteRange || !s.gathers(w.Key) || r.hides(w) {
 				return nil
 			}
 			return cmp.Or(ctx.Err(), s.putIfNewest(batch, w))

@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/home/replica"
+	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
 )
 
@@ -89,5 +90,23 @@ func TestNothingIsRecoveredIntoItsOwnEpoch(t *testing.T) {
 	c.restart()
 	if _, err := c.Recover(t.Context(), network); !errors.Is(err, ErrNoRemains) {
 		t.Errorf("a recovery without a force gave %v", err)
+	}
+}
+
+// A table that the database has taken in whole has no numbers in it.
+func TestARecoveryFindsASpareThatHasJustBeenTakenBack(t *testing.T) {
+	t.Parallel()
+	c := newOnlyCopy(t)
+	c.post(3, "ants", "bees")
+	must(c.WriteSpare(t.Context()))
+	must(c.Rebuild(&replica.Write{Hard: &savepb.Hard{Version: 1}, Rebuild: &replica.Rebuild{}}))
+	must(c.store.SettleSpare(c.number, 1))
+	c.crash()
+	c.spoil(c.tableOf(kindProgress), -20)
+	if !c.restart() {
+		t.Fatal("the damage went unnoticed")
+	}
+	if c.force(); must(c.Head("ants")).ID.Seq() != 3 || len(c.lostOf()) > 0 {
+		t.Errorf("the channel ends at %d", must(c.Head("ants")).ID.Seq())
 	}
 }

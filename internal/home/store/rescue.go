@@ -123,7 +123,6 @@ func (s *Shard) writesIn(ctx context.Context, rot Rot, holes holeSet) (newest ma
 
 // FillFromAsides is Fill from the folders of damaged data. A table that could not be read when it was cut out may be readable now.
 func (s *Shard) FillFromAsides(ctx context.Context, m *netmap.Map, holes []Hole) ([]Hole, error) {
-	holes = slices.Clone(holes)
 	wanted, theirs := setOf(holes), map[string][]byte{}
 	for _, path := range s.store.folder.asideFiles(m) {
 		if len(holes) == 0 || ctx.Err() != nil {
@@ -139,9 +138,5 @@ func (s *Shard) FillFromAsides(ctx context.Context, m *netmap.Map, holes []Hole)
 			return nil, err
 		}
 	}
-	var err error
-	for i := len(holes) - 1; i >= 0 && err == nil && len(theirs) > 0; i-- {
-		err = s.repair(func(batch *pebble.Batch) error { return s.fill(batch, &holes[i], theirs) })
-	}
-	return slices.DeleteFunc(holes, func(h Hole) bool { return h.first > h.through }), err
+	return s.fill(holes, func(Hole) (map[string][]byte, error) { return theirs, nil })
 }

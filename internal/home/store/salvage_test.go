@@ -224,3 +224,28 @@ func TestADeletedMessageKeepsItsSendKeyBetweenBadBlocksOrByAnotherSeatsWord(t *t
 	s.wantKeyHeld(t, "between", between)
 	s.wantAnnounced(t, between)
 }
+
+func TestASalvageTakesTheStartOfAHoleFromACopyThatEndsWithinIt(t *testing.T) {
+	t.Parallel()
+	c, older := newOnlyCopy(t), newOnlyCopy(t)
+	for entry := range 6 {
+		if c.post(1, "club"); entry < 4 {
+			older.post(1, "club")
+		}
+	}
+	var holes []Hole
+	for _, l := range must(c.legsIn(Rot{Lower: c.keyOf("club", c.ids["club"][1]), Upper: c.keyOf("club", c.ids["club"][5])})) {
+		holes = append(holes, Hole{l})
+		for seq := l.first; seq <= l.through; seq++ {
+			ok(c.store.db.Set(c.recordKey(l.period, l.name, seq), gap, nil))
+		}
+	}
+	// Its fifth is of another history.
+	older.post(1, "chess")
+	older.post(1, "club")
+	ok(c.GiveUp(t.Context(), must(c.Fill(holes, (&pair{helper: older.seat}).fetch))))
+	ok(c.Prove(t.Context()))
+	if c.found(1); !slices.Equal(c.lostOf(), []string{label("club", 5)}) {
+		t.Errorf("another seat had all but the fifth, and %v are lost", c.lostOf())
+	}
+}

@@ -200,7 +200,8 @@ func (s *Shard) takeSpareBack(note spareNote, now *savepb.Hard) error {
 	}
 	err = s.repair(func(batch *pebble.Batch) error {
 		s.clearMessages(batch)
-		return nil
+		s.clear(batch, kindGaps, kindProgress)
+		return batch.Set(s.setKey(kindCursor, fromSpareCursor), nil, nil)
 	})
 	if err != nil {
 		return err
@@ -209,6 +210,10 @@ func (s *Shard) takeSpareBack(note spareNote, now *savepb.Hard) error {
 		if err := s.store.db.Flush(); err != nil {
 			return err
 		}
-		return s.store.db.Ingest(context.Background(), paths)
+		if err := s.store.db.Ingest(context.Background(), paths); err != nil {
+			return err
+		}
+		// A recovery would take the Hard that this has replaced for the newer.
+		return s.store.db.Set(prefix(kindHard, s.number, 0), savepb.Encode(&hard), pebble.NoSync)
 	})
 }
