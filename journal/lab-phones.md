@@ -42,6 +42,12 @@ The first run already had the same kinds of frame with the same fields. It showe
   The phone gives it for each page, and the check allows one credit of difference.
 - Two differences were the check's own: a post raced the failover, and the quicker client won. It now waits 300 ms between them.
 
+One difference remains. In a return the real client sent 29 to 38 segments in different runs, and the phone 28 to 35. Three runs in a row failed on that, by up to 26%. Counting segments with data apart gave 10.0 and 10.2,
+so the difference is all in the kernel's bare acknowledgments, probably because the two read at different speeds. The check now holds segments with data to the usual bound, and allows 30% on that one total.
+**So the lab may show up to a quarter too few packets towards a bridge during a catch-up.**
+
+The check does notice a change of rules. When the phone already marked a quick return as urgent and the client did not yet, it failed on exactly that field.
+
 Other counts must agree to within 12% and 0.4 for a client, and a failover's time to within 0.2 s. The check is a command and not a test, because it takes 100 s and holds two runtimes to real time.
 
 ## Zones
@@ -72,7 +78,7 @@ which gives every bridge that load with no special client, and needs three times
 
 ## The base
 
-These are from d769400, before any work on speed. Everything ran on four cores of a 32-core AMD EPYC virtual machine, over loopback with no added delay or loss, with TLS, signatures, grants and fsync on.
+These are from d769400, before any work on speed, and before phones learned to wait for a beat before they dial a first standby. Everything ran on four cores of a 32-core AMD EPYC virtual machine, over loopback with no added delay or loss, with TLS, signatures, grants and fsync on.
 **The machine was shared:** other work kept its load average between 17 and 68, and could run on the same cores. Counts repeat well, but processor times and the slowest waits are noisy. Each cell has seeds 1, 2 and 3 in that order.
 **No run lost, repeated or misordered a message,** and none of the twelve below had a post refused.
 

@@ -166,6 +166,7 @@ func (c *tapped) countSegments() {
 			own := c.tap.tallies[c.kind]
 			own["segments sent"] += float64(now.Segs_in - c.counted.Segs_in)
 			own["segments got"] += float64(now.Segs_out - c.counted.Segs_out)
+			own["data segments sent"] += float64(now.Data_segs_in - c.counted.Data_segs_in)
 			c.counted = *now
 		}
 	})
