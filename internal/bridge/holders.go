@@ -8,16 +8,20 @@ import (
 )
 
 // seatings returns who holds each shard's seats, as far as this bridge knows. Call it without the lock.
-func (b *Bridge) seatings() (all access.Seatings) {
+func (b *Bridge) seatings() access.Seatings {
 	m := b.netmap.Load()
+	all := access.SeatingsIn(m)
 	for shard := range uint32(len(m.Shards)) {
-		held := b.host.Holders(shard)
+		held, known := b.host.Holders(shard)
+		if !known {
+			continue
+		}
 		present := slices.DeleteFunc(held.Names[:], func(name string) bool { return name == "" })
 		seating := &wire.Seating{Epoch: held.Epoch, Index: held.Index, Holders: present}
-		if held.Index == 0 {
+		if held.Current {
 			seating.MapVersion = m.Version
 		}
-		all = append(all, seating)
+		all[shard] = seating
 	}
 	return all
 }

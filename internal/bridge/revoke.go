@@ -66,7 +66,7 @@ func (b *Bridge) revoke(request *wire.Revoke) *wire.Revoked {
 		}
 	}
 	revoked.Seatings = seatings
-	if shards := seatings.Unreached(saved); len(shards) > 0 {
+	if shards := seatings.Unreached(m, saved); len(shards) > 0 {
 		revoked.Problem = wire.Problemf(wire.Code_CODE_UNAVAILABLE, "two bridges of shard %d have not saved the revocation", shards[0])
 	}
 	return revoked

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/link"
@@ -122,14 +123,14 @@ func (r *revocation) handIn() error {
 // complete goes to the shards that the first bridge has not reached, which may be running all the same.
 func (r *revocation) complete(outdated func(issuedMs int64) bool) error {
 	for next := time.NewTimer(0); !outdated(r.issuedMs); {
-		unreached := r.seatings.Unreached(r.saved)
+		unreached := r.seatings.Unreached(r.netmap, r.saved)
 		if len(unreached) == 0 {
 			return nil
 		}
 		select {
 		case <-next.C:
 			for _, shard := range unreached {
-				for _, name := range r.seatings[shard].Holders {
+				for _, name := range slices.Concat(r.seatings[shard].Holders, r.netmap.Shards[shard].Seats[:]) {
 					if bridge := r.netmap.Named(name); bridge != nil && !r.saved[name] && !r.open[name] {
 						r.open[name] = true
 						r.ask(*bridge, true)

@@ -8,7 +8,12 @@ import (
 
 	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/internal/bridge"
+	"github.com/shardline/shardline/internal/link"
+	"github.com/shardline/shardline/internal/peer"
+	"github.com/shardline/shardline/internal/proto/access"
+	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/internal/proto/wire"
 	"github.com/shardline/shardline/test/rig/testnet"
 )
 
@@ -56,5 +61,89 @@ func TestABridgeThatHasMissedItsVacatingConfirmsNoRevocation(t *testing.T) {
 		if err := revoke(t, n, backend, "mallory"); !errors.Is(err, shardline.ErrUnavailable) {
 			t.Errorf("with one holder out of reach, a revocation gave %v", err)
 		}
+	})
+}
+
+// wishSeat signs a map that wants another bridge in a seat of shard 0, and hands it to some bridges.
+func wishSeat(t *testing.T, n *testnet.Network, from, to string, told ...string) {
+	t.Helper()
+	draft := *n.Map
+	draft.Version, draft.Lineage, draft.Shards = draft.Version+1, netmap.LineageOf(n.Map), slices.Clone(draft.Shards)
+	shard := &draft.Shards[0]
+	seat := slices.Index(shard.Seats[:], from)
+	shard.Seen, shard.Seats[seat], shard.Since[seat] = n.Map.Version, to, draft.Version
+	n.Map = must(netmap.Sign(draft, n.Key))(t)
+	for _, name := range told {
+		n.Visit(t, name)
+	}
+}
+
+// strand leaves the peers with only some bridges, and those without the rest. The operator reaches all.
+func strand(n *testnet.Network, bridges ...string) {
+	near := func(host string) bool { return host == testnet.Peers || slices.Contains(bridges, host) }
+	n.Cables.Cut(func(from, to string) bool { return near(from) != near(to) && from != "operator" && to != "operator" })
+}
+
+// revokeByMap needs no bridge to admit its caller, as `shardline revoke` does not.
+func revokeByMap(t *testing.T, n *testnet.Network, user string) (*wire.Revoked, error) {
+	t.Helper()
+	endpoint := must(link.NewEndpoint(identity.Generate(), n.Cables.Dial(testnet.Peers)))(t)
+	token := must(access.Revoke(n.Issuer, user, nil, time.Now(), 0))(t)
+	return peer.Revoke(t.Context(), endpoint, n.Map, token, func(int64) bool { return false })
+}
+
+// wantUnconfirmed has two stranded bridges save a revocation, while another runs the shard and serves the user.
+func wantUnconfirmed(t *testing.T, n *testnet.Network, serving string) {
+	t.Helper()
+	revoked, err := revokeByMap(t, n, "eve")
+	if status := n.Visit(t, serving).Inspect(t, "").Status; len(revoked.SavedBy) != 2 || !status.Ready {
+		t.Fatalf("%v have saved the revocation, and %s has %+v", revoked.SavedBy, serving, status.Shards)
+	}
+	if !errors.Is(err, shardline.ErrUnavailable) {
+		t.Errorf("a revocation that only %v have saved gave %v, while the shard runs without them", revoked.SavedBy, err)
+	}
+}
+
+func TestFormerHoldersConfirmNoRevocation(t *testing.T) {
+	t.Parallel()
+	testnet.OnVirtualTime(t, testnet.Config{Shards: 1, Bridges: 5, RoundTrip: 2 * time.Millisecond}, func(t *testing.T, n *testnet.Network) {
+		// After this, the record that bridge-0 is left with is no longer the epoch's first.
+		strand(n, "bridge-0")
+		time.Sleep(vacatingTime)
+		n.Cables.Heal()
+		time.Sleep(10 * time.Second)
+		strand(n, "bridge-0")
+		wishSeat(t, n, "bridge-0", "bridge-3", "bridge-2")
+		time.Sleep(vacatingTime)
+		wishSeat(t, n, "bridge-1", "bridge-4", "bridge-2")
+		time.Sleep(10 * time.Second)
+		// The two former holders do not hear each other either.
+		n.Cables.Cut(func(from, to string) bool {
+			near := func(host string) bool { return host == testnet.Peers || host == "bridge-0" || host == "bridge-1" }
+			ends := []string{from, to}
+			return near(from) != near(to) || slices.Contains(ends, "bridge-0") && !slices.Contains(ends, testnet.Peers)
+		})
+		wantUnconfirmed(t, n, "bridge-2")
+	})
+}
+
+func TestALearnerAndAnEmptyDiskConfirmNoRevocation(t *testing.T) {
+	t.Parallel()
+	testnet.OnVirtualTime(t, testnet.Config{Shards: 1, Bridges: 4, RoundTrip: 2 * time.Millisecond}, func(t *testing.T, n *testnet.Network) {
+		strand(n, "bridge-0", "bridge-3")
+		wishSeat(t, n, "bridge-2", "bridge-3", "bridge-1", "bridge-3")
+		n.Restart(t, 0, func(c *bridge.Config) { c.Dir = t.TempDir() })
+		time.Sleep(10 * time.Second)
+		wantUnconfirmed(t, n, "bridge-1")
+	})
+}
+
+func TestALeavingHolderConfirmsARevocationBesideOneFault(t *testing.T) {
+	t.Parallel()
+	testnet.OnVirtualTime(t, testnet.Config{Shards: 1, Bridges: 4, RoundTrip: 2 * time.Millisecond}, func(t *testing.T, n *testnet.Network) {
+		n.Cables.Freeze("bridge-0")
+		wishSeat(t, n, "bridge-2", "bridge-3", "bridge-1")
+		time.Sleep(5 * time.Second)
+		must(revokeByMap(t, n, "eve"))(t)
 	})
 }

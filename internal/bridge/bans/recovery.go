@@ -41,23 +41,23 @@ func (r *Recovery) Fetched(other string, first, last *wire.BanAnswer) {
 // Vouched reports whether a bridge that had all its bans has given them.
 func (r *Recovery) Vouched(other string) bool { return r.vouching[other] }
 
-func (r *Recovery) holders(own access.Seatings) access.Seatings {
+func (r *Recovery) holders(m *netmap.Map, own access.Seatings) access.Seatings {
 	for _, theirs := range r.seatings {
 		own = own.With(theirs)
 	}
-	return own
+	return own.OrMap(m)
 }
 
 // HeardFromMost counts a bridge that has lost its own bans only if every holder of a seat has answered.
 func (r *Recovery) HeardFromMost(m *netmap.Map, own access.Seatings) bool {
-	return r.vouching.Most(m) || r.fetched.All(r.holders(own))
+	return r.vouching.Most(m) || r.fetched.All(r.holders(m, own))
 }
 
 // Review takes the shards in which the bridge's seat is cleared, and reports whether it is now in step.
 func (r *Recovery) Review(m *netmap.Map, own access.Seatings, cleared []uint32) (inStep bool) {
-	holders := r.holders(own)
+	holders := r.holders(m, own)
 	// A seat is cleared only once it has heard from all other holders, and so after their bans.
-	hasConfirmed := slices.ContainsFunc(holders, r.whole.Quorum) ||
+	hasConfirmed := slices.ContainsFunc(holders.Certain(m), r.whole.Quorum) ||
 		slices.ContainsFunc(cleared, func(shard uint32) bool { return r.fetched.Quorum(holders[shard]) })
 	if !hasConfirmed {
 		return false

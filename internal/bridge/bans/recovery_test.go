@@ -31,7 +31,7 @@ func TestOnlyPresentHoldersConfirmARevocation(t *testing.T) {
 		for saver, its := range c.savers {
 			seatings, saved[saver] = seatings.With(its), true
 		}
-		if unreached := seatings.Unreached(saved); (len(unreached) == 0) != c.confirmed {
+		if unreached := seatings.Unreached(threeBridges, saved); (len(unreached) == 0) != c.confirmed {
 			t.Errorf("saved by %s, it has not reached %v", name, unreached)
 		}
 	}

@@ -14,22 +14,26 @@ type Holding struct {
 	Index uint64
 	// Names has "" for a vacant seat.
 	Names [netmap.Seats]string
+	// Current is set if the bridge's seat is in touch with a quorum.
+	Current bool
 }
 
-// Holders returns the newest record that this bridge has of a shard, or else the map's seats. A seat also shows as vacant
-// while the bridge's log has a Vacate of it, from before that entry is sent or acknowledged.
-func (h *Host) Holders(shard uint32) Holding {
-	m := h.netmap.Load()
-	if s := h.seat(shard); s != nil {
-		if seating := s.seating.Load(); seating.Epoch == m.Shards[shard].Epoch {
-			holding := Holding{seating.Epoch, seating.Entry.Index, namesOf(m, seating.Record)}
-			if seating.Vacating != replica.Nobody {
-				holding.Names[seating.Vacating] = ""
-			}
-			return holding
-		}
+// Holders returns the record under which this bridge runs a seat in the map's epoch, if it has one. A seat also shows as
+// vacant while the bridge's log has a Vacate of it, from before that entry is sent or acknowledged.
+func (h *Host) Holders(shard uint32) (_ Holding, known bool) {
+	m, s := h.netmap.Load(), h.seat(shard)
+	if s == nil {
+		return Holding{}, false
 	}
-	return Holding{Epoch: m.Shards[shard].Epoch, Names: m.Shards[shard].Seats}
+	status, seating := s.status(), s.seating.Load()
+	if seating.Epoch != m.Shards[shard].Epoch || !seating.Newer(replica.Record{Epoch: seating.Epoch}) {
+		return Holding{}, false
+	}
+	holding := Holding{seating.Epoch, seating.Entry.Index, namesOf(m, seating.Record), status.Cleared && !status.OutOfTouch}
+	if seating.Vacating != replica.Nobody {
+		holding.Names[seating.Vacating] = ""
+	}
+	return holding, true
 }
 
 func namesOf(m *netmap.Map, record replica.Record) (names [netmap.Seats]string) {

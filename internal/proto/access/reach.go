@@ -19,10 +19,10 @@ import (
 // reaches the third ahead of the change, and two holders have it from then on.
 type Seatings []*wire.Seating
 
-// SeatingsIn returns those that a map gives.
+// SeatingsIn returns those of somebody who knows only a map.
 func SeatingsIn(m *netmap.Map) (all Seatings) {
 	for _, shard := range m.Shards {
-		all = append(all, &wire.Seating{Epoch: shard.Epoch, MapVersion: m.Version, Holders: shard.Seats[:]})
+		all = append(all, &wire.Seating{Epoch: shard.Epoch, Unknown: true})
 	}
 	return all
 }
@@ -31,20 +31,48 @@ func SeatingsIn(m *netmap.Map) (all Seatings) {
 func (s Seatings) With(others Seatings) Seatings {
 	s = slices.Clone(s)
 	for i, other := range others[:min(len(others), len(s))] {
-		switch own := s[i]; cmp.Or(cmp.Compare(other.Epoch, own.Epoch), cmp.Compare(other.Index, own.Index), cmp.Compare(other.MapVersion, own.MapVersion)) {
-		case 1:
+		own := s[i]
+		switch order := cmp.Or(cmp.Compare(other.Epoch, own.Epoch), cmp.Compare(other.Index, own.Index)); {
+		case order > 0 || order == 0 && own.Unknown:
 			s[i] = other
-		case 0:
+		case order == 0 && !other.Unknown:
 			agreed := slices.DeleteFunc(slices.Clone(own.Holders), func(name string) bool { return !slices.Contains(other.Holders, name) })
-			s[i] = &wire.Seating{Epoch: own.Epoch, Index: own.Index, MapVersion: own.MapVersion, Holders: agreed}
+			s[i] = &wire.Seating{Epoch: own.Epoch, Index: own.Index, MapVersion: max(own.MapVersion, other.MapVersion), Holders: agreed}
 		}
 	}
 	return s
 }
 
+// OrMap takes the map's seats for each shard of whose epoch nobody has a record.
+func (s Seatings) OrMap(m *netmap.Map) Seatings {
+	s = slices.Clone(s)
+	for i, shard := range m.Shards {
+		if s[i].Epoch < shard.Epoch || s[i].Epoch == shard.Epoch && s[i].Unknown {
+			s[i] = &wire.Seating{Epoch: shard.Epoch, Holders: shard.Seats[:]}
+		}
+	}
+	return s
+}
+
+// Certain leaves out both bridges of a move, unless a seat in touch with a quorum has named the holders since. The map
+// does not say whether a move has been carried out, and a bridge that was cut off or has gone back can have missed several.
+func (s Seatings) Certain(m *netmap.Map) Seatings {
+	s = s.OrMap(m)
+	for i, shard := range m.Shards {
+		if s[i].MapVersion >= slices.Max(shard.Since[:]) {
+			continue
+		}
+		s[i] = &wire.Seating{Epoch: s[i].Epoch, Index: s[i].Index, Holders: slices.DeleteFunc(slices.Clone(s[i].Holders), func(name string) bool {
+			seat := slices.Index(shard.Seats[:], name)
+			return seat < 0 || shard.Since[seat] > max(shard.Seen, shard.Forced)
+		})}
+	}
+	return s
+}
+
 // Unreached lists the shards that keep a revocation from being confirmed.
-func (s Seatings) Unreached(saved Bridges) (shards []uint32) {
-	for i, shard := range s {
+func (s Seatings) Unreached(m *netmap.Map, saved Bridges) (shards []uint32) {
+	for i, shard := range s.Certain(m) {
 		if !saved.Quorum(shard) {
 			shards = append(shards, uint32(i))
 		}
