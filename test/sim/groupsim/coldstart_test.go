@@ -1,6 +1,7 @@
 package groupsim
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -300,7 +301,8 @@ func TestRandomHostsThatGoBackBehindTheirMarksLoseNothingSilently(t *testing.T) 
 		failure := w.play(func() {
 			if !goesOnAfterRandomRollbacks(&storm{world: w}) {
 				stalled++
-				w.publish(func(l *replica.Layout) { l.Epoch, l.Survivor, l.Empty = 1, 0, true })
+				survivor := slices.IndexFunc(w.seated(), func(b *bridge) bool { return len(b.disk.Now().Entries) > 0 || b.disk.Now().Hard.BaseIndex > 0 })
+				w.publish(func(l *replica.Layout) { l.Epoch, l.Survivor, l.Empty = 1, max(survivor, 0), true })
 			}
 			w.heal()
 		})
@@ -332,6 +334,10 @@ func goesOnAfterRandomRollbacks(s *storm) bool {
 	for _, step := range putBack {
 		step()
 	}
+	// A term that no disk has reached any more can have a second leader. What it committed is still checked.
+	maps.DeleteFunc(s.leaders, func(term inEpoch, _ *bridge) bool {
+		return !slices.ContainsFunc(s.bridges[:], func(b *bridge) bool { return b.disk.Now().Hard.Term >= term.number })
+	})
 	s.run(15 * time.Second)
 	s.calm()
 	s.run(15 * time.Second)
