@@ -1,5 +1,7 @@
 package shardline
 
+import "github.com/shardline/shardline/internal/peer/reading"
+
 // EventKind says which fields of an [Event] are set.
 type EventKind string
 
@@ -48,4 +50,22 @@ type Event struct {
 	Skipped  uint64
 	// Err is a [*DeniedError] with EventDenied, and the cause with EventStalled.
 	Err error
+}
+
+var eventKinds = [...]EventKind{
+	reading.Messages: EventMessage, reading.CaughtUp: EventCaughtUp, reading.Progressed: EventProgress,
+	reading.Reset: EventReset, reading.Expired: EventExpired, reading.Gap: EventGap, reading.Status: EventStatus,
+	reading.Denied: EventDenied, reading.Stalled: EventStalled, reading.Resumed: EventResumed,
+}
+
+// eventOf converts an event of the core that has at most one record.
+func eventOf(e *reading.Event) Event {
+	event := Event{
+		Kind: eventKinds[e.Kind], Channel: e.Channel, Cursor: Cursor(e.Cursor), State: e.State,
+		Progress: Progress(e.Progress), Skipped: e.Skipped, Err: publicError(e.Err),
+	}
+	if e.Kind == reading.Messages {
+		event.Message = messageOf(e.Channel, e.Run.Record(e.Cursor.Seq), e.Cursor.Ends)
+	}
+	return event
 }

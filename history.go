@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/peer"
+	"github.com/shardline/shardline/internal/peer/reading"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -122,17 +123,17 @@ func (h *History) frame() (frame *wire.Query, reset *Cursor, err error) {
 	if q.After.IsZero() || q.Since.IsZero() {
 		return q.frame(), nil, nil
 	}
-	err = h.node.Fetch(h.ctx, peer.Download{
-		Queries: []*wire.Query{AfterID(q.After).query(q.Channel)}, Patience: readPatience,
+	err = h.node.Fetch(h.ctx, peer.Download{Patience: readPatience, Request: reading.Request{
+		Queries: []*wire.Query{AfterID(q.After).at.Query(q.Channel)},
 		Span: func(_ int, span *wire.Span) error {
 			if span.ResetTo != nil {
 				q.After, reset = ID{}, new(cursorOf(span.ResetTo))
 			}
 			return nil
 		},
-	})
+	}})
 	if frame = q.frame(); reset != nil {
-		frame.After = reset.frame()
+		frame.After = reading.Cursor(*reset).Frame()
 	}
 	return frame, reset, err
 }
@@ -150,9 +151,9 @@ func (h *History) read(yield func(Message, error) bool) error {
 	}
 	r := historyRead{History: h, yield: yield, reset: reset, begun: h.first != nil, unread: math.MaxUint64}
 	h.hidden = 0
-	return h.node.Fetch(h.ctx, peer.Download{
-		Queries: []*wire.Query{frame}, Descending: h.query.Descending, Patience: readPatience, Span: r.takeSpan, Run: r.takeRun,
-	})
+	return h.node.Fetch(h.ctx, peer.Download{Patience: readPatience, Request: reading.Request{
+		Queries: []*wire.Query{frame}, Descending: h.query.Descending, Span: r.takeSpan, Run: r.takeRun,
+	}})
 }
 
 // historyRead is one download of a History.

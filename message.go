@@ -1,10 +1,9 @@
 package shardline
 
 import (
-	"fmt"
-	"strings"
 	"time"
 
+	"github.com/shardline/shardline/internal/peer/reading"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -73,12 +72,7 @@ func (m Message) Cursor() Cursor { return cursorAt(m.ID, m.ends) }
 // program may store the ID alone, at the price of the cursor's Ends.
 func CursorAt(id ID) Cursor { return cursorAt(id, "") }
 
-func cursorAt(id ID, ends string) Cursor {
-	if id.Epoch() == 0 {
-		ends = ""
-	}
-	return Cursor{Seq: id.Seq(), Epoch: id.Epoch(), TimeMs: id.Stamp().UnixMilli(), Ends: ends}
-}
+func cursorAt(id ID, ends string) Cursor { return Cursor(reading.CursorAt(id, ends)) }
 
 // Cursor is a place in a channel, good on any peer. Store it in the same transaction as what the
 // message changed, and each message is applied exactly once across restarts.
@@ -98,23 +92,4 @@ type Cursor struct {
 	Start string `json:"start,omitempty"`
 }
 
-func (c Cursor) check() error {
-	switch {
-	case c.Start != "":
-		return fmt.Errorf("%.40q is not the start of an event's cursor", c.Start)
-	case c.Seq > chain.MaxSeq || c.Epoch > chain.MaxEpoch || c.TimeMs < 0:
-		return fmt.Errorf("no message has seq %d, epoch %d and time %d", c.Seq, c.Epoch, c.TimeMs)
-	case c.Seq > 0 && c.TimeMs == 0:
-		return fmt.Errorf("seq %d comes without its time_ms, so it could skip messages after a rollback; store the whole cursor, or the message's ID", c.Seq)
-	}
-	_, err := chain.ParseEnds(c.Ends)
-	return err
-}
-
-func cursorOf(c *wire.Cursor) Cursor {
-	return Cursor{Seq: c.GetSeq(), Epoch: c.GetEpoch(), TimeMs: c.GetTimeMs(), Ends: strings.Clone(c.GetEnds())}
-}
-
-func (c Cursor) frame() *wire.Cursor {
-	return &wire.Cursor{Seq: c.Seq, Epoch: c.Epoch, TimeMs: c.TimeMs, Ends: c.Ends}
-}
+func cursorOf(c *wire.Cursor) Cursor { return Cursor(reading.CursorOf(c)) }

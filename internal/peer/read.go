@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/shardline/shardline/internal/peer/reading"
 	"github.com/shardline/shardline/internal/peer/uplink"
 	"github.com/shardline/shardline/internal/proto/access"
 	"github.com/shardline/shardline/internal/proto/chain"
@@ -31,7 +32,6 @@ var (
 	errLinkLost = errors.New("the link to the bridge was lost")
 	errStalled  = errors.New("the bridge stopped answering")
 	errUnread   = errors.New("the reader paused")
-	errBadPage  = errors.New("the bridge sent a page that does not verify")
 )
 
 // read is one Read or Tail request on one link. The peer's lock guards it.
@@ -58,20 +58,17 @@ type read struct {
 
 // page is checked in a goroutine of its own, so that hashing runs beside decryption.
 type page struct {
-	query   int
+	reading.Page
 	bytes   int
-	epoch   uint32
-	channel string
-	run     chain.Run
 	err     error
 	checked chan struct{}
 }
 
 func (g *page) check(checker access.Checker, m *netmap.Map, frame *wire.Run) {
 	defer close(g.checked)
-	g.channel, g.epoch = frame.GetChannel(), frame.GetSeal().GetEpoch()
-	if g.run, g.err = chain.ParseRun(frame); g.err == nil && !checker.Seal(m, g.channel, g.run, frame.Seal) {
-		g.err = errBadPage
+	g.Channel, g.Epoch = frame.GetChannel(), frame.GetSeal().GetEpoch()
+	if g.Run, g.err = chain.ParseRun(frame); g.err == nil && !checker.Seal(m, g.Channel, g.Run, frame.Seal) {
+		g.err = reading.ErrBadPage
 	}
 }
 
@@ -161,7 +158,7 @@ func (p *Peer) answerRead(from wire.LinkID, frame *wire.Frame) {
 	case *wire.Frame_Spans:
 		r.spans = kind.Spans.Spans
 	case *wire.Frame_Page:
-		g := &page{query: int(kind.Page.Query), bytes: len(kind.Page.Run.GetRecords()), checked: make(chan struct{})}
+		g := &page{Page: reading.Page{Query: int(kind.Page.Query)}, bytes: len(kind.Page.Run.GetRecords()), checked: make(chan struct{})}
 		r.pages = append(r.pages, g)
 		go g.check(p.checker, p.core.Map, kind.Page.Run)
 	case *wire.Frame_Tailed:
@@ -276,8 +273,8 @@ func (p *Peer) nextPage(ctx context.Context, r *read, wait *uplink.ReadWait) (*p
 	<-g.checked
 	now := p.hub.Lock()
 	defer p.hub.Unlock()
-	p.core.Mesh.Counters.FromHistory += uint64(g.run.Len())
-	if more := r.credit.consumed(now, g.run.Bytes(), p.core.Uplink.RTT()); more > 0 && r.ended == nil {
+	p.core.Mesh.Counters.FromHistory += uint64(g.Run.Len())
+	if more := r.credit.consumed(now, g.Run.Bytes(), p.core.Uplink.RTT()); more > 0 && r.ended == nil {
 		p.hub.Send(r.link, &wire.Credit{Id: r.id, Bytes: uint32(more)})
 	}
 	return g, g.err

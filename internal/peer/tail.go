@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/shardline/shardline/internal/peer/reading"
 	"github.com/shardline/shardline/internal/peer/uplink"
 	"github.com/shardline/shardline/internal/proto/access"
 	"github.com/shardline/shardline/internal/proto/chain"
@@ -138,12 +139,12 @@ func checkTailed(request *wire.Tail, answer *wire.Tailed) error {
 	for rest := answer.Messages; len(rest) > 0; {
 		_, record, next, err := chain.NextNamed(rest)
 		if err != nil || record.ID().Stamp() <= last || record.ID().Shard() != request.Shard {
-			return errBadPage
+			return reading.ErrBadPage
 		}
 		last, rest = record.ID().Stamp(), next
 	}
 	if answer.Next == nil || chain.Stamp(answer.Next.Stamp) < last && !answer.Undone {
-		return errBadPage
+		return reading.ErrBadPage
 	}
 	return nil
 }

@@ -77,9 +77,9 @@ func (w *world) checkReaders(r *Report) {
 		if p.process != nil && len(p.downloads) > 0 {
 			r.violate("%s ends with a read under way", p.name)
 		}
-		for _, l := range p.lanes {
-			if epoch := l.home.Epoch; p.process != nil && (l.cursor != l.head(epoch) || l.epoch != epoch) {
-				r.violate("%s ends at %d of %s in epoch %d, not %d in epoch %d", p.name, l.cursor, l.name, l.epoch, l.head(epoch), epoch)
+		for _, c := range p.copies {
+			if head := c.mark(c.home.Epoch, c.head(c.home.Epoch)); p.process != nil && (c.hash != head.Hash || !c.caughtUp) {
+				r.violate("%s ends at %+v of %s (caught up: %v), and the head is %d of epoch %d", p.name, c.cursor, c.name, c.caughtUp, head.ID.Seq(), head.ID.Epoch())
 			}
 		}
 	}

@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/bridge/crowd"
 	"github.com/shardline/shardline/internal/bridge/feed"
+	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -18,14 +20,14 @@ const (
 )
 
 // library stands for a bridge's history server. The real gate admits the reads, which then share
-// the bridge's bandwidth. A page says how far it reaches, and carries no records.
+// the bridge's bandwidth. A page carries no records, and has its last seq in place of a hash.
 type library struct {
 	gate   crowd.Gate
-	reads  []*reading
+	reads  []*answer
 	pacing bool
 }
 
-type reading struct {
+type answer struct {
 	to    *end
 	id    uint64
 	spans []*wire.Span
@@ -50,21 +52,36 @@ func (b *bridge) locate(from *end, request *wire.Locate) {
 			from.Send(&wire.ReadEnd{Id: request.Id, Problem: problem})
 			return
 		}
-		answer := &wire.Spans{Id: request.Id}
+		found := &wire.Spans{Id: request.Id}
 		for _, query := range request.Queries {
 			span := &wire.Span{Problem: errUnavailable}
 			if query.After.Epoch <= word.Epoch {
-				after, head := b.world.channels[query.Channel].common(query.After, word.Epoch), must(b.disk(request.Shard).Head(query.Channel))
-				span = &wire.Span{After: &wire.Cursor{Seq: after}, Through: max(head.ID.Seq(), after), Epoch: word.Epoch}
+				span = b.world.channels[query.Channel].span(query.After, word.Epoch, must(b.disk(request.Shard).Head(query.Channel)).ID)
 			}
-			answer.Spans = append(answer.Spans, span)
+			found.Spans = append(found.Spans, span)
 		}
-		from.Send(answer)
+		from.Send(found)
 	})
 }
 
+// span answers a query on a seat that has applied the channel through a head.
+func (c *channel) span(cursor *wire.Cursor, epoch uint32, head chain.ID) *wire.Span {
+	after := c.common(cursor, epoch)
+	if head.Seq() < after {
+		head = c.mark(epoch, after).ID
+	}
+	span := &wire.Span{
+		After: chain.CursorAt(c.mark(epoch, after).ID), Through: head.Seq(), Epoch: epoch,
+		HeadId: head[:], CompleteUntilMs: head.Stamp().UnixMilli(),
+	}
+	if after < cursor.Seq {
+		span.ResetTo = span.After
+	}
+	return span
+}
+
 func (b *bridge) startRead(from *end, request *wire.Read) {
-	r := &reading{to: from, id: request.Id, entered: wire.Never, spans: make([]*wire.Span, len(request.Queries))}
+	r := &answer{to: from, id: request.Id, entered: wire.Never, spans: make([]*wire.Span, len(request.Queries))}
 	open := len(request.Queries)
 	for i, query := range request.Queries {
 		b.feeds.Locate(b.clock(), b.world.channels[query.Channel].home.shard, []*wire.Query{query}, func(answer feed.Answer) {
@@ -72,16 +89,21 @@ func (b *bridge) startRead(from *end, request *wire.Read) {
 				r.spans[i] = answer.Spans[0]
 			}
 			if open--; open == 0 {
-				b.admitRead(r)
+				b.admitRead(r, request)
 			}
 		})
 	}
 }
 
-func (b *bridge) admitRead(r *reading) {
+func (b *bridge) admitRead(r *answer, request *wire.Read) {
 	l := &b.history
 	for _, span := range r.spans {
 		r.sent, r.left = append(r.sent, span.After.GetSeq()), r.left+span.Through-span.After.GetSeq()
+	}
+	if request.Window == 0 || request.Most > 0 && r.left > uint64(request.Most) {
+		r.to.Send(&wire.Spans{Id: r.id, Spans: r.spans})
+		r.to.Send(&wire.ReadEnd{Id: r.id})
+		return
 	}
 	if r.left > crowd.SmallRead {
 		wait, admitted := l.gate.Enter(b.clock())
@@ -98,7 +120,7 @@ func (b *bridge) admitRead(r *reading) {
 	}
 }
 
-func (b *bridge) turnAway(r *reading, wait time.Duration) {
+func (b *bridge) turnAway(r *answer, wait time.Duration) {
 	b.region.count().ReadsTurnedAway++
 	r.to.Send(&wire.ReadEnd{Id: r.id, Problem: wire.Problemf(wire.Code_CODE_OVERLOADED, "busy").WithRetry(wait)})
 }
@@ -109,7 +131,7 @@ func (b *bridge) pace() {
 		return
 	}
 	share := float64(min(bridgeBytesPerSecond/len(l.reads), peerBytesPerSecond)) * paceEvery.Seconds() / messageBytes
-	l.reads = slices.DeleteFunc(l.reads, func(r *reading) bool {
+	l.reads = slices.DeleteFunc(l.reads, func(r *answer) bool {
 		ended := r.cancelled || r.to.closed || b.sendPages(r, share)
 		if ended && r.entered != wire.Never {
 			l.gate.Leave(b.clock(), r.entered)
@@ -120,7 +142,7 @@ func (b *bridge) pace() {
 }
 
 // sendPages sends a read's share of messages, and reports whether that ends the read.
-func (b *bridge) sendPages(r *reading, share float64) bool {
+func (b *bridge) sendPages(r *answer, share float64) bool {
 	r.allowance += share
 	for i, span := range r.spans {
 		// The last spans get what the first ones leave, so a short one waits for no long one.
@@ -130,7 +152,8 @@ func (b *bridge) sendPages(r *reading, share float64) bool {
 		}
 		if count > 0 {
 			r.sent[i], r.left, r.allowance = r.sent[i]+count, r.left-count, r.allowance-float64(count)
-			r.to.Send(&wire.Page{Id: r.id, Query: uint32(i), Run: &wire.Run{After: r.sent[i]}})
+			named := &wire.Run{After: r.sent[i] - count, Previous: binary.BigEndian.AppendUint64(nil, r.sent[i])}
+			r.to.Send(&wire.Page{Id: r.id, Query: uint32(i), Run: named})
 		}
 	}
 	if r.left == 0 {

@@ -4,6 +4,8 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/shardline/shardline/internal/home/apply"
+	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/wire"
 	"github.com/shardline/shardline/test/sim/seat"
 )
@@ -26,8 +28,9 @@ type post struct {
 type channel struct {
 	name string
 	home *group
-	// backlog counts the messages from before the run, which have a number and nothing else.
+	// backlog counts the messages from before the run, and old has their empty records.
 	backlog uint64
+	old     chain.Run
 	epochs  [][]saved
 }
 
@@ -39,6 +42,43 @@ type saved struct {
 func (c *channel) head(epoch uint32) uint64 { return c.backlog + uint64(len(c.epochs[epoch])) }
 
 func (c *channel) message(epoch uint32, seq uint64) *saved { return &c.epochs[epoch][seq-c.backlog-1] }
+
+func (c *channel) addBacklog(messages int) {
+	c.backlog += uint64(messages)
+	stamp, _ := chain.StampsIn(1)
+	var records []byte
+	for seq := uint64(1); seq <= c.backlog; seq++ {
+		records = chain.AppendRecord(records, chain.Fields{ID: chain.NewID(stamp, c.home.shard, 0, seq)})
+	}
+	c.old = must(chain.NewRun(0, chain.Hash{}, records))
+}
+
+// mark returns the ID and the chain hash at a seq.
+func (c *channel) mark(epoch uint32, seq uint64) apply.Mark {
+	switch {
+	case seq == 0:
+		return apply.Mark{}
+	case seq <= c.backlog:
+		return apply.Mark{ID: c.old.Record(seq).ID(), Hash: c.old.HashAt(seq)}
+	}
+	m := c.message(epoch, seq)
+	return apply.Mark{ID: m.ID(), Hash: m.Hash}
+}
+
+// runs returns a range of records: those of the backlog, and those of the run.
+func (c *channel) runs(epoch uint32, after, through uint64) (runs []chain.Run) {
+	if after < c.backlog {
+		runs, after = append(runs, c.old.Slice(after, min(through, c.backlog))), c.backlog
+	}
+	var records []byte
+	for seq := after + 1; seq <= through; seq++ {
+		records = append(records, c.message(epoch, seq).Record...)
+	}
+	if len(records) > 0 {
+		runs = append(runs, must(chain.NewRun(after, c.mark(epoch, after).Hash, records)))
+	}
+	return runs
+}
 
 // note takes messages that a seat has applied. All seats must apply the same.
 func (c *channel) note(epoch uint32, messages []seat.Message) {

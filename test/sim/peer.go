@@ -27,6 +27,8 @@ type peer struct {
 	netmap     *netmap.Map
 	membership uplink.Membership
 	core       *peercore.Core
+	// copies come smallest channel first.
+	copies []*localCopy
 	subscription
 	liar *liar
 	// handovers counts this life's moves that a bridge asked for.
@@ -49,8 +51,8 @@ func (p *peer) start() {
 	}
 	p.boot(p)
 	config := uplink.Config{Self: p.key, Seeds: p.world.seeds, Membership: p.membership, Rand: p.newRandom()}
-	for i := range p.lanes {
-		config.Channels = append(config.Channels, p.lanes[i].name)
+	for i := range p.copies {
+		config.Channels = append(config.Channels, p.copies[i].name)
 	}
 	if p.listens {
 		config.ListenPort = listenPort
@@ -60,7 +62,6 @@ func (p *peer) start() {
 		p.core.SetMap(p.clock(), p.netmap)
 	}
 	p.core.Uplink.SetGrants(grants)
-	p.core.Mesh.Join(config.Channels)
 	p.subscribe()
 	p.recover()
 	p.arm()
@@ -91,7 +92,7 @@ func (p *peer) recover() {
 func (p *peer) tick() { p.core.Tick(p.clock()) }
 
 func (p *peer) settle() time.Duration {
-	p.tendDownloads()
+	p.tendSubscription()
 	return p.core.Deadline()
 }
 
@@ -148,7 +149,7 @@ func (p *peer) Send(id wire.LinkID, message wire.Message) {
 	}
 	if standing, told := message.(*wire.Standing); told {
 		if p.resting && !standing.Resting {
-			p.region.count().Rejoins += uint64(len(p.lanes))
+			p.region.count().Rejoins += uint64(len(p.copies))
 		}
 		p.resting = standing.Resting
 	}

@@ -6,9 +6,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/peer/mesh"
-	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/test/lab/trace"
 	"github.com/shardline/shardline/test/sim/seat"
 )
@@ -24,8 +22,8 @@ type script struct {
 func (w *world) play(traffic *trace.Trace) {
 	for _, backlog := range traffic.Backlog {
 		c := w.channel(backlog.Channel)
-		c.backlog += uint64(backlog.Messages)
-		w.backlog[c.name] = apply.Mark{ID: chain.NewID(0, c.home.shard, 0, c.backlog)}
+		c.addBacklog(backlog.Messages)
+		w.backlog[c.name] = c.mark(0, c.backlog)
 	}
 	for number, described := range traffic.Peers {
 		p := &peer{listens: described.Reachable}
@@ -35,7 +33,7 @@ func (w *world) play(traffic *trace.Trace) {
 		p.hidden, p.door = !p.listens, newDoor(200, mesh.MaxInbound)
 		for _, name := range slices.Backward(described.Channels) {
 			c := w.channel(name)
-			p.lanes = append(p.lanes, &lane{channel: c, cursor: c.backlog})
+			p.copies = append(p.copies, c.copyThrough(0, c.backlog))
 		}
 		p.disturb()
 		w.peers = append(w.peers, p)
@@ -59,8 +57,8 @@ func (w *world) timeOf(traceMS int64) time.Duration {
 // missBacklog takes a peer away, as if it had left before the backlog was posted.
 func (p *peer) missBacklog() {
 	p.stop()
-	for _, l := range p.lanes {
-		l.cursor = 0
+	for _, c := range p.copies {
+		*c = *c.copyThrough(0, 0)
 	}
 }
 
@@ -185,31 +183,4 @@ func (w *world) cutOff(e trace.Event) {
 		p.disturb()
 		w.heals = append(w.heals, p.recover)
 	}
-}
-
-func (p *peer) join(c *channel) {
-	if slices.ContainsFunc(p.lanes, func(l *lane) bool { return l.channel == c }) {
-		return
-	}
-	l := &lane{channel: c, cursor: c.head(c.home.Epoch), epoch: c.home.Epoch, fetching: true, joinedAt: p.world.now}
-	p.lanes = append(p.lanes, l)
-	p.run(p.life, func() {
-		p.core.Mesh.Join([]string{c.name})
-		p.wanting = append(p.wanting, l)
-	})
-}
-
-func (p *peer) leave(c *channel) {
-	if at := slices.IndexFunc(p.lanes, func(l *lane) bool { return l.channel == c }); at >= 0 {
-		p.lanes[at].aside = true
-		p.lanes = slices.Delete(p.lanes, at, at+1)
-		p.run(p.life, func() { p.core.Mesh.Leave(p.clock(), []string{c.name}) })
-	}
-}
-
-// query reads a channel from some messages into the run until now.
-func (p *peer) query(c *channel, skipped uint64) {
-	p.run(p.life, func() {
-		p.wanting = append(p.wanting, &lane{channel: c, cursor: c.backlog + skipped, epoch: c.home.Epoch, aside: true})
-	})
 }

@@ -266,7 +266,7 @@ func (h *home) Page(name string, epoch uint32, after, through uint64) (chain.Run
 	}
 	im := h.bridge.disk(h.shard).Now()
 	first, messages := im.Backlog[name].ID.Seq(), im.Messages[name]
-	var previous chain.Hash
+	previous := im.Backlog[name].Hash
 	if after > first {
 		previous = messages[after-first-1].Hash
 	}

@@ -1,0 +1,94 @@
+package reading
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// Stall places channels whose homes gave no answer, as those come back. Every channel that is asked for counts against
+// the user's reads, so one scout asks for each home until that is back. A channel that is denied cannot be the scout.
+type Stall struct {
+	subscription *Subscription
+	channels     []*channel
+	// interrupt ends the present request, since other channels have become worth asking for.
+	interrupt func()
+	back      map[uint32]bool
+	appealed  map[*channel]bool
+}
+
+// Request returns the next download to run, whose outcome goes to End. Its callbacks reach the subscription through enter.
+func (t *Stall) Request(live Live, interrupt func(), enter func(func(Live))) Request {
+	t.interrupt = interrupt
+	asked, scouting := t.pick(live)
+	request := Request{
+		Span: func(query int, span *wire.Span) error {
+			enter(func(live Live) {
+				t.resume(live, asked[query], span)
+				t.relieve(live, asked[query], scouting)
+			})
+			return nil
+		},
+		Appealed: func(query int) {
+			enter(func(live Live) {
+				t.appealed[asked[query]] = true
+				t.relieve(live, asked[query], scouting)
+			})
+		},
+	}
+	for _, c := range asked {
+		request.Queries = append(request.Queries, c.from.Query(c.name))
+	}
+	return request
+}
+
+// pick returns the channels to ask for, and which of them others wait for.
+func (t *Stall) pick(live Live) (asked []*channel, scouting map[*channel]bool) {
+	scouts, scouting := map[uint32]*channel{}, map[*channel]bool{}
+	for _, c := range t.channels {
+		if c.denied != nil {
+			t.appealed[c] = true
+		}
+		switch home, _ := live.Home(c.name); {
+		case t.back[home] || t.appealed[c]:
+			asked = append(asked, c)
+		case scouts[home] == nil:
+			asked, scouts[home] = append(asked, c), c
+		default:
+			scouting[scouts[home]] = true
+		}
+	}
+	clear(t.back)
+	return asked, scouting
+}
+
+// relieve has the channels that waited for a scout ask for themselves.
+func (t *Stall) relieve(live Live, c *channel, scouting map[*channel]bool) {
+	if scouting[c] {
+		home, _ := live.Home(c.name)
+		t.back[home] = true
+		t.interrupt()
+	}
+}
+
+func (t *Stall) resume(live Live, c *channel, span *wire.Span) {
+	if span.Problem != nil {
+		t.subscription.refuse(live, c, span.Problem)
+	} else {
+		t.subscription.place(live, c, span, false)
+	}
+}
+
+// End takes a download's outcome. It reports whether another is needed, and after what wait.
+func (t *Stall) End(live Live, err error) (wait time.Duration, again bool) {
+	problem, _ := errors.AsType[*wire.Problem](err)
+	for _, c := range t.channels {
+		if problem.Permanent() && !c.placed {
+			t.subscription.refuse(live, c, problem)
+		}
+	}
+	t.channels = slices.DeleteFunc(t.channels, func(c *channel) bool { return c.placed || c.removed })
+	return problem.Retry(), len(t.channels) > 0
+}
