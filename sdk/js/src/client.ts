@@ -91,6 +91,7 @@ export class Client {
       },
       received: (frame) => this.dispatch(frame),
       followsHome: (shard) => this.subscriptions.followsHome(shard),
+      sending: () => this.posts.busy,
       awaitsHome: (shard) =>
         this.requests.lateChannels(performance.now()).some((name) => this.uplink.map?.home(name) === shard),
       newsless: (homes) => this.subscriptions.noteNewsless(homes, performance.now()),
@@ -389,7 +390,7 @@ export class Client {
   private applyDuty(now: number): void {
     if (this.closing) return;
     const { duty, requests } = this;
-    const posting = duty.background && this.posts.posts.length > 0;
+    const posting = duty.background && this.posts.busy;
     const linked = duty.wantsLinks(now, { reading: requests.busy, posting });
     if (linked !== this.linked) this.uplink.setEnabled(linked);
     this.linked = linked;

@@ -142,9 +142,10 @@ export class Dialler {
     return !dial.proved && dial !== this.kept && !this.isAside(dial.target) && now > this.answerDue(dial);
   }
 
-  welcomed(now: number): void {
+  welcomed(now: number, primary = false): void {
     [this.unanswered, this.throttled, this.scattered] = [0, new WeakSet(), false];
     this.throttle.note(true, now);
+    if (primary) this.spareAt = now + BEAT_MS;
     if (this.streak < ROUND) this.dialAt = 0;
     this.spreadStandby(now);
   }
@@ -170,6 +171,11 @@ export class Dialler {
     if (timedOut) this.unanswered++;
     if (++this.streak < ROUND) this.dialAt = 0;
     this.spreadStandby(now);
+  }
+
+  /** The primary has asked for a move, so the standby that ended for it shows no crowd. */
+  hastenStandby(): void {
+    this.standbyAt = this.spareAt = 0;
   }
 
   hold(now: number, hintMs: number): void {

@@ -17,6 +17,10 @@ const PING_GAP_MS = 5000;
 /** The wait after an urgent standby found no room. It paces clients that displace each other, and also holds up a new primary. */
 const YIELD_MS = 1500;
 const HANDOVER_MS = 5000;
+/** How long a member that has lost its bridge counts as failing over. */
+const FAILOVER_MS = 5000;
+/** The wait after a refusal that no retry can change. */
+const REFUSED_MS = 3000;
 
 /** How long a warning is shown. */
 const WARNING_MS = 60_000;
@@ -31,6 +35,8 @@ export interface UplinkUser {
   mapChanged(map: NetworkMap): void;
   received(frame: Incoming): Promise<void>;
   followsHome(shard: number): boolean;
+  /** Whether a post is unsettled. */
+  sending(): boolean;
   /** Whether a request has waited for this home for longer than an election takes. */
   awaitsHome(shard: number): boolean;
   /** The homes of this client's channels and requests of which the primary has no news. */
@@ -57,6 +63,8 @@ export class Uplink implements LinkOwner {
   private warned?: { text: string; at: number };
   /** The primary's request that the client move to a lighter seat. */
   private handover?: { to: string; until: number };
+  /** When a primary that has since been lost was last heard. */
+  private servedAt = -Infinity;
   private enabled = true;
   private clockOffsetMs = 0;
   private steadyOffsetMs = Date.now() - performance.now();
@@ -149,9 +157,9 @@ export class Uplink implements LinkOwner {
     }
     const role = this.primary ? Role.STANDBY : Role.PRIMARY;
     const { shard, drawnBy } = this.dialler;
-    const urgent = role === Role.STANDBY && !this.served(performance.now());
-    link.urgent = urgent;
     const [pass, primary] = [this.profile.passFor(shard), signerOf(this.primary)];
+    const urgent = this.isUrgent(performance.now(), pass !== undefined);
+    link.urgent = urgent;
     link.send({ case: "hello", value: { ...hello, role, shard, grants, urgent, pass, primary, drawnBy } });
     link.hadPass = pass !== undefined;
     link.ping();
@@ -184,6 +192,7 @@ export class Uplink implements LinkOwner {
     if (link === this.standby) this.standby = undefined;
     if (link === this.primary) {
       const { standby } = this;
+      if (link.welcomed) this.servedAt = link.heardAt;
       this.primary = this.standby = undefined;
       this.client.detached();
       standby?.send({ case: "promote", value: { mapVersion: BigInt(this.map?.version ?? 0) } });
@@ -203,6 +212,12 @@ export class Uplink implements LinkOwner {
   /** No other bridge would do better than the primary. */
   private served(now: number): boolean {
     return this.primary?.welcomed === true && !this.watchdog.suspect(this.primary, now);
+  }
+
+  /** Whether the next link may ask a bridge that is short of links or places to make room. */
+  private isUrgent(now: number, member: boolean): boolean {
+    if (this.primary) return !this.served(now);
+    return member && (this.client.sending() || now - this.servedAt < FAILOVER_MS);
   }
 
   private dial(now: number): void {
@@ -269,7 +284,7 @@ export class Uplink implements LinkOwner {
       link.close(new ShardlineError(seatless ? "incompatible" : "unavailable", reason));
       return;
     }
-    this.dialler.welcomed(performance.now());
+    this.dialler.welcomed(performance.now(), link === this.primary);
     this.grants.forgetFailures();
     if (this.displaced) link.send({ case: "map", value: this.displaced.signed });
     this.displaced = undefined;
@@ -296,6 +311,8 @@ export class Uplink implements LinkOwner {
     if (problem.code === Code.DENIED && link.grant === this.grants.current) this.grants.discard(error);
     if (problem.code === Code.KEY_IN_USE) this.warned = { text: problem.detail, at: now };
     if (problem.code === Code.OVERLOADED && link === this.primary) this.dialler.hold(now, problem.retryMs);
+    if ([Code.INCOMPATIBLE, Code.INVALID].includes(problem.code) && link === this.primary)
+      this.dialler.hold(now, REFUSED_MS);
     if (problem.code === Code.SHARD_FULL && link === this.primary) {
       this.dialler.shardFull(now, problem.retryMs);
       this.dropAll(new ShardlineError("overloaded", problem.detail));
@@ -321,6 +338,8 @@ export class Uplink implements LinkOwner {
       primary.ping();
     } else if (primary && beat.echo > 0n) {
       watchdog.standbyAnswered(now - Number(beat.echo) - link.rttMs);
+      // A move would put open attempts in doubt, or lengthen a queue. The bridge then asks another member.
+      if (this.client.sending() || beat.slackMs > 0) this.handover = undefined;
       this.compare(primary, link, stale, now);
     }
   }
@@ -340,9 +359,10 @@ export class Uplink implements LinkOwner {
 
   /** The seat that replaces a standby is the one that was not tried last, so it is the one asked for. */
   private takeHandover(link: Link, to: string): void {
-    if (link !== this.primary || !this.standby?.welcomed) return;
+    if (link !== this.primary || !this.standby?.welcomed || to === link.target.name) return;
     this.handover = { to, until: performance.now() + HANDOVER_MS };
-    if (this.standby.target.name === to) this.standby.ping();
-    else this.standby.close(new ShardlineError("unavailable", `the client is moving to ${to}`));
+    if (this.standby.target.name === to) return void this.standby.ping();
+    this.standby.close(new ShardlineError("unavailable", `the client is moving to ${to}`));
+    this.dialler.hastenStandby();
   }
 }

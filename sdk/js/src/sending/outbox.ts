@@ -55,6 +55,10 @@ export class Outbox implements Decisions<Entry, Link> {
     return [...this.entries.values()].map(({ post }) => post);
   }
 
+  get busy(): boolean {
+    return this.entries.size > 0;
+  }
+
   /** Those that this client has made. */
   get added(): Post[] {
     return [...this.entries.values()].filter((entry) => !this.restored.has(entry)).map(({ post }) => post);
