@@ -1,1 +1,0 @@
-../../rigs/typescript/browser.mjs
