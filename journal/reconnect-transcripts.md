@@ -16,7 +16,7 @@ The events are only what a bridge or an application can see, so the transcripts 
 | A handover to the third seat | Dialled at once | Dialled up to 2 s later |
 | Every bridge says `INCOMPATIBLE` | 7 or 8 dials in 20 s | 23 to 25 |
 
-The first has a cost: a new client is without a standby for its first 1.7 s.
+The first has a cost: a new client is without a standby for its first 1.7 s, and its two routine pings no longer leave together.
 
 **What still differs,** each marked in its file:
 

@@ -40,9 +40,9 @@ test("an election that every seat feels shows as stale, and costs no ping, dial 
     client.on("status", ({ state }) => states.push(state));
     const { pings, dials } = model;
     model.elect(model.map.home("room"), 2700);
-    // It ends before the routine pings are due.
-    await sleep(3800);
-    expect([states, model.pings, model.dials]).toEqual([["stale", "connected"], pings, dials]);
+    // Each of the two links has one routine ping in this time.
+    await sleep(5000);
+    expect([states, model.pings, model.dials]).toEqual([["stale", "connected"], pings + 2, dials]);
     expect(client.status).toMatchObject({ bridge, standby });
   }));
 
