@@ -54,6 +54,27 @@ func TestBesideADeadBridgeEachOtherCanRestart(t *testing.T) {
 	ledger.Check(c.Peers...)
 }
 
+// Like a zone, the two that die have no shard in common.
+func TestWithAThirdOfTheBridgesDownAllTheOthersCanRestart(t *testing.T) {
+	t.Parallel()
+	c, ledger, stop := busyCluster(t, cluster.Size{Shards: 2, Bridges: 6, Peers: 2})
+	c.AwaitHealthy()
+	zone := []*cluster.Node{c.Leader(0), c.Leader(1)}
+	eachNode(zone, (*cluster.Node).Kill)
+	awaitVacated(t, c, zone...)
+	rest := slices.DeleteFunc(slices.Clone(c.Bridges), func(b *cluster.Node) bool { return slices.Contains(zone, b) })
+	for _, restarted := range [][]*cluster.Node{rest[:1], rest} {
+		eachNode(restarted, (*cluster.Node).Kill)
+		eachNode(restarted, (*cluster.Node).Launch)
+		eachNode(restarted, (*cluster.Node).AwaitReady)
+		ledger.AwaitPosts(20)
+	}
+	eachNode(zone, (*cluster.Node).Launch)
+	c.AwaitHealthy()
+	stop()
+	ledger.Check(c.Peers...)
+}
+
 // The vacated bridge cannot know what the other two have saved without it.
 func TestAShardWithAVacantSeatSaysWhichHolderItWaitsFor(t *testing.T) {
 	t.Parallel()

@@ -187,6 +187,7 @@ func (s *seat) setMap(m *netmap.Map) {
 	s.core.SetLayout(s.layout)
 	s.followForce()
 	s.nameHolders(s.seating.Load().Record)
+	s.reportRefusals()
 	s.desk.SetOwnLimits(m.OwnLimits)
 	s.retention.Store(int64(s.layout.Retention))
 }

@@ -37,6 +37,8 @@ func TestALeaderThatHandsOverEndsItsTransfer(t *testing.T) {
 	}))
 	c.start(c.nodes...)
 	c.awaitCleared(c.nodes...)
+	// It is handed the lead only while all three run.
+	c.await("the first seat to lead", func() bool { return c.leader(0) == leader })
 	c.stop(behind)
 	c.fill("club")
 	c.await("the first seat to lead", func() bool { return c.leader(0) == leader })
