@@ -156,7 +156,7 @@ func TestAnAnswerWaitsForTheDisk(t *testing.T) {
 }
 
 func TestASecondReplacementWaitsForTheFirst(t *testing.T) {
-	script(t, fair, func(w *world, a, b, _ *bridge) {
+	script(t, fair, func(w *world, a, _, _ *bridge) {
 		d, e := w.bridges[3], w.bridges[4]
 		w.isolate(a)
 		w.save()
@@ -251,7 +251,7 @@ func TestARollCallOutlastsARestartThatItWasNotToldOf(t *testing.T) {
 }
 
 func TestAMessageOutlastsTheMoveOfBothSeatsThatSavedIt(t *testing.T) {
-	script(t, fair, func(w *world, a, b, c *bridge) {
+	script(t, fair, func(w *world, _, b, c *bridge) {
 		// Only a and d save a message, and both then lose their seats: d to c's old disk.
 		d, e := w.bridges[3], w.bridges[4]
 		w.publish(func(l *replica.Layout) { l.Keys[2] = d.key })
