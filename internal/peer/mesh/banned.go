@@ -9,23 +9,17 @@ import (
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
-// ban ends the edges of some users, and honours none of their tickets for a time.
+// ban ends the edges of some users, and honours none of their tickets until all of today's have ended.
 // One who is let back in gets its messages from its bridge meanwhile.
-func (n *Node) ban(now time.Duration, users []uint64, lasts time.Duration) {
-	if len(users) == 0 || n.ListenPort == 0 {
-		return
-	}
+func (n *Node) ban(now time.Duration, users []uint64) {
 	if n.bannedUntil == nil {
 		n.bannedUntil = map[uint32]time.Duration{}
 	}
-	// One that has ended is remembered a little longer, or two relays that feed each other would pass it back and forth.
-	maps.DeleteFunc(n.bannedUntil, func(_ uint32, until time.Duration) bool { return until+echoTime <= now })
+	maps.DeleteFunc(n.bannedUntil, func(_ uint32, until time.Duration) bool { return until <= now })
 	n.banNews.forget(now)
 	for _, user := range users {
-		if _, known := n.bannedUntil[uint32(user)]; !known || lasts > hearsayTime {
-			n.bannedUntil[uint32(user)] = now + lasts
-			n.banNews.recent = append(n.banNews.recent, heardBan{user, now})
-		}
+		n.bannedUntil[uint32(user)] = now + wire.BanLife
+		n.banNews.recent = append(n.banNews.recent, heardBan{user, now})
 	}
 	n.pruneShutOut(now)
 }

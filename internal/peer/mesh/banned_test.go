@@ -59,29 +59,3 @@ func TestARelayThatMayHaveMissedABanPassesNothingOn(t *testing.T) {
 		}
 	}
 }
-
-func TestARelayThatHasJustLostTouchHearsOfABanFromItsParent(t *testing.T) {
-	const eve, ada, heardAt = 50, 51, 3 * time.Second
-	r, issuer := newRelay(), identity.Key{1}
-	m := *r.netmap
-	m.Issuers = []identity.Key{issuer}
-	r.SetMap(0, &m)
-	for child, user := range map[wire.LinkID]string{eve: "eve", ada: "ada"} {
-		r.Accept(0, child, identity.Key{byte(child)}, netip.MustParseAddr("192.0.2.3"))
-		r.FromNeighbour(0, child, wire.Wrap(&wire.Graft{Channel: "club", Ticket: &wire.Ticket{ExpiresMs: math.MaxInt64, User: access.TicketUser(user, issuer)}}))
-	}
-	run, err := chain.NewRun(0, chain.Hash{}, chain.AppendRecord(nil, chain.Fields{ID: chain.NewID(1, 0, 0, 1)}))
-	if err != nil {
-		t.Fatal(err)
-	}
-	banned := wire.Wrap(&wire.Banned{Users: []uint64{access.UserHash("eve")}})
-	r.FromNeighbour(heardAt, parent, banned)
-	r.FromNeighbour(heardAt, parent, wire.Wrap(run.Frame("club", &wire.Seal{})))
-	if !slices.Equal(r.pruned, []wire.LinkID{eve}) || !slices.Equal(r.runs, []string{"51 ban", "51 false"}) {
-		t.Errorf("it has pruned %v, and sent %v", r.pruned, r.runs)
-	}
-	r.FromNeighbour(heardAt+hearsayTime, parent, banned)
-	if r.shutOut(heardAt+hearsayTime, access.TicketUser("eve", issuer)) {
-		t.Error("a parent's word alone keeps the user out")
-	}
-}

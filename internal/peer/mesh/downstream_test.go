@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"net/netip"
@@ -27,7 +28,7 @@ func (r *relay) Send(link wire.LinkID, m wire.Message) {
 	case *wire.Run:
 		r.runs = append(r.runs, fmt.Sprint(link, " ", m.More))
 	case *wire.Banned:
-		r.runs = append(r.runs, fmt.Sprint(link, " ban"))
+		r.runs = append(r.runs, fmt.Sprint(link, " ban in ", cmp.Or(m.Channel, "all")))
 	case *wire.Standing:
 		r.room = m.Room
 	}

@@ -87,7 +87,7 @@ func (n *Node) hear(now time.Duration, from *neighbour, frame *wire.Frame) {
 	case *wire.Frame_Run:
 		n.receive(now, from, kind.Run)
 	case *wire.Frame_Banned:
-		n.hearOfBans(now, kind.Banned.Users)
+		n.hearOfBans(now, from, kind.Banned)
 	case *wire.Frame_Grafted:
 		n.grafted(now, from, kind.Grafted)
 	case *wire.Frame_Prune:
