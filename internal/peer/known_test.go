@@ -32,7 +32,7 @@ func TestKnownASendIsAnsweredInTimeWhileThePeersLockIsHeld(t *testing.T) {
 	time.Sleep(promised)
 	inTime := len(answered) > 0
 	p.hub.Unlock()
-	if ack := <-answered; ack.Problem.GetCode() != wire.Code_CODE_UNKNOWN {
+	if ack := <-answered; ack.Problem.GetCode() != wire.Code_CODE_UNAVAILABLE {
 		t.Fatalf("the send ended as %v", ack)
 	}
 	if inTime {

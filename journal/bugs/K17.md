@@ -1,6 +1,6 @@
 # A banned user's post could end unknown or refused instead of denied
 
-**State:** partly fixed
+**State:** fixed, apart from a limit
 
 It was a known exception. It showed with a backend that answers a banned user with an error: for 30 s a Go peer's posts ended refused, or unknown if they had gone out on a link that was then turned away.
 
@@ -13,11 +13,11 @@ A call from before the news does not count, or a phone that was offline would lo
 The cost: if a backend revokes, means to issue narrower grants, and is down just then, waiting posts fail as `denied` where they used to be sent later.
 Tests: "the post of a user who is banned" in `revoked.test.ts`, whose three cases failed first, and the last three of `grants.test.ts`. The very last, which failed first, has the client heed [a goodbye's word on what it crossed](ci-post-crosses-goodbye.md).
 
-Open:
+A Go peer also called a post unknown if it had no link for all of its 12 s, although the post had never left. That is now refused. `TestAPostThatNeverLeftItsPeerIsRefused` shows it, and so does the outbox's `TestWithoutALinkOnlyASendThatHasLeftEndsUnknown`, which failed first.
 
-- A post that went to a frozen bridge ends unknown. That answer is true: the sender sees the same as when the bridge saved the post just before the revocation reached it, and then froze.
-  Only the channel's home could tell them apart, and no bridge lets a revoked user in to ask. A link that could only settle sends would mend it, and was not built, since it would give revoked users a way to the leaders.
-  Comparing the post's time with the revocation's would not be safe, because the two can be milliseconds apart.
-  `TestARevokedUsersPostToAFrozenBridgeIsDenied` shows it on virtual time, and is expected to fail. It also checks that the post is not saved when the bridge thaws.
+**The limit.** A post that went to a frozen bridge ends unknown. That answer is true: the sender hears the same as when the bridge saved the post just before the revocation reached it, and then froze.
+Only the channel's home could tell them apart, and no bridge lets a revoked user in to ask. A link that could only settle sends would help a user who reaches another bridge. It was not built, since it would give revoked users a way to the leaders.
+Comparing the post's time with the revocation's would not be safe, because the two can be milliseconds apart.
+`TestARevokedUsersPostToAFrozenBridgeEndsUnknownAndIsNeverSaved` checks the answer, that the post is not saved when the bridge thaws, and that its repeat is denied.
 
 No post that is made after the revocation is saved.

@@ -15,6 +15,8 @@ const (
 	maxHint      = 10 * time.Second
 )
 
+var noBridge = &wire.Problem{Detail: "no bridge has been in reach"}
+
 // lane is one channel's sends. The first few of them are in flight.
 type lane struct {
 	channel string
@@ -158,6 +160,8 @@ func (h *home) giveUp(now time.Duration, l *lane) {
 		cause = h.stall.cause
 	} else if h.inLine {
 		cause = linkFull
+	} else if cause == nil && now >= l.queue[0].addedAt+Patience {
+		cause = noBridge
 	}
 	if cause != nil && len(l.queue[0].open) == 0 {
 		h.refuseFrom(l.queue[0], wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%s", cause.Detail).WithRetry(time.Second))

@@ -86,6 +86,25 @@ func (r *rig) play(delay time.Duration, answer func(sentAttempt) (*wire.Problem,
 	}
 }
 
+// offline is an uplink that has no link.
+type offline struct{ *rig }
+
+func (offline) Links() (wire.LinkID, wire.LinkID) { return 0, 0 }
+
+func TestWithoutALinkOnlyASendThatHasLeftEndsUnknown(t *testing.T) {
+	r := newRig(0, true)
+	left := r.post("a")
+	r.uplink = offline{r}
+	r.CheckLinks(0)
+	behindIt, neverLeft := r.post("a"), r.post("b")
+	r.pass(Patience + time.Second)
+	for outcome, want := range map[**wire.Ack]wire.Code{left: wire.Code_CODE_UNKNOWN, behindIt: wire.Code_CODE_UNKNOWN, neverLeft: wire.Code_CODE_UNAVAILABLE} {
+		if got := (*outcome).GetProblem(); got.GetCode() != want {
+			t.Errorf("got %v, and not %v", got, want)
+		}
+	}
+}
+
 func TestOutcomes(t *testing.T) {
 	says := func(code wire.Code, links ...wire.LinkID) func(sentAttempt) (*wire.Problem, bool) {
 		return func(a sentAttempt) (*wire.Problem, bool) {
