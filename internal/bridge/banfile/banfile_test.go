@@ -42,6 +42,17 @@ func TestStoredBansOutlastATornLineAndDamage(t *testing.T) {
 	}
 }
 
+func TestStoredBansKeepTheirReach(t *testing.T) {
+	file := In(vfs.Default, t.TempDir())
+	if err := os.WriteFile(file.Path, []byte("\n3517b6fc 0a03616461188090b5c5ae343001\nfdce3cf4 0a03616461188090b5c5ae343801"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	bans, err := file.Read()
+	if err != nil || len(bans) != 2 || !bans[0].AnyClock || !bans[1].Exact {
+		t.Errorf("got %v: %v", bans, err)
+	}
+}
+
 func TestTrimmingLeavesEachBanThatHoldsOnceAndTheMark(t *testing.T) {
 	for _, complete := range []bool{false, true} {
 		file := In(vfs.Default, t.TempDir())

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"maps"
@@ -46,7 +47,52 @@ func sample(t *testing.T, files vfs.FS, dir string) *seat {
 	former, _, err := s.store.Load(s.number + 1)
 	ok(must(former, err).Write([]*replica.Write{{Entries: []*raftpb.Entry{s.entry(1, 1, "gone", "a", []byte("expired"))}}}))
 	ok(s.store.EraseInFormerSeat(t.Context(), s.number+1, stampOf(2), func(step func() error) error { return step() }))
+	sampleSeatsAndDamage(t, s.store, s.number-1)
 	return s
+}
+
+func sampleHard() *savepb.Hard {
+	key := func(first byte) []byte { return append([]byte{first}, make([]byte, 31)...) }
+	return &savepb.Hard{Epoch: 1, BaseTerm: 1, BaseIndex: 3, Owner: key(1), LaterTerm: 9, SeatRecord: &savepb.SeatRecord{
+		Epoch: 1, Term: 1, Index: 4, MapVersion: 5, Away: key(3), Holders: []*savepb.Holder{{Key: key(1)}, {Key: key(2), Filled: 2}, {}},
+	}}
+}
+
+// sampleSeatsAndDamage gives a shard a lost record, a vacant seat, and a table that is cut out.
+// Its last entry, which raises the feature level, is only in the log.
+func sampleSeatsAndDamage(t *testing.T, store *Store, number uint32) {
+	shard, _, err := store.Load(number)
+	s := &seat{Shard: must(shard, err)}
+	s.save("damaged", "a", []byte("lost"))
+	s.save("damaged", "b", []byte("kept"))
+	var hole Hole
+	hole.name, hole.first, hole.through, hole.period = "damaged", 1, 1, periodOf(stampOf(1))
+	ok(s.GiveUp(t.Context(), []Hole{hole}))
+	must(s.Rebuild(&replica.Write{Hard: sampleHard(), Rebuild: &replica.Rebuild{Found: true}}))
+	for _, batch := range []*savepb.Batch{{SeatRecord: sampleHard().SeatRecord}, {Level: 1}} {
+		entry := &raftpb.Entry{Term: new(uint64(1)), Index: new(s.last + 1), Data: savepb.Encode(batch)}
+		ok(s.Write([]*replica.Write{{Entries: []*raftpb.Entry{entry}, Sync: true}}))
+	}
+	ok(s.setCuts([]Rot{{number, s.periodKey(1, 0), s.periodKey(2, 0)}}))
+	// A store that knows of a cut makes no backup.
+	s.cuts.Store(nil)
+}
+
+func TestEveryFormatsSeatsAndDamageStillRead(t *testing.T) {
+	for format := 6; format <= Format; format++ {
+		first := open(t, vfs.Default, copyOf(t, fixture(format)))
+		s, saved, err := first.store.Load(first.number - 1)
+		ok(err)
+		vacate, raise := new(savepb.Batch), new(savepb.Batch)
+		ok(errors.Join(proto.Unmarshal(saved.Entries[0].Data, vacate), proto.Unmarshal(saved.Entries[1].Data, raise)))
+		if !proto.Equal(saved.Hard, sampleHard()) || !proto.Equal(vacate.SeatRecord, saved.Hard.SeatRecord) || raise.Level != 1 {
+			t.Errorf("format %d has %v, and has logged %v and %v", format, saved.Hard, vacate, raise)
+		}
+		run := must(s.Page("damaged", 0, 2))
+		if !run.Record(1).Lost() || string(run.Record(2).Payload()) != "kept" || len(s.cutRanges()) != 1 {
+			t.Errorf("format %d has the records %q and %q, and the cuts %v", format, run.Record(1), run.Record(2), s.cutRanges())
+		}
+	}
 }
 
 // Each fixture is a data folder. Every later release must still read it.
