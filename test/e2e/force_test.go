@@ -66,12 +66,16 @@ func TestRivalForcesStopTheirShardWhenTheyMeet(t *testing.T) {
 	sides := [][]*cluster.Node{{c.Bridges[0], c.Bridges[2], c.AddBridge("one")}, {c.Bridges[1], c.AddBridge("two"), c.AddBridge("three")}}
 	c.AwaitHealthy()
 	dirs, replacements := []string{c.Dir, copyOfFolder(t, c)}, []string{"bridge-1=one", "bridge-0=two,bridge-2=three"}
+	absentees := []absentee{readAndLeave(t, c, "talk", "aside")}
+	// A bridge that died first would be vacated.
+	eachNode(c.Bridges, (*cluster.Node).Pause)
 	eachNode(c.Bridges, (*cluster.Node).Kill)
 	for i, side := range sides {
 		eachNode(side, (*cluster.Node).StartHeld)
 		cluster.Run(t, "network", "force", "0", "--survivor", side[0].Name, "--replace", replacements[i], "--yes", "--dir", dirs[i])
 		postOnce(t, c, fmt.Sprint("on side ", i))
 		eachNode(side, (*cluster.Node).AwaitReady)
+		absentees = append(absentees, readAndLeave(t, c, "talk", "aside"))
 		eachNode(side, (*cluster.Node).Kill)
 	}
 	eachNode(c.Bridges, (*cluster.Node).Launch)
@@ -88,6 +92,8 @@ func TestRivalForcesStopTheirShardWhenTheyMeet(t *testing.T) {
 	c.Operate("network", "force", "0", "--survivor", "bridge-0,bridge-2,one", "--yes")
 	c.AwaitHealthy()
 	wantText(t, c.Operate("export"), "on side 0")
+	// Both sides have had an epoch 1.
+	wantTheChannelOnReturn(t, c, absentees...)
 }
 
 // The ID stands for a time. Had the epoch between begun, a reader after it could hold anything, and would go back to the start.

@@ -30,8 +30,15 @@ func (s Survey) termsOf(shard uint32, end replica.Copy) []marks.Mark {
 func (s Survey) Lost(shard uint32, survivor string) (end, latest marks.Mark, beyond bool) {
 	held, _ := s.copyAt(survivor, shard)
 	end = marks.Mark{Epoch: held.Epoch, Term: held.Term, Index: held.Index}
-	if all := s.marksOf(shard); len(all) > 0 {
+	all := s.marksOf(shard)
+	if len(all) > 0 {
 		latest = all[len(all)-1]
+	}
+	// A witness does not say where its term began.
+	for _, mark := range all {
+		if mark.Epoch == latest.Epoch && mark.Term == latest.Term {
+			latest.TermStart = max(latest.TermStart, mark.TermStart)
+		}
 	}
 	return end, latest, latest.Compare(end) > 0
 }
@@ -68,7 +75,8 @@ func (s Survey) latestEpoch(shard uint32) (epoch uint32) {
 }
 
 // neverBegan reports whether a forced epoch's survivor still has its copy from before, and no bridge knows better.
+// A backup proves nothing, since it may have been restored after that epoch had run.
 func (s Survey) neverBegan(number uint32, shard netmap.Shard) bool {
 	held, _ := s.copyAt(shard.Survivor, number)
-	return !shard.Begun() && held.Index > 0 && s.latestEpoch(number) < shard.Epoch
+	return !shard.Begun() && held.Index > 0 && !held.Restored && s.latestEpoch(number) < shard.Epoch
 }

@@ -252,3 +252,16 @@ func TestAMergeTrustsNoRetiredKeyEvenIfNoBridgeCanTakeItsSeat(t *testing.T) {
 		t.Errorf("the bridges are %+v, and %v are retired", m.Bridges, m.Retired)
 	}
 }
+
+func TestAMergeStopsAShardThatBothSidesHaveForcedHoweverOften(t *testing.T) {
+	h := newHistory(t, 1)
+	from := func(name string) Edit { return Force([]uint32{0}, []string{name}) }
+	common := h.after(h.first, from("b0"))
+	twice := running(h.after(common, from("b0"), from("b0")), 0, "b0", "b2")
+	if got := h.merge(twice, side{Map: h.after(common, from("b1"))}).Shards[0]; got.Epoch != 4 || got.Rivalled != 2 {
+		t.Errorf("beside a rival force: %+v", got)
+	}
+	if got := h.merge(twice, side{Map: h.stale(common)}).Shards[0]; got.Epoch != 3 || got.Rivalled != 0 {
+		t.Errorf("beside a side with only the force that both have: %+v", got)
+	}
+}

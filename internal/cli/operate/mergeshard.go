@@ -45,6 +45,12 @@ func forkedByForce(sides []side, number uint32) bool {
 	return slices.ContainsFunc(sides, func(s side) bool { return first.ClashesWith(s.Shards[number]) || s.Shards[number].ClashesWith(first) })
 }
 
+// bothForced reports whether each of two maps has a force of a shard that the other lacks.
+func bothForced(a, b *netmap.Map, number uint32) bool {
+	ours, theirs := a.Shards[number], b.Shards[number]
+	return (ours.ClashesWith(theirs) || theirs.ClashesWith(ours)) && min(ours.Forced, theirs.Forced) > netmap.LastInCommon(a, b)
+}
+
 // mergeShard gives a shard the layout of one side, in the draft's names.
 func mergeShard(draft *netmap.Map, number uint32, best side, sides []side, say func(string)) {
 	named := func(name string) string {
@@ -65,8 +71,13 @@ func mergeShard(draft *netmap.Map, number uint32, best side, sides []side, say f
 			}
 			shard.Seats[seat] = named(holder.Name)
 		}
-		if differs = differs || theirs.Epoch != ours.Epoch; ours.ClashesWith(theirs) {
-			shard.Epoch, clash = max(shard.Epoch, theirs.Epoch+1), true
+		differs, shard.Rivalled = differs || theirs.Epoch != ours.Epoch, max(shard.Rivalled, theirs.Rivalled)
+		rivals := bothForced(best.Map, s.Map, number)
+		if rivals {
+			shard.Rivalled = max(shard.Rivalled, min(ours.Epoch, theirs.Epoch))
+		}
+		if rivals || ours.ClashesWith(theirs) {
+			shard.Epoch, clash = max(shard.Epoch, ours.Epoch+1, theirs.Epoch+1), true
 		}
 	}
 	if shard.Survivor = named(shard.Survivor); differs || clash {

@@ -184,6 +184,7 @@ func (s *seat) do(event func()) bool { return s.events.put(event) }
 
 func (s *seat) setMap(m *netmap.Map) {
 	s.netmap, s.layout = m, replica.LayoutOf(m, s.shard)
+	s.disk.SetRivalled(m.Shards[s.shard].Rivalled)
 	s.core.SetLayout(s.layout)
 	s.followForce()
 	s.nameHolders(s.seating.Load().Record)

@@ -26,20 +26,42 @@ func (v *View) endOf(epoch uint32) (end chain.Stamp, had bool) {
 	return 0, false
 }
 
-// endsText returns the shard's ends as cursors carry them.
-func (v *View) endsText() string {
+func (v *View) ends() []chain.End {
 	ends := make([]chain.End, len(v.Progress.Ends))
 	for i, end := range v.Progress.Ends {
 		ends[i] = chain.End{Epoch: end.Epoch, Stamp: chain.Stamp(end.Stamp)}
 	}
-	return chain.FormatEnds(ends)
+	return ends
+}
+
+// SetRivalled takes netmap.Shard.Rivalled.
+func (s *Shard) SetRivalled(epoch uint32) { s.rivalled.Store(epoch) }
+
+// mayBeRival reports whether the shard has had an epoch of a reader's number, which may have been another history.
+// The map says so once a fork has been reconciled. Before that, the reader's ends may show that the two began differently.
+func (v *View) mayBeRival(epoch uint32, theirs []chain.End) bool {
+	if _, had := v.endOf(epoch); !had || epoch == 0 {
+		return false
+	}
+	ours, known := lastEndBefore(v.ends(), epoch)
+	other, told := lastEndBefore(theirs, epoch)
+	return epoch <= v.shard.rivalled.Load() || known && told && ours != other
+}
+
+func lastEndBefore(ends []chain.End, epoch uint32) (_ chain.End, found bool) {
+	for _, end := range slices.Backward(ends) {
+		if end.Epoch < epoch {
+			return end, true
+		}
+	}
+	return chain.End{}, false
 }
 
 // parting returns where a reader's history, which has these ends, left the shard's: in the latest epoch that both
 // descend from, at the earlier of the two ends. It is zero if no such epoch is known.
 func (v *View) parting(theirs []chain.End) chain.End {
 	for _, end := range slices.Backward(theirs) {
-		if ours, had := v.endOf(end.Epoch); had {
+		if ours, had := v.endOf(end.Epoch); had && !v.mayBeRival(end.Epoch, theirs) {
 			return chain.End{Epoch: end.Epoch, Stamp: min(ours, end.Stamp)}
 		}
 	}

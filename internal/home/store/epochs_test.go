@@ -162,3 +162,24 @@ func TestAReaderAfterALostIDGetsWhatOnlyTheSurvivorHad(t *testing.T) {
 		}
 	}
 }
+
+// A force that was dropped from the map leaves no trace there, and the next takes its number.
+func TestAReaderWhoseEpochBeganElsewhereThanTheShardsGoesBackToWhatBothShare(t *testing.T) {
+	s := open(t, vfs.NewMem(), "/data")
+	s.saveInTerm()
+	s.saveInTerm()
+	s.force(1)
+	s.saveInTerm()
+	s.force(2)
+	s.saveInTerm()
+	ends := chain.FormatEnds([]chain.End{{Epoch: 0, Stamp: stampOf(2) - 1}})
+	for kind, query := range map[string]*wire.Query{
+		"a cursor": {After: &wire.Cursor{Seq: 9, Epoch: 1, TimeMs: stampOf(99).UnixMilli(), Ends: ends}},
+		"an ID":    after(chain.NewID(stampOf(99), 7, 1, 9)),
+	} {
+		query.AfterIdEnds = ends
+		if got := s.locate(t, query); got != "reset to 1" {
+			t.Errorf("%s: got %s", kind, got)
+		}
+	}
+}

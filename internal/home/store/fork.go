@@ -37,7 +37,7 @@ func (f *finder) fork(cursor *wire.Cursor) uint64 {
 	// Within an epoch, only a gap at the cursor's time shows that the clocks did not go back too.
 	timeTells := cursor.Epoch < f.epoch || cursor.TimeMs != 0 && f.gaps.Touch(chain.StampsIn(cursor.TimeMs))
 	// An epoch that this shard never had may have left an earlier one anywhere, and only the cursor can say where.
-	if _, had := f.view.endOf(cursor.Epoch); !had && f.idAt(shared).Epoch() != cursor.Epoch {
+	if _, had := f.view.endOf(cursor.Epoch); !had && f.idAt(shared).Epoch() != cursor.Epoch || f.mayBeRival(cursor.Epoch, cursor.Ends) {
 		shared = min(shared, f.inherited(cursor.Ends, cursor.Epoch))
 	}
 	if shared == cursor.Seq || !timeTells {
@@ -45,6 +45,16 @@ func (f *finder) fork(cursor *wire.Cursor) uint64 {
 		return 0
 	}
 	return shared
+}
+
+func (f *finder) mayBeRival(epoch uint32, endsText string) bool {
+	ends, _ := chain.ParseEnds(endsText)
+	return f.view.mayBeRival(epoch, ends)
+}
+
+// has reports whether an ID is that of one of the channel's messages.
+func (f *finder) has(id chain.ID) bool {
+	return id.Seq() >= f.gone.ID.Seq() && id.Seq() <= f.head.ID.Seq() && f.idAt(id.Seq()) == id
 }
 
 // inherited counts the messages that a reader's epoch took over from those which this shard has had.
@@ -66,6 +76,10 @@ func (f *finder) lost(id chain.ID, ends string, before uint64) (fork uint64, los
 	if id.Seq() == 0 || f.isLost(id.Seq()) && f.idAt(id.Seq()) == id {
 		return 0, false
 	}
+	own := id.Shard() == f.view.shard.number
+	if own && f.mayBeRival(id.Epoch(), ends) && !f.has(id) {
+		return min(before, f.inherited(ends, id.Epoch())), true
+	}
 	if end, skipped, cut := f.cutBefore(id); cut {
 		if skipped {
 			// The reader may have had the epoch that this shard skipped, which can have left this chain anywhere.
@@ -74,7 +88,7 @@ func (f *finder) lost(id chain.ID, ends string, before uint64) (fork uint64, los
 		return min(before, f.count(func(kept chain.ID) bool { return kept.Stamp() <= end })), true
 	}
 	// Any election makes a gap, in which another home's ID may lie.
-	if id.Shard() != f.view.shard.number || id.Epoch() > f.epoch {
+	if !own || id.Epoch() > f.epoch {
 		return 0, false
 	}
 	// With its time, every ID of another channel would be off the chain.
@@ -94,7 +108,7 @@ func (f *finder) lost(id chain.ID, ends string, before uint64) (fork uint64, los
 }
 
 // cutBefore reports whether a force has cut off the time at which an ID was saved, and where. skipped is whether
-// the shard then passed over an epoch.
+// the shard then passed over an epoch, or a rival may have had one at that time.
 func (f *finder) cutBefore(id chain.ID) (end chain.Stamp, skipped, cut bool) {
 	if id.Shard() == f.view.shard.number {
 		end, had := f.view.endOf(id.Epoch())
@@ -105,7 +119,11 @@ func (f *finder) cutBefore(id chain.ID) (end chain.Stamp, skipped, cut bool) {
 		// The first gap from there lasts until the next epoch began to save.
 		end = chain.Stamp(force.Stamp)
 		i := slices.IndexFunc(f.gaps, func(gap apply.Gap) bool { return gap.After >= end })
-		if id.Stamp() > end && (i < 0 || id.Stamp() <= f.gaps[i].Until) {
+		beforeNext, rivalled := i < 0 || id.Stamp() <= f.gaps[i].Until, f.view.shard.rivalled.Load()
+		if beforeNext && rivalled > 0 && force.Epoch <= rivalled && id.Stamp() > chain.Stamp(ends[0].Stamp) {
+			return end, true, true
+		}
+		if beforeNext && id.Stamp() > end {
 			next := f.epoch
 			if n+1 < len(ends) {
 				next = ends[n+1].Epoch

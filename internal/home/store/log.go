@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
@@ -28,6 +29,7 @@ type Shard struct {
 	base, last uint64
 	tails      tails
 	disputes   chan struct{}
+	rivalled   atomic.Uint32
 
 	// changing guards the rest.
 	epoch    uint32

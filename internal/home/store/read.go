@@ -82,7 +82,7 @@ func (v *View) Spans(queries []*wire.Query) ([]*wire.Span, error) {
 		return nil, err
 	}
 	defer iterator.Close()
-	spans, ends := make([]*wire.Span, len(queries)), v.endsText()
+	spans, ends := make([]*wire.Span, len(queries)), chain.FormatEnds(v.ends())
 	for i, query := range queries {
 		c, err := v.shard.channel(v.moment, query.Channel)
 		if err != nil {
@@ -210,7 +210,7 @@ func surelyCommitted(gaps apply.Gaps, guess chain.Stamp) chain.Stamp {
 // of the channel's messages, which needs no search.
 func (f *finder) upTo(bound chain.ID, inclusive bool) uint64 {
 	seq := bound.Seq()
-	if seq > 0 && seq >= f.gone.ID.Seq() && seq <= f.head.ID.Seq() && f.idAt(seq) == bound {
+	if seq > 0 && f.has(bound) {
 		if inclusive {
 			return seq
 		}

@@ -71,6 +71,8 @@ type Shard struct {
 	Forced uint64 `json:"forced,omitempty"`
 	// Unbegun counts the epochs just before this one whose forces were cut short, so that no reader can have had them.
 	Unbegun uint32 `json:"unbegun,omitempty"`
+	// Rivalled is the last epoch that two sides of a fork may each have begun. Up to it, a number names no one history.
+	Rivalled uint32 `json:"rivalled,omitempty"`
 	// ForcedMs is the operator's time at the last force under retention, or 0. A reader may ignore it.
 	ForcedMs int64 `json:"forced_ms,omitempty"`
 	// Empty lets this epoch start from a survivor that holds nothing, or not the latest copy.
