@@ -36,12 +36,25 @@ func (b *Bridge) recallBans() (lacking [][]*wire.Ban) {
 		held[i].Add(stored, 0)
 		all = append(all, b.roster.Ban(0, stored)...)
 	}
+	all = append(all, b.roster.Ban(0, b.readOnlyBans())...)
 	b.bans.recovery = bans.NewRecovery(b.name, recalled)
 	b.bans.digest.Store(b.roster.Bans.Digest())
 	for i := range held {
 		lacking = append(lacking, held[i].Add(all, 0))
 	}
 	return lacking
+}
+
+// readOnlyBans are those among notes that cannot be written. That file is never whole, whatever it says.
+func (b *Bridge) readOnlyBans() []*wire.Ban {
+	if !b.notes.unwritable {
+		return nil
+	}
+	stored, err := banfile.Beside(b.notes.outside).Read()
+	if err != nil {
+		b.config.Logger.Warn("cannot read the revocations, and will fetch them", "error", err)
+	}
+	return stored
 }
 
 func (b *Bridge) storeBansIn(file banfile.File, bans []*wire.Ban) (stored bool) {

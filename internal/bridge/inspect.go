@@ -2,7 +2,6 @@ package bridge
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"time"
 
@@ -21,7 +20,7 @@ type Inspection struct {
 	User  *UserStatus `json:"user,omitempty"`
 	// Refusal says why the order that came with the question is not in effect.
 	Refusal string `json:"refusal,omitempty"`
-	// PastTerms has a mark of each of the latest terms, for each shard whose epoch is about to end.
+	// PastTerms has, for each shard, what the bridge knows to be committed besides Status.Marks.
 	PastTerms map[uint32][]marks.Mark `json:"past_terms,omitempty"`
 	// Rivals are signed maps.
 	Rivals []string `json:"rivals,omitempty"`
@@ -43,12 +42,22 @@ func (b *Bridge) inspect(l *link.Link, request *wire.Inspect) Inspection {
 	ctx, cancel := context.WithTimeout(b.hub.Context(), startingWait)
 	defer cancel()
 	answer.Busiest = b.host.Busiest(ctx)
-	answer.Rivals, answer.PastTerms = b.signedRivals(), b.pastTerms.all()
-	shards := b.netmap.Load().Shards
-	maps.DeleteFunc(answer.PastTerms, func(shard uint32, _ []marks.Mark) bool {
-		return int(shard) >= len(shards) || b.marks.Of(shard).Epoch >= shards[shard].Epoch
-	})
+	answer.Rivals, answer.PastTerms = b.signedRivals(), b.marksBesides(answer.Marks)
 	return answer
+}
+
+// marksBesides returns the past terms and the witness's entry. Until an epoch is about to end, only those past the told marks are news.
+func (b *Bridge) marksBesides(told []marks.Mark) map[uint32][]marks.Mark {
+	past, byShard := b.pastTerms.all(), map[uint32][]marks.Mark{}
+	for number, shard := range b.netmap.Load().Shards {
+		all := slices.Concat(past[uint32(number)], []marks.Mark{b.host.Witnessed(uint32(number))})
+		ending := told[number].Epoch < shard.Epoch
+		all = slices.DeleteFunc(all, func(m marks.Mark) bool { return m.Term == 0 || !ending && m.Compare(told[number]) <= 0 })
+		if len(all) > 0 {
+			byShard[uint32(number)] = all
+		}
+	}
+	return byShard
 }
 
 // obey answers at once, with only what a force needs to know.

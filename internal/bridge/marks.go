@@ -14,7 +14,8 @@ import (
 const marksNote = "marks.1"
 
 func (n notebook) openMarks(m *netmap.Map) *markbook.Book {
-	inside, outside := markbook.Place{FS: n.disk, Path: n.insidePath(marksNote)}, markbook.Place{FS: vfs.Default, Path: n.outsidePath(marksNote)}
+	inside := markbook.Place{FS: n.disk, Path: n.insidePath(marksNote)}
+	outside := markbook.Place{FS: vfs.Default, Path: n.outsideName(marksNote), ReadOnly: n.unwritable}
 	return markbook.Open(inside, outside, m.Network, len(m.Shards), n.logger)
 }
 

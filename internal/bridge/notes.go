@@ -48,25 +48,30 @@ func (n notebook) insidePath(name string) string { return n.disk.PathJoin(n.dir,
 
 // outsidePath returns "" if there is no place outside that can be written.
 func (n notebook) outsidePath(name string) string {
-	if n.outside == "" || n.unwritable {
+	if n.unwritable {
 		return ""
 	}
 	return n.outsideName(name)
 }
 
+// outsideName is for reading, since a place that has become read-only still has its notes.
 func (n notebook) outsideName(name string) string {
-	if name == mapsNote {
+	switch {
+	case n.outside == "":
+		return ""
+	case name == mapsNote:
 		return n.outside + ".forks"
 	}
 	return n.outside + "." + name
 }
 
-// witnessPath falls back on the data folder, where a witness still outlasts the database.
-func (n notebook) witnessPath() string {
+// witnessPaths falls back on the data folder, where a witness still outlasts the database.
+func (n notebook) witnessPaths() (written, former string) {
+	inside, outside := n.insidePath(witnessNote), n.outsideName(witnessNote)
 	if n.unwritable {
-		return n.insidePath(witnessNote)
+		return inside, outside
 	}
-	return n.outsidePath(witnessNote)
+	return outside, inside
 }
 
 // read returns both copies of a note. One that is missing or cannot be read is nil.

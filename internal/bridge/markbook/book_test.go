@@ -26,7 +26,7 @@ const (
 var network = identity.Key{1}
 
 func open(main, spare vfs.FS) *Book {
-	return Open(Place{main, "/marks"}, Place{spare, "/marks"}, network, shards, slog.New(slog.DiscardHandler))
+	return Open(Place{FS: main, Path: "/marks"}, Place{FS: spare, Path: "/marks"}, network, shards, slog.New(slog.DiscardHandler))
 }
 
 // keep returns the function that stops it.
@@ -128,7 +128,7 @@ func TestOnlyAnIntactRecordOfTheSameNetworkAndShardIsBelieved(t *testing.T) {
 }
 
 func BenchmarkStoring128Shards(b *testing.B) {
-	place := func() Place { return Place{vfs.Default, filepath.Join(b.TempDir(), "marks")} }
+	place := func() Place { return Place{FS: vfs.Default, Path: filepath.Join(b.TempDir(), "marks")} }
 	book := Open(place(), place(), network, shards, slog.New(slog.DiscardHandler))
 	for index := uint64(1); b.Loop(); index++ {
 		for shard := range uint32(shards) {

@@ -50,8 +50,9 @@ func decode(content []byte, network identity.Key, shard uint32) marks.Mark {
 
 // Place is where a file lies. Without a Path there is none.
 type Place struct {
-	FS   vfs.FS
-	Path string
+	FS       vfs.FS
+	Path     string
+	ReadOnly bool
 }
 
 type file struct {
@@ -79,7 +80,7 @@ func (f *file) read() (content []byte) {
 }
 
 func (f *file) write(content []byte) {
-	if f.Path == "" {
+	if f.Path == "" || f.ReadOnly {
 		return
 	}
 	err := f.overwrite(content)

@@ -72,7 +72,7 @@ func (n *Network) stopAndOrder(ctx context.Context, accepted Survey, draft *netm
 		return err
 	}
 	if err := f.run(ctx); err != nil {
-		return fmt.Errorf("%w\nthese shards have lost nothing, and are stopped until you force them again: %s", err, strings.Trim(fmt.Sprint(f.shards), "[]"))
+		return fmt.Errorf("%w\n%s: %s", err, f.describeUnfinished(), strings.Trim(fmt.Sprint(f.shards), "[]"))
 	}
 	return nil
 }
@@ -86,6 +86,16 @@ type forcing struct {
 	accepted, stopped Survey
 	waits             map[uint32]wait
 	say               func(string)
+	// inDoubt is set while a survivor may have obeyed the order without having said so.
+	inDoubt bool
+}
+
+func (f *forcing) describeUnfinished() string {
+	if f.inDoubt {
+		return "these shards may have begun their new epochs at the last moment, so see `shardline status`, " +
+			"and repeat the force for those that wait for an operator"
+	}
+	return "these shards have lost nothing, and are stopped until you force them again"
 }
 
 // wait is what keeps an epoch from beginning, and since when.
@@ -109,6 +119,7 @@ func (f *forcing) run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		f.inDoubt = true
 		linked, end := context.WithCancel(ctx)
 		seats, err = f.visitAll(linked, f.seats(), visit{publish: true, order: order})
 		endLast()
@@ -178,6 +189,10 @@ func (f *forcing) review(seats Survey) error {
 	if len(stuck) < len(waiting) {
 		return nil
 	}
+	f.inDoubt = slices.ContainsFunc(waiting, func(number uint32) bool {
+		seat := seats.Of(f.Map.Shards[number].Survivor).Seat(number)
+		return seat == nil || !strings.HasPrefix(seat.Waiting, replica.WaitingForOperator)
+	})
 	return errors.Join(stuck...)
 }
 

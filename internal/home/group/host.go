@@ -87,6 +87,7 @@ func Open(config Config) (*Host, error) {
 		newMap: make(chan struct{}, 1), failure: make(chan error, 1), finished: make(chan struct{}),
 	}
 	h.witness = store.OpenWitness(config.WitnessFile, config.Map.Network, h.self, config.Logger)
+	h.witness.Recall(config.FormerWitnessFile)
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	if config.Lag == nil {
 		h.config.Lag = startLagProbe(h.ctx.Done()).lag

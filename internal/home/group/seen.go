@@ -1,5 +1,13 @@
 package group
 
+import "github.com/shardline/shardline/internal/home/marks"
+
+// Witnessed returns the last entry that this bridge is known to have applied, whatever has become of its data.
+func (h *Host) Witnessed(shard uint32) marks.Mark {
+	entry := h.witness.Of(shard)
+	return marks.Mark{Epoch: entry.Epoch, Term: entry.Term, Index: entry.Index}
+}
+
 // SeenVersion returns the highest version of a map that the data has run under, or 0 if the store cannot tell.
 func (h *Host) SeenVersion() uint64 {
 	h.storeMu.RLock()

@@ -27,6 +27,8 @@ type Config struct {
 	Dir string
 	// WitnessFile lies outside Dir. See store.Witness.
 	WitnessFile string
+	// FormerWitnessFile, if set, is only read.
+	FormerWitnessFile string
 	Memory      memory.Budget
 	// FS is the disk when nil.
 	FS vfs.FS

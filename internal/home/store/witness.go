@@ -65,6 +65,12 @@ func (t testimony) encode() []byte {
 // OpenWitness reads the file, if there is one. With no path, nothing is stored.
 func OpenWitness(path string, network, bridge identity.Key, logger *slog.Logger) *Witness {
 	w := &Witness{path: path, network: network, bridge: bridge, logger: logger.With("file", path), noted: reached{}}
+	w.Recall(path)
+	return w
+}
+
+// Recall adds what a file of this bridge's says, if there is one. It comes before any other call.
+func (w *Witness) Recall(path string) {
 	text, err := os.ReadFile(path)
 	for line := range bytes.Lines(text) {
 		err = cmp.Or(w.believe(line), err)
@@ -72,7 +78,6 @@ func OpenWitness(path string, network, bridge identity.Key, logger *slog.Logger)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		w.logger.Warn("passing over some or all of the witness", "error", err)
 	}
-	return w
 }
 
 func (w *Witness) believe(line []byte) error {
@@ -83,7 +88,11 @@ func (w *Witness) believe(line []byte) error {
 	if found.Network != w.network || found.Bridge != w.bridge {
 		return fmt.Errorf("the file is that of bridge %s in network %s, and each bridge needs a map file of its own", found.Bridge, found.Network)
 	}
-	maps.Copy(w.noted, found.Shards)
+	for shard, entry := range found.Shards {
+		if entry.After(w.noted[shard]) {
+			w.noted[shard] = entry
+		}
+	}
 	return nil
 }
 
