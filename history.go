@@ -120,18 +120,24 @@ func (h *History) Messages() iter.Seq2[Message, error] {
 // frame returns the query to send. That has one lower bound, so with two the home is first asked whether it has lost After.
 func (h *History) frame() (frame *wire.Query, reset *Cursor, err error) {
 	q := h.rest
-	if q.After.IsZero() || q.Since.IsZero() {
-		return q.frame(), nil, nil
+	switch {
+	case q.After.IsZero() || q.After != h.query.After:
+	case h.first != nil:
+		reset = h.end.Reset
+	case !q.Since.IsZero():
+		err = h.node.Fetch(h.ctx, peer.Download{Patience: readPatience, Request: reading.Request{
+			Queries: []*wire.Query{AfterID(q.After).at.Query(q.Channel)},
+			Span: func(_ int, span *wire.Span) error {
+				if span.ResetTo != nil {
+					reset = new(cursorOf(span.ResetTo))
+				}
+				return nil
+			},
+		}})
 	}
-	err = h.node.Fetch(h.ctx, peer.Download{Patience: readPatience, Request: reading.Request{
-		Queries: []*wire.Query{AfterID(q.After).at.Query(q.Channel)},
-		Span: func(_ int, span *wire.Span) error {
-			if span.ResetTo != nil {
-				q.After, reset = ID{}, new(cursorOf(span.ResetTo))
-			}
-			return nil
-		},
-	}})
+	if reset != nil {
+		q.After = ID{}
+	}
 	if frame = q.frame(); reset != nil {
 		frame.After = reading.Cursor(*reset).Frame()
 	}

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"net/url"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -20,6 +21,15 @@ type upgrade struct {
 	*cluster.Cluster
 	t          *testing.T
 	tool, next string
+}
+
+func newUpgrade(t *testing.T, peers int) upgrade {
+	u := upgrade{t: t, tool: cluster.Build(t, "github.com/shardline/shardline/test/rig/nextrelease"), next: filepath.Join(t.TempDir(), "next")}
+	if built := cluster.TryProgram(t, "", u.tool, "build", u.next); built.Err != nil {
+		t.Fatal(built.Stderr)
+	}
+	u.Cluster = cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: peers})
+	return u
 }
 
 func (u upgrade) restart(bridge *cluster.Node, program string) {
@@ -77,11 +87,7 @@ func (u upgrade) rollOut(ledger *cluster.Ledger) {
 
 func TestAShardIsUpgradedUnderLoadToAKindThatItsClientsSkip(t *testing.T) {
 	t.Parallel()
-	u := upgrade{t: t, tool: cluster.Build(t, "github.com/shardline/shardline/test/rig/nextrelease"), next: filepath.Join(t.TempDir(), "next")}
-	if built := cluster.TryProgram(t, "", u.tool, "build", u.next); built.Err != nil {
-		t.Fatal(built.Stderr)
-	}
-	u.Cluster = cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 4})
+	u := newUpgrade(t, 4)
 	ledger := cluster.NewLedger(t)
 	subscribeAll(ledger, u.Peers[1:], "talk")
 	traveller := ledger.Subscribe(u.Peers[0], "talk")
@@ -115,6 +121,47 @@ func TestAShardIsUpgradedUnderLoadToAKindThatItsClientsSkip(t *testing.T) {
 	ledger.Skip("talk", skipped...)
 	ledger.Check(u.Peers...)
 	wantSkippedByEveryRead(t, u.Cluster, slices.Max(skipped))
+}
+
+func TestARestoreFromBeforeALevelWaitsForEveryBridgeAgain(t *testing.T) {
+	t.Parallel()
+	u, backup := newUpgrade(t, 1), filepath.Join(t.TempDir(), "backup")
+	survivor, peer, ledger := u.Bridges[0], u.Peers[0], cluster.NewLedger(t)
+	ledger.Post(peer, "talk")
+	cluster.Run(t, "backup", "--admin", survivor.Admin, "--key", filepath.Join(u.Dir, "config", survivor.Name+".pem"), backup)
+	for _, bridge := range u.Bridges {
+		u.restart(bridge, u.next)
+		bridge.AwaitReady()
+		u.AwaitHealthy()
+	}
+	u.saveLaterKind()
+	ledger.Post(peer, "talk")
+	before, _ := cluster.History(t, peer, url.Values{"channel": {"talk"}})
+	for _, bridge := range u.Bridges {
+		bridge.Kill()
+		bridge.Wipe()
+	}
+	must(os.CopyFS(survivor.Dir, os.DirFS(backup)))
+	survivor.Argv[0] = cluster.Binary(t)
+	for _, bridge := range u.Bridges {
+		bridge.Launch()
+	}
+	awaitStall(t, u.Cluster, "an operator")
+	u.Operate("network", "force", "all", "--survivor", survivor.Name, "--yes")
+	u.AwaitHealthy()
+	u.wantRefused(u.Bridges...)
+	u.restart(survivor, u.next)
+	for range 3 {
+		ledger.Post(peer, "talk")
+		u.saveLaterKind()
+	}
+	// The skipped records make the peer ask again for the rest of its limit, and the home tells of the reset each time.
+	for order, want := range map[string][]uint64{"asc": {2, 4}, "desc": {6, 4}} {
+		got, end := cluster.History(t, peer, url.Values{"channel": {"talk"}, "after": {fmt.Sprint(before[1].ID)}, "limit": {"2"}, "order": {order}})
+		if end.Reset == nil || !slices.EqualFunc(got, want, func(m httpapi.Message, seq uint64) bool { return m.Seq == seq }) {
+			t.Errorf("in order %s, the history after a lost message is %v, %+v", order, got, end)
+		}
+	}
 }
 
 func wantSkippedByEveryRead(t *testing.T, c *cluster.Cluster, head uint64) {
