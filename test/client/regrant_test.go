@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -103,6 +104,27 @@ func TestABackendWhoseClockIsAMinuteBehindCausesNoDenial(t *testing.T) {
 		}
 		must(0, hear(t, heard, 1))(t)
 	})
+}
+
+func TestARevocationByAnyClockCostsNothingIfAFastBackendGoesOnGranting(t *testing.T) {
+	t.Parallel()
+	for _, channel := range []*string{nil, new("club")} {
+		testnet.OnVirtualTime(t, testnet.Config{Shards: 1, Bridges: 3, RoundTrip: 150 * time.Millisecond}, func(t *testing.T, n *testnet.Network) {
+			operator := n.Peer(t)
+			for round := range 12 {
+				// Each clock is faster than any that the bridges have seen, and first shows after the revocation.
+				user, ahead := fmt.Sprint("eve-", round), new(atomic.Int64)
+				backend := datedBy(n, user, func() time.Time { return time.Now().Add(time.Duration(ahead.Load()) * time.Second) })
+				phone, laptop := n.Peer(t, backend), n.Peer(t, backend)
+				heard := subscribe(t, laptop, "club", shardline.Position{})
+				time.Sleep(time.Duration(round) * 83 * time.Millisecond)
+				ahead.Store(int64(5 + 25*round))
+				must(operator.Revoke(t.Context(), must(access.RevokeByAnyClock(n.Issuer, user, channel, time.Now(), 0))(t)))(t)
+				must(phone.Send(t.Context(), "club", nil))(t)
+				must(0, errors.Join(hear(t, heard, 1), phone.Close(), laptop.Close()))(t)
+			}
+		})
+	}
 }
 
 func TestABackendThatDatesItsGrantsByTheLoginHasSaidNo(t *testing.T) {

@@ -56,3 +56,19 @@ test.each([
   const texts = (await network.texts("den")).filter((text) => text.startsWith(ban.user));
   expect(texts).toEqual([`${ban.user} before`, `${ban.user} back`]);
 });
+
+// The fast clocks come last, since the bridges remember them.
+test.each([
+  { user: "gus", ahead: -2, flags: [] },
+  { user: "hal", ahead: 60, flags: ["--channel=hal"] },
+  { user: "ivy", ahead: 240, flags: [] },
+])("revoke $flags costs nothing if the backend goes on granting, $ahead s ahead", async ({ user, ahead, flags }) => {
+  const backend = { ahead: Math.min(ahead, 0) };
+  const client = await network.client(user, { grant: (key) => network.grant(user, key, backend) });
+  const heard = listen(client, user);
+  await heard.ready;
+  backend.ahead = ahead;
+  await network.command("revoke", user, ...flags);
+  await say(client, user, ["one", "two"]);
+  await expect.poll(() => heard.texts).toEqual(["one", "two"]);
+});

@@ -30,6 +30,8 @@ export interface Rights {
   seconds?: number;
   /** The channels that the grant covers begin with this. */
   prefix?: string;
+  /** The seconds by which the backend's clock is fast. */
+  ahead?: number;
 }
 
 /** A network from `shardline up`: real bridges and one Go peer, each its own process. */
@@ -81,12 +83,16 @@ export class Network implements Stage {
   }
 
   /** Issues a grant as an application's backend would. */
-  async grant(user: string, identity: string, { seconds = 3600, prefix = "" }: Rights = {}): Promise<string> {
+  async grant(
+    user: string,
+    identity: string,
+    { seconds = 3600, prefix = "", ahead = 0 }: Rights = {},
+  ): Promise<string> {
     const issuer = await importPKCS8(await readFile(join(this.dir, "issuer.pem"), "utf8"), "EdDSA");
     return new SignJWT({ identity, read: { prefixes: [prefix] }, post: { prefixes: [prefix] } })
       .setProtectedHeader({ alg: "EdDSA" })
       .setSubject(user)
-      .setIssuedAt()
+      .setIssuedAt(Math.floor(Date.now() / 1000) + ahead)
       .setExpirationTime(`${seconds}s`)
       .sign(issuer);
   }
