@@ -45,9 +45,7 @@ func (rc *rollCall) knowsCommitted(entry *raftpb.Entry) bool {
 	}
 	// Two seats have had an entry that came from its own term's leader, so every later leader has it too.
 	fromItsLeader := entry.GetTerm() == hard.Term && hard.Vote != raftID(rc.peers.self) && hard.Vote != ownFormerVote
-	// Nobody can have deleted a message that was never saved.
-	purged := len(batchIn(entry).Erased) > 0
-	return fromItsLeader || purged || entry.GetIndex() <= hard.Everywhere || slices.ContainsFunc(rc.order.Marks, covers) ||
+	return fromItsLeader || entry.GetIndex() <= hard.Everywhere || slices.ContainsFunc(rc.order.Marks, covers) ||
 		covers(marks.Mark{Epoch: witnessed.Epoch, Term: witnessed.Term, Index: witnessed.Index})
 }
 

@@ -2,6 +2,8 @@ package store
 
 import (
 	"bytes"
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"syscall"
@@ -11,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/shardline/shardline/internal/home/apply"
+	"github.com/shardline/shardline/internal/home/store/rawfile"
 	"github.com/shardline/shardline/internal/proto/chain"
 )
 
@@ -139,5 +142,56 @@ func TestAPurgeKeepsThePostsInALogsDamagedEnd(t *testing.T) {
 		if copies := bytes.Count(readFile(c.files, path), []byte("<club ")); copies != texts*11/12 || !slices.Equal(missingFrom(c.files, path), []int{2}) {
 			t.Errorf("the log has %d texts, and lacks %v", copies, missingFrom(c.files, path))
 		}
+	}
+}
+
+// soundIn lists the texts that a recovery can read in a file.
+func (c *onlyCopy) soundIn(path string) (texts []string) {
+	ok(c.store.readFile(path, func(w rawfile.Write) error {
+		for _, rest := range bytes.Split(w.Value, []byte("<club "))[1:] {
+			seq, _, _ := bytes.Cut(rest, []byte(">"))
+			texts = append(texts, string(seq))
+		}
+		return nil
+	}))
+	return texts
+}
+
+func TestARecoveryReadsAsMuchAfterAPurgeWhateverTheDamage(t *testing.T) {
+	t.Parallel()
+	c, random := newOnlyCopy(t), rand.New(rand.NewPCG(1, 2))
+	c.post(1, slices.Repeat([]string{"club"}, 8)...)
+	ok(c.store.db.Flush())
+	c.post(4, "club", "club")
+	before, deleted := must(c.Page("club", 0, 16)), []string{}
+	paths := []string{c.tableOf(kindRecord), c.tableOf(kindLog), c.newestFile(".log")}
+	c.crash()
+	ok(c.files.Rename("/data/db", "/data/sound"))
+	ok(c.files.MkdirAll("/data/damaged-1", 0o700))
+	c.restart()
+	for seq := uint64(1); seq <= 16; seq += 3 {
+		ok(Deletions{c.Shard}.Add(apply.NewTombstone("club", before.Record(seq), nil)))
+		deleted = append(deleted, fmt.Sprint(seq))
+	}
+	for round := range 45 {
+		data, path := readFile(c.files, strings.Replace(paths[round%3], "db", "sound", 1)), strings.Replace(paths[round%3], "db", "damaged-1", 1)
+		for range 1 + random.IntN(3) {
+			// A table's index is at its end.
+			switch at := len(data) - 1 - random.IntN(1+(len(data)-1)>>random.IntN(10)); random.IntN(3) {
+			case 0:
+				data[at] ^= 1 << random.IntN(8)
+			case 1:
+				clear(data[at:min(at+512, len(data))])
+			default:
+				data = data[:at+1]
+			}
+		}
+		writeFile(c.files, path, data)
+		want := slices.DeleteFunc(c.soundIn(path), func(seq string) bool { return slices.Contains(deleted, seq) })
+		ok(c.store.AsidePurge().Run(t.Context(), network, noCutoff))
+		if got := c.soundIn(path); !slices.Equal(got, want) {
+			t.Fatalf("round %d: %s has %v, and not %v", round, path, got, want)
+		}
+		ok(c.files.Remove(path))
 	}
 }
