@@ -56,7 +56,7 @@ But a restore is the only remedy for a retention that was set too short by mista
 | --- | --- |
 | The survivor's pass through the set | 17 to 18 µs for each tombstone, with the store in the page cache |
 | Finding the deletions of an older format, once at the upgrade | 440 to 520 MB of posts a second, likewise |
-| The first reading of a `damaged-N` folder | 221 to 239 MB a second |
+| The first reading of a `damaged-N` folder | 221 to 239 MB a second with an empty set, and 152 to 157 once it also merged the folder's tombstones and looked each record up among them |
 
 The upgrade could have read in the background. A force would then have had to wait for that, or go without, which is one more case of the kind that this change removes.
 

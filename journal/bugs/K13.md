@@ -21,11 +21,11 @@ Cutting the log would have lost the entries behind the deleted one. So a logged 
 A damaged database may not open, so the bridge reads each of its files by itself, and overwrites the text. It replaces each file and never writes into it, since backups share tables by hard links.
 
 The first version searched all bytes for anything that looked like a record. It passed its tests, but after power cuts on real processes one deleted text of 86 stayed.
-We blamed the pieces of text with which a write-ahead log ends: a write that was cut short, and the rest of an older log. A test showed that those did stay, so the bridge now cuts a log off after its last sound batch.
+We blamed the pieces of text with which a write-ahead log ends: a write that was cut short, and the rest of an older log. A test showed that those did stay, so the bridge now [clears them](purge-costs-other-messages.md).
 But four of six further runs still kept 3 to 15 texts. Their files showed the cause: the bytes of an entry's stamp can pass for the head of a record of 68 KB, and the search stepped over all that followed.
 So the bridge now follows the structure of every sound block and batch. It searches only what is damaged, and there also wants a shard and an epoch that the network has. Six more runs then left none of 535 deleted texts, and lost no other.
 
-**Cost.** The folder is read once after each start, at about 220 MB a second, so a folder of over 60 GB takes longer than the 5 minutes. Sectors that the disk cannot read become zeros in a file that is rewritten.
+**Cost.** The folder is read once after each start, at about 150 MB a second, so a folder of over 45 GB takes longer than the 5 minutes. Sectors that the disk cannot read for 2 minutes become zeros in a file that is rewritten.
 
 **The limits.** No fix can reach a disk that is not running. Nor can a bridge tell that text is deleted if damage has taken the ID, user or send key that lay with it:
 those bytes are the same as those of a message that was not deleted, and may be its only copy.

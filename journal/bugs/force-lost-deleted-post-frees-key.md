@@ -8,9 +8,14 @@
 
 **Fix.** The post's tombstone in [the set of deletions](../deletions.md) holds its key, and the leader turns a retry away before the log. A retry that was saved before any bridge told of the deletion is deleted when one does.
 
-**Cost.** In a shard that has been forced, the leader makes one more look-up for each post, of about 2 µs.
+**Second fix.** A follower could learn of the tombstone first, find nothing to delete, and go on. If the leader then saved a retry and died before it learnt too, the retry stayed.
+Each seat now looks a post up as it stores it, and gives a tombstone that covers it a new place in the set. That changes no outcome, so seats may still differ in what they know.
+Having the follower wait for the leader's merge would have left the same race with any later leader.
+
+**Cost.** In a shard that has been forced, each seat makes one more look-up for each post, and the leader two. The leader's first took about 2 µs; the others were not timed.
 
 **The limit.** A retry that was saved meanwhile from another device stays. The tombstone has no text to compare, and the salt that would prove it is known only to the first device.
 So it looks the same as a new post under that key, which was acknowledged and must not be lost.
 
-**Test.** `TestARestoreKeepsTheKeyOfADeletedPostThatItLoses` failed before. `TestALateBridgeHasARetryDeletedAndNoOtherPostUnderItsKey` covers the late bridge.
+**Test.** `TestARestoreKeepsTheKeyOfADeletedPostThatItLoses` failed before. `TestALateBridgeHasARetryDeletedAndNoOtherPostUnderItsKey` covers the late bridge,
+and `TestASeatMeetsATombstoneAgainWhenItStoresARetryOfItsMessage` the follower.

@@ -66,3 +66,29 @@ func TestDeletedAndExpiredTextLeavesDamagedDataThatStays(t *testing.T) {
 		t.Error("the folder has gone")
 	}
 }
+
+func TestAPurgedFormerSeatCanBeGivenBackInItsEpoch(t *testing.T) {
+	t.Parallel()
+	const regretted = "a regretted post"
+	c := startOnDisk(t, 4)
+	former := c.nodes[0]
+	seat := func(n *node) {
+		c.publish(func(m *netmap.Map) { m.Shards[0].Seats[0], m.Shards[0].Since[0] = n.name, m.Version })
+		c.await(n.name+" to hold the seat", func() bool {
+			holding, _ := c.nodes[1].host.Load().Holders(0)
+			return holding.Names[0] == n.name
+		})
+		c.awaitCleared(n)
+	}
+	ids := []chain.ID{c.save("club", "secret", []byte(regretted)), c.save("club", "kept", []byte("kept"))}
+	c.wantHistory("club", ids, former)
+	seat(c.nodes[3])
+	ids = append(ids, c.delete(ids[0]))
+	c.awaitGone(regretted, former)
+	seat(former)
+	c.wantHistory("club", append(ids, c.save("club", "later", nil)), c.nodes[:3]...)
+	if got := c.history(former, "club"); !got[0].Erased() || string(got[1].Payload()) != "kept" {
+		t.Errorf("the channel has %q", got)
+	}
+	c.wantNothingSetAside(former)
+}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"iter"
 	"math"
 	"slices"
 	"strings"
@@ -17,7 +16,6 @@ import (
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/home/store/blank"
-	"github.com/shardline/shardline/internal/home/store/rawfile"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -129,21 +127,16 @@ func (p *AsidePurge) purgeFile(path string, chooser *asideChooser) error {
 		delete(p.badSince, path)
 		return err
 	}
-	if !p.merged[path] {
-		err = chooser.mergeTombstones(p.store.writesOf(path, data))
-		p.merged[path] = err == nil && len(unread) == 0
-	}
-	if err := cmp.Or(err, p.awaitSectors(path, unread)); err != nil {
-		return err
-	}
+	chooser.merges = !p.merged[path]
 	var changed bool
 	if number, isLog := logNumber(folder.fs.PathBase(path)); isLog {
 		changed = blank.Log(data, uint32(number), chooser)
 	} else {
 		changed = blank.Table(data, p.store.tables.MakeReaderOptions(), chooser)
 	}
-	if !changed {
-		return chooser.err
+	p.merged[path] = p.merged[path] || chooser.err == nil && len(unread) == 0
+	if err := p.awaitSectors(path, unread); err != nil || !changed {
+		return cmp.Or(chooser.err, err)
 	}
 	return errors.Join(chooser.err, folder.replaceFile(path, data, unread))
 }
@@ -245,27 +238,20 @@ type asideChooser struct {
 	store    *Store
 	netmap   *netmap.Map
 	cutoffOf func(shard uint32) chain.Stamp
+	merges   bool
 	kept     stampsByShard
 	err      error
 }
 
-// mergeTombstones adds those among a file's writes to the bridge's sets, since no other copy may have them.
-func (c *asideChooser) mergeTombstones(writes iter.Seq[rawfile.Write]) error {
-	for w := range writes {
-		if w.Op == rawfile.DeleteRange || len(w.Key) < prefixBytes || w.Key[0] != kindTombstone || int(shardOf(w.Key)) >= len(c.netmap.Shards) {
-			continue
-		}
-		var encoded savepb.Tombstones
-		if encoded.UnmarshalVTUnsafe(w.Value) != nil {
-			continue
-		}
-		all, _ := apply.DecodeTombstones(&encoded) // What is garbled here says nothing about the database.
-		all = slices.DeleteFunc(all, func(t apply.Tombstone) bool { return t.Stamp() < c.cutoffOf(shardOf(w.Key)) })
-		if err := c.store.Deletions(shardOf(w.Key)).Add(all...); err != nil {
-			return err
-		}
+// Pair adds the file's tombstones to the bridge's sets, since no other copy may have them.
+func (c *asideChooser) Pair(key, value []byte) {
+	var encoded savepb.Tombstones
+	if !c.merges || len(key) < prefixBytes || key[0] != kindTombstone || int(shardOf(key)) >= len(c.netmap.Shards) || encoded.UnmarshalVTUnsafe(value) != nil {
+		return
 	}
-	return nil
+	all, _ := apply.DecodeTombstones(&encoded) // What is garbled here says nothing about the database.
+	all = slices.DeleteFunc(all, func(t apply.Tombstone) bool { return t.Stamp() < c.cutoffOf(shardOf(key)) })
+	c.err = cmp.Or(c.err, c.store.Deletions(shardOf(key)).Add(all...))
 }
 
 func (c *asideChooser) Possible(id chain.ID) bool {

@@ -102,7 +102,9 @@ func (s *Shard) recoverLog(newest chain.ID, blanked apply.Blanked, before uint32
 		return 0, err
 	}
 	progress.Stamp, progress.Index, progress.Term = max(progress.Stamp, uint64(newest.Stamp())), max(progress.Index, 1), max(progress.Term, 1)
-	w := &replica.Write{Hard: &savepb.Hard{Epoch: max(hard.Epoch, newest.Epoch()), Term: max(hard.Term, progress.Term), Version: max(hard.Version, 1)}}
+	w := &replica.Write{Hard: &savepb.Hard{
+		Epoch: max(hard.Epoch, newest.Epoch()), Term: max(hard.Term, progress.Term), Vote: hard.Vote, Version: max(hard.Version, 1),
+	}}
 	if w.Hard.Epoch >= before {
 		return 0, ErrNoRemains
 	}

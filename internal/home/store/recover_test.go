@@ -110,3 +110,17 @@ func TestARecoveryFindsASpareThatHasJustBeenTakenBack(t *testing.T) {
 		t.Errorf("the channel ends at %d", must(c.Head("ants")).ID.Seq())
 	}
 }
+
+// A follower's last entries are bound to be committed, and a leader's are not.
+func TestARecoveryRemembersWhomTheSeatVotedFor(t *testing.T) {
+	t.Parallel()
+	c := newOnlyCopy(t)
+	c.post(1, "club")
+	ok(errors.Join(c.Write([]*replica.Write{{Hard: &savepb.Hard{Version: 1, Term: 1, Vote: 2}}}), c.store.db.Flush()))
+	c.crash()
+	c.spoil(c.tableOf(kindProgress), -20)
+	c.restart()
+	if c.force(); c.saved.Hard.Vote != 2 {
+		t.Errorf("the recovered copy has %v", c.saved.Hard)
+	}
+}

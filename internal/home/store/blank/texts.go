@@ -16,6 +16,8 @@ type Chooser interface {
 	// Record is asked about a stored message, and Logged about a post in a Raft entry.
 	Record(chain.Record) bool
 	Logged(*wire.Content) bool
+	// Pair is shown each sound key and value.
+	Pair(key, value []byte)
 	// Possible reports whether the network can have given an ID.
 	Possible(chain.ID) bool
 }
@@ -39,6 +41,7 @@ func (b *blanker) pair(key, value []byte) {
 	} else if record, err := chain.NextRecord(value[min(hashBytes, len(value)):]); err == nil && hashBytes+len(record) == len(value) && plausible(record) {
 		b.record(record)
 	}
+	b.Pair(key, value)
 }
 
 func (b *blanker) entry(data []byte) {
