@@ -20,3 +20,19 @@ func TestAForceTakesAnEpochThatNoBridgeHasSeen(t *testing.T) {
 		}
 	}
 }
+
+func TestAForceThatWasCutShortDoesNotMakeAVacatedCopyAsGoodAsAHolders(t *testing.T) {
+	h := newHistory(t, 1)
+	seats, shards := h.first.Shards[0].Seats, []uint32{0}
+	var survey Survey
+	for seat, index := range []uint64{40, 39, 7} {
+		survey = append(survey, Report{Name: seats[seat], Status: &bridge.Status{Copies: map[uint32]replica.Copy{0: {Term: 1, Index: index}}}})
+	}
+	stopped := h.after(h.first, survey.ForceFromBest(shards, seats[1:2]))
+	for seat, allowed := range []bool{true, true, false} {
+		forced := h.after(stopped, survey.ForceFromBest(shards, seats[seat:seat+1]))
+		if err := survey.CheckSurvivors(stopped, forced, shards); (err == nil) != allowed {
+			t.Errorf("a second force from %s gives %v", seats[seat], err)
+		}
+	}
+}

@@ -104,8 +104,7 @@ func (s Survey) CheckSurvivors(before, forced *netmap.Map, shards []uint32) (err
 			continue
 		}
 		// A copy stops growing when its seat is vacated, and so can be as old as a backup.
-		holders := s.Holders(before, number)
-		own.Restored = own.Restored || !slices.Contains(holders[:], shard.Survivor)
+		own.Restored = own.Restored || !s.heldItsSeat(before, number, shard.Survivor)
 		if own.Index == 0 {
 			err = errors.Join(err, fmt.Errorf("%s holds nothing of shard %d", shard.Survivor, number))
 		}
@@ -120,6 +119,16 @@ func (s Survey) CheckSurvivors(before, forced *netmap.Map, shards []uint32) (err
 			"or begin from what this one has with --empty:\n%w", err)
 	}
 	return nil
+}
+
+// heldItsSeat reports whether a bridge was a holder when the shard last ran. A force that was cut short has replaced the
+// seat record, and vouches only for copies that go as far as its own survivor's.
+func (s Survey) heldItsSeat(m *netmap.Map, number uint32, name string) bool {
+	if shard := m.Shards[number]; !shard.Begun() && s.latestEpoch(number) < shard.Epoch {
+		return !slices.Contains(s.LaterCopies(number, name), shard.Survivor)
+	}
+	holders := s.Holders(m, number)
+	return slices.Contains(holders[:], name)
 }
 
 // Stalled lists the shards in which fewer than two seats keep up.
