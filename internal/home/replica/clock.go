@@ -32,6 +32,8 @@ type clock struct {
 	wokeAt        time.Duration
 	// running is set once group time has made up the outage before this process, of which only the wall clocks can tell.
 	running bool
+	// kept is the time by a seat that ran through that outage, or zero. It is taken only until this seat has one for it to echo.
+	kept chain.Stamp
 
 	// trusted is the wall time that two seats agree on. It judges grants, and can go back.
 	trusted  chain.Stamp
@@ -125,7 +127,7 @@ func (c *clock) consider(wall chain.Stamp) {
 func (c *clock) advance(elapsed time.Duration, wall chain.Stamp, leading bool) {
 	step := span(elapsed) - span(c.elapsed)
 	c.elapsed, c.wall = elapsed, wall
-	for _, t := range [...]*chain.Stamp{&c.trusted, &c.now, &c.aged} {
+	for _, t := range [...]*chain.Stamp{&c.trusted, &c.now, &c.aged, &c.kept} {
 		if *t != 0 {
 			*t += step
 		}
@@ -165,6 +167,10 @@ func (c *clock) followWalls(step chain.Stamp) {
 // awaitsSlowest holds back the first leap of group time, which can never be undone, while one clock says that the
 // outage was much shorter. A clock that is behind the log is wrong for certain.
 func (c *clock) awaitsSlowest(slowest chain.Stamp) bool {
+	if agree(c.kept, c.trusted) {
+		// The group's time is there already, so this is no leap.
+		return false
+	}
 	return slowest+span(agreement) >= c.now && c.trusted > slowest+span(startWait) && c.elapsed-c.levelAt < startWait
 }
 

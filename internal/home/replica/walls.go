@@ -25,6 +25,9 @@ type sample struct {
 
 func (c *clock) sample(seat int, e *savepb.Envelope) {
 	c.samples[seat] = sample{wall: chain.Stamp(e.Wall), roundTrip: c.roundTrip(e), at: c.elapsed, lead: c.leadOver(e)}
+	if c.trusted == 0 {
+		c.kept = max(c.kept, chain.Stamp(min(e.Stamp, e.Trusted)))
+	}
 }
 
 func (c *clock) leadOver(e *savepb.Envelope) int64 { return int64(c.wall) - int64(e.Wall) }
@@ -73,6 +76,9 @@ func (c *clock) agreed(walls []chain.Stamp) (chain.Stamp, bool) {
 	case len(walls) == 2 && agree(walls[0], walls[1]):
 		// The time so far stands in for the third.
 		return min(max(c.trusted, walls[0]), walls[1]), true
+	case len(walls) == 2 && !c.running && c.kept != 0:
+		// One holder starts beside a vacant seat, and the other knows the time so far.
+		return min(max(c.kept, walls[0]), walls[1]), true
 	case len(walls) == 2 && !c.running:
 		// Two holders start beside a vacant seat. The slower clock does less harm, unless it is far behind the log, and so wrong.
 		if walls[0]+c.longestRoundTrip()+span(startWait) < c.now {

@@ -41,3 +41,22 @@ func TestClocksThatAllDisagreeAfterAnOutageGiveTheMiddleTime(t *testing.T) {
 		w.wantStampWithin(100 * ms)
 	})
 }
+
+// The log of an idle shard is too old to refute a slow clock.
+func TestAHolderThatRestartsBesideAVacantSeatKeepsItsPartnersTime(t *testing.T) {
+	for _, skew := range []time.Duration{-2 * time.Minute, -20 * time.Second, 2 * time.Minute} {
+		for wrong := range 2 {
+			scene := func(w *world, a, b, c *bridge) {
+				w.vacate(c)
+				[]*bridge{a, b}[wrong].skew = skew
+				w.run(150 * time.Second)
+				a.crash()
+				a.start()
+				w.must(3*time.Second, "a leader that knows the time", func() bool { return a.status().Open || b.status().Open })
+				w.wantStampWithin(time.Second)
+			}
+			scriptOnThreeBridges(t, scene)
+			script(t, fair, scene)
+		}
+	}
+}
