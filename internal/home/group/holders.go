@@ -26,7 +26,7 @@ func (h *Host) Holders(shard uint32) (_ Holding, known bool) {
 		return Holding{}, false
 	}
 	status, seating := s.status(), s.seating.Load()
-	if seating.Epoch != m.Shards[shard].Epoch || !seating.Newer(replica.Record{Epoch: seating.Epoch}) {
+	if seating.Epoch != m.Shards[shard].Epoch || seating.Provisional() {
 		return Holding{}, false
 	}
 	holding := Holding{seating.Epoch, seating.Entry.Index, namesOf(m, seating.Record), status.Cleared && !status.OutOfTouch}

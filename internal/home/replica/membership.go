@@ -42,7 +42,7 @@ func (ms *membership) load(self identity.Key, saved Saved) {
 	}
 	ms.upgraded = len(hard.Seats) > 0
 	hard.Owner, hard.Seats = self[:], nil
-	if !ms.record.provisional() {
+	if !ms.record.Provisional() {
 		hard.SeatRecord = ms.record.Encode()
 	}
 }
@@ -126,7 +126,7 @@ func (ms *membership) setRecord(record Record) {
 	if record.SeatOf(ms.self) != ms.record.SeatOf(ms.self) {
 		ms.leaveSeat()
 	}
-	if record != ms.record && !record.provisional() {
+	if record != ms.record && !record.Provisional() {
 		ms.disk.hard.SeatRecord = record.Encode()
 		ms.disk.write(&Write{Hard: ms.disk.hard, Sync: true})
 	}

@@ -32,8 +32,8 @@ type Record struct {
 // FirstRecord is what a bridge goes by while it knows only the map.
 func FirstRecord(layout Layout) Record { return Record{Epoch: layout.Epoch, Holders: layout.Keys} }
 
-// provisional reports whether the record is only the map's word, and changes with the map.
-func (r Record) provisional() bool { return r.Entry.Index == 0 && r.MapVersion == 0 }
+// Provisional reports whether the record is only the map's word, and changes with the map.
+func (r Record) Provisional() bool { return r.Entry.Index == 0 && r.MapVersion == 0 }
 
 // Newer reports whether r replaces other.
 func (r Record) Newer(other Record) bool {

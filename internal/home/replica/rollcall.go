@@ -260,7 +260,7 @@ func (rc *rollCall) conclude() {
 		rc.cold.advance()
 		return
 	}
-	if record := rc.members.record; record.provisional() {
+	if record := rc.members.record; record.Provisional() {
 		record.MapVersion = rc.members.layout.Version
 		rc.members.setRecord(record)
 	}
