@@ -95,13 +95,20 @@ func revokeByMap(t *testing.T, n *testnet.Network, user string) (*wire.Revoked, 
 // wantUnconfirmed has two stranded bridges save a revocation, while another runs the shard and serves the user.
 func wantUnconfirmed(t *testing.T, n *testnet.Network, serving string) {
 	t.Helper()
-	revoked, err := revokeByMap(t, n, "eve")
-	if status := n.Visit(t, serving).Inspect(t, "").Status; len(revoked.SavedBy) != 2 || !status.Ready {
-		t.Fatalf("%v have saved the revocation, and %s has %+v", revoked.SavedBy, serving, status.Shards)
+	// The caller begins at a random bridge, and only that one's word may lead it to the other.
+	for range 30 {
+		revoked, err := revokeByMap(t, n, "eve")
+		if seats := n.Visit(t, serving).Inspect(t, "").Status.Shards; !seats[0].Cleared || seats[0].OutOfTouch {
+			t.Fatalf("%s has %+v", serving, seats)
+		}
+		if !errors.Is(err, shardline.ErrUnavailable) {
+			t.Fatalf("a revocation that only %v have saved gave %v, while the shard runs without them", revoked.SavedBy, err)
+		}
+		if len(revoked.SavedBy) == 2 {
+			return
+		}
 	}
-	if !errors.Is(err, shardline.ErrUnavailable) {
-		t.Errorf("a revocation that only %v have saved gave %v, while the shard runs without them", revoked.SavedBy, err)
-	}
+	t.Error("no call has reached both bridges")
 }
 
 func TestFormerHoldersConfirmNoRevocation(t *testing.T) {
