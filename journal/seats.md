@@ -50,6 +50,7 @@ And it bought nothing: a bridge that has restarted needs both others for its rol
 
 The audit's `mishaps` found one more. A holder that restarted while its seat was moving was not filled back, since the map no longer wanted it, and the next death stalled the shard. The record now names the bridge that is away.
 And 1 of 300 runs stalled when a leaving holder of a pair lost its disk: it ran no seat, and only a roll call would start one. Any of Raft's messages now does.
+Of 4,000 runs, one stalled because only the bridge of a `Fill` knew it to be committed, and the map no longer wanted that bridge, so nobody believed it. In another, a survivor dated its postponed entries by its own wrong clock. It now hears the other two first.
 
 ## Evidence
 Each rule was weakened in a copy of the code, and the scripted cases of `test/sim/groupsim` were run against it.

@@ -18,11 +18,14 @@ func (rc *rollCall) noteInvited(answer *savepb.Answer) {
 	for _, invited := range answer.Invited {
 		var key identity.Key
 		copy(key[:], invited)
-		known := slices.ContainsFunc(rc.guests, func(g guest) bool { return g.key == key })
-		if !known && rc.members.record.SeatOf(key) == Nobody {
+		if !rc.invites(key) && rc.members.record.SeatOf(key) == Nobody {
 			rc.guests = append(rc.guests, guest{key: key})
 		}
 	}
+}
+
+func (rc *rollCall) invites(bridge identity.Key) bool {
+	return slices.ContainsFunc(rc.guests, func(g guest) bool { return g.key == bridge })
 }
 
 // awaitedGuest returns one that has yet to answer, or the zero key.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
 // A survivor's copy can be old, and so have text that has since been deleted or has expired. So it first gathers the other bridges'
@@ -29,8 +30,8 @@ func (rc *rollCall) awaitedBeforeFounding(t tally) (awaited string) {
 	}
 	heard := &rc.hearsay
 	for _, seat := range rc.peers.others() {
-		if rc.peers.of[seat].last == nil {
-			// Its clock and its retention are taken in after its answer.
+		if rc.peers.of[seat].last == nil || len(rc.clock.walls()) < netmap.Seats {
+			// Its clock and its retention are taken in after its answer, and no epoch may begin by one clock.
 			awaited = WaitingForAnswers
 		}
 	}

@@ -128,7 +128,7 @@ func (r *Replica) compareRecords(from identity.Key, e *savepb.Envelope) {
 	switch {
 	case told && theirs.Epoch != ms.record.Epoch:
 	case told && theirs.Newer(ms.record):
-		if ms.record.SeatOf(from) != Nobody || ms.wanted(from) {
+		if ms.record.SeatOf(from) != Nobody || ms.wanted(from) || r.roll.invites(from) {
 			r.adopt(theirs)
 		}
 	case e.Assignment != ms.assignment && (!told || ms.record.Newer(theirs)):

@@ -274,6 +274,22 @@ func TestARollCallAsksTheBridgeThatAPendingFillNames(t *testing.T) {
 	})
 }
 
+func TestAnInvitedBridgeIsBelievedThatItHasBeenSeatedThoughTheMapHasMovedOn(t *testing.T) {
+	script(t, fair, func(w *world, a, b, c *bridge) {
+		w.vacate(b)
+		aBack := a.keepMachine()
+		w.intercept = func(_, to *bridge, _ *savepb.Envelope) bool {
+			return to == c && a.process.Core.Seating().Vacancy() == replica.Nobody
+		}
+		b.start()
+		w.must(5*time.Second, "b to call the roll", func() bool { return w.holds(b) && b.process.Core.Seating().Record == w.record })
+		w.run(20 * ms)
+		w.intercept = nil
+		aBack()
+		w.move(b, w.bridges[3])
+	})
+}
+
 func TestAnInvitedBridgeThatHasNotBeenSeatedAnswers(t *testing.T) {
 	script(t, fair, func(w *world, a, b, c *bridge) {
 		d := w.bridges[3]
