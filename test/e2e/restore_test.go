@@ -157,7 +157,8 @@ func TestThreePlainCopiesOfTheDataFoldersWaitToBeForced(t *testing.T) {
 		must(os.CopyFS(bridge.Dir, os.DirFS(copied)))
 	})
 	awaitStall(t, c, "gone back to an old copy")
-	c.Operate("network", "force", "all", "--survivor", c.Bridges[0].Name, "--yes")
+	// The first bridge to stop has had its seat vacated, so the others have later copies.
+	c.Operate("network", "force", "all", "--survivor", "bridge-0,bridge-1,bridge-2", "--yes")
 	wantResetBy(t, c.Peers[0], reader, 1, 0)
 }
 
