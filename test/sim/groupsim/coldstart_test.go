@@ -301,8 +301,7 @@ func TestRandomHostsThatGoBackBehindTheirMarksLoseNothingSilently(t *testing.T) 
 		failure := w.play(func() {
 			if !goesOnAfterRandomRollbacks(&storm{world: w}) {
 				stalled++
-				survivor := slices.IndexFunc(w.seated(), func(b *bridge) bool { return len(b.disk.Now().Entries) > 0 || b.disk.Now().Hard.BaseIndex > 0 })
-				w.publish(func(l *replica.Layout) { l.Epoch, l.Survivor, l.Empty = 1, max(survivor, 0), true })
+				w.forceFromASeatWithData()
 			}
 			w.heal()
 		})
@@ -334,12 +333,37 @@ func goesOnAfterRandomRollbacks(s *storm) bool {
 	for _, step := range putBack {
 		step()
 	}
-	// A term that no disk has reached any more can have a second leader. What it committed is still checked.
-	maps.DeleteFunc(s.leaders, func(term inEpoch, _ *bridge) bool {
-		return !slices.ContainsFunc(s.bridges[:], func(b *bridge) bool { return b.disk.Now().Hard.Term >= term.number })
-	})
+	s.forgetTracelessLeaders()
 	s.run(15 * time.Second)
 	s.calm()
 	s.run(15 * time.Second)
-	return !slices.ContainsFunc(s.seated(), func(b *bridge) bool { return !b.status().Cleared })
+	if !slices.ContainsFunc(s.seated(), func(b *bridge) bool { return !b.status().Cleared }) {
+		return true
+	}
+	s.must(0, "a shard that has lost at most one host to go on", func() bool { return len(putBack) > 1 })
+	s.must(0, "a stalled shard to ask for an operator", func() bool {
+		return slices.ContainsFunc(s.bridges[:], func(b *bridge) bool { return strings.HasPrefix(b.status().Waiting, "an operator") })
+	})
+	return false
+}
+
+// forgetTracelessLeaders lets a term have a second leader if it committed nothing, and no disk remembers it.
+func (w *world) forgetTracelessLeaders() {
+	var remembered uint64
+	for _, committed := range w.terms {
+		remembered = max(remembered, committed)
+	}
+	for _, b := range w.bridges {
+		remembered = max(remembered, b.disk.Now().Hard.Term)
+	}
+	maps.DeleteFunc(w.leaders, func(term inEpoch, _ *bridge) bool { return term.number > remembered })
+}
+
+// forceFromASeatWithData takes an empty survivor only if all are empty, since the seats refuse it otherwise.
+func (w *world) forceFromASeatWithData() {
+	survivor := max(0, slices.IndexFunc(w.seated(), func(b *bridge) bool {
+		return len(b.disk.Now().Entries) > 0 || b.disk.Now().Hard.BaseIndex > 0
+	}))
+	w.carryOver(w.seated()[survivor])
+	w.publish(func(l *replica.Layout) { l.Epoch, l.Survivor, l.Empty = 1, survivor, true })
 }
