@@ -44,6 +44,7 @@ func TestAReplacementDoesNotVouchForADiskThatNothingVouchesFor(t *testing.T) {
 	cluster.Eventually(t, func() error { return containing(c.Operate("status"), "it waits for an answer") })
 	before := c.Map().Signed
 	wantFailure(t, networkIn(t, c.Dir, "replace", dead.Name, spare.Name), "shard 0 waits for "+dead.Name)
+	wantFailure(t, networkIn(t, c.Dir, "replace", dead.Name, spare.Name, "--yes"), "shard 0 waits for "+dead.Name)
 	if c.Map().Signed != before {
 		t.Error("the replacement was signed")
 	}

@@ -159,15 +159,15 @@ func TestASecondReplacementWaitsForTheFirst(t *testing.T) {
 	script(t, fair, func(w *world, a, _, _ *bridge) {
 		d, e := w.bridges[3], w.bridges[4]
 		w.isolate(a)
-		w.save()
+		saved := w.entryOf[w.save().id]
 		w.isolate(d)
 		w.publish(func(l *replica.Layout) { l.Keys[2] = d.key })
 		w.spreadMap()
 		w.publish(func(l *replica.Layout) { l.Keys[1] = e.key })
 		w.spreadMap()
 		w.reconnect()
-		w.never(20*time.Second, "both bridges that hold a message lost their seats to empty ones", func() bool {
-			return w.holds(d) && d.disk.Now().Progress.Index == 0 || w.holds(e) && e.disk.Now().Progress.Index == 0
+		w.never(20*time.Second, "a bridge that holds a message lost its seat to one without it", func() bool {
+			return w.holds(d) && !d.disk.Now().Holds(saved) || w.holds(e) && !e.disk.Now().Holds(saved)
 		})
 	})
 }
