@@ -55,7 +55,7 @@ func replaceInStall(r *rig) {
 	restarted := r.others(dead)[0]
 	defer r.label("%s killed and replaced, while %s restarts", dead.Name, restarted.Name)()
 	dead.kill()
-	r.rest(3 * time.Second)
+	r.rest(2 * time.Second)
 	endStall := r.note(record.Window{Kind: record.Stall, Channels: r.sharedBy(dead, restarted)})
 	restarted.kill()
 	start(restarted)
