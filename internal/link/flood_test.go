@@ -46,3 +46,31 @@ func TestStrangersThatTakeEveryConnectionAnewKeepNoPeerOut(t *testing.T) {
 		})
 	}
 }
+
+func TestACrowdBehindOneAddressGivesUpOnlyStrangersAndOnlyAtAFullDoor(t *testing.T) {
+	const places, proxy = 16, "192.0.2.1"
+	synctest.Test(t, func(t *testing.T) {
+		door := NewDoor(DoorLimits{PerSecond: 300, Burst: 40, Connections: places + 2, ForBridges: 2})
+		var inside []*caller
+		call := func(from string) (closed []int) {
+			near, _ := net.Pipe()
+			c := door.arrive(connFrom{near, netip.MustParseAddr(from)})
+			if err := c.wait(t.Context(), LaneOrdinary, func() {}); err == nil {
+				inside = append(inside, c)
+			}
+			for i, c := range inside {
+				if c.closed {
+					closed = append(closed, i)
+				}
+			}
+			return closed
+		}
+		for range places - 1 {
+			call(proxy)
+		}
+		inside[0].proved()
+		if got := fmt.Sprint(call("198.51.100.7"), call(proxy), call("198.51.100.8")); got != "[] [] [1]" {
+			t.Errorf("after the last place was taken, the crowd called again and another called, these were closed: %s", got)
+		}
+	})
+}
