@@ -109,7 +109,14 @@ func (s *story) restoreTwice(reset uint64, seconds float64) {
 
 // restoreInDoubt has a restore at second 30 save a post of second 10, which the reader gets at one time.
 func (s *story) restoreInDoubt(outcome record.Outcome, seconds float64) {
-	s.save(message(5, 1, 10, "k5"))
+	s.restorePostponed(outcome, 10, seconds)
+}
+
+// restorePostponed is restoreInDoubt, with the time that the restore gives the post.
+func (s *story) restorePostponed(outcome record.Outcome, stamped, seconds float64) {
+	s.save(message(5, 1, stamped, "k5"))
+	attempt := &s.Posts[4].Attempts[0]
+	attempt.Began, attempt.Ended = attempt.Began-at(stamped)+at(10), attempt.Ended-at(stamped)+at(10)
 	s.Posts[4].Attempts[0].Outcome, s.Posts[4].Attempts[0].Hint, s.events[5].At = outcome, time.Second, at(seconds)
 	s.window(record.Stall, 9, 12)
 	s.window(record.Forced, 9, 30)
