@@ -29,7 +29,7 @@ type Config struct {
 	WitnessFile string
 	// FormerWitnessFile, if set, is only read.
 	FormerWitnessFile string
-	Memory      memory.Budget
+	Memory            memory.Budget
 	// FS is the disk when nil.
 	FS vfs.FS
 	// Clock is the wall clock, time.Now when nil.
