@@ -98,7 +98,7 @@ func wantUnconfirmed(t *testing.T, n *testnet.Network, serving string) {
 	// The caller begins at a random bridge, and only that one's word may lead it to the other.
 	for range 30 {
 		revoked, err := revokeByMap(t, n, "eve")
-		if seats := n.Visit(t, serving).Inspect(t, "").Status.Shards; !seats[0].Cleared || seats[0].OutOfTouch {
+		if seats := n.Visit(t, serving).Inspect(t, "").Shards; !seats[0].Cleared || seats[0].OutOfTouch {
 			t.Fatalf("%s has %+v", serving, seats)
 		}
 		if !errors.Is(err, shardline.ErrUnavailable) {

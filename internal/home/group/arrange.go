@@ -70,6 +70,10 @@ func (h *Host) summon(shard uint32) {
 func (h *Host) answerStranger(l *link.Link, packet *savepb.Packet) bool {
 	switch s := h.seat(packet.Shard); {
 	case s != nil:
+		if e := packet.GetEnvelope(); e != nil && e.Kind == nil {
+			// A bare record brings no message, so it need not wait for the sender's bans.
+			h.deliver(l.Remote, packet)
+		}
 		l.Send(s.frame(&savepb.Envelope{SeatRecord: s.seating.Load().Encode()}))
 	case replica.NeedsSeat(packet.GetEnvelope()):
 		h.summon(packet.Shard)

@@ -67,6 +67,8 @@ type attempt struct {
 	answers [netmap.Seats]*savepb.Answer
 	guests  []guest
 	waiting string
+	// elsewhere is set if the epoch has begun, and no seat that the record names has any of it.
+	elsewhere bool
 
 	floor Position
 	// laterTerm is set if the answers told of a term that this seat did not know.
@@ -249,6 +251,7 @@ func (rc *rollCall) conclude() {
 	}
 	rc.answers[rc.peers.self] = rc.ownAnswer()
 	tally := rc.tally()
+	rc.elsewhere = tally.blank && (tally.lost || rc.members.layout.Begun)
 	coldObstacle := rc.cold.review(&tally)
 	obstacle := cmp.Or(rc.obstacle(tally), coldObstacle)
 	if obstacle == "" {

@@ -122,13 +122,14 @@ func (r *Replica) adoptCommitted() {
 }
 
 // compareRecords takes a newer record from a bridge that has a part in the shard, and gives one to any bridge that lacks it.
+// A seat that has found the shard to be elsewhere cannot tell who has a part, and has nothing to lose.
 func (r *Replica) compareRecords(from identity.Key, e *savepb.Envelope) {
 	ms := &r.members
 	theirs, told := DecodeRecord(e.SeatRecord)
 	switch {
 	case told && theirs.Epoch != ms.record.Epoch:
 	case told && theirs.Newer(ms.record):
-		if ms.record.SeatOf(from) != Nobody || ms.wanted(from) || r.roll.invites(from) {
+		if ms.record.SeatOf(from) != Nobody || ms.wanted(from) || r.roll.invites(from) || r.roll.elsewhere {
 			r.adopt(theirs)
 		}
 	case e.Assignment != ms.assignment && (!told || ms.record.Newer(theirs)):
@@ -137,8 +138,9 @@ func (r *Replica) compareRecords(from identity.Key, e *savepb.Envelope) {
 }
 
 // enquire finds the shard for a bridge that has been away for so long that all the holders it knows have left.
+// A leader does the same for the bridges that the map wants, which may know none of the holders.
 func (r *Replica) enquire() {
-	if r.raft.leader() != Nobody || r.pace.ticks%enquiryTicks != 0 {
+	if r.raft.leader() != Nobody && !r.Leads() || r.pace.ticks%enquiryTicks != 0 {
 		return
 	}
 	for _, bridge := range r.members.layout.Keys {

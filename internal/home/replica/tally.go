@@ -68,7 +68,7 @@ func logEnd(answer *savepb.Answer) Position { return Position{answer.LastTerm, a
 func (rc *rollCall) obstacle(t tally) string {
 	unfounded := t.blank && rc.members.layout.Epoch > 0
 	switch {
-	case t.blank && (t.lost || rc.members.layout.Begun):
+	case rc.elsewhere:
 		return WaitingForOperator + "this epoch has begun before, and all three disks are empty or older, so put its data back, or force the shard"
 	case unfounded && !rc.members.survivor():
 		return "the survivor to begin the epoch"
