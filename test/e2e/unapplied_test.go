@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -119,4 +120,29 @@ func holds(condition bool, otherwise string) error {
 		return errors.New(otherwise)
 	}
 	return nil
+}
+
+// The erasure comes from another copy of the folder, so the force cannot hand it over.
+func TestAnErasureThatReturnsAfterAForceDeletesWhatOnlyTheForceHasSaved(t *testing.T) {
+	t.Parallel()
+	c, leader, others := strandAPost(t, 4)
+	keeper := c.Bridges[slices.IndexFunc(c.Bridges, func(b *cluster.Node) bool { return !c.Map().HasSeat(b.Name, 0) })]
+	textsSince(t, c.Peers[0], time.Unix(0, 0))
+	cluster.Run(t, "erase", "ada", "--yes", "--dir", copyOfFolder(t, c))
+	// Bridges merge their sets within seconds.
+	time.Sleep(8 * time.Second)
+	keeper.Interrupt()
+	eachNode(others, (*cluster.Node).Kill)
+	eachNode(others, (*cluster.Node).Wipe)
+	loseNotes(c, others...)
+	eachNode(append(others, leader), (*cluster.Node).Launch)
+	c.Operate("network", "force", "0", "--survivor", leader.Name, "--yes")
+	ada := c.Open(c.Options("ada"))
+	cluster.Eventually(t, func() error { _, err := ada.Send(patient(t), "talk", []byte("since the force")); return err })
+	keeper.Start()
+	cluster.Eventually(t, func() error {
+		kept := c.Operate("export")
+		return holds(!strings.Contains(kept, `"first"`) && !strings.Contains(kept, "stranded"), kept)
+	})
+	wantText(t, c.Operate("export"), "since the force")
 }

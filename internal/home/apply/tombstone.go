@@ -59,7 +59,7 @@ func (t Tombstone) Covers(record chain.Record) bool {
 	case !record.Deletes().IsZero() || !bytes.Equal(record.User(), t.Message.User()):
 		return false
 	case t.IsErasure():
-		return id.Stamp() <= own.Stamp() && id.Epoch() <= own.Epoch()
+		return t.Reaches(id)
 	case !bytes.Equal(record.Key(), t.Message.Key()):
 		return false
 	case record.Erased():
@@ -67,6 +67,12 @@ func (t Tombstone) Covers(record chain.Record) bool {
 	}
 	salt := record.Salt()
 	return t.Message.Held(salt[:], record.Payload())
+}
+
+// Reaches reports whether an erasure came after a post with an ID.
+func (t Tombstone) Reaches(id chain.ID) bool {
+	own := t.Message.ID()
+	return id.Stamp() <= own.Stamp() && id.Epoch() <= own.Epoch()
 }
 
 // AddsTo reports whether the tombstone says more than those that are known under its name.

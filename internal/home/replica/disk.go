@@ -42,6 +42,8 @@ type Rebuild struct {
 	Tail  []*raftpb.Entry
 	// Unbegun is as in netmap.Shard.
 	Unbegun uint32
+	// Logged is the stamp at which Tail ended before any of it was postponed.
+	Logged uint64
 }
 
 // disk is what the seat has stored, and the work that is on its way there.

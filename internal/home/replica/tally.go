@@ -110,7 +110,7 @@ func (rc *rollCall) changeEpoch(t tally) *Rebuild {
 	}
 	// The tail is not known to be committed, and another history may have used its seqs. Under
 	// the new epoch's IDs, no cursor can mistake the one for the other.
-	rebuild := &Rebuild{Found: true, Unbegun: rc.members.layout.Unbegun}
+	rebuild := &Rebuild{Found: true, Unbegun: rc.members.layout.Unbegun, Logged: rc.endOfLog().Stamp}
 	rc.disk.hard.Term++
 	rc.enterEpoch(Position{rc.disk.hard.Term, rc.disk.tail.Index + 1})
 	return rebuild

@@ -4,13 +4,32 @@ import (
 	"math"
 	"slices"
 
+	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
 )
 
 // withEnd returns the ends of earlier epochs, and that of the epoch which stops at progress.
-func withEnd(progress *savepb.Progress, epoch, unbegun uint32) []*savepb.End {
-	return append(slices.Clone(progress.Ends), &savepb.End{Epoch: epoch, Stamp: progress.Stamp, Unbegun: unbegun})
+func withEnd(progress, founded *savepb.Progress, epoch uint32, force *replica.Rebuild) []*savepb.End {
+	end := &savepb.End{Epoch: epoch, Stamp: progress.Stamp, Unbegun: force.Unbegun}
+	if force.Logged > progress.Stamp {
+		end.Logged, end.Founded = force.Logged, founded.Stamp
+	}
+	return append(slices.Clone(progress.Ends), end)
+}
+
+// asLogged gives a message that a force has saved the epoch in which it was logged, and the latest stamp that it can have had there.
+func asLogged(id chain.ID, ends []*savepb.End) chain.ID {
+	for _, end := range slices.Backward(ends) {
+		if end.Epoch >= id.Epoch() {
+			continue
+		}
+		if id.Stamp() <= chain.Stamp(end.Founded) {
+			return chain.NewID(min(id.Stamp(), chain.Stamp(end.Logged)), id.Shard(), end.Epoch, id.Seq())
+		}
+		break
+	}
+	return id
 }
 
 // endOf returns the stamp through which the shard has an epoch's messages, if it is known to descend from that epoch.

@@ -150,15 +150,17 @@ func (s *Shard) AddErased(ctx context.Context, erasures []apply.Tombstone) error
 	for _, erasure := range erasures {
 		byUser[erasure.Name().User] = append(byUser[erasure.Name().User], erasure)
 	}
+	s.changing.Lock()
+	ends := s.progress.GetEnds()
+	runs, err := s.unapplied(math.MaxUint32)
+	s.changing.Unlock()
 	visit := func(channel string, record chain.Record) error {
-		if record.Erased() || !covered(byUser[string(record.User())], record) {
+		reaches := func(erasure apply.Tombstone) bool { return erasure.Reaches(asLogged(record.ID(), ends)) }
+		if record.Erased() || !record.Deletes().IsZero() || !slices.ContainsFunc(byUser[string(record.User())], reaches) {
 			return nil
 		}
 		return Deletions{s}.Add(apply.NewTombstone(channel, record, nil))
 	}
-	s.changing.Lock()
-	runs, err := s.unapplied(math.MaxUint32)
-	s.changing.Unlock()
 	for _, added := range runs {
 		for seq := added.Run.After() + 1; err == nil && seq <= added.Run.Through(); seq++ {
 			err = visit(added.Channel, added.Run.Record(seq))

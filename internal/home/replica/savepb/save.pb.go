@@ -395,7 +395,10 @@ type End struct {
 	Epoch uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Stamp uint64                 `protobuf:"fixed64,2,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// So many of the epochs between this one and the shard's next never began.
-	Unbegun       uint32 `protobuf:"varint,60,opt,name=unbegun,proto3" json:"unbegun,omitempty"`
+	Unbegun uint32 `protobuf:"varint,60,opt,name=unbegun,proto3" json:"unbegun,omitempty"`
+	// The rest of the survivor's log ended at the stamp `logged`. The next epoch saved it with stamps through `founded`. Both are 0 if unknown.
+	Logged        uint64 `protobuf:"fixed64,61,opt,name=logged,proto3" json:"logged,omitempty"`
+	Founded       uint64 `protobuf:"fixed64,62,opt,name=founded,proto3" json:"founded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -447,6 +450,20 @@ func (x *End) GetStamp() uint64 {
 func (x *End) GetUnbegun() uint32 {
 	if x != nil {
 		return x.Unbegun
+	}
+	return 0
+}
+
+func (x *End) GetLogged() uint64 {
+	if x != nil {
+		return x.Logged
+	}
+	return 0
+}
+
+func (x *End) GetFounded() uint64 {
+	if x != nil {
+		return x.Founded
 	}
 	return 0
 }
@@ -2404,11 +2421,13 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\x04ends\x18\a \x03(\v2\x16.shardline.save.v1.EndR\x04ends\x12\x1d\n" +
 	"\n" +
 	"term_start\x18( \x01(\x04R\ttermStart\x12\x14\n" +
-	"\x05level\x182 \x01(\rR\x05level\"K\n" +
+	"\x05level\x182 \x01(\rR\x05level\"}\n" +
 	"\x03End\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x06R\x05stamp\x12\x18\n" +
-	"\aunbegun\x18< \x01(\rR\aunbegun\"\xb7\x03\n" +
+	"\aunbegun\x18< \x01(\rR\aunbegun\x12\x16\n" +
+	"\x06logged\x18= \x01(\x06R\x06logged\x12\x18\n" +
+	"\afounded\x18> \x01(\x06R\afounded\"\xb7\x03\n" +
 	"\x04Hard\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +

@@ -282,6 +282,22 @@ func (m *End) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Founded != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Founded))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf1
+	}
+	if m.Logged != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Logged))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe9
+	}
 	if m.Unbegun != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Unbegun))
 		i--
@@ -2141,6 +2157,12 @@ func (m *End) SizeVT() (n int) {
 	if m.Unbegun != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Unbegun))
 	}
+	if m.Logged != 0 {
+		n += 10
+	}
+	if m.Founded != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3496,6 +3518,26 @@ func (m *End) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 61:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Logged", wireType)
+			}
+			m.Logged = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Logged = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 62:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Founded", wireType)
+			}
+			m.Founded = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Founded = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
