@@ -49,6 +49,15 @@ The prototype's window is a fixed number, so it needs a real bridge's share of p
 | --- | --- | --- | --- |
 | 15,600 peers on 12 hosts, three bridges of two cores | Cold start | 18.2, 18.3, 18.7 | 68.5, 69.9, 70.9 |
 | | The slowest | 17.1, 18.5, 29.3 | 3.9, 7.2, 10.0 |
+| 24,000 peers on 12 hosts, four shards, six bridges of 1.5 cores | Cold start | 15.9, 16.5, 16.5 | 33.0, 33.4, 36.2 |
+| | The slowest before the fault | 1.3, 1.3, 1.4 | 2.5, 2.5, 2.8 |
+| | The slowest | 3.1, 5.4, 5.6 | 3.4, 3.6, 3.8 |
+
+So the rig shows the product's three collapses. It would have rejected the prototype, for its slow start, its doubled wait in calm, and its lateness in `freeze`.
+
+**It misses one thing.** On real machines the prototype took a freeze far worse than the product did. On the rig it collapses only where the product does too, and worse.
+The real figure is a single run. The rig differs in two known ways, and neither has been tried at this size: its hosts of peers had no limit, where the real ones were 85 to 97% full in the late seconds;
+and its packets have one price, where real ones cost about half as much in bursts, which the prototype breaks up. A design that passes here still needs a run on real machines.
 
 ## Wrong guesses
 
