@@ -83,6 +83,7 @@ func (b *bridge) tick() {
 }
 
 func (b *bridge) linkDown(e *end) {
+	e.unread = nil
 	b.roster.LinkDown(e.id)
 	if !e.inbound {
 		b.trunks.End(b.clock(), b.trunks.Over(e.id), nil)
@@ -97,6 +98,10 @@ func (b *bridge) linkDown(e *end) {
 func (b *bridge) receive(from *end, message wire.Message) {
 	if !from.inbound {
 		b.trunks.Over(from.id).Heard(b.clock())
+	}
+	if from.unread != nil {
+		from.unread = append(from.unread, message)
+		return
 	}
 	switch m := message.(type) {
 	case *wire.Hello:
@@ -130,17 +135,36 @@ func (b *bridge) greet(from *end, hello *wire.Hello) {
 			b.after(b.world.RoundTrip+step, func() { b.Close(from.id, nil) })
 			from.role = wire.Role_ROLE_GUEST
 		}
-	case !b.feeds.KnowsTime():
-		b.Close(from.id, wire.Problemf(wire.Code_CODE_UNAVAILABLE, "no quorum yet").WithRetry(startingWait))
 	default:
-		rights := b.world.rights
-		rights.User = remote.name
-		b.roster.Admit(b.clock(), from.id, roster.Arrival{
-			Key: remote.key, Shard: hello.Shard, DrawnBy: hello.DrawnBy, Rights: rights,
-			Address:   netip.AddrPortFrom(remote.address.Addr(), uint16(hello.ListenPort)),
-			Returning: checker{b.world}.Pass(hello.Shard, remote.key, hello.Pass),
-			Urgent:    hello.Urgent, Primary: hello.Primary,
-		}, hello.Role == wire.Role_ROLE_PRIMARY)
+		from.unread = []wire.Message{}
+		b.admit(from, hello, roster.StartingHold(hello))
+	}
+}
+
+func (b *bridge) admit(from *end, hello *wire.Hello, wait time.Duration) {
+	if from.unread == nil {
+		return
+	}
+	if !b.feeds.KnowsTime() && wait > 0 {
+		b.after(roster.StartingPoll, func() { b.admit(from, hello, wait-roster.StartingPoll) })
+		return
+	}
+	unread, remote, rights := from.unread, from.far.host, b.world.rights
+	from.unread, rights.User = nil, remote.name
+	if !b.feeds.KnowsTime() {
+		b.Close(from.id, wire.Problemf(wire.Code_CODE_UNAVAILABLE, "no quorum yet").WithRetry(startingWait))
+		return
+	}
+	b.roster.Admit(b.clock(), from.id, roster.Arrival{
+		Key: remote.key, Shard: hello.Shard, DrawnBy: hello.DrawnBy, Rights: rights,
+		Address:   netip.AddrPortFrom(remote.address.Addr(), uint16(hello.ListenPort)),
+		Returning: checker{b.world}.Pass(hello.Shard, remote.key, hello.Pass),
+		Urgent:    hello.Urgent, Primary: hello.Primary,
+	}, hello.Role == wire.Role_ROLE_PRIMARY)
+	for _, message := range unread {
+		if !from.closed {
+			b.receive(from, message)
+		}
 	}
 }
 

@@ -22,6 +22,9 @@ const (
 
 // end is one host's end of an ordered link. A nil message is the other end's hang-up.
 type end struct {
+	// unread is what a peer has sent after a Hello that a starting bridge holds. It is nil at other times.
+	unread []wire.Message
+
 	host *host
 	far  *end
 	id   wire.LinkID
