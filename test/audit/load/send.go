@@ -125,7 +125,8 @@ func (l *lane) post(size int) {
 	case 2:
 		other := &draft{d.Post, []byte("another payload")}
 		other.Digest, other.Want, other.Attempts = record.Digest(other.payload), record.KeyReused, nil
-		l.attempt(l.settling, l.peer, other)
+		// A rollback can free the key, so this too may be saved after its phone's restart.
+		l.leavesQueued(l.attempt(l.settling, l.peer, other))
 		l.Out.Write(record.Entry{Post: &other.Post})
 	}
 }
