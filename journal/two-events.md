@@ -36,6 +36,19 @@ silent link no longer ends a dial that is under way.
 - "Another device has connected" after a heal was the model's fault: a dial that had been given up still said Hello.
 - `calm` failed once for a move 0.2 s into the posting. A seat had asked for it during the cold start. Such moves are now counted apart, and any request in calm fails.
 
+## Dials spent on a dead seat
+
+The audit's `two-down` kills two bridges for 18 s, and 7 s later freezes the other two. A Go peer's posts to a shard that still ran then took up to 7.1 s. A log of every dial showed why.
+During the first stall its two bridges were stale, so it dialled the dead third seat. Three refusals used up its budget in a millisecond, and each later one put the next dial off by up to 20 s. It was still waiting when both its bridges froze.
+
+| Option | Result |
+| --- | --- |
+| As it was | With the freeze 1 s after the heal, 47 of 100 scripted peers had not moved after 3.5 s. |
+| Refused dials are free | Not built. Every stale peer would poll the dead seat, and all would reach it within 1.5 s of its return. |
+| If the last paid dial failed at once, one dial may go ahead when the primary falls silent, unless its last beat said to hold | 0 of 100. Chosen, since the pace during a stall stays the same. |
+
+One case remains. A peer backs off from dead seats for up to 8 s, so it can still lack a standby. If its primary and the seat that it then dials are both frozen, it waits for that dial to time out. That took up to 11.4 s, for 4 of 200 scripted peers.
+
 ## A force
 
 Over 300 ms a forced shard has no leader for 3.5 s: a roll call, an election and a snapshot. Its readers then locate their cursors again. Ten seeds of `epoch-forced`, with each design
