@@ -10,6 +10,13 @@ its day, so later ones can overrule it. [The manual](../README.md#documentation)
 | [Ordering](ordering.md) | How a channel is ordered and saved |
 | [Election timers](election-timers.md) | When a leader counts as lost |
 | [Recovery](recovery.md) | How a seat with an old or empty disk returns |
+| [Seats](seats.md), [their model](model.md) | A shard changes its own seats through its log; checking the rules |
+| [Marks](marks.md) | Other bridges remember how far a shard has come |
+| [The online force](online-force.md) | A map only stops an epoch, and an order begins the next |
+| [One set of deletions](deletions.md) | How a deletion outlasts a force |
+| [Lost records](lost-records.md) | Damage in an only copy costs only its own messages |
+| [Record kinds](record-kinds.md) | Adding features without breaking the wire |
+| [Transfers](transfers.md) | Each has an ID, and is cancelled when its term or receiver changes |
 | [Rollbacks](rollbacks.md) | How readers notice a loss that the seats miss |
 | [Refills](refills.md) | Refills that survive damage and leave room for live traffic |
 | [Purge](purge.md) | Getting deleted text off the disks |
@@ -37,6 +44,8 @@ its day, so later ones can overrule it. [The manual](../README.md#documentation)
 | [The mesh](mesh.md), [its edges](mesh-edges.md), [congested links](congested-links.md) | The first mesh; one eager edge or more; holding still |
 | [Placement](placement.md) | A peer's shard, by its smallest channel or by hash |
 | [Transport](transport.md), [the door](the-door.md) | What carries frames; letting a crowd in |
+| [Starting bridges](starting-bridges.md) | A newcomer is held for a moment, and not refused |
+| [The roster's parts](roster-parts.md) | How a bridge's view of its peers is split |
 | [Catch-up](catch-up.md), [returning crowds](returning-crowds.md) | History beside live traffic; a fifth of the network returns |
 
 ## Access and operation
@@ -52,6 +61,8 @@ its day, so later ones can overrule it. [The manual](../README.md#documentation)
 | entry | decision |
 | --- | --- |
 | [The browser client](browser-client.md), [its storage](client-storage.md) | Filling a phone's link while checking everything; files, users and denials |
+| [The subscription core](subscription-core.md) | The product and the simulator run one subscription |
+| [Transcripts for reconnecting](reconnect-transcripts.md) | Go and TypeScript replay the same scenes |
 | [The peer's process](peer-process.md) | Its size and threads |
 | [History's output](history-output.md), [event ids](event-ids.md) | History through HTTP and commands; a stream's cursor |
 | [The tail](tail.md) | It merges channels, and stores no index |
@@ -62,6 +73,8 @@ its day, so later ones can overrule it. [The manual](../README.md#documentation)
 | --- | --- |
 | [The first version](first-version.md) | What was measured before any tuning |
 | [The lab](lab.md), [simulation](simulation.md), [baselines](baselines.md) | Checking every delivery; what to model; how to compare |
+| [Phones in the lab](lab-phones.md) | Phones, zones and one seat of the million, with their first figures |
+| [The rig](rig.md) | Hosts that are short of packets or of processor time, on one machine |
 | [The audit](audit.md) | What counts as the truth, and how faults are made |
 | [Excuses](audit-excuses.md) | What a window may excuse |
 | [Phones](audit-phones.md), [backlogs](audit-backlogs.md) | Driving and timing the TypeScript client; a backlog that meets an election |

@@ -17,62 +17,46 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [K33](K33.md) | Deliveries are late when four bridges split two and two |
 | [K34](K34.md) | A catch-up can take far longer than seconds |
 | [final-drain-heir-hands-to-narrow](final-drain-heir-hands-to-narrow.md) | After a drain, the sound heir can hand the shard to a narrow first seat |
-| [final-unseated-spare-keeps-deletions](final-unseated-spare-keeps-deletions.md) | A bridge that is unseated in mid-refill never returns the deletions in its spare |
-| [force-lost-deleted-post-frees-key](force-lost-deleted-post-frees-key.md) | A restore that loses a post and its deletion frees its send key, so a retry brings the text back |
-| [last-ts-repeated-revoke-drops-posts](last-ts-repeated-revoke-drops-posts.md) | Three revocations a second apart cost a TypeScript client its posts, though the backend grants at every call |
-| [leaders-double-upgrade-beside-lagging](leaders-double-upgrade-beside-lagging.md) | Two bridges that are upgraded from 0.3.0 at once stall beside a third that needs a refill |
-| [record-K19-down-and-restart-stalls](record-K19-down-and-restart-stalls.md) | One bridge down while a second restarts stalls the shard, with two sound disks up (K19) |
-| [record-force-breaks-complete-until](record-force-breaks-complete-until.md) | After a force, a message can appear before a `complete_until`, and a reader by time misses it |
-| [store-unmended-table-stops-compactions](store-unmended-table-stops-compactions.md) | A damaged table that waits for its mending stops every shard's purges on its bridge, and in the end its writes |
 | [surges-flooders-doubts-are-late](surges-flooders-doubts-are-late.md) | A flooder's sends that a fault puts in doubt are late, or end unknown |
 
 ## Partly fixed
 
 | entry | what goes wrong |
 | --- | --- |
-| [K10](K10.md) | A browser loses unsent posts without a word |
-| [K12](K12.md) | A force or restore from an older copy brings back text whose deletion no bridge has, and can save a send that had failed for its key |
-| [K13](K13.md) | Deleted text outlasts its 5 minutes in data that a bridge has set aside, and on a seat that is away |
 | [K14](K14.md) | Two copies of the operator's folder can fork the map while most bridges are down |
-| [K15](K15.md) | `shardline revoke` succeeded and the user stayed, if the backend's clock was ahead |
-| [K16](K16.md) | A relay served a dropped issuer's user for ten minutes, and likewise a user whose revocation it had not heard |
-| [K17](K17.md) | A banned user's post could end unknown or refused instead of denied |
-| [K18](K18.md) | Nothing withstood a flood of connections, and over `ws://` a receipt can be forged |
 | [K22](K22.md) | A kill while the bridges are short of packets collapses the shard |
 | [K23](K23.md) | A TypeScript post waits without bound while the network is over its budget |
 | [K26](K26.md) | Overload is accepted and delivered late, where it should be refused |
 | [K35](K35.md) | Several tests had been loosened, or could not fail for what they name |
-| [K5](K5.md) | Saved messages are lost, and their numbers used again, when every record of them goes back |
-| [K6](K6.md) | After a rollback, a reader that resumed after another shard's ID got no `reset` |
-| [K7](K7.md) | After a rollback, a relay handed a peer a lost message from just before that peer joined |
-| [K8](K8.md) | After a second force, resets went back to the start, and all that had survived came again |
-| [K9](K9.md) | Wrong clocks expired messages early, and two that are wrong alike give messages wrong times |
 | [apps-tail-of-many-shards-late](apps-tail-of-many-shards-late.md) | A live tail of many shards is late over long round trips |
-| [bans-lost-bans-count-as-most](bans-lost-bans-count-as-most.md) | A bridge that had lost its bans counted towards the "most" that a starting bridge must hear |
-| [clients-regrant-after-revoke-drops-posts](clients-regrant-after-revoke-drops-posts.md) | After a revocation, clients dropped posts although the backend granted at every call |
-| [core-K9-two-fast-clocks-at-start](core-K9-two-fast-clocks-at-start.md) | Two clocks that were ahead for a moment at a restart left messages' times ahead for a day |
 | [delivery-catch-up-delays-live](delivery-catch-up-delays-live.md) | On a slow link a catch-up makes other channels' live messages 12 s late |
-| [keep-second-give-up-frees-held-key](keep-second-give-up-frees-held-key.md) | A second force that gave up damage freed the key that the first one held |
-| [late-force-bad-block-takes-whole-shard](late-force-bad-block-takes-whole-shard.md) | One bad block on a force's survivor stalled the whole shard, and left its messages only in `damaged-N` |
-| [operator-fork-trusts-retired-key](operator-fork-trusts-retired-key.md) | Bridges that knew of a fork went on trusting a key that the other side had retired |
-| [operator-pending-force-goes-out-with-minority](operator-pending-force-goes-out-with-minority.md) | A force that had reached no bridge went out with `add`, `publish` or another force while most bridges were down |
-| [recovery-fork-drops-added-issuer](recovery-fork-drops-added-issuer.md) | A fork of the map locks out the users of an issuer that an older release had added |
-| [senders-repeated-deletion-names-message](senders-repeated-deletion-names-message.md) | After a 0.3.0 client's deletion, the same user's repeat is acknowledged with the message's own ID |
 | [store-full-disk-behind-log-stops-reads](store-full-disk-behind-log-stops-reads.md) | Beside a full disk that was behind the log, the loss of a second bridge stopped reads |
-| [typescript-K6-history-after-other-homes-id](typescript-K6-history-after-other-homes-id.md) | After a rollback, a TypeScript `history` call after one ID reset only the channels of that ID's home |
 
 ## Fixed
 
 | entry | what went wrong |
 | --- | --- |
+| [K10](K10.md) | A browser loses unsent posts without a word |
 | [K11](K11.md) | After a cut, the TypeScript client said `connected` to a bridge that had died during it |
+| [K12](K12.md) | A force or restore from an older copy brought deleted text back, and could save a send that had failed for its key |
+| [K13](K13.md) | Deleted text outlasted its 5 minutes in data that a bridge had set aside, or whose seat it had lost |
+| [K15](K15.md) | `shardline revoke` succeeded and the user stayed, if the backend's clock was ahead |
+| [K16](K16.md) | A relay served a dropped issuer's user for ten minutes, and likewise a user whose revocation it had not heard |
+| [K17](K17.md) | A banned user's post could end unknown or refused instead of denied |
+| [K18](K18.md) | Nothing withstood a flood of connections, and over `ws://` a receipt can be forged |
 | [K2](K2.md) | FileStorage's lock did not reach across machines |
 | [K20](K20.md) | A lab test once hung after two of three bridges were killed and restarted |
 | [K3](K3.md) | A channel that was stalled at subscription missed a post that was logged long before and committed afterwards |
 | [K30](K30.md) | The repeat of a send that ended unknown just as its cut healed is late |
 | [K37](K37.md) | Earlier releases' documented examples, and the suite on two cores, had never been run |
 | [K4](K4.md) | A sender's posts were saved out of order across its restart |
+| [K5](K5.md) | Saved messages are lost, and their numbers used again, when every record of them goes back |
+| [K6](K6.md) | After a rollback, a reader that resumed after another shard's ID got no `reset` |
+| [K7](K7.md) | After a rollback, a relay handed a peer a lost message from just before that peer joined |
+| [K8](K8.md) | After a second force, resets went back to the start, and all that had survived came again |
+| [K9](K9.md) | Wrong clocks expired messages early, and two that are wrong alike give messages wrong times |
 | [access-bad-query-cuts-bridge-links](access-bad-query-cuts-bridge-links.md) | One malformed 2 KB read ended the links between bridges, and other users' history with them |
+| [access-claim-names-ignore-case](access-claim-names-ignore-case.md) | An app's own `"Operator": true` claim gave operator rights |
 | [access-dropped-issuer-stays](access-dropped-issuer-stays.md) | A grant that was being checked while its issuer was dropped stayed valid until its own end |
 | [access-guest-link-outlives-revocation](access-guest-link-outlives-revocation.md) | A revoked operator, or one whose issuer was dropped, could erase users for up to 30 s |
 | [access-huge-exp-crashes-bridges](access-huge-exp-crashes-bridges.md) | A grant whose `exp` overflowed in milliseconds crashed every bridge that its peer dialled |
@@ -91,6 +75,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [bans-deletions-starve-reads](bans-deletions-starve-reads.md) | A few deletions a second in a channel stopped all its history reads and catch-ups |
 | [bans-failed-revoke-spares-fast-backend](bans-failed-revoke-spares-fast-backend.md) | While one shard was silent, `shardline revoke` spared a fast backend's grants in every shard |
 | [bans-file-never-trimmed](bans-file-never-trimmed.md) | The files of revocations only grew |
+| [bans-lost-bans-count-as-most](bans-lost-bans-count-as-most.md) | A bridge that had lost its bans counted towards the "most" that a starting bridge must hear |
 | [bans-opened-backup-counts-as-whole](bans-opened-backup-counts-as-whole.md) | A restored bridge that was started twice vouched for its backup's revocations |
 | [bans-rejecting-firewall-excuses-shard](bans-rejecting-firewall-excuses-shard.md) | `revoke` succeeded while a running shard behind a rejecting firewall went on serving the user |
 | [bans-shared-file-loses-lines](bans-shared-file-loses-lines.md) | A bridge and `shardline revoke` that shared a file of revocations lost each other's lines |
@@ -108,6 +93,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [clients-page-blank-after-restore](clients-page-blank-after-restore.md) | After a restore, the chat page showed a channel as empty although 30 of its messages had survived |
 | [clients-page-hides-post-behind-waiting](clients-page-hides-post-behind-waiting.md) | On the chat page, a post typed while an earlier one was waiting vanished, and was published later |
 | [clients-page-old-post-stays-last](clients-page-old-post-stays-last.md) | The chat page kept an old post of one's own below all newer messages |
+| [clients-regrant-after-revoke-drops-posts](clients-regrant-after-revoke-drops-posts.md) | After a revocation, clients dropped posts although the backend granted at every call |
 | [clients-tail-bursts-go-in-single-file](clients-tail-bursts-go-in-single-file.md) | One picture in each shard made a live tail 8 s late |
 | [clients-tail-denied-after-32s](clients-tail-denied-after-32s.md) | With its backend down, a Go peer's tail and posts were denied 32 s after the grant's end |
 | [clients-tail-resumed-held-back](clients-tail-resumed-held-back.md) | `GET /v1/tail` held `resumed` back until the next keep-alive |
@@ -121,6 +107,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [connectors-send-saved-without-key](connectors-send-saved-without-key.md) | `shardline send` said "connection refused", without the key, of a message that was saved |
 | [connectors-tail-all-stops-without-cursor](connectors-tail-all-stops-without-cursor.md) | `tail --all` into a slower reader ended with status 0, half a line and no cursor |
 | [connectors-tail-from-start-silent-expiry](connectors-tail-from-start-silent-expiry.md) | A tail that began at `start` and was resumed skipped expired messages with no event |
+| [core-K9-two-fast-clocks-at-start](core-K9-two-fast-clocks-at-start.md) | Two clocks that were ahead for a moment at a restart left messages' times ahead for a day |
 | [core-leader-clock-under-a-second](core-leader-clock-under-a-second.md) | A leader's clock that was wrong by under a second disturbed queries by time |
 | [core-posts-after-sleep-expire-early](core-posts-after-sleep-expire-early.md) | Posts that were saved just after the hosts woke were deleted after half the retention |
 | [core-restart-with-skew-stays-behind](core-restart-with-skew-stays-behind.md) | After an outage, clocks that were 1.2 s apart left a shard behind by the whole outage |
@@ -143,6 +130,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [disks-unstored-map-keeps-expiring](disks-unstored-map-keeps-expiring.md) | A bridge that could not store a new map went on by the old one |
 | [erase-takes-invalid-for-expiry](erase-takes-invalid-for-expiry.md) | `erase` took any invalid deletion for a message that had expired |
 | [final-reseated-copy-drops-deletions](final-reseated-copy-drops-deletions.md) | A second force that seated the first one's unseated bridges again discarded their deletions |
+| [final-unseated-spare-keeps-deletions](final-unseated-spare-keeps-deletions.md) | A bridge that is unseated in mid-refill never returned the deletions in its spare |
 | [flaky-crowd-test](flaky-crowd-test.md) | The test of a crowd at one bridge failed under the race detector |
 | [flaky-grant-added-by-hand](flaky-grant-added-by-hand.md) | A grant that came during a dial could wait out the old grant's back-off |
 | [flaky-mesh-test](flaky-mesh-test.md) | The deep mesh's test failed on a busy machine |
@@ -150,20 +138,31 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [flaky-typescript-reads](flaky-typescript-reads.md) | The TypeScript test of reads through one fault failed beside other tests |
 | [force-back-after-split-undoes-deletion](force-back-after-split-undoes-deletion.md) | A force back to the other side of a split undid a deletion that a seat had |
 | [force-bad-log-block-crash-loop](force-bad-log-block-crash-loop.md) | One bad block in the log's table made a bridge exit at every start |
+| [force-gives-up-sound-messages](force-gives-up-sound-messages.md) | A force gave up messages of which a sound copy was at hand |
+| [force-late-erasure-misses-unapplied](force-late-erasure-misses-unapplied.md) | An erasure that came back after a force missed the posts that the force had saved |
+| [force-lost-deleted-post-frees-key](force-lost-deleted-post-frees-key.md) | A restore that lost a post and its deletion freed its send key, so a retry brought the text back |
+| [force-reports-no-loss](force-reports-no-loss.md) | A force said that nothing was lost when it could not know, or when a bridge knew better |
 | [force-return-skips-logged-deletions](force-return-skips-logged-deletions.md) | An unseated bridge did not return the deletions that it had only in its log |
+| [force-rival-epochs-reset-too-little](force-rival-epochs-reset-too-little.md) | After rival forces or a second restore, a reader kept lost messages and skipped saved ones |
 | [force-second-force-asks-wrong-bridges](force-second-force-asks-wrong-bridges.md) | A second force asked the first one's dead bridges, and not those that it unseated |
 | [format3-damaged-folder-crashes-start](format3-damaged-folder-crashes-start.md) | A bridge with a `damaged-N` folder panicked at every start |
 | [format3-erased-text-served-during-slow-repeat](format3-erased-text-served-during-slow-repeat.md) | After a restore, erased text was served for as long as one pass for each erased user took |
 | [format3-erasure-not-noted-by-older-leader](format3-erasure-not-noted-by-older-leader.md) | An `erase` during a rolling upgrade was not repeated after a restore |
+| [former-holders-confirm-revocation](former-holders-confirm-revocation.md) | Bridges without a seat could confirm a revocation |
 | [joins-over-budget-block-link](joins-over-budget-block-link.md) | A join that waits for its user's budget holds up the sends on its link |
 | [keep-purge-outgrows-ample-disk](keep-purge-outgrows-ample-disk.md) | A purge needed a whole period's room, and without it filled the disk every 12 s |
+| [keep-second-give-up-frees-held-key](keep-second-give-up-frees-held-key.md) | A second force that gave up damage freed the key that the first one held |
+| [lab-clock-before-the-send](lab-clock-before-the-send.md) | The lab timed a slow delivery from before its post was sent, and its report could panic |
 | [last-go-void-grants-end-stream-late](last-go-void-grants-end-stream-late.md) | A Go subscription reported a revocation after up to 10 s, if each new grant was different and still void |
+| [last-ts-repeated-revoke-drops-posts](last-ts-repeated-revoke-drops-posts.md) | Three revocations a second apart cost a TypeScript client its posts, though the backend grants at every call |
 | [last-ts-void-grants-never-denied](last-ts-void-grants-never-denied.md) | TypeScript never denied a revoked user's posts if each new grant was different and still void |
 | [late-album-to-one-shard-jams-slow-uplink](late-album-to-one-shard-jams-slow-uplink.md) | On a slow uplink, pictures to one shard jammed a Go peer's sends |
+| [late-force-bad-block-takes-whole-shard](late-force-bad-block-takes-whole-shard.md) | One bad block on a force's survivor stalled the whole shard, and left its messages only in `damaged-N` |
 | [late-tail-quiet-shards-delay-live](late-tail-quiet-shards-delay-live.md) | A tail's catch-up made live messages 10 s late if some shards were quiet |
 | [late-ts-album-blocks-texts](late-ts-album-blocks-texts.md) | In TypeScript, pictures to one shard over a slow uplink were sent two or three times, and held texts up for a minute |
 | [lead-closed-subscription-forgets-places](lead-closed-subscription-forgets-places.md) | After `Close`, a Go subscription's `Positions` and `Cursors` were empty |
 | [lead-ready-without-a-start](lead-ready-without-a-start.md) | In TypeScript, `ready` resolved with no start fixed, for a subscription made in the handler of a stalled one |
+| [leaders-double-upgrade-beside-lagging](leaders-double-upgrade-beside-lagging.md) | Two bridges that were upgraded from 0.3.0 at once stalled beside a third that needed a refill |
 | [leaders-drain-hands-to-deposed](leaders-drain-hands-to-deposed.md) | A drain gave the shard to a bridge that had just been replaced for its narrow link |
 | [leaders-narrow-first-seat-flaps](leaders-narrow-first-seat-flaps.md) | A first seat behind a narrow link got the lead back every 6 to 14 s |
 | [leaders-stutter-never-backed](leaders-stutter-never-backed.md) | A leader that kept stalling for over a second never took a send again |
@@ -184,10 +183,14 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [links-narrow-leader-keeps-shard](links-narrow-leader-keeps-shard.md) | A leader behind an overloaded link kept its shards, and their posts failed beside two sound bridges |
 | [links-picture-blocks-users-other-devices](links-picture-blocks-users-other-devices.md) | A slow picture held up the first text of its user's next device for 7 to 12 s |
 | [links-ready-but-join-waits](links-ready-but-join-waits.md) | A stream was `ready` at once, and got nothing for 18 s while its join waited |
+| [links-websockets-leak](links-websockets-leak.md) | Each WebSocket that ended without a close frame leaked, and unread pongs had no bound |
+| [map-names-no-holder](map-names-no-holder.md) | A shard was out of reach for good once the map named none of its holders |
 | [maps-erase-misses-force-of-finished-shard](maps-erase-misses-force-of-finished-shard.md) | `erase` succeeded though a shard that it had finished was forced meanwhile |
 | [maps-midrefill-force-drops-deletion](maps-midrefill-force-drops-deletion.md) | After a force from a seat in mid-refill, a deletion could never be delivered |
 | [maps-reused-epoch-skips-erasure](maps-reused-epoch-skips-erasure.md) | A force that was given up took its erasures with it |
 | [maps-thawed-leader-outlives-erasure](maps-thawed-leader-outlives-erasure.md) | A force from a thawed leader saved posts that a user made after being revoked and erased |
+| [move-and-rollback-lose-message](move-and-rollback-lose-message.md) | A move and one host that went back lost an acknowledged message |
+| [notes-read-only-are-not-read](notes-read-only-are-not-read.md) | Notes that had become read-only were not read |
 | [operator-backup-success-but-empty](operator-backup-success-but-empty.md) | `backup` printed success for a folder that the bridge then emptied |
 | [operator-check-passes-full-newcomer](operator-check-passes-full-newcomer.md) | `network check` passed with an added bridge's disk full, and `replace` retired a sound bridge for it |
 | [operator-check-passes-shards-cut](operator-check-passes-shards-cut.md) | `network check` passed while no message could cross between two shards |
@@ -195,10 +198,12 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [operator-empty-seat-keeps-damaged-data](operator-empty-seat-keeps-damaged-data.md) | A bridge that had started afresh with a map from before a force never deleted damaged data |
 | [operator-erase-crawls-in-limited-channel](operator-erase-crawls-in-limited-channel.md) | `erase` went at the pace of a channel's own limit, and used it up |
 | [operator-erase-held-to-user-limit](operator-erase-held-to-user-limit.md) | `erase` was held to one user's limit of posts, and to a flooded channel's bytes |
+| [operator-fork-trusts-retired-key](operator-fork-trusts-retired-key.md) | Bridges that knew of a fork went on trusting a key that the other side had retired |
 | [operator-interrupted-change-stays-pending](operator-interrupted-change-stays-pending.md) | An interrupted change of the map stayed pending unseen, and `rebalance` then reported success |
 | [operator-move-beside-full-disk-stalls](operator-move-beside-full-disk-stalls.md) | With one bridge's disk full, `rebalance` moved a sound seat and stalled the shard |
 | [operator-old-tool-hides-dropped-issuer](operator-old-tool-hides-dropped-issuer.md) | A fork trusted a dropped issuer again if 0.3.0's tool had signed one of the maps |
 | [operator-older-leader-excuses-failed-erasure](operator-older-leader-excuses-failed-erasure.md) | During an upgrade, `network check` passed though a repeat of an erasure had failed |
+| [operator-pending-force-goes-out-with-minority](operator-pending-force-goes-out-with-minority.md) | A force that had reached no bridge went out with `add`, `publish` or another force while most bridges were down |
 | [operator-reconcile-acts-without-yes](operator-reconcile-acts-without-yes.md) | `network reconcile` overwrote the folder's map without `--yes` |
 | [operator-reconcile-drops-force-that-ran](operator-reconcile-drops-force-that-ran.md) | `reconcile --yes` dropped a force that had run, on the word of one unseated bridge |
 | [operator-reconcile-misses-retired-bridges-fork](operator-reconcile-misses-retired-bridges-fork.md) | `reconcile` said "the map has not forked" while a retired bridge ran with a rival map |
@@ -215,8 +220,10 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [ops-check-skips-erasures-beside-a-fault](ops-check-skips-erasures-beside-a-fault.md) | `network check` repeated no erasures while anything else was at fault |
 | [ops-erasure-note-blocks-upgrade](ops-erasure-note-blocks-upgrade.md) | After `erase` and a force on bridges of 0.4.0, `network check` blocked the upgrade |
 | [ops-unmarked-files-lock-out-sound-shard](ops-unmarked-files-lock-out-sound-shard.md) | One bridge that was down at the first start after 0.4.0 locked every peer out |
+| [overload-large-sidebar-escapes-audience](overload-large-sidebar-escapes-audience.md) | A user's 65th channel counted toward no audience |
 | [page-counts-and-blank-channel](page-counts-and-blank-channel.md) | The chat page took deletion records for messages |
 | [page-double-click-deletes-two](page-double-click-deletes-two.md) | On the chat page, a double click on Delete also deleted the message above |
+| [page-name-and-double-click](page-name-and-double-click.md) | The chat page forgot a chosen name, and a double click passed its question |
 | [peers-frozen-bridge-delays-tail-denial](peers-frozen-bridge-delays-tail-denial.md) | With its primary frozen, a lapsed Go peer's tail was denied after 11 to 13 s |
 | [peers-pause-in-appeal-denies](peers-pause-in-appeal-denies.md) | A Go peer that was suspended for 5 to 10 s just after its grant's end was denied 3 s after it woke |
 | [peers-tail-burst-delays-live](peers-tail-burst-delays-live.md) | A burst in many shards made a tailing peer's live messages 9 to 12 s late at 2 Mbit/s |
@@ -232,6 +239,8 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [phones-rollback-stale-head](phones-rollback-stale-head.md) | After a rollback, a running TypeScript client stored no messages and read in an endless loop |
 | [phones-silent-name-server](phones-silent-name-server.md) | With the first of two name servers silent, the client under Node never connected |
 | [phones-stale-denial-ends-subscription](phones-stale-denial-ends-subscription.md) | An old join's denial ended a new subscription that a fresh grant allowed |
+| [phones-standby-without-pass](phones-standby-without-pass.md) | A TypeScript client whose first welcome was slow lost its place in a full shard at its first failover |
+| [purge-costs-other-messages](purge-costs-other-messages.md) | Purging a `damaged-N` folder cost messages that nobody had deleted |
 | [readers-behind-chain-breaks](readers-behind-chain-breaks.md) | A send that failed by itself broke a `Behind` chain, so the next overtook a refused one |
 | [readers-deletion-starts-slow-mode](readers-deletion-starts-slow-mode.md) | After a change of leader, a deletion counted as a post in slow mode |
 | [readers-export-ends-whole-after-expiry](readers-export-ends-whole-after-expiry.md) | `export` printed its end line after retention had overtaken it |
@@ -243,24 +252,32 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [readers-tails-evict-each-other](readers-tails-evict-each-other.md) | Eight tails that catch up through one bridge get a twentieth of what four get |
 | [readers-wide-stream-id-too-long](readers-wide-stream-id-too-long.md) | A wide stream begins behind the documented nginx recipe, but cannot resume there |
 | [reads-queued-read-fails-at-first-fault](reads-queued-read-fails-at-first-fault.md) | A Go read that has queued for 12 s fails at its first setback |
+| [record-K19-down-and-restart-stalls](record-K19-down-and-restart-stalls.md) | One bridge down while a second restarts stalls the shard, with two sound disks up (K19) |
 | [record-K24-flooder-gets-others-refused](record-K24-flooder-gets-others-refused.md) | One user who floods many channels gets light users refused (K24) |
 | [record-K4-order-across-restart](record-K4-order-across-restart.md) | A Go peer's post was saved behind one of its next run |
 | [record-erase-across-force-keeps-text](record-erase-across-force-keeps-text.md) | An `erase` that a force overtook succeeded, and left the user's text for good |
 | [record-erase-misses-queued-posts](record-erase-misses-queued-posts.md) | In an overloaded shard, `erase` succeeded and left some of the user's posts |
 | [record-far-bridge-cut-late](record-far-bridge-cut-late.md) | Over 280 ms round trips, a bridge that was cut off from the others made delivery take 5 to 8 s |
+| [record-force-breaks-complete-until](record-force-breaks-complete-until.md) | After a force, a message could appear before a `complete_until`, and a reader by time missed it |
 | [record-restore-brings-back-expired](record-restore-brings-back-expired.md) | A restore served expired messages again, for as long as the backup was old |
 | [record-retention-hides-reset](record-retention-hides-reset.md) | Under retention, a reader of a message that a force had lost got no `reset` |
 | [record-retention-resets-to-start](record-retention-resets-to-start.md) | Under retention, one force reset an absent reader to the channel's start |
 | [record-ts-cancelled-post-overtaken](record-ts-cancelled-post-overtaken.md) | A repeated key lifted a cancelled post's barrier, so a TypeScript client's posts were saved out of order |
 | [record-ts-denied-delete-holds-posts](record-ts-denied-delete-holds-posts.md) | A deletion that was denied during a bridge's fault held up or gave up the channel's posts |
 | [record-ts-repeats-stall-posts](record-ts-repeats-stall-posts.md) | Every repeated key in a TypeScript outbox stopped the posts behind it for a round |
+| [recovery-fork-drops-added-issuer](recovery-fork-drops-added-issuer.md) | A fork of the map locks out the users of an issuer that an older release had added |
 | [recovery-older-map-wrong-port](recovery-older-map-wrong-port.md) | A bridge that is given an older map listens at that map's port |
 | [recovery-stale-force-goes-out-unasked](recovery-stale-force-goes-out-unasked.md) | A force that had reached no bridge went out later, unnamed, and lost messages that were saved since |
+| [refounded-epoch-reuses-term](refounded-epoch-reuses-term.md) | An epoch that was begun again could use a term twice |
+| [reports-scratch-map-undoes-changes](reports-scratch-map-undoes-changes.md) | Bridges whose map's folder did not last went back to an old map |
+| [restart-beside-vacancy-takes-slow-clock](restart-beside-vacancy-takes-slow-clock.md) | One slow clock could set a shard's time after a restart beside a vacant seat |
+| [second-force-accepts-vacated-copy](second-force-accepts-vacated-copy.md) | After a force was cut short, the next accepted a vacated bridge's old copy |
 | [senders-delete-key-collides](senders-delete-key-collides.md) | A post under the key `delete ID` kept its user from deleting that message |
 | [senders-failed-owner-write-strands-posts](senders-failed-owner-write-strands-posts.md) | One failed write at a device's first start stranded its later posts, and left the storage to any user |
 | [senders-many-runs-take-turns](senders-many-runs-take-turns.md) | A dozen short-lived clients of one user made a send take over 5 s |
 | [senders-new-runs-starve-slow-device](senders-new-runs-starve-slow-device.md) | A user's short-lived clients kept that user's far or slow device from ever posting |
 | [senders-offline-post-repeat-key-deleted](senders-offline-post-repeat-key-deleted.md) | A device could not repeat its own deleted post if that had waited over 45 s |
+| [senders-repeated-deletion-names-message](senders-repeated-deletion-names-message.md) | After a 0.3.0 client's deletion, the same user's repeat was acknowledged with the message's own ID |
 | [spare-drain-finds-no-heir](spare-drain-finds-no-heir.md) | A drain found no heir beside a sound first seat |
 | [spare-fills-disk-refill-never-ends](spare-fills-disk-refill-never-ends.md) | A spare took the room that the refill needed, so a forced shard stayed stalled |
 | [spare-given-up-before-spare-is-back](spare-given-up-before-spare-is-back.md) | A second force with `--empty` gave up messages that both spares held |
@@ -279,6 +296,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [store-slow-reading-leader](store-slow-reading-leader.md) | A leader whose disk reads slowly keeps the lead, and its shard acknowledges nothing |
 | [store-text-stays-after-mend](store-text-stays-after-mend.md) | After a mending, a deleted message's text could stay on the disk for good |
 | [store-two-full-disks-kill-reads](store-two-full-disks-kill-reads.md) | With two full disks a shard hands its lead over, and then answers no read |
+| [store-unmended-table-stops-compactions](store-unmended-table-stops-compactions.md) | A damaged table that waited for its mending stopped every shard's purges on its bridge, and in the end its writes |
 | [stress-cut-crowd-bursts-memory](stress-cut-crowd-bursts-memory.md) | A partition of 900 peers takes all three bridges to four times their `--memory` |
 | [stress-drain-starts-refusals](stress-drain-starts-refusals.md) | Draining one bridge puts an unchanged load over the budget, and sends are refused |
 | [stress-failover-waits-for-join-budget](stress-failover-waits-for-join-budget.md) | A failover is charged to its user's join limit, so a large fleet is 12 s late after one fault |
@@ -292,6 +310,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [surges-restarted-leader-knows-no-habits](surges-restarted-leader-knows-no-habits.md) | A bridge that restarts in a surge and then leads refuses light users |
 | [survivor-export-fails-after-giving-up](survivor-export-fails-after-giving-up.md) | Once a force had given up a bad block, no `export` finished |
 | [survivor-one-bad-seat-stalls-forced-shard](survivor-one-bad-seat-stalls-forced-shard.md) | After a force, one dead or slow bridge stalled the shard beside two sound ones |
+| [tombstone-deletes-another-message](tombstone-deletes-another-message.md) | A tombstone could delete a message that nobody had deleted |
 | [tools-check-passes-unready-newcomer](tools-check-passes-unready-newcomer.md) | `network check` passed with an added bridge cut off from the others, and `replace` retired a sound bridge for it |
 | [tools-erase-skips-unswept](tools-erase-skips-unswept.md) | `erase` exited 0 while history still returned the user's text |
 | [tools-fork-keeps-expiring](tools-fork-keeps-expiring.md) | During a fork, one bridge deleted everyone's messages under a retention that had been turned off |
@@ -303,6 +322,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [tools-up-peers-join-other-copy](tools-up-peers-join-other-copy.md) | While a copy of its folder ran, `up`'s peers saved their posts in the copy |
 | [ts-rival-turns-away-saved-payload](ts-rival-turns-away-saved-payload.md) | The TypeScript client said `key_reused` of the payload that the key did name |
 | [typescript-K3-stalled-start-moves](typescript-K3-stalled-start-moves.md) | A TypeScript subscription from "now" that was told `stalled` missed what was saved before its next read |
+| [typescript-K6-history-after-other-homes-id](typescript-K6-history-after-other-homes-id.md) | After a rollback, a TypeScript `history` call after one ID reset only the channels of that ID's home |
 | [typescript-background-cuts-progress](typescript-background-cuts-progress.md) | In the background, the TypeScript client drops its links after 15 s of progress |
 | [typescript-catch-ups-lock-out-subscribe](typescript-catch-ups-lock-out-subscribe.md) | In TypeScript, 15 catch-ups lock every other subscription out |
 | [typescript-chromium-slow-to-reconnect](typescript-chromium-slow-to-reconnect.md) | After an outage of a minute, Chromium delayed the client's return past the 3 s |
@@ -312,10 +332,12 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [typescript-forget-keeps-disk](typescript-forget-keeps-disk.md) | After `forget`, a `FileStorage` took 91 times what it held |
 | [typescript-full-disk-never-frees](typescript-full-disk-never-frees.md) | A `FileStorage` that had filled its own disk never recovered |
 | [typescript-history-fails-on-slow-link](typescript-history-fails-on-slow-link.md) | On a slow link, `history` failed with "no answer" while the answer was arriving |
+| [typescript-indexeddb-half-commit](typescript-indexeddb-half-commit.md) | A failed IndexedDB write could commit its first changes |
 | [typescript-reads-fail-behind-pages](typescript-reads-fail-behind-pages.md) | In TypeScript, screenfuls that queue on a slow link fail while pages arrive |
 | [typescript-rejected-send-is-published](typescript-rejected-send-is-published.md) | A post that `send` had rejected for a full disk was published at the next start |
 | [typescript-silent-subscription](typescript-silent-subscription.md) | A subscription that had caught up never got `stalled` |
 | [typescript-slow-handler-holds-others](typescript-slow-handler-holds-others.md) | One channel's slow handler held back other channels for as long as its own catch-up took |
 | [typescript-stored-then-subscribe-skips](typescript-stored-then-subscribe-skips.md) | `stored` and then `subscribe` skipped a message if the channel had just been closed while its handler ran |
 | [typescript-upgraded-indexeddb-never-opens](typescript-upgraded-indexeddb-never-opens.md) | A browser's 0.1.0 storage opened once after the upgrade and never again |
+| [typescript-wrapped-objects](typescript-wrapped-objects.md) | In a Vue app, `cancel` did nothing, and the cancelled post was published |
 | [upgrade-two-at-once-beside-empty-stalls](upgrade-two-at-once-beside-empty-stalls.md) | Two bridges that were upgraded from 0.3.0 at once stalled beside an empty one of that release |
