@@ -32,10 +32,14 @@ func TestGroupTimeSlowsWhenEveryClockStepsBack(t *testing.T) {
 	}
 }
 
-// No envelope from one seat can clear a Replica of three, or make it panic.
+// No envelope can make a Replica panic, or clear it unless its sender is the only other holder.
 func FuzzReceive(f *testing.F) {
 	f.Add(savepb.Encode(&savepb.Envelope{Boot: 1, Kind: &savepb.Envelope_Call{Call: &savepb.Call{}}}))
 	f.Add(savepb.Encode(&savepb.Envelope{Boot: 1, Kind: &savepb.Envelope_Answer{Answer: &savepb.Answer{Invited: [][]byte{{4}}}}}))
+	for _, holders := range [][3]identity.Key{{{1}, {2}, {}}, {{1}, {}, {3}}, {{}, {2}, {3}}} {
+		pair := Record{Entry: Position{Term: 1, Index: 1}, Holders: holders}
+		f.Add(savepb.Encode(&savepb.Envelope{Boot: 1, SeatRecord: pair.Encode(), Kind: &savepb.Envelope_Answer{Answer: &savepb.Answer{}}}))
+	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var e savepb.Envelope
 		if e.UnmarshalVTUnsafe(data) != nil {
@@ -54,7 +58,9 @@ func FuzzReceive(f *testing.F) {
 			r.Receive(layout.Keys[1], &e)
 			r.Tick()
 		}
-		if r.Status().Cleared && r.Seating().Vacancy() == Nobody {
+		seating := r.Seating()
+		paired := seating.Vacancy() != Nobody && seating.SeatOf(layout.Keys[0]) != Nobody && seating.SeatOf(layout.Keys[1]) != Nobody
+		if r.Status().Cleared && !paired {
 			t.Error("one seat's word cleared it")
 		}
 	})
