@@ -6,10 +6,10 @@
 
 **Cause.** 0.1.0's lock is a plain file. The newer lock took every `lock_` entry for a socket, and so removed that one as a dead holder's.
 
-**Fix.** A plain file is judged by its process's ID and start, as 0.1.0 does. The socket's name now has the process's ID too, without which 0.1.0 removed it.
+**Fix.** A plain file holds for as long as a process has the ID in its name. The socket's name now has the process's ID too, without which 0.1.0 removed it.
 
 A folder that machines share is [K2](K2.md).
 
-**Cost.** None. A 0.1.0 client in another container stays unseen, as it is to 0.1.0 itself.
+**Cost.** If a 0.1.0 client crashed and another program has taken its ID, `open` says `locked` and names the file to remove. A 0.1.0 client in another container stays unseen, as it is to 0.1.0 itself.
 
 **Test.** `folder.test.ts`, "a client of release 0.1.0 holds its folder until it ends" and "a lock names its process".

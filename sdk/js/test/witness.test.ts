@@ -114,6 +114,16 @@ test("a loss under an open storage is reported at the next start, however much i
   expect(await countTwice("a")).toEqual(["damaged", 5]);
 });
 
+test.each(["read", "write"] as const)("a %s that the browser cuts off is done again", async (kind) => {
+  await sandbox.call("store", "a", 2);
+  await sandbox.call("keepOpen", "a");
+  await sandbox.call("beginWork", kind);
+  await clear("indexeddb");
+  expect(await sandbox.call("errorsOfWork")).toEqual([]);
+  await sandbox.call("closeKept");
+  expect(await sandbox.call("count", "a")).toBe("damaged");
+});
+
 test("a database from before the witness opens as it is, and is watched from its next post", async () => {
   await sandbox.call("storeUncounted", "a", 5);
   expect(await sandbox.call("count", "a")).toBe(5);

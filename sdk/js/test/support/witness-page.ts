@@ -139,3 +139,21 @@ export const storeWithOneUnfit = (name: string) =>
     structuredClone(unfit.value.buffer, { transfer: [unfit.value.buffer] });
     return storage.write([post(0), unfit], true).then(() => "stored", codeOf);
   });
+
+let busy: Promise<string[]>;
+let stopped = false;
+
+/** Keeps requests to the kept storage in flight until `errorsOfWork`. */
+export function beginWork(kind: "read" | "write"): void {
+  stopped = false;
+  const work = async (number: number) => {
+    while (!stopped) await (kind === "read" ? held(kept) : kept.write([post(number)], false));
+    return [];
+  };
+  busy = Promise.all([0, 1, 2].map((number) => work(number).catch(String))).then((errors) => errors.flat());
+}
+
+export function errorsOfWork(): Promise<string[]> {
+  stopped = true;
+  return busy;
+}

@@ -11,6 +11,7 @@ import { Witness } from "./witness.js";
 const STORE = "entries";
 /** A page that is being reloaded lets go of its lock within this time. */
 const LOCK_WAIT_MS = 2000;
+const RECONNECT_PAUSES_MS = [10, 100, 1000];
 
 /** Resolves to the function that releases the lock. */
 async function lock(database: string): Promise<() => void> {
@@ -63,10 +64,28 @@ async function connect(name: string): Promise<Connection> {
   }
 }
 
+/** While a browser is closing a site's connections, it aborts new ones too. */
+async function connectAgain(name: string): Promise<Connection> {
+  for (const pause of RECONNECT_PAUSES_MS) {
+    try {
+      return await connect(name);
+    } catch {
+      await new Promise((resolve) => setTimeout(resolve, pause));
+    }
+  }
+  return connect(name);
+}
+
 function disconnect({ db, witness }: Connection): Promise<void> {
   db.close();
   return witness.close();
 }
+
+const answers = ({ db }: Connection): Promise<boolean> =>
+  db.count(STORE, "").then(
+    () => true,
+    () => false,
+  );
 
 type Store = IDBPObjectStore<unknown, [typeof STORE], typeof STORE, "readwrite">;
 
@@ -199,13 +218,17 @@ export class IndexedDbStorage implements Storage {
     this.unlock();
   }
 
-  /** A browser may close the connection, as when it loses its storage process. No transaction begins after that. */
+  /**
+   * A browser may close the connection, as when it loses its storage process. Work that began before the page heard of
+   * that fails with errors that have other causes too, so only a further request tells.
+   */
   private async use<T>(work: (connection: Connection) => Promise<T>): Promise<T> {
     const { connection } = this;
     try {
       return await work(connection);
     } catch (error) {
-      if (this.closed || (error as Error).name !== "InvalidStateError") throw error;
+      const connected = await answers(connection);
+      if (connected || this.closed) throw error;
     }
     if (connection === this.connection) this.reconnecting ??= this.reconnect();
     await this.reconnecting;
@@ -218,7 +241,7 @@ export class IndexedDbStorage implements Storage {
    */
   private async reconnect(): Promise<void> {
     await disconnect(this.connection);
-    const connection = await connect(this.connection.db.name).catch((error) => {
+    const connection = await connectAgain(this.connection.db.name).catch((error) => {
       this.reconnecting = undefined;
       throw error;
     });
