@@ -86,7 +86,7 @@ func newCluster(t testing.TB, nodes, shards int) *cluster {
 			conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 			return &cuttable{Conn: conn, node: n}, err
 		}))
-		go n.serve()
+		go n.serve(n.endpoint)
 		t.Cleanup(func() {
 			n.listener.Close()
 			c.stop(n)
@@ -168,14 +168,14 @@ func (c *cuttable) Read(p []byte) (int, error) {
 	}
 }
 
-func (n *node) serve() {
+func (n *node) serve(endpoint *link.Endpoint) {
 	for {
 		conn, err := n.listener.Accept()
 		if err != nil {
 			return
 		}
 		go func() {
-			l, err := n.endpoint.Accept(context.Background(), &cuttable{Conn: conn, node: n})
+			l, err := endpoint.Accept(context.Background(), &cuttable{Conn: conn, node: n})
 			if err != nil {
 				return
 			}
