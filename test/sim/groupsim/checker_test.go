@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardline/shardline/internal/home/admit"
 	"github.com/shardline/shardline/internal/home/apply"
+	"github.com/shardline/shardline/internal/home/marks"
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -60,6 +61,8 @@ type checker struct {
 	terms     map[inEpoch]uint64
 	hashes    map[place]chain.Hash
 	entryOf   map[chain.ID]replica.Position
+	// furthest is the mark of the latest entry that any bridge has applied, even if a crash has undone that.
+	furthest marks.Mark
 	// record is the newest that any bridge has had.
 	record replica.Record
 	// heard is the term of each epoch's last answer.
@@ -183,6 +186,7 @@ func (w *world) checkRecord(b *bridge) {
 
 // checkApplied: all apply the same entries, and a cursor never names two messages, even across epochs.
 func (w *world) checkApplied(job replica.Apply, changes *apply.Changes) {
+	w.furthest = marks.Later(w.furthest, marks.Of(job.Epoch, changes.Progress))
 	for _, entry := range job.Entries {
 		key := inEpoch{job.Epoch, entry.GetIndex()}
 		if term, ok := w.terms[key]; ok && term != entry.GetTerm() {

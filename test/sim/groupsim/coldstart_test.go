@@ -328,7 +328,7 @@ func goesOnAfterRandomRollbacks(s *storm) bool {
 	s.run(10 * time.Second)
 	s.over = true
 	for _, b := range s.bridges {
-		b.feed(s.bridges[:]...)
+		b.mark = s.furthest
 	}
 	for _, step := range putBack {
 		step()
