@@ -19,4 +19,7 @@ The hold of 1 s passed the test's own seed, and was no cure.
 Only a peer without a pass is held. A member may be failing over, so it is refused at once and tries another seat.
 The cost is 2 s for a newcomer that dials a bridge which cannot start.
 
+A model-run second reader found that a held Hello, of up to 2 MiB and with unchecked grants, was outside the strangers' 16 MiB.
+So one of over 16 KiB is refused at once. `TestAStartingBridgeHoldsOnlyANewcomerWithAnOrdinaryHello` failed first.
+
 Not built: asking the holders and the outsiders in one round, which the model allows. It would save one round trip of the three, and leave the cause.

@@ -3,12 +3,16 @@ package bridge_test
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardline/shardline/internal/bridge"
+	"github.com/shardline/shardline/internal/link"
+	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/wire"
 	"github.com/shardline/shardline/test/rig/testnet"
 )
 
@@ -29,4 +33,33 @@ func TestABridgeWithDamagedDataBesideItsOwnStartsHoweverSlowly(t *testing.T) {
 		}
 	})
 	testnet.Eventually(t, "the bridge is served", func() bool { return n.Bridges[0].Served(0) })
+}
+
+func TestAStartingBridgeHoldsOnlyANewcomerWithAnOrdinaryHello(t *testing.T) {
+	t.Parallel()
+	n := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 3})
+	n.Bridges[1].Close()
+	n.Bridges[2].Close()
+	n.Restart(t, 0, func(*bridge.Config) {})
+	endpoint, err := link.NewEndpoint(identity.Generate(), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name, hello := range map[string]*wire.Hello{
+		"newcomer": {}, "member": {Pass: &wire.Ticket{}}, "sender": {Urgent: true}, "large": {Grants: []string{strings.Repeat("x", 17<<10)}},
+	} {
+		l, err := endpoint.Dial(t.Context(), n.Map.Bridges[0].Address, n.Map.Bridges[0].Key)
+		if err != nil {
+			t.Fatal(err)
+		}
+		hello.Version, hello.Network, hello.MapVersion, hello.Role = wire.Version, n.Map.Network[:], n.Map.Version, wire.Role_ROLE_PRIMARY
+		began := time.Now()
+		l.Send(hello)
+		frame, err := l.ReadWithin(testnet.Patience)
+		took := time.Since(began)
+		l.Close()
+		if held := took >= 2*time.Second; frame.GetGoodbye().GetCode() != wire.Code_CODE_UNAVAILABLE || held != (name == "newcomer") {
+			t.Errorf("%s got %v, %v after %v", name, frame, err, took)
+		}
+	}
 }

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// freeBytes is a frame that anyone may send. It holds an ordinary Hello, so strangers cannot hold those up.
-	freeBytes = 16 << 10
+	// FreeBytes is a frame that anyone may send. It holds an ordinary Hello, so strangers cannot hold those up.
+	FreeBytes = 16 << 10
 	// graceTime is how long a sender may take to fill its room before it can lose that to another.
 	graceTime = 250 * time.Millisecond
 	roomPoll  = 5 * time.Millisecond
@@ -49,11 +49,11 @@ func crowdedOut() *wire.Problem {
 // readBody reads what follows a frame's header.
 func (l *Link) readBody(size int) (body []byte, err error) {
 	a, room := l.allowance, size
-	if a != nil && size > freeBytes {
+	if a != nil && size > FreeBytes {
 		if size > a.bytes {
 			return nil, wire.Problemf(wire.Code_CODE_INVALID, "a frame of %d bytes is too large at this point", size)
 		}
-		room = freeBytes
+		room = FreeBytes
 		defer a.give(l)
 	}
 	for {
