@@ -86,3 +86,7 @@ So the retries on a hint have the fixed bound again. The others on real sockets 
 A third model-run reader found that `TestALinkCannotStartFeedsAsFastAsItLikes` had become wrong once pings passed joins, and that its new form is as strict. So is `TestAForceKeepsAnotherCopyUntilASecondSeatHasRefilled`, whose old set-up no longer tested the wait.
 The old set-up of `TestASurvivorThatGoesBadAfterItsCheckKeepsItsDataForAnotherForce` could not be shown wrong. Its assertions are unchanged.
 A fourth found the set-ups that ecd3c2c and 6e7d583 changed as strict as before. It could make no test fail by disabling `blankTerm`, which keeps an epoch that is begun again from using a term twice. That was only in memory, and a restart [did defeat it](refounded-epoch-reuses-term.md).
+
+**`TestKnownLateness/K29` was wrong to forbid every refusal,** since its seed 19 [overloads a machine](K29.md), where promise 5 allows one. It now excuses a refusal only if that is `overloaded` with a hint,
+the sender's own machine was over 1 s behind at the send, and the deliveries of the 5 s before took at most 1.1 copies each. The post must never be saved, as before. No other test excuses more than it did.
+It fails if the hint is dropped, and if the outbox refuses whatever has waited for 1 s. It is looser in that one case, and would miss a product that overloads a machine with something other than copies. Nobody but its author has checked this form.

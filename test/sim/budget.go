@@ -59,6 +59,11 @@ type machine struct {
 	callers []caller
 }
 
+// queue returns how far the machine is behind with its work.
+func (m *machine) queue(now time.Duration) time.Duration {
+	return max(m.packets.busyUntil, m.cpu.busyUntil, now) - now
+}
+
 type caller struct {
 	// place orders the line.
 	place time.Duration
@@ -147,7 +152,7 @@ func (w *world) machines() (ofPeers, ofBridges []*machine) {
 func (w *world) noteQueues() {
 	longest := func(machines []*machine) (wait time.Duration) {
 		for _, m := range machines {
-			wait = max(wait, m.packets.busyUntil-w.now, m.cpu.busyUntil-w.now)
+			wait = max(wait, m.queue(w.now))
 		}
 		return wait
 	}

@@ -7,7 +7,8 @@ import (
 	"github.com/shardline/shardline/test/sim"
 )
 
-// These are expected to fail: each is an open bug of journal/bugs. Only their lateness is excused.
+// These are expected to fail: each is an open bug of journal/bugs. Only their lateness is excused,
+// and in K29, whose trace overloads a machine, the refusals that promise 5 allows there.
 func TestKnownLateness(t *testing.T) {
 	const near, far = 2 * time.Millisecond, 300 * time.Millisecond
 	for _, known := range []struct {
@@ -37,7 +38,11 @@ func TestKnownLateness(t *testing.T) {
 					RoundTrip: known.roundTrip, Warmup: 15 * time.Second, Duration: 40 * time.Second,
 				}
 				report := run(t, config)
-				if late = late || report.Late > 0; report.Wrong > 0 || !known.collapses && len(report.Violations) > report.Late {
+				excused := report.Late
+				if known.bug == "K29" && report.Shed > 0 {
+					excused++
+				}
+				if late = late || report.Late > 0; report.Wrong > 0 || !known.collapses && len(report.Violations) > excused {
 					t.Error(report)
 				}
 				if config.Scenario = known.control; known.control != "" {

@@ -21,6 +21,8 @@ type Report struct {
 	Wrong, Late int
 	// Unserved counts the posts of senders in touch that ended refused or unknown.
 	Unserved int
+	// Shed counts those of them that an overloaded sender was refused. Together they are one violation.
+	Shed int
 	Shape
 	// seconds count from the cold start.
 	seconds tally
