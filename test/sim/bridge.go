@@ -127,10 +127,10 @@ func (b *bridge) greet(from *end, hello *wire.Hello) {
 		from.Send(wire.SignedMap(b.netmap.Signed))
 	}
 	remote := from.far.host
-	switch from.role = hello.Role; {
-	case hello.Role == wire.Role_ROLE_GUEST:
+	switch from.role = hello.Role; hello.Role {
+	case wire.Role_ROLE_GUEST:
 		from.Send(&wire.Welcome{TimeMs: zeroMs + b.region.now.Milliseconds()})
-	case hello.Role == wire.Role_ROLE_FEED:
+	case wire.Role_ROLE_FEED:
 		if b.netmap.Named(remote.name) == nil {
 			b.after(b.world.RoundTrip+step, func() { b.Close(from.id, nil) })
 			from.role = wire.Role_ROLE_GUEST
