@@ -39,7 +39,7 @@ The first run already had the same kinds of frame with the same fields. It showe
 - A phone sent 2.7 segments too many for each connection (44.7 against 36.6 in a first start), since it wrote every frame by itself. Writing a whole burst at once went too far: the bridge then sent 27.2 segments against 32.7.
   The phone now writes a burst's first frame alone and the rest together, and sends the end of the TLS handshake with its request. That is fitted to Node's counts. A browser was not measured.
 - The real client gives credit for two of a return's three pages, and the phone for all three. Giving credit once for each WebSocket message matched that, but gave none in a failover, where the real client gives three.
-  The phone gives it for each page, and the check allows one credit of difference.
+  The phone gives it for each page, and the check allows one credit of difference in a return.
 - Two differences were the check's own: a post raced the failover, and the quicker client won. It now waits 300 ms between them.
 
 One difference remains. In a return the real client sent 29 to 38 segments in different runs, and the phone 28 to 35. Three runs in a row failed on that, by up to 26%. Counting segments with data apart gave 10.0 and 10.2,

@@ -139,7 +139,7 @@ func tolerance(phase, name string, larger float64) float64 {
 	switch {
 	case name == failoverSeconds:
 		return 0.2
-	case strings.HasPrefix(name, "sent credit"):
+	case phase == catchUpPhase && strings.HasPrefix(name, "sent credit"):
 		// The real client gives none for a read's last page if the read ends before that page is stored.
 		return 1
 	case phase == catchUpPhase && name == "segments sent":
