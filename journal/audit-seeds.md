@@ -163,3 +163,22 @@ No run lost, repeated or reordered a message. Each scenario had three or four co
 
 `doubts` signs a force to an old disk while every bridge is down. Since 0.5.0 such a force waits if a seat has a later copy, until the operator gives that up with `--empty`, and the scenario had not been played since.
 So its shards stalled, rightly. Its command now has `--empty`, as its restore always had. Its checks, timing and seed are unchanged.
+
+## On 0.7.0
+
+A model-run tester played every scenario with seed 1101, on a busy machine and on several builds. At first three or four shared four cores.
+
+| commit | posts a second | result |
+| --- | --- | --- |
+| ee3b28b | 200 | Five held. `procedures` was late, and `replace` ran out of time for its last reads. |
+| 78e8874 | 100 | Eighteen held. Phones were late in `rollbacks` and `rollbacks-fed`, and the first also broke `sender-order`. |
+| About 1235c34 | 60 | Twenty held. `phones` was late. |
+| Up to 2b96740, alone on four cores | As before | Those five held with the same seed. |
+| About 2b96740, two at a time on seven cores | 200 | Twelve held. `interrupted` broke `reset`, and did so in two more runs. |
+
+| Finding | Cause | Change |
+| --- | --- | --- |
+| `two-down`, seed 1: 7.1 s | [Dials spent on a dead seat](two-events.md#dials-spent-on-a-dead-seat). | One dial goes ahead of the budget: 2.9 s. |
+| `rollbacks`: a phone's post was saved after a later one. | The load's fault. A rival payload was queued on a dead phone, the rollback freed its key, and the lane went on from another device. | The lane stays on its phone, as it does for any other queued post. |
+| `interrupted`: an epoch that nobody had forced. | The scenario's fault. It forces four times and noted one force, and a force that was cut short had given a message a new ID. | It notes all four, each as growing from the last. |
+| `interrupted`: a query after another shard's ID was reset to its channel's start. | A backup cannot show that the epoch of a force which was cut short never ran, since it may have been restored again afterwards. So the shard assumes that the reader has had that epoch. Nothing is lost or skipped. | **None, and the check is as strict as before.** If each restore had an ID that the force named, the next force could tell. |

@@ -228,8 +228,10 @@ func (c *checker) buildLogs(ch *channel) {
 			} else {
 				w := forced[len(ch.logs)-1]
 				next.whole, next.from, next.begun, l.to = w.From, c.outageOf(w, ch.name), w.To, w.To
-				// A backup may be older than the epoch that it replaces.
-				next.base = ch.during(next.whole, next.whole)[0]
+				if !w.Repeat {
+					// A backup may be older than the epoch that it replaces.
+					next.base = ch.during(next.whole, next.whole)[0]
+				}
 			}
 			next.messages = slices.Clone(next.base.messages[:next.base.above(m.Seq-1)])
 			l, ch.logs = next, append(ch.logs, next)

@@ -268,6 +268,8 @@ type Window struct {
 	Silent bool `json:"silent,omitempty"`
 	// SameEpoch marks a Forced that nobody ordered: hosts went back to snapshots, and their shards went on.
 	SameEpoch bool `json:"same_epoch,omitempty"`
+	// Repeat marks a force that follows one which was cut short, and so starts from whatever that one had begun.
+	Repeat bool `json:"repeat,omitempty"`
 	// Back, if set, is how soon after an Away its peers must be connected again.
 	Back time.Duration `json:"back,omitempty"`
 }

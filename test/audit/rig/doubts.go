@@ -82,7 +82,7 @@ func (r *rig) refuseInDoubt(flooders []*load.Peer, keep func(*node, record.Time)
 
 // backUpLeader restores the leader's copy even where the other is later.
 func (r *rig) backUpLeader(leader *node, whole record.Time) (restore func()) {
-	return r.backUpOf([]*node{leader, r.others(leader)[0]}, backUpCutOff, whole, func([]string) {}, "--empty")
+	return r.backUpOf([]*node{leader, r.others(leader)[0]}, backUpCutOff, whole, "--empty")
 }
 
 // backUpCutOff makes the backup of a bridge that was cut off between its quorum's word and the copy.

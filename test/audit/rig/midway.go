@@ -77,12 +77,27 @@ func interrupted(r *rig) {
 	r.awaitHealth()
 	r.rest(outage)
 
+	whole := record.Now().Add(-time.Second)
+	putBack, command := r.takeBackups(r.shuffled()[:2], r.orderBackup)
 	// A force that is cut short may have begun on any bridge, so each may be the next survivor.
-	r.backUpOf(r.shuffled()[:2], r.orderBackup, record.Now().Add(-time.Second), r.cutForcesShort, withSurvivors(nil, r.bridges)...)()
+	command = withSurvivors(command, r.bridges)
+	r.rest(3 * time.Second)
+	r.forceAfterBlackout(r.bridges, command, func() {
+		putBack()
+		r.cutForcesShort(command)
+	})
+	// Readers may have seen each force's epoch, and a window excuses one.
+	for i := range forcesCutShort + 1 {
+		r.note(record.Window{Kind: record.Forced, From: whole, Repeat: i > 0})()
+	}
+	r.rest(outage)
+	r.load.Touch()
 }
 
+const forcesCutShort = 3
+
 func (r *rig) cutForcesShort(force []string) {
-	for range 3 {
+	for range forcesCutShort {
 		for _, b := range r.shuffled() {
 			b.launch("--hold")
 		}

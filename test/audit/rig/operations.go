@@ -183,21 +183,18 @@ func (r *rig) force(loss syscall.Signal) {
 
 // backUp backs up two bridges, which cover every shard, and returns the function that restores them.
 func (r *rig) backUp() (restore func()) {
-	return r.backUpOf(r.shuffled()[:2], r.orderBackup, record.Now().Add(-time.Second), func([]string) {})
+	return r.backUpOf(r.shuffled()[:2], r.orderBackup, record.Now().Add(-time.Second))
 }
 
 // backUpOf restores a shard from the best of the bridges that have a seat in it. They have all that was
-// acknowledged before a time. beforeStart is given the force's command.
-func (r *rig) backUpOf(kept []*node, take func(*node, string), whole record.Time, beforeStart func(force []string), flags ...string) (restore func()) {
+// acknowledged before a time.
+func (r *rig) backUpOf(kept []*node, take func(*node, string), whole record.Time, flags ...string) (restore func()) {
 	forced := r.note(record.Window{Kind: record.Forced, From: whole})
 	putBack, command := r.takeBackups(kept, take)
 	command = append(command, flags...)
 	r.rest(3 * time.Second)
 	return func() {
-		r.forceAfterBlackout(r.bridges, command, func() {
-			putBack()
-			beforeStart(command)
-		})
+		r.forceAfterBlackout(r.bridges, command, putBack)
 		forced()
 		r.rest(outage)
 		r.load.Touch()
