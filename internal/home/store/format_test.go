@@ -58,7 +58,7 @@ func sampleHard() *savepb.Hard {
 	}}
 }
 
-// sampleSeatsAndDamage gives a shard a lost record, a vacant seat, and a table that is cut out.
+// sampleSeatsAndDamage gives a shard a lost record, a postponed post, a vacant seat, and a table that is cut out.
 // Its last entry, which raises the feature level, is only in the log.
 func sampleSeatsAndDamage(t *testing.T, store *Store, number uint32) {
 	shard, _, err := store.Load(number)
@@ -68,7 +68,10 @@ func sampleSeatsAndDamage(t *testing.T, store *Store, number uint32) {
 	var hole Hole
 	hole.name, hole.first, hole.through, hole.period = "damaged", 1, 1, periodOf(stampOf(1))
 	ok(s.GiveUp(t.Context(), []Hole{hole}))
-	must(s.Rebuild(&replica.Write{Hard: sampleHard(), Rebuild: &replica.Rebuild{Found: true}}))
+	postponed := s.entry(1, 4, "damaged", "c", []byte("postponed"))
+	postponed.Index = new(s.last + 1)
+	force := &replica.Rebuild{Found: true, Unbegun: 1, Logged: uint64(stampOf(3)), Tail: []*raftpb.Entry{postponed}}
+	must(s.Rebuild(&replica.Write{Hard: sampleHard(), Rebuild: force}))
 	for _, batch := range []*savepb.Batch{{SeatRecord: sampleHard().SeatRecord}, {Level: 1}} {
 		entry := &raftpb.Entry{Term: new(uint64(1)), Index: new(s.last + 1), Data: savepb.Encode(batch)}
 		ok(s.Write([]*replica.Write{{Entries: []*raftpb.Entry{entry}, Sync: true}}))
@@ -91,6 +94,11 @@ func TestEveryFormatsSeatsAndDamageStillRead(t *testing.T) {
 		run := must(s.Page("damaged", 0, 2))
 		if !run.Record(1).Lost() || string(run.Record(2).Payload()) != "kept" || len(s.cutRanges()) != 1 {
 			t.Errorf("format %d has the records %q and %q, and the cuts %v", format, run.Record(1), run.Record(2), s.cutRanges())
+		}
+		founded := must(s.Page("damaged", 2, 3)).Record(3).ID().Stamp()
+		end := &savepb.End{Stamp: uint64(run.Record(2).ID().Stamp()), Unbegun: 1, Logged: uint64(stampOf(3)), Founded: uint64(founded)}
+		if ends := s.progress.Ends; len(ends) != 1 || !proto.Equal(ends[0], end) {
+			t.Errorf("format %d has the ends %v, not %v", format, ends, end)
 		}
 	}
 }
