@@ -17,7 +17,7 @@ type Status struct {
 	MapVersion uint64 `json:"map_version"`
 	// Process is new at each start.
 	Process string `json:"process"`
-	// Ready is whether it is cleared, and in touch with a quorum, in all its shards.
+	// Ready is whether it is cleared, and in touch with a quorum, in all its shards. That includes those which it has yet to leave.
 	Ready  bool          `json:"ready"`
 	Shards []ShardStatus `json:"shards"`
 	// Unlinked names the bridges that share a shard with it and do not answer it. An operator's Inspect tests all the others too.
@@ -116,7 +116,7 @@ func (b *Bridge) Status(channel string) Status {
 	for _, seat := range seats {
 		members, _ := b.roster.Members(now, seat.Shard)
 		status.Shards = append(status.Shards, ShardStatus{seat, members, b.roster.Fullness(now, seat.Shard)})
-		status.Ready = status.Ready && (seat.Leaving || seat.Cleared && !seat.OutOfTouch)
+		status.Ready = status.Ready && seat.Cleared && !seat.OutOfTouch
 	}
 	stale := b.feeds.Stale(now)
 	for shard := range uint32(len(m.Shards)) {
