@@ -129,6 +129,10 @@ func (n *Network) checkChange(ctx context.Context, survey Survey, draft *netmap.
 		}
 		return err
 	}
+	if !survey.twoHolders(n.Map) && !onlyListsHosts(*n.Map, *draft) {
+		return errors.New("nothing was changed: two bridges that still hold a seat must answer, or one lost disk could undo this change: " +
+			"see `shardline network check`")
+	}
 	return n.checkAddresses(ctx, survey, draft)
 }
 

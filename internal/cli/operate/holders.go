@@ -24,6 +24,20 @@ func (s Survey) Holders(m *netmap.Map, shard uint32) [netmap.Seats]string {
 	return holders
 }
 
+// twoHolders reports whether two bridges that hold a seat have answered. A bridge that has lost its disk
+// takes the word of the other holders for the map, and does not wait for a bridge that has been vacated.
+func (s Survey) twoHolders(m *netmap.Map) bool {
+	answering := map[string]bool{}
+	for shard := range uint32(len(m.Shards)) {
+		for _, name := range s.Holders(m, shard) {
+			if s.Of(name).Status != nil {
+				answering[name] = true
+			}
+		}
+	}
+	return len(answering) >= 2
+}
+
 // Involved returns the bridges that the map wants in a shard, and then those that have yet to leave it.
 func (s Survey) Involved(m *netmap.Map, shard uint32) []string {
 	names := slices.Clone(m.Shards[shard].Seats[:])

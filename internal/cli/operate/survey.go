@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -123,7 +124,12 @@ func (n *Network) visitAll(ctx context.Context, bridges []netmap.Bridge, v visit
 	for i, target := range bridges {
 		visits.Go(func() {
 			survey[i].Name, survey[i].key, survey[i].address = target.Name, target.Key, target.Address
-			if err := v.run(ctx, target, &survey[i]); err != nil {
+			err := v.run(ctx, target, &survey[i])
+			if problem, _ := errors.AsType[*wire.Problem](err); v.publish && problem.GetCode() == wire.Code_CODE_DENIED {
+				// The bridge judged the grant by the issuers of the map that it had before this visit.
+				err = v.run(ctx, target, &survey[i])
+			}
+			if err != nil {
 				survey[i].Error, survey[i].Status = err.Error(), nil
 			}
 		})
