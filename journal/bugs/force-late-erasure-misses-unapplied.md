@@ -1,6 +1,6 @@
 # An erasure that came back after a force missed the posts that the force had saved
 
-**State:** fixed
+**State:** fixed, apart from one open case
 
 **Found** by a model-run tester. A user's post lay in the log of a dead leader alone, and the user was erased. The shard was forced from that log, from another copy of the operator's folder, while the only bridge with the erasure was away.
 When that returned, the user's other posts were deleted again, and this one stayed for good.
@@ -12,6 +12,9 @@ The gap after the end marks the same place without a stored field, but old gaps 
 
 **Cost.** 20 bytes of `Progress` for each force that had such a rest.
 
-**What is left,** by reading. A postponed post counts as logged at the end of that rest. So it stays if the survivor's log goes on past the time of an erasure that it knew nothing of.
+**What is open.** A postponed post counts as logged at the end of that rest. So it stays if the survivor's log goes on past the time of an erasure that it knew nothing of.
+`TestALateErasureTellsPostponedPostsFromBeforeItAndAfterIt` reproduces that in the store, and is expected to fail.
+Counting such posts from the start of the rest would instead delete some that came after the erasure. An exact answer needs each post's first time,
+which the force does not store. In `Progress` those times would be written again with every batch, so they need a key of their own that copies carry.
 
 **Test.** `TestAnErasureThatReturnsAfterAForceDeletesWhatOnlyTheForceHasSaved`.
