@@ -1,6 +1,6 @@
 # An erasure that came back after a force missed the posts that the force had saved
 
-**State:** fixed, apart from one open case
+**State:** fixed
 
 **Found** by a model-run tester. A user's post lay in the log of a dead leader alone, and the user was erased. The shard was forced from that log, from another copy of the operator's folder, while the only bridge with the erasure was away.
 When that returned, the user's other posts were deleted again, and this one stayed for good.
@@ -10,11 +10,14 @@ When that returned, the user's other posts were deleted again, and this one stay
 **Fix.** An epoch's end records where that rest ended in the log, and where it ends as saved. An erasure judges those posts by the earlier epoch and time.
 The gap after the end marks the same place without a stored field, but old gaps are dropped, and the next one would then have cost posts from after the force.
 
-**Cost.** 20 bytes of `Progress` for each force that had such a rest.
+That alone was too little. A postponed post counted as logged at the end of that rest, so it stayed if the survivor's log went on past the erasure's time.
+Counting such posts from the start of the rest would instead have deleted some that came after the erasure. So a force now stores where the posts of each postponed entry began in the log,
+and an erasure judges each post by exactly the stamp that it had there. In `Progress` those times would be written again with every batch, so they have a key of their own,
+which snapshots, spares, backups and recoveries carry.
 
-**What is open.** A postponed post counts as logged at the end of that rest. So it stays if the survivor's log goes on past the time of an erasure that it knew nothing of.
-`TestALateErasureTellsPostponedPostsFromBeforeItAndAfterIt` reproduces that in the store, and is expected to fail.
-Counting such posts from the start of the rest would instead delete some that came after the erasure. An exact answer needs each post's first time,
-which the force does not store. In `Progress` those times would be written again with every batch, so they need a key of their own that copies carry.
+**Cost.** 20 bytes of `Progress` for each force that had such a rest, and 24 bytes, written once for each force, for each postponed entry that saved a message.
 
-**Test.** `TestAnErasureThatReturnsAfterAForceDeletesWhatOnlyTheForceHasSaved`.
+**Limit.** A shard keeps the times of its newest 32,768 postponed entries, so that they fit in one packet. An older post, or one whose time was lost to damage in a shard's only copy,
+counts as logged at the end of its rest. It can then be missed, but is never deleted wrongly.
+
+**Tests.** `TestAnErasureThatReturnsAfterAForceDeletesWhatOnlyTheForceHasSaved` and `TestALateErasureTellsPostponedPostsFromBeforeItAndAfterIt`.

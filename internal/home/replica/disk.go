@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/internal/proto/chain"
 )
 
 const (
@@ -44,6 +45,8 @@ type Rebuild struct {
 	Unbegun uint32
 	// Logged is the stamp at which Tail ended before any of it was postponed.
 	Logged uint64
+	// LoggedStamps has the stamp that each of Tail's entries had in the log, for as many as came from there.
+	LoggedStamps []chain.Stamp
 }
 
 // disk is what the seat has stored, and the work that is on its way there.

@@ -275,7 +275,7 @@ func (rc *rollCall) conclude() {
 	rc.copyExpendable = !tally.blank && rc.copies.refillsFirst() == Nobody
 	rebuild := rc.changeEpoch(tally)
 	if rebuild != nil && rebuild.Found {
-		rebuild.Tail = rc.makeUp(rest)
+		rebuild.Tail, rebuild.LoggedStamps = rc.makeUp(rest), stampsOf(rc.disk.log.after(rc.disk.handed)[:len(rest)])
 	}
 	rc.reachFloor(rc.disk.tail)
 	rc.disk.write(&Write{Rebuild: rebuild, Hard: rc.disk.hard, Sync: true})

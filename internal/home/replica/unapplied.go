@@ -96,6 +96,13 @@ func postponeBatch(batch *savepb.Batch, ms int64) {
 	}
 }
 
+func stampsOf(entries []*raftpb.Entry) (stamps []chain.Stamp) {
+	for _, entry := range entries {
+		stamps = append(stamps, chain.Stamp(batchIn(entry).Stamp))
+	}
+	return stamps
+}
+
 // batchIn returns an empty batch for a garbled entry, which is left for applying to report.
 func batchIn(entry *raftpb.Entry) *savepb.Batch {
 	batch := new(savepb.Batch)

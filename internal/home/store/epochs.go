@@ -18,14 +18,15 @@ func withEnd(progress, founded *savepb.Progress, epoch uint32, force *replica.Re
 	return append(slices.Clone(progress.Ends), end)
 }
 
-// asLogged gives a message that a force has saved the epoch in which it was logged, and the latest stamp that it can have had there.
-func asLogged(id chain.ID, ends []*savepb.End) chain.ID {
+// asLogged gives a message that a force has saved the epoch in which it was logged, and its stamp there.
+// If its postponement is no longer known, it gets the latest stamp that it can have had.
+func asLogged(id chain.ID, ends []*savepb.End, postponed postponements) chain.ID {
 	for _, end := range slices.Backward(ends) {
 		if end.Epoch >= id.Epoch() {
 			continue
 		}
 		if id.Stamp() <= chain.Stamp(end.Founded) {
-			return chain.NewID(min(id.Stamp(), chain.Stamp(end.Logged)), id.Shard(), end.Epoch, id.Seq())
+			return chain.NewID(min(postponed.loggedAt(id.Stamp()), chain.Stamp(end.Logged)), id.Shard(), end.Epoch, id.Seq())
 		}
 		break
 	}

@@ -59,7 +59,7 @@ func sampleHard() *savepb.Hard {
 }
 
 // sampleSeatsAndDamage gives a shard a lost record, a postponed post, a vacant seat, and a table that is cut out.
-// Its last entry, which raises the feature level, is only in the log.
+// Its last entry, which raises the feature level, is only in the log. It is marked as a spare that was taken back.
 func sampleSeatsAndDamage(t *testing.T, store *Store, number uint32) {
 	shard, _, err := store.Load(number)
 	s := &seat{Shard: must(shard, err)}
@@ -70,12 +70,13 @@ func sampleSeatsAndDamage(t *testing.T, store *Store, number uint32) {
 	ok(s.GiveUp(t.Context(), []Hole{hole}))
 	postponed := s.entry(1, 4, "damaged", "c", []byte("postponed"))
 	postponed.Index = new(s.last + 1)
-	force := &replica.Rebuild{Found: true, Unbegun: 1, Logged: uint64(stampOf(3)), Tail: []*raftpb.Entry{postponed}}
+	force := &replica.Rebuild{Found: true, Unbegun: 1, Logged: uint64(stampOf(3)), Tail: []*raftpb.Entry{postponed}, LoggedStamps: []chain.Stamp{stampOf(3)}}
 	must(s.Rebuild(&replica.Write{Hard: sampleHard(), Rebuild: force}))
 	for _, batch := range []*savepb.Batch{{SeatRecord: sampleHard().SeatRecord}, {Level: 1}} {
 		entry := &raftpb.Entry{Term: new(uint64(1)), Index: new(s.last + 1), Data: savepb.Encode(batch)}
 		ok(s.Write([]*replica.Write{{Entries: []*raftpb.Entry{entry}, Sync: true}}))
 	}
+	ok(s.repair(func(batch *pebble.Batch) error { return batch.Set(s.setKey(kindCursor, fromSpareCursor), nil, nil) }))
 	ok(s.setCuts([]Rot{{number, s.periodKey(1, 0), s.periodKey(2, 0)}}))
 	// A store that knows of a cut makes no backup.
 	s.cuts.Store(nil)
@@ -99,6 +100,12 @@ func TestEveryFormatsSeatsAndDamageStillRead(t *testing.T) {
 		end := &savepb.End{Stamp: uint64(run.Record(2).ID().Stamp()), Unbegun: 1, Logged: uint64(stampOf(3)), Founded: uint64(founded)}
 		if ends := s.progress.Ends; len(ends) != 1 || !proto.Equal(ends[0], end) {
 			t.Errorf("format %d has the ends %v, not %v", format, ends, end)
+		}
+		if logged := must(s.readPostponements(s.store.db)).loggedAt(founded); logged != stampOf(3)+1 {
+			t.Errorf("format %d has the postponed post as logged at %v", format, logged)
+		}
+		if _, marked := first.content()[string(s.setKey(kindCursor, fromSpareCursor))]; !marked {
+			t.Errorf("format %d has lost the mark of a spare that was taken back", format)
 		}
 	}
 }

@@ -9,7 +9,8 @@ import (
 	"github.com/shardline/shardline/internal/home/apply"
 )
 
-// gapsMark names the mark whose Head carries the shard's gaps in a snapshot. No channel has this name.
+// gapsMark names the mark whose Head carries the shard's gaps in a snapshot, and whose Gone its postponements.
+// No channel has this name.
 const gapsMark = ""
 
 func encodeGaps(gaps apply.Gaps) []byte {

@@ -67,7 +67,7 @@ func (r *remains) hides(w rawfile.Write) bool {
 }
 
 // gathered are the kinds of key that a recovery takes. It makes the others again.
-var gathered = []byte{kindChannel, kindGaps, kindHard, kindTombstone, kindLog, kindRecord, kindProgress}
+var gathered = []byte{kindPostponed, kindChannel, kindGaps, kindHard, kindTombstone, kindLog, kindRecord, kindProgress}
 
 func (s *Shard) gathers(key []byte) bool {
 	return len(key) >= prefixBytes && shardOf(key) == s.number && slices.Contains(gathered, key[0])

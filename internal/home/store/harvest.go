@@ -152,10 +152,12 @@ func (s *Shard) AddErased(ctx context.Context, erasures []apply.Tombstone) error
 	}
 	s.changing.Lock()
 	ends := s.progress.GetEnds()
+	postponed, readErr := s.readPostponements(s.store.db)
 	runs, err := s.unapplied(math.MaxUint32)
 	s.changing.Unlock()
+	err = cmp.Or(err, readErr)
 	visit := func(channel string, record chain.Record) error {
-		reaches := func(erasure apply.Tombstone) bool { return erasure.Reaches(asLogged(record.ID(), ends)) }
+		reaches := func(erasure apply.Tombstone) bool { return erasure.Reaches(asLogged(record.ID(), ends, postponed)) }
 		if record.Erased() || !record.Deletes().IsZero() || !slices.ContainsFunc(byUser[string(record.User())], reaches) {
 			return nil
 		}

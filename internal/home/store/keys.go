@@ -12,6 +12,7 @@ import (
 // A key is a kind, the shard (2 bytes) and what the kind adds. Numbers are big-endian. The kind
 // comes first so that the short-lived logs of all shards lie together, apart from the messages.
 const (
+	kindPostponed = 'a' // → postponements, as three stamps (8) each
 	kindBaton     = 'b' // writer (1), number (8) → nothing
 	kindChannel   = 'c' // name → channel
 	kindByPlace   = 'd' // Place (16) → the rest of a kindTombstone key

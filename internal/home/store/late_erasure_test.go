@@ -12,28 +12,59 @@ import (
 	"github.com/shardline/shardline/internal/proto/chain"
 )
 
+// forcedWithPostponedPosts has logged posts at the times 2 and 6, and postponed them to 10 and 11. A second force
+// has postponed one from 12 to 20.
+func forcedWithPostponedPosts(t *testing.T, files vfs.FS) *seat {
+	s := open(t, files, "/data")
+	s.save("club", "applied", nil)
+	post := func(index, at uint64, key string) *raftpb.Entry {
+		entry := s.entry(1, at, "club", key, []byte("text"))
+		entry.Index = &index
+		return entry
+	}
+	must(s.Rebuild(&replica.Write{Hard: &savepb.Hard{Epoch: 1, BaseTerm: 2, BaseIndex: 6}, Rebuild: &replica.Rebuild{
+		Found: true, Tail: []*raftpb.Entry{post(2, 10, "before"), post(3, 10, "just before"), post(4, 10, "just after"), post(5, 11, "after")},
+		// A message's stamp follows its entry's, or the last message's.
+		Logged: uint64(stampOf(6) + 1), LoggedStamps: []chain.Stamp{stampOf(2), stampOf(4) - 1, stampOf(4) - 1, stampOf(6)},
+	}}))
+	must(s.Rebuild(&replica.Write{Hard: &savepb.Hard{Version: 1, Epoch: 2, BaseTerm: 3, BaseIndex: 8}, Rebuild: &replica.Rebuild{
+		Found: true, Tail: []*raftpb.Entry{post(7, 20, "after the force")}, Logged: uint64(stampOf(12) + 1), LoggedStamps: []chain.Stamp{stampOf(12)},
+	}}))
+	return s
+}
+
 func TestALateErasureTellsPostponedPostsFromBeforeItAndAfterIt(t *testing.T) {
 	t.Parallel()
-	s := open(t, vfs.NewMem(), "/data")
-	s.save("club", "applied", nil)
-	// They were logged at the times 2 and 6, on either side of the erasure, and are postponed to 10 and 11.
-	tail := []*raftpb.Entry{s.entry(1, 10, "club", "before", []byte("erased")), s.entry(1, 11, "club", "after", []byte("kept"))}
-	tail[0].Index, tail[1].Index = new(uint64(2)), new(uint64(3))
-	force := &replica.Rebuild{Found: true, Tail: tail, Logged: uint64(stampOf(6))}
-	must(s.Rebuild(&replica.Write{Hard: &savepb.Hard{Epoch: 1, BaseTerm: 2, BaseIndex: 4}, Rebuild: force}))
-	ok(s.AddErased(t.Context(), []apply.Tombstone{apply.NewErasure("ada", chain.NewID(stampOf(4), s.number, 0, 0))}))
-	deleted := func(key string) bool {
-		name := apply.Name{Channel: "club", User: "ada", Key: key}
-		if must(s.Find(name)) == nil {
-			t.Fatalf("the post %q was not saved", key)
+	files := vfs.NewCrashableMem()
+	survivor, refilled := forcedWithPostponedPosts(t, files), open(t, vfs.NewMem(), "/data")
+	restarted := open(t, files.CrashClone(vfs.CrashCloneCfg{}), "/data")
+
+	refilled.found(2)
+	view := must(survivor.View())
+	defer view.Close()
+	marks := must(must(survivor.Refill(nil, func(channel string, run chain.Run) error { return refilled.Stage(2, channel, run) })).Finish(view))
+	must(refilled.Rebuild(&replica.Write{
+		Hard:    &savepb.Hard{Epoch: 2, BaseIndex: view.Progress.Index, BaseTerm: view.Progress.Term},
+		Rebuild: &replica.Rebuild{Manifest: savepb.Encode(&savepb.Manifest{Progress: view.Progress, Marks: marks})},
+	}))
+
+	spare := forcedWithPostponedPosts(t, vfs.NewMem())
+	must(spare.WriteSpare(t.Context()))
+	must(spare.Rebuild(&replica.Write{Hard: &savepb.Hard{Version: 2, Epoch: 3}, Rebuild: &replica.Rebuild{}}))
+	must(spare.store.SettleSpare(spare.number, 4))
+	takenBack, _, err := spare.store.Load(spare.number)
+	ok(err)
+
+	for how, s := range map[string]*Shard{"survivor": survivor.Shard, "restarted": restarted.Shard, "refilled": refilled.Shard, "spare": takenBack} {
+		ok(s.AddErased(t.Context(), []apply.Tombstone{apply.NewErasure("ada", chain.NewID(stampOf(4), s.number, 0, 0))}))
+		for key, want := range map[string]bool{"applied": true, "before": true, "just before": true, "just after": false, "after": false, "after the force": false} {
+			name := apply.Name{Channel: "club", User: "ada", Key: key}
+			if must(s.Find(name)) == nil {
+				t.Fatalf("%s: the post %q was not saved", how, key)
+			}
+			if deleted := len(must(s.Tombstones(name))) > 0; deleted != want {
+				t.Errorf("%s: the post %q is deleted: %v", how, key, deleted)
+			}
 		}
-		return len(must(s.Tombstones(name))) > 0
 	}
-	if !deleted("applied") || deleted("after") {
-		t.Fatal("the erasure has missed an applied post, or has taken a later one")
-	}
-	if deleted("before") {
-		t.Fatal("this has been mended, so make it an ordinary test")
-	}
-	t.Skip("expected to fail, see journal/bugs/force-late-erasure-misses-unapplied.md: the earlier post stays")
 }

@@ -26,7 +26,7 @@ func (s *Store) Discard(number uint32) error {
 	shard.changing.Lock()
 	defer shard.changing.Unlock()
 	shard.clearMessages(batch)
-	shard.clear(batch, kindGaps, kindHard, kindLog, kindProgress)
+	shard.clear(batch, kindPostponed, kindGaps, kindHard, kindLog, kindProgress)
 	if err := shard.DropSpare(); err != nil {
 		return err
 	}

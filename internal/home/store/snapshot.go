@@ -154,7 +154,9 @@ func (r *Refill) Finish(v *View) (changed []*savepb.Mark, err error) {
 		}
 	}
 	gaps, gapsErr := r.shard.readGaps(v.moment)
-	return append(changed, &savepb.Mark{Channel: gapsMark, Head: encodeGaps(gaps)}), errors.Join(err, gapsErr)
+	postponed, postponedErr := r.shard.readPostponements(v.moment)
+	times := &savepb.Mark{Channel: gapsMark, Head: encodeGaps(gaps), Gone: postponed.encode()}
+	return append(changed, times), errors.Join(err, gapsErr, postponedErr)
 }
 
 // Stage stores records of a snapshot. They count once a Rebuild has installed its manifest.
@@ -248,7 +250,12 @@ func (s *Shard) putMarks(batch *pebble.Batch, marks []*savepb.Mark) error {
 			if err != nil {
 				return err
 			}
+			postponed, err := decodePostponements(mark.Gone)
+			if err != nil {
+				return err
+			}
 			s.putGaps(batch, gaps)
+			s.putPostponements(batch, postponed)
 			continue
 		}
 		c, err := s.channel(s.store.db, mark.Channel)

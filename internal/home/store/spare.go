@@ -86,7 +86,7 @@ func (s *Shard) writeSpareTables(ctx context.Context, from moment) error {
 		return err
 	}
 	tables := 0
-	for _, kind := range []byte{kindChannel, kindGaps, kindStretch, kindName, kindLog, kindRecord, kindProgress, kindUnproven} {
+	for _, kind := range []byte{kindPostponed, kindChannel, kindGaps, kindStretch, kindName, kindLog, kindRecord, kindProgress, kindUnproven} {
 		for lower, upper := s.bounds(kind); lower != nil; tables++ {
 			var err error
 			if lower, err = s.writeSpareTable(ctx, fmt.Sprint(tables), from, lower, upper); err != nil {
@@ -200,7 +200,7 @@ func (s *Shard) takeSpareBack(note spareNote, now *savepb.Hard) error {
 	}
 	err = s.repair(func(batch *pebble.Batch) error {
 		s.clearMessages(batch)
-		s.clear(batch, kindGaps, kindProgress)
+		s.clear(batch, kindPostponed, kindGaps, kindProgress)
 		return batch.Set(s.setKey(kindCursor, fromSpareCursor), nil, nil)
 	})
 	if err != nil {

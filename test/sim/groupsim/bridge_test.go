@@ -234,9 +234,28 @@ func (b *bridge) Rebuilt(rebuild *replica.Rebuild, before, after seat.Image) {
 		b.checkPrefix(before, after)
 	} else if rebuild.Found {
 		b.checkStillDeleted(b, after, b.gathered[b.number])
+		b.checkLoggedStamps(rebuild, before)
 	}
 	if after.Hard.BaseTerm > after.Hard.Term {
 		broken("%v has a log of term %d, and is in term %d", b, after.Hard.BaseTerm, after.Hard.Term)
+	}
+}
+
+// checkLoggedStamps wants a force to say when each of its sends was logged, since a late erasure goes by that.
+func (b *bridge) checkLoggedStamps(force *replica.Rebuild, before seat.Image) {
+	logged := map[uint64]uint64{}
+	for _, entry := range before.Entries {
+		if batch := new(savepb.Batch); batch.UnmarshalVTUnsafe(entry.Data) == nil {
+			logged[entry.GetIndex()] = batch.Stamp
+		}
+	}
+	for i, entry := range force.Tail {
+		if batch := new(savepb.Batch); batch.UnmarshalVTUnsafe(entry.Data) != nil || len(batch.Sends) == 0 {
+			continue
+		}
+		if want := logged[entry.GetIndex()]; i >= len(force.LoggedStamps) || uint64(force.LoggedStamps[i]) != want {
+			broken("%v logged entry %d at %d, and its force has the stamps %v", b, entry.GetIndex(), want, force.LoggedStamps)
+		}
 	}
 }
 
