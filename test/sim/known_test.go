@@ -8,7 +8,7 @@ import (
 )
 
 // These are expected to fail: each is an open bug of journal/bugs. Only their lateness is excused,
-// and in K29, whose trace overloads a machine, the refusals that promise 5 allows there.
+// and in K29, whose seed 19 overloads a machine, the refusals that promise 5 allows there.
 func TestKnownLateness(t *testing.T) {
 	const near, far = 2 * time.Millisecond, 300 * time.Millisecond
 	for _, known := range []struct {
@@ -39,7 +39,7 @@ func TestKnownLateness(t *testing.T) {
 				}
 				report := run(t, config)
 				excused := report.Late
-				if known.bug == "K29" && report.Shed > 0 {
+				if known.bug == "K29" && seed == 19 && report.Shed > 0 && report.Shed == report.Unserved {
 					excused++
 				}
 				if late = late || report.Late > 0; report.Wrong > 0 || !known.collapses && len(report.Violations) > excused {

@@ -398,6 +398,8 @@ var tales = []tale{
 	{"a query that is reset on a sound network", check.Reset, func(s *story) { s.ask(record.Query{After: s.messages[2].ID, ResetTo: new(uint64(3))}, 4) }},
 	{"a rollback that loses more than it must", check.Survives, func(s *story) { s.rollBack(3); s.Windows[0].From = at(5) }},
 	{"a rollback that reaches nobody", check.Evidence, func(s *story) { s.window(record.Forced, 50, 60).SameEpoch = true }},
+	{"a repeated force that keeps what the first had acknowledged", "", func(s *story) { s.forceTwice(5) }},
+	{"a repeated force that loses what the first had acknowledged", check.Survives, func(s *story) { s.forceTwice(4, 3) }},
 	{"a restore that lacks what the backup had", check.Survives, func(s *story) { s.fork(3); s.window(record.Forced, 6, 9) }},
 }
 

@@ -51,6 +51,8 @@ type log struct {
 	// base is the log that it grew from. It has all of that which was acknowledged before whole.
 	base  *log
 	whole record.Time
+	// repeat is set if its force followed one that was cut short, so that no disk went back between the two.
+	repeat bool
 	// firstAck[i] is the earliest ack of any message from i on.
 	firstAck []record.Time
 }
@@ -228,6 +230,7 @@ func (c *checker) buildLogs(ch *channel) {
 			} else {
 				w := forced[len(ch.logs)-1]
 				next.whole, next.from, next.begun, l.to = w.From, c.outageOf(w, ch.name), w.To, w.To
+				next.repeat = w.Repeat
 				if !w.Repeat {
 					// A backup may be older than the epoch that it replaces.
 					next.base = ch.during(next.whole, next.whole)[0]

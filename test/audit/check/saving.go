@@ -15,6 +15,11 @@ func (c *checker) checkChannel(ch *channel) {
 			if m.acked < l.whole && !l.has(m) {
 				c.breach(Survives, "%s #%d was acknowledged at %v, long before the new epoch, which lacks it", ch.name, m.Seq, m.acked)
 			}
+			// A force gives new IDs to the last posts of a log, but it keeps them.
+			samePost := func(kept *saved) bool { return kept.post == m.post }
+			if l.repeat && m.epoch == l.base.epoch && m.acked != never && !slices.ContainsFunc(ch.final().messages, samePost) {
+				c.breach(Survives, "%s #%d was acknowledged at %v, and a repeated force lost it", ch.name, m.Seq, m.acked)
+			}
 		}
 	}
 	for _, m := range ch.byID {

@@ -81,6 +81,18 @@ func (s *story) fork(resets ...uint64) {
 	s.save(message(4, 1, 10, "k5"))
 }
 
+// forceTwice has a force's epoch acknowledge seq 4 before it is cut short. Its repeat saves a seq, after any resets.
+func (s *story) forceTwice(seq uint64, resets ...uint64) {
+	s.fork(3)
+	s.window(record.Stall, 6, 12)
+	s.window(record.Forced, 3.5, 12)
+	s.window(record.Forced, 3.5, 12.1).Repeat = true
+	for _, to := range resets {
+		s.events = append(s.events, &record.Event{Kind: record.EventReset, At: at(13), Channel: "c", Seq: to})
+	}
+	s.save(message(seq, 2, 14, "k6"))
+}
+
 // saveAgain repeats the last post when it is old enough to have expired.
 func (s *story) saveAgain() {
 	s.window(record.Retention, 0, 99).Keep = 8 * time.Second
