@@ -5,7 +5,9 @@ package bridge
 
 import (
 	"context"
+	"slices"
 	"strconv"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -15,13 +17,16 @@ import (
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
-// rolledBackIDs says, of the IDs that lie in another home's gap, whether their own has lost them with no force.
+const probePause = 100 * time.Millisecond
+
+// rolledBackIDs says, of the IDs that lie in another home's gap, whether their own has lost them in a rollback.
 func (h homes) rolledBackIDs(ctx context.Context, queries []*wire.Query, spans []history.Located) map[chain.ID]bool {
 	m, lost := h.bridge.netmap.Load(), map[chain.ID]bool{}
 	note := func(queries []*wire.Query, spans []history.Located) {
 		for i, query := range queries {
-			if id := chain.IDFromBytes(query.AfterId); id.Seq() > 0 && query.After == nil && m.Home(query.Channel) == id.Shard() {
-				lost[id] = spans[i].ResetTo != nil && spans[i].Epoch == id.Epoch()
+			id := chain.IDFromBytes(query.AfterId)
+			if spans[i].Problem == nil && id.Seq() > 0 && query.After == nil && m.Home(query.Channel) == id.Shard() {
+				lost[id] = lost[id] || showsRollback(spans[i].Span, id, m.Shards[id.Shard()].Rivalled)
 			}
 		}
 	}
@@ -34,10 +39,35 @@ func (h homes) rolledBackIDs(ctx context.Context, queries []*wire.Query, spans [
 			lost[id], probes = false, append(probes, &wire.Query{Channel: names.in(id.Shard()), AfterId: query.AfterId})
 		}
 	}
-	if len(probes) > 0 {
-		note(probes, h.locate(ctx, probes))
+	for len(probes) > 0 && ctx.Err() == nil {
+		answers := h.locate(ctx, probes)
+		note(probes, answers)
+		if probes = h.worthRepeating(m, probes, answers); len(probes) > 0 {
+			select {
+			case <-time.After(probePause):
+			case <-ctx.Done():
+			}
+		}
 	}
 	return lost
+}
+
+// worthRepeating returns the probes that were refused by a home which is not stalled, such as one that is changing its epoch.
+func (h homes) worthRepeating(m *netmap.Map, probes []*wire.Query, answers []history.Located) (again []*wire.Query) {
+	for i, probe := range probes {
+		if h.bridge.withElection(m.Home(probe.Channel), answers[i].Problem).GetElectingMs() > 0 {
+			again = append(again, probe)
+		}
+	}
+	return again
+}
+
+// showsRollback reports whether an ID's own home has lost it, and no force explains that.
+func showsRollback(span *wire.Span, id chain.ID, rivalled uint32) bool {
+	ends, _ := chain.ParseEnds(span.Ends)
+	uncut := slices.ContainsFunc(ends, func(end chain.End) bool { return end.Epoch == id.Epoch() && end.Stamp >= id.Stamp() })
+	mayBeRival := id.Epoch() > 0 && id.Epoch() <= rivalled
+	return span.ResetTo != nil && (span.Epoch == id.Epoch() || uncut && !mayBeRival)
 }
 
 // askAsOwn replaces the spans that have such an ID in a gap.

@@ -17,7 +17,7 @@ So the reader's bridge [first hears the ID's own home](typescript-K6-history-aft
 `TestNoIDIsTakenForALostOneAfterElectionsAndAPowerCut` forbids. So these get no `reset` after a rollback that is not followed by a force:
 
 - A reader after a time, or after an ID that its own home still has. A time names no message, so it gets none after a force either.
-- A reader after another shard's ID, while that shard gives no answer.
+- A reader after another shard's ID, while that shard gives no answer, or once [a force of that shard can explain the ID's loss](force-hides-rollback-from-other-shards.md).
 - A reader after a bare ID, if the clocks went back too and have passed the ID again. It looks just like another channel's ID. Only an index of all stamps could tell, at one more key for each message.
 
 **Tests.** `TestARollbackResetsEveryChannelOfAReaderAfterOneShardsID`, `TestAResetKeepsWhatAQuietChannelHasFromEarlierEpochs`.

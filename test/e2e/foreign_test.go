@@ -1,8 +1,10 @@
 package e2e
 
 import (
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/shardline/shardline"
@@ -37,13 +39,20 @@ func TestARollbackResetsEveryChannelOfAReaderAfterOneShardsID(t *testing.T) {
 	r.await([]*localCopy{direct, stored, streamed}, keptPosts)
 
 	// This names no channel of the ID's own home.
-	history := r.writer.History(patient(t), shardline.Query{Channel: r.channels[0], After: last})
-	var ids []shardline.ID
-	for message, err := range history.Messages() {
-		must(err)
-		ids = append(ids, message.ID)
+	wantReset := func(when string) {
+		history := r.writer.History(patient(t), shardline.Query{Channel: r.channels[0], After: last})
+		var ids []shardline.ID
+		for message, err := range history.Messages() {
+			must(err)
+			ids = append(ids, message.ID)
+		}
+		if reset := history.End().Reset; reset == nil || reset.Seq != keptPosts || !slices.Equal(ids, r.saved[r.channels[0]][keptPosts:]) {
+			t.Errorf("%s, a history after the other shard's ID got %v, and the reset %v", when, ids, reset)
+		}
 	}
-	if reset := history.End().Reset; reset == nil || reset.Seq != keptPosts || !slices.Equal(ids, r.saved[r.channels[0]][keptPosts:]) {
-		t.Errorf("a history after the other shard's ID got %v, and the reset %v", ids, reset)
-	}
+	wantReset("with no force")
+
+	home := r.Map().Shards[last.Shard()]
+	r.Operate("network", "force", fmt.Sprint(last.Shard()), "--survivor", strings.Join(home.Seats[:], ","), "--yes")
+	wantReset("once the ID's own shard has been forced as well")
 }
