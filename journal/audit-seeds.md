@@ -181,4 +181,4 @@ A model-run tester played every scenario with seed 1101, on a busy machine and o
 | `two-down`, seed 1: 7.1 s | [Dials spent on a dead seat](two-events.md#dials-spent-on-a-dead-seat). | One dial goes ahead of the budget: 2.9 s. |
 | `rollbacks`: a phone's post was saved after a later one. | The load's fault. A rival payload was queued on a dead phone, the rollback freed its key, and the lane went on from another device. | The lane stays on its phone, as it does for any other queued post. |
 | `interrupted`: an epoch that nobody had forced. | The scenario's fault. It forces four times and noted one force, and a force that was cut short had given a message a new ID. | It notes all four, each as growing from the last. |
-| `interrupted`: a query after another shard's ID was reset to its channel's start. | A backup cannot show that the epoch of a force which was cut short never ran, since it may have been restored again afterwards. So the shard assumes that the reader has had that epoch. Nothing is lost or skipped. | **None, and the check is as strict as before.** If each restore had an ID that the force named, the next force could tell. |
+| `interrupted`: a query after another shard's ID was reset to its channel's start. | A backup cannot show that the epoch of a force which was cut short never ran, since it may have been restored again afterwards. So the shard assumes that the reader has had that epoch. Nothing is lost or skipped. | **None, and the check is as strict as before.** If each restore had an ID that the force named, the next force could tell. It is [an open bug](bugs/restore-repeated-force-resets-too-far.md). |

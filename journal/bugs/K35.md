@@ -89,4 +89,15 @@ A fourth found the set-ups that ecd3c2c and 6e7d583 changed as strict as before.
 
 **`TestKnownLateness/K29` was wrong to forbid every refusal,** since its seed 19 [overloads a machine](K29.md), where promise 5 allows one. It now excuses a refusal only if that is `overloaded` with a hint,
 the sender's own machine was over 1 s behind at the send, and the deliveries of the 5 s before took at most 1.1 copies each. The post must never be saved, as before. No other test excuses more than it did.
-It fails if the hint is dropped, and if the outbox refuses whatever has waited for 1 s. It is looser in that one case, and would miss a product that overloads a machine with something other than copies. Nobody but its author has checked this form.
+It fails if the hint is dropped, and if the outbox refuses whatever has waited for 1 s. It is looser in that one case, and would miss a product that overloads a machine with something other than copies.
+
+## Fault tests that were changed after they failed
+
+A model-run reader who wrote none of these changes judged them. Nobody else has checked the two tightenings.
+
+| test | was the old form wrong? | is the new one as strict? |
+| --- | --- | --- |
+| `wasShed`, in `TestKnownLateness/K29` | Yes, for seed 19, going by K29's figures, which were not measured again. Promise 5 allows a refusal under overload. | It was looser than it had to be, since it excused seeds 20 and 39 too. It now excuses only seed 19, and only if every unserved post was shed. That seed stays looser, and its refusals have no upper bound. Other tests still count a shed post as a violation. |
+| `TestRandomHostsThatGoBackBehindTheirMarksLoseNothingSilently` | Yes. It assumes that the marks have spread, but took them from applied state that a crash can put back. A loss beyond every mark is the stated limit. | Yes. Its faults, seeds and assertions are the same. The mark differs in 2 of 201 seeds, by one entry each. Seed 1208 has since shifted, and now passes in the old form too, so its failure was not seen again. |
+| The epochs of the audit's `interrupted` | Yes. It forces four times, and each force may begin an epoch. | It was looser. Every window began at the backup, so a repeated force could lose a post that the epoch before it had acknowledged. Such a post must now be in the final log, under any ID. The story "a repeated force that loses what the first had acknowledged" fails without that check. |
+| A lane with a queued rival payload, in `test/audit/load/send.go` | Yes. It demanded an order across two devices, which is not promised. | Yes, by reading. The checker is the same. The lane keeps to its phone only until its next post is acknowledged, and the order on that phone is still checked. |
