@@ -68,6 +68,8 @@ func TestASubscriptionThatFallsFarBehindTakesOnlyTheNewest(t *testing.T) {
 	defer subscription.Close()
 	// More than a peer's live window holds.
 	const posts = 50
+	// One user gets 6 MiB of the default burst, so a fast machine's last posts would be refused.
+	c.Operate("network", "set", "--channel-byte-burst", fmt.Sprint(2*posts*shardline.MaxPayloadBytes))
 	for range posts {
 		cluster.Must(talker.Send(ctx, "talk", make([]byte, shardline.MaxPayloadBytes)))
 	}

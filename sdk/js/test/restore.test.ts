@@ -1,7 +1,10 @@
+import { spawn } from "node:child_process";
+import { once } from "node:events";
 import { cp, rm, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { expect, onTestFinished, test } from "vitest";
-import { Network } from "./support/network.js";
+import { Network, run } from "./support/network.js";
+import { program } from "./support/program.js";
 import { say } from "./support/talk.js";
 
 test("a client outlives a map from an old copy of the operator's folder, and shows what that copy missed", async () => {
@@ -20,8 +23,20 @@ test("a client outlives a map from an old copy of the operator's folder, and sho
   await cp(`${map}.old`, map);
   // With every bridge down, the old copy signs a map that lacks those changes, and says that none has taken it.
   const hosts = join(network.dir, "late.hosts");
-  await writeFile(hosts, `late 127.0.0.1:1 ${network.key}`);
+  const key = join(network.dir, "late.pem");
+  const address = network.node("bridge-0").address.replace("127.0.0.1", "127.0.0.2");
+  await writeFile(hosts, `late ${address} ${(await run(program, ["key", key])).stdout}`);
   await expect(network.command("network", "add", hosts)).rejects.toThrow("not yet in effect");
+  // Seats that start together wait for the new bridge's word on how far their shard had come.
+  const lateMap = join(network.dir, "late.map");
+  await cp(map, lateMap);
+  const files = [`--key=${key}`, `--map=${lateMap}`, `--dir=${join(network.dir, "late")}`];
+  const late = spawn(program, ["bridge", ...files, `--listen=${address}`, "--admin=127.0.0.1:0"], { stdio: "ignore" });
+  const ended = once(late, "exit");
+  onTestFinished(async () => {
+    late.kill("SIGKILL");
+    await ended;
+  });
   for (const { name, dir } of network.bridges) {
     const given = join(network.dir, "config", `${name}.map`);
     for (const kept of [join(dir, "maps"), `${given}.forks`]) await rm(kept);
