@@ -102,7 +102,7 @@ A model-run reader who wrote none of these changes judged them. Nobody else has 
 | The epochs of the audit's `interrupted` | Yes. It forces four times, and each force may begin an epoch. | It was looser. Every window began at the backup, so a repeated force could lose a post that the epoch before it had acknowledged. Such a post must now be in the final log, under any ID. The story "a repeated force that loses what the first had acknowledged" fails without that check. |
 | A lane with a queued rival payload, in `test/audit/load/send.go` | Yes. It demanded an order across two devices, which is not promised. | Yes, by reading. The checker is the same. The lane keeps to its phone only until its next post is acknowledged, and the order on that phone is still checked. |
 
-**Two set-ups that were changed after they failed.** Their assertions are the same, and no second reader has checked them.
+**Two set-ups that were changed after they failed.** By reading, a model-run tester found both old tests wrong and both new ones as strict. The second no longer reconciles beside a bridge that is out of reach.
 
 - `TestASubscriptionThatFallsFarBehindTakesOnlyTheNewest` sends 6.25 MiB, and one user gets 6 MiB of a channel's default burst. So it was rightly refused when it took under a quarter of a second. It now raises the burst.
 - `restore.test.ts` forked the map by adding a bridge that did not exist, and a cold start rightly waited for that bridge. It now starts it.
