@@ -40,19 +40,29 @@ func (s *Store) upgrade(m *netmap.Map) error {
 	if err := s.label(batch, 5, m); err != nil {
 		return err
 	}
-	return s.toFormat6(m)
+	return s.stepUpFrom(5, m)
 }
 
-// stepsToFormat6 rewrite what formats 3 to 5 store differently. A step can be cut short, and then runs again at the next start.
-var stepsToFormat6 = []func(*Store) error{harvestDeletions}
+// stepsTo has, for each format from 6, what rewrites the format before it. A step can be cut short, and then runs again at the next start.
+var stepsTo = map[byte][]func(*Store) error{
+	6: {harvestDeletions},
+	7: {},
+}
 
-func (s *Store) toFormat6(m *netmap.Map) error {
-	for _, step := range stepsToFormat6 {
-		if err := step(s); err != nil {
+// stepUpFrom takes format 3 or a later one to the current one.
+func (s *Store) stepUpFrom(from byte, m *netmap.Map) error {
+	// Format 4 only lets a channel's state be longer, and format 5 only adds spares.
+	for format := max(from+1, 6); format <= Format; format++ {
+		for _, step := range stepsTo[format] {
+			if err := step(s); err != nil {
+				return err
+			}
+		}
+		if err := s.db.Set(labelKey, labelOf(format, m), pebble.Sync); err != nil {
 			return err
 		}
 	}
-	return s.db.Set(labelKey, labelOf(6, m), pebble.Sync)
+	return nil
 }
 
 // label commits a batch that gives the store its first batons, and a format that has them.

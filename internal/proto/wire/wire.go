@@ -11,9 +11,9 @@ import (
 
 const (
 	// Version is the protocol version in a peer's Hello.
-	Version = 3
+	Version = 4
 	// BridgeVersion is that in a bridge's Hello. Either can change without the other.
-	BridgeVersion = 3
+	BridgeVersion = 4
 	// MaxFrameBytes bounds an encoded frame.
 	MaxFrameBytes = 2 << 20
 	// MaxChannels bounds the channels that a peer joins, and those that one request names.
