@@ -127,6 +127,7 @@ func showMap(m *netmap.Map) {
 	}
 	t.Row("tick-ms", m.Limits.Tick().Milliseconds())
 	t.Row("retention", describeRetention(m.Limits))
+	t.Row("heal-after", describeHealing(m.Limits))
 	showChannelLimits(t, m.OwnLimits)
 	t.Row()
 	t.Row("BRIDGE", "ADDRESS", "ZONE", "KEY", "SHARDS", "WEB")

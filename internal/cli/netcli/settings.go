@@ -57,6 +57,13 @@ func describeRetention(l netmap.Limits) string {
 	return (time.Duration(l.RetentionSeconds) * time.Second).String()
 }
 
+func describeHealing(l netmap.Limits) string {
+	if l.HealAfter() == 0 {
+		return "off"
+	}
+	return l.HealAfter().String()
+}
+
 // settingFlags adds a flag for each of a map's settings, and returns the edit that applies those
 // that the user gave.
 func settingFlags(cmd *cobra.Command, given netmap.Limits) operate.Edit {
@@ -70,6 +77,8 @@ func settingFlags(cmd *cobra.Command, given netmap.Limits) operate.Edit {
 	tickMs := flags.Int("tick-ms", int(netmap.DefaultTick.Milliseconds()),
 		"milliseconds between a bridge's rounds: more costs fewer packets, and makes busy channels wait longer")
 	retention := flags.Duration("retention", 0, "delete messages older than this, such as 720h; 0 keeps them for ever")
+	healAfter := flags.Duration("heal-after", netmap.DefaultHealAfter,
+		"how long a seat stays vacant before another bridge gets it: at least 10s, or 0 to turn healing off")
 	ranges := flags.StringSlice("dial-range", nil, "every `CIDR` range in which nodes may dial peers")
 	return func(m *netmap.Map) (err error) {
 		for i, limit := range limitsOf(&m.Limits) {
@@ -91,6 +100,11 @@ func settingFlags(cmd *cobra.Command, given netmap.Limits) operate.Edit {
 			}
 			m.Limits.RetentionSeconds = int64(retention.Seconds())
 		}
+		if flags.Changed("heal-after") {
+			if err := m.Limits.SetHealAfter(*healAfter); err != nil {
+				return err
+			}
+		}
 		if flags.Changed("dial-range") {
 			m.DialRanges, err = parseEach("dial-range", *ranges, netip.ParsePrefix)
 		}
@@ -110,7 +124,7 @@ func parseEach[T any](flag string, texts []string, parse func(string) (T, error)
 }
 
 func setCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "set", Short: "Change limits, retention, dial ranges or grant issuers", Args: cli.Arguments(0, 0)}
+	cmd := &cobra.Command{Use: "set", Short: "Change limits, retention, healing, dial ranges or grant issuers", Args: cli.Arguments(0, 0)}
 	settings := settingFlags(cmd, netmap.Limits{})
 	issuers := cmd.Flags().StringSlice("issuer", nil, "the public `key` of every grant issuer, the folder's own among them")
 	yes := cmd.Flags().Bool("yes", false, "accept that a shorter retention deletes messages")

@@ -94,11 +94,14 @@ func (s Shard) ClashesWith(theirs Shard) bool {
 	return theirs.Epoch > s.Epoch || theirs.Epoch == s.Epoch && (theirs.Forced != s.Forced || theirs.Survivor != s.Survivor)
 }
 
+// Asked returns the version at which the operator last asked for a seat to move, or 0.
+func (s Shard) Asked() uint64 { return slices.Max(s.Since[:]) }
+
 // Begun reports whether the epoch is known to have begun, so that empty disks must not begin it again.
 func (s Shard) Begun() bool { return s.Seen > 0 }
 
 // Settled reports whether all three of the present holders are known to have recovered the shard.
-func (s Shard) Settled() bool { return s.Begun() && s.Seen >= slices.Max(s.Since[:]) }
+func (s Shard) Settled() bool { return s.Begun() && s.Seen >= s.Asked() }
 
 // Limits are the network's budgets. A rate is per second, and a burst is what may come at once.
 type Limits struct {
@@ -118,6 +121,9 @@ type Limits struct {
 
 	// RetentionSeconds is how long messages are kept. Zero keeps them for ever.
 	RetentionSeconds int64 `json:"retention_seconds,omitempty"`
+
+	// HealAfterSeconds is read with HealAfter. Zero stands for DefaultHealAfter, and a negative number for never.
+	HealAfterSeconds int64 `json:"heal_after_seconds,omitempty"`
 }
 
 // SpareLinks is how many links a bridge may have and still take a standby that is not urgent. The rest
