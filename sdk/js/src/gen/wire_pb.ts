@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file wire.proto.
  */
 export const file_wire: GenFile = /*@__PURE__*/
-  fileDesc("Cgp3aXJlLnByb3RvEgxzaGFyZGxpbmUudjEi+Q4KBUZyYW1lEiAKA3J1bhgBIAEoCzIRLnNoYXJkbGluZS52MS5SdW5IABIiCgRiZWF0GAIgASgLMhIuc2hhcmRsaW5lLnYxLkJlYXRIABIiCgRwaW5nGAMgASgLMhIuc2hhcmRsaW5lLnYxLlBpbmdIABIiCgRqb2luGAQgASgLMhIuc2hhcmRsaW5lLnYxLkpvaW5IABImCgZqb2luZWQYBSABKAsyFC5zaGFyZGxpbmUudjEuSm9pbmVkSAASJAoFbGVhdmUYBiABKAsyEy5zaGFyZGxpbmUudjEuTGVhdmVIABIqCghzdGFuZGluZxgHIAEoCzIWLnNoYXJkbGluZS52MS5TdGFuZGluZ0gAEiwKCWludHJvZHVjZRgIIAEoCzIXLnNoYXJkbGluZS52MS5JbnRyb2R1Y2VIABIiCgRwdWxsGAkgASgLMhIuc2hhcmRsaW5lLnYxLlB1bGxIABIiCgRzZW5kGAogASgLMhIuc2hhcmRsaW5lLnYxLlNlbmRIABIgCgNhY2sYCyABKAsyES5zaGFyZGxpbmUudjEuQWNrSAASIgoEcmVhZBgMIAEoCzISLnNoYXJkbGluZS52MS5SZWFkSAASJAoFc3BhbnMYDSABKAsyEy5zaGFyZGxpbmUudjEuU3BhbnNIABIiCgRwYWdlGA4gASgLMhIuc2hhcmRsaW5lLnYxLlBhZ2VIABImCgZjcmVkaXQYDyABKAsyFC5zaGFyZGxpbmUudjEuQ3JlZGl0SAASKQoIcmVhZF9lbmQYECABKAsyFS5zaGFyZGxpbmUudjEuUmVhZEVuZEgAEiQKBWdyYWZ0GBEgASgLMhMuc2hhcmRsaW5lLnYxLkdyYWZ0SAASKAoHZ3JhZnRlZBgSIAEoCzIVLnNoYXJkbGluZS52MS5HcmFmdGVkSAASJAoFcHJ1bmUYEyABKAsyEy5zaGFyZGxpbmUudjEuUHJ1bmVIABIiCgRoYXZlGBQgASgLMhIuc2hhcmRsaW5lLnYxLkhhdmVIABIsCgljaGFsbGVuZ2UYFSABKAsyFy5zaGFyZGxpbmUudjEuQ2hhbGxlbmdlSAASJAoFcHJvb2YYFiABKAsyEy5zaGFyZGxpbmUudjEuUHJvb2ZIABIkCgVoZWxsbxgXIAEoCzITLnNoYXJkbGluZS52MS5IZWxsb0gAEigKB3dlbGNvbWUYGCABKAsyFS5zaGFyZGxpbmUudjEuV2VsY29tZUgAEigKB2dvb2RieWUYGSABKAsyFS5zaGFyZGxpbmUudjEuUHJvYmxlbUgAEg0KA21hcBgaIAEoCUgAEg8KBWdyYW50GBsgASgJSAASKAoHcHJvbW90ZRgcIAEoCzIVLnNoYXJkbGluZS52MS5Qcm9tb3RlSAASKgoIcmVqZWN0ZWQYRiABKAsyFi5zaGFyZGxpbmUudjEuUmVqZWN0ZWRIABImCgZyZXZva2UYRyABKAsyFC5zaGFyZGxpbmUudjEuUmV2b2tlSAASKAoHcmV2b2tlZBhIIAEoCzIVLnNoYXJkbGluZS52MS5SZXZva2VkSAASKwoJYmFuX3F1ZXJ5GEkgASgLMhYuc2hhcmRsaW5lLnYxLkJhblF1ZXJ5SAASLQoKYmFuX2Fuc3dlchhKIAEoCzIXLnNoYXJkbGluZS52MS5CYW5BbnN3ZXJIABImCgZiYW5uZWQYSyABKAsyFC5zaGFyZGxpbmUudjEuQmFubmVkSAASJAoFZXJhc2UYVSABKAsyEy5zaGFyZGxpbmUudjEuRXJhc2VIABImCgZlcmFzZWQYViABKAsyFC5zaGFyZGxpbmUudjEuRXJhc2VkSAASIgoEdGFpbBhaIAEoCzISLnNoYXJkbGluZS52MS5UYWlsSAASJgoGdGFpbGVkGFsgASgLMhQuc2hhcmRsaW5lLnYxLlRhaWxlZEgAEiYKBmZvbGxvdxgdIAEoCzIULnNoYXJkbGluZS52MS5Gb2xsb3dIABIqCgh1bmZvbGxvdxgeIAEoCzIWLnNoYXJkbGluZS52MS5VbmZvbGxvd0gAEiQKBXByb2JlGB8gASgLMhMuc2hhcmRsaW5lLnYxLlByb2JlSAASJAoFZnJlc2gYICABKAsyEy5zaGFyZGxpbmUudjEuRnJlc2hIABImCgZsb2NhdGUYISABKAsyFC5zaGFyZGxpbmUudjEuTG9jYXRlSAASJAoFZmV0Y2gYIiABKAsyEy5zaGFyZGxpbmUudjEuRmV0Y2hIABImCgZjZW5zdXMYIyABKAsyFC5zaGFyZGxpbmUudjEuQ2Vuc3VzSAASDwoFZ3JvdXAYJCABKAxIABIoCgdpbnNwZWN0GCUgASgLMhUuc2hhcmRsaW5lLnYxLkluc3BlY3RIABIQCgZyZXBvcnQYJiABKAxIABIqCghwcm9ncmVzcxg8IAEoCzIWLnNoYXJkbGluZS52MS5Qcm9ncmVzc0gAEioKCGhhbmRvdmVyGD0gASgLMhYuc2hhcmRsaW5lLnYxLkhhbmRvdmVySABCBgoEa2luZCKdAQoHUHJvYmxlbRIgCgRjb2RlGAEgASgOMhIuc2hhcmRsaW5lLnYxLkNvZGUSDgoGZGV0YWlsGAIgASgJEhAKCHJldHJ5X21zGAMgASgNEhMKC2VsZWN0aW5nX21zGAQgASgNEg8KB2RlbGV0ZWQYKCABKAwSEQoJY29tbWl0dGVkGAogASgGEhUKDXVucGFzc2VkX2Zyb20YCyABKAQiKgoJQ2hhbGxlbmdlEg0KBW5vbmNlGAEgASgMEg4KBmJyaWRnZRgCIAEoDCIsCgVQcm9vZhIQCghpZGVudGl0eRgBIAEoDBIRCglzaWduYXR1cmUYAiABKAwikQIKBUhlbGxvEg8KB3ZlcnNpb24YASABKA0SDwoHbmV0d29yaxgCIAEoDBIgCgRyb2xlGAMgASgOMhIuc2hhcmRsaW5lLnYxLlJvbGUSEwoLbWFwX3ZlcnNpb24YBCABKAQSDQoFc2hhcmQYBSABKA0SEwoLbGlzdGVuX3BvcnQYBiABKA0SDgoGZ3JhbnRzGAcgAygJEiIKBHBhc3MYCCABKAsyFC5zaGFyZGxpbmUudjEuVGlja2V0Eg4KBnVyZ2VudBgJIAEoCBIQCghkcmF3bl9ieRgUIAEoCRIPCgdwcmltYXJ5GA8gASgHEiQKBGJhbnMYRiABKAsyFi5zaGFyZGxpbmUudjEuQmFuUXVlcnkiYAoHV2VsY29tZRIPCgd0aW1lX21zGAEgASgDEgwKBHVzZXIYAiABKAkSIgoEcGFzcxgDIAEoCzIULnNoYXJkbGluZS52MS5UaWNrZXQSEgoKc3RhcnRlZF9tcxgKIAEoAyIeCgdQcm9tb3RlEhMKC21hcF92ZXJzaW9uGAEgASgEIhoKCEhhbmRvdmVyEg4KBmJyaWRnZRgBIAEoCSIkCghQcm9ncmVzcxIYChBieXRlc19wZXJfc2Vjb25kGAEgASgNIpUBCghSZWplY3RlZBINCgVncmFudBgBIAEoCRImCgdwcm9ibGVtGAIgASgLMhUuc2hhcmRsaW5lLnYxLlByb2JsZW0SEQoJd2l0aGRyYXduGAMgASgIEg8KB3Jldm9rZWQYBCABKAgSDgoGcGFydGx5GAUgASgIEh4KA2JhbhgGIAEoCzIRLnNoYXJkbGluZS52MS5CYW4iRwoEU2VhbBIOCgZzaWduZXIYASABKAcSDQoFZXBvY2gYAiABKA0SEQoJc2lnbmF0dXJlGAMgASgMEg0KBXByb29mGAQgASgMIoYBCgNSdW4SDwoHY2hhbm5lbBgBIAEoCRINCgVhZnRlchgCIAEoBBIQCghwcmV2aW91cxgDIAEoDBIPCgdyZWNvcmRzGAQgASgMEiAKBHNlYWwYBSABKAsyEi5zaGFyZGxpbmUudjEuU2VhbBIMCgRtb3JlGAYgASgIEgwKBGhlbGQYByABKAgiQwoGQ3Vyc29yEgsKA3NlcRgBIAEoBBINCgVlcG9jaBgCIAEoDRIPCgd0aW1lX21zGAMgASgDEgwKBGVuZHMYBCABKAkiJAoESGVhZBIPCgdjaGFubmVsGAEgASgJEgsKA3NlcRgCIAEoBCJSCgRXYW50Eg8KB2NoYW5uZWwYASABKAkSEgoFYWZ0ZXIYAiABKARIAIgBARINCgVlYWdlchgDIAEoCBIMCgRoYXNoGAQgASgGQggKBl9hZnRlciIpCgRKb2luEiEKBXdhbnRzGAEgAygLMhIuc2hhcmRsaW5lLnYxLldhbnQiQQoGSm9pbmVkEg8KB2NoYW5uZWwYASABKAkSJgoHcHJvYmxlbRgCIAEoCzIVLnNoYXJkbGluZS52MS5Qcm9ibGVtIhkKBUxlYXZlEhAKCGNoYW5uZWxzGAEgAygJIroBCgRCZWF0Eg8KB3RpbWVfbXMYASABKAMSIQoFaGVhZHMYAiADKAsyEi5zaGFyZGxpbmUudjEuSGVhZBINCgVzdGFsZRgDIAMoDRIMCgRlY2hvGAQgASgEEg4KBmR1ZV9tcxgFIAEoDRIOCgZzaWxlbnQYBiABKAcSDQoFYnJpc2sYByABKAgSEgoKZXZlcnl3aGVyZRgIIAMoDRIMCgRob2xkGAkgASgIEhAKCHNsYWNrX21zGAogASgNIjQKBFBpbmcSDQoFc3RhbXAYASABKAQSDQoFYWxvbmUYAiABKAgSDgoGbGFnX21zGAMgASgNInoKCFN0YW5kaW5nEg8KB2NoYW5uZWwYASABKAkSDQoFZWFnZXIYAiABKAgSDQoFYWZ0ZXIYAyABKAQSDQoFZGVwdGgYBCABKA0SDAoEcm9vbRgFIAEoDRIRCglsZWFmX3Jvb20YBiABKA0SDwoHcmVzdGluZxgHIAEoCCIsCgdDb250YWN0EhAKCGlkZW50aXR5GAEgASgMEg8KB2FkZHJlc3MYAiABKAkiTQoGVGlja2V0Eg4KBnNpZ25lchgBIAEoBxISCgpleHBpcmVzX21zGAIgASgDEhEKCXNpZ25hdHVyZRgDIAEoDBIMCgR1c2VyGAQgASgGImsKCUludHJvZHVjZRIPCgdjaGFubmVsGAEgASgJEiQKBnRpY2tldBgCIAEoCzIULnNoYXJkbGluZS52MS5UaWNrZXQSJwoIY29udGFjdHMYAyADKAsyFS5zaGFyZGxpbmUudjEuQ29udGFjdCIpCgRQdWxsEiEKBWFmdGVyGAEgAygLMhIuc2hhcmRsaW5lLnYxLkhlYWQiYgoFR3JhZnQSDwoHY2hhbm5lbBgBIAEoCRIkCgZ0aWNrZXQYAiABKAsyFC5zaGFyZGxpbmUudjEuVGlja2V0Eg0KBWFmdGVyGAQgASgEEhMKC2xpc3Rlbl9wb3J0GAUgASgNIigKB0dyYWZ0ZWQSDwoHY2hhbm5lbBgBIAEoCRIMCgRwYXRoGAMgAygGIhgKBVBydW5lEg8KB2NoYW5uZWwYASABKAkiKQoESGF2ZRIhCgVoZWFkcxgBIAMoCzISLnNoYXJkbGluZS52MS5IZWFkIpECCgdDb250ZW50EiAKBGtpbmQYUCABKA4yEi5zaGFyZGxpbmUudjEuS2luZBIPCgdjaGFubmVsGAIgASgJEgsKA2tleRgDIAEoCRIMCgRzYWx0GAQgASgMEg8KB3BheWxvYWQYBSABKAwSDQoFbGV2ZWwYMiABKA0SEgoKZXhwaXJlc19tcxgHIAEoAxIkCgZiZWhpbmQYCCABKAsyFC5zaGFyZGxpbmUudjEuQmVoaW5kEgwKBGJvb3QYKCABKAYSDgoGYWdlX21zGCkgASgEEg8KB21hZGVfbXMYKiABKAMSDAoEdXNlchgJIAEoCRIOCgZzZW5kZXIYCiABKAwSEQoJbW9kZXJhdGVzGFEgASgIIsUBCgRTZW5kEg8KB2F0dGVtcHQYASABKAQSJgoHY29udGVudBgCIAEoCzIVLnNoYXJkbGluZS52MS5Db250ZW50EhEKCXNpZ25hdHVyZRgGIAEoDBINCgVlcG9jaBgNIAEoDRIMCgR0ZXJtGA4gASgEEhAKCGluX2RvdWJ0GA8gASgIEg0KBXJvdXRlGAsgASgEEgsKA3ZpYRgMIAEoBBImCgd3YXJyYW50GEYgASgLMhUuc2hhcmRsaW5lLnYxLldhcnJhbnQiQQoHV2FycmFudBIRCglpc3N1ZWRfbXMYASABKAMSDgoGaXNzdWVyGAIgASgHEhMKC21hcF92ZXJzaW9uGAMgASgEIjYKBkJlaGluZBILCgNrZXkYASABKAkSDAoEc2FsdBgCIAEoDBIRCglsYXBzZXNfbXMYAyABKAMi5QEKA0FjaxIPCgdjaGFubmVsGEYgASgJEg8KB2F0dGVtcHQYASABKAQSJgoHcHJvYmxlbRgCIAEoCzIVLnNoYXJkbGluZS52MS5Qcm9ibGVtEgoKAmlkGAMgASgMEhAKCHNhdmVkX2J5GAQgAygJEg8KB3RpbWVfbXMYBSABKAMSDAoEdGVybRgKIAEoBBIOCgZ3aW5kb3cYCyABKA0SDAoEaGVsZBgMIAEoCBINCgVyb3V0ZRgGIAEoBBINCgVzaGFyZBgHIAEoDRIOCgZsZWFkZXIYCCABKAkSCwoDdmlhGAkgASgEItQBCgVRdWVyeRIPCgdjaGFubmVsGAEgASgJEiMKBWFmdGVyGAIgASgLMhQuc2hhcmRsaW5lLnYxLkN1cnNvchIQCghhZnRlcl9pZBgDIAEoDBIRCgliZWZvcmVfaWQYBCABKAwSEgoKYmVmb3JlX3NlcRgFIAEoBBISCgVsaW1pdBgGIAEoBEgAiAEBEg4KBm5ld2VzdBgHIAEoCBIXCg9iZWZvcmVfaXNfZ3Vlc3MYCCABKAgSFQoNYWZ0ZXJfaWRfZW5kcxhaIAEoCUIICgZfbGltaXQiugIKBFNwYW4SJgoHcHJvYmxlbRgBIAEoCzIVLnNoYXJkbGluZS52MS5Qcm9ibGVtEiMKBWFmdGVyGAIgASgLMhQuc2hhcmRsaW5lLnYxLkN1cnNvchIPCgd0aHJvdWdoGAMgASgEEg8KB2hlYWRfaWQYBCABKAwSDAoEbW9yZRgFIAEoCBIZChFjb21wbGV0ZV91bnRpbF9tcxgGIAEoAxINCgVlcG9jaBgHIAEoDRImCghyZXNldF90bxgIIAEoCzIULnNoYXJkbGluZS52MS5DdXJzb3ISFwoPZXhwaXJlZF90aHJvdWdoGAkgASgEEhEKCXVuc3RhbXBlZBgKIAEoCBIMCgRlbmRzGFogASgJEhcKD2FmdGVyX2lkX2luX2dhcBhbIAEoCBIQCghyZXZpc2lvbhhQIAEoBiJqCgRSZWFkEgoKAmlkGAEgASgEEiQKB3F1ZXJpZXMYAiADKAsyEy5zaGFyZGxpbmUudjEuUXVlcnkSEgoKZGVzY2VuZGluZxgDIAEoCBIOCgZ3aW5kb3cYBCABKA0SDAoEbW9zdBgFIAEoDSI2CgVTcGFucxIKCgJpZBgBIAEoBBIhCgVzcGFucxgCIAMoCzISLnNoYXJkbGluZS52MS5TcGFuIkEKBFBhZ2USCgoCaWQYASABKAQSDQoFcXVlcnkYAiABKA0SHgoDcnVuGAMgASgLMhEuc2hhcmRsaW5lLnYxLlJ1biIjCgZDcmVkaXQSCgoCaWQYASABKAQSDQoFYnl0ZXMYAiABKA0iPQoHUmVhZEVuZBIKCgJpZBgBIAEoBBImCgdwcm9ibGVtGAIgASgLMhUuc2hhcmRsaW5lLnYxLlByb2JsZW0icgoJVGFpbFBsYWNlEg0KBXN0YW1wGAEgASgGEg0KBWVwb2NoGAIgASgNEg0KBWJlZ3VuGAMgASgIEiUKBGVuZHMYBCADKAsyFy5zaGFyZGxpbmUudjEuVGFpbFBsYWNlEhEKCXdhaXRlZF9tcxgFIAEoBCJmCgRUYWlsEgoKAmlkGAEgASgEEg0KBXNoYXJkGAIgASgNEiYKBWFmdGVyGAMgASgLMhcuc2hhcmRsaW5lLnYxLlRhaWxQbGFjZRINCgVieXRlcxgEIAEoDRIMCgRyb29tGAUgASgNIq8BCgZUYWlsZWQSCgoCaWQYASABKAQSEAoIbWVzc2FnZXMYAiABKAwSJQoEbmV4dBgDIAEoCzIXLnNoYXJkbGluZS52MS5UYWlsUGxhY2USDAoEbW9yZRgEIAEoCBIMCgRsZWZ0GAUgASgEEg4KBnVuZG9uZRgGIAEoCBIPCgdleHBpcmVkGAcgASgIEhEKCWNvbW1pdHRlZBgIIAEoBhIQCghnaXZlbl91cBgJIAEoCCJJCgZGb2xsb3cSDQoFc2hhcmQYASABKA0SDQoFZXBvY2gYAiABKA0SIQoFd2FudHMYAyADKAsyEi5zaGFyZGxpbmUudjEuV2FudCIrCghVbmZvbGxvdxINCgVzaGFyZBgBIAEoDRIQCghjaGFubmVscxgCIAMoCSKJAQoFUHJvYmUSDQoFc2hhcmQYASABKA0SDQoFc3RhbXAYAiABKAQSDgoGcHJvbXB0GAQgASgIEgsKA2R1ZRgFIAEoEhIPCgd0aWNrX21zGAYgASgNEiUKCWF1ZGllbmNlcxgHIAMoCzISLnNoYXJkbGluZS52MS5IZWFkEg0KBXBlZXJzGAggASgNIu8BCgVGcmVzaBINCgVzaGFyZBgBIAEoDRIMCgRlY2hvGAIgASgEEg8KB3RpbWVfbXMYAyABKAMSDgoGbGVhZGVyGAQgASgJEg0KBWVwb2NoGAUgASgNEg8KB2NoZWNrZWQYBiABKBISDwoHdG9va19tcxgHIAEoDRIPCgdoZWxkX21zGAggASgNEgwKBGxvYWQYCSABKA0SEQoJY29tbWl0dGVkGAogASgGEhQKDG1lc3NhZ2VfbG9hZBgLIAEoDRIMCgR0ZXJtGAwgASgEEg0KBWluZGV4GA0gASgEEhIKCnRlcm1fc3RhcnQYDiABKAQiSQoGTG9jYXRlEgoKAmlkGAEgASgEEg0KBXNoYXJkGAIgASgNEiQKB3F1ZXJpZXMYAyADKAsyEy5zaGFyZGxpbmUudjEuUXVlcnkiUwoFRmV0Y2gSCgoCaWQYASABKAQSDwoHY2hhbm5lbBgCIAEoCRINCgVlcG9jaBgDIAEoDRINCgVhZnRlchgEIAEoBBIPCgd0aHJvdWdoGAUgASgEInoKBkNlbnN1cxINCgVzaGFyZBgBIAEoDRIPCgdtZW1iZXJzGAIgASgNEg8KB2F0X2Vhc2UYCiABKAgSEAoIZG91YnRmdWwYCyADKA0SDQoFc3RhbXAYDCABKAQSDAoEZWNobxgNIAEoBBIQCghwcmVzc3VyZRgOIAEoAiJICgdJbnNwZWN0Eg8KB2NoYW5uZWwYASABKAkSDAoEdXNlchgCIAEoCRIPCgdyZXNlcnZlGAMgASgIEg0KBW9yZGVyGDwgASgJImsKBUVyYXNlEgwKBHVzZXIYASABKAkSDQoFc2hhcmQYAiABKA0SDAoEZnJvbRgDIAEoDBIkCgVrbm93bhgEIAMoCzIVLnNoYXJkbGluZS52MS5FcmFzdXJlEhEKCXNpZ25hdHVyZRgFIAEoDCJJCgdFcmFzdXJlEgwKBHVzZXIYASABKAkSEgoKdGhyb3VnaF9tcxgCIAEoAxINCgVlcG9jaBgDIAEoDRINCgVzaGFyZBgEIAEoDSJ0CgZFcmFzZWQSJgoHcHJvYmxlbRgBIAEoCzIVLnNoYXJkbGluZS52MS5Qcm9ibGVtEg8KB2RlbGV0ZWQYAiABKAQSDAoEbmV4dBgDIAEoDBIjCgRkb25lGAQgASgLMhUuc2hhcmRsaW5lLnYxLkVyYXN1cmUiKgoGUmV2b2tlEg0KBXRva2VuGAEgASgJEhEKCW9ubHlfaGVyZRgCIAEoCCKPAQoHUmV2b2tlZBImCgdwcm9ibGVtGAEgASgLMhUuc2hhcmRsaW5lLnYxLlByb2JsZW0SEAoIc2F2ZWRfYnkYAiADKAkSDgoGbWlzc2VkGAMgAygJEhEKCWlzc3VlZF9tcxgEIAEoAxInCghzZWF0aW5ncxgFIAMoCzIVLnNoYXJkbGluZS52MS5TZWF0aW5nIn4KA0JhbhIMCgR1c2VyGAEgASgJEg8KB2NoYW5uZWwYAiABKAkSEgoKdGhyb3VnaF9tcxgDIAEoAxIQCgh1bnRpbF9tcxgEIAEoAxIQCgh0YWtlbl9tcxgFIAEoAxIRCglhbnlfY2xvY2sYBiABKAgSDQoFZXhhY3QYByABKAgiXgoHU2VhdGluZxINCgVlcG9jaBgBIAEoDRINCgVpbmRleBgCIAEoBBITCgttYXBfdmVyc2lvbhgDIAEoBBIPCgdob2xkZXJzGAQgAygJEg8KB3Vua25vd24YBSABKAgieAoIQmFuUXVlcnkSCgoCaWQYASABKAQSHwoEYmFucxgCIAMoCzIRLnNoYXJkbGluZS52MS5CYW4SDgoGZGlnZXN0GAMgASgGEg8KB2J1Y2tldHMYBCADKAYSDAoEZnJvbRgFIAEoDRIQCghzdGFydGluZxgGIAEoCCLDAQoJQmFuQW5zd2VyEgoKAmlkGAEgASgEEh8KBGJhbnMYAiADKAsyES5zaGFyZGxpbmUudjEuQmFuEg0KBXdob2xlGAMgASgIEgwKBG5leHQYBCABKA0SEAoIc3RhcnRpbmcYBSABKAgSEAoIYWhlYWRfbXMYBiABKAMSDQoFYmxhbmsYByABKAgSJwoIc2VhdGluZ3MYCCADKAsyFS5zaGFyZGxpbmUudjEuU2VhdGluZxIQCghyZWNhbGxlZBgJIAEoCCIoCgZCYW5uZWQSDQoFdXNlcnMYASADKAYSDwoHY2hhbm5lbBgCIAEoCSq4AgoEQ29kZRIUChBDT0RFX1VOU1BFQ0lGSUVEEAASEAoMQ09ERV9JTlZBTElEEAESDwoLQ09ERV9ERU5JRUQQAhITCg9DT0RFX09WRVJMT0FERUQQAxIUChBDT0RFX1VOQVZBSUxBQkxFEAQSEwoPQ09ERV9LRVlfUkVVU0VEEAUSEAoMQ09ERV9FWFBJUkVEEAYSFQoRQ09ERV9PVVRfT0ZfT1JERVIQBxIQCgxDT0RFX1VOS05PV04QCBITCg9DT0RFX1NIQVJEX0ZVTEwQCRIUChBDT0RFX1dST05HX1NIQVJEEAoSEgoOQ09ERV9ESVNLX0ZVTEwQCxIRCg1DT0RFX0RSQUlOSU5HEAwSFQoRQ09ERV9JTkNPTVBBVElCTEUQDRITCg9DT0RFX0tFWV9JTl9VU0UQFCp9CgRSb2xlEg4KClJPTEVfR1VFU1QQABIQCgxST0xFX1BSSU1BUlkQARIQCgxST0xFX1NUQU5EQlkQAhINCglST0xFX0ZFRUQQAxIOCgpST0xFX1BBR0VTEAQSDgoKUk9MRV9HUk9VUBAFEhIKDlJPTEVfTkVJR0hCT1VSEAYqRwoES2luZBINCglLSU5EX1BPU1QQABIRCg1LSU5EX0RFTEVUSU9OEAESDQoJS0lORF9MT1NUEAMiBAgCEAIiCAh/EP////8HQjRaMmdpdGh1Yi5jb20vc2hhcmRsaW5lL3NoYXJkbGluZS9pbnRlcm5hbC9wcm90by93aXJlYgZwcm90bzM");
+  fileDesc("Cgp3aXJlLnByb3RvEgxzaGFyZGxpbmUudjEi9w8KBUZyYW1lEiAKA3J1bhgBIAEoCzIRLnNoYXJkbGluZS52MS5SdW5IABIiCgRiZWF0GAIgASgLMhIuc2hhcmRsaW5lLnYxLkJlYXRIABIiCgRwaW5nGAMgASgLMhIuc2hhcmRsaW5lLnYxLlBpbmdIABIiCgRqb2luGAQgASgLMhIuc2hhcmRsaW5lLnYxLkpvaW5IABImCgZqb2luZWQYBSABKAsyFC5zaGFyZGxpbmUudjEuSm9pbmVkSAASJAoFbGVhdmUYBiABKAsyEy5zaGFyZGxpbmUudjEuTGVhdmVIABIqCghzdGFuZGluZxgHIAEoCzIWLnNoYXJkbGluZS52MS5TdGFuZGluZ0gAEiwKCWludHJvZHVjZRgIIAEoCzIXLnNoYXJkbGluZS52MS5JbnRyb2R1Y2VIABIiCgRwdWxsGAkgASgLMhIuc2hhcmRsaW5lLnYxLlB1bGxIABIiCgRzZW5kGAogASgLMhIuc2hhcmRsaW5lLnYxLlNlbmRIABIgCgNhY2sYCyABKAsyES5zaGFyZGxpbmUudjEuQWNrSAASIgoEcmVhZBgMIAEoCzISLnNoYXJkbGluZS52MS5SZWFkSAASJAoFc3BhbnMYDSABKAsyEy5zaGFyZGxpbmUudjEuU3BhbnNIABIiCgRwYWdlGA4gASgLMhIuc2hhcmRsaW5lLnYxLlBhZ2VIABImCgZjcmVkaXQYDyABKAsyFC5zaGFyZGxpbmUudjEuQ3JlZGl0SAASKQoIcmVhZF9lbmQYECABKAsyFS5zaGFyZGxpbmUudjEuUmVhZEVuZEgAEiQKBWdyYWZ0GBEgASgLMhMuc2hhcmRsaW5lLnYxLkdyYWZ0SAASKAoHZ3JhZnRlZBgSIAEoCzIVLnNoYXJkbGluZS52MS5HcmFmdGVkSAASJAoFcHJ1bmUYEyABKAsyEy5zaGFyZGxpbmUudjEuUHJ1bmVIABIiCgRoYXZlGBQgASgLMhIuc2hhcmRsaW5lLnYxLkhhdmVIABIsCgljaGFsbGVuZ2UYFSABKAsyFy5zaGFyZGxpbmUudjEuQ2hhbGxlbmdlSAASJAoFcHJvb2YYFiABKAsyEy5zaGFyZGxpbmUudjEuUHJvb2ZIABIkCgVoZWxsbxgXIAEoCzITLnNoYXJkbGluZS52MS5IZWxsb0gAEigKB3dlbGNvbWUYGCABKAsyFS5zaGFyZGxpbmUudjEuV2VsY29tZUgAEigKB2dvb2RieWUYGSABKAsyFS5zaGFyZGxpbmUudjEuUHJvYmxlbUgAEg0KA21hcBgaIAEoCUgAEg8KBWdyYW50GBsgASgJSAASKAoHcHJvbW90ZRgcIAEoCzIVLnNoYXJkbGluZS52MS5Qcm9tb3RlSAASKgoIcmVqZWN0ZWQYRiABKAsyFi5zaGFyZGxpbmUudjEuUmVqZWN0ZWRIABImCgZyZXZva2UYRyABKAsyFC5zaGFyZGxpbmUudjEuUmV2b2tlSAASKAoHcmV2b2tlZBhIIAEoCzIVLnNoYXJkbGluZS52MS5SZXZva2VkSAASKwoJYmFuX3F1ZXJ5GEkgASgLMhYuc2hhcmRsaW5lLnYxLkJhblF1ZXJ5SAASLQoKYmFuX2Fuc3dlchhKIAEoCzIXLnNoYXJkbGluZS52MS5CYW5BbnN3ZXJIABImCgZiYW5uZWQYSyABKAsyFC5zaGFyZGxpbmUudjEuQmFubmVkSAASJAoFZXJhc2UYVSABKAsyEy5zaGFyZGxpbmUudjEuRXJhc2VIABImCgZlcmFzZWQYViABKAsyFC5zaGFyZGxpbmUudjEuRXJhc2VkSAASIgoEdGFpbBhaIAEoCzISLnNoYXJkbGluZS52MS5UYWlsSAASJgoGdGFpbGVkGFsgASgLMhQuc2hhcmRsaW5lLnYxLlRhaWxlZEgAEiQKBXdhdGNoGG4gASgLMhMuc2hhcmRsaW5lLnYxLldhdGNoSAASKAoHd2F0Y2hlZBhvIAEoCzIVLnNoYXJkbGluZS52MS5XYXRjaGVkSAASLAoJc3VtbWFyaWVzGHAgASgLMhcuc2hhcmRsaW5lLnYxLlN1bW1hcmllc0gAEiYKBmZvbGxvdxgdIAEoCzIULnNoYXJkbGluZS52MS5Gb2xsb3dIABIqCgh1bmZvbGxvdxgeIAEoCzIWLnNoYXJkbGluZS52MS5VbmZvbGxvd0gAEiQKBXByb2JlGB8gASgLMhMuc2hhcmRsaW5lLnYxLlByb2JlSAASJAoFZnJlc2gYICABKAsyEy5zaGFyZGxpbmUudjEuRnJlc2hIABImCgZsb2NhdGUYISABKAsyFC5zaGFyZGxpbmUudjEuTG9jYXRlSAASJAoFZmV0Y2gYIiABKAsyEy5zaGFyZGxpbmUudjEuRmV0Y2hIABImCgZjZW5zdXMYIyABKAsyFC5zaGFyZGxpbmUudjEuQ2Vuc3VzSAASDwoFZ3JvdXAYJCABKAxIABIoCgdpbnNwZWN0GCUgASgLMhUuc2hhcmRsaW5lLnYxLkluc3BlY3RIABIQCgZyZXBvcnQYJiABKAxIABIqCghwcm9ncmVzcxg8IAEoCzIWLnNoYXJkbGluZS52MS5Qcm9ncmVzc0gAEioKCGhhbmRvdmVyGD0gASgLMhYuc2hhcmRsaW5lLnYxLkhhbmRvdmVySABCBgoEa2luZCKdAQoHUHJvYmxlbRIgCgRjb2RlGAEgASgOMhIuc2hhcmRsaW5lLnYxLkNvZGUSDgoGZGV0YWlsGAIgASgJEhAKCHJldHJ5X21zGAMgASgNEhMKC2VsZWN0aW5nX21zGAQgASgNEg8KB2RlbGV0ZWQYKCABKAwSEQoJY29tbWl0dGVkGAogASgGEhUKDXVucGFzc2VkX2Zyb20YCyABKAQiKgoJQ2hhbGxlbmdlEg0KBW5vbmNlGAEgASgMEg4KBmJyaWRnZRgCIAEoDCIsCgVQcm9vZhIQCghpZGVudGl0eRgBIAEoDBIRCglzaWduYXR1cmUYAiABKAwikQIKBUhlbGxvEg8KB3ZlcnNpb24YASABKA0SDwoHbmV0d29yaxgCIAEoDBIgCgRyb2xlGAMgASgOMhIuc2hhcmRsaW5lLnYxLlJvbGUSEwoLbWFwX3ZlcnNpb24YBCABKAQSDQoFc2hhcmQYBSABKA0SEwoLbGlzdGVuX3BvcnQYBiABKA0SDgoGZ3JhbnRzGAcgAygJEiIKBHBhc3MYCCABKAsyFC5zaGFyZGxpbmUudjEuVGlja2V0Eg4KBnVyZ2VudBgJIAEoCBIQCghkcmF3bl9ieRgUIAEoCRIPCgdwcmltYXJ5GA8gASgHEiQKBGJhbnMYRiABKAsyFi5zaGFyZGxpbmUudjEuQmFuUXVlcnkiYAoHV2VsY29tZRIPCgd0aW1lX21zGAEgASgDEgwKBHVzZXIYAiABKAkSIgoEcGFzcxgDIAEoCzIULnNoYXJkbGluZS52MS5UaWNrZXQSEgoKc3RhcnRlZF9tcxgKIAEoAyIeCgdQcm9tb3RlEhMKC21hcF92ZXJzaW9uGAEgASgEIhoKCEhhbmRvdmVyEg4KBmJyaWRnZRgBIAEoCSIkCghQcm9ncmVzcxIYChBieXRlc19wZXJfc2Vjb25kGAEgASgNIpUBCghSZWplY3RlZBINCgVncmFudBgBIAEoCRImCgdwcm9ibGVtGAIgASgLMhUuc2hhcmRsaW5lLnYxLlByb2JsZW0SEQoJd2l0aGRyYXduGAMgASgIEg8KB3Jldm9rZWQYBCABKAgSDgoGcGFydGx5GAUgASgIEh4KA2JhbhgGIAEoCzIRLnNoYXJkbGluZS52MS5CYW4iRwoEU2VhbBIOCgZzaWduZXIYASABKAcSDQoFZXBvY2gYAiABKA0SEQoJc2lnbmF0dXJlGAMgASgMEg0KBXByb29mGAQgASgMIoYBCgNSdW4SDwoHY2hhbm5lbBgBIAEoCRINCgVhZnRlchgCIAEoBBIQCghwcmV2aW91cxgDIAEoDBIPCgdyZWNvcmRzGAQgASgMEiAKBHNlYWwYBSABKAsyEi5zaGFyZGxpbmUudjEuU2VhbBIMCgRtb3JlGAYgASgIEgwKBGhlbGQYByABKAgiQwoGQ3Vyc29yEgsKA3NlcRgBIAEoBBINCgVlcG9jaBgCIAEoDRIPCgd0aW1lX21zGAMgASgDEgwKBGVuZHMYBCABKAkiJAoESGVhZBIPCgdjaGFubmVsGAEgASgJEgsKA3NlcRgCIAEoBCJSCgRXYW50Eg8KB2NoYW5uZWwYASABKAkSEgoFYWZ0ZXIYAiABKARIAIgBARINCgVlYWdlchgDIAEoCBIMCgRoYXNoGAQgASgGQggKBl9hZnRlciIpCgRKb2luEiEKBXdhbnRzGAEgAygLMhIuc2hhcmRsaW5lLnYxLldhbnQiQQoGSm9pbmVkEg8KB2NoYW5uZWwYASABKAkSJgoHcHJvYmxlbRgCIAEoCzIVLnNoYXJkbGluZS52MS5Qcm9ibGVtIhkKBUxlYXZlEhAKCGNoYW5uZWxzGAEgAygJIroBCgRCZWF0Eg8KB3RpbWVfbXMYASABKAMSIQoFaGVhZHMYAiADKAsyEi5zaGFyZGxpbmUudjEuSGVhZBINCgVzdGFsZRgDIAMoDRIMCgRlY2hvGAQgASgEEg4KBmR1ZV9tcxgFIAEoDRIOCgZzaWxlbnQYBiABKAcSDQoFYnJpc2sYByABKAgSEgoKZXZlcnl3aGVyZRgIIAMoDRIMCgRob2xkGAkgASgIEhAKCHNsYWNrX21zGAogASgNIjQKBFBpbmcSDQoFc3RhbXAYASABKAQSDQoFYWxvbmUYAiABKAgSDgoGbGFnX21zGAMgASgNInoKCFN0YW5kaW5nEg8KB2NoYW5uZWwYASABKAkSDQoFZWFnZXIYAiABKAgSDQoFYWZ0ZXIYAyABKAQSDQoFZGVwdGgYBCABKA0SDAoEcm9vbRgFIAEoDRIRCglsZWFmX3Jvb20YBiABKA0SDwoHcmVzdGluZxgHIAEoCCIsCgdDb250YWN0EhAKCGlkZW50aXR5GAEgASgMEg8KB2FkZHJlc3MYAiABKAkiTQoGVGlja2V0Eg4KBnNpZ25lchgBIAEoBxISCgpleHBpcmVzX21zGAIgASgDEhEKCXNpZ25hdHVyZRgDIAEoDBIMCgR1c2VyGAQgASgGImsKCUludHJvZHVjZRIPCgdjaGFubmVsGAEgASgJEiQKBnRpY2tldBgCIAEoCzIULnNoYXJkbGluZS52MS5UaWNrZXQSJwoIY29udGFjdHMYAyADKAsyFS5zaGFyZGxpbmUudjEuQ29udGFjdCIpCgRQdWxsEiEKBWFmdGVyGAEgAygLMhIuc2hhcmRsaW5lLnYxLkhlYWQiYgoFR3JhZnQSDwoHY2hhbm5lbBgBIAEoCRIkCgZ0aWNrZXQYAiABKAsyFC5zaGFyZGxpbmUudjEuVGlja2V0Eg0KBWFmdGVyGAQgASgEEhMKC2xpc3Rlbl9wb3J0GAUgASgNIigKB0dyYWZ0ZWQSDwoHY2hhbm5lbBgBIAEoCRIMCgRwYXRoGAMgAygGIhgKBVBydW5lEg8KB2NoYW5uZWwYASABKAkiKQoESGF2ZRIhCgVoZWFkcxgBIAMoCzISLnNoYXJkbGluZS52MS5IZWFkIpECCgdDb250ZW50EiAKBGtpbmQYUCABKA4yEi5zaGFyZGxpbmUudjEuS2luZBIPCgdjaGFubmVsGAIgASgJEgsKA2tleRgDIAEoCRIMCgRzYWx0GAQgASgMEg8KB3BheWxvYWQYBSABKAwSDQoFbGV2ZWwYMiABKA0SEgoKZXhwaXJlc19tcxgHIAEoAxIkCgZiZWhpbmQYCCABKAsyFC5zaGFyZGxpbmUudjEuQmVoaW5kEgwKBGJvb3QYKCABKAYSDgoGYWdlX21zGCkgASgEEg8KB21hZGVfbXMYKiABKAMSDAoEdXNlchgJIAEoCRIOCgZzZW5kZXIYCiABKAwSEQoJbW9kZXJhdGVzGFEgASgIIsUBCgRTZW5kEg8KB2F0dGVtcHQYASABKAQSJgoHY29udGVudBgCIAEoCzIVLnNoYXJkbGluZS52MS5Db250ZW50EhEKCXNpZ25hdHVyZRgGIAEoDBINCgVlcG9jaBgNIAEoDRIMCgR0ZXJtGA4gASgEEhAKCGluX2RvdWJ0GA8gASgIEg0KBXJvdXRlGAsgASgEEgsKA3ZpYRgMIAEoBBImCgd3YXJyYW50GEYgASgLMhUuc2hhcmRsaW5lLnYxLldhcnJhbnQiQQoHV2FycmFudBIRCglpc3N1ZWRfbXMYASABKAMSDgoGaXNzdWVyGAIgASgHEhMKC21hcF92ZXJzaW9uGAMgASgEIjYKBkJlaGluZBILCgNrZXkYASABKAkSDAoEc2FsdBgCIAEoDBIRCglsYXBzZXNfbXMYAyABKAMi5QEKA0FjaxIPCgdjaGFubmVsGEYgASgJEg8KB2F0dGVtcHQYASABKAQSJgoHcHJvYmxlbRgCIAEoCzIVLnNoYXJkbGluZS52MS5Qcm9ibGVtEgoKAmlkGAMgASgMEhAKCHNhdmVkX2J5GAQgAygJEg8KB3RpbWVfbXMYBSABKAMSDAoEdGVybRgKIAEoBBIOCgZ3aW5kb3cYCyABKA0SDAoEaGVsZBgMIAEoCBINCgVyb3V0ZRgGIAEoBBINCgVzaGFyZBgHIAEoDRIOCgZsZWFkZXIYCCABKAkSCwoDdmlhGAkgASgEItQBCgVRdWVyeRIPCgdjaGFubmVsGAEgASgJEiMKBWFmdGVyGAIgASgLMhQuc2hhcmRsaW5lLnYxLkN1cnNvchIQCghhZnRlcl9pZBgDIAEoDBIRCgliZWZvcmVfaWQYBCABKAwSEgoKYmVmb3JlX3NlcRgFIAEoBBISCgVsaW1pdBgGIAEoBEgAiAEBEg4KBm5ld2VzdBgHIAEoCBIXCg9iZWZvcmVfaXNfZ3Vlc3MYCCABKAgSFQoNYWZ0ZXJfaWRfZW5kcxhaIAEoCUIICgZfbGltaXQiyQIKBFNwYW4SJgoHcHJvYmxlbRgBIAEoCzIVLnNoYXJkbGluZS52MS5Qcm9ibGVtEiMKBWFmdGVyGAIgASgLMhQuc2hhcmRsaW5lLnYxLkN1cnNvchIPCgd0aHJvdWdoGAMgASgEEg8KB2hlYWRfaWQYBCABKAwSDAoEbW9yZRgFIAEoCBIZChFjb21wbGV0ZV91bnRpbF9tcxgGIAEoAxINCgVlcG9jaBgHIAEoDRImCghyZXNldF90bxgIIAEoCzIULnNoYXJkbGluZS52MS5DdXJzb3ISFwoPZXhwaXJlZF90aHJvdWdoGAkgASgEEhEKCXVuc3RhbXBlZBgKIAEoCBIMCgRlbmRzGFogASgJEhcKD2FmdGVyX2lkX2luX2dhcBhbIAEoCBINCgVwb3N0cxgMIAEoBBIQCghyZXZpc2lvbhhQIAEoBiJqCgRSZWFkEgoKAmlkGAEgASgEEiQKB3F1ZXJpZXMYAiADKAsyEy5zaGFyZGxpbmUudjEuUXVlcnkSEgoKZGVzY2VuZGluZxgDIAEoCBIOCgZ3aW5kb3cYBCABKA0SDAoEbW9zdBgFIAEoDSI2CgVTcGFucxIKCgJpZBgBIAEoBBIhCgVzcGFucxgCIAMoCzISLnNoYXJkbGluZS52MS5TcGFuIkEKBFBhZ2USCgoCaWQYASABKAQSDQoFcXVlcnkYAiABKA0SHgoDcnVuGAMgASgLMhEuc2hhcmRsaW5lLnYxLlJ1biIjCgZDcmVkaXQSCgoCaWQYASABKAQSDQoFYnl0ZXMYAiABKA0iPQoHUmVhZEVuZBIKCgJpZBgBIAEoBBImCgdwcm9ibGVtGAIgASgLMhUuc2hhcmRsaW5lLnYxLlByb2JsZW0iUQoFV2F0Y2gSDgoGc2VyaWFsGAEgASgEEikKCWludGVyZXN0cxgCIAMoCzIWLnNoYXJkbGluZS52MS5JbnRlcmVzdBINCgVkcm9wcxgDIAMoDSJWCghJbnRlcmVzdBIPCgdjaGFubmVsGAEgASgJEg4KBm51bWJlchgCIAEoDRIPCgdwcmV2aWV3GAMgASgIEhAKA2hhcxgEIAEoBkgAiAEBQgYKBF9oYXMiRwoHUHJldmlldxIKCgJpZBgBIAEoDBIMCgR1c2VyGAIgASgJEg8KB3BheWxvYWQYAyABKAwSEQoJdHJ1bmNhdGVkGAQgASgIIrsBCgdXYXRjaGVkEg4KBnNlcmlhbBgBIAEoBBIPCgdudW1iZXJzGAIgAygNEgsKA2lkcxgDIAEoDBINCgVwb3N0cxgEIAMoBBIRCglwcmV2aWV3ZWQYBSADKA0SJwoIcHJldmlld3MYBiADKAsyFS5zaGFyZGxpbmUudjEuUHJldmlldxIPCgdzdGFsbGVkGAcgAygNEiYKBWVuZGVkGAggAygLMhcuc2hhcmRsaW5lLnYxLlVud2F0Y2hlZCJDCglVbndhdGNoZWQSDgoGbnVtYmVyGAEgASgNEiYKB3Byb2JsZW0YAiABKAsyFS5zaGFyZGxpbmUudjEuUHJvYmxlbSJwCgdTdW1tYXJ5Eg8KB2NoYW5uZWwYASABKAkSCgoCaWQYAiABKAwSDQoFcG9zdHMYAyABKAQSEQoJcHJldmlld2VkGAQgASgIEiYKB3ByZXZpZXcYBSABKAsyFS5zaGFyZGxpbmUudjEuUHJldmlldyJTCglTdW1tYXJpZXMSDQoFc2hhcmQYASABKA0SDQoFZXBvY2gYAiABKA0SKAoJc3VtbWFyaWVzGAMgAygLMhUuc2hhcmRsaW5lLnYxLlN1bW1hcnkicgoJVGFpbFBsYWNlEg0KBXN0YW1wGAEgASgGEg0KBWVwb2NoGAIgASgNEg0KBWJlZ3VuGAMgASgIEiUKBGVuZHMYBCADKAsyFy5zaGFyZGxpbmUudjEuVGFpbFBsYWNlEhEKCXdhaXRlZF9tcxgFIAEoBCJmCgRUYWlsEgoKAmlkGAEgASgEEg0KBXNoYXJkGAIgASgNEiYKBWFmdGVyGAMgASgLMhcuc2hhcmRsaW5lLnYxLlRhaWxQbGFjZRINCgVieXRlcxgEIAEoDRIMCgRyb29tGAUgASgNIq8BCgZUYWlsZWQSCgoCaWQYASABKAQSEAoIbWVzc2FnZXMYAiABKAwSJQoEbmV4dBgDIAEoCzIXLnNoYXJkbGluZS52MS5UYWlsUGxhY2USDAoEbW9yZRgEIAEoCBIMCgRsZWZ0GAUgASgEEg4KBnVuZG9uZRgGIAEoCBIPCgdleHBpcmVkGAcgASgIEhEKCWNvbW1pdHRlZBgIIAEoBhIQCghnaXZlbl91cBgJIAEoCCKBAQoGRm9sbG93Eg0KBXNoYXJkGAEgASgNEg0KBWVwb2NoGAIgASgNEiEKBXdhbnRzGAMgAygLMhIuc2hhcmRsaW5lLnYxLldhbnQSJQoFd2F0Y2gYCiADKAsyFi5zaGFyZGxpbmUudjEuSW50ZXJlc3QSDwoHdW53YXRjaBgLIAMoCSIrCghVbmZvbGxvdxINCgVzaGFyZBgBIAEoDRIQCghjaGFubmVscxgCIAMoCSKJAQoFUHJvYmUSDQoFc2hhcmQYASABKA0SDQoFc3RhbXAYAiABKAQSDgoGcHJvbXB0GAQgASgIEgsKA2R1ZRgFIAEoEhIPCgd0aWNrX21zGAYgASgNEiUKCWF1ZGllbmNlcxgHIAMoCzISLnNoYXJkbGluZS52MS5IZWFkEg0KBXBlZXJzGAggASgNIu8BCgVGcmVzaBINCgVzaGFyZBgBIAEoDRIMCgRlY2hvGAIgASgEEg8KB3RpbWVfbXMYAyABKAMSDgoGbGVhZGVyGAQgASgJEg0KBWVwb2NoGAUgASgNEg8KB2NoZWNrZWQYBiABKBISDwoHdG9va19tcxgHIAEoDRIPCgdoZWxkX21zGAggASgNEgwKBGxvYWQYCSABKA0SEQoJY29tbWl0dGVkGAogASgGEhQKDG1lc3NhZ2VfbG9hZBgLIAEoDRIMCgR0ZXJtGAwgASgEEg0KBWluZGV4GA0gASgEEhIKCnRlcm1fc3RhcnQYDiABKAQiSQoGTG9jYXRlEgoKAmlkGAEgASgEEg0KBXNoYXJkGAIgASgNEiQKB3F1ZXJpZXMYAyADKAsyEy5zaGFyZGxpbmUudjEuUXVlcnkiUwoFRmV0Y2gSCgoCaWQYASABKAQSDwoHY2hhbm5lbBgCIAEoCRINCgVlcG9jaBgDIAEoDRINCgVhZnRlchgEIAEoBBIPCgd0aHJvdWdoGAUgASgEInoKBkNlbnN1cxINCgVzaGFyZBgBIAEoDRIPCgdtZW1iZXJzGAIgASgNEg8KB2F0X2Vhc2UYCiABKAgSEAoIZG91YnRmdWwYCyADKA0SDQoFc3RhbXAYDCABKAQSDAoEZWNobxgNIAEoBBIQCghwcmVzc3VyZRgOIAEoAiJICgdJbnNwZWN0Eg8KB2NoYW5uZWwYASABKAkSDAoEdXNlchgCIAEoCRIPCgdyZXNlcnZlGAMgASgIEg0KBW9yZGVyGDwgASgJImsKBUVyYXNlEgwKBHVzZXIYASABKAkSDQoFc2hhcmQYAiABKA0SDAoEZnJvbRgDIAEoDBIkCgVrbm93bhgEIAMoCzIVLnNoYXJkbGluZS52MS5FcmFzdXJlEhEKCXNpZ25hdHVyZRgFIAEoDCJJCgdFcmFzdXJlEgwKBHVzZXIYASABKAkSEgoKdGhyb3VnaF9tcxgCIAEoAxINCgVlcG9jaBgDIAEoDRINCgVzaGFyZBgEIAEoDSJ0CgZFcmFzZWQSJgoHcHJvYmxlbRgBIAEoCzIVLnNoYXJkbGluZS52MS5Qcm9ibGVtEg8KB2RlbGV0ZWQYAiABKAQSDAoEbmV4dBgDIAEoDBIjCgRkb25lGAQgASgLMhUuc2hhcmRsaW5lLnYxLkVyYXN1cmUiKgoGUmV2b2tlEg0KBXRva2VuGAEgASgJEhEKCW9ubHlfaGVyZRgCIAEoCCKPAQoHUmV2b2tlZBImCgdwcm9ibGVtGAEgASgLMhUuc2hhcmRsaW5lLnYxLlByb2JsZW0SEAoIc2F2ZWRfYnkYAiADKAkSDgoGbWlzc2VkGAMgAygJEhEKCWlzc3VlZF9tcxgEIAEoAxInCghzZWF0aW5ncxgFIAMoCzIVLnNoYXJkbGluZS52MS5TZWF0aW5nIn4KA0JhbhIMCgR1c2VyGAEgASgJEg8KB2NoYW5uZWwYAiABKAkSEgoKdGhyb3VnaF9tcxgDIAEoAxIQCgh1bnRpbF9tcxgEIAEoAxIQCgh0YWtlbl9tcxgFIAEoAxIRCglhbnlfY2xvY2sYBiABKAgSDQoFZXhhY3QYByABKAgiXgoHU2VhdGluZxINCgVlcG9jaBgBIAEoDRINCgVpbmRleBgCIAEoBBITCgttYXBfdmVyc2lvbhgDIAEoBBIPCgdob2xkZXJzGAQgAygJEg8KB3Vua25vd24YBSABKAgieAoIQmFuUXVlcnkSCgoCaWQYASABKAQSHwoEYmFucxgCIAMoCzIRLnNoYXJkbGluZS52MS5CYW4SDgoGZGlnZXN0GAMgASgGEg8KB2J1Y2tldHMYBCADKAYSDAoEZnJvbRgFIAEoDRIQCghzdGFydGluZxgGIAEoCCLDAQoJQmFuQW5zd2VyEgoKAmlkGAEgASgEEh8KBGJhbnMYAiADKAsyES5zaGFyZGxpbmUudjEuQmFuEg0KBXdob2xlGAMgASgIEgwKBG5leHQYBCABKA0SEAoIc3RhcnRpbmcYBSABKAgSEAoIYWhlYWRfbXMYBiABKAMSDQoFYmxhbmsYByABKAgSJwoIc2VhdGluZ3MYCCADKAsyFS5zaGFyZGxpbmUudjEuU2VhdGluZxIQCghyZWNhbGxlZBgJIAEoCCIoCgZCYW5uZWQSDQoFdXNlcnMYASADKAYSDwoHY2hhbm5lbBgCIAEoCSq4AgoEQ29kZRIUChBDT0RFX1VOU1BFQ0lGSUVEEAASEAoMQ09ERV9JTlZBTElEEAESDwoLQ09ERV9ERU5JRUQQAhITCg9DT0RFX09WRVJMT0FERUQQAxIUChBDT0RFX1VOQVZBSUxBQkxFEAQSEwoPQ09ERV9LRVlfUkVVU0VEEAUSEAoMQ09ERV9FWFBJUkVEEAYSFQoRQ09ERV9PVVRfT0ZfT1JERVIQBxIQCgxDT0RFX1VOS05PV04QCBITCg9DT0RFX1NIQVJEX0ZVTEwQCRIUChBDT0RFX1dST05HX1NIQVJEEAoSEgoOQ09ERV9ESVNLX0ZVTEwQCxIRCg1DT0RFX0RSQUlOSU5HEAwSFQoRQ09ERV9JTkNPTVBBVElCTEUQDRITCg9DT0RFX0tFWV9JTl9VU0UQFCp9CgRSb2xlEg4KClJPTEVfR1VFU1QQABIQCgxST0xFX1BSSU1BUlkQARIQCgxST0xFX1NUQU5EQlkQAhINCglST0xFX0ZFRUQQAxIOCgpST0xFX1BBR0VTEAQSDgoKUk9MRV9HUk9VUBAFEhIKDlJPTEVfTkVJR0hCT1VSEAYqRwoES2luZBINCglLSU5EX1BPU1QQABIRCg1LSU5EX0RFTEVUSU9OEAESDQoJS0lORF9MT1NUEAMiBAgCEAIiCAh/EP////8HQjRaMmdpdGh1Yi5jb20vc2hhcmRsaW5lL3NoYXJkbGluZS9pbnRlcm5hbC9wcm90by93aXJlYgZwcm90bzM");
 
 /**
  * A frame of a kind that the receiver does not know is skipped.
@@ -275,8 +275,28 @@ export type Frame = Message<"shardline.v1.Frame"> & {
     case: "tailed";
   } | {
     /**
+     * Watching channels.
+     *
+     * @generated from field: shardline.v1.Watch watch = 110;
+     */
+    value: Watch;
+    case: "watch";
+  } | {
+    /**
+     * @generated from field: shardline.v1.Watched watched = 111;
+     */
+    value: Watched;
+    case: "watched";
+  } | {
+    /**
      * Between bridges.
      *
+     * @generated from field: shardline.v1.Summaries summaries = 112;
+     */
+    value: Summaries;
+    case: "summaries";
+  } | {
+    /**
      * @generated from field: shardline.v1.Follow follow = 29;
      */
     value: Follow;
@@ -1812,6 +1832,13 @@ export type Span = Message<"shardline.v1.Span"> & {
   afterIdInGap: boolean;
 
   /**
+   * How many of the channel's records, up to the head, are posts.
+   *
+   * @generated from field: uint64 posts = 12;
+   */
+  posts: bigint;
+
+  /**
    * Between bridges: changes whenever the seat has erased a payload in the channel.
    *
    * @generated from field: fixed64 revision = 80;
@@ -1969,6 +1996,268 @@ export const ReadEndSchema: GenMessage<ReadEnd> = /*@__PURE__*/
   messageDesc(file_wire, 40);
 
 /**
+ * Changes what a peer watches over its primary link. Drops come first.
+ *
+ * @generated from message shardline.v1.Watch
+ */
+export type Watch = Message<"shardline.v1.Watch"> & {
+  /**
+   * Rises with each Watch of the link.
+   *
+   * @generated from field: uint64 serial = 1;
+   */
+  serial: bigint;
+
+  /**
+   * @generated from field: repeated shardline.v1.Interest interests = 2;
+   */
+  interests: Interest[];
+
+  /**
+   * @generated from field: repeated uint32 drops = 3;
+   */
+  drops: number[];
+};
+
+/**
+ * Describes the message shardline.v1.Watch.
+ * Use `create(WatchSchema)` to create a new message.
+ */
+export const WatchSchema: GenMessage<Watch> = /*@__PURE__*/
+  messageDesc(file_wire, 41);
+
+/**
+ * @generated from message shardline.v1.Interest
+ */
+export type Interest = Message<"shardline.v1.Interest"> & {
+  /**
+   * @generated from field: string channel = 1;
+   */
+  channel: string;
+
+  /**
+   * From a peer: its name for the channel on this link, below 2,000. It replaces whatever had the number.
+   *
+   * @generated from field: uint32 number = 2;
+   */
+  number: number;
+
+  /**
+   * @generated from field: bool preview = 3;
+   */
+  preview: boolean;
+
+  /**
+   * From a peer: the stamp of the head that another link gave it. It is then told nothing older, and perhaps nothing until the
+   * channel moves. Without this it is always answered, with all that was acknowledged before the Watch came.
+   *
+   * @generated from field: optional fixed64 has = 4;
+   */
+  has?: bigint | undefined;
+};
+
+/**
+ * Describes the message shardline.v1.Interest.
+ * Use `create(InterestSchema)` to create a new message.
+ */
+export const InterestSchema: GenMessage<Interest> = /*@__PURE__*/
+  messageDesc(file_wire, 42);
+
+/**
+ * The start of a channel's newest post.
+ *
+ * @generated from message shardline.v1.Preview
+ */
+export type Preview = Message<"shardline.v1.Preview"> & {
+  /**
+   * @generated from field: bytes id = 1;
+   */
+  id: Uint8Array;
+
+  /**
+   * @generated from field: string user = 2;
+   */
+  user: string;
+
+  /**
+   * @generated from field: bytes payload = 3;
+   */
+  payload: Uint8Array;
+
+  /**
+   * The post's payload is longer.
+   *
+   * @generated from field: bool truncated = 4;
+   */
+  truncated: boolean;
+};
+
+/**
+ * Describes the message shardline.v1.Preview.
+ * Use `create(PreviewSchema)` to create a new message.
+ */
+export const PreviewSchema: GenMessage<Preview> = /*@__PURE__*/
+  messageDesc(file_wire, 43);
+
+/**
+ * News of watched channels. It has no seal, since no relay ever carries it.
+ *
+ * @generated from message shardline.v1.Watched
+ */
+export type Watched = Message<"shardline.v1.Watched"> & {
+  /**
+   * That of the last Watch that the bridge has had. A number that a later one has given means something else here.
+   *
+   * @generated from field: uint64 serial = 1;
+   */
+  serial: bigint;
+
+  /**
+   * For each of these channels: its newest record's ID (16 bytes, zero if it has none), and its count of posts.
+   *
+   * @generated from field: repeated uint32 numbers = 2;
+   */
+  numbers: number[];
+
+  /**
+   * @generated from field: bytes ids = 3;
+   */
+  ids: Uint8Array;
+
+  /**
+   * @generated from field: repeated uint64 posts = 4;
+   */
+  posts: bigint[];
+
+  /**
+   * Those of the numbers that have a preview, in the same order, and their previews.
+   *
+   * @generated from field: repeated uint32 previewed = 5;
+   */
+  previewed: number[];
+
+  /**
+   * @generated from field: repeated shardline.v1.Preview previews = 6;
+   */
+  previews: Preview[];
+
+  /**
+   * Channels of whose homes the bridge has no news. Each is among the numbers again once it has.
+   *
+   * @generated from field: repeated uint32 stalled = 7;
+   */
+  stalled: number[];
+
+  /**
+   * @generated from field: repeated shardline.v1.Unwatched ended = 8;
+   */
+  ended: Unwatched[];
+};
+
+/**
+ * Describes the message shardline.v1.Watched.
+ * Use `create(WatchedSchema)` to create a new message.
+ */
+export const WatchedSchema: GenMessage<Watched> = /*@__PURE__*/
+  messageDesc(file_wire, 44);
+
+/**
+ * The bridge has refused or ended a channel's watch.
+ *
+ * @generated from message shardline.v1.Unwatched
+ */
+export type Unwatched = Message<"shardline.v1.Unwatched"> & {
+  /**
+   * @generated from field: uint32 number = 1;
+   */
+  number: number;
+
+  /**
+   * @generated from field: shardline.v1.Problem problem = 2;
+   */
+  problem?: Problem | undefined;
+};
+
+/**
+ * Describes the message shardline.v1.Unwatched.
+ * Use `create(UnwatchedSchema)` to create a new message.
+ */
+export const UnwatchedSchema: GenMessage<Unwatched> = /*@__PURE__*/
+  messageDesc(file_wire, 45);
+
+/**
+ * All that a watcher can learn of a channel.
+ *
+ * @generated from message shardline.v1.Summary
+ */
+export type Summary = Message<"shardline.v1.Summary"> & {
+  /**
+   * @generated from field: string channel = 1;
+   */
+  channel: string;
+
+  /**
+   * The newest record's, or empty.
+   *
+   * @generated from field: bytes id = 2;
+   */
+  id: Uint8Array;
+
+  /**
+   * @generated from field: uint64 posts = 3;
+   */
+  posts: bigint;
+
+  /**
+   * A preview was asked for. There is still none if the newest post has been deleted or has expired.
+   *
+   * @generated from field: bool previewed = 4;
+   */
+  previewed: boolean;
+
+  /**
+   * @generated from field: shardline.v1.Preview preview = 5;
+   */
+  preview?: Preview | undefined;
+};
+
+/**
+ * Describes the message shardline.v1.Summary.
+ * Use `create(SummarySchema)` to create a new message.
+ */
+export const SummarySchema: GenMessage<Summary> = /*@__PURE__*/
+  messageDesc(file_wire, 46);
+
+/**
+ * From a seat, just ahead of a Fresh: the watched channels that are new to the follower, or have moved.
+ *
+ * @generated from message shardline.v1.Summaries
+ */
+export type Summaries = Message<"shardline.v1.Summaries"> & {
+  /**
+   * @generated from field: uint32 shard = 1;
+   */
+  shard: number;
+
+  /**
+   * @generated from field: uint32 epoch = 2;
+   */
+  epoch: number;
+
+  /**
+   * @generated from field: repeated shardline.v1.Summary summaries = 3;
+   */
+  summaries: Summary[];
+};
+
+/**
+ * Describes the message shardline.v1.Summaries.
+ * Use `create(SummariesSchema)` to create a new message.
+ */
+export const SummariesSchema: GenMessage<Summaries> = /*@__PURE__*/
+  messageDesc(file_wire, 47);
+
+/**
  * All that the shard had saved in an epoch, through a group time.
  *
  * @generated from message shardline.v1.TailPlace
@@ -2011,7 +2300,7 @@ export type TailPlace = Message<"shardline.v1.TailPlace"> & {
  * Use `create(TailPlaceSchema)` to create a new message.
  */
 export const TailPlaceSchema: GenMessage<TailPlace> = /*@__PURE__*/
-  messageDesc(file_wire, 41);
+  messageDesc(file_wire, 48);
 
 /**
  * Asks for the next messages of all a shard's channels. Answered by Tailed, or by ReadEnd with a problem.
@@ -2056,7 +2345,7 @@ export type Tail = Message<"shardline.v1.Tail"> & {
  * Use `create(TailSchema)` to create a new message.
  */
 export const TailSchema: GenMessage<Tail> = /*@__PURE__*/
-  messageDesc(file_wire, 42);
+  messageDesc(file_wire, 49);
 
 /**
  * @generated from message shardline.v1.Tailed
@@ -2129,7 +2418,7 @@ export type Tailed = Message<"shardline.v1.Tailed"> & {
  * Use `create(TailedSchema)` to create a new message.
  */
 export const TailedSchema: GenMessage<Tailed> = /*@__PURE__*/
-  messageDesc(file_wire, 43);
+  messageDesc(file_wire, 50);
 
 /**
  * @generated from message shardline.v1.Follow
@@ -2149,6 +2438,18 @@ export type Follow = Message<"shardline.v1.Follow"> & {
    * @generated from field: repeated shardline.v1.Want wants = 3;
    */
   wants: Want[];
+
+  /**
+   * Channels of which only Summaries are wanted, and those of which they no longer are. The latter count first.
+   *
+   * @generated from field: repeated shardline.v1.Interest watch = 10;
+   */
+  watch: Interest[];
+
+  /**
+   * @generated from field: repeated string unwatch = 11;
+   */
+  unwatch: string[];
 };
 
 /**
@@ -2156,7 +2457,7 @@ export type Follow = Message<"shardline.v1.Follow"> & {
  * Use `create(FollowSchema)` to create a new message.
  */
 export const FollowSchema: GenMessage<Follow> = /*@__PURE__*/
-  messageDesc(file_wire, 44);
+  messageDesc(file_wire, 51);
 
 /**
  * Without channels, it ends all of the shard's.
@@ -2180,7 +2481,7 @@ export type Unfollow = Message<"shardline.v1.Unfollow"> & {
  * Use `create(UnfollowSchema)` to create a new message.
  */
 export const UnfollowSchema: GenMessage<Unfollow> = /*@__PURE__*/
-  messageDesc(file_wire, 45);
+  messageDesc(file_wire, 52);
 
 /**
  * All times are in nanoseconds on the asker's own clock.
@@ -2237,7 +2538,7 @@ export type Probe = Message<"shardline.v1.Probe"> & {
  * Use `create(ProbeSchema)` to create a new message.
  */
 export const ProbeSchema: GenMessage<Probe> = /*@__PURE__*/
-  messageDesc(file_wire, 46);
+  messageDesc(file_wire, 53);
 
 /**
  * Follows every Run that a quorum had saved at the time checked.
@@ -2335,7 +2636,7 @@ export type Fresh = Message<"shardline.v1.Fresh"> & {
  * Use `create(FreshSchema)` to create a new message.
  */
 export const FreshSchema: GenMessage<Fresh> = /*@__PURE__*/
-  messageDesc(file_wire, 47);
+  messageDesc(file_wire, 54);
 
 /**
  * Answered by Spans or ReadEnd. All queries have the same home.
@@ -2364,7 +2665,7 @@ export type Locate = Message<"shardline.v1.Locate"> & {
  * Use `create(LocateSchema)` to create a new message.
  */
 export const LocateSchema: GenMessage<Locate> = /*@__PURE__*/
-  messageDesc(file_wire, 48);
+  messageDesc(file_wire, 55);
 
 /**
  * Answered by one Page, which may stop short of through, or by ReadEnd.
@@ -2403,7 +2704,7 @@ export type Fetch = Message<"shardline.v1.Fetch"> & {
  * Use `create(FetchSchema)` to create a new message.
  */
 export const FetchSchema: GenMessage<Fetch> = /*@__PURE__*/
-  messageDesc(file_wire, 49);
+  messageDesc(file_wire, 56);
 
 /**
  * How many peers of a shard have the sender as their primary.
@@ -2460,7 +2761,7 @@ export type Census = Message<"shardline.v1.Census"> & {
  * Use `create(CensusSchema)` to create a new message.
  */
 export const CensusSchema: GenMessage<Census> = /*@__PURE__*/
-  messageDesc(file_wire, 50);
+  messageDesc(file_wire, 57);
 
 /**
  * @generated from message shardline.v1.Inspect
@@ -2498,7 +2799,7 @@ export type Inspect = Message<"shardline.v1.Inspect"> & {
  * Use `create(InspectSchema)` to create a new message.
  */
 export const InspectSchema: GenMessage<Inspect> = /*@__PURE__*/
-  messageDesc(file_wire, 51);
+  messageDesc(file_wire, 58);
 
 /**
  * From an operator to a shard's leader, which looks through some of the shard and deletes the user's
@@ -2544,7 +2845,7 @@ export type Erase = Message<"shardline.v1.Erase"> & {
  * Use `create(EraseSchema)` to create a new message.
  */
 export const EraseSchema: GenMessage<Erase> = /*@__PURE__*/
-  messageDesc(file_wire, 52);
+  messageDesc(file_wire, 59);
 
 /**
  * A user's messages in a shard, through a group time, have been deleted in an epoch.
@@ -2578,7 +2879,7 @@ export type Erasure = Message<"shardline.v1.Erasure"> & {
  * Use `create(ErasureSchema)` to create a new message.
  */
 export const ErasureSchema: GenMessage<Erasure> = /*@__PURE__*/
-  messageDesc(file_wire, 53);
+  messageDesc(file_wire, 60);
 
 /**
  * @generated from message shardline.v1.Erased
@@ -2614,7 +2915,7 @@ export type Erased = Message<"shardline.v1.Erased"> & {
  * Use `create(ErasedSchema)` to create a new message.
  */
 export const ErasedSchema: GenMessage<Erased> = /*@__PURE__*/
-  messageDesc(file_wire, 54);
+  messageDesc(file_wire, 61);
 
 /**
  * On a guest's link. Answered by Revoked.
@@ -2642,7 +2943,7 @@ export type Revoke = Message<"shardline.v1.Revoke"> & {
  * Use `create(RevokeSchema)` to create a new message.
  */
 export const RevokeSchema: GenMessage<Revoke> = /*@__PURE__*/
-  messageDesc(file_wire, 55);
+  messageDesc(file_wire, 62);
 
 /**
  * @generated from message shardline.v1.Revoked
@@ -2685,7 +2986,7 @@ export type Revoked = Message<"shardline.v1.Revoked"> & {
  * Use `create(RevokedSchema)` to create a new message.
  */
 export const RevokedSchema: GenMessage<Revoked> = /*@__PURE__*/
-  messageDesc(file_wire, 56);
+  messageDesc(file_wire, 63);
 
 /**
  * A revocation that a bridge has checked. It voids a user's grants that were issued up to a time.
@@ -2746,7 +3047,7 @@ export type Ban = Message<"shardline.v1.Ban"> & {
  * Use `create(BanSchema)` to create a new message.
  */
 export const BanSchema: GenMessage<Ban> = /*@__PURE__*/
-  messageDesc(file_wire, 57);
+  messageDesc(file_wire, 64);
 
 /**
  * Who holds a shard's seats, as one bridge knows it.
@@ -2793,7 +3094,7 @@ export type Seating = Message<"shardline.v1.Seating"> & {
  * Use `create(SeatingSchema)` to create a new message.
  */
 export const SeatingSchema: GenMessage<Seating> = /*@__PURE__*/
-  messageDesc(file_wire, 58);
+  messageDesc(file_wire, 65);
 
 /**
  * Between bridges. With bans it has them saved, and without it asks for those that the sender lacks.
@@ -2843,7 +3144,7 @@ export type BanQuery = Message<"shardline.v1.BanQuery"> & {
  * Use `create(BanQuerySchema)` to create a new message.
  */
 export const BanQuerySchema: GenMessage<BanQuery> = /*@__PURE__*/
-  messageDesc(file_wire, 59);
+  messageDesc(file_wire, 66);
 
 /**
  * With id 0 it is no answer, but news that must be taken before the link's next frame.
@@ -2914,7 +3215,7 @@ export type BanAnswer = Message<"shardline.v1.BanAnswer"> & {
  * Use `create(BanAnswerSchema)` to create a new message.
  */
 export const BanAnswerSchema: GenMessage<BanAnswer> = /*@__PURE__*/
-  messageDesc(file_wire, 60);
+  messageDesc(file_wire, 67);
 
 /**
  * To a relay: the hashes of users whose tickets it must no longer honour.
@@ -2940,7 +3241,7 @@ export type Banned = Message<"shardline.v1.Banned"> & {
  * Use `create(BannedSchema)` to create a new message.
  */
 export const BannedSchema: GenMessage<Banned> = /*@__PURE__*/
-  messageDesc(file_wire, 61);
+  messageDesc(file_wire, 68);
 
 /**
  * @generated from enum shardline.v1.Code
