@@ -33,7 +33,7 @@ func sample(t *testing.T, files vfs.FS, dir string) *seat {
 	s.found(1)
 	ok(s.repair(func(batch *pebble.Batch) error {
 		last := apply.Mark{ID: chain.NewID(stampOf(0)+2, s.number, 1, 2)}
-		s.putChannel(batch, "expired", channel{head: last, gone: last, epochEnds: []chain.ID{chain.NewID(stampOf(0)+1, s.number, 0, 1)}})
+		s.putChannel(batch, "expired", channel{head: last, gone: last, tally: tally{1, 1}, epochEnds: []chain.ID{chain.NewID(stampOf(0)+1, s.number, 0, 1)}})
 		return nil
 	}))
 	s.save("club", "b", []byte("again"))
@@ -173,7 +173,7 @@ func TestWhatIsStoredIsStillItsFormat(t *testing.T) {
 	for _, stored := range []proto.Message{new(savepb.Batch), new(savepb.Progress), new(savepb.End), new(savepb.Hard), new(savepb.Tenure), new(savepb.SeatRecord), new(savepb.Holder)} {
 		fields = append(fields, stored.ProtoReflect().Descriptor().Fields().Len())
 	}
-	if want := []int{11, 11, 5, 14, 1, 6, 2}; !slices.Equal(fields, want) {
+	if want := []int{12, 11, 5, 14, 1, 6, 2}; !slices.Equal(fields, want) {
 		t.Errorf("the stored messages have %v fields, and those of format %d have %v", fields, Format, want)
 	}
 }

@@ -138,6 +138,7 @@ type channel struct {
 	stagedAfter uint64
 	// epochEnds are the last IDs of the epochs before gone's, oldest first. A reset goes back to one of them.
 	epochEnds []chain.ID
+	tally     tally
 }
 
 // tip is the last record that has been stored.
@@ -156,8 +157,8 @@ func (c channel) openPeriod() period {
 	return periodOf(c.head.ID.Stamp())
 }
 
-func (c *channel) moveHead(to apply.Mark) {
-	if c.head = to; c.staged.ID.Seq() <= to.ID.Seq() {
+func (c *channel) moveHead(to apply.Mark, counted tally) {
+	if c.head, c.tally = to, counted; c.staged.ID.Seq() <= to.ID.Seq() {
 		c.unstage()
 	}
 }
@@ -202,7 +203,7 @@ func decodeMark(data []byte) (apply.Mark, error) {
 }
 
 func (c channel) encode() []byte {
-	return slices.Concat(encodeMark(c.head), encodeMark(c.gone), c.encodeStaged(), c.encodeEpochEnds())
+	return slices.Concat(encodeMark(c.head), encodeMark(c.gone), c.encodeStaged(), c.encodeEpochEnds(), c.tally.encode())
 }
 
 func (c channel) encodeEpochEnds() (data []byte) {
@@ -224,6 +225,7 @@ func decodeChannel(data []byte) (c channel, err error) {
 	if data == nil {
 		return c, nil
 	}
+	data, c.tally = cutTally(data)
 	// Only the staged mark's seq is not a multiple of an ID's size.
 	ends := data[min(2*markBytes, len(data)):]
 	if len(ends) > markBytes && len(ends)%idBytes == 8 && !chain.ID(ends).IsZero() {

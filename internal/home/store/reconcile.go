@@ -28,6 +28,8 @@ type reconciled struct {
 	channel
 	last   apply.Mark
 	period period
+	// seen is the tally of the records that have been followed.
+	seen tally
 }
 
 func (s *Shard) reconcile(ctx context.Context) (*reconciliation, error) {
@@ -74,6 +76,9 @@ func (r *reconciliation) take(key, value []byte) {
 			put(r.batch, key, mark.Hash[:], chain.AppendErased(nil, record))
 		}
 	}
+	if c.seen = c.seen.with(record, 0); seq > c.head.ID.Seq() {
+		c.tally = c.tally.with(record, 0)
+	}
 	r.advance(name, c, mark, seq-1)
 }
 
@@ -105,7 +110,10 @@ func (r *reconciliation) finish(name string, c *reconciled) {
 	if follows(c.head.ID, c.last.ID) {
 		r.advance(name, c, c.head, c.head.ID.Seq())
 	}
-	c.head = c.last
+	// The folder may be of a format that had no tallies.
+	if c.head = c.last; c.seen.others > c.tally.others {
+		c.tally = c.seen
+	}
 	c.unstage()
 	r.putChannel(r.batch, name, c.channel)
 	if c.head.ID.Compare(r.newest) > 0 {

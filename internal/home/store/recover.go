@@ -141,7 +141,7 @@ func (s *Shard) unappliedRemains(progress *savepb.Progress, newest chain.Stamp, 
 		index, term := binary.BigEndian.Uint64(key[prefixBytes:]), binary.BigEndian.Uint64(value)
 		if outdated && batch.Stamp != 0 && batch.Stamp < uint64(newest) {
 			progress.Index, progress.Term, entries = index, term, nil
-			progress.Cutoff, progress.Level = max(progress.Cutoff, batch.Cutoff), max(progress.Level, batch.Level)
+			progress.Cutoff, progress.Level = max(progress.Cutoff, batch.Cutoff, batch.UncountedCutoff), max(progress.Level, batch.Level)
 			return true, nil
 		}
 		blanked.Restore(&batch)

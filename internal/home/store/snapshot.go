@@ -139,9 +139,9 @@ func (r *Refill) Finish(v *View) (changed []*savepb.Mark, err error) {
 	}
 	ahead := maps.Clone(r.theirs)
 	err = r.shard.eachChannel(v.moment, func(name string, c channel) error {
-		if theirs := r.theirs[name].head; c.head.ID.Seq() > theirs.ID.Seq() {
-			changed = append(changed, channel{head: c.head, gone: c.gone, epochEnds: c.epochEnds}.mark(name))
-		} else if c.head != theirs {
+		if theirs := r.theirs[name]; c.head.ID.Seq() > theirs.head.ID.Seq() || c.head == theirs.head && c.tally != theirs.tally {
+			changed = append(changed, channel{head: c.head, gone: c.gone, epochEnds: c.epochEnds, tally: c.tally}.mark(name))
+		} else if c.head != theirs.head {
 			return nil
 		}
 		delete(ahead, name)
@@ -268,8 +268,8 @@ func (s *Shard) putMarks(batch *pebble.Batch, marks []*savepb.Mark) error {
 				return err
 			}
 		}
-		if theirs.head.ID.Seq() > c.head.ID.Seq() {
-			c.moveHead(theirs.head)
+		if theirs.head.ID.Seq() > c.head.ID.Seq() || theirs.head == c.head {
+			c.moveHead(theirs.head, theirs.tally)
 		}
 		s.putChannel(batch, mark.Channel, c)
 	}

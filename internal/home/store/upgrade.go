@@ -46,7 +46,7 @@ func (s *Store) upgrade(m *netmap.Map) error {
 // stepsTo has, for each format from 6, what rewrites the format before it. A step can be cut short, and then runs again at the next start.
 var stepsTo = map[byte][]func(*Store) error{
 	6: {harvestDeletions},
-	7: {},
+	7: {countPosts},
 }
 
 // stepUpFrom takes format 3 or a later one to the current one.

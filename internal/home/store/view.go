@@ -127,12 +127,14 @@ func (s *Shard) eachChannel(from reader, visit func(name string, c channel) erro
 }
 
 func (c channel) mark(name string) *savepb.Mark {
-	return &savepb.Mark{Channel: name, Head: encodeMark(c.head), Gone: encodeMark(c.gone), Staged: c.encodeStaged(), EpochEnds: c.encodeEpochEnds()}
+	return &savepb.Mark{
+		Channel: name, Head: encodeMark(c.head), Gone: encodeMark(c.gone), Staged: c.encodeStaged(), EpochEnds: c.encodeEpochEnds(), Tally: c.tally.encode(),
+	}
 }
 
 // parseMark reads what another seat says, whose faults are no damage here.
 func parseMark(mark *savepb.Mark) (channel, error) {
-	c, err := decodeChannel(slices.Concat(mark.Head, mark.Gone, mark.Staged, mark.EpochEnds))
+	c, err := decodeChannel(slices.Concat(mark.Head, mark.Gone, mark.Staged, mark.EpochEnds, mark.Tally))
 	if err != nil {
 		return c, errors.New("another seat sent a garbled mark")
 	}

@@ -32,6 +32,9 @@ func (r Record) Erased() bool { return r[lengthBytes] != kindByte(r.Kind()) }
 // Lost reports whether the record stands for one that damage has destroyed.
 func (r Record) Lost() bool { return r.Kind() == wire.Kind_KIND_LOST }
 
+// CountsAsPost reports whether the record adds to its channel's count of posts. A deleted post does, and so does a lost record.
+func (r Record) CountsAsPost() bool { return r.Kind() == wire.Kind_KIND_POST || r.Lost() }
+
 // Shown reports whether a reader of this release gives the record to its program. It skips any other.
 func (r Record) Shown() bool {
 	return r.Kind() == wire.Kind_KIND_POST || r.Kind() == wire.Kind_KIND_DELETION || r.Lost()

@@ -130,7 +130,9 @@ type Batch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Stamp uint64                 `protobuf:"fixed64,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// Messages stamped before this are no longer kept.
-	Cutoff uint64 `protobuf:"fixed64,2,opt,name=cutoff,proto3" json:"cutoff,omitempty"`
+	Cutoff uint64 `protobuf:"fixed64,15,opt,name=cutoff,proto3" json:"cutoff,omitempty"`
+	// In place of cutoff, in entries of formats up to 6. Those kept no count of posts, so all that it removes counts as posts.
+	UncountedCutoff uint64 `protobuf:"fixed64,2,opt,name=uncounted_cutoff,json=uncountedCutoff,proto3" json:"uncounted_cutoff,omitempty"`
 	// Each is a shardline.v1.Content.
 	Sends [][]byte `protobuf:"bytes,3,rep,name=sends,proto3" json:"sends,omitempty"`
 	// Set only in entries of releases up to 0.3.0, where it keeps every seat from looking the send keys up.
@@ -190,6 +192,13 @@ func (x *Batch) GetStamp() uint64 {
 func (x *Batch) GetCutoff() uint64 {
 	if x != nil {
 		return x.Cutoff
+	}
+	return 0
+}
+
+func (x *Batch) GetUncountedCutoff() uint64 {
+	if x != nil {
+		return x.UncountedCutoff
 	}
 	return 0
 }
@@ -2219,7 +2228,9 @@ type Mark struct {
 	// The newest that an unfinished snapshot has brought, if that is past the head.
 	Staged []byte `protobuf:"bytes,4,opt,name=staged,proto3" json:"staged,omitempty"`
 	// The last ID of each epoch before gone's, end to end.
-	EpochEnds     []byte `protobuf:"bytes,5,opt,name=epoch_ends,json=epochEnds,proto3" json:"epoch_ends,omitempty"`
+	EpochEnds []byte `protobuf:"bytes,5,opt,name=epoch_ends,json=epochEnds,proto3" json:"epoch_ends,omitempty"`
+	// How many records up to the head are not posts, as it is stored.
+	Tally         []byte `protobuf:"bytes,6,opt,name=tally,proto3" json:"tally,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2285,6 +2296,13 @@ func (x *Mark) GetStaged() []byte {
 func (x *Mark) GetEpochEnds() []byte {
 	if x != nil {
 		return x.EpochEnds
+	}
+	return nil
+}
+
+func (x *Mark) GetTally() []byte {
+	if x != nil {
+		return x.Tally
 	}
 	return nil
 }
@@ -2390,10 +2408,11 @@ var File_home_replica_savepb_save_proto protoreflect.FileDescriptor
 
 const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\n" +
-	"\x1ehome/replica/savepb/save.proto\x12\x11shardline.save.v1\"\xbc\x02\n" +
+	"\x1ehome/replica/savepb/save.proto\x12\x11shardline.save.v1\"\xe7\x02\n" +
 	"\x05Batch\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x06R\x05stamp\x12\x16\n" +
-	"\x06cutoff\x18\x02 \x01(\x06R\x06cutoff\x12\x14\n" +
+	"\x06cutoff\x18\x0f \x01(\x06R\x06cutoff\x12)\n" +
+	"\x10uncounted_cutoff\x18\x02 \x01(\x06R\x0funcountedCutoff\x12\x14\n" +
 	"\x05sends\x18\x03 \x03(\fR\x05sends\x12\x1f\n" +
 	"\vkeys_unused\x18\x04 \x01(\bR\n" +
 	"keysUnused\x12\x12\n" +
@@ -2584,14 +2603,15 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x1a\n" +
-	"\brestored\x18\x04 \x01(\bR\brestored\"\x7f\n" +
+	"\brestored\x18\x04 \x01(\bR\brestored\"\x95\x01\n" +
 	"\x04Mark\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\fR\x04head\x12\x12\n" +
 	"\x04gone\x18\x03 \x01(\fR\x04gone\x12\x16\n" +
 	"\x06staged\x18\x04 \x01(\fR\x06staged\x12\x1d\n" +
 	"\n" +
-	"epoch_ends\x18\x05 \x01(\fR\tepochEnds\"6\n" +
+	"epoch_ends\x18\x05 \x01(\fR\tepochEnds\x12\x14\n" +
+	"\x05tally\x18\x06 \x01(\fR\x05tally\"6\n" +
 	"\x05Marks\x12-\n" +
 	"\x05marks\x18\x01 \x03(\v2\x17.shardline.save.v1.MarkR\x05marks\"r\n" +
 	"\bManifest\x127\n" +

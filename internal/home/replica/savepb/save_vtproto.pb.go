@@ -79,6 +79,12 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if m.Cutoff != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Cutoff))
+		i--
+		dAtA[i] = 0x79
+	}
 	if m.SeatRecord != nil {
 		size, err := m.SeatRecord.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -132,9 +138,9 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x1a
 		}
 	}
-	if m.Cutoff != 0 {
+	if m.UncountedCutoff != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Cutoff))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.UncountedCutoff))
 		i--
 		dAtA[i] = 0x11
 	}
@@ -1907,6 +1913,13 @@ func (m *Mark) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Tally) > 0 {
+		i -= len(m.Tally)
+		copy(dAtA[i:], m.Tally)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Tally)))
+		i--
+		dAtA[i] = 0x32
+	}
 	if len(m.EpochEnds) > 0 {
 		i -= len(m.EpochEnds)
 		copy(dAtA[i:], m.EpochEnds)
@@ -2054,7 +2067,7 @@ func (m *Batch) SizeVT() (n int) {
 	if m.Stamp != 0 {
 		n += 9
 	}
-	if m.Cutoff != 0 {
+	if m.UncountedCutoff != 0 {
 		n += 9
 	}
 	if len(m.Sends) > 0 {
@@ -2081,6 +2094,9 @@ func (m *Batch) SizeVT() (n int) {
 	if m.SeatRecord != nil {
 		l = m.SeatRecord.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Cutoff != 0 {
+		n += 9
 	}
 	if m.Level != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Level))
@@ -2887,6 +2903,10 @@ func (m *Mark) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.Tally)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2968,13 +2988,13 @@ func (m *Batch) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx += 8
 		case 2:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Cutoff", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field UncountedCutoff", wireType)
 			}
-			m.Cutoff = 0
+			m.UncountedCutoff = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Cutoff = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.UncountedCutoff = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 3:
 			if wireType != 2 {
@@ -3103,6 +3123,16 @@ func (m *Batch) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cutoff", wireType)
+			}
+			m.Cutoff = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Cutoff = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Level", wireType)
@@ -7218,6 +7248,37 @@ func (m *Mark) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.EpochEnds = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tally", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Tally = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

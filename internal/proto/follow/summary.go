@@ -1,0 +1,72 @@
+package follow
+
+import (
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// PreviewBytes is the most of a payload that a preview has.
+const PreviewBytes = 160
+
+// Summary is all that a watcher learns of a channel. The zero value is that of an empty one.
+type Summary struct {
+	// ID is the newest record's.
+	ID    chain.ID
+	Posts uint64
+	// Previewed is whether Preview is kept. That is never changed in place, and is nil if the newest post has lost its payload.
+	Previewed bool
+	Preview   *wire.Preview
+}
+
+// After returns the summary at the end of a run, which must begin no later than its head.
+func (s Summary) After(run chain.Run) Summary {
+	var newest chain.Record
+	previewed := chain.IDFromBytes(s.Preview.GetId())
+	for seq := s.ID.Seq() + 1; seq <= run.Through(); seq++ {
+		record := run.Record(seq)
+		if s.ID = record.ID(); record.CountsAsPost() {
+			s.Posts, newest, previewed = s.Posts+1, record, s.ID
+		} else if record.Deletes() == previewed {
+			s.Preview, newest = nil, nil
+		}
+	}
+	if s.Previewed && newest != nil {
+		s.Preview = PreviewOf(newest)
+	}
+	return s
+}
+
+// PreviewOf copies the start of a post, or returns nil if it has no payload any more. It cuts text between characters.
+func PreviewOf(record chain.Record) *wire.Preview {
+	if record.Kind() != wire.Kind_KIND_POST || record.Erased() {
+		return nil
+	}
+	id, payload := record.ID(), record.Payload()
+	end := min(len(payload), PreviewBytes)
+	for end < len(payload) && end > PreviewBytes-utf8.UTFMax+1 && !utf8.RuneStart(payload[end]) {
+		end--
+	}
+	return &wire.Preview{Id: id[:], User: string(record.User()), Payload: slices.Clone(payload[:end]), Truncated: end < len(payload)}
+}
+
+// Frame returns the summary as a feed carries it.
+func (s Summary) Frame(channel string) *wire.Summary {
+	return &wire.Summary{Channel: channel, Id: s.ID[:], Posts: s.Posts, Previewed: s.Previewed, Preview: s.Preview}
+}
+
+// ParseSummary undoes Frame.
+func ParseSummary(frame *wire.Summary) Summary {
+	return Summary{ID: chain.IDFromBytes(frame.Id), Posts: frame.Posts, Previewed: frame.Previewed, Preview: ClonePreview(frame.Preview)}
+}
+
+// ClonePreview returns a copy that holds on to no frame's memory.
+func ClonePreview(p *wire.Preview) *wire.Preview {
+	if p == nil {
+		return nil
+	}
+	return &wire.Preview{Id: slices.Clone(p.Id), User: strings.Clone(p.User), Payload: slices.Clone(p.Payload), Truncated: p.Truncated}
+}
