@@ -126,8 +126,9 @@ func (b *Bridge) userStatus(user string) *UserStatus {
 	bans := slices.DeleteFunc(slices.Clone(b.roster.Bans.Of(user)), (*wire.Ban).GetExact)
 	for _, ban := range bans {
 		// One command can make two, of which the later says all.
-		if !slices.ContainsFunc(bans, func(other *wire.Ban) bool { return other.Channel == ban.Channel && other.ThroughMs > ban.ThroughMs }) {
-			status.Revocations = append(status.Revocations, Revocation{ban.Channel, time.UnixMilli(ban.ThroughMs).UTC()})
+		replaced := slices.ContainsFunc(bans, func(other *wire.Ban) bool { return other.Channel == ban.Channel && other.ThroughMs > ban.ThroughMs })
+		if one := (Revocation{ban.Channel, time.UnixMilli(ban.ThroughMs).UTC()}); !replaced && !slices.Contains(status.Revocations, one) {
+			status.Revocations = append(status.Revocations, one)
 		}
 	}
 	return status

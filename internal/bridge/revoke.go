@@ -15,6 +15,11 @@ import (
 func (b *Bridge) answerBans(query *wire.BanQuery) *wire.BanAnswer {
 	b.enforce(query.Bans)
 	answer := &wire.BanAnswer{Id: query.Id, Whole: b.storeBans(query.Bans)}
+	if m := b.netmap.Load(); answer.Whole && len(query.Bans) == 1 && access.Pending(query.Bans[0]) {
+		if answer.Whole = access.Counts(query.Bans[0], m.Issuers); answer.Whole {
+			answer.Receipt = access.SignReceipt(m.Network, b.name, b.config.Key, query.Bans[0])
+		}
+	}
 	var seatings access.Seatings
 	if query.Starting || len(query.Bans) > 0 {
 		seatings = b.seatings()
@@ -32,7 +37,7 @@ func (b *Bridge) answerBans(query *wire.BanQuery) *wire.BanAnswer {
 }
 
 // revoke hands a revocation to every bridge, or only to this one. Its answer has a problem unless a quorum
-// of every shard has saved it. The caller then goes to the others itself.
+// of every shard has saved its final ban. The caller then takes the receipts to the others itself.
 func (b *Bridge) revoke(request *wire.Revoke) *wire.Revoked {
 	m, at := b.netmap.Load(), b.guestClock()
 	ban, err := access.ParseRevocation(request.Token, m, at)
@@ -43,23 +48,23 @@ func (b *Bridge) revoke(request *wire.Revoke) *wire.Revoked {
 		return &wire.Revoked{Problem: wire.Problemf(wire.Code_CODE_DENIED, "%v", err)}
 	}
 	b.config.Logger.Info("revoking grants", "user", ban.User, "channel", ban.Channel, "issued_until", time.UnixMilli(ban.ThroughMs))
-	answers := make([]*wire.BanAnswer, len(m.Bridges))
-	var calls sync.WaitGroup
-	for i, other := range m.Bridges {
-		if other.Name == b.name {
-			calls.Go(func() { answers[i] = b.answerBans(&wire.BanQuery{Bans: []*wire.Ban{ban}}) })
-		} else if !request.OnlyHere {
-			calls.Go(func() {
-				answers[i] = b.askAboutBans(other.Name, func() *wire.BanQuery { return &wire.BanQuery{Bans: []*wire.Ban{ban}} })
-			})
+	answers := b.handOut(m, ban, func(int) bool { return !request.OnlyHere })
+	revoked, saved, seatings := &wire.Revoked{}, access.Bridges{}, access.SeatingsIn(m)
+	for _, answer := range answers {
+		if seatings = seatings.With(answer.GetSeatings()); answer.GetReceipt() != nil {
+			revoked.Receipts = append(revoked.Receipts, answer.Receipt)
 		}
 	}
-	calls.Wait()
-	revoked, saved, seatings := &wire.Revoked{}, access.Bridges{}, access.SeatingsIn(m)
+	finals := make([]*wire.BanAnswer, len(answers))
+	if seatings.MayFinalize(m, ban, slices.Concat(revoked.Receipts, request.Receipts)) {
+		finals = b.handOut(m, access.Final(ban), func(i int) bool { return answers[i] != nil })
+	}
 	for i, other := range m.Bridges {
 		revoked.IssuedMs = max(revoked.IssuedMs, ban.TakenMs+answers[i].GetAheadMs())
-		saved[other.Name], seatings = answers[i].GetWhole(), seatings.With(answers[i].GetSeatings())
-		if saved[other.Name] {
+		if saved[other.Name], seatings = finals[i].GetWhole(), seatings.With(finals[i].GetSeatings()); saved[other.Name] {
+			revoked.FinalOn = append(revoked.FinalOn, other.Name)
+		}
+		if saved[other.Name] || answers[i].GetWhole() {
 			revoked.SavedBy = append(revoked.SavedBy, other.Name)
 		} else {
 			revoked.Missed = append(revoked.Missed, other.Name)
@@ -70,6 +75,22 @@ func (b *Bridge) revoke(request *wire.Revoke) *wire.Revoked {
 		revoked.Problem = wire.Problemf(wire.Code_CODE_UNAVAILABLE, "two bridges of shard %d have not saved the revocation", shards[0])
 	}
 	return revoked
+}
+
+// handOut has a ban saved here and by the chosen bridges. It returns the answers in the map's order, with nil for none.
+func (b *Bridge) handOut(m *netmap.Map, ban *wire.Ban, chosen func(i int) bool) []*wire.BanAnswer {
+	answers := make([]*wire.BanAnswer, len(m.Bridges))
+	query := func() *wire.BanQuery { return &wire.BanQuery{Bans: []*wire.Ban{ban}} }
+	var calls sync.WaitGroup
+	for i, other := range m.Bridges {
+		if other.Name == b.name {
+			calls.Go(func() { answers[i] = b.answerBans(query()) })
+		} else if chosen(i) {
+			calls.Go(func() { answers[i] = b.askAboutBans(other.Name, query) })
+		}
+	}
+	calls.Wait()
+	return answers
 }
 
 // checkWarrant stops a send whose bridge has missed a ban or a map. Those reach that bridge ahead of

@@ -162,6 +162,9 @@ func (p *Peer) callBackend(limit time.Duration) {
 		if p.grants.dropVoid(p.networkTime(now)); err == nil {
 			err = p.grants.checkSize(renewed, maxBytes)
 		}
+		if p.core.Map != nil {
+			p.renewal.Trust(p.core.Map.Issuers)
+		}
 		switch {
 		case wanted.Err() != nil:
 		case err != nil:

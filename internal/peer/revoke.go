@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -48,7 +49,7 @@ func Revoke(ctx context.Context, endpoint *link.Endpoint, m *netmap.Map, token s
 	defer cancel()
 	r := &revocation{
 		ctx: asking, endpoint: endpoint, token: token, netmap: m, answers: make(chan revokeAnswer),
-		saved: access.Bridges{}, open: access.Bridges{}, seatings: access.SeatingsIn(m),
+		receipts: map[string]*wire.BanReceipt{}, saved: access.Bridges{}, final: access.Bridges{}, open: access.Bridges{}, seatings: access.SeatingsIn(m),
 	}
 	err := r.handIn()
 	if err == nil {
@@ -77,10 +78,13 @@ type revocation struct {
 	token    string
 	netmap   *netmap.Map
 	answers  chan revokeAnswer
-	// open are the bridges that are being asked to save it themselves.
-	saved, open access.Bridges
-	seatings    access.Seatings
-	issuedMs    int64
+	// saved have the pending ban or the final one, and open are being asked for more.
+	saved, final, open access.Bridges
+	// first is the bridge that has passed it round, and may reach some that the caller does not.
+	first    string
+	receipts map[string]*wire.BanReceipt
+	seatings access.Seatings
+	issuedMs int64
 }
 
 type revokeAnswer struct {
@@ -104,6 +108,7 @@ func (r *revocation) handIn() error {
 			next.Reset(revokeHedge)
 		case answer := <-r.answers:
 			if r.take(answer); len(r.saved) > 0 {
+				r.first = answer.from
 				return nil
 			}
 			if answer.Problem.Permanent() {
@@ -122,16 +127,21 @@ func (r *revocation) handIn() error {
 
 // complete goes to the shards that the first bridge has not reached, which may be running all the same.
 func (r *revocation) complete(outdated func(issuedMs int64) bool) error {
+	shownToFirst := len(r.receipts)
 	for next := time.NewTimer(0); !outdated(r.issuedMs); {
-		unreached := r.seatings.Unreached(r.netmap, r.saved)
+		unreached := r.seatings.Unreached(r.netmap, r.final)
 		if len(unreached) == 0 {
 			return nil
 		}
 		select {
 		case <-next.C:
+			if bridge := r.netmap.Named(r.first); bridge != nil && len(r.receipts) > shownToFirst {
+				shownToFirst = len(r.receipts)
+				r.ask(*bridge, false)
+			}
 			for _, shard := range unreached {
 				for _, name := range slices.Concat(r.seatings[shard].Holders, r.netmap.Shards[shard].Seats[:]) {
-					if bridge := r.netmap.Named(name); bridge != nil && !r.saved[name] && !r.open[name] {
+					if bridge := r.netmap.Named(name); bridge != nil && !r.final[name] && !r.open[name] {
 						r.open[name] = true
 						r.ask(*bridge, true)
 					}
@@ -141,7 +151,8 @@ func (r *revocation) complete(outdated func(issuedMs int64) bool) error {
 		case answer := <-r.answers:
 			r.take(answer)
 		case <-r.ctx.Done():
-			return fmt.Errorf("%d bridges have saved it, but not two of shard %d, which may still serve the user", len(r.saved), unreached[0])
+			return fmt.Errorf("%d bridges have saved it, but not two of shard %d, which may still serve the user", len(r.saved),
+				append(r.seatings.Unreached(r.netmap, r.saved), unreached...)[0])
 		}
 	}
 	return ErrOutdated
@@ -150,6 +161,12 @@ func (r *revocation) complete(outdated func(issuedMs int64) bool) error {
 func (r *revocation) take(answer revokeAnswer) {
 	for _, name := range answer.SavedBy {
 		r.saved[name] = true
+	}
+	for _, name := range answer.FinalOn {
+		r.final[name] = true
+	}
+	for _, receipt := range answer.Receipts {
+		r.receipts[receipt.Bridge] = receipt
 	}
 	if answer.onlyHere {
 		r.open[answer.from] = false
@@ -162,8 +179,9 @@ func (r *revocation) take(answer revokeAnswer) {
 
 func (r *revocation) ask(target netmap.Bridge, onlyHere bool) {
 	answer := revokeAnswer{from: target.Name, onlyHere: onlyHere, netmap: r.netmap}
+	request := &wire.Revoke{Token: r.token, OnlyHere: onlyHere, Receipts: slices.Collect(maps.Values(r.receipts))}
 	go func() {
-		if err := askToRevoke(r.ctx, r.endpoint, target, &answer, &wire.Revoke{Token: r.token, OnlyHere: onlyHere}); err != nil {
+		if err := askToRevoke(r.ctx, r.endpoint, target, &answer, request); err != nil {
 			answer.Revoked = &wire.Revoked{Problem: wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%s: %v", target.Name, err)}
 		}
 		select {
@@ -173,13 +191,17 @@ func (r *revocation) ask(target netmap.Bridge, onlyHere bool) {
 	}()
 }
 
-// Deposit has one bridge save some revocations, which it passes on ahead of any message. It needs no quorum.
-func Deposit(ctx context.Context, endpoint *link.Endpoint, m *netmap.Map, target netmap.Bridge, tokens []string) error {
+// Deposit has one bridge save some revocations, which it passes on ahead of any message. It needs no quorum. They stay
+// pending, unless each comes with a receipt by the network's key.
+func Deposit(ctx context.Context, endpoint *link.Endpoint, m *netmap.Map, target netmap.Bridge, tokens []string, receipts ...*wire.BanReceipt) error {
 	ctx, cancel := context.WithTimeout(ctx, revokePatience)
 	defer cancel()
 	requests, answer := make([]*wire.Revoke, len(tokens)), &revokeAnswer{netmap: m}
 	for i, token := range tokens {
 		requests[i] = &wire.Revoke{Token: token, OnlyHere: true}
+	}
+	for i := range receipts {
+		requests[i].Receipts = receipts[i : i+1]
 	}
 	if err := askToRevoke(ctx, endpoint, target, answer, requests...); err != nil || len(answer.SavedBy) > 0 {
 		return err

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -28,12 +29,73 @@ func TestADroppedIssuerRevokesNobodyThroughABridgeThatWasAway(t *testing.T) {
 		_ = peer.Deposit(t.Context(), endpoint, old, old.Bridges[2], []string{must(access.Revoke(dropped, "ada", nil, time.Now(), 0))(t)})
 		n.Cables.Heal()
 		time.Sleep(time.Minute)
-		if _, welcomed := sayHello(t, n, "bridge-2", "bob", issued); !welcomed {
-			t.Fatal("the bridge admits nobody")
+		wantAdmitted(t, n, "ada", issued, true)
+		n.Restart(t, 2)
+		time.Sleep(time.Minute)
+		wantAdmitted(t, n, "ada", issued, true)
+	})
+}
+
+func wantAdmitted(t *testing.T, n *testnet.Network, user string, issued time.Time, want bool) {
+	t.Helper()
+	for _, bridge := range n.Map.Bridges {
+		if _, welcomed := sayHello(t, n, bridge.Name, user, issued); welcomed != want {
+			t.Errorf("%s admits %s: %v", bridge.Name, user, welcomed)
 		}
-		if _, welcomed := sayHello(t, n, "bridge-2", "ada", issued); !welcomed {
-			t.Skip("expected to fail, see journal/bugs/dropped-issuer-revokes-through-stale-bridge.md: the user is put out")
+	}
+}
+
+func TestAUserThatADroppedIssuerPutOutOfAShardThatWasAwayComesBack(t *testing.T) {
+	t.Parallel()
+	testnet.OnVirtualTime(t, testnet.Config{Shards: 2, Bridges: 6, RoundTrip: 2 * time.Millisecond}, func(t *testing.T, n *testnet.Network) {
+		old, dropped, ada := n.Map, n.Issuer, n.Peer(t, inShard(1))
+		post(t, ada, "club", 1, 1)
+		user := ada.Status().User
+		strand(n, old.Shards[1].Seats[:]...)
+		restartWithAnotherIssuer(t, n, slices.IndexFunc(old.Bridges, func(b netmap.Bridge) bool { return old.HasSeat(b.Name, 0) }))
+		endpoint := must(link.NewEndpoint(identity.Generate(), n.Cables.Dial("operator")))(t)
+		token := must(access.RevokeByAnyClock(dropped, user, nil, time.Now().Add(4*time.Minute), 0))(t)
+		for _, name := range old.Shards[1].Seats {
+			forged := access.SignReceipt(old.Network, "", dropped, must(access.ParseRevocation(token, old, time.Now()))(t))
+			must(0, peer.Deposit(t.Context(), endpoint, old, *old.Named(name), []string{token}, forged))(t)
 		}
-		t.Error("this has been mended, so make it an ordinary test")
+		if _, err := peer.Revoke(t.Context(), endpoint, old, token, func(int64) bool { return false }); err == nil {
+			t.Error("the revocation was confirmed")
+		}
+		n.Cables.Heal()
+		time.Sleep(time.Minute)
+		wantAdmitted(t, n, user, time.Now(), true)
+		post(t, ada, "club", 2, 2)
+	})
+}
+
+func TestARevocationThatWasCarriedAcrossACutOutlastsItsIssuer(t *testing.T) {
+	t.Parallel()
+	testnet.OnVirtualTime(t, testnet.Config{Shards: 2, Bridges: 6, RoundTrip: 2 * time.Millisecond}, func(t *testing.T, n *testnet.Network) {
+		m, issued := n.Map, time.Now()
+		n.Cables.Cut(func(from, to string) bool {
+			return from != testnet.Peers && to != testnet.Peers && m.HasSeat(from, 1) != m.HasSeat(to, 1)
+		})
+		must(revokeByMap(t, n, "eve"))(t)
+		restartWithAnotherIssuer(t, n, 0)
+		n.Cables.Heal()
+		time.Sleep(time.Minute)
+		wantAdmitted(t, n, "bob", issued, true)
+		wantAdmitted(t, n, "eve", issued, false)
+	})
+}
+
+func TestARevocationThatTheNetworksKeyRepeatsOutlastsItsIssuer(t *testing.T) {
+	t.Parallel()
+	testnet.OnVirtualTime(t, testnet.Config{Shards: 1, Bridges: 3, RoundTrip: 2 * time.Millisecond}, func(t *testing.T, n *testnet.Network) {
+		m, issued := n.Map, time.Now()
+		endpoint := must(link.NewEndpoint(identity.Generate(), n.Cables.Dial("operator")))(t)
+		token := must(access.Revoke(n.Issuer, "eve", nil, issued, 0))(t)
+		receipt := access.SignReceipt(m.Network, "", n.Key, must(access.ParseRevocation(token, m, issued))(t))
+		must(0, peer.Deposit(t.Context(), endpoint, m, m.Bridges[2], []string{token}, receipt))(t)
+		restartWithAnotherIssuer(t, n, 0)
+		time.Sleep(time.Minute)
+		wantAdmitted(t, n, "bob", issued, true)
+		wantAdmitted(t, n, "eve", issued, false)
 	})
 }

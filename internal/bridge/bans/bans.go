@@ -7,10 +7,13 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/shardline/shardline/internal/base/ordered"
+	"github.com/shardline/shardline/internal/proto/access"
+	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -25,7 +28,8 @@ type Set struct {
 	buckets [buckets]ordered.Map[uint64, *wire.Ban]
 	digests [buckets]uint64
 	// byUser has a []*wire.Ban for each name.
-	byUser sync.Map
+	byUser  sync.Map
+	trusted atomic.Pointer[[]identity.Key]
 	// swept is the bucket that Sweep last looked at.
 	swept int
 }
@@ -33,7 +37,7 @@ type Set struct {
 // id is the same for one revocation, whichever bridge took it.
 func id(ban *wire.Ban) uint64 {
 	text := append(append([]byte{byte(len(ban.User))}, ban.User...), ban.Channel...)
-	text = strconv.AppendBool(strconv.AppendBool(text, ban.AnyClock), ban.Exact)
+	text = append(strconv.AppendBool(strconv.AppendBool(text, ban.AnyClock), ban.Exact), ban.Issuer...)
 	return xxhash.Sum64(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(text, uint64(ban.ThroughMs)), uint64(ban.UntilMs)))
 }
 
@@ -45,15 +49,33 @@ func (s *Set) Add(bans []*wire.Ban, networkMs int64) (added []*wire.Ban) {
 		if id := id(ban); s.buckets[id%buckets].Get(id) == nil && !ended(ban, networkMs) {
 			s.buckets[id%buckets].Put(id, ban)
 			s.digests[id%buckets] ^= id
-			s.byUser.Store(ban.User, append(slices.Clip(s.Of(ban.User)), ban))
+			s.byUser.Store(ban.User, append(slices.Clip(s.EverOf(ban.User)), ban))
 			added = append(added, ban)
 		}
 	}
 	return added
 }
 
-// Of returns a user's bans, in a list that never changes. It alone may be called beside the other methods.
+// Trust says whose pending bans count. The set keeps the others too, so that bridges with different maps agree on it.
+func (s *Set) Trust(issuers []identity.Key) { s.trusted.Store(&issuers) }
+
+// Lapsed reports whether a ban is pending, and its issuer is not trusted.
+func (s *Set) Lapsed(ban *wire.Ban) bool {
+	trusted := s.trusted.Load()
+	return trusted != nil && !access.Counts(ban, *trusted)
+}
+
+// Of returns a user's bans that count, in a list that never changes. It may be called beside the other methods.
 func (s *Set) Of(user string) []*wire.Ban {
+	bans := s.EverOf(user)
+	if slices.ContainsFunc(bans, s.Lapsed) {
+		return slices.DeleteFunc(slices.Clone(bans), s.Lapsed)
+	}
+	return bans
+}
+
+// EverOf is Of with the lapsed bans too.
+func (s *Set) EverOf(user string) []*wire.Ban {
 	stored, _ := s.byUser.Load(user)
 	bans, _ := stored.([]*wire.Ban)
 	return bans
@@ -72,7 +94,7 @@ func (s *Set) Sweep(networkMs int64) {
 		}
 		s.buckets[bucket].Delete(id(ban))
 		s.digests[bucket] ^= id(ban)
-		if left := slices.DeleteFunc(slices.Clone(s.Of(ban.User)), func(other *wire.Ban) bool { return other == ban }); len(left) > 0 {
+		if left := slices.DeleteFunc(slices.Clone(s.EverOf(ban.User)), func(other *wire.Ban) bool { return other == ban }); len(left) > 0 {
 			s.byUser.Store(ban.User, left)
 		} else {
 			s.byUser.Delete(ban.User)

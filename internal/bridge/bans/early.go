@@ -17,7 +17,8 @@ const leadSlackMs = 3000
 // with it no other date, which a backend with the right time is going to need. A backend that goes on granting
 // gives a later one in the next second.
 func (s *Set) ForEarlyGrants(user string, datesMs []int64, networkMs int64) (added []*wire.Ban) {
-	all := s.Of(user)
+	// What is added here is final, so it rests only on final bans.
+	all := slices.DeleteFunc(slices.Clone(s.EverOf(user)), access.Pending)
 	for _, ban := range all {
 		if !ban.AnyClock {
 			continue

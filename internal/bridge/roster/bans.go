@@ -26,7 +26,7 @@ func (rs *rights) ban(now time.Duration, bans []*wire.Ban) []*wire.Ban {
 	networkMs := rs.Feeds.NetworkMs(now)
 	added, users := rs.Bans.Add(bans, networkMs), map[string]bool{}
 	for _, ban := range added {
-		if users[ban.User] = true; mattersToRelays(ban, networkMs) {
+		if users[ban.User] = true; mattersToRelays(ban, networkMs) && !rs.Bans.Lapsed(ban) {
 			rs.recent = append(rs.recent, ban)
 		}
 	}
@@ -73,7 +73,7 @@ func (rs *rights) lacksBans(peer *member) bool {
 
 // refusedByRelays reports whether they would turn the peer's tickets down, though it has been let back in.
 func (rs *rights) refusedByRelays(peer *member, networkMs int64) bool {
-	return slices.ContainsFunc(rs.Bans.Of(peer.Rights.User), func(ban *wire.Ban) bool { return mattersToRelays(ban, networkMs) })
+	return slices.ContainsFunc(rs.Bans.EverOf(peer.Rights.User), func(ban *wire.Ban) bool { return mattersToRelays(ban, networkMs) })
 }
 
 // tellBans also comes before each join, push and beat, so that a relay has them before any later message of the bridge's.

@@ -52,11 +52,12 @@ func (rs *rights) reject(link wire.LinkID, rejected *wire.Rejected) {
 	}
 }
 
-// setIssuers ends the grants of all other issuers. The next beats end the links that rested on them.
+// setIssuers ends the grants and pending bans of all other issuers. The next beats end the links that rested on them.
 func (rs *rights) setIssuers(issuers []identity.Key) {
 	if slices.Equal(issuers, rs.netmap.Issuers) {
 		return
 	}
+	rs.Bans.Trust(issuers)
 	rs.dropped = slices.DeleteFunc(slices.Concat(rs.dropped, rs.netmap.Issuers), func(key identity.Key) bool { return slices.Contains(issuers, key) })
 	for peer := range rs.wheel.all {
 		rs.narrow(peer, rs.Feeds.NetworkMs(rs.wheel.tickedAt))

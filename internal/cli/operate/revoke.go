@@ -70,15 +70,16 @@ func (n *Network) noteRevocation(token string, at time.Time) error {
 	if err != nil {
 		return err
 	}
-	return banfile.Beside(filepath.Join(n.Dir, MapFile)).Add([]*wire.Ban{ban})
+	return banfile.Beside(filepath.Join(n.Dir, MapFile)).Add([]*wire.Ban{access.Final(ban)})
 }
 
 // RepeatRevocations has a bridge save all that were made from this folder, which a restored disk on a new host may lack.
 func (n *Network) RepeatRevocations(ctx context.Context, to netmap.Bridge) error {
 	bans, err := banfile.Beside(filepath.Join(n.Dir, MapFile)).Read()
-	// One that is about to end may have by the bridge's clock. One of nobody, or of one date, is from a bridge that shares the file.
+	// One that is about to end may have by the bridge's clock. One of nobody, of one date or of a dropped issuer is from a bridge that shares the file.
 	bans = slices.DeleteFunc(bans, func(ban *wire.Ban) bool {
-		return ban.User == "" || ban.Exact || ban.UntilMs != 0 && ban.UntilMs < time.Now().Add(time.Second).UnixMilli()
+		return ban.User == "" || ban.Exact || !access.Counts(ban, n.Map.Issuers) ||
+			ban.UntilMs != 0 && ban.UntilMs < time.Now().Add(time.Second).UnixMilli()
 	})
 	if err != nil || len(bans) == 0 {
 		return err
@@ -87,18 +88,24 @@ func (n *Network) RepeatRevocations(ctx context.Context, to netmap.Bridge) error
 	if err != nil {
 		return err
 	}
+	key, err := n.networkKey()
+	if err != nil {
+		return err
+	}
 	endpoint, err := link.NewEndpoint(identity.Generate(), nil)
 	if err != nil {
 		return err
 	}
 	for some := range slices.Chunk(bans, revocationsALink) {
-		tokens := make([]string, len(some))
+		tokens, receipts := make([]string, len(some)), make([]*wire.BanReceipt, len(some))
 		for i, ban := range some {
 			if tokens[i], err = access.SignBan(issuer, ban); err != nil {
 				return err
 			}
+			ban.Issuer = identity.Of(issuer).Public()
+			receipts[i] = access.SignReceipt(n.Map.Network, "", key, ban)
 		}
-		if err := peer.Deposit(ctx, endpoint, n.Map, to, tokens); err != nil {
+		if err := peer.Deposit(ctx, endpoint, n.Map, to, tokens, receipts...); err != nil {
 			return err
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/proto/access"
+	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -29,6 +30,13 @@ func (d *dating) note(askedAt, now time.Duration, issuedMs, networkMs int64) {
 	}
 	d.still = askedAt >= d.firstAt+dateStep
 	if untilMs := d.ban.GetUntilMs(); untilMs != 0 && untilMs <= networkMs {
+		d.ban = nil
+	}
+}
+
+// Trust forgets a pending revocation whose issuer is not among those.
+func (d *dating) Trust(issuers []identity.Key) {
+	if !access.Counts(d.ban, issuers) {
 		d.ban = nil
 	}
 }

@@ -69,10 +69,10 @@ func (r revocation) sign(issuer ed25519.PrivateKey) (string, error) {
 	return jwt.NewWithClaims(jwt.SigningMethodEdDSA, r).SignedString(issuer)
 }
 
-// ParseRevocation checks that one of the map's issuers signed a revocation.
+// ParseRevocation checks that one of the map's issuers signed a revocation, and returns its pending ban.
 func ParseRevocation(token string, m *netmap.Map, now time.Time) (*wire.Ban, error) {
 	var claims revocation
-	_, err := verify(token, m, &claims)
+	issuer, err := verify(token, m, &claims)
 	switch {
 	case err != nil:
 	case !claims.Revoke:
@@ -88,7 +88,7 @@ func ParseRevocation(token string, m *netmap.Map, now time.Time) (*wire.Ban, err
 	if err != nil {
 		return nil, fmt.Errorf("bad revocation: %w", err)
 	}
-	ban := &wire.Ban{User: claims.Subject, ThroughMs: claims.IssuedAt.UnixMilli(), TakenMs: now.UnixMilli(), AnyClock: claims.AnyClock}
+	ban := &wire.Ban{User: claims.Subject, ThroughMs: claims.IssuedAt.UnixMilli(), TakenMs: now.UnixMilli(), AnyClock: claims.AnyClock, Issuer: issuer[:]}
 	if claims.Channel != nil {
 		ban.Channel = *claims.Channel
 	}

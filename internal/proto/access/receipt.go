@@ -1,0 +1,58 @@
+package access
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// A bridge may have missed its issuer's drop, so a ban is at first pending, and counts only while that issuer is trusted.
+// A bridge adds the final ban once two holders of every shard have signed receipts for the pending one. After two
+// holders of any shard have heard of the drop, the dropped key can therefore make no ban that lasts.
+
+// Pending reports whether a ban ends with its issuer.
+func Pending(ban *wire.Ban) bool { return len(ban.GetIssuer()) > 0 }
+
+// Counts reports whether a ban is in force for somebody who trusts those issuers.
+func Counts(ban *wire.Ban, trusted []identity.Key) bool {
+	return !Pending(ban) || slices.ContainsFunc(trusted, func(key identity.Key) bool { return bytes.Equal(key[:], ban.Issuer) })
+}
+
+// Final returns the ban that outlasts a pending one's issuer.
+func Final(pending *wire.Ban) *wire.Ban {
+	final := proto.CloneOf(pending)
+	final.Issuer = nil
+	return final
+}
+
+// SignReceipt takes a bridge's name and key, or no name and the network's key.
+func SignReceipt(network identity.Key, name string, key ed25519.PrivateKey, pending *wire.Ban) *wire.BanReceipt {
+	return &wire.BanReceipt{Bridge: name, Signature: ed25519.Sign(key, receiptText(network, pending))}
+}
+
+func receiptText(network identity.Key, ban *wire.Ban) []byte {
+	return fmt.Appendf(nil, "shardline ban receipt\x00%s %x %x %x %d %d", network, ban.Issuer, ban.User, ban.Channel, ban.ThroughMs, ban.UntilMs)
+}
+
+// MayFinalize reports whether the network's key, or two holders of every shard, have signed for a pending ban.
+func (s Seatings) MayFinalize(m *netmap.Map, pending *wire.Ban, receipts []*wire.BanReceipt) bool {
+	text, signed := receiptText(m.Network, pending), Bridges{}
+	for _, receipt := range receipts {
+		if _, checked := signed[receipt.Bridge]; checked {
+			continue
+		}
+		if bridge := m.Named(receipt.Bridge); bridge != nil {
+			signed[bridge.Name] = bridge.Key.Verify(text, receipt.Signature)
+		} else if receipt.Bridge == "" {
+			signed[""] = m.Network.Verify(text, receipt.Signature)
+		}
+	}
+	return signed[""] || !slices.ContainsFunc(s.OrMap(m), func(shard *wire.Seating) bool { return !signed.Quorum(shard) })
+}
