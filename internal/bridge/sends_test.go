@@ -23,7 +23,7 @@ func (idleDriver) Deadline() time.Duration { return wire.Never }
 // bareBridge has links and one checker, but no seats or feeds.
 func bareBridge(t *testing.T) *Bridge {
 	b := &Bridge{
-		hub: hub.New(idleDriver{}), checkers: make(chan struct{}, 1), roster: roster.New(roster.Config{}, nil),
+		hub: hub.New(idleDriver{}), checkers: make(chan struct{}, 1), roster: roster.New(roster.Config{}, new(netmap.Map)),
 	}
 	b.metrics, b.config.Logger = newMetrics(b), slog.New(slog.DiscardHandler)
 	t.Cleanup(b.hub.Shutdown)
