@@ -49,6 +49,17 @@ earlier, which is the fault that this reader is there for, and any later end of 
 
 With that, no other window has to excuse a stream's end: it used to pass in any stall, freeze or cut.
 
+### A denial that waited for the reader that dozes
+
+With seed 1201, `grants` failed once: the reader that dozes was denied a channel "which no lapse of its grant allows", 10.5 s after a bridge's clock had gone back a day.
+I suspected the clocks, and that was wrong. The checker dated a denial by when it was read, and this reader can read it 12 s late.
+
+To show it, I ran thirteen such readers, a second apart, on one peer whose grants lapse. That gave 13 alarms, with and without a wrong clock. The prompt reader on the same peer
+was denied four times, each 3.0 s into a lapse. The three dozing readers whose events I listed each got one denial for each of those, at once or at their next waking.
+
+A reader that dozes may now read a denial late, but only on a connection that was open during a lapse of that peer. Such a connection is owed one, and its first denial ends it.
+A longer allowance of time would also have excused a denial on a connection that began after the lapse.
+
 ### What else passed
 
 36 planted faults kept every promise under the old checker. They are in `check_test.go`. The widest:

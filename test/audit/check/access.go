@@ -18,6 +18,13 @@ func (c *checker) mayDeny(peer string, at record.Time) bool {
 	return c.touches(record.Call{Began: at, Ended: at}, slices.DeleteFunc(c.lapses(peer), silent))
 }
 
+// dozedThroughLapse reports whether a reader that dozes is owed a denial, because its peer's grant lapsed while this connection was open.
+func (c *checker) dozedThroughLapse(r *reader, at record.Time) bool {
+	return r.Dozes && slices.ContainsFunc(c.windows(record.Lapse, r.via), func(w *record.Window) bool {
+		return !w.Silent && r.asked < w.To && w.From < min(at, w.To)
+	})
+}
+
 // checkDenials wants a lapse to end a live subscription with its event, unless the status tells of it.
 func (c *checker) checkDenials(r *reader, events []*record.Event) {
 	for _, w := range c.windows(record.Lapse, r.Peer) {

@@ -63,7 +63,7 @@ func (c *checker) checkClose(r *reader, e *record.Event) {
 	case !r.connected:
 		c.checkRead(what, call, record.Dropped, r.Channels...)
 	case call.Outcome == record.Dropped:
-	case call.Outcome == record.Denied && c.mayDeny(call.Peer, call.Ended):
+	case call.Outcome == record.Denied && (c.mayDeny(call.Peer, call.Ended) || c.dozedThroughLapse(r, call.Ended)):
 	case call.Outcome == record.Broken && c.tornByKill(call, e.Link):
 	default:
 		c.breachOutcome(what, call)

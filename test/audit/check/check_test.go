@@ -212,6 +212,9 @@ var tales = []tale{
 	{"a delivery in a lapse", check.Access, func(s *story) { s.lapse("p"); s.saveThrough("q") }},
 	{"a read in a lapse", check.Access, func(s *story) { s.lapse("p"); s.ask(record.Query{}, 1, 2, 3, 4) }},
 	{"a lapse that is not told", check.Access, func(s *story) { s.window(record.Lapse, 40, 60) }},
+	{"a denial that waited for a reader that dozes", "", func(s *story) { s.lapse("p"); s.denyRoamerLate(true) }},
+	{"the same without a lapse", check.Available, func(s *story) { s.denyRoamerLate(true) }},
+	{"the same for a reader that does not doze", check.Available, func(s *story) { s.lapse("p"); s.denyRoamerLate(false) }},
 	{"a channel denied without a lapse", check.Available, func(s *story) { s.tell(40, record.EventDenied, "") }},
 	{"a subscription ended by a lapse that it must outlast", check.Available, func(s *story) {
 		s.tell(39, record.EventStatus, "connecting")

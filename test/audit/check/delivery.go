@@ -51,7 +51,7 @@ func (c *checker) checkStream(stream *record.Stream) {
 		case record.EventGap:
 			c.takeGap(r, e)
 		case record.EventDenied:
-			if !c.mayDeny(r.via, e.At) {
+			if !c.mayDeny(r.via, e.At) && !c.dozedThroughLapse(r, e.At) {
 				c.breach(Available, "%s on %s was denied %s at %v, which no lapse of its grant allows", r.Name, r.via, e.Channel, e.At)
 			}
 		case record.EventStored:

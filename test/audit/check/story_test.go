@@ -333,9 +333,19 @@ func (s *story) askLateAfter(kind record.WindowKind) {
 
 // tellRoamerOfStall adds a stream that is not steady, and whose channel has a place and is said to be stalled.
 func (s *story) tellRoamerOfStall() {
-	s.Streams = append(s.Streams, &record.Stream{Name: "roamer", Channels: []string{"c"}})
-	stalled, end := &record.Event{Kind: record.EventStalled, At: at(0.2), Channel: "c"}, &record.Event{Kind: record.EventEnd, Due: at(100)}
-	for _, e := range slices.Concat(s.events[:1], []*record.Event{stalled}, s.events[1:], []*record.Event{end}) {
+	stalled := &record.Event{Kind: record.EventStalled, At: at(0.2), Channel: "c"}
+	s.addRoamer(false, slices.Insert(slices.Clone(s.events), 1, stalled))
+}
+
+// denyRoamerLate has a second subscriber read a denial at second 70.
+func (s *story) denyRoamerLate(dozes bool) {
+	events := slices.DeleteFunc(slices.Clone(s.events), func(e *record.Event) bool { return e.Kind == record.EventDenied })
+	s.addRoamer(dozes, append(events, &record.Event{Kind: record.EventDenied, At: at(70), Channel: "c"}))
+}
+
+func (s *story) addRoamer(dozes bool, events []*record.Event) {
+	s.Streams = append(s.Streams, &record.Stream{Name: "roamer", Channels: []string{"c"}, Dozes: dozes})
+	for _, e := range append(events, &record.Event{Kind: record.EventEnd, Due: at(100)}) {
 		own := *e
 		own.Stream = "roamer"
 		s.Add(record.Entry{Event: &own})

@@ -203,7 +203,7 @@ func (l *Load) visit(random *rand.Rand, s *subscriber) {
 
 // doze is a subscriber that stays connected, but reads for only a second between long stops.
 func (l *Load) doze(random *rand.Rand) {
-	s, woke := l.subscribe(record.Stream{Name: "dozes", Channels: l.Channels}), time.Now()
+	s, woke := l.subscribe(record.Stream{Name: "dozes", Channels: l.Channels, Dozes: true}), time.Now()
 	s.afterEvent = func() {
 		if time.Since(woke) > time.Second {
 			pause(l.talking, dozeTime)

@@ -179,6 +179,8 @@ type Stream struct {
 	Tail bool `json:"tail,omitempty"`
 	// Peer is set for a subscriber that stays connected there, and reads at once.
 	Peer string `json:"peer,omitempty"`
+	// Dozes marks a subscriber that stops reading for long, so that an event may be much older than its time says.
+	Dozes bool `json:"dozes,omitempty"`
 	// Forbidden marks a subscriber that no grant allows.
 	Forbidden bool `json:"forbidden,omitempty"`
 }
