@@ -1,11 +1,11 @@
 package bridge
 
 // A home takes another's ID for a mere time, since any election makes a gap in which that may lie. But once the ID's
-// own home shows a rollback, the others may have shared its hosts. They are then asked about the ID as one of their own.
+// own home has lost it, the others may have gone back with the same hosts, even if a force explains that loss too.
+// They are then asked about the ID as one of their own.
 
 import (
 	"context"
-	"slices"
 	"strconv"
 	"time"
 
@@ -19,14 +19,14 @@ import (
 
 const probePause = 100 * time.Millisecond
 
-// rolledBackIDs says, of the IDs that lie in another home's gap, whether their own has lost them in a rollback.
-func (h homes) rolledBackIDs(ctx context.Context, queries []*wire.Query, spans []history.Located) map[chain.ID]bool {
+// lostIDs says, of the IDs that lie in another home's gap, whether their own has lost them.
+func (h homes) lostIDs(ctx context.Context, queries []*wire.Query, spans []history.Located) map[chain.ID]bool {
 	m, lost := h.bridge.netmap.Load(), map[chain.ID]bool{}
 	note := func(queries []*wire.Query, spans []history.Located) {
 		for i, query := range queries {
 			id := chain.IDFromBytes(query.AfterId)
 			if spans[i].Problem == nil && id.Seq() > 0 && query.After == nil && m.Home(query.Channel) == id.Shard() {
-				lost[id] = lost[id] || showsRollback(spans[i].Span, id, m.Shards[id.Shard()].Rivalled)
+				lost[id] = lost[id] || spans[i].ResetTo != nil
 			}
 		}
 	}
@@ -62,14 +62,6 @@ func (h homes) worthRepeating(m *netmap.Map, probes []*wire.Query, answers []his
 	return again
 }
 
-// showsRollback reports whether an ID's own home has lost it, and no force explains that.
-func showsRollback(span *wire.Span, id chain.ID, rivalled uint32) bool {
-	ends, _ := chain.ParseEnds(span.Ends)
-	uncut := slices.ContainsFunc(ends, func(end chain.End) bool { return end.Epoch == id.Epoch() && end.Stamp >= id.Stamp() })
-	mayBeRival := id.Epoch() > 0 && id.Epoch() <= rivalled
-	return span.ResetTo != nil && (span.Epoch == id.Epoch() || uncut && !mayBeRival)
-}
-
 // askAsOwn replaces the spans that have such an ID in a gap.
 func (h homes) askAsOwn(ctx context.Context, queries []*wire.Query, spans []history.Located, lost map[chain.ID]bool) {
 	m := h.bridge.netmap.Load()
@@ -78,7 +70,8 @@ func (h homes) askAsOwn(ctx context.Context, queries []*wire.Query, spans []hist
 	for i, query := range queries {
 		if id := chain.IDFromBytes(query.AfterId); spans[i].AfterIdInGap && lost[id] {
 			own, rehomed := proto.CloneOf(query), chain.NewID(id.Stamp(), m.Home(query.Channel), spans[i].Epoch, id.Seq())
-			own.AfterId = rehomed[:]
+			// The first answer has judged the ends, which may be of an earlier epoch than this ID now claims.
+			own.AfterId, own.AfterIdEnds = rehomed[:], ""
 			again, indices = append(again, own), append(indices, i)
 		}
 	}

@@ -28,7 +28,7 @@ func (h homes) Locate(_ context.Context, queries []*wire.Query) []history.Locate
 	brief, cancel := context.WithTimeout(ctx, feed.CallTime)
 	defer cancel()
 	spans := h.locate(ctx, queries)
-	h.askAsOwn(ctx, queries, spans, h.rolledBackIDs(brief, queries, spans))
+	h.askAsOwn(ctx, queries, spans, h.lostIDs(brief, queries, spans))
 	return spans
 }
 

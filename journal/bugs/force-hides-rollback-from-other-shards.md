@@ -1,6 +1,6 @@
 # A later force hid a rollback from readers after that shard's ID
 
-**State:** partly fixed
+**State:** fixed
 
 **Found** by a model-run second reader of `internal/bridge/foreignids.go`, who then reproduced it on real bridges.
 
@@ -9,7 +9,7 @@ A reader of the other shard then resumed after a lost ID of the forced one. It g
 
 **Cause.** The bridge [asks the ID's own home](typescript-K6-history-after-other-homes-id.md) whether a rollback has lost the ID. If that home was in a later epoch, it put the loss down to the force.
 
-**Fix.** The home's answer says where each epoch ended. An ID that is lost although it lies before its epoch's end was not cut off by a force, so it counts as rolled back.
+**The first fix** went by where each epoch had ended. An ID that was lost although it lay before its epoch's end had not been cut off by a force, so it counted as rolled back.
 One such answer is now enough. Before, the answer for the call's last channel in that home decided, even if it was an error; that was found by reading, and has no test.
 
 With only that, the test still failed in 29 of 40 runs, always in the call right after the force and never in the next. The first guess, that the force had cut the epoch before the ID, was wrong.
@@ -17,10 +17,13 @@ The bridge took a passing refusal by the ID's home for its last word. It now ask
 
 **Cost.** A read after an ID that lies in a gap can now wait up to 2.5 s for a home that refuses, as it already did for one that is silent.
 
-**What is left.** A force can still hide an undetected rollback from such a reader in these cases, which were not run:
+**That left three cases.** The force could have cut off the ID's time too, the ID's epoch could have had rival forces, or the shard could have been forced more than four times, since an answer carries only four ends.
+The first had been taken for a limit, because every node then holds what it would after a plain force beside an election in the other shard. But the two histories need not be told apart: one answer is right for both.
 
-- The force cut off the ID's time too. Every node then holds what it would after a plain force beside an election in the other shard, so this is a limit.
-- The ID's epoch had rival forces, which can explain its loss as well.
-- The ID's shard has been forced more than four times since, because an answer carries only four ends.
+**Fix.** The bridge no longer asks why the ID's own home has lost it. If it has, every other home in whose gap the ID lies resets the reader to its last message before the ID.
+After a rollback that drops what was lost. After a plain force it drops nothing. The other option was to have the home judge by all its ends, which would have mended only the last case.
 
-**Test.** `TestARollbackResetsEveryChannelOfAReaderAfterOneShardsID` ends with the force, and failed before the fix.
+**Cost of that.** A channel whose shard was not forced can get a `reset` that drops nothing, if the reader resumes after a lost message of another shard and its own shard had an election at that time.
+If its clock has not yet reached the lost ID's time, the `reset` goes to the channel's start.
+
+**Tests.** `TestARollbackResetsEveryChannelOfAReaderAfterOneShardsID` ends with five forces, and `TestAForceThatCutsAnIDOffHidesNoRollbackOfAnotherShard` has the first case. Both failed before the fix. Rival forces now take the same path, and were not run with a rollback.

@@ -42,7 +42,7 @@ func (c *checker) checkQueryReset(q *record.Query, ch *channel) {
 	after := ch.byID[q.After]
 	logs := ch.during(q.Began, q.Ended)
 	switch {
-	case q.ResetTo != nil && !c.mayReset(q.Channel, q.Ended):
+	case q.ResetTo != nil && !c.mayReset(q.Channel, q.Ended) && !c.wasUndone(q.After, q.Ended):
 		c.breach(Reset, "a query of %s after %s was reset at %v, which nobody had forced", q.Channel, q.After, q.Ended)
 	case after == nil && q.ResetTo != nil:
 		c.checkResetAfterAnotherChannel(q, ch, logs)
@@ -56,6 +56,16 @@ func (c *checker) checkQueryReset(q *record.Query, ch *channel) {
 	case q.ResetTo != nil && takesBackTooMuch(q, ch, after):
 		c.breach(Reset, "a query through %s at %v was reset to %s #%d, and the next had survived", q.Peer, q.Began, q.Channel, *q.ResetTo)
 	}
+}
+
+// wasUndone reports whether an ID is that of a message, of any channel, that a force had undone by some time.
+func (c *checker) wasUndone(id string, by record.Time) bool {
+	for _, ch := range c.channels {
+		if m := ch.byID[id]; m != nil {
+			return c.mayReset(ch.name, by) && !ch.final().has(m)
+		}
+	}
+	return false
 }
 
 // checkResetAfterAnotherChannel allows a reset that drops nothing, but none that skips a message or takes back one
