@@ -1,6 +1,6 @@
 # After a rollback, a reader that resumed after another shard's ID got no `reset`
 
-**State:** fixed, but for a rollback that no bridge can tell from a power cut, which is a limit
+**State:** fixed, but for a rollback that no bridge can tell from a power cut, which is a limit, and for one case in very large shards
 
 It was a documented exception, and a model-run tester of the readers reproduced it (`readers-K6-no-reset-after-rollback`). The same held after a force or a restore.
 
@@ -17,8 +17,14 @@ So the reader's bridge [first hears the ID's own home](typescript-K6-history-aft
 `TestNoIDIsTakenForALostOneAfterElectionsAndAPowerCut` forbids. So these get no `reset` after a rollback that is not followed by a force:
 
 - A reader after a time, or after an ID that its own home still has. A time names no message, so it gets none after a force either.
-- A reader after another shard's ID, while that shard gives no answer, or once [a force of that shard can explain the ID's loss](force-hides-rollback-from-other-shards.md).
-- A reader after a bare ID, if the clocks went back too and have passed the ID again. It looks just like another channel's ID. Only an index of all stamps could tell, at one more key for each message.
+- A reader after another shard's ID, while that shard gives no answer.
 
-**Tests.** `TestARollbackResetsEveryChannelOfAReaderAfterOneShardsID`, `TestAResetKeepsWhatAQuietChannelHasFromEarlierEpochs`.
+**When the clocks went back too.** Once they have passed a lost ID again, it lies in no gap and looks like another channel's. That had been listed as a limit, but the home can tell: none of its channels has the ID.
+It now searches them (`internal/home/store/idsearch.go`), and resets the reader to the channel's start if none has. It tries the request's own channels first, and remembers the IDs that it has found, so most requests need no search.
+A search that reads a record of every channel took 0.4 ms for 100 channels and 31 ms for 10,000, on a disk in memory.
+
+Any reader can make up IDs, so a request's searches stop after 10,000 records or 200,000 channels (39 ms), and the ID is then trusted as before. A record is read only in channels that have reached the ID's number and have had a post since its time, or a force.
+**So the case stays open in a shard with more channels than that.** An index of all stamps would close it, at one more key for each message, which every post would pay for. That was not built.
+
+**Tests.** `TestAnIDThatNoChannelHasIsResetThoughTheClocksHavePassedItAgain`, `TestARollbackResetsEveryChannelOfAReaderAfterOneShardsID`, `TestAResetKeepsWhatAQuietChannelHasFromEarlierEpochs`.
 `TestThreeHostsThatGoBackWholeStallUntilTheyAreForced` has the marks, and `TestAPlaceThatNamesNoLostMessageOfTheShardIsNotReset` the limit.

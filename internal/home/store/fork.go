@@ -103,8 +103,8 @@ func (f *finder) lost(id chain.ID, ends string, before uint64) (fork uint64, los
 		// A survivor's last messages keep their times, in the next epoch.
 		return min(before, f.count(func(kept chain.ID) bool { return kept.Epoch() <= id.Epoch() })), true
 	}
-	// The shard has yet to reach that time, so its clocks went back too, and nothing says how far.
-	return 0, id.Stamp() > f.now
+	// If the shard has yet to reach that time, or has passed it without that ID, its clocks went back too. Nothing says how far.
+	return 0, id.Stamp() > f.now || f.inNoChannel(id)
 }
 
 // cutBefore reports whether a force has cut off the time at which an ID was saved, and where. skipped is whether

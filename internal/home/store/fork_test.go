@@ -93,7 +93,7 @@ func TestOnlyTheIDOfALostMessageIsReset(t *testing.T) {
 		"the first that can be lost":       {chain.NewID(stampOf(3)+2, 7, 0, 4), "reset to 3"},
 		"the last that was kept":           {chain.NewID(stampOf(3)+1, 7, 0, 3), "3"},
 		"the first of the new term":        {chain.NewID(stampOf(5)+1, 7, 0, 4), "4"},
-		"of another channel":               {chain.NewID(stampOf(5)+2, 7, 0, 99), "4"},
+		"of no channel":                    {chain.NewID(stampOf(5)+2, 7, 0, 99), "reset to 0"},
 		"of another home":                  {chain.NewID(lost, 6, 0, 8), "3"},
 		"of an epoch yet to come":          {chain.NewID(lost, 7, 1, 8), "3"},
 		"made from a time":                 {chain.NewID(lost, 7, 0, 0), "3"},
@@ -212,8 +212,7 @@ func TestAPlaceThatNamesNoLostMessageOfTheShardIsNotReset(t *testing.T) {
 	s := rolledBack(t, vfs.NewMem())
 	for name, id := range map[string]chain.ID{
 		"after a time": chain.NewID(stampOf(4), 0, 0, 0),
-		"after an ID that another home still has":     chain.NewID(stampOf(4), 6, 0, 8),
-		"after a lost ID, with clocks that went back": chain.NewID(stampOf(5)+9, 7, 0, 5),
+		"after an ID that another home still has": chain.NewID(stampOf(4), 6, 0, 8),
 	} {
 		t.Run(name, func(t *testing.T) {
 			if got := s.locate(t, after(id)); strings.HasPrefix(got, "reset") {

@@ -30,6 +30,7 @@ type Shard struct {
 	tails      tails
 	disputes   chan struct{}
 	rivalled   atomic.Uint32
+	plausible  plausibleIDs
 
 	// changing guards the rest.
 	epoch    uint32

@@ -83,12 +83,13 @@ func (v *View) Spans(queries []*wire.Query) ([]*wire.Span, error) {
 	}
 	defer iterator.Close()
 	spans, ends := make([]*wire.Span, len(queries)), chain.FormatEnds(v.ends())
+	search := &idSearch{queries: queries, lost: map[chain.ID]bool{}}
 	for i, query := range queries {
 		c, err := v.shard.channel(v.moment, query.Channel)
 		if err != nil {
 			return nil, err
 		}
-		f := &finder{channel: c, name: query.Channel, epoch: v.Epoch, now: chain.Stamp(v.Progress.Stamp), gaps: gaps, view: v, iterator: iterator}
+		f := &finder{channel: c, name: query.Channel, epoch: v.Epoch, now: chain.Stamp(v.Progress.Stamp), gaps: gaps, view: v, iterator: iterator, search: search}
 		if spans[i] = f.keptSpan(query); f.err != nil {
 			return nil, v.shard.store.events.check(f.err)
 		}
@@ -108,6 +109,7 @@ type finder struct {
 	gaps     apply.Gaps
 	view     *View
 	iterator *pebble.Iterator
+	search   *idSearch
 	// stretches are the newest, as far back as has been needed.
 	stretches []stretch
 	err       error
