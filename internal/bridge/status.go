@@ -15,8 +15,9 @@ import (
 type Status struct {
 	Name       string `json:"name"`
 	MapVersion uint64 `json:"map_version"`
-	// Process is new at each start.
+	// Process is new at each start, and Disk whenever the data is new, restored, or taken over from another bridge.
 	Process string `json:"process"`
+	Disk    string `json:"disk,omitempty"`
 	// Ready is whether it is cleared, and in touch with a quorum, in all its shards. That includes those which it has yet to leave.
 	Ready  bool          `json:"ready"`
 	Shards []ShardStatus `json:"shards"`
@@ -104,7 +105,7 @@ func (b *Bridge) Status(channel string) Status {
 	status := Status{Name: b.name, Process: b.process, MapVersion: m.Version, Shards: []ShardStatus{}, Unlinked: b.host.Unlinked()}
 	status.DiskLow, status.RolledBack = b.host.DiskLow(), b.rollbacks.provenIn(m)
 	status.LostMap, status.NotesWeakness = b.lostMap(), b.notesWeakness()
-	status.Marks = b.marks.All()
+	status.Marks, status.Disk = b.marks.All(), b.host.DiskID()
 	if channel != "" {
 		head, _, _ := b.host.Head(channel)
 		status.Channel = &ChannelStatus{Channel: channel, Home: m.Home(channel), Head: head.Through()}

@@ -3,11 +3,14 @@ package e2e
 import (
 	"fmt"
 	"maps"
+	"net/url"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/cli/operate"
+	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/test/e2e/cluster"
 )
 
@@ -53,6 +56,54 @@ func TestARollbackResetsEveryChannelOfAReaderAfterOneShardsID(t *testing.T) {
 	wantReset("with no force")
 
 	home := r.Map().Shards[last.Shard()]
-	r.Operate("network", "force", fmt.Sprint(last.Shard()), "--survivor", strings.Join(home.Seats[:], ","), "--yes")
-	wantReset("once the ID's own shard has been forced as well")
+	for forces := range chain.MaxEnds + 1 {
+		r.Operate("network", "force", fmt.Sprint(last.Shard()), "--survivor", strings.Join(home.Seats[:], ","), "--yes")
+		wantReset(fmt.Sprintf("after force %d of the ID's own shard", forces+1))
+	}
+}
+
+// The ID's shard saves nothing between the rollback and its force, so the force alone would explain the ID's loss.
+func TestAForceThatCutsAnIDOffHidesNoRollbackOfAnotherShard(t *testing.T) {
+	t.Parallel()
+	c := cluster.Up(t, cluster.Size{Shards: 2, Bridges: 3, Peers: 1})
+	r := &rollback{Cluster: c, t: t, seats: c.Bridges, channels: c.Channels("talk"), snapshots: t.TempDir(), saved: map[string][]shardline.ID{}}
+	r.writer = r.Open(r.Options("writer"))
+	r.post("kept", func(string) int { return keptPosts })
+	r.snapshot(len(r.seats))
+	r.post("lost", func(string) int { return lostPosts })
+	last, survivor := r.saved[r.channels[1]][keptPosts+lostPosts-1], r.seats[0].Name
+	eachNode(r.seats, (*cluster.Node).Kill)
+	r.putBack(len(r.seats))
+	signAlone(c.Dir, operate.Force([]uint32{1}, []string{survivor}))
+	startWithTheMap(c)
+	r.Operate("network", "force", "1", "--survivor", survivor, "--empty", "--yes")
+	r.post("new", func(string) int { return 1 })
+	history, end := cluster.History(t, c.Peers[0], url.Values{"channel": r.channels[:1], "after": {last.String()}})
+	if end.Reset == nil || len(history) != 1 {
+		t.Errorf("a history after the other shard's lost ID got %d messages, and the reset %v", len(history), end.Reset)
+	}
+}
+
+func TestARestoreWhoseForceWasCutShortSendsNoReaderBackToTheStart(t *testing.T) {
+	t.Parallel()
+	c := cluster.Up(t, cluster.Size{Shards: 2, Bridges: 3, Peers: 1})
+	channels, writer, survivor := c.Channels("talk"), c.Open(c.Options("ada")), c.Leader(0)
+	postSurely(t, writer, channels[0])
+	backup := mustBackUp(t, c, survivor)
+	postSurely(t, writer, channels[0])
+	lost := postSurely(t, writer, channels[1])
+	putBack(c, map[*cluster.Node]string{survivor: backup})
+	startWithTheMap(c)
+	for range 2 {
+		survey := cluster.Must(cluster.Must(operate.Open(c.Dir)).Survey(patient(t), ""))
+		signAlone(c.Dir, survey.ForceFromBest([]uint32{0, 1}, []string{survivor.Name}))
+		eachNode(c.Bridges, (*cluster.Node).Kill)
+		startWithTheMap(c)
+	}
+	c.Operate("network", "force", "0", "1", "--survivor", survivor.Name, "--yes")
+	postSurely(t, writer, channels[0])
+	history, end := cluster.History(t, c.Peers[0], url.Values{"channel": channels[:1], "after": {lost.String()}})
+	if end.Reset == nil || len(history) != 1 {
+		t.Errorf("want a reset and only the post since the force, got %v and %+v", end.Reset, history)
+	}
 }

@@ -130,7 +130,7 @@ func Force(shards []uint32, survivors []string) Edit {
 			}
 			s := &m.Shards[shard]
 			s.Epoch, s.Survivor, s.Forced, s.Seen = s.Epoch+1, survivors[first], m.Version, 0
-			s.Empty, s.Unbegun = false, 0
+			s.Empty, s.Unbegun, s.SurvivorDisk = false, 0, ""
 		}
 		return nil
 	}

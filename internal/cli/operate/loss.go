@@ -75,8 +75,16 @@ func (s Survey) latestEpoch(shard uint32) (epoch uint32) {
 }
 
 // neverBegan reports whether a forced epoch's survivor still has its copy from before, and no bridge knows better.
-// A backup proves nothing, since it may have been restored after that epoch had run.
+// A backup proves that only if the force saw this very restore, since another may have come after the epoch had run.
 func (s Survey) neverBegan(number uint32, shard netmap.Shard) bool {
 	held, _ := s.copyAt(shard.Survivor, number)
-	return !shard.Begun() && held.Index > 0 && !held.Restored && s.latestEpoch(number) < shard.Epoch
+	sameData := !held.Restored || shard.SurvivorDisk != "" && shard.SurvivorDisk == s.diskOf(shard.Survivor)
+	return !shard.Begun() && held.Index > 0 && sameData && s.latestEpoch(number) < shard.Epoch
+}
+
+func (s Survey) diskOf(name string) string {
+	if status := s.Of(name).Status; status != nil {
+		return status.Disk
+	}
+	return ""
 }

@@ -56,6 +56,7 @@ func (s Survey) ForceFromBest(shards []uint32, survivors []string) Edit {
 					shard.Survivor = name
 				}
 			}
+			shard.SurvivorDisk = s.diskOf(shard.Survivor)
 		}
 		return nil
 	}

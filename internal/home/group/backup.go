@@ -49,3 +49,6 @@ func (h *Host) awaitCurrent(ctx context.Context, shard uint32) *wire.Problem {
 	_, problem := s.await(ctx, 0, backupWait)
 	return problem
 }
+
+// DiskID is that of store.Folder, or "".
+func (h *Host) DiskID() string { return *h.diskID.Load() }

@@ -35,6 +35,7 @@ type Host struct {
 	draining   atomic.Bool
 
 	netmap atomic.Pointer[netmap.Map]
+	diskID atomic.Pointer[string]
 	// seats is replaced, never changed, and only by the supervisor.
 	seats atomic.Pointer[map[uint32]*seat]
 	// called has the shards in which another bridge has asked for a seat that does not run.
@@ -169,6 +170,11 @@ func (h *Host) openStore() error {
 	if err != nil {
 		return err
 	}
+	diskID, err := h.folder.DiskID(h.self)
+	if err != nil {
+		h.config.Logger.Warn("the data has no ID, so a repeated force may send readers further back than it needs to", "error", err)
+	}
+	h.diskID.Store(&diskID)
 	h.storeMu.Lock()
 	h.store = opened
 	h.storeMu.Unlock()

@@ -34,8 +34,8 @@ func epochsNote(m *netmap.Map) string {
 }
 
 // readEpochs returns a database's note, or "".
-func (f *Folder) readEpochs(database string) string {
-	file, err := f.fs.Open(f.fs.PathJoin(f.dir, database, epochsName))
+func (f *Folder) readNote(database, name string) string {
+	file, err := f.fs.Open(f.fs.PathJoin(f.dir, database, name))
 	if err != nil {
 		return ""
 	}
@@ -47,7 +47,7 @@ func (f *Folder) readEpochs(database string) string {
 // NoteEpochs renews the note, if the store has nothing of other epochs than the map's.
 func (s *Store) NoteEpochs(m *netmap.Map) error {
 	f, note := s.folder, epochsNote(m)
-	if f.readEpochs(databaseName) == note {
+	if f.readNote(databaseName, epochsName) == note {
 		return nil
 	}
 	for number, shard := range m.Shards {
@@ -55,11 +55,11 @@ func (s *Store) NoteEpochs(m *netmap.Map) error {
 			return err
 		}
 	}
-	return f.writeEpochs(f.fs.PathJoin(f.dir, databaseName), note)
+	return f.writeNote(f.fs.PathJoin(f.dir, databaseName), epochsName, note)
 }
 
-func (f *Folder) writeEpochs(dir, note string) error {
-	file, err := f.fs.Create(f.fs.PathJoin(dir, epochsName), vfs.WriteCategoryUnspecified)
+func (f *Folder) writeNote(dir, name, note string) error {
+	file, err := f.fs.Create(f.fs.PathJoin(dir, name), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
@@ -75,7 +75,7 @@ func (f *Folder) Asides(m *netmap.Map) (current, doubtful []string) {
 		if !asideName.MatchString(name) {
 			continue
 		}
-		if f.readEpochs(name) == epochsNote(m) || !forced && !f.isForeign(name, m) {
+		if f.readNote(name, epochsName) == epochsNote(m) || !forced && !f.isForeign(name, m) {
 			current = append(current, name)
 		} else {
 			doubtful = append(doubtful, name)
@@ -86,7 +86,7 @@ func (f *Folder) Asides(m *netmap.Map) (current, doubtful []string) {
 
 // isForeign reports whether a database's note names another network.
 func (f *Folder) isForeign(database string, m *netmap.Map) bool {
-	owner, _, _ := strings.Cut(f.readEpochs(database), " ")
+	owner, _, _ := strings.Cut(f.readNote(database, epochsName), " ")
 	var network identity.Key
 	return network.UnmarshalText([]byte(owner)) == nil && network != m.Network
 }

@@ -202,7 +202,7 @@ func (s *Store) distrustBackup() error {
 	}
 	// An empty note proves nothing of epochs, and tells the folder from an older release's once the mark has gone.
 	database := files.PathJoin(dir, databaseName)
-	if err := errors.Join(s.folder.writeEpochs(database, ""), syncDir(files, database)); err != nil {
+	if err := errors.Join(s.folder.writeNote(database, epochsName, ""), syncDir(files, database)); err != nil {
 		return err
 	}
 	return errors.Join(files.Remove(files.PathJoin(dir, backupMark)), syncDir(files, dir))

@@ -52,7 +52,7 @@ func (s *Store) linkAside(m *netmap.Map, number uint32, link func(dir string) er
 		err = link(aside)
 	}
 	if err == nil && epoch == m.Shards[number].Epoch {
-		err = f.writeEpochs(aside, epochsNote(m))
+		err = f.writeNote(aside, epochsName, epochsNote(m))
 	}
 	if err != nil {
 		return "", errors.Join(err, f.fs.RemoveAll(aside))

@@ -67,6 +67,8 @@ type Shard struct {
 	Epoch uint32 `json:"epoch"`
 	// Survivor is the bridge from whose disk this epoch starts, once a running command orders that. It is empty in epoch 0.
 	Survivor string `json:"survivor,omitempty"`
+	// SurvivorDisk is the ID that the survivor's data had at the force, if that was known.
+	SurvivorDisk string `json:"survivor_disk,omitempty"`
 	// Forced is the map version that started this epoch, which tells it from one of the same number in a fork.
 	Forced uint64 `json:"forced,omitempty"`
 	// Unbegun counts the epochs just before this one whose forces were cut short, so that no reader can have had them.
