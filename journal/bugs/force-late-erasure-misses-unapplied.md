@@ -17,7 +17,10 @@ which snapshots, spares, backups and recoveries carry.
 
 **Cost.** 20 bytes of `Progress` for each force that had such a rest, and 24 bytes, written once for each force, for each postponed entry that saved a message.
 
-**Limit.** A shard keeps the times of its newest 32,768 postponed entries, so that they fit in one packet. An older post, or one whose time was lost to damage in a shard's only copy,
-counts as logged at the end of its rest. It can then be missed, but is never deleted wrongly.
+At first a shard kept only the times of its newest 32,768 postponed entries, so that they fitted in one packet of a snapshot. Past that number the erasure missed posts again.
+A snapshot now carries them in as many packets as they need, and a time goes only when its messages expire.
 
-**Tests.** `TestAnErasureThatReturnsAfterAForceDeletesWhatOnlyTheForceHasSaved` and `TestALateErasureTellsPostponedPostsFromBeforeItAndAfterIt`.
+**Limit.** A post whose first time was lost to damage in a shard's only copy counts as logged at the end of its rest. No node can know better: the damaged bytes were the only record
+of whether it came before the erasure or after it. It can then be missed, but is never deleted wrongly.
+
+**Tests.** `TestAnErasureThatReturnsAfterAForceDeletesWhatOnlyTheForceHasSaved`, `TestALateErasureTellsPostponedPostsFromBeforeItAndAfterIt` and `TestARefillCarriesTheFirstTimesOfAnyNumberOfPostponedPosts`.

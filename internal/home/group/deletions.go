@@ -149,10 +149,12 @@ func (h *Host) ownCutoff(shard, epoch uint32) chain.Stamp {
 // epoch's does not count, since a restore may be meant to undo a retention that was too short.
 func (h *Host) cutoffOf(shard uint32) chain.Stamp {
 	epoch := h.netmap.Load().Shards[shard].Epoch
-	if told, ok := h.cutoffs.Load(shard); ok && h.seat(shard) == nil && told.(toldCutoff).epoch == epoch {
+	own := h.ownCutoff(shard, epoch)
+	// A seat that is being refilled has none of its own yet.
+	if told, ok := h.cutoffs.Load(shard); ok && own == 0 && told.(toldCutoff).epoch == epoch {
 		return told.(toldCutoff).cutoff
 	}
-	return h.ownCutoff(shard, epoch)
+	return own
 }
 
 // takeDeletions adds another bridge's set to this seat's.

@@ -9,8 +9,8 @@ import (
 	"github.com/shardline/shardline/internal/proto/chain"
 )
 
-// Stray text is what no shard's log reaches: the data of a seat that the bridge has lost, and damaged-N folders.
-// Either can be the only copy of something, so it stays, and the sets of deletions and the shards' cutoffs are carried out in it.
+// Stray text is what no shard's log reaches: the data of a seat that the bridge has lost, spares, and damaged-N folders.
+// Each can be the only copy of something, so it stays, and the sets of deletions and the shards' cutoffs are carried out in it.
 
 // A pass is followed by strayRests times as long a rest, within these bounds.
 const (
@@ -62,6 +62,11 @@ func (p *strayPurge) run(ctx context.Context) error {
 	p.publish(former)
 	for _, shard := range former {
 		failures = errors.Join(failures, p.purgeFormerSeat(ctx, shard, purgedBy{ends[shard], h.cutoffOf(shard)}))
+	}
+	for shard := range uint32(len(m.Shards)) {
+		if h.seat(shard) != nil {
+			failures = errors.Join(failures, p.store.PurgeSpare(ctx, shard, h.cutoffOf(shard)))
+		}
 	}
 	failures = errors.Join(failures, p.purgeAsides(ctx))
 	p.publish(former)

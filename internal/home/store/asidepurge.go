@@ -37,6 +37,8 @@ type AsidePurge struct {
 	seen map[uint32]Place
 	// merged has the files whose own tombstones the sets have had.
 	merged map[string]bool
+	// clues has those of each folder.
+	clues map[string]*clues
 	// badSince has the files that cannot be read whole.
 	badSince map[string]badSectors
 	patience time.Duration
@@ -47,11 +49,11 @@ type badSectors struct {
 	at      time.Time
 }
 
-type stampsByShard map[uint32]struct{ first, last chain.Stamp }
+type stampsByShard map[uint32]stampRange
 
 // AsidePurge returns one for a single goroutine.
 func (s *Store) AsidePurge() *AsidePurge {
-	return &AsidePurge{store: s, merged: map[string]bool{}, badSince: map[string]badSectors{}, patience: sectorPatience}
+	return &AsidePurge{store: s, merged: map[string]bool{}, clues: map[string]*clues{}, badSince: map[string]badSectors{}, patience: sectorPatience}
 }
 
 // Shards returns those of which the last Run has left text.
@@ -71,6 +73,7 @@ func (p *AsidePurge) Run(ctx context.Context, m *netmap.Map, cutoffOf func(shard
 	if len(paths) == 0 {
 		p.files = nil
 		clear(p.merged)
+		clear(p.clues)
 		return nil
 	}
 	ends, err := p.store.DeletionEnds()
@@ -82,12 +85,18 @@ func (p *AsidePurge) Run(ctx context.Context, m *netmap.Map, cutoffOf func(shard
 	}
 	known := p.files
 	p.files, p.seen = map[string]stampsByShard{}, ends
+	byFolder := map[string][]string{}
 	for _, path := range paths {
+		dir := p.store.folder.fs.PathDir(path)
+		byFolder[dir] = append(byFolder[dir], path)
+		if p.clues[dir] == nil {
+			p.clues[dir] = newClues()
+		}
 		if known[path] != nil {
 			p.files[path] = known[path]
 			continue
 		}
-		chooser := &asideChooser{store: p.store, netmap: m, cutoffOf: cutoffOf, kept: stampsByShard{}}
+		chooser := &asideChooser{store: p.store, netmap: m, cutoffOf: cutoffOf, clues: p.clues[dir], kept: stampsByShard{}}
 		if ctx.Err() != nil {
 			return ctx.Err()
 		} else if err := p.purgeFile(path, chooser); err != nil {
@@ -95,6 +104,9 @@ func (p *AsidePurge) Run(ctx context.Context, m *netmap.Map, cutoffOf func(shard
 			continue
 		}
 		p.files[path] = chooser.kept
+	}
+	for dir, paths := range byFolder {
+		failures = cmp.Or(failures, p.store.harvest(ctx, m, paths, p.clues[dir], cutoffOf))
 	}
 	return failures
 }
@@ -239,12 +251,16 @@ type asideChooser struct {
 	netmap   *netmap.Map
 	cutoffOf func(shard uint32) chain.Stamp
 	merges   bool
+	clues    *clues
 	kept     stampsByShard
 	err      error
 }
 
 // Pair adds the file's tombstones to the bridge's sets, since no other copy may have them.
 func (c *asideChooser) Pair(key, value []byte) {
+	if c.merges {
+		c.clues.take(key, value)
+	}
 	var encoded savepb.Tombstones
 	if !c.merges || len(key) < prefixBytes || key[0] != kindTombstone || int(shardOf(key)) >= len(c.netmap.Shards) || encoded.UnmarshalVTUnsafe(value) != nil {
 		return
@@ -301,6 +317,6 @@ func (c *asideChooser) keep(shard uint32, first, last chain.Stamp) {
 	if !has {
 		stamps.first = first
 	}
-	stamps.first, stamps.last = min(stamps.first, first), max(stamps.last, last)
+	stamps.include(first, last)
 	c.kept[shard] = stamps
 }

@@ -31,6 +31,9 @@ const (
 type part struct {
 	// changing is held for any change of the state.
 	changing sync.Mutex
+	// sparing keeps a purge out of a spare that is being dropped or taken back. It guards sparePurge, which goes with the spare.
+	sparing    sync.Mutex
+	sparePurge *sparePurge
 	// batons are the numbers that were left last, or zero during a migration.
 	batons [writers]uint64
 	// lastPlace is that of the latest tombstone, or zero until one is added.

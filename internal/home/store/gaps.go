@@ -9,7 +9,7 @@ import (
 	"github.com/shardline/shardline/internal/home/apply"
 )
 
-// gapsMark names the mark whose Head carries the shard's gaps in a snapshot, and whose Gone its postponements.
+// gapsMark names the mark whose Head carries the shard's gaps in a snapshot, and those before it whose Gone carry its postponements.
 // No channel has this name.
 const gapsMark = ""
 

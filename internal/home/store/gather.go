@@ -49,6 +49,8 @@ func logNumber(fileName string) (number uint64, isLog bool) {
 // remains are the files of one folder of damaged data, and what a first pass has found there of one shard.
 type remains struct {
 	paths []string
+	// bytes is the size of all its keys and values.
+	bytes uint64
 	// whole is 1 for what was a database or a spare, and 0 for some tables of one.
 	whole int
 	// newest is the stamp of the last record, or 1 if there is only a log.
@@ -80,14 +82,12 @@ func (s *Shard) bestRemains(ctx context.Context, m *netmap.Map) (best *remains, 
 		byFolder[files.PathDir(path)] = append(byFolder[files.PathDir(path)], path)
 	}
 	for dir, paths := range byFolder {
-		r := &remains{paths: paths, deleted: map[byte]deletedRanges{}}
+		r, err := s.remainsIn(ctx, paths)
+		if err != nil {
+			return nil, err
+		}
 		if names, _ := files.List(dir); slices.ContainsFunc(names, func(name string) bool { return name != epochsName && !strings.HasSuffix(name, ".sst") }) {
 			r.whole = 1
-		}
-		for _, path := range paths {
-			if err := s.store.readFile(path, func(w rawfile.Write) error { s.survey(r, w); return ctx.Err() }); err != nil {
-				return nil, err
-			}
 		}
 		if r.newest > 0 && (best == nil || cmp.Or(cmp.Compare(r.whole, best.whole), cmp.Compare(r.newest, best.newest)) > 0) {
 			best = r
@@ -96,7 +96,20 @@ func (s *Shard) bestRemains(ctx context.Context, m *netmap.Map) (best *remains, 
 	return best, nil
 }
 
+func (s *Shard) remainsIn(ctx context.Context, paths []string) (*remains, error) {
+	r := &remains{paths: paths, deleted: map[byte]deletedRanges{}}
+	for _, path := range paths {
+		if err := s.store.readFile(path, func(w rawfile.Write) error { s.survey(r, w); return ctx.Err() }); err != nil {
+			return nil, err
+		}
+	}
+	return r, nil
+}
+
 func (s *Shard) survey(r *remains, w rawfile.Write) {
+	if s.gathers(w.Key) {
+		r.bytes += uint64(len(w.Key) + len(w.Value))
+	}
 	switch {
 	case w.Op == rawfile.DeleteRange:
 		for _, kind := range gathered {

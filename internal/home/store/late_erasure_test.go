@@ -1,6 +1,7 @@
 package store
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -39,14 +40,7 @@ func TestALateErasureTellsPostponedPostsFromBeforeItAndAfterIt(t *testing.T) {
 	survivor, refilled := forcedWithPostponedPosts(t, files), open(t, vfs.NewMem(), "/data")
 	restarted := open(t, files.CrashClone(vfs.CrashCloneCfg{}), "/data")
 
-	refilled.found(2)
-	view := must(survivor.View())
-	defer view.Close()
-	marks := must(must(survivor.Refill(nil, func(channel string, run chain.Run) error { return refilled.Stage(2, channel, run) })).Finish(view))
-	must(refilled.Rebuild(&replica.Write{
-		Hard:    &savepb.Hard{Epoch: 2, BaseIndex: view.Progress.Index, BaseTerm: view.Progress.Term},
-		Rebuild: &replica.Rebuild{Manifest: savepb.Encode(&savepb.Manifest{Progress: view.Progress, Marks: marks})},
-	}))
+	refilled.refillInEpoch(survivor, 2)
 
 	spare := forcedWithPostponedPosts(t, vfs.NewMem())
 	must(spare.WriteSpare(t.Context()))
@@ -67,4 +61,39 @@ func TestALateErasureTellsPostponedPostsFromBeforeItAndAfterIt(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestARefillCarriesTheFirstTimesOfAnyNumberOfPostponedPosts(t *testing.T) {
+	t.Parallel()
+	const entries, packetBytes, marksPerPacket = 33_000, 1 << 20, 256
+	survivor, refilled := open(t, vfs.NewMem(), "/data"), open(t, vfs.NewMem(), "/data")
+	force := &replica.Rebuild{Found: true, Logged: uint64(stampOf(entries) + 1)}
+	for index := uint64(1); index <= entries; index++ {
+		entry := survivor.entry(1, 2*entries, "club", fmt.Sprint(index), nil)
+		entry.Index = &index
+		force.Tail, force.LoggedStamps = append(force.Tail, entry), append(force.LoggedStamps, stampOf(index))
+	}
+	must(survivor.Rebuild(&replica.Write{Hard: &savepb.Hard{Epoch: 1, BaseTerm: 2, BaseIndex: entries + 1}, Rebuild: force}))
+	for _, mark := range refilled.refillInEpoch(survivor, 1) {
+		if mark.SizeVT() > packetBytes/marksPerPacket {
+			t.Errorf("a mark has %d bytes", mark.SizeVT())
+		}
+	}
+	ok(refilled.AddErased(t.Context(), []apply.Tombstone{apply.NewErasure("ada", chain.NewID(stampOf(3), refilled.number, 0, 0))}))
+	if all, _, err := (Deletions{refilled.Shard}).After(Place{}); len(must(all, err)) != 2 {
+		t.Errorf("an erasure after the second post deletes %d", len(all))
+	}
+}
+
+// refillInEpoch returns the snapshot's marks.
+func (s *seat) refillInEpoch(survivor *seat, epoch uint32) []*savepb.Mark {
+	s.found(epoch)
+	view := must(survivor.View())
+	defer view.Close()
+	marks := must(must(survivor.Refill(nil, func(channel string, run chain.Run) error { return s.Stage(epoch, channel, run) })).Finish(view))
+	must(s.Rebuild(&replica.Write{
+		Hard:    &savepb.Hard{Epoch: epoch, BaseIndex: view.Progress.Index, BaseTerm: view.Progress.Term},
+		Rebuild: &replica.Rebuild{Manifest: savepb.Encode(&savepb.Manifest{Progress: view.Progress, Marks: marks})},
+	}))
+	return marks
 }

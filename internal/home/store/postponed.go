@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -10,8 +11,8 @@ import (
 	"github.com/shardline/shardline/internal/proto/chain"
 )
 
-// maxPostponements take 768 KB, so they fit in one packet of a snapshot.
-const maxPostponements = 1 << 15
+// postponementsPerMark take 3 KB, so a snapshot's packet can be full of such marks.
+const postponementsPerMark = 128
 
 // postponement is of one entry that a force has saved later than it was logged. Its messages have the stamps
 // that follow After, up to Through. In the log they had those that follow Logged.
@@ -22,10 +23,9 @@ type postponements []postponement
 
 // loggedAt returns the stamp that a message had in the log, or its own if it is not known to have had another.
 func (all postponements) loggedAt(stamp chain.Stamp) chain.Stamp {
-	for _, p := range all {
-		if p.After < stamp && stamp <= p.Through {
-			return p.Logged + stamp - p.After
-		}
+	i, _ := slices.BinarySearchFunc(all, stamp, func(p postponement, stamp chain.Stamp) int { return cmp.Compare(p.Through, stamp) })
+	if i < len(all) && all[i].After < stamp {
+		return all[i].Logged + stamp - all[i].After
 	}
 	return stamp
 }
@@ -85,6 +85,6 @@ func (s *Shard) addPostponements(batch *pebble.Batch, founded *apply.Changes, lo
 	}
 	all = append(all, postponedIn(founded, logged)...)
 	all = slices.DeleteFunc(all, func(p postponement) bool { return uint64(p.Through) < founded.Progress.Cutoff })
-	s.putPostponements(batch, all[max(len(all)-maxPostponements, 0):])
+	s.putPostponements(batch, all)
 	return nil
 }

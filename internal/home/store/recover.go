@@ -36,58 +36,71 @@ func (s *Store) recoveryPath() string { return s.folder.fs.PathJoin(s.folder.dir
 
 // Recover writes a spare from the folders of damaged data, which it leaves as they are. The seat must hold nothing.
 func (s *Shard) Recover(ctx context.Context, m *netmap.Map) (Losses, error) {
-	s.store.recovering.Lock()
-	defer s.store.recovering.Unlock()
 	found, err := s.bestRemains(ctx, m)
 	if err != nil || found == nil {
 		return Losses{}, cmp.Or(err, ErrNoRemains)
 	}
+	var losses Losses
+	err = s.inScratch(m, func(scratch *Shard) (err error) {
+		if losses, err = scratch.assemble(ctx, found, m.Shards[s.number].Epoch); err != nil {
+			return err
+		}
+		return s.takeAsSpare(ctx, scratch)
+	})
+	if err != nil {
+		return Losses{}, err
+	}
+	return losses, nil
+}
+
+// inScratch runs work on the shard's part of an empty database, which it then deletes.
+func (s *Shard) inScratch(m *netmap.Map, work func(scratch *Shard) error) error {
+	s.store.recovering.Lock()
+	defer s.store.recovering.Unlock()
 	files := s.store.folder.fs
 	folder := &Folder{Memory: s.store.folder.Memory / 4, fs: files, dir: s.store.recoveryPath()}
 	if err := cmp.Or(files.RemoveAll(folder.dir), makeDurableDir(files, folder.dir)); err != nil {
-		return Losses{}, err
+		return err
 	}
 	defer files.RemoveAll(folder.dir) //nolint:errcheck // The next start does too.
 	scratch, err := folder.Open(m, s.store.events.logger)
 	if err != nil {
-		return Losses{}, err
+		return err
 	}
-	var losses Losses
-	err = scratch.events.unlessDead(func() (err error) {
-		losses, err = s.recoverIn(ctx, scratch.shard(s.number), found, m.Shards[s.number].Epoch)
-		return errors.Join(err, scratch.Close())
-	})
+	err = scratch.events.unlessDead(func() error { return errors.Join(work(scratch.shard(s.number)), scratch.Close()) })
 	if errors.Is(err, ErrDamaged) {
 		// It says nothing about the bridge's own database.
-		return Losses{}, errors.New(err.Error())
-	} else if err != nil {
-		return Losses{}, err
+		return errors.New(err.Error())
 	}
-	spare := s.store.sparePath(s.number, "")
-	return losses, cmp.Or(s.DropSpare(), files.Rename(scratch.sparePath(s.number, ""), spare), syncDir(files, files.PathDir(spare)))
+	return err
 }
 
-func (s *Shard) recoverIn(ctx context.Context, scratch *Shard, found *remains, epoch uint32) (Losses, error) {
-	if err := scratch.gather(ctx, found); err != nil {
+// assemble fills a scratch shard with a consistent copy from before an epoch. That has no send keys yet.
+func (s *Shard) assemble(ctx context.Context, found *remains, before uint32) (Losses, error) {
+	if err := s.gather(ctx, found); err != nil {
 		return Losses{}, err
 	}
-	r, err := scratch.reconcile(ctx)
+	r, err := s.reconcile(ctx)
 	if err != nil {
 		return Losses{}, err
 	}
 	losses := Losses{Holes: r.holes}
-	if losses.Entries, err = scratch.recoverLog(r.newest, r.blanked, epoch); err != nil {
+	if losses.Entries, err = s.recoverLog(r.newest, r.blanked, before); err != nil {
 		return Losses{}, err
 	}
-	if err := scratch.rechain(ctx, r.holes, r.rehash); err != nil {
-		return Losses{}, err
-	}
+	return losses, s.rechain(ctx, r.holes, r.rehash)
+}
+
+func (s *Shard) takeAsSpare(ctx context.Context, scratch *Shard) error {
 	if err := scratch.EachTombstone(func(t apply.Tombstone) error { return Deletions{s}.Add(t) }); err != nil {
-		return Losses{}, err
+		return err
 	}
 	// The survivor's check makes the send keys again.
-	_, err = scratch.WriteSpare(ctx)
-	return losses, err
+	if _, err := scratch.WriteSpare(ctx); err != nil {
+		return err
+	}
+	files, spare := s.store.folder.fs, s.store.sparePath(s.number, "")
+	return cmp.Or(s.DropSpare(), files.Rename(scratch.store.sparePath(s.number, ""), spare), syncDir(files, files.PathDir(spare)))
 }
 
 // recoverLog makes the progress agree with the newest record, and keeps the entries that follow. It returns how many of those are missing.

@@ -128,7 +128,7 @@ func (r *Refill) Approach() error {
 	})
 }
 
-// Finish sends the rest of a View, and returns the marks that then change, and one for the gaps.
+// Finish sends the rest of a View, and returns the marks that then change, and those for the postponements and gaps.
 func (r *Refill) Finish(v *View) (changed []*savepb.Mark, err error) {
 	legs, err := r.plan(v.moment)
 	if err == nil {
@@ -155,8 +155,10 @@ func (r *Refill) Finish(v *View) (changed []*savepb.Mark, err error) {
 	}
 	gaps, gapsErr := r.shard.readGaps(v.moment)
 	postponed, postponedErr := r.shard.readPostponements(v.moment)
-	times := &savepb.Mark{Channel: gapsMark, Head: encodeGaps(gaps), Gone: postponed.encode()}
-	return append(changed, times), errors.Join(err, gapsErr, postponedErr)
+	for some := range slices.Chunk(postponed, postponementsPerMark) {
+		changed = append(changed, &savepb.Mark{Channel: gapsMark, Gone: some.encode()})
+	}
+	return append(changed, &savepb.Mark{Channel: gapsMark, Head: encodeGaps(gaps)}), errors.Join(err, gapsErr, postponedErr)
 }
 
 // Stage stores records of a snapshot. They count once a Rebuild has installed its manifest.
@@ -244,13 +246,17 @@ func (s *Shard) redoStagedDeletions(batch *pebble.Batch, name string, after, thr
 }
 
 func (s *Shard) putMarks(batch *pebble.Batch, marks []*savepb.Mark) error {
+	var encodedPostponements []byte
 	for _, mark := range marks {
-		if mark.Channel == gapsMark {
+		if mark.Channel == gapsMark && len(mark.Gone) > 0 {
+			encodedPostponements = append(encodedPostponements, mark.Gone...)
+			continue
+		} else if mark.Channel == gapsMark {
 			gaps, err := decodeGaps(mark.Head)
 			if err != nil {
 				return err
 			}
-			postponed, err := decodePostponements(mark.Gone)
+			postponed, err := decodePostponements(encodedPostponements)
 			if err != nil {
 				return err
 			}

@@ -143,6 +143,13 @@ func (s *Shard) writeSpareNote(note spareNote) error {
 
 // DropSpare deletes the shard's, if there is one.
 func (s *Shard) DropSpare() error {
+	s.sparing.Lock()
+	defer s.sparing.Unlock()
+	return s.dropSpare()
+}
+
+func (s *Shard) dropSpare() error {
+	s.sparePurge = nil
 	files, dir := s.store.folder.fs, s.store.sparePath(s.number, "")
 	if _, err := files.Stat(dir); errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -157,6 +164,8 @@ func (s *Shard) DropSpare() error {
 // If a later force has overtaken that refill, the spare becomes the seat's data again.
 func (s *Store) SettleSpare(number, epoch uint32) (replica.Copy, error) {
 	shard, note := s.shard(number), s.spareNote(number)
+	shard.sparing.Lock()
+	defer shard.sparing.Unlock()
 	var hard savepb.Hard
 	own, err := shard.copyIn(s.db)
 	if err = errors.Join(err, shard.read(s.db, kindHard, &hard)); err != nil {
@@ -171,7 +180,7 @@ func (s *Store) SettleSpare(number, epoch uint32) (replica.Copy, error) {
 			return replica.Copy{}, err
 		}
 	}
-	return replica.Copy{}, shard.DropSpare()
+	return replica.Copy{}, shard.dropSpare()
 }
 
 // takeSpareBack brings the state, the log and Hard in one step.

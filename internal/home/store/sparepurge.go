@@ -1,0 +1,264 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/objstorage"
+	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"github.com/shardline/shardline/internal/home/apply"
+	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// A refill can take hours, or stall. So a spare's deleted and expired messages are erased where they lie, as a former
+// seat's are, and it can still be taken back.
+
+// expiredTableName is a spare's table with only its expiredCursor.
+const expiredTableName = "expired.sst"
+
+// sparePurge is what the purges so far have learnt of one spare.
+type sparePurge struct {
+	*Shard
+	copyEpoch    uint32
+	copyProgress savepb.Progress
+	postponed    postponements
+	// heads has each channel's last seq.
+	heads map[string]uint64
+	// clean has the stamps of the text in each table that needs no reading yet, as of the place seen in the set.
+	clean   map[string]stampRange
+	seen    Place
+	expired chain.Stamp
+}
+
+type stampRange struct{ first, last chain.Stamp }
+
+func (r *stampRange) include(first, last chain.Stamp) {
+	r.first, r.last = min(r.first, first), max(r.last, last)
+}
+
+// PurgeSpare erases in a shard's spare, if it has one, what its set covers and what lies before a cutoff. It is for a single goroutine.
+func (s *Store) PurgeSpare(ctx context.Context, number uint32, cutoff chain.Stamp) (failures error) {
+	p, names := s.shard(number).beginSparePurge()
+	if p == nil {
+		return nil
+	}
+	if err := p.forgetReached(cutoff); err != nil {
+		return err
+	}
+	for _, name := range names {
+		if _, clean := p.clean[name]; !clean && ctx.Err() == nil {
+			failures = cmp.Or(failures, p.purgeTable(name, cutoff))
+		}
+	}
+	return cmp.Or(failures, ctx.Err())
+}
+
+// beginSparePurge also returns the names of the spare's tables.
+func (s *Shard) beginSparePurge() (*sparePurge, []string) {
+	s.sparing.Lock()
+	defer s.sparing.Unlock()
+	note := s.store.spareNote(s.number)
+	if note.Copy.Index == 0 {
+		return nil, nil
+	}
+	names, _ := s.store.folder.fs.List(s.store.sparePath(s.number, ""))
+	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".sst") })
+	if s.sparePurge == nil {
+		s.sparePurge = &sparePurge{Shard: s, copyEpoch: note.Copy.Epoch, heads: map[string]uint64{}, clean: map[string]stampRange{}}
+		for _, name := range names {
+			_ = s.sparePurge.readTimes(name) // The table's purge reports any damage.
+		}
+	}
+	return s.sparePurge, names
+}
+
+// readTimes takes from a table those of the copy's few keys on which the fate of a message depends.
+func (p *sparePurge) readTimes(name string) error {
+	read := func(key []byte, take func(value []byte) error) error {
+		return p.scanTable(name, key, append(slices.Clip(key), 0), func(_, value []byte) error { return take(slices.Clone(value)) })
+	}
+	return cmp.Or(
+		read(prefix(kindProgress, p.number, 0), p.copyProgress.UnmarshalVTUnsafe),
+		read(prefix(kindPostponed, p.number, 0), func(value []byte) (err error) {
+			p.postponed, err = decodePostponements(value)
+			return err
+		}),
+		read(p.setKey(kindCursor, expiredCursor), func(value []byte) error {
+			p.expired = chain.Stamp(binary.BigEndian.Uint64(value))
+			return nil
+		}),
+	)
+}
+
+// forgetReached has the tables read again that may have text which must go by now.
+func (p *sparePurge) forgetReached(cutoff chain.Stamp) error {
+	for {
+		page, through, err := Deletions{p.Shard}.After(p.seen)
+		for name, text := range p.clean {
+			reaches := func(t apply.Tombstone) bool {
+				// A retry is later than its message, and a post that the force has postponed was earlier.
+				id := t.Message.ID()
+				return t.IsErasure() || id.Stamp() <= text.last || id.Epoch() > p.copyEpoch && id.Seq() <= p.heads[t.Channel]
+			}
+			if text.first < cutoff || text.last > 0 && slices.ContainsFunc(page, reaches) {
+				delete(p.clean, name)
+			}
+		}
+		if err != nil || through == (Place{}) {
+			return err
+		}
+		p.seen = through
+	}
+}
+
+// purgeTable replaces the file in one step, so the spare is whole at every moment.
+func (p *sparePurge) purgeTable(name string, cutoff chain.Stamp) error {
+	p.sparing.Lock()
+	defer p.sparing.Unlock()
+	if p.sparePurge != p {
+		return nil
+	}
+	var pairs [][2][]byte
+	left, changed := stampRange{first: math.MaxUint64}, false
+	err := p.scanTable(name, nil, nil, func(key, value []byte) (err error) {
+		var erased []byte
+		switch key[0] {
+		case kindRecord:
+			erased, err = p.eraseRecord(key, value, cutoff, &left)
+		case kindLog:
+			erased, err = p.eraseEntry(value, cutoff, &left)
+		}
+		if erased != nil {
+			value, changed = erased, true
+		}
+		pairs = append(pairs, [2][]byte{bytes.Clone(key), bytes.Clone(value)})
+		return err
+	})
+	// The cursor goes first, so that no message which has only expired is ever taken for a deleted one.
+	if err == nil && changed && cutoff > p.expired {
+		err = p.noteExpired(cutoff)
+	}
+	if err == nil && changed {
+		err = p.replaceTable(name, pairs...)
+	}
+	if err == nil {
+		p.clean[name] = left
+	}
+	return err
+}
+
+func (p *sparePurge) noteExpired(cutoff chain.Stamp) error {
+	var cursor Place
+	binary.BigEndian.PutUint64(cursor[:], uint64(cutoff))
+	err := p.replaceTable(expiredTableName, [2][]byte{p.setKey(kindCursor, expiredCursor), cursor[:]})
+	if err == nil {
+		p.expired = cutoff
+	}
+	return err
+}
+
+// eraseRecord returns the value without its text, or nil if that stays.
+func (p *sparePurge) eraseRecord(key, value []byte, cutoff chain.Stamp, left *stampRange) ([]byte, error) {
+	_, channel, seq, keyErr := parseRecordKey(key)
+	record, mark, err := decodeRecord(value)
+	if err = cmp.Or(keyErr, err); err != nil || !hasText(record) || record.Lost() {
+		return nil, err
+	}
+	p.heads[channel] = max(p.heads[channel], seq)
+	if stamp := mark.ID.Stamp(); stamp >= cutoff {
+		if deleted, err := p.checkDeleted(channel, record); err != nil || !deleted {
+			left.include(stamp, stamp)
+			return nil, err
+		}
+	}
+	return chain.AppendErased(mark.Hash[:], record), nil
+}
+
+// checkDeleted also adds a tombstone for a post that only an erasure covers.
+func (p *sparePurge) checkDeleted(channel string, record chain.Record) (bool, error) {
+	own, err := p.Tombstones(apply.NameOfRecord(channel, record))
+	// Once retention has freed the key, the same text under it is a new post.
+	own = slices.DeleteFunc(own, func(t apply.Tombstone) bool { return uint64(t.Stamp()) < p.copyProgress.Cutoff })
+	if err != nil || covered(own, record) {
+		return err == nil, err
+	}
+	erased, err := p.erasureReaches(string(record.User()), asLogged(record.ID(), p.copyProgress.Ends, p.postponed))
+	if !erased {
+		return false, err
+	}
+	return true, Deletions{p.Shard}.Add(apply.NewTombstone(channel, record, nil))
+}
+
+func (p *sparePurge) erasureReaches(user string, id chain.ID) (bool, error) {
+	erasures, err := p.Tombstones(apply.Name{User: user})
+	return slices.ContainsFunc(erasures, func(erasure apply.Tombstone) bool { return erasure.Reaches(id) }), err
+}
+
+// eraseEntry returns the value without the text that must go, or nil if all stays.
+func (p *sparePurge) eraseEntry(value []byte, cutoff chain.Stamp, left *stampRange) ([]byte, error) {
+	var batch savepb.Batch
+	if err := batch.UnmarshalVTUnsafe(value[8:]); err != nil {
+		return nil, err
+	}
+	latest := chain.NewID(chain.Stamp(batch.Stamp+uint64(len(batch.Sends))), p.number, p.copyEpoch, 0)
+	erased, err := apply.EraseSends(value[8:], func(post *wire.Content) (bool, error) {
+		doomed, err := p.doomed(post, cutoff)
+		if err == nil && !doomed {
+			doomed, err = p.erasureReaches(post.User, latest)
+		}
+		if expiry, _ := chain.StampsIn(post.ExpiresMs); !doomed {
+			left.include(expiry, math.MaxUint64)
+		}
+		return doomed, err
+	})
+	if erased == nil {
+		return nil, err
+	}
+	return slices.Concat(value[:8], erased), err
+}
+
+// scanTable fails at any damage, so that no rewriting hides it.
+func (p *sparePurge) scanTable(name string, lower, upper []byte, visit func(key, value []byte) error) error {
+	file, err := p.store.folder.fs.Open(p.store.sparePath(p.number, name))
+	if err != nil {
+		return err
+	}
+	readable, err := sstable.NewSimpleReadable(file)
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	table, err := sstable.NewReader(context.Background(), readable, p.store.tables.MakeReaderOptions())
+	if err != nil {
+		return errors.Join(err, readable.Close())
+	}
+	defer table.Close()
+	rows, err := table.NewIter(sstable.NoTransforms, lower, upper, sstable.AssertNoBlobHandles)
+	if err != nil {
+		return err
+	}
+	for row := rows.SeekGE(lower, 0); row != nil && err == nil; row = rows.Next() {
+		err = visit(row.K.UserKey, row.InPlaceValue())
+	}
+	return cmp.Or(err, rows.Error(), rows.Close())
+}
+
+func (p *sparePurge) replaceTable(name string, pairs ...[2][]byte) (err error) {
+	var content objstorage.MemObj
+	table := sstable.NewWriter(&content, p.store.tables.MakeWriterOptions(0, p.store.db.TableFormat()))
+	for _, pair := range pairs {
+		err = cmp.Or(err, table.Set(pair[0], pair[1]))
+	}
+	if err = cmp.Or(err, table.Close()); err != nil {
+		return err
+	}
+	return p.store.folder.replaceFile(p.store.sparePath(p.number, name), content.Data(), nil)
+}
