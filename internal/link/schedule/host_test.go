@@ -1,0 +1,126 @@
+package schedule
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+const (
+	ms         = time.Millisecond
+	roundEvery = 400 * ms
+)
+
+var (
+	pushFrame = wire.Wrap(&wire.Run{})
+	beatFrame = wire.Wrap(&wire.Beat{})
+)
+
+// host is a model of a bridge's machine, with a link to the network and a processor that each serve in order.
+type host struct {
+	*Scheduler
+	now    time.Duration
+	random *rand.Rand
+	peers  []*peer
+	// packetTime and handshakeTime are what each takes, and loss is the share of writes that TCP must repeat.
+	packetTime, handshakeTime time.Duration
+	loss                      float64
+	// lap is how late each review comes.
+	lap                         time.Duration
+	linkFreeAt, processorFreeAt time.Duration
+	record
+}
+
+// record is what has happened since it was last cleared.
+type record struct {
+	writes                                 int
+	longestWait, linkQueue, processorQueue time.Duration
+	served                                 [classes]int
+}
+
+type peer struct {
+	Flow
+	trip RoundTrip
+	dead bool
+	// waitingSince is 0 while nothing is queued.
+	waitingSince time.Duration
+}
+
+func newHost(peers int, roundTrip time.Duration) *host {
+	h := &host{Scheduler: New(ForThreads(1)), now: time.Minute, random: rand.New(rand.NewPCG(1, 2))}
+	for range peers {
+		h.peers = append(h.peers, &peer{Flow: NewFlow(h.random.Uint64()), trip: RoundTrip{roundTrip, roundTrip}})
+	}
+	return h
+}
+
+// run pushes a round to every peer each tick, and to one peer every few milliseconds.
+func (h *host) run(length time.Duration) record {
+	h.record = record{}
+	for end := h.now + length; h.now < end; h.now += ms {
+		if h.now%roundEvery == 0 {
+			for _, p := range h.peers {
+				h.send(p, pushFrame)
+			}
+		} else if h.now%(5*ms) == 0 && len(h.peers) > 0 {
+			h.send(h.peers[h.random.IntN(len(h.peers))], pushFrame)
+		}
+		if h.now-h.lap >= h.Deadline() {
+			h.Review(h.now, max(h.processorFreeAt-h.now, h.lap))
+			h.dispatch()
+		}
+		h.linkQueue, h.processorQueue = max(h.linkQueue, h.linkFreeAt-h.now), max(h.processorQueue, h.processorFreeAt-h.now)
+	}
+	return h.record
+}
+
+func (h *host) dispatch() {
+	for _, job := range h.Take(h.now) {
+		job.Run()
+	}
+}
+
+func (h *host) send(p *peer, frame *wire.Frame) {
+	if p.Queued(frame, 500); p.waitingSince == 0 {
+		p.waitingSince = h.now
+	}
+	if class := p.Class(h.now, h.Holding()); class == Immediate {
+		h.write(p)
+	} else if p.NeedsJob(class) {
+		h.Add(h.now, p.Job(h.now, class, func() { h.write(p) }))
+	}
+}
+
+func (h *host) transmit(packets int) {
+	h.linkFreeAt = max(h.linkFreeAt, h.now) + time.Duration(packets)*h.packetTime
+}
+
+func (h *host) write(p *peer) {
+	h.transmit(1)
+	h.writes, h.longestWait, p.waitingSince = h.writes+1, max(h.longestWait, h.now-p.waitingSince), 0
+	acknowledgedAt, dead := h.linkFreeAt+p.trip.Mean, p.dead
+	if h.random.Float64() < h.loss {
+		acknowledgedAt += 200*ms + p.trip.Mean
+	}
+	packets, overtaken := p.Wrote(h.now)
+	if h.Cancel(overtaken); packets > 0 || h.SamplesWanted() > 0 {
+		h.Watch(h.now, Sample{Flow: &p.Flow, Probe: func() (bool, RoundTrip) { return !dead && h.now >= acknowledgedAt, p.trip }}, packets)
+	}
+}
+
+// call adds so many callers, or pages.
+func (h *host) call(class Class, count int) {
+	for range count {
+		job := Handshake(class, nil)
+		if class == History {
+			job = Pages(class, 64<<10, nil)
+		}
+		job.Run = func() {
+			h.record.served[class]++
+			h.transmit(int(job.packets))
+			h.processorFreeAt = max(h.processorFreeAt, h.now) + h.handshakeTime
+		}
+		h.Add(h.now, job)
+	}
+}

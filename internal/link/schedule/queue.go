@@ -1,0 +1,83 @@
+package schedule
+
+import (
+	"cmp"
+	"container/heap"
+	"time"
+)
+
+const (
+	// packetBytes of a write count as one more packet. Hosts pay far more for packets than for bytes.
+	packetBytes = 8 << 10
+	// handshakePackets are what a bridge sends for a handshake and for the Hello and joins that follow it.
+	handshakePackets = 10
+)
+
+// Job is a write or a handshake that waits for room.
+type Job struct {
+	// Run is for the driver, which calls it once Take has returned the job.
+	Run func()
+
+	class Class
+	// A job takes so many packets, and the processor time of so many handshakes.
+	packets, handshakes float64
+	// A push becomes Due at dueAt. Any other job is due when it is added.
+	addedAt, dueAt time.Duration
+	serial         uint64
+	// replaces leaves the line when this job joins it.
+	replaces *Job
+	// place is one more than its index in its queue, and 0 in none.
+	place int
+}
+
+// Handshake returns the job of letting in a caller, or of dialling.
+func Handshake(class Class, run func()) *Job {
+	job := &Job{Run: run, class: class, packets: handshakePackets, handshakes: 1}
+	if class == Returning {
+		// It also fetches what it has missed, and that cost shows only some round trips later.
+		job.handshakes = 3
+	}
+	return job
+}
+
+// Pages returns the job of writing so many bytes of history.
+func Pages(class Class, bytes int, run func()) *Job {
+	return &Job{Run: run, class: class, packets: float64(packetsOf(bytes))}
+}
+
+func packetsOf(bytes int) int { return 1 + bytes/packetBytes }
+
+// queue is a heap of one class's jobs, the earliest due first.
+type queue []*Job
+
+func (q *queue) Len() int { return len(*q) }
+
+func (q *queue) Less(i, j int) bool {
+	a, b := (*q)[i], (*q)[j]
+	return cmp.Or(cmp.Compare(a.dueAt, b.dueAt), cmp.Compare(a.serial, b.serial)) < 0
+}
+
+func (q *queue) Swap(i, j int) {
+	jobs := *q
+	jobs[i], jobs[j] = jobs[j], jobs[i]
+	jobs[i].place, jobs[j].place = i+1, j+1
+}
+
+func (q *queue) Push(item any) {
+	job, _ := item.(*Job)
+	*q = append(*q, job)
+	job.place = len(*q)
+}
+
+func (q *queue) Pop() any {
+	last := len(*q) - 1
+	job := (*q)[last]
+	(*q)[last], job.place = nil, 0
+	*q = (*q)[:last]
+	return job
+}
+
+func (q *queue) takeFirst() *Job {
+	job, _ := heap.Pop(q).(*Job)
+	return job
+}
