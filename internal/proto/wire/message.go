@@ -42,6 +42,8 @@ func (m *Locate) kind() isFrame_Kind    { return &Frame_Locate{m} }
 func (m *Fetch) kind() isFrame_Kind     { return &Frame_Fetch{m} }
 func (m *Census) kind() isFrame_Kind    { return &Frame_Census{m} }
 func (m *Inspect) kind() isFrame_Kind   { return &Frame_Inspect{m} }
+func (m *Holders) kind() isFrame_Kind   { return &Frame_Holders{m} }
+func (m *Vitals) kind() isFrame_Kind    { return &Frame_Vitals{m} }
 
 // SignedMap is the map frame.
 type SignedMap string

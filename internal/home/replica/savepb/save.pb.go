@@ -647,7 +647,9 @@ type SeatRecord struct {
 	// The map that a first record was taken from. It is 0 until a roll call has ended under that record.
 	MapVersion uint64 `protobuf:"varint,5,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	// The key of the bridge whose seat is vacant because it was taken for dead.
-	Away          []byte `protobuf:"bytes,6,opt,name=away,proto3" json:"away,omitempty"`
+	Away []byte `protobuf:"bytes,6,opt,name=away,proto3" json:"away,omitempty"`
+	// Set once the shard has chosen a holder by itself. It then heeds only the map's requests of this serial or later.
+	HeedsFrom     uint64 `protobuf:"varint,7,opt,name=heeds_from,json=heedsFrom,proto3" json:"heeds_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -724,6 +726,84 @@ func (x *SeatRecord) GetAway() []byte {
 	return nil
 }
 
+func (x *SeatRecord) GetHeedsFrom() uint64 {
+	if x != nil {
+		return x.HeedsFrom
+	}
+	return 0
+}
+
+// A seat that the shard is giving to another bridge by itself. It is not stored: the leader repeats it.
+type Move struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Seat  uint32                 `protobuf:"varint,1,opt,name=seat,proto3" json:"seat,omitempty"`
+	// Empty if the seat is vacant and nobody is away from it.
+	From []byte `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	To   []byte `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
+	// The serial of the map's last request. A later one ends the move.
+	Asked         uint64 `protobuf:"varint,4,opt,name=asked,proto3" json:"asked,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Move) Reset() {
+	*x = Move{}
+	mi := &file_home_replica_savepb_save_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Move) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Move) ProtoMessage() {}
+
+func (x *Move) ProtoReflect() protoreflect.Message {
+	mi := &file_home_replica_savepb_save_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Move.ProtoReflect.Descriptor instead.
+func (*Move) Descriptor() ([]byte, []int) {
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Move) GetSeat() uint32 {
+	if x != nil {
+		return x.Seat
+	}
+	return 0
+}
+
+func (x *Move) GetFrom() []byte {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *Move) GetTo() []byte {
+	if x != nil {
+		return x.To
+	}
+	return nil
+}
+
+func (x *Move) GetAsked() uint64 {
+	if x != nil {
+		return x.Asked
+	}
+	return 0
+}
+
 type Holder struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty if the seat is vacant.
@@ -736,7 +816,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[5]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -748,7 +828,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[5]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -761,7 +841,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{5}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Holder) GetKey() []byte {
@@ -788,7 +868,7 @@ type Tenure struct {
 
 func (x *Tenure) Reset() {
 	*x = Tenure{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[6]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -800,7 +880,7 @@ func (x *Tenure) String() string {
 func (*Tenure) ProtoMessage() {}
 
 func (x *Tenure) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[6]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -813,7 +893,7 @@ func (x *Tenure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenure.ProtoReflect.Descriptor instead.
 func (*Tenure) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{6}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Tenure) GetHolder() []byte {
@@ -835,7 +915,7 @@ type Tombstone struct {
 
 func (x *Tombstone) Reset() {
 	*x = Tombstone{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[7]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -847,7 +927,7 @@ func (x *Tombstone) String() string {
 func (*Tombstone) ProtoMessage() {}
 
 func (x *Tombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[7]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -860,7 +940,7 @@ func (x *Tombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
 func (*Tombstone) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{7}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Tombstone) GetChannel() string {
@@ -893,7 +973,7 @@ type Tombstones struct {
 
 func (x *Tombstones) Reset() {
 	*x = Tombstones{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[8]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -905,7 +985,7 @@ func (x *Tombstones) String() string {
 func (*Tombstones) ProtoMessage() {}
 
 func (x *Tombstones) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[8]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -918,7 +998,7 @@ func (x *Tombstones) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tombstones.ProtoReflect.Descriptor instead.
 func (*Tombstones) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{8}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Tombstones) GetAll() []*Tombstone {
@@ -951,7 +1031,7 @@ type Packet struct {
 
 func (x *Packet) Reset() {
 	*x = Packet{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[9]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -963,7 +1043,7 @@ func (x *Packet) String() string {
 func (*Packet) ProtoMessage() {}
 
 func (x *Packet) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[9]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -976,7 +1056,7 @@ func (x *Packet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Packet.ProtoReflect.Descriptor instead.
 func (*Packet) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{9}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Packet) GetShard() uint32 {
@@ -1183,7 +1263,7 @@ type Recollection struct {
 
 func (x *Recollection) Reset() {
 	*x = Recollection{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[10]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1195,7 +1275,7 @@ func (x *Recollection) String() string {
 func (*Recollection) ProtoMessage() {}
 
 func (x *Recollection) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[10]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1208,7 +1288,7 @@ func (x *Recollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recollection.ProtoReflect.Descriptor instead.
 func (*Recollection) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{10}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Recollection) GetMark() *ShardMark {
@@ -1245,7 +1325,7 @@ type ShardMark struct {
 
 func (x *ShardMark) Reset() {
 	*x = ShardMark{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[11]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1257,7 +1337,7 @@ func (x *ShardMark) String() string {
 func (*ShardMark) ProtoMessage() {}
 
 func (x *ShardMark) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[11]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1270,7 +1350,7 @@ func (x *ShardMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardMark.ProtoReflect.Descriptor instead.
 func (*ShardMark) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{11}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ShardMark) GetEpoch() uint32 {
@@ -1317,7 +1397,7 @@ type Mend struct {
 
 func (x *Mend) Reset() {
 	*x = Mend{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[12]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1329,7 +1409,7 @@ func (x *Mend) String() string {
 func (*Mend) ProtoMessage() {}
 
 func (x *Mend) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[12]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1342,7 +1422,7 @@ func (x *Mend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mend.ProtoReflect.Descriptor instead.
 func (*Mend) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{12}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Mend) GetEpoch() uint32 {
@@ -1398,7 +1478,7 @@ type Merge struct {
 
 func (x *Merge) Reset() {
 	*x = Merge{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[13]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1410,7 +1490,7 @@ func (x *Merge) String() string {
 func (*Merge) ProtoMessage() {}
 
 func (x *Merge) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[13]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1423,7 +1503,7 @@ func (x *Merge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merge.ProtoReflect.Descriptor instead.
 func (*Merge) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{13}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Merge) GetEpoch() uint32 {
@@ -1472,7 +1552,7 @@ type Pairs struct {
 
 func (x *Pairs) Reset() {
 	*x = Pairs{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[14]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1484,7 +1564,7 @@ func (x *Pairs) String() string {
 func (*Pairs) ProtoMessage() {}
 
 func (x *Pairs) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[14]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1497,7 +1577,7 @@ func (x *Pairs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pairs.ProtoReflect.Descriptor instead.
 func (*Pairs) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{14}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Pairs) GetKeys() [][]byte {
@@ -1540,6 +1620,8 @@ type Envelope struct {
 	Everywhere uint64 `protobuf:"varint,19,opt,name=everywhere,proto3" json:"everywhere,omitempty"`
 	// The sender's record, if the receiver may have another.
 	SeatRecord *SeatRecord `protobuf:"bytes,30,opt,name=seat_record,json=seatRecord,proto3" json:"seat_record,omitempty"`
+	// From the leader, to the holders and the newcomer.
+	Move *Move `protobuf:"bytes,34,opt,name=move,proto3" json:"move,omitempty"`
 	// The highest feature level that the sender's release has, and the shard's as far as the sender has applied.
 	ReleaseLevel uint32 `protobuf:"varint,50,opt,name=release_level,json=releaseLevel,proto3" json:"release_level,omitempty"`
 	ShardLevel   uint32 `protobuf:"varint,51,opt,name=shard_level,json=shardLevel,proto3" json:"shard_level,omitempty"`
@@ -1561,7 +1643,7 @@ type Envelope struct {
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[15]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1573,7 +1655,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[15]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1586,7 +1668,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{15}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Envelope) GetAssignment() uint64 {
@@ -1690,6 +1772,13 @@ func (x *Envelope) GetEverywhere() uint64 {
 func (x *Envelope) GetSeatRecord() *SeatRecord {
 	if x != nil {
 		return x.SeatRecord
+	}
+	return nil
+}
+
+func (x *Envelope) GetMove() *Move {
+	if x != nil {
+		return x.Move
 	}
 	return nil
 }
@@ -1873,7 +1962,7 @@ type Application struct {
 
 func (x *Application) Reset() {
 	*x = Application{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[16]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1885,7 +1974,7 @@ func (x *Application) String() string {
 func (*Application) ProtoMessage() {}
 
 func (x *Application) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[16]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1898,7 +1987,7 @@ func (x *Application) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Application.ProtoReflect.Descriptor instead.
 func (*Application) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{16}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Application) GetApplied() uint64 {
@@ -1928,7 +2017,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[17]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1940,7 +2029,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[17]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1953,7 +2042,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{17}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Call) GetLastTerm() uint64 {
@@ -2017,7 +2106,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[18]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2029,7 +2118,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[18]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2042,7 +2131,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{18}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Answer) GetTerm() uint64 {
@@ -2163,7 +2252,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[19]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2175,7 +2264,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[19]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2188,7 +2277,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{19}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Copy) GetEpoch() uint32 {
@@ -2237,7 +2326,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[20]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2249,7 +2338,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[20]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2262,7 +2351,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{20}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Mark) GetChannel() string {
@@ -2316,7 +2405,7 @@ type Marks struct {
 
 func (x *Marks) Reset() {
 	*x = Marks{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[21]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2328,7 +2417,7 @@ func (x *Marks) String() string {
 func (*Marks) ProtoMessage() {}
 
 func (x *Marks) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[21]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2341,7 +2430,7 @@ func (x *Marks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Marks.ProtoReflect.Descriptor instead.
 func (*Marks) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{21}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Marks) GetMarks() []*Mark {
@@ -2362,7 +2451,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[22]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2374,7 +2463,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[22]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2387,7 +2476,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{22}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Manifest) GetProgress() *Progress {
@@ -2468,7 +2557,7 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"seatRecord\x12\x14\n" +
 	"\x05owner\x18\r \x01(\fR\x05owner\x12\x1d\n" +
 	"\n" +
-	"later_term\x18\x0e \x01(\x04R\tlaterTerm\"\xb6\x01\n" +
+	"later_term\x18\x0e \x01(\x04R\tlaterTerm\"\xd5\x01\n" +
 	"\n" +
 	"SeatRecord\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x12\n" +
@@ -2477,7 +2566,14 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\aholders\x18\x04 \x03(\v2\x19.shardline.save.v1.HolderR\aholders\x12\x1f\n" +
 	"\vmap_version\x18\x05 \x01(\x04R\n" +
 	"mapVersion\x12\x12\n" +
-	"\x04away\x18\x06 \x01(\fR\x04away\"2\n" +
+	"\x04away\x18\x06 \x01(\fR\x04away\x12\x1d\n" +
+	"\n" +
+	"heeds_from\x18\a \x01(\x04R\theedsFrom\"T\n" +
+	"\x04Move\x12\x12\n" +
+	"\x04seat\x18\x01 \x01(\rR\x04seat\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\fR\x04from\x12\x0e\n" +
+	"\x02to\x18\x03 \x01(\fR\x02to\x12\x14\n" +
+	"\x05asked\x18\x04 \x01(\x04R\x05asked\"2\n" +
 	"\x06Holder\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
 	"\x06filled\x18\x02 \x01(\x04R\x06filled\"&\n" +
@@ -2531,7 +2627,7 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\athrough\x18\x05 \x01(\fR\athrough\"3\n" +
 	"\x05Pairs\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
-	"\x06values\x18\x02 \x03(\fR\x06values\"\xaa\a\n" +
+	"\x06values\x18\x02 \x03(\fR\x06values\"\xd7\a\n" +
 	"\bEnvelope\x12\x1e\n" +
 	"\n" +
 	"assignment\x18\x01 \x01(\x06R\n" +
@@ -2552,7 +2648,8 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"everywhere\x18\x13 \x01(\x04R\n" +
 	"everywhere\x12>\n" +
 	"\vseat_record\x18\x1e \x01(\v2\x1d.shardline.save.v1.SeatRecordR\n" +
-	"seatRecord\x12#\n" +
+	"seatRecord\x12+\n" +
+	"\x04move\x18\" \x01(\v2\x17.shardline.save.v1.MoveR\x04move\x12#\n" +
 	"\rrelease_level\x182 \x01(\rR\freleaseLevel\x12\x1f\n" +
 	"\vshard_level\x183 \x01(\rR\n" +
 	"shardLevel\x12\x14\n" +
@@ -2639,7 +2736,7 @@ func file_home_replica_savepb_save_proto_rawDescGZIP() []byte {
 }
 
 var file_home_replica_savepb_save_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_home_replica_savepb_save_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_home_replica_savepb_save_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_home_replica_savepb_save_proto_goTypes = []any{
 	(Fitness)(0),         // 0: shardline.save.v1.Fitness
 	(Space)(0),           // 1: shardline.save.v1.Space
@@ -2648,59 +2745,61 @@ var file_home_replica_savepb_save_proto_goTypes = []any{
 	(*End)(nil),          // 4: shardline.save.v1.End
 	(*Hard)(nil),         // 5: shardline.save.v1.Hard
 	(*SeatRecord)(nil),   // 6: shardline.save.v1.SeatRecord
-	(*Holder)(nil),       // 7: shardline.save.v1.Holder
-	(*Tenure)(nil),       // 8: shardline.save.v1.Tenure
-	(*Tombstone)(nil),    // 9: shardline.save.v1.Tombstone
-	(*Tombstones)(nil),   // 10: shardline.save.v1.Tombstones
-	(*Packet)(nil),       // 11: shardline.save.v1.Packet
-	(*Recollection)(nil), // 12: shardline.save.v1.Recollection
-	(*ShardMark)(nil),    // 13: shardline.save.v1.ShardMark
-	(*Mend)(nil),         // 14: shardline.save.v1.Mend
-	(*Merge)(nil),        // 15: shardline.save.v1.Merge
-	(*Pairs)(nil),        // 16: shardline.save.v1.Pairs
-	(*Envelope)(nil),     // 17: shardline.save.v1.Envelope
-	(*Application)(nil),  // 18: shardline.save.v1.Application
-	(*Call)(nil),         // 19: shardline.save.v1.Call
-	(*Answer)(nil),       // 20: shardline.save.v1.Answer
-	(*Copy)(nil),         // 21: shardline.save.v1.Copy
-	(*Mark)(nil),         // 22: shardline.save.v1.Mark
-	(*Marks)(nil),        // 23: shardline.save.v1.Marks
-	(*Manifest)(nil),     // 24: shardline.save.v1.Manifest
+	(*Move)(nil),         // 7: shardline.save.v1.Move
+	(*Holder)(nil),       // 8: shardline.save.v1.Holder
+	(*Tenure)(nil),       // 9: shardline.save.v1.Tenure
+	(*Tombstone)(nil),    // 10: shardline.save.v1.Tombstone
+	(*Tombstones)(nil),   // 11: shardline.save.v1.Tombstones
+	(*Packet)(nil),       // 12: shardline.save.v1.Packet
+	(*Recollection)(nil), // 13: shardline.save.v1.Recollection
+	(*ShardMark)(nil),    // 14: shardline.save.v1.ShardMark
+	(*Mend)(nil),         // 15: shardline.save.v1.Mend
+	(*Merge)(nil),        // 16: shardline.save.v1.Merge
+	(*Pairs)(nil),        // 17: shardline.save.v1.Pairs
+	(*Envelope)(nil),     // 18: shardline.save.v1.Envelope
+	(*Application)(nil),  // 19: shardline.save.v1.Application
+	(*Call)(nil),         // 20: shardline.save.v1.Call
+	(*Answer)(nil),       // 21: shardline.save.v1.Answer
+	(*Copy)(nil),         // 22: shardline.save.v1.Copy
+	(*Mark)(nil),         // 23: shardline.save.v1.Mark
+	(*Marks)(nil),        // 24: shardline.save.v1.Marks
+	(*Manifest)(nil),     // 25: shardline.save.v1.Manifest
 }
 var file_home_replica_savepb_save_proto_depIdxs = []int32{
 	6,  // 0: shardline.save.v1.Batch.seat_record:type_name -> shardline.save.v1.SeatRecord
 	4,  // 1: shardline.save.v1.Progress.ends:type_name -> shardline.save.v1.End
-	8,  // 2: shardline.save.v1.Hard.seats:type_name -> shardline.save.v1.Tenure
+	9,  // 2: shardline.save.v1.Hard.seats:type_name -> shardline.save.v1.Tenure
 	6,  // 3: shardline.save.v1.Hard.seat_record:type_name -> shardline.save.v1.SeatRecord
-	7,  // 4: shardline.save.v1.SeatRecord.holders:type_name -> shardline.save.v1.Holder
-	9,  // 5: shardline.save.v1.Tombstones.all:type_name -> shardline.save.v1.Tombstone
-	17, // 6: shardline.save.v1.Packet.envelope:type_name -> shardline.save.v1.Envelope
-	17, // 7: shardline.save.v1.Packet.offer:type_name -> shardline.save.v1.Envelope
-	23, // 8: shardline.save.v1.Packet.marks:type_name -> shardline.save.v1.Marks
+	8,  // 4: shardline.save.v1.SeatRecord.holders:type_name -> shardline.save.v1.Holder
+	10, // 5: shardline.save.v1.Tombstones.all:type_name -> shardline.save.v1.Tombstone
+	18, // 6: shardline.save.v1.Packet.envelope:type_name -> shardline.save.v1.Envelope
+	18, // 7: shardline.save.v1.Packet.offer:type_name -> shardline.save.v1.Envelope
+	24, // 8: shardline.save.v1.Packet.marks:type_name -> shardline.save.v1.Marks
 	3,  // 9: shardline.save.v1.Packet.end:type_name -> shardline.save.v1.Progress
-	14, // 10: shardline.save.v1.Packet.mend:type_name -> shardline.save.v1.Mend
-	16, // 11: shardline.save.v1.Packet.pairs:type_name -> shardline.save.v1.Pairs
-	12, // 12: shardline.save.v1.Packet.recollection:type_name -> shardline.save.v1.Recollection
-	15, // 13: shardline.save.v1.Packet.merge:type_name -> shardline.save.v1.Merge
-	13, // 14: shardline.save.v1.Recollection.mark:type_name -> shardline.save.v1.ShardMark
+	15, // 10: shardline.save.v1.Packet.mend:type_name -> shardline.save.v1.Mend
+	17, // 11: shardline.save.v1.Packet.pairs:type_name -> shardline.save.v1.Pairs
+	13, // 12: shardline.save.v1.Packet.recollection:type_name -> shardline.save.v1.Recollection
+	16, // 13: shardline.save.v1.Packet.merge:type_name -> shardline.save.v1.Merge
+	14, // 14: shardline.save.v1.Recollection.mark:type_name -> shardline.save.v1.ShardMark
 	6,  // 15: shardline.save.v1.Recollection.seat_record:type_name -> shardline.save.v1.SeatRecord
-	10, // 16: shardline.save.v1.Merge.tombstones:type_name -> shardline.save.v1.Tombstones
+	11, // 16: shardline.save.v1.Merge.tombstones:type_name -> shardline.save.v1.Tombstones
 	0,  // 17: shardline.save.v1.Envelope.fitness:type_name -> shardline.save.v1.Fitness
 	1,  // 18: shardline.save.v1.Envelope.space:type_name -> shardline.save.v1.Space
 	6,  // 19: shardline.save.v1.Envelope.seat_record:type_name -> shardline.save.v1.SeatRecord
-	19, // 20: shardline.save.v1.Envelope.call:type_name -> shardline.save.v1.Call
-	20, // 21: shardline.save.v1.Envelope.answer:type_name -> shardline.save.v1.Answer
-	18, // 22: shardline.save.v1.Envelope.application:type_name -> shardline.save.v1.Application
-	13, // 23: shardline.save.v1.Answer.mark:type_name -> shardline.save.v1.ShardMark
-	21, // 24: shardline.save.v1.Answer.copy:type_name -> shardline.save.v1.Copy
-	22, // 25: shardline.save.v1.Marks.marks:type_name -> shardline.save.v1.Mark
-	3,  // 26: shardline.save.v1.Manifest.progress:type_name -> shardline.save.v1.Progress
-	22, // 27: shardline.save.v1.Manifest.marks:type_name -> shardline.save.v1.Mark
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	7,  // 20: shardline.save.v1.Envelope.move:type_name -> shardline.save.v1.Move
+	20, // 21: shardline.save.v1.Envelope.call:type_name -> shardline.save.v1.Call
+	21, // 22: shardline.save.v1.Envelope.answer:type_name -> shardline.save.v1.Answer
+	19, // 23: shardline.save.v1.Envelope.application:type_name -> shardline.save.v1.Application
+	14, // 24: shardline.save.v1.Answer.mark:type_name -> shardline.save.v1.ShardMark
+	22, // 25: shardline.save.v1.Answer.copy:type_name -> shardline.save.v1.Copy
+	23, // 26: shardline.save.v1.Marks.marks:type_name -> shardline.save.v1.Mark
+	3,  // 27: shardline.save.v1.Manifest.progress:type_name -> shardline.save.v1.Progress
+	23, // 28: shardline.save.v1.Manifest.marks:type_name -> shardline.save.v1.Mark
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_home_replica_savepb_save_proto_init() }
@@ -2708,7 +2807,7 @@ func file_home_replica_savepb_save_proto_init() {
 	if File_home_replica_savepb_save_proto != nil {
 		return
 	}
-	file_home_replica_savepb_save_proto_msgTypes[9].OneofWrappers = []any{
+	file_home_replica_savepb_save_proto_msgTypes[10].OneofWrappers = []any{
 		(*Packet_Envelope)(nil),
 		(*Packet_Offer)(nil),
 		(*Packet_Marks)(nil),
@@ -2721,7 +2820,7 @@ func file_home_replica_savepb_save_proto_init() {
 		(*Packet_Recollection)(nil),
 		(*Packet_Merge)(nil),
 	}
-	file_home_replica_savepb_save_proto_msgTypes[15].OneofWrappers = []any{
+	file_home_replica_savepb_save_proto_msgTypes[16].OneofWrappers = []any{
 		(*Envelope_Raft)(nil),
 		(*Envelope_Call)(nil),
 		(*Envelope_Challenge)(nil),
@@ -2738,7 +2837,7 @@ func file_home_replica_savepb_save_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_home_replica_savepb_save_proto_rawDesc), len(file_home_replica_savepb_save_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
