@@ -89,6 +89,8 @@ type Shard struct {
 
 	// Halted is never signed. A bridge sets it to keep its own seat from taking any part, and it says what that waits for.
 	Halted string `json:"-"`
+	// Real is never signed either.
+	Real Real `json:"-"`
 }
 
 // ClashesWith reports whether another map has used this shard's epoch, or a later one, for other messages.

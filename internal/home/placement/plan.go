@@ -1,0 +1,236 @@
+package placement
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/shardline/shardline/internal/proto/netmap"
+)
+
+// bridgesPerTidying is how many bridges the fleet needs for each move under way that no fault has caused.
+const bridgesPerTidying = 6
+
+// Reason is why a seat moves. It completes "because".
+type Reason string
+
+// The reasons, most urgent first.
+const (
+	Vacant     Reason = "it has been vacant for too long"
+	DiskFull   Reason = "its holder's disk is full"
+	SharedZone Reason = "another of the shard's seats is in its zone"
+	Uneven     Reason = "its holder has more seats than others"
+)
+
+// Step is one seat going to another bridge.
+type Step struct {
+	Shard, Seat, To int
+	Reason          Reason
+}
+
+// Plan is what should begin now.
+type Plan struct {
+	Steps []Step
+	// Homeless are the shards with a lost seat for which no bridge has room. The others that have no step wait their turn.
+	Homeless []int
+	// Cramped are the full bridges of whose shards no other has room for any.
+	Cramped []int
+}
+
+// planner lets each bridge take one copy at a time, and send one.
+type planner struct {
+	Fleet
+	Plan
+	// seats are each bridge's shards, once all steps so far are done.
+	seats                   [][]int
+	taking, sending, moving map[int]bool
+	// together is mostShared's count for each bridge.
+	together []int
+}
+
+// Plan adds to the steps that are under way. It tidies, which is to part zones and even the loads, only if told to.
+// Every tidying step lessens the pairs of seats in one zone, or keeps those and lessens the sum of the loads' squares, so tidying ends.
+func (f Fleet) Plan(underWay []Step, tidy bool) Plan {
+	f.Shards = slices.Clone(f.Shards)
+	p := planner{Fleet: f, seats: f.seatsOf(), taking: map[int]bool{}, sending: map[int]bool{}, moving: map[int]bool{}}
+	p.together = make([]int, len(f.Bridges))
+	relieved := map[int]bool{}
+	for _, step := range underWay {
+		relieved[f.Shards[step.Shard].Members[step.Seat]] = true
+		p.count(step)
+	}
+	for number, shard := range f.Shards {
+		if shard.Lost != Nobody && !p.moving[number] {
+			p.refill(number, shard.Lost)
+		}
+	}
+	for number, bridge := range f.Bridges {
+		if bridge.Full && !relieved[number] {
+			p.relieve(number)
+		}
+	}
+	for tidy && len(p.moving) < max(len(f.Bridges)/bridgesPerTidying, 1) {
+		step, found := p.tidiest()
+		if !found {
+			break
+		}
+		p.add(step)
+	}
+	return p.Plan
+}
+
+func (p *planner) add(step Step) {
+	p.Steps = append(p.Steps, step)
+	p.count(step)
+}
+
+func (p *planner) count(step Step) {
+	for _, sender := range p.senders(step.Shard, step.Seat) {
+		p.sending[sender] = true
+	}
+	p.taking[step.To], p.moving[step.Shard] = true, true
+	member := &p.Shards[step.Shard].Members[step.Seat]
+	p.seats[*member] = slices.DeleteFunc(p.seats[*member], func(shard int) bool { return shard == step.Shard })
+	*member, p.seats[step.To] = step.To, append(p.seats[step.To], step.Shard)
+}
+
+// senders returns who may come to send the copy. A leader that is leaving hands over to either of the others.
+func (p *planner) senders(number, seat int) [2]int {
+	shard := &p.Shards[number]
+	if shard.Members[seat] == shard.Leader {
+		return [...]int{shard.Members[(seat+1)%netmap.Seats], shard.Members[(seat+2)%netmap.Seats]}
+	}
+	return [...]int{shard.Leader, shard.Leader}
+}
+
+func (p *planner) canSend(shard, seat int) bool {
+	senders := p.senders(shard, seat)
+	return p.Shards[shard].Leader != Nobody && !p.moving[shard] && !p.sending[senders[0]] && !p.sending[senders[1]]
+}
+
+func (p *planner) refill(shard, seat int) {
+	switch to := p.best(shard, seat, Fit); {
+	case to == Nobody:
+		p.Homeless = append(p.Homeless, shard)
+	case !p.taking[to] && p.canSend(shard, seat):
+		p.add(Step{shard, seat, to, Vacant})
+	}
+}
+
+// relieve moves the largest shard that another bridge has room for.
+func (p *planner) relieve(bridge int) {
+	largestFirst := func(a, b int) int { return cmp.Compare(p.Shards[b].Bytes, p.Shards[a].Bytes) }
+	cramped := len(p.seats[bridge]) > 0
+	for _, shard := range slices.SortedStableFunc(slices.Values(p.seats[bridge]), largestFirst) {
+		seat := slices.Index(p.Shards[shard].Members[:], bridge)
+		to := p.best(shard, seat, Fit)
+		cramped = cramped && to == Nobody
+		if to != Nobody && !p.taking[to] && p.canSend(shard, seat) && p.Shards[shard].Whole {
+			p.add(Step{shard, seat, to, DiskFull})
+			return
+		}
+	}
+	if cramped {
+		p.Cramped = append(p.Cramped, bridge)
+	}
+}
+
+// tidiest returns the step that parts a zone, or else the one that closes the widest gap between two loads.
+func (p *planner) tidiest() (best Step, found bool) {
+	lightest := math.MaxInt32
+	for number, bridge := range p.Bridges {
+		if bridge.Standing == Steady {
+			lightest = min(lightest, len(p.seats[number]))
+		}
+	}
+	mostParted, widest := 0, 1
+	for number, shard := range p.Shards {
+		for seat, from := range shard.Members {
+			clashes, load := p.clashes(number, seat, from), len(p.seats[from])
+			if !shard.Whole || cmp.Or(clashes-mostParted, load-lightest-widest) <= 0 || p.chosen(number, seat) || !p.canSend(number, seat) {
+				continue
+			}
+			to := p.best(number, seat, Steady)
+			if to == Nobody || p.taking[to] {
+				continue
+			}
+			if parted, gap := clashes-p.clashes(number, seat, to), load-len(p.seats[to]); cmp.Or(parted-mostParted, gap-widest) > 0 {
+				best, found, mostParted, widest = Step{number, seat, to, Uneven}, true, parted, gap
+			}
+		}
+	}
+	if mostParted > 0 {
+		best.Reason = SharedZone
+	}
+	return best, found
+}
+
+// chosen reports whether an operator has put a seat where it is, or another of the shard's into its zone.
+func (p *planner) chosen(number, seat int) bool {
+	shard := &p.Shards[number]
+	zone := p.Bridges[shard.Members[seat]].Zone
+	for other, member := range shard.Members {
+		if shard.Pinned[other] && (other == seat || zone != "" && p.Bridges[member].Zone == zone) {
+			return true
+		}
+	}
+	return false
+}
+
+// best returns the bridge that should get a seat, or Nobody. It may be busy, since a good zone is worth the wait.
+func (p *planner) best(shard, seat int, least Standing) int {
+	best, lowest := Nobody, [...]int{math.MaxInt, 0, 0, 0, 0}
+	for number := range p.Bridges {
+		bridge := &p.Bridges[number]
+		if bridge.Standing < least || slices.Contains(p.Shards[shard].Members[:], number) || slices.Contains(p.Shards[shard].Barred, number) {
+			continue
+		}
+		shared := p.mostShared(shard, seat, number)
+		if !p.hasRoom(shard, number, shared, least) {
+			continue
+		}
+		// A lost seat takes a free bridge. Tidying waits for the lightest, or the seat would have to move again.
+		busy := 0
+		if p.taking[number] {
+			busy = 1
+		}
+		cost := [...]int{p.clashes(shard, seat, number), -int(bridge.Standing), busy, len(p.seats[number]), shared}
+		if least == Steady {
+			cost[2], cost[3] = cost[3], cost[2]
+		}
+		if slices.Compare(cost[:], lowest[:]) < 0 {
+			best, lowest = number, cost
+		}
+	}
+	return best
+}
+
+// hasRoom leaves the shard a quarter more to grow into. Tidying leaves far more, so that it never fills a disk.
+func (p *planner) hasRoom(shard, bridge, shared int, least Standing) bool {
+	needed := p.Shards[shard].Bytes / 4 * 5
+	if least == Steady {
+		needed = p.Shards[shard].Bytes * 3
+	}
+	return p.Bridges[bridge].RoomBytes > needed && p.Limits.PeersBesideFault(len(p.seats[bridge])+1, shared) <= p.Limits.BridgeLinks
+}
+
+// mostShared returns the most shards that a bridge would share with any one other, were it to hold a seat.
+func (p *planner) mostShared(shard, seat, bridge int) int {
+	joined := p.Shards[shard].Members
+	joined[seat] = bridge
+	clear(p.together)
+	most := 0
+	meet := func(members [netmap.Seats]int) {
+		for _, fellow := range members {
+			if fellow != bridge {
+				p.together[fellow]++
+				most = max(most, p.together[fellow])
+			}
+		}
+	}
+	meet(joined)
+	for _, own := range p.seats[bridge] {
+		meet(p.Shards[own].Members)
+	}
+	return most
+}
