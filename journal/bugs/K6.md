@@ -1,6 +1,6 @@
 # After a rollback, a reader that resumed after another shard's ID got no `reset`
 
-**State:** fixed, but for a rollback that no bridge can tell from a power cut, which is a limit, and for one case in very large shards
+**State:** fixed, but for a rollback that no bridge can tell from a power cut, which is a limit
 
 It was a documented exception, and a model-run tester of the readers reproduced it (`readers-K6-no-reset-after-rollback`). The same held after a force or a restore.
 
@@ -23,8 +23,9 @@ So the reader's bridge [first hears the ID's own home](typescript-K6-history-aft
 It now searches them (`internal/home/store/idsearch.go`), and resets the reader to the channel's start if none has. It tries the request's own channels first, and remembers the IDs that it has found, so most requests need no search.
 A search that reads a record of every channel took 0.4 ms for 100 channels and 31 ms for 10,000, on a disk in memory.
 
-Any reader can make up IDs, so a request's searches stop after 10,000 records or 200,000 channels (39 ms), and the ID is then trusted as before. A record is read only in channels that have reached the ID's number and have had a post since its time, or a force.
-**So the case stays open in a shard with more channels than that.** An index of all stamps would close it, at one more key for each message, which every post would pay for. That was not built.
+Any reader can make up IDs, so a request's searches have an allowance of 10,000 records or 200,000 channels (39 ms). A record is read only in channels that have reached the ID's number and have had a post since its time, or a force.
+At first an ID was trusted once the allowance was spent, which left the bug in larger shards. Now one search at a time in each bridge goes on to its end. Any other that outruns its allowance leaves that channel unavailable, and the client asks again.
+An index of all stamps would need no search, at one more key for each message, which every post would pay for. That was not built.
 
-**Tests.** `TestAnIDThatNoChannelHasIsResetThoughTheClocksHavePassedItAgain`, `TestARollbackResetsEveryChannelOfAReaderAfterOneShardsID`, `TestAResetKeepsWhatAQuietChannelHasFromEarlierEpochs`.
+**Tests.** `TestALostIDIsNeverTrustedInAShardOfManyChannels`, `TestAnIDThatNoChannelHasIsResetThoughTheClocksHavePassedItAgain`, `TestARollbackResetsEveryChannelOfAReaderAfterOneShardsID`, `TestAResetKeepsWhatAQuietChannelHasFromEarlierEpochs`.
 `TestThreeHostsThatGoBackWholeStallUntilTheyAreForced` has the marks, and `TestAPlaceThatNamesNoLostMessageOfTheShardIsNotReset` the limit.

@@ -13,7 +13,7 @@ import (
 
 const (
 	// searchSteps bounds all the searches of one request, since any reader can make up IDs. Passing a channel is one
-	// step, and reading one of its records is recordSteps.
+	// step, and reading one of its records is recordSteps. Only one search at a time goes on past that.
 	searchSteps = 200_000
 	recordSteps = 20
 
@@ -48,6 +48,8 @@ type idSearch struct {
 	queries []*wire.Query
 	steps   int
 	lost    map[chain.ID]bool
+	// wentLong is whether one of its searches has outrun the allowance.
+	wentLong bool
 }
 
 // inNoChannel reports whether the shard is shown to lack one of its own IDs, whose time it has passed.
@@ -59,12 +61,22 @@ func (f *finder) inNoChannel(id chain.ID) bool {
 	if lost, searched := search.lost[id]; searched {
 		return lost
 	}
-	wholeAllowance := search.steps == 0
+	long := false
+	defer func() {
+		if long {
+			search.steps, search.wentLong = 0, true
+			shard.store.longSearch.Unlock()
+		}
+	}()
 	visit := func(name string, c channel) error {
 		other := finder{channel: c, name: name, epoch: f.epoch, view: f.view, iterator: f.iterator}
 		found, steps := other.mayHaveSaved(id)
 		search.steps += steps
-		if found || search.steps > searchSteps {
+		if !found && !long && search.steps > searchSteps {
+			long = !search.wentLong && shard.store.longSearch.TryLock()
+			f.undecided = !long
+		}
+		if found || f.undecided {
 			return errSearchOver
 		}
 		return other.err
@@ -76,10 +88,12 @@ func (f *finder) inNoChannel(id chain.ID) bool {
 	}
 	if !errors.Is(err, errSearchOver) {
 		f.err = errors.Join(f.err, err)
-	} else if wholeAllowance || search.steps <= searchSteps {
+	} else if !f.undecided {
 		shard.plausible.add(id)
 	}
-	search.lost[id] = err == nil
+	if !f.undecided {
+		search.lost[id] = err == nil
+	}
 	return err == nil
 }
 

@@ -39,6 +39,25 @@ func TestAnIDThatNoChannelHasIsResetThoughTheClocksHavePassedItAgain(t *testing.
 	wantOthersKept("once retention has removed some")
 }
 
+func TestALostIDIsNeverTrustedInAShardOfManyChannels(t *testing.T) {
+	s := rolledBack(t, vfs.NewMem())
+	for i := range searchSteps/recordSteps + 1 {
+		s.commit(s.entry(s.progress.Term, s.last+1, fmt.Sprint("channel-", i), "key", nil))
+	}
+	query := after(chain.NewID(stampOf(5)+9, 7, 0, 1))
+	query.Channel = "empty"
+	view := must(s.View())
+	defer view.Close()
+	s.store.longSearch.Lock()
+	if span := must(view.Spans([]*wire.Query{query}))[0]; span.Problem.GetCode() != wire.Code_CODE_UNAVAILABLE {
+		t.Errorf("beside another long search: got %v", span)
+	}
+	s.store.longSearch.Unlock()
+	if span := must(view.Spans([]*wire.Query{query}))[0]; span.Problem != nil || span.ResetTo == nil {
+		t.Errorf("got %v", span)
+	}
+}
+
 func BenchmarkSearchForAnID(b *testing.B) {
 	for _, channels := range []int{100, 10_000, 100_000} {
 		b.Run(fmt.Sprint(channels), func(b *testing.B) {

@@ -93,6 +93,10 @@ func (v *View) Spans(queries []*wire.Query) ([]*wire.Span, error) {
 		if spans[i] = f.keptSpan(query); f.err != nil {
 			return nil, v.shard.store.events.check(f.err)
 		}
+		if f.undecided {
+			spans[i] = &wire.Span{Problem: wire.Problemf(wire.Code_CODE_UNAVAILABLE, "the shard is busy searching its channels for another ID")}
+			continue
+		}
 		spans[i].Epoch, spans[i].CompleteUntilMs, spans[i].Unstamped = v.Epoch, f.now.UnixMilli(), gaps.Open()
 		spans[i].Revision = v.shard.revisions.of(query.Channel)
 		spans[i].Ends, spans[i].After, spans[i].ResetTo = ends, chain.WithEnds(spans[i].After, ends), chain.WithEnds(spans[i].ResetTo, ends)
@@ -110,6 +114,8 @@ type finder struct {
 	view     *View
 	iterator *pebble.Iterator
 	search   *idSearch
+	// undecided is whether the search for the query's ID had to stop short.
+	undecided bool
 	// stretches are the newest, as far back as has been needed.
 	stretches []stretch
 	err       error

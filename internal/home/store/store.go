@@ -43,6 +43,8 @@ type Store struct {
 	disk   *sharedDisk
 	// parts has one for each of the network's shards.
 	parts []part
+	// longSearch is held by the one search for an ID that has outrun its request's allowance.
+	longSearch sync.Mutex
 	// tables is how to read and write one.
 	tables *pebble.Options
 	// copying keeps a purge from emptying a log that a backup has yet to copy.
