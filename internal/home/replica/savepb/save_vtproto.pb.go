@@ -1356,6 +1356,25 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.ShunsThirdMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShunsThirdMs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.SuspectsLeader {
+		i--
+		if m.SuspectsLeader {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.ShardLevel != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShardLevel))
 		i--
@@ -2766,6 +2785,12 @@ func (m *Envelope) SizeVT() (n int) {
 	}
 	if m.ShardLevel != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ShardLevel))
+	}
+	if m.SuspectsLeader {
+		n += 3
+	}
+	if m.ShunsThirdMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ShunsThirdMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6622,6 +6647,45 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ShardLevel |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SuspectsLeader", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SuspectsLeader = bool(v != 0)
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShunsThirdMs", wireType)
+			}
+			m.ShunsThirdMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShunsThirdMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
