@@ -15,6 +15,8 @@ type Head struct {
 	Channel string
 	Seq     uint64
 	ID      ID
+	// Posts counts all that the channel has ever had, deleted and expired ones too. A deletion takes a Seq, and adds nothing here.
+	Posts uint64
 
 	ends string
 }
@@ -22,7 +24,7 @@ type Head struct {
 // Cursor returns the place just after the head.
 func (h Head) Cursor() Cursor { return cursorAt(h.ID, h.ends) }
 
-// Heads returns the channels' heads in one request. Less a cursor's Seq, a head's is the unread count.
+// Heads returns the channels' heads in one request. Less those of the last head that was read, a head's Posts are the unread count.
 // If only some channels fail, it returns all the heads and a [*PartialError], which names those that are blank.
 func (p *Peer) Heads(ctx context.Context, channels []string) ([]Head, error) {
 	if err := checkChannels(channels); err != nil {
@@ -35,7 +37,7 @@ func (p *Peer) Heads(ctx context.Context, channels []string) ([]Head, error) {
 	heads, failed := make([]Head, len(channels)), map[string]error{}
 	for i, span := range found.Spans {
 		id := chain.IDFromBytes(span.GetHeadId())
-		heads[i] = Head{Channel: channels[i], Seq: id.Seq(), ID: id, ends: cursorAt(id, span.GetEnds()).Ends}
+		heads[i] = Head{Channel: channels[i], Seq: id.Seq(), ID: id, Posts: span.GetPosts(), ends: cursorAt(id, span.GetEnds()).Ends}
 		if span == nil {
 			failed[channels[i]] = publicError(found.Failed[i])
 		}

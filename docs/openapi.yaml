@@ -137,7 +137,7 @@ paths:
   /v1/heads:
     post:
       operationId: heads
-      summary: Get each channel's newest seq and ID
+      summary: Get each channel's newest seq and ID, and its count of posts
       requestBody:
         required: true
         content:
@@ -159,6 +159,36 @@ paths:
                 required: [heads]
                 properties:
                   heads: { type: array, items: { $ref: "#/components/schemas/Head" } }
+        "400": { $ref: "#/components/responses/Invalid" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "413": { $ref: "#/components/responses/TooLarge" }
+        "429": { $ref: "#/components/responses/Refused" }
+        "503": { $ref: "#/components/responses/Unsettled" }
+  /v1/watch:
+    post:
+      operationId: watch
+      summary: Follow channels' heads and counts of posts, without their messages
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [channels]
+              properties:
+                channels: { type: array, minItems: 1, maxItems: 2000, items: { $ref: "#/components/schemas/Channel" } }
+                preview: { type: boolean, default: false, description: Give each head the start of the channel's newest post. }
+      responses:
+        "200":
+          description: >
+            Server-sent events. Each channel gets a `head` event at once, which counts every post that was acknowledged
+            before the request, and more as it moves. Its data is a WatchedHead. That of `stalled`, `resumed`, `denied`
+            and `status` is a Notice. Events have no ids: to resume, repeat the request. The answer is 403 if every channel is denied.
+          content:
+            text/event-stream:
+              schema: { type: string }
         "400": { $ref: "#/components/responses/Invalid" }
         "401": { $ref: "#/components/responses/Unauthorized" }
         "403": { $ref: "#/components/responses/Forbidden" }
@@ -337,7 +367,31 @@ components:
         channel: { $ref: "#/components/schemas/Channel" }
         seq: { $ref: "#/components/schemas/Count" }
         id: { $ref: "#/components/schemas/ID" }
+        posts: { $ref: "#/components/schemas/Posts" }
         problem: { $ref: "#/components/schemas/Problem" }
+    Posts: { type: integer, format: int64, minimum: 0, description: "All the posts that the channel has had, deleted and expired ones too. A deletion adds nothing." }
+    WatchedHead:
+      type: object
+      additionalProperties: false
+      description: A channel's newest record. An empty channel has seq 0 and no id.
+      required: [channel, seq, posts]
+      properties:
+        channel: { $ref: "#/components/schemas/Channel" }
+        seq: { $ref: "#/components/schemas/Count" }
+        id: { $ref: "#/components/schemas/ID" }
+        posts: { $ref: "#/components/schemas/Posts" }
+        preview:
+          type: object
+          additionalProperties: false
+          description: The first 160 bytes of the newest post. It is absent if that has been deleted or has expired.
+          required: [id, time, user, truncated]
+          properties:
+            id: { $ref: "#/components/schemas/ID" }
+            time: { type: string, format: date-time }
+            user: { type: string }
+            text: { type: string, description: "The bytes, if they are UTF-8. Text is cut between characters." }
+            base64: { type: string, format: byte, description: "The bytes, if they are not." }
+            truncated: { type: boolean, description: The post is longer. }
     Cursor:
       type: object
       additionalProperties: false

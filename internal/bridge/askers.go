@@ -147,6 +147,14 @@ func (a *asker) follow(request *wire.Follow) {
 			}
 		})
 	}
+	a.sources.with(request.Shard, func(_ time.Duration, s *feed.Source) { s.Unwatch(a.follower(), request.Unwatch) })
+	for wants := range slices.Chunk(request.Watch, followBatch) {
+		a.sources.with(request.Shard, func(_ time.Duration, s *feed.Source) {
+			for _, want := range wants {
+				s.Watch(a.follower(), request.Epoch, want)
+			}
+		})
+	}
 }
 
 // locate needs the outcome of a quorum check that began after the request came.

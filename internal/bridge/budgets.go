@@ -45,18 +45,24 @@ func (b userBudgets) of(user string) userBudget {
 }
 
 // payForJoins charges little for the channels that have a feed already, as most have when a peer fails over.
-// It returns how long the join must wait.
-func (s *session) payForJoins(wants []*wire.Want) (time.Duration, *wire.Problem) {
-	if len(wants) == 0 {
+// It returns how long a Join or a Watch must wait.
+func (s *session) payForJoins(frame *wire.Frame) (time.Duration, *wire.Problem) {
+	wants, interests := frame.GetJoin().GetWants(), frame.GetWatch().GetInterests()
+	if len(wants)+len(interests) == 0 {
 		return 0, nil
 	}
 	// A short list is not worth a turn at the lock.
 	const short, fedPerJoin = 64, 32
-	channels, fed := len(wants), 0
+	channels, fed := len(wants)+len(interests), 0
 	if channels > short {
 		s.hub.LockBehind()
 		for _, want := range wants {
 			if s.feeds.Follows(want.Channel) {
+				fed++
+			}
+		}
+		for _, interest := range interests {
+			if s.feeds.Watches(interest.Channel) {
 				fed++
 			}
 		}

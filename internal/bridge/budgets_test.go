@@ -23,11 +23,11 @@ func TestAllOfAUsersDevicesJoinChannelsThatAreFedWithoutAWait(t *testing.T) {
 			b.feeds.Follow(fed[i].Channel, false)
 		}
 		for range 64 {
-			if wait, problem := s.payForJoins(fed); problem != nil || wait > 0 {
+			if wait, problem := s.payForJoins(wire.Wrap(&wire.Join{Wants: fed})); problem != nil || wait > 0 {
 				t.Fatalf("after %v: %v", wait, problem)
 			}
 		}
-		if wait, _ := s.payForJoins(others); wait < 900*time.Millisecond {
+		if wait, _ := s.payForJoins(wire.Wrap(&wire.Join{Wants: others})); wait < 900*time.Millisecond {
 			t.Errorf("channels that need a feed waited only %v", wait)
 		}
 	})

@@ -14,7 +14,7 @@ const (
 	linedFrameBytes = 128
 )
 
-// joinLine has the frames that must stay behind a join which waits for its user's budget: later Joins, Leaves and
+// joinLine has the frames that must stay behind a join which waits for its user's budget: later Joins, Watches, Leaves and
 // Standings. Reads wait beside it. All others pass it. So may a Pull, since a join is itself answered up to the head.
 type joinLine struct {
 	mu     sync.Mutex
@@ -75,7 +75,7 @@ func (s *session) passInOrder(id wire.LinkID, frame *wire.Frame) {
 	if s.joins.enter(frame, s.link.FrameBytes()) {
 		return
 	}
-	switch wait, problem := s.payForJoins(frame.GetJoin().GetWants()); {
+	switch wait, problem := s.payForJoins(frame); {
 	case problem != nil:
 		s.link.Goodbye(problem)
 	case wait == 0:
@@ -91,7 +91,7 @@ func (s *session) serveJoinLine(id wire.LinkID, first *wire.Frame, wait time.Dur
 	s.passAfter(id, first, wait)
 	for frames := s.joins.take(); len(frames) > 0; frames = s.joins.take() {
 		for i := 0; i < len(frames) && s.ctx.Err() == nil; i++ {
-			if wait, problem := s.payForJoins(frames[i].GetJoin().GetWants()); problem != nil {
+			if wait, problem := s.payForJoins(frames[i]); problem != nil {
 				s.link.Goodbye(problem)
 			} else {
 				s.passAfter(id, frames[i], wait)

@@ -8,6 +8,7 @@ import (
 	"github.com/shardline/shardline/internal/home/group"
 	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/follow"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -123,6 +124,10 @@ func (s seat) Head(channel string) (chain.Run, uint32, *wire.Problem) { return s
 
 func (s seat) Page(channel string, epoch uint32, after, through uint64) (chain.Run, *wire.Problem) {
 	return s.host.Page(channel, epoch, after, through)
+}
+
+func (s seat) Summary(channel string, epoch uint32, preview bool) (follow.Summary, *wire.Problem) {
+	return s.host.Summary(channel, epoch, preview)
 }
 
 func (s seat) Confirm(check *feed.Check) {

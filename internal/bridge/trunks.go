@@ -93,6 +93,8 @@ func (b *Bridge) hearTrunk(t *feed.Trunk, frame *wire.Frame) (err error) {
 	switch kind := frame.Kind.(type) {
 	case *wire.Frame_Run:
 		b.feeds.Run(now, t.To, kind.Run, run)
+	case *wire.Frame_Summaries:
+		b.feeds.Summaries(now, t.To, kind.Summaries)
 	case *wire.Frame_Fresh:
 		b.history.Observe(kind.Fresh.Shard, b.feeds.Fresh(now, t.To, kind.Fresh))
 		b.noteMark(now, t.To, kind.Fresh)

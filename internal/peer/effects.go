@@ -26,6 +26,9 @@ func (d driver) Tick(now time.Duration) {
 	if denial := d.denialOfSends(now); denial != nil {
 		d.core.Outbox.Deny(denial)
 	}
+	if denial := d.lockedOut(now); denial != nil {
+		d.core.Watches.EndAll(denial)
+	}
 	d.renewal.Tick(now)
 }
 

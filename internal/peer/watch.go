@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/peer/uplink"
+	"github.com/shardline/shardline/internal/peer/watching"
 	"github.com/shardline/shardline/internal/proto/follow"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -82,6 +83,12 @@ func (l *Live) remove(watcher Watcher, channel string) (last bool) {
 	}
 	return last
 }
+
+// State returns what watchers were last told.
+func (l *Live) State() uplink.State { return l.peer.state }
+
+// Watches returns the channels of which the peer follows only the heads.
+func (l *Live) Watches() *watching.List { return l.peer.core.Watches }
 
 // Window returns a channel's live window and its home's epoch.
 func (l *Live) Window(channel string) (*follow.Window, uint32) {

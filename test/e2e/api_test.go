@@ -29,6 +29,7 @@ func TestTheHTTPAPIKeepsToItsOpenAPIFile(t *testing.T) {
 	}
 	t.Run("history", func(t *testing.T) { checkRanges(newContract(t, c.Peers[1]), payloads, acks) })
 	t.Run("events", func(t *testing.T) { checkPositions(newContract(t, c.Peers[1]), acks) })
+	t.Run("watch", func(t *testing.T) { checkWatch(newContract(t, c.Peers[1])) })
 	t.Run("errors", func(t *testing.T) { checkErrors(newContract(t, c.Peers[0]), acks[1]) })
 	t.Run("grants", func(t *testing.T) {
 		api := newContract(t, c.Peers[0])
@@ -81,7 +82,7 @@ func checkRanges(api contract, payloads []string, acks []httpapi.Ack) {
 		}
 	}
 	heads := decoded[httpapi.Heads](api.call(200, "POST /v1/heads", "\ufeff"+`{"channels":["empty","a"]}`+"\r\n")).Heads
-	if !slices.Equal(heads, []httpapi.Head{{Channel: "empty"}, {Channel: "a", Seq: 5, ID: acks[4].ID}}) {
+	if !slices.Equal(heads, []httpapi.Head{{Channel: "empty"}, {Channel: "a", Seq: 5, ID: acks[4].ID, Posts: 5}}) {
 		api.Errorf("the heads are %v", heads)
 	}
 }

@@ -28,7 +28,7 @@ func TestCoresImportNoIO(t *testing.T) {
 		"proto/follow",
 		"home/admit", "home/apply", "home/marks", "home/replica",
 		"bridge/crowd", "bridge/feed", "bridge/roster",
-		"peer/mesh", "peer/outbox", "peer/peercore", "peer/reading", "peer/renewal", "peer/uplink",
+		"peer/mesh", "peer/outbox", "peer/peercore", "peer/reading", "peer/renewal", "peer/uplink", "peer/watching",
 	}
 	for _, core := range cores {
 		for _, imported := range list(t, `{{join .Imports " "}}`, internal+core) {

@@ -225,6 +225,10 @@ func (b *bridge) serveAsker(from *end, message wire.Message) {
 		for _, want := range m.Wants {
 			b.home(m.Shard).Follow(from, m.Epoch, want)
 		}
+		b.home(m.Shard).Unwatch(from, m.Unwatch)
+		for _, want := range m.Watch {
+			b.home(m.Shard).Watch(from, m.Epoch, want)
+		}
 	case *wire.Unfollow:
 		b.home(m.Shard).Unfollow(from, m.Channels)
 	case *wire.Locate:

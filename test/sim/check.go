@@ -115,6 +115,9 @@ func (w *world) checkWaits(r *Report) {
 	if slowest := micros(all.Live.Max); slowest > limit {
 		r.violate("the slowest delivery took over %v: %v", limit, r.seconds.slowest)
 	}
+	if r.SlowestCount > max(limit, promise) {
+		r.violate("a watcher counted a post %v after it was saved", r.SlowestCount)
+	}
 	// A peer that starts again has no promise of its own, so only a fault's end is timed.
 	if slowest := micros(all.Held.Max); slowest > promise && (w.scenario.strict || w.RoundTrip <= fastRoundTrip && w.scenario.fault != nil) {
 		r.violate("the post of a sender that was away took over %v from its return: %v", promise, r.seconds.slowestHeld)

@@ -57,6 +57,7 @@ func Command() *cobra.Command {
 	flags.DurationVar(&config.Warmup, "warmup", 20*time.Second, "time from the cold start to the first post")
 	flags.DurationVar(&config.Duration, "duration", time.Minute, "how long the posting lasts")
 	flags.IntVar(&config.Regions, "regions", 1, "goroutines that share the nodes; a replay needs the same number")
+	flags.IntVar(&config.Sidebar, "sidebar", 0, "how many channels each peer watches, besides those that it joins")
 	flags.BoolVar(&config.Full, "full", false, "lower the cap to the size of the largest shard as the posting begins")
 	flags.StringSliceVar(&config.Watch, "watch", nil, "print the faults, the leaders and every frame of these `NODES`, such as peer-17, on standard error")
 	flags.BoolVar(&timeline, "timeline", false, "also print a row for each second")

@@ -30,7 +30,8 @@ type peer struct {
 	// copies come smallest channel first.
 	copies []*localCopy
 	subscription
-	liar *liar
+	sidebar sidebar
+	liar    *liar
 	// handovers counts this life's moves that a bridge asked for.
 	handovers uint64
 	// resting is what it last told its bridge.
@@ -63,6 +64,7 @@ func (p *peer) start() {
 	}
 	p.core.Uplink.SetGrants(grants)
 	p.subscribe()
+	p.openSidebar()
 	p.recover()
 	p.arm()
 }
@@ -93,6 +95,7 @@ func (p *peer) tick() { p.core.Tick(p.clock()) }
 
 func (p *peer) settle() time.Duration {
 	p.tendSubscription()
+	p.tendSidebar()
 	return p.core.Deadline()
 }
 

@@ -23,6 +23,8 @@ type Report struct {
 	Unserved int
 	// Shed counts those of them that an overloaded sender was refused. Together they are one violation.
 	Shed int
+	// SlowestCount is the longest from a post's saving until a watcher counted it.
+	SlowestCount time.Duration
 	Shape
 	// seconds count from the cold start.
 	seconds tally
@@ -37,6 +39,9 @@ func (w *world) report() *Report {
 		r.seconds.slowest.note(region.slowest)
 		r.seconds.slowestHeld.note(region.slowestHeld)
 	}
+	for _, p := range w.peers {
+		r.SlowestCount = max(r.SlowestCount, p.sidebar.slowest)
+	}
 	w.takeViolations(r)
 	w.checkSends(r)
 	r.Wrong = len(r.Violations)
@@ -45,6 +50,7 @@ func (w *world) report() *Report {
 	w.checkAcks(r)
 	w.checkCosts(r)
 	w.checkReaders(r)
+	w.checkSidebars(r)
 	return r
 }
 

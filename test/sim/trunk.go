@@ -40,6 +40,8 @@ func (b *bridge) hearTrunk(from *end, message wire.Message) {
 		b.feeds.Run(now, name, m, must(chain.ParseRun(m)))
 		count.FeedIntake += b.feeds.Counters.Received - before.Received
 		count.FeedDuplicates += b.feeds.Counters.Duplicates - before.Duplicates
+	case *wire.Summaries:
+		b.feeds.Summaries(now, name, m)
 	case *wire.Fresh:
 		source := b.feeds.Source(m.Shard)
 		if b.feeds.Fresh(now, name, m); source != "" && source != b.feeds.Source(m.Shard) {

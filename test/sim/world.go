@@ -41,6 +41,8 @@ type Config struct {
 	LinkLimit int
 	// ExcuseForce adds the time for which a forced shard has no leader to the limit, over long round trips.
 	ExcuseForce bool
+	// Sidebar is how many channels each peer draws to watch.
+	Sidebar int
 	// Watch names nodes whose frames are written to Frames, among the faults and the changes of leader.
 	Watch  []string
 	Frames io.Writer
@@ -127,6 +129,7 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	if scenario.load != (Load{}) {
 		w.limitBudgets(traffic, w.Warmup+w.Duration/40, w.Warmup+w.Duration/10)
 	}
+	w.drawSidebars()
 	scenario.script(w)
 	w.every(time.Second, w.inspect)
 	w.every(time.Second, w.noteQueues)

@@ -1,19 +1,25 @@
-import { type Client, type Message, PartialHistoryError, type Progress, type Status } from "@shardline/client";
+import type { Client, Message, Preview, Progress, Status, Watch, WatchEvent } from "@shardline/client";
 import { Composer } from "./composer.js";
 import { arrange, count, find, html, onSubmit } from "./dom.js";
+import { ReadMarker } from "./marker.js";
 import { recall, remember } from "./memory.js";
 import { notify } from "./notice.js";
 import { Room, SCREENFUL } from "./room.js";
 import { Timeline } from "./timeline.js";
 
-const FIRST_CHANNELS = { general: 0, "garden-club": 0, "book-swap": 0, "bike-repair": 0 };
+const FIRST_CHANNELS = ["general", "garden-club", "book-swap", "bike-repair"];
 const NEAR_EDGE_PX = 120;
+const REWATCH_MS = 10_000;
 const CAUGHT_UP_SHOWN_MS = 4000;
 
-function parseChannels(text: string): [string, number][] {
-  const channels: [string, number][] = JSON.parse(text);
-  return channels.filter(([name, readSeq]) => typeof name === "string" && Number.isInteger(readSeq));
+function parseChannels(text: string): { name: string; marker: ReadMarker }[] {
+  const channels: [name: string, seq: number, posts?: number][] = JSON.parse(text);
+  return channels
+    .filter(([name, seq]) => typeof name === "string" && Number.isInteger(seq))
+    .map(([name, seq, posts]) => ({ name, marker: new ReadMarker(seq, Number.isInteger(posts) ? posts : undefined) }));
 }
+
+const lineOf = ({ user, payload }: Preview) => `${user}: ${new TextDecoder().decode(payload)}`;
 
 /** Nothing tells how many of the earlier records are deletions. */
 const summary = ({ rows, hasEarlier }: Room) =>
@@ -25,6 +31,9 @@ export class Chat {
   private readonly tabs = new Map<Room, HTMLElement>();
   private readonly timeline: Timeline;
   private readonly composer: Composer;
+  private readonly watch: Watch;
+  /** Why each of these channels' counts may be old. */
+  private readonly heldUp = new Map<string, Error>();
   private open?: Room;
   private frame = 0;
   private state?: Status["state"];
@@ -40,33 +49,35 @@ export class Chat {
   ) {
     this.timeline = new Timeline(user, client.identity, () => this.changed());
     this.composer = new Composer(client, user);
+    this.watch = client.watch([], (event) => this.takeWatched(event), { preview: true });
   }
 
   async start(): Promise<void> {
     const { client } = this;
-    const channels = recall(this.memoryKey, parseChannels) ?? Object.entries(FIRST_CHANNELS);
+    const channels =
+      recall(this.memoryKey, parseChannels) ?? FIRST_CHANNELS.map((name) => ({ name, marker: new ReadMarker(0, 0) }));
     client.on("status", (status) => this.showStatus(status));
     client.on("progress", (progress) => this.showProgress(progress));
     client.on("post", (post) => {
       this.rooms.get(post.channel)?.track(post);
       this.changed();
     });
-    const stored = await Promise.all(channels.map(([name]) => client.stored(name, SCREENFUL)));
-    for (const [i, [name, readSeq]] of channels.entries()) this.join(name, readSeq, stored[i] ?? []);
+    const stored = await Promise.all(channels.map(({ name }) => client.stored(name, SCREENFUL)));
+    for (const [i, { name, marker }] of channels.entries()) this.join(name, marker, stored[i] ?? []);
     this.listen();
     for (const control of document.querySelectorAll(":disabled")) control.removeAttribute("disabled");
     this.showStatus(client.status);
-    const first = channels[0]?.[0] ?? "general";
+    const first = channels[0]?.name ?? "general";
     await this.enter(new URLSearchParams(location.search).get("channel") || first).catch((error) => {
       notify(error);
       return this.enter(first);
     });
   }
 
-  private join(name: string, readSeq: number, stored: Message[]): Room {
+  private join(name: string, marker: ReadMarker, stored: Message[]): Room {
     const { client } = this;
-    const room = new Room(name, readSeq, client, () => this.changed());
-    room.follow();
+    const room = new Room(name, marker, client, () => this.changed());
+    this.watch.add(name);
     for (const post of client.outbox) if (post.channel === name) room.posts.set(post.key, post);
     room.merge(stored);
     this.rooms.set(name, room);
@@ -74,9 +85,14 @@ export class Chat {
   }
 
   private async enter(name: string): Promise<void> {
-    const room = this.rooms.get(name) ?? this.join(name, 0, await this.client.stored(name, SCREENFUL));
-    if (this.open) this.open.browsing = false;
-    this.open = room;
+    const room =
+      this.rooms.get(name) ?? this.join(name, new ReadMarker(0, 0), await this.client.stored(name, SCREENFUL));
+    if (this.open !== room) {
+      this.open?.unfollow();
+      this.open = room;
+      void this.showNewest();
+      room.follow();
+    }
     const url = new URL(location.href);
     url.searchParams.set("channel", name);
     history.replaceState(null, "", url);
@@ -91,6 +107,8 @@ export class Chat {
     if (next === undefined) return;
     this.rooms.delete(room.name);
     this.tabs.delete(room);
+    this.heldUp.delete(room.name);
+    this.watch.remove(room.name);
     await Promise.all([room.leave(), this.enter(next)]);
   }
 
@@ -132,15 +150,21 @@ export class Chat {
 
   /** Asked before the link is up, so that it leaves with the first frames and comes ahead of the catch-up. */
   private async showNewest(): Promise<void> {
-    // If the link stays down this fails, which is harmless: the subscriptions bring the same messages.
-    const pages = await this.client
-      .history([...this.rooms.keys()], { limit: SCREENFUL })
-      .catch((error) => (error instanceof PartialHistoryError ? error.pages : []));
-    for (const { channel, messages } of pages) {
-      const room = this.rooms.get(channel);
-      // They would take the place of what the reader has scrolled up to.
-      if (!room?.browsing) room?.merge(messages);
-    }
+    const { open } = this;
+    if (!open) return;
+    // If the link stays down this fails, which is harmless: the subscription brings the same messages.
+    const page = await this.client.history(open.name, { limit: SCREENFUL }).catch(() => undefined);
+    // They would take the place of what the reader has scrolled up to.
+    if (page && !open.browsing) open.merge(page.messages);
+  }
+
+  private takeWatched(event: WatchEvent): void {
+    const { channel } = event;
+    if (event.kind === "head") this.rooms.get(channel)?.marker.takeHead(event.head);
+    if (event.kind === "ended") setTimeout(() => this.rooms.has(channel) && this.watch.add(channel), REWATCH_MS);
+    if ("error" in event) this.heldUp.set(channel, event.error);
+    else this.heldUp.delete(channel);
+    this.changed();
   }
 
   private showProgress({ done, total }: Progress): void {
@@ -165,9 +189,9 @@ export class Chat {
   private render(): void {
     const { open } = this;
     if (!open) return;
-    open.readSeq = open.head;
+    open.marker.pass(open);
     const rooms = [...this.rooms.values()];
-    remember(this.memoryKey, JSON.stringify(rooms.map(({ name, readSeq }) => [name, readSeq])));
+    remember(this.memoryKey, JSON.stringify(rooms.map(({ name, marker }) => [name, marker.seq, marker.posts])));
     arrange(
       find("#channels"),
       rooms.map((room) => this.tab(room)),
@@ -186,9 +210,14 @@ export class Chat {
       tab.addEventListener("click", () => void this.enter(room.name));
       this.tabs.set(room, tab);
     }
-    const { unread } = room;
+    const [{ unread, head }, trouble] = [room.marker, this.heldUp.get(room.name)];
+    tab.title = trouble?.message ?? "";
+    tab.firstElementChild?.setAttribute(
+      "data-preview",
+      trouble ? "Not up to date" : head?.preview ? lineOf(head.preview) : "",
+    );
     tab.ariaCurrent = String(room === this.open);
-    if (unread > 0) tab.dataset.unread = `${unread}${room.lacksAfter(room.readSeq) ? "+" : ""}`;
+    if (unread > 0) tab.dataset.unread = unread.toLocaleString("en");
     else delete tab.dataset.unread;
     return tab;
   }

@@ -1,4 +1,5 @@
-import type { ChannelEvent, Client, Message, Post } from "@shardline/client";
+import type { ChannelEvent, Client, Message, Post, Subscription } from "@shardline/client";
+import type { ReadMarker } from "./marker.js";
 
 export const SCREENFUL = 50;
 /** A room that is not being scrolled back holds this many messages. */
@@ -30,12 +31,12 @@ export class Room {
   private resetTo = 0;
   /** The seq from which the subscription goes on. */
   private nextLive?: number;
+  private subscription?: Subscription;
   private resubscribe?: ReturnType<typeof setTimeout>;
 
   constructor(
     readonly name: string,
-    /** The last seq that the reader has seen. */
-    public readSeq: number,
+    readonly marker: ReadMarker,
     private readonly client: Client,
     private readonly changed: () => void,
   ) {}
@@ -52,12 +53,6 @@ export class Room {
   /** A deletion has a seq too, but is nothing to show. */
   get rows(): Message[] {
     return this.messages.filter(({ deletes }) => !deletes);
-  }
-
-  /** What others have posted since the reader last looked, of the messages that are loaded. */
-  get unread(): number {
-    const { identity } = this.client;
-    return this.rows.filter(({ seq, deleted, sender }) => seq > this.readSeq && !deleted && sender !== identity).length;
   }
 
   /** Whether any record after this seq is not loaded, so that a count from there is only a lower bound. */
@@ -79,12 +74,20 @@ export class Room {
     return this.caughtUp && !this.earlierProblem && this.rows.length < SCREENFUL;
   }
 
+  /** Only the room that is open gets its messages. */
   follow(): void {
-    this.client.subscribe(this.name, (event) => this.take(event), { start: { last: SCREENFUL } });
+    this.subscription = this.client.subscribe(this.name, (event) => this.take(event), { start: { last: SCREENFUL } });
+  }
+
+  unfollow(): void {
+    clearTimeout(this.resubscribe);
+    this.subscription?.close();
+    this.browsing = false;
+    this.stopped = undefined;
   }
 
   leave(): Promise<void> {
-    clearTimeout(this.resubscribe);
+    this.unfollow();
     return this.client.forget(this.name);
   }
 
@@ -103,7 +106,7 @@ export class Room {
     if (event.kind === "reset") {
       this.messages = this.messages.filter(({ seq }) => seq <= event.cursor.seq);
       this.resetTo = event.cursor.seq;
-      this.readSeq = Math.min(this.readSeq, event.cursor.seq);
+      this.marker.resetTo(event.cursor.seq);
     }
     this.changed();
   }
@@ -114,6 +117,7 @@ export class Room {
     void post.saved.then(({ seq, savedBy }) => {
       this.savedBy.set(post.key, savedBy);
       this.savedAt.set(post.key, seq);
+      if (!post.deletes) this.marker.passOwn(seq);
       this.dropPassedPosts();
       this.changed();
     });

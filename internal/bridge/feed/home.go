@@ -71,6 +71,7 @@ type home struct {
 	left   []string
 	turnAt time.Duration
 	questions
+	watchlist
 }
 
 func (h *home) answerTime() time.Duration { return h.rtt + h.rtt/4 }
@@ -100,6 +101,7 @@ func (r *Reader) Fresh(now time.Duration, from string, fresh *wire.Fresh) (rtt t
 	case from == h.source && min(echo, checked) >= h.since:
 		h.detoured = false
 		r.settleAhead(now, h)
+		r.takeVouched(now, h)
 		h.load = surge.Prices{ByPacket: float64(fresh.Load), ByMessage: float64(fresh.MessageLoad)}
 		if echo >= h.probedAt {
 			h.unechoed = wire.Never
@@ -138,6 +140,7 @@ func (r *Reader) move(now time.Duration, h *home, seat string) {
 	r.leaveSource(h)
 	h.source, h.since, h.unechoed, h.detoured = seat, now, wire.Never, false
 	h.ahead, h.joined, h.left = ordered.Map[*cursor, *cursor]{}, h.cursors.Values(), nil
+	h.askAfresh()
 	h.peers = uint32(r.effects.Peers())
 	r.speak(now, h, true)
 }
@@ -264,7 +267,8 @@ func (r *Reader) speak(now time.Duration, h *home, prompt bool) {
 		}
 		r.effects.Tell(h.source, request)
 	}
-	h.joined = nil
+	r.tellWatchlist(h)
+	h.joined, h.wantsWord, prompt = nil, false, prompt || h.wantsWord
 	r.count(h, slices.Values(joined), r.probe(now, h, prompt))
 }
 

@@ -147,6 +147,12 @@ func (b *node) receive(from string, message wire.Message) {
 		for _, want := range m.Wants {
 			b.sources[m.Shard].Follow(back, m.Epoch, want)
 		}
+		b.sources[m.Shard].Unwatch(back, m.Unwatch)
+		for _, want := range m.Watch {
+			b.sources[m.Shard].Watch(back, m.Epoch, want)
+		}
+	case *wire.Summaries:
+		b.Summaries(b.time(), from, m)
 	case *wire.Unfollow:
 		b.sources[m.Shard].Unfollow(back, m.Channels)
 	case *wire.Locate:

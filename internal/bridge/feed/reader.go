@@ -55,6 +55,7 @@ type Reader struct {
 	netmap   *netmap.Map
 	homes    []home
 	channels map[string]*cursor
+	watched  map[string]*Watched
 	// waiting are the homes that have something to say at their next turn.
 	waiting ordered.Map[*home, *home]
 	// wokeAt is when the bridge last came back from a pause of its own.
@@ -88,7 +89,7 @@ type cursor struct {
 
 // NewReader returns the feeds of the named bridge, which follow nothing yet.
 func NewReader(name string, m *netmap.Map, effects Effects) *Reader {
-	r := &Reader{name: name, effects: effects, netmap: m, homes: make([]home, len(m.Shards)), channels: map[string]*cursor{}}
+	r := &Reader{name: name, effects: effects, netmap: m, homes: make([]home, len(m.Shards)), channels: map[string]*cursor{}, watched: map[string]*Watched{}}
 	r.SetMap(m)
 	return r
 }
@@ -104,6 +105,7 @@ func (r *Reader) SetMap(m *netmap.Map) {
 			for c := range h.cursors.All {
 				c.head = follow.Head{}
 			}
+			h.forgetSummaries()
 		}
 		if !m.HasSeat(h.source, h.shard) {
 			r.leaveSource(h)
@@ -208,6 +210,9 @@ func (r *Reader) watchHomes(now time.Duration) {
 		h := &r.homes[shard]
 		if r.late(now, h) {
 			late++
+		}
+		if renew {
+			r.reviewWatchlist(now, h)
 		}
 		r.watch(now, h, renew)
 		if r.endOverdue(now, h); h.clock != 0 {

@@ -30,6 +30,8 @@ type member struct {
 	train   follow.Train
 	joined  ordered.Map[string, *membership]
 
+	watchlist watchlist
+
 	// reachable is whether a call back has succeeded, and calling whether one is under way.
 	reachable, calling bool
 	calls              int

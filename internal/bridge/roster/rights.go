@@ -17,6 +17,7 @@ type rights struct {
 	directory *directory
 	wheel     *wheel
 	channels  *channels
+	watches   *watches
 
 	// dropped are the issuers that earlier maps had, and the present one lacks.
 	dropped []identity.Key
@@ -78,6 +79,7 @@ func (rs *rights) narrow(peer *member, networkMs int64) {
 		}
 		rs.stillAllowed(m, networkMs)
 	}
+	rs.watches.narrow(peer, networkMs)
 }
 
 // sweep goes round the wheel twice as fast as the beats, so that a channel ends within a second of its grant.

@@ -37,7 +37,7 @@ func (h *heartbeats) tellOutages(now time.Duration) {
 
 func (h *heartbeats) beatFollowers(now time.Duration, shard uint32, stale, ended []uint32) {
 	for peer := range h.wheel.all {
-		if peer.Shard == shard && (peer.follows(stale) || peer.follows(ended) && !h.strain.mustHold(shard)) && peer.mayUrge(now) {
+		if peer.Shard == shard && (peer.follows(stale) || peer.watchlist.follows(stale) || peer.follows(ended) && !h.strain.mustHold(shard)) && peer.mayUrge(now) {
 			h.beat(now, peer, now)
 		}
 	}

@@ -57,7 +57,8 @@ type Head struct {
 	Channel string       `json:"channel"`
 	Seq     uint64       `json:"seq"`
 	ID      shardline.ID `json:"id,omitzero"`
-	// Problem stands in place of Seq and ID, if the channel is denied or has no answer.
+	Posts   uint64       `json:"posts"`
+	// Problem stands in place of the others, if the channel is denied or has no answer.
 	Problem *Problem `json:"problem,omitempty"`
 }
 

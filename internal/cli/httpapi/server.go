@@ -28,6 +28,7 @@ var routes = map[string]map[string]handler{
 	"/v1/events":      {http.MethodGet: (*Server).eventsByQuery, http.MethodPost: withoutParams((*Server).eventsByBody)},
 	"/v1/tail":        {http.MethodGet: (*Server).tail},
 	"/v1/heads":       {http.MethodPost: withoutParams((*Server).heads)},
+	"/v1/watch":       {http.MethodPost: withoutParams((*Server).watch)},
 	"/v1/grants":      {http.MethodPost: withoutParams((*Server).addGrant)},
 	"/v1/revocations": {http.MethodPost: withoutParams((*Server).revoke)},
 	"/v1/status":      {http.MethodGet: withoutParams((*Server).status)},
@@ -137,7 +138,7 @@ func (s *Server) heads(w http.ResponseWriter, r *http.Request) error {
 	}
 	answer := make([]Head, len(heads))
 	for i, head := range heads {
-		answer[i] = Head{Channel: head.Channel, Seq: head.Seq, ID: head.ID}
+		answer[i] = Head{Channel: head.Channel, Seq: head.Seq, ID: head.ID, Posts: head.Posts}
 		if some && partial.Failed[head.Channel] != nil {
 			answer[i].Problem = problemOf(partial.Failed[head.Channel])
 		}

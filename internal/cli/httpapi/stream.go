@@ -116,10 +116,10 @@ func (s *stream) head(kind string, moved bool) []byte {
 	return append(head, "\ndata: "...)
 }
 
-func (s *stream) write(kind string, moved bool, notice Notice) {
+func (s *stream) write(kind string, moved bool, data any) {
 	batch := s.pending()
 	batch.Write(s.head(kind, moved))
-	encodeLine(batch, notice)
+	encodeLine(batch, data)
 	batch.WriteByte('\n')
 }
 

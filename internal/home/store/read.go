@@ -140,7 +140,7 @@ func (f *finder) span(query *wire.Query, lastGone chain.ID) *wire.Span {
 	span := new(wire.Span)
 	after, through, gone := uint64(0), f.head.ID.Seq(), lastGone.Seq()
 	if through > 0 {
-		span.HeadId = f.head.ID[:]
+		span.HeadId, span.Posts = f.head.ID[:], f.posts()
 	}
 	if cursor := query.After; cursor.GetSeq() > 0 {
 		if after = cursor.Seq; !f.onChain(cursor) {

@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"iter"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -20,6 +21,11 @@ type Summary struct {
 	// Previewed is whether Preview is kept. That is never changed in place, and is nil if the newest post has lost its payload.
 	Previewed bool
 	Preview   *wire.Preview
+}
+
+// Same reports whether two summaries of one channel tell a watcher the same.
+func (s Summary) Same(other Summary) bool {
+	return s.ID == other.ID && s.Posts == other.Posts && (s.Preview == nil) == (other.Preview == nil)
 }
 
 // After returns the summary at the end of a run, which must begin no later than its head.
@@ -60,11 +66,40 @@ func (s Summary) Frame(channel string) *wire.Summary {
 
 // ParseSummary undoes Frame.
 func ParseSummary(frame *wire.Summary) Summary {
-	return Summary{ID: chain.IDFromBytes(frame.Id), Posts: frame.Posts, Previewed: frame.Previewed, Preview: ClonePreview(frame.Preview)}
+	return Summary{ID: chain.IDFromBytes(frame.Id), Posts: frame.Posts, Previewed: frame.Previewed, Preview: clonePreview(frame.Preview)}
 }
 
-// ClonePreview returns a copy that holds on to no frame's memory.
-func ClonePreview(p *wire.Preview) *wire.Preview {
+// AppendTo adds the summary to a peer's news.
+func (s Summary) AppendTo(news *wire.Watched, number uint32, preview bool) {
+	news.Numbers, news.Ids, news.Posts = append(news.Numbers, number), append(news.Ids, s.ID[:]...), append(news.Posts, s.Posts)
+	if preview && s.Preview != nil {
+		news.Previewed, news.Previews = append(news.Previewed, number), append(news.Previews, s.Preview)
+	}
+}
+
+// SummariesIn undoes AppendTo. It yields nothing if the lists do not fit each other.
+func SummariesIn(news *wire.Watched) iter.Seq2[uint32, Summary] {
+	const idBytes = len(chain.ID{})
+	return func(yield func(uint32, Summary) bool) {
+		if len(news.Ids) != len(news.Numbers)*idBytes || len(news.Posts) != len(news.Numbers) || len(news.Previews) != len(news.Previewed) {
+			return
+		}
+		previews := 0
+		for i, number := range news.Numbers {
+			s := Summary{ID: chain.ID(news.Ids[i*idBytes:]), Posts: news.Posts[i]}
+			if previews < len(news.Previewed) && news.Previewed[previews] == number {
+				s.Preview = clonePreview(news.Previews[previews])
+				previews++
+			}
+			if !yield(number, s) {
+				return
+			}
+		}
+	}
+}
+
+// clonePreview returns a copy that holds on to no frame's memory.
+func clonePreview(p *wire.Preview) *wire.Preview {
 	if p == nil {
 		return nil
 	}

@@ -65,7 +65,8 @@ func (f *Frame) AnswerTo() uint64 {
 	return f.GetSpans().GetId() | f.GetPage().GetId() | f.GetReadEnd().GetId() | f.GetBanAnswer().GetId() | f.GetTailed().GetId()
 }
 
-// Channels returns how many channels a Join, Leave, Pull or Have names. Each is worked on under a lock.
+// Channels returns how many channels a Join, Leave, Pull, Have or Watch names. Each is worked on under a lock.
 func (f *Frame) Channels() int {
-	return len(f.GetJoin().GetWants()) + len(f.GetLeave().GetChannels()) + len(f.GetPull().GetAfter()) + len(f.GetHave().GetHeads())
+	return len(f.GetJoin().GetWants()) + len(f.GetLeave().GetChannels()) + len(f.GetPull().GetAfter()) + len(f.GetHave().GetHeads()) +
+		len(f.GetWatch().GetInterests()) + len(f.GetWatch().GetDrops())
 }

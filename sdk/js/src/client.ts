@@ -16,6 +16,8 @@ import { History, type HistoryOptions } from "./reading/history.js";
 import { Reads } from "./reading/reads.js";
 import type { Handler, SubscribeOptions, Subscription } from "./reading/subscription.js";
 import { type Progress, Subscriptions } from "./reading/subscriptions.js";
+import type { Watch, WatchHandler, WatchOptions } from "./reading/watch.js";
+import { Watches } from "./reading/watches.js";
 import { Outbox } from "./sending/outbox.js";
 import type { Cancellation, Post } from "./sending/post.js";
 import { Deferred } from "./util/deferred.js";
@@ -50,6 +52,7 @@ export class Client {
   private readonly requests = new History(this.reads, () => new Appeal(this.uplink.grants));
   private readonly uplink: Uplink;
   private readonly subscriptions: Subscriptions;
+  private readonly watches: Watches;
   private readonly posts: Outbox;
   private reported: Status = { state: "connecting" };
   /** Unset while the client has nothing to do. */
@@ -81,6 +84,7 @@ export class Client {
     this.uplink = new Uplink({ ...settings, grant }, identity, profile, {
       attached: (promoted) => {
         this.subscriptions.attached(promoted);
+        this.watches.attached();
         if (promoted) this.requests.hasten();
       },
       detached: () => this.reads.cancelAll("the link was lost"),
@@ -90,7 +94,7 @@ export class Client {
         this.posts.mapChanged();
       },
       received: (frame) => this.dispatch(frame),
-      followsHome: (shard) => this.subscriptions.followsHome(shard),
+      followsHome: (shard) => this.subscriptions.followsHome(shard) || this.watches.followsHome(shard),
       sending: () => this.posts.busy,
       awaitsHome: (shard) =>
         this.requests.lateChannels(performance.now()).some((name) => this.uplink.map?.home(name) === shard),
@@ -101,6 +105,7 @@ export class Client {
     const leave = () => this.awaitLeave();
     const progress = (value: Progress) => this.emit("progress", value);
     this.subscriptions = new Subscriptions(this.uplink, this.reads, this.archive, { wake, progress, leave });
+    this.watches = new Watches(this.uplink, wake);
     const changed = (post: Post) => {
       if (post.deletes && post.state === "saved") void this.subscriptions.erase(post.channel, post.deletes);
       if (post.state === "saved") this.duty.renew(performance.now());
@@ -209,6 +214,15 @@ export class Client {
   subscribe(channel: string, handler: Handler, options: SubscribeOptions = {}): Subscription {
     this.checkOpen();
     return this.subscriptions.add(channel, handler, options);
+  }
+
+  /**
+   * Follows channels' heads and counts of posts without their messages, as a sidebar needs. It stores nothing.
+   * The handler gets one event at a time, and changes merge while it runs.
+   */
+  watch(channels: string | readonly string[], handler: WatchHandler, options: WatchOptions = {}): Watch {
+    this.checkOpen();
+    return this.watches.start(channels, handler, options);
   }
 
   /**
@@ -321,7 +335,7 @@ export class Client {
     this.cleared.resolve();
     this.requests.failAll(this.refusal ?? closedError());
     this.uplink.setEnabled(false);
-    const handled = this.subscriptions.closeAll();
+    const handled = Promise.all([this.subscriptions.closeAll(), this.watches.closeAll()]);
     this.posts.close();
     await handled;
     await this.archive.finish();
@@ -409,7 +423,10 @@ export class Client {
     this.uplink.tick(now);
     this.posts.tick(now);
     this.requests.tick(now, this.uplink);
-    if (!this.duty.background) this.subscriptions.tick(now);
+    if (!this.duty.background) {
+      this.watches.tick(now);
+      this.subscriptions.tick(now);
+    }
     this.reads.tick(now);
     if (this.stopTicker) this.archive.purger.tick(now);
     else void this.archive.purger.finish();
@@ -428,6 +445,8 @@ export class Client {
         return this.subscriptions.takeRun(frame.value, map);
       case "joined":
         return this.subscriptions.takeJoined(frame.value);
+      case "watched":
+        return this.watches.take(frame.value);
       case "ack":
         return this.posts.takeAck(frame.value);
       case "spans":

@@ -448,11 +448,33 @@ test("deletions fill no screen and count as no messages", async () => {
     await Promise.all(messages.map(async ({ id }) => (await neighbour.delete(channel, id)).saved));
   }
   await say(neighbour, "garden-club", ["news"]);
-  await shown(page, "#channels [data-unread]").toEqual(["garden-club"]);
+  await shown(page, '#channels [data-unread="1"]').toEqual(["garden-club", "book-swap"]);
+  await shown(page, '#channels [data-preview]:not([data-preview=""])').toEqual(["garden-club"]);
   const latecomer = await visit("latecomer");
   await expect.poll(() => latecomer.locator("#messages .deleted").count()).toBe(50);
   await shown(page, "#summary").toEqual(["55 messages"]);
   await shown(latecomer, "#summary").toEqual([expect.stringMatching(/^(50\+|55) messages$/)]);
+});
+
+test("the sidebar counts exactly without loading a channel, also after a reload", async () => {
+  const [page, neighbour] = [await visit("regular"), await network.client("neighbour")];
+  const sayAndDeleteOne = async (texts: string[]) => {
+    const [first] = await say(neighbour, "book-swap", texts);
+    await (await neighbour.delete("book-swap", first?.id ?? "")).saved;
+  };
+  await sayAndDeleteOne(numbered("old", 120));
+  await shown(page, '[data-unread="120"] [data-preview="neighbour: old 119"]').toEqual(["book-swap"]);
+  await page.click("#channels >> text=book-swap");
+  await shown(page).toContain("old 119");
+  await type(page, "mine");
+  await page.click("#channels >> text=general");
+  await shown(page, 'li:not([data-unread]) [data-preview="regular: mine"]').toEqual(["book-swap"]);
+  await sayAndDeleteOne(numbered("new", 70));
+  await page.reload();
+  await shown(page, '[data-unread="70"]').toEqual(["book-swap"]);
+  await page.click("#channels >> text=book-swap");
+  await shown(page).toContain("new 69");
+  await shown(page, "#channels [data-unread]").toEqual([]);
 });
 
 test("a reader who has scrolled up keeps what is in view through a catch-up", async () => {

@@ -1,0 +1,76 @@
+package feed
+
+import (
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/follow"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+func (r *rig) Summary(string, uint32, bool) (follow.Summary, *wire.Problem) {
+	if r.broken {
+		return follow.Summary{}, &wire.Problem{}
+	}
+	return follow.Summary{}.After(r.Run), nil
+}
+
+func (s modelSeat) Summary(channel string, _ uint32, preview bool) (follow.Summary, *wire.Problem) {
+	head := s.heads[channel]
+	return follow.Summary{ID: chain.NewID(0, 0, 0, head.After()), Posts: head.After(), Previewed: preview}.After(head), nil
+}
+
+func TestASeatThatCannotReadASummaryGivesNoWord(t *testing.T) {
+	r := newRig(t, 3)
+	s := NewSource(r)
+	r.broken = true
+	s.Watch(r, 0, &wire.Interest{Channel: "club"})
+	for _, r.broken = range []bool{true, false} {
+		s.Probe(0, r, &wire.Probe{Prompt: true})
+		if s.Confirmed(0, r.check, &wire.Fresh{}, nil); r.broken != (r.got == "") {
+			t.Errorf("broken: %v, and the follower got %q", r.broken, r.got)
+		}
+	}
+}
+
+func TestAWatchedChannelCostsAFeedNoPayloadAndNoWrite(t *testing.T) {
+	n := newNetwork(4, 1, 2*time.Millisecond)
+	far := farReader(n)
+	writesOver := func(posts int) int {
+		n.writes = 0
+		for range posts {
+			n.post("square")
+			n.run(10 * time.Millisecond)
+		}
+		n.run(time.Second)
+		return n.writes
+	}
+	unwatched, w := writesOver(300), far.Watch("square", false)
+	far.arm()
+	n.run(2 * time.Second)
+	if watched := writesOver(300); watched > unwatched || far.Counters.Received > 0 || w.Posts != 600 || w.Version > 10 {
+		t.Errorf("%d writes in place of %d, %d payloads, and %d posts in %d versions", watched, unwatched, far.Counters.Received, w.Posts, w.Version)
+	}
+	w.Release()
+	n.run(3 * time.Minute)
+	if left := n.nodes[far.Source(0)].sources[0].summarized; far.Watches("square") || len(left) > 0 {
+		t.Errorf("long after its last watcher, the seat still has %v", left)
+	}
+}
+
+func TestASummaryCountsOnlyWithItsSeatsWord(t *testing.T) {
+	n := newNetwork(4, 1, 2*time.Millisecond)
+	far := farReader(n)
+	n.post("square")
+	w := far.Watch("square", false)
+	far.arm()
+	n.run(time.Second)
+	first := far.Source(0)
+	n.cut = func(from, _ string) bool { return from == first }
+	n.run(10 * time.Millisecond)
+	far.Summaries(far.time(), first, &wire.Summaries{Summaries: []*wire.Summary{{Channel: "square"}}})
+	if n.run(3 * time.Second); far.Source(0) == first || w.Posts != 1 || w.Version != 1 {
+		t.Errorf("from %s it has %d posts, in version %d", far.Source(0), w.Posts, w.Version)
+	}
+}

@@ -1,0 +1,184 @@
+package feed
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/shardline/shardline/internal/base/ordered"
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/follow"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// A channel stays watched for so many renewals after its last watcher has gone, unless there are over manyWatched.
+const (
+	lingerRenewals = int(2 * time.Minute / renewEvery)
+	manyWatched    = 100_000
+)
+
+// Watched is a channel's summary, which the reader keeps current until all who have asked for it release it.
+// Unless it is later than the last, a summary counts only once its seat's word has followed it. So a seat that lags sets none back.
+type Watched struct {
+	// Version rises with each change of the summary, from 1.
+	Version uint32
+	known   bool
+	home    *home
+	follow.Summary
+	Channel string
+
+	wantsPreview bool
+	holders      int
+	// idle counts the renewals that have found no holder.
+	idle      int
+	unvouched *wire.Summary
+}
+
+// watchlist is the channels that the bridge watches at one home.
+type watchlist struct {
+	watched ordered.Map[string, *Watched]
+	// newlyWatched and unwatched are what the source has yet to be told.
+	newlyWatched ordered.Map[*Watched, *Watched]
+	unwatched    []string
+	// unvouched have a summary that waits for the source's word.
+	unvouched ordered.Map[*Watched, *Watched]
+	// wantsWord is set while a watcher waits for a quorum check that has not been asked for.
+	wantsWord bool
+}
+
+// Has reports whether the summary has come, with its preview if that is needed.
+func (w *Watched) Has(preview bool) bool { return w.known && (w.Previewed || !preview) }
+
+// ConfirmedAt returns the last time at which a summary that has come provably had all that the home had saved.
+func (w *Watched) ConfirmedAt() time.Duration { return w.home.freshAt }
+
+// Home returns the channel's shard.
+func (w *Watched) Home() uint32 { return w.home.shard }
+
+// Release undoes one Watch.
+func (w *Watched) Release() { w.holders-- }
+
+// Watch returns a channel's summary, which may have yet to come.
+func (r *Reader) Watch(channel string, preview bool) *Watched {
+	w := r.watched[channel]
+	asked := w != nil && (w.wantsPreview || !preview)
+	if w == nil {
+		w = &Watched{Channel: strings.Clone(channel), home: &r.homes[r.netmap.Home(channel)]}
+		r.watched[w.Channel] = w
+		w.home.watched.Put(w.Channel, w)
+	}
+	if !asked {
+		w.wantsPreview = preview
+		w.home.newlyWatched.Put(w, w)
+		r.Confirm(w)
+	}
+	w.holders, w.idle = w.holders+1, 0
+	return w
+}
+
+// Watches reports whether the bridge watches a channel already.
+func (r *Reader) Watches(channel string) bool { return r.watched[channel] != nil }
+
+// Confirm asks for a quorum check at a channel's home, so that ConfirmedAt need not wait for a tick.
+func (r *Reader) Confirm(w *Watched) {
+	if h := w.home; !h.wantsWord && h.source != "" {
+		h.wantsWord = true
+		r.wantTurn(h)
+	}
+}
+
+// Summaries takes those that a bridge has sent.
+func (r *Reader) Summaries(now time.Duration, from string, frame *wire.Summaries) {
+	if !r.netmap.HasSeat(from, frame.Shard) || from != r.homes[frame.Shard].source || frame.Epoch != r.netmap.Shards[frame.Shard].Epoch {
+		return
+	}
+	h := &r.homes[frame.Shard]
+	for _, summary := range frame.Summaries {
+		switch w := h.watched.Get(summary.Channel); {
+		case w == nil:
+		case w.Version > 0 && chain.IDFromBytes(summary.Id).Compare(w.ID) > 0:
+			r.takeSummary(now, w, summary)
+		default:
+			w.unvouched = summary
+			h.unvouched.Put(w, w)
+		}
+	}
+}
+
+// takeVouched follows the source's word.
+func (r *Reader) takeVouched(now time.Duration, h *home) {
+	for w := range h.unvouched.All {
+		r.takeSummary(now, w, w.unvouched)
+	}
+}
+
+func (r *Reader) takeSummary(now time.Duration, w *Watched, frame *wire.Summary) {
+	summary := follow.ParseSummary(frame)
+	if r.hasExpired(now, summary.Preview) {
+		summary.Preview = nil
+	}
+	if !w.known || !summary.Same(w.Summary) {
+		w.Version++
+	}
+	w.Summary, w.known, w.unvouched = summary, true, nil
+	w.home.unvouched.Delete(w)
+}
+
+func (r *Reader) hasExpired(now time.Duration, preview *wire.Preview) bool {
+	kept := r.netmap.Limits.RetentionSeconds
+	return preview != nil && kept > 0 && (r.NetworkMs(now)-chain.IDFromBytes(preview.Id).Stamp().UnixMilli())/1000 >= kept
+}
+
+// askAfresh prepares for another source.
+func (l *watchlist) askAfresh() {
+	for w := range l.watched.All {
+		l.unvouched.Delete(w)
+		l.newlyWatched.Put(w, w)
+	}
+	l.unwatched = nil
+}
+
+func (l *watchlist) forgetSummaries() {
+	for w := range l.watched.All {
+		w.known = false
+	}
+}
+
+func (r *Reader) tellWatchlist(h *home) {
+	epoch := r.netmap.Shards[h.shard].Epoch
+	for channels := range slices.Chunk(h.unwatched, wire.MaxChannels) {
+		r.effects.Tell(h.source, &wire.Follow{Shard: h.shard, Epoch: epoch, Unwatch: channels})
+	}
+	for some := range slices.Chunk(h.newlyWatched.Values(), wire.MaxChannels) {
+		request := &wire.Follow{Shard: h.shard, Epoch: epoch}
+		for _, w := range some {
+			request.Watch = append(request.Watch, &wire.Interest{Channel: w.Channel, Preview: w.wantsPreview})
+		}
+		r.effects.Tell(h.source, request)
+	}
+	h.newlyWatched, h.unwatched = ordered.Map[*Watched, *Watched]{}, nil
+}
+
+// reviewWatchlist gives up the channels that have long had no watcher, and the previews that retention has reached.
+func (r *Reader) reviewWatchlist(now time.Duration, h *home) {
+	for w := range h.watched.All {
+		if r.hasExpired(now, w.Preview) {
+			w.Preview = nil
+			w.Version++
+		}
+		if w.holders > 0 {
+			continue
+		}
+		if w.idle++; w.idle > lingerRenewals || len(r.watched) > manyWatched {
+			delete(r.watched, w.Channel)
+			h.watched.Delete(w.Channel)
+			h.newlyWatched.Delete(w)
+			h.unwatched = append(h.unwatched, w.Channel)
+		}
+	}
+	if h.source == "" {
+		h.unwatched = nil
+	} else {
+		r.tellWatchlist(h)
+	}
+}

@@ -1,0 +1,262 @@
+package roster
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/base/ordered"
+	"github.com/shardline/shardline/internal/bridge/feed"
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// A post costs its channel's watchers nothing. Just ahead of each beat the bridge goes through the peer's watches, and
+// tells it the summaries that have changed. Only a first answer gets a write of its own, and news that a stall has made late.
+const (
+	// stallTime without a home's word is more than an election takes, and leaves time for a beat within the 5 s.
+	stallTime = 2500 * time.Millisecond
+	// recentTime is how old a home's word may be for a peer that only goes on from another link.
+	recentTime = 4 * time.Second
+	// gatherTime is how long the first answers from some homes wait for the others'.
+	gatherTime = 250 * time.Millisecond
+)
+
+// watches tells peers the heads of the channels that they watch.
+type watches struct {
+	*surroundings
+	wheel   *wheel
+	outages *outages
+
+	// stalled are the homes that have given no word for stallTime.
+	stalled []uint32
+	// unanswered are the peers that wait for a first answer.
+	unanswered ordered.Map[*member, *member]
+}
+
+// watchlist is what one peer watches.
+type watchlist struct {
+	byNumber []watch
+	serial   uint64
+	// allowedMs is a time until which it may read them all.
+	allowedMs int64
+	// gatherUntil is when it gets those first answers that are ready.
+	gatherUntil time.Duration
+}
+
+// watch is one peer's watch of one channel, or an unused number.
+type watch struct {
+	channel *feed.Watched
+	// askedAt is a time that the home's word must have reached before the peer is told anything.
+	askedAt time.Duration
+	// told is the version that the peer has, or 0.
+	told             uint32
+	preview, stalled bool
+}
+
+func (w *watch) stalls(now time.Duration) bool { return now-w.channel.ConfirmedAt() > stallTime }
+
+func (w *watch) ready() bool {
+	return w.channel.Has(w.preview) && w.channel.ConfirmedAt() >= w.askedAt
+}
+
+func (w *watch) end() {
+	if w.channel != nil {
+		w.channel.Release()
+	}
+	*w = watch{}
+}
+
+func (l *watchlist) follows(homes []uint32) bool {
+	return len(homes) > 0 && slices.ContainsFunc(l.byNumber, func(w watch) bool {
+		return w.channel != nil && slices.Contains(homes, w.channel.Home())
+	})
+}
+
+// awaitsHome reports whether some watch has had no answer, and can have none yet.
+func (l *watchlist) awaitsHome(now time.Duration) bool {
+	for i := range l.byNumber {
+		if w := &l.byNumber[i]; w.channel != nil && w.told == 0 && !w.ready() && !w.stalls(now) {
+			return true
+		}
+	}
+	return false
+}
+
+func (ws *watches) change(now time.Duration, peer *member, request *wire.Watch) {
+	if !peer.primary {
+		return
+	}
+	list, networkMs := &peer.watchlist, ws.Feeds.NetworkMs(now)
+	if list.serial = request.Serial; len(list.byNumber) == 0 {
+		list.allowedMs = math.MaxInt64
+	}
+	for _, number := range request.Drops {
+		list.drop(number)
+	}
+	var refused []*wire.Unwatched
+	for _, interest := range request.Interests {
+		list.drop(interest.Number)
+		untilMs, problem := checkWatch(peer, interest, networkMs)
+		if problem != nil {
+			refused = append(refused, ws.refusal(peer, interest.Number, interest.Channel, problem))
+			continue
+		}
+		if missing := int(interest.Number) + 1 - len(list.byNumber); missing > 0 {
+			list.byNumber = append(list.byNumber, make([]watch, missing)...)
+		}
+		list.byNumber[interest.Number], list.allowedMs = ws.begin(now, interest), min(list.allowedMs, untilMs)
+	}
+	ws.tellEnded(peer, refused)
+	if len(request.Interests) > 0 && ws.unanswered.Get(peer) == nil {
+		list.gatherUntil = now + gatherTime
+		ws.unanswered.Put(peer, peer)
+		ws.answer(now, peer)
+	}
+}
+
+func (l *watchlist) drop(number uint32) {
+	if number < uint32(len(l.byNumber)) {
+		l.byNumber[number].end()
+	}
+}
+
+func checkWatch(peer *member, interest *wire.Interest, networkMs int64) (untilMs int64, problem *wire.Problem) {
+	if err := chain.CheckChannel(interest.Channel); err != nil {
+		return 0, wire.Problemf(wire.Code_CODE_INVALID, "%v", err)
+	}
+	if interest.Number >= wire.MaxChannels {
+		return 0, wire.Problemf(wire.Code_CODE_INVALID, "a peer can watch %d channels", wire.MaxChannels)
+	}
+	if untilMs = peer.Rights.ReadUntil(interest.Channel); untilMs <= networkMs {
+		return 0, peer.Rights.CheckRead(interest.Channel, networkMs)
+	}
+	return untilMs, nil
+}
+
+// begin spares the home a quorum check, and the peer a repeat, where the peer only goes on from another link.
+func (ws *watches) begin(now time.Duration, interest *wire.Interest) watch {
+	c := ws.Feeds.Watch(interest.Channel, interest.Preview)
+	w, has := watch{channel: c, preview: interest.Preview, stalled: interest.Stalled}, chain.Stamp(interest.GetHas())
+	switch {
+	case interest.Has == nil || !c.Has(w.preview) || c.ID.Stamp() < has || now-c.ConfirmedAt() > recentTime:
+		w.askedAt = now
+		ws.Feeds.Confirm(c)
+	case c.ID.Stamp() == has && (!w.preview || c.Preview != nil):
+		// A preview that is absent may have expired since the peer got it.
+		w.told = c.Version
+	}
+	return w
+}
+
+func (ws *watches) refusal(peer *member, number uint32, channel string, problem *wire.Problem) *wire.Unwatched {
+	ws.note(peer.Arrival, "watch", channel, problem)
+	return &wire.Unwatched{Number: number, Problem: problem}
+}
+
+func (ws *watches) tellEnded(peer *member, ended []*wire.Unwatched) {
+	// A problem can quote a channel and a grant at length.
+	for len(ended) > 0 {
+		some := ended[:min(len(ended), wire.MaxChannels/4)]
+		ws.Effects.Send(peer.link, &wire.Watched{Serial: peer.watchlist.serial, Ended: some})
+		ended = ended[len(some):]
+	}
+}
+
+// holdToRights ends the watches that no grant covers any more.
+func (ws *watches) holdToRights(peer *member, networkMs int64) {
+	list := &peer.watchlist
+	if list.allowedMs > networkMs {
+		return
+	}
+	list.allowedMs = math.MaxInt64
+	var ended []*wire.Unwatched
+	for number := range list.byNumber {
+		w := &list.byNumber[number]
+		if w.channel == nil {
+			continue
+		}
+		name := w.channel.Channel
+		if untilMs := peer.Rights.ReadUntil(name); untilMs > networkMs {
+			list.allowedMs = min(list.allowedMs, untilMs)
+		} else {
+			ended = append(ended, ws.refusal(peer, uint32(number), name, peer.Rights.CheckRead(name, networkMs)))
+			w.end()
+		}
+	}
+	ws.tellEnded(peer, ended)
+}
+
+// narrow follows the loss of a grant.
+func (ws *watches) narrow(peer *member, networkMs int64) {
+	peer.watchlist.allowedMs = 0
+	ws.holdToRights(peer, networkMs)
+}
+
+// tellUrgent sends what cannot wait for a beat.
+func (ws *watches) tellUrgent(now time.Duration) {
+	for peer := range ws.unanswered.All {
+		ws.answer(now, peer)
+	}
+	before := ws.stalled
+	ws.stalled = slices.DeleteFunc(append(without(ws.outages.stale, before), before...), func(home uint32) bool {
+		return ws.Feeds.Lag(now, home) <= stallTime
+	})
+	back := without(before, ws.stalled)
+	if len(back) == 0 {
+		return
+	}
+	isLate := func(w watch) bool {
+		return w.channel != nil && w.told != w.channel.Version && slices.Contains(back, w.channel.Home())
+	}
+	for peer := range ws.wheel.all {
+		if slices.ContainsFunc(peer.watchlist.byNumber, isLate) {
+			ws.tell(now, peer)
+		}
+	}
+}
+
+func (ws *watches) answer(now time.Duration, peer *member) {
+	if !peer.watchlist.awaitsHome(now) {
+		ws.unanswered.Delete(peer)
+	} else if now < peer.watchlist.gatherUntil {
+		return
+	}
+	ws.tell(now, peer)
+}
+
+// tell sends a peer all that has changed, if anything has.
+func (ws *watches) tell(now time.Duration, peer *member) {
+	list := &peer.watchlist
+	if len(list.byNumber) == 0 {
+		return
+	}
+	ws.holdToRights(peer, ws.Feeds.NetworkMs(now))
+	list.gatherUntil = now + gatherTime
+	news := &wire.Watched{Serial: list.serial}
+	for number := range list.byNumber {
+		w := &list.byNumber[number]
+		if w.channel == nil {
+			continue
+		}
+		stalls := w.stalls(now)
+		if (w.told != w.channel.Version || w.stalled && !stalls) && w.ready() {
+			w.told, w.stalled = w.channel.Version, false
+			w.channel.AppendTo(news, uint32(number), w.preview)
+		}
+		if stalls && !w.stalled {
+			w.stalled, news.Stalled = true, append(news.Stalled, uint32(number))
+		}
+	}
+	if len(news.Numbers)+len(news.Stalled) > 0 {
+		ws.Effects.Send(peer.link, news)
+	}
+}
+
+func (ws *watches) forget(peer *member) {
+	for number := range peer.watchlist.byNumber {
+		peer.watchlist.byNumber[number].end()
+	}
+	peer.watchlist = watchlist{}
+	ws.unanswered.Delete(peer)
+}

@@ -1,0 +1,205 @@
+// Package watching keeps the heads of the channels that a peer watches, across links. It does no IO.
+package watching
+
+import (
+	"time"
+
+	"github.com/shardline/shardline/internal/base/ordered"
+	"github.com/shardline/shardline/internal/proto/follow"
+	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+const (
+	// appealEvery paces the asking for channels whose denial is not final.
+	appealEvery = 500 * time.Millisecond
+	// mostDenials in a row give a backend that fails as long as a subscription would.
+	mostDenials = int(30 * time.Second / appealEvery)
+)
+
+// Sender is how a list reaches its bridge.
+type Sender interface {
+	Send(link wire.LinkID, message wire.Message)
+}
+
+// List is all that a peer's watches have asked for. The bridge hears of each channel once.
+type List struct {
+	// DenialIsFinal, if set, says whether no new grant can be hoped for. Until then a denied channel is stalled.
+	DenialIsFinal func(now time.Duration, channel string) bool
+
+	sender   Sender
+	link     wire.LinkID
+	netmap   *netmap.Map
+	channels ordered.Map[string, *channel]
+	byNumber []*channel
+	free     []uint32
+	// homes counts the channels of each shard.
+	homes  map[uint32]int
+	serial uint64
+	// appealed are the channels to ask for again at appealAt.
+	appealed ordered.Map[*channel, *channel]
+	appealAt time.Duration
+}
+
+type channel struct {
+	name   string
+	number uint32
+	// serial is that of the last Watch that named it, and asking whether that has yet to be answered.
+	serial uint64
+	asking bool
+	head   follow.Summary
+	// stall is why the head may be old, or nil.
+	stall     *wire.Problem
+	denials   int
+	interests []*interest
+}
+
+// NewList returns an empty list.
+func NewList(sender Sender) *List {
+	return &List{sender: sender, homes: map[uint32]int{}, appealAt: wire.Never}
+}
+
+// SetMap takes a newer map.
+func (l *List) SetMap(m *netmap.Map) {
+	first := l.netmap == nil
+	if l.netmap = m; first {
+		for c := range l.channels.All {
+			l.countHome(c, 1)
+		}
+	}
+}
+
+func (l *List) countHome(c *channel, change int) {
+	if l.netmap != nil {
+		l.homes[l.netmap.Home(c.name)] += change
+	}
+}
+
+// Follows reports whether a watched channel has its home in a shard.
+func (l *List) Follows(home uint32) bool { return l.homes[home] > 0 }
+
+// SetBridge takes a new primary link, or zero when there is none.
+func (l *List) SetBridge(link wire.LinkID) {
+	l.link = link
+	l.ask(l.channels.Values())
+}
+
+func (l *List) ask(channels []*channel) {
+	if l.link == 0 || len(channels) == 0 {
+		return
+	}
+	l.serial++
+	request := &wire.Watch{Serial: l.serial}
+	for _, c := range channels {
+		want := &wire.Interest{Channel: c.name, Number: c.number}
+		c.serial, c.asking = l.serial, false
+		for _, in := range c.interests {
+			want.Preview = want.Preview || in.watch.preview
+			if in.stage != answered {
+				in.stage, c.asking = asked, true
+			}
+		}
+		if !c.asking {
+			want.Has, want.Stalled = new(uint64(c.head.ID.Stamp())), c.stall != nil
+		}
+		request.Interests = append(request.Interests, want)
+	}
+	l.sender.Send(l.link, request)
+}
+
+func (l *List) open(name string) *channel {
+	c := &channel{name: name, number: uint32(len(l.byNumber)), serial: l.serial + 1}
+	if last := len(l.free) - 1; last >= 0 {
+		c.number, l.free = l.free[last], l.free[:last]
+	} else {
+		l.byNumber = append(l.byNumber, nil)
+	}
+	l.byNumber[c.number] = c
+	l.channels.Put(name, c)
+	l.countHome(c, 1)
+	return c
+}
+
+func (l *List) forget(c *channel) {
+	l.byNumber[c.number], l.free = nil, append(l.free, c.number)
+	l.channels.Delete(c.name)
+	l.appealed.Delete(c)
+	l.countHome(c, -1)
+}
+
+// drop gives up channels that no watch has any more.
+func (l *List) drop(channels []*channel) {
+	request := &wire.Watch{Serial: l.serial + 1}
+	for _, c := range channels {
+		l.forget(c)
+		request.Drops = append(request.Drops, c.number)
+	}
+	if l.link != 0 && len(channels) > 0 {
+		l.serial++
+		l.sender.Send(l.link, request)
+	}
+}
+
+// named returns the channel that a number stood for when the bridge wrote, unless that has been asked for or dropped since.
+func (l *List) named(news *wire.Watched, number uint32) *channel {
+	if number >= uint32(len(l.byNumber)) || l.byNumber[number] == nil || l.byNumber[number].serial > news.Serial {
+		return nil
+	}
+	return l.byNumber[number]
+}
+
+// Receive takes news from the primary link.
+func (l *List) Receive(now time.Duration, news *wire.Watched) {
+	var again []*channel
+	for number, head := range follow.SummariesIn(news) {
+		if c := l.named(news, number); c != nil {
+			if c.take(head); c.hasUnasked() {
+				again = append(again, c)
+			}
+		}
+	}
+	for _, number := range news.Stalled {
+		if c := l.named(news, number); c != nil {
+			c.setStall(wire.Problemf(wire.Code_CODE_UNAVAILABLE, "the bridge has no news from the channel's shard"))
+		}
+	}
+	for _, ended := range news.Ended {
+		if c := l.named(news, ended.Number); c != nil && ended.Problem != nil {
+			l.takeRefusal(now, c, ended.Problem)
+		}
+	}
+	l.ask(again)
+}
+
+func (l *List) takeRefusal(now time.Duration, c *channel, problem *wire.Problem) {
+	c.denials++
+	if problem.Code != wire.Code_CODE_DENIED || c.denials > mostDenials || l.DenialIsFinal == nil || l.DenialIsFinal(now, c.name) {
+		c.end(problem)
+		l.forget(c)
+		return
+	}
+	c.setStall(wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%v, and the grant is being renewed", problem))
+	l.appealed.Put(c, c)
+	l.appealAt = min(l.appealAt, now+appealEvery)
+}
+
+// EndAll ends every channel, since the bridges have shut the peer out.
+func (l *List) EndAll(problem *wire.Problem) {
+	var ended []*channel
+	for c := range l.channels.All {
+		c.end(problem)
+		ended = append(ended, c)
+	}
+	l.drop(ended)
+}
+
+// Tick asks again for the channels whose denials were not final.
+func (l *List) Tick(now time.Duration) {
+	if now >= l.appealAt {
+		l.ask(l.appealed.Values())
+		l.appealed, l.appealAt = ordered.Map[*channel, *channel]{}, wire.Never
+	}
+}
+
+// Deadline returns when Tick is next due.
+func (l *List) Deadline() time.Duration { return l.appealAt }
