@@ -1,4 +1,5 @@
 import { expect, test } from "vitest";
+import { ReadMarker } from "../../../web/src/marker.js";
 import { Room } from "../../../web/src/room.js";
 import type { Client, Message, Post } from "../src/index.js";
 
@@ -6,7 +7,7 @@ const stretch = (chain: string, first: number, last: number) =>
   Array.from({ length: last - first + 1 }, (_, i) => ({ id: `${chain}${first + i}`, seq: first + i }) as Message);
 
 test("messages that the page showed ahead of its cursor give way when a force has undone them", () => {
-  const room = new Room("club", 0, { identity: "me" } as Client, () => {});
+  const room = new Room("club", new ReadMarker(), { identity: "me" } as Client, () => {});
   room.merge(stretch("a", 1, 5));
   // The subscription had come only as far as 2, so it has no reset to tell of.
   room.take({ kind: "messages", messages: [...stretch("a", 3, 3), ...stretch("b", 4, 4)] });
@@ -14,7 +15,7 @@ test("messages that the page showed ahead of its cursor give way when a force ha
 });
 
 test("a post is shown whatever its first state is", () => {
-  const room = new Room("club", 0, { identity: "me" } as Client, () => {});
+  const room = new Room("club", new ReadMarker(), { identity: "me" } as Client, () => {});
   room.track({ key: "k", state: "waiting" } as Post);
   expect([...room.posts.keys()]).toEqual(["k"]);
 });
@@ -22,7 +23,12 @@ test("a post is shown whatever its first state is", () => {
 test("a reset to before all that is loaded brings back the messages that survived", async () => {
   const survivors = stretch("a", 1, 30);
   const history = async () => ({ messages: survivors, more: false });
-  const room = new Room("club", 0, { status: { state: "connected" }, history } as unknown as Client, () => {});
+  const room = new Room(
+    "club",
+    new ReadMarker(),
+    { status: { state: "connected" }, history } as unknown as Client,
+    () => {},
+  );
   room.merge(stretch("a", 41, 90));
   room.take({ kind: "reset", cursor: { seq: 30, epoch: 1, time: 1 } });
   expect([room.head, room.hasEarlier]).toEqual([30, true]);
@@ -31,7 +37,7 @@ test("a reset to before all that is loaded brings back the messages that survive
 });
 
 test("a saved post from before the newest screenful does not stay below it", async () => {
-  const room = new Room("club", 0, { identity: "me" } as Client, () => {});
+  const room = new Room("club", new ReadMarker(), { identity: "me" } as Client, () => {});
   const post = { key: "k", state: "sending", saved: Promise.resolve({ seq: 1, savedBy: ["a", "b"] }) };
   room.track(post as unknown as Post);
   room.track({ ...post, state: "saved" } as unknown as Post);
@@ -43,9 +49,31 @@ test("a saved post from before the newest screenful does not stay below it", asy
 
 test("the seqs of kinds that the client skips make no gap in what is shown", async () => {
   const history = async () => ({ messages: stretch("a", 1, 2), more: false });
-  const room = new Room("club", 0, { status: { state: "connected" }, history } as unknown as Client, () => {});
+  const room = new Room(
+    "club",
+    new ReadMarker(),
+    { status: { state: "connected" }, history } as unknown as Client,
+    () => {},
+  );
   room.take({ kind: "messages", messages: stretch("a", 5, 6) });
   room.take({ kind: "messages", messages: stretch("a", 9, 9) });
   await room.loadEarlier();
   expect(room.messages.map(({ seq }) => seq)).toEqual([1, 2, 5, 6, 9]);
+});
+
+test("an unread count is exact whether the watch or the open room is ahead, and after a force", () => {
+  const room = new Room("club", new ReadMarker(0, 0), { identity: "me" } as Client, () => {});
+  const unreadAt = (seq: number, posts: number) => {
+    room.marker.takeHead({ channel: "club", epoch: 0, seq, posts });
+    return room.marker.unread;
+  };
+  const read = (messages: Message[]) => {
+    room.merge(messages);
+    room.marker.pass(room);
+  };
+  expect(unreadAt(100, 90)).toBe(90);
+  read([...stretch("a", 51, 102), { id: "a103", seq: 103, deletes: "a51" } as Message]);
+  expect([unreadAt(101, 91), unreadAt(103, 92), unreadAt(107, 95)]).toEqual([0, 0, 3]);
+  read(stretch("a", 104, 104));
+  expect([room.marker.unread, unreadAt(80, 75), unreadAt(81, 76)]).toEqual([2, 0, 1]);
 });
