@@ -45,7 +45,7 @@ type dialler struct {
 
 func connectTCP(ctx context.Context, address string) (net.Conn, error) {
 	// newSocket sets the keep-alive.
-	return (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", address)
+	return (&net.Dialer{KeepAlive: -1, Control: delayFirstAcks}).DialContext(ctx, "tcp", address)
 }
 
 type attempt struct {
