@@ -159,7 +159,7 @@ func (b *bridge) admit(from *end, hello *wire.Hello, wait time.Duration) {
 		Key: remote.key, Shard: hello.Shard, DrawnBy: hello.DrawnBy, Rights: rights,
 		Address:   netip.AddrPortFrom(remote.address.Addr(), uint16(hello.ListenPort)),
 		Returning: checker{b.world}.Pass(hello.Shard, remote.key, hello.Pass),
-		Urgent:    hello.Urgent, Primary: hello.Primary,
+		Urgent:    hello.Urgent, Primary: hello.Primary, ReachedAt: hello.Pass.GetUser(),
 	}, hello.Role == wire.Role_ROLE_PRIMARY)
 	for _, message := range unread {
 		if !from.closed {
@@ -270,6 +270,7 @@ func (b *bridge) Members(channel string) int { return b.roster.Audience(channel)
 func (b *bridge) CallBack(link wire.LinkID, address string, _ identity.Key) {
 	w, wait := b.world, connectTries*synRetry
 	to := w.hosts[address]
+	b.region.count().addHandshake()
 	reachable := !to.hidden && to.running() && !w.blocked(&b.host, to) && !w.blocked(to, &b.host)
 	if reachable {
 		wait = 2 * w.RoundTrip

@@ -67,5 +67,5 @@ func (c checker) Ticket(m *netmap.Map, channel string, shard uint32, holder iden
 
 // Pass takes any signer, since every bridge there has ever been is in the map or retired.
 func (checker) Pass(shard uint32, holder identity.Key, pass *wire.Ticket) bool {
-	return len(pass.GetSignature()) == 8 && binary.BigEndian.Uint64(pass.Signature) == ticketDigest(pass.Signer, "", shard, holder, pass.ExpiresMs)
+	return len(pass.GetSignature()) == 8 && binary.BigEndian.Uint64(pass.Signature) == ticketDigest(pass.Signer, "", shard, access.PassBearer(holder, pass.User), pass.ExpiresMs)
 }

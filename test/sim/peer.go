@@ -36,6 +36,8 @@ type peer struct {
 	handovers uint64
 	// resting is what it last told its bridge.
 	resting bool
+	// sentAt and gotAt are its last writes to and from a bridge.
+	sentAt, gotAt write
 	// offline is set while the trace has it away, and queued are the posts that wait for its return.
 	offline bool
 	queued  []trace.Event
@@ -104,6 +106,7 @@ func (p *peer) linkDown(e *end) { p.core.LinkDown(p.clock(), e.id) }
 func (p *peer) receive(from *end, message wire.Message) {
 	now, count := p.clock(), p.region.count()
 	count.Frames++
+	p.countSegments(from, &p.gotAt, message)
 	switch m := message.(type) {
 	case wire.SignedMap:
 		offered := p.world.parseMap(m)
@@ -161,11 +164,18 @@ func (p *peer) Send(id wire.LinkID, message wire.Message) {
 	case p.liar != nil:
 		p.liar.send(e, message)
 	default:
+		p.countSegments(e, &p.sentAt, message)
 		e.Send(message)
 	}
 }
 
-func (p *peer) Dial(address string, _ identity.Key) wire.LinkID { return p.dial(address).id }
+func (p *peer) Dial(address string, _ identity.Key) wire.LinkID {
+	near := p.dial(address)
+	if to := near.far.host; to.isBridge {
+		p.region.count().addHandshake()
+	}
+	return near.id
+}
 
 func (p *peer) Denied(channel string, problem *wire.Problem) {
 	p.region.violate("%s was denied %s: %v", p.name, channel, problem)

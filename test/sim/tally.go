@@ -25,6 +25,8 @@ type Figures struct {
 	Frames, Beats, WakeUps, Dials uint64
 	// Writes are those on peers' links, and BridgeWrites the bridges' share of them. TrunkWrites are between bridges.
 	Writes, BridgeWrites, TrunkWrites uint64
+	// Segments are those between peers and bridges, but for posts, pushes and beats. Handshakes are the bridges' with peers.
+	Segments, Handshakes uint64
 	// Failovers are peers' own moves to their standby, Handovers bridges' requests for one, and FeedMoves
 	// bridges' moves to another seat.
 	Failovers, Handovers, FeedMoves uint64
@@ -41,7 +43,7 @@ func (f *Figures) counters() []*uint64 {
 	return []*uint64{
 		&f.Copies, &f.Pushes, &f.FromPeers, &f.FromBridge, &f.Repairs, &f.FromHistory, &f.FeedIntake, &f.FeedDuplicates,
 		&f.Frames, &f.Beats, &f.WakeUps, &f.Dials, &f.Failovers, &f.Handovers, &f.FeedMoves, &f.ReadsTurnedAway, &f.Displaced,
-		&f.Writes, &f.BridgeWrites, &f.TrunkWrites, &f.Rejoins,
+		&f.Writes, &f.BridgeWrites, &f.TrunkWrites, &f.Rejoins, &f.Segments, &f.Handshakes,
 	}
 }
 

@@ -105,7 +105,10 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	if config.RoundTrip < 2*step || config.Warmup < 0 || config.Regions < 0 {
 		return nil, fmt.Errorf("the round trip must be at least %v, and the warm-up and regions not negative", 2*step)
 	}
-	scenario := &scenarios[at]
+	return play(ctx, config, &scenarios[at])
+}
+
+func play(ctx context.Context, config Config, scenario *Scenario) (*Report, error) {
 	traffic, err := trace.Generate(trace.Spec{
 		Scenario: scenario.trace, Peers: config.Peers, Seed: config.Seed, Duration: config.Duration,
 		Shards: config.Shards, Bridges: config.Bridges, NoChurn: !scenario.churn,

@@ -3,15 +3,25 @@ package roster
 import (
 	"time"
 
+	"github.com/shardline/shardline/internal/proto/access"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
-// callAgain is the first wait after a call back that failed. It doubles each time.
-const callAgain = 20 * time.Second
+const (
+	// callAgain is the first wait after a call back that failed. It doubles each time.
+	callAgain = 20 * time.Second
+	// passTrust is how long a pass stands in for a call back. A firewall may have changed since it was made out.
+	passTrust = 10 * time.Minute
+)
+
+// reachedBefore reports whether the peer's pass shows that a bridge has reached it at its present address.
+func (tp *topology) reachedBefore(peer *member) bool {
+	return peer.Returning && peer.ReachedAt != 0 && peer.ReachedAt == access.AddressHash(peer.Address) && tp.netmap.MayDial(peer.Address.String())
+}
 
 func (tp *topology) callBack(now time.Duration, peer *member) {
-	address := peer.Address
-	if address.Port() != 0 && !peer.reachable && !peer.calling && !peer.held && now >= peer.callAt && tp.netmap.MayDial(address.String()) {
+	address, unknown := peer.Address, !peer.reachable || peer.calls == 0 && now >= peer.callAt+passTrust
+	if address.Port() != 0 && unknown && !peer.calling && !peer.held && now >= peer.callAt && tp.netmap.MayDial(address.String()) {
 		peer.calling = true
 		tp.Effects.CallBack(peer.link, address.String(), peer.Key)
 	}
@@ -25,7 +35,10 @@ func (tp *topology) calledBack(now time.Duration, link wire.LinkID, reachable bo
 	peer.calls++
 	peer.calling, peer.reachable, peer.callAt = false, reachable, now+callAgain<<min(peer.calls-1, 8)
 	for m := range peer.joined.All {
-		tp.enlist(m)
+		if tp.enlist(m); !reachable {
+			m.circle.relays.Delete(m)
+			m.circle.setRoot(m, false)
+		}
 		tp.introduce(now, m)
 	}
 }
