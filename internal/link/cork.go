@@ -19,4 +19,4 @@ func (l *Link) Uncork() {
 }
 
 // gathering reports whether the queued frames are to wait for more. It needs the lock.
-func (l *Link) gathering() bool { return l.corked && (l.queued == nil || len(*l.queued) < corkBytes) }
+func (l *Link) gathering() bool { return l.corked && l.queued.size() < corkBytes }
