@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -150,9 +151,19 @@ func TestThreeMachinesPlayOneTrace(t *testing.T) {
 }
 
 func partitioned() *trace.Trace {
-	return smallTrace(
+	played := smallTrace(
 		trace.Event{AtMS: 6000, Op: trace.OpPartition, Peers: []int{0, 7}},
 		trace.Event{AtMS: 7500, Op: trace.OpHeal})
+	watched := []string{"unused"}
+	for _, event := range played.Events {
+		if event.Op == trace.OpSend && !slices.Contains(watched, event.Channel) {
+			watched = append(watched, event.Channel)
+		}
+	}
+	for i := range played.Peers {
+		played.Peers[i].Watch = watched
+	}
+	return played
 }
 
 func playOnThreeMachines(t *testing.T, played *trace.Trace, flags ...string) {

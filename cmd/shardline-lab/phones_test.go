@@ -41,6 +41,9 @@ func TestCommonhallInSmall(t *testing.T) {
 	if frozen := report.Faults[0].Bridges; report.Phones != 32 || len(frozen) != 2 || frozen[1] != frozen[0]+trace.Zones || report.HistoryMS.Count == 0 {
 		t.Errorf("%d phones opened %d channels, and bridges %v froze", report.Phones, report.HistoryMS.Count, frozen)
 	}
+	if report.Heads < 32*10 || report.WatchMS.Count == 0 {
+		t.Errorf("they got %d heads, with the times %+v", report.Heads, report.WatchMS)
+	}
 	each := report.Rates.BridgeSecond
 	if each.WritesByKind["run"] == 0 || each.WritesByKind["echo"] == 0 || each.Segments.Mean < each.WritesToPeers.Mean || each.Handshakes.Mean == 0 ||
 		!slices.ContainsFunc(report.Timeline, func(step check.Step) bool { return step.Handshakes > 0 }) {

@@ -61,6 +61,9 @@ func Records(records []*record.Record) (*Report, error) {
 		}
 		late := c.report.Broken.Late
 		timed := c.checkTimes(r)
+		for _, heads := range r.Watched {
+			c.checkHeads(r.Machine, heads, &timed)
+		}
 		c.report.Hosts = append(c.report.Hosts, newHost(r, timed, c.report.Broken.Late-late))
 		figures.Merge(timed)
 	}
@@ -215,9 +218,7 @@ func (c *checker) checkTimes(r *record.Record) record.Figures {
 	late, machine, all := &c.report.Broken.Late, r.Figures, record.NewFigures(r.Run.DurationMS, r.Run.CalmMS)
 	for _, slow := range machine.Slow {
 		if post := c.ledger(slow.Channel).post(slow.Seq); post != nil {
-			// A refusal or an absence moves the clock of no post that was already saved. Its ID tells when that
-			// was only by the home's clock, and nothing is saved before it is tried.
-			slow.Clock = min(post.Clock, max(post.Time+groupTimeSlackMS, post.Tried))
+			slow.Clock = clockOf(post)
 		}
 		took := slow.Arrived - slow.Clock
 		if took >= 0 {
@@ -232,6 +233,12 @@ func (c *checker) checkTimes(r *record.Record) record.Figures {
 	machine.Slow = nil
 	all.Merge(machine)
 	return all
+}
+
+// clockOf returns when a post's 5 s started. A refusal or an absence moves the clock of no post that was already
+// saved. Its ID tells when that was only by the home's clock, and nothing is saved before it is tried.
+func clockOf(post *record.Post) int64 {
+	return min(post.Clock, max(post.Time+groupTimeSlackMS, post.Tried))
 }
 
 type spanList []record.Span

@@ -77,6 +77,15 @@ func (r *run) arrives(seq uint64, at int64) {
 	r.receiver.Figures.AddSlow(record.Slow{Channel: channel, Seq: seq, Kind: record.Kind{Members: 2, Clock: postedAt(seq)}, Arrived: at, Count: 1})
 }
 
+// watches gives a watcher one head beside the last, and has it hold one until a time.
+func (r *run) watches(seq uint64, time int64, held uint64, until int64) {
+	told := record.Sidebars{}
+	told.Of(channel).AddHead(head, postedAt(head)+2)
+	told.Of(channel).AddHead(seq, time)
+	told.Of(channel).AddHeld(held, until)
+	r.receiver.Watched = told.Pack()
+}
+
 // check passes the records through their files, as the report command does.
 func (r *run) check(t *testing.T) *check.Report {
 	t.Helper()
@@ -103,6 +112,13 @@ var verdicts = []struct {
 	want  check.Broken
 }{
 	{"nothing wrong", func(*run) {}, check.Broken{}},
+
+	{"a watcher that skips heads", func(r *run) { r.watches(5, postedAt(5)+2, 5, postedAt(6)+5000) }, check.Broken{}},
+	{"a watcher that counts a post late", func(r *run) { r.watches(5, postedAt(5)+2, 5, postedAt(6)+5001) }, check.Broken{Late: 1}},
+	{"a watcher that ends at the head", func(r *run) { r.watches(5, postedAt(5)+2, head, record.Never) }, check.Broken{}},
+	{"a watcher that ends short of it", func(r *run) { r.watches(5, postedAt(5)+2, head-1, record.Never) }, check.Broken{Lost: 1}},
+	{"a head with another's ID", func(r *run) { r.watches(5, postedAt(6)+2, 5, 0) }, check.Broken{Wrong: 1}},
+	{"a head that nobody posted", func(r *run) { r.watches(head+1, 0, 5, 0) }, check.Broken{Wrong: 1}},
 
 	{"a loss", func(r *run) { r.stream.Tape = tapeOf(4, 5, 6, 8, 9, 10, 11, 12, 13) }, check.Broken{Lost: 1}},
 	{"the same loss in three subscriptions, beside a sound one", func(r *run) {

@@ -20,6 +20,7 @@ type Report struct {
 	Shards        int    `json:"shards"`
 	Processes     int    `json:"processes"`
 	Deliveries    int64  `json:"deliveries"`
+	Heads         int64  `json:"heads"`
 	LargestShard  int    `json:"largest_shard"`
 	JoinMS        int64  `json:"join_ms"`
 	// JoinDialsPerPeer counts the dials of bridges until all had joined.
@@ -34,6 +35,7 @@ type Report struct {
 
 	DeliveryMS        Spread `json:"delivery_ms"`
 	StayedMS          Spread `json:"stayed_ms"`
+	WatchMS           Spread `json:"watch_ms"`
 	AckMS             Spread `json:"ack_ms"`
 	CatchUpMS         Spread `json:"catch_up_ms"`
 	WhileCatchingUpMS Spread `json:"while_catching_up_ms"`

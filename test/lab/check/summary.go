@@ -60,6 +60,7 @@ func (r *Report) summarizeTimes(figures record.Figures) {
 	r.AckMS, r.Calm.AckMS = spread(figures.Ack, usPerMS), spread(figures.CalmAck, usPerMS)
 	r.StartMS, r.JoinLiveMS, r.PeerCounters = spread(figures.Start, usPerMS), spread(figures.Join, usPerMS), figures.Counters
 	r.CatchUpMS, r.WhileCatchingUpMS = spread(figures.CatchUp, usPerMS), spread(figures.WhileCatchingUp, usPerMS)
+	r.Heads, r.WatchMS = figures.Heads, spread(figures.Watch, usPerMS)
 	r.HistoryMS, r.ScreenfulMS = spread(figures.History, usPerMS), spread(figures.Screenful, usPerMS)
 	for at, back := range figures.Returns {
 		r.Returns = append(r.Returns, Return{AtMS: at, Peers: back.Peers, Messages: back.Messages,

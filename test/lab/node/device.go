@@ -14,6 +14,8 @@ type device interface {
 	Historian
 	// subscribe starts each channel at its cursor, or now if that is nil, and returns where they began.
 	subscribe(ctx context.Context, from map[string]*shardline.Cursor) (subscription, map[string]shardline.Cursor, error)
+	// watch yields the channels' heads until ctx ends.
+	watch(ctx context.Context, channels []string) iter.Seq2[shardline.WatchEvent, error]
 	// send takes the device's own earlier send as behind, or nil.
 	send(channel, key string, payload []byte, behind pending) pending
 	Status() shardline.Status
@@ -53,6 +55,14 @@ func (n Native) subscribe(ctx context.Context, from map[string]*shardline.Cursor
 	return begun, begun.Cursors(), nil
 }
 
+func (n Native) watch(ctx context.Context, channels []string) iter.Seq2[shardline.WatchEvent, error] {
+	watch, err := n.Watch(channels, shardline.WatchOptions{})
+	if err != nil {
+		return func(yield func(shardline.WatchEvent, error) bool) { yield(shardline.WatchEvent{}, err) }
+	}
+	return watch.Events(ctx)
+}
+
 func (n Native) send(channel, key string, payload []byte, behind pending) pending {
 	earlier, _ := behind.(*shardline.Pending)
 	return n.SendAsync(channel, payload, shardline.WithKey(key), shardline.Behind(earlier))
@@ -86,6 +96,10 @@ func (p onlinePhone) subscribe(ctx context.Context, from map[string]*shardline.C
 		return nil, nil, err
 	}
 	return begun, begun.Starts(), nil
+}
+
+func (p onlinePhone) watch(ctx context.Context, channels []string) iter.Seq2[shardline.WatchEvent, error] {
+	return p.Watch(ctx, channels)
 }
 
 func (p onlinePhone) send(channel, key string, payload []byte, behind pending) pending {

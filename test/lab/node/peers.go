@@ -18,9 +18,10 @@ const pollInterval = 100 * time.Millisecond
 // cast is the peers of one process.
 type cast struct {
 	*Process
-	clock  atomic.Pointer[Stopwatch]
-	actors []*actor
-	seals  *phone.Seals
+	clock    atomic.Pointer[Stopwatch]
+	actors   []*actor
+	seals    *phone.Seals
+	sidebars sidebars
 	// started is closed once clock is the run's own. Other processes may have posted by then.
 	started chan struct{}
 	// counts may be read once counted is closed.
@@ -100,5 +101,6 @@ func (c *cast) finish(heads map[string]uint64) {
 	for _, a := range c.actors {
 		a.report(&reply)
 	}
+	reply.Sidebars = c.sidebars.take()
 	_ = c.Replies.Encode(reply)
 }

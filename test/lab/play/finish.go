@@ -86,13 +86,15 @@ func (m *machine) gather(ctx context.Context, order func([]node.Script) node.Ord
 
 // collect has the peers reach their channels' heads, and adds their results to the record.
 func (m *machine) collect(ctx context.Context, watcher *observer) (doubts []node.Doubt) {
-	heads, err := watcher.heads(ctx, channelsOf(slices.Concat(m.plan.casts...)))
+	followed := func(scripts []node.Script) []string { return append(channelsOf(scripts), watchedBy(scripts)...) }
+	sidebars := record.Sidebars{}
+	heads, err := watcher.heads(ctx, followed(slices.Concat(m.plan.casts...)))
 	if err != nil {
 		m.record.Failures = append(m.record.Failures, err.Error())
 		m.explainStall(ctx)
 	}
 	for _, reply := range m.gather(ctx, func(scripts []node.Script) node.Order {
-		return node.Order{Step: node.StepFinish, Heads: only(heads, channelsOf(scripts))}
+		return node.Order{Step: node.StepFinish, Heads: only(heads, followed(scripts))}
 	}) {
 		m.record.Peers = append(m.record.Peers, reply.Peers...)
 		m.record.Figures.Merge(reply.Figures)
@@ -101,6 +103,8 @@ func (m *machine) collect(ctx context.Context, watcher *observer) (doubts []node
 		}
 		m.record.Failures = append(m.record.Failures, reply.Failures...)
 		doubts = append(doubts, reply.Doubts...)
+		sidebars.Merge(reply.Sidebars)
 	}
+	m.record.Watched = sidebars.Pack()
 	return doubts
 }

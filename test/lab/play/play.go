@@ -233,7 +233,9 @@ func (m *machine) spawnPeers(ctx context.Context) error {
 		setup, channels := m.setup(name, i < profiledProcesses), channelsOf(scripts)
 		setup.Seed, setup.Scripts, setup.Screenful, setup.Patience = m.plan.Seed, scripts, m.Screenful, m.Patience
 		setup.JoinRate = m.JoinRate
-		setup.Members, setup.Backlog = only(m.plan.members, channels), only(m.plan.backlog, channels)
+		watched := watchedBy(scripts)
+		setup.Members, setup.Backlog = only(m.plan.members, channels), only(m.plan.backlog, append(channels, watched...))
+		setup.Clocks = only(m.plan.clocks, watched)
 		process, err := spawn(command, name, threads, setup)
 		if err != nil {
 			return err

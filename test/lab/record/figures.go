@@ -35,6 +35,9 @@ type Figures struct {
 	Start, Join Histogram
 	// WhileCatchingUp times live deliveries to a peer that is still fetching other channels.
 	WhileCatchingUp Histogram
+	// Heads counts those that watchers got, and Watch times each from the oldest post that it added to their count.
+	Heads int64
+	Watch Histogram
 	// Returns is keyed by the time at which peers came back.
 	Returns  map[int64]Return `json:",omitempty"`
 	Copies   Copies
@@ -129,6 +132,8 @@ func (f *Figures) Merge(other Figures) {
 	for _, slow := range other.Slow {
 		f.AddSlow(slow)
 	}
+	f.Heads += other.Heads
+	f.Watch.Merge(other.Watch)
 	f.Ack.Merge(other.Ack)
 	f.CalmAck.Merge(other.CalmAck)
 	f.Start.Merge(other.Start)

@@ -27,6 +27,8 @@ type Record struct {
 	Peers            Table[Peer]
 	// Streams are those that have been moved out of Peers, as they are in a file.
 	Streams Table[SharedStream] `json:",omitempty"`
+	// Watched has the heads that its peers got.
+	Watched Table[Heads] `json:",omitempty"`
 	Figures Figures
 	// Backlog is the number of backlog messages in each channel that this machine posted.
 	Backlog map[string]uint64 `json:",omitempty"`

@@ -1,6 +1,7 @@
 package trace
 
 import (
+	"maps"
 	"reflect"
 	"slices"
 	"testing"
@@ -25,6 +26,13 @@ func TestCommonhallHasItsLoadsAndFaultsInTurn(t *testing.T) {
 	want := [][3]int{{60, 2, 0}, {80, 2, 0}, {95, 0, 600}, {115, 0, 600}, {139, 0, 2400}, {140, 0, 2400}}
 	if !slices.Equal(faults, want) || trace.Phones() != 2400 || trace.Network.Bridges != 6 {
 		t.Errorf("%d phones on %d bridges, and as seconds, bridges and peers the faults are %v", trace.Phones(), trace.Network.Bridges, faults)
+	}
+	bySize := map[int]int{}
+	for _, peer := range trace.Peers {
+		bySize[min(len(peer.Watch), 100)]++
+	}
+	if !maps.Equal(bySize, map[int]int{0: 600, 50: 2388, 100: 12}) {
+		t.Errorf("by their sidebars' sizes up to 100, the peers are %v", bySize)
 	}
 	near(t, "reconnects a phone-second", reconnects/2400/seconds, 0.01, 0.12)
 	near(t, "opened channels a peer-second", opens/peers/seconds, 0.02, 0.1)

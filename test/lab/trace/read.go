@@ -18,6 +18,7 @@ import (
 
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 // maxMS keeps every time, and the sum of two, within a time.Duration.
@@ -159,18 +160,26 @@ func (r *reader) addPeer(l *line) error {
 	if peer.Phone && peer.Reachable {
 		return errors.New("a phone cannot be reachable")
 	}
-	peer.Channels = slices.Grow(peer.Channels, len(l.Channels))
-	for i := range l.Channels {
-		channel, err := r.channel(&l.Channels[i])
+	var joinErr, watchErr error
+	peer.Channels, joinErr = r.channels(l.Channels)
+	peer.Watch, watchErr = r.channels(l.Watch)
+	r.trace.Peers[*l.Peer], r.declared[*l.Peer] = peer, true
+	return cmp.Or(joinErr, watchErr, within("the number of watched channels", len(peer.Watch), 0, wire.MaxChannels))
+}
+
+// channels leaves out the names that repeat.
+func (r *reader) channels(names []string) (distinct []string, err error) {
+	distinct = slices.Grow(distinct, len(names))
+	for i := range names {
+		channel, err := r.channel(&names[i])
 		if err != nil {
-			return err
+			return nil, err
 		}
-		if !slices.Contains(peer.Channels, channel) {
-			peer.Channels = append(peer.Channels, channel)
+		if !slices.Contains(distinct, channel) {
+			distinct = append(distinct, channel)
 		}
 	}
-	r.trace.Peers[*l.Peer], r.declared[*l.Peer] = peer, true
-	return nil
+	return distinct, nil
 }
 
 func (r *reader) addEvent(l *line) error {

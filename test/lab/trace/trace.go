@@ -49,6 +49,8 @@ type Network struct {
 type Peer struct {
 	// Channels holds no name twice.
 	Channels []string
+	// Watch are the channels of which it follows only the heads. It holds no name twice.
+	Watch []string
 	// Reachable is false for a peer that accepts no inbound connection.
 	Reachable bool
 	// Offline peers subscribe before the backlog is posted, then are away until an OpOnline.

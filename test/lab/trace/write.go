@@ -52,6 +52,9 @@ func (n Network) line() line {
 func (p *Peer) line(number int) line {
 	l := line{Op: opPeer, Peer: &number, Channels: append([]string{}, p.Channels...), Offline: unlessZero(p.Offline)}
 	l.Phone, l.StandIn = unlessZero(p.Phone), unlessZero(p.StandIn)
+	if len(p.Watch) > 0 {
+		l.Watch = p.Watch
+	}
 	if !p.Reachable && !p.Phone {
 		l.Reachable = new(false)
 	}
