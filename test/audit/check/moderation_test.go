@@ -36,6 +36,29 @@ func moderated() *record.Record {
 	}
 }
 
+func TestAWatcherMustCountNoDeletionAndLoseItsPreview(t *testing.T) {
+	for name, harm := range map[string]func(*record.Watched){
+		"":                     func(*record.Watched) {},
+		"a deletion counted":   func(head *record.Watched) { head.Posts = 2 },
+		"its post uncounted":   func(head *record.Watched) { head.Posts = 0 },
+		"a preview that stays": func(head *record.Watched) { head.Preview = &record.Preview{ID: chain.NewID(1, 0, 0, 1).String()} },
+		"one that goes late":   func(head *record.Watched) { head.At = record.Time(8 * time.Second) },
+	} {
+		r := moderated()
+		post, deletion := r.Sights[2], r.Sights[3]
+		heads := []record.Watched{
+			{Channel: "club", At: post.At, Seq: 1, ID: post.ID, Posts: 1, Preview: &record.Preview{ID: post.ID}},
+			{Channel: "club", At: deletion.At, Seq: 2, ID: deletion.ID, Posts: 1},
+		}
+		harm(&heads[1])
+		r.Watches = []*record.Watch{{Call: r.Acts[5].Call, Channels: []string{"club"}, Moderated: true, Heads: heads}}
+		c := &checker{Record: r, report: newReport(r)}
+		if c.checkWatches(); c.report.Kept() != (name == "") {
+			t.Errorf("%s: %v", name, c.report.Broken)
+		}
+	}
+}
+
 func TestEachBreachOfModerationIsFound(t *testing.T) {
 	const later = record.Time(9 * time.Second)
 	for name, test := range map[string]struct {

@@ -21,7 +21,7 @@ type Report struct {
 	Attempts           map[record.Outcome]int
 	Deliveries, Resets int
 	Deletions, Bans    int
-	Gaps               int
+	Gaps, Heads        int
 
 	record *record.Record
 	// delays are those of the deliveries that nothing excused.
@@ -69,8 +69,8 @@ func (r *Report) waits(from, to record.Time) string {
 
 func (r *Report) String() string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "  %d posts saved, %d deliveries, %d resets, %d queries, %d calls for heads; attempts %v\n  %s\n",
-		r.Saved, r.Deliveries, r.Resets, len(r.record.Queries), len(r.record.Heads), r.Attempts, r.waits(0, never))
+	fmt.Fprintf(&text, "  %d posts saved, %d deliveries, %d resets, %d queries, %d calls for heads, %d watched heads; attempts %v\n  %s\n",
+		r.Saved, r.Deliveries, r.Resets, len(r.record.Queries), len(r.record.Heads), r.Heads, r.Attempts, r.waits(0, never))
 	lapses := 0
 	for _, w := range r.record.Windows {
 		switch w.Kind {

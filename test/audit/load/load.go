@@ -101,6 +101,7 @@ func Start(config Config) *Load {
 	for i := range min(recallers, len(l.Channels)) {
 		l.spawn(&l.listeners, func(random *rand.Rand) { l.recall(random, i) })
 	}
+	l.startWatchers()
 	return l
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -44,6 +45,11 @@ func (m *Moderation) Start(seed uint64) {
 	for _, outlaw := range m.Outlaws {
 		m.talkers.Go(func() { m.persist(rand.New(rand.NewPCG(seed, 0)), outlaw) })
 		m.listeners.Go(func() { m.listen(outlaw.Status().User, outlaw) })
+	}
+	for _, peer := range slices.Concat(m.Members, m.Outlaws) {
+		m.listeners.Go(func() {
+			Library(peer.Status().User, peer).watchOnce(m.listening, record.Watch{Channels: m.Channels, Moderated: true}, m.Out)
+		})
 	}
 	m.follow("the steady tail", record.ByTail, true, func(name string) { m.tail(m.listening, name, m.Backends[0], shardline.TailStart, false) })
 	m.follow("the roaming tail", record.ByTail, false, func(name string) {

@@ -55,6 +55,8 @@ const opened = FileStorage.open(dir)
   .then((storage) => Client.open({ user, network, bridges, channels, storage, grant, WebSocket: CuttableSocket }))
   .then(reportRefusals);
 
+const watches = new Map();
+
 const requests = {
   cut(_, request, reply) {
     cut = request.cut;
@@ -91,6 +93,20 @@ const requests = {
     const bound = (id, ms) => id || (ms ? new Date(ms) : undefined);
     const pages = await client.history(channels, { after: bound(after, since), before: bound(before, until), limit, from });
     reply({ kind: "done", pages: pages.map((page) => ({ ...page, messages: page.messages.map(plain) })) });
+  },
+
+  watch(client, { name, channels }, reply) {
+    const handler = ({ kind, channel, head }) => {
+      const preview = head?.preview && { ...head.preview, payload: undefined, base64: Buffer.from(head.preview.payload).toString("base64") };
+      reply({ ...head, preview, channel, kind: kind === "ended" ? "denied" : kind });
+    };
+    watches.set(name, client.watch(channels, handler, { preview: true }));
+  },
+
+  unwatch(_, { name }, reply) {
+    watches.get(name)?.close();
+    watches.delete(name);
+    reply({ kind: "done" });
   },
 
   // Without `cursors` it goes on from the storage's, and first says where the stored messages end.

@@ -103,6 +103,8 @@ type Record struct {
 	Acts    []*Act
 	// Sights are in the order they came to each reader.
 	Sights []*Sight
+
+	Watches []*Watch
 }
 
 // Add takes in an entry.
@@ -124,6 +126,8 @@ func (r *Record) Add(entry Entry) {
 		r.Acts = append(r.Acts, entry.Act)
 	case entry.Sight != nil:
 		r.Sights = append(r.Sights, entry.Sight)
+	case entry.Watch != nil:
+		r.Watches = append(r.Watches, entry.Watch)
 	case entry.Event != nil:
 		if r.Events == nil {
 			r.Events = map[string][]*Event{}

@@ -46,6 +46,7 @@ type Entry struct {
 	Notice *Notice `json:"notice,omitempty"`
 	Act    *Act    `json:"act,omitempty"`
 	Sight  *Sight  `json:"sight,omitempty"`
+	Watch  *Watch  `json:"watch,omitempty"`
 }
 
 // Outcome is how a call ended.
