@@ -1,5 +1,7 @@
 # Forks of the map
 
+[Facts that merge](map-facts.md) have since replaced lineages, forks and `reconcile`. The reservations and the paced handout remain.
+
 ## The problem
 A map named no parent, and every node took the highest version. At 356f9af, on real processes:
 

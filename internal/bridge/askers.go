@@ -38,8 +38,8 @@ func (a *asker) Send(message wire.Message) {
 	}
 }
 
-// serveAsker needs the digests of the other bridge's bans.
-func (b *Bridge) serveAsker(l *link.Link, has *wire.BanQuery) {
+// serveAsker first gives the other bridge the facts and the bans that it lacks.
+func (b *Bridge) serveAsker(l *link.Link, hello *wire.Hello) {
 	ctx, cancel := context.WithCancel(b.hub.Context())
 	defer cancel()
 	l.SetQueueLimit(trunkQueueBytes)
@@ -47,13 +47,13 @@ func (b *Bridge) serveAsker(l *link.Link, has *wire.BanQuery) {
 	b.hub.Lock()
 	id := b.hub.Add(l)
 	b.askers[id] = l.Remote
-	// The map may have changed since the greeting, or have forked from one of the same version.
-	if b.netmap.Load().WithKey(l.Remote) == nil {
+	// The map may have changed since the greeting. It goes whole, since news could miss a fact that must come before all else.
+	if m := b.netmap.Load(); m.WithKey(l.Remote) == nil {
 		l.Close()
-	} else {
-		b.showMaps(id)
+	} else if !m.Is(hello.MapVersion, hello.MapDigest) {
+		b.hub.Send(id, wire.SignedMap(m.Signed))
 	}
-	for _, news := range banNews(b.roster.Bans.Lacking(has.GetBuckets())) {
+	for _, news := range banNews(b.roster.Bans.Lacking(hello.Bans.GetBuckets())) {
 		b.hub.Send(id, news)
 	}
 	b.hub.Unlock()

@@ -15,6 +15,9 @@ import (
 // WaitingHeld is what each seat of a held bridge waits for.
 const WaitingHeld = replica.WaitingForOperator + "the bridge was started with --hold, so force this shard, or restart it without that"
 
+// WaitingContested is what a shard waits for once rival forces have met. Only one's messages can be kept, so neither may save more.
+const WaitingContested = replica.WaitingForOperator + "this shard was forced twice, and neither force knew of the other, so force it from the bridge whose messages are to stay"
+
 // mapForSeats is m less what the seats must not act on yet. It needs adopting to be locked.
 func (b *Bridge) mapForSeats(m *netmap.Map) *netmap.Map {
 	restrained := *m
@@ -31,9 +34,8 @@ func (b *Bridge) mapForSeats(m *netmap.Map) *netmap.Map {
 
 func (b *Bridge) whyHalted(number uint32, shard netmap.Shard) string {
 	switch {
-	case slices.ContainsFunc(b.rivals, func(rival *netmap.Map) bool { return shard.ClashesWith(rival.Shards[number]) }):
-		// Only one side's messages can be kept, so neither may save more.
-		return replica.WaitingForOperator + "a fork of the map has forced this shard, so run `shardline network reconcile`"
+	case shard.Contested:
+		return WaitingContested
 	case b.config.Held && !b.orders.hadOne(number):
 		return WaitingHeld
 	}
@@ -61,7 +63,7 @@ func (b *Bridge) heardFromMost() bool {
 
 // lostMap says that the bridge's data has run under a later map than any that it knows, or returns "".
 func (b *Bridge) lostMap() string {
-	seen, known := b.seenVersion, b.knownVersion.Load()
+	seen, known := b.seenVersion, b.signed.Load().Version
 	if seen <= known {
 		return ""
 	}

@@ -43,15 +43,15 @@ func (b *Bridge) greet(l *link.Link) {
 		b.serveFellow(l, hello, m)
 		return
 	}
-	// A bridge that this map lacks may hold a rival of the same version, and answers with that.
-	if hello.MapVersion != m.Version || hello.Role == wire.Role_ROLE_FEED && !isBridge {
-		l.Send(wire.SignedMap(m.Signed))
+	isAsker := hello.Role == wire.Role_ROLE_FEED || hello.Role == wire.Role_ROLE_PAGES
+	if !m.Is(hello.MapVersion, hello.MapDigest) && (!isAsker || !isBridge) {
+		l.Send(wire.SignedMap(m.NewsAfter(hello.MapVersion)))
 	}
 	switch role := hello.Role; {
 	case role == wire.Role_ROLE_PRIMARY || role == wire.Role_ROLE_STANDBY:
 		b.servePeer(l, hello, m)
-	case isBridge && (role == wire.Role_ROLE_FEED || role == wire.Role_ROLE_PAGES):
-		b.serveAsker(l, hello.Bans)
+	case isBridge && isAsker:
+		b.serveAsker(l, hello)
 	default:
 		// That includes a bridge that only a newer map names. It passes the map on, and dials again.
 		b.serveGuest(l, hello)
@@ -60,7 +60,7 @@ func (b *Bridge) greet(l *link.Link) {
 
 // serveFellow keeps another bridge from the seats until this one has been shown its later map, which comes ahead of its bans.
 func (b *Bridge) serveFellow(l *link.Link, hello *wire.Hello, m *netmap.Map) {
-	if hello.MapVersion > b.knownVersion.Load() {
+	if hello.MapVersion > m.Version {
 		if fetched := b.fetchBans(m.WithKey(l.Remote).Name); !fetched {
 			l.Close()
 			return
@@ -93,21 +93,21 @@ func (b *Bridge) serveGuest(l *link.Link, hello *wire.Hello) {
 	}
 	l.Send(&wire.Welcome{TimeMs: now.UnixMilli(), User: rights.User})
 	// The Hello may be large, so it is not kept.
-	onlyGuest, mayEndFork := hello.Role == wire.Role_ROLE_GUEST, b.mayEndFork(l.Remote, hello.Grants, now)
+	onlyGuest, maps := hello.Role == wire.Role_ROLE_GUEST, new(mapAllowance)
 	defer time.AfterFunc(guestTime, l.Close).Stop()
 	defer b.reserver.CompareAndSwap(l, nil)
 	defer b.orders.endWith(l)
 	_ = l.Serve(func(frame *wire.Frame) error {
 		switch kind := frame.Kind.(type) {
 		case *wire.Frame_Map:
-			if err := b.receiveMap(l, kind.Map); err != nil || onlyGuest {
+			if err := b.receiveStrangersMap(l, maps, kind.Map); err != nil || onlyGuest {
 				return err
 			}
 			return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "dial again")
 		case *wire.Frame_Revoke:
 			l.Send(b.revoke(kind.Revoke))
 		case *wire.Frame_Inspect:
-			if !mayEndFork && b.inForce(rights).OperateUntil() <= b.guestClock().UnixMilli() {
+			if b.inForce(rights).OperateUntil() <= b.guestClock().UnixMilli() {
 				return wire.Problemf(wire.Code_CODE_DENIED, "inspecting a bridge needs an operator's grant")
 			}
 			report, err := json.Marshal(b.inspect(l, kind.Inspect))

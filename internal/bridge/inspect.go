@@ -22,8 +22,8 @@ type Inspection struct {
 	Refusal string `json:"refusal,omitempty"`
 	// PastTerms has, for each shard, what the bridge knows to be committed besides Status.Marks.
 	PastTerms map[uint32][]marks.Mark `json:"past_terms,omitempty"`
-	// Rivals are signed maps.
-	Rivals []string `json:"rivals,omitempty"`
+	// MapDigest tells the bridge's map from another of its version. An answer to an order has none.
+	MapDigest uint64 `json:"map_digest,omitempty"`
 }
 
 // inspect reserves first, so that the status is of a map that no other command is replacing.
@@ -42,7 +42,7 @@ func (b *Bridge) inspect(l *link.Link, request *wire.Inspect) Inspection {
 	ctx, cancel := context.WithTimeout(b.hub.Context(), startingWait)
 	defer cancel()
 	answer.Busiest = b.host.Busiest(ctx)
-	answer.Rivals, answer.PastTerms = b.signedRivals(), b.marksBesides(answer.Marks)
+	answer.PastTerms, answer.MapDigest = b.marksBesides(answer.Marks), b.signed.Load().Digest
 	return answer
 }
 

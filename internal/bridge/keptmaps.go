@@ -4,24 +4,20 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
-	"slices"
-	"strings"
 
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
-// A bridge keeps its own map and the rivals of that as a note, one a line. The map that it is started with
-// may be an old one, and the peer that showed it a rival may never come back.
+// A bridge keeps its map as a note, since the one that it is started with may be old.
 
-// recollection is what a bridge finds of those at its start.
+// recollection is what a bridge finds of that at its start.
 type recollection struct {
-	own    *netmap.Map
-	rivals []*netmap.Map
+	own *netmap.Map
 	// inside and outside say which copies of the note had a map of this network.
 	inside, outside bool
 }
 
-// NewestMap returns the map that a bridge will go by: the newest that it has kept which follows the given one.
+// NewestMap returns the map that a bridge will go by: the given one, merged with those that it has kept.
 func NewestMap(config Config) *netmap.Map {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	return recallMaps(openNotebook(config), config.Map).own
@@ -30,41 +26,34 @@ func NewestMap(config Config) *netmap.Map {
 func recallMaps(notes notebook, given *netmap.Map) recollection {
 	r := recollection{own: given}
 	inside, outside := notes.read(mapsNote)
-	r.outside = r.take(outside)
-	r.inside = r.take(inside)
-	r.rivals = netmap.Tips(slices.DeleteFunc(r.rivals, r.own.Includes)...)
+	r.outside = r.take(outside, notes.logger)
+	r.inside = r.take(inside, notes.logger)
 	return r
 }
 
-// take skips the maps of another network, such as an earlier one in the same place.
-func (r *recollection) take(note []byte) (found bool) {
-	for signed := range strings.FieldsSeq(string(note)) {
-		known, err := netmap.Parse(signed, r.own.Network)
-		if err != nil || len(known.Shards) != len(r.own.Shards) {
-			continue
-		}
-		found = true
-		if known.Replaces(r.own) {
-			r.own = known
-		} else {
-			r.rivals = append(r.rivals, known)
-		}
+// take skips a damaged map, and one of another network, such as an earlier one in the same place.
+func (r *recollection) take(note []byte, logger *slog.Logger) (found bool) {
+	if len(note) == 0 {
+		return false
 	}
-	return found
+	known, err := netmap.Parse(string(note), r.own.Network)
+	if err == nil {
+		known, err = r.own.Merge(known)
+	}
+	if err != nil {
+		logger.Warn("a map that the bridge had kept is of no use", "error", err)
+		return false
+	}
+	r.own = known
+	return true
 }
 
-func mapsText(own *netmap.Map, rivals []*netmap.Map) []byte {
-	text := fmt.Appendln(nil, own.Signed)
-	for _, rival := range rivals {
-		text = fmt.Appendln(text, rival.Signed)
-	}
-	return text
-}
+func mapText(m *netmap.Map) []byte { return []byte(m.Signed + "\n") }
 
 // keepFirstMaps comes after the store has proved that the data folder is this network's, and before any link is accepted.
 func (b *Bridge) keepFirstMaps(given *netmap.Map) error {
 	own := b.recalled.own
-	if err := b.notes.write(mapsNote, mapsText(own, b.recalled.rivals)); err != nil {
+	if err := b.notes.write(mapsNote, mapText(own)); err != nil {
 		return fmt.Errorf("the bridge must be able to keep its map in its data folder: %w", err)
 	}
 	if own.Signed != given.Signed {
@@ -103,8 +92,5 @@ func (b *Bridge) notesWeakness() string {
 }
 
 func (b *Bridge) backUpMaps(dir string) error {
-	b.adopting.Lock()
-	text := mapsText(b.signed.Load(), b.rivals)
-	b.adopting.Unlock()
-	return replaceFile(b.notes.disk, b.notes.disk.PathJoin(dir, mapsNote), text)
+	return replaceFile(b.notes.disk, b.notes.disk.PathJoin(dir, mapsNote), mapText(b.signed.Load()))
 }

@@ -2,68 +2,102 @@ package bridge
 
 import (
 	"fmt"
-	"slices"
+	"sync"
+	"sync/atomic"
 
+	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
-// receiveMap adopts a map that follows the bridge's own, and answers an earlier one or a new rival with that.
-func (b *Bridge) receiveMap(from interface{ Send(wire.Message) }, signed string) error {
-	if signed == b.netmap.Load().Signed {
+// mapState is a bridge's part in keeping the network's map.
+type mapState struct {
+	// signed is what the facts that the bridge has stored come to.
+	signed atomic.Pointer[netmap.Map]
+	// adopting puts the merges in order.
+	adopting sync.Mutex
+	// reserver is the link of the operator's command whose turn it is to change the map.
+	reserver atomic.Pointer[link.Link]
+
+	recalled recollection
+	// seenVersion is the highest that the bridge's data had seen at the start.
+	seenVersion uint64
+	// caughtUp is set once the bridge may take its map for the newest.
+	caughtUp atomic.Bool
+}
+
+// mapAllowance bounds what a peer or a guest can cost, since a text of a hundred bytes can ask for the whole map.
+type mapAllowance struct {
+	digest uint64
+	spent  int
+}
+
+// receiveStrangersMap ignores a link that goes on about a map which does not change. An exchange needs two texts from it.
+func (b *Bridge) receiveStrangersMap(from *link.Link, allowance *mapAllowance, text string) error {
+	const textsPerMap = 8
+	if digest := b.signed.Load().Digest; digest != allowance.digest {
+		*allowance = mapAllowance{digest: digest}
+	}
+	allowance.spent++
+	if allowance.spent > textsPerMap {
 		return nil
 	}
-	m, err := netmap.Parse(signed, b.notary.Network)
+	return b.receiveMap(from, text)
+}
+
+// receiveMap merges another node's facts, and answers with those that it may lack.
+func (b *Bridge) receiveMap(from interface{ Send(wire.Message) }, text string) error {
+	held := b.signed.Load()
+	merged, reply, err := held.Receive(text)
 	if err != nil {
 		return wire.Problemf(wire.Code_CODE_INVALID, "%v", err)
 	}
-	if err := b.adopt(m); err != nil {
+	// Even with nothing new, the link's next frame must wait for facts that another link has just brought.
+	if err := b.adopt(held, merged); err != nil {
 		return err
 	}
-	// The bridge keeps the very map that it was first shown, so two sides do not answer each other for ever.
-	if current := b.netmap.Load(); current.Follows(m) || b.keepsRival(m) {
-		from.Send(wire.SignedMap(current.Signed))
+	if reply != "" {
+		from.Send(wire.SignedMap(reply))
 	}
 	return nil
 }
 
-func (b *Bridge) adopt(m *netmap.Map) error {
+// adopt takes a map that includes held, which may no longer be the bridge's.
+func (b *Bridge) adopt(held, m *netmap.Map) (err error) {
 	b.adopting.Lock()
 	defer b.adopting.Unlock()
 	current := b.signed.Load()
-	switch {
-	case current.Includes(m):
-		return nil
-	case len(m.Shards) != len(current.Shards):
-		return wire.Problemf(wire.Code_CODE_INVALID, "%v", current.CheckSuccessor(m))
-	case !m.Replaces(current):
-		// The link stays: whoever showed it is not to blame, and may get by with its own map.
-		return b.noteRival(current, m)
+	if current != held {
+		if m, err = current.Merge(m); err != nil {
+			return wire.Problemf(wire.Code_CODE_INVALID, "%v", err)
+		}
 	}
-	if err := b.goBy(m, slices.DeleteFunc(slices.Clone(b.rivals), m.Includes)); err != nil {
+	if m == current {
+		return nil
+	}
+	if err := b.goBy(m); err != nil {
 		return err
 	}
 	b.config.Logger.Info("adopted a map", "version", m.Version)
-	if self := m.WithKey(identity.Of(b.config.Key)); self == nil || self.Name != b.name {
+	if self := m.WithKey(identity.Of(b.config.Key)); self == nil {
 		b.fail(fmt.Errorf("map version %d has retired %s", m.Version, b.name))
+	} else if self.Name != b.name {
+		b.fail(fmt.Errorf("two bridges were given one name, so %s is now %s: start it again", b.name, self.Name))
 	}
 	return nil
 }
 
-// goBy stores the maps, and then acts on them. It needs adopting to be locked.
-func (b *Bridge) goBy(own *netmap.Map, rivals []*netmap.Map) error {
-	if err := b.notes.write(mapsNote, mapsText(own, rivals)); err != nil {
+// goBy stores a map, and then acts on it. It needs adopting to be locked.
+func (b *Bridge) goBy(m *netmap.Map) error {
+	if err := b.notes.write(mapsNote, mapText(m)); err != nil {
 		// By the old map it would expire messages that are to be kept, and trust keys that have been dropped.
-		b.fail(fmt.Errorf("%s cannot store map version %d, and must not go on without it: %w", b.name, own.Version, err))
+		b.fail(fmt.Errorf("%s cannot store map version %d, and must not go on without it: %w", b.name, m.Version, err))
 		// The fault is this bridge's, and must not make a peer give up on the network.
 		return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%s cannot store the map: %v", b.name, err)
 	}
-	if own != b.signed.Load() {
-		b.replaceGivenMap(own)
-	}
-	b.setMaps(own, rivals)
-	m := own.HeededBy(identity.Of(b.config.Key), rivals...)
+	b.replaceGivenMap(m)
+	b.signed.Store(m)
 	old := b.netmap.Swap(m)
 	b.host.SetMap(b.mapForSeats(m))
 	b.sources.setLimits(m.Limits)
@@ -71,30 +105,20 @@ func (b *Bridge) goBy(own *netmap.Map, rivals []*netmap.Map) error {
 	return nil
 }
 
-func (b *Bridge) setMaps(own *netmap.Map, rivals []*netmap.Map) {
-	b.signed.Store(own)
-	b.rivals = rivals
-	highest := max(own.Version, b.knownVersion.Load())
-	for _, rival := range rivals {
-		highest = max(highest, rival.Version)
-	}
-	b.knownVersion.Store(highest)
-}
-
-// spread hands a map to every link, ends those of retired keys, and then has the cores act on it.
+// spread hands a map's news to every link, ends those of retired keys, and then has the cores act on it.
 func (b *Bridge) spread(m, old *netmap.Map) {
+	news := wire.SignedMap(m.NewsSince(old))
 	now := b.hub.Lock()
 	defer b.hub.Unlock()
-	b.shown = slices.Clone(b.rivals)
 	for id, key := range b.askers {
-		b.showMaps(id)
+		b.hub.Send(id, news)
 		if m.WithKey(key) == nil {
 			b.hub.Close(id, wire.Problemf(wire.Code_CODE_DENIED, "map version %d has retired this key", m.Version))
 			delete(b.askers, id)
 		}
 	}
 	for t := range b.trunks.All {
-		b.showMaps(t.Link)
+		b.hub.Send(t.Link, news)
 		if was, is := old.Named(t.To), m.Named(t.To); is == nil || was == nil || is.Key != was.Key || is.Address != was.Address {
 			b.trunks.End(now, t, fmt.Errorf("map version %d has changed the bridge", m.Version))
 		}

@@ -100,7 +100,7 @@ func (b *Bridge) checkWarrant(send *wire.Send, m *netmap.Map) *wire.Problem {
 	if w == nil {
 		return nil
 	}
-	dropped := w.MapVersion < m.Version && !slices.ContainsFunc(m.Issuers, func(key identity.Key) bool { return key.Signer() == w.Issuer })
+	dropped := w.MapVersion <= m.Version && !slices.ContainsFunc(m.Issuers, func(key identity.Key) bool { return key.Signer() == w.Issuer })
 	if dropped || access.Voids(b.roster.Bans.Of(send.Content.User), send.Content.Channel, w.IssuedMs) {
 		return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "the grant has been withdrawn, which its bridge had not heard").WithRetry(0)
 	}

@@ -32,10 +32,10 @@ func (e effects) DialTrunk(t *feed.Trunk) wire.LinkID {
 		l.SetQueueLimit(trunkQueueBytes)
 		return l, nil
 	}, func(_ wire.LinkID, frame *wire.Frame) error { return b.hearTrunk(t, frame) })
-	e.Send(id, &wire.Hello{Version: wire.BridgeVersion, Network: m.Network[:], Role: t.Role, MapVersion: m.Version, Bans: &wire.BanQuery{Buckets: b.roster.Bans.Buckets()}})
-	if len(b.shown) > 0 {
-		b.showMaps(id)
-	}
+	e.Send(id, &wire.Hello{
+		Version: wire.BridgeVersion, Network: m.Network[:], Role: t.Role, MapVersion: m.Version, MapDigest: m.Digest,
+		Bans: &wire.BanQuery{Buckets: b.roster.Bans.Buckets()},
+	})
 	return id
 }
 

@@ -172,8 +172,8 @@ func (r *revocation) take(answer revokeAnswer) {
 		r.open[answer.from] = false
 	}
 	r.issuedMs, r.seatings = max(r.issuedMs, answer.IssuedMs), r.seatings.With(answer.Seatings)
-	if answer.netmap.Follows(r.netmap) {
-		r.netmap = answer.netmap
+	if merged, err := r.netmap.Merge(answer.netmap); err == nil {
+		r.netmap = merged
 	}
 }
 
@@ -218,7 +218,7 @@ func askToRevoke(ctx context.Context, endpoint *link.Endpoint, target netmap.Bri
 	defer l.Close()
 	defer context.AfterFunc(ctx, l.Close)()
 	m := answer.netmap
-	l.Queue(&wire.Hello{Version: wire.Version, Network: m.Network[:], Role: wire.Role_ROLE_GUEST, MapVersion: m.Version})
+	l.Queue(&wire.Hello{Version: wire.Version, Network: m.Network[:], Role: wire.Role_ROLE_GUEST, MapVersion: m.Version, MapDigest: m.Digest})
 	for _, request := range requests {
 		l.Queue(request)
 	}
@@ -234,8 +234,8 @@ func askToRevoke(ctx context.Context, endpoint *link.Endpoint, target netmap.Bri
 		case *wire.Frame_Goodbye:
 			answer.Revoked = &wire.Revoked{Problem: kind.Goodbye}
 		case *wire.Frame_Map:
-			if theirs, err := netmap.Parse(kind.Map, m.Network); err == nil && theirs.Follows(m) {
-				answer.netmap = theirs
+			if merged, _, err := m.Receive(kind.Map); err == nil {
+				answer.netmap = merged
 			}
 		}
 	}

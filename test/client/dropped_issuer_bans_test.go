@@ -17,7 +17,7 @@ func restartWithAnotherIssuer(t *testing.T, n *testnet.Network, bridge int) {
 	t.Helper()
 	draft := *n.Map
 	n.Issuer = identity.Generate()
-	draft.Version, draft.Lineage, draft.Issuers = n.Map.Version+1, netmap.LineageOf(n.Map), []identity.Key{identity.Of(n.Issuer)}
+	draft.Version, draft.Issuers = n.Map.Version+1, []identity.Key{identity.Of(n.Issuer)}
 	n.Map = must(netmap.Sign(draft, n.Key))(t)
 	n.Restart(t, bridge)
 	time.Sleep(10 * time.Second)

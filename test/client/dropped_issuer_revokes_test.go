@@ -20,7 +20,7 @@ func TestADroppedIssuerRevokesNobodyThroughABridgeThatWasAway(t *testing.T) {
 		strand(n, "bridge-2")
 		n.Restart(t, 2)
 		n.Issuer = identity.Generate()
-		draft.Version, draft.Lineage, draft.Issuers = old.Version+1, netmap.LineageOf(old), []identity.Key{identity.Of(n.Issuer)}
+		draft.Version, draft.Issuers = old.Version+1, []identity.Key{identity.Of(n.Issuer)}
 		n.Map = must(netmap.Sign(draft, n.Key))(t)
 		n.Restart(t, 0)
 		issued := time.Now()

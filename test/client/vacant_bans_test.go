@@ -68,7 +68,7 @@ func TestABridgeThatHasMissedItsVacatingConfirmsNoRevocation(t *testing.T) {
 func wishSeat(t *testing.T, n *testnet.Network, from, to string, told ...string) {
 	t.Helper()
 	draft := *n.Map
-	draft.Version, draft.Lineage, draft.Shards = draft.Version+1, netmap.LineageOf(n.Map), slices.Clone(draft.Shards)
+	draft.Version, draft.Shards = draft.Version+1, slices.Clone(draft.Shards)
 	shard := &draft.Shards[0]
 	seat := slices.Index(shard.Seats[:], from)
 	shard.Seen, shard.Seats[seat], shard.Since[seat] = n.Map.Version, to, draft.Version

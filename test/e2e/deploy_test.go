@@ -49,7 +49,7 @@ func TestFromBareHostsToAFirstMessage(t *testing.T) {
 			"--listen", address, "--admin", cluster.FreeAddress(t), "--web", secureWeb[host], "--web-cert", in("cert.pem"), "--web-key", in("key.pem"))
 	}
 	cluster.Run(t, "network", "check", "--dir", in("net"), "--wait", "30s")
-	wantText(t, cluster.Run(t, "network", "publish", "--dir", in("net")), "b3 holds map version 2")
+	wantText(t, cluster.Run(t, "network", "publish", "--dir", in("net")), "b3 holds map version")
 	wantText(t, string(cluster.Must(os.ReadFile(in("b1.log")))), `"msg":"started"`)
 	browser, _, err := websocket.Dial(patient(t), "wss://"+secureWeb["b1"], &websocket.DialOptions{HTTPClient: certificate}) //nolint:bodyclose // Dial does.
 	if err != nil {

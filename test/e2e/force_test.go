@@ -3,6 +3,8 @@ package e2e
 import (
 	"fmt"
 	"net/url"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/shardline/shardline/internal/cli/operate"
@@ -11,7 +13,7 @@ import (
 )
 
 // The bridges that a force has unseated never hear of it while its new seats are out of reach.
-func TestReconcileDoesNotDropAForceThatHasRun(t *testing.T) {
+func TestBridgesThatMissedAForceDoNotUndoIt(t *testing.T) {
 	t.Parallel()
 	c, ledger := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1}), cluster.NewLedger(t)
 	unseated, seats := c.Bridges[1:3], []*cluster.Node{c.Bridges[0], c.AddBridge("one"), c.AddBridge("other")}
@@ -23,13 +25,10 @@ func TestReconcileDoesNotDropAForceThatHasRun(t *testing.T) {
 	c.Peers[0].Kill()
 	eachNode(seats, (*cluster.Node).Kill)
 	eachNode(unseated, (*cluster.Node).Launch)
-	awaitFault(t, c, "no bridge that answers")
-	wantFailure(t, networkIn(t, c.Dir, "reconcile", "--yes"), "may have begun")
+	awaitFault(t, c, unseated[0].Name+" holds map version")
 	if c.Map().Shards[0].Epoch != 1 {
 		t.Fatal("the folder has lost the force")
 	}
-	gone := copyOfFolder(t, c)
-	wantText(t, networkIn(t, gone, "reconcile", "--keep", unseated[0].Name, "--yes").Stdout, "may have begun", "repeat your change")
 	eachNode(seats, (*cluster.Node).Launch)
 	c.AwaitHealthy()
 	c.Peers[0].Start()
@@ -83,12 +82,15 @@ func TestRivalForcesStopTheirShardWhenTheyMeet(t *testing.T) {
 		cluster.Eventually(t, func() error {
 			// Each operator's check has the bridges probe all the others.
 			networkIn(t, c.Dir, "check", "--wait", "0")
+			if m := cluster.Must(operate.ReadMap(filepath.Join(bridge.Dir, "maps"))); !m.Shards[0].Contested {
+				return fmt.Errorf("%s goes by %+v", bridge.Name, m.Shards[0])
+			} else if !m.HasSeat(bridge.Name, 0) {
+				return containing(string(cluster.Must(os.ReadFile(bridge.Log))), "keeping a former seat's data")
+			}
 			reason, _ := bridge.Get("/readyz")
-			return containing(reason, "a fork of the map has forced this shard")
+			return containing(reason, "this shard was forced twice")
 		})
 	}
-	wantText(t, c.Operate("network", "reconcile", "--keep", "one", "--yes"), "stopped until you choose")
-	awaitStall(t, c, "no command is forcing this shard")
 	c.Operate("network", "force", "0", "--survivor", "bridge-0,bridge-2,one", "--yes")
 	c.AwaitHealthy()
 	wantText(t, c.Operate("export"), "on side 0")

@@ -7,8 +7,12 @@ import (
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
-// mapBytesPerSlot is 16 MiB a second, so a full bridge of the largest network hands a map out in 15 s.
-const mapBytesPerSlot = 16 << 20 / slotsASecond
+const (
+	// mapBytesPerSlot is 16 MiB a second.
+	mapBytesPerSlot = 16 << 20 / slotsASecond
+	// leastMapBytes is what a write counts as, so a full bridge spreads a small change over a second or two.
+	leastMapBytes = 4 << 10
+)
 
 // handout is the line of peers that are owed the map. Sent to all at once, a large map would keep
 // the beats waiting for seconds. An old map costs a peer time, never a right answer.
@@ -18,20 +22,33 @@ type handout struct {
 	wheel     *wheel
 
 	// awaitingMap may hold peers that have since left.
-	awaitingMap []*member
+	awaitingMap []owedMap
+	// oldest is the map of the primary that has waited longest.
+	oldest *netmap.Map
+}
+
+// owedMap is a place in the line. A standby that has failed over has told its version, and has no news made for it yet.
+type owedMap struct {
+	peer    *member
+	news    string
+	version uint64
 }
 
 // offerMap lines the primaries up for a map that has just replaced old. A standby gets it from its
 // own primary. Those who cannot go on with the old map come first.
 func (ho *handout) offerMap(old *netmap.Map) {
-	var pressed, rest []*member
+	if ho.oldest == nil {
+		ho.oldest = old
+	}
+	news := ho.netmap.NewsSince(ho.oldest)
+	var pressed, rest []owedMap
 	for peer := range ho.wheel.all {
 		switch {
 		case !peer.primary:
 		case ho.hinders(old, peer):
-			pressed = append(pressed, peer)
+			pressed = append(pressed, owedMap{peer: peer, news: news})
 		default:
-			rest = append(rest, peer)
+			rest = append(rest, owedMap{peer: peer, news: news})
 		}
 	}
 	ho.awaitingMap = slices.Concat(pressed, rest)
@@ -50,19 +67,25 @@ func (ho *handout) hinders(old *netmap.Map, peer *member) bool {
 }
 
 // offerMissedMap is for a standby that fails over, whose last primary may not have got round to it with the map.
-func (ho *handout) offerMissedMap(peer *member, mapVersion uint64) {
-	if !peer.primary && mapVersion != ho.netmap.Version {
-		ho.awaitingMap = append(ho.awaitingMap, peer)
+func (ho *handout) offerMissedMap(peer *member, has *wire.Promote) {
+	if !peer.primary && !ho.netmap.Is(has.MapVersion, has.MapDigest) {
+		ho.awaitingMap = append(ho.awaitingMap, owedMap{peer: peer, version: has.MapVersion})
 	}
 }
 
 // sendSome serves one slot's share of the line.
 func (ho *handout) sendSome() {
 	for sent := 0; sent < mapBytesPerSlot && len(ho.awaitingMap) > 0; ho.awaitingMap = ho.awaitingMap[1:] {
-		if peer := ho.awaitingMap[0]; ho.directory.byLink[peer.link] == peer {
-			ho.Effects.Send(peer.link, wire.SignedMap(ho.netmap.Signed))
-			sent += len(ho.netmap.Signed)
+		if owed := ho.awaitingMap[0]; ho.directory.byLink[owed.peer.link] == owed.peer {
+			if owed.news == "" {
+				owed.news = ho.netmap.NewsAfter(owed.version)
+			}
+			ho.Effects.Send(owed.peer.link, wire.SignedMap(owed.news))
+			sent += max(len(owed.news), leastMapBytes)
 		}
-		ho.awaitingMap[0] = nil
+		ho.awaitingMap[0] = owedMap{}
+	}
+	if len(ho.awaitingMap) == 0 {
+		ho.oldest = nil
 	}
 }

@@ -36,7 +36,7 @@ func TestABridgeThatIsGivenAnOlderMapListensAtThePortOfItsOwn(t *testing.T) {
 	}
 	older, err := netmap.Sign(draft, network)
 	check(err)
-	moved, err := (&operate.Network{Map: older}).Preview(func(m *netmap.Map) error {
+	moved, err := (&operate.Network{Map: older}).Preview(nil, func(m *netmap.Map) error {
 		m.Bridges[0].Address = ports[1].Addr().String()
 		return nil
 	})

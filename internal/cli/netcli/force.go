@@ -86,7 +86,7 @@ func (f forceFlags) plan(ctx context.Context, network *operate.Network, args []s
 		if p.shards, err = parseShards(network.Map, p.survey, args); err != nil {
 			return p, err
 		}
-		if p.draft, err = network.Preview(f.edit(p.survey, p.shards)); err != nil {
+		if p.draft, err = network.Preview(p.survey, f.edit(p.survey, p.shards)); err != nil {
 			return p, err
 		}
 		if err = p.survey.CheckRunning(p.draft, p.shards); err == nil {

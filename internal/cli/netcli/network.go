@@ -32,7 +32,7 @@ func networkCommand() *cobra.Command {
 		RunE:  func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
 	cmd.AddCommand(createCommand(), showCommand(), checkCommand(), publishCommand(), setCommand(), limitCommand(),
-		addCommand(), removeCommand(), replaceCommand(), moveCommand(), rebalanceCommand(), forceCommand(), reconcileCommand())
+		addCommand(), removeCommand(), replaceCommand(), moveCommand(), rebalanceCommand(), forceCommand())
 	return cmd
 }
 
@@ -145,7 +145,7 @@ func showMap(m *netmap.Map) {
 func publishCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "publish", Short: "Hand the folder's map to every bridge", Args: cli.Arguments(0, 0)}
 	return withSeats(cmd, func(network *operate.Network, _ []string) error {
-		survey, err := network.Publish(cmd.Context(), say)
+		survey, err := network.Publish(cmd.Context())
 		if err != nil {
 			return err
 		}

@@ -65,10 +65,9 @@ func addCommand() *cobra.Command {
 		Long:  "Add bridges without seats. Start them with the new map, then seat them with replace, move or rebalance.\n" + hostsForm,
 		Args:  cli.Arguments(1, 1),
 	}
-	reinstated := cmd.Flags().StringSlice("reinstate", nil, "trust this listed `bridge` again, though its key has been retired")
 	return editCommand(cmd, func(args []string) (operate.Edit, error) {
 		bridges, err := readHosts(args[0])
-		return operate.Reinstate(*reinstated, bridges), err
+		return operate.Add(bridges), err
 	})
 }
 
@@ -98,7 +97,7 @@ func moveCommand() *cobra.Command {
 			return err
 		}
 		move := operate.Move{Shard: shard, From: args[1], To: args[2]}
-		return afterChange(cmd.Context(), network, network.Change(cmd.Context(), move.Apply, say))
+		return afterChange(cmd.Context(), network, network.Change(cmd.Context(), move.ByHand, say))
 	})
 }
 
@@ -116,7 +115,20 @@ func rebalanceCommand() *cobra.Command {
 		if err := network.FinishMoves(cmd.Context(), say); err != nil {
 			return err
 		}
-		for move, found := operate.NextMove(network.Map); found; move, found = operate.NextMove(network.Map) {
+		if slices.ContainsFunc(network.Map.Shards, func(s netmap.Shard) bool { return s.Left != [netmap.Seats]string{} }) {
+			if err := network.Change(cmd.Context(), operate.ForgetChoices, say); err != nil {
+				return err
+			}
+		}
+		for {
+			held, err := network.InForce(cmd.Context())
+			if err != nil {
+				return err
+			}
+			move, found := operate.NextMove(held)
+			if !found {
+				break
+			}
 			if err := network.Change(cmd.Context(), move.Apply, say); err != nil {
 				return err
 			}

@@ -98,7 +98,7 @@ func settingFlags(cmd *cobra.Command, given netmap.Limits) operate.Edit {
 			if *retention != 0 && *retention < time.Second {
 				return errors.New("--retention must be 0, or at least 1s")
 			}
-			m.Limits.RetentionSeconds = int64(retention.Seconds())
+			m.Limits.RetentionSeconds, m.RestatesRetention = int64(retention.Seconds()), true
 		}
 		if flags.Changed("heal-after") {
 			if err := m.Limits.SetHealAfter(*healAfter); err != nil {

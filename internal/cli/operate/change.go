@@ -12,31 +12,14 @@ import (
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
-// Change signs and publishes the next map, unless that could stall a shard, lose a message or
-// undo another change, and waits until each bridge that gains a seat is cleared. It tells say how
-// it is getting on.
+// Change signs and publishes a change, unless that could stall a shard or be lost with one disk,
+// and waits until each bridge that gains a seat is cleared. It tells say how it is getting on.
 func (n *Network) Change(ctx context.Context, edit Edit, say func(string)) error {
-	var before Survey
-	var moves []Move
 	opened := n.Map
-	plan := func(survey Survey) (uint64, Edit, error) {
-		draft, err := n.Preview(edit)
-		if err = cmp.Or(survey.refusePending(n.Map), err); err == nil {
-			before, moves = survey, movesBetween(n.Map, draft)
-			err = n.checkChange(ctx, survey, draft, moves)
-		}
-		if err != nil && n.Map != opened {
-			err = fmt.Errorf("%w\nanother command has changed the map: see `shardline network show`, and decide again", err)
-		}
-		return survey.versionAfter(n.Map), seen(survey.newlyWhole(n.Map), n.Map.Version, edit), err
-	}
-	holders, err := n.amend(ctx, say, plan)
+	before, moves, err := n.amend(ctx, edit, say)
 	for deadline := time.Now().Add(GraceTime); errors.Is(err, errUnsound) && n.Map == opened && time.Now().Before(deadline); {
 		time.Sleep(pollTime)
-		holders, err = n.amend(ctx, say, plan)
-	}
-	if err == nil && holders == 0 {
-		err = errors.New("the change is signed and not yet in effect: run `shardline network publish` once a bridge answers")
+		before, moves, err = n.amend(ctx, edit, say)
 	}
 	if err != nil {
 		return err
@@ -44,40 +27,75 @@ func (n *Network) Change(ctx context.Context, edit Edit, say func(string)) error
 	return n.awaitMoves(ctx, before, moves, say)
 }
 
-// amend makes the change that plan chooses while the bridges are reserved, and counts those that take it.
-func (n *Network) amend(ctx context.Context, say func(string), plan func(Survey) (version uint64, _ Edit, _ error)) (holders int, err error) {
-	survey, release, err := n.reserve(ctx)
-	if err != nil {
-		return 0, err
+// amend makes a change while the bridges are reserved.
+func (n *Network) amend(ctx context.Context, edit Edit, say func(string)) (before Survey, moves []Move, err error) {
+	opened := n.Map
+	before, release, err := n.reserve(ctx)
+	if err != nil && len(n.Map.Issuers) == 0 {
+		return nil, nil, n.trustAnIssuer(ctx, edit, say)
+	} else if err != nil {
+		return nil, nil, err
 	}
 	defer release()
-	if err := survey.refuseForks(n.Map); err != nil {
-		return 0, err
+	held := before.InForce(n.Map)
+	draft, err := n.Preview(before, seen(before.newlyWhole(held), held.Version, edit))
+	if err == nil {
+		moves = requestsIn(held, draft)
+		err = n.checkChange(ctx, before, draft, moves)
 	}
-	version, edit, err := plan(survey)
+	if err != nil && n.Map != opened {
+		err = fmt.Errorf("%w\nanother command has changed the map: see `shardline network show`, and decide again", err)
+	}
 	if err != nil {
-		return 0, err
+		return nil, nil, err
 	}
-	if err := n.signAs(version, edit); err != nil {
-		return 0, err
-	}
-	return n.announce(ctx, say)
+	return before, moves, n.announce(ctx, draft, say)
 }
 
-// announce hands out a map that has just been signed.
-func (n *Network) announce(ctx context.Context, say func(string)) (holders int, err error) {
-	survey, err := n.handOut(ctx)
+// trustAnIssuer is the way out when two folders have each dropped the other's issuer, and no bridge can be inspected.
+func (n *Network) trustAnIssuer(ctx context.Context, edit Edit, say func(string)) error {
+	draft, err := n.Preview(nil, edit)
 	if err != nil {
-		return 0, err
+		return err
 	}
-	return survey.tellHolders(n.Map, say), nil
+	if _, err := (&Network{Dir: n.Dir, Map: draft}).issuer(); err != nil {
+		return fmt.Errorf("nothing was changed: every issuer has been dropped, so first name this folder's with `shardline network set --issuer`: %w", err)
+	}
+	return n.announce(ctx, draft, say)
+}
+
+// announce signs a draft and hands it out. The folder keeps it only once a bridge has, so that a command which fails
+// leaves nothing behind to take effect later. A list of hosts is kept at once, since the bridges may have to be started with it.
+func (n *Network) announce(ctx context.Context, draft *netmap.Map, say func(string)) error {
+	signed, err := n.signed(draft)
+	if err != nil {
+		return err
+	}
+	untaken := errors.New("no bridge has confirmed the change: see `shardline status`, and repeat the command")
+	if onlyListsHosts(*n.Map, *draft) {
+		untaken = errors.New("the change is signed and not yet in effect: run `shardline network publish` once a bridge answers")
+		if err := n.store(signed); err != nil {
+			return err
+		}
+	}
+	survey, err := (&Network{Dir: n.Dir, Map: signed}).visitAll(ctx, signed.Bridges, visit{publish: true})
+	if err != nil {
+		return err
+	}
+	if holders := survey.tellHolders(signed, say); holders == 0 {
+		return untaken
+	}
+	if err := cmp.Or(n.Learn(signed), n.learnFrom(survey)); err != nil {
+		return fmt.Errorf("the change is in effect, but this folder cannot keep it: %w", err)
+	}
+	return nil
 }
 
 // tellHolders says which bridges have taken a new map, and counts them.
 func (s Survey) tellHolders(m *netmap.Map, say func(string)) (holders int) {
 	for _, bridge := range m.Bridges {
-		if absent := s.Absent(m, bridge.Name); absent != "" {
-			say(absent)
+		if s.Of(bridge.Name).Status == nil {
+			say(s.Absent(m, bridge.Name))
 		} else {
 			holders++
 		}
@@ -89,23 +107,12 @@ func (s Survey) tellHolders(m *netmap.Map, say func(string)) (holders int) {
 	return holders
 }
 
-// Publish hands the folder's map to every bridge in it, unless it has forked from one's, and reports
-// on them once they hold it. A pending move is checked and awaited as in Change.
-func (n *Network) Publish(ctx context.Context, say func(string)) (Survey, error) {
-	before, release, err := n.reserve(ctx)
-	if err != nil {
+// Publish merges the folder's map with those of the bridges, hands it to them all, and reports on them once they hold it.
+func (n *Network) Publish(ctx context.Context) (Survey, error) {
+	if _, err := n.Survey(ctx, ""); err != nil {
 		return nil, err
 	}
-	defer release()
-	moves, err := n.checkPending(before, n.Map)
-	if err = cmp.Or(before.refuseForks(n.Map), err); err != nil {
-		return nil, err
-	}
-	survey, err := n.handOut(ctx)
-	if release(); err != nil {
-		return nil, err
-	}
-	return survey, n.awaitMoves(ctx, before, moves, say)
+	return n.handOut(ctx)
 }
 
 func (n *Network) handOut(ctx context.Context) (Survey, error) {
@@ -117,10 +124,11 @@ func (n *Network) checkChange(ctx context.Context, survey Survey, draft *netmap.
 	if _, err := (&Network{Dir: n.Dir, Map: draft}).issuer(); err != nil {
 		return fmt.Errorf("nothing was changed, since this folder could no longer inspect the bridges: %w", err)
 	}
-	if err := cmp.Or(checkMoves(n.Map, survey, moves), checkRetirements(n.Map, draft, survey)); err != nil {
+	held := survey.InForce(n.Map)
+	if err := cmp.Or(checkMoves(held, survey, moves), checkRetirements(held, draft, survey), checkCapacity(held, draft)); err != nil {
 		return err
 	}
-	if !survey.majority(n.Map) && !onlyListsHosts(*n.Map, *draft) {
+	if !survey.majority(held) && !onlyListsHosts(*n.Map, *draft) {
 		err := errors.New("nothing was changed: more than half of the seated bridges must answer, or this could undo another change")
 		for _, report := range survey {
 			if report.Status == nil {
@@ -136,13 +144,22 @@ func (n *Network) checkChange(ctx context.Context, survey Survey, draft *netmap.
 	return n.checkAddresses(ctx, survey, draft)
 }
 
-// onlyListsHosts reports whether a draft only adds bridges or says where they are. That must work
-// with most bridges down, since it is how they are brought back.
+// checkCapacity lets a change pass that leaves the limits alone, if healing or a merge had already overloaded a bridge.
+func checkCapacity(held, draft *netmap.Map) error {
+	err := draft.CheckCapacity()
+	sameLimits := draft.Limits.ShardPeers == held.Limits.ShardPeers && draft.Limits.BridgeLinks == held.Limits.BridgeLinks
+	if err == nil || sameLimits && held.CheckCapacity() != nil {
+		return nil
+	}
+	return fmt.Errorf("nothing was changed: %w", err)
+}
+
+// onlyListsHosts reports whether a draft only adds bridges, says where they are, or records what the shards have done.
+// That must work with most bridges down, since it is how they are brought back.
 func onlyListsHosts(old, draft netmap.Map) bool {
-	grows := len(draft.Bridges) >= len(old.Bridges)
-	draft.Version, draft.Lineage, draft.Bridges, draft.Retired = old.Version, old.Lineage, old.Bridges, old.Retired
-	draft.NotedSince = old.NotedSince
-	return grows && reflect.DeepEqual(old, draft)
+	asksNothing := slices.EqualFunc(old.Shards, draft.Shards, func(was, is netmap.Shard) bool { return was.Epoch == is.Epoch && was.Since == is.Since })
+	draft.Version, draft.Bridges, draft.Shards = old.Version, old.Bridges, old.Shards
+	return asksNothing && reflect.DeepEqual(old, draft)
 }
 
 // checkAddresses keeps a mistyped address from cutting a running bridge off.

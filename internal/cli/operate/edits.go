@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
@@ -31,8 +30,7 @@ func Add(bridges []netmap.Bridge) Edit {
 		for _, bridge := range bridges {
 			switch known := m.Named(bridge.Name); {
 			case slices.Contains(m.Retired, bridge.Key):
-				return fmt.Errorf("nothing was changed: the key of %[1]q has been retired: take it off the list, give the host a new key, "+
-					"or trust this one again with --reinstate %[1]s", bridge.Name)
+				return fmt.Errorf("nothing was changed: the key of %q has been retired for good: take it off the list, or give the host a new key", bridge.Name)
 			case known == nil:
 				m.Bridges = append(m.Bridges, bridge)
 			case known.Key == bridge.Key:
@@ -42,20 +40,6 @@ func Add(bridges []netmap.Bridge) Edit {
 			}
 		}
 		return nil
-	}
-}
-
-// Reinstate is Add, and trusts the retired keys of the named bridges again.
-func Reinstate(names []string, bridges []netmap.Bridge) Edit {
-	return func(m *netmap.Map) error {
-		for _, name := range names {
-			i := slices.IndexFunc(bridges, func(b netmap.Bridge) bool { return b.Name == name })
-			if i < 0 {
-				return fmt.Errorf("--reinstate: the list has no host named %q", name)
-			}
-			m.Retired = slices.DeleteFunc(m.Retired, func(key identity.Key) bool { return key == bridges[i].Key })
-		}
-		return Add(bridges)(m)
 	}
 }
 
@@ -94,6 +78,29 @@ func (move Move) Apply(m *netmap.Map) error {
 		return fmt.Errorf("%q already has a seat in shard %d", move.To, move.Shard)
 	}
 	seats[seat] = move.To
+	for i, name := range m.Shards[move.Shard].Left {
+		if i == seat || name == move.To {
+			m.Shards[move.Shard].Left[i] = ""
+		}
+	}
+	return nil
+}
+
+// ByHand is Apply for a move that the operator has chosen, which healing must not undo for the sake of even loads.
+func (move Move) ByHand(m *netmap.Map) error {
+	if err := move.Apply(m); err != nil {
+		return err
+	}
+	shard := &m.Shards[move.Shard]
+	shard.Left[slices.Index(shard.Seats[:], move.To)] = move.From
+	return nil
+}
+
+// ForgetChoices lets healing even out the seats that were moved by hand.
+func ForgetChoices(m *netmap.Map) error {
+	for number := range m.Shards {
+		clear(m.Shards[number].Left[:])
+	}
 	return nil
 }
 
@@ -130,7 +137,7 @@ func Force(shards []uint32, survivors []string) Edit {
 			}
 			s := &m.Shards[shard]
 			s.Epoch, s.Survivor, s.Forced, s.Seen = s.Epoch+1, survivors[first], m.Version, 0
-			s.Empty, s.Unbegun, s.SurvivorDisk = false, 0, ""
+			s.Empty, s.Contested, s.Unbegun, s.SurvivorDisk = false, false, 0, ""
 		}
 		return nil
 	}
@@ -172,6 +179,9 @@ func zoneClashes(seated [netmap.Seats]*netmap.Bridge) (pairs int) {
 
 // Weaknesses lists what a valid map allows and an operator should still know.
 func Weaknesses(m *netmap.Map) (notes []string) {
+	if err := m.CheckCapacity(); err != nil {
+		notes = append(notes, err.Error())
+	}
 	if roomy := m.RoomyShardPeers(); m.Limits.ShardPeers > roomy {
 		notes = append(notes, fmt.Sprintf("with over %d peers in each shard, some have no standby and fail over more slowly: "+
 			"raise --bridge-links, lower --shard-peers, or give each bridge fewer seats", roomy))

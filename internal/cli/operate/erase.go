@@ -43,11 +43,11 @@ func (n *Network) Erase(ctx context.Context, user string) (deleted uint64, err e
 	if err := chain.CheckName("user name", user); err != nil {
 		return 0, err
 	}
-	// The bridges may know of a newer map, with other seats.
-	if _, err := n.Survey(ctx, ""); err != nil {
+	held, err := n.InForce(ctx)
+	if err != nil {
 		return 0, err
 	}
-	return n.eraseEverywhere(ctx, user)
+	return (&Network{Dir: n.Dir, Map: held}).eraseEverywhere(ctx, user)
 }
 
 func (n *Network) newEraser() (e *eraser, err error) {

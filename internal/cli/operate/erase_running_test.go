@@ -10,15 +10,15 @@ import (
 	"github.com/shardline/shardline/test/rig/testnet"
 )
 
-func TestAnErasureOfAnEpochThatIsGivenUpStillCounts(t *testing.T) {
+// Release 0.7.0 could leave such a note.
+func TestAnErasureOfAnEpochThatWasGivenUpStillCounts(t *testing.T) {
 	t.Parallel()
 	running := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 3})
 	peer := running.Peer(t)
 	ack, err := peer.Send(t.Context(), "club", []byte("text"))
 	check(t, err)
-	n := folderOf(t, running, Force([]uint32{0}, []string{"bridge-0"}), settle)
-	check(t, n.noteErasures([]erasure{{User: peer.Status().User, Epoch: 1, ThroughMs: ack.ID.Time().UnixMilli()}}))
-	check(t, n.Reconcile(t.Context(), "bridge-0", true, func(string) {}))
+	n := folderOf(t, running)
+	check(t, n.noteErasures([]erasure{{User: peer.Status().User, Epoch: 1, ThroughMs: ack.ID.Time().UnixMilli(), Undone: true}}))
 	testnet.Eventually(t, "the message is deleted", func() bool {
 		given := n.GiveErasures(t.Context(), n.Map, func(uint32) string { return "bridge-1" })
 		heads, err := peer.Heads(t.Context(), []string{"club"})

@@ -27,7 +27,7 @@ type erasure struct {
 	Shard     uint32 `json:"shard"`
 	Epoch     uint32 `json:"epoch"`
 	ThroughMs int64  `json:"through_ms"`
-	// Undone is set once the folder has given that epoch up, whose number may then be used again.
+	// Undone was set by earlier releases, in which a folder could give an epoch up, whose number may then be used again.
 	Undone bool `json:"undone,omitempty"`
 }
 
@@ -43,19 +43,6 @@ func (e erasure) encode() *wire.Erasure {
 		encoded.Epoch = chain.MaxEpoch
 	}
 	return encoded
-}
-
-// undoErasures comes before the folder goes back to a map that lacks some of its forces.
-func (n *Network) undoErasures(m *netmap.Map) error {
-	all, err := n.readErasures()
-	var undone []erasure
-	for _, e := range all {
-		if shard := int(e.Shard); shard < min(len(m.Shards), len(n.Map.Shards)) && m.Shards[shard].Forced != n.Map.Shards[shard].Forced {
-			e.Undone = true
-			undone = append(undone, e)
-		}
-	}
-	return cmp.Or(err, n.noteErasures(undone))
 }
 
 func (n *Network) readErasures() (all []erasure, err error) {

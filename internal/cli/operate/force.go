@@ -23,23 +23,16 @@ const orderGap = 50 * time.Millisecond
 // The operator has accepted the loss that the given survey shows.
 func (n *Network) Force(ctx context.Context, accepted Survey, edit Edit, say func(string)) error {
 	previewed := n.Map
-	survey, release, err := n.reserve(ctx)
+	_, release, err := n.reserve(ctx)
 	if err != nil {
 		return err
 	}
 	defer release()
-	if err := survey.refuseForks(n.Map); err != nil {
-		return err
-	}
 	if n.Map != previewed {
 		return errors.New("nothing was changed: another command has just changed the map: see `shardline status`, and decide again")
 	}
-	// Even a majority proves nothing here, since a restore may have given them all an old map.
-	draft, err := n.draft(versionAboveAll(n.Map), edit)
+	draft, err := n.Preview(accepted, edit)
 	if err != nil {
-		return err
-	}
-	if _, err := n.checkPending(survey, draft); err != nil {
 		return err
 	}
 	return n.stopAndOrder(ctx, accepted, draft, say)

@@ -12,12 +12,12 @@ import (
 // Absent says why a bridge is not running on the given map, or returns "".
 func (s Survey) Absent(m *netmap.Map, name string) string {
 	switch report := s.Of(name); {
-	case report.forked(m):
-		return fmt.Sprintf("%s holds map %s, which has forked from this folder's %s: %s", name, report.held.ID(), m.ID(), wayOutOfFork)
 	case report.Status == nil:
 		return fmt.Sprintf("%s does not answer: %s", name, report.Error)
 	case report.Status.MapVersion != m.Version:
 		return fmt.Sprintf("%s holds map version %d, not %d", name, report.Status.MapVersion, m.Version)
+	case !m.Is(m.Version, report.digest):
+		return name + " lacks a part of the map, which `shardline network publish` gives it"
 	}
 	return ""
 }
@@ -119,11 +119,9 @@ func (s Survey) bridgeFaults(m *netmap.Map, name string) (faults []string) {
 	return faults
 }
 
-// Faults lists what keeps the network from full strength, by the map that the bridges go by.
+// Faults lists what keeps the network from full strength.
 func (s Survey) Faults(m *netmap.Map) (faults []string) {
-	if pending := s.pending(m); pending != "" {
-		faults, m = []string{pending}, s.InForce(m)
-	}
+	m = s.InForce(m)
 	for _, listed := range m.Bridges {
 		faults = append(faults, s.bridgeFaults(m, listed.Name)...)
 	}
@@ -142,5 +140,5 @@ func (s Survey) Faults(m *netmap.Map) (faults []string) {
 			}
 		}
 	}
-	return slices.Concat(faults, s.rivalNotes(m, true), s.lockouts(m))
+	return slices.Concat(faults, s.lockouts(m))
 }

@@ -1,6 +1,7 @@
 package operate
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -22,6 +23,42 @@ func (s Survey) Holders(m *netmap.Map, shard uint32) [netmap.Seats]string {
 		}
 	}
 	return holders
+}
+
+// InForce returns a copy of the map whose seats are where the shards have put them, or are about to at the operator's request.
+func (s Survey) InForce(m *netmap.Map) *netmap.Map {
+	held := *m
+	held.Shards = slices.Clone(m.Shards)
+	for number := range uint32(len(m.Shards)) {
+		if s.hasAnswered(m, number) {
+			held.Shards[number] = s.asHeld(m, number)
+		}
+	}
+	return &held
+}
+
+// hasAnswered reports whether a shard's holders, as the bridges tell them, are from after the operator's last request.
+func (s Survey) hasAnswered(m *netmap.Map, number uint32) bool {
+	shard := m.Shards[number]
+	return shard.Asked() <= shard.Forced || shard.Settled() && s.runs(m, number)
+}
+
+// asHeld leaves each of the map's bridges in its place until a holder needs that. So a vacant seat still has a name.
+func (s Survey) asHeld(m *netmap.Map, number uint32) netmap.Shard {
+	shard, holders := m.Shards[number], s.Holders(m, number)
+	for _, holder := range holders {
+		if m.Named(holder) != nil && !slices.Contains(shard.Seats[:], holder) {
+			seat := slices.IndexFunc(shard.Seats[:], func(name string) bool { return !slices.Contains(holders[:], name) })
+			shard.Seats[seat], shard.Left[seat] = holder, ""
+		}
+	}
+	return shard
+}
+
+// InForce surveys the bridges for Survey.InForce.
+func (n *Network) InForce(ctx context.Context) (*netmap.Map, error) {
+	survey, err := n.Survey(ctx, "")
+	return survey.InForce(n.Map), err
 }
 
 // twoHolders reports whether two bridges that hold a seat have answered. A bridge that has lost its disk

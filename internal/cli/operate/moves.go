@@ -33,6 +33,11 @@ func movesBetween(old, next *netmap.Map) (moves []Move) {
 	return moves
 }
 
+// requestsIn returns the moves that a draft asks the shards for.
+func requestsIn(held, draft *netmap.Map) []Move {
+	return slices.DeleteFunc(movesBetween(held, draft), func(move Move) bool { return draft.Shards[move.Shard].Asked() != draft.Version })
+}
+
 // staying returns the shard's two other bridges, before or after the move.
 func (move Move) staying(m *netmap.Map) []string {
 	return slices.DeleteFunc(slices.Clone(m.Shards[move.Shard].Seats[:]), func(name string) bool { return name == move.From || name == move.To })
@@ -121,12 +126,13 @@ func (n *Network) awaitMoves(ctx context.Context, before Survey, moves []Move, s
 // FinishMoves waits for the seats that an interrupted command has left moving.
 func (n *Network) FinishMoves(ctx context.Context, say func(string)) error {
 	survey, err := n.Survey(ctx, "")
-	if err = cmp.Or(err, survey.refusePending(n.Map)); err != nil {
+	if err != nil {
 		return err
 	}
+	held := survey.InForce(n.Map)
 	for number, shard := range n.Map.Shards {
 		for seat, name := range shard.Seats {
-			if err == nil && shard.Since[seat] > shard.Seen {
+			if err == nil && shard.Since[seat] > shard.Seen && held.Shards[number] == shard {
 				err = n.awaitMove(ctx, Move{Shard: uint32(number), To: name}, say)
 			}
 		}

@@ -25,7 +25,6 @@ const (
 	MapFile        = "network.map"
 	NetworkKeyFile = "network.pem"
 	IssuerKeyFile  = "issuer.pem"
-	droppedMapFile = MapFile + ".dropped"
 )
 
 // Network is a network's folder and the newest map in it. Each key is read only when it is
@@ -69,44 +68,37 @@ func Open(dir string) (*Network, error) {
 	return &Network{Dir: dir, Map: m}, err
 }
 
-// store replaces the folder's map, unless another command has stored a different one since.
-func (n *Network) store(m *netmap.Map) error {
+// store merges a map into the folder's, to which another command may have added since.
+func (n *Network) store(m *netmap.Map) (err error) {
 	path := filepath.Join(n.Dir, MapFile)
 	lock := flock.New(path + ".lock")
 	if err := lock.Lock(); err != nil {
 		return err
 	}
 	defer lock.Close()
-	stored, err := ReadMap(path)
-	switch {
-	case err != nil || m.Includes(stored) || n.Map != nil && stored.Signed == n.Map.Signed:
-		n.Map = m
-		return WriteMap(path, m)
-	case stored.Replaces(m):
-		n.Map = stored
-		return nil
+	if stored, unreadable := ReadMap(path); unreadable == nil {
+		if m, err = m.Merge(stored); err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
 	}
-	return fmt.Errorf("another command has just changed %s: try again", path)
+	n.Map = m
+	return WriteMap(path, m)
 }
 
-// Learn keeps a bridge's map if it follows the folder's, and fails if the two have forked.
+// Learn keeps the facts of a bridge's map that the folder lacks.
 func (n *Network) Learn(m *netmap.Map) error {
-	switch {
-	case m.Network != n.Map.Network || n.Map.Includes(m):
+	if m.Network != n.Map.Network {
 		return nil
-	case m.Replaces(n.Map):
-		return n.store(m)
 	}
-	return fmt.Errorf("a bridge holds map %s, which has forked from %s in this folder: start the bridges, and %s", m.ID(), n.Map.ID(), wayOutOfFork)
+	merged, err := n.Map.Merge(m)
+	if err != nil || merged == n.Map {
+		return err
+	}
+	return n.store(merged)
 }
 
 // Edit changes a draft of the next map.
 type Edit func(draft *netmap.Map) error
-
-// Preview returns the next map, unsigned.
-func (n *Network) Preview(edit Edit) (*netmap.Map, error) {
-	return n.draft(n.Map.Version+1, edit)
-}
 
 // cloneOf returns a copy that may be edited.
 func cloneOf(m *netmap.Map) *netmap.Map {
@@ -117,34 +109,39 @@ func cloneOf(m *netmap.Map) *netmap.Map {
 	return &draft
 }
 
-func (n *Network) draft(version uint64, edit Edit) (*netmap.Map, error) {
-	draft := cloneOf(n.Map)
-	draft.Version, draft.Lineage = version, netmap.LineageOf(n.Map)
+// nextVersion follows the clock, so that a change wins over the earlier ones that this folder has missed.
+// It counts milliseconds, since changes can come faster than seconds and would run ahead of the clock.
+func nextVersion(m *netmap.Map) uint64 { return max(m.Version+1, uint64(time.Now().UnixMilli())) }
+
+// Preview returns the next map, unsigned. The edit sees the holders that the survey has found, and only the seats that
+// it changes become requests to move.
+func (n *Network) Preview(survey Survey, edit Edit) (*netmap.Map, error) {
+	held := survey.InForce(n.Map)
+	draft := cloneOf(held)
+	draft.Version = nextVersion(n.Map)
 	if err := edit(draft); err != nil {
 		return nil, err
 	}
-	draft.NoteChanges(n.Map)
-	for _, move := range movesBetween(n.Map, draft) {
+	for _, move := range movesBetween(held, draft) {
 		shard := &draft.Shards[move.Shard]
 		seat := slices.Index(shard.Seats[:], move.To)
 		shard.Before[seat], shard.Since[seat] = shard.Since[seat], draft.Version
+	}
+	for number, signed := range n.Map.Shards {
+		// The holders of a shard that does not run may be known only from an old disk, and are not worth recording.
+		if draft.Shards[number] == held.Shards[number] && !survey.runs(held, uint32(number)) && checkNamed(draft, signed.Seats[:]...) == nil {
+			draft.Shards[number] = signed
+		}
 	}
 	return draft, nil
 }
 
 // Sign makes the next map and stores it, and asks no bridge.
-func (n *Network) Sign(edit Edit) error { return n.signAs(n.Map.Version+1, edit) }
-
-func (n *Network) signAs(version uint64, edit Edit) error {
-	draft, err := n.draft(version, edit)
+func (n *Network) Sign(edit Edit) error {
+	draft, err := n.Preview(nil, edit)
 	if err != nil {
 		return err
 	}
-	return n.signDraft(draft)
-}
-
-// signDraft stores the map before any bridge sees it, so that one folder never signs a version twice.
-func (n *Network) signDraft(draft *netmap.Map) error {
 	next, err := n.signed(draft)
 	if err != nil {
 		return err

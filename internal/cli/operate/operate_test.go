@@ -164,21 +164,14 @@ func TestARefusedEditLeavesTheMapAlone(t *testing.T) {
 	}
 }
 
-func TestOneVersionIsNeverSignedTwiceUnnoticed(t *testing.T) {
+func TestTwoCommandsInOneFolderBothKeepTheirChanges(t *testing.T) {
 	first, err := Create(t.TempDir(), draftOf(3, 3, 1))
-	if err != nil {
-		t.Fatal(err)
-	}
-	second, copied := *first, Network{Dir: t.TempDir(), Map: first.Map}
-	rename := func(name string) Edit { return func(m *netmap.Map) error { m.Name = name; return nil } }
-	if err := errors.Join(os.CopyFS(copied.Dir, os.DirFS(first.Dir)), first.Sign(rename("a")), copied.Sign(rename("b"))); err != nil {
-		t.Fatal(err)
-	}
-	if err := second.Sign(rename("c")); err == nil {
-		t.Error("two commands in one folder have signed the same version")
-	}
-	if err := copied.Learn(first.Map); err == nil {
-		t.Error("a copy of the folder does not see that it has diverged")
+	check(t, err)
+	second := *first
+	check(t, first.Sign(func(m *netmap.Map) error { m.Name = "renamed"; return nil }))
+	check(t, second.Sign(func(m *netmap.Map) error { m.Limits.TickMs = 100; return nil }))
+	if stored, err := Open(first.Dir); err != nil || stored.Map.Name != "renamed" || stored.Map.Limits.TickMs != 100 {
+		t.Errorf("the folder has %+v: %v", stored.Map, err)
 	}
 }
 
@@ -260,14 +253,11 @@ func TestAnOldListOfHostsDoesNotBringARetiredKeyBack(t *testing.T) {
 	renamed := hosts[0]
 	renamed.Name = "other"
 	for name, edit := range map[string]Edit{
-		"b0": Add(hosts), "other": Add([]netmap.Bridge{renamed}), "b4": Reinstate([]string{"b0"}, hosts),
+		"b0": Add(hosts), "other": Add([]netmap.Bridge{renamed}), "b4": Add(hosts[1:]),
 	} {
 		if err := network.Sign(edit); err == nil || !strings.Contains(err.Error(), fmt.Sprintf("%q has been retired", name)) {
 			t.Errorf("want %s refused, got %v", name, err)
 		}
-	}
-	if err := network.Sign(Reinstate([]string{"b0", "b4"}, hosts)); err != nil || len(network.Map.Bridges) != 5 || len(network.Map.Retired) > 0 {
-		t.Errorf("reinstating gives %v and %+v", err, network.Map)
 	}
 }
 

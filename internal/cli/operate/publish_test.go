@@ -5,15 +5,54 @@ import (
 	"testing"
 
 	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/test/rig/testnet"
 )
+
+func setIssuers(keys ...identity.Key) Edit {
+	return func(m *netmap.Map) error { m.Issuers = keys; return nil }
+}
+
+func TestTwoFoldersThatHaveDroppedEachOthersIssuerCanTrustOneAgain(t *testing.T) {
+	t.Parallel()
+	running := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 3})
+	ours, theirs := identity.Of(running.Issuer), identity.Of(identity.Generate())
+	running.Map = folderOf(t, running, setIssuers(ours, theirs)).Map
+	n := folderOf(t, running, setIssuers(ours))
+	check(t, n.Learn(folderOf(t, running, setIssuers(theirs)).Map))
+	running.Map = n.Map
+	running.Restart(t, 0)
+	if err := n.Change(t.Context(), Add(nil), func(string) {}); err == nil || !strings.Contains(err.Error(), "set --issuer") {
+		t.Fatalf("with the issuers %v, a change gave %v", n.Map.Issuers, err)
+	}
+	check(t, n.Change(t.Context(), setIssuers(ours), func(string) {}))
+	running.Map = n.Map
+	_, err := running.Peer(t).Send(t.Context(), "club", nil)
+	check(t, err)
+}
+
+func TestAChangeThatNoBridgeTakesIsNotInTheFolder(t *testing.T) {
+	t.Parallel()
+	running := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 3})
+	n := folderOf(t, running)
+	err := n.Change(t.Context(), func(m *netmap.Map) error {
+		for _, b := range running.Bridges {
+			check(t, b.Close())
+		}
+		m.Limits.RetentionSeconds = 1
+		return nil
+	}, func(string) {})
+	if stored, _ := Open(n.Dir); err == nil || !strings.Contains(err.Error(), "no bridge has confirmed") || stored.Map.Signed != running.Map.Signed {
+		t.Errorf("the folder has %+v: %v", stored.Map.Limits, err)
+	}
+}
 
 func TestPublishHearsFromBridgesWhoseOldMapLacksTheFoldersIssuer(t *testing.T) {
 	t.Parallel()
 	running := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 3})
 	running.Issuer = identity.Generate()
 	n := folderOf(t, running, setIssuers(identity.Of(running.Issuer)))
-	survey, err := n.Publish(t.Context(), func(string) {})
+	survey, err := n.Publish(t.Context())
 	check(t, err)
 	for _, listed := range n.Map.Bridges {
 		if absent := survey.Absent(n.Map, listed.Name); absent != "" {
@@ -25,7 +64,7 @@ func TestPublishHearsFromBridgesWhoseOldMapLacksTheFoldersIssuer(t *testing.T) {
 func TestAVacatedBridgeAndOneHolderAreTooFewForAChange(t *testing.T) {
 	t.Parallel()
 	n := folderOf(t, testnet.Start(t, testnet.Config{Shards: 1, Bridges: 3}))
-	draft, err := n.Preview(setIssuers(n.Map.Issuers[0], identity.Of(identity.Generate())))
+	draft, err := n.Preview(nil, setIssuers(n.Map.Issuers[0], identity.Of(identity.Generate())))
 	check(t, err)
 	for down, refused := range []bool{false, true, true} {
 		survey, err := n.Survey(t.Context(), "")

@@ -23,15 +23,15 @@ func (n *Network) ReplaceBridge(ctx context.Context, old, successor string, say 
 		}
 		return err
 	}
-	reports, err := n.visitAll(ctx, []netmap.Bridge{*n.Map.Named(old)}, visit{})
+	survey, err := n.visitAll(ctx, n.Map.Bridges, visit{})
 	if err != nil {
 		return err
 	}
 	deleted := false
-	if reports[0].Status == nil {
+	if survey.Of(old).Status == nil {
 		err = n.Change(ctx, Replace(old, successor), say)
 	} else {
-		deleted, err = n.replaceRunning(ctx, old, successor, say)
+		deleted, err = n.replaceRunning(ctx, survey.InForce(n.Map), old, successor, say)
 	}
 	if err == nil && !deleted {
 		say(fmt.Sprintf("%s may still have messages in its data folder: wipe that before you give up its disk", old))
@@ -39,8 +39,8 @@ func (n *Network) ReplaceBridge(ctx context.Context, old, successor string, say 
 	return err
 }
 
-func (n *Network) replaceRunning(ctx context.Context, old, successor string, say func(string)) (deleted bool, err error) {
-	if len(n.Map.ShardsOf(old)) > 0 {
+func (n *Network) replaceRunning(ctx context.Context, held *netmap.Map, old, successor string, say func(string)) (deleted bool, err error) {
+	if len(held.ShardsOf(old)) > 0 {
 		err = n.Change(ctx, func(m *netmap.Map) error {
 			if len(m.ShardsOf(old)) == 0 {
 				return fmt.Errorf("nothing was changed: %q has just lost its seats", old)

@@ -11,8 +11,8 @@ import (
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
-// Copies of the operator's folder know nothing of each other, so the bridges put their commands in
-// order. A command reserves every bridge that answers, signs, publishes, and then lets go. Two
+// Any two changes merge, but of two on one subject only one counts. So the bridges have commands from copies of the
+// operator's folder take turns. A command reserves every bridge that answers, signs, publishes, and then lets go. Two
 // that each hold a majority cannot overlap, and the later one has seen the earlier one's map.
 
 const (
@@ -30,7 +30,7 @@ func (n *Network) reserve(ctx context.Context) (survey Survey, release func(), e
 		asked := n.Map
 		held, giveUp := context.WithCancelCause(ctx)
 		release = func() { giveUp(nil) }
-		survey, err = n.visitNetwork(held, visit{giveUp: giveUp})
+		survey, err = n.visitAll(held, n.Map.Bridges, visit{giveUp: giveUp})
 		if err = cmp.Or(err, n.learnFrom(survey)); err == nil && n.Map == asked && !slices.ContainsFunc(survey, Report.overtaken) {
 			return survey, release, nil
 		}
@@ -59,15 +59,3 @@ func (s Survey) majority(m *netmap.Map) bool {
 	}
 	return 2*answering > seated
 }
-
-// versionAfter numbers the map that follows m. Only a majority can vouch that m is the newest.
-func (s Survey) versionAfter(m *netmap.Map) uint64 {
-	if s.majority(m) {
-		return m.Version + 1
-	}
-	return versionAboveAll(m)
-}
-
-// versionAboveAll is also above the maps that this folder has missed, which peers may hold and backups remember.
-// It counts milliseconds, since changes can come faster than seconds and would run ahead of the clock.
-func versionAboveAll(m *netmap.Map) uint64 { return max(m.Version+1, uint64(time.Now().UnixMilli())) }

@@ -91,82 +91,43 @@ func TestAForceGivesUpNothingThatWasSavedAfterItsPreview(t *testing.T) {
 	testnet.Eventually(t, "the shard has both messages", func() bool { return running.Bridges[2].Status("club").Channel.Head == 2 })
 }
 
-// Release 0.6.0 could leave such a force.
-func TestAForceThatOnlyTheFolderHasIsDroppedOnlyOnPurpose(t *testing.T) {
+func TestARetiredBridgeThatHasChangedTheMapTooLearnsThatItIsRetired(t *testing.T) {
 	t.Parallel()
-	running := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 3})
-	n := folderOf(t, running, Force([]uint32{0}, []string{"bridge-0"}))
-	for _, keep := range []string{"", "bridge-0"} {
-		if err := n.Reconcile(t.Context(), keep, true, func(string) {}); (err != nil) != (keep == "") || (n.Map.Shards[0].Epoch == 1) != (keep == "") {
-			t.Errorf("keeping %q, the folder has epoch %d: %v", keep, n.Map.Shards[0].Epoch, err)
-		}
-	}
-}
-
-// retireInAFork has the seated bridges retire the spare one, which goes on with another map of the same version.
-func retireInAFork(t *testing.T) (*testnet.Network, *Network) {
 	running := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 4})
 	spare := seatless(running.Map)
 	check(t, running.Bridges[spare].Close())
 	n := folderOf(t, running, Remove(running.Map.Bridges[spare].Name))
-	_, err := n.Publish(t.Context(), func(string) {})
+	_, err := n.Publish(t.Context())
 	check(t, err)
-	running.Map = folderOf(t, running, func(m *netmap.Map) error { m.Limits.UserMessageRate++; return nil }).Map
+	running.Map = folderOf(t, running, func(m *netmap.Map) error { m.Bridges[spare].Zone = "later"; return nil }).Map
 	running.Restart(t, spare)
-	return running, n
-}
-
-func TestReconcileSeesAForkThatOnlyARetiredBridgeHolds(t *testing.T) {
-	t.Parallel()
-	running, n := retireInAFork(t)
-	testnet.Eventually(t, "reconcile sees the fork", func() bool {
-		var said string
-		_ = n.Reconcile(t.Context(), "", false, func(line string) { said += line })
-		return strings.Contains(said, string(running.Map.ID()))
+	testnet.Eventually(t, "the bridge stops", func() bool {
+		err := running.Bridges[spare].Err()
+		return err != nil && strings.Contains(err.Error(), "has retired")
 	})
 }
 
-func TestABridgeShutsOutASpareKeyThatARivalMapHasRetired(t *testing.T) {
-	t.Parallel()
-	running := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 4})
-	spare, say := seatless(running.Map), func(string) {}
-	retiring, stale := folderOf(t, running, Remove(running.Map.Bridges[spare].Name)), folderOf(t, running, Add(nil))
-	_, err := stale.Publish(t.Context(), say)
-	check(t, err)
-	_, err = retiring.handOut(t.Context())
-	check(t, err)
-	testnet.Eventually(t, "the retired key gets no messages", func() bool { return running.Bridges[spare].Status("").Feeds[0].Stale })
-	_, err = running.Peer(t).Send(t.Context(), "club", nil)
-	check(t, err)
-	check(t, stale.Reconcile(t.Context(), "", true, say))
-	if survey, err := stale.Survey(t.Context(), ""); err != nil || len(survey) != netmap.Seats ||
-		slices.ContainsFunc(survey, func(r Report) bool { return r.Status == nil || r.Status.MapVersion != stale.Map.Version }) {
-		t.Errorf("after the fork, the bridges report %+v: %v", survey, err)
-	}
-}
-
-func TestABridgeShutsOutASeatedKeyThatARivalMapHasRetired(t *testing.T) {
+func TestASeatedKeyStaysRetiredThoughALaterChangeStillSeatsIt(t *testing.T) {
 	t.Parallel()
 	running, say := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 4}), func(string) {}
 	spare := seatless(running.Map)
 	seated := (spare + 1) % len(running.Bridges)
 	retired, heir := running.Map.Bridges[seated], running.Map.Bridges[spare].Name
-	retiring, stale := folderOf(t, running, Replace(retired.Name, heir)), folderOf(t, running, Add(nil))
-	_, err := stale.Publish(t.Context(), say)
+	retiring, n := folderOf(t, running, Replace(retired.Name, heir)), folderOf(t, running, seen([]uint32{0}, 1, Add(nil)))
+	check(t, n.Learn(retiring.Map))
+	_, err := n.Publish(t.Context())
 	check(t, err)
-	survey, err := retiring.handOut(t.Context())
-	if check(t, err); slices.ContainsFunc(survey, func(r Report) bool { return len(r.rivals) == 0 }) {
-		t.Fatalf("a bridge does not know the fork: %+v", survey)
-	}
+	testnet.Eventually(t, "the retired bridge stops", func() bool { return running.Bridges[seated].Err() != nil })
+	check(t, running.Bridges[seated].Close())
 	peer := running.Peer(t)
 	testnet.Eventually(t, "the other two save a post", func() bool {
 		_, err := peer.Send(t.Context(), "club", nil, shardline.WithKey("k"))
 		return err == nil
 	})
-	check(t, stale.Reconcile(t.Context(), "", true, say))
+	check(t, n.ReplaceBridge(t.Context(), n.Map.WithKey(netmap.VoidKey(retired.Key)).Name, heir, say))
 	testnet.Eventually(t, "the heir has the post", func() bool { return running.Bridges[spare].Status("club").Channel.Head == 1 })
-	if got := running.Bridges[seated].Status("club").Channel.Head; got > 0 || stale.Map.WithKey(retired.Key) != nil {
-		t.Errorf("the retired key has got %d messages, and the bridges are %+v", got, stale.Map.Bridges)
+	if len(n.Map.Bridges) != netmap.Seats || n.Map.WithKey(retired.Key) != nil {
+		t.Errorf("the bridges are %+v", n.Map.Bridges)
 	}
 }
 

@@ -7,11 +7,11 @@ import (
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
-// Settle signs and publishes a map that records which shards the survey found whole, if that is
+// Settle signs and publishes a map that records which shards the survey found whole, and who holds them, if that is
 // news. Hosts that are rebuilt with that map then know that the epoch has begun, and a bridge that
 // has lost a seat knows that its copy is spare.
 func (n *Network) Settle(ctx context.Context, survey Survey, say func(string)) error {
-	if len(survey.newlyWhole(n.Map)) == 0 {
+	if held := survey.InForce(n.Map); len(survey.newlyWhole(held)) == 0 && slices.Equal(held.Shards, n.Map.Shards) {
 		return nil
 	}
 	say("recording in the map that the shards' present seats hold their messages")

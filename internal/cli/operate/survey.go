@@ -29,18 +29,13 @@ type Report struct {
 	Status *bridge.Status     `json:"status,omitempty"`
 	User   *bridge.UserStatus `json:"user,omitempty"`
 
-	key     identity.Key
-	address string
-	// held is the bridge's map, and rivals are the forks of it that the bridge has been shown.
+	// held is the bridge's map as the visit began, and digest that of its map as it answered.
 	held   *netmap.Map
-	rivals []*netmap.Map
+	digest uint64
 	// refusal and pastTerms are as in bridge.Inspection.
 	refusal   string
 	pastTerms map[uint32][]marks.Mark
 }
-
-// isOf reports whether a bridge was asked at the address that it is listed with.
-func (r Report) isOf(b netmap.Bridge) bool { return r.key == b.Key && r.address == b.Address }
 
 // Seat returns the bridge's seat in a shard, or nil if it reports none.
 func (r Report) Seat(shard uint32) *bridge.ShardStatus {
@@ -65,8 +60,8 @@ func (s Survey) Of(name string) Report {
 	return Report{Name: name, Error: "it is not in the map"}
 }
 
-// Survey asks every bridge how it is, and about a channel if one is named. A newer map that any of
-// them holds replaces the folder's.
+// Survey asks every bridge how it is, and about a channel if one is named. The folder keeps
+// every fact that any of them holds.
 func (n *Network) Survey(ctx context.Context, channel string) (Survey, error) {
 	return n.survey(ctx, visit{channel: channel})
 }
@@ -79,18 +74,17 @@ func (n *Network) SurveyUser(ctx context.Context, user string) (Survey, error) {
 func (n *Network) survey(ctx context.Context, v visit) (Survey, error) {
 	for {
 		asked := n.Map
-		survey, err := n.visitNetwork(ctx, v)
+		survey, err := n.visitAll(ctx, n.Map.Bridges, v)
 		if err = cmp.Or(err, n.learnFrom(survey)); err != nil || n.Map == asked {
 			return survey, err
 		}
 	}
 }
 
-// learnFrom leaves forks to Faults.
 func (n *Network) learnFrom(survey Survey) (err error) {
 	for _, report := range survey {
-		if report.held != nil && err == nil && report.held.Replaces(n.Map) {
-			err = n.store(report.held)
+		if report.held != nil && err == nil {
+			err = n.Learn(report.held)
 		}
 	}
 	return err
@@ -123,7 +117,7 @@ func (n *Network) visitAll(ctx context.Context, bridges []netmap.Bridge, v visit
 	var visits sync.WaitGroup
 	for i, target := range bridges {
 		visits.Go(func() {
-			survey[i].Name, survey[i].key, survey[i].address = target.Name, target.Key, target.Address
+			survey[i].Name = target.Name
 			err := v.run(ctx, target, &survey[i])
 			if problem, _ := errors.AsType[*wire.Problem](err); v.publish && problem.GetCode() == wire.Code_CODE_DENIED {
 				// The bridge judged the grant by the issuers of the map that it had before this visit.
@@ -160,7 +154,7 @@ func (v visit) run(outer context.Context, target netmap.Bridge, report *Report) 
 			return err
 		case frame.GetGoodbye() != nil:
 			return frame.GetGoodbye()
-		case frame.GetMap() != "":
+		case frame.GetMap() != "" && report.held == nil:
 			if report.held, err = netmap.Parse(frame.GetMap(), v.own.Network); err != nil {
 				return err
 			}
@@ -181,13 +175,6 @@ func (v visit) read(text []byte, report *Report) error {
 	if report.Status, report.User = &answer.Status, answer.User; answer.Taken && v.giveUp != nil {
 		v.giveUp(errReserved)
 	}
-	report.refusal, report.pastTerms = answer.Refusal, answer.PastTerms
-	for _, signed := range answer.Rivals {
-		rival, err := netmap.Parse(signed, v.own.Network)
-		if err != nil {
-			return err
-		}
-		report.rivals = append(report.rivals, rival)
-	}
+	report.refusal, report.pastTerms, report.digest = answer.Refusal, answer.PastTerms, answer.MapDigest
 	return nil
 }

@@ -40,6 +40,7 @@ func (s Survey) ForceFromBest(shards []uint32, survivors []string) Edit {
 				return err
 			}
 			s.keepHolders(m, number, survivors)
+			s.seatChosenSide(m, number, survivors)
 		}
 		if err := Force(shards, survivors)(m); err != nil {
 			return err
@@ -74,6 +75,18 @@ func (s Survey) keepHolders(m *netmap.Map, number uint32, survivors []string) {
 				seat = slices.IndexFunc(seats[:], func(wanted string) bool { return !slices.Contains(holders[:], wanted) })
 			}
 			seats[seat] = holder
+		}
+	}
+}
+
+// seatChosenSide gives the survivors of a contested shard their seats back. The map has those of only one of the rival forces.
+func (s Survey) seatChosenSide(m *netmap.Map, number uint32, survivors []string) {
+	shard := &m.Shards[number]
+	for _, name := range survivors {
+		held, _ := s.copyAt(name, number)
+		seat := slices.IndexFunc(shard.Seats[:], func(seated string) bool { return !slices.Contains(survivors, seated) })
+		if shard.Contested && held.Index > 0 && !m.HasSeat(name, number) && seat >= 0 {
+			shard.Seats[seat] = name
 		}
 	}
 }
@@ -126,7 +139,8 @@ func (s Survey) CheckSurvivors(before, forced *netmap.Map, shards []uint32) (err
 // seat record, and vouches only for copies that go as far as its own survivor's.
 func (s Survey) heldItsSeat(m *netmap.Map, number uint32, name string) bool {
 	if shard := m.Shards[number]; !shard.Begun() && s.latestEpoch(number) < shard.Epoch {
-		return !slices.Contains(s.LaterCopies(number, name), shard.Survivor)
+		// The logs of rival forces cannot be compared.
+		return shard.Contested || !slices.Contains(s.LaterCopies(number, name), shard.Survivor)
 	}
 	holders := s.Holders(m, number)
 	return slices.Contains(holders[:], name)

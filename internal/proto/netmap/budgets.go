@@ -104,9 +104,6 @@ func (b Budgets) check() error {
 }
 
 func (all OwnLimits) check() error {
-	if len(all) > maxChannelLimits {
-		return fmt.Errorf("%d channels and prefixes can have limits of their own", maxChannelLimits)
-	}
 	for _, c := range all {
 		if err := chain.CheckChannel(c.Name); err != nil {
 			return err

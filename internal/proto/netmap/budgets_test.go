@@ -17,7 +17,7 @@ func TestNoLimitIsSoLargeThatItOverflows(t *testing.T) {
 	huge := func() int { return math.MaxInt >> random.IntN(24) }
 	for range 200 {
 		m := draft(t, 1, 3)
-		m.Format, m.Limits.ChannelByteRate, m.Limits.ChannelByteBurst, m.Limits.UserPlaces = netmap.Format, huge(), huge(), int64(huge())
+		m.Format, m.Limits.ChannelByteRate, m.Limits.ChannelByteBurst, m.Limits.UserPlaces = 2, huge(), huge(), int64(huge())
 		m.OwnLimits = netmap.OwnLimits{{Name: "club", SlowSeconds: huge()}}
 		// An earlier release may have signed it.
 		stored, _ := jwt.NewWithClaims(jwt.SigningMethodEdDSA, jwt.MapClaims{"map": m}).SignedString(key)

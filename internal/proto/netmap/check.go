@@ -9,16 +9,24 @@ import (
 	"github.com/shardline/shardline/internal/proto/chain"
 )
 
-func (m *Map) check() error {
-	switch {
-	case m.Format < 1 || m.Format > Format:
-		return fmt.Errorf("it has format %d, and this release reads formats 1 to %d", m.Format, Format)
-	case m.Version == 0:
-		return errors.New("its version must be at least 1")
-	case len(m.Shards) == 0 || len(m.Shards) > chain.MaxShards:
-		return fmt.Errorf("it has %d shards, and needs 1 to %d", len(m.Shards), chain.MaxShards)
+// checkDraft is check, and also refuses what a merge may lead to but no single change may ask for.
+func (m *Map) checkDraft(old *Map) error {
+	switch err := m.check(); {
+	case err != nil:
+		return err
 	case len(m.Issuers) == 0:
 		return errors.New("it names no grant issuer")
+	case len(m.OwnLimits) > max(maxChannelLimits, len(old.OwnLimits)):
+		return fmt.Errorf("%d channels and prefixes can have limits of their own", maxChannelLimits)
+	case old.Version == 0:
+		return m.CheckCapacity()
+	}
+	return nil
+}
+
+func (m *Map) check() error {
+	if len(m.Shards) == 0 || len(m.Shards) > chain.MaxShards {
+		return fmt.Errorf("it has %d shards, and needs 1 to %d", len(m.Shards), chain.MaxShards)
 	}
 	return errors.Join(m.checkBridges(), m.checkShards(), m.Limits.check(), m.Limits.Budgets.check(), m.OwnLimits.check())
 }
@@ -81,9 +89,9 @@ func (l Limits) check() error {
 	return nil
 }
 
-// checkCapacity makes sure that no bridge runs out of links when any other one is down. It then
+// CheckCapacity makes sure that no bridge runs out of links when any other one is down. It then
 // takes half of each full shard that the two share, and a third of its other shards.
-func (m *Map) checkCapacity() error {
+func (m *Map) CheckCapacity() error {
 	seated, shared := make(map[string][]int, len(m.Bridges)), map[string]int{}
 	for i, shard := range m.Shards {
 		for _, name := range shard.Seats {
@@ -108,22 +116,6 @@ func (m *Map) checkCapacity() error {
 				remedy += ", or spread its seats over more bridges"
 			}
 			return fmt.Errorf("with one bridge down, %q would hold %d peers, over its limit of %d links: %s", bridge.Name, peers, m.Limits.BridgeLinks, remedy)
-		}
-	}
-	return nil
-}
-
-// CheckSuccessor reports why next cannot replace m on a node that holds m.
-func (m *Map) CheckSuccessor(next *Map) error {
-	if next.Version <= m.Version {
-		return fmt.Errorf("map version %d is not newer than version %d", next.Version, m.Version)
-	}
-	if len(next.Shards) != len(m.Shards) {
-		return fmt.Errorf("the number of shards is fixed at %d, and the new map has %d", len(m.Shards), len(next.Shards))
-	}
-	for i, shard := range next.Shards {
-		if shard.Epoch < m.Shards[i].Epoch {
-			return fmt.Errorf("the new map lowers the epoch of shard %d", i)
 		}
 	}
 	return nil

@@ -1,4 +1,4 @@
-// Package netmap defines the signed document that lays a network out: shards, seats, bridges and limits.
+// Package netmap defines the signed facts that lay a network out: shards, seats, bridges and limits.
 package netmap
 
 import (
@@ -11,42 +11,40 @@ import (
 	"github.com/shardline/shardline/internal/proto/identity"
 )
 
-// Format is the version of the map's layout. Format 1 lacks Lineage, Shard.Forced and Shard.Empty.
-const Format = 2
+// Format is the version of the map's layout. Formats 1 and 2 were one signed document, and are still read.
+const Format = 3
 
 // Seats is the number of bridges in each shard.
 const Seats = 3
 
-// Map is one version of a network's layout. It is not changed once it is signed.
+// Map is the layout that a set of facts comes to. It is not changed once it is signed.
 type Map struct {
-	Format  int    `json:"format"`
-	Name    string `json:"name"`
-	Version uint64 `json:"version"`
-	// Lineage names the latest maps that this one was made from, oldest first.
-	Lineage []ID     `json:"lineage,omitempty"`
+	Format int    `json:"format"`
+	Name   string `json:"name"`
+	// Version is the highest serial of any fact. It never falls, but two maps of one version can differ.
+	Version uint64   `json:"version"`
 	Bridges []Bridge `json:"bridges"`
-	// Retired are the keys of bridges that have left the map, which an old list of hosts must not bring back.
+	// Retired are the keys of bridges that have left the map for good.
 	Retired []identity.Key `json:"retired,omitempty"`
 	// Shards never change in number, since that would move channels.
 	Shards []Shard `json:"shards"`
-	// Issuers are the keys that may sign grants.
+	// Issuers are the keys that may sign grants. Two changes that cross can leave none.
 	Issuers []identity.Key `json:"issuers"`
-	// IssuerTurns counts how often each key has been added or dropped. Like Tuned, a reader may ignore it.
-	IssuerTurns map[identity.Key]int `json:"issuer_turns,omitempty"`
-	// IssuerTurned is the version of each key's last turn, where that is known. A reader may ignore it too.
-	IssuerTurned map[identity.Key]uint64 `json:"issuer_turned,omitempty"`
-	// NotedSince is the ancestor after which every turn is recorded, or 0. An older release's tool leaves it out, with the record.
-	NotedSince uint64 `json:"noted_since,omitempty"`
 	// DialRanges hold every address at which a node may dial a peer.
 	DialRanges []netip.Prefix `json:"dial_ranges"`
 	Limits     Limits         `json:"limits"`
 	OwnLimits  OwnLimits      `json:"own_limits,omitempty"`
-	// Tuned is the version that last changed a dial range or a limit.
-	Tuned uint64 `json:"tuned,omitempty"`
 
-	// Network is the key that signed the map, and Signed the document. Sign and Parse set them.
+	// RestatesRetention makes Sign give the retention a new fact even if it is unchanged. That then holds against a shorter
+	// one which the signer has not heard of.
+	RestatesRetention bool `json:"-"`
+
+	// Network is the key that signed the facts, Signed their text, and Digest tells them from any other set.
 	Network identity.Key `json:"-"`
 	Signed  string       `json:"-"`
+	Digest  uint64       `json:"-"`
+	// legacyVersion is that of the latest map of an earlier format among them, or 0.
+	legacyVersion uint64
 }
 
 // Bridge says who a bridge is and where.
@@ -62,19 +60,21 @@ type Bridge struct {
 
 // Shard names the bridge in each seat. A seat's index is its Raft identity.
 type Shard struct {
-	Seats [Seats]string `json:"seats"`
+	Seats [Seats]string `json:"seats,omitzero"`
 	// Epoch rises when the group is forced back or restored, which can reuse seqs.
 	Epoch uint32 `json:"epoch"`
 	// Survivor is the bridge from whose disk this epoch starts, once a running command orders that. It is empty in epoch 0.
 	Survivor string `json:"survivor,omitempty"`
 	// SurvivorDisk is the ID that the survivor's data had at the force, if that was known.
 	SurvivorDisk string `json:"survivor_disk,omitempty"`
-	// Forced is the map version that started this epoch, which tells it from one of the same number in a fork.
+	// Forced is the map version that started this epoch, which tells it from a rival of the same number.
 	Forced uint64 `json:"forced,omitempty"`
 	// Unbegun counts the epochs just before this one whose forces were cut short, so that no reader can have had them.
 	Unbegun uint32 `json:"unbegun,omitempty"`
-	// Rivalled is the last epoch that two sides of a fork may each have begun. Up to it, a number names no one history.
+	// Rivalled is the last epoch that two rival forces may each have begun. Up to it, a number names no one history.
 	Rivalled uint32 `json:"rivalled,omitempty"`
+	// Contested is set while the map has two forces that did not know of each other. Only a third starts the shard again.
+	Contested bool `json:"contested,omitempty"`
 	// ForcedMs is the operator's time at the last force under retention, or 0. A reader may ignore it.
 	ForcedMs int64 `json:"forced_ms,omitempty"`
 	// Empty lets this epoch start from a survivor that holds nothing, or not the latest copy.
@@ -84,6 +84,8 @@ type Shard struct {
 	Since [Seats]uint64 `json:"since,omitzero"`
 	// Before is the Since of each seat's previous holder. A reader may ignore it, and 0 proves nothing.
 	Before [Seats]uint64 `json:"before,omitzero"`
+	// Left names the bridge from which the operator has moved each seat by hand. Healing does not undo that.
+	Left [Seats]string `json:"left,omitzero"`
 	// Seen is a map version under which the operator saw all three seats cleared in this epoch, or 0.
 	Seen uint64 `json:"seen,omitempty"`
 
@@ -91,11 +93,6 @@ type Shard struct {
 	Halted string `json:"-"`
 	// Real is never signed either.
 	Real Real `json:"-"`
-}
-
-// ClashesWith reports whether another map has used this shard's epoch, or a later one, for other messages.
-func (s Shard) ClashesWith(theirs Shard) bool {
-	return theirs.Epoch > s.Epoch || theirs.Epoch == s.Epoch && (theirs.Forced != s.Forced || theirs.Survivor != s.Survivor)
 }
 
 // Asked returns the version at which the operator last asked for a seat to move, or 0.
@@ -128,6 +125,11 @@ type Limits struct {
 
 	// HealAfterSeconds is read with HealAfter. Zero stands for DefaultHealAfter, and a negative number for never.
 	HealAfterSeconds int64 `json:"heal_after_seconds,omitempty"`
+}
+
+// KeepsLess reports whether l's retention deletes messages that other's keeps.
+func (l Limits) KeepsLess(other Limits) bool {
+	return l.RetentionSeconds > 0 && (other.RetentionSeconds == 0 || l.RetentionSeconds < other.RetentionSeconds)
 }
 
 // SpareLinks is how many links a bridge may have and still take a standby that is not urgent. The rest

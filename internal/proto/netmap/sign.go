@@ -2,101 +2,69 @@ package netmap
 
 import (
 	"crypto/ed25519"
-	"encoding/base64"
-	"encoding/json"
-	"errors"
 	"fmt"
-	"strings"
-
-	"github.com/golang-jwt/jwt/v5"
+	"maps"
+	"slices"
 
 	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
-// document is a map as a JWT's claims, so that stock libraries can check one. The issuer is the
-// network's key.
-type document struct {
-	jwt.RegisteredClaims
-	Map *Map `json:"map"`
-}
+// maxSignedBytes leaves room for the frame around a map.
+const maxSignedBytes = wire.MaxFrameBytes - 1<<10
 
-// Sign checks a draft and returns it signed with the network's key.
-func Sign(draft Map, network ed25519.PrivateKey) (*Map, error) {
-	draft.Format = Format
+// Sign checks a draft and returns it signed with the network's key. If the draft is an edited copy of one of that
+// network's maps, only what has changed gets a new fact. Those have the draft's version for their serial.
+func Sign(draft Map, key ed25519.PrivateKey) (*Map, error) {
+	network, old, before := identity.Of(key), new(Map), statements{}
+	if draft.Network == network && draft.Signed != "" {
+		var err error
+		if old, err = Parse(draft.Signed, network); err != nil {
+			return nil, err
+		}
+	}
+	draft.Version = max(draft.Version, old.Version+1)
 	draft.bound()
-	claims := document{RegisteredClaims: jwt.RegisteredClaims{Issuer: identity.Of(network).String()}, Map: &draft}
-	signed, err := jwt.NewWithClaims(jwt.SigningMethodEdDSA, claims).SignedString(network)
-	if err != nil {
-		return nil, err
-	}
-	m, err := Parse(signed, identity.Of(network))
-	if err != nil {
-		return nil, err
-	}
-	if err := m.checkCapacity(); err != nil {
+	if err := draft.checkDraft(old); err != nil {
 		return nil, fmt.Errorf("invalid network map: %w", err)
 	}
-	return m, nil
+	held := old.facts()
+	standing := held.claims()
+	if len(held) > 0 {
+		before = old.statements(standing)
+	}
+	if draft.RestatesRetention {
+		delete(before, retentionSubject)
+	}
+	var fresh facts
+	changes := draft.statements(standing).changedFrom(before)
+	for _, subject := range slices.Sorted(maps.Keys(changes)) {
+		if slices.ContainsFunc(standing[subject], func(c claim) bool { return c.rank > changes[subject].rank }) {
+			return nil, fmt.Errorf("invalid network map: %s cannot go back, since a retirement and an epoch are final", subject)
+		}
+		fresh = append(fresh, new(signFact(subject, changes[subject], draft.Version, standing.nextGuard(subject), key)))
+	}
+	all := held.without(fresh.beat).with(fresh)
+	cover := facts{new(signFact(coverSubject, statement{value: all.coverValue()}, draft.Version, unguarded, key))}
+	m, err := all.without(cover.beat).with(cover).build(network)
+	if err == nil && len(m.Signed) > maxSignedBytes {
+		return nil, fmt.Errorf("invalid network map: it has %d bytes, over the limit of %d", len(m.Signed), maxSignedBytes)
+	}
+	return m, err
 }
 
-// ParseSelfSigned reads a map of whichever network signed it. It is for a map that an operator
-// supplies, never for one from a link.
-func ParseSelfSigned(signed string) (*Map, error) {
-	network, err := claimedNetwork(trim(signed))
-	if err != nil {
-		return nil, err
+// changedFrom also withdraws each subject that has gone.
+func (s statements) changedFrom(before statements) statements {
+	changes := maps.Clone(s)
+	for subject, was := range before {
+		switch is, kept := s[subject]; {
+		case is == was || !kept && was.value == withdrawn:
+			delete(changes, subject)
+		case !kept && kindOf(subject) == bridgeKind:
+			changes[subject] = statement{rank: retiredRank, value: withdrawn}
+		case !kept:
+			changes[subject] = statement{value: withdrawn}
+		}
 	}
-	return Parse(signed, network)
-}
-
-// Parse reads a map that must belong to the given network. It checks the signature first, since
-// anyone can send claims that are costly to decode.
-func Parse(signed string, network identity.Key) (*Map, error) {
-	signed = trim(signed)
-	if !network.SignedToken(signed) {
-		return nil, whyUnsigned(signed, network)
-	}
-	var claims document
-	if _, _, err := jwt.NewParser().ParseUnverified(signed, &claims); err != nil {
-		return nil, fmt.Errorf("not a signed network map: %w", err)
-	}
-	if claims.Map == nil {
-		return nil, errors.New("not a signed network map: it has no map claim")
-	}
-	claims.Map.bound()
-	if err := claims.Map.check(); err != nil {
-		return nil, fmt.Errorf("invalid network map: %w", err)
-	}
-	claims.Map.Network, claims.Map.Signed = network, strings.Clone(signed)
-	return claims.Map, nil
-}
-
-func trim(signed string) string { return strings.Trim(signed, "\ufeff \t\r\n") }
-
-func whyUnsigned(signed string, network identity.Key) error {
-	claimed, err := claimedNetwork(signed)
-	switch {
-	case err != nil:
-		return err
-	case claimed != network:
-		return fmt.Errorf("the map belongs to network %s, not %s", claimed, network)
-	}
-	return errors.New("not a signed network map: its signature is invalid")
-}
-
-// claimedNetwork reads a map's issuer, and skips its other claims.
-func claimedNetwork(signed string) (identity.Key, error) {
-	var claims struct {
-		Issuer identity.Key `json:"iss"`
-	}
-	_, rest, _ := strings.Cut(signed, ".")
-	encoded, _, _ := strings.Cut(rest, ".")
-	text, err := base64.RawURLEncoding.DecodeString(encoded)
-	if err == nil {
-		err = json.Unmarshal(text, &claims)
-	}
-	if err != nil {
-		return identity.Key{}, fmt.Errorf("not a signed network map: %w", err)
-	}
-	return claims.Issuer, nil
+	return changes
 }

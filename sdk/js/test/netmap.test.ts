@@ -1,17 +1,65 @@
 import { readFileSync } from "node:fs";
 import { decodeJwt } from "jose";
-import { expect, test } from "vitest";
+import { expect, test, vi } from "vitest";
 import { NetworkMap } from "../src/protocol/netmap.js";
 import { PublicKey } from "../src/protocol/public-key.js";
 
-function read(name: string): Promise<NetworkMap> {
-  const file = new URL(`../../../internal/proto/netmap/testdata/${name}`, import.meta.url);
-  const signed = readFileSync(file, "utf8").trim();
-  return NetworkMap.parse(signed, new PublicKey(decodeJwt(signed).iss ?? ""));
+interface Merge {
+  One: string;
+  Other: string;
+  Merged: string;
+  Map: { bridges: { name: string; key: string; web?: string }[]; shards: { seats: string[]; epoch: number }[] };
 }
 
+const fixture = (path: string) =>
+  readFileSync(new URL(`../../../internal/proto/${path}`, import.meta.url), "utf8").trim();
+const networkOf = (signed: string) => new PublicKey(signed.split(" ")[2] ?? decodeJwt(signed).iss ?? "");
+const parse = (signed: string) => NetworkMap.parse(signed, networkOf(signed));
+const read = (format: number) => parse(fixture(`netmap/testdata/format-${format}.map`));
+const merges: Merge[] = JSON.parse(fixture("netmap/testdata/merges.json"));
+
 test("maps of every format open, and one knows the map that it was made from", async () => {
-  const [first, second] = await Promise.all([read("format-1.map"), read("format-2.map")]);
+  const [first, second, third] = await Promise.all([read(1), read(2), read(3)]);
   expect(first.seats(0).map(({ name }) => name)).toEqual(["b1", "b4", "b3"]);
-  expect([second.includes(first), second.includes(second), first.includes(second)]).toEqual([true, true, false]);
+  expect((await second.receive(first.signed)).map).toBe(second);
+  expect((await first.receive(second.signed)).map.digest).toBe(second.digest);
+  expect(third.seats(0).map(({ url }) => url)).toContain("wss://b0.example");
+});
+
+test.each(merges)("two maps come to what they do in a bridge: %#", async ({ One, Other, Merged, Map: want }) => {
+  let [reader, writer] = await Promise.all([parse(One), parse(Other)]);
+  // It begins with news that has no facts, so the two must find out what each lacks.
+  let text = writer.signed.split("\n")[0]?.replace("shardline-map", "shardline-news");
+  for (let texts = 1; text; texts++) {
+    const { map, reply } = await reader.receive(text);
+    [reader, writer, text] = [writer, map, reply];
+    expect(texts).toBeLessThanOrEqual(4);
+  }
+  const merged = Merged.startsWith("shardline-") ? Merged : (await parse(Merged)).signed;
+  expect([reader.signed, writer.signed]).toEqual([merged, merged]);
+  for (const channel of "abcdefgh") {
+    const { seats = [], epoch } = want.shards[reader.home(channel)] ?? {};
+    const reachable = seats.flatMap((seat) => want.bridges.filter(({ name, web }) => name === seat && web));
+    expect(reader.epochOf(channel)).toBe(epoch);
+    expect(reader.seats(reader.home(channel)).map(({ name, key, url }) => [name, key.text, url])).toEqual(
+      reachable.map(({ name, key, web }) => [name, key, web]),
+    );
+  }
+});
+
+test("a whole map costs one signature check, and none when it is read from the device's storage", async () => {
+  const { map: signed } = JSON.parse(fixture("chain/testdata/vectors.json"));
+  const network = networkOf(signed);
+  const verify = vi.spyOn(network, "verify");
+  const map = await NetworkMap.parse(signed, network);
+  expect((await NetworkMap.restore(map.signed, network)).signed).toBe(signed);
+  expect(verify).toHaveBeenCalledTimes(1);
+  await expect(NetworkMap.restore(signed.replace("true", "null"), network)).rejects.toThrow("not signed");
+});
+
+test("a fact that the network's key has not signed is refused", async () => {
+  const map = await read(3);
+  const forged = map.signed.replace("shardline-map", "shardline-news").replace("b0.example", "evil.example");
+  const base = await parse(map.signed.split("\n")[1] ?? "");
+  await expect(base.receive(forged)).rejects.toMatchObject({ code: "incompatible" });
 });

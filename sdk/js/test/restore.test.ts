@@ -44,9 +44,11 @@ test("a client outlives a map from an old copy of the operator's folder, and sho
     network.launch(name);
   }
   await say(client, "talk", ["after"]);
-  const check = () => network.command("network", "check").catch((error) => error.stderr);
-  await expect.poll(check).toContain("network reconcile");
-  await network.command("network", "reconcile", "--yes");
+  const shown = async () => {
+    await network.command("status").catch(() => {});
+    return JSON.stringify(await network.command("network", "show"));
+  };
+  await expect.poll(shown).toContain("10.2.0.0/16");
   await network.command("network", "remove", "late");
   await network.command("network", "check", "--wait=1m");
   expect((await network.texts("talk")).at(-1)).toBe("after");

@@ -228,8 +228,8 @@ func (r *rig) restoreAfterAMoveFromAnOldFolder() {
 		}
 	})
 	forced()
-	if !r.netmap().Follows(newest) {
-		must(errors.New("the force from the old folder has forked the map"))
+	if !r.netmap().Includes(newest) {
+		must(errors.New("the force from the old folder has lost a change of the map"))
 	}
 	r.awaitHealth()
 	r.rest(outage)

@@ -54,7 +54,7 @@ func (v Visit) Inspect(t T, order string) (answer bridge.Inspection) {
 func (n *Network) StopEpoch(t T, shard uint32, survivor string) {
 	t.Helper()
 	draft := *n.Map
-	draft.Version, draft.Lineage, draft.Shards = draft.Version+1, netmap.LineageOf(n.Map), slices.Clone(draft.Shards)
+	draft.Version, draft.Shards = draft.Version+1, slices.Clone(draft.Shards)
 	forced := &draft.Shards[shard]
 	forced.Epoch, forced.Survivor, forced.Forced, forced.Seen = forced.Epoch+1, survivor, draft.Version, 0
 	var err error

@@ -58,8 +58,6 @@ export class Uplink implements LinkOwner {
   readonly grants: Grants;
 
   private readonly links = new Set<Link>();
-  /** A map from another side of a fork. It waits for a welcome, since a bridge reads nothing from a link that it refuses. */
-  private displaced?: NetworkMap;
   private warned?: { text: string; at: number };
   /** The primary's request that the client move to a lighter seat. */
   private handover?: { to: string; until: number };
@@ -146,7 +144,7 @@ export class Uplink implements LinkOwner {
     const hello = {
       version: PROTOCOL_VERSION,
       network: this.settings.network.bytes,
-      mapVersion: BigInt(this.map?.version ?? 0),
+      ...this.mapHeld(),
     };
     if (!link.target.key) return link.send({ case: "hello", value: { ...hello, role: Role.GUEST } });
     link.grant = await this.grants.forLink();
@@ -195,7 +193,7 @@ export class Uplink implements LinkOwner {
       if (link.welcomed) this.servedAt = link.heardAt;
       this.primary = this.standby = undefined;
       this.client.detached();
-      standby?.send({ case: "promote", value: { mapVersion: BigInt(this.map?.version ?? 0) } });
+      standby?.send({ case: "promote", value: this.mapHeld() });
       if (standby) this.attach(standby, true);
     }
     if (!this.primary?.welcomed) this.noteError(reason);
@@ -258,13 +256,17 @@ export class Uplink implements LinkOwner {
     this.primary?.close(reason);
   }
 
-  private async takeMap(from: Link, signed: string): Promise<void> {
-    const map = await NetworkMap.parse(signed, this.settings.network);
-    const held = this.map && !map.includes(this.map) ? this.map : undefined;
-    // It is newer, or else the maps have forked, and only a bridge can tell the operator.
-    if (held) from.send({ case: "map", value: held.signed });
-    if (map.version <= (this.map?.version ?? 0)) return;
-    this.displaced = held ?? this.displaced;
+  private mapHeld() {
+    return { mapVersion: BigInt(this.map?.version ?? 0), mapDigest: this.map?.digest ?? 0n };
+  }
+
+  private async takeMap(from: Link, text: string): Promise<void> {
+    const held = this.map;
+    const { map, reply } = (await held?.receive(text)) ?? { map: await NetworkMap.parse(text, this.settings.network) };
+    // Another link may have brought facts meanwhile.
+    if (this.map !== held) return this.takeMap(from, text);
+    if (reply) from.send({ case: "map", value: reply });
+    if (map === held) return;
     this.map = map;
     this.profile.saveMap(map);
     this.dialler.useMap(map);
@@ -286,8 +288,6 @@ export class Uplink implements LinkOwner {
     }
     this.dialler.welcomed(performance.now(), link === this.primary);
     this.grants.forgetFailures();
-    if (this.displaced) link.send({ case: "map", value: this.displaced.signed });
-    this.displaced = undefined;
     this.user = welcome.user;
     this.error = undefined;
     if (!welcome.pass) return;

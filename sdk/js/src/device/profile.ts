@@ -24,7 +24,7 @@ export class Profile {
     // A bridge gives the map and the pass again, and the map shows the network, so their damage must not cost the outbox.
     const spares = ["network", "map", "pass"].map((key) => getSpare(storage, key));
     const [stored, owner, signedMap, pass] = await Promise.all([storage.get("seed"), ...spares]);
-    const map = signedMap && (await NetworkMap.parse(fromUtf8(signedMap), network).catch(() => undefined));
+    const map = signedMap && (await NetworkMap.restore(fromUtf8(signedMap), network).catch(() => undefined));
     const known = owner && equal(owner, network.bytes);
     // A mistyped key does not claim a storage that has neither met its network nor holds a post for it.
     if (owner && !known && !map && (signedMap || (await storage.last(under("outbox/"), 1)).length > 0)) {

@@ -1,23 +1,31 @@
-import { base64url, decodeJwt } from "jose";
-import { ifSound, ShardlineError } from "../errors.js";
+import { ShardlineError } from "../errors.js";
 import type { Run as RunFrame, Seal } from "../gen/wire_pb.js";
 import { bigEndian, concat, equal, utf8, view } from "../util/bytes.js";
 import { Run } from "./chain.js";
-import { PublicKey } from "./public-key.js";
-import { sha256 } from "./sha256.js";
+import { Facts, formatError, unsignedError } from "./facts.js";
+import { type Layout, layoutOf, signerOf } from "./layout.js";
+import type { PublicKey } from "./public-key.js";
+import { loadSha256, sha256 } from "./sha256.js";
 import { provedStatement, sealStatement } from "./statements.js";
 
-const FORMATS = [1, 2];
-/** A map is named by its version, and by this much of its signature. */
-const ID_CHARS = 11;
+const FORMAT = "3";
+/** A text has a whole map, the news that its reader is thought to lack, or the rest that a whole map has shown it to lack. */
+const [WHOLE, NEWS, REST] = ["shardline-map", "shardline-news", "shardline-rest"];
 
-interface MapClaim {
-  format: number;
-  version: number;
-  lineage?: string[];
-  bridges: { name: string; key: string; web?: string }[];
-  shards: { seats: string[]; epoch: number }[];
+/** Splits a text, and verifies nothing. The version and the digest are those of its writer's map. */
+function splitText(text: string, network: PublicKey) {
+  const lines = text.trim().split("\n");
+  const header = text.startsWith("shardline-") ? lines.shift()?.split(" ") : undefined;
+  const [kind = WHOLE, format = FORMAT, owner, version, digest] = header ?? [];
+  if (format !== FORMAT) throw formatError();
+  const facts = Facts.split(lines);
+  if (!facts || (header && owner !== network.text)) throw unsignedError(network);
+  if (facts.all.some(({ legacy }) => legacy && legacy.format !== 1 && legacy.format !== 2)) throw formatError();
+  if (header && kind === WHOLE && digest !== hex(facts.digest())) throw unsignedError(network);
+  return { kind, version: Number(version), digest, facts };
 }
+
+const hex = (digest: bigint): string => digest.toString(16).padStart(16, "0");
 
 /** A bridge that a browser can reach. */
 export interface Seat {
@@ -26,9 +34,10 @@ export interface Seat {
   readonly url: string;
 }
 
-/** One version of the signed document that lays a network out. */
+/** The signed facts that lay a network out, and what they come to. */
 export class NetworkMap {
   readonly version: number;
+  readonly digest: bigint;
   private readonly signers = new Map<number, PublicKey>();
   private readonly reachable = new Map<string, Seat>();
   private readonly begun = new WeakMap<RunFrame, Promise<Run>>();
@@ -36,37 +45,59 @@ export class NetworkMap {
 
   private constructor(
     readonly network: PublicKey,
-    readonly signed: string,
-    private readonly claim: MapClaim,
+    private readonly facts: Facts,
+    private readonly claim: Layout,
   ) {
-    this.version = claim.version;
-    for (const { name, key: text, web } of claim.bridges) {
-      const key = new PublicKey(text);
-      this.signers.set(view(key.bytes).getUint32(0), key);
+    this.version = facts.version();
+    this.digest = facts.digest();
+    for (const { name, key, web } of claim.bridges) {
+      this.signers.set(signerOf(key), key);
       if (web) this.reachable.set(name, { name, key, url: web });
     }
   }
 
-  static async parse(signed: string, network: PublicKey): Promise<NetworkMap> {
-    const cut = signed.lastIndexOf(".");
-    const signature = ifSound(() => base64url.decode(signed.slice(cut + 1)));
-    if (!signature || !(await network.verify(utf8(signed.slice(0, cut)), signature))) {
-      throw new ShardlineError("incompatible", `the map is not signed by network ${network.text}`);
-    }
-    const payload = decodeJwt<{ map?: MapClaim }>(signed);
-    if (!payload.map || !FORMATS.includes(payload.map.format)) {
-      throw new ShardlineError(
-        "incompatible",
-        `the map is not of format ${FORMATS.join(" or ")}, which this release reads`,
-      );
-    }
-    return new NetworkMap(network, signed, payload.map);
+  private static of(network: PublicKey, facts: Facts, layout = layoutOf(facts)): NetworkMap {
+    if (!layout) throw new ShardlineError("incompatible", "some of the map's facts are missing");
+    return new NetworkMap(network, facts, layout);
   }
 
-  /** Whether this map is the other, or says that it was made from it. */
-  includes({ signed, version }: NetworkMap): boolean {
-    const signature = signed.slice(signed.lastIndexOf(".") + 1);
-    return signed === this.signed || !!this.claim.lineage?.includes(`${version}.${signature.slice(0, ID_CHARS)}`);
+  static async parse(signed: string, network: PublicKey): Promise<NetworkMap> {
+    await loadSha256();
+    const { kind, facts } = splitText(signed, network);
+    if (kind !== WHOLE) throw unsignedError(network);
+    return NetworkMap.of(network, await new Facts().merge(facts, network));
+  }
+
+  /** Reads a map that this device has stored. It checked the signatures then, and the digest shows any damage since. */
+  static async restore(signed: string, network: PublicKey): Promise<NetworkMap> {
+    if (!signed.startsWith(`${WHOLE} `)) return NetworkMap.parse(signed, network);
+    await loadSha256();
+    return NetworkMap.of(network, splitText(signed, network).facts);
+  }
+
+  get signed(): string {
+    return this.text(WHOLE, this.facts);
+  }
+
+  /** Merges a text from a bridge. The map is this one if nothing is new, and the reply has what the bridge may lack. */
+  async receive(text: string): Promise<{ map: NetworkMap; reply?: string }> {
+    const theirs = splitText(text, this.network);
+    const facts = await this.facts.merge(theirs.facts, this.network);
+    const layout = facts === this.facts ? this.claim : layoutOf(facts);
+    if (!layout && theirs.kind === NEWS) return { map: this, reply: this.signed };
+    const map = facts === this.facts ? this : NetworkMap.of(this.network, facts, layout);
+    if (theirs.kind === REST || theirs.digest === hex(map.digest)) return { map };
+    if (theirs.kind === WHOLE) {
+      const rest = facts.filter((fact) => !theirs.facts.has(fact));
+      return rest.all.length > 0 ? { map, reply: map.text(REST, rest) } : { map };
+    }
+    const news = facts.filter(({ serial }) => serial > theirs.version);
+    // Without news, one end lacks a fact that is older than its newest, and only a whole map shows which.
+    return { map, reply: news.all.length > 0 ? map.text(NEWS, news) : map.signed };
+  }
+
+  private text(kind: string, facts: Facts): string {
+    return `${kind} ${FORMAT} ${this.network.text} ${this.version} ${hex(this.digest)}${facts.text()}`;
   }
 
   /** The shard that orders and stores a channel. */

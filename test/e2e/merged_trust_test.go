@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -86,41 +85,37 @@ func TestBridgesThatAreGivenAnOlderMapGoByTheOneThatTheyHad(t *testing.T) {
 	wantShutOut(t, eve)
 }
 
-func TestAFolderWhoseIssuerAnotherSideHasDroppedCanEndTheFork(t *testing.T) {
+func TestAFolderWhoseIssuerAnotherHasDroppedCannotBringItBack(t *testing.T) {
 	t.Parallel()
 	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1})
 	c.AwaitHealthy()
 	c.Peers[0].Kill()
 	oldest := copyOfFolder(t, c)
 	_, eve := dropTheIssuer(t, c)
-	forked := signAlone(oldest, operate.Add([]netmap.Bridge{{Name: "late", Key: identity.Of(identity.Generate()), Address: cluster.FreeAddress(t)}}), operate.Remove("late"))
-	restartWith(c, map[*cluster.Node]*netmap.Map{c.Bridges[0]: forked, c.Bridges[1]: forked, c.Bridges[2]: forked})
+	crossing := signAlone(oldest, operate.Add([]netmap.Bridge{{Name: "late", Key: identity.Of(identity.Generate()), Address: cluster.FreeAddress(t)}}), operate.Remove("late"))
+	restartWith(c, map[*cluster.Node]*netmap.Map{c.Bridges[0]: crossing, c.Bridges[1]: crossing, c.Bridges[2]: crossing})
 	eachNode(c.Bridges, (*cluster.Node).AwaitReady)
 	wantShutOut(t, eve)
-	wantFailure(t, networkIn(t, oldest, "reconcile", "--yes"), "network publish")
+	wantFailure(t, networkIn(t, oldest, "publish"), "not the key of an issuer")
 	cluster.WriteFile(filepath.Join(oldest, operate.IssuerKeyFile), string(cluster.Must(os.ReadFile(filepath.Join(c.Dir, operate.IssuerKeyFile)))))
-	networkIn(t, oldest, "publish")
+	must(networkIn(t, oldest, "publish").Err)
 	c.AwaitHealthy()
 	wantShutOut(t, eve)
 }
 
-func TestReconcileKeepsTheAddressAtWhichABridgeAnswers(t *testing.T) {
+func TestALaterChangeDoesNotUndoAnAddressThatItsFolderMissed(t *testing.T) {
 	t.Parallel()
 	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1})
 	c.AwaitHealthy()
 	right := *c.Map().Named(c.Bridges[2].Name)
 	wrong := right
 	wrong.Address = cluster.FreeAddress(t)
-	moved := signAlone(c.Dir, operate.Add([]netmap.Bridge{wrong}))
-	other := signAlone(copyOfFolder(t, c), operate.Add([]netmap.Bridge{right}))
-	kept := signAlone(c.Dir, operate.Add(nil))
+	signAlone(c.Dir, operate.Add([]netmap.Bridge{wrong}))
+	mended := signAlone(copyOfFolder(t, c), operate.Add([]netmap.Bridge{right}))
+	later := signAlone(c.Dir, operate.Add(nil))
 	c.Peers[0].Kill()
-	restartWith(c, map[*cluster.Node]*netmap.Map{c.Bridges[0]: kept, c.Bridges[1]: kept, c.Bridges[2]: other})
-	awaitAnswers(t, c.Bridges...)
-	// The folder has the wrong address, so it hears of the other side only once the bridges have met.
-	awaitFault(t, c, "network reconcile")
-	wantText(t, c.Operate("network", "reconcile", "--yes"), fmt.Sprintf("%s is at %s", right.Name, right.Address))
-	if c.AwaitHealthy(); !slices.Contains(c.Map().Bridges, right) || !c.Map().Follows(moved) {
+	restartWith(c, map[*cluster.Node]*netmap.Map{c.Bridges[0]: later, c.Bridges[1]: later, c.Bridges[2]: mended})
+	if c.AwaitHealthy(); !slices.Contains(c.Map().Bridges, right) {
 		t.Errorf("the bridges are %+v", c.Map().Bridges)
 	}
 }

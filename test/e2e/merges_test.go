@@ -5,7 +5,6 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync"
 	"testing"
 
@@ -110,7 +109,7 @@ func TestFailedCommandsInOneCopyOfTheFolderDoNotUndoAReplacement(t *testing.T) {
 		for range 3 {
 			wantFailure(t, networkIn(t, stale, "set", "--user-message-rate", "500"), "")
 		}
-		// This one has to work with no bridge in reach, and so forks the map.
+		// This one has to work with no bridge in reach.
 		cluster.WriteFile(hosts, fmt.Sprint("late ", cluster.FreeAddress(t), " ", cluster.Run(t, "key", hosts+".pem")))
 		wantFailure(t, networkIn(t, older, "add", hosts), "not yet in effect")
 	})
@@ -118,16 +117,31 @@ func TestFailedCommandsInOneCopyOfTheFolderDoNotUndoAReplacement(t *testing.T) {
 	if wantStillRetired(); published.Err != nil {
 		t.Errorf("a folder that is only behind does not catch up: %s", published.Stderr)
 	}
-	wantFailure(t, networkIn(t, older, "publish"), "network reconcile")
-	wantFailure(t, networkIn(t, older, "set", "--user-message-rate", "500"), "network reconcile")
-	forked := cluster.Must(operate.Open(older)).Map.Signed
-	if wantFailure(t, networkIn(t, older, "reconcile"), "repeat this with --yes"); cluster.Must(operate.Open(older)).Map.Signed != forked {
-		t.Error("reconcile has dropped the folder's map unasked")
-	}
-	wantText(t, networkIn(t, older, "reconcile", "--yes").Stdout, "repeat your change")
 	must(networkIn(t, older, "set", "--user-message-rate", "500").Err)
+	wantStillRetired()
+	c.Operate("network", "remove", "late")
 	c.AwaitHealthy()
 	wantStillRetired()
+	ledger.Check(c.Peers...)
+}
+
+func TestTwoCopiesOfTheFolderBothAddBridgesWhileAllAreDown(t *testing.T) {
+	t.Parallel()
+	c, ledger := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1}), cluster.NewLedger(t)
+	colleague := copyOfFolder(t, c)
+	eachNode(c.Bridges, (*cluster.Node).Kill)
+	for i, dir := range []string{c.Dir, colleague} {
+		hosts := filepath.Join(t.TempDir(), "hosts")
+		cluster.WriteFile(hosts, fmt.Sprint("new-", i, " ", cluster.FreeAddress(t), " ", cluster.Run(t, "key", hosts+".pem")))
+		wantFailure(t, networkIn(t, dir, "add", hosts), "not yet in effect")
+	}
+	eachNode(c.Bridges, (*cluster.Node).Launch)
+	eachNode(c.Bridges, (*cluster.Node).AwaitReady)
+	must(networkIn(t, colleague, "set", "--tick-ms", "300").Err)
+	c.Operate("network", "remove", "new-1")
+	must(networkIn(t, colleague, "remove", "new-0").Err)
+	c.AwaitHealthy()
+	ledger.Post(c.Peers[0], "talk")
 	ledger.Check(c.Peers...)
 }
 
@@ -168,7 +182,7 @@ func TestSettingsFromTwoCopiesAtOnceBothTakeEffect(t *testing.T) {
 }
 
 // An earlier release could leave the bridges like this, and so can a command that dies halfway.
-func TestBridgesThatAreSplitBetweenTwoReplacementsAreReconciled(t *testing.T) {
+func TestBridgesThatAreSplitBetweenTwoReplacementsAgreeOnTheLater(t *testing.T) {
 	t.Parallel()
 	c, ledger := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1}), cluster.NewLedger(t)
 	dead, one, other := c.Bridges[0], c.AddBridge("one"), c.AddBridge("other")
@@ -179,12 +193,8 @@ func TestBridgesThatAreSplitBetweenTwoReplacementsAreReconciled(t *testing.T) {
 	ours, theirs := signAlone(copyOfFolder(t, c), operate.Replace(dead.Name, one.Name)), signAlone(copyOfFolder(t, c), operate.Replace(dead.Name, other.Name), operate.Add(nil))
 	restartWith(c, map[*cluster.Node]*netmap.Map{c.Bridges[1]: ours, one: ours, c.Bridges[2]: theirs, other: theirs})
 	awaitAnswers(t, c.Bridges[1:]...)
-	awaitFault(t, c, "network reconcile")
-
-	wantFailure(t, networkIn(t, c.Dir, "reconcile", "--keep", one.Name), "repeat this with --yes")
-	c.Operate("network", "reconcile", "--keep", one.Name, "--yes")
 	c.AwaitHealthy()
-	if m := c.Map(); !m.HasSeat(one.Name, 0) || m.Named(other.Name) == nil || m.Named(dead.Name) != nil || m.Shards[0].Epoch != 0 {
+	if m := c.Map(); !m.HasSeat(other.Name, 0) || m.Named(one.Name) == nil || m.Named(dead.Name) != nil || m.Shards[0].Epoch != 0 {
 		t.Errorf("the map is %+v", m)
 	}
 	ledger.Post(c.Peers[0], "talk")
@@ -192,7 +202,7 @@ func TestBridgesThatAreSplitBetweenTwoReplacementsAreReconciled(t *testing.T) {
 }
 
 // The two bridges that were taken for dead were only cut off, and their side of the map has changed too.
-func TestAShardThatRunsOnBothSidesOfAForceIsReconciled(t *testing.T) {
+func TestAShardThatRunsOnBothSidesOfAForceGoesOnWithOne(t *testing.T) {
 	t.Parallel()
 	for _, keepForced := range []bool{true, false} {
 		t.Run(fmt.Sprint("keep the forced side: ", keepForced), func(t *testing.T) {
@@ -212,13 +222,8 @@ func TestAShardThatRunsOnBothSidesOfAForceIsReconciled(t *testing.T) {
 			c.Operate("network", "force", "0", "--survivor", b[0].Name, "--replace", "bridge-1=one,bridge-2=other", "--yes")
 			postOnce(t, c, "on the forced side")
 			eachNode(otherSide, (*cluster.Node).Launch)
-			cluster.Eventually(t, func() error {
-				reason, _ := b[1].Get("/readyz")
-				return containing(reason, "a fork of the map has forced this shard")
-			})
-			awaitAnswers(t, otherSide...)
+			c.AwaitHealthy()
 
-			wantText(t, c.Operate("network", "reconcile", "--yes"), "only on another side is lost")
 			kept, epoch := "on the forced side", uint32(1)
 			if !keepForced {
 				c.Operate("network", "force", "0", "--survivor", "bridge-1,bridge-2", "--move", "0:one=bridge-1", "--move", "0:other=bridge-2", "--empty", "--yes")
@@ -271,11 +276,10 @@ func restoreFromAnOldFolder(t *testing.T, changes func(c *cluster.Cluster)) (*cl
 	return c, reader
 }
 
-// reconcileAndForce ends the stop of a shard whose epoch a fork has used too.
-func reconcileAndForce(t *testing.T, c *cluster.Cluster) {
+// forceAgain ends the stop of a shard whose rival forces have met.
+func forceAgain(t *testing.T, c *cluster.Cluster) {
 	t.Helper()
-	awaitFault(t, c, "a fork of the map has forced this shard", "shard 0 has no leader")
-	wantText(t, c.Operate("network", "reconcile", "--yes"), "network force 0")
+	awaitFault(t, c, "this shard was forced twice", "shard 0 has no leader")
 	c.Operate("network", "force", "0", "--survivor", "bridge-0,bridge-1,bridge-2", "--yes")
 }
 
@@ -288,10 +292,12 @@ func TestARestoreFromAnOldFolderKeepsItsRunningPeers(t *testing.T) {
 	})
 	c.AwaitHealthy()
 	wantResetBy(t, c.Peers[0], reader, 2, 1)
-	wantText(t, c.Operate("network", "check"), "whose changes this one lacks")
+	if c.AwaitHealthy(); c.Map().Limits.UserMessageRate != 302 {
+		t.Errorf("the peer has not brought the changes back: %+v", c.Map().Limits)
+	}
 }
 
-func TestARestoreFromAFolderThatMissedForcesIsReconciled(t *testing.T) {
+func TestARestoreFromAFolderThatMissedForcesStopsUntilItIsForcedAgain(t *testing.T) {
 	t.Parallel()
 	for forces := 1; forces <= 2; forces++ {
 		t.Run(fmt.Sprint(forces), func(t *testing.T) {
@@ -302,7 +308,7 @@ func TestARestoreFromAFolderThatMissedForcesIsReconciled(t *testing.T) {
 					c.AwaitHealthy()
 				}
 			})
-			reconcileAndForce(t, c)
+			forceAgain(t, c)
 			c.AwaitHealthy()
 			post := cluster.NewLedger(t).Post(c.Peers[0], "talk")
 			cluster.Eventually(t, func() error {
@@ -312,19 +318,16 @@ func TestARestoreFromAFolderThatMissedForcesIsReconciled(t *testing.T) {
 			if resets := reader.Notices(httpapi.EventReset); len(resets) == 0 || int(post.Ack.ID.Epoch()) != forces+2 || post.Ack.Seq != 2 {
 				t.Errorf("the post got %+v, and the reader %+v", post.Ack, resets)
 			}
-			if check := c.Operate("network", "check"); strings.Contains(check, "reconcile") {
-				t.Error(check)
-			}
 		})
 	}
 }
 
-func TestBridgesRememberAForkThatOnlyAPeerShowedThem(t *testing.T) {
+func TestBridgesRememberARivalForceThatOnlyAPeerShowedThem(t *testing.T) {
 	t.Parallel()
 	c, _ := restoreFromAnOldFolder(t, func(c *cluster.Cluster) {
 		c.Operate("network", "force", "all", "--survivor", c.Leader(0).Name, "--yes")
 	})
-	awaitFault(t, c, "network reconcile")
+	awaitFault(t, c, "this shard was forced twice")
 	c.Peers[0].Kill()
 	for _, bridge := range c.Bridges {
 		bridge.Kill()
@@ -333,6 +336,6 @@ func TestBridgesRememberAForkThatOnlyAPeerShowedThem(t *testing.T) {
 		bridge.Launch()
 	}
 	awaitAnswers(t, c.Bridges...)
-	reconcileAndForce(t, c)
+	forceAgain(t, c)
 	c.AwaitHealthy()
 }

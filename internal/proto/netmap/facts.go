@@ -1,0 +1,115 @@
+package netmap
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/shardline/shardline/internal/proto/identity"
+)
+
+// coverSubject is that of the fact which ends every change. It has the hash of all the other facts that its signer held,
+// so one signature vouches for a whole map, unless two changes have crossed since.
+const coverSubject = "whole"
+
+// facts are sorted by compareFacts.
+type facts []*fact
+
+func splitFacts(text string) (all facts, _ error) {
+	for line := range strings.Lines(text) {
+		if line = trim(line); line == "" {
+			continue
+		}
+		f, err := splitFact(line)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, &f)
+	}
+	return all.with(nil), nil
+}
+
+func (all facts) with(more facts) facts {
+	both := slices.Concat(all, more)
+	slices.SortFunc(both, compareFacts)
+	return slices.CompactFunc(both, func(a, b *fact) bool { return compareFacts(a, b) == 0 })
+}
+
+func (all facts) without(unwanted func(*fact) bool) facts {
+	return slices.DeleteFunc(slices.Clone(all), unwanted)
+}
+
+func (all facts) on(subject string) facts {
+	first, _ := slices.BinarySearchFunc(all, subject, func(f *fact, subject string) int { return cmp.Compare(f.subject, subject) })
+	end := first
+	for end < len(all) && all[end].subject == subject {
+		end++
+	}
+	return all[first:end]
+}
+
+func (all facts) has(f *fact) bool {
+	_, found := slices.BinarySearchFunc(all, f, compareFacts)
+	return found
+}
+
+func (all facts) beat(f *fact) bool {
+	return slices.ContainsFunc(all.on(f.subject), func(own *fact) bool { return own.beats(f) })
+}
+
+// merge returns what stands of both sets, and whether that is news. The offered facts need not have been verified,
+// and none has any effect before it is.
+func (all facts) merge(offered facts, network identity.Key) (_ facts, changed bool, _ error) {
+	fresh := offered.without(func(f *fact) bool { return all.has(f) || all.beat(f) })
+	if len(fresh) == 0 {
+		return all, false, nil
+	}
+	both := all.without(fresh.without(isLegacy).beat).with(fresh)
+	for _, f := range both.needingProof(fresh) {
+		if err := f.verify(network); err != nil {
+			return nil, false, err
+		}
+	}
+	if err := fresh.decodeLegacy(); err != nil {
+		return nil, false, err
+	}
+	both = both.without(both.beat)
+	return both, !slices.Equal(both, all), nil
+}
+
+// needingProof returns the facts whose signatures would vouch for the fresh ones.
+func (all facts) needingProof(fresh facts) facts {
+	if cover := all.on(coverSubject); len(cover) == 1 && cover[0].value == all.coverValue() {
+		return cover
+	}
+	return fresh
+}
+
+func (all facts) coverValue() string {
+	sum := all.without(func(f *fact) bool { return f.subject == coverSubject }).hash()
+	return strconv.Quote(signatureEncoding.EncodeToString(sum[:]))
+}
+
+func (all facts) hash() [sha256.Size]byte { return sha256.Sum256(all.appendTo(nil)) }
+
+// appendTo puts a line break before each fact.
+func (all facts) appendTo(text []byte) []byte {
+	size := len(all)
+	for _, f := range all {
+		size += len(f.line)
+	}
+	text = slices.Grow(text, size)
+	for _, f := range all {
+		text = append(append(text, '\n'), f.line...)
+	}
+	return text
+}
+
+func (all facts) version() (highest uint64) {
+	for _, f := range all {
+		highest = max(highest, f.serial)
+	}
+	return highest
+}

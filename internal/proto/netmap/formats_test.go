@@ -1,0 +1,78 @@
+package netmap_test
+
+import (
+	"encoding/json"
+	"flag"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/netmap"
+)
+
+var writeFixtures = flag.Bool("write-fixtures", false, "write the present format's map, and the merges that the TypeScript client checks")
+
+func writeFixture(t *testing.T, name string, text []byte) {
+	if !*writeFixtures {
+		return
+	}
+	if err := os.WriteFile("testdata/"+name, append(text, '\n'), 0o644); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestMapsOfEveryFormatOpen(t *testing.T) {
+	base := firstMap(t, true)
+	writeFixture(t, "format-3.map", []byte(must(change(base, 20, force(0)).Merge(change(base, 30, func(m *netmap.Map) {
+		m.Issuers, m.Retired, m.Limits.RetentionSeconds = []identity.Key{{7}}, []identity.Key{{8}}, 60
+		m.Bridges[0].Web, m.OwnLimits = "wss://b0.example", netmap.OwnLimits{{Name: "town square", SlowSeconds: 3}}
+		force(0)(m)
+	}))).Signed))
+	read := func(name string) *netmap.Map {
+		return must(netmap.ParseSelfSigned(string(must(os.ReadFile("testdata/" + name)))))
+	}
+	first, second, third := read("format-1.map"), read("format-2.map"), read("format-3.map")
+	if shard := first.Shards[0]; first.Format != 1 || shard.Epoch != 1 || shard.Survivor != "b1" || shard != second.Shards[0] || first.Limits != second.Limits {
+		t.Errorf("format 1 gives %+v", first)
+	}
+	if shard := second.Shards[1]; !second.Includes(first) || must(first.Merge(second)).Signed != second.Signed || !shard.Empty || shard.Forced != second.Version {
+		t.Errorf("format 2 gives %+v", second)
+	}
+	if third.Format != 3 || third.Version != 30 || !third.Shards[0].Contested || third.Shards[1] != base.Shards[1] || third.Bridges[0].Web != "wss://b0.example" ||
+		!slices.Equal(third.Issuers, []identity.Key{{7}}) || len(third.Retired) != 1 || third.Limits.RetentionSeconds != 60 || len(third.OwnLimits) != 1 {
+		t.Errorf("format 3 gives %+v", third)
+	}
+}
+
+// The TypeScript client must come to the same text, or it would exchange maps with its bridge on every link.
+func TestTheMergesThatClientsCheckStillHold(t *testing.T) {
+	type merge struct {
+		One, Other, Merged string
+		Map                *netmap.Map
+	}
+	var merges []merge
+	add := func(one, other *netmap.Map) {
+		merged := must(one.Merge(other))
+		merges = append(merges, merge{one.Signed, other.Signed, merged.Signed, merged})
+	}
+	for seed := range uint64(4) {
+		folders, _ := drift(t, rand.New(rand.NewPCG(seed, 1)), firstMap(t, seed%2 == 0))
+		add(must(folders[0].Merge(folders[1].Map)), must(folders[2].Merge(folders[3].Map)))
+	}
+	base := firstMap(t, true)
+	forced := legacyChild(base, 10, fields{}, force(0))
+	add(base, forced)
+	add(forced, legacyChild(base, 11, fields{}, force(0)))
+	add(change(forced, 0, force(0)), legacyChild(base, 99, fields{}, func(m *netmap.Map) { m.Shards[1].Seats, m.Shards[1].Since[0] = m.Shards[0].Seats, 99 }))
+	writeFixture(t, "merges.json", must(json.Marshal(merges)))
+	if err := json.Unmarshal(must(os.ReadFile("testdata/merges.json")), &merges); err != nil {
+		t.Fatal(err)
+	}
+	for _, m := range merges {
+		if got := must(must(netmap.ParseSelfSigned(m.One)).Merge(must(netmap.ParseSelfSigned(m.Other)))); got.Signed != m.Merged {
+			t.Errorf("got\n%s\nand not\n%s", got.Signed, m.Merged)
+		}
+	}
+}
