@@ -131,6 +131,9 @@ func (f *folder) meet(t *testing.T, other *folder) {
 		}
 	}
 	text, reader, writer := other.NewsAfter(f.Version), f, other
+	if alone, _, err := f.Receive(text); err != nil || alone.Version < other.Version {
+		t.Fatalf("a peer whose reply is never read cannot take the news: %v", err)
+	}
 	for texts := 1; text != ""; texts, reader, writer = texts+1, writer, reader {
 		var err error
 		if reader.Map, text, err = reader.Receive(text); err != nil || texts > 4 {
