@@ -16,6 +16,8 @@ const MaxGrants = 64
 type Rights struct {
 	User   string
 	grants []*Grant
+	// untilMs is when the last of them ends. Every beat asks.
+	untilMs int64
 	// bans are the user's revocations.
 	bans []*wire.Ban
 	// rejection is why a grant was turned down or withdrawn, if none has been taken since. Denials repeat it.
@@ -28,7 +30,13 @@ func (r Rights) With(grant *Grant, nowMs int64) (Rights, error) {
 		return r, fmt.Errorf("bad grant: it is for user %q, and the link is %q's", grant.Subject, r.User)
 	}
 	kept := slices.DeleteFunc(slices.Clone(r.grants), func(g *Grant) bool { return g.ExpiresAt.UnixMilli() <= nowMs })
-	return Rights{User: grant.Subject, bans: r.bans, grants: append(kept[max(len(kept)+1-MaxGrants, 0):], grant)}, nil
+	return Rights{User: grant.Subject, bans: r.bans, grants: append(kept[max(len(kept)+1-MaxGrants, 0):], grant)}.dated(), nil
+}
+
+// dated must follow each change of the grants.
+func (r Rights) dated() Rights {
+	r.untilMs = r.until(func(*Grant) bool { return true })
+	return r
 }
 
 // Rejecting returns the same rights, whose denials then say why a grant was turned down.
@@ -47,7 +55,7 @@ func (r Rights) Without(issuers []identity.Key) (_ Rights, withdrawn []*wire.Rej
 		}
 		return dropped
 	})
-	return r, withdrawn
+	return r.dated(), withdrawn
 }
 
 // Under returns the rights less what the user's revocations void, and what to tell the peer of each grant that they touch.
@@ -67,7 +75,7 @@ func (r Rights) Under(bans []*wire.Ban) (_ Rights, rejected []*wire.Rejected) {
 		rejected = append(rejected, &wire.Rejected{Grant: g.tag, Revoked: true, Partly: ban.Channel != "", Ban: ban, Problem: problem})
 		return ban.Channel == ""
 	})
-	return r, rejected
+	return r.dated(), rejected
 }
 
 // furthestBan returns the latest of the bans that take all of a grant, or else of those that take some, or nil.
@@ -151,7 +159,7 @@ func (r Rights) until(allows func(*Grant) bool) (expiresMs int64) {
 }
 
 // Until returns when the last grant ends, in Unix milliseconds. Like the others, it is 0 without one.
-func (r Rights) Until() int64 { return r.until(func(*Grant) bool { return true }) }
+func (r Rights) Until() int64 { return r.untilMs }
 
 // ReadUntil returns when the right to read a channel ends.
 func (r Rights) ReadUntil(channel string) int64 {

@@ -1,0 +1,158 @@
+package hub
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/shardline/shardline/internal/link"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// fewFrames in one turn are not worth a hand-over.
+const fewFrames = 128
+
+// worker has a share of the links that are served in the background. When a turn at the hub's lock sends to
+// many, it only notes who gets what. The workers find the links, and fill and write them, once the lock is free.
+//
+// A link's frames keep the order of the turns: while a worker has letters, all frames for its links become letters too.
+type worker struct {
+	// draft is the letters of this turn. It needs the hub's lock.
+	draft []letter
+	// undelivered counts the letters that have been posted and are in no link's queue yet.
+	undelivered atomic.Int64
+
+	mu     sync.Mutex
+	posted [][]letter
+	spare  []letter
+
+	// delivering keeps the letters in order.
+	delivering sync.Mutex
+	// links changes under the hub's lock and linksMu, so either allows a look.
+	linksMu sync.Mutex
+	links   map[wire.LinkID]*link.Link
+}
+
+type letter struct {
+	to    wire.LinkID
+	frame *link.Shared
+}
+
+func (w *worker) hasLetters() bool { return len(w.draft) > 0 || w.undelivered.Load() > 0 }
+
+// post ends the draft. It needs the hub's lock.
+func (w *worker) post() {
+	if len(w.draft) == 0 {
+		return
+	}
+	w.undelivered.Add(int64(len(w.draft)))
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.posted, w.draft, w.spare = append(w.posted, w.draft), w.spare, nil
+}
+
+// deliver queues all posted letters, and returns the links to flush.
+func (w *worker) deliver() (unsent []*link.Link) {
+	w.delivering.Lock()
+	defer w.delivering.Unlock()
+	w.mu.Lock()
+	posted := w.posted
+	w.posted = nil
+	w.mu.Unlock()
+	for _, letters := range posted {
+		for _, one := range letters {
+			if l := w.find(one.to); l != nil && l.QueueShared(one.frame) {
+				unsent = append(unsent, l)
+			}
+		}
+		w.undelivered.Add(-int64(len(letters)))
+		clear(letters)
+		w.mu.Lock()
+		if cap(letters) > cap(w.spare) {
+			w.spare = letters[:0]
+		}
+		w.mu.Unlock()
+	}
+	return unsent
+}
+
+func (w *worker) work() { flushMany(w.deliver()) }
+
+func (w *worker) find(id wire.LinkID) *link.Link {
+	w.linksMu.Lock()
+	defer w.linksMu.Unlock()
+	return w.links[id]
+}
+
+// add and remove need the hub's lock.
+func (w *worker) add(id wire.LinkID, l *link.Link) {
+	w.linksMu.Lock()
+	defer w.linksMu.Unlock()
+	w.links[id] = l
+}
+
+func (w *worker) remove(id wire.LinkID) {
+	w.linksMu.Lock()
+	defer w.linksMu.Unlock()
+	delete(w.links, id)
+}
+
+// crew is a hub's workers. It needs the hub's lock.
+type crew struct {
+	workers []*worker
+	// drafting have letters of this turn, which has sent so many frames.
+	drafting []*worker
+	sent     int
+	// runs have been encoded in this turn.
+	runs map[*wire.Run]*link.Shared
+}
+
+func newCrew(size int) *crew {
+	c := &crew{workers: make([]*worker, size)}
+	for i := range c.workers {
+		c.workers[i] = &worker{links: map[wire.LinkID]*link.Link{}}
+	}
+	return c
+}
+
+func (c *crew) of(id wire.LinkID) *worker { return c.workers[id%wire.LinkID(len(c.workers))] }
+
+// send returns a link to flush, or nil.
+func (c *crew) send(id wire.LinkID, message wire.Message) *link.Link {
+	w := c.of(id)
+	if c.sent++; c.sent <= fewFrames && !w.hasLetters() {
+		if l := w.links[id]; l != nil && l.Queue(message) {
+			return l
+		}
+		return nil
+	}
+	if len(w.draft) == 0 {
+		c.drafting = append(c.drafting, w)
+	}
+	w.draft = append(w.draft, letter{id, c.encode(message)})
+	return nil
+}
+
+func (c *crew) encode(message wire.Message) *link.Shared {
+	run, isRun := message.(*wire.Run)
+	if !isRun {
+		return link.Share(message)
+	}
+	shared := c.runs[run]
+	if shared == nil {
+		if shared = link.Share(run); c.runs == nil {
+			c.runs = map[*wire.Run]*link.Shared{}
+		}
+		c.runs[run] = shared
+	}
+	return shared
+}
+
+// endTurn returns the workers that have something to do.
+func (c *crew) endTurn() []*worker {
+	busy := c.drafting
+	for _, w := range busy {
+		w.post()
+	}
+	c.drafting, c.sent, c.runs = nil, 0, nil
+	return busy
+}
