@@ -29,6 +29,7 @@ func runCommand() *cobra.Command {
 	flags.StringVar(&reportFile, "report", "", reportUsage)
 	flags.StringVar(&recordsDir, "records", "", "write this machine's record in `FOLDER`")
 	flags.Int64Var(&startUnix, "start", 0, "with --hosts: when the trace's clock starts, in Unix `SECONDS` (default: once all have joined)")
+	bridgeCores := flags.Int("bridge-cores", 0, "give each bridge `N` cores of its own, and the peers the rest")
 	addOptionFlags(flags, &options)
 	command.RunE = func(cmd *cobra.Command, args []string) error {
 		shared := len(options.Hosts) > 0
@@ -51,6 +52,11 @@ func runCommand() *cobra.Command {
 		}
 		if options.NodeCommand, options.Progress = []string{self, nodeArgument}, cmd.ErrOrStderr(); startUnix != 0 {
 			options.Start = time.Unix(startUnix, 0)
+		}
+		if *bridgeCores != 0 {
+			if err := shareCores(&options, t.Network.Bridges, *bridgeCores); err != nil {
+				return err
+			}
 		}
 		var kept *record.Record
 		err = play.Run(cmd.Context(), t, options, func(r *record.Record) error {

@@ -33,7 +33,7 @@ func newCommand() *cobra.Command {
 	var rowNames []string
 	long := "Measure Shardline side by side with GossipSub, Centrifuge and NATS JetStream. Run it in test/baselines.\n\nRows:"
 	for _, listed := range rows {
-		long += fmt.Sprintf("\n  %-10s %s", listed.name, listed.title)
+		long += fmt.Sprintf("\n  %-11s %s", listed.name, listed.title)
 		rowNames = append(rowNames, listed.name)
 	}
 	command := &cobra.Command{

@@ -18,14 +18,38 @@ var phoneMeasures = lower("server µs/delivery", "KB/link", "server bytes/delive
 
 // phoneCost gives each server the same phones and posts. Centrifuge is one server and a shard has three, so Shardline
 // plays the trace with two silent copies of each phone.
-func phoneCost(ctx context.Context, b *bench, under system, seed int64) ([]float64, error) {
-	spec := trace.Spec{Peers: 8_000, Phones: 1, Shards: 1, Bridges: netmap.Seats, Duration: 40 * time.Second, Seed: seed}
-	played, err := b.play(ctx, under, spec, func(script *trace.Trace) {
-		if under.name == shardlineName {
-			script.Peers = slices.Repeat(script.Peers, netmap.Seats)
-			script.Network.Peers = len(script.Peers)
+func phoneCost(phones int, changes ...func(*trace.Trace)) runFunc {
+	return func(ctx context.Context, b *bench, under system, seed int64) ([]float64, error) {
+		spec := trace.Spec{Peers: phones, Phones: 1, Shards: 1, Bridges: netmap.Seats, Duration: 40 * time.Second, Seed: seed}
+		var all []func(*trace.Trace)
+		if under.name != centrifuge.name {
+			all = append(slices.Clone(changes), copyPhones)
 		}
-	})
+		if under.name == batchingAlike.name {
+			all = append(all, holdEveryChannel)
+		}
+		return phoneFigures(b.play(ctx, under, spec, all...))
+	}
+}
+
+func copyPhones(script *trace.Trace) {
+	script.Peers = slices.Repeat(script.Peers, netmap.Seats)
+	script.Network.Peers = len(script.Peers)
+}
+
+// holdEveryChannel has the bridges batch small channels as they do large ones. A first post after silence still goes at once.
+func holdEveryChannel(script *trace.Trace) {
+	const large = 1000
+	listed := map[string]bool{}
+	for _, event := range script.Events {
+		if !listed[event.Channel] {
+			listed[event.Channel] = true
+			script.Audiences = append(script.Audiences, trace.Audience{Channel: event.Channel, Members: large})
+		}
+	}
+}
+
+func phoneFigures(played *playback, err error) ([]float64, error) {
 	if err != nil {
 		return nil, err
 	}
@@ -38,13 +62,13 @@ func phoneCost(ctx context.Context, b *bench, under system, seed int64) ([]float
 	return []float64{played.Rates.ServerCPUUS, played.Cost.ServerKBPerLink, played.Rates.ServerBytes, waits.P50, waits.P99, waits.Max}, played.verdict
 }
 
-// phoneSummary gives the medians as JSON. It is empty unless both systems have run, and every run has kept every promise.
+// phoneSummary gives the medians, last as JSON for equal batching. It is empty unless all systems have run, and every run has kept every promise.
 func phoneSummary(results []result) string {
-	if len(results) < 2 || slices.ContainsFunc(results, func(r result) bool { return len(r.failures) > 0 }) {
+	if len(results) < 3 || slices.ContainsFunc(results, func(r result) bool { return len(r.failures) > 0 }) {
 		return ""
 	}
 	median := func(of result, column int) float64 { return of.ranked(column, phoneMeasures[column])[len(of.runs)/2] }
-	ours, theirs := results[0], results[1]
-	return fmt.Sprintf(`{"cpu_ratio":%s,"kb_per_link":%s}`+"\n",
-		threeDigits(median(ours, cpuColumn)/median(theirs, cpuColumn)), threeDigits(median(ours, memoryColumn)))
+	byDefault, alike, theirs := results[0], results[1], median(results[2], cpuColumn)
+	return fmt.Sprintf("With default settings, Shardline takes %s times Centrifuge's processor time. With equal batching:\n"+`{"cpu_ratio":%s,"kb_per_link":%s}`+"\n",
+		threeDigits(median(byDefault, cpuColumn)/theirs), threeDigits(median(alike, cpuColumn)/theirs), threeDigits(median(alike, memoryColumn)))
 }

@@ -43,6 +43,7 @@ var (
 	shardline       = system{name: shardlineName, player: []string{"shardline-lab", "run", "--unlimited", "--peer-program", "./shardline-lab-peer"}, start: startShardline}
 	packed          = system{name: shardlineName, player: []string{"shardline-lab", "run", "--peers-per-process", "250", "--warm-up", "10s"}}
 	withPhones      = system{name: shardlineName, player: []string{"shardline-lab", "run", "--peers-per-process", "1000", "--join-rate", "500", "--warm-up", "5s", "--shard-peers", "100000"}}
+	batchingAlike   = system{name: shardlineName + ", equal batching", player: withPhones.player}
 	centrifuge      = system{name: "Centrifuge", player: []string{"centrifuge", "run"}}
 	gossipByChannel = system{name: "GossipSub", player: []string{"gossipsub", "run"}}
 	gossipByShard   = system{name: "GossipSub, shard topics", player: []string{"gossipsub", "run", "--topic-per-shard"}}
@@ -75,7 +76,9 @@ var rows = []row{
 	{"idle", "the median idle peer in 5 channels", lower("resident MB", "CPU µs/s"), []system{shardline, gossipByChannel}, idle},
 	{"fan-out", "10,000 peers under the traffic model", serverMeasures, []system{packed, centrifuge}, serverCost()},
 	{"leaves", "the same, with no peer that can relay", serverMeasures, []system{packed, centrifuge}, serverCost(onlyLeaves)},
-	{phonesRow, "8,000 phones a server over wss://, under the traffic model", phoneMeasures, []system{withPhones, centrifuge}, phoneCost},
+	{phonesRow, "8,000 phones a server over wss://, under the traffic model", phoneMeasures, []system{withPhones, batchingAlike, centrifuge}, phoneCost(8_000)},
+	{"more-phones", "the same with 16,000", phoneMeasures, []system{withPhones, batchingAlike, centrifuge}, phoneCost(16_000)},
+	{"capacity", "the most phones that three bridges serve on time while one is frozen", capacityMeasures, onCores(1, 2, 4, 8), capacity},
 	{"ack", "saving 3,000 posts/s", lower("p50 ms", "p99 ms", "max ms", "refusals"), []system{shardline, oneStream, fourStreams}, ack},
 	{"save", "saving with 4,096 posts in flight", []measure{{"posts/s", true}, {"server CPU µs/post", false}}, []system{shardline, oneStream, fourStreams}, saturate},
 	{"kill", "150 posts/s while the leader is killed", failoverMeasures, []system{shardline, oneStream}, failover(syscall.SIGKILL)},

@@ -26,6 +26,8 @@ type Options struct {
 	NodeCommand []string
 	PeerProgram string
 	Progress    io.Writer
+	// BridgeCommand, if set, replaces NodeCommand for each bridge.
+	BridgeCommand func(bridge int) []string
 
 	PeersPerProcess int
 	ShardPeers      int

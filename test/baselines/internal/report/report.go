@@ -23,6 +23,9 @@ type Report struct {
 		// ServerKBPerLink is how much the servers' private memory grew for each connection.
 		ServerKBPerLink float64 `json:"bridge_kb_per_link"`
 	} `json:"cost"`
+	Bridges []struct {
+		Cores float64 `json:"cores"`
+	} `json:"bridges,omitempty"`
 	// Rates are what the servers spent on a delivery.
 	Rates struct {
 		ServerCPUUS float64 `json:"bridge_cpu_us_per_delivery"`
