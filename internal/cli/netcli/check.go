@@ -1,9 +1,13 @@
 package netcli
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"net"
+	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -17,23 +21,17 @@ func checkCommand() *cobra.Command {
 		Use:   "check",
 		Short: "Check the map and every bridge in it; fail unless all is well",
 		Long: "Check the map's signature and layout, and that every bridge answers with its key, holds this map, is ready,\n" +
-			"has room on its disk and reaches every other bridge.\n" +
+			"has room on its disk and reaches every other bridge. Dial every address and web URL as a client would,\n" +
+			"with this machine's certificate authorities (or those in SSL_CERT_FILE), and see that the right bridge answers.\n" +
 			"The first check that passes in a new network or epoch records that in a new map, if the folder has the network's key.",
 		Args: cli.Arguments(0, 0),
 	}
 	wait := cmd.Flags().Duration("wait", operate.GraceTime, "keep checking for this long, while bridges start")
 	return withNetwork(cmd, func(network *operate.Network, _ []string) error {
-		deadline := time.Now().Add(*wait)
-		survey, err := network.Survey(cmd.Context(), "")
-		for err == nil && len(survey.Faults(network.Map)) > 0 && time.Now().Before(deadline) {
-			time.Sleep(checkGap)
-			survey, err = network.Survey(cmd.Context(), "")
-		}
+		survey, faults, err := awaitFullStrength(cmd.Context(), network, time.Now().Add(*wait))
 		if err != nil {
 			return err
 		}
-		warn(survey.Warnings(network.Map))
-		faults := survey.Faults(network.Map)
 		leaderOf := func(shard uint32) string { return survey.Leader(network.Map, shard) }
 		if err := giveErasures(cmd.Context(), network, network.Map, leaderOf); err != nil {
 			faults = append(faults, err.Error())
@@ -45,4 +43,25 @@ func checkCommand() *cobra.Command {
 		settle(cmd.Context(), network, survey)
 		return nil
 	})
+}
+
+// awaitFullStrength returns the faults that are left at the deadline, and prints the warnings.
+func awaitFullStrength(ctx context.Context, network *operate.Network, deadline time.Time) (operate.Survey, []string, error) {
+	for ; ; time.Sleep(checkGap) {
+		// Both wait for a silent bridge, so they run side by side.
+		var unreached, warnings []string
+		var dials sync.WaitGroup
+		dialled := network.Map
+		dials.Go(func() { unreached, warnings = operate.Reach(ctx, dialled, net.DefaultResolver.LookupNetIP) })
+		survey, err := network.Survey(ctx, "")
+		dials.Wait()
+		if err != nil {
+			return nil, nil, err
+		}
+		faults := append(survey.Faults(network.Map), unreached...)
+		if slices.Equal(dialled.Bridges, network.Map.Bridges) && (len(faults) == 0 || !time.Now().Before(deadline)) {
+			warn(append(survey.Warnings(network.Map), warnings...))
+			return survey, faults, nil
+		}
+	}
 }

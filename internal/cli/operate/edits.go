@@ -39,7 +39,7 @@ func Add(bridges []netmap.Bridge) Edit {
 				return fmt.Errorf("%q is in the map with another key: add the new bridge under a new name, then replace the old one", bridge.Name)
 			}
 		}
-		return nil
+		return CheckAddresses(bridges, m.Bridges)
 	}
 }
 

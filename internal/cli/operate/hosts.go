@@ -3,10 +3,7 @@ package operate
 import (
 	"errors"
 	"fmt"
-	"net"
-	"net/url"
 	"slices"
-	"strconv"
 	"strings"
 	"unicode/utf8"
 
@@ -40,6 +37,9 @@ func ParseHosts(text string) (bridges []netmap.Bridge, err error) {
 	if len(bridges) == 0 {
 		return nil, errors.New("the list names no host")
 	}
+	if err := CheckAddresses(bridges, bridges); err != nil {
+		return nil, err
+	}
 	return bridges, nil
 }
 
@@ -48,10 +48,6 @@ func parseHost(fields []string) (bridge netmap.Bridge, err error) {
 		return bridge, errors.New("want NAME HOST:PORT KEY [zone=ZONE] [web=URL]")
 	}
 	bridge.Name, bridge.Address = fields[0], fields[1]
-	host, port, _ := net.SplitHostPort(bridge.Address)
-	if number, err := strconv.ParseUint(port, 10, 16); host == "" || number == 0 || err != nil {
-		return bridge, fmt.Errorf("%.80q is not HOST:PORT", bridge.Address)
-	}
 	if bridge.Key, err = identity.Parse(fields[2]); err != nil {
 		return bridge, err
 	}
@@ -61,12 +57,10 @@ func parseHost(fields []string) (bridge netmap.Bridge, err error) {
 			bridge.Zone = value
 		case "web":
 			bridge.Web = value
-			if web, err := url.Parse(value); err != nil || web.Host == "" || web.Scheme != "ws" && web.Scheme != "wss" {
-				return bridge, fmt.Errorf("%.80q is not a ws:// or wss:// URL", value)
-			}
 		default:
 			return bridge, fmt.Errorf("%.80q is neither zone=ZONE nor web=URL", option)
 		}
 	}
-	return bridge, nil
+	_, err = placesOf(bridge)
+	return bridge, err
 }
