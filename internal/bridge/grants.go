@@ -24,6 +24,7 @@ const (
 
 // gatekeeping is what a bridge needs, beside its map, to say who may do what.
 type gatekeeping struct {
+	departure departure
 	strangers *link.Allowance
 	bans      revocations
 	incidents *incidents

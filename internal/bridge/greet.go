@@ -39,8 +39,12 @@ func (b *Bridge) greet(l *link.Link) {
 	if isBridge {
 		l.Trust()
 	}
-	if hello.Role == wire.Role_ROLE_GROUP && isBridge {
+	switch {
+	case hello.Role == wire.Role_ROLE_GROUP && isBridge:
 		b.serveFellow(l, hello, m)
+		return
+	case hello.Role == wire.Role_ROLE_STATUS && isBridge:
+		b.tellStatus(l)
 		return
 	}
 	isAsker := hello.Role == wire.Role_ROLE_FEED || hello.Role == wire.Role_ROLE_PAGES

@@ -21,6 +21,11 @@ type Status struct {
 	// Ready is whether it is cleared, and in touch with a quorum, in all its shards. That includes those which it has yet to leave.
 	Ready  bool          `json:"ready"`
 	Shards []ShardStatus `json:"shards"`
+	// Admitting is whether it has what peers need in any shard: the time, the newest map and the revocations.
+	Admitting bool `json:"admitting"`
+	// Stopping is set once it has been told to stop, and Draining while it claims its turn to, or has got it.
+	Stopping bool `json:"stopping,omitempty"`
+	Draining bool `json:"draining,omitempty"`
 	// Unlinked names the bridges that share a shard with it and do not answer it. An operator's Inspect tests all the others too.
 	Unlinked []string `json:"unlinked,omitempty"`
 	DiskLow  bool     `json:"disk_low,omitempty"`
@@ -53,6 +58,8 @@ type ShardStatus struct {
 	Members int `json:"members"`
 	roster.Fullness
 }
+
+func (s ShardStatus) keepsUp() bool { return s.Cleared && !s.OutOfTouch }
 
 // FeedStatus is the bridge's feed from one home.
 type FeedStatus struct {
@@ -113,7 +120,8 @@ func (b *Bridge) Status(channel string) Status {
 	status.CatchUps, status.Counters.PagesFetched = b.history.Load()
 	now := b.hub.Lock()
 	defer b.hub.Unlock()
-	status.Ready = b.feeds.KnowsTime() && b.bans.inStep.Load() && b.failed.Err() == nil
+	status.Admitting = b.feeds.KnowsTime() && b.bans.inStep.Load() && b.failed.Err() == nil
+	status.Ready, status.Stopping, status.Draining = status.Admitting, b.departure.stopping.Load(), b.departure.draining.Load()
 	for _, seat := range seats {
 		members, _ := b.roster.Members(now, seat.Shard)
 		status.Shards = append(status.Shards, ShardStatus{seat, members, b.roster.Fullness(now, seat.Shard)})

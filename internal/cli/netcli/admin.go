@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"time"
 )
 
 func hostOf(address string) string {
@@ -25,4 +26,32 @@ func onlyAs(names []string, next http.Handler) http.Handler {
 		}
 		next.ServeHTTP(w, r)
 	})
+}
+
+// openingWait is how long a request waits for a bridge that is starting. Most starts take less.
+const openingWait = 500 * time.Millisecond
+
+// earlyAdmin answers on the admin address while the bridge opens its data, which can take minutes.
+type earlyAdmin struct {
+	// routes is set before opened is closed.
+	routes http.Handler
+	opened chan struct{}
+}
+
+func (a *earlyAdmin) open(routes http.Handler) {
+	a.routes = routes
+	close(a.opened)
+}
+
+func (a *earlyAdmin) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if r.URL.Path == "/livez" {
+		fmt.Fprintln(w, "ok")
+		return
+	}
+	select {
+	case <-a.opened:
+		a.routes.ServeHTTP(w, r)
+	case <-time.After(openingWait):
+		http.Error(w, "not ready\nthe bridge is opening its data folder", http.StatusServiceUnavailable)
+	}
 }

@@ -1,0 +1,113 @@
+package bridge
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardline/shardline/internal/link"
+	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+const (
+	// fellowTime is how long another bridge has to say how it is, and turnPoll about how often a drain that waits asks.
+	fellowTime = 2 * time.Second
+	turnPoll   = 400 * time.Millisecond
+)
+
+// departure is how far the bridge has come in stopping. See Status.Stopping.
+type departure struct {
+	stopping, draining atomic.Bool
+	// asking lets the admin address, which needs no credentials, cause one round of dials at a time.
+	asking sync.Mutex
+}
+
+// AwaitTurnToStop goes on serving until no shard would stall for this bridge's stop. If ctx ends first, it says which would.
+func (b *Bridge) AwaitTurnToStop(ctx context.Context) error {
+	b.departure.stopping.Store(true)
+	defer b.departure.draining.Store(true)
+	for logged := false; ; logged = true {
+		// It claims the turn before it asks, so of two that ask at once, at least one sees the other's claim.
+		b.departure.draining.Store(true)
+		var reasons []string
+		for _, risk := range b.stopRisks() {
+			if risk.worthWaiting {
+				reasons = append(reasons, risk.reason)
+			}
+		}
+		if len(reasons) == 0 {
+			return nil
+		}
+		b.departure.draining.Store(false)
+		if !logged {
+			b.config.Logger.Warn("the drain waits until it is safe to stop", "reason", strings.Join(reasons, "; "))
+		}
+		select {
+		case <-ctx.Done():
+			return errors.New(strings.Join(reasons, "; "))
+		case <-b.Done():
+			return b.Err()
+		case <-time.After(turnPoll/4 + rand.N(turnPoll*3/2)):
+		}
+	}
+}
+
+// stopRisks asks the other holders afresh, since what a seat has last heard of them can be seconds old.
+func (b *Bridge) stopRisks() []stopRisk {
+	own, m := b.Status(""), b.netmap.Load()
+	answers := make([]*Status, len(m.Bridges))
+	var visits sync.WaitGroup
+	for i, other := range m.Bridges {
+		shares := slices.ContainsFunc(own.Shards, func(seat ShardStatus) bool { return slices.Contains(seat.Holders[:], other.Name) })
+		if shares && other.Name != b.name {
+			visits.Go(func() { answers[i] = b.askStatus(m, other) })
+		}
+	}
+	visits.Wait()
+	fellows := map[string]*Status{}
+	for i, other := range m.Bridges {
+		fellows[other.Name] = answers[i]
+	}
+	return judgeStop(&own, fellows)
+}
+
+// askStatus returns nil if the other bridge does not answer.
+func (b *Bridge) askStatus(m *netmap.Map, other netmap.Bridge) (status *Status) {
+	ctx, cancel := context.WithTimeout(b.hub.Context(), fellowTime)
+	defer cancel()
+	l, err := b.endpoint.Dial(ctx, other.Address, other.Key)
+	if err != nil {
+		return nil
+	}
+	defer l.Close()
+	defer context.AfterFunc(ctx, l.Close)()
+	l.Send(&wire.Hello{Version: wire.Version, Network: m.Network[:], Role: wire.Role_ROLE_STATUS, MapVersion: m.Version})
+	for {
+		frame, err := l.Read()
+		if err != nil {
+			return nil
+		}
+		if report := frame.GetReport(); report != nil {
+			if err := json.Unmarshal(report, &status); err != nil {
+				return nil
+			}
+			return status
+		}
+	}
+}
+
+// tellStatus answers askStatus. The asker closes the link.
+func (b *Bridge) tellStatus(l *link.Link) {
+	defer l.Close()
+	if report, err := json.Marshal(b.Status("")); err == nil {
+		l.Send(wire.Report(report))
+		_, _ = l.ReadWithin(fellowTime)
+	}
+}
