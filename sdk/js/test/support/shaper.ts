@@ -12,6 +12,7 @@ interface Parcel {
 
 /** One direction of the link, which all connections share. */
 class Wire {
+  carried = 0;
   private freeAt = 0;
   private readonly parcels: Parcel[] = [];
 
@@ -21,6 +22,7 @@ class Wire {
   ) {}
 
   carry(bytes: number, notBefore: number, deliver: () => void): void {
+    this.carried += bytes;
     this.freeAt = Math.max(this.freeAt, performance.now()) + bytes / this.bytesPerMs;
     const due = Math.max(this.freeAt, notBefore) + this.delayMs;
     this.parcels.splice(this.parcels.findLastIndex((parcel) => parcel.due <= due) + 1, 0, { due, deliver });
@@ -32,7 +34,7 @@ class Wire {
 }
 
 /**
- * A phone's link, as proxies on loopback: a shared rate, a delay, and a round trip to connect.
+ * A phone's link, as proxies on loopback: a shared rate, a delay, and round trips to connect.
  * It has no loss and no slow start.
  */
 export class Shaper {
@@ -48,6 +50,7 @@ export class Shaper {
   constructor(
     megabits: number,
     private readonly rttMs: number,
+    private readonly roundTripsToConnect = 1,
   ) {
     this.bytesPerSecond = (megabits * 1e6 * GOODPUT) / 8;
     this.up = new Wire(this.bytesPerSecond / 1000, rttMs / 2);
@@ -58,11 +61,15 @@ export class Shaper {
     }, 1);
   }
 
+  get bytesDown(): number {
+    return this.down.carried;
+  }
+
   async cover(urls: string[]): Promise<this> {
     for (const url of urls) {
       const server = createServer({ noDelay: true }, (near) => {
         const far = connect({ host: "127.0.0.1", port: Number(new URL(url).port), noDelay: true });
-        this.pipe(near, far, this.up, performance.now() + this.rttMs);
+        this.pipe(near, far, this.up, performance.now() + this.roundTripsToConnect * this.rttMs);
         this.pipe(far, near, this.down, 0);
       });
       await once(server.listen(0, "127.0.0.1"), "listening");
