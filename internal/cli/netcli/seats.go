@@ -112,26 +112,8 @@ func parseShard(text string) (uint32, error) {
 func rebalanceCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "rebalance", Short: "Move seats, one at a time, until the bridges' loads are even", Args: cli.Arguments(0, 0)}
 	return withSeats(cmd, func(network *operate.Network, _ []string) error {
-		if err := network.FinishMoves(cmd.Context(), say); err != nil {
+		if err := network.Rebalance(cmd.Context(), say); err != nil {
 			return err
-		}
-		if slices.ContainsFunc(network.Map.Shards, func(s netmap.Shard) bool { return s.Left != [netmap.Seats]string{} }) {
-			if err := network.Change(cmd.Context(), operate.ForgetChoices, say); err != nil {
-				return err
-			}
-		}
-		for {
-			held, err := network.InForce(cmd.Context())
-			if err != nil {
-				return err
-			}
-			move, found := operate.NextMove(held)
-			if !found {
-				break
-			}
-			if err := network.Change(cmd.Context(), move.Apply, say); err != nil {
-				return err
-			}
 		}
 		say("the seats are as even as the zones allow")
 		return settleMoves(cmd.Context(), network)

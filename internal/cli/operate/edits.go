@@ -96,14 +96,6 @@ func (move Move) ByHand(m *netmap.Map) error {
 	return nil
 }
 
-// ForgetChoices lets healing even out the seats that were moved by hand.
-func ForgetChoices(m *netmap.Map) error {
-	for number := range m.Shards {
-		clear(m.Shards[number].Left[:])
-	}
-	return nil
-}
-
 func moveAll(from, to string) Edit {
 	return func(m *netmap.Map) error {
 		for _, shard := range m.ShardsOf(from) {
@@ -141,29 +133,6 @@ func Force(shards []uint32, survivors []string) Edit {
 		}
 		return nil
 	}
-}
-
-// NextMove returns a move that makes the bridges' loads more even without crowding a zone, if
-// there is one. It takes from the busiest bridge and gives to the idlest.
-func NextMove(m *netmap.Map) (best Move, found bool) {
-	load := map[string]int{}
-	for _, bridge := range m.Bridges {
-		load[bridge.Name] = len(m.ShardsOf(bridge.Name))
-	}
-	widest := 1
-	for shard := range uint32(len(m.Shards)) {
-		for seat, from := range m.Seated(shard) {
-			for i := range m.Bridges {
-				to, seated := &m.Bridges[i], m.Seated(shard)
-				seated[seat] = to
-				gap := load[from.Name] - load[to.Name]
-				if gap > widest && !m.HasSeat(to.Name, shard) && zoneClashes(seated) <= zoneClashes(m.Seated(shard)) {
-					best, found, widest = Move{Shard: shard, From: from.Name, To: to.Name}, true, gap
-				}
-			}
-		}
-	}
-	return best, found
 }
 
 func zoneClashes(seated [netmap.Seats]*netmap.Bridge) (pairs int) {

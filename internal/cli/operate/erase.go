@@ -43,11 +43,11 @@ func (n *Network) Erase(ctx context.Context, user string) (deleted uint64, err e
 	if err := chain.CheckName("user name", user); err != nil {
 		return 0, err
 	}
-	held, err := n.InForce(ctx)
+	survey, err := n.Survey(ctx, "")
 	if err != nil {
 		return 0, err
 	}
-	return (&Network{Dir: n.Dir, Map: held}).eraseEverywhere(ctx, user)
+	return (&Network{Dir: n.Dir, Map: survey.InForce(n.Map)}).eraseEverywhere(ctx, user)
 }
 
 func (n *Network) newEraser() (e *eraser, err error) {

@@ -1,7 +1,6 @@
 package operate
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -53,12 +52,6 @@ func (s Survey) asHeld(m *netmap.Map, number uint32) netmap.Shard {
 		}
 	}
 	return shard
-}
-
-// InForce surveys the bridges for Survey.InForce.
-func (n *Network) InForce(ctx context.Context) (*netmap.Map, error) {
-	survey, err := n.Survey(ctx, "")
-	return survey.InForce(n.Map), err
 }
 
 // twoHolders reports whether two bridges that hold a seat have answered. A bridge that has lost its disk

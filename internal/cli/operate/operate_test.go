@@ -16,6 +16,7 @@ import (
 
 	"github.com/shardline/shardline/internal/bridge"
 	"github.com/shardline/shardline/internal/home/group"
+	"github.com/shardline/shardline/internal/home/placement"
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
@@ -77,8 +78,9 @@ func TestRebalancingEndsEvenAndKeepsZonesApart(t *testing.T) {
 		founders, added := 3*rapid.IntRange(1, 3).Draw(t, "founders"), 3*rapid.IntRange(1, 3).Draw(t, "added")
 		m := draftOf(founders+added, 3, 0)
 		m.Shards, _ = netmap.Layout(m.Bridges[:founders], rapid.IntRange(1, 24).Draw(t, "shards"))
-		for move, found := NextMove(&m); found; move, found = NextMove(&m) {
-			if err := move.Apply(&m); err != nil || zoneClashes(m.Seated(move.Shard)) > 0 {
+		up := func(string) bool { return true }
+		for move, found := placement.Next(&m, up); found; move, found = placement.Next(&m, up) {
+			if err := Move(move).Apply(&m); err != nil || zoneClashes(m.Seated(move.Shard)) > 0 {
 				t.Fatalf("%+v gives %v: %v", move, m.Shards[move.Shard], err)
 			}
 		}

@@ -67,7 +67,10 @@ func TestAMapWithAnotherNumberOfShardsIsRefused(t *testing.T) {
 	c := startCluster(t, 1)
 	ids, original := []chain.ID{c.save("club", "a", nil)}, c.netmap
 	c.stop(c.nodes...)
-	c.publish(func(m *netmap.Map) { m.Shards = slices.Repeat(m.Shards, 4) })
+	// No change can do that, so this is another first map under the same key.
+	c.publish(func(m *netmap.Map) {
+		m.Signed, m.Shards, m.Limits.ShardPeers = "", slices.Repeat(m.Shards, 4), 100
+	})
 	if h, err := Open(c.config(c.nodes[0])); err == nil {
 		t.Fatal("the bridge started", h.Close())
 	} else if !strings.Contains(err.Error(), "1 shards, and the map has 4") {
