@@ -39,6 +39,9 @@ func (b *Bridge) greet(l *link.Link) {
 	if isBridge {
 		l.Trust()
 	}
+	if isBridge && l.Remote != identity.Of(b.config.Key) {
+		l.ScheduleAsTrunk(b.scheduler)
+	}
 	switch {
 	case hello.Role == wire.Role_ROLE_GROUP && isBridge:
 		b.serveFellow(l, hello, m)
@@ -53,6 +56,7 @@ func (b *Bridge) greet(l *link.Link) {
 	}
 	switch role := hello.Role; {
 	case role == wire.Role_ROLE_PRIMARY || role == wire.Role_ROLE_STANDBY:
+		l.Schedule(b.scheduler)
 		b.servePeer(l, hello, m)
 	case isBridge && isAsker:
 		b.serveAsker(l, hello)

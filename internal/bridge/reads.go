@@ -4,8 +4,10 @@ import (
 	"context"
 	"slices"
 
+	"github.com/shardline/shardline/internal/bridge/crowd"
 	"github.com/shardline/shardline/internal/bridge/history"
 	"github.com/shardline/shardline/internal/link"
+	"github.com/shardline/shardline/internal/link/schedule"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -22,7 +24,17 @@ type reading struct {
 }
 
 // reader is a link as history sees it.
-type reader struct{ *link.Link }
+type reader struct {
+	*link.Link
+	scheduler *link.Scheduler
+}
+
+func (r reader) AwaitRoom(ctx context.Context, priority crowd.Priority, bytes int) error {
+	if priority == crowd.Live {
+		return r.scheduler.AwaitPages(ctx, schedule.Due, bytes)
+	}
+	return r.scheduler.AwaitPages(ctx, schedule.History, bytes)
+}
 
 func (r reader) Send(messages ...wire.Message) {
 	for _, message := range messages {
@@ -39,7 +51,7 @@ func (s *session) startRead(id wire.LinkID, read *wire.Read) {
 		s.link.Send(&wire.ReadEnd{Id: read.Id, Problem: problem})
 		return
 	}
-	request := history.Request{Read: read, User: s.user, To: reader{s.link}, Share: s.share, Credit: r.credit, Allowed: func(channel string) *wire.Problem {
+	request := history.Request{Read: read, User: s.user, To: reader{s.link, s.scheduler}, Share: s.share, Credit: r.credit, Allowed: func(channel string) *wire.Problem {
 		if err := chain.CheckChannel(channel); err != nil {
 			return wire.Problemf(wire.Code_CODE_INVALID, "%v", err)
 		}

@@ -96,12 +96,9 @@ func (b *Bridge) hearTrunk(t *feed.Trunk, frame *wire.Frame) (err error) {
 	case *wire.Frame_Summaries:
 		b.feeds.Summaries(now, t.To, kind.Summaries)
 	case *wire.Frame_Fresh:
-		b.history.Observe(kind.Fresh.Shard, b.feeds.Fresh(now, t.To, kind.Fresh))
+		b.feeds.Fresh(now, t.To, kind.Fresh)
 		b.noteMark(now, t.To, kind.Fresh)
 		b.reviewStay(kind.Fresh.Shard)
-		if b.roster.Chased() {
-			b.history.Hurry()
-		}
 	default:
 		if id := frame.AnswerTo(); t.Role == wire.Role_ROLE_FEED && frame.GetBanAnswer() == nil {
 			b.feeds.Located(id, feed.Answer{Spans: frame.GetSpans().GetSpans(), Via: t.Link, Problem: frame.GetReadEnd().GetProblem()})

@@ -9,16 +9,18 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/link/schedule"
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
-// stuckDoor is a door whose node is so busy that, after the first few, callers get in only as the test lets them.
+const callsPerTurn = 8
+
+// stuckDoor is a door whose node is so busy that callers get in only as the test lets them.
 type stuckDoor struct {
 	*Door
 	t       *testing.T
 	address string
-	turns   chan struct{}
 	notices atomic.Int32
 }
 
@@ -28,11 +30,12 @@ func newStuckDoor(t *testing.T, connections int) *stuckDoor {
 	if err != nil {
 		t.Fatal(err)
 	}
-	d := &stuckDoor{t: t, address: listener.Addr().String(), turns: make(chan struct{})}
-	d.Door = NewDoor(DoorLimits{PerSecond: 1e6, Burst: 100, Connections: connections, ForBridges: 2, Behind: func() { <-d.turns }})
-	t.Cleanup(func() { close(d.turns) })
-	// The next caller is stuck in the doorway.
-	d.calls = callsPerTurn - 1
+	d := &stuckDoor{t: t, address: listener.Addr().String()}
+	scheduler := NewScheduler(schedule.Fixed(1/time.Hour.Seconds(), callsPerTurn), func() {})
+	for range callsPerTurn {
+		_ = scheduler.AwaitHandshake(t.Context(), schedule.Due)
+	}
+	d.Door = NewDoor(DoorLimits{Scheduler: scheduler, Connections: connections, ForBridges: 2})
 	server, _ := NewEndpoint(identity.Generate(), nil)
 	go d.Serve(t.Context(), listener, func(conn net.Conn) {
 		go func() {
@@ -42,8 +45,16 @@ func newStuckDoor(t *testing.T, connections int) *stuckDoor {
 		}()
 	})
 	d.dial(t.Context(), &wire.Hello{})
-	d.await("the first is in the doorway", func(DoorCounts) bool { return d.notices.Load() > 0 })
+	d.await("the first is told to wait", func(DoorCounts) bool { return d.notices.Load() > 0 })
 	return d
+}
+
+// giveTurn moves the scheduler's clock on, until it has room for callsPerTurn.
+func (d *stuckDoor) giveTurn() {
+	s := d.limits.Scheduler
+	s.lock()
+	defer s.unlock()
+	s.start = s.start.Add(-callsPerTurn * time.Hour)
 }
 
 // dial is a bridge's if it has no Hello.
@@ -97,9 +108,10 @@ func TestAFailoverGoesBeforeACrowdAndSpareStandbysAfterIt(t *testing.T) {
 	d.crowd(t.Context(), 10, &wire.Hello{Role: wire.Role_ROLE_STANDBY})
 	d.crowd(t.Context(), 10, &wire.Hello{Role: wire.Role_ROLE_PRIMARY})
 	d.crowd(t.Context(), 3, &wire.Hello{Role: wire.Role_ROLE_STANDBY, Urgent: true})
-	d.turns <- struct{}{}
-	d.await("one turn's callers are in", func(c DoorCounts) bool { return c.Waiting == 23-callsPerTurn })
-	if got := d.Counts().Admitted; got != [Lanes]uint64{LaneUrgent: 3, LaneOrdinary: callsPerTurn - 3} {
+	d.giveTurn()
+	d.await("one turn's callers are in", func(c DoorCounts) bool { return c.Waiting == 24-callsPerTurn })
+	// One standby gets in, since no lane may starve.
+	if got := d.Counts().Admitted; got != [Lanes]uint64{LaneUrgent: 3, LaneOrdinary: callsPerTurn - 4, LaneSpare: 1} {
 		t.Errorf("the lanes had %v let in", got)
 	}
 }
@@ -120,7 +132,7 @@ func TestCallersThatHangUpWhileTheyWaitGetNoHandshake(t *testing.T) {
 	}
 	patient := d.dial(t.Context(), &wire.Hello{})
 	d.await("the patient one has been told to wait", func(DoorCounts) bool { return d.notices.Load() >= 7 })
-	d.turns <- struct{}{}
+	d.giveTurn()
 	if err := <-patient; err != nil || d.Counts().GaveUp != 5 {
 		t.Errorf("the patient one got %v, and the door did %+v", err, d.Counts())
 	}

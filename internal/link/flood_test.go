@@ -6,6 +6,8 @@ import (
 	"net/netip"
 	"testing"
 	"testing/synctest"
+
+	"github.com/shardline/shardline/internal/link/schedule"
 )
 
 type connFrom struct {
@@ -24,7 +26,7 @@ func TestStrangersThatTakeEveryConnectionAnewKeepNoPeerOut(t *testing.T) {
 		func(int) string { return "192.0.2.1" }, func(i int) string { return fmt.Sprint("2001:db8::", i) },
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			door := NewDoor(DoorLimits{PerSecond: 300, Burst: 40, Connections: places + 2, ForBridges: 2})
+			door := NewDoor(DoorLimits{Scheduler: NewScheduler(schedule.Fixed(300, 40), func() {}), Connections: places + 2, ForBridges: 2})
 			call := func(from string) (*caller, error) {
 				near, _ := net.Pipe()
 				c := door.arrive(connFrom{near, netip.MustParseAddr(from)})
@@ -50,7 +52,7 @@ func TestStrangersThatTakeEveryConnectionAnewKeepNoPeerOut(t *testing.T) {
 func TestACrowdBehindOneAddressGivesUpOnlyStrangersAndOnlyAtAFullDoor(t *testing.T) {
 	const places, proxy = 16, "192.0.2.1"
 	synctest.Test(t, func(t *testing.T) {
-		door := NewDoor(DoorLimits{PerSecond: 300, Burst: 40, Connections: places + 2, ForBridges: 2})
+		door := NewDoor(DoorLimits{Scheduler: NewScheduler(schedule.Fixed(300, 40), func() {}), Connections: places + 2, ForBridges: 2})
 		var inside []*caller
 		call := func(from string) (closed []int) {
 			near, _ := net.Pipe()

@@ -15,6 +15,8 @@ const wrappingBytes, wrappingShare = 40, 128
 type flow struct {
 	schedule.Flow
 	scheduler *Scheduler
+	// visible is whether the kernel tells of the link's acknowledgments.
+	visible bool
 	// written is at least the bytes that the socket has been given.
 	written atomic.Int64
 }
@@ -23,7 +25,14 @@ type flow struct {
 func (l *Link) Schedule(scheduler *Scheduler) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.flow = &flow{Flow: schedule.NewFlow(rand.Uint64()), scheduler: scheduler}
+	l.flow = &flow{Flow: schedule.NewFlow(rand.Uint64()), scheduler: scheduler, visible: pathOf(l.socket.plain).Least > 0}
+}
+
+// ScheduleAsTrunk is Schedule for a link to another bridge.
+func (l *Link) ScheduleAsTrunk(scheduler *Scheduler) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.flow = &flow{Flow: schedule.NewTrunk(), scheduler: scheduler}
 }
 
 // Flush writes the queued frames, in the caller's goroutine as far as the kernel takes them. If the link's
@@ -31,36 +40,35 @@ func (l *Link) Schedule(scheduler *Scheduler) {
 func (l *Link) Flush() {
 	l.mu.Lock()
 	l.flushOwed = false
-	f, class := l.flow, schedule.Immediate
-	if f != nil && l.queued != nil && !l.gathering() {
-		class = l.plan()
+	if f := l.flow; f != nil && l.queued != nil && !l.gathering() {
+		if waits := l.lineUp(); waits {
+			l.mu.Unlock()
+			f.scheduler.dispatch()
+			return
+		}
 	}
-	if class == schedule.Immediate {
-		defer l.mu.Unlock()
-		l.writeQueued()
-		return
-	}
-	l.mu.Unlock()
-	f.scheduler.dispatch()
+	defer l.mu.Unlock()
+	l.writeQueued()
 }
 
-// plan puts the link in line, unless the class that it returns is Immediate. It needs the lock.
-func (l *Link) plan() schedule.Class {
+// lineUp puts the link in line if its write must wait. It needs the lock.
+func (l *Link) lineUp() (waits bool) {
 	f, s := l.flow, l.flow.scheduler
 	now := s.now()
-	if f.WantsRoundTrip(now) {
-		f.SetRoundTrip(now, roundTrip(l.socket.plain))
+	if f.WantsPath(now) {
+		f.SetPath(now, pathOf(l.socket.plain))
 	}
-	class := f.Class(now, s.holding.Load())
-	if f.NeedsJob(class) {
-		s.add(f.Job(now, class, func() {
+	job, waits := f.Plan(now, s.holding.Load(), s.Delay())
+	if job != nil {
+		job.Run = func() {
 			l.mu.Lock()
 			defer l.mu.Unlock()
-			f.Called()
+			f.Called(job)
 			l.writeQueued()
-		}))
+		}
+		s.add(job)
 	}
-	return class
+	return waits
 }
 
 // noteWrite comes just before a write of all that is queued. It needs the lock. The function that it returns, if any, comes after.
@@ -70,15 +78,15 @@ func (l *Link) noteWrite(bytes int) (sample func()) {
 		return nil
 	}
 	s, through := f.scheduler, f.written.Add(int64(bytes+wrappingBytes+bytes/wrappingShare))
-	packets, overtaken := f.Wrote(s.now())
-	if s.cancel(overtaken); packets == 0 && s.samplesWanted.Load() == 0 {
+	packets, overtaken := f.Wrote(s.now(), s.holding.Load())
+	if s.cancel(overtaken); packets == 0 || !f.visible {
 		return nil
 	}
-	probe := func() (bool, schedule.RoundTrip) {
+	probe := func() (bool, schedule.Path) {
 		unacknowledged := l.socket.backlog() + inKernel(l.socket.plain)
-		return int64(unacknowledged) <= f.written.Load()-through, roundTrip(l.socket.plain)
+		return int64(unacknowledged) <= f.written.Load()-through, pathOf(l.socket.plain)
 	}
-	return func() { s.watch(schedule.Sample{Flow: &f.Flow, Probe: probe}, packets) }
+	return func() { s.watch(probe, packets) }
 }
 
 // noteRead is for the goroutine that reads.

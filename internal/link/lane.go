@@ -3,8 +3,8 @@ package link
 import (
 	"context"
 	"slices"
-	"time"
 
+	"github.com/shardline/shardline/internal/link/schedule"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -26,19 +26,12 @@ const (
 
 var (
 	laneNames = [Lanes]string{"bridge", "urgent", "ordinary", "returning", "spare"}
-	// A caller is let in as if it had come this much later, so that no lane can starve another.
-	handicaps = [Lanes]time.Duration{LaneOrdinary: 10 * time.Second, LaneReturning: 30 * time.Second, LaneSpare: 40 * time.Second}
+	// A bridge waits only if callers claim to be bridges faster than real ones would.
+	laneClasses = [Lanes]schedule.Class{schedule.Failover, schedule.Failover, schedule.Newcomer, schedule.Returning, schedule.Upkeep}
 )
 
-// cost is a caller's share of the door's pace, in handshakes. A returning member also fetches what it
-// missed, and is pushed to until it has parents. Let in as fast as newcomers, a crowd of those fills the
-// machines at both ends, and everyone else's messages wait.
-func (l Lane) cost() int {
-	if l == LaneReturning {
-		return 4
-	}
-	return 1
-}
+// Class returns the class in which the lane's callers wait for their handshakes.
+func (l Lane) Class() schedule.Class { return laneClasses[l] }
 
 func (l Lane) String() string { return laneNames[l] }
 
@@ -80,9 +73,6 @@ func LaneFor(hello *wire.Hello) Lane {
 	}
 	return LaneOrdinary
 }
-
-// Handicap is how much later than it came a caller takes its place in line.
-func (l Lane) Handicap() time.Duration { return handicaps[l] }
 
 func callOf(ctx context.Context) call {
 	if c, ok := ctx.Value(callKey{}).(call); ok {

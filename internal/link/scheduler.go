@@ -21,7 +21,6 @@ type Scheduler struct {
 	// These copy the core's answers, for readers that take no lock.
 	holding, busy atomic.Bool
 	delay         atomic.Int64
-	samplesWanted atomic.Int32
 
 	mu      sync.Mutex
 	core    *schedule.Scheduler
@@ -81,6 +80,9 @@ func (s *Scheduler) lock() time.Duration {
 }
 
 func (s *Scheduler) unlock() {
+	if holding := s.core.Holding(); holding != s.holding.Load() {
+		s.holding.Store(holding)
+	}
 	if due := s.core.Deadline(); due < s.armedAt {
 		if now := s.now(); now < s.armedAt {
 			s.armedAt = max(due, now)
@@ -105,11 +107,16 @@ func (s *Scheduler) cancel(job *schedule.Job) {
 	}
 }
 
-func (s *Scheduler) watch(sample schedule.Sample, packets int) {
+func (s *Scheduler) refund(job *schedule.Job) {
+	s.lock()
+	defer s.unlock()
+	s.core.Refund(job)
+}
+
+func (s *Scheduler) watch(probe schedule.Probe, packets int) {
 	now := s.lock()
 	defer s.unlock()
-	s.core.Watch(now, sample, packets)
-	s.samplesWanted.Store(int32(s.core.SamplesWanted()))
+	s.core.Watch(now, probe, packets)
 }
 
 // dispatch runs the jobs for which there is room.
@@ -135,10 +142,8 @@ func (s *Scheduler) review() {
 		s.lapAt = now
 		go s.timeLap()
 	}
-	s.holding.Store(s.core.Holding())
 	s.busy.Store(!s.core.Spare())
 	s.delay.Store(int64(s.core.Delay()))
-	s.samplesWanted.Store(int32(s.core.SamplesWanted()))
 	s.unlock()
 	s.dispatch()
 }

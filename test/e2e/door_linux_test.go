@@ -59,7 +59,8 @@ func TestACrowdLeavesABridgeWithFewDescriptorsItsFiles(t *testing.T) {
 
 func TestWebSocketsPassTheDoorAtItsPace(t *testing.T) {
 	t.Parallel()
-	const browsers, perSecond = 600, 300
+	// On one thread the pace begins at 200 a second, and doubles in 0.3 s at the soonest.
+	const browsers, leastTime = 600, 900 * time.Millisecond
 	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3})
 	bridge := c.Bridges[0]
 	bridge.Terminate()
@@ -77,7 +78,7 @@ func TestWebSocketsPassTheDoorAtItsPace(t *testing.T) {
 		})
 	}
 	crowd.Wait()
-	if took := time.Since(began); upgraded.Load() != browsers || took < browsers*time.Second/perSecond*3/4 {
+	if took := time.Since(began); upgraded.Load() != browsers || took < leastTime*3/4 {
 		t.Errorf("%d of %d got in, in %v", upgraded.Load(), browsers, took)
 	}
 }

@@ -25,7 +25,7 @@ func TestCoresImportNoIO(t *testing.T) {
 	t.Parallel()
 	banned := []string{"net", "net/http", "os", "sync", "context", "crypto/rand", "math/rand", "log", "log/slog", "link", "link/hub", "home/store"}
 	cores := []string{
-		"proto/follow",
+		"proto/follow", "link/schedule",
 		"home/admit", "home/apply", "home/marks", "home/replica",
 		"bridge/crowd", "bridge/feed", "bridge/roster",
 		"peer/mesh", "peer/outbox", "peer/peercore", "peer/reading", "peer/renewal", "peer/uplink", "peer/watching",

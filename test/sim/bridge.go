@@ -17,9 +17,7 @@ import (
 )
 
 const (
-	// bridgeHandshakes is what the product lets in each second on four cores.
-	bridgeHandshakes = 1200
-	startingWait     = 200 * time.Millisecond
+	startingWait = 200 * time.Millisecond
 )
 
 // bridge drives the real roster and feeds as package bridge does, and real seats.

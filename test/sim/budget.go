@@ -1,11 +1,8 @@
 package sim
 
 import (
-	"slices"
-	"sort"
 	"time"
 
-	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/proto/wire"
 	"github.com/shardline/shardline/test/lab/trace"
 )
@@ -55,19 +52,13 @@ func (b *budget) spend(now time.Duration, units int) {
 type machine struct {
 	packets, cpu budget
 	hosts        int
-	// callers wait at a bridge's gate.
-	callers []caller
+	// packetQueue is how far it was lately behind with its packets. Other regions may read it.
+	packetQueue time.Duration
 }
 
 // queue returns how far the machine is behind with its work.
 func (m *machine) queue(now time.Duration) time.Duration {
 	return max(m.packets.busyUntil, m.cpu.busyUntil, now) - now
-}
-
-type caller struct {
-	// place orders the line.
-	place time.Duration
-	admit func()
 }
 
 // Load says how tight the machines' budgets are. Each share is of the budget, in steady load.
@@ -112,6 +103,11 @@ func (w *world) limitBudgets(traffic *trace.Trace, from, until time.Duration) {
 	})
 	w.at(until, func() {
 		ofPeers, ofBridges := w.machines()
+		w.every(10*step, func() {
+			for _, m := range ofPeers {
+				m.packetQueue = max(m.packets.busyUntil-w.now, 0)
+			}
+		})
 		limit(ofBridges, func(int) float64 { return load.Bridges })
 		limit(ofPeers, func(index int) float64 {
 			if load.WeakEvery > 0 && index%load.WeakEvery == 0 {
@@ -184,33 +180,4 @@ func (e *end) enter(event event) {
 	}
 	event.at, event.task = e.throughAt, func() { e.arrive(event.message) }
 	r.frames.add(event)
-}
-
-// atGate runs admit when a caller's turn has come. Each waits behind the work that the bridge has
-// already, in the order of the product's lanes.
-func (e *end) atGate(admit func()) {
-	h, m := e.host, e.host.machine
-	if !h.isBridge || m.cpu.perUnit == 0 || e.far.host.isBridge {
-		admit()
-		return
-	}
-	var hello *wire.Hello
-	if len(e.held) > 0 {
-		hello, _ = e.held[0].(*wire.Hello)
-	}
-	place := h.region.now + link.LaneFor(hello).Handicap()
-	behind := sort.Search(len(m.callers), func(i int) bool { return m.callers[i].place > place })
-	if m.callers = slices.Insert(m.callers, behind, caller{place, admit}); len(m.callers) == 1 {
-		h.openGate()
-	}
-}
-
-func (h *host) openGate() {
-	m := h.machine
-	h.region.timers.add(event{at: max(h.region.now, m.cpu.busyUntil), host: h, task: func() {
-		m.callers[0].admit()
-		if m.callers = m.callers[1:]; len(m.callers) > 0 {
-			h.openGate()
-		}
-	}})
 }

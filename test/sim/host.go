@@ -33,7 +33,9 @@ type host struct {
 	hidden   bool
 	isBridge bool
 	watched  bool
-	door     door
+	// A peer has a door, and a bridge a scheduler.
+	door      door
+	scheduler *scheduler
 
 	// process is nil while the host is down, and life counts its starts.
 	process process
@@ -69,11 +71,16 @@ func (h *host) running() bool { return h.process != nil && !h.frozen }
 
 func (h *host) boot(p process) {
 	h.process, h.started, h.armedAt, h.dueAt = p, h.region.now-time.Microsecond, wire.Never, -1
-	h.life++
+	if h.life++; h.isBridge {
+		h.scheduler = newScheduler(h)
+	}
 }
 
 func (h *host) kill() {
 	for e := range h.ends.All {
+		if e.flow != nil {
+			e.flow.queued = nil
+		}
 		h.Close(e.id, nil)
 	}
 	h.process = nil

@@ -62,10 +62,10 @@ func TestKnownLateness(t *testing.T) {
 // These too are expected to fail. Most peers return at once, at target load, and nothing wrong may be saved or delivered.
 func TestKnownCrowds(t *testing.T) {
 	t.Parallel()
-	crowd := func(peers int) *sim.Report {
+	crowd := func(peers int, roundTrip time.Duration) *sim.Report {
 		report := run(t, sim.Config{
 			Scenario: "crowded-door", Seed: 1, Peers: peers, Shards: 2, Bridges: 4,
-			RoundTrip: 2 * time.Millisecond, Warmup: 15 * time.Second, Duration: 40 * time.Second,
+			RoundTrip: roundTrip, Warmup: 15 * time.Second, Duration: 40 * time.Second,
 		})
 		if report.Wrong > 0 {
 			t.Fatal(report)
@@ -73,12 +73,12 @@ func TestKnownCrowds(t *testing.T) {
 		return report
 	}
 	const passes = "%s does not show: make this an ordinary test, and take it off the README's known issues"
-	small, large := crowd(160), crowd(600)
+	far, large := crowd(600, 300*time.Millisecond), crowd(600, 2*time.Millisecond)
 	t.Run("K25", func(t *testing.T) {
-		if small.Unserved+large.Unserved == 0 {
+		if far.Unserved+large.Unserved == 0 {
 			t.Fatalf(passes, "K25")
 		}
-		t.Skipf("expected to fail: %d and %d sends of peers in touch were refused or ended unknown", small.Unserved, large.Unserved)
+		t.Skipf("expected to fail: %d and %d sends of peers in touch were refused or ended unknown", far.Unserved, large.Unserved)
 	})
 	t.Run("K34", func(t *testing.T) {
 		// The promise is "within seconds".

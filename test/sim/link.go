@@ -2,10 +2,10 @@ package sim
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/link"
+	"github.com/shardline/shardline/internal/link/schedule"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -28,6 +28,8 @@ type end struct {
 	host *host
 	far  *end
 	id   wire.LinkID
+	// flow is set at a bridge's end.
+	flow *flow
 	// The last frame left at sentAt and arrives at dueAt.
 	sentAt, dueAt time.Duration
 	// The last frame for this end joined its queue at enteredAt, and leaves it at throughAt.
@@ -38,7 +40,7 @@ type end struct {
 	inbound, opening, closed bool
 }
 
-// door paces a host's handshakes, as the product's accept loop does.
+// door paces a peer's handshakes. The zero value does not.
 type door struct {
 	gap, burst, next time.Duration
 }
@@ -83,9 +85,21 @@ func (h *host) dial(address string) *end {
 		return near
 	}
 	near.far = &end{host: to, far: near, inbound: true, opening: true}
+	near.schedule()
 	near.dueAt = now + h.oneWay(to)
 	h.region.post(event{at: near.dueAt, host: to, task: func() { near.far.connect(1) }})
 	return near
+}
+
+func (e *end) fromPeerAtBridge() bool { return e.host.isBridge && !e.far.host.isBridge }
+
+func (e *end) schedule() {
+	switch h := e.host; {
+	case e.fromPeerAtBridge():
+		e.flow = &flow{Flow: schedule.NewFlow(uint64(h.lastLink))}
+	case h.isBridge && e.far.host != h:
+		e.flow = &flow{Flow: schedule.NewTrunk()}
+	}
 }
 
 func (e *end) passable() bool {
@@ -106,7 +120,11 @@ func (e *end) connect(try int) {
 	default:
 		life := h.life
 		e.later(min(h.door.wait(now)+4*h.oneWay(e.far.host), link.HandshakeTime), func() {
-			e.atGate(func() { e.handshake(life, now+link.HandshakeTime) })
+			if e.fromPeerAtBridge() && h.life == life {
+				h.scheduler.admit(e, func() { e.handshake(life, h.region.now+link.HandshakeTime) })
+			} else {
+				e.handshake(life, now+link.HandshakeTime)
+			}
 		})
 	}
 }
@@ -114,7 +132,7 @@ func (e *end) connect(try int) {
 func (e *end) handshake(life int, deadline time.Duration) {
 	switch h := e.host; {
 	// TLS cannot finish with a caller that has hung up.
-	case h.process == nil || h.life != life || h.region.now >= deadline || slices.Contains(e.held, nil):
+	case h.process == nil || h.life != life || h.region.now >= deadline || e.hungUp():
 		e.refuse()
 	case h.frozen || !e.passable():
 		e.later(minRetransmit, func() { e.handshake(life, deadline) })
@@ -123,6 +141,7 @@ func (e *end) handshake(life int, deadline time.Duration) {
 		if h.charge(handshakeWork); h.isBridge {
 			h.charge(joinWork)
 		}
+		e.schedule()
 		h.register(e)
 		e.drain(0)
 	}
@@ -147,9 +166,16 @@ func (e *end) fail() {
 
 // Send queues a frame. Those of one instant travel together, as one write.
 func (e *end) Send(message wire.Message) {
-	if e.closed {
-		return
+	switch {
+	case e.closed:
+	case e.flow != nil:
+		e.host.scheduler.send(e, message)
+	default:
+		e.transmit(message)
 	}
+}
+
+func (e *end) transmit(message wire.Message) {
 	r := e.host.region
 	e.show("to", message)
 	if e.sentAt != r.now {

@@ -193,7 +193,7 @@ func (w *world) addBridge() netmap.Bridge {
 	b := &bridge{}
 	w.place(&b.host, "bridge-"+strconv.Itoa(len(w.bridges)))
 	b.machine = &machine{hosts: 1}
-	b.isBridge, b.door = true, newDoor(bridgeHandshakes, bridgeHandshakes/8)
+	b.isBridge = true
 	w.bridges, w.named[b.name], w.keyed[b.key] = append(w.bridges, b), b, b
 	return netmap.Bridge{Name: b.name, Key: b.key, Address: b.address.String()}
 }

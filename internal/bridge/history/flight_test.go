@@ -1,6 +1,7 @@
 package history
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -25,6 +26,8 @@ func TestTheLinksOfShortReadsAreNotKept(t *testing.T) {
 
 // farReader acknowledges nothing within flightTime.
 type farReader struct{ tape }
+
+func (*farReader) AwaitRoom(context.Context, crowd.Priority, int) error { return nil }
 
 func (*farReader) Unacknowledged() int { return 128 << 10 }
 

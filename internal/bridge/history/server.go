@@ -27,6 +27,8 @@ var errCancelled = wire.Problemf(wire.Code_CODE_UNAVAILABLE, "the read was cance
 type Reader interface {
 	// Send writes frames together.
 	Send(messages ...wire.Message)
+	// AwaitRoom returns when the bridge has room to write so many bytes of pages.
+	AwaitRoom(ctx context.Context, priority crowd.Priority, bytes int) error
 	Drained(ctx context.Context) error
 	Unacknowledged() int
 }

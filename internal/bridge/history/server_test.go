@@ -22,6 +22,14 @@ type tape struct {
 func (*tape) Drained(ctx context.Context) error { return ctx.Err() }
 func (*tape) Unacknowledged() int               { return 0 }
 
+// AwaitRoom is that of a full bridge, on which large reads last.
+func (*tape) AwaitRoom(_ context.Context, priority crowd.Priority, _ int) error {
+	if priority == crowd.Large {
+		time.Sleep(time.Second / 2)
+	}
+	return nil
+}
+
 func (r *tape) Send(messages ...wire.Message) {
 	for _, message := range messages {
 		switch m := message.(type) {
@@ -61,7 +69,6 @@ func TestSmallReadsPassACrowdThatHasEveryPlace(t *testing.T) {
 		if pages, problem := read(ctx, s, 10_000, 40, 2); !slices.Equal(pages, []uint32{2, 1}) || problem.Retry() == 0 {
 			t.Errorf("a large read got pages of its queries %v, and %v", pages, problem)
 		}
-		s.Hurry()
 		if pages, problem := read(ctx, s, 7*pageMessages); len(pages) != 7 || problem != nil {
 			t.Errorf("a chaser got %d pages of 7, and %v", len(pages), problem)
 		}

@@ -6,10 +6,10 @@ import (
 	"runtime"
 
 	"github.com/shardline/shardline/internal/link"
+	"github.com/shardline/shardline/internal/link/schedule"
 )
 
-// Behind returns once all that waited for a processor or for the lock has had its turn. A door that
-// waits here admits only as fast as the node serves.
+// Behind returns once all that waited for a processor or for the lock has had its turn.
 func (h *Hub) Behind() {
 	runtime.Gosched()
 	h.LockBehind()
@@ -29,7 +29,8 @@ type Door struct {
 // Accept is AcceptAt for a peer.
 func (h *Hub) Accept(listener net.Listener, endpoint *link.Endpoint, door Door, serve func(*link.Link)) {
 	h.AcceptAt(listener, endpoint, link.NewDoor(link.DoorLimits{
-		PerSecond: door.PerSecond, Burst: door.Burst, Connections: door.Burst + door.Handshakes, ForBridges: callBacksAtOnce, Shut: door.Shut,
+		Scheduler:   link.NewScheduler(schedule.Fixed(float64(door.PerSecond), float64(door.Burst)), func() {}),
+		Connections: door.Burst + door.Handshakes, ForBridges: callBacksAtOnce, Shut: door.Shut,
 	}), serve)
 }
 

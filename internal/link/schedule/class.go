@@ -1,21 +1,17 @@
 package schedule
 
-import "github.com/shardline/shardline/internal/proto/wire"
-
-// Class says how pressing a job is. Links between bridges have none, since they never wait.
+// Class says how pressing a job is. Acks have none, since they never wait.
 type Class uint8
 
 // The classes, most pressing first.
 const (
-	// Immediate writes never wait: acks, goodbyes, and pages that have had their turn.
-	Immediate Class = iota
-	// Due writes are those that a relay's children wait for, or whose absence a peer would take for silence.
+	// Trunk is a write to another bridge. It never waits for room, only a moment for more frames while the host is full.
+	Trunk Class = iota
+	// Due is a write that somebody waits for: a relay's children, a peer that has asked, or one that has long heard nothing.
 	Due
-	// Answer is a write that a peer has asked for, as it does when it fails over.
-	Answer
 	// Failover is the handshake of a peer that has lost its bridge, or has something to send.
 	Failover
-	// Push is a write of live messages, which gains from waiting, because later ones join it.
+	// Push is a write of live messages that is not due yet. It gains from waiting, because later ones join it.
 	Push
 	// History is a write of pages.
 	History
@@ -24,32 +20,10 @@ const (
 	Returning
 	// Upkeep is a handshake that no message waits for: a spare standby's or a call back.
 	Upkeep
-	// Deferred is a push to a link that has a queue of its own. It waits until it is due, whatever room there is.
-	Deferred
+	// deferred is a push to a link that has a queue of its own. It waits until it is due, whatever room there is.
+	deferred
 	classes
 )
 
 // weights are the shares of the room that the classes get while all have jobs waiting. So none starves.
-var weights = [classes]float64{Due: 128, Answer: 64, Failover: 32, Push: 16, History: 8, Newcomer: 8, Returning: 4, Upkeep: 1}
-
-func classOf(frame *wire.Frame) Class {
-	switch kind := frame.Kind.(type) {
-	case *wire.Frame_Run, *wire.Frame_Introduce, *wire.Frame_Banned:
-		return Push
-	case *wire.Frame_Page, *wire.Frame_Goodbye, *wire.Frame_Progress:
-		return Immediate
-	case *wire.Frame_Ack:
-		// A refusal is answered with another attempt, so it takes its turn.
-		if kind.Ack.Problem == nil {
-			return Immediate
-		}
-	case *wire.Frame_Beat:
-		if kind.Beat.Brisk {
-			return Due
-		}
-		if kind.Beat.Echo == 0 && kind.Beat.Silent == 0 {
-			return Push
-		}
-	}
-	return Answer
-}
+var weights = [classes]float64{Due: 256, Failover: 24, Push: 16, History: 12, Newcomer: 8, Returning: 4, Upkeep: 1}

@@ -6,35 +6,55 @@ import (
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
+// A write is due so long after its frame was queued, and the earliest due goes first. One that is due before it was
+// queued passes the writes that are less late than that, and no others.
 const (
-	// pushPatience is how long a push waits before it is due.
-	pushPatience = 800 * time.Millisecond
-	// quietTime is the silence after which any write is due. A peer that hears nothing pings, and then dials.
+	atOnce         = -time.Hour
+	relayPatience  = -1500 * time.Millisecond
+	answerPatience = -time.Second
+	pushPatience   = 800 * time.Millisecond
+)
+
+const (
+	// quietTime is the silence after which a push or a beat is due. A peer that hears nothing pings, and then dials.
 	quietTime = wire.BeatEvery - 300*time.Millisecond
 	// heldBytes fill their packets, so they gain nothing by waiting. This also bounds the memory that waits.
 	heldBytes = 32 << 10
-	// sampleEvery is how many packets one sample stands for, while nothing is overdue.
+	// trunkGap is the longest between two writes to another bridge. Those are a quarter of a bridge's packets.
+	trunkGap = 40 * time.Millisecond
+	// sampleEvery is how many packets one sample stands for, while the scheduler is not holding.
 	sampleEvery = 16
-	// checkEvery is how often a busy link's round trip is looked up.
+	// checkEvery is how often a busy link's path is looked up.
 	checkEvery = 2 * time.Second
-	// A link's pushes are gapFactor times as far apart as its own queue is longer than ackDelay.
-	gapFactor = 8
+	// A link's pushes are gapFactor times as far apart as its own queue is longer than usualJitter.
+	gapFactor   = 8
+	usualJitter = 150 * time.Millisecond
 )
+
+// Path is what TCP knows of a link. It is zero for one that has ended.
+type Path struct {
+	// Least and Mean are round trips.
+	Least, Mean time.Duration
+	// Stuck is whether TCP keeps repeating a packet. It sends nothing new meanwhile.
+	Stuck bool
+}
 
 // Flow decides how pressing one link's next write is. It belongs to the link, so it needs no shared lock.
 type Flow struct {
-	// bytes are queued, and class is the most pressing of their frames.
-	bytes int
-	class Class
+	trunk bool
+	// bytes are queued, and patience is the least of their frames'.
+	bytes    int
+	patience time.Duration
 	// beats is whether a heartbeat is among them, and asked whether the peer waits for an answer.
 	beats, asked bool
 	// relays is whether the peer has had children in a channel that it gets from the bridge.
 	relays bool
+	stuck  bool
 	// unsampled counts the packets since the last sample.
 	unsampled int
-	// job is the link's last, and lined its class until it is called.
-	job   *Job
-	lined Class
+	// job, if there is one, is the link's place in line. It was made with jobClass.
+	job      *Job
+	jobClass Class
 
 	wroteAt, checkedAt, gap time.Duration
 }
@@ -42,10 +62,13 @@ type Flow struct {
 // NewFlow returns the flow of a link. Links with different numbers are sampled at different writes.
 func NewFlow(number uint64) Flow { return Flow{unsampled: int(number % sampleEvery)} }
 
+// NewTrunk returns the flow of a link to another bridge.
+func NewTrunk() Flow { return Flow{trunk: true} }
+
 // Heard takes a frame from the peer.
 func (f *Flow) Heard(frame *wire.Frame) {
 	switch kind := frame.Kind.(type) {
-	case *wire.Frame_Pull, *wire.Frame_Join, *wire.Frame_Promote:
+	case *wire.Frame_Pull, *wire.Frame_Join, *wire.Frame_Watch, *wire.Frame_Promote:
 		f.asked = true
 	case *wire.Frame_Standing:
 		f.relays = f.relays || kind.Standing.Eager && kind.Standing.Room > 0 && kind.Standing.Room < wire.FanOut
@@ -55,72 +78,115 @@ func (f *Flow) Heard(frame *wire.Frame) {
 
 // Queued takes a frame of so many bytes for the next write.
 func (f *Flow) Queued(frame *wire.Frame, bytes int) {
-	class := classOf(frame)
-	switch {
-	case f.bytes+bytes >= heldBytes:
-		class = Immediate
-	case class == Push && f.relays:
-		class = Due
-	case class == Push && f.asked:
-		class = Answer
+	if patience := f.patienceFor(frame); f.bytes == 0 || patience < f.patience {
+		f.patience = patience
 	}
-	if f.bytes == 0 || class < f.class {
-		f.class = class
+	if f.bytes += bytes; f.bytes >= heldBytes {
+		f.patience = atOnce
 	}
-	f.bytes, f.beats = f.bytes+bytes, f.beats || frame.GetBeat() != nil
+	f.beats = f.beats || isHeartbeat(frame.GetBeat())
 }
 
-// WantsRoundTrip reports whether SetRoundTrip should come before Class.
-func (f *Flow) WantsRoundTrip(now time.Duration) bool {
-	return f.class == Push && now-f.wroteAt < quietTime && now-f.checkedAt >= checkEvery
+func isHeartbeat(beat *wire.Beat) bool { return beat != nil && beat.Echo == 0 && beat.Silent == 0 }
+
+func (f *Flow) patienceFor(frame *wire.Frame) time.Duration {
+	if f.trunk {
+		return trunkPatience(frame)
+	}
+	switch kind := frame.Kind.(type) {
+	case *wire.Frame_Page, *wire.Frame_Goodbye, *wire.Frame_Progress:
+		// Pages have had their turn before they were queued.
+		return atOnce
+	case *wire.Frame_Ack:
+		// A refusal is answered with another attempt, so it takes its turn.
+		if kind.Ack.Problem == nil {
+			return atOnce
+		}
+		return 0
+	case *wire.Frame_Run, *wire.Frame_Watched:
+		if f.relays && frame.GetRun() != nil {
+			return relayPatience
+		}
+		if !f.asked {
+			return pushPatience
+		}
+	case *wire.Frame_Introduce, *wire.Frame_Banned:
+		return pushPatience
+	case *wire.Frame_Beat:
+		if isHeartbeat(kind.Beat) {
+			return pushPatience
+		}
+		// An echo must not pass the heartbeats, or every full bridge would look better than the peer's own.
+		return 0
+	}
+	return answerPatience
 }
 
-// SetRoundTrip spaces out the pushes of a link that has a queue of its own.
-func (f *Flow) SetRoundTrip(now time.Duration, trip RoundTrip) {
-	f.checkedAt, f.gap = now, min(gapFactor*max(trip.Mean-trip.Least-ackDelay, 0), quietTime)
+// trunkPatience lets only the frequent frames wait. Some of the others time the way, or come just before a close.
+func trunkPatience(frame *wire.Frame) time.Duration {
+	switch frame.Kind.(type) {
+	case *wire.Frame_Group, *wire.Frame_Send, *wire.Frame_Ack, *wire.Frame_Run, *wire.Frame_Locate, *wire.Frame_Spans, *wire.Frame_Follow, *wire.Frame_Unfollow:
+		return 0
+	}
+	return atOnce
 }
 
-// Class returns the class of what is queued. Holding is the scheduler's.
-func (f *Flow) Class(now time.Duration, holding bool) Class {
+// WantsPath reports whether SetPath should come before Plan.
+func (f *Flow) WantsPath(now time.Duration) bool {
+	return f.stuck || f.patience == pushPatience && now-f.wroteAt < quietTime && now-f.checkedAt >= checkEvery
+}
+
+// SetPath spaces out the pushes of a link that has a queue of its own.
+func (f *Flow) SetPath(now time.Duration, path Path) {
+	f.checkedAt, f.stuck, f.gap = now, path.Stuck, min(gapFactor*max(path.Mean-path.Least-usualJitter, 0), quietTime)
+}
+
+// Plan decides whether what is queued waits, given the scheduler's Holding and Delay. If the link then needs
+// a new place in line, it returns the job to add.
+func (f *Flow) Plan(now time.Duration, holding bool, delay time.Duration) (job *Job, waits bool) {
+	class, dueAt := Push, now+f.patience
 	switch {
-	case f.class == Push && !f.beats && now < f.wroteAt+f.gap:
-		return Deferred
+	case f.patience == atOnce:
+		return nil, false
+	case f.trunk:
+		if class, dueAt = Trunk, f.wroteAt+min(delay-networkTarget, trunkGap); !holding || dueAt <= now {
+			return nil, false
+		}
+	case f.patience == pushPatience && !f.beats && now < f.wroteAt+f.gap:
+		class, dueAt = deferred, f.wroteAt+f.gap
 	case !holding:
-		return Immediate
-	case now-f.wroteAt >= quietTime:
-		return min(f.class, Due)
+		return nil, false
+	case f.patience == pushPatience || f.beats:
+		dueAt = min(dueAt, max(f.wroteAt+quietTime, now+relayPatience))
 	}
-	return f.class
+	if f.job != nil && class >= f.jobClass && dueAt >= f.job.dueAt {
+		return nil, true
+	}
+	f.job, f.jobClass = &Job{class: class, dueAt: dueAt, packets: packetsOf(f.bytes), write: true, replaces: f.job}, class
+	return f.job, true
 }
 
-// NeedsJob reports whether a write of some class must wait, and is not yet in line as one that pressing.
-func (f *Flow) NeedsJob(class Class) bool {
-	return class != Immediate && (f.lined == Immediate || class < f.lined)
+// Called notes that a job has left the line.
+func (f *Flow) Called(job *Job) {
+	if f.job == job {
+		f.job = nil
+	}
 }
 
-// Called notes that the link's job has left the line.
-func (f *Flow) Called() { f.lined = Immediate }
-
-// Job returns the job of writing what is queued, which replaces the link's last.
-func (f *Flow) Job(now time.Duration, class Class, run func()) *Job {
-	job := &Job{Run: run, class: class, packets: float64(packetsOf(f.bytes)), replaces: f.job}
-	f.job, f.lined = job, class
-	if class == Push {
-		job.dueAt = min(now+pushPatience, f.wroteAt+quietTime)
+// Wrote notes that all that was queued has been written. If the write is to be a sample, it returns the packets
+// that it stands for. It also returns the link's job, if it has one, to be cancelled.
+func (f *Flow) Wrote(now time.Duration, holding bool) (packets int, overtaken *Job) {
+	switch {
+	case f.stuck, f.trunk:
+		// The first sends no packet. The second may take another way out of the host, so it proves nothing.
+	case holding:
+		packets = packetsOf(f.bytes)
+	default:
+		f.unsampled += packetsOf(f.bytes)
+		packets = f.unsampled - f.unsampled%sampleEvery
+		f.unsampled -= packets
 	}
-	if class == Deferred {
-		job.dueAt = f.wroteAt + f.gap
-	}
-	return job
-}
-
-// Wrote notes that all that was queued has been written. If the write is to be a sample, it returns the packets that it stands for.
-// It also returns the link's job, if it has one, to be cancelled.
-func (f *Flow) Wrote(now time.Duration) (packets int, overtaken *Job) {
-	overtaken, f.job, f.lined = f.job, nil, Immediate
-	f.unsampled += packetsOf(f.bytes)
+	overtaken, f.job = f.job, nil
 	f.wroteAt, f.bytes, f.beats, f.asked = now, 0, false, false
-	packets = f.unsampled - f.unsampled%sampleEvery
-	f.unsampled -= packets
 	return packets, overtaken
 }

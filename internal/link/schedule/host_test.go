@@ -34,14 +34,14 @@ type host struct {
 
 // record is what has happened since it was last cleared.
 type record struct {
-	writes                                 int
+	writes, held                           int
 	longestWait, linkQueue, processorQueue time.Duration
 	served                                 [classes]int
 }
 
 type peer struct {
 	Flow
-	trip RoundTrip
+	path Path
 	dead bool
 	// waitingSince is 0 while nothing is queued.
 	waitingSince time.Duration
@@ -50,7 +50,7 @@ type peer struct {
 func newHost(peers int, roundTrip time.Duration) *host {
 	h := &host{Scheduler: New(ForThreads(1)), now: time.Minute, random: rand.New(rand.NewPCG(1, 2))}
 	for range peers {
-		h.peers = append(h.peers, &peer{Flow: NewFlow(h.random.Uint64()), trip: RoundTrip{roundTrip, roundTrip}})
+		h.peers = append(h.peers, &peer{Flow: NewFlow(h.random.Uint64()), path: Path{Least: roundTrip, Mean: roundTrip}})
 	}
 	return h
 }
@@ -85,10 +85,16 @@ func (h *host) send(p *peer, frame *wire.Frame) {
 	if p.Queued(frame, 500); p.waitingSince == 0 {
 		p.waitingSince = h.now
 	}
-	if class := p.Class(h.now, h.Holding()); class == Immediate {
+	if p.WantsPath(h.now) {
+		p.SetPath(h.now, Path{Stuck: p.dead})
+	}
+	switch job, waits := p.Plan(h.now, h.Holding(), h.Delay()); {
+	case !waits:
 		h.write(p)
-	} else if p.NeedsJob(class) {
-		h.Add(h.now, p.Job(h.now, class, func() { h.write(p) }))
+	case job != nil:
+		job.Run = func() { h.write(p) }
+		h.Add(h.now, job)
+		h.dispatch()
 	}
 }
 
@@ -97,15 +103,17 @@ func (h *host) transmit(packets int) {
 }
 
 func (h *host) write(p *peer) {
-	h.transmit(1)
-	h.writes, h.longestWait, p.waitingSince = h.writes+1, max(h.longestWait, h.now-p.waitingSince), 0
-	acknowledgedAt, dead := h.linkFreeAt+p.trip.Mean, p.dead
-	if h.random.Float64() < h.loss {
-		acknowledgedAt += 200*ms + p.trip.Mean
+	if h.transmit(1); h.now > p.waitingSince {
+		h.held++
 	}
-	packets, overtaken := p.Wrote(h.now)
-	if h.Cancel(overtaken); packets > 0 || h.SamplesWanted() > 0 {
-		h.Watch(h.now, Sample{Flow: &p.Flow, Probe: func() (bool, RoundTrip) { return !dead && h.now >= acknowledgedAt, p.trip }}, packets)
+	h.writes, h.longestWait, p.waitingSince = h.writes+1, max(h.longestWait, h.now-p.waitingSince), 0
+	acknowledgedAt, dead := h.linkFreeAt+p.path.Mean, p.dead
+	if h.random.Float64() < h.loss {
+		acknowledgedAt += 200*ms + p.path.Mean
+	}
+	packets, overtaken := p.Wrote(h.now, h.Holding())
+	if h.Cancel(overtaken); packets > 0 {
+		h.Watch(h.now, func() (bool, Path) { return !dead && h.now >= acknowledgedAt, p.path }, packets)
 	}
 }
 
@@ -114,11 +122,11 @@ func (h *host) call(class Class, count int) {
 	for range count {
 		job := Handshake(class, nil)
 		if class == History {
-			job = Pages(class, 64<<10, nil)
+			job = Pages(class, (handshakePackets-1)*packetBytes, nil)
 		}
 		job.Run = func() {
 			h.record.served[class]++
-			h.transmit(int(job.packets))
+			h.transmit(job.packets)
 			h.processorFreeAt = max(h.processorFreeAt, h.now) + h.handshakeTime
 		}
 		h.Add(h.now, job)

@@ -9,8 +9,10 @@ import (
 const (
 	// packetBytes of a write count as one more packet. Hosts pay far more for packets than for bytes.
 	packetBytes = 8 << 10
-	// handshakePackets are what a bridge sends for a handshake and for the Hello and joins that follow it.
-	handshakePackets = 10
+	// handshakePackets are what a bridge sends for a handshake and to acknowledge the Hello and joins that follow it.
+	handshakePackets = 6
+	// pagePacketsPerHandshake of history take as much processor time as a handshake.
+	pagePacketsPerHandshake = 40
 )
 
 // Job is a write or a handshake that waits for room.
@@ -20,8 +22,10 @@ type Job struct {
 
 	class Class
 	// A job takes so many packets, and the processor time of so many handshakes.
-	packets, handshakes float64
-	// A push becomes Due at dueAt. Any other job is due when it is added.
+	packets    int
+	handshakes float64
+	// write is set for a link's queued frames, which become Due at dueAt. Any other job is due when it is added.
+	write          bool
 	addedAt, dueAt time.Duration
 	serial         uint64
 	// replaces leaves the line when this job joins it.
@@ -42,7 +46,7 @@ func Handshake(class Class, run func()) *Job {
 
 // Pages returns the job of writing so many bytes of history.
 func Pages(class Class, bytes int, run func()) *Job {
-	return &Job{Run: run, class: class, packets: float64(packetsOf(bytes))}
+	return &Job{Run: run, class: class, packets: packetsOf(bytes)}
 }
 
 func packetsOf(bytes int) int { return 1 + bytes/packetBytes }
@@ -77,7 +81,7 @@ func (q *queue) Pop() any {
 	return job
 }
 
-func (q *queue) takeFirst() *Job {
-	job, _ := heap.Pop(q).(*Job)
+func (q *queue) take(index int) *Job {
+	job, _ := heap.Remove(q, index).(*Job)
 	return job
 }

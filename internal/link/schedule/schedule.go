@@ -15,33 +15,23 @@ import (
 )
 
 const (
-	// reviewEvery is how often the delays are measured and waiting jobs get room. calmReview is for when nothing is late.
+	// reviewEvery is how often the delays are measured and waiting jobs get room. calmReview is for when nothing waits.
 	reviewEvery = 10 * time.Millisecond
-	calmReview  = 4 * reviewEvery
-	// longestStep bounds what one measurement counts for, and the room that builds up while the driver cannot run.
+	calmReview  = 3 * reviewEvery
+	// longestStep bounds the time that one measurement counts for.
 	longestStep = 250 * time.Millisecond
-	// networkTarget and processorTarget are the queues that keep a host busy, and delay a save by little.
-	networkTarget   = 50 * time.Millisecond
-	processorTarget = 40 * time.Millisecond
-	// fullNetwork is the queue at which writes begin to be paced.
-	fullNetwork = 2 * networkTarget
-	// fullProcessor is a mean delay that holding handshakes back has not cured. Writes then wait too.
+	// fullProcessor is a mean delay that holding handshakes back has not cured. Pushes then wait until they are due.
 	fullProcessor = 2 * processorTarget
-	// holdTime is how long writes go on being paced after the network's queue was last too long.
-	holdTime = 3 * time.Second
+	// networkPerProcessor is how much longer a queue for the network may be before it holds handshakes back as much.
+	networkPerProcessor = 5
+	// holdTime is how long writes go on taking turns after the window was last full.
+	holdTime = 200 * time.Millisecond
 	// memory is that of the means. It is longer than the time between two rounds.
 	memory = 500 * time.Millisecond
 	// spareDelay is more than the burst of a round explains, and spareWait the same for a wait at the door.
 	spareDelay = 200 * time.Millisecond
 	spareWait  = 300 * time.Millisecond
 )
-
-var packetLimits = Limits{Least: 200, Usual: math.MaxFloat32, Most: math.MaxFloat32, Burst: 32}
-
-// ForThreads returns the limits on handshakes for a bridge with so many threads. The pace finds out what those really get.
-func ForThreads(threads int) Limits {
-	return Limits{Least: 50, Usual: 400 * float64(threads), Most: 10_000 * float64(threads), Burst: 32}
-}
 
 // Scheduler is one host's line of writes and handshakes.
 type Scheduler struct {
@@ -51,61 +41,53 @@ type Scheduler struct {
 	turn   float64
 	serial uint64
 
-	flight              flight
-	samplesWanted       int
-	packets, handshakes pace
-	// Packets are paced until pacedUntil.
-	pacedUntil, reviewedAt, refilledAt time.Duration
-	// starved is whether the last Take left jobs that wait for packets.
-	starved bool
-	// crowded is whether handshakes have to wait.
-	crowded bool
-
-	// sent counts the packets since the last review, and waited is the longest that a write taken since then had waited.
-	sent   float64
-	waited time.Duration
-	// sendRate is in packets a second, and the others are durations.
-	sendRate, processorDelay, writeDelay mean
+	window     window
+	handshakes pace
+	// starved is whether the last Take left jobs that wait for the window, and crowded whether handshakes wait long.
+	starved, crowded bool
+	// scouts may pass a window that has stalled.
+	scouts                 int
+	reviewedAt, holdsUntil time.Duration
+	// waited is the longest wait of the writes that were taken lately.
+	waited                     time.Duration
+	processorDelay, writeDelay time.Duration
 }
 
 // New returns a scheduler with some limits on handshakes.
 func New(handshakes Limits) *Scheduler {
-	return &Scheduler{
-		packets:    pace{Limits: packetLimits, target: networkTarget, rate: packetLimits.Usual},
-		handshakes: pace{Limits: handshakes, target: processorTarget, rate: handshakes.Usual, tokens: handshakes.Burst},
-	}
+	return &Scheduler{window: window{rate: usualRate}, handshakes: pace{Limits: handshakes, rate: handshakes.Usual, tokens: handshakes.Burst}}
 }
 
-// Holding reports whether writes must wait for room. Otherwise the driver writes at once.
-func (s *Scheduler) Holding() bool { return s.pacing() || s.processorFull() }
+// Holding reports whether writes must take turns. Otherwise the driver writes at once.
+func (s *Scheduler) Holding() bool {
+	return s.window.full() || s.reviewedAt < s.holdsUntil || s.processorFull()
+}
 
-func (s *Scheduler) pacing() bool { return s.reviewedAt < s.pacedUntil }
-
-func (s *Scheduler) processorFull() bool { return time.Duration(s.processorDelay) > fullProcessor }
+func (s *Scheduler) processorFull() bool { return s.processorDelay > fullProcessor }
 
 // Delay returns how long live writes have lately waited: here, for a processor, and on the way to the network.
-func (s *Scheduler) Delay() time.Duration { return time.Duration(s.writeDelay) }
+func (s *Scheduler) Delay() time.Duration { return s.writeDelay }
 
 // Spare reports whether there is room for work that no message waits for.
-func (s *Scheduler) Spare() bool { return !s.crowded && s.Delay() < spareDelay && !s.processorFull() }
-
-// SamplesWanted returns how many writes before the next review should be samples, beside those that their flows choose.
-func (s *Scheduler) SamplesWanted() int { return s.samplesWanted }
+func (s *Scheduler) Spare() bool {
+	return !s.crowded && s.writeDelay < spareDelay && !s.processorFull()
+}
 
 // Watch takes a write that has just been made, which stands for so many packets.
-func (s *Scheduler) Watch(now time.Duration, sample Sample, packets int) {
+func (s *Scheduler) Watch(now time.Duration, probe Probe, packets int) {
 	s.wake(now)
-	sample.at, s.samplesWanted = now, max(s.samplesWanted-1, 0)
-	s.flight.samples, s.sent = append(s.flight.samples, sample), s.sent+float64(packets)
+	s.window.add(sample{probe: probe, at: now, packets: packets})
+	s.handshakes.tokens += float64(packets) / packetsPerHandshake
 }
 
 // Add puts a job in line.
 func (s *Scheduler) Add(now time.Duration, job *Job) {
 	s.wake(now)
 	s.Cancel(job.replaces)
-	job.replaces = nil
 	s.serial++
-	job.addedAt, job.dueAt, job.serial = now, max(job.dueAt, now), s.serial
+	if job.addedAt, job.serial, job.replaces = now, s.serial, nil; !job.write {
+		job.dueAt = now
+	}
 	heap.Push(&s.queues[job.class], job)
 }
 
@@ -114,7 +96,6 @@ func (s *Scheduler) wake(now time.Duration) {
 	if s.Deadline() == wire.Never {
 		s.handshakes.binding = false
 		s.handshakes.adjust(now-s.reviewedAt, 0)
-		s.sendRate.add(0, now-s.reviewedAt, memory)
 		s.reviewedAt = now
 	}
 }
@@ -126,71 +107,67 @@ func (s *Scheduler) Cancel(job *Job) {
 	}
 }
 
+// Refund gives back the processor time of a handshake that was taken, and then found needless.
+func (s *Scheduler) Refund(job *Job) { s.handshakes.tokens += job.handshakes }
+
 // Deadline returns when Review, and then Take, are next due.
 func (s *Scheduler) Deadline() time.Duration {
-	for _, q := range s.queues[:Deferred] {
-		if len(q) > 0 {
-			return s.reviewedAt + reviewEvery
-		}
-	}
 	switch {
-	case s.flight.doubtful || s.Holding() || s.crowded:
+	case s.Holding() || s.crowded || slices.ContainsFunc(s.queues[:deferred], func(q queue) bool { return len(q) > 0 }):
 		return s.reviewedAt + reviewEvery
-	case len(s.flight.samples)+len(s.queues[Deferred]) > 0 || s.Delay() > reviewEvery:
+	case len(s.window.samples)+len(s.queues[deferred]) > 0 || s.writeDelay > reviewEvery:
 		return s.reviewedAt + calmReview
 	}
 	return wire.Never
 }
 
-// Review measures the network's queue, takes the present delay for a processor, and sets the paces by them.
+// Review finds out how far the network has come, and takes the present delay for a processor.
 func (s *Scheduler) Review(now, processorDelay time.Duration) {
-	since := max(now-s.reviewedAt, 1)
-	elapsed, networkDelay := min(since, longestStep), s.flight.delay(now)
-	s.sendRate.add(s.sent/since.Seconds(), since, memory)
-	if networkDelay > networkTarget && s.pacing() || networkDelay > fullNetwork && s.flight.stuck(now) {
-		s.packets.rate, s.pacedUntil = min(s.packets.rate, 2*float64(s.sendRate)), now+holdTime
-	} else if s.starved {
-		s.pacedUntil = max(s.pacedUntil, now+reviewEvery)
+	elapsed, networkDelay := min(now-s.reviewedAt, longestStep), time.Duration(0)
+	s.window.review(now, s.starved)
+	if s.scouts = 0; s.starved {
+		networkDelay = s.window.delay(now)
+		if s.window.stalled(now) {
+			s.scouts = 1
+		}
 	}
-	if s.reviewedAt = now; s.pacing() {
-		s.packets.lag = s.flight.roundTrip
-		s.packets.adjust(elapsed, networkDelay)
-	} else {
-		s.packets.rate = s.packets.Usual
-	}
-	s.handshakes.adjust(elapsed, processorDelay)
+	// A queue that the window cannot drain is made of what peers send, and each caller that is let in adds to that.
+	s.handshakes.adjust(elapsed, max(processorDelay, networkDelay/networkPerProcessor))
 	// A pause of the whole process is over once it shows, so it counts as no more than a long queue.
 	processorDelay = min(processorDelay, 2*fullProcessor)
-	s.processorDelay.add(float64(processorDelay), elapsed, memory)
-	s.writeDelay.add(float64(min(s.waited, pushPatience)+networkDelay+processorDelay), elapsed, memory)
-	s.sent, s.waited, s.samplesWanted = 0, 0, 0
-	if s.flight.doubtful || s.pacing() {
-		s.samplesWanted = quorum
+	s.processorDelay = blend(s.processorDelay, processorDelay, elapsed)
+	s.writeDelay = blend(s.writeDelay, s.waited+networkDelay+processorDelay, elapsed)
+	if s.reviewedAt = now; !s.starved {
+		s.waited = 0
 	}
-	s.crowded = slices.ContainsFunc(s.queues[Failover:Deferred], func(q queue) bool {
-		return len(q) > 0 && q[0].handshakes > 0 && now-q[0].addedAt > spareWait
-	})
+	s.waited = blend(s.waited, 0, elapsed)
+	s.crowded = s.handshakesWait(now, spareWait)
+}
+
+// handshakesWait reports whether any has waited for longer than some time.
+func (s *Scheduler) handshakesWait(now, longer time.Duration) bool {
+	return slices.ContainsFunc(s.queues[:], func(q queue) bool { return len(q) > 0 && q[0].handshakes > 0 && now-q[0].addedAt > longer })
+}
+
+// blend moves a mean towards a value that has held for some time.
+func blend(mean, value, elapsed time.Duration) time.Duration {
+	return value + time.Duration(float64(mean-value)*math.Exp(-float64(elapsed)/float64(memory)))
 }
 
 // Take returns the jobs for which there is room, in order.
 func (s *Scheduler) Take(now time.Duration) (jobs []*Job) {
-	s.refill(now)
-	for _, class := range []Class{Push, Deferred} {
-		for q := &s.queues[class]; len(*q) > 0 && (*q)[0].dueAt <= now; {
-			job := q.takeFirst()
-			if job.class = Due; class == Deferred {
-				// Its wait so far says nothing of the host.
-				job.addedAt = now
-			}
-			heap.Push(&s.queues[Due], job)
-		}
+	s.handshakes.refill(now, s.handshakesWait(now, 0))
+	s.promoteDue(now)
+	for q := &s.queues[Trunk]; len(*q) > 0 && (*q)[0].dueAt <= now; {
+		jobs = append(jobs, q.take(0))
 	}
+	s.starved = false
 	for class, found := s.next(); found; class, found = s.next() {
-		if s.pacing() && s.packets.tokens <= 0 {
-			s.packets.binding, s.starved = true, true
+		if s.window.full() {
+			s.starved, s.holdsUntil, jobs = true, now+holdTime, s.addScout(jobs)
 			break
 		}
-		job := s.queues[class].takeFirst()
+		job := s.queues[class].take(0)
 		s.charge(now, job)
 		jobs = append(jobs, job)
 	}
@@ -200,22 +177,42 @@ func (s *Scheduler) Take(now time.Duration) (jobs []*Job) {
 	return jobs
 }
 
-func (s *Scheduler) refill(now time.Duration) {
-	elapsed, kept := now-s.refilledAt, burstTime
-	if s.starved {
-		// Or else a driver that waits for a processor would write less the longer it waits, and its bridge would fall silent.
-		kept = min(max(elapsed, kept), longestStep)
+func (s *Scheduler) promoteDue(now time.Duration) {
+	for _, class := range []Class{Push, deferred} {
+		for q := &s.queues[class]; len(*q) > 0 && (*q)[0].dueAt <= now; {
+			job := q.take(0)
+			if job.class = Due; class == deferred {
+				// Its wait so far says nothing of the host.
+				job.addedAt = now
+			}
+			heap.Push(&s.queues[Due], job)
+		}
 	}
-	s.packets.refill(elapsed, kept)
-	s.handshakes.refill(elapsed, burstTime)
-	s.refilledAt, s.starved = now, false
+}
+
+// addScout takes a job from anywhere in the line, since peers that stand together there often die together.
+func (s *Scheduler) addScout(jobs []*Job) []*Job {
+	const prime = 7919
+	if s.scouts == 0 {
+		return jobs
+	}
+	s.scouts--
+	waiting := 0
+	for _, q := range s.queues[Due:deferred] {
+		waiting += len(q)
+	}
+	class, index := Due, int(uint64(s.window.reviews)*prime%uint64(waiting))
+	for ; index >= len(s.queues[class]); class++ {
+		index -= len(s.queues[class])
+	}
+	return append(jobs, s.queues[class].take(index))
 }
 
 // next returns the class that is furthest behind its share, of those that the processor has room for.
 func (s *Scheduler) next() (next Class, found bool) {
-	for class := Due; class < Deferred; class++ {
+	for class := Due; class < deferred; class++ {
 		switch q := s.queues[class]; {
-		case len(q) == 0, s.lacksProcessor(q[0]), class == Push && s.processorFull():
+		case len(q) == 0, s.lacksProcessor(q[0]), class == Push && (len(s.queues[Due]) > 0 || s.processorFull()):
 		case !found || max(s.served[class], s.turn) < max(s.served[next], s.turn):
 			next, found = class, true
 		}
@@ -229,21 +226,20 @@ func (s *Scheduler) lacksProcessor(job *Job) bool {
 
 func (s *Scheduler) processorCost(job *Job) float64 {
 	if job.class == History && s.processorFull() {
-		return job.packets / (4 * handshakePackets)
+		return float64(job.packets) / pagePacketsPerHandshake
 	}
 	return job.handshakes
 }
 
 func (s *Scheduler) charge(now time.Duration, job *Job) {
 	s.turn = max(s.served[job.class], s.turn)
-	s.served[job.class] = s.turn + job.packets/weights[job.class]
+	s.served[job.class] = s.turn + float64(job.packets)/weights[job.class]
 	s.handshakes.tokens -= s.processorCost(job)
-	if s.pacing() {
-		s.packets.tokens -= job.packets
-	}
 	if job.handshakes > 0 {
-		s.sent += job.packets
-	} else if job.class <= Push {
+		s.window.addUnseen(job.packets)
+		return
+	}
+	if s.window.promised += job.packets; job.write {
 		s.waited = max(s.waited, now-job.addedAt)
 	}
 }

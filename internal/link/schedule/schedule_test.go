@@ -16,27 +16,26 @@ func TestWithRoomToSpareNothingWaits(t *testing.T) {
 		"one packet in ten is lost": func(h *host, _ int, _ *peer) { h.loss = 0.1 },
 		"four in five are dead":     func(_ *host, i int, p *peer) { p.dead = i%5 != 0 },
 		"each round's end is dead":  func(_ *host, i int, p *peer) { p.dead = i >= 500 },
-		"all delay their ACKs":      func(_ *host, _ int, p *peer) { p.trip.Mean += 180 * ms },
-		"half have a queue of 2 s":  func(_ *host, i int, p *peer) { p.trip.Mean += time.Duration(i%2) * 2 * time.Second },
+		"all delay their ACKs":      func(_ *host, _ int, p *peer) { p.path.Mean += 100 * ms },
+		"half have a queue of 2 s":  func(_ *host, i int, p *peer) { p.path.Mean += time.Duration(i%2) * 2 * time.Second },
 		"only the distant are alive": func(_ *host, i int, p *peer) {
 			if p.dead = i%2 == 0; !p.dead {
-				p.trip = RoundTrip{400 * ms, 400 * ms}
+				p.path = Path{Least: 400 * ms, Mean: 400 * ms}
 			}
 		},
 	} {
 		for _, roundTrip := range roundTrips {
 			h := newHost(1000, roundTrip)
+			h.run(5 * time.Second)
 			for i, p := range h.peers {
 				change(h, i, p)
-				p.dead = false
 			}
-			h.run(2 * time.Second)
-			for i, p := range h.peers {
-				p.trip = RoundTrip{roundTrip, roundTrip}
-				change(h, i, p)
+			// A sudden change can hold a round up, until a later write has shown that the host has room.
+			if got := h.run(30 * time.Second); got.longestWait > time.Second {
+				t.Errorf("%s, %v away: at first a write waited %v", name, roundTrip, got.longestWait)
 			}
-			if got := h.run(30 * time.Second); got.longestWait > 0 || !h.Spare() {
-				t.Errorf("%s, %v away: a write waited %v, and spare is %v", name, roundTrip, got.longestWait, h.Spare())
+			if got := h.run(time.Minute); got.held > got.writes/1000 || !h.Spare() {
+				t.Errorf("%s, %v away: %d of %d writes waited, and spare is %v", name, roundTrip, got.held, got.writes, h.Spare())
 			}
 		}
 	}
@@ -111,36 +110,61 @@ func TestHandshakesTakeThePaceThatTheProcessorHas(t *testing.T) {
 	}
 }
 
-func TestAWriteIsAsPressingAsItsMostPressingFrame(t *testing.T) {
-	const now = time.Minute
-	ack, refusal := wire.Wrap(&wire.Ack{}), wire.Wrap(&wire.Ack{Problem: &wire.Problem{}})
-	for name, c := range map[string]struct {
-		heard         wire.Message
-		queued        []*wire.Frame
-		silence, trip time.Duration
-		want          Class
+func TestWritesLeaveInTheOrderInWhichTheyAreMissed(t *testing.T) {
+	h := newHost(0, 0)
+	h.Watch(h.now, func() (bool, Path) { return true, Path{Least: ms} }, 1000)
+	var order []int
+	for rank, c := range slices.Backward([]struct {
+		heard   wire.Message
+		queued  []*wire.Frame
+		silence time.Duration
 	}{
-		"a push with a beat":        {queued: []*wire.Frame{pushFrame, beatFrame}, want: Push},
-		"a push and an ack":         {queued: []*wire.Frame{pushFrame, ack, pushFrame}, want: Immediate},
-		"a refusal":                 {queued: []*wire.Frame{refusal}, want: Answer},
-		"many pushes":               {queued: slices.Repeat([]*wire.Frame{pushFrame}, 33), want: Immediate},
-		"a beat after a silence":    {queued: []*wire.Frame{beatFrame}, silence: wire.BeatEvery, want: Due},
-		"a repair":                  {heard: &wire.Pull{}, queued: []*wire.Frame{pushFrame}, want: Answer},
-		"a push to a relay":         {heard: &wire.Standing{Eager: true, Room: 1}, queued: []*wire.Frame{pushFrame}, want: Due},
-		"a push over a slow link":   {queued: []*wire.Frame{pushFrame}, trip: 400 * ms, want: Deferred},
-		"a beat over a slow link":   {queued: []*wire.Frame{pushFrame, beatFrame}, trip: 400 * ms, want: Push},
-		"a push over an uneven one": {queued: []*wire.Frame{pushFrame}, trip: 140 * ms, want: Push},
-	} {
+		{queued: []*wire.Frame{pushFrame, wire.Wrap(&wire.Ack{}), pushFrame}},
+		{heard: &wire.Standing{Eager: true, Room: 1}, queued: []*wire.Frame{pushFrame}},
+		{queued: []*wire.Frame{beatFrame}, silence: 2500 * ms},
+		{heard: &wire.Promote{}, queued: []*wire.Frame{pushFrame}},
+		{queued: []*wire.Frame{beatFrame}, silence: wire.BeatEvery},
+		{queued: []*wire.Frame{wire.Wrap(&wire.Beat{Echo: 1})}, silence: 20 * time.Second},
+		{queued: []*wire.Frame{pushFrame}, silence: time.Second},
+		{queued: []*wire.Frame{pushFrame, beatFrame}},
+	}) {
 		var flow Flow
-		flow.Wrote(now - c.silence)
-		if flow.SetRoundTrip(now, RoundTrip{ms, c.trip}); c.heard != nil {
+		if flow.Wrote(h.now-c.silence, true); c.heard != nil {
 			flow.Heard(wire.Wrap(c.heard))
 		}
 		for _, frame := range c.queued {
 			flow.Queued(frame, 1000)
 		}
-		if got := flow.Class(now, true); got != c.want {
-			t.Errorf("%s has class %d, not %d", name, got, c.want)
+		if job, waits := flow.Plan(h.now, h.Holding(), 0); waits {
+			job.Run = func() { order = append(order, rank) }
+			h.Add(h.now, job)
+		} else {
+			order = append(order, rank)
+		}
+	}
+	if h.run(50 * ms); len(order) != 8 || !slices.IsSorted(order) {
+		t.Errorf("they left in the order %v", order)
+	}
+}
+
+func TestOnlySmallPushesToASlowLinkAreSpacedOut(t *testing.T) {
+	for name, c := range map[string]struct {
+		frame *wire.Frame
+		bytes int
+		mean  time.Duration
+		waits bool
+	}{
+		"a push":                {pushFrame, 1000, 400 * ms, true},
+		"a beat":                {beatFrame, 1000, 400 * ms, false},
+		"a large push":          {pushFrame, heldBytes, 400 * ms, false},
+		"a push through jitter": {pushFrame, 1000, usualJitter, false},
+	} {
+		var flow Flow
+		flow.Wrote(time.Minute, false)
+		flow.SetPath(time.Minute, Path{Least: ms, Mean: c.mean})
+		flow.Queued(c.frame, c.bytes)
+		if _, waits := flow.Plan(time.Minute+roundEvery, false, 0); waits != c.waits {
+			t.Errorf("whether %s waits is %v", name, waits)
 		}
 	}
 }

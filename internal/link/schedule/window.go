@@ -1,0 +1,160 @@
+package schedule
+
+import (
+	"cmp"
+	"math"
+	"sort"
+	"time"
+)
+
+const (
+	// networkTarget is a queue that keeps the way to the network busy, and delays a save by little.
+	networkTarget = 40 * time.Millisecond
+	// The window is headroom times what has been passing, and leastWindow more. So it grows until the host is full.
+	headroom    = 1.25
+	leastWindow = 64
+	// manyLate packets in a row are late because of the host, and not of their peers.
+	manyLate = 8 * sampleEvery
+	// usualRate, in packets a second, is taken for granted until a host shows more or less.
+	usualRate = 2500
+	// rateMemory is how long it takes to forget most of what a host has shown.
+	rateMemory = time.Minute
+	// probesAtOnce is how many samples one review asks the kernel about.
+	probesAtOnce = 16
+	// longestAckLag is the most that a receiver is taken to add to a round trip, by delaying its acknowledgment or waking its radio.
+	longestAckLag = 250 * time.Millisecond
+	// A host that is never idle cannot tell that from its own queue. It allows for commonAckLag, ackLagDrift times slower than time passes.
+	commonAckLag = 80 * time.Millisecond
+	ackLagDrift  = 250
+	// lostTime is when an unacknowledged write no longer counts.
+	lostTime = 1500 * time.Millisecond
+)
+
+// Probe tells whether TCP has acknowledged a write.
+type Probe func() (acknowledged bool, path Path)
+
+// sample is a write that stands for so many packets.
+type sample struct {
+	probe   Probe
+	at      time.Duration
+	packets int
+	// ahead were on their way once it had been written, its own included.
+	ahead int
+}
+
+// window bounds the packets that are on their way, over all links, to little more than the host passes in a round trip.
+//
+// All links share the host's queue, and it keeps their order. So one acknowledged write shows that all before it have
+// left, and a dead peer, a slow one or a lost packet holds no place while any later write gets through.
+type window struct {
+	samples []sample
+	// unproved are the packets of the samples, and promised those of jobs that have been taken and not yet written.
+	unproved, promised int
+	// distance is the least round trip of the links that acknowledge first, and ackLag what their peers add to it on an idle host.
+	distance, ackLag time.Duration
+	// rate is the most packets a second that the host has lately passed.
+	rate                 float64
+	reviewedAt, provedAt time.Duration
+	reviews              int
+}
+
+func (w *window) roundTrip() time.Duration { return w.distance + w.ackLag }
+
+func (w *window) loop() time.Duration { return w.roundTrip() + networkTarget }
+
+func (w *window) size() int { return leastWindow + int(headroom*w.rate*w.loop().Seconds()) }
+
+func (w *window) full() bool { return w.unproved+w.promised >= w.size() }
+
+// stalled reports whether nothing has been proved for so long that only dead peers may be holding the window.
+func (w *window) stalled(now time.Duration) bool { return now-w.provedAt > w.loop() }
+
+func (w *window) add(s sample) {
+	if len(w.samples) == 0 {
+		w.provedAt = s.at
+	}
+	s.ahead = w.unproved + s.packets
+	w.samples, w.unproved, w.promised = append(w.samples, s), w.unproved+s.packets, max(w.promised-s.packets, 0)
+}
+
+// addUnseen counts packets that have no link to ask about yet with the write before them.
+func (w *window) addUnseen(packets int) {
+	if len(w.samples) > 0 {
+		w.samples[len(w.samples)-1].packets += packets
+		w.unproved += packets
+	}
+}
+
+// review finds out how far the host has come. Binding is whether jobs wait for the window.
+func (w *window) review(now time.Duration, binding bool) {
+	w.drop(w.olderThan(now - w.roundTrip() - lostTime))
+	if index, path := w.probe(now); index >= 0 {
+		// Only the time until the last review counts, or a driver that runs seldom would have an ever smaller window.
+		proof := w.samples[index]
+		queued := max(w.reviewedAt-proof.at-path.Least, 0)
+		w.timeRoundTrip(now, path, queued, !binding && proof.ahead < leastWindow+w.size()/4)
+		w.measureRate(now, proof.ahead, w.distance+queued, binding)
+		w.drop(index + 1)
+		w.provedAt = now
+	}
+	w.promised, w.reviewedAt = 0, now
+}
+
+// measureRate learns from so many packets having left in some time.
+func (w *window) measureRate(now time.Duration, packets int, took time.Duration, binding bool) {
+	switch rate, elapsed := float64(packets)/max(took, w.loop()).Seconds(), float64(now-w.provedAt); {
+	case rate > w.rate:
+		w.rate = rate
+	case took > w.loop() && (binding || w.unproved >= manyLate):
+		w.rate = rate + (w.rate-rate)*math.Exp(-elapsed/float64(w.loop()))
+	default:
+		w.rate = usualRate + (w.rate-usualRate)*math.Exp(-elapsed/float64(rateMemory))
+	}
+}
+
+func (w *window) timeRoundTrip(now time.Duration, path Path, queued time.Duration, idle bool) {
+	const smoothing = 16
+	w.distance = cmp.Or(w.distance, path.Least)
+	w.distance += (path.Least - w.distance) / smoothing
+	// The link's mean includes the bursts of rounds, so it counts only as far as this write has shown it too.
+	lag := min(max(path.Mean-path.Least, 0), queued, longestAckLag)
+	if idle {
+		w.ackLag += (lag - w.ackLag) / smoothing
+	} else if w.ackLag < min(lag, commonAckLag) {
+		w.ackLag += min(now-w.provedAt, longestStep) / ackLagDrift
+	}
+}
+
+func (w *window) olderThan(at time.Duration) int {
+	return sort.Search(len(w.samples), func(i int) bool { return w.samples[i].at > at })
+}
+
+// probe asks about some samples, spread evenly from the newest back, and returns the first that is acknowledged, or -1.
+func (w *window) probe(now time.Duration) (index int, path Path) {
+	ripe := w.olderThan(now - w.roundTrip())
+	stride := 1 + max(ripe-1, 0)/probesAtOnce
+	w.reviews++
+	for i := ripe - 1 - w.reviews%stride; i >= 0; i -= stride {
+		if acknowledged, path := w.samples[i].probe(); acknowledged && path.Least > 0 {
+			return i, path
+		}
+	}
+	return -1, path
+}
+
+func (w *window) drop(count int) (packets int) {
+	for _, s := range w.samples[:count] {
+		packets += s.packets
+	}
+	clear(w.samples[:count])
+	w.samples, w.unproved = w.samples[count:], w.unproved-packets
+	return packets
+}
+
+// delay returns how long the oldest write has been on its way, beyond a round trip.
+func (w *window) delay(now time.Duration) time.Duration {
+	if len(w.samples) == 0 {
+		return 0
+	}
+	return max(now-w.samples[0].at-w.roundTrip(), 0)
+}
