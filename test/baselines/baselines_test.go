@@ -12,7 +12,7 @@ import (
 func TestEverySystemRuns(t *testing.T) {
 	var table, log bytes.Buffer
 	command := newCommand()
-	command.SetArgs([]string{"--rows", "cost,leaves,phones,kill,newest", "--repeats", "1", "--scale", "0.01", "--isolate=false"})
+	command.SetArgs([]string{"--rows", "cost,leaves,phones,sidebar,kill,newest", "--repeats", "1", "--scale", "0.01", "--isolate=false"})
 	command.SetOut(&table)
 	command.SetErr(&log)
 	if err := command.ExecuteContext(t.Context()); err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"strconv"
 	"time"
@@ -17,8 +18,12 @@ const mostPhones = 32_000
 
 var capacityMeasures = []measure{{"phones in the shard", true}, {"slowest ms", false}, {"p99 ms", false}, {"busiest bridge's cores", false}}
 
+// onCores leaves out the sizes that this machine has too few cores for.
 func onCores(counts ...int) (systems []system) {
 	for _, cores := range counts {
+		if netmap.Seats*cores >= runtime.NumCPU() {
+			break
+		}
 		player := slices.Concat(withPhones.player, []string{"--bridge-cores", strconv.Itoa(cores), "--join-rate", "1000", "--patience", "15s"})
 		systems = append(systems, system{name: fmt.Sprintf("%s, %d-core bridges", shardlineName, cores), player: player})
 	}

@@ -21,14 +21,26 @@ var phoneMeasures = lower("server µs/delivery", "KB/link", "server bytes/delive
 func phoneCost(phones int, changes ...func(*trace.Trace)) runFunc {
 	return func(ctx context.Context, b *bench, under system, seed int64) ([]float64, error) {
 		spec := trace.Spec{Peers: phones, Phones: 1, Shards: 1, Bridges: netmap.Seats, Duration: 40 * time.Second, Seed: seed}
+		// A post in a watched channel counts as a delivery, so that all systems divide by the same number.
 		var all []func(*trace.Trace)
+		pushedShare := 1.0
 		if under.name != centrifuge.name {
-			all = append(slices.Clone(changes), copyPhones)
+			all = append(all, func(script *trace.Trace) {
+				before := deliveriesIn(script)
+				for _, change := range changes {
+					change(script)
+				}
+				pushedShare = deliveriesIn(script) / before
+			}, copyPhones)
 		}
 		if under.name == batchingAlike.name {
 			all = append(all, holdEveryChannel)
 		}
-		return phoneFigures(b.play(ctx, under, spec, all...))
+		played, err := b.play(ctx, under, spec, all...)
+		if err != nil {
+			return nil, err
+		}
+		return phoneFigures(played, pushedShare)
 	}
 }
 
@@ -49,17 +61,29 @@ func holdEveryChannel(script *trace.Trace) {
 	}
 }
 
-func phoneFigures(played *playback, err error) ([]float64, error) {
-	if err != nil {
-		return nil, err
+// watchAllButOne leaves each phone one of its channels open.
+func watchAllButOne(script *trace.Trace) {
+	for i := range script.Peers {
+		if peer := &script.Peers[i]; len(peer.Channels) > 1 {
+			open := i % len(peer.Channels)
+			peer.Channels, peer.Watch = peer.Channels[open:open+1], slices.Delete(slices.Clone(peer.Channels), open, open+1)
+		}
 	}
+}
+
+func deliveriesIn(script *trace.Trace) float64 {
+	whole := playback{script: script}
+	return whole.deliveriesDue(whole.at(0), whole.at(script.Network.DurationMS))
+}
+
+func phoneFigures(played *playback, pushedShare float64) ([]float64, error) {
 	for promise, count := range played.Broken {
 		if count > 0 {
 			played.verdict = errors.Join(played.verdict, fmt.Errorf("%s: %d", promise, count))
 		}
 	}
 	waits := played.DeliveryMS
-	return []float64{played.Rates.ServerCPUUS, played.Cost.ServerKBPerLink, played.Rates.ServerBytes, waits.P50, waits.P99, waits.Max}, played.verdict
+	return []float64{pushedShare * played.Rates.ServerCPUUS, played.Cost.ServerKBPerLink, pushedShare * played.Rates.ServerBytes, waits.P50, waits.P99, waits.Max}, played.verdict
 }
 
 // phoneSummary gives the medians, last as JSON for equal batching. It is empty unless all systems have run, and every run has kept every promise.

@@ -78,6 +78,7 @@ var rows = []row{
 	{"leaves", "the same, with no peer that can relay", serverMeasures, []system{packed, centrifuge}, serverCost(onlyLeaves)},
 	{phonesRow, "8,000 phones a server over wss://, under the traffic model", phoneMeasures, []system{withPhones, batchingAlike, centrifuge}, phoneCost(8_000)},
 	{"more-phones", "the same with 16,000", phoneMeasures, []system{withPhones, batchingAlike, centrifuge}, phoneCost(16_000)},
+	{"sidebar", "8,000 phones a server, of whose channels Shardline pushes one and watches the rest", phoneMeasures, []system{withPhones, centrifuge}, phoneCost(8_000, watchAllButOne)},
 	{"capacity", "the most phones that three bridges serve on time while one is frozen", capacityMeasures, onCores(1, 2, 4, 8), capacity},
 	{"ack", "saving 3,000 posts/s", lower("p50 ms", "p99 ms", "max ms", "refusals"), []system{shardline, oneStream, fourStreams}, ack},
 	{"save", "saving with 4,096 posts in flight", []measure{{"posts/s", true}, {"server CPU µs/post", false}}, []system{shardline, oneStream, fourStreams}, saturate},
