@@ -34,10 +34,29 @@ func (s *session) awaitTurn(id wire.LinkID) {
 	go func() {
 		s.checkers <- struct{}{}
 		turn := s.takeTurn()
-		signed := signedBy(s.link.Remote, s.notary.Network, turn)
+		refusals := s.checkSignatures(turn)
 		<-s.checkers
-		s.soon(func(now time.Duration) { s.passSends(now, id, turn, signed) })
+		s.soon(func(now time.Duration) { s.passSends(now, id, turn, refusals) })
 	}()
+}
+
+// checkSignatures returns each attempt's refusal, or nil. It spends no check on one that is overdue.
+func (s *session) checkSignatures(turn []admit.Arrival) []*wire.Ack {
+	refusals := make([]*wire.Ack, len(turn))
+	var timely []admit.Arrival
+	var places []int
+	for i, arrival := range turn {
+		refusals[i] = s.trunks.Overdue(s.netmap.Load().Home(arrival.Content.Channel), arrival.Send)
+		if refusals[i] == nil {
+			timely, places = append(timely, arrival), append(places, i)
+		}
+	}
+	for i, signed := range signedBy(s.link.Remote, s.notary.Network, timely) {
+		if !signed {
+			refusals[places[i]] = &wire.Ack{Attempt: timely[i].Attempt, Problem: wire.Problemf(wire.Code_CODE_INVALID, "the send's signature is not this link's")}
+		}
+	}
+	return refusals
 }
 
 func (s *session) takeTurn() []admit.Arrival {
@@ -47,13 +66,15 @@ func (s *session) takeTurn() []admit.Arrival {
 }
 
 // passSends forwards the attempts that pass the checks. It needs the lock.
-func (s *session) passSends(now time.Duration, id wire.LinkID, turn []admit.Arrival, signed []bool) {
+func (s *session) passSends(now time.Duration, id wire.LinkID, turn []admit.Arrival, refusals []*wire.Ack) {
 	rights, attached := s.roster.Rights(id)
 	for i := 0; attached && i < len(turn); i++ {
 		send := turn[i].Content
 		problem := admit.CheckSend(send)
-		if problem == nil && s.link.WebSocket && !signed[i] {
-			problem = wire.Problemf(wire.Code_CODE_INVALID, "the send's signature is not this link's")
+		if problem == nil && s.link.WebSocket && refusals[i] != nil {
+			refusals[i].Channel = send.Channel
+			s.answerSend(id, refusals[i])
+			continue
 		}
 		send.Moderates = feature.Of(send.Kind).Right == feature.MayPostOrModerate && rights.Moderates(send.Channel, s.feeds.NetworkMs(now))
 		if problem == nil && !send.Moderates {

@@ -2,9 +2,11 @@ package feed
 
 import (
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardline/shardline/internal/base/ordered"
+	"github.com/shardline/shardline/internal/home/admit"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -34,6 +36,10 @@ type Trunks struct {
 	// byName also has those that have ended.
 	byName map[trunkName]*Trunk
 	byLink ordered.Map[wire.LinkID, *Trunk]
+
+	lateness admit.Lateness
+	// groupTimes has each home's time at the last Watch, while late sends are being refused.
+	groupTimes atomic.Pointer[[]int64]
 }
 
 type trunkName struct {
@@ -91,8 +97,12 @@ func (ts *Trunks) hearing(now time.Duration) func(seat string) bool {
 	}
 }
 
-// Forward passes a peer's attempt towards its home's leader. It reports false if it reaches no seat.
+// Forward passes a peer's attempt towards its home's leader, unless it is too late. It reports false if it reaches no seat.
 func (ts *Trunks) Forward(now time.Duration, feeds *Reader, shard uint32, hedge bool, send *wire.Send) bool {
+	if late := ts.lateness.Judge(now, feeds.groupMs(now, shard), send); late != nil {
+		ts.effects.AnswerPeer(wire.LinkID(send.Route), late)
+		return true
+	}
 	to := Destination{Shard: shard, Leader: ts.effects.LeaderOf(shard)}
 	return ts.pass(ts.To(feeds.Route(shard, to.Leader, hedge, ts.hearing(now)), wire.Role_ROLE_FEED), to, send)
 }
@@ -163,6 +173,7 @@ func (ts *Trunks) Watch(now time.Duration, feeds *Reader) {
 			ts.effects.Send(t.Link, &wire.Ping{})
 		}
 	}
+	ts.publishGroupTimes(now, feeds)
 	feeds.detour(now, ts.hearing(now))
 }
 

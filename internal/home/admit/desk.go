@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// queueTime is how long a send may wait for the log. Refusing it then is the one refusal for overload.
+	// queueTime is how long a send may wait for the log.
 	queueTime = time.Second
 	// heldTime is how long an attempt waits before its sender is told that it is not lost.
 	heldTime = 100 * time.Millisecond
@@ -73,6 +73,7 @@ type Desk struct {
 	boots    boots
 	queue    queue
 	budget   budget
+	lateness Lateness
 	// senders counts the users with an attempt unanswered.
 	senders int
 	fences  fences
@@ -80,7 +81,7 @@ type Desk struct {
 	young, aging []*ticket
 	// toldAt is when senders were last told what is held, and openAt when the log last began to take proposals.
 	toldAt, openAt time.Duration
-	refusals       int
+	refusals       uint64
 
 	// epoch and term are the leadership to which the flights belong. Without one, term is 0.
 	epoch uint32
@@ -231,11 +232,9 @@ func (d *Desk) refuseOverdue() {
 	}
 }
 
-// refuse scatters its hints, so that those who were refused together do not come back together.
 func (d *Desk) refuse(t *ticket) {
-	const steps = 64
 	d.refusals++
-	hint := queueTime/2 + queueTime*time.Duration(d.refusals%steps)/steps
+	hint := scattered(queueTime, d.refusals)
 	d.answer(t, apply.Outcome{Problem: overloaded("the channel's shard is saving all that it can, and others have had less of it", hint)}, nil)
 }
 
@@ -258,7 +257,7 @@ func (d *Desk) tellHeld() {
 		if t.Send.GetRoute() == 0 || d.term == 0 {
 			continue
 		}
-		by, held := way{t.user, t.Send.Route, t.Send.Via}, Reply{t.Request, &wire.Ack{Held: true, Term: d.term, Window: d.window(t.user)}}
+		by, held := way{t.user, t.Send.Route, t.Send.Via}, Reply{t.Request, &wire.Ack{Held: true, TimeMs: d.log.Now().UnixMilli(), Term: d.term, Window: d.window(t.user)}}
 		if i, ok := told[by]; ok {
 			d.replies[i] = held
 		} else {

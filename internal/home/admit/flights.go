@@ -66,6 +66,10 @@ func (d *Desk) take(t *ticket, judge apply.Judge) (*flight, error) {
 		d.join(f, t)
 		return nil, nil
 	}
+	if late := d.lateness.Judge(d.now, judge.Now.UnixMilli(), t.Send); late != nil {
+		d.answer(t, apply.Outcome{Problem: late.Problem, TimeMs: late.TimeMs}, nil)
+		return nil, nil
+	}
 	outcome, err := judge.Repeat(send)
 	if err == nil && !outcome.Decided() {
 		outcome, err = judge.HeldKey(name)

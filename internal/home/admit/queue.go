@@ -30,12 +30,13 @@ type line struct {
 	doubts      int
 	// unansweredBytes counts its tickets in the log too.
 	unansweredBytes int
-	// rank is the logarithm of its use, as that would have been at time 0. So time does not change the order.
+	// rank is the logarithm of its use with its next send, as that would have been at time 0. So time does not change the order.
 	rank float64
 	slot int
 }
 
-// queue stands before the log, and serves first the user with the least recent use.
+// queue stands before the log, and serves first the user who would then have had the least. The send's
+// own size counts, or a crowd with one picture each would pass everybody who has lately posted a line.
 type queue struct {
 	level
 	waiting users
@@ -109,7 +110,7 @@ func (q *queue) remove(t *ticket) {
 // rerank follows a change of a user's use or doubts.
 func (q *queue) rerank(now time.Duration, u *user) {
 	if len(u.tickets) > 0 {
-		u.rank = math.Log1p(q.standing(now, u, u.doubts > 0)) + float64(now)/float64(useLife)
+		u.rank = math.Log1p(q.standing(now, u, u.doubts > 0)+float64(u.tickets[0].Bytes())) + float64(now)/float64(useLife)
 		heap.Fix(&q.waiting, u.slot)
 	}
 }

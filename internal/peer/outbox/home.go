@@ -49,7 +49,9 @@ type home struct {
 	progressAt time.Duration
 	// flowsSince is when it last had no link, or was stalled.
 	flowsSince, reviewAt time.Duration
-	ghosts               ghosts
+	// faultAt is when it last had no leader, or changed its link.
+	faultAt time.Duration
+	ghosts  ghosts
 }
 
 func (h *home) addLane(now time.Duration, channel string) *lane {
@@ -161,26 +163,21 @@ func (h *home) attempt(now time.Duration, l *lane, link wire.LinkID, inDoubt boo
 	}
 	made := &attempt{
 		number: h.lastAttempt, send: send, link: link, at: now, ahead: h.flying, allAhead: h.allFlying,
-		expiresMs: h.groupMs(now + life), epoch: h.Epoch, term: h.term,
+		expiresMs: h.groupMs(now + life), dueAt: h.dueAt(now, send), epoch: h.Epoch, term: h.term,
 	}
 	if send.bytes() > leastFlightBytes {
 		h.lastLarge.number, h.lastLarge.at, h.lastLarge.allAhead = made.number, now, made.allAhead
+	}
+	dueMs := h.groupMs(made.dueAt)
+	if h.mayBeLost(now, send) {
+		dueMs = 0
 	}
 	h.attempts[made.number], send.open = made, append(send.open, made)
 	content := send.Content.Copy()
 	content.ExpiresMs, content.Behind = made.expiresMs, l.behind(now)
 	content.Boot, content.AgeMs, content.MadeMs = h.Boot, uint64((now - h.beganAt).Milliseconds()), h.groupMs(now)
-	h.links.Send(link, &wire.Send{Attempt: made.number, Content: content, Epoch: h.Epoch, Term: h.term, InDoubt: inDoubt})
+	h.links.Send(link, &wire.Send{Attempt: made.number, Content: content, Epoch: h.Epoch, Term: h.term, InDoubt: inDoubt, DueMs: dueMs})
 	return made
-}
-
-// groupMs is the earlier of two estimates of the home's time, since network time may have made up the skew
-// meanwhile. One that is too early costs a repeat. One that is too late lets an attempt outlive its sender.
-func (h *home) groupMs(now time.Duration) int64 {
-	if h.clockMs == 0 {
-		return h.uplink.NetworkMs(now) + h.skewMs
-	}
-	return min(h.uplink.NetworkMs(now)+h.skewMs, now.Milliseconds()+h.clockMs)
 }
 
 // flight has the attempts that sends wait for, oldest first, among some that none does.
@@ -227,7 +224,14 @@ func (h *home) restart(link wire.LinkID, trustFrom uint64) {
 func (h *home) take(now time.Duration, made *attempt, ack *wire.Ack) {
 	send, problem := made.send, ack.Problem
 	h.term = cmp.Or(ack.Term, h.term)
-	if !leaderless(problem) && (ack.Term != 0 || problem == nil) {
+	if ack.Held || problem.GetCode() == wire.Code_CODE_EXPIRED {
+		h.correctClock(now, made, ack.TimeMs)
+	}
+	// Only this peer's own clock can show that the send was really late.
+	if problem.Overdue() && now >= made.dueAt {
+		send.refusal = &wire.Problem{Code: wire.Code_CODE_OVERLOADED, Detail: problem.Detail, RetryMs: problem.RetryMs}
+	}
+	if !leaderless(problem) && (ack.Term != 0 || problem == nil || problem.Overdue()) {
 		h.hear(now, made, ack)
 	}
 	if code := problem.GetCode(); code == wire.Code_CODE_OVERLOADED || code == wire.Code_CODE_DISK_FULL {
@@ -247,9 +251,6 @@ func (h *home) take(now time.Duration, made *attempt, ack *wire.Ack) {
 	case leaderless(problem):
 		h.setBack(now, problem)
 	default:
-		if problem.Code == wire.Code_CODE_EXPIRED && ack.TimeMs != 0 {
-			h.skewMs, h.clockMs = ack.TimeMs-h.uplink.NetworkMs(now), ack.TimeMs-now.Milliseconds()
-		}
 		h.rest(now, l, problem)
 	}
 }

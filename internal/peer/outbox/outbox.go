@@ -65,10 +65,10 @@ type Send struct {
 func (s *Send) bytes() int { return s.Content.HeldBytes() }
 
 type attempt struct {
-	number uint64
-	send   *Send
-	link   wire.LinkID
-	at     time.Duration
+	number    uint64
+	send      *Send
+	link      wire.LinkID
+	at, dueAt time.Duration
 	// ahead is the bytes that were in flight to its home, with its own, and allAhead those to all homes.
 	ahead, allAhead int
 	expiresMs       int64
@@ -148,7 +148,7 @@ func (o *Outbox) laneOf(now time.Duration, channel string) *lane {
 	at := o.homeOf(channel)
 	h := o.homes[at.Shard]
 	if h == nil || h.Home != at {
-		h = &home{Outbox: o, Home: at, pace: pace{quickest: farBridges}, ghosts: ghosts{}}
+		h = &home{Outbox: o, Home: at, pace: pace{quickest: farBridges}, faultAt: now, ghosts: ghosts{}}
 		o.homes[at.Shard] = h
 	}
 	l := h.lanes.Get(channel)

@@ -69,6 +69,7 @@ func (h *home) stallNow(now time.Duration) {
 }
 
 func (h *home) setBack(now time.Duration, problem *wire.Problem) {
+	h.faultAt = now
 	if h.stallNow(now); problem.Code == wire.Code_CODE_UNAVAILABLE {
 		h.stall.cause = problem
 	}
@@ -79,7 +80,7 @@ func (h *home) setBack(now time.Duration, problem *wire.Problem) {
 // a leader speaks, since the home may be.
 func (h *home) changeLink(now time.Duration) {
 	stalled := h.stall
-	h.stall = nil
+	h.stall, h.faultAt = nil, now
 	h.restart(0, h.lastAttempt+1)
 	h.fill(now)
 	if h.callLine(now); stalled != nil && h.flying > 0 {

@@ -21,6 +21,8 @@ const (
 	kib, mib   = 1 << 10, 1 << 20
 	// zeroMs is the wall time at which a run begins.
 	zeroMs = 1 << 40
+	// refusalsPerAttempt cost a bridge as much as one attempt that it passes on, and that is saved.
+	refusalsPerAttempt = 4
 
 	primary, standby wire.LinkID = 1, 2
 )
@@ -37,8 +39,10 @@ type world struct {
 	senders []*sender
 	posts   []*post
 
-	// gateAt is when the bridge in front will have read all that it has been sent.
-	gateAt time.Duration
+	// gateAt is when the bridge in front can read the next of unread.
+	gateAt   time.Duration
+	unread   []arrival
+	lateness admit.Lateness
 	// passed are the attempts that the bridge has passed on and not yet answered.
 	passed   map[int]func(*wire.Ack)
 	attempts int
@@ -72,7 +76,35 @@ func (w *world) run(until time.Duration) {
 
 // forward is the bridge in front, which is slow if it is starved.
 func (w *world) forward(send *wire.Send, answer func(*wire.Ack)) {
-	w.gateAt = max(w.gateAt, w.now) + w.gateCost
+	w.unread = append(w.unread, arrival{send, answer})
+	if len(w.unread) == 1 {
+		w.gateAt = max(w.gateAt, w.now)
+		w.readArrivals()
+	}
+}
+
+type arrival struct {
+	send   *wire.Send
+	answer func(*wire.Ack)
+}
+
+func (w *world) readArrivals() {
+	for ; len(w.unread) > 0 && w.gateAt <= w.now; w.unread = w.unread[1:] {
+		next := w.unread[0]
+		if late := w.lateness.Judge(w.now, zeroMs+w.now.Milliseconds(), next.send); late != nil {
+			w.gateAt += w.gateCost / refusalsPerAttempt
+			next.answer(late)
+		} else {
+			w.gateAt += w.gateCost
+			w.pass(next.send, next.answer)
+		}
+	}
+	if len(w.unread) > 0 {
+		w.at(w.gateAt, w.readArrivals)
+	}
+}
+
+func (w *world) pass(send *wire.Send, answer func(*wire.Ack)) {
 	w.at(w.gateAt+w.roundTrip/2, func() {
 		w.attempts++
 		number := w.attempts

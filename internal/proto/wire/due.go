@@ -1,0 +1,10 @@
+package wire
+
+import "time"
+
+// DueTime is how long a send may take from its sender's app to the log, besides the path's own time.
+// The rest of the 5 s is left for the commit and the delivery.
+const DueTime = 2500 * time.Millisecond
+
+// Overdue reports whether an attempt was turned away for its Send.DueMs.
+func (p *Problem) Overdue() bool { return p.GetCode() == Code_CODE_EXPIRED && p.RetryMs > 0 }
