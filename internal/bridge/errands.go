@@ -11,15 +11,28 @@ import (
 type errands struct {
 	mu      sync.Mutex
 	waiting []func(now time.Duration)
+	// intake are jobs that take on new work. A turn does only a few, so a flood holds up neither the answers to the work in hand nor the timer.
+	intake []func(now time.Duration)
+	// due is set from the start of a goroutine for the next turn until that has taken its jobs.
+	due bool
 }
+
+const intakePerTurn = 128
 
 // soon runs a job under the hub's lock, in the order of the calls. It never blocks, so the caller
 // must bound what it asks for.
-func (b *Bridge) soon(job func(now time.Duration)) {
+func (b *Bridge) soon(job func(now time.Duration)) { b.addErrand(&b.errands.waiting, job) }
+
+// afterOthers is soon for a job that takes on new work.
+func (b *Bridge) afterOthers(job func(now time.Duration)) { b.addErrand(&b.errands.intake, job) }
+
+func (b *Bridge) addErrand(line *[]func(now time.Duration), job func(now time.Duration)) {
 	e := &b.errands
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if e.waiting = append(e.waiting, job); len(e.waiting) == 1 {
+	*line = append(*line, job)
+	if !e.due {
+		e.due = true
 		go b.runErrands()
 	}
 }
@@ -39,8 +52,14 @@ func (b *Bridge) runErrands() {
 	defer b.hub.Unlock()
 	e := &b.errands
 	e.mu.Lock()
-	jobs := e.waiting
-	e.waiting = nil
+	taken := min(len(e.intake), intakePerTurn)
+	jobs := append(e.waiting, e.intake[:taken]...) //nolint:gocritic // The line is given up.
+	clear(e.intake[:taken])
+	e.waiting, e.intake = nil, e.intake[taken:]
+	e.due = len(e.intake) > 0
+	if e.due {
+		go b.runErrands()
+	}
 	e.mu.Unlock()
 	for _, job := range jobs {
 		job(now)

@@ -28,7 +28,7 @@ func (s *session) queueSend(id wire.LinkID, send *wire.Send) {
 // TLS proves a native link's key for every byte. A WebSocket may end at a proxy, so its sends are signed.
 func (s *session) awaitTurn(id wire.LinkID) {
 	if !s.link.WebSocket {
-		s.soon(func(now time.Duration) { s.passSends(now, id, s.takeTurn(), nil) })
+		s.afterOthers(func(now time.Duration) { s.passSends(now, id, s.takeTurn(), nil) })
 		return
 	}
 	go func() {
@@ -36,7 +36,7 @@ func (s *session) awaitTurn(id wire.LinkID) {
 		turn := s.takeTurn()
 		refusals := s.checkSignatures(turn)
 		<-s.checkers
-		s.soon(func(now time.Duration) { s.passSends(now, id, turn, refusals) })
+		s.afterOthers(func(now time.Duration) { s.passSends(now, id, turn, refusals) })
 	}()
 }
 

@@ -147,6 +147,10 @@ func (d *Desk) Serve(now time.Duration) (more bool, err error) {
 		if !d.serving {
 			d.serving, d.budget = true, inherit(now, d.log.Budget())
 		}
+		if d.lateness.QueueStands(now) {
+			// Wherever that queue is, windows move it to the senders.
+			d.budget.noteFull(now, d.budget.at(now, wire.MaxWindow))
+		}
 		more, err = d.fillEntry()
 		d.refuseOverdue()
 		d.log.SetBudget(d.budget.bequest(now))
@@ -296,6 +300,9 @@ func (d *Desk) answer(t *ticket, outcome apply.Outcome, holders []string) {
 	ack := &wire.Ack{Problem: outcome.Problem, TimeMs: outcome.TimeMs, Term: d.term, Window: d.window(t.user)}
 	if outcome.Problem == nil {
 		ack.Id, ack.SavedBy = outcome.ID[:], holders
+		if d.lateness.QueueStands(d.now) {
+			ack.TimeMs = d.log.Now().UnixMilli()
+		}
 	} else if leader := d.log.Status().Leader; leader != replica.Nobody {
 		ack.Leader = d.names[leader]
 	}

@@ -54,7 +54,7 @@ func Overdue(groupMs int64, send *wire.Send) *wire.Ack {
 		return nil
 	}
 	problem := &wire.Problem{Code: wire.Code_CODE_EXPIRED, Detail: "the send has waited too long on its way to the channel's shard"}
-	return &wire.Ack{Attempt: send.Attempt, Problem: problem.WithRetry(scattered(time.Second, uint64(send.DueMs))), TimeMs: groupMs}
+	return &wire.Ack{Attempt: send.Attempt, Problem: problem.WithRetry(scattered(time.Second, uint64(send.DueMs))), TimeMs: groupMs, Window: 1}
 }
 
 // scattered returns from half a hint to one and a half, so that those who were refused together do not come back together.

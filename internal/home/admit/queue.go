@@ -86,13 +86,17 @@ func (q *queue) count(t *ticket, sign int) {
 	}
 }
 
-// first returns the ticket whose turn it is and its user's standing, or nil.
+// first returns the ticket whose turn it is and its user's standing with it, or nil.
 func (q *queue) first(now time.Duration) (*ticket, float64) {
 	if len(q.waiting) == 0 {
 		return nil, 0
 	}
 	u := q.waiting[0]
-	return u.tickets[0], q.standing(now, u, u.doubts > 0)
+	return u.tickets[0], q.nextStanding(now, u)
+}
+
+func (q *queue) nextStanding(now time.Duration, u *user) float64 {
+	return q.standing(now, u, u.doubts > 0) + float64(u.tickets[0].Bytes())
 }
 
 func (q *queue) remove(t *ticket) {
@@ -110,7 +114,7 @@ func (q *queue) remove(t *ticket) {
 // rerank follows a change of a user's use or doubts.
 func (q *queue) rerank(now time.Duration, u *user) {
 	if len(u.tickets) > 0 {
-		u.rank = math.Log1p(q.standing(now, u, u.doubts > 0)+float64(u.tickets[0].Bytes())) + float64(now)/float64(useLife)
+		u.rank = math.Log1p(q.nextStanding(now, u)) + float64(now)/float64(useLife)
 		heap.Fix(&q.waiting, u.slot)
 	}
 }

@@ -12,17 +12,36 @@ const lostAfter = Patience - lifetime - time.Second
 
 // dueAt returns when a send must have entered the log. The wait for a fault to pass does not count, since no refusal shortens that.
 func (h *home) dueAt(now time.Duration, send *Send) time.Duration {
-	// A queue lengthens the measured round trip too.
-	path := ackRoundTrips*min(h.uplink.RTT(), farthest) + h.uplink.UploadTime(now, h.taken())
+	path := ackRoundTrips*h.distance + h.uplink.UploadTime(now, h.taken())
 	return max(send.addedAt, h.faultAt) + wire.DueTime + path
 }
 
-// mayBeLost reports whether a send has an attempt that no answer will close. A refusal could then only leave it unknown.
-func (h *home) mayBeLost(now time.Duration, send *Send) bool {
+// mayBeLost reports whether no answer is to be expected that would close an attempt.
+func (h *home) mayBeLost(now time.Duration, made *attempt) bool {
 	primary, standby := h.uplink.Links()
-	return slices.ContainsFunc(send.open, func(a *attempt) bool {
-		return a.answered || a.epoch != h.Epoch || a.link != primary && a.link != standby || now-a.at >= lostAfter
-	})
+	return made.answered || made.epoch != h.Epoch || made.link != primary && made.link != standby || now-made.at >= lostAfter
+}
+
+// dueMs is 0 for a send with such an attempt, since a refusal could only leave it unknown.
+func (h *home) dueMs(now time.Duration, send *Send) int64 {
+	if slices.ContainsFunc(send.open, func(made *attempt) bool { return h.mayBeLost(now, made) }) {
+		return 0
+	}
+	return h.groupMs(h.dueAt(now, send))
+}
+
+// stillQueued returns a send's attempt that waits in a queue of which a window has told. A repeat would only lengthen that.
+func (h *home) stillQueued(now time.Duration, send *Send) *attempt {
+	if now >= h.grantedUntil {
+		return nil
+	}
+	primary, _ := h.uplink.Links()
+	for _, made := range send.open {
+		if !h.mayBeLost(now, made) && made.at >= h.faultAt && (made.link != primary || h.uplink.Answering()) {
+			return made
+		}
+	}
+	return nil
 }
 
 // groupMs is the earlier of two estimates of the home's time, since network time may have made up the skew

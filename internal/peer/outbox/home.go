@@ -100,7 +100,7 @@ func (h *home) hasRoom(now time.Duration, inDoubt bool) bool {
 		room = h.window(now)
 	}
 	if h.stall != nil {
-		room = min(room, 1+int(scoutBytes*min(h.uplink.RTT(), farthest)/farthest))
+		room = min(room, 1+int(scoutBytes*h.distance/farthest))
 	}
 	return h.flying < room
 }
@@ -111,7 +111,8 @@ func (h *home) fill(now time.Duration) {
 		return
 	}
 	for links := h.routes(); len(links) > 0; {
-		h.start(h.uplink.RTT())
+		h.measureDistance()
+		h.start(h.distance)
 		line := &h.turns
 		if len(h.doubts) > 0 {
 			line = &h.doubts
@@ -138,6 +139,8 @@ func (h *home) launch(now time.Duration, l *lane, links []wire.LinkID) {
 	})
 	if underWay >= 0 {
 		send.flying = send.open[underWay]
+	} else if queued := h.stillQueued(now, send); queued != nil {
+		send.flying = queued
 	} else {
 		inDoubt := len(send.open) > 0
 		for _, link := range links {
@@ -168,10 +171,7 @@ func (h *home) attempt(now time.Duration, l *lane, link wire.LinkID, inDoubt boo
 	if send.bytes() > leastFlightBytes {
 		h.lastLarge.number, h.lastLarge.at, h.lastLarge.allAhead = made.number, now, made.allAhead
 	}
-	dueMs := h.groupMs(made.dueAt)
-	if h.mayBeLost(now, send) {
-		dueMs = 0
-	}
+	dueMs := h.dueMs(now, send)
 	h.attempts[made.number], send.open = made, append(send.open, made)
 	content := send.Content.Copy()
 	content.ExpiresMs, content.Behind = made.expiresMs, l.behind(now)
@@ -224,11 +224,14 @@ func (h *home) restart(link wire.LinkID, trustFrom uint64) {
 func (h *home) take(now time.Duration, made *attempt, ack *wire.Ack) {
 	send, problem := made.send, ack.Problem
 	h.term = cmp.Or(ack.Term, h.term)
-	if ack.Held || problem.GetCode() == wire.Code_CODE_EXPIRED {
+	if problem == nil || problem.Code == wire.Code_CODE_EXPIRED {
 		h.correctClock(now, made, ack.TimeMs)
 	}
-	// Only this peer's own clock can show that the send was really late.
-	if problem.Overdue() && now >= made.dueAt {
+	if problem.Overdue() && now < made.dueAt {
+		// This peer's own clock shows that the send was not late.
+		problem = &wire.Problem{Code: wire.Code_CODE_EXPIRED, Detail: problem.Detail}
+		ack = &wire.Ack{Problem: problem, Term: ack.Term}
+	} else if problem.Overdue() {
 		send.refusal = &wire.Problem{Code: wire.Code_CODE_OVERLOADED, Detail: problem.Detail, RetryMs: problem.RetryMs}
 	}
 	if !leaderless(problem) && (ack.Term != 0 || problem == nil || problem.Overdue()) {

@@ -102,6 +102,14 @@ type Outbox struct {
 	sends, bytes int
 	room
 	seen linkState
+	// distance is the least round trip to the bridge since the outbox was last empty. A queue lengthens the present one.
+	distance time.Duration
+}
+
+func (o *Outbox) measureDistance() {
+	if rtt := min(o.uplink.RTT(), farthest); o.distance == 0 || rtt < o.distance {
+		o.distance = rtt
+	}
 }
 
 type linkState struct {
@@ -166,7 +174,7 @@ func (o *Outbox) Add(now time.Duration, send *Send) {
 	}
 	if o.sends == 0 {
 		// The link may be another by now.
-		o.fitting = 0
+		o.fitting, o.distance = 0, 0
 	}
 	o.sends, o.bytes, send.addedAt = o.sends+1, o.bytes+send.bytes(), now
 	l := o.laneOf(now, send.Content.Channel)

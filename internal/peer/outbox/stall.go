@@ -94,7 +94,7 @@ func (h *home) stillTrusted(now time.Duration, l *lane, link wire.LinkID) *attem
 	if h.stall == nil || now-h.stall.since >= quickTime {
 		return nil
 	}
-	trust := longestSilence - trustPerRoundTrip*h.uplink.RTT()
+	trust := longestSilence - trustPerRoundTrip*h.distance
 	var from time.Duration
 	if l.sent+1 < len(l.queue) && len(l.queue[l.sent+1].open) > 0 {
 		// A repeat would queue behind the rest of the burst, however old that is.

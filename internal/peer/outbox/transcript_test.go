@@ -18,8 +18,9 @@ var rewrite = flag.Bool("rewrite", false, "rewrite the transcripts' indented lin
 // player follows a transcript's commands, which testdata/README.md lists.
 type player struct {
 	rig
-	links [2]wire.LinkID
-	out   strings.Builder
+	links    [2]wire.LinkID
+	out      strings.Builder
+	showsDue bool
 }
 
 func (p *player) Links() (wire.LinkID, wire.LinkID) { return p.links[0], p.links[1] }
@@ -35,6 +36,11 @@ func (p *player) Send(link wire.LinkID, m wire.Message) {
 	}
 	if send.InDoubt {
 		notes += ", in doubt"
+	}
+	if p.showsDue && send.DueMs == 0 {
+		notes += ", never due"
+	} else if p.showsDue {
+		notes += fmt.Sprint(", due at ", send.DueMs)
 	}
 	p.say("attempt %d on link %d: %s%s", send.Attempt, link, send.Content.Key, notes)
 }
@@ -73,7 +79,9 @@ func (p *player) do(words []string) {
 			}
 		}
 	case "saved", "held":
-		p.Ack(p.now, &wire.Ack{Attempt: uint64(number(1)), Term: 1, Held: words[0] == "held", Window: uint32(number(2))})
+		p.Ack(p.now, &wire.Ack{Attempt: uint64(number(1)), Term: 1, Held: words[0] == "held", Window: uint32(number(2)), TimeMs: int64(number(3))})
+	case "overdue":
+		p.Ack(p.now, &wire.Ack{Attempt: uint64(number(1)), Window: 1, TimeMs: int64(number(2)), Problem: &wire.Problem{Code: wire.Code_CODE_EXPIRED, RetryMs: 1000}})
 	case "links":
 		p.links = [2]wire.LinkID{wire.LinkID(number(1)), wire.LinkID(number(2))}
 		p.CheckLinks(p.now)
@@ -100,7 +108,7 @@ func TestTranscripts(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		p := &player{links: [2]wire.LinkID{primary, standby}}
+		p := &player{links: [2]wire.LinkID{primary, standby}, showsDue: strings.HasPrefix(filepath.Base(path), "due")}
 		p.Outbox = New(p, p)
 		p.setEpoch(0)
 		p.CheckLinks(0)

@@ -7,14 +7,18 @@ const FOLDER = new URL("../../../internal/peer/outbox/testdata/", import.meta.ur
 const STEP_MS = 10;
 
 function follow(s: Sending, [command = "", ...words]: string[]): void {
-  const [first = 0, second = 0] = words.map(Number);
+  const [first = 0, second = 0, third = 0] = words.map(Number);
   const attempt = () => BigInt(first);
   if (command === "post") {
     for (const key of words.slice(2)) s.post(words[0] ?? "", key, second);
   } else if (command === "wait") {
     for (const end = s.now + first; s.now < end; s.tick()) s.now += STEP_MS;
   } else if (command === "saved" || command === "held") {
-    s.ack({ attempt: attempt(), term: 1n, held: command === "held", window: second });
+    const timeMs = BigInt(third && s.offsetMs + third);
+    s.ack({ attempt: attempt(), term: 1n, held: command === "held", window: second, timeMs });
+  } else if (command === "overdue") {
+    const problem = { code: Code.EXPIRED, retryMs: 1000 };
+    s.ack({ attempt: attempt(), window: 1, timeMs: BigInt(s.offsetMs + second), problem });
   } else if (command === "links") {
     s.links = [first || undefined, second || undefined];
   } else if (command === "rtt") {
@@ -34,10 +38,14 @@ test.each(readdirSync(FOLDER).filter((name) => name.endsWith(".txt")))(
   (name) => {
     const lines: string[] = [];
     const say = (text: string) => void lines.push(`  ${s.now} ${text}`);
+    const due = (dueMs: bigint) => {
+      if (!name.startsWith("due")) return "";
+      return dueMs ? `, due at ${Number(dueMs) - s.offsetMs}` : ", never due";
+    };
     const s: Sending = new Sending({
-      attempt: ({ key }, { attempt, behind, inDoubt }, link) =>
+      attempt: ({ key }, { attempt, behind, inDoubt, dueMs }, link) =>
         say(
-          `attempt ${attempt} on link ${link}: ${key}${behind ? `, behind ${behind.key}` : ""}${inDoubt ? ", in doubt" : ""}`,
+          `attempt ${attempt} on link ${link}: ${key}${behind ? `, behind ${behind.key}` : ""}${inDoubt ? ", in doubt" : ""}${due(dueMs)}`,
         ),
       saved: ({ key }) => say(`saved ${key}`),
       waiting: ({ key }) => say(`refused ${key}`),

@@ -15,10 +15,10 @@ func starve(t *testing.T, cost time.Duration) time.Duration {
 	return max(polite.slowest, rest.slowest)
 }
 
-// The floods are 7 and 10 times what the bridge can take.
+// The floods are 7 to 21 times what the bridge can take. At the most, the senders' first flights alone take it seconds.
 func TestAFloodThatFillsABridgesProcessorIsRefusedOrOnTime(t *testing.T) {
 	t.Parallel()
-	for _, cost := range []time.Duration{ms, 3 * ms / 2} {
+	for _, cost := range []time.Duration{ms, 3 * ms / 2, 2 * ms, 3 * ms} {
 		if took := starve(t, cost); took > 5*second {
 			t.Errorf("at %v for each attempt, a post took %v", cost, took)
 		}

@@ -9,6 +9,8 @@ export interface Terms {
   epoch: number;
   expiresMs: bigint;
   inDoubt: boolean;
+  /** The home's time after which a queue on its way is to refuse it, or 0. */
+  dueMs: bigint;
   behind?: Behind;
   /** With these the home keeps the attempts of the user's earlier runs from landing behind this run's posts. */
   boot: bigint;

@@ -2,6 +2,7 @@ import { ShardlineError } from "../errors.js";
 import { type Ack, Code, type Problem } from "../gen/wire_pb.js";
 import { fromProblem } from "../protocol/problem.js";
 import type { Draft } from "../protocol/statements.js";
+import { HomeClock } from "./clock.js";
 import type { Decisions, Moment } from "./decisions.js";
 import { type Attempt, inDoubt, type Lane, oldest, type Slot, settled } from "./lane.js";
 import { ACK_ROUND_TRIPS, bytesOf, FARTHEST_MS, LEAST_FLIGHT_BYTES, Pace } from "./pace.js";
@@ -18,6 +19,7 @@ export interface Traffic<T extends Draft, L> {
   readonly attempts: Map<number, Attempt<T>>;
   readonly boot: bigint;
   readonly scouting: number;
+  readonly distanceMs: number;
   lastAttempt: number;
   beganAt?: number;
   flying: number;
@@ -48,6 +50,16 @@ const LINE_MS = 1000;
 /** How many posts a lane has in flight after a setback that was no refusal. */
 const WARIEST_POSTS = 8;
 
+/** How long a post may take from the app to the log, besides the path's own time. */
+const DUE_MS = 2500;
+/** How long an attempt on a link that works is taken to be only queued. */
+const LOST_AFTER_MS = 8000;
+
+/** A queue has turned the attempt away for its age. */
+const overdue = (problem?: Problem) => problem?.code === Code.EXPIRED && problem.retryMs > 0;
+/** No answer is to be expected that would close the attempt. */
+const mayBeLost = ({ link, at }: Attempt<Draft>, { now, primary, standby }: Moment<unknown>) =>
+  (link !== primary && link !== standby) || now - at >= LOST_AFTER_MS;
 /** No leader took the attempt, or the one who did is gone. */
 const leaderless = (code?: Code) => code === Code.UNAVAILABLE || code === Code.UNKNOWN || code === Code.DRAINING;
 const slowdown = ({ since }: { since: number }, now: number) =>
@@ -82,9 +94,9 @@ export class Home<T extends Draft, L> {
   /** The last word about the oldest of those. */
   private progressAt = 0;
   private reviewAt = 0;
-  /** When the home last told its time, that was `skewMs` ahead of network time, and `clockMs` ahead of `now`. */
-  private skewMs = 0;
-  private clockMs = Infinity;
+  /** When it last had no leader, or changed its link. */
+  private faultAt = 0;
+  private readonly clock = new HomeClock();
 
   constructor(
     private readonly sender: Traffic<T, L>,
@@ -137,13 +149,13 @@ export class Home<T extends Draft, L> {
     const { stall } = this;
     if (this.link === undefined || (this.link !== primary && this.link !== standby)) {
       if (this.link !== undefined) this.restart(undefined, this.sender.lastAttempt + 1);
-      [this.link, this.stall] = [primary, undefined];
+      [this.link, this.stall, this.faultAt] = [primary, undefined, now];
     }
     if (primary === undefined) {
       this.pace.expectCrowd(now);
       return;
     }
-    this.pace.start(moment.rttMs);
+    this.pace.start(this.sender.distanceMs);
     if (now >= this.reviewAt) {
       this.reviewAt = now + REVIEW_MS;
       for (const lane of this.lanes.values()) this.review(lane, moment);
@@ -155,13 +167,17 @@ export class Home<T extends Draft, L> {
   }
 
   /** Handles a word about an attempt. */
-  take(made: Attempt<T>, ack: Ack, moment: Moment<L>): void {
+  take(made: Attempt<T>, word: Ack, moment: Moment<L>): void {
+    // Only this client's own clock can show that a post was really late.
+    const misjudged = word.problem && overdue(word.problem) && moment.now < made.dueAt ? word.problem : undefined;
+    const ack = misjudged ? { ...word, window: 0, problem: { ...misjudged, retryMs: 0 } } : word;
     const { slot } = made;
     const { lane } = slot;
     const problem = ack.problem && made.review(ack.problem);
     const awaited = made === slot.flying || (slot.flying && this.stall && made.number >= lane.trustsFrom);
     if (!ack.held) this.sender.close(made, problem?.code === Code.UNKNOWN);
-    if (!leaderless(problem?.code) && (ack.term > 0n || !problem)) this.hear(made, ack, moment);
+    if (!problem || problem.code === Code.EXPIRED) this.clock.correct(Number(ack.timeMs), made.at, moment);
+    if (!leaderless(problem?.code) && (ack.term > 0n || !problem || overdue(problem))) this.hear(made, ack, moment);
     if (ack.held || slot.ack) return;
     if (!problem || ends(slot, problem)) {
       [slot.ack, slot.error] = problem ? [undefined, fromProblem(problem)] : [ack, undefined];
@@ -171,11 +187,11 @@ export class Home<T extends Draft, L> {
       return;
     } else if (problem.code === Code.OVERLOADED || problem.code === Code.DISK_FULL) {
       if (awaited || !inDoubt(slot)) this.refuse(slot, problem, moment.now);
+    } else if (overdue(problem) && !inDoubt(slot)) {
+      this.refuse(slot, { ...problem, code: Code.OVERLOADED }, moment.now);
     } else if (awaited && leaderless(problem.code)) {
       this.setBack(moment.now, problem.retryMs);
     } else if (awaited) {
-      if (problem.code === Code.EXPIRED && ack.timeMs > 0n)
-        [this.skewMs, this.clockMs] = [Number(ack.timeMs) - moment.networkMs, Number(ack.timeMs) - moment.now];
       this.rest(lane, 0, moment.now + Math.min(Math.max(problem.retryMs, SETBACK_MS), 1000), WARIEST_POSTS, Infinity);
     }
   }
@@ -195,9 +211,9 @@ export class Home<T extends Draft, L> {
   }
 
   /** A post in doubt passes the home's window. A refusal would settle nothing, so waiting would only make it late. */
-  private hasRoom({ now, rttMs }: Moment<L>, doubted: boolean): boolean {
+  private hasRoom({ now }: Moment<L>, doubted: boolean): boolean {
     let room = doubted ? this.pace.limit : this.pace.window(now);
-    if (this.stall) room = Math.min(room, 1 + (SCOUT_BYTES * Math.min(rttMs, FARTHEST_MS)) / FARTHEST_MS);
+    if (this.stall) room = Math.min(room, 1 + (SCOUT_BYTES * this.sender.distanceMs) / FARTHEST_MS);
     return this.flying < room;
   }
 
@@ -230,8 +246,10 @@ export class Home<T extends Draft, L> {
   private launch(slot: Slot<T>, moment: Moment<L>): void {
     this.flying += bytesOf(slot.post);
     this.sender.flying += bytesOf(slot.post);
+    if (slot.held) slot.resumedAt = moment.now;
     slot.held = undefined;
     slot.flying = slot.open.find(({ link, number }) => link === this.link && number >= slot.lane.trustsFrom);
+    slot.flying ??= this.stillQueued(slot, moment);
     const doubted = inDoubt(slot);
     for (const link of slot.flying ? [] : this.routes(moment)) {
       slot.flying = this.stillTrusted(slot, link, moment) ?? this.attempt(slot, link, doubted, moment);
@@ -244,19 +262,30 @@ export class Home<T extends Draft, L> {
    * A post's unanswered attempt on a link, while a repeat there would gain little. A bridge reports what it
    * has lost with a leader, a round trip later. And if the silence is a queue, a crowd's repeats keep it full.
    */
-  private stillTrusted(slot: Slot<T>, link: L, { now, rttMs }: Moment<L>): Attempt<T> | undefined {
+  private stillTrusted(slot: Slot<T>, link: L, { now }: Moment<L>): Attempt<T> | undefined {
     const since = this.stall?.since ?? -Infinity;
     if (now - since >= QUICK_MS) return undefined;
-    const trustMs = LONGEST_SILENCE_MS - TRUST_PER_ROUND_TRIP * rttMs;
+    const trustMs = LONGEST_SILENCE_MS - TRUST_PER_ROUND_TRIP * this.sender.distanceMs;
     // A repeat would queue behind the rest of a burst, however old that is.
     const from = slot.lane.slots[slot.lane.sent + 1]?.open.length ? since : -Infinity;
     return slot.open.filter((made) => made.link === link && now - Math.max(made.at, from) < trustMs).at(-1);
   }
 
-  private attempt(slot: Slot<T>, link: L, doubted: boolean, { now, networkMs, crossingMs }: Moment<L>): Attempt<T> {
+  /** A post's attempt that waits in a queue of which a window has told. A repeat would only lengthen that. */
+  private stillQueued(slot: Slot<T>, moment: Moment<L>): Attempt<T> | undefined {
+    if (moment.now >= this.pace.grantedUntil) return undefined;
+    return slot.open.find((made) => !mayBeLost(made, moment) && made.at >= this.faultAt);
+  }
+
+  private attempt(slot: Slot<T>, link: L, doubted: boolean, moment: Moment<L>): Attempt<T> {
+    const { now, crossingMs } = moment;
     const number = ++this.sender.lastAttempt;
-    // Network time may have made up the skew. Too early a time costs a repeat, and too late a one outlives its sender.
-    const madeMs = Math.round(Math.min(networkMs + this.skewMs, now + this.clockMs));
+    const madeMs = this.clock.at(now, moment);
+    const pathMs = ACK_ROUND_TRIPS * this.sender.distanceMs + crossingMs(link, bytesOf(slot.post));
+    // The wait for a fault to pass does not count, since no refusal shortens that.
+    const dueAt = Math.max(slot.resumedAt ?? slot.addedAt, this.faultAt) + DUE_MS + pathMs;
+    const refusable = !slot.lost && !slot.open.some((made) => mayBeLost(made, moment));
+    const dueMs = BigInt(refusable ? this.clock.at(dueAt, moment) : 0);
     const needsMs = Math.ceil(1.5 * crossingMs(link, bytesOf(slot.post)));
     const expiresMs = madeMs + Math.min(Math.max(needsMs, ATTEMPT_LIFE_MS), LONGEST_LIFE_MS);
     this.sender.beganAt ??= now;
@@ -265,9 +294,9 @@ export class Home<T extends Draft, L> {
       ageMs: BigInt(Math.floor(now - this.sender.beganAt)),
       madeMs: BigInt(madeMs),
     };
-    const terms = { attempt: BigInt(number), epoch: this.epoch, expiresMs: BigInt(expiresMs), inDoubt: doubted };
+    const terms = { attempt: BigInt(number), epoch: this.epoch, expiresMs: BigInt(expiresMs), inDoubt: doubted, dueMs };
     const review = this.sender.out.attempt(slot.post, { ...terms, ...run, behind: slot.lane.behind }, link);
-    const made = { number, slot, link, at: now, expiresMs, ahead: this.flying, review };
+    const made = { number, slot, link, at: now, dueAt, expiresMs, ahead: this.flying, review };
     this.sender.attempts.set(number, made);
     if (slot.open.push(made) > MAX_OPEN_ATTEMPTS) this.sender.close(slot.open[0] ?? made, true);
     return made;
@@ -320,6 +349,7 @@ export class Home<T extends Draft, L> {
   }
 
   private setBack(now: number, hintMs: number): void {
+    this.faultAt = now;
     this.stall ??= { since: now, scoutAt: Infinity, slowRounds: 0 };
     const waitMs = Math.max(SETBACK_MS * slowdown(this.stall, now), Math.min(hintMs, 1000));
     this.stall.scoutAt = Math.min(this.stall.scoutAt, now + waitMs);

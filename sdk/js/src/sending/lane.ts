@@ -17,6 +17,7 @@ export interface Attempt<T extends Draft> {
   readonly slot: Slot<T>;
   readonly link: unknown;
   readonly at: number;
+  readonly dueAt: number;
   readonly expiresMs: number;
   /** The bytes that were in flight to its home, with its own. */
   readonly ahead: number;
@@ -28,6 +29,8 @@ export interface Slot<T extends Draft> {
   readonly post: T;
   readonly lane: Lane<T>;
   readonly addedAt: number;
+  /** When it last went on after the app had been told that it waits. Its age then counts afresh. */
+  resumedAt?: number;
   /** Unanswered attempts, oldest first. */
   open: Attempt<T>[];
   /** The attempt whose answer it waits for. It has none while it waits for its turn. */

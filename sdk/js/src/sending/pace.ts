@@ -33,7 +33,7 @@ export class Pace {
   /** The sender's own bound, once there has been a link. */
   limit = 0;
   private granted = 0;
-  private grantedUntil = 0;
+  grantedUntil = 0;
   /** The least that a first word has taken, and the most lately. */
   private quickestMs = FAR_BRIDGES_MS;
   private slowestMs = 0;

@@ -5,7 +5,7 @@ import { randomBytes, view } from "../util/bytes.js";
 import type { Decisions, Moment } from "./decisions.js";
 import { Home, type Traffic } from "./home.js";
 import { type Attempt, Lane } from "./lane.js";
-import { bytesOf, LEAST_FLIGHT_BYTES, MAX_WINDOW_BYTES } from "./pace.js";
+import { bytesOf, FARTHEST_MS, LEAST_FLIGHT_BYTES, MAX_WINDOW_BYTES } from "./pace.js";
 
 /** Keeps the attempts to all homes inside a bridge's bound for a link. */
 const ALL_FLIGHT_BYTES = 2 * MAX_WINDOW_BYTES;
@@ -28,6 +28,8 @@ export class Sender<T extends Draft, L> implements Traffic<T, L> {
   beganAt?: number;
   /** The bytes in flight to all homes. */
   flying = 0;
+  /** The least round trip to the bridge since there was last nothing to send. A queue lengthens the present one. */
+  distanceMs = FARTHEST_MS;
   private readonly homes = new Map<number, Home<T, L>>();
   /** Counts the turns at the links, and whether a home has been denied one in this tick. */
   private turns = 0;
@@ -66,6 +68,8 @@ export class Sender<T extends Draft, L> implements Traffic<T, L> {
   tick(moment: Moment<L>): void {
     const busy = [...this.homes.values()].filter((home) => home.lanes.size > 0);
     this.crowded = false;
+    if (busy.length === 0 || moment.primary === undefined) this.distanceMs = FARTHEST_MS;
+    else this.distanceMs = Math.min(this.distanceMs, moment.rttMs);
     for (const home of busy.sort((a, b) => a.lastTurn - b.lastTurn)) home.tick(moment);
   }
 
