@@ -87,6 +87,8 @@ type Outbox struct {
 	// Backlog returns the bytes that wait to leave over a link.
 	Backlog func(wire.LinkID) int
 	beganAt time.Duration
+	// endedUnknown counts the sends that have, since the last TakeUnknown.
+	endedUnknown uint32
 
 	links  wire.Links
 	uplink Uplink
@@ -224,7 +226,16 @@ func (o *Outbox) finish(send *Send, ack *wire.Ack) {
 		delete(o.attempts, made.number)
 	}
 	o.sends, o.bytes = o.sends-1, o.bytes-send.bytes()
+	if ack.Problem.GetCode() == wire.Code_CODE_UNKNOWN {
+		o.endedUnknown++
+	}
 	send.Done(ack)
+}
+
+// TakeUnknown returns how many sends have ended unknown since the last call.
+func (o *Outbox) TakeUnknown() (count uint32) {
+	count, o.endedUnknown = o.endedUnknown, 0
+	return count
 }
 
 // CheckLinks repeats what was on a link that is gone.
