@@ -26,6 +26,7 @@ type reading struct {
 // reader is a link as history sees it.
 type reader struct {
 	*link.Link
+	answer    *firstAnswer
 	scheduler *link.Scheduler
 }
 
@@ -41,6 +42,7 @@ func (r reader) Send(messages ...wire.Message) {
 		r.Queue(message)
 	}
 	r.Flush()
+	r.answer.complete()
 }
 
 func (s *session) startRead(id wire.LinkID, read *wire.Read) {
@@ -51,7 +53,7 @@ func (s *session) startRead(id wire.LinkID, read *wire.Read) {
 		s.link.Send(&wire.ReadEnd{Id: read.Id, Problem: problem})
 		return
 	}
-	request := history.Request{Read: read, User: s.user, To: reader{s.link, s.scheduler}, Share: s.share, Credit: r.credit, Allowed: func(channel string) *wire.Problem {
+	request := history.Request{Read: read, User: s.user, To: reader{s.link, &s.answer, s.scheduler}, Share: s.share, Credit: r.credit, Allowed: func(channel string) *wire.Problem {
 		if err := chain.CheckChannel(channel); err != nil {
 			return wire.Problemf(wire.Code_CODE_INVALID, "%v", err)
 		}
