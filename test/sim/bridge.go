@@ -45,6 +45,7 @@ func (b *bridge) start() {
 	b.trunks, b.history = feed.NewTrunks(b.name, b), library{}
 	b.feeds = feed.NewReader(b.name, b.netmap, b)
 	b.roster = roster.New(roster.Config{Name: b.name, Effects: b, Feeds: b.feeds, Notary: notary(b.key.Signer()), Rand: b.newRandom()}, b.netmap)
+	b.roster.SetRoom(b.scheduler)
 	b.takeSeats()
 	b.arm()
 }

@@ -75,10 +75,9 @@ func TestKnownCrowds(t *testing.T) {
 	const passes = "%s does not show: make this an ordinary test, and take it off the README's known issues"
 	far, large := crowd(600, 300*time.Millisecond), crowd(600, 2*time.Millisecond)
 	t.Run("K25", func(t *testing.T) {
-		if far.Unserved+large.Unserved == 0 {
-			t.Fatalf(passes, "K25")
+		if far.Unserved+large.Unserved > 0 {
+			t.Errorf("%d and %d sends of peers in touch were refused or ended unknown", far.Unserved, large.Unserved)
 		}
-		t.Skipf("expected to fail: %d and %d sends of peers in touch were refused or ended unknown", far.Unserved, large.Unserved)
 	})
 	t.Run("K34", func(t *testing.T) {
 		// The promise is "within seconds".

@@ -22,9 +22,9 @@ type member struct {
 	// slot is its place on the wheel, where it is passed over until the wheel's turns reach dueTurn.
 	slot, dueTurn int
 	// held is whether its last beat put off the handshakes that can wait.
-	held bool
-	// alone is whether it has asked for brisk beats, and brisk whether its slot is that near.
-	alone, brisk bool
+	held  bool
+	quiet quiet
+	alone bool
 	// urgings paces its beats out of turn, once it has had one.
 	urgings *rate.Limiter
 	train   follow.Train

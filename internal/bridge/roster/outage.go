@@ -13,8 +13,10 @@ import (
 const (
 	// clearTime is how long another seat must have had a home.
 	clearTime = 2 * censusEvery
-	// electionTime bounds the trust in their notes, since a seat that is often a little late never looks clear.
+	// After electionTime, a seat that is often a little late is better too.
 	electionTime = 2 * time.Second
+	// fickleTime is how long two outages of a home count against the next. One is an election.
+	fickleTime = 20 * time.Second
 	// A peer gets urgentBurst beats out of turn, and then one in each urgentEvery.
 	urgentBurst = 3
 	urgentEvery = 3 * time.Second
@@ -35,41 +37,69 @@ type outages struct {
 	// stale are those at the last slot.
 	stale []uint32
 	open  []outage
+	// past are those that began within fickleTime, and have ended.
+	past []outage
 }
 
-func (other *report) noteDoubts(homes []uint32) {
-	if other.doubtedAt == nil {
-		other.doubtedAt = map[uint32]time.Duration{}
+// listed has when a seat's counts last named each home.
+type listed map[uint32]time.Duration
+
+func (l *listed) note(now time.Duration, homes []uint32) {
+	if *l == nil {
+		*l = listed{}
 	}
 	for _, home := range homes {
-		other.doubtedAt[home] = other.at
+		(*l)[home] = now
 	}
 }
 
-// has reports whether the seat has had a home for some time.
-func (other *report) has(home uint32, since time.Duration) bool {
-	listedAt, listed := other.doubtedAt[home]
-	return !listed || other.at-listedAt >= since
+func (l listed) notAfter(home uint32, at time.Duration) bool {
+	listedAt, ever := l[home]
+	return !ever || listedAt <= at
 }
 
-// staleEverywhere returns those of the homes that no other seat of the shard may have. A seat that is silent, and
-// not dead, may be beyond a cut. But a bridge that is strained expects homes and counts to come and go.
+// staleEverywhere returns those of the homes for which no other seat of the shard has shown itself better.
 func (out *outages) staleEverywhere(now time.Duration, shard uint32, homes []uint32) (everywhere []uint32) {
 	for _, home := range homes {
-		long := slices.ContainsFunc(out.open, func(o outage) bool { return o.home == home && now-o.began >= electionTime })
-		heard, elsewhere := false, long && out.strain.slack == 0
-		for seat := range out.headcounts.of(shard).others {
-			if other := &out.headcounts.of(shard).others[seat]; out.strain.hears(now, other) {
-				heard, elsewhere = true, elsewhere || other.has(home, clearTime+out.strain.slack) || long && other.has(home, censusEvery)
-			} else if other.known && !other.cutOff && out.strain.slack == 0 {
-				elsewhere = true
-			}
-		}
-		if heard && !elsewhere {
+		if !out.betterElsewhere(now, shard, home) {
 			everywhere = append(everywhere, home)
 		}
 	}
 	return everywhere
+}
+
+// betterElsewhere asks more of the other seats under overload, in which homes and counts come and go on each at its own moment.
+// Without overload, a seat that is silent and not dead may be beyond a cut, and have the home.
+func (out *outages) betterElsewhere(now time.Duration, shard, home uint32) bool {
+	slack, congested := out.strain.slack, out.strain.congested(now)
+	long := slices.ContainsFunc(out.open, func(o outage) bool { return o.home == home && now-o.began >= electionTime })
+	heard, better := false, false
+	for seat := range out.headcounts.of(shard).others {
+		other := &out.headcounts.of(shard).others[seat]
+		if !out.strain.hears(now, other) {
+			better = better || other.known && !other.cutOff && slack == 0
+			continue
+		}
+		switch heard = true; {
+		case congested || other.congested:
+			better = better || long && other.staleAt.notAfter(home, other.at-electionTime)
+		case long:
+			better = better || other.staleAt.notAfter(home, other.at-clearTime)
+		case !out.fickle(home):
+			better = better || other.doubtedAt.notAfter(home, other.at-clearTime-slack)
+		}
+	}
+	return better || !heard && !congested
+}
+
+func (out *outages) fickle(home uint32) bool {
+	outages := 0
+	for _, o := range out.past {
+		if o.home == home {
+			outages++
+		}
+	}
+	return outages >= 2
 }
 
 func (peer *member) follows(homes []uint32) bool {
@@ -97,9 +127,10 @@ func (out *outages) review(now time.Duration) (ended []uint32) {
 	out.open = slices.DeleteFunc(out.open, func(o outage) bool {
 		over := out.Feeds.Lag(now, o.home) < now-o.began
 		if over {
-			ended = append(ended, o.home)
+			ended, out.past = append(ended, o.home), append(out.past, o)
 		}
 		return over
 	})
+	out.past = slices.DeleteFunc(out.past, func(o outage) bool { return now-o.began >= fickleTime })
 	return ended
 }

@@ -45,17 +45,6 @@ func longestGap(times []time.Duration) (longest time.Duration) {
 	return longest
 }
 
-func TestAPeerWithoutAStandbyGetsBeatsTwiceAsOften(t *testing.T) {
-	r := newTape()
-	r.admit(1, true, false)
-	r.admit(2, true, false)
-	r.Receive(0, 2, wire.Wrap(&wire.Ping{Alone: true}))
-	r.wait(10 * time.Second)
-	if usual, brisk := longestGap(r.beats[1]), longestGap(r.beats[2]); usual != wire.BeatEvery || brisk != wire.BeatEvery/2 {
-		t.Errorf("the beats were %v and %v apart", usual, brisk)
-	}
-}
-
 func TestAHomeThatTurnsStaleIsToldAtOnceToThoseWhoFollowIt(t *testing.T) {
 	r := newTape()
 	for link := range wire.LinkID(20) {
@@ -98,10 +87,12 @@ func TestAFeedThatHasCaughtUpIsToldOnceAndNotBefore(t *testing.T) {
 func TestOnlyASeatThatHearsTheThirdWarnsThePeersOfASilentOne(t *testing.T) {
 	for name, c := range map[string]struct {
 		speaking, want []string
+		agrees         bool
 	}{
-		"both speak":    {[]string{"b", "c"}, nil},
-		"one is silent": {[]string{"c"}, []string{"1 at 1.6s"}},
-		"both are":      {nil, nil},
+		"both speak":               {[]string{"b", "c"}, nil, true},
+		"the third still hears it": {[]string{"c"}, nil, false},
+		"one is silent":            {[]string{"c"}, []string{"1 at 1.6s"}, true},
+		"both are":                 {nil, nil, true},
 	} {
 		r := newTape()
 		for link, primary := range []identity.Key{{2}, {3}} {
@@ -111,7 +102,7 @@ func TestOnlyASeatThatHearsTheThirdWarnsThePeersOfASilentOne(t *testing.T) {
 		r.wait(time.Second + 1)
 		for speaking := []string{"b", "c"}; r.now < 5*time.Second; speaking = c.speaking {
 			for _, seat := range speaking {
-				r.Census(r.now, seat, &wire.Census{})
+				r.Census(r.now, seat, &wire.Census{Unheard: map[bool][]uint32{true: {identity.Key{2}.Signer()}}[c.agrees]})
 			}
 			r.wait(censusEvery + 1)
 		}
@@ -180,5 +171,17 @@ func TestSeatsThatAreOftenALittleLateKeepNobodyOnABridgeThatLacksAHome(t *testin
 	}
 	if said := r.heartbeats.echo(r.now, r.directory.byLink[1], 1).Everywhere; len(said) > 0 || r.directory.byLink[1].urgings == nil {
 		t.Errorf("the peer is still left to wait, and told that %v are stale everywhere", said)
+	}
+}
+
+func TestAHomeThatAllSeatsLackForLongStirsNobodyUp(t *testing.T) {
+	r := newTape()
+	r.admit(1, true, false)
+	r.join(1, "club")
+	lacking := &wire.Census{Doubtful: []uint32{0}, Stale: []uint32{0}}
+	r.stale = lacking.Stale
+	r.hear(10*time.Second, map[string]*wire.Census{"b": lacking, "c": lacking})
+	if said := r.heartbeats.echo(r.now, r.directory.byLink[1], 1).Everywhere; len(said) == 0 || r.directory.byLink[1].urgings != nil {
+		t.Error("the peer was sent to look for a better seat")
 	}
 }

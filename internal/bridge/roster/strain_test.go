@@ -89,7 +89,7 @@ func TestAQueueLowersWhatASeatSendsAndAllows(t *testing.T) {
 func TestTheLossOfAFullSeatIsMetBeforeItsQueueShows(t *testing.T) {
 	s := calmSeat()
 	s.BridgeDown("c")
-	if _, allowed := s.run(time.Second, map[string]time.Duration{"b": 0}); allowed > 4*leastSpare || s.strain.slack < maxSlack/2 {
+	if _, allowed := s.run(time.Second, map[string]time.Duration{"b": 0}); allowed > 6*leastSpare || s.strain.slack < maxSlack/2 {
 		t.Errorf("%d beats allow a dial, and the slack is %v", allowed, s.strain.slack)
 	}
 }

@@ -22,14 +22,16 @@ func (h *heartbeats) warnSiblings(now time.Duration, m *membership) {
 func (h *heartbeats) tellOutages(now time.Duration) {
 	before := h.outages.stale
 	ended := h.outages.review(now)
-	if len(ended) > 0 && h.strain.slack == 0 {
+	if h.strain.slack > 0 {
+		ended = nil
+	} else if len(ended) > 0 {
 		h.fanout.pushLate(now, ended)
 	}
 	for _, shard := range h.netmap.ShardsOf(h.Name) {
 		count := h.headcounts.of(shard)
 		told := without(before, count.everywhere)
 		count.everywhere = h.outages.staleEverywhere(now, shard, h.outages.stale)
-		if news := without(without(h.outages.stale, count.everywhere), told); len(news)+len(ended) > 0 && h.strain.slack == 0 {
+		if news := without(without(h.outages.stale, count.everywhere), told); len(news)+len(ended) > 0 && !h.strain.congested(now) {
 			h.beatFollowers(now, shard, news, ended)
 		}
 	}

@@ -225,11 +225,11 @@ func (ws *watches) answer(now time.Duration, peer *member) {
 	ws.tell(now, peer)
 }
 
-// tell sends a peer all that has changed, if anything has.
-func (ws *watches) tell(now time.Duration, peer *member) {
+// tell sends a peer all that has changed, and reports whether anything has.
+func (ws *watches) tell(now time.Duration, peer *member) bool {
 	list := &peer.watchlist
 	if len(list.byNumber) == 0 {
-		return
+		return false
 	}
 	ws.holdToRights(peer, ws.Feeds.NetworkMs(now))
 	list.gatherUntil = now + gatherTime
@@ -248,9 +248,11 @@ func (ws *watches) tell(now time.Duration, peer *member) {
 			w.stalled, news.Stalled = true, append(news.Stalled, uint32(number))
 		}
 	}
-	if len(news.Numbers)+len(news.Stalled) > 0 {
-		ws.Effects.Send(peer.link, news)
+	if len(news.Numbers)+len(news.Stalled) == 0 {
+		return false
 	}
+	ws.Effects.Send(peer.link, news)
+	return true
 }
 
 func (ws *watches) forget(peer *member) {

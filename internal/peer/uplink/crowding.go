@@ -16,8 +16,6 @@ type crowding struct {
 	// turnedAway is set while the wait for the next standby binds only a spare one.
 	turnedAway bool
 	yieldUntil time.Duration
-	// freshAt is when a stale primary last recovered or was left, and flappingUntil follows two such times.
-	freshAt, flappingUntil time.Duration
 }
 
 // noteCrowding takes a bridge's word that it has no room for the standby.
@@ -38,10 +36,8 @@ func (u *Uplink) urgentAt() time.Duration {
 	}
 	// A dial takes three round trips where a ping takes one, so it begins before the doubt does.
 	silent, suspect := u.doubtAt()-u.rtt, wire.Never
-	if u.primary.stale > 0 && u.stalePatience() == 0 {
+	if u.primary.stale > 0 {
 		suspect = 0
-	} else if u.primary.stale > 0 {
-		suspect = u.primary.staleSince + 2*u.stalePatience()
 	} else if u.primary.awaited && u.alone() {
 		suspect = u.overdueAt(&u.primary) - u.rtt - pingTime*2/3
 	}
@@ -58,9 +54,9 @@ func (u *Uplink) standbyDueAt() time.Duration {
 	case spare < needed:
 		return spare
 	case u.crowding.turnedAway:
-		return max(needed, u.search.at)
+		return max(needed, u.searchAt())
 	}
-	return max(u.standby.dialAt, needed, u.search.at)
+	return max(u.standby.dialAt, needed, u.searchAt())
 }
 
 // Stalled is for a send that cannot be hedged. It hurries the standby, or has the primary checked if the

@@ -14,15 +14,13 @@ import (
 // dialler numbers its links, so the last one is the count of dials.
 type dialler struct {
 	Effects
-	last        wire.LinkID
-	silentUntil time.Duration
+	last wire.LinkID
 }
 
 func (d *dialler) Dial(string, identity.Key) wire.LinkID             { d.last++; return d.last }
 func (d *dialler) Send(wire.LinkID, wire.Message)                    {}
 func (d *dialler) Close(wire.LinkID, *wire.Problem)                  {}
 func (d *dialler) PrimaryChanged(time.Duration, wire.LinkID, uint32) {}
-func (d *dialler) StandbySilentUntil() time.Duration                 { return d.silentUntil }
 
 func onThreeBridges(effects Effects) *Uplink {
 	u := New(Config{Effects: effects, Rand: rand.New(rand.NewPCG(1, 0))})

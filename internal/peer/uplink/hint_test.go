@@ -15,9 +15,8 @@ func TestAHintMovesAPeerOnlyFromAPrimaryThatStaysSilent(t *testing.T) {
 		answering map[wire.LinkID]bool
 		moves     bool
 	}{
-		"the primary is silent":      {own, map[wire.LinkID]bool{2: true}, true},
+		"the primary is silent":      {own, nil, true},
 		"it answers":                 {own, map[wire.LinkID]bool{1: true, 2: true}, false},
-		"the standby is silent too":  {own, nil, false},
 		"the hint is of another one": {other, map[wire.LinkID]bool{2: true}, false},
 	} {
 		u, p := attached()

@@ -40,9 +40,10 @@ func (u *Uplink) Await(now time.Duration, w *ReadWait, queries []*wire.Query) ti
 		}
 	}
 	if w.checks++; (w.checks <= 2 || u.primary.staleForReads && waited < stalledRead) && !u.comparing() && !u.inCrowd() {
-		suspect := u.primary.staleForReads || u.primary.awaited && waited >= lateRead
-		if u.ping(now, &u.primary); suspect {
-			u.ping(now, &u.standby)
+		if u.primary.staleForReads || u.primary.awaited && waited >= lateRead {
+			u.inquire(now, &u.primary, &u.standby)
+		} else {
+			u.inquire(now, &u.primary)
 		}
 	}
 	w.checkAt = max(now+probeEvery, w.since+lateRead)

@@ -94,3 +94,20 @@ func TestAMemberJoinsASecondLineWithoutPassingThoseInIt(t *testing.T) {
 		t.Errorf("it made %d dials", s.last)
 	}
 }
+
+func TestTheLaterABridgeTheFewerPingsSuspicionCauses(t *testing.T) {
+	for slackMs, want := range map[uint32][2]int{0: {600, 600}, 300: {30, 65}, 1200: {6, 15}} {
+		u, p := attached()
+		pings := 0
+		for end := p.now + time.Minute; p.now < end; p.now += 10 * step {
+			u.Receive(p.now, 1, wire.Wrap(&wire.Beat{SlackMs: slackMs}))
+			u.Receive(p.now, 1, wire.Wrap(&wire.Beat{Echo: 1}))
+			p.waiting = nil
+			u.Suspect(p.now)
+			pings += len(p.waiting)
+		}
+		if u.doubting = true; pings < want[0] || pings > want[1] || u.searchAt() > p.now {
+			t.Errorf("with a slack of %d ms: %d pings, and a silence could be looked into at %v", slackMs, pings, u.searchAt())
+		}
+	}
+}

@@ -116,7 +116,7 @@ func (s *stage) hangUp(l *stagedLink, wait time.Duration) {
 
 func (s *stage) beat(l *stagedLink, echo uint64) {
 	is := s.bridges[l.bridge].is
-	beat := &wire.Beat{TimeMs: s.now.Milliseconds(), DueMs: uint32(s.now.Milliseconds()), Echo: echo, Hold: is == "holding"}
+	beat := &wire.Beat{TimeMs: s.now.Milliseconds(), DueMs: uint32(s.now.Milliseconds()), Echo: echo, Hold: is == "holding", StayMs: s.stayMs(l)}
 	if is == "stale" || is == "electing" {
 		beat.Stale = []uint32{0}
 	}
@@ -126,7 +126,19 @@ func (s *stage) beat(l *stagedLink, echo uint64) {
 	if is == "queueing" {
 		beat.SlackMs = 1000
 	}
+	for letter, other := range s.bridges {
+		if other.is == "light" {
+			beat.Lighter = s.named(letter).Key.Signer()
+		}
+	}
 	s.give(l, beat)
+}
+
+func (s *stage) stayMs(l *stagedLink) uint32 {
+	if s.bridges[l.bridge].is == "vouching" && !l.primary {
+		return 2000
+	}
+	return 0
 }
 
 func (s *stage) keepBeating(l *stagedLink) {
@@ -180,7 +192,7 @@ func (s *stage) greet(l *stagedLink, hello *wire.Hello) {
 		code = wire.Code_CODE_SHARD_FULL
 	default:
 		l.welcomed = true
-		s.give(l, &wire.Welcome{TimeMs: s.now.Milliseconds(), Pass: new(wire.Ticket)})
+		s.give(l, &wire.Welcome{TimeMs: s.now.Milliseconds(), Pass: new(wire.Ticket), StayMs: s.stayMs(l)})
 		if primary {
 			s.keepBeating(l)
 		}
@@ -229,5 +241,4 @@ func (s *stage) Close(id wire.LinkID, _ *wire.Problem)           { s.links[id-1]
 func (s *stage) Sending() bool                                   { return s.sending }
 func (*stage) Follows(home uint32) bool                          { return home == 0 }
 func (*stage) PrimaryChanged(time.Duration, wire.LinkID, uint32) {}
-func (*stage) StandbySilentUntil() time.Duration                 { return 0 }
 func (*stage) ShutOut(time.Duration, *wire.Problem)              {}

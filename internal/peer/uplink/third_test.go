@@ -20,6 +20,8 @@ func TestAPeerThatIsKeptInLineDialsNoOtherBridge(t *testing.T) {
 			if u.Tick(now); now%wire.NoticeEvery == 400*time.Millisecond && now < c.noticesUntil {
 				u.Receive(now, 1, wire.Arriving())
 			}
+			// The second bridge is crowded.
+			u.Receive(now, 2, wire.Arriving())
 		}
 		if d.last != c.dials {
 			t.Errorf("%s: %d dials", name, d.last)
@@ -96,24 +98,6 @@ func (p *follower) play(u *Uplink, until time.Duration, beat func(link wire.Link
 		for ; len(p.waiting) > 0; p.waiting = p.waiting[1:] {
 			beat(p.waiting[0].link, 1)
 		}
-	}
-}
-
-func TestAmongBridgesThatTurnStaleInTurnAPeerSoonStays(t *testing.T) {
-	p := &follower{}
-	u := onThreeBridges(p)
-	u.SetGrants([]string{"grant"})
-	// Each is stale for 1 s in every 3, at its own time.
-	beat := func(link wire.LinkID, echo uint64) {
-		frame := &wire.Beat{Echo: echo, DueMs: uint32(p.now.Milliseconds())}
-		if c := u.find(link); c != nil && p.now > 3*time.Second && int(p.now/time.Second)%3 == int(c.bridge.Name[0]-'a') {
-			frame.Stale = []uint32{0}
-		}
-		u.Receive(p.now, link, wire.Wrap(frame))
-	}
-	p.play(u, time.Minute, beat)
-	if u.Tally.MovesStale > 2 || p.last > 4 {
-		t.Errorf("in a minute: %+v", u.Tally)
 	}
 }
 
@@ -212,51 +196,5 @@ func TestAThirdSeatThatHasJustHelpedCanBeTriedOnceMore(t *testing.T) {
 	}
 	if !runs(u.primary.link) {
 		t.Errorf("4 s after the second freeze it is still on %s: %+v", u.primary.bridge.Name, u.Tally)
-	}
-}
-
-// leavesStaleBridge returns how long a peer stays with a primary that alone is stale, among bridges that all name their full slack.
-// Its round trips are those of before until 5 s, and of after from then on.
-func leavesStaleBridge(before, after time.Duration) time.Duration {
-	const staleAt = 40 * time.Second
-	p := &follower{}
-	u := onThreeBridges(p)
-	u.SetGrants([]string{"grant"})
-	var dialledAt time.Duration
-	for p.now = step; u.Tally.MovesStale == 0 && p.now < time.Minute; p.now += step {
-		rtt, dialled := before, p.last
-		if p.now > 5*time.Second {
-			rtt = after
-		}
-		beat := func(link wire.LinkID, echo uint64) {
-			frame := &wire.Beat{Echo: echo, DueMs: uint32(p.now.Milliseconds()), SlackMs: 1200}
-			if link == 1 && p.now >= staleAt {
-				frame.Stale = []uint32{0}
-			}
-			u.Receive(p.now, link, wire.Wrap(frame))
-		}
-		if u.Tick(p.now); p.last > dialled {
-			dialledAt = p.now
-		}
-		if c := u.find(p.last); c != nil && !c.welcomed && p.now >= dialledAt+3*rtt {
-			u.Receive(p.now, p.last, wire.Wrap(&wire.Welcome{}))
-		}
-		if u.primary.welcomed && p.now%time.Second == 0 {
-			beat(u.primary.link, 0)
-		}
-		for ; len(p.waiting) > 0 && p.now >= p.waiting[0].at+rtt; p.waiting = p.waiting[1:] {
-			beat(p.waiting[0].link, 1)
-		}
-	}
-	return p.now - staleAt
-}
-
-func TestAFarPeerLeavesAStaleBridgeInTimeForItsMove(t *testing.T) {
-	const far = 300 * time.Millisecond
-	if stayed := leavesStaleBridge(far, far); stayed < electionTime || stayed > 2*time.Second {
-		t.Errorf("far from its bridges it stayed for %v", stayed)
-	}
-	if stayed := leavesStaleBridge(0, far); stayed < 2400*time.Millisecond || stayed > 3*time.Second {
-		t.Errorf("behind a queue it stayed for %v", stayed)
 	}
 }

@@ -47,7 +47,7 @@ func (s *stage) do(t *testing.T, words []string) []timedEvent {
 		s.tell(words[1], &wire.Beat{Silent: s.named(words[2]).Key.Signer()})
 	case "handover":
 		s.tell(words[1], &wire.Handover{Bridge: s.named(words[2]).Name})
-	case "well", "dead", "frozen", "unreachable", "stale", "electing", "holding", "queueing", "overloaded", "crowded", "incompatible", "full":
+	case "well", "dead", "frozen", "unreachable", "stale", "electing", "holding", "queueing", "vouching", "quiet", "light", "overloaded", "crowded", "incompatible", "full":
 		for bridge := range strings.SplitSeq(words[1], ",") {
 			s.change(bridge, conduct{words[0], milliseconds(words[2])})
 		}

@@ -7,15 +7,14 @@ import (
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
-func TestASilentPrimaryIsKeptAWhileIfTheStandbySavesNothingEither(t *testing.T) {
-	const lastBeat = 3 * time.Second
-	for name, c := range map[string]struct{ standbySilent, want time.Duration }{
-		"the standby is not tried": {0, wire.BeatEvery + beatSlack},
-		"it saves after a while":   {2 * time.Second, 2 * time.Second},
-		"it never does":            {time.Minute, wire.BeatEvery + beatSlack + overloadGrace},
+func TestASilentPrimaryIsKeptWhileTheStandbyVouchesForIt(t *testing.T) {
+	const lastBeat, silent = 3 * time.Second, wire.BeatEvery + beatSlack
+	for name, c := range map[string]struct{ vouchesFor, want time.Duration }{
+		"it does not":         {0, silent},
+		"it does for a while": {2 * time.Second, silent + time.Second},
+		"it always does":      {time.Minute, silent + deadTime},
 	} {
 		p := &pinger{}
-		p.silentUntil = lastBeat + c.standbySilent
 		u := onThreeBridges(p)
 		u.SetGrants([]string{"grant"})
 		for primary := wire.LinkID(1); primary == 1; primary, _ = u.Links() {
@@ -28,7 +27,11 @@ func TestASilentPrimaryIsKeptAWhileIfTheStandbySavesNothingEither(t *testing.T) 
 				u.Receive(p.now, 1, wire.Wrap(&wire.Beat{}))
 			}
 			for ; len(p.waiting) > 0; p.waiting = p.waiting[1:] {
-				u.Receive(p.now, p.waiting[0].link, wire.Wrap(&wire.Beat{Echo: 1}))
+				answer := &wire.Beat{Echo: 1}
+				if p.now < lastBeat+c.vouchesFor {
+					answer.StayMs = 1000
+				}
+				u.Receive(p.now, p.waiting[0].link, wire.Wrap(answer))
 			}
 		}
 		if moved := p.now - lastBeat; moved != c.want {

@@ -23,8 +23,10 @@ const Never = time.Duration(math.MaxInt64)
 
 // The rhythm of a link between a peer and a bridge.
 const (
-	// BeatEvery is the longest between two beats. It sets how long a broken path or a silent parent goes unnoticed.
+	// BeatEvery is the usual time between two beats. It sets how long a broken path or a silent parent goes unnoticed.
 	BeatEvery = 1600 * time.Millisecond
+	// LongestQuiet is the most that a peer may ask for in place of that, for beats with no news.
+	LongestQuiet = 3800 * time.Millisecond
 	PingEvery = 9 * time.Second
 	// PeerSilence is how long a bridge keeps a peer that it does not hear.
 	PeerSilence = 35 * time.Second

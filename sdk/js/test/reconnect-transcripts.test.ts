@@ -6,7 +6,8 @@ import { sleep } from "./support/one-fault.js";
 
 const FOLDER = new URL("../../../internal/peer/uplink/testdata/", import.meta.url);
 const SEEDS = Number(process.env.SEEDS ?? 4);
-const CONDUCTS = "well dead frozen unreachable stale electing holding queueing overloaded crowded incompatible full";
+const CONDUCTS =
+  "well dead frozen unreachable stale electing holding queueing vouching quiet light overloaded crowded incompatible full";
 
 /** Follows a command, and returns what came of it, timed from its start. */
 async function follow(stage: Stage, [command = "", first = "", second = ""]: string[]): Promise<Stage["events"]> {

@@ -1,7 +1,7 @@
 import { expect, test } from "vitest";
 import { Watchdog } from "../src/connection/watchdog.js";
 
-const heardAt = (time: number) => ({ heardAt: time, flowedAt: -Infinity, pingedAt: 0, rttMs: 100 });
+const heardAt = (time: number) => ({ heardAt: time, flowedAt: -Infinity, pingedAt: 0, rttMs: 100, beatMs: 1600 });
 
 test("a stale primary is left only for a fresher standby, and not twice in a row", () => {
   const watchdog = new Watchdog();
@@ -38,16 +38,6 @@ test("a ping that waits behind a large frame is overdue only once that has stopp
   expect(verdicts(4000)).toEqual([false, false, true]);
 });
 
-test("once a primary has been stale and fresh twice, only staleness that lasts moves the client", () => {
-  const watchdog = new Watchdog();
-  for (const now of [1000, 4000]) {
-    watchdog.primaryReported([2], now);
-    watchdog.primaryReported([], now + 1000);
-  }
-  watchdog.primaryReported([2], 7000);
-  expect([8000, 9600].map((now) => watchdog.shouldSwitch(heardAt(now), [], now))).toEqual([false, true]);
-});
-
 test("a primary is silent once it has missed a beat", () => {
   expect([1900, 2100].map((now) => new Watchdog().silent(heardAt(0), now))).toEqual([false, true]);
 });
@@ -72,11 +62,4 @@ test("a primary that has announced a queue is given that much longer, until its 
   expect(verdicts()).toEqual([false, true]);
   watchdog.noteSlack(0, false);
   expect(verdicts()).toEqual([true, true]);
-});
-
-test("a far client leaves a primary that keeps turning stale in time for its move", () => {
-  const watchdog = new Watchdog();
-  for (const [i, homes] of [[2], [], [2], [], [2]].entries()) watchdog.primaryReported(homes, 1000 * i);
-  const leaves = (rttMs: number, now: number) => watchdog.shouldSwitch({ ...heardAt(now), rttMs }, [], now);
-  expect([leaves(300, 5200), leaves(300, 5400), leaves(2, 5400), leaves(2, 6500)]).toEqual([false, true, false, true]);
 });

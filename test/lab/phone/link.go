@@ -7,8 +7,8 @@ import (
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
-// oldNews is more than the gap between two beats. After such a silence the bridge is pinged, to show that it is still there.
-const oldNews = 3500 * time.Millisecond
+// oldNews is more than all the slack that a beat may have. After one that late, the bridge is pinged, to show that it is still there.
+const oldNews = 1900 * time.Millisecond
 
 // target is where to dial. One from the config has no key, and serves only to fetch the map.
 type target struct {
@@ -28,7 +28,9 @@ type link struct {
 	// urgent and hadPass are of its Hello.
 	urgent, hadPass bool
 
-	dialledAt, heardAt, pingedAt time.Duration
+	dialledAt, heardAt, pingedAt, spokeAt time.Duration
+	// quiet is how rare its pings ask beats to be, and beatTime within what time the last beat has promised the next.
+	quiet, beatTime time.Duration
 	// askedAt is when the oldest unanswered ping left, or never, and flowedAt when a page or part of a frame last came.
 	askedAt, flowedAt time.Duration
 	// rtt is the least round trip of a ping, or a guess until one is answered.
@@ -54,8 +56,13 @@ func (l *link) send(message wire.Message) {
 }
 
 func (l *link) ping(now time.Duration) {
-	l.send(&wire.Ping{Stamp: uint64(now.Milliseconds()) + 1, LagMs: l.lagMs})
-	l.pingedAt, l.askedAt, l.lagMs = now, min(l.askedAt, now), 0
+	l.speak(now, uint64(now.Milliseconds())+1)
+	l.pingedAt, l.askedAt = now, min(l.askedAt, now)
+}
+
+func (l *link) speak(now time.Duration, stamp uint64) {
+	l.send(&wire.Ping{Stamp: stamp, LagMs: l.lagMs, QuietMs: uint32(l.quiet.Milliseconds())})
+	l.spokeAt, l.lagMs = now, 0
 }
 
 func (l *link) askForProof(now time.Duration) {

@@ -2,7 +2,8 @@ import { ifSound, ShardlineError } from "../errors.js";
 import type { NetworkMap } from "../protocol/netmap.js";
 import type { PublicKey } from "../protocol/public-key.js";
 import { Backoff, RETRY_MS } from "../util/backoff.js";
-import type { Link, Target } from "./link.js";
+import { Budget } from "./budget.js";
+import { type Link, signerOf, type Target } from "./link.js";
 import { LEAST_HOLD_MS, LONGEST_HOLD_MS, Throttle } from "./throttle.js";
 
 type Dial = Pick<Link, "target" | "dialledAt" | "proved" | "welcomed">;
@@ -21,8 +22,6 @@ const STANDBY_SPREAD_MS = 2000;
 const WIDEST_STANDBY_SPREAD_MS = 8000;
 /** A beat that queues behind a failover. It says whether the others have time for standbys. */
 const BEAT_MS = 3500;
-/** The least time between two dials beside a primary that has asked for none. */
-const HELD_GAP_MS = 5000;
 /** The wait after a guest that had no newer map, or no answer. */
 const GUEST_GAP_MS = 10_000;
 
@@ -31,6 +30,8 @@ const GUEST_GAP_MS = 10_000;
  * The pace is the client's and not each bridge's, so an outage costs about one dial a second however long it lasts.
  */
 export class Dialler {
+  /** Pays for the dials beside a primary that holds them back. */
+  readonly budget: Budget;
   private readonly failures = new Map<string, { at: number; notBefore: number; urgentNotBefore: number }>();
   /** Holds back every dial, after a bridge has asked for that. */
   private readonly pause: Backoff;
@@ -43,10 +44,10 @@ export class Dialler {
   private standbyAt = 0;
   /** The primary's last beat has put off the dials that can wait. */
   private held = false;
-  /** The earliest for a spare standby if no beat comes, and for any dial beside a primary that holds. */
+  /** The earliest for a spare standby if no beat comes. */
   private spareAt = 0;
-  private searchAt = 0;
   private guestAt = 0;
+  private lighter = 0;
   /** The last of its shards has turned it away. */
   private allFull = false;
   /** Dials given up since a bridge last answered. */
@@ -73,6 +74,7 @@ export class Dialler {
     }
     this.guests = addresses.map((url) => ({ name: url, url }));
     this.pause = new Backoff(RETRY_MS, random);
+    this.budget = new Budget(random);
   }
 
   useMap(map: NetworkMap): void {
@@ -100,11 +102,14 @@ export class Dialler {
     return this.seats.some((seat) => seat.key?.text === target.key?.text && seat.url === target.url);
   }
 
-  /** The bridge to dial now, if any. `served`: the primary is well, so a standby is in no hurry. */
-  next(now: number, links: readonly Dial[], served: boolean): Target | undefined {
+  /**
+   * The bridge to dial now, if any. `served`: the primary is well, so a standby is in no hurry.
+   * `slackMs`: how late a primary that still speaks says that it is.
+   */
+  next(now: number, links: readonly Dial[], served: boolean, slackMs = 0): Target | undefined {
     if (now < this.pause.notBefore) return undefined;
     if (served && (this.held || now < Math.max(this.standbyAt, this.spareAt))) return undefined;
-    if (this.held && now < this.searchAt && links.some((link) => link.welcomed)) return undefined;
+    if (this.held && !this.budget.allowsDial(now, slackMs) && links.some((link) => link.welcomed)) return undefined;
     const busyMs = this.scattered ? (ROUND - 0.5) * STAGGER_MS : ANSWER_MS;
     const busy = links.filter((link) => link.proved || now - link.dialledAt <= busyMs);
     const target = now >= this.dialAt ? this.pick(this.targets, busy, now, !served) : undefined;
@@ -127,12 +132,20 @@ export class Dialler {
     this.spareAt = 0;
   }
 
+  /** Puts the seat that the primary names first in line, once. If the client cannot reach it, it goes to the back as usual. */
+  noteLighter(signer: number): void {
+    const seat = signer === this.lighter ? undefined : this.seats.find((target) => signerOf(target) === signer);
+    if (seat)
+      this.failures.set(seat.name, { notBefore: 0, urgentNotBefore: 0, ...this.failures.get(seat.name), at: -2 });
+    this.lighter = signer;
+  }
+
   dialled(dial: Dial, others: readonly Dial[]): void {
     if (this.isAside(dial.target)) return;
     this.dialAt =
       dial.dialledAt + STAGGER_MS + (this.streak < ROUND || this.scattered ? 0 : this.random() * GAP_SPREAD_MS);
-    if (this.held) this.searchAt = dial.dialledAt + HELD_GAP_MS * (1 + this.random());
     const waiting = others.filter((link) => !link.proved).length;
+    if (this.held && others.some((link) => link.welcomed)) this.budget.payForDial(dial.dialledAt);
     if (this.throttle.holds(dial.dialledAt, waiting)) this.throttled.add(dial);
     if ((this.kept?.proved ?? true) && this.unanswered + waiting >= this.targets.length - 1) this.kept = dial;
   }

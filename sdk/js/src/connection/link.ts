@@ -4,13 +4,15 @@ import { encodeFrame, FrameReader, type Incoming, type Outgoing } from "../proto
 import type { Identity } from "../protocol/identity.js";
 import type { PublicKey } from "../protocol/public-key.js";
 import { proofStatement } from "../protocol/statements.js";
-import { type Bytes, equal } from "../util/bytes.js";
+import { type Bytes, equal, view } from "../util/bytes.js";
 import { Upload } from "./upload.js";
 
 /** A device that cannot check frames as fast as they come drops the link, and reads by credit instead. */
 const MAX_UNREAD_BYTES = 32 << 20;
-/** More than the gap between two beats, with all their slack. */
-const OLD_NEWS_MS = 3500;
+/** The usual time between two beats. */
+export const BEAT_MS = 1600;
+/** More than all the slack that a beat may have. */
+const OLD_NEWS_MS = 1900;
 
 /** What the client needs of a WebSocket. The browser's and that of the `ws` package both fit. */
 export interface Socket {
@@ -32,6 +34,9 @@ export interface Target {
   readonly key?: PublicKey;
 }
 
+/** How frames name a bridge. */
+export const signerOf = (target?: Target) => target?.key && view(target.key.bytes).getUint32(0);
+
 export interface LinkOwner {
   /** The key is proved, and Hello may be sent. */
   opened(link: Link): Promise<void>;
@@ -46,7 +51,12 @@ export interface LinkOwner {
 export class Link {
   readonly dialledAt = performance.now();
   heardAt = this.dialledAt;
+  /** When the last ping left that asks for an answer, and when any did. */
   pingedAt = this.dialledAt;
+  spokeAt = this.dialledAt;
+  /** How rare its pings ask beats with no news to be, or 0, and within what time the last beat has promised the next. */
+  quietMs = 0;
+  beatMs = BEAT_MS;
   /** When a page came, or part of a large frame last crossed either way. A ping or its answer may be queued behind the rest. */
   flowedAt = -Infinity;
   /** When the oldest ping that has no answer yet was sent. */
@@ -100,7 +110,7 @@ export class Link {
   becomePrimary(): void {
     this.beats = true;
     this.heardAt = performance.now();
-    if (this.heardAt - (this.askedAt ?? Infinity) > OLD_NEWS_MS) this.askForProof();
+    if (this.heardAt - (this.askedAt ?? Infinity) > BEAT_MS + OLD_NEWS_MS) this.askForProof();
   }
 
   send(frame: Outgoing): void {
@@ -115,7 +125,13 @@ export class Link {
     this.askedAt ??= this.pingedAt;
     const stamp = Math.ceil(this.pingedAt);
     this.upload.pinged(stamp);
-    this.send({ case: "ping", value: { stamp: BigInt(stamp), lagMs: this.lagMs } });
+    this.speak(stamp);
+  }
+
+  /** Without a stamp, this only shows the bridge that the client is there. */
+  speak(stamp = 0): void {
+    this.spokeAt = performance.now();
+    this.send({ case: "ping", value: { stamp: BigInt(stamp), lagMs: this.lagMs, quietMs: this.quietMs } });
     this.lagMs = 0;
   }
 
@@ -151,7 +167,7 @@ export class Link {
 
   private arrive(message: Uint8Array): void {
     const arrivedAt = performance.now();
-    if (this.beats && arrivedAt - this.heardAt > OLD_NEWS_MS) this.askForProof();
+    if (this.beats && arrivedAt - this.heardAt > this.beatMs + OLD_NEWS_MS) this.askForProof();
     this.heardAt = arrivedAt;
     this.unreadBytes += message.length;
     if (this.unreadBytes > MAX_UNREAD_BYTES) this.close(new Error("frames come faster than they can be checked"));
@@ -179,6 +195,7 @@ export class Link {
   }
 
   private async handle(frame: Incoming, arrivedAt: number): Promise<void> {
+    if (frame.case === "beat" && frame.value.echo === 0n) this.beatMs = Math.max(frame.value.quietMs, BEAT_MS);
     if (frame.case === "beat" && frame.value.echo > 0n) {
       this.askedAt = undefined;
       this.upload.answered(Number(frame.value.echo), arrivedAt);

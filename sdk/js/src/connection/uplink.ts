@@ -8,12 +8,11 @@ import type { Incoming } from "../protocol/frames.js";
 import type { Identity } from "../protocol/identity.js";
 import { NetworkMap } from "../protocol/netmap.js";
 import { fromProblem } from "../protocol/problem.js";
-import { view } from "../util/bytes.js";
 import { Dialler } from "./dialler.js";
-import { Link, type LinkOwner } from "./link.js";
+import { keepAlive } from "./keep-alive.js";
+import { Link, type LinkOwner, signerOf } from "./link.js";
 import { Watchdog } from "./watchdog.js";
 
-const PING_GAP_MS = 5000;
 /** The wait after an urgent standby found no room. It paces clients that displace each other, and also holds up a new primary. */
 const YIELD_MS = 1500;
 const HANDOVER_MS = 5000;
@@ -24,8 +23,6 @@ const REFUSED_MS = 3000;
 
 /** How long a warning is shown. */
 const WARNING_MS = 60_000;
-
-const signerOf = (link?: Link) => link?.target.key && view(link.target.key.bytes).getUint32(0);
 
 export interface UplinkUser {
   /** A link became the primary. Requests may be sent at once, ahead of its Welcome. */
@@ -101,7 +98,8 @@ export class Uplink implements LinkOwner {
   state(now: number): State {
     if (!this.enabled) return "offline";
     if (!this.primary?.welcomed) return "connecting";
-    return this.primary.backlogged || this.watchdog.newsless || !this.served(now) ? "stale" : "connected";
+    const late = this.primary.backlogged || this.watchdog.newsless || this.watchdog.silent(this.primary, now);
+    return late ? "stale" : "connected";
   }
 
   /** Why a bridge has lately turned down the grant, or the device's key. */
@@ -122,21 +120,14 @@ export class Uplink implements LinkOwner {
     // A returning crowd makes its bridges slow to answer, and dials of standbys would make them slower.
     const tested = this.standby || !this.dialler.inCrowd(now) ? this.primary : undefined;
     this.watchdog.ignoredSince = tested && (this.client.ignoredSince(tested) ?? tested.upload.stuckSince(now));
-    if (this.primary && this.standby && this.watchdog.useless(this.primary, this.standby, now)) {
-      this.giveUp(this.standby, now);
-    }
+    if (this.primary && this.standby && this.watchdog.gone(this.primary, now)) this.giveUp(this.primary, now);
     for (const link of this.links) {
-      if (this.watchdog.dead(link, now) || this.dialler.stuck(link, now)) this.giveUp(link, now);
+      const resting = link === this.standby && link.welcomed;
+      if (this.watchdog.dead(link, resting, now) || this.dialler.stuck(link, now)) this.giveUp(link, now);
     }
     const { primary, standby } = this;
-    for (const link of [primary, standby]) {
-      if (link && now - link.pingedAt > PING_GAP_MS) link.ping();
-    }
-    if (primary && standby && this.watchdog.shouldProbe(primary, standby, now)) {
-      // Both are asked, so that old news from the primary is not set against new from the standby.
-      primary.ping();
-      standby.ping();
-    }
+    if (primary) keepAlive(primary, standby, now, false);
+    if (primary && standby && this.watchdog.shouldProbe(primary, standby, now)) this.probe(primary, standby, now);
     this.dial(now);
   }
 
@@ -150,12 +141,13 @@ export class Uplink implements LinkOwner {
     link.grant = await this.grants.forLink();
     const grants = [link.grant.token];
     if (link.closed) return;
+    if (this.standby && this.lacksStandby(performance.now())) this.giveUp(this.standby, performance.now());
     if (this.standby || this.primary?.target.name === link.target.name) {
       return link.close(new ShardlineError("unavailable", "another dial was answered first"));
     }
     const role = this.primary ? Role.STANDBY : Role.PRIMARY;
     const { shard, drawnBy } = this.dialler;
-    const [pass, primary] = [this.profile.passFor(shard), signerOf(this.primary)];
+    const [pass, primary] = [this.profile.passFor(shard), signerOf(this.primary?.target)];
     const urgent = this.isUrgent(performance.now(), pass !== undefined);
     link.urgent = urgent;
     link.send({ case: "hello", value: { ...hello, role, shard, grants, urgent, pass, primary, drawnBy } });
@@ -197,7 +189,7 @@ export class Uplink implements LinkOwner {
       if (standby) this.attach(standby, true);
     }
     if (!this.primary?.welcomed) this.noteError(reason);
-    else if (link.welcomed) this.watchdog.expectCrowd();
+    else if (link.welcomed && !this.watchdog.silent(this.primary, performance.now())) this.watchdog.expectCrowd();
     this.client.wake();
   }
 
@@ -205,6 +197,25 @@ export class Uplink implements LinkOwner {
   private noteError(reason: Error): void {
     const transient = (error?: Error) => !error || (error instanceof ShardlineError && error.transient);
     if (transient(this.error) || !transient(reason)) this.error = reason;
+  }
+
+  /** A primary that speaks is asked too, so that its old news is not set against the standby's new. */
+  private probe(primary: Link, standby: Link, now: number): void {
+    const slackMs = this.spokenSlackMs(now);
+    if (!this.dialler.budget.allowsPing(now, slackMs)) return;
+    const asked = [primary, standby].filter((link) => link.askedAt === undefined);
+    this.dialler.budget.payForPings(now, asked.length, slackMs);
+    for (const link of asked) link.ping();
+  }
+
+  /** How late the primary says that it is, while it still speaks. */
+  private spokenSlackMs(now: number): number {
+    return this.primary && !this.watchdog.silent(this.primary, now) ? this.watchdog.slackMs : 0;
+  }
+
+  /** A standby that does not answer may only be slow, so it is kept until the third seat has answered. */
+  private lacksStandby(now: number): boolean {
+    return !this.primary || !this.standby || this.watchdog.useless(this.primary, this.standby, now);
   }
 
   /** No other bridge would do better than the primary. */
@@ -221,9 +232,9 @@ export class Uplink implements LinkOwner {
   private dial(now: number): void {
     const { lack } = this.grants;
     if (lack) this.noteError(lack);
-    if (this.standby || (lack && this.map)) return;
+    if (!this.lacksStandby(now) || (lack && this.map)) return;
     const others = [...this.links];
-    const target = this.dialler.next(now, others, this.served(now));
+    const target = this.dialler.next(now, others, this.served(now), this.spokenSlackMs(now));
     if (!target) return;
     try {
       const link = new Link(this.settings.WebSocket, target, this.identity, this);
@@ -248,6 +259,13 @@ export class Uplink implements LinkOwner {
   private giveUp(link: Link, now: number): void {
     if (link === this.primary) this.watchdog.gaveUp(now);
     link.close(new ShardlineError("unavailable", `${link.target.name} is silent or has no news`));
+  }
+
+  /** They wait in a crowd, where each would cost a handshake that nothing needs yet. */
+  private dropWaitingDials(): void {
+    for (const link of this.links) {
+      if (!link.proved) link.close(new ShardlineError("unavailable", "another dial was answered first"));
+    }
   }
 
   private dropAll(reason: Error): void {
@@ -287,6 +305,7 @@ export class Uplink implements LinkOwner {
       return;
     }
     this.dialler.welcomed(performance.now(), link === this.primary);
+    if (link === this.primary) this.dropWaitingDials();
     this.grants.forgetFailures();
     this.user = welcome.user;
     this.error = undefined;
@@ -332,12 +351,15 @@ export class Uplink implements LinkOwner {
       this.client.newsless(stale);
       watchdog.primaryReported(stale, now, beat.everywhere);
       watchdog.noteSlack(beat.slackMs, beat.echo > 0n);
-      if (beat.echo === 0n) this.dialler.noteHold(beat.hold);
-    } else if (primary && beat.silent === signerOf(primary)) {
+      if (beat.echo > 0n) return;
+      keepAlive(link, this.standby, now, true);
+      this.dialler.noteHold(beat.hold);
+      this.dialler.noteLighter(beat.lighter);
+    } else if (primary && beat.silent === signerOf(primary.target)) {
       watchdog.hintedAt = now;
       primary.ping();
     } else if (primary && beat.echo > 0n) {
-      watchdog.standbyAnswered(now - Number(beat.echo) - link.rttMs);
+      watchdog.standbyAnswered(now - Number(beat.echo) - link.rttMs, beat.stayMs, now);
       // A move would put open attempts in doubt, or lengthen a queue. The bridge then asks another member.
       if (this.client.sending() || beat.slackMs > 0) this.handover = undefined;
       this.compare(primary, link, stale, now);

@@ -1,13 +1,12 @@
-import type { Link } from "./link.js";
+import { LONGEST_SLACK_MS } from "./budget.js";
+import { BEAT_MS, type Link } from "./link.js";
 
-type Timings = Pick<Link, "heardAt" | "flowedAt" | "pingedAt" | "rttMs">;
+type Timings = Pick<Link, "heardAt" | "flowedAt" | "pingedAt" | "rttMs" | "beatMs">;
 
-/** A missed beat, with slack. */
-const SILENCE_MS = 1900;
+/** How late a beat may be. */
+const LATE_BEAT_MS = 300;
 const HINT_MS = 300;
 const CROWD_MS = 1600;
-/** One beat. */
-const LONGEST_SLACK_MS = 1600;
 const GIVE_UP_MS = 10_000;
 const PROBE_GAP_MS = 500;
 const ANSWER_MS = 1000;
@@ -22,11 +21,6 @@ const ELECTION_MS = 1000;
 const THIRD_SEAT_REST_MS = 8000;
 /** The longest queue that a bridge in good health has, even in a failover. */
 const PROMPT_MS = 500;
-/** Overloaded bridges all turn stale and fresh again, each at its own moment. After two such times, staleness must last. */
-const FLAP_MEMORY_MS = 20_000;
-const FLAP_PATIENCE_MS = 2500;
-/** What a move takes comes off that, so that a delivery is still on time. */
-const MOVE_ROUND_TRIPS = 4;
 
 /** Judges the primary link against the standby. It does no IO. */
 export class Watchdog {
@@ -40,37 +34,47 @@ export class Watchdog {
   hintedAt = -Infinity;
   private switchedAt = -Infinity;
   private staleSince = 0;
-  private freshAt = -Infinity;
-  private flappingUntil = -Infinity;
+  /** How long the standby has said to bear with the primary's silence, since that seat is only slow. */
+  private vouchedUntil = -Infinity;
   private thirdSeatAt = -Infinity;
   /** How much longer the primary is given because the standby is slow too. Where all are slow, a move only adds to their work. */
   private slownessMs = 0;
   /** The primary has a queue, and has said that its next word may come this much later. */
-  private slackMs = 0;
+  slackMs = 0;
 
+  /** Whether the primary has missed a beat or an answer. */
   silent(primary: Timings, now: number): boolean {
     const answerDue =
       Math.max(this.ignoredSince ?? Infinity, primary.flowedAt) + ANSWER_MS + this.slackMs + primary.rttMs;
-    const hintDue = this.hintedAt > primary.heardAt ? this.hintedAt + HINT_MS + primary.rttMs : Infinity;
-    return now > Math.min(primary.heardAt + SILENCE_MS + this.slackMs, answerDue, hintDue) + primary.rttMs;
+    const due = Math.min(primary.heardAt + primary.beatMs + LATE_BEAT_MS + this.slackMs, answerDue) + primary.rttMs;
+    return now > due || this.gone(primary, now);
+  }
+
+  /** Whether it has left a hint unanswered. The hint itself has shown that the standby is there. */
+  gone(primary: Timings, now: number): boolean {
+    return this.hintedAt > primary.heardAt && now > this.hintedAt + HINT_MS + 2 * primary.rttMs;
   }
 
   suspect(primary: Timings, now: number): boolean {
-    return this.silent(primary, now) || this.staleHomes.length > 0;
+    return (this.silent(primary, now) && now >= this.vouchedUntil) || this.staleHomes.length > 0;
   }
 
-  /** Whether to close a link that no standby has replaced. */
-  dead(link: Timings, now: number): boolean {
-    return now - link.heardAt > GIVE_UP_MS + SILENCE_MS;
+  /** Whether to close a link that no standby has replaced. One that is `resting` speaks only when it is asked. */
+  dead(link: Pick<Link, "heardAt" | "askedAt">, resting: boolean, now: number): boolean {
+    const since = resting ? Math.max(link.heardAt, link.askedAt ?? now) : link.heardAt;
+    return now - since > GIVE_UP_MS + BEAT_MS + LATE_BEAT_MS;
   }
 
-  shouldProbe(primary: Timings, standby: Timings, now: number): boolean {
-    return this.suspect(primary, now) && now - standby.pingedAt > PROBE_GAP_MS + standby.rttMs;
+  shouldProbe(primary: Timings, standby: Pick<Link, "askedAt" | "pingedAt" | "rttMs">, now: number): boolean {
+    const rested = standby.askedAt === undefined && now - standby.pingedAt > PROBE_GAP_MS + standby.rttMs;
+    return rested && this.suspect(primary, now);
   }
 
-  /** Whether to close a standby that is needed and does not answer, so that the third seat is dialled. */
+  /** Whether a standby is needed and does not answer, so that the third seat is dialled. */
   useless(primary: Timings, standby: Pick<Link, "askedAt" | "rttMs">, now: number): boolean {
-    return this.suspect(primary, now) && now - (standby.askedAt ?? now) > ANSWER_MS + this.slackMs + 2 * standby.rttMs;
+    // The time for which beats were left out comes off the standby's, so that the waits do not add up.
+    const answerMs = Math.max(ANSWER_MS - (primary.beatMs - BEAT_MS), HINT_MS);
+    return this.suspect(primary, now) && now - (standby.askedAt ?? now) > answerMs + this.slackMs + 2 * standby.rttMs;
   }
 
   /** A link has ended. If its bridge has failed, the primary's next beat will queue behind all who move. */
@@ -78,8 +82,9 @@ export class Watchdog {
     this.slackMs = CROWD_MS;
   }
 
-  /** Takes how much longer than a round trip the standby's answer took. */
-  standbyAnswered(queuedMs: number): void {
+  /** Takes how much longer than a round trip the standby's answer took, and how long it has the client stay. */
+  standbyAnswered(queuedMs: number, stayMs: number, now: number): void {
+    this.vouchedUntil = now + stayMs;
     this.slownessMs = 2 * Math.max(queuedMs - PROMPT_MS, 0);
   }
 
@@ -88,15 +93,13 @@ export class Watchdog {
     const bothStale = standbyStale.some((home) => this.staleHomes.includes(home));
     if (!bothStale || now - this.staleSince < ELECTION_MS || this.slownessMs > 0 || now < this.thirdSeatAt)
       return false;
-    if (this.flapping(now)) return false;
     this.thirdSeatAt = now + THIRD_SEAT_REST_MS * (1 + Math.random());
     return true;
   }
 
   /** The standby has answered a probe, with those of this client's homes that are stale there. */
   shouldSwitch(primary: Timings, standbyStale: number[], now: number): boolean {
-    if (this.silent(primary, now - this.slownessMs)) return true;
-    if (this.flapping(now, primary.rttMs)) return false;
+    if (this.silent(primary, now - this.slownessMs) && now >= this.vouchedUntil) return true;
     const fresher =
       standbyStale.length < this.staleHomes.length || standbyStale.every((home) => !this.staleHomes.includes(home));
     return this.staleHomes.length > 0 && fresher && now - this.switchedAt > STALE_SWITCH_GAP_MS;
@@ -110,7 +113,6 @@ export class Watchdog {
     const stale = homes.every((home) => everywhere.includes(home)) ? [] : homes;
     this.newsless = homes.length > 0;
     if (this.staleHomes.length === 0) this.staleSince = now;
-    else if (stale.length === 0) this.noteFresh(now);
     this.staleHomes = stale;
   }
 
@@ -121,22 +123,10 @@ export class Watchdog {
 
   newPrimary(): void {
     [this.staleHomes, this.newsless, this.ignoredSince, this.slackMs] = [[], false, undefined, 0];
+    this.vouchedUntil = -Infinity;
   }
 
   gaveUp(now: number): void {
-    if (this.staleHomes.length === 0) return;
-    this.switchedAt = now;
-    this.noteFresh(now);
-  }
-
-  private noteFresh(now: number): void {
-    if (now - this.freshAt < FLAP_MEMORY_MS) this.flappingUntil = now + FLAP_MEMORY_MS;
-    this.freshAt = now;
-  }
-
-  /** Whether the primary's staleness may only be overload, which passes. */
-  private flapping(now: number, rttMs = 0): boolean {
-    const longestMs = Math.max(FLAP_PATIENCE_MS - MOVE_ROUND_TRIPS * rttMs, ELECTION_MS);
-    return now - this.staleSince < Math.min(this.staleSince < this.flappingUntil ? Infinity : this.slackMs, longestMs);
+    if (this.staleHomes.length > 0) this.switchedAt = now;
   }
 }

@@ -34,11 +34,14 @@ interface StagedLink {
   welcomed?: boolean;
   primary?: boolean;
   cut?: boolean;
+  quietMs?: number;
 }
 
 /** The scripted bridges that internal/peer/uplink/testdata/README.md describes, around one uplink. */
 export class Stage {
   events: { at: number; text: string }[] = [];
+  /** When each frame passed a bridge, either way. */
+  frameTimes: number[] = [];
   sending = false;
   hasMap = false;
   private uplink?: Uplink;
@@ -122,7 +125,9 @@ export class Stage {
   }
 
   private give(link: StagedLink, frame: Outgoing): void {
-    if (!link.cut) link.socket.give(frame);
+    if (link.cut) return;
+    this.frameTimes.push(performance.now());
+    link.socket.give(frame);
   }
 
   private tell(bridge: string, frame: Outgoing): void {
@@ -133,12 +138,25 @@ export class Stage {
     const is = this.conducts.get(link.bridge)?.is;
     const [stale, everywhere] = [is === "stale" || is === "electing" ? [0] : [], is === "electing" ? [0] : []];
     const [hold, slackMs] = [is === "holding", is === "queueing" ? 1000 : 0];
-    this.give(link, { case: "beat", value: { timeMs: BigInt(Date.now()), echo, stale, everywhere, hold, slackMs } });
+    const [timeMs, stayMs] = [BigInt(Date.now()), is === "vouching" && !link.primary ? 2000 : 0];
+    const light = [...this.conducts].find(([, other]) => other.is === "light")?.[0];
+    const lighter = light ? view(keyOf(this.named(light))).getUint32(0) : 0;
+    this.give(link, {
+      case: "beat",
+      value: { timeMs, echo, stale, everywhere, hold, slackMs, stayMs, lighter, quietMs: this.quietMs(link) },
+    });
   }
 
   private keepBeating(link: StagedLink): void {
     link.primary = true;
-    setInterval(() => this.beat(link), BEAT_MS);
+    setTimeout(() => {
+      this.beat(link);
+      if (!link.cut) this.keepBeating(link);
+    }, this.quietMs(link) || BEAT_MS);
+  }
+
+  private quietMs(link: StagedLink): number {
+    return this.conducts.get(link.bridge)?.is === "quiet" ? (link.quietMs ?? 0) : 0;
   }
 
   private dial(url: string): ModelSocket {
@@ -158,9 +176,11 @@ export class Stage {
 
   private take(link: StagedLink, frame: Incoming): void {
     if (link.cut) return;
+    this.frameTimes.push(performance.now());
     if (frame.case === "hello") this.greet(link, frame.value);
     if (frame.case === "promote") this.keepBeating(link);
-    if (frame.case === "ping") this.beat(link, frame.value.stamp);
+    if (frame.case === "ping") link.quietMs = frame.value.quietMs;
+    if (frame.case === "ping" && frame.value.stamp > 0n) this.beat(link, frame.value.stamp);
   }
 
   private greet(link: StagedLink, hello: Hello): void {
