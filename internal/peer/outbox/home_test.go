@@ -177,19 +177,6 @@ func TestUnsettledSendsPastTheirNumberAreRefusedWithAHint(t *testing.T) {
 	}
 }
 
-func TestTheStandbyIsNoBetterOnlyWhileACrowdedHomeIsSilent(t *testing.T) {
-	for _, window := range []uint32{0, 10_000} {
-		r := newRig(2, true)
-		r.Ack(0, &wire.Ack{Attempt: 1, Term: 1, Window: window})
-		if r.pass(time.Second); r.StandbySilentUntil() > r.now != (window > 0) {
-			t.Errorf("with a window of %d it is silent until %v", window, r.StandbySilentUntil())
-		}
-		if r.Ack(r.now, &wire.Ack{Attempt: r.last().Attempt, Term: 1, Held: true}); r.StandbySilentUntil() > r.now {
-			t.Error("it has answered, and is still silent")
-		}
-	}
-}
-
 func TestHintsSpreadABacklogOut(t *testing.T) {
 	const backlog = 10_000
 	r := newRig(1, true)

@@ -123,14 +123,3 @@ func (h *home) scout(now time.Duration) {
 	upload := time.Duration(h.scouting()*len(h.routes())) * time.Second / scoutRate
 	h.stall.scoutAt = now + min(h.patience(now)*h.stall.slowdown(now), longestSilence) + upload.Truncate(time.Millisecond)
 }
-
-// StandbySilentUntil returns until when the standby counts as no better than the primary, because a home
-// that was crowded answers through neither. A move would then only put every attempt in doubt.
-func (o *Outbox) StandbySilentUntil() (until time.Duration) {
-	for _, h := range o.busy.Values() {
-		if h.stall != nil && h.stall.cause == homeSilent && o.seen.standby != 0 {
-			until = max(until, h.grantedUntil, h.limitedUntil)
-		}
-	}
-	return until
-}
