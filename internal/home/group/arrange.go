@@ -2,7 +2,6 @@ package group
 
 import (
 	"maps"
-	"slices"
 
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
@@ -48,7 +47,7 @@ func (h *Host) arrangeSeats() error {
 func (h *Host) needsSeat(m *netmap.Map, shard uint32, running *seat) (bool, error) {
 	layout := replica.LayoutOf(m, shard)
 	_, called := h.called.LoadAndDelete(shard)
-	if called || slices.Contains(layout.Keys[:], h.self) {
+	if called || layout.Wants(h.self) {
 		return true, nil
 	} else if running != nil {
 		return !running.finished.Load() && running.seating.Load().Epoch >= layout.Epoch, nil

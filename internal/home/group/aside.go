@@ -42,7 +42,8 @@ func (h *Host) keepErasing(ctx context.Context, s *store.Store) {
 // looksWhole asks nobody. For a shard without a seat here, it wants the proofs on which a former seat's data goes.
 func (h *Host) looksWhole(m *netmap.Map) bool {
 	for number, shard := range m.Shards {
-		s, moving := h.seat(uint32(number)), slices.Max(shard.Since[:]) > 0 && !shard.Settled()
+		s := h.seat(uint32(number))
+		moving := awaitsOperator(m, uint32(number)) || shard.Healed() && !h.config.Whole(uint32(number))
 		if s == nil && moving || s != nil && !s.status().Cleared || !h.config.Served(uint32(number)) {
 			return false
 		}

@@ -36,6 +36,12 @@ func (h *Host) Holders(shard uint32) (_ Holding, known bool) {
 	return holding, true
 }
 
+// Heard returns the record that a bridge's map has of a shard which has healed itself, or the zero one.
+func Heard(m *netmap.Map, shard uint32) Holding {
+	record, _ := replica.ParseRecord([]byte(m.Shards[shard].Real.Record))
+	return Holding{Epoch: record.Epoch, Index: record.Entry.Index, Names: namesOf(m, record)}
+}
+
 func namesOf(m *netmap.Map, record replica.Record) (names [netmap.Seats]string) {
 	for seat, key := range record.Holders {
 		names[seat] = nameOf(m, key)
@@ -45,10 +51,10 @@ func namesOf(m *netmap.Map, record replica.Record) (names [netmap.Seats]string) 
 
 // nameOf gives a retired bridge's key for its name, and "" for the zero key.
 func nameOf(m *netmap.Map, key identity.Key) string {
-	if bridge := m.WithKey(key); bridge != nil {
-		return bridge.Name
-	} else if key == (identity.Key{}) {
+	if key == (identity.Key{}) {
 		return ""
+	} else if bridge := m.WithKey(key); bridge != nil {
+		return bridge.Name
 	}
 	return key.String()
 }
@@ -61,6 +67,7 @@ func (s *seat) followSeating() bool {
 	}
 	s.seating.Store(new(seating))
 	s.nameHolders(before.Record)
+	signal(s.host.reseated)
 	if seating.Entry != before.Entry && seating.Entry.Index > 0 {
 		s.logger.Info("the seats have changed", "holders", s.names, "index", seating.Entry.Index)
 	}
@@ -101,15 +108,21 @@ func (s *seat) others() (others []*netmap.Bridge) {
 	return others
 }
 
-// contacts returns the keys of those that have a part in the shard, by its record or by a map.
-func (s *seat) contacts(m *netmap.Map) []identity.Key {
-	seating, wanted := s.seating.Load(), replica.LayoutOf(m, s.shard).Keys
-	return slices.Concat(seating.Holders[:], wanted[:], []identity.Key{seating.Away, seating.Invited})
+// contacts returns the keys of those that have a part in the shard.
+func (s *seat) contacts() []identity.Key {
+	seating := s.seating.Load()
+	return slices.Concat(seating.Holders[:], seating.Wanted[:], []identity.Key{seating.Away, seating.Invited})
 }
 
 func (s *seat) showHolders(status *Status) {
 	seating := s.seating.Load()
 	status.Holders, status.HoldersSince = s.names, seating.Entry.Index
+	status.Away, status.Newcomer = nameOf(s.netmap, seating.Away), nameOf(s.netmap, seating.Move.To)
+	status.Leaving = !slices.Contains(seating.Wanted[:], s.host.self)
+	unseated := func(key identity.Key) bool { return seating.SeatOf(key) == replica.Nobody && key != seating.Away }
+	if asked := s.netmap.Shards[s.shard].Asked(); !seating.Heeds(asked) || !slices.ContainsFunc(s.layout.Keys[:], unseated) {
+		status.Done = asked
+	}
 	status.Copying = s.incoming.Load() != nil
 	if seating.Vacating != replica.Nobody {
 		status.Vacating = s.names[seating.Vacating]

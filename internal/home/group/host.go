@@ -59,6 +59,7 @@ type Host struct {
 	ctx      context.Context
 	cancel   context.CancelFunc
 	newMap   chan struct{}
+	reseated chan struct{}
 	failure  chan error
 	finished chan struct{}
 	closeErr error
@@ -85,11 +86,14 @@ func Open(config Config) (*Host, error) {
 	folder.Memory = config.Memory
 	h := &Host{
 		config: config, self: identity.Of(config.Key), started: time.Now(), folder: folder,
-		newMap: make(chan struct{}, 1), failure: make(chan error, 1), finished: make(chan struct{}),
+		newMap: make(chan struct{}, 1), reseated: make(chan struct{}, 1), failure: make(chan error, 1), finished: make(chan struct{}),
 	}
 	h.witness = store.OpenWitness(config.WitnessFile, config.Map.Network, h.self, config.Logger)
 	h.witness.Recall(config.FormerWitnessFile)
 	h.ctx, h.cancel = context.WithCancel(context.Background())
+	if config.Whole == nil {
+		h.config.Whole = func(shard uint32) bool { return h.netmap.Load().Shards[shard].Settled() }
+	}
 	if config.Lag == nil {
 		h.config.Lag = startLagProbe(h.ctx.Done()).lag
 	}
@@ -261,8 +265,9 @@ func (h *Host) Status() []Status {
 				status = shown
 			}
 		}
-		status.Leaving = !m.HasSeat(bridge.Name, status.Shard)
-		if !status.Leaving || slices.Contains(status.Holders[:], bridge.Name) {
+		mapped := m.HasSeat(bridge.Name, status.Shard)
+		status.Leaving = status.Leaving || !mapped
+		if mapped || slices.Contains(status.Holders[:], bridge.Name) {
 			all = append(all, status)
 		}
 	}

@@ -11,11 +11,11 @@ import (
 )
 
 // A bridge keeps the data of a seat that it has lost, since the seat may have to come back. It
-// deletes that only on two proofs that the copy is spare: the map says that all three holders have
-// recovered the shard, and a quorum of them is serving it now. Data of an earlier epoch stays, since
+// deletes that only on two proofs that the copy is spare: all three holders say that they have recovered the shard,
+// and a quorum of them is serving it now. After a move that an operator asked for, the map must say so too. Data of an earlier epoch stays, since
 // it may be the only copy of what a force has lost.
 
-// findLeftovers lists the shards that lack only the second proof.
+// findLeftovers lists the shards that lack only those two proofs.
 func (h *Host) findLeftovers(m *netmap.Map, running map[uint32]*seat) error {
 	h.arranged, h.leftovers = m, nil
 	for shard := range uint32(len(m.Shards)) {
@@ -29,11 +29,17 @@ func (h *Host) findLeftovers(m *netmap.Map, running map[uint32]*seat) error {
 			if err := h.keepUnlessEmpty(shard, m.Shards[shard].Epoch); err != nil {
 				return err
 			}
-		case held && m.Shards[shard].Settled():
+		case held && !awaitsOperator(m, shard):
 			h.leftovers = append(h.leftovers, shard)
 		}
 	}
 	return nil
+}
+
+// awaitsOperator reports whether the shard's last move is one that an operator has asked for and not yet seen done.
+func awaitsOperator(m *netmap.Map, shard uint32) bool {
+	s := m.Shards[shard]
+	return s.Asked() > 0 && !s.Settled() && replica.LayoutOf(m, shard).Heard.Heeds(s.Asked())
 }
 
 // keepUnlessEmpty judges a former seat's data of another epoch. A seat that only an old map gave this bridge has
@@ -49,7 +55,7 @@ func (h *Host) keepUnlessEmpty(shard, epoch uint32) error {
 
 // discardLeftover deletes one that has both.
 func (h *Host) discardLeftover() error {
-	i := slices.IndexFunc(h.leftovers, h.config.Served)
+	i := slices.IndexFunc(h.leftovers, func(shard uint32) bool { return h.config.Whole(shard) && h.config.Served(shard) })
 	// Served speaks of the newest map's epoch, so the list must be of that map too.
 	if i < 0 || h.netmap.Load() != h.arranged {
 		return nil

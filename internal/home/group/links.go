@@ -64,7 +64,7 @@ func (ls *links) follow() {
 			}
 		}
 		for _, s := range *ls.host.seats.Load() {
-			for _, key := range s.contacts(m) {
+			for _, key := range s.contacts() {
 				if bridge := m.WithKey(key); bridge != nil {
 					wanted[key] = bridge
 				}

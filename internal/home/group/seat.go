@@ -306,6 +306,7 @@ func (s *seat) show() {
 		s.logger.Info("seat is waiting", "for", status.Waiting)
 	case status.Cleared && !before.Cleared:
 		s.logger.Info("seat is cleared", "epoch", status.Epoch)
+		signal(s.host.reseated)
 	}
 	if status.Leader != before.Leader && status.Leader != "" {
 		s.host.metrics.leaderChanges.Inc()

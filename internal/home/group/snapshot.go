@@ -221,7 +221,7 @@ func (t transfer) ask(question func(from identity.Key) bool) bool {
 func (s *seat) askAbout(key identity.Key, question func(from identity.Key) bool) bool {
 	answer := make(chan bool, 1)
 	return s.do(func() {
-		answer <- slices.Contains(s.contacts(s.netmap), key) && question(key)
+		answer <- slices.Contains(s.contacts(), key) && question(key)
 	}) && <-answer
 }
 

@@ -51,6 +51,8 @@ type Config struct {
 	Pressure func() float64
 	// Served reports whether a quorum of a shard's seats has just answered this bridge.
 	Served func(shard uint32) bool
+	// Whole reports whether three holders of a shard have lately said that they are cleared. It may be nil.
+	Whole func(shard uint32) bool
 	// Order returns the order that is in effect for a shard. It is asked in the loop of a survivor, and may be nil.
 	Order func(shard uint32) replica.Order
 	// Mark returns how far the bridge knows any shard to have committed. It may be nil.
@@ -104,7 +106,12 @@ type Status struct {
 	Vacating string `json:"vacating,omitempty"`
 	// Copying is set while a snapshot is arriving.
 	Copying bool `json:"copying,omitempty"`
-	// Leaving is set if the map gives this seat to another bridge.
+	// Away names the bridge that may return to the vacant seat, and Newcomer the one to which healing is giving a seat.
+	Away     string `json:"away,omitempty"`
+	Newcomer string `json:"newcomer,omitempty"`
+	// Done is the serial of the map's last request once the shard has carried it out, or has healed itself since.
+	Done uint64 `json:"done,omitempty"`
+	// Leaving is set if this seat is to go to another bridge.
 	Leaving bool `json:"leaving,omitempty"`
 	// DiskLow is set while free disk is below its first mark.
 	DiskLow bool `json:"disk_low,omitempty"`

@@ -3,6 +3,7 @@ package placement
 import (
 	"cmp"
 	"math"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/shardline/shardline/internal/proto/netmap"
@@ -42,8 +43,9 @@ type planner struct {
 	Fleet
 	Plan
 	// seats are each bridge's shards, once all steps so far are done.
-	seats                   [][]int
-	taking, sending, moving map[int]bool
+	seats           [][]int
+	taking, sending []bool
+	moving          map[int]bool
 	// together is mostShared's count for each bridge.
 	together []int
 }
@@ -52,8 +54,8 @@ type planner struct {
 // Every tidying step lessens the pairs of seats in one zone, or keeps those and lessens the sum of the loads' squares, so tidying ends.
 func (f Fleet) Plan(underWay []Step, tidy bool) Plan {
 	f.Shards = slices.Clone(f.Shards)
-	p := planner{Fleet: f, seats: f.seatsOf(), taking: map[int]bool{}, sending: map[int]bool{}, moving: map[int]bool{}}
-	p.together = make([]int, len(f.Bridges))
+	p := planner{Fleet: f, seats: f.seatsOf(), moving: map[int]bool{}}
+	p.taking, p.sending, p.together = make([]bool, len(f.Bridges)), make([]bool, len(f.Bridges)), make([]int, len(f.Bridges))
 	relieved := map[int]bool{}
 	for _, step := range underWay {
 		relieved[f.Shards[step.Shard].Members[step.Seat]] = true
@@ -86,7 +88,9 @@ func (p *planner) add(step Step) {
 
 func (p *planner) count(step Step) {
 	for _, sender := range p.senders(step.Shard, step.Seat) {
-		p.sending[sender] = true
+		if sender != Nobody {
+			p.sending[sender] = true
+		}
 	}
 	p.taking[step.To], p.moving[step.Shard] = true, true
 	member := &p.Shards[step.Shard].Members[step.Seat]
@@ -179,30 +183,36 @@ func (p *planner) chosen(number, seat int) bool {
 
 // best returns the bridge that should get a seat, or Nobody. It may be busy, since a good zone is worth the wait.
 func (p *planner) best(shard, seat int, least Standing) int {
-	best, lowest := Nobody, [...]int{math.MaxInt, 0, 0, 0, 0}
+	best, lowest := Nobody, [6]int{math.MaxInt}
 	for number := range p.Bridges {
 		bridge := &p.Bridges[number]
 		if bridge.Standing < least || slices.Contains(p.Shards[shard].Members[:], number) || slices.Contains(p.Shards[shard].Barred, number) {
 			continue
 		}
-		shared := p.mostShared(shard, seat, number)
-		if !p.hasRoom(shard, number, shared, least) {
-			continue
-		}
-		// A lost seat takes a free bridge. Tidying waits for the lightest, or the seat would have to move again.
 		busy := 0
 		if p.taking[number] {
 			busy = 1
 		}
-		cost := [...]int{p.clashes(shard, seat, number), -int(bridge.Standing), busy, len(p.seats[number]), shared}
+		cost := [6]int{p.clashes(shard, seat, number), -int(bridge.Standing), busy, len(p.seats[number])}
 		if least == Steady {
+			// A lost seat takes a free bridge. Tidying waits for the lightest, or the seat would have to move again.
 			cost[2], cost[3] = cost[3], cost[2]
 		}
-		if slices.Compare(cost[:], lowest[:]) < 0 {
+		if slices.Compare(cost[:], lowest[:]) > 0 {
+			continue
+		}
+		shared := p.mostShared(shard, seat, number)
+		cost[4], cost[5] = shared, affinity(shard, number)
+		if slices.Compare(cost[:], lowest[:]) < 0 && p.hasRoom(shard, number, shared, least) {
 			best, lowest = number, cost
 		}
 	}
 	return best
+}
+
+// affinity breaks ties differently for each shard, so that leaders whose views differ seldom choose the same bridge.
+func affinity(shard, bridge int) int {
+	return int(rand.NewPCG(uint64(shard), uint64(bridge)).Uint64() >> 33)
 }
 
 // hasRoom leaves the shard a quarter more to grow into. Tidying leaves far more, so that it never fills a disk.

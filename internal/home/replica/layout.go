@@ -30,15 +30,27 @@ type Layout struct {
 	Retention time.Duration
 	// Bridges are all of the network's.
 	Bridges []netmap.Bridge
+	// Heard is the newest record that the bridge has heard of, if the shard has ever healed itself.
+	Heard Record
+	// Leader is the bridge that should lead. Zero stands for the first of Keys.
+	Leader identity.Key
+}
+
+func (l Layout) asked() uint64 { return slices.Max(l.Since[:]) }
+
+// Wants reports whether a bridge has a part in the shard, as far as it can tell without its disk.
+func (l Layout) Wants(bridge identity.Key) bool {
+	return l.Heard.Names(bridge) || l.Heard.Heeds(l.asked()) && slices.Contains(l.Keys[:], bridge)
 }
 
 // LayoutOf reads a shard's Layout from the map.
 func LayoutOf(m *netmap.Map, shard uint32) Layout {
+	listed := m.Shards[shard].Listed()
 	layout := Layout{
 		Bridges:   m.Bridges,
 		Version:   m.Version,
 		Epoch:     m.Shards[shard].Epoch,
-		Names:     m.Shards[shard].Seats,
+		Names:     listed,
 		Since:     m.Shards[shard].Since,
 		Before:    m.Shards[shard].Before,
 		Forced:    m.Shards[shard].Forced,
@@ -47,11 +59,15 @@ func LayoutOf(m *netmap.Map, shard uint32) Layout {
 		Empty:     m.Shards[shard].Empty,
 		Unbegun:   m.Shards[shard].Unbegun,
 		Halted:    m.Shards[shard].Halted,
-		Survivor:  slices.Index(m.Shards[shard].Seats[:], m.Shards[shard].Survivor),
+		Survivor:  slices.Index(listed[:], m.Shards[shard].Survivor),
 		Retention: time.Duration(min(m.Limits.RetentionSeconds, century)) * time.Second,
 	}
-	for seat, bridge := range m.Seated(shard) {
-		layout.Keys[seat] = bridge.Key
+	for seat, name := range listed {
+		layout.Keys[seat] = m.Named(name).Key
+	}
+	layout.Heard, _ = ParseRecord([]byte(m.Shards[shard].Real.Record))
+	if leader := m.Named(m.Shards[shard].Real.Leader); leader != nil {
+		layout.Leader = leader.Key
 	}
 	return layout
 }

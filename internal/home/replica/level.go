@@ -9,14 +9,14 @@ import (
 )
 
 // raiseLevel logs this release's feature level once all three holders have it. A bridge that is away or on its way in may
-// lack it, so every seat must be held as the map wishes.
+// lack it, so every seat must be held as is wished.
 func (r *Replica) raiseLevel() {
 	level, holders := uint32(feature.Level), r.members.holders()
 	proposed := r.levelEntry.Term == r.disk.hard.Term && r.levelEntry.Index > r.disk.progress.Index
 	if level <= r.disk.progress.Level || proposed || len(r.members.pending) > 0 || !r.Status().Open {
 		return
 	}
-	for _, wished := range r.members.layout.Keys {
+	for _, wished := range r.members.wish() {
 		switch seat := slices.Index(holders[:], wished); {
 		case seat == r.peers.self:
 		case seat == Nobody || !r.peers.inTouch(seat) || !r.peers.of[seat].last.Cleared:

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -11,7 +12,7 @@ import (
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
-// membership is who holds the seats, by the shard's own record, and whom the map wants in them. See journal/seats.md.
+// membership is who holds the seats, by the shard's own record, and whom the map or a move wants in them. See journal/seats.md.
 type membership struct {
 	disk *disk
 
@@ -21,6 +22,9 @@ type membership struct {
 	assignment uint64
 	// pending are the records that the log holds beyond that one, which may or may not be committed.
 	pending []Record
+	// move lasts until the tick moveUntil, unless a leader repeats it.
+	move      Move
+	moveUntil int
 	// dormant is set while the disk knows of a later epoch than the map does, and while the seat is halted.
 	dormant bool
 	// stopped is why this release can take no part, or "".
@@ -52,9 +56,21 @@ func (ms *membership) holders() [netmap.Seats]identity.Key { return ms.record.Ho
 
 func (ms *membership) seated() bool { return ms.record.SeatOf(ms.self) != Nobody }
 
-// wanted reports whether the map wants a bridge in a seat.
+// wish returns the bridges that should hold the seats: the map's, unless the shard has chosen for itself since the
+// map's last request. It has the zero key where nobody is wanted.
+func (ms *membership) wish() [netmap.Seats]identity.Key {
+	wish := ms.record.Members()
+	if ms.move.UnderWay() {
+		wish[ms.move.Seat] = ms.move.To
+	} else if ms.record.Heeds(ms.layout.asked()) {
+		wish = ms.layout.Keys
+	}
+	return wish
+}
+
 func (ms *membership) wanted(bridge identity.Key) bool {
-	return slices.Contains(ms.layout.Keys[:], bridge)
+	wish := ms.wish()
+	return slices.Contains(wish[:], bridge)
 }
 
 // eligible reports whether a bridge may ask for a seat.
@@ -64,7 +80,7 @@ func (ms *membership) eligible(bridge identity.Key) bool {
 
 // leaving reports whether a holder is to give its seat up. A map that has gone back asks for nothing.
 func (ms *membership) leaving(holder identity.Key) bool {
-	return !ms.wanted(holder) && ms.layout.Version >= ms.disk.hard.Version
+	return !ms.wanted(holder) && (ms.move.UnderWay() || ms.layout.Version >= ms.disk.hard.Version)
 }
 
 // survivor reports whether the epoch begins from this bridge's copy.
@@ -72,8 +88,10 @@ func (ms *membership) survivor() bool {
 	return ms.layout.Survivor != Nobody && ms.layout.Keys[ms.layout.Survivor] == ms.self
 }
 
-// firstSeat returns the seat of the bridge that the map lists first, which should lead, or Nobody.
-func (ms *membership) firstSeat() int { return ms.record.SeatOf(ms.layout.Keys[0]) }
+// firstSeat returns the seat of the bridge that should lead, or Nobody.
+func (ms *membership) firstSeat() int {
+	return ms.record.SeatOf(cmp.Or(ms.layout.Leader, ms.layout.Keys[0]))
+}
 
 // name is for the operator.
 func (ms *membership) name(seat int) string {
@@ -130,7 +148,11 @@ func (ms *membership) setRecord(record Record) {
 		ms.disk.hard.SeatRecord = record.Encode()
 		ms.disk.write(&Write{Hard: ms.disk.hard, Sync: true})
 	}
+	if record.Epoch != ms.record.Epoch {
+		ms.move = Move{}
+	}
 	ms.record, ms.assignment = record, record.assignment()
+	ms.dropOutdatedMove()
 	ms.pending = slices.DeleteFunc(ms.pending, func(logged Record) bool { return !logged.Newer(record) })
 }
 
@@ -139,7 +161,7 @@ func (ms *membership) setRecord(record Record) {
 func (ms *membership) noteMap(cleared bool) {
 	hard, layout := ms.disk.hard, ms.layout
 	listed := slices.Index(layout.Keys[:], ms.self)
-	if (hard.Version >= layout.Version || listed < 0 && hard.Version > 0) && !ms.upgraded {
+	if (hard.Version >= layout.Version || !ms.wanted(ms.self) && hard.Version > 0) && !ms.upgraded {
 		return
 	}
 	if listed >= 0 && hard.Version > 0 && !cleared {

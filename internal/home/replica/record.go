@@ -27,6 +27,8 @@ type Record struct {
 	Away identity.Key
 	// MapVersion is as in savepb.SeatRecord.
 	MapVersion uint64
+	// HeedsFrom is 0 until the shard has chosen a holder by itself. It then heeds only requests of this serial or later.
+	HeedsFrom uint64
 }
 
 // FirstRecord is what a bridge goes by while it knows only the map.
@@ -48,6 +50,17 @@ func (r Record) Names(bridge identity.Key) bool {
 	return r.SeatOf(bridge) != Nobody || r.Away == bridge
 }
 
+// Members returns the holders, with the bridge that is away in the vacant seat.
+func (r Record) Members() [netmap.Seats]identity.Key {
+	if seat := r.Vacancy(); seat != Nobody {
+		r.Holders[seat] = r.Away
+	}
+	return r.Holders
+}
+
+// Heeds reports whether the shard works towards the seats of a map whose last request has a serial.
+func (r Record) Heeds(asked uint64) bool { return asked >= r.HeedsFrom }
+
 // Vacancy returns the vacant seat, or Nobody.
 func (r Record) Vacancy() int { return r.SeatOf(identity.Key{}) }
 
@@ -65,7 +78,7 @@ func (r Record) assignment() uint64 {
 
 // Encode is the record as it is stored and sent.
 func (r Record) Encode() *savepb.SeatRecord {
-	encoded := &savepb.SeatRecord{Epoch: r.Epoch, Term: r.Entry.Term, Index: r.Entry.Index, MapVersion: r.MapVersion}
+	encoded := &savepb.SeatRecord{Epoch: r.Epoch, Term: r.Entry.Term, Index: r.Entry.Index, MapVersion: r.MapVersion, HeedsFrom: r.HeedsFrom}
 	for seat, key := range r.Holders {
 		holder := &savepb.Holder{Filled: r.Filled[seat]}
 		if seat != r.Vacancy() {
@@ -84,7 +97,7 @@ func DecodeRecord(encoded *savepb.SeatRecord) (Record, bool) {
 	if len(encoded.GetHolders()) != netmap.Seats {
 		return Record{}, false
 	}
-	r := Record{Epoch: encoded.Epoch, Entry: Position{encoded.Term, encoded.Index}, MapVersion: encoded.MapVersion}
+	r := Record{Epoch: encoded.Epoch, Entry: Position{encoded.Term, encoded.Index}, MapVersion: encoded.MapVersion, HeedsFrom: encoded.HeedsFrom}
 	copy(r.Away[:], encoded.Away)
 	for seat, holder := range encoded.Holders {
 		copy(r.Holders[seat][:], holder.Key)
@@ -94,6 +107,15 @@ func DecodeRecord(encoded *savepb.SeatRecord) (Record, bool) {
 		}
 	}
 	return r, true
+}
+
+// ParseRecord is DecodeRecord for a record's bytes.
+func ParseRecord(data []byte) (Record, bool) {
+	var encoded savepb.SeatRecord
+	if encoded.UnmarshalVTUnsafe(data) != nil {
+		return Record{}, false
+	}
+	return DecodeRecord(&encoded)
 }
 
 // StoredRecord returns the newest record that a disk knows of, or the zero one.

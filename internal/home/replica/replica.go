@@ -214,6 +214,7 @@ func (r *Replica) Tick() {
 	}
 	r.roll.tick()
 	r.cold.tick()
+	r.tickMove()
 	r.learner.apply()
 	r.enquire()
 	r.reseat.act()

@@ -17,7 +17,7 @@ const (
 )
 
 // reseater is the leader's work on the seats. It vacates that of a dead holder, and fills a vacant one with a bridge
-// that the map wants. To move a seat, it has the newcomer copy the shard, and only then does the one and the other.
+// that is wanted. To move a seat, it has the newcomer copy the shard, and only then does the one and the other.
 type reseater struct {
 	clock     *clock
 	pace      *pace
@@ -38,6 +38,8 @@ type reseater struct {
 	// Until the tick seatedBy, a learner that is being seated needs the log after the index copied.
 	copied   uint64
 	seatedBy int
+	// Until the tick reservedUntil, a seat that was vacated for a move's newcomer is not given back.
+	reservedUntil int
 }
 
 // applicant is a learner as the leader sees it.
@@ -127,6 +129,10 @@ func (rs *reseater) review(seat int) {
 	case vacant && (a.last.GetApplication().Applied > 0 || rs.health.doubt != ""):
 		// Any copy is better than none. A leader in doubt gives none, and needs a third holder to compare with.
 		rs.fill(seat, bridge)
+	case !vacant && rs.nearlyLevel(a) && bridge == rs.members.move.To:
+		// No map names the old holder, so the record must, in case the newcomer fails now.
+		rs.reservedUntil = rs.seatedBy
+		rs.vacate(seat, record.Holders[seat])
 	case !vacant && rs.nearlyLevel(a):
 		rs.vacate(seat, identity.Key{})
 	default:
@@ -137,7 +143,11 @@ func (rs *reseater) review(seat int) {
 // successor returns the learner that has most of the shard, among those that reach both holders which stay.
 func (rs *reseater) successor(seat int) (bridge identity.Key, best *applicant) {
 	staying := uint32(1<<rs.peers.self | 1<<rs.peers.third(seat))
-	for _, key := range append(rs.members.layout.Keys[:], rs.members.record.Away) {
+	wish, move := rs.members.wish(), rs.members.move
+	for _, key := range append(wish[:], rs.members.record.Away) {
+		if key == move.To && seat != move.Seat || key == move.From && rs.pace.ticks < rs.reservedUntil {
+			continue
+		}
 		a := rs.applicants[key]
 		if a == nil || a.last.ReleaseLevel < rs.disk.progress.Level || rs.pace.ticks-a.heardAt > touchTicks || a.last.GetApplication().Reaches&staying != staying {
 			continue
@@ -175,6 +185,9 @@ func (rs *reseater) vacate(seat int, away identity.Key) {
 func (rs *reseater) fill(seat int, bridge identity.Key) {
 	rs.propose(func(next *Record) {
 		next.Holders[seat], next.Filled[seat], next.Away = bridge, next.Entry.Index, identity.Key{}
+		if move := rs.members.move; bridge == move.To {
+			next.HeedsFrom = max(next.HeedsFrom, move.Asked+1)
+		}
 	})
 }
 

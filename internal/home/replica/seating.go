@@ -6,6 +6,7 @@ import (
 
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
 const (
@@ -22,11 +23,15 @@ type Seating struct {
 	Vacating int
 	// Invited is a bridge that a Fill in another seat's log names, and whose answer the roll call awaits, or zero.
 	Invited identity.Key
+	// Wanted are the bridges that should hold the seats.
+	Wanted [netmap.Seats]identity.Key
+	Move   Move
 }
 
 // Seating covers all the work that Take has returned.
 func (r *Replica) Seating() Seating {
 	seating := Seating{Record: r.members.record, Vacating: Nobody, Invited: r.roll.awaitedGuest()}
+	seating.Wanted, seating.Move = r.members.wish(), r.members.move
 	for seat := range seating.Holders {
 		if r.members.vacating(seat) {
 			seating.Vacating = seat
@@ -138,12 +143,15 @@ func (r *Replica) compareRecords(from identity.Key, e *savepb.Envelope) {
 }
 
 // enquire finds the shard for a bridge that has been away for so long that all the holders it knows have left.
-// A leader does the same for the bridges that the map wants, which may know none of the holders.
+// A leader does the same for the bridges that are wanted, which may know none of the holders.
 func (r *Replica) enquire() {
 	if r.raft.leader() != Nobody && !r.Leads() || r.pace.ticks%enquiryTicks != 0 {
 		return
 	}
-	for _, bridge := range r.members.layout.Keys {
+	if heard := r.members.layout.Heard; !r.Leads() && heard.Epoch == r.members.record.Epoch && heard.Newer(r.members.record) {
+		r.adopt(heard)
+	}
+	for _, bridge := range r.members.wish() {
 		if r.members.record.SeatOf(bridge) == Nobody || !r.members.seated() {
 			r.sender.tellRecord(bridge)
 		}
@@ -151,5 +159,7 @@ func (r *Replica) enquire() {
 }
 
 // NeedsSeat reports whether an envelope is for a holder or an invited bridge. One that runs no seat of the shard must then
-// start one, since it may have lost its disk, or be named by a Fill that it knows nothing of.
-func NeedsSeat(e *savepb.Envelope) bool { return e.GetCall() != nil || e.GetRaft() != nil }
+// start one, since it may have lost its disk, or be named by a Fill or a move that it knows nothing of.
+func NeedsSeat(e *savepb.Envelope) bool {
+	return e.GetCall() != nil || e.GetRaft() != nil || e.GetMove() != nil
+}

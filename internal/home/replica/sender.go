@@ -40,6 +40,9 @@ func (s *sender) address(to identity.Key, boot uint64, e *savepb.Envelope) Messa
 	e.Recovered, e.Budget = s.health.recovered(), uint32(s.strain.currentBudget())
 	if s.raft.leads() {
 		e.Everywhere = s.evidence.everywhere
+		if move := s.members.move; move.UnderWay() && (to == move.To || s.members.record.SeatOf(to) != Nobody) {
+			e.Move = move.encode()
+		}
 	}
 	return Message{to, e}
 }

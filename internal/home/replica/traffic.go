@@ -25,6 +25,9 @@ func (r *Replica) Receive(from identity.Key, e *savepb.Envelope) {
 	case seat != Nobody && r.members.seated():
 		r.receiveFromSeat(seat, e)
 	case seat != Nobody:
+		if move := decodeMove(e.Move); move.To == r.members.self {
+			r.followMove(move)
+		}
 		r.learner.receive(seat, e)
 	case e.GetApplication() != nil:
 		r.reseat.takeApplication(from, e)
@@ -108,6 +111,7 @@ func (r *Replica) step(from int, e *savepb.Envelope, m *raftpb.Message) {
 	}
 	if after := r.vote.step(m); seatOf(after.Lead) == from && m.GetTerm() == after.GetTerm() {
 		r.vote.renewLease()
+		r.followMove(decodeMove(e.Move))
 		r.SetBudget(int(e.Budget))
 		r.clock.told(e)
 	}

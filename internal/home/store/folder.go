@@ -97,7 +97,7 @@ func (f *Folder) Space() savepb.Space { return f.spaceAfter(0) }
 func (f *Folder) spaceAfter(moreBytes uint64) savepb.Space {
 	usage, err := f.fs.GetDiskUsage(f.dir)
 	usage.AvailBytes -= min(moreBytes, usage.AvailBytes)
-	switch mark := min(max(usage.TotalBytes/100, 1<<30), usage.TotalBytes/2); {
+	switch mark := lowMark(usage.TotalBytes); {
 	case err != nil || usage.AvailBytes >= mark:
 		return savepb.Space_SPACE_AMPLE
 	case usage.AvailBytes >= mark/2:

@@ -38,14 +38,11 @@ func (m *Map) AsListed() *Map {
 	return &listed
 }
 
-// Holders returns what a peer must be told beside the signed map, or nil if that says all.
+// Holders returns what a peer must be told beside the signed map.
 func (m *Map) Holders() *wire.Holders {
 	var all []*wire.Seating
 	for shard := range uint32(len(m.Shards)) {
 		all = append(all, m.HoldersOf(shard).GetShards()...)
-	}
-	if all == nil {
-		return nil
 	}
 	return &wire.Holders{Shards: all}
 }
@@ -90,15 +87,17 @@ func (h Hearsay) Over(m *Map) *Map {
 	if len(h) == 0 {
 		return m
 	}
-	m = m.AsListed()
+	overlaid := *m
+	overlaid.Shards = slices.Clone(m.Shards)
 	unknown := func(name string) bool { return m.Named(name) == nil }
 	for i := range m.Shards {
-		shard := &m.Shards[i]
+		shard := &overlaid.Shards[i]
 		if word, ok := h[uint32(i)]; ok && word.epoch == shard.Epoch && !slices.ContainsFunc(word.seats[:], unknown) {
-			shard.Seats, shard.Real.Index = word.seats, word.index
+			shard.Real = Real{listed: shard.Listed(), Index: word.index}
+			shard.Seats = word.seats
 		}
 	}
-	return m
+	return &overlaid
 }
 
 // PeersBesideFault returns how many peers a bridge with so many seats must hold while another, with which it shares

@@ -82,10 +82,17 @@ type storm struct {
 	over bool
 	// hasty is set while two seats may be moving at once.
 	hasty bool
+	// invited are the bridges that a leader may yet seat.
+	invited []*bridge
 }
 
 // randomRun plays a seed. Each of extras adds to its storm.
 func randomRun(seed uint64, extras ...func(*storm)) (*world, string) {
+	return runWith(seed, func(s *storm) []func() { return []func(){s.replace, s.replaceTooEarly, s.force} }, extras...)
+}
+
+// runWith also takes the ways in which seats change hands.
+func runWith(seed uint64, changes func(*storm) []func(), extras ...func(*storm)) (*world, string) {
 	w := newWorld(seed, fair)
 	w.weather = weather{
 		delay: pick(w, ms, ms, 20*ms, 150*ms), jitter: pick(w, ms, 10*ms, 100*ms), sync: pick(w, ms, 20*ms, 200*ms),
@@ -95,10 +102,10 @@ func randomRun(seed uint64, extras ...func(*storm)) (*world, string) {
 	w.tell("%+v", w.weather)
 	s := &storm{world: w}
 	return w, w.play(func() {
-		faults := slices.DeleteFunc([]func(){
+		faults := slices.DeleteFunc(append([]func(){
 			s.partition, s.partition, s.cutLeader, s.restart, s.die, s.die, s.powerLoss, s.freeze, s.drain, s.skewClock,
-			s.rollBack, s.rollBack, s.replace, s.replaceTooEarly, s.force,
-		}, func(func()) bool { return w.chance(0.4) })
+			s.rollBack, s.rollBack,
+		}, changes(s)...), func(func()) bool { return w.chance(0.4) })
 		faults = append(faults, s.reconnect)
 		if w.chance(0.5) {
 			w.afterWrite = s.forgetWrite
@@ -220,7 +227,7 @@ func (s *storm) skewClock() {
 
 // mayDamage keeps to the promise's terms: one disk at a time, whatever seats are vacant or moving.
 func (s *storm) mayDamage(b *bridge) bool {
-	return !s.over && !slices.ContainsFunc(s.involved(), func(other *bridge) bool { return other != b && other.damaged })
+	return !s.over && !slices.ContainsFunc(append(s.involved(), s.invited...), func(other *bridge) bool { return other != b && other.damaged })
 }
 
 func (s *storm) rollBack() {
@@ -300,6 +307,10 @@ func (s *storm) force() { s.forceFrom(func() int { return s.rand.IntN(3) }) }
 func (s *storm) forceFrom(choose func() (seat int)) {
 	if !s.sound() || s.hasty {
 		return
+	}
+	for seat, b := range s.seated() {
+		// The command reads the real holders first.
+		s.layout.Keys[seat] = b.key
 	}
 	survivor := choose()
 	s.carryOver(s.seated()[survivor])

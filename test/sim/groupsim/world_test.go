@@ -50,10 +50,12 @@ type world struct {
 	intercept func(from, to *bridge, e *savepb.Envelope) bool
 	// afterWrite, if set, runs when a bridge has acted on a finished write.
 	afterWrite func(b *bridge, before, after seat.Image)
-	snapshots  int
-	inquiries  int
-	lastOffer  *savepb.Envelope
-	story      []string
+	// healing is set once a leader has begun a move by itself.
+	healing   bool
+	snapshots int
+	inquiries int
+	lastOffer *savepb.Envelope
+	story     []string
 	checker
 	deletionChecker
 }
@@ -124,9 +126,13 @@ func (w *world) withKey(key identity.Key) *bridge { return w.bridges[key[0]-1] }
 // holds reports whether the newest record gives a bridge a seat.
 func (w *world) holds(b *bridge) bool { return w.record.SeatOf(b.key) != replica.Nobody }
 
-// seated returns the bridges that the newest map wants.
+// seated returns the bridges that the newest map wants, or those that the shard has chosen since.
 func (w *world) seated() (all []*bridge) {
-	for _, key := range w.layout.Keys {
+	wanted := w.layout.Keys
+	if !w.record.Heeds(slices.Max(w.layout.Since[:])) {
+		wanted = w.record.Members()
+	}
+	for _, key := range wanted {
 		all = append(all, w.withKey(key))
 	}
 	return all
@@ -184,7 +190,8 @@ func (w *world) publish(change func(*replica.Layout)) {
 	before := w.layout
 	w.layout.Version++
 	change(&w.layout)
-	for seat, b := range w.seated() {
+	for seat, key := range w.layout.Keys {
+		b := w.withKey(key)
 		if before.Keys[seat] != b.key {
 			w.layout.Since[seat] = w.layout.Version
 		}
@@ -220,6 +227,7 @@ func (w *world) calm() {
 // heal demands that, once it is calm, all three seats serve the same complete history.
 func (w *world) heal() {
 	w.calm()
+	w.finishMoves()
 	w.save()
 	for _, b := range w.seated() {
 		w.confirm(b)

@@ -137,5 +137,5 @@ func (d *Disk) saved() replica.Saved {
 // Seats reports whether a bridge with this disk runs a seat from its start: the map wants it, or the stored record names it.
 func (d *Disk) Seats(bridge identity.Key, layout replica.Layout) bool {
 	record := replica.StoredRecord(d.Now().Hard)
-	return slices.Contains(layout.Keys[:], bridge) || record.Epoch == layout.Epoch && record.Names(bridge)
+	return layout.Wants(bridge) || record.Epoch == layout.Epoch && record.Names(bridge)
 }
