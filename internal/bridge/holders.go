@@ -3,6 +3,7 @@ package bridge
 import (
 	"slices"
 
+	"github.com/shardline/shardline/internal/home/group"
 	"github.com/shardline/shardline/internal/proto/access"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -13,6 +14,9 @@ func (b *Bridge) seatings() access.Seatings {
 	all := access.SeatingsIn(m)
 	for shard := range uint32(len(m.Shards)) {
 		held, known := b.host.Holders(shard)
+		if heard := group.Heard(m, shard); heard.Index > held.Index {
+			held, known = heard, true
+		}
 		if !known {
 			continue
 		}

@@ -101,16 +101,16 @@ func (b Bridges) All(s Seatings) bool {
 }
 
 // Most reports whether they are over half of the bridges that a map seats, or half with the first seat of shard 0
-// among them. Any two such sets share a bridge, which would not be so if vacancies changed the count.
+// among them. Any two such sets share a bridge, which would not be so if vacancies or healing changed the count.
 func (b Bridges) Most(m *netmap.Map) bool {
 	seated, in := Bridges{}, 0
 	for _, shard := range m.Shards {
-		for _, name := range shard.Seats {
+		for _, name := range shard.Listed() {
 			if !seated[name] && b[name] {
 				in++
 			}
 			seated[name] = true
 		}
 	}
-	return 2*in > len(seated) || 2*in == len(seated) && b[m.Shards[0].Seats[0]]
+	return 2*in > len(seated) || 2*in == len(seated) && b[m.Shards[0].Listed()[0]]
 }
