@@ -119,6 +119,12 @@ func (s *Scheduler) watch(probe schedule.Probe, packets int) {
 	s.core.Watch(now, probe, packets)
 }
 
+func (s *Scheduler) watchHandshake(probe schedule.Probe) {
+	now := s.lock()
+	defer s.unlock()
+	s.core.WatchHandshake(now, probe)
+}
+
 // dispatch runs the jobs for which there is room.
 func (s *Scheduler) dispatch() {
 	jobs := s.core.Take(s.lock())

@@ -66,6 +66,8 @@ func (s *scheduler) admit(e *end, letIn func()) {
 	job.Run = func() {
 		if waits = false; e.hungUp() {
 			s.Refund(job)
+		} else {
+			s.WatchHandshake(h.clock(), e.timeWrite(new(schedule.Path)))
 		}
 		letIn()
 	}
@@ -130,25 +132,24 @@ func (s *scheduler) write(e *end) {
 	}
 	clear(f.queued)
 	f.queued = f.queued[:0]
-	acknowledgedAt := e.timeWrite()
+	probe := e.timeWrite(&f.path)
 	packets, overtaken := f.Wrote(h.clock(), s.Holding())
 	if s.Cancel(overtaken); packets > 0 {
-		probe := func() (bool, schedule.Path) { return h.region.now >= acknowledgedAt, f.path }
 		s.Watch(h.clock(), probe, packets)
 		s.arm()
 	}
 }
 
-// timeWrite returns when TCP acknowledges what has just been written, and notes that round trip.
-func (e *end) timeWrite() time.Duration {
-	h, path := e.host, &e.flow.path
+// timeWrite works out when TCP acknowledges what has just been written, and notes that round trip in the link's path.
+func (e *end) timeWrite(path *schedule.Path) schedule.Probe {
+	h, acknowledgedAt := e.host, wire.Never
 	if path.Least == 0 {
 		*path = schedule.Path{Least: h.world.RoundTrip, Mean: h.world.RoundTrip}
 	}
-	if path.Stuck = !e.passable(); path.Stuck {
-		return wire.Never
+	if path.Stuck = !e.passable(); !path.Stuck {
+		took := path.Least + max(h.machine.packets.busyUntil-h.region.now, 0) + e.far.host.machine.packetQueue
+		path.Mean += (took - path.Mean) / 8
+		acknowledgedAt = h.region.now + took
 	}
-	took := path.Least + max(h.machine.packets.busyUntil-h.region.now, 0) + e.far.host.machine.packetQueue
-	path.Mean += (took - path.Mean) / 8
-	return h.region.now + took
+	return func() (bool, schedule.Path) { return h.region.now >= acknowledgedAt, *path }
 }

@@ -26,4 +26,4 @@ const (
 )
 
 // weights are the shares of the room that the classes get while all have jobs waiting. So none starves.
-var weights = [classes]float64{Due: 256, Failover: 24, Push: 16, History: 12, Newcomer: 8, Returning: 4, Upkeep: 1}
+var weights = [classes]float64{Due: 256, Failover: 64, Push: 16, History: 12, Newcomer: 8, Returning: 4, Upkeep: 1}

@@ -80,6 +80,12 @@ func (s *Scheduler) Watch(now time.Duration, probe Probe, packets int) {
 	s.handshakes.tokens += float64(packets) / packetsPerHandshake
 }
 
+// WatchHandshake takes a handshake that has just begun. Its probe is for the host's first answer.
+func (s *Scheduler) WatchHandshake(now time.Duration, probe Probe) {
+	s.wake(now)
+	s.window.add(sample{probe: probe, at: now, packets: handshakePackets})
+}
+
 // Add puts a job in line.
 func (s *Scheduler) Add(now time.Duration, job *Job) {
 	s.wake(now)
@@ -235,10 +241,6 @@ func (s *Scheduler) charge(now time.Duration, job *Job) {
 	s.turn = max(s.served[job.class], s.turn)
 	s.served[job.class] = s.turn + float64(job.packets)/weights[job.class]
 	s.handshakes.tokens -= s.processorCost(job)
-	if job.handshakes > 0 {
-		s.window.addUnseen(job.packets)
-		return
-	}
 	if s.window.promised += job.packets; job.write {
 		s.waited = max(s.waited, now-job.addedAt)
 	}

@@ -77,14 +77,6 @@ func (w *window) add(s sample) {
 	w.samples, w.unproved, w.promised = append(w.samples, s), w.unproved+s.packets, max(w.promised-s.packets, 0)
 }
 
-// addUnseen counts packets that have no link to ask about yet with the write before them.
-func (w *window) addUnseen(packets int) {
-	if len(w.samples) > 0 {
-		w.samples[len(w.samples)-1].packets += packets
-		w.unproved += packets
-	}
-}
-
 // review finds out how far the host has come. Binding is whether jobs wait for the window.
 func (w *window) review(now time.Duration, binding bool) {
 	w.drop(w.olderThan(now - w.roundTrip() - lostTime))
@@ -105,7 +97,7 @@ func (w *window) measureRate(now time.Duration, packets int, took time.Duration,
 	switch rate, elapsed := float64(packets)/max(took, w.loop()).Seconds(), float64(now-w.provedAt); {
 	case rate > w.rate:
 		w.rate = rate
-	case took > w.loop() && (binding || w.unproved >= manyLate):
+	case took > w.loop() && (binding && packets >= leastWindow/2 || w.unproved >= manyLate && packets >= manyLate):
 		w.rate = rate + (w.rate-rate)*math.Exp(-elapsed/float64(w.loop()))
 	default:
 		w.rate = usualRate + (w.rate-usualRate)*math.Exp(-elapsed/float64(rateMemory))
