@@ -127,6 +127,8 @@ func (h *host) call(class Class, count int) {
 		job.Run = func() {
 			h.record.served[class]++
 			h.transmit(job.packets)
+			acknowledgedAt := h.linkFreeAt + 2*ms
+			h.WatchHandshake(h.now, func() (bool, Path) { return h.now >= acknowledgedAt, Path{Least: 2 * ms} })
 			h.processorFreeAt = max(h.processorFreeAt, h.now) + h.handshakeTime
 		}
 		h.Add(h.now, job)
