@@ -49,6 +49,9 @@ func (b *Bridge) greet(l *link.Link) {
 	case hello.Role == wire.Role_ROLE_STATUS && isBridge:
 		b.tellStatus(l)
 		return
+	case hello.Role == wire.Role_ROLE_BACKUP:
+		b.serveBackup(l, hello, m)
+		return
 	}
 	isAsker := hello.Role == wire.Role_ROLE_FEED || hello.Role == wire.Role_ROLE_PAGES
 	if !m.Is(hello.MapVersion, hello.MapDigest) && (!isAsker || !isBridge) {

@@ -138,7 +138,7 @@ func (t transfer) request(mend *savepb.Mend, take func(*savepb.Pairs) error) (*s
 // helpMend answers only once it has all that the asker can have applied.
 func (s *seat) helpMend(l *link.Link, mend *savepb.Mend) {
 	defer context.AfterFunc(s.ctx, l.Close)()
-	t := transfer{s, l}
+	t := s.over(l)
 	if !t.ask(func(identity.Key) bool { return true }) {
 		return
 	}

@@ -13,7 +13,6 @@ import (
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
-	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 // A snapshot has a link of its own, so that Raft's traffic never waits behind it:
@@ -39,7 +38,11 @@ var errUnwanted = errors.New("the offer is not from the current leader")
 // transfer is one end of a snapshot's link.
 type transfer struct {
 	*seat
-	link *link.Link
+	stream
+}
+
+func (s *seat) over(l *link.Link) transfer {
+	return transfer{s, stream{link: l, of: s.shard, until: s.ctx}}
 }
 
 // consult holds a conversation with another seat on a new link.
@@ -50,69 +53,7 @@ func (s *seat) consult(other *netmap.Bridge, converse func(transfer) error) erro
 	}
 	defer l.Close()
 	defer context.AfterFunc(s.ctx, l.Close)()
-	return converse(transfer{s, l})
-}
-
-func (t transfer) send(packet *savepb.Packet) error {
-	packet.Shard = t.shard
-	t.link.Send(wire.Group(savepb.Encode(packet)))
-	ctx, cancel := context.WithTimeout(t.ctx, stallTime)
-	defer cancel()
-	return t.link.Drained(ctx)
-}
-
-// endTurn sends marks and then the end.
-func (t transfer) endTurn(marks []*savepb.Mark, progress *savepb.Progress) error {
-	for some := range slices.Chunk(marks, marksPerPacket) {
-		if err := t.send(&savepb.Packet{Kind: &savepb.Packet_Marks{Marks: &savepb.Marks{Marks: some}}}); err != nil {
-			return err
-		}
-	}
-	return t.send(&savepb.Packet{Kind: &savepb.Packet_End{End: progress}})
-}
-
-// sendPaced sends a run or pairs, and waits until the window has room for more.
-func (t transfer) sendPaced(w *window, packet *savepb.Packet) error {
-	packet.Shard = t.shard
-	w.sent(time.Now(), packet.SizeVT())
-	t.link.Send(wire.Group(savepb.Encode(packet)))
-	ctx, cancel := context.WithTimeout(t.ctx, queueTarget)
-	defer cancel()
-	err := t.link.Drained(ctx)
-	if errors.Is(err, context.DeadlineExceeded) {
-		// On a narrow link a piece can outlast stallTime, and only the receiver can say that it still moves.
-		err = nil
-	}
-	for err == nil && (w.full(time.Now()) || w.bytes > 0 && t.link.Backlog() > 0) {
-		if _, err = readPacket(t.link, stallTime); err == nil {
-			w.stored(time.Now())
-		}
-	}
-	if err == nil && w.bytes == 0 {
-		time.Sleep(w.rest(time.Now()))
-	}
-	return err
-}
-
-// readTurn reads up to the other side's end. It passes runs and pairs to take, unless that is nil.
-func (t transfer) readTurn(take func(*savepb.Packet) error) (*savepb.Manifest, error) {
-	manifest := new(savepb.Manifest)
-	if take != nil {
-		t.link.WatchSlowFrames(func() {})
-	}
-	for manifest.Progress == nil {
-		packet, err := readPacket(t.link, stallTime)
-		if err == nil && take != nil && (packet.GetRun() != nil || packet.GetPairs() != nil) {
-			if err = take(packet); err == nil {
-				err = t.send(&savepb.Packet{Kind: &savepb.Packet_Stored{Stored: uint64(packet.SizeVT())}})
-			}
-		}
-		if err != nil {
-			return nil, err
-		}
-		manifest.Marks, manifest.Progress = append(manifest.Marks, packet.GetMarks().GetMarks()...), packet.GetEnd()
-	}
-	return manifest, nil
+	return converse(s.over(l))
 }
 
 // followTransfers belongs to the loop.
@@ -169,22 +110,13 @@ func (t transfer) offer(epoch uint32, offer replica.Transfer) error {
 	if err := t.send(&savepb.Packet{Kind: &savepb.Packet_Offer{Offer: offer.Envelope}}); err != nil {
 		return err
 	}
-	theirs, err := t.readTurn(nil)
-	if err != nil {
-		return err
-	}
 	var paced window
-	refill, err := t.disk.Refill(theirs.Marks, func(channel string, run chain.Run) error {
-		t.host.metrics.snapshotBytes.Add(float64(run.Bytes()))
-		return t.sendPaced(&paced, &savepb.Packet{Kind: &savepb.Packet_Run{Run: savepb.Encode(run.Frame(channel, nil))}})
-	})
-	for tries, took := 0, closeTime; err == nil && took >= closeTime && tries < maxApproaches; tries++ {
-		began := time.Now()
-		err = refill.Approach()
-		took = time.Since(began)
+	refill, err := t.beginRefill(func(channel string, run chain.Run) error { return t.sendRun(&paced, channel, run) })
+	if err == nil {
+		err = approach(refill)
 	}
 	if err == nil {
-		err = t.finish(epoch, offer, refill)
+		err = t.finish(epoch, refill, func() bool { return t.ask(func(identity.Key) bool { return t.core.MayFinish(offer) }) })
 	}
 	if err == nil {
 		_, err = t.readTurn(nil)
@@ -192,7 +124,30 @@ func (t transfer) offer(epoch uint32, offer replica.Transfer) error {
 	return err
 }
 
-func (t transfer) finish(epoch uint32, offer replica.Transfer, refill *store.Refill) error {
+// beginRefill reads the receiver's marks.
+func (t transfer) beginRefill(send func(channel string, run chain.Run) error) (*store.Refill, error) {
+	theirs, err := t.readTurn(nil)
+	if err != nil {
+		return nil, err
+	}
+	return t.disk.Refill(theirs.Marks, send)
+}
+
+func (t transfer) sendRun(paced *window, channel string, run chain.Run) error {
+	t.host.metrics.snapshotBytes.Add(float64(run.Bytes()))
+	return t.sendPaced(paced, &savepb.Packet{Kind: &savepb.Packet_Run{Run: savepb.Encode(run.Frame(channel, nil))}})
+}
+
+func approach(refill *store.Refill) (err error) {
+	for tries, took := 0, closeTime; err == nil && took >= closeTime && tries < maxApproaches; tries++ {
+		began := time.Now()
+		err = refill.Approach()
+		took = time.Since(began)
+	}
+	return err
+}
+
+func (t transfer) finish(epoch uint32, refill *store.Refill, mayFinish func() bool) error {
 	view, err := t.disk.View()
 	if err != nil {
 		return err
@@ -203,7 +158,7 @@ func (t transfer) finish(epoch uint32, offer replica.Transfer, refill *store.Ref
 	} else if t.doubt.Load() != "" {
 		return errors.New("this seat's data is in doubt")
 	}
-	if !t.ask(func(identity.Key) bool { return t.core.MayFinish(offer) }) {
+	if !mayFinish() {
 		return errors.New("the leader or the seats have changed")
 	}
 	marks, err := refill.Finish(view)
@@ -231,7 +186,7 @@ func (s *seat) receiveSnapshot(l *link.Link, offer *savepb.Envelope) {
 	}
 	defer s.users.Done()
 	defer context.AfterFunc(s.ctx, l.Close)()
-	t := transfer{s, l}
+	t := s.over(l)
 	var epoch uint32
 	wanted := func(from identity.Key) bool {
 		epoch = s.layout.Epoch
@@ -256,15 +211,7 @@ func (s *seat) receiveSnapshot(l *link.Link, offer *savepb.Envelope) {
 }
 
 func (t transfer) accept(epoch uint32, offer *savepb.Envelope) error {
-	view, err := t.disk.View()
-	if err != nil {
-		return err
-	}
-	marks, err := view.Marks()
-	if view.Close(); err != nil {
-		return err
-	}
-	if err := t.endTurn(marks, view.Progress); err != nil {
+	if err := t.sendMarks(t.disk); err != nil {
 		return err
 	}
 	// A leader offers a full disk a snapshot only if the shard's reads wait for that.
@@ -307,15 +254,11 @@ func (t transfer) accept(epoch uint32, offer *savepb.Envelope) error {
 }
 
 func (t transfer) stage(epoch uint32, encoded []byte) error {
-	var frame wire.Run
-	if err := frame.UnmarshalVTUnsafe(encoded); err != nil {
-		return err
-	}
-	run, err := chain.ParseRun(&frame)
+	channel, run, err := parseRun(encoded)
 	if err != nil {
 		return err
 	}
-	return t.inTime(func() error { return t.disk.Stage(epoch, frame.Channel, run) })
+	return t.inTime(func() error { return t.disk.Stage(epoch, channel, run) })
 }
 
 // inTime waits for a mending as long as the leader waits for this seat.

@@ -41,12 +41,12 @@ func sendNarrowly(t *testing.T, untilCut int) (pieces int, err error) {
 		defer close(received)
 		l := must(must(link.NewEndpoint(key, nil)).Accept(ctx, &narrow{far, ctx, untilCut}))
 		defer l.Close()
-		if _, err := (transfer{s, l}).readTurn(func(*savepb.Packet) error { pieces++; return nil }); err == nil {
-			_ = transfer{s, l}.endTurn(nil, &savepb.Progress{})
+		if _, err := s.over(l).readTurn(func(*savepb.Packet) error { pieces++; return nil }); err == nil {
+			_ = s.over(l).endTurn(nil, &savepb.Progress{})
 		}
 	}()
 	dial := func(context.Context, string) (net.Conn, error) { return near, nil }
-	sender, paced := transfer{s, must(must(link.NewEndpoint(identity.Generate(), dial)).Dial(ctx, "far", identity.Of(key)))}, new(window)
+	sender, paced := s.over(must(must(link.NewEndpoint(identity.Generate(), dial)).Dial(ctx, "far", identity.Of(key)))), new(window)
 	for i := 0; i < 3 && err == nil; i++ {
 		err = sender.sendPaced(paced, &savepb.Packet{Kind: &savepb.Packet_Run{Run: make([]byte, 256<<10)}})
 	}

@@ -120,10 +120,10 @@ func (s *Store) checkCopy(dir string) error {
 	return nil
 }
 
-// isBackup reports whether the folder is a backup that no bridge has opened yet.
+// isBackup reports whether the folder is a backup that no bridge has opened yet, and is being restored.
 func (f *Folder) isBackup() (bool, error) {
 	_, err := f.fs.Stat(f.fs.PathJoin(f.dir, backupMark))
-	if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) || f.following {
 		return false, nil
 	}
 	return err == nil, err

@@ -22,6 +22,8 @@ type Folder struct {
 	fs   vfs.FS
 	dir  string
 	lock io.Closer
+	// following is set by LockFollowing.
+	following bool
 }
 
 // Lock creates a data folder if need be, and keeps other bridges out of it.

@@ -24,9 +24,10 @@ var errEpochChanged = errors.New("the shard's epoch has changed")
 type Refill struct {
 	shard *Shard
 	send  func(channel string, run chain.Run) error
-	// theirs is what the other seat had at the start, and tips how far it has come in the channels looked at since.
-	theirs map[string]channel
-	tips   map[string]uint64
+	// theirs is what the other seat had at the start or the last Finish, and tips how far it has come in the channels looked at since.
+	theirs     map[string]channel
+	tips       map[string]uint64
+	toOutsider bool
 }
 
 // Refill begins one for a seat with the given marks.
@@ -129,6 +130,7 @@ func (r *Refill) Approach() error {
 }
 
 // Finish sends the rest of a View, and returns the marks that then change, and those for the postponements and gaps.
+// A later call goes on from those marks.
 func (r *Refill) Finish(v *View) (changed []*savepb.Mark, err error) {
 	legs, err := r.plan(v.moment)
 	if err == nil {
@@ -140,7 +142,8 @@ func (r *Refill) Finish(v *View) (changed []*savepb.Mark, err error) {
 	ahead := maps.Clone(r.theirs)
 	err = r.shard.eachChannel(v.moment, func(name string, c channel) error {
 		if theirs := r.theirs[name]; c.head.ID.Seq() > theirs.head.ID.Seq() || c.head == theirs.head && c.tally != theirs.tally {
-			changed = append(changed, channel{head: c.head, gone: c.gone, epochEnds: c.epochEnds, tally: c.tally}.mark(name))
+			r.theirs[name] = channel{head: c.head, gone: c.gone, epochEnds: c.epochEnds, tally: c.tally}
+			changed = append(changed, r.theirs[name].mark(name))
 		} else if c.head != theirs.head {
 			return nil
 		}
@@ -150,7 +153,7 @@ func (r *Refill) Finish(v *View) (changed []*savepb.Mark, err error) {
 	for name, other := range ahead {
 		// The other seat would skip whatever this one has put under numbers that it has already.
 		if seq := other.head.ID.Seq(); err == nil && seq > 0 {
-			err = r.shard.dispute(name, seq)
+			err = r.dispute(name, seq)
 		}
 	}
 	gaps, gapsErr := r.shard.readGaps(v.moment)

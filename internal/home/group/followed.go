@@ -1,0 +1,111 @@
+package group
+
+import (
+	"context"
+	"time"
+
+	"github.com/shardline/shardline/internal/home/apply"
+	"github.com/shardline/shardline/internal/home/replica"
+	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/internal/home/store"
+	"github.com/shardline/shardline/internal/link"
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// A following backup takes the snapshots that a learner does, from any holder, again and again over one link:
+//
+//	backup: an inquiry, which names the shard
+//	seat:   its seat record, which names the epoch
+//	backup: its marks, end
+//
+// and then in each round, for which the seat remembers the marks:
+//
+//	backup: how far it has the seat's set of deletions
+//	seat:   the next page of that set; these two repeat until a page is empty
+//	seat:   the runs that the backup lacks, the marks that change, end
+
+// ServeFollower serves the link of a Follower, until it ends. mayRead is asked before each run, so that no message
+// overtakes a revocation.
+func (h *Host) ServeFollower(l *link.Link, mayRead func() *wire.Problem) {
+	packet, err := readPacket(l, deadTime)
+	if err != nil {
+		l.Close()
+		return
+	}
+	l.Refuse(unavailable("%v", h.serveFollower(l, packet.Shard, mayRead)))
+}
+
+func (h *Host) serveFollower(l *link.Link, shard uint32, mayRead func() *wire.Problem) error {
+	s := h.seat(shard)
+	if s == nil {
+		return notSeated(shard)
+	}
+	if _, running := s.enter(); !running {
+		return notSeated(shard)
+	}
+	defer s.users.Done()
+	defer context.AfterFunc(s.ctx, l.Close)()
+	if _, problem := s.await(s.ctx, 0, confirmTime); problem != nil {
+		return problem
+	}
+	t, record := s.over(l), s.seating.Load().Record
+	if err := t.send(&savepb.Packet{Kind: &savepb.Packet_Recollection{Recollection: &savepb.Recollection{SeatRecord: record.Encode()}}}); err != nil {
+		return err
+	}
+	var paced window
+	refill, err := t.beginRefill(func(channel string, run chain.Run) error {
+		if problem := mayRead(); problem != nil {
+			return problem
+		}
+		return t.sendRun(&paced, channel, run)
+	})
+	if err != nil {
+		return err
+	}
+	refill.ToOutsider()
+	for took := closeTime; ; {
+		if err := t.sendDeletions(); err != nil {
+			return err
+		}
+		// The window keeps its size, or each round would take many round trips.
+		paced.pieces, paced.bytes = nil, 0
+		began := time.Now()
+		if err := t.sendRound(record, refill, took >= closeTime); err != nil {
+			return err
+		}
+		took = time.Since(began)
+	}
+}
+
+func (t transfer) sendDeletions() error {
+	for {
+		packet, err := t.receive()
+		if err != nil {
+			return err
+		} else if packet.GetMerge() == nil {
+			continue // The last round's receipts.
+		}
+		page, through, err := t.store.Deletions(t.shard).After(store.PlaceFromBytes(packet.GetMerge().Have))
+		if err != nil {
+			return err
+		}
+		answer := &savepb.Merge{Tombstones: apply.EncodeTombstones(page...), Through: through[:]}
+		if err := t.send(&savepb.Packet{Kind: &savepb.Packet_Merge{Merge: answer}}); err != nil || through == (store.Place{}) {
+			return err
+		}
+	}
+}
+
+// sendRound sends all that the shard had acknowledged before the call.
+func (t transfer) sendRound(record replica.Record, refill *store.Refill, farBehind bool) error {
+	if farBehind {
+		if err := approach(refill); err != nil {
+			return err
+		}
+	}
+	if _, problem := t.await(t.ctx, 0, confirmTime); problem != nil {
+		return problem
+	}
+	return t.finish(record.Epoch, refill, func() bool { return t.seating.Load().Record == record })
+}

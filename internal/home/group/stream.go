@@ -1,0 +1,111 @@
+package group
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/internal/home/store"
+	"github.com/shardline/shardline/internal/link"
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// stream is one end of a link that carries the snapshots of a shard, whether to a seat, a learner or a following backup.
+type stream struct {
+	link  *link.Link
+	of    uint32
+	until context.Context
+	// ahead may be nil.
+	ahead Ahead
+}
+
+func (st stream) receive() (*savepb.Packet, error) {
+	return readBehind(st.link, stallTime, st.ahead, func() {})
+}
+
+func (st stream) send(packet *savepb.Packet) error {
+	packet.Shard = st.of
+	st.link.Send(wire.Group(savepb.Encode(packet)))
+	ctx, cancel := context.WithTimeout(st.until, stallTime)
+	defer cancel()
+	return st.link.Drained(ctx)
+}
+
+// endTurn sends marks and then the end.
+func (st stream) endTurn(marks []*savepb.Mark, progress *savepb.Progress) error {
+	for some := range slices.Chunk(marks, marksPerPacket) {
+		if err := st.send(&savepb.Packet{Kind: &savepb.Packet_Marks{Marks: &savepb.Marks{Marks: some}}}); err != nil {
+			return err
+		}
+	}
+	return st.send(&savepb.Packet{Kind: &savepb.Packet_End{End: progress}})
+}
+
+// sendPaced sends a run or pairs, and waits until the window has room for more.
+func (st stream) sendPaced(w *window, packet *savepb.Packet) error {
+	packet.Shard = st.of
+	w.sent(time.Now(), packet.SizeVT())
+	st.link.Send(wire.Group(savepb.Encode(packet)))
+	ctx, cancel := context.WithTimeout(st.until, queueTarget)
+	defer cancel()
+	err := st.link.Drained(ctx)
+	if errors.Is(err, context.DeadlineExceeded) {
+		// On a narrow link a piece can outlast stallTime, and only the receiver can say that it still moves.
+		err = nil
+	}
+	for err == nil && (w.full(time.Now()) || w.bytes > 0 && st.link.Backlog() > 0) {
+		if _, err = st.receive(); err == nil {
+			w.stored(time.Now())
+		}
+	}
+	if err == nil && w.bytes == 0 {
+		time.Sleep(w.rest(time.Now()))
+	}
+	return err
+}
+
+// readTurn reads up to the other side's end. It passes runs and pairs to take, unless that is nil.
+func (st stream) readTurn(take func(*savepb.Packet) error) (*savepb.Manifest, error) {
+	manifest := new(savepb.Manifest)
+	if take != nil {
+		st.link.WatchSlowFrames(func() {})
+	}
+	for manifest.Progress == nil {
+		packet, err := st.receive()
+		if err == nil && take != nil && (packet.GetRun() != nil || packet.GetPairs() != nil) {
+			if err = take(packet); err == nil {
+				err = st.send(&savepb.Packet{Kind: &savepb.Packet_Stored{Stored: uint64(packet.SizeVT())}})
+			}
+		}
+		if err != nil {
+			return nil, err
+		}
+		manifest.Marks, manifest.Progress = append(manifest.Marks, packet.GetMarks().GetMarks()...), packet.GetEnd()
+	}
+	return manifest, nil
+}
+
+// sendMarks is the receiver's first turn.
+func (st stream) sendMarks(disk *store.Shard) error {
+	view, err := disk.View()
+	if err != nil {
+		return err
+	}
+	marks, err := view.Marks()
+	if view.Close(); err != nil {
+		return err
+	}
+	return st.endTurn(marks, view.Progress)
+}
+
+func parseRun(encoded []byte) (channel string, run chain.Run, err error) {
+	var frame wire.Run
+	if err := frame.UnmarshalVTUnsafe(encoded); err != nil {
+		return "", run, err
+	}
+	run, err = chain.ParseRun(&frame)
+	return frame.Channel, run, err
+}
