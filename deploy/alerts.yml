@@ -1,4 +1,5 @@
-# Example Prometheus rules. They expect the bridges' admin addresses in a job named "shardline".
+# Example Prometheus rules. They expect the bridges' admin addresses in a job named "shardline",
+# and a following backup's in one named "shardline-backup".
 groups:
   - name: shardline
     rules:
@@ -11,7 +12,7 @@ groups:
         expr: up{job="shardline"} == 0
         for: 2m
         labels: { severity: page }
-        annotations: { summary: "{{ $labels.instance }} is down. Restart no other bridge of its shards until it is back or replaced." }
+        annotations: { summary: "{{ $labels.instance }} is down. Ask another bridge's /safe-to-stop before you restart it." }
       - alert: ShardlineBridgeNotReady
         expr: shardline_ready == 0
         for: 10m
@@ -46,6 +47,26 @@ groups:
         for: 5m
         labels: { severity: ticket }
         annotations: { summary: "Over 1% of attempts to send are refused." }
+      - alert: ShardlineSendsEndUnknown
+        expr: >
+          sum(rate(shardline_sends_unknown_total[5m]))
+          > 0.001 * sum(rate(shardline_attempts_total{outcome="saved"}[5m]))
+        for: 2m
+        labels: { severity: page }
+        annotations: { summary: "Peers report that over 0.1% of sends end without an answer. Look for slow bridges or links with shardline status." }
+      - alert: ShardlineCertificateEndsSoon
+        expr: shardline_web_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: { severity: ticket }
+        annotations: { summary: "The certificate of {{ $labels.instance }} ends within 14 days. Renew its files; the bridge needs no restart." }
+      - alert: ShardlineCertificateEnds
+        expr: shardline_web_certificate_expiry_timestamp_seconds - time() < 3 * 86400
+        labels: { severity: page }
+        annotations: { summary: "The certificate of {{ $labels.instance }} has ended or ends within 3 days, which shuts browsers and phones out." }
+      - alert: ShardlineBackupLags
+        expr: shardline_backup_lag_seconds > 60 or up{job="shardline-backup"} == 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations: { summary: "The following backup at {{ $labels.instance }} is down or behind. Its log says why." }
       - alert: ShardlineNetworkNearlyFull
         expr: avg(max by (shard) (shardline_shard_places)) / max(shardline_shard_places_limit) > 0.9
         for: 10m

@@ -5,7 +5,6 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"testing"
 
@@ -220,16 +219,6 @@ func TestStatusAndAlertsDescribeARunningNetwork(t *testing.T) {
 	wantText(t, c.Operate("status"), "bridge-0", "bridge-1", "bridge-2", "LEADER")
 	wantText(t, words(cluster.Run(t, "status", "--peer", c.Peers[1].Dir)), "state connected", "shard 1", channel)
 
-	metrics := cluster.Must(c.Bridges[0].Get("/metrics"))
-	used := regexp.MustCompile(`\b(shardline|process)_\w+`).FindAllString(string(cluster.Must(os.ReadFile("../../deploy/alerts.yml"))), -1)
-	if len(used) < 5 {
-		t.Errorf("the example alerts use only %v", used)
-	}
-	for _, name := range used {
-		if !regexp.MustCompile(`(?m)^` + name + `[ {]`).MatchString(metrics) {
-			t.Errorf("the example alerts use %s, which a bridge does not export", name)
-		}
-	}
 	c.Bridges[2].Kill()
 	wantText(t, c.Operate("status"), "bridge-2 does not answer")
 }

@@ -1,0 +1,52 @@
+package e2e
+
+import (
+	"errors"
+	"os"
+	"regexp"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/test/e2e/cluster"
+)
+
+func TestEveryMetricOfTheAlertsAndTheDashboardExists(t *testing.T) {
+	t.Parallel()
+	c, dir := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1}), t.TempDir()
+	issueCertificate(dir, "127.0.0.1", time.Now().Add(time.Hour))
+	restartWithCertificate(c.Bridges[0], dir)
+	follower := newFollower(t, c, "--tail")
+	follower.Start()
+	metrics := cluster.Must(c.Bridges[0].Get("/metrics")) + cluster.Must(follower.Get("/metrics"))
+	for _, file := range []string{"alerts.yml", "dashboard.json"} {
+		used := regexp.MustCompile(`\b(shardline|process)_\w+`).FindAllString(string(cluster.Must(os.ReadFile("../../deploy/"+file))), -1)
+		if len(used) < 5 {
+			t.Errorf("%s uses only %v", file, used)
+		}
+		for _, name := range used {
+			if !regexp.MustCompile(`(?m)^` + name + `[ {]`).MatchString(metrics) {
+				t.Errorf("%s uses %s, which nothing exports", file, name)
+			}
+		}
+	}
+}
+
+func TestASendThatEndsUnknownIsCountedAtABridge(t *testing.T) {
+	t.Parallel()
+	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1})
+	peer := c.Open(c.Options("ada"))
+	postSurely(t, peer, "talk")
+	eachNode(c.Bridges, (*cluster.Node).Pause)
+	if _, err := peer.Send(patient(t), "talk", nil); !errors.As(err, new(*shardline.UnknownError)) {
+		t.Fatalf("a send to frozen bridges ended with %v", err)
+	}
+	eachNode(c.Bridges, (*cluster.Node).Resume)
+	cluster.Eventually(t, func() error {
+		metrics := ""
+		for _, bridge := range c.Bridges {
+			metrics += cluster.Must(bridge.Get("/metrics"))
+		}
+		return containing(metrics, "shardline_sends_unknown_total 1\n")
+	})
+}
