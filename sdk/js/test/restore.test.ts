@@ -1,6 +1,6 @@
 import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { cp, rm, writeFile } from "node:fs/promises";
+import { cp, readFile, rm, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { expect, onTestFinished, test } from "vitest";
 import { Network, run } from "./support/network.js";
@@ -44,11 +44,11 @@ test("a client outlives a map from an old copy of the operator's folder, and sho
     network.launch(name);
   }
   await say(client, "talk", ["after"]);
-  const shown = async () => {
+  const learnt = async () => {
     await network.command("status").catch(() => {});
-    return JSON.stringify(await network.command("network", "show"));
+    return readFile(map, "utf8");
   };
-  await expect.poll(shown).toContain("10.2.0.0/16");
+  await expect.poll(learnt).toContain("10.2.0.0/16");
   await network.command("network", "remove", "late");
   await network.command("network", "check", "--wait=1m");
   expect((await network.texts("talk")).at(-1)).toBe("after");

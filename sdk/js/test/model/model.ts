@@ -16,11 +16,14 @@ import { Session } from "./session.js";
 import { ModelSocket, Way } from "./socket.js";
 import { inVirtualTime } from "./time.js";
 
-/** One key signs for the network, the issuer and every bridge. */
+/** One key signs for the network, the issuer and every seal. */
 const { publicKey, privateKey } = generateKeyPairSync("ed25519");
 const key = new PublicKey(publicKey.export({ format: "jwk" }).x ?? "");
 const MARKED_MS = 2900;
 const urlOf = (bridge: string) => `ws://${bridge}.invalid`;
+/** Any bridge's seal counts, so only the first needs a key that signs. */
+const keyOf = (bridge: string) =>
+  bridge === BRIDGES[0] ? key : new PublicKey(base64url.encode(new Uint8Array(32).fill(BRIDGES.indexOf(bridge))));
 
 function jwt(claims: object): string {
   const signed = [{ alg: "EdDSA" }, claims].map((part) => base64url.encode(JSON.stringify(part))).join(".");
@@ -28,7 +31,7 @@ function jwt(claims: object): string {
 }
 
 function mapOf(epoch: number): Promise<NetworkMap> {
-  const bridges = BRIDGES.map((name) => ({ name, key: key.text, web: urlOf(name) }));
+  const bridges = BRIDGES.map((name) => ({ name, key: keyOf(name).text, web: urlOf(name) }));
   const map = { format: 1, version: epoch + 1, bridges, shards: SEATS.map((seats) => ({ seats, epoch })) };
   return NetworkMap.parse(jwt({ map }), key);
 }
@@ -219,7 +222,7 @@ export class Model implements Stage {
     this.bridgeOf.set(socket, bridge);
     const accept = () => {
       this.sessions.push(new Session(this, bridge, socket));
-      socket.give({ case: "challenge", value: { bridge: key.bytes } });
+      socket.give({ case: "challenge", value: { bridge: keyOf(bridge).bytes } });
     };
     // Connecting takes a round trip, and then the upgrade request goes.
     up.carry(() => down.carry(() => up.carry(accept)));
