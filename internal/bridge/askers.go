@@ -53,6 +53,7 @@ func (b *Bridge) serveAsker(l *link.Link, hello *wire.Hello) {
 	} else if !m.Is(hello.MapVersion, hello.MapDigest) {
 		b.hub.Send(id, wire.SignedMap(m.Signed))
 	}
+	b.showHolders(id)
 	for _, news := range banNews(b.roster.Bans.Lacking(hello.Bans.GetBuckets())) {
 		b.hub.Send(id, news)
 	}
@@ -91,6 +92,8 @@ func (a *asker) receive(id wire.LinkID, frame *wire.Frame) error {
 			defer a.hub.Unlock()
 			a.roster.Census(now, from.Name, kind.Census)
 		}
+	case *wire.Frame_Vitals:
+		a.hearVitals(a.netmap.Load().WithKey(a.link.Remote), kind.Vitals)
 	case *wire.Frame_Ping:
 		a.Send(&wire.Beat{})
 	case *wire.Frame_Map:

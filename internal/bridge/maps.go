@@ -98,6 +98,7 @@ func (b *Bridge) goBy(m *netmap.Map) error {
 	}
 	b.replaceGivenMap(m)
 	b.signed.Store(m)
+	m = b.healing.over(m)
 	old := b.netmap.Swap(m)
 	b.host.SetMap(b.mapForSeats(m))
 	b.sources.setLimits(m.Limits)

@@ -7,6 +7,7 @@ import (
 	"github.com/shardline/shardline/internal/bridge/roster"
 	"github.com/shardline/shardline/internal/home/admit"
 	"github.com/shardline/shardline/internal/home/group"
+	"github.com/shardline/shardline/internal/home/healer"
 	"github.com/shardline/shardline/internal/home/marks"
 	"github.com/shardline/shardline/internal/home/replica"
 )
@@ -40,6 +41,8 @@ type Status struct {
 	Purging bool                    `json:"purging,omitempty"`
 	// Marks says how far it knows each shard of the network to have committed.
 	Marks []marks.Mark `json:"marks"`
+	// Healing is of the whole network.
+	Healing healer.Status `json:"healing"`
 	// Feeds has an entry for every shard of the network.
 	Feeds []FeedStatus `json:"feeds"`
 	// Links counts the peers' links, standbys included, and CatchUps the large reads in progress.
@@ -113,6 +116,7 @@ func (b *Bridge) Status(channel string) Status {
 	status.DiskLow, status.RolledBack = b.host.DiskLow(), b.rollbacks.provenIn(m)
 	status.LostMap, status.NotesWeakness = b.lostMap(), b.notesWeakness()
 	status.Marks, status.Disk = b.marks.All(), b.host.DiskID()
+	status.Healing = b.healing.status()
 	if channel != "" {
 		head, _, _ := b.host.Head(channel)
 		status.Channel = &ChannelStatus{Channel: channel, Home: m.Home(channel), Head: head.Through()}

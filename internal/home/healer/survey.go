@@ -24,10 +24,14 @@ func (h *Healer) survey(passed time.Duration) (underWay []placement.Step) {
 
 func (h *Healer) surveyBridges() {
 	m, loads := h.netmap, make([]int, len(h.fleet.Bridges))
+	// A bridge that an operator has taken a seat from may be on its way out.
 	distrusted := map[string]bool{}
-	for _, shard := range h.fleet.Shards {
-		for _, member := range shard.Members {
+	for number, shard := range h.fleet.Shards {
+		for seat, member := range shard.Members {
 			loads[member]++
+			if left := m.Shards[number].Left[seat]; left != "" {
+				distrusted[left] = true
+			}
 		}
 	}
 	up := 0

@@ -3,6 +3,8 @@
 package placement
 
 import (
+	"slices"
+
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
@@ -64,8 +66,10 @@ func FleetOf(m *netmap.Map) Fleet {
 	}
 	for i, shard := range m.Shards {
 		f.Shards[i] = Shard{Lost: Nobody, Leader: Nobody}
+		listed := shard.Listed()
 		for seat, name := range shard.Seats {
-			f.Shards[i].Members[seat] = places[name]
+			at := slices.Index(listed[:], name)
+			f.Shards[i].Members[seat], f.Shards[i].Pinned[seat] = places[name], at >= 0 && shard.Left[at] != ""
 		}
 	}
 	return f

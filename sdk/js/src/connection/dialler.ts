@@ -1,4 +1,5 @@
 import { ifSound, ShardlineError } from "../errors.js";
+import { Hearsay } from "../protocol/holders.js";
 import type { NetworkMap } from "../protocol/netmap.js";
 import type { PublicKey } from "../protocol/public-key.js";
 import { Backoff, RETRY_MS } from "../util/backoff.js";
@@ -36,6 +37,9 @@ export class Dialler {
   /** Holds back every dial, after a bridge has asked for that. */
   private readonly pause: Backoff;
   private readonly guests: Target[];
+  /** Whether the next guest is one of the map's bridges, and not an address from the options. */
+  private asksMap = false;
+  readonly hearsay = new Hearsay();
   private shards: number[] = [];
   private seats: Target[] = [];
   private map?: NetworkMap;
@@ -79,7 +83,7 @@ export class Dialler {
 
   useMap(map: NetworkMap): void {
     this.map = map;
-    this.shards = map.placement(this.peer, this.channels).filter((shard) => map.seats(shard).length > 0);
+    this.shards = map.placement(this.peer, this.channels).filter((shard) => map.seats(shard, this.hearsay).length > 0);
     this.join(this.shard !== undefined && this.shards.includes(this.shard) ? this.shard : this.shards[0]);
     this.forgetFailures();
   }
@@ -117,7 +121,7 @@ export class Dialler {
     const lost = this.streak >= ROUND && links.every((link) => !link.welcomed && link.target.key);
     return (
       target ??
-      (lost && this.seats.length > 0 && now >= this.guestAt ? this.pick(this.guests, [], now, true) : undefined)
+      (lost && this.seats.length > 0 && now >= this.guestAt ? this.pick(this.informants, [], now, true) : undefined)
     );
   }
 
@@ -173,6 +177,7 @@ export class Dialler {
       this.scattered = this.throttled.has(dial) && now - dial.dialledAt >= LEAST_HOLD_MS && now <= this.answerDue(dial);
     }
     if (this.isAside(dial.target)) {
+      this.asksMap = !this.asksMap;
       this.guestAt = now + (timedOut || dial.welcomed ? GUEST_GAP_MS : STAGGER_MS + this.random() * RETRY_MS);
       return;
     }
@@ -208,6 +213,13 @@ export class Dialler {
     return this.seats.length > 0 ? this.seats : this.guests;
   }
 
+  /** Whom to ask where the shard has gone. The addresses in the options may all be of bridges that have died since. */
+  private get informants(): Target[] {
+    const tried = [...this.guests, ...this.seats];
+    const rest = this.asksMap ? this.map?.bridges.filter(({ url }) => tried.every((t) => t.url !== url)) : undefined;
+    return rest?.length ? rest.map(({ url }) => ({ name: url, url })) : this.guests;
+  }
+
   /** A guest that is dialled beside the seats has a pace of its own. */
   private isAside(target: Target): boolean {
     return !target.key && this.seats.length > 0;
@@ -230,6 +242,6 @@ export class Dialler {
 
   private join(shard: number | undefined): void {
     this.shard = shard;
-    this.seats = this.map?.seats(shard ?? -1) ?? [];
+    this.seats = this.map?.seats(shard ?? -1, this.hearsay) ?? [];
   }
 }

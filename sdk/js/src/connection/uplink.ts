@@ -1,7 +1,7 @@
 import { Grants } from "../access/grants.js";
 import type { Profile } from "../device/profile.js";
 import { asError, ShardlineError } from "../errors.js";
-import { type Beat, Code, type Problem, type Rejected, Role, type Welcome } from "../gen/wire_pb.js";
+import { type Beat, Code, type Holders, type Problem, type Rejected, Role, type Welcome } from "../gen/wire_pb.js";
 import { PROTOCOL_VERSION } from "../limits.js";
 import type { Settings, State } from "../options.js";
 import type { Incoming } from "../protocol/frames.js";
@@ -164,6 +164,7 @@ export class Uplink implements LinkOwner {
 
   async received(link: Link, frame: Incoming): Promise<void> {
     if (frame.case === "map") await this.takeMap(link, frame.value);
+    else if (frame.case === "holders") this.takeHolders(frame.value);
     else if (frame.case === "goodbye") this.takeGoodbye(link, frame.value);
     else if (frame.case === "welcome") this.takeWelcome(link, frame.value);
     else if (frame.case === "rejected") this.takeRejection(frame.value);
@@ -287,12 +288,21 @@ export class Uplink implements LinkOwner {
     if (map === held) return;
     this.map = map;
     this.profile.saveMap(map);
+    this.followSeats(map);
+    this.client.mapChanged(map);
+  }
+
+  private takeHolders(holders: Holders): void {
+    const news = this.dialler.hearsay.hear(holders, !this.primary?.welcomed);
+    if (news && this.map) this.followSeats(this.map);
+  }
+
+  private followSeats(map: NetworkMap): void {
     this.dialler.useMap(map);
     const retired = new ShardlineError("unavailable", "the bridge has no seat in the new map");
     for (const link of this.links) {
       if (link.target.key ? !this.dialler.isSeated(link.target) : !link.proved) link.close(retired);
     }
-    this.client.mapChanged(map);
   }
 
   private takeWelcome(link: Link, welcome: Welcome): void {

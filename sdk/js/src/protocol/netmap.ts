@@ -3,6 +3,7 @@ import type { Run as RunFrame, Seal } from "../gen/wire_pb.js";
 import { bigEndian, concat, equal, utf8, view } from "../util/bytes.js";
 import { Run } from "./chain.js";
 import { Facts, formatError, unsignedError } from "./facts.js";
+import type { Hearsay } from "./holders.js";
 import { type Layout, layoutOf, signerOf } from "./layout.js";
 import type { PublicKey } from "./public-key.js";
 import { loadSha256, sha256 } from "./sha256.js";
@@ -109,8 +110,14 @@ export class NetworkMap {
     return this.claim.shards[this.home(channel)]?.epoch ?? 0;
   }
 
-  seats(shard: number): Seat[] {
-    return this.claim.shards[shard]?.seats.flatMap((name) => this.reachable.get(name) ?? []) ?? [];
+  seats(shard: number, hearsay?: Hearsay): Seat[] {
+    const listed = this.claim.shards[shard];
+    const names = hearsay?.holders(shard, listed?.epoch ?? 0) ?? listed?.seats ?? [];
+    return names.flatMap((name) => this.reachable.get(name) ?? []);
+  }
+
+  get bridges(): Seat[] {
+    return [...this.reachable.values()];
   }
 
   /** Every shard in the order that a peer tries them: its channels' homes, then its rendezvous order. */
