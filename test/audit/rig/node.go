@@ -125,6 +125,8 @@ type seatStatus struct {
 	Shard   uint32
 	Leader  string
 	Members int
+	Cleared bool
+	Holders []string
 }
 
 type bridgeStatus struct {

@@ -133,7 +133,7 @@ func (r *rig) startNodes() {
 	must(os.MkdirAll(r.dir, 0o700))
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
-	up, listed, err := launch.Up(ctx, r.program(), r.dir, launch.Size{Shards: shards, Bridges: 4, Peers: cmp.Or(r.peerCount, 8)})
+	up, listed, err := launch.Up(ctx, r.program(), r.dir, launch.Size{Shards: shards, Bridges: cmp.Or(r.bridgeCount, 4), Peers: cmp.Or(r.peerCount, 8)})
 	must(err)
 	up.Stop()
 	for _, entry := range listed {

@@ -15,6 +15,8 @@ type Scenario struct {
 	roundTrip time.Duration
 	// refuses leaves out `shardline send`, which would hide refusals by repeating the send itself.
 	refuses bool
+	// bridgeCount defaults to 4.
+	bridgeCount int
 	// peerCount is peer processes, and deviceCount peers of the Go package. Both default to 8.
 	peerCount, deviceCount int
 	// lurkerCount is further peers of the Go package, which never post.
@@ -58,6 +60,8 @@ var Scenarios = []Scenario{
 	{Name: "replace-stall", About: "one bridge dead and a second restarted, and then the first replaced", play: replaceInStall},
 	{Name: "replace", About: "a dead bridge and a live one replaced, with old maps and disks about", play: replace},
 	{Name: "moves", About: "a seat of each shard moved and given back, and a bridge removed", play: moves},
+	{Name: "healing", About: "twelve bridges and no operator: two of a shard die for good, then a zone goes, a bridge restarts, and the zone returns", play: healing, bridgeCount: 12, Phones: 4},
+	{Name: "healing-full", About: "the same fleet with a full disk, and then a bridge frozen for good", play: healingFull, conditions: true, bridgeCount: 12, Phones: 4},
 	{Name: "drain", About: "a rolling restart with SIGTERM", play: drain},
 	{Name: "procedures", About: "a rolling restart, a replacement, a move and settings from two operators at once, amid cuts, a freeze and kills", play: procedures, conditions: true, Phones: 2},
 	{Name: "mishaps", About: "a seat moved behind a firewall and given back; a restore after a move, from an old copy of the operator's folder", play: mishaps, conditions: true, Phones: 2},
