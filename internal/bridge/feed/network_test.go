@@ -182,6 +182,8 @@ func (b *node) Undo(channel string)                  { panic(channel + " was tak
 // Peers is so many that these tests' traffic is no surge.
 func (b *node) Peers() int { return 50_000 }
 
+func (*node) SpendOnPush(time.Duration, string) bool { return true }
+
 func (b *node) Members(channel string) int { return b.members[channel] }
 
 func (b *node) Deliver(_ time.Duration, channel string, run chain.Run, held bool) {

@@ -27,6 +27,8 @@ type Effects interface {
 	// Tell sends a frame to a bridge, which may be this one, if it can. Ask is Tell for one that is answered at once.
 	Tell(bridge string, message wire.Message)
 	Ask(bridge string, message wire.Message)
+	// SpendOnPush reports whether the bridge can afford to push a channel at once, and charges for that if so.
+	SpendOnPush(now time.Duration, channel string) bool
 	// Deliver hands on a run that follows the channel's last, or else jumps ahead. A held one waits for a round.
 	Deliver(now time.Duration, channel string, run chain.Run, held bool)
 	// Undo says that a channel's home no longer has all that was delivered. A jump follows.
@@ -145,7 +147,11 @@ func (r *Reader) Run(now time.Duration, from string, frame *wire.Run, run chain.
 	r.Counters.Received += uint64(run.Len())
 	fresh := 0
 	if c := r.channels[frame.Channel]; c != nil && from == r.homes[c.home].source && frame.Seal.GetEpoch() == r.netmap.Shards[c.home].Epoch {
-		fresh = r.take(now, c, run, frame.Held)
+		held := frame.Held
+		if frame.MayWait {
+			held = !r.effects.SpendOnPush(now, c.channel)
+		}
+		fresh = r.take(now, c, run, held)
 	}
 	r.Counters.Duplicates += uint64(run.Len() - fresh)
 }

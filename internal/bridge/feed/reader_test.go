@@ -18,11 +18,12 @@ type listener struct {
 	got string
 }
 
-func (*listener) Tell(string, wire.Message) {}
-func (*listener) Ask(string, wire.Message)  {}
-func (*listener) Peers() int                { return 0 }
-func (*listener) Members(string) int        { return 0 }
-func (l *listener) Undo(string)             { l.got += "undo " }
+func (*listener) Tell(string, wire.Message)              {}
+func (*listener) Ask(string, wire.Message)               {}
+func (*listener) Peers() int                             { return 0 }
+func (*listener) SpendOnPush(time.Duration, string) bool { return true }
+func (*listener) Members(string) int                     { return 0 }
+func (l *listener) Undo(string)                          { l.got += "undo " }
 
 func (l *listener) Deliver(_ time.Duration, _ string, run chain.Run, _ bool) {
 	l.got += fmt.Sprintf("%d-%d ", run.After(), run.Through())
