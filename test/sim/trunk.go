@@ -47,6 +47,8 @@ func (b *bridge) hearTrunk(from *end, message wire.Message) {
 		if b.feeds.Fresh(now, name, m); source != "" && source != b.feeds.Source(m.Shard) {
 			b.region.count().FeedMoves++
 		}
+	case *wire.Beat:
+		b.trunks.Over(from.id).Echoed(now)
 	case *wire.Spans:
 		b.feeds.Located(m.Id, feed.Answer{Spans: m.Spans})
 	case *wire.ReadEnd:

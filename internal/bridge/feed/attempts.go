@@ -40,6 +40,7 @@ type passed struct {
 	attemptName
 	Destination
 	bytes int
+	at    time.Duration
 }
 
 // Destination is an attempt's home, and who was taken to lead that when it was passed on.
@@ -49,10 +50,19 @@ type Destination struct {
 }
 
 // Pass notes an attempt that goes over the link.
-func (a *Attempts) Pass(to Destination, send *wire.Send) {
+func (a *Attempts) Pass(now time.Duration, to Destination, send *wire.Send) {
 	name := attemptName{send.Attempt, send.Route, send.Via}
 	a.bytes += send.HeldBytes() - a.open.Get(name).bytes
-	a.open.Put(name, passed{name, to, send.HeldBytes()})
+	a.open.Put(name, passed{name, to, send.HeldBytes(), now})
+}
+
+// oldestAt returns when the oldest of them was passed, or Never.
+func (a *Attempts) oldestAt() time.Duration {
+	oldest := wire.Never
+	for _, p := range a.open.Values() {
+		oldest = min(oldest, p.at)
+	}
+	return oldest
 }
 
 // Refusal returns the answer to an attempt for which the link has no room, or nil. Only a leader could refuse

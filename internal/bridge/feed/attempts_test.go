@@ -21,7 +21,7 @@ func TestAnAttemptIsAnsweredAsUnknownOnceItsShardHasALeaderElsewhere(t *testing.
 		"the seat that took it has come to lead": {"gone", "silent", time.Second, 0},
 	} {
 		attempts := Attempts{To: "silent"}
-		attempts.Pass(Destination{Leader: c.then}, &wire.Send{Attempt: 1})
+		attempts.Pass(0, Destination{Leader: c.then}, &wire.Send{Attempt: 1})
 		var acks []*wire.Ack
 		for range 2 {
 			acks = append(acks, attempts.Deposed(c.silence, func(uint32) string { return c.now })...)

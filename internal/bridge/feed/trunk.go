@@ -29,6 +29,7 @@ type Trunk struct {
 	Up bool
 
 	heardAt, pingAt, pingedAt, endedAt time.Duration
+	passage                            passage
 }
 
 // Heard notes any frame that came in.
@@ -40,4 +41,6 @@ func (t *Trunk) Heard(now time.Duration) {
 func (t *Trunk) Asked(now time.Duration) { t.pingAt = min(t.pingAt, now+answerTime) }
 
 // alive reports whether the other end has answered, and has not failed to since.
-func (t *Trunk) alive(now time.Duration) bool { return t.Up && now-doubtTime <= t.pingedAt }
+func (t *Trunk) alive(now time.Duration) bool {
+	return t.Up && now-doubtTime <= t.pingedAt && t.passage.stuckFor(now) <= answerTime+doubtTime
+}

@@ -40,6 +40,7 @@ type Trunks struct {
 	lateness admit.Lateness
 	// groupTimes has each home's time at the last Watch, while late sends are being refused.
 	groupTimes atomic.Pointer[[]int64]
+	delays     atomic.Pointer[map[string]time.Duration]
 }
 
 type trunkName struct {
@@ -62,9 +63,15 @@ func (ts *Trunks) To(bridge string, role wire.Role) *Trunk {
 	if t.Link = ts.effects.DialTrunk(t); t.Link == 0 {
 		return nil
 	}
+	before := ts.byName[name]
 	ts.byName[name] = t
 	ts.byLink.Put(t.Link, t)
-	ts.effects.Send(t.Link, &wire.Ping{})
+	if before != nil && before.passage.waitsSince != 0 {
+		t.passage.waitsSince, t.passage.redialled = before.passage.waitsSince, ts.Now
+		ts.ping(t, padding)
+	} else {
+		ts.ping(t, nil)
+	}
 	return t
 }
 
@@ -129,15 +136,23 @@ func (ts *Trunks) pass(t *Trunk, to Destination, send *wire.Send) bool {
 		return true
 	}
 	t.Asked(ts.Now)
-	t.Pass(to, send)
+	t.Pass(ts.Now, to, send)
 	ts.effects.Send(t.Link, send)
 	return true
 }
 
-// Return sends each ack one step back along the way that its attempt came.
+// Return sends each ack that came over a trunk one step back along the way of its attempt.
 func (ts *Trunks) Return(from *Trunk, acks ...*wire.Ack) {
+	before := from.bytes
 	for _, ack := range acks {
 		from.Answer(ack)
+	}
+	from.passage.noteAck(ts.Now, before-from.bytes)
+	ts.sendAllBack(acks)
+}
+
+func (ts *Trunks) sendAllBack(acks []*wire.Ack) {
+	for _, ack := range acks {
 		ts.sendBack(ack)
 	}
 }
@@ -157,10 +172,12 @@ func (ts *Trunks) sendBack(ack *wire.Ack) {
 // after each of the feeds' ticks that watched.
 func (ts *Trunks) Watch(now time.Duration, feeds *Reader) {
 	for t := range ts.All {
-		ts.Return(t, t.Deposed(now-t.heardAt, ts.effects.LeaderOf)...)
+		silence := max(now-t.heardAt, t.passage.stuckFor(now))
+		ts.sendAllBack(t.Deposed(silence, ts.effects.LeaderOf))
 		if t.open.Len() > 0 {
+			ts.timeOverdueAttempts(now, t)
 			t.Asked(t.heardAt + doubtTime)
-			if now-t.heardAt > deposedSilence {
+			if silence > deposedSilence {
 				feeds.watchAt = min(feeds.watchAt, now+electionWatch)
 				feeds.dueAt = min(feeds.dueAt, feeds.watchAt)
 			}
@@ -170,10 +187,11 @@ func (ts *Trunks) Watch(now time.Duration, feeds *Reader) {
 			ts.End(now, t, errSilent)
 		case now >= t.pingAt && t.pingedAt == wire.Never:
 			t.pingedAt = now
-			ts.effects.Send(t.Link, &wire.Ping{})
+			ts.ping(t, nil)
 		}
 	}
 	ts.publishGroupTimes(now, feeds)
+	ts.publishDelays(now)
 	feeds.detour(now, ts.hearing(now))
 }
 
@@ -182,6 +200,6 @@ func (ts *Trunks) End(now time.Duration, t *Trunk, cause error) {
 	ts.effects.Close(t.Link, nil)
 	ts.byLink.Delete(t.Link)
 	t.Link, t.endedAt = 0, now
-	ts.Return(t, t.Lost()...)
+	ts.sendAllBack(t.Lost())
 	ts.effects.TrunkEnded(now, t, cause)
 }

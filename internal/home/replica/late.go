@@ -6,14 +6,14 @@ import (
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 )
 
-// Behind an overloaded link a leader is never silent, only late. It cannot hand over through that link,
-// nor know whether another would do better. So its followers try the link between them, and replace it.
+// A leader is judged on the path that sends take: to it over the bridges' trunks, and from it over the seats' links. It can
+// be late on either and never silent. It cannot know whether another would do better, so its followers try the link between them, and replace it.
 
 const (
-	// A round trip is late from lateTime on, and prompt under promptTime.
+	// A path is late from lateTime on, and prompt under promptTime.
 	lateTime   = 2 * time.Second
 	promptTime = 750 * time.Millisecond
-	// overdueTicks of that tell a queue from the backlog after a pause.
+	// overdueTicks in which it is not prompt tell a queue from the backlog after a pause.
 	overdueTicks = 10
 	// deafTicks is how long a follower ignores a late leader, which would otherwise undo the election.
 	deafTicks = 20
@@ -27,6 +27,9 @@ const (
 
 // lateness is what a seat holds against another as a leader.
 type lateness struct {
+	// sendDelay is as in SetSendDelay.
+	sendDelay time.Duration
+	// ticks counts those on end in which it has led and not been prompt.
 	ticks int
 	// Its messages up to term are ignored before the tick deafUntil.
 	term      uint64
@@ -53,9 +56,26 @@ type lateWatch struct {
 	fitAt int
 }
 
-func (w *lateWatch) isLate(seat int) bool {
-	return w.clock.samples[seat].roundTrip >= span(w.pace.stretched(lateTime))
+// SetSendDelay tells how long this bridge's sends take to reach the holder of another seat.
+func (r *Replica) SetSendDelay(seat int, delay time.Duration) {
+	r.peers.of[seat].lateness.sendDelay = delay
 }
+
+// WantsPathTest reports whether the bridge is to time that way even if it has no send to pass: because it
+// has been slow, or because the other follower has spoken up about the leader.
+func (r *Replica) WantsPathTest(seat int) bool {
+	if r.raft.node == nil || seat == r.peers.self || !r.peers.inTouch(seat) {
+		return false
+	}
+	return r.peers.of[seat].lateness.sendDelay >= promptTime || r.raft.leader() == seat && r.peers.inTouch(r.peers.third(seat))
+}
+
+func (w *lateWatch) takes(seat int, delay time.Duration) bool {
+	delay = w.pace.stretched(delay)
+	return w.peers.of[seat].lateness.sendDelay >= delay || w.clock.samples[seat].roundTrip >= span(delay)
+}
+
+func (w *lateWatch) isLate(seat int) bool { return w.takes(seat, lateTime) }
 
 func (w *lateWatch) shuns(seat int) bool {
 	l := w.peers.of[seat].lateness
@@ -77,20 +97,22 @@ func (w *lateWatch) shun(seat int) {
 	l.shunnedAt, l.shunnedFor = w.clock.elapsed, min(max(4*l.shunnedFor, leastShun), mostShun)
 }
 
-// watchFirstSeat shuns one that keeps losing the lead that it is handed back. Behind a narrow link it can go as silent before it is late.
-func (w *lateWatch) watchFirstSeat() {
-	first, leader := w.members.firstSeat(), w.raft.leader()
-	if first == Nobody || first == w.peers.self || leader == Nobody {
-		return
-	}
-	l := &w.peers.of[first].lateness
-	if l.led && leader != first {
-		if w.clock.elapsed < l.probationUntil && !w.shuns(first) {
-			w.shun(first)
+// watch follows a seat's leadership, and shuns it if that ends badly: while it is slow, or for the second
+// time soon after it was handed back. Behind a narrow link it can go as silent before it is late.
+func (w *lateWatch) watch(seat int) {
+	l, leader := &w.peers.of[seat].lateness, w.raft.leader()
+	switch {
+	case leader == seat && w.takes(seat, promptTime):
+		l.led, l.ticks = true, l.ticks+1
+	case leader == seat:
+		l.led, l.ticks = true, 0
+	case leader != Nobody && l.led:
+		relapses := seat == w.members.firstSeat() && w.clock.elapsed < l.probationUntil
+		if (relapses || l.ticks >= overdueTicks) && !w.shuns(seat) {
+			w.shun(seat)
 		}
-		l.probationUntil = max(w.clock.elapsed, l.shunnedAt+l.shunnedFor) + leastShun
+		l.led, l.ticks, l.probationUntil = false, 0, max(w.clock.elapsed, l.shunnedAt+l.shunnedFor)+leastShun
 	}
-	l.led = leader == first
 }
 
 func (w *lateWatch) ignores(seat int, term uint64) bool {
@@ -102,13 +124,9 @@ func (w *lateWatch) tick() {
 	if w.health.fitness() != savepb.Fitness_FITNESS_UNFIT {
 		w.fitAt = w.pace.ticks
 	}
-	w.watchFirstSeat()
 	for _, seat := range w.peers.others() {
-		l := &w.peers.of[seat].lateness
-		if l.ticks++; w.raft.leader() != seat || !w.isLate(seat) {
-			l.ticks = 0
-		}
-		if l.ticks >= overdueTicks && w.health.fitness() != savepb.Fitness_FITNESS_UNFIT {
+		w.watch(seat)
+		if w.raft.leader() == seat && w.peers.of[seat].lateness.ticks > 0 && w.health.fitness() != savepb.Fitness_FITNESS_UNFIT {
 			w.seekFellow(seat)
 		}
 	}
@@ -121,12 +139,16 @@ func (w *lateWatch) seekFellow(leader int) {
 	if p.boot == 0 || w.shuns(fellow) {
 		return
 	}
-	w.sender.send(fellow, p.boot, &savepb.Envelope{})
+	l := &w.peers.of[leader].lateness
+	sure := l.ticks >= overdueTicks && w.isLate(leader)
+	w.sender.send(fellow, p.boot, &savepb.Envelope{SuspectsLeader: !sure})
+	if !sure || p.last.GetSuspectsLeader() {
+		return
+	}
 	if !w.peers.inTouch(fellow) || p.last.Fitness == savepb.Fitness_FITNESS_UNFIT || w.clock.samples[fellow].roundTrip >= span(promptTime) {
 		return
 	}
 	w.shun(leader)
-	l := &w.peers.of[leader].lateness
 	l.term, l.deafUntil = w.raft.node.BasicStatus().GetTerm(), w.pace.ticks+deafTicks
 	w.vote.loseLeader(Late)
 }

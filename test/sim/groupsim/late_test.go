@@ -174,3 +174,51 @@ func TestADrainTakesALateSeatIfTheOtherNeverKeepsUp(t *testing.T) {
 		b.start()
 	})
 }
+
+// jamSends has some followers' sends stop reaching a seat, while its Raft traffic is prompt. Only the first has any to pass.
+func (w *world) jamSends(to *bridge, lasts time.Duration, followers ...*bridge) {
+	seat, since := w.record.SeatOf(to.key), map[*bridge]time.Duration{followers[0]: w.now}
+	for at := time.Duration(0); at <= lasts; at += replica.TickInterval {
+		w.after(at, func() {
+			for _, b := range followers {
+				if since[b] == 0 && b.process.Core.WantsPathTest(seat) || at == lasts {
+					since[b] = w.now
+				}
+				if since[b] != 0 {
+					b.process.Core.SetSendDelay(seat, w.now-since[b])
+				}
+			}
+		})
+	}
+}
+
+func TestALeaderThatSendsCannotReachIsReplaced(t *testing.T) {
+	script(t, fair, func(w *world, a, b, c *bridge) {
+		term := w.highestTerm()
+		w.jamSends(a, 10*time.Second, b)
+		w.never(11*time.Second, "one follower's jam began a term", func() bool { return w.highestTerm() != term })
+		w.jamSends(a, 2*time.Minute, b, c)
+		w.must(3500*ms, "a new leader", func() bool { return w.leader() == b || w.leader() == c })
+		w.never(110*time.Second, "the lead went back", func() bool { return w.leader() == a })
+		w.must(20*time.Second, "b0 to lead again", func() bool { return w.leader() == a })
+	})
+}
+
+// The narrow leader goes as silent, so neither follower has deposed it.
+func TestADrainsHeirKeepsTheLeadFromALateSeat(t *testing.T) {
+	script(t, fair, func(w *world, a, b, c *bridge) {
+		w.congest(func(from, _ *bridge) bool { return from == a && a.process.Core.Leads() })
+		w.run(3900 * ms)
+		w.isolate(a)
+		w.must(10*time.Second, "a new leader", func() bool { return w.leader() == b || w.leader() == c })
+		w.reconnect()
+		w.run(3 * time.Second)
+		drained := w.leader()
+		drained.process.Core.Drain()
+		w.run(time.Second)
+		drained.kill()
+		drained.start()
+		w.never(30*time.Second, "the lead went back", func() bool { return w.leader() == a })
+		w.congest(func(_, _ *bridge) bool { return false })
+	})
+}
