@@ -1627,8 +1627,6 @@ type Envelope struct {
 	ShardLevel   uint32 `protobuf:"varint,51,opt,name=shard_level,json=shardLevel,proto3" json:"shard_level,omitempty"`
 	// The sender's sends are slow to reach the leader, so the receiver is to test its own way there.
 	SuspectsLeader bool `protobuf:"varint,60,opt,name=suspects_leader,json=suspectsLeader,proto3" json:"suspects_leader,omitempty"`
-	// From the leader: for how much longer it keeps the lead from the third seat.
-	ShunsThirdMs uint32 `protobuf:"varint,61,opt,name=shuns_third_ms,json=shunsThirdMs,proto3" json:"shuns_third_ms,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Envelope_Raft
@@ -1806,13 +1804,6 @@ func (x *Envelope) GetSuspectsLeader() bool {
 		return x.SuspectsLeader
 	}
 	return false
-}
-
-func (x *Envelope) GetShunsThirdMs() uint32 {
-	if x != nil {
-		return x.ShunsThirdMs
-	}
-	return 0
 }
 
 func (x *Envelope) GetKind() isEnvelope_Kind {
@@ -2645,7 +2636,7 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\athrough\x18\x05 \x01(\fR\athrough\"3\n" +
 	"\x05Pairs\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
-	"\x06values\x18\x02 \x03(\fR\x06values\"\xa6\b\n" +
+	"\x06values\x18\x02 \x03(\fR\x06values\"\x80\b\n" +
 	"\bEnvelope\x12\x1e\n" +
 	"\n" +
 	"assignment\x18\x01 \x01(\x06R\n" +
@@ -2671,8 +2662,7 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\rrelease_level\x182 \x01(\rR\freleaseLevel\x12\x1f\n" +
 	"\vshard_level\x183 \x01(\rR\n" +
 	"shardLevel\x12'\n" +
-	"\x0fsuspects_leader\x18< \x01(\bR\x0esuspectsLeader\x12$\n" +
-	"\x0eshuns_third_ms\x18= \x01(\rR\fshunsThirdMs\x12\x14\n" +
+	"\x0fsuspects_leader\x18< \x01(\bR\x0esuspectsLeader\x12\x14\n" +
 	"\x04raft\x18\v \x01(\fH\x00R\x04raft\x12-\n" +
 	"\x04call\x18\f \x01(\v2\x17.shardline.save.v1.CallH\x00R\x04call\x12\x1e\n" +
 	"\tchallenge\x18\r \x01(\x06H\x00R\tchallenge\x123\n" +

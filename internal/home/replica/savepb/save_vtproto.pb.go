@@ -1356,13 +1356,6 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
-	if m.ShunsThirdMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShunsThirdMs))
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0xe8
-	}
 	if m.SuspectsLeader {
 		i--
 		if m.SuspectsLeader {
@@ -2788,9 +2781,6 @@ func (m *Envelope) SizeVT() (n int) {
 	}
 	if m.SuspectsLeader {
 		n += 3
-	}
-	if m.ShunsThirdMs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.ShunsThirdMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6671,25 +6661,6 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.SuspectsLeader = bool(v != 0)
-		case 61:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ShunsThirdMs", wireType)
-			}
-			m.ShunsThirdMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ShunsThirdMs |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
