@@ -19,6 +19,8 @@ const (
 	heldTime = 100 * time.Millisecond
 	// logReserve is what favoured users may add to a full log, so that they do not wait for a commit.
 	logReserve = 512 << 10
+	// Each hintBytes of a refused send add to its hint, since its repeat must cross the links again.
+	hintBytes = 32 << 10
 	// retryHint goes with answers that an election will soon change.
 	retryHint = 50 * time.Millisecond
 )
@@ -238,7 +240,7 @@ func (d *Desk) refuseOverdue() {
 
 func (d *Desk) refuse(t *ticket) {
 	d.refusals++
-	hint := scattered(queueTime, d.refusals)
+	hint := scattered(queueTime*time.Duration(min(1+t.Bytes()/hintBytes, 5)), d.refusals)
 	d.answer(t, apply.Outcome{Problem: overloaded("the channel's shard is saving all that it can, and others have had less of it", hint)}, nil)
 }
 

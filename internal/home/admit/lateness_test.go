@@ -37,10 +37,10 @@ func TestLateSendsAreRefusedOnlyWhileAQueueStands(t *testing.T) {
 func TestALineOfChatPassesACrowdWithOnePictureEach(t *testing.T) {
 	r := newRig(nil)
 	r.post("friend", "chat", 100, false)
-	for user := range 150 {
+	for user := range 400 {
 		r.offer(fmt.Sprint(user), fmt.Sprint("album", user), 100_000, false)
+		r.serve()
 	}
-	r.serve()
 	r.offer("friend", "chat", 100, false)
 	r.serve()
 	if last := r.entries[len(r.entries)-1]; last[0].Channel != "chat" {

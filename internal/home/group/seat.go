@@ -212,6 +212,7 @@ func (s *seat) loop() {
 		if ticked {
 			s.core.SetLag(s.host.config.Lag())
 			s.reportRefusals()
+			s.reportSendDelays()
 			s.core.Tick()
 			s.noteFinished()
 			s.shareLog()

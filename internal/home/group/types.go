@@ -49,6 +49,8 @@ type Config struct {
 	Audience func(shard uint32, channel string) (peers int, known bool)
 	// Pressure is asked at every turn of that loop. See surge.Gauge. It may be nil.
 	Pressure func() float64
+	// Paths may be nil.
+	Paths Paths
 	// Served reports whether a quorum of a shard's seats has just answered this bridge.
 	Served func(shard uint32) bool
 	// Whole reports whether three holders of a shard have lately said that they are cleared. It may be nil.

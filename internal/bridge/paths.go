@@ -1,0 +1,12 @@
+package bridge
+
+import "time"
+
+// paths implements group.Paths.
+type paths struct{ *Bridge }
+
+func (p paths) SendDelay(bridge string) time.Duration { return p.trunks.SendDelay(bridge) }
+
+func (p paths) TestPath(bridge string) {
+	p.soon(func(now time.Duration) { p.trunks.TestPath(now, bridge) })
+}

@@ -1,0 +1,24 @@
+package group
+
+import "time"
+
+// Paths are the ways by which a bridge passes sends to the others. Neither method may block.
+type Paths interface {
+	// SendDelay returns how long sends take to reach a bridge.
+	SendDelay(bridge string) time.Duration
+	// TestPath has that measured, even if there is no send to pass.
+	TestPath(bridge string)
+}
+
+func (s *seat) reportSendDelays() {
+	paths := s.host.config.Paths
+	if paths == nil {
+		return
+	}
+	for seat, name := range s.names {
+		s.core.SetSendDelay(seat, paths.SendDelay(name))
+		if s.core.WantsPathTest(seat) {
+			paths.TestPath(name)
+		}
+	}
+}
