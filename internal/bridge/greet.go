@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/link"
@@ -52,6 +53,10 @@ func (b *Bridge) greet(l *link.Link) {
 	case hello.Role == wire.Role_ROLE_BACKUP:
 		b.serveBackup(l, hello, m)
 		return
+	}
+	if hello.Role == wire.Role_ROLE_GUEST && slices.ContainsFunc(m.Shards, netmap.Shard.Healed) {
+		// A guest hangs up once it has the map.
+		l.Send(m.Holders())
 	}
 	isAsker := hello.Role == wire.Role_ROLE_FEED || hello.Role == wire.Role_ROLE_PAGES
 	if !m.Is(hello.MapVersion, hello.MapDigest) && (!isAsker || !isBridge) {

@@ -68,6 +68,7 @@ func showSurvey(ctx context.Context, dir, channel, user string, asJSON bool) err
 		showChannel(t, m, survey, channel)
 	default:
 		showNetwork(t, m, survey)
+		showHealing(t, survey)
 		showBusiest(t, survey)
 	}
 	if faults := survey.Faults(network.Map); len(faults) > 0 && !asJSON {

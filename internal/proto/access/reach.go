@@ -70,10 +70,17 @@ func (s Seatings) Certain(m *netmap.Map) Seatings {
 	return s
 }
 
-// Unreached lists the shards that keep a revocation from being confirmed.
+// Unreached lists the shards that keep a revocation from being confirmed. A shard may have healed itself, which no map
+// shows. So if no seat in touch with a quorum has named its holders, most of all bridges must have had their say.
 func (s Seatings) Unreached(m *netmap.Map, saved Bridges) (shards []uint32) {
+	heard := 0
+	for _, bridge := range m.Bridges {
+		if saved[bridge.Name] {
+			heard++
+		}
+	}
 	for i, shard := range s.Certain(m) {
-		if !saved.Quorum(shard) {
+		if !saved.Quorum(shard) || s[i].MapVersion == 0 && 2*heard <= len(m.Bridges) {
 			shards = append(shards, uint32(i))
 		}
 	}

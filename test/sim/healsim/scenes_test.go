@@ -1,6 +1,7 @@
 package healsim
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"slices"
@@ -8,7 +9,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/home/replica"
+	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 var (
@@ -138,7 +143,11 @@ func TestASeatGoesOnlyWhereThereIsRoom(t *testing.T) {
 func TestANewcomerThatCannotCopyIsPassedOver(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 1, 7, 3, 1)
-	w.apart = func(_, to *bridge) bool { return to == w.bridges[3] }
+	var first *bridge
+	w.apart = func(_, to *bridge) bool {
+		first = cmp.Or(first, to)
+		return to == first
+	}
 	w.run(time.Minute)
 	w.kill(w.bridges[0])
 	w.settle()
@@ -228,5 +237,47 @@ func TestAfterRandomFaultsEveryShardEndsInThreeZones(t *testing.T) {
 			w.checkWhole()
 			w.checkEven()
 		})
+	}
+}
+
+// moveByHand is `network move`, once the shard has carried it out.
+func (w *world) moveByHand(s *shard, from, to *bridge) {
+	seat := s.record.SeatOf(from.Key)
+	s.change(seat, to.Key, identity.Key{})
+	w.publish(func(m *netmap.Map) {
+		shard := &m.Shards[s.number]
+		shard.Seats[seat], shard.Left[seat], shard.Since[seat] = to.Name, from.Name, uint64(w.now)
+	})
+}
+
+func TestWhatAnOperatorHasMovedStaysMoved(t *testing.T) {
+	w := twelve(t)
+	emptied := w.bridges[0]
+	own := slices.DeleteFunc(slices.Clone(w.shards), func(s *shard) bool { return !s.record.Names(emptied.Key) })
+	crowded := slices.DeleteFunc(w.zone("b"), func(b *bridge) bool { return own[0].record.Names(b.Key) || own[1].record.Names(b.Key) })[0]
+	for _, s := range own {
+		w.moveByHand(s, emptied, crowded)
+	}
+	chosen := [...]replica.Record{own[0].record, own[1].record}
+	w.settle()
+	if w.seatsOf(emptied) > 0 || chosen != [...]replica.Record{own[0].record, own[1].record} {
+		t.Fatal("healing has undone it")
+	}
+	w.kill(crowded)
+	w.settle()
+	w.checkWhole()
+}
+
+func TestOneOutsidersWordMovesNoShard(t *testing.T) {
+	w := twelve(t)
+	outsiders := slices.DeleteFunc(slices.Clone(w.bridges), func(b *bridge) bool { return w.shards[0].record.Names(b.Key) })
+	claim := w.shards[0].record
+	claim.Holders[0], claim.Entry.Index, claim.HeedsFrom = outsiders[1].Key, 100, 1
+	word, listener := &wire.Vitals{Healed: []*wire.SeatVitals{{Record: savepb.Encode(claim.Encode())}, {Shard: 99}, {Record: []byte("garbled")}}}, outsiders[0].healer
+	for i, from := range []*bridge{outsiders[1], outsiders[1], outsiders[2]} {
+		listener.Hear(&from.Bridge, word)
+		if believed := listener.Map().HasSeat(outsiders[1].Name, 0); believed != (i == 2) {
+			t.Fatalf("after word %d, it is believed: %t", i, believed)
+		}
 	}
 }
