@@ -86,6 +86,16 @@ groups:
         expr: shardline_group_damage_total + shardline_group_mended_tables_total > 0
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.instance }} has found damaged data. Check its disk." }
+      - alert: ShardlineHealingBlocked
+        expr: max(shardline_healing_blocked) > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "No bridge has room for a seat that is vacant or on a full disk. Add a bridge." }
+      - alert: ShardlineHealingPaused
+        expr: min(shardline_healing_paused) == 1
+        for: 10m
+        labels: { severity: page }
+        annotations: { summary: "Over a quarter of the bridges are down, so their seats stay vacant. See shardline status." }
       - alert: ShardlineLeadersFlap
         expr: increase(shardline_group_leader_changes_total[15m]) > 20
         labels: { severity: ticket }

@@ -78,6 +78,9 @@ func (b *Bridge) hearTrunk(t *feed.Trunk, frame *wire.Frame) (err error) {
 			}
 		})
 		return nil
+	case *wire.Frame_Vitals:
+		b.hearVitals(b.netmap.Load().Named(t.To), kind.Vitals)
+		return nil
 	case *wire.Frame_BanAnswer:
 		b.enforce(kind.BanAnswer.Bans)
 	case *wire.Frame_Run:

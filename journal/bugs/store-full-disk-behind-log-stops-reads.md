@@ -12,6 +12,8 @@ On the real programs, with 480 MiB free and 30 MB missed, reads were back after 
 **What is left.** A disk that has less than that beyond what it lacks is not refilled, and reads then wait for space or for the third bridge. A write that fails would end the bridge, with its reads of other shards.
 Nor can reads always do without the commit: the new leader cannot tell whether the end of its log was acknowledged, so it may neither serve that nor leave it out.
 
+[Healing](../healing.md) now ends that state where another bridge has room: a disk that has been low for `--heal-after` gives up a seat, and again after each such time. On three bridges, and until then, it is a limit.
+
 **Cost.** A full disk can get fuller, down to 256 MiB, while another bridge is away. Both seats must have this release.
 The purge that follows a refill takes more for a moment. It took the disk to 0 until it [went in pieces](keep-purge-outgrows-ample-disk.md). With 480 MiB free and 1,200 MB stored, the lowest is now 246 MiB (one run).
 
