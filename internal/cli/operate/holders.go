@@ -5,50 +5,48 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/shardline/shardline/internal/home/group"
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
 // Holders returns the bridges in a shard's seats, with "" for a vacant one, by the newest record that any bridge reports.
 func (s Survey) Holders(m *netmap.Map, shard uint32) [netmap.Seats]string {
-	holders, since := m.Shards[shard].Seats, uint64(0)
+	return s.newestRecord(m, shard).Holders
+}
+
+func (s Survey) newestRecord(m *netmap.Map, shard uint32) group.Status {
+	newest := group.Status{Holders: m.Shards[shard].Seats}
 	for _, report := range s {
 		seat := report.Seat(shard)
 		if seat == nil || seat.Epoch != m.Shards[shard].Epoch || seat.Holders == [netmap.Seats]string{} {
 			continue
 		}
 		// A bridge that knows no record yet repeats the map.
-		if seat.HoldersSince > since || seat.HoldersSince == since && seat.Applied > 0 {
-			holders, since = seat.Holders, seat.HoldersSince
+		if seat.HoldersSince > newest.HoldersSince || seat.HoldersSince == newest.HoldersSince && seat.Applied > 0 {
+			newest = seat.Status
 		}
 	}
-	return holders
+	return newest
 }
 
 // InForce returns a copy of the map whose seats are where the shards have put them, or are about to at the operator's request.
 func (s Survey) InForce(m *netmap.Map) *netmap.Map {
 	held := *m
 	held.Shards = slices.Clone(m.Shards)
-	for number := range uint32(len(m.Shards)) {
-		if s.hasAnswered(m, number) {
-			held.Shards[number] = s.asHeld(m, number)
+	for number, shard := range m.Shards {
+		if record := s.newestRecord(m, uint32(number)); shard.Asked() <= max(shard.Forced, record.Done) {
+			held.Shards[number] = withMembers(m, shard, append(record.Holders[:], record.Away))
 		}
 	}
 	return &held
 }
 
-// hasAnswered reports whether a shard's holders, as the bridges tell them, are from after the operator's last request.
-func (s Survey) hasAnswered(m *netmap.Map, number uint32) bool {
-	shard := m.Shards[number]
-	return shard.Asked() <= shard.Forced || shard.Settled() && s.runs(m, number)
-}
-
-// asHeld leaves each of the map's bridges in its place until a holder needs that. So a vacant seat still has a name.
-func (s Survey) asHeld(m *netmap.Map, number uint32) netmap.Shard {
-	shard, holders := m.Shards[number], s.Holders(m, number)
-	for _, holder := range holders {
-		if m.Named(holder) != nil && !slices.Contains(shard.Seats[:], holder) {
-			seat := slices.IndexFunc(shard.Seats[:], func(name string) bool { return !slices.Contains(holders[:], name) })
-			shard.Seats[seat], shard.Left[seat] = holder, ""
+// withMembers leaves each of the map's bridges in its place until a member needs that. So every seat keeps a name.
+func withMembers(m *netmap.Map, shard netmap.Shard, members []string) netmap.Shard {
+	for _, member := range members {
+		seat := slices.IndexFunc(shard.Seats[:], func(name string) bool { return !slices.Contains(members, name) })
+		if seat >= 0 && m.Named(member) != nil && !slices.Contains(shard.Seats[:], member) {
+			shard.Seats[seat], shard.Left[seat] = member, ""
 		}
 	}
 	return shard
