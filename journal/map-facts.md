@@ -32,7 +32,7 @@ For 192 bridges and 128 shards:
 | | one document | facts |
 | --- | --- | --- |
 | The whole map | 36.6 KB | 60.0 KB |
-| Reading it in Go, `BenchmarkAPeersFirstMap` | PARSE_OLD | PARSE_NEW |
+| Reading it in Go, in three turns of `BenchmarkAPeersFirstMap` | 0.47 to 0.60 ms | 1.08 to 1.12 ms |
 | What a peer gets when one address changes | 36.6 KB | under 600 bytes |
 
 So a peer's first start costs more, and every change far less.
