@@ -146,12 +146,12 @@ func (n *Network) checkChange(ctx context.Context, survey Survey, draft *netmap.
 
 // checkCapacity lets a change pass that leaves the limits alone, if healing or a merge had already overloaded a bridge.
 func checkCapacity(held, draft *netmap.Map) error {
-	err := draft.CheckCapacity()
 	sameLimits := draft.Limits.ShardPeers == held.Limits.ShardPeers && draft.Limits.BridgeLinks == held.Limits.BridgeLinks
-	if err == nil || sameLimits && held.CheckCapacity() != nil {
-		return nil
+	excused := sameLimits && held.CheckCapacity() != nil
+	if err := draft.CheckCapacity(); err != nil && !excused {
+		return fmt.Errorf("nothing was changed: %w", err)
 	}
-	return fmt.Errorf("nothing was changed: %w", err)
+	return nil
 }
 
 // onlyListsHosts reports whether a draft only adds bridges, says where they are, or records what the shards have done.
