@@ -13,8 +13,8 @@ import (
 	"github.com/shardline/shardline/test/lab/trace"
 )
 
-// mostPhones fill the two bridges that survive, if each may open 20,000 files.
-const mostPhones = 32_000
+// mostPhones and their standbys fill three bridges, if each may open 20,000 files.
+const mostPhones = 24_000
 
 var capacityMeasures = []measure{{"phones in the shard", true}, {"slowest ms", false}, {"p99 ms", false}, {"busiest bridge's cores", false}}
 

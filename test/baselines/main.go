@@ -46,7 +46,7 @@ func newCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringSliceVar(&rowNames, "rows", rowNames, "rows to measure")
-	flags.StringVar(&b.only, "only", "", "run only the systems whose names contain this")
+	flags.StringVar(&b.only, "only", "", "run only the system of this name, or else those whose names contain it")
 	flags.IntVar(&b.repeats, "repeats", 3, "runs of each system in each row, taken in turn")
 	flags.Float64Var(&b.scale, "scale", 1, "multiplies peers, backlogs and durations, for a smaller machine")
 	flags.BoolVar(&b.isolate, "isolate", true, "play traces in a network namespace; without one, bytes include all loopback traffic")
@@ -100,6 +100,9 @@ func (b *bench) compare(ctx context.Context, rowNames []string, output io.Writer
 // measure runs a row's systems in turn, so that a disturbance on the machine falls on all alike.
 func (b *bench) measure(ctx context.Context, measured *row) []result {
 	systems := slices.DeleteFunc(slices.Clone(measured.systems), func(s system) bool { return !strings.Contains(s.name, b.only) })
+	if i := slices.IndexFunc(systems, func(s system) bool { return s.name == b.only }); i >= 0 {
+		systems = systems[i : i+1]
+	}
 	results := make([]result, len(systems))
 	for repeat := 1; repeat <= b.repeats; repeat++ {
 		for i := 0; i < len(systems) && ctx.Err() == nil; i++ {

@@ -14,7 +14,8 @@ const (
 	// Ample is as much as the caches grow to, and holds the links of a full bridge.
 	Ample Budget = 4 << 30
 
-	linkBytes = 64 << 10
+	// linkBytes is a little over what a phone's link takes in calm, with the collector's slack.
+	linkBytes = 32 << 10
 	codeBytes = 48 << 20
 )
 
