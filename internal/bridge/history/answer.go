@@ -149,6 +149,9 @@ func (a *answer) sendPage(ctx context.Context, of step, run follow.Sealed, prior
 	}
 	a.Credit.bytes.Add(-int64(run.Bytes()))
 	frame := &wire.Page{Id: a.Id, Query: uint32(of.query), Run: run.Frame(of.Channel, run.Seal)}
+	if a.Inflates && !of.recent {
+		a.cache.deflate(of.View, run.Run, frame)
+	}
 	a.frames, a.pages = append(a.frames, frame), append(a.pages, &gathered{of.View, run.Run, frame})
 	if !slices.Contains(a.views, of.View) {
 		a.views = append(a.views, of.View)

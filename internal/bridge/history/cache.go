@@ -79,12 +79,18 @@ type page struct {
 	through uint64
 	loaded  chan struct{}
 	bytes   int
+
+	// deflating guards deflated, which is nil unless that has been tried and pays.
+	deflating sync.Mutex
+	tried     bool
+	deflated  []byte
 }
 
 type cache struct {
 	mostBytes int
 	home      Home
 	loads     chan struct{}
+	deflaters deflaters
 	// readers counts the reads that are taking pages.
 	readers atomic.Int32
 
@@ -96,7 +102,7 @@ type cache struct {
 }
 
 func newCache(home Home) *cache {
-	c := &cache{home: home, mostBytes: cacheBytes, loads: make(chan struct{}, maxLoads)}
+	c := &cache{home: home, mostBytes: cacheBytes, loads: make(chan struct{}, maxLoads), deflaters: newDeflaters()}
 	// The size is positive, so there is no error.
 	c.pages, _ = simplelru.NewLRU(math.MaxInt, func(_ pageKey, evicted *page) { c.bytes -= evicted.bytes })
 	return c
@@ -137,14 +143,20 @@ func (c *cache) load(key pageKey, p *page) {
 	if cached, _ := c.pages.Peek(key); cached != p {
 		return
 	}
+	if p.problem != nil {
+		c.pages.Remove(key)
+	} else {
+		c.grow(p, p.Bytes()+pageOverhead)
+	}
+}
+
+// grow counts more bytes for a cached page, and evicts what then does not fit.
+func (c *cache) grow(p *page, bytes int) {
 	limit := c.mostBytes
 	if c.readers.Load() <= 1 {
 		limit = min(limit, max(c.bytes, loneBytes))
 	}
-	p.bytes = p.Bytes() + pageOverhead
-	if c.bytes += p.bytes; p.problem != nil {
-		c.pages.Remove(key)
-	}
+	p.bytes, c.bytes = p.bytes+bytes, c.bytes+bytes
 	for c.bytes > limit {
 		c.pages.RemoveOldest()
 	}

@@ -68,6 +68,6 @@ func (g *gathered) erase(ids []chain.ID) {
 	}
 	if len(own) > 0 {
 		g.run = g.run.Erase(own)
-		g.frame.Run = g.run.Frame(g.Channel, g.frame.Run.Seal)
+		g.frame.Run, g.frame.Deflated, g.frame.RecordBytes = g.run.Frame(g.Channel, g.frame.Run.Seal), nil, 0
 	}
 }

@@ -10,7 +10,7 @@ import type { Client, Post } from "../src/index.js";
 import { FileStorage } from "../src/node.js";
 import { Network, run } from "./support/network.js";
 import { Shaper } from "./support/shaper.js";
-import { listen, numbered, say } from "./support/talk.js";
+import { incompressible, listen, numbered, say } from "./support/talk.js";
 
 let network: Network;
 beforeEach(async () => {
@@ -196,8 +196,8 @@ test("a cursor behind the retention hears what it has missed", async () => {
 });
 
 test("a link on which one page takes seconds still catches up", async () => {
-  const texts = numbered("m", 600).map((text) => text.padEnd(1000));
-  await say(await network.client("writer"), "slow", texts);
+  const { payloads, texts } = incompressible(600, 1000);
+  await say(await network.client("writer"), "slow", payloads);
   const shaper = await new Shaper(1, 200).cover(network.urls);
   const Shaped = class extends WebSocket {
     constructor(url: string) {

@@ -7,7 +7,7 @@ import { WebSocket } from "ws";
 import type { FromApp, ToApp } from "./support/hermes-host.js";
 import { Network } from "./support/network.js";
 import { sdkDir } from "./support/program.js";
-import { say } from "./support/talk.js";
+import { numbered, say } from "./support/talk.js";
 
 const HERMES = `${sdkDir}node_modules/hermes-engine-cli/linux64-bin/hermes`;
 
@@ -47,12 +47,14 @@ function runInHermes(script: string, hear: (said: string) => void): (told: strin
 }
 
 test.runIf(process.platform === "linux" && process.arch === "x64")(
-  "under Hermes, with no WebAssembly or WebCrypto, a client posts, reads and outlives a bridge",
+  "under Hermes, with no WebAssembly or WebCrypto, a client posts, reads, watches and outlives a bridge",
   async () => {
     const [network, script] = await Promise.all([Network.start(), compile("test/support/hermes-app.ts")]);
     onTestFinished(() => network.stop());
     const talker = await network.client("talker");
     await say(talker, "café", ["before"]);
+    // A whole page, which comes compressed.
+    await say(talker, "room 7", numbered("line", 128));
     const said: string[] = [];
     const tell = runInHermes(script, async (line) => {
       said.push(line);
@@ -63,6 +65,7 @@ test.runIf(process.platform === "linux" && process.arch === "x64")(
     await expect.poll(() => said).toContain("saved 2, read 2, stored true");
     expect(said[0]).toBe("ready, with undefined and undefined");
     expect(await network.texts("café")).toEqual(["before", "from Hermes ✓"]);
+    await expect.poll(() => said).toContain("counted 128, and read up to line 127");
     await network.kill("bridge-0");
     await say(talker, "café", ["after"]);
     await expect.poll(heard).toEqual(["before", "from Hermes ✓", "after"]);

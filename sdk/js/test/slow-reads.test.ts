@@ -4,7 +4,7 @@ import { Model } from "./model/model.js";
 import { Network } from "./support/network.js";
 import { sleep } from "./support/one-fault.js";
 import { Shaper } from "./support/shaper.js";
-import { listen, numbered, say } from "./support/talk.js";
+import { incompressible, listen, numbered, say } from "./support/talk.js";
 
 test.each([
   { bytesPerMs: 64, count: 40, messages: 50 },
@@ -61,12 +61,12 @@ test("catch-ups in every place shut no subscription out", async () => {
   const network = await Network.start();
   onTestFinished(() => network.stop());
   await network.liftLimits();
-  const [writer, channels, texts] = [
+  const [writer, channels, { payloads, texts }] = [
     await network.client("writer"),
     numbered("large", 15),
-    numbered("x".repeat(1e5), 16),
+    incompressible(16, 1e5),
   ];
-  for (const channel of channels) await say(writer, channel, texts);
+  for (const channel of channels) await say(writer, channel, payloads);
   const shaper = await new Shaper(16, 10).cover(network.urls);
   onTestFinished(() => shaper.close());
   const Shaped = class extends WebSocket {

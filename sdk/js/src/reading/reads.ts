@@ -3,6 +3,7 @@ import type { Link } from "../connection/link.js";
 import { ShardlineError } from "../errors.js";
 import type { Page, QuerySchema, ReadEnd, Span, Spans } from "../gen/wire_pb.js";
 import type { Run } from "../protocol/chain.js";
+import { inflate } from "../protocol/inflate.js";
 import type { NetworkMap } from "../protocol/netmap.js";
 import { fromProblem } from "../protocol/problem.js";
 import { CreditWindow } from "./window.js";
@@ -65,7 +66,7 @@ export class Reads {
     const id = ++this.lastId;
     const window = new CreditWindow(reader.urgent ? URGENT_WINDOW_BYTES : undefined);
     this.open.set(id, { reader, link, window, unconsumed: 0, activeAt: performance.now(), pings: 0 });
-    link.send({ case: "read", value: { id, queries: reader.queries, window: window.initial } });
+    link.send({ case: "read", value: { id, queries: reader.queries, window: window.initial, inflates: true } });
   }
 
   cancel(reader: Reader, error: ShardlineError): void {
@@ -104,10 +105,11 @@ export class Reads {
     read.reader.spans(spans);
   }
 
-  async takePage({ id, query, run: frame }: Page, map: NetworkMap): Promise<void> {
+  async takePage({ id, query, run: frame, deflated, recordBytes }: Page, map: NetworkMap): Promise<void> {
     const read = this.open.get(id);
     if (!read) return;
     if (!frame || frame.channel !== read.reader.queries[query]?.channel) throw new Error("a page fits no query");
+    if (deflated.length > 0) frame.records = inflate(deflated, recordBytes);
     const run = await map.check(frame);
     if (!this.open.has(id)) return;
     if (frame.seal?.epoch !== map.epochOf(run.channel)) {

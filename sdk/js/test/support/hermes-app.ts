@@ -1,6 +1,6 @@
 // biome-ignore assist/source/organizeImports: the host's globals must be there before the client is loaded.
 import { ask } from "./hermes-host.js";
-import { Client } from "../../src/index.js";
+import { Client, type WatchEvent } from "../../src/index.js";
 import { textOf } from "./talk.js";
 
 async function chat(): Promise<void> {
@@ -16,6 +16,15 @@ async function chat(): Promise<void> {
   const { messages } = await client.history("café", { limit: 2 });
   const stored = await client.stored("café", 2);
   void ask(`saved ${seq}, read ${messages.length}, stored ${stored.length > 0}`);
+
+  let posts = 0;
+  const rooms = Array.from({ length: 200 }, (_, i) => `room ${i}`);
+  const count = (event: WatchEvent) => {
+    posts += event.kind === "head" ? event.head.posts : NaN;
+  };
+  await client.watch(rooms, count, { preview: true }).ready;
+  const long = await client.history("room 7", { limit: 128 });
+  void ask(`counted ${posts}, and read up to ${long.messages.map(textOf).pop()}`);
 }
 
 chat().catch((error) => ask(`failed: ${error.stack}`));

@@ -6,6 +6,13 @@ export const textOf = ({ payload }: Message) => fromUtf8(payload);
 export const numbered = (label: string, count: number, first = 0) =>
   Array.from({ length: count }, (_, i) => `${label} ${first + i}`);
 
+/** Payloads that no compression makes smaller, and the texts that `listen` records for them. */
+export function incompressible(count: number, size: number): { payloads: Uint8Array[]; texts: string[] } {
+  const random = seeded(size);
+  const payloads = Array.from({ length: count }, () => Uint8Array.from({ length: size }, () => random() * 256));
+  return { payloads, texts: payloads.map(fromUtf8) };
+}
+
 /** Sends all at once, and waits until all are saved. */
 export function say(client: Client, channel: string, payloads: (string | Uint8Array)[]): Promise<Receipt[]> {
   return Promise.all(payloads.map(async (payload) => (await client.send(channel, payload)).saved));
