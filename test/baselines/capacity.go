@@ -24,7 +24,7 @@ func onCores(counts ...int) (systems []system) {
 		if netmap.Seats*cores >= runtime.NumCPU() {
 			break
 		}
-		player := slices.Concat(withPhones.player, []string{"--bridge-cores", strconv.Itoa(cores), "--join-rate", "1000", "--patience", "15s"})
+		player := slices.Concat(withPhones.player, []string{"--bridge-cores", strconv.Itoa(cores), "--patience", "15s"})
 		systems = append(systems, system{name: fmt.Sprintf("%s, %d-core bridges", shardlineName, cores), player: player})
 	}
 	return systems
