@@ -16,7 +16,7 @@ const (
 )
 
 const (
-	// quietTime is the silence after which a push or a beat is due. A peer that hears nothing pings, and then dials.
+	// quietTime is the silence after which a push or a beat is as pressing as any write. A peer that hears nothing pings, and then dials.
 	quietTime = wire.BeatEvery - 300*time.Millisecond
 	// heldBytes fill their packets, so they gain nothing by waiting. This also bounds the memory that waits.
 	heldBytes = 32 << 10
@@ -57,6 +57,8 @@ type Flow struct {
 	jobClass Class
 
 	wroteAt, checkedAt, gap time.Duration
+	// slack is what the last heartbeat has announced, and missedAt is shortly before the peer would take the link for silent.
+	slack, missedAt time.Duration
 }
 
 // NewFlow returns the flow of a link. Links with different numbers are sampled at different writes.
@@ -84,7 +86,9 @@ func (f *Flow) Queued(frame *wire.Frame, bytes int) {
 	if f.bytes += bytes; f.bytes >= heldBytes {
 		f.patience = atOnce
 	}
-	f.beats = f.beats || isHeartbeat(frame.GetBeat())
+	if beat := frame.GetBeat(); isHeartbeat(beat) {
+		f.beats, f.slack = true, time.Duration(beat.SlackMs)*time.Millisecond
+	}
 }
 
 func isHeartbeat(beat *wire.Beat) bool { return beat != nil && beat.Echo == 0 && beat.Silent == 0 }
@@ -144,7 +148,7 @@ func (f *Flow) SetPath(now time.Duration, path Path) {
 // Plan decides whether what is queued waits, given the scheduler's Holding and Delay. If the link then needs
 // a new place in line, it returns the job to add.
 func (f *Flow) Plan(now time.Duration, holding bool, delay time.Duration) (job *Job, waits bool) {
-	class, dueAt := Push, now+f.patience
+	class, dueAt, headStart := Push, now+f.patience, time.Duration(0)
 	switch {
 	case f.patience == atOnce:
 		return nil, false
@@ -156,13 +160,13 @@ func (f *Flow) Plan(now time.Duration, holding bool, delay time.Duration) (job *
 		class, dueAt = deferred, f.wroteAt+f.gap
 	case !holding:
 		return nil, false
-	case f.patience == pushPatience || f.beats:
-		dueAt = min(dueAt, max(f.wroteAt+quietTime, now+relayPatience))
+	case (f.patience == pushPatience || f.beats) && f.missedAt <= max(dueAt, now):
+		dueAt, headStart = max(f.missedAt, now), -relayPatience
 	}
-	if f.job != nil && class >= f.jobClass && dueAt >= f.job.dueAt {
+	if f.job != nil && class >= f.jobClass && dueAt-headStart >= f.job.dueAt-f.job.headStart {
 		return nil, true
 	}
-	f.job, f.jobClass = &Job{class: class, dueAt: dueAt, packets: packetsOf(f.bytes), write: true, replaces: f.job}, class
+	f.job, f.jobClass = &Job{class: class, dueAt: dueAt, headStart: headStart, packets: packetsOf(f.bytes), write: true, replaces: f.job}, class
 	return f.job, true
 }
 
@@ -177,7 +181,7 @@ func (f *Flow) Called(job *Job) {
 // that it stands for. It also returns the link's job, if it has one, to be cancelled.
 func (f *Flow) Wrote(now time.Duration, holding bool) (packets int, overtaken *Job) {
 	switch {
-	case f.stuck, f.trunk:
+	case f.stuck && !holding, f.trunk:
 		// The first sends no packet. The second may take another way out of the host, so it proves nothing.
 	case holding:
 		packets = packetsOf(f.bytes)
@@ -186,7 +190,7 @@ func (f *Flow) Wrote(now time.Duration, holding bool) (packets int, overtaken *J
 		packets = f.unsampled - f.unsampled%sampleEvery
 		f.unsampled -= packets
 	}
-	overtaken, f.job = f.job, nil
+	overtaken, f.job, f.missedAt = f.job, nil, now+quietTime+f.slack
 	f.wroteAt, f.bytes, f.beats, f.asked = now, 0, false, false
 	return packets, overtaken
 }

@@ -27,7 +27,9 @@ type Job struct {
 	// write is set for a link's queued frames, which become Due at dueAt. Any other job is due when it is added.
 	write          bool
 	addedAt, dueAt time.Duration
-	serial         uint64
+	// headStart moves it up the line once it is Due.
+	headStart time.Duration
+	serial    uint64
 	// replaces leaves the line when this job joins it.
 	replaces *Job
 	// place is one more than its index in its queue, and 0 in none.
@@ -49,6 +51,13 @@ func Pages(class Class, bytes int, run func()) *Job {
 	return &Job{Run: run, class: class, packets: packetsOf(bytes)}
 }
 
+func (j *Job) rank() time.Duration {
+	if j.class == Due {
+		return j.dueAt - j.headStart
+	}
+	return j.dueAt
+}
+
 func packetsOf(bytes int) int { return 1 + bytes/packetBytes }
 
 // queue is a heap of one class's jobs, the earliest due first.
@@ -58,7 +67,7 @@ func (q *queue) Len() int { return len(*q) }
 
 func (q *queue) Less(i, j int) bool {
 	a, b := (*q)[i], (*q)[j]
-	return cmp.Or(cmp.Compare(a.dueAt, b.dueAt), cmp.Compare(a.serial, b.serial)) < 0
+	return cmp.Or(cmp.Compare(a.rank(), b.rank()), cmp.Compare(a.serial, b.serial)) < 0
 }
 
 func (q *queue) Swap(i, j int) {

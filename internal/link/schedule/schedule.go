@@ -44,9 +44,7 @@ type Scheduler struct {
 	window     window
 	handshakes pace
 	// starved is whether the last Take left jobs that wait for the window, and crowded whether handshakes wait long.
-	starved, crowded bool
-	// scouts may pass a window that has stalled.
-	scouts                 int
+	starved, crowded       bool
 	reviewedAt, holdsUntil time.Duration
 	// waited is the longest wait of the writes that were taken lately.
 	waited                     time.Duration
@@ -131,11 +129,8 @@ func (s *Scheduler) Deadline() time.Duration {
 func (s *Scheduler) Review(now, processorDelay time.Duration) {
 	elapsed, networkDelay := min(now-s.reviewedAt, longestStep), time.Duration(0)
 	s.window.review(now, s.starved)
-	if s.scouts = 0; s.starved {
+	if s.starved {
 		networkDelay = s.window.delay(now)
-		if s.window.stalled(now) {
-			s.scouts = 1
-		}
 	}
 	// A queue that the window cannot drain is made of what peers send, and each caller that is let in adds to that.
 	s.handshakes.adjust(elapsed, max(processorDelay, networkDelay/networkPerProcessor))
@@ -170,7 +165,7 @@ func (s *Scheduler) Take(now time.Duration) (jobs []*Job) {
 	s.starved = false
 	for class, found := s.next(); found; class, found = s.next() {
 		if s.window.full() {
-			s.starved, s.holdsUntil, jobs = true, now+holdTime, s.addScout(jobs)
+			s.starved, s.holdsUntil, jobs = true, now+holdTime, s.addScout(now, jobs)
 			break
 		}
 		job := s.queues[class].take(0)
@@ -197,12 +192,12 @@ func (s *Scheduler) promoteDue(now time.Duration) {
 }
 
 // addScout takes a job from anywhere in the line, since peers that stand together there often die together.
-func (s *Scheduler) addScout(jobs []*Job) []*Job {
+func (s *Scheduler) addScout(now time.Duration, jobs []*Job) []*Job {
 	const prime = 7919
-	if s.scouts == 0 {
+	if !s.window.needsScout(now) {
 		return jobs
 	}
-	s.scouts--
+	s.window.scoutedAt = now
 	waiting := 0
 	for _, q := range s.queues[Due:deferred] {
 		waiting += len(q)

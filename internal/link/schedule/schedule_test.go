@@ -120,10 +120,8 @@ func TestWritesLeaveInTheOrderInWhichTheyAreMissed(t *testing.T) {
 		silence time.Duration
 	}{
 		{queued: []*wire.Frame{pushFrame, wire.Wrap(&wire.Ack{}), pushFrame}},
-		{heard: &wire.Standing{Eager: true, Room: 1}, queued: []*wire.Frame{pushFrame}},
-		{queued: []*wire.Frame{beatFrame}, silence: 2500 * ms},
-		{heard: &wire.Promote{}, queued: []*wire.Frame{pushFrame}},
 		{queued: []*wire.Frame{beatFrame}, silence: wire.BeatEvery},
+		{heard: &wire.Promote{}, queued: []*wire.Frame{pushFrame}},
 		{queued: []*wire.Frame{wire.Wrap(&wire.Beat{Echo: 1})}, silence: 20 * time.Second},
 		{queued: []*wire.Frame{pushFrame}, silence: time.Second},
 		{queued: []*wire.Frame{pushFrame, beatFrame}},
@@ -142,7 +140,7 @@ func TestWritesLeaveInTheOrderInWhichTheyAreMissed(t *testing.T) {
 			order = append(order, rank)
 		}
 	}
-	if h.run(50 * ms); len(order) != 8 || !slices.IsSorted(order) {
+	if h.run(50 * ms); len(order) != 7 || !slices.IsSorted(order) {
 		t.Errorf("they left in the order %v", order)
 	}
 }

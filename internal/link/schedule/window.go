@@ -18,7 +18,7 @@ const (
 	// usualRate, in packets a second, is taken for granted until a host shows more or less.
 	usualRate = 2500
 	// rateMemory is how long it takes to forget most of what a host has shown.
-	rateMemory = time.Minute
+	rateMemory = 8 * time.Second
 	// probesAtOnce is how many samples one review asks the kernel about.
 	probesAtOnce = 16
 	// longestAckLag is the most that a receiver is taken to add to a round trip, by delaying its acknowledgment or waking its radio.
@@ -26,8 +26,12 @@ const (
 	// A host that is never idle cannot tell that from its own queue. It allows for commonAckLag, ackLagDrift times slower than time passes.
 	commonAckLag = 80 * time.Millisecond
 	ackLagDrift  = 250
+	// distanceDrift is how much slower than time a busy host believes that its peers move away.
+	distanceDrift = 10
 	// lostTime is when an unacknowledged write no longer counts.
-	lostTime = 1500 * time.Millisecond
+	lostTime = 3 * time.Second
+	// Scouts are as far apart as a stall has lasted, divided by scoutsPerStall.
+	scoutsPerStall = 16
 )
 
 // Probe tells whether TCP has acknowledged a write.
@@ -53,9 +57,9 @@ type window struct {
 	// distance is the least round trip of the links that acknowledge first, and ackLag what their peers add to it on an idle host.
 	distance, ackLag time.Duration
 	// rate is the most packets a second that the host has lately passed.
-	rate                 float64
-	reviewedAt, provedAt time.Duration
-	reviews              int
+	rate                            float64
+	reviewedAt, provedAt, scoutedAt time.Duration
+	reviews                         int
 }
 
 func (w *window) roundTrip() time.Duration { return w.distance + w.ackLag }
@@ -66,8 +70,11 @@ func (w *window) size() int { return leastWindow + int(headroom*w.rate*w.loop().
 
 func (w *window) full() bool { return w.unproved+w.promised >= w.size() }
 
-// stalled reports whether nothing has been proved for so long that only dead peers may be holding the window.
-func (w *window) stalled(now time.Duration) bool { return now-w.provedAt > w.loop() }
+// needsScout reports whether one more write should pass, since only dead peers may be holding the window.
+func (w *window) needsScout(now time.Duration) bool {
+	stalled := now - w.provedAt
+	return stalled > w.loop() && now-w.scoutedAt >= max(stalled/scoutsPerStall, reviewEvery)
+}
 
 func (w *window) add(s sample) {
 	if len(w.samples) == 0 {
@@ -79,13 +86,20 @@ func (w *window) add(s sample) {
 
 // review finds out how far the host has come. Binding is whether jobs wait for the window.
 func (w *window) review(now time.Duration, binding bool) {
-	w.drop(w.olderThan(now - w.roundTrip() - lostTime))
+	if lost := w.drop(w.olderThan(now - w.roundTrip() - lostTime)); lost > 0 && binding {
+		w.rate = 0
+	}
 	if index, path := w.probe(now); index >= 0 {
 		// Only the time until the last review counts, or a driver that runs seldom would have an ever smaller window.
 		proof := w.samples[index]
 		queued := max(w.reviewedAt-proof.at-path.Least, 0)
+		took := w.distance + queued
+		if binding {
+			// A link that was made behind a queue takes that for its distance.
+			took = max(took, w.reviewedAt-proof.at)
+		}
 		w.timeRoundTrip(now, path, queued, !binding && proof.ahead < leastWindow+w.size()/4)
-		w.measureRate(now, proof.ahead, w.distance+queued, binding)
+		w.measureRate(now, proof.ahead, took, binding)
 		w.drop(index + 1)
 		w.provedAt = now
 	}
@@ -107,13 +121,15 @@ func (w *window) measureRate(now time.Duration, packets int, took time.Duration,
 func (w *window) timeRoundTrip(now time.Duration, path Path, queued time.Duration, idle bool) {
 	const smoothing = 16
 	w.distance = cmp.Or(w.distance, path.Least)
-	w.distance += (path.Least - w.distance) / smoothing
+	step, elapsed := (path.Least-w.distance)/smoothing, min(now-w.provedAt, longestStep)
 	// The link's mean includes the bursts of rounds, so it counts only as far as this write has shown it too.
 	lag := min(max(path.Mean-path.Least, 0), queued, longestAckLag)
 	if idle {
-		w.ackLag += (lag - w.ackLag) / smoothing
-	} else if w.ackLag < min(lag, commonAckLag) {
-		w.ackLag += min(now-w.provedAt, longestStep) / ackLagDrift
+		w.distance, w.ackLag = w.distance+step, w.ackLag+(lag-w.ackLag)/smoothing
+		return
+	}
+	if w.distance += min(step, elapsed/distanceDrift); w.ackLag < min(lag, commonAckLag) {
+		w.ackLag += elapsed / ackLagDrift
 	}
 }
 
