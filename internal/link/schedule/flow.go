@@ -120,8 +120,10 @@ func (f *Flow) patienceFor(frame *wire.Frame) time.Duration {
 		if isHeartbeat(kind.Beat) {
 			return pushPatience
 		}
-		// An echo must not pass the heartbeats, or every full bridge would look better than the peer's own.
-		return 0
+		if kind.Beat.Echo != 0 {
+			// It costs no packet while it can carry the ping's acknowledgment, and a late one costs a dial.
+			return atOnce
+		}
 	}
 	return answerPatience
 }

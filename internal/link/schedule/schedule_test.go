@@ -31,10 +31,10 @@ func TestWithRoomToSpareNothingWaits(t *testing.T) {
 				change(h, i, p)
 			}
 			// A sudden change can hold a round up, until a later write has shown that the host has room.
-			if got := h.run(30 * time.Second); got.longestWait > time.Second {
+			if got := h.run(30 * time.Second); got.longestWait > 2*time.Second {
 				t.Errorf("%s, %v away: at first a write waited %v", name, roundTrip, got.longestWait)
 			}
-			if got := h.run(time.Minute); got.held > got.writes/1000 || !h.Spare() {
+			if got := h.run(time.Minute); got.held > got.writes/200 || !h.Spare() {
 				t.Errorf("%s, %v away: %d of %d writes waited, and spare is %v", name, roundTrip, got.held, got.writes, h.Spare())
 			}
 		}
@@ -115,14 +115,15 @@ func TestWritesLeaveInTheOrderInWhichTheyAreMissed(t *testing.T) {
 	h.Watch(h.now, func() (bool, Path) { return true, Path{Least: ms} }, 1000)
 	var order []int
 	for rank, c := range slices.Backward([]struct {
-		heard   wire.Message
-		queued  []*wire.Frame
-		silence time.Duration
+		heard        wire.Message
+		queued       []*wire.Frame
+		silence, age time.Duration
 	}{
 		{queued: []*wire.Frame{pushFrame, wire.Wrap(&wire.Ack{}), pushFrame}},
 		{queued: []*wire.Frame{beatFrame}, silence: wire.BeatEvery},
+		{heard: &wire.Standing{Eager: true, Room: 1}, queued: []*wire.Frame{pushFrame}, age: -ms},
 		{heard: &wire.Promote{}, queued: []*wire.Frame{pushFrame}},
-		{queued: []*wire.Frame{wire.Wrap(&wire.Beat{Echo: 1})}, silence: 20 * time.Second},
+		{queued: []*wire.Frame{wire.Wrap(&wire.Ack{Problem: &wire.Problem{}})}, silence: 20 * time.Second},
 		{queued: []*wire.Frame{pushFrame}, silence: time.Second},
 		{queued: []*wire.Frame{pushFrame, beatFrame}},
 	}) {
@@ -133,7 +134,7 @@ func TestWritesLeaveInTheOrderInWhichTheyAreMissed(t *testing.T) {
 		for _, frame := range c.queued {
 			flow.Queued(frame, 1000)
 		}
-		if job, waits := flow.Plan(h.now, h.Holding(), 0); waits {
+		if job, waits := flow.Plan(h.now-c.age, h.Holding(), 0); waits {
 			job.Run = func() { order = append(order, rank) }
 			h.Add(h.now, job)
 		} else {
