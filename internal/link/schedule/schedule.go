@@ -134,8 +134,8 @@ func (s *Scheduler) Review(now, processorDelay time.Duration) {
 	}
 	// A queue that the window cannot drain is made of what peers send, and each caller that is let in adds to that.
 	s.handshakes.adjust(elapsed, max(processorDelay, networkDelay/networkPerProcessor))
-	// A pause of the whole process is over once it shows, so it counts as no more than a long queue.
-	processorDelay = min(processorDelay, 2*fullProcessor)
+	// A pause of the whole process is over once it shows, so a delay counts in full only as far as it has lasted.
+	processorDelay = min(processorDelay, 2*max(fullProcessor, s.processorDelay))
 	s.processorDelay = blend(s.processorDelay, processorDelay, elapsed)
 	s.writeDelay = blend(s.writeDelay, s.waited+networkDelay+processorDelay, elapsed)
 	if s.reviewedAt = now; !s.starved {
