@@ -10,7 +10,7 @@ import (
 func showHealing(t cli.Table, survey operate.Survey) {
 	var best *healer.Status
 	for _, report := range survey {
-		if report.Status != nil && (best == nil || len(report.Status.Healing.Down) < len(best.Down)) {
+		if report.Status != nil && !report.Status.Healing.Starting && (best == nil || len(report.Status.Healing.Down) < len(best.Down)) {
 			best = &report.Status.Healing
 		}
 	}

@@ -11,7 +11,9 @@ import (
 
 // Status is what healing does or waits for in the whole network, as one bridge sees it.
 type Status struct {
-	Paused bool `json:"paused,omitempty"`
+	// Starting is set, and nothing else, until the bridge has had the time to hear from every other.
+	Starting bool `json:"starting,omitempty"`
+	Paused   bool `json:"paused,omitempty"`
 	// Down are the bridges that have seats and are not heard.
 	Down []string `json:"down,omitempty"`
 	// Vacant and Moving count shards. Blocked counts the vacant seats and full disks that are overdue and lack a bridge with room.
@@ -24,6 +26,9 @@ type Status struct {
 
 // Status is as of the last Tick.
 func (h *Healer) Status() Status {
+	if h.now <= reportInterval(h.netmap)+TickInterval {
+		return Status{Starting: true}
+	}
 	s := Status{Paused: h.paused && h.netmap.Limits.HealAfter() > 0, Down: h.down, Blocked: len(h.plan.Homeless) + len(h.cramped)}
 	if s.Paused {
 		s.Notes = append(s.Notes, fmt.Sprintf("paused, since over a quarter of the bridges are down (%s): start them, or replace those that are gone for good", strings.Join(h.down, ", ")))

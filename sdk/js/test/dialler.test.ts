@@ -8,7 +8,7 @@ const TICK_MS = 100;
 const SEEDS = Array.from({ length: 200 }, (_, seed) => seed);
 const key = { text: "key" } as PublicKey;
 const seats = ["a", "b", "c"].map((name) => ({ name, key, url: `ws://${name}` }));
-const map = { placement: () => [0], seats: () => seats } as unknown as NetworkMap;
+const map = { placement: () => [0], seats: () => seats, bridges: seats } as unknown as NetworkMap;
 
 /** What becomes of a dial: refused at once, or answered at some time. */
 type Bridges = (url: string, dialledAt: number) => "refused" | number;
