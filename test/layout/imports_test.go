@@ -26,7 +26,7 @@ func TestCoresImportNoIO(t *testing.T) {
 	banned := []string{"net", "net/http", "os", "sync", "context", "crypto/rand", "math/rand", "log", "log/slog", "link", "link/hub", "home/store"}
 	cores := []string{
 		"proto/follow", "link/schedule",
-		"home/admit", "home/apply", "home/marks", "home/replica",
+		"home/admit", "home/apply", "home/healer", "home/marks", "home/placement", "home/replica",
 		"bridge/crowd", "bridge/feed", "bridge/roster",
 		"peer/mesh", "peer/outbox", "peer/peercore", "peer/reading", "peer/renewal", "peer/uplink", "peer/watching",
 	}

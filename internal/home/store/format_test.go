@@ -54,7 +54,7 @@ func sample(t *testing.T, files vfs.FS, dir string) *seat {
 func sampleHard() *savepb.Hard {
 	key := func(first byte) []byte { return append([]byte{first}, make([]byte, 31)...) }
 	return &savepb.Hard{Epoch: 1, BaseTerm: 1, BaseIndex: 3, Owner: key(1), LaterTerm: 9, SeatRecord: &savepb.SeatRecord{
-		Epoch: 1, Term: 1, Index: 4, MapVersion: 5, Away: key(3), Holders: []*savepb.Holder{{Key: key(1)}, {Key: key(2), Filled: 2}, {}},
+		Epoch: 1, Term: 1, Index: 4, MapVersion: 5, HeedsFrom: 6, Away: key(3), Holders: []*savepb.Holder{{Key: key(1)}, {Key: key(2), Filled: 2}, {}},
 	}}
 }
 
@@ -89,7 +89,11 @@ func TestEveryFormatsSeatsAndDamageStillRead(t *testing.T) {
 		ok(err)
 		vacate, raise := new(savepb.Batch), new(savepb.Batch)
 		ok(errors.Join(proto.Unmarshal(saved.Entries[0].Data, vacate), proto.Unmarshal(saved.Entries[1].Data, raise)))
-		if !proto.Equal(saved.Hard, sampleHard()) || !proto.Equal(vacate.SeatRecord, saved.Hard.SeatRecord) || raise.Level != 1 {
+		hard := sampleHard()
+		if format < 7 {
+			hard.SeatRecord.HeedsFrom = 0
+		}
+		if !proto.Equal(saved.Hard, hard) || !proto.Equal(vacate.SeatRecord, saved.Hard.SeatRecord) || raise.Level != 1 {
 			t.Errorf("format %d has %v, and has logged %v and %v", format, saved.Hard, vacate, raise)
 		}
 		run := must(s.Page("damaged", 0, 2))
@@ -173,7 +177,7 @@ func TestWhatIsStoredIsStillItsFormat(t *testing.T) {
 	for _, stored := range []proto.Message{new(savepb.Batch), new(savepb.Progress), new(savepb.End), new(savepb.Hard), new(savepb.Tenure), new(savepb.SeatRecord), new(savepb.Holder)} {
 		fields = append(fields, stored.ProtoReflect().Descriptor().Fields().Len())
 	}
-	if want := []int{12, 11, 5, 14, 1, 6, 2}; !slices.Equal(fields, want) {
+	if want := []int{12, 11, 5, 14, 1, 7, 2}; !slices.Equal(fields, want) {
 		t.Errorf("the stored messages have %v fields, and those of format %d have %v", fields, Format, want)
 	}
 }
