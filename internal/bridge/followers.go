@@ -65,9 +65,8 @@ func (f *backupLink) keepInformed(ctx context.Context) {
 			return
 		case <-ticks:
 		}
-		if problem := f.checkRights(); problem != nil {
-			f.link.Refuse(problem)
-			return
+		if f.checkRights() != nil {
+			return // The link's reader refuses it, since that reads too.
 		}
 	}
 }

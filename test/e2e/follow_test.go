@@ -221,3 +221,23 @@ func TestExpiredTextLeavesAFollowingBackup(t *testing.T) {
 	c.Operate("network", "set", "--retention", "2s", "--yes")
 	cluster.Eventually(t, func() error { return absentFrom(follower.Dir, old) })
 }
+
+func TestAFollowingBackupFindsAShardThatHasHealedAwayFromAllItsSignedSeats(t *testing.T) {
+	t.Parallel()
+	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1})
+	founders := slices.Clone(c.Bridges)
+	// With fewer, three dead bridges would be so large a share that healing pauses.
+	for i := range 9 {
+		c.AddBridge(fmt.Sprint("spare-", i))
+	}
+	c.Operate("network", "set", "--heal-after", "10s")
+	for _, dead := range founders {
+		dead.Kill()
+		cluster.Eventually(t, func() error {
+			sound := slices.DeleteFunc(slices.Clone(c.Bridges), func(n *cluster.Node) bool { _, err := n.Get("/readyz?shard=0"); return err != nil })
+			status, _ := c.Bridges[len(founders)].Get("/status")
+			return holds(len(sound) == len(founders), "the shard has not healed after the death of "+dead.Name+": "+status)
+		})
+	}
+	newFollower(t, c, "--tail").Start()
+}

@@ -25,7 +25,7 @@ import (
 //	seat:   the next page of that set; these two repeat until a page is empty
 //	seat:   the runs that the backup lacks, the marks that change, end
 
-// ServeFollower serves the link of a Follower, until it ends. mayRead is asked before each run, so that no message
+// ServeFollower serves the link of a Follower, until it ends. mayRead is asked before each round and run, so that no message
 // overtakes a revocation.
 func (h *Host) ServeFollower(l *link.Link, mayRead func() *wire.Problem) {
 	packet, err := readPacket(l, deadTime)
@@ -65,6 +65,9 @@ func (h *Host) serveFollower(l *link.Link, shard uint32, mayRead func() *wire.Pr
 	}
 	refill.ToOutsider()
 	for took := closeTime; ; {
+		if problem := mayRead(); problem != nil {
+			return problem
+		}
 		if err := t.sendDeletions(); err != nil {
 			return err
 		}
