@@ -19,6 +19,7 @@ It could refuse to stop, but systemd and Kubernetes would then kill it with its 
 
 The first design waited whenever the probe said no. An existing test, which stops all bridges together as an upgrade does, showed on reading that two of three would wait 25 s for nothing.
 A drain now waits only for a shard that runs, and that has a sound holder which has not been told to stop.
+That test still took 36 s, and once failed: with one bridge gone first, a leader waited for an heir that could not come. The hand-over now skips the shards that will stall, and gives up on one that has lost its quorum.
 
 With nine bridges and three shards under light load on one machine, each third of the bridges was restarted at once, in turn. No send was refused, and the slowest delivery took 84 ms in that one run.
 

@@ -25,6 +25,8 @@ const (
 // departure is how far the bridge has come in stopping. See Status.Stopping.
 type departure struct {
 	stopping, draining atomic.Bool
+	// stalling are the shards that will not go on, from AwaitTurnToStop to Drain.
+	stalling []uint32
 	// asking lets the admin address, which needs no credentials, cause one round of dials at a time.
 	asking sync.Mutex
 }
@@ -37,7 +39,9 @@ func (b *Bridge) AwaitTurnToStop(ctx context.Context) error {
 		// It claims the turn before it asks, so of two that ask at once, at least one sees the other's claim.
 		b.departure.draining.Store(true)
 		var reasons []string
+		b.departure.stalling = nil
 		for _, risk := range b.stopRisks() {
+			b.departure.stalling = append(b.departure.stalling, risk.shard)
 			if risk.worthWaiting {
 				reasons = append(reasons, risk.reason)
 			}

@@ -8,6 +8,7 @@ import (
 
 // stopRisk is a shard that would not go on without a bridge.
 type stopRisk struct {
+	shard  uint32
 	reason string
 	// worthWaiting is set if the shard runs now, with a holder that is meant to stay. It is not so for a shard that
 	// has stalled already, or when the operator is stopping all its bridges.
@@ -44,6 +45,7 @@ func judgeStop(own *Status, fellows map[string]*Status) (risks []stopRisk) {
 			lacks = append(lacks, strings.Join(remaining, " and ")+" do not reach each other")
 		}
 		risks = append(risks, stopRisk{
+			shard:        seat.Shard,
 			reason:       fmt.Sprintf("shard %d would not go on: %s", seat.Shard, strings.Join(lacks, ", and ")),
 			worthWaiting: oneStays && whyAbsent(seat, own.Name, &Status{Shards: own.Shards}) == "",
 		})

@@ -168,3 +168,16 @@ func TestABridgeIsAliveAndCanBeStoppedWhileItOpensItsData(t *testing.T) {
 	must(os.Remove(file))
 	slow.Start()
 }
+
+func TestBridgesThatAreAllStoppedTogetherDoNotWaitOutTheirDrains(t *testing.T) {
+	t.Parallel()
+	c := cluster.Up(t, cluster.Size{Shards: 3, Bridges: 3, Peers: 1})
+	eachNode(c.Bridges, (*cluster.Node).Interrupt)
+	eachNode(c.Bridges, func(bridge *cluster.Node) { bridge.Argv = append(bridge.Argv, "--drain-time", "1h") })
+	for range 3 {
+		eachNode(c.Bridges, (*cluster.Node).Launch)
+		c.AwaitHealthy()
+		askToStop(c.Bridges...)
+		awaitStopped(t, c.Bridges...)
+	}
+}

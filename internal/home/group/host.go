@@ -283,17 +283,17 @@ func (h *Host) Leader(shard uint32) string {
 }
 
 // HandOver moves every leadership to another bridge and keeps it away. It returns once each shard
-// that this bridge led has a new leader.
-func (h *Host) HandOver(ctx context.Context) error {
+// that this bridge led has a new leader, or no quorum. It does not wait for the shards that will stall anyway.
+func (h *Host) HandOver(ctx context.Context, stalling ...uint32) error {
 	h.draining.Store(true)
 	h.eachSeat(func(s *seat) { s.core.Drain() })
 	ticker := time.NewTicker(5 * time.Millisecond)
 	defer ticker.Stop()
 	for _, s := range *h.seats.Load() {
 		led := false
-		for s.ctx.Err() == nil {
+		for s.ctx.Err() == nil && !slices.Contains(stalling, s.shard) {
 			status := s.status()
-			if led = led || status.leads; !led || status.Leader != "" && !status.leads {
+			if led = led || status.leads; !led || status.OutOfTouch || status.Leader != "" && !status.leads {
 				break
 			}
 			select {
