@@ -99,12 +99,13 @@ func (s *Scheduler) add(job *schedule.Job) {
 	s.core.Add(now, job)
 }
 
-func (s *Scheduler) cancel(job *schedule.Job) {
-	if job != nil {
-		s.lock()
-		defer s.unlock()
-		s.core.Cancel(job)
+func (s *Scheduler) cancel(job *schedule.Job) (waited bool) {
+	if job == nil {
+		return false
 	}
+	s.lock()
+	defer s.unlock()
+	return s.core.Cancel(job)
 }
 
 func (s *Scheduler) refund(job *schedule.Job) {

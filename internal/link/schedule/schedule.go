@@ -105,10 +105,11 @@ func (s *Scheduler) wake(now time.Duration) {
 }
 
 // Cancel takes a job out of line, if it is in it.
-func (s *Scheduler) Cancel(job *Job) {
-	if job != nil && job.place > 0 {
+func (s *Scheduler) Cancel(job *Job) (waited bool) {
+	if waited = job != nil && job.place > 0; waited {
 		heap.Remove(&s.queues[job.class], job.place-1)
 	}
+	return waited
 }
 
 // Refund gives back the processor time of a handshake that was taken, and then found needless.
@@ -147,7 +148,9 @@ func (s *Scheduler) Review(now, processorDelay time.Duration) {
 
 // handshakesWait reports whether any has waited for longer than some time.
 func (s *Scheduler) handshakesWait(now, longer time.Duration) bool {
-	return slices.ContainsFunc(s.queues[:], func(q queue) bool { return len(q) > 0 && q[0].handshakes > 0 && now-q[0].addedAt > longer })
+	return slices.ContainsFunc(s.queues[:], func(q queue) bool {
+		return len(q) > 0 && q[0].handshakes > 0 && now-min(q[0].addedAt, q[len(q)-1].addedAt) > longer
+	})
 }
 
 // blend moves a mean towards a value that has held for some time.
