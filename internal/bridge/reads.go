@@ -63,7 +63,6 @@ func (s *session) startRead(id wire.LinkID, read *wire.Read) {
 		if !attached {
 			return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "the link is closing")
 		}
-		s.roster.Reading(id, channel)
 		problem := rights.CheckRead(channel, s.feeds.NetworkMs(now))
 		s.roster.Note(id, "read", channel, problem)
 		return problem

@@ -4,8 +4,11 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/shardline/shardline/internal/link/schedule"
 )
@@ -73,6 +76,29 @@ func TestACrowdBehindOneAddressGivesUpOnlyStrangersAndOnlyAtAFullDoor(t *testing
 		inside[0].proved()
 		if got := fmt.Sprint(call("198.51.100.7"), call(proxy), call("198.51.100.8")); got != "[] [] [1]" {
 			t.Errorf("after the last place was taken, the crowd called again and another called, these were closed: %s", got)
+		}
+	})
+}
+
+func TestTheNewestWebCallerGoesFirstAndAPatientOneIsNotPassedForEver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		door := NewDoor(DoorLimits{Scheduler: NewScheduler(schedule.Fixed(10, 1), func() {}), Connections: 1000})
+		waits := make([]time.Duration, 200)
+		var callers sync.WaitGroup
+		for i := range waits {
+			near, _ := net.Pipe()
+			c, began := door.arrive(near), time.Now()
+			callers.Go(func() {
+				if err := c.waitAsWeb(t.Context()); err != nil {
+					t.Error(err)
+				}
+				waits[i] = time.Since(began)
+			})
+			time.Sleep(time.Second / 20)
+		}
+		callers.Wait()
+		if early, late := slices.Max(waits[:8]), slices.Min(waits[180:]); early > 8*time.Second || late > time.Second/5 {
+			t.Errorf("one of the first callers waited %v, and the luckiest of the last %v", early, late)
 		}
 	})
 }

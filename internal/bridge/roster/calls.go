@@ -52,18 +52,6 @@ func (r *Roster) Census(now time.Duration, bridge string, census *wire.Census) {
 // the other seats, and must not find their places taken by its last count.
 func (r *Roster) BridgeDown(bridge string) { r.census.bridgeDown(bridge) }
 
-// Chased reports whether some peers are chasing a busy channel, whose history is then live traffic.
-func (r *Roster) Chased() bool { return r.wheel.tickedAt < r.channels.chasedUntil }
-
-// Reading notes that a peer is being sent a channel's history.
-func (r *Roster) Reading(link wire.LinkID, channel string) {
-	if peer := r.directory.byLink[link]; peer != nil {
-		if m := peer.joined.Get(channel); m != nil {
-			r.channels.noteRepair(m)
-		}
-	}
-}
-
 // Undo starts a channel afresh, since its home has lost some of it. The next beats tell its members.
 func (r *Roster) Undo(channel string) { r.channels.undo(channel) }
 

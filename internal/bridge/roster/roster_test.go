@@ -2,7 +2,6 @@ package roster
 
 import (
 	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
 
@@ -148,40 +147,6 @@ func TestAFeedOutlastsItsLastMembersLinkButNotForLong(t *testing.T) {
 	}
 	if r.wait(2 * lingerTime); r.followed["club"] {
 		t.Error("the feed was never ended")
-	}
-}
-
-func TestOnlyAFloodThatSomeRepairIsChased(t *testing.T) {
-	const peers = 30
-	for name, c := range map[string]struct {
-		perSecond []uint64
-		repairing wire.LinkID
-		chased    bool
-	}{
-		"most repair a flood":             {[]uint64{1500, 1500}, 16, true},
-		"three repair a flood":            {[]uint64{5000, 5000, 5000}, 3, false},
-		"all repair at an ordinary rate":  {slices.Repeat([]uint64{40}, 100), peers, false},
-		"all repair some ordinary bursts": {[]uint64{500, 500, 20, 1000, 20, 1000}, peers, false},
-	} {
-		r, head, chased := newRig(netmap.DefaultLimits()), uint64(0), false
-		for link := range wire.LinkID(peers) {
-			r.admit(link+1, true, false)
-			r.join(link+1, "club")
-		}
-		r.Deliver(0, "club", chain.At(0, chain.Hash{}), false)
-		for _, messages := range c.perSecond {
-			r.wait(time.Second)
-			head += messages
-			r.Deliver(r.now, "club", chain.At(head, chain.Hash{}), false)
-			for link := range c.repairing {
-				r.Receive(r.now, link+1, wire.Wrap(&wire.Ping{}))
-				r.Reading(link+1, "club")
-			}
-			chased = chased || r.Chased()
-		}
-		if r.wait(time.Second); chased != c.chased || r.Chased() {
-			t.Errorf("%s: chased is %v, and %v afterwards", name, chased, r.Chased())
-		}
 	}
 }
 

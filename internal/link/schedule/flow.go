@@ -121,8 +121,8 @@ func (f *Flow) patienceFor(frame *wire.Frame) time.Duration {
 			return pushPatience
 		}
 		if kind.Beat.Echo != 0 {
-			// It costs no packet while it can carry the ping's acknowledgment, and a late one costs a dial.
-			return atOnce
+			// A late one costs a dial. But it must not pass the heartbeats, or every full bridge would look better than the peer's own.
+			return relayPatience
 		}
 	}
 	return answerPatience

@@ -133,6 +133,9 @@ func (s *Scheduler) Review(now, processorDelay time.Duration) {
 	if s.starved {
 		networkDelay = s.window.delay(now)
 	}
+	if due := s.queues[Due]; len(due) > 0 {
+		s.waited = max(s.waited, now-due[0].addedAt)
+	}
 	// A queue that the window cannot drain is made of what peers send, and each caller that is let in adds to that.
 	s.handshakes.adjust(elapsed, max(processorDelay, networkDelay/networkPerProcessor))
 	// A pause of the whole process is over once it shows, so a delay counts in full only as far as it has lasted.
@@ -167,7 +170,7 @@ func (s *Scheduler) Take(now time.Duration) (jobs []*Job) {
 	}
 	s.starved = false
 	for class, found := s.next(); found; class, found = s.next() {
-		if s.window.full() {
+		if s.window.full() && s.window.owed <= 0 {
 			s.starved, s.holdsUntil, jobs = true, now+holdTime, s.addScout(now, jobs)
 			break
 		}
@@ -239,6 +242,7 @@ func (s *Scheduler) charge(now time.Duration, job *Job) {
 	s.turn = max(s.served[job.class], s.turn)
 	s.served[job.class] = s.turn + float64(job.packets)/weights[job.class]
 	s.handshakes.tokens -= s.processorCost(job)
+	s.window.owed -= job.packets
 	if s.window.promised += job.packets; job.write {
 		s.waited = max(s.waited, now-job.addedAt)
 	}

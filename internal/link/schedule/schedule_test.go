@@ -167,3 +167,21 @@ func TestOnlySmallPushesToASlowLinkAreSpacedOut(t *testing.T) {
 		}
 	}
 }
+
+func TestAcksThatFillTheWindowDoNotStarveTheLine(t *testing.T) {
+	h := newHost(500, 2*ms)
+	h.packetTime = time.Second / 3000
+	for range 100 {
+		// Traffic that the scheduler cannot hold keeps a queue standing, so its window is at its least.
+		h.linkFreeAt = h.now + 500*ms
+		for range 40 {
+			h.send(h.peers[0], wire.Wrap(&wire.Ack{}))
+		}
+		h.run(100 * ms)
+	}
+	for i, p := range h.peers {
+		if waited := h.now - p.waitingSince; p.waitingSince != 0 && waited > 3*time.Second {
+			t.Fatalf("peer %d has waited %v", i, waited)
+		}
+	}
+}

@@ -54,6 +54,8 @@ type window struct {
 	samples []sample
 	// unproved are the packets of the samples, and promised those of jobs that have been taken and not yet written.
 	unproved, promised int
+	// owed packets may pass a full window, so that writes which never wait cannot starve the line.
+	owed int
 	// distance is the least round trip of the links that acknowledge first, and ackLag what their peers add to it on an idle host.
 	distance, ackLag time.Duration
 	// rate is the most packets a second that the host has lately passed.
@@ -86,6 +88,7 @@ func (w *window) add(s sample) {
 
 // review finds out how far the host has come. Binding is whether jobs wait for the window.
 func (w *window) review(now time.Duration, binding bool) {
+	w.owed = 0
 	if lost := w.drop(w.olderThan(now - w.roundTrip() - lostTime)); lost > 0 && binding {
 		w.rate = 0
 	}
@@ -100,8 +103,7 @@ func (w *window) review(now time.Duration, binding bool) {
 		}
 		w.timeRoundTrip(now, path, queued, !binding && proof.ahead < leastWindow+w.size()/4)
 		w.measureRate(now, proof.ahead, took, binding)
-		w.drop(index + 1)
-		w.provedAt = now
+		w.owed, w.provedAt = min(w.drop(index+1)/2, leastWindow), now
 	}
 	w.promised, w.reviewedAt = 0, now
 }
