@@ -24,7 +24,6 @@ type member struct {
 	// held is whether its last beat put off the handshakes that can wait.
 	held  bool
 	quiet quiet
-	alone bool
 	// urgings paces its beats out of turn, once it has had one.
 	urgings *rate.Limiter
 	train   follow.Train

@@ -13,6 +13,8 @@ import (
 const (
 	// clearTime is how long another seat must have had a home.
 	clearTime = 2 * censusEvery
+	// feedRoundTrips is how much later than another this bridge may hear that a long outage has ended.
+	feedRoundTrips = 2
 	// After electionTime, a seat that is often a little late is better too.
 	electionTime = 2 * time.Second
 	// fickleTime is how long two outages of a home count against the next. One is an election.
@@ -84,9 +86,9 @@ func (out *outages) betterElsewhere(now time.Duration, shard, home uint32) bool 
 		case congested || other.congested:
 			better = better || long && other.staleAt.notAfter(home, other.at-electionTime)
 		case long:
-			better = better || other.staleAt.notAfter(home, other.at-clearTime)
-		case !out.fickle(home):
-			better = better || other.doubtedAt.notAfter(home, other.at-clearTime-slack)
+			better = better || other.staleAt.notAfter(home, other.at-clearTime-feedRoundTrips*other.usual)
+		case slack == 0 && !out.fickle(home):
+			better = better || other.doubtedAt.notAfter(home, other.at-clearTime)
 		}
 	}
 	return better || !heard && !congested

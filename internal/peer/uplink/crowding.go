@@ -36,6 +36,9 @@ func (u *Uplink) urgentAt() time.Duration {
 	}
 	// A dial takes three round trips where a ping takes one, so it begins before the doubt does.
 	silent, suspect := u.doubtAt()-u.rtt, wire.Never
+	if u.primary.slack > 0 {
+		silent = u.doubtAt()
+	}
 	if u.primary.stale > 0 {
 		suspect = 0
 	} else if u.primary.awaited && u.alone() {

@@ -34,7 +34,7 @@ func TestALostStandbyIsDialledAgainOnlyWhenABeatAllowsIt(t *testing.T) {
 		"the fourth allows it":       {wire.BeatEvery, 4 * wire.BeatEvery, []*wire.Beat{hold, hold, hold, {}}, 0},
 		"they queue, and say so":     {3 * time.Second, 9 * time.Second, []*wire.Beat{slow, slow, {}}, 0},
 		"the primary falls silent":   {wire.BeatEvery, 2*wire.BeatEvery + beatSlack, []*wire.Beat{hold}, 1},
-		"it was silent from the end": {wire.BeatEvery, 2*wire.BeatEvery + beatSlack, nil, 1},
+		"it was silent from the end": {wire.BeatEvery, wire.BeatEvery + crowdSlack + beatSlack + suddenQueue, nil, 1},
 	} {
 		if after, tally := afterAKill(c.gap, c.beats...); after != c.want || tally.DialsUrgent != c.urgent {
 			t.Errorf("%s: it dialled after %v, want %v: %+v", name, after, c.want, tally)

@@ -8,10 +8,10 @@ import (
 )
 
 func TestASilentPrimaryIsKeptWhileTheStandbyVouchesForIt(t *testing.T) {
-	const lastBeat, silent = 3 * time.Second, wire.BeatEvery + beatSlack
+	const lastBeat, silent = 3 * time.Second, wire.BeatEvery + suddenQueue
 	for name, c := range map[string]struct{ vouchesFor, want time.Duration }{
 		"it does not":         {0, silent},
-		"it does for a while": {2 * time.Second, silent + time.Second},
+		"it does for a while": {3 * time.Second, silent + time.Second},
 		"it always does":      {time.Minute, silent + deadTime},
 	} {
 		p := &pinger{}

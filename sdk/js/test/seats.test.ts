@@ -40,9 +40,8 @@ test("an election that every seat feels shows as stale, and costs no ping, dial 
     client.on("status", ({ state }) => states.push(state));
     const { pings, dials } = model;
     model.elect(model.map.home("room"), 2700);
-    // Each of the two links has one routine ping in this time.
     await sleep(5000);
-    expect([states, model.pings, model.dials]).toEqual([["stale", "connected"], pings + 2, dials]);
+    expect([states, model.pings, model.dials]).toEqual([["stale", "connected"], pings, dials]);
     expect(client.status).toMatchObject({ bridge, standby });
   }));
 

@@ -22,7 +22,7 @@ const SETTLED_MS = 5000;
 const STANDBY_SPREAD_MS = 2000;
 const WIDEST_STANDBY_SPREAD_MS = 8000;
 /** A beat that queues behind a failover. It says whether the others have time for standbys. */
-const BEAT_MS = 3500;
+const BEAT_MS = 4500;
 /** The wait after a guest that had no newer map, or no answer. */
 const GUEST_GAP_MS = 10_000;
 

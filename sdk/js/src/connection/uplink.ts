@@ -15,6 +15,8 @@ import { Watchdog } from "./watchdog.js";
 
 /** The wait after an urgent standby found no room. It paces clients that displace each other, and also holds up a new primary. */
 const YIELD_MS = 1500;
+/** How long a mute standby is kept beside the third seat's dial. After a cut, a new link is quicker than an old one. */
+const MUTE_STANDBY_MS = 1000;
 const HANDOVER_MS = 5000;
 /** How long a member that has lost its bridge counts as failing over. */
 const FAILOVER_MS = 5000;
@@ -121,11 +123,18 @@ export class Uplink implements LinkOwner {
     const tested = this.standby || !this.dialler.inCrowd(now) ? this.primary : undefined;
     this.watchdog.ignoredSince = tested && (this.client.ignoredSince(tested) ?? tested.upload.stuckSince(now));
     if (this.primary && this.standby && this.watchdog.gone(this.primary, now)) this.giveUp(this.primary, now);
+    if (this.primary && this.standby && this.watchdog.useless(this.primary, this.standby, now - MUTE_STANDBY_MS)) {
+      this.giveUp(this.standby, now);
+    }
     for (const link of this.links) {
       const resting = link === this.standby && link.welcomed;
       if (this.watchdog.dead(link, resting, now) || this.dialler.stuck(link, now)) this.giveUp(link, now);
     }
     const { primary, standby } = this;
+    if (primary?.welcomed && !standby && this.watchdog.shouldAskFirst(primary, now)) {
+      primary.ping();
+      this.watchdog.askedFirst(primary.rttMs, now);
+    }
     if (primary) keepAlive(primary, standby, now, false);
     if (primary && standby && this.watchdog.shouldProbe(primary, standby, now)) this.probe(primary, standby, now);
     this.dial(now);
@@ -214,7 +223,7 @@ export class Uplink implements LinkOwner {
     return this.primary && !this.watchdog.silent(this.primary, now) ? this.watchdog.slackMs : 0;
   }
 
-  /** A standby that does not answer may only be slow, so it is kept until the third seat has answered. */
+  /** A standby that does not answer may only be slow, so the third seat is dialled beside it. */
   private lacksStandby(now: number): boolean {
     return !this.primary || !this.standby || this.watchdog.useless(this.primary, this.standby, now);
   }
@@ -362,6 +371,7 @@ export class Uplink implements LinkOwner {
       watchdog.primaryReported(stale, now, beat.everywhere);
       watchdog.noteSlack(beat.slackMs, beat.echo > 0n);
       if (beat.echo > 0n) return;
+      watchdog.hadStandby = this.standby?.welcomed === true;
       keepAlive(link, this.standby, now, true);
       this.dialler.noteHold(beat.hold);
       this.dialler.noteLighter(beat.lighter);
@@ -384,7 +394,7 @@ export class Uplink implements LinkOwner {
     } else if (askedTo && stale.length === 0) {
       this.handover = undefined;
       primary.close(new ShardlineError("unavailable", `${primary.target.name} has handed the client over`));
-    } else if (this.watchdog.shouldTryThirdSeat(followed, now)) {
+    } else if (this.watchdog.shouldTryThirdSeat(followed, standby.rttMs, now)) {
       this.giveUp(standby, now);
     }
   }

@@ -5,9 +5,13 @@ type Timings = Pick<Link, "heardAt" | "flowedAt" | "pingedAt" | "rttMs" | "beatM
 
 /** How late a beat may be. */
 const LATE_BEAT_MS = 300;
+/** The same beside a standby, which would tell of a frozen bridge. A queue can grow that long before it is announced. */
+const SUDDEN_QUEUE_MS = 800;
 const HINT_MS = 300;
-const CROWD_MS = 1600;
+const CROWD_MS = 1200;
 const GIVE_UP_MS = 10_000;
+/** These come off the waits before the third seat, so that a far client is served as early as a near one. */
+const DIAL_ROUND_TRIPS = 3;
 const PROBE_GAP_MS = 500;
 const ANSWER_MS = 1000;
 /**
@@ -32,6 +36,8 @@ export class Watchdog {
   ignoredSince?: number;
   /** When the standby last said that the primary's seat has fallen silent. */
   hintedAt = -Infinity;
+  /** Whether the client had a standby at the last beat. */
+  hadStandby = false;
   private switchedAt = -Infinity;
   private staleSince = 0;
   /** How long the standby has said to bear with the primary's silence, since that seat is only slow. */
@@ -46,7 +52,9 @@ export class Watchdog {
   silent(primary: Timings, now: number): boolean {
     const answerDue =
       Math.max(this.ignoredSince ?? Infinity, primary.flowedAt) + ANSWER_MS + this.slackMs + primary.rttMs;
-    const due = Math.min(primary.heardAt + primary.beatMs + LATE_BEAT_MS + this.slackMs, answerDue) + primary.rttMs;
+    const leastMs = this.hadStandby ? BEAT_MS + SUDDEN_QUEUE_MS : 0;
+    const beatDue = primary.heardAt + Math.max(primary.beatMs + LATE_BEAT_MS + this.slackMs + primary.rttMs, leastMs);
+    const due = Math.min(beatDue, answerDue + primary.rttMs);
     return now > due || this.gone(primary, now);
   }
 
@@ -72,9 +80,21 @@ export class Watchdog {
 
   /** Whether a standby is needed and does not answer, so that the third seat is dialled. */
   useless(primary: Timings, standby: Pick<Link, "askedAt" | "rttMs">, now: number): boolean {
-    // The time for which beats were left out comes off the standby's, so that the waits do not add up.
-    const answerMs = Math.max(ANSWER_MS - (primary.beatMs - BEAT_MS), HINT_MS);
+    // Beats that were left out come off the standby's time, so that the waits do not add up.
+    const answerMs = Math.max(ANSWER_MS - (primary.beatMs - BEAT_MS) - DIAL_ROUND_TRIPS * primary.rttMs, HINT_MS);
     return this.suspect(primary, now) && now - (standby.askedAt ?? now) > answerMs + this.slackMs + 2 * standby.rttMs;
+  }
+
+  /**
+   * Whether to ping a silent primary that had said that it is late, before any dial. A full bridge answers at once,
+   * and a dial would cost several times as many packets.
+   */
+  shouldAskFirst(primary: Timings & Pick<Link, "askedAt">, now: number): boolean {
+    return this.slackMs > 0 && primary.askedAt === undefined && this.silent(primary, now);
+  }
+
+  askedFirst(rttMs: number, now: number): void {
+    this.vouchedUntil = now + SUDDEN_QUEUE_MS - rttMs;
   }
 
   /** A link has ended. If its bridge has failed, the primary's next beat will queue behind all who move. */
@@ -89,9 +109,14 @@ export class Watchdog {
   }
 
   /** Whether to give the standby up for the third seat, since a joined channel's home stays stale on both bridges. */
-  shouldTryThirdSeat(standbyStale: number[], now: number): boolean {
+  shouldTryThirdSeat(standbyStale: number[], rttMs: number, now: number): boolean {
     const bothStale = standbyStale.some((home) => this.staleHomes.includes(home));
-    if (!bothStale || now - this.staleSince < ELECTION_MS || this.slownessMs > 0 || now < this.thirdSeatAt)
+    if (
+      !bothStale ||
+      now - this.staleSince < ELECTION_MS - DIAL_ROUND_TRIPS * rttMs ||
+      this.slownessMs > 0 ||
+      now < this.thirdSeatAt
+    )
       return false;
     this.thirdSeatAt = now + THIRD_SEAT_REST_MS * (1 + Math.random());
     return true;
