@@ -25,8 +25,8 @@ func readAsServer(t *testing.T, stream io.Reader) (data []byte, answers []ws.Fra
 		io.Writer
 	}{stream, &written}, new(socket)))
 	for written.Len() > 0 {
-		answer := ws.MustReadFrame(&written)
-		if err := ws.CheckHeader(answer.Header, ws.StateClientSide); err != nil {
+		answer, torn := ws.ReadFrame(&written)
+		if err := errors.Join(torn, ws.CheckHeader(answer.Header, ws.StateClientSide)); err != nil {
 			t.Fatalf("the server sent %+v: %v", answer.Header, err)
 		}
 		answers = append(answers, answer)

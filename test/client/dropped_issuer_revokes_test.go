@@ -76,12 +76,12 @@ func TestARevocationThatWasCarriedAcrossACutOutlastsItsIssuer(t *testing.T) {
 		n.Cables.Cut(func(from, to string) bool {
 			return from != testnet.Peers && to != testnet.Peers && m.HasSeat(from, 1) != m.HasSeat(to, 1)
 		})
-		must(revokeByMap(t, n, "eve"))(t)
+		must(revokeByMap(t, n, "mallory"))(t)
 		restartWithAnotherIssuer(t, n, 0)
 		n.Cables.Heal()
 		time.Sleep(time.Minute)
 		wantAdmitted(t, n, "bob", issued, true)
-		wantAdmitted(t, n, "eve", issued, false)
+		wantAdmitted(t, n, "mallory", issued, false)
 	})
 }
 
@@ -90,12 +90,12 @@ func TestARevocationThatTheNetworksKeyRepeatsOutlastsItsIssuer(t *testing.T) {
 	testnet.OnVirtualTime(t, testnet.Config{Shards: 1, Bridges: 3, RoundTrip: 2 * time.Millisecond}, func(t *testing.T, n *testnet.Network) {
 		m, issued := n.Map, time.Now()
 		endpoint := must(link.NewEndpoint(identity.Generate(), n.Cables.Dial("operator")))(t)
-		token := must(access.Revoke(n.Issuer, "eve", nil, issued, 0))(t)
+		token := must(access.Revoke(n.Issuer, "mallory", nil, issued, 0))(t)
 		receipt := access.SignReceipt(m.Network, "", n.Key, must(access.ParseRevocation(token, m, issued))(t))
 		must(0, peer.Deposit(t.Context(), endpoint, m, m.Bridges[2], []string{token}, receipt))(t)
 		restartWithAnotherIssuer(t, n, 0)
 		time.Sleep(time.Minute)
 		wantAdmitted(t, n, "bob", issued, true)
-		wantAdmitted(t, n, "eve", issued, false)
+		wantAdmitted(t, n, "mallory", issued, false)
 	})
 }
