@@ -44,6 +44,7 @@ Holders that no seat in touch with a quorum has named now count only if most bri
 | From 96 bridges to 192, with 128 shards. Ties go to the first bridge in the map. | 192 | 209 | 262 | 5 min 21 s |
 | The same, with ties broken differently for each shard | 192 | 198 | 206 | 5 min 12 s |
 | Then 20 bridges of one zone die at once. | 40 | 40 | 50 | 2 min 14 s |
+| Or 24 of them | 48 | 48 | 76 | 2 min |
 | From 3 bridges to 12, with 24 shards. Each ends with six seats and two leads. | 54 | 54 | 60 | 12 min 33 s |
 
 The first row was a wrong guess: one plan was expected to keep leaders apart by itself. But a leader that hears of another's move a second late plans in another order, and picks the same first bridge.

@@ -57,7 +57,7 @@ func (h *Healer) decide(passed time.Duration, own Condition) (orders []Order) {
 	h.plan = placement.Plan{}
 	if wait := h.netmap.Limits.HealAfter(); wait > 0 && !h.paused {
 		// An operator who has just changed the map may not have finished.
-		h.plan = h.fleet.Plan(underWay, h.now-h.mappedAt >= wait)
+		h.plan = h.fleet.Plan(underWay, h.now-h.disturbedAt >= wait)
 	}
 	h.cramped = nil
 	for _, bridge := range h.plan.Cramped {

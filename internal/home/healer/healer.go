@@ -73,10 +73,10 @@ type Healer struct {
 
 	// now leaves out the times when this process did not run, which are no absence of the others.
 	now, tickedAt time.Duration
-	// decidedAt is the time of the last decisions, and mappedAt that of the last change to the signed map.
-	decidedAt, mappedAt time.Duration
-	told                *wire.Vitals
-	toldAt              time.Duration
+	// decidedAt is the time of the last decisions, and disturbedAt that of the last change to the signed map or copy that it asks for.
+	decidedAt, disturbedAt time.Duration
+	told                   *wire.Vitals
+	toldAt                 time.Duration
 	// The rest is as of the last decisions. cramped has the names of the plan's.
 	fleet         placement.Fleet
 	plan          placement.Plan
@@ -102,7 +102,7 @@ func (h *Healer) Memory() *wire.Vitals { return &wire.Vitals{Healed: h.directory
 // SetMap follows a newer signed map.
 func (h *Healer) SetMap(m *netmap.Map) {
 	if m.Signed != h.netmap.Signed {
-		h.mappedAt = h.now
+		h.disturbedAt = h.now
 	}
 	h.fellows.forgetRetired(m)
 	h.netmap, h.outdated = m, true

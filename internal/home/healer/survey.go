@@ -105,6 +105,10 @@ func (h *Healer) surveyShard(number uint32) (step placement.Step, moving bool) {
 		if report.leads {
 			shard.Leader = shard.Members[seat]
 		}
+		if report.copying && m.Shards[number].Asked() > m.Shards[number].Seen {
+			// It may be the newcomer of a command that is emptying a bridge, and has yet to retire it.
+			h.disturbedAt = h.now
+		}
 		if report.lost {
 			shard.Lost = h.missingSeat(number)
 		}

@@ -281,3 +281,15 @@ func TestOneOutsidersWordMovesNoShard(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEmptyBridgeGetsNoSeatsWhileACommandsCopyRuns(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 7, 6, 8)
+	w.publish(func(m *netmap.Map) { m.Shards[0].Since[0] = 1 })
+	w.bridges[0].refilling = true
+	w.run(10 * healAfter)
+	w.wantMoves(0)
+	w.bridges[0].refilling = false
+	w.settle()
+	w.checkEven()
+}

@@ -42,6 +42,8 @@ type bridge struct {
 	memory *wire.Vitals
 	// diskBytes is what it can hold before it is full.
 	diskBytes uint64
+	// refilling has it copy the shards that it holds.
+	refilling bool
 }
 
 // newWorld seats the shards on the first few of its bridges, which take turns among three zones.
@@ -157,7 +159,7 @@ func (w *world) tick(b *bridge, elapsed time.Duration) {
 			used += s.bytes
 			own.Seats = append(own.Seats, healer.Seat{
 				Shard: s.number, Seating: replica.Seating{Record: s.record, Move: s.move}, Bytes: s.bytes,
-				Cleared: holds, Leads: s.leader == b, Copying: !holds && s.copying(),
+				Cleared: holds, Leads: s.leader == b, Copying: b.refilling || !holds && s.copying(),
 			})
 		}
 	}
