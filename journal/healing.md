@@ -55,7 +55,7 @@ A bridge that was down for 3 minutes in every 13, for an hour and a half, began 
 On running bridges and virtual time, the slowest post while all three holders died in turn and were replaced took 59 ms, and 2.1 s over 300 ms round trips.
 A Go peer that was cut off throughout, and whose options named only the dead bridges, had caught up 10 s after the cut ended, and 19 s over 300 ms.
 
-The audit's `healing` and `healing-full` held with seed 4501, at 100 posts a second with twelve bridges on two cores. The slowest deliveries took 1.1 s and 1.0 s. Each was run once.
+The audit's `healing` and `healing-full` held with seed 4501, at 100 posts a second with twelve bridges on two cores. The slowest deliveries took 1.1 s and 1.0 s. `healing` held again with seed 4502 at 200 posts a second, where it took 1.7 s. There were no other runs.
 
 ## What is left
 - Copies are limited in number, and not in bytes a second.
