@@ -18,7 +18,7 @@ Four things had to differ from a plain repeat of the refill. All were found by r
 - A receiver that is ahead makes a seat doubt its own data. An outsider's word must not do that, so it only gets the error. The backup then keeps its copy, which may be the only one of what a rollback has lost.
 - After a force, a learner discards its copy. A backup would be empty just when its shard is weakest, so it first writes the spare that a seat does, and a restore takes that back.
 
-It does not keep the copy from before a force once the new one is whole. That would keep deleted text for good, and a force is the operator's word that the rest is given up.
+At first it dropped the copy from before a force as soon as the new one was whole, since a force is the operator's word that the rest is given up. That was wrong: [it destroyed the only copy](bugs/backup-follows-lossy-force.md) of messages that the operator had never been told of.
 
 **Measured,** in one run with three bridges, the senders and the backup sharing two cores, and no delay. In 40 s, 69,380 posts of 1 KB went half to 20 busy channels and half to 34,857 new ones.
 The backup's lag had a median of 0.9 s and reached 5.0 s. A first copy of all that took 2.0 s, and a restore exported the same messages. Long round trips and larger shards were not measured.

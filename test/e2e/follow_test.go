@@ -58,15 +58,15 @@ func exportOf(c *cluster.Cluster) string {
 	return strings.Join(slices.Sorted(strings.Lines(c.Operate("export"))), "")
 }
 
-// restoreOnNewHosts loses all that the bridges have, and forces every shard from a copy of the backup.
-func restoreOnNewHosts(c *cluster.Cluster, backup string) {
+// restoreOnNewHosts loses all that the bridges have, and forces every shard from copies of the backups, which go to them in turn.
+func restoreOnNewHosts(c *cluster.Cluster, backups ...string) {
 	force := []string{"network", "force", "all", "--yes"}
-	for _, bridge := range c.Bridges {
+	for i, bridge := range c.Bridges {
 		if bridge.Running() {
 			bridge.Kill()
 		}
 		bridge.Wipe()
-		must(os.CopyFS(bridge.Dir, os.DirFS(backup)))
+		must(os.CopyFS(bridge.Dir, os.DirFS(backups[i%len(backups)])))
 		force = append(force, "--survivor", bridge.Name)
 	}
 	loseNotes(c, c.Bridges...)

@@ -67,7 +67,22 @@ func Open(config Config) (b *Backup, err error) {
 	if err != nil {
 		return nil, errors.Join(withAdvice(err), b.folder.Close())
 	}
+	if err := b.checkNoneLeftOut(); err != nil {
+		return nil, errors.Join(err, b.follower.Close(), b.folder.Close())
+	}
 	return b, nil
+}
+
+// checkNoneLeftOut refuses to keep a copy that would grow old unseen, with its deleted text.
+func (b *Backup) checkNoneLeftOut() error {
+	for shard := range uint32(len(b.config.Map.Shards)) {
+		if held, err := b.follower.Holds(shard); err != nil {
+			return err
+		} else if held && !slices.Contains(b.config.Shards, shard) {
+			return fmt.Errorf("backup folder %s has a copy of shard %d, which no deletion would reach: follow that shard too, or use a new folder", b.config.Dir, shard)
+		}
+	}
+	return nil
 }
 
 func withAdvice(err error) error {

@@ -22,10 +22,10 @@ import (
 // and then in each round, for which the seat remembers the marks:
 //
 //	backup: how far it has the seat's set of deletions
-//	seat:   the next page of that set; these two repeat until a page is empty
+//	seat:   the next page of that set, and its cutoff; these two repeat until a page is empty
 //	seat:   the runs that the backup lacks, the marks that change, end
 
-// ServeFollower serves the link of a Follower, until it ends. mayRead is asked before each round and run, so that no message
+// ServeFollower serves the link of a Follower, until it ends. mayRead is asked before each page and run, so that nothing
 // overtakes a revocation.
 func (h *Host) ServeFollower(l *link.Link, mayRead func() *wire.Problem) {
 	packet, err := readPacket(l, deadTime)
@@ -65,10 +65,7 @@ func (h *Host) serveFollower(l *link.Link, shard uint32, mayRead func() *wire.Pr
 	}
 	refill.ToOutsider()
 	for took := closeTime; ; {
-		if problem := mayRead(); problem != nil {
-			return problem
-		}
-		if err := t.sendDeletions(); err != nil {
+		if err := t.sendDeletions(mayRead); err != nil {
 			return err
 		}
 		// The window keeps its size, or each round would take many round trips.
@@ -81,7 +78,7 @@ func (h *Host) serveFollower(l *link.Link, shard uint32, mayRead func() *wire.Pr
 	}
 }
 
-func (t transfer) sendDeletions() error {
+func (t transfer) sendDeletions(mayRead func() *wire.Problem) error {
 	for {
 		packet, err := t.receive()
 		if err != nil {
@@ -89,11 +86,14 @@ func (t transfer) sendDeletions() error {
 		} else if packet.GetMerge() == nil {
 			continue // The last round's receipts.
 		}
+		if problem := mayRead(); problem != nil {
+			return problem
+		}
 		page, through, err := t.store.Deletions(t.shard).After(store.PlaceFromBytes(packet.GetMerge().Have))
 		if err != nil {
 			return err
 		}
-		answer := &savepb.Merge{Tombstones: apply.EncodeTombstones(page...), Through: through[:]}
+		answer := &savepb.Merge{Tombstones: apply.EncodeTombstones(page...), Through: through[:], Cutoff: t.disk.Cutoff()}
 		if err := t.send(&savepb.Packet{Kind: &savepb.Packet_Merge{Merge: answer}}); err != nil || through == (store.Place{}) {
 			return err
 		}

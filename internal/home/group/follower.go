@@ -47,6 +47,8 @@ type followedCopy struct {
 	disk *store.Shard
 	// index is how far the copy goes, or 0 while there is none.
 	index uint64
+	// held is whether the last round brought the deletions and could not advance the copy.
+	held bool
 }
 
 // OpenFollower opens the folder's store.
@@ -62,7 +64,7 @@ func OpenFollower(config FollowerConfig) (*Follower, error) {
 		if err != nil {
 			return nil, errors.Join(err, opened.Close())
 		}
-		f.copies = append(f.copies, &followedCopy{f, disk, saved.Progress.Index})
+		f.copies = append(f.copies, &followedCopy{Follower: f, disk: disk, index: saved.Progress.Index})
 	}
 	return f, nil
 }
@@ -75,18 +77,57 @@ func (f *Follower) Close() error { return f.store.Close() }
 func (f *Follower) Follow(ctx context.Context, l *link.Link, shard uint32, level func(asOf time.Time)) error {
 	c, st := f.copies[shard], stream{link: l, until: ctx, of: shard, ahead: f.config.News}
 	record, err := c.greet(st)
-	for err == nil {
+	if err != nil {
+		return err
+	}
+	// The deletions must come even if this fails.
+	obstacle := c.enterEpoch(ctx, record)
+	for err = st.sendMarks(c.disk); err == nil; err = ctx.Err() {
 		began := time.Now()
-		if err = c.takeDeletions(st); err == nil {
+		cutoff, err := c.takeDeletions(st)
+		if err != nil {
+			return err
+		}
+		if err = cmp.Or(obstacle, c.aboutSpare(c.store.PurgeSpare(ctx, shard, cutoff))); err == nil {
 			err = c.takeSnapshot(st, record)
 		}
-		if err == nil {
-			level(began)
-			rest(ctx, min(max(roundRests*time.Since(began), leastRoundRest), mostRoundRest))
-			err = ctx.Err()
+		if err != nil {
+			l.Close()
+			return errors.Join(err, c.hold(ctx, cutoff, began))
 		}
+		c.held = false
+		level(began)
+		restAfterRound(ctx, began)
 	}
 	return err
+}
+
+// Holds reports whether the folder has a copy of a shard, or has begun one.
+func (f *Follower) Holds(shard uint32) (bool, error) {
+	_, held, err := f.store.Holds(shard)
+	return held, err
+}
+
+func restAfterRound(ctx context.Context, began time.Time) {
+	rest(ctx, min(max(roundRests*time.Since(began), leastRoundRest), mostRoundRest))
+}
+
+// hold follows a round that failed. One such is usually a bridge's fault, and the next bridge is asked at once.
+// After more the copy may stand still for long, so its deleted and expired messages are erased where they lie.
+func (c *followedCopy) hold(ctx context.Context, cutoff chain.Stamp, began time.Time) error {
+	if !c.held {
+		c.held = true
+		return nil
+	}
+	defer restAfterRound(ctx, began)
+	return c.disk.EraseInHeldCopy(ctx, cutoff)
+}
+
+func (c *followedCopy) aboutSpare(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("it keeps its copy from before a force: %w: restore from it, or stop it and delete %s to give that copy up", err, c.disk.SpareFolder())
 }
 
 func (c *followedCopy) greet(st stream) (*savepb.SeatRecord, error) {
@@ -100,19 +141,17 @@ func (c *followedCopy) greet(st stream) (*savepb.SeatRecord, error) {
 	if record == nil || record.Epoch != epoch || epoch < c.disk.Epoch() {
 		return nil, fmt.Errorf("it is in epoch %d, the map has epoch %d, and the copy epoch %d", record.GetEpoch(), epoch, c.disk.Epoch())
 	}
-	if epoch > c.disk.Epoch() {
-		if err := c.enterEpoch(st.until, record); err != nil {
-			return nil, fmt.Errorf("the shard has been forced, and the copy from before cannot be put aside: %w", err)
-		}
-	}
-	return record, st.sendMarks(c.disk)
+	return record, nil
 }
 
-// enterEpoch keeps the copy from before a force as a spare, which a restore takes back until the new one is whole.
+// enterEpoch keeps the copy from before a force as a spare, which a restore takes back until the new one has all its posts.
 func (c *followedCopy) enterEpoch(ctx context.Context, record *savepb.SeatRecord) error {
+	if record.Epoch == c.disk.Epoch() {
+		return nil
+	}
 	if c.index > 0 {
 		if _, err := c.disk.WriteSpare(ctx); err != nil {
-			return err
+			return fmt.Errorf("the shard has been forced, and the copy from before cannot be put aside: %w", err)
 		}
 	}
 	_, err := c.disk.Rebuild(&replica.Write{Rebuild: &replica.Rebuild{}, Hard: c.hardAt(record, nil), Sync: true})
@@ -129,24 +168,25 @@ func (c *followedCopy) hardAt(record *savepb.SeatRecord, at *savepb.Progress) *s
 	}
 }
 
-func (c *followedCopy) takeDeletions(st stream) error {
+// takeDeletions also returns the seat's cutoff.
+func (c *followedCopy) takeDeletions(st stream) (chain.Stamp, error) {
 	for set := c.store.Deletions(st.of); ; {
 		have, err := set.Have(st.link.Remote)
 		if err != nil {
-			return err
+			return 0, err
 		}
 		_ = st.send(&savepb.Packet{Kind: &savepb.Packet_Merge{Merge: &savepb.Merge{Have: have[:]}}}) // As in greet.
 		answer, err := st.receive()
 		through := store.PlaceFromBytes(answer.GetMerge().GetThrough())
 		if err != nil || through == (store.Place{}) {
-			return err
+			return chain.Stamp(answer.GetMerge().GetCutoff()), err
 		}
 		page, err := apply.DecodeTombstones(answer.GetMerge().Tombstones)
 		if err != nil {
-			return err
+			return 0, err
 		}
 		if err := set.Merge(st.link.Remote, page, through); err != nil {
-			return err
+			return 0, err
 		}
 	}
 }
@@ -167,6 +207,9 @@ func (c *followedCopy) takeSnapshot(st stream, record *savepb.SeatRecord) error 
 	}
 	if err := c.disk.CheckStaged(manifest.Marks); err != nil {
 		return err
+	}
+	if err := c.disk.CheckSpareRedundant(st.until, chain.Stamp(manifest.Progress.Cutoff)); err != nil {
+		return c.aboutSpare(err)
 	}
 	if err := c.disk.Advance(manifest, c.hardAt(record, manifest.Progress)); err != nil {
 		return err

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -8,8 +10,10 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/internal/proto/chain"
 )
 
 // followingNote is the text of a following backup's mark. That of a backup from one moment is empty.
@@ -61,6 +65,15 @@ func (s *Shard) Advance(manifest *savepb.Manifest, hard *savepb.Hard) error {
 	s.base, s.last = hard.BaseIndex, hard.BaseIndex
 	s.putWrite(batch, &replica.Write{Hard: hard})
 	return s.commitState(batch, pebble.Sync)
+}
+
+// EraseInHeldCopy does for a backup's copy that cannot advance what EraseInFormerSeat does. After a rollback,
+// even an erasure of the copy's own epoch has missed some of its posts.
+func (s *Shard) EraseInHeldCopy(ctx context.Context, cutoff chain.Stamp) error {
+	erasures := func(_ uint32, all []apply.Tombstone) []apply.Tombstone {
+		return slices.DeleteFunc(slices.Clone(all), func(t apply.Tombstone) bool { return !t.IsErasure() })
+	}
+	return cmp.Or(s.eraseCovered(ctx, s.repair, erasures), s.eraseExpired(s.repair, cutoff))
 }
 
 // ToOutsider says that the receiver is no seat, so that its word cannot put this one's data in doubt.

@@ -35,7 +35,7 @@ func (s *Store) EraseInFormerSeat(ctx context.Context, number uint32, cutoff cha
 		return err
 	})
 	if err == nil {
-		err = shard.eraseCovered(ctx, step)
+		err = shard.eraseCovered(ctx, step, apply.ErasuresOutside)
 	}
 	if err == nil {
 		err = shard.eraseExpired(step, cutoff)
@@ -52,8 +52,9 @@ func (s *Store) EraseInFormerSeat(ctx context.Context, number uint32, cutoff cha
 // stepper commits what fill puts in a batch.
 type stepper func(fill func(*pebble.Batch) error) error
 
-// eraseCovered goes from where the last pass ended to the end of the set.
-func (s *Shard) eraseCovered(ctx context.Context, step stepper) error {
+// eraseCovered goes from where the last pass ended to the end of the set. unmet picks the erasures that may have missed
+// some posts of a copy in an epoch.
+func (s *Shard) eraseCovered(ctx context.Context, step stepper, unmet func(epoch uint32, all []apply.Tombstone) []apply.Tombstone) error {
 	purged, err := s.cursor(purgedCursor)
 	honoured, honouredErr := s.cursor(honouredCursor)
 	epoch, _, epochErr := s.store.Holds(s.number)
@@ -65,7 +66,7 @@ func (s *Shard) eraseCovered(ctx context.Context, step stepper) error {
 		if err != nil || through == (Place{}) {
 			return err
 		}
-		if err := s.AddErased(ctx, apply.ErasuresOutside(epoch, page)); err != nil {
+		if err := s.AddErased(ctx, unmet(epoch, page)); err != nil {
 			return err
 		}
 		err = step(func(batch *pebble.Batch) error {

@@ -37,6 +37,8 @@ type sparePurge struct {
 	clean   map[string]stampRange
 	seen    Place
 	expired chain.Stamp
+	// redundantIn has, for some tables, the epoch that has been found to have all their posts.
+	redundantIn map[string]uint32
 }
 
 type stampRange struct{ first, last chain.Stamp }
@@ -73,7 +75,9 @@ func (s *Shard) beginSparePurge() (*sparePurge, []string) {
 	names, _ := s.store.folder.fs.List(s.store.sparePath(s.number, ""))
 	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".sst") })
 	if s.sparePurge == nil {
-		s.sparePurge = &sparePurge{Shard: s, copyEpoch: note.Copy.Epoch, heads: map[string]uint64{}, clean: map[string]stampRange{}}
+		s.sparePurge = &sparePurge{
+			Shard: s, copyEpoch: note.Copy.Epoch, heads: map[string]uint64{}, clean: map[string]stampRange{}, redundantIn: map[string]uint32{},
+		}
 		for _, name := range names {
 			_ = s.sparePurge.readTimes(name) // The table's purge reports any damage.
 		}
