@@ -47,11 +47,17 @@ type effects struct {
 }
 
 func (e effects) Dial(address string, key identity.Key) wire.LinkID {
-	if key != (identity.Key{}) && e.peer.core.Map.WithKey(key) != nil {
+	known := key != identity.Key{}
+	neighbour := known && e.peer.core.Map.WithKey(key) == nil
+	if known && !neighbour {
 		e.peer.signal()
 	}
 	return e.Hub.Dial(func(ctx context.Context) (*link.Link, error) {
-		return e.peer.endpoint.Dial(ctx, address, key)
+		l, err := e.peer.endpoint.Dial(ctx, address, key)
+		if err == nil && neighbour {
+			l.ResetOnClose()
+		}
+		return l, err
 	}, e.peer.receive)
 }
 

@@ -23,7 +23,6 @@ func TestKnownLateness(t *testing.T) {
 		control string
 	}{
 		{"K22", "full-bridge-killed", near, 3, []int64{9, 10, 25, 27}, true, "full-bridges"},
-		{"K28", "starved-peers-timed", near, 4, []int64{1, 3}, true, ""},
 		{"K29", "mixed", far, 4, []int64{19, 20, 39}, false, ""},
 		{"K32", "epoch-forced", far, 4, []int64{1}, false, ""},
 		{"K33", "bridges-split", near, 4, []int64{3, 4, 6}, false, ""},

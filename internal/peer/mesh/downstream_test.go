@@ -85,11 +85,11 @@ func TestAParentThatPromisesMoreHoldsNothingUpPastABeat(t *testing.T) {
 
 func TestALaggingRelayOffersNoRoomUntilItHasRecovered(t *testing.T) {
 	r := newRelay()
-	r.lag = relayLag
-	if r.FromBridge(time.Second, wire.Wrap(&wire.Beat{})); r.room != 0 || r.adopts(firstChild, "club") {
+	r.lag = lateTime
+	if r.beatFor(0, 2*time.Second, &wire.Beat{SlackMs: 1000}); r.room != 0 || r.adopts(firstChild, "club") {
 		t.Errorf("it offers %d places, and pruned %v", r.room, r.pruned)
 	}
-	r.lag = relayLag / 2
+	r.lag = lateTime / 2
 	if r.FromBridge(2*time.Second, wire.Wrap(&wire.Beat{})); r.room != wire.FanOut || !r.adopts(firstChild+1, "club") {
 		t.Errorf("it offers %d places, and pruned %v", r.room, r.pruned)
 	}

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/shardline/shardline/internal/peer/transit"
 	"github.com/shardline/shardline/internal/proto/follow"
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -28,6 +29,7 @@ type neighbour struct {
 	address           netip.AddrPort
 	edges             int
 	train             follow.Train
+	transit           transit.Gauge
 	lastUsed, heardAt time.Duration
 	// toldBans counts the relay's recent bans that it has been sent.
 	toldBans int
@@ -100,14 +102,14 @@ func (n *Node) disconnect(now time.Duration, other *neighbour) {
 func (n *Node) ask(now time.Duration, other *neighbour, ch *channel, pulls *pulls) {
 	pulls.add(other.link, ch)
 	if other.answerBy == 0 {
-		other.answerBy = now + silenceTime + 2*n.Uplink.RTT()
+		other.answerBy = now + silenceTime + 2*n.Uplink.RTT() + queuesCrossed*n.Uplink.Lag()
 		n.answerBy = min(n.answerBy, other.answerBy)
 	}
 }
 
 func (n *Node) dropSilent(now time.Duration) {
-	// A tick this late shows that the node itself was not listening, and a queue may hold the answer.
-	excused := now-n.answerBy > silenceTime/2 || n.congested()
+	// A tick this late shows that the node itself was not listening.
+	excused := now-n.answerBy > silenceTime/2
 	n.answerBy = wire.Never
 	for other := range n.neighbours.All {
 		switch {
@@ -148,8 +150,8 @@ func (n *Node) reach(now time.Duration, contact *wire.Contact) *neighbour {
 func (n *Node) tidyNeighbours(now time.Duration) {
 	for ch := range n.channels.All {
 		n.goBack(now, ch)
+		n.seek(now, ch)
 	}
-	n.seekAll(now)
 	for other := range n.neighbours.All {
 		switch {
 		case other.edges > 0:

@@ -39,6 +39,7 @@ func (r *rig) Denied(string, *wire.Problem)            {}
 func (r *rig) NetworkMs(now time.Duration) int64       { return (r.startedAt + now).Milliseconds() }
 func (r *rig) RTT() time.Duration                      { return 0 }
 func (r *rig) Lag() time.Duration                      { return r.lag }
+func (r *rig) BeatLateness() time.Duration             { return r.lag }
 func (r *rig) DownloadingUntil() time.Duration         { return 0 }
 func (r *rig) Suspect(time.Duration)                   {}
 

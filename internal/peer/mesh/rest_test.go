@@ -1,9 +1,12 @@
 package mesh
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -15,22 +18,61 @@ func (r *rig) beatFor(from, length time.Duration, beat *wire.Beat) time.Duration
 	return from + length
 }
 
-func TestOnlyAPeerThatStaysStarvedBesideAnIdleBridgeLeavesItsMeshes(t *testing.T) {
+// arrival is a frame, when it came and how long it had waited.
+type arrival struct {
+	sender         wire.LinkID
+	atMs, waitedMs uint32
+}
+
+func (r *rig) arrive(a arrival, slackMs uint32) {
+	now := time.Minute + time.Duration(a.atMs)*time.Millisecond
+	if a.sender == firstBridge {
+		r.lag = time.Duration(a.waitedMs) * time.Millisecond
+		r.FromBridge(now, wire.Wrap(&wire.Beat{SlackMs: slackMs}))
+		return
+	}
+	push := chain.At(0, chain.Hash{}).Frame("club", nil)
+	push.SentMs = a.atMs - a.waitedMs - 7777
+	r.FromNeighbour(now, a.sender, wire.Wrap(push))
+}
+
+func TestOnlyAQueueOfItsOwnThatStandsMakesAPeerRest(t *testing.T) {
 	for name, c := range map[string]struct {
-		length time.Duration
-		beat   *wire.Beat
-		rests  bool
+		arrivals []arrival
+		slackMs  uint32
+		rests    bool
 	}{
-		"starved":                 {6 * time.Second, &wire.Beat{}, true},
-		"paused once":             {4 * time.Second, &wire.Beat{}, false},
-		"the queue is a bridge's": {time.Minute, &wire.Beat{SlackMs: 300}, false},
-		"its bridge has a crowd":  {time.Minute, &wire.Beat{Hold: true}, false},
+		"two senders are late":    {[]arrival{{parent, 2000, 300}, {firstBridge, 2200, 400}}, 0, true},
+		"two beats are late":      {[]arrival{{firstBridge, 2000, 300}, {firstBridge, 3600, 300}}, 0, true},
+		"only a parent is late":   {[]arrival{{parent, 2000, 900}, {parent, 2400, 900}, {parent, 2800, 900}}, 0, false},
+		"the backlog of a pause":  {[]arrival{{parent, 2000, 900}, {firstBridge, 2010, 600}, {parent, 2200, 0}}, 0, false},
+		"two packets were lost":   {[]arrival{{firstBridge, 2000, 300}, {parent, 2400, 0}, {firstBridge, 3600, 300}}, 0, false},
+		"the queue is a bridge's": {[]arrival{{firstBridge, 2000, 300}, {firstBridge, 3600, 300}}, 300, false},
+	} {
+		r := newRelay()
+		r.adopts(firstChild, "club")
+		for _, a := range append([]arrival{{parent, 1000, 0}}, c.arrivals...) {
+			r.arrive(a, c.slackMs)
+		}
+		ch := r.channels.Get("club")
+		if ch.fed() != c.rests || ch.reported.resting != c.rests || slices.Equal(r.closed, []wire.LinkID{firstChild, parent}) != c.rests {
+			t.Errorf("%s: it closed %v, and told its bridge %+v", name, r.closed, ch.reported)
+		}
+	}
+}
+
+func TestTheBacklogOfAFaultElsewhereBeginsNoRest(t *testing.T) {
+	for name, fault := range map[string]func(*rig){
+		"a failover":   func(r *rig) { r.SetBridge(time.Minute, firstBridge, 0) },
+		"a stale home": func(r *rig) { r.FromBridge(time.Minute, wire.Wrap(&wire.Beat{Stale: []uint32{0}})) },
 	} {
 		r := newRig()
+		fault(r)
 		r.lag = time.Second
-		r.beatFor(time.Minute, c.length, c.beat)
-		if ch := r.channels.Get("club"); ch.fed() != c.rests || ch.reported.resting != c.rests {
-			t.Errorf("%s: it told its bridge %+v", name, ch.reported)
+		now := r.beatFor(time.Minute, backlogTime, &wire.Beat{})
+		early := r.rest.resting
+		if r.beatFor(now, time.Second, &wire.Beat{}); early || !r.rest.resting {
+			t.Errorf("after %s it rested: %v at first, and %v when the queue stayed", name, early, r.rest.resting)
 		}
 	}
 }
@@ -41,17 +83,31 @@ func TestARestEndsWithItsTimeOrWithTheBridgesEase(t *testing.T) {
 		beat        *wire.Beat
 		rests       bool
 	}{
-		"soon after":             {restTime / 2, 0, &wire.Beat{}, true},
-		"much later":             {2 * restTime, 0, &wire.Beat{}, false},
-		"later, and still slow":  {3 * restTime, time.Second, &wire.Beat{}, true},
-		"the bridge is strained": {time.Second, time.Second, &wire.Beat{SlackMs: 300}, false},
+		"soon after":             {shortestRest / 2, 0, &wire.Beat{}, true},
+		"much later":             {longestRest, 0, &wire.Beat{}, false},
+		"later, and still slow":  {3 * longestRest, time.Second, &wire.Beat{}, true},
+		"the bridge is strained": {time.Second, time.Second, &wire.Beat{SlackMs: 1000}, false},
 	} {
 		r := newRig()
 		r.lag = time.Second
-		now := r.beatFor(time.Minute, 8*time.Second, &wire.Beat{})
+		now := r.beatFor(time.Minute, 4*time.Second, &wire.Beat{})
 		r.lag = c.lag
 		if r.beatFor(now, c.length, c.beat); r.channels.Get("club").reported.resting != c.rests || r.Lagging() != (c.rests || c.lag > 0) {
 			t.Errorf("%s: it told its bridge %+v", name, r.channels.Get("club").reported)
 		}
+	}
+}
+
+func TestALatePeerDialsAContactOnlyOnceItsQueueHasGone(t *testing.T) {
+	d := newDialler()
+	d.lag = time.Second
+	d.now = d.beatFor(0, 2*wire.BeatEvery, &wire.Beat{SlackMs: 1000})
+	d.LinkDown(d.now, parent)
+	if d.introduce(identity.Key{2}); d.last != parent {
+		t.Error("it dialled at once")
+	}
+	d.lag = 0
+	if d.beat(); !d.takes(7) {
+		t.Error("it has no parent")
 	}
 }

@@ -13,6 +13,10 @@ const (
 	graftTime = 2 * time.Second
 	// maxReturns bounds a leaf's tries to go back to a parent that it has lost.
 	maxReturns = 4
+	// queuesCrossed is how many queues like the node's own a question and its answer may meet.
+	queuesCrossed = 3
+	// pushForgiveness is about how many pushes make a parent's lateness usual.
+	pushForgiveness = 16
 )
 
 // upstream is where a channel comes from: a parent, or else the bridge. So no search for a parent ever
@@ -61,11 +65,11 @@ func (u *upstream) seeking() bool { return len(u.contacts) > 0 && u.grafting == 
 
 // seek asks the next contact to be the channel's parent.
 func (n *Node) seek(now time.Duration, ch *channel) {
-	for ch.seeking() && n.takeDial(now) {
+	for ch.seeking() && !n.Lagging() {
 		other := n.reach(now, ch.contacts[0])
 		if ch.contacts = ch.contacts[1:]; other != nil {
 			other.edges++
-			ch.grafting, ch.graftBy = other, now+graftTime+4*n.Uplink.RTT()+n.slack()
+			ch.grafting, ch.graftBy = other, now+graftTime+4*n.Uplink.RTT()+queuesCrossed*n.Uplink.Lag()
 			n.waiting.Put(ch, ch)
 			n.sendGraft(ch, other)
 		}
@@ -85,7 +89,9 @@ func (n *Node) goBack(now time.Duration, ch *channel) {
 func (n *Node) hear(now time.Duration, from *neighbour, frame *wire.Frame) {
 	switch kind := frame.Kind.(type) {
 	case *wire.Frame_Run:
-		n.receive(now, from, kind.Run)
+		if n.receive(now, from, kind.Run); !kind.Run.More {
+			n.noteWait(now, from.link, from.transit.Waited(now, kind.Run.SentMs, pushForgiveness))
+		}
 	case *wire.Frame_Banned:
 		n.hearOfBans(now, from, kind.Banned)
 	case *wire.Frame_Grafted:
@@ -164,7 +170,7 @@ func (n *Node) reportSource(ch *channel) {
 }
 
 func (n *Node) report(ch *channel) {
-	current := standing{fed: ch.fed(), resting: n.rest.resting()}
+	current := standing{fed: ch.fed(), resting: n.rest.resting}
 	if n.ListenPort != 0 {
 		current.depth = ch.depth()
 		current.room, current.leafRoom = n.room(ch)

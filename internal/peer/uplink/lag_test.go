@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/peer/transit"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -52,7 +53,7 @@ func TestLagFollowsAQueueAndNotJitter(t *testing.T) {
 func TestALongerWayForGoodIsNoLastingLag(t *testing.T) {
 	u, p := attached()
 	beatLate(u, p, 0, 0)
-	if lags := beatLate(u, p, slices.Repeat([]time.Duration{20_500}, 30)...); lags[0] != maxLag || lags[29] != 0 {
+	if lags := beatLate(u, p, slices.Repeat([]time.Duration{20_500}, 30)...); lags[0] != transit.Longest || lags[29] != 0 {
 		t.Errorf("in the new rhythm the lags were %v", lags)
 	}
 }

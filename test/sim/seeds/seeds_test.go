@@ -46,11 +46,16 @@ func TestFarPeersLeaveADeafBridgeInTime(t *testing.T) {
 	runFar(t, "bridge-deaf", 40022, 300)
 }
 
-// A queue outlasts its cause in only some runs, so one seed does not show that peers hold still.
-// About one in four fails if they do not.
+// A queue outlasts its cause in only some runs, so one seed shows little.
 func TestASharedLinkRecoversFromAFailover(t *testing.T) {
 	for seed := int64(1); seed <= 8; seed++ {
 		runSeed(t, "congested-bridge-frozen", seed, 300, 2*time.Millisecond)
+	}
+}
+
+func TestTheMachineThatIsStarvedKeepsItsOwnPeersOnTime(t *testing.T) {
+	for _, seed := range []int64{1, 3} {
+		runSeed(t, "starved-peers-timed", seed, 160, 2*time.Millisecond)
 	}
 }
 
