@@ -57,5 +57,5 @@ A relay now comes last if its address serves 96 more edges than it takes. With f
 - **Ending edges one by one would be cheapest,** since a word to the parent can replace an acknowledgment. But that word is repeated like any other, and a reset is not.
 - **Seeing the queue sooner would be enough.** It gained nothing until peers also stopped leaving their slow bridges.
 - **Any standing queue calls for a rest.** In the simulator's `congested-bridge-frozen`, at 300 ms, six of 45 seeds then passed 5 s, the slowest with 6.2. A failover's backlog passes by itself, and taking the meshes apart added to it.
-  No rest now begins within 5 s of a failover or a stale home, and the slowest of those seeds takes 4.6 s, as it does with no rests at all.
+  No rest now begins within 5 s of a failover or a stale home, and the slowest of those seeds takes 4.6 s, as it does with no rests at all. A crowd at the bridge counts too, since one made most of a simulated machine rest.
 - **Every rest could last 10 to 50 s,** as in the runs above. After a passing overload, a simulated network was then still rebuilding its meshes half a minute later. A first rest is now half as long.

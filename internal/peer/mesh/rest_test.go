@@ -64,6 +64,7 @@ func TestOnlyAQueueOfItsOwnThatStandsMakesAPeerRest(t *testing.T) {
 func TestTheBacklogOfAFaultElsewhereBeginsNoRest(t *testing.T) {
 	for name, fault := range map[string]func(*rig){
 		"a failover":   func(r *rig) { r.SetBridge(time.Minute, firstBridge, 0) },
+		"a crowd":      func(r *rig) { r.FromBridge(time.Minute, wire.Wrap(&wire.Beat{Hold: true})) },
 		"a stale home": func(r *rig) { r.FromBridge(time.Minute, wire.Wrap(&wire.Beat{Stale: []uint32{0}})) },
 	} {
 		r := newRig()
