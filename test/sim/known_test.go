@@ -17,15 +17,10 @@ func TestKnownLateness(t *testing.T) {
 		bridges       int
 		// Any change of protocol reshuffles a run, so a bug that only some runs meet has several.
 		seeds []int64
-		// collapses is set if the run ends before its readers have caught up.
-		collapses bool
-		// control is the scenario without its fault, which must hold on the same seeds.
-		control string
 	}{
-		{"K22", "full-bridge-killed", near, 3, []int64{9, 10, 25, 27}, true, "full-bridges"},
-		{"K29", "mixed", far, 4, []int64{19, 20, 39}, false, ""},
-		{"K32", "epoch-forced", far, 4, []int64{1}, false, ""},
-		{"K33", "bridges-split", near, 4, []int64{3, 4, 6}, false, ""},
+		{"K29", "mixed", far, 4, []int64{19, 20, 39}},
+		{"K32", "epoch-forced", far, 4, []int64{1}},
+		{"K33", "bridges-split", near, 4, []int64{3, 4, 6}},
 	} {
 		t.Run(known.bug, func(t *testing.T) {
 			t.Parallel()
@@ -40,13 +35,8 @@ func TestKnownLateness(t *testing.T) {
 				if known.bug == "K29" && seed == 19 && report.Shed > 0 && report.Shed == report.Unserved {
 					excused++
 				}
-				if late = late || report.Late > 0; report.Wrong > 0 || !known.collapses && len(report.Violations) > excused {
+				if late = late || report.Late > 0; report.Wrong > 0 || len(report.Violations) > excused {
 					t.Error(report)
-				}
-				if config.Scenario = known.control; known.control != "" {
-					if report := run(t, config); len(report.Violations) > 0 {
-						t.Error("the control does not hold\n", report)
-					}
 				}
 			}
 			if !late {

@@ -59,6 +59,23 @@ func TestTheMachineThatIsStarvedKeepsItsOwnPeersOnTime(t *testing.T) {
 	}
 }
 
+func TestBridgesThatAreNearlyFullOutliveTheLossOfOne(t *testing.T) {
+	for _, seed := range []int64{9, 10, 25, 27} {
+		for _, scenario := range []string{"full-bridges", "full-bridge-killed"} {
+			t.Run(fmt.Sprint(scenario, "/", seed), func(t *testing.T) {
+				t.Parallel()
+				report := run(t, sim.Config{
+					Scenario: scenario, Seed: seed, Peers: 160, Shards: 2, Bridges: 3,
+					RoundTrip: 2 * time.Millisecond, Warmup: 15 * time.Second, Duration: 40 * time.Second,
+				})
+				if len(report.Violations) > 0 {
+					t.Error(report)
+				}
+			})
+		}
+	}
+}
+
 // In these runs an election's backlog meets the dials of a failover in one queue.
 func TestAFarSharedLinkCarriesAnElectionsBacklogInTime(t *testing.T) {
 	for _, seed := range []int64{59, 79, 114} {
