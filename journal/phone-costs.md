@@ -1,0 +1,94 @@
+# What a phone costs a bridge
+
+## The problem
+
+A real community is mostly phones on `wss://`. The `phones` row of the baselines showed a bridge taking 2.26 times Centrifuge's processor time for a delivery, and 90 KB for a link.
+A profile gave the causes. The non-blocking socket lay above TLS, so each write made a copy and started a goroutine. Each link kept the HTTP server's goroutine and buffers.
+Each run was encoded for each member, under the bridge's one lock. And a phone got 3.6 writes a second, where Centrifuge made 1.8.
+
+## How it was measured
+
+The lab's phones check every signature, so the full row needs more than four cores. On four, its 24,000 phones had not all joined after three minutes.
+Unless a section says otherwise, the figures here are therefore from a light client, which is not kept in the repository. It speaks real `wss://` to both systems, and checks only for missing messages, gaps and repeats. It found none.
+One bridge had two cores of its own, 8,000 phones, 8,000 standbys and a seat of the shard. The traffic model gave each phone about 7 deliveries a second, and a run measured 8 s.
+
+Other work shared the machine's cache, and Centrifuge's own figure moved between 7.9 and 10.7 µs. Only neighbouring runs can be compared, and gains of a few percent were read from profiles.
+
+## The roofline
+
+An earlier experiment built a bare fan-out, which encodes once, encrypts and writes 1.4 times a phone-second. It took 4.7 µs a delivery, 70% of it in the kernel, when Centrifuge took 11.7.
+A bridge also saves each post, which added 2.4 µs at this size. So the floor is about 0.6 of Centrifuge's time. The bare server needed 22 KB a link with Go's TLS and a goroutine each, and 5 KB with its own TLS records.
+
+## Each change
+
+Each line adds one change to the line above, and is one run.
+
+| change | µs a delivery | writes a phone-second | KB a link |
+| --- | --- | --- | --- |
+| None | 24.4 | 3.6 | 91 |
+| Frames from gobwas/ws, with no buffer for a link | 20.6 | 3.7 | 83 |
+| The socket under TLS | 16.8 | 3.9 | 65 |
+| An idle link waits on a new goroutine, with a 2 KB stack, and the HTTP server's has ended | 16.7 | 3.9 | 31 |
+| A run is encoded once, and copied outside the lock | 17.4 | 4.0 | 28 |
+| Workers, and a budget for writes outside rounds | 12.5 | 2.7 | 27 |
+| Centrifuge, before and after those runs | 10.7; 9.9 | 1.8 | 38 |
+
+Encoding once gained no time that could be seen, and cut allocation by 30%. The last line's gain is the budget's, since the workers only move work.
+Pings every 25 s in place of every 5 s took another 12% off. Touching a batch's links before writing any took about 3%, because the write path is a chain of a dozen objects, none of them in a cache.
+
+With the client's rarer pings and beats, three alternating runs on new seeds gave these ratios to Centrifuge.
+
+| | ratio of processor time | KB a link | target |
+| --- | --- | --- | --- |
+| 8,000 phones, every message held for the tick as Centrifuge's are | 0.91; 0.94; 0.99 | 27 to 28 | 1.0; 30 KB |
+| 8,000 phones, default settings | 1.06; 1.12; 1.14 | 28 to 29 | |
+| 16,000 phones, every message held. The limit of 20,000 files left no room for standbys | 0.68; 0.79; 0.82 | 29 to 31 | 0.75 |
+| A sidebar: one channel pushed, and the rest watched | 0.72; 0.86; 0.97 | 26 to 28 | 0.5 |
+
+A connection costs 570 to 920 µs, where it cost 1,120 to 1,640. One core took 1,610 a second when half were standbys, and 1,260 when all joined channels.
+TLS is 40% of that, and the two signature checks are 10%. Leaving out the post-quantum key exchange would save about a tenth, which is not worth the protection.
+
+## One write a tick
+
+A home lets a channel of 100 to 999 members talk at once while that channel is cheap. But such channels have 64% of the deliveries, and each of those was a write of its own.
+Holding every channel of 100 or more gave 2.48 writes a phone-second, and holding the clubs too gave 2.46. So clubs can stay instant for nothing.
+
+Four rules ran once each on `commonhall`, with 6,000 peers and three bridges sharing four cores. That machine was too small for the storm, so every run had late deliveries.
+
+| rule for channels of 100 to 999 | pushes written | bridges' cores | slowest, s |
+| --- | --- | --- | --- |
+| As before | 612,000 | 1.57 | 20.7 |
+| A budget at each bridge, for channels that have 100 members at that bridge | 612,000 | 1.48 | 22.1 |
+| **A budget at each bridge, for the runs that the home marks** | 416,000 | 1.45 | 20.7 |
+| The marked runs always wait | 338,000 | 1.37 | 17.7 |
+
+The third was chosen. It costs a bridge at most 1,000 writes a second more than the fourth, and keeps a small community's talk instant. The fourth is `SpendOnPush` returning false.
+The second was a wrong guess. It did well with all phones on one bridge, and did nothing once they were spread over three.
+
+A budget of deliveries at the home was built first ([patch](phone-costs-home-budget.patch)). A home cannot see whether relays carry a channel, so that rule held posts in a network of 900 peers whose bridges were nearly idle.
+One simulated failover over 300 ms round trips then took 6.4 s, which was not traced.
+
+## Every core
+
+The decisions about members stay in one roster, under one lock, so that the simulator runs the same code. What is split among workers is the links.
+Under the lock a round notes only a link's number and a shared frame. A worker for each core then finds its links and queues the frames, and the copying, encryption and writes follow on all cores.
+With that, and a cached end of each member's rights, the rounds and beats under the lock fell from 11% of the bridge's processor time to 6%.
+Pings and acknowledgments add about 2%, so by arithmetic the lock would fill at about twelve busy cores. A roster for each worker was not built.
+
+In calm, one core served 8,000 phones and 8,000 standbys with 0.46 of its time, and 16,000 phones with 0.73. The slowest delivery took 0.8 s.
+So the limit of 20,000 files comes before the limit of two cores, and anything said of larger bridges is extrapolated.
+
+## A relayed bridge
+
+This hardly moved. With 5,400 peers of which 40% relay, three bridges took 0.47 cores, against 0.50 before (one run each).
+A quarter of that is writes, of which two in three to peers are beats, and over a quarter is saving. The roster's timer takes 5%.
+In `seat` a bridge took 0.47 cores, but there it saves far more posts than one of a large network would, and saving is most of its profile. The target of 0.2 cores for 5,200 peers has not been shown.
+
+## What failed, and what is left
+
+- Answering a ping in the reader's goroutine gained nothing.
+- Touching the private memory of Go's TLS and sockets ahead of a batch gained about 5%, against 3% for the link's own. It needs `unsafe` and a guess at their layout ([patch](phone-costs-prefetch.patch)).
+- Keeping a socket's descriptor would skip two objects. It was not tried, because a descriptor that is closed and reused would send one user's bytes to another.
+- Of what is left, a third is the kernel's writes, a tenth TLS, a tenth Go's scheduler and about a sixth saving. In the bare server, io_uring took a tenth off.
+- A sidebar halves the writes and cuts the bytes by 77%, but saving, pings and wake-ups stay. The model's phone has few channels, so a longer sidebar should do better.
+- In the storm of `commonhall`, with 50 watched channels a phone and no limit on memory, a bridge grew by 120 to 135 KB a link. How much of that is garbage was not measured.
