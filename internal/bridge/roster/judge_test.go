@@ -98,3 +98,20 @@ func TestAHomeThatComesAndGoesOnAllSeatsSoonMovesNobody(t *testing.T) {
 		t.Errorf("it sent its peers away in the seconds %v", sentAway)
 	}
 }
+
+type chokedRoom struct{ fullRoom }
+
+func (chokedRoom) Delay() time.Duration { return 5 * time.Second }
+
+func TestAChokedSeatHintsOnlyOnceItHasCaughtUp(t *testing.T) {
+	r, gone := newTape(), map[string]*wire.Census{"c": {Unheard: []uint32{identity.Key{2}.Signer()}}}
+	r.standByFor(1, identity.Key{2})
+	r.hear(time.Second, atEase)
+	for _, room := range []Room{chokedRoom{}, fullRoom{}} {
+		r.SetRoom(room)
+		r.hear(3*time.Second, gone)
+		if hinted := r.headcounts.of(0).others[1].hinted; hinted != (room == fullRoom{}) {
+			t.Errorf("%v behind, whether it has hinted is %v", room.Delay(), hinted)
+		}
+	}
+}
