@@ -29,6 +29,8 @@ func TestOnlyPresentHoldersConfirmARevocation(t *testing.T) {
 	} {
 		seatings, saved := access.SeatingsIn(threeBridges), access.Bridges{}
 		for saver, its := range c.savers {
+			// Each believes that it is in touch with a quorum.
+			its[0].MapVersion = threeBridges.Version
 			seatings, saved[saver] = seatings.With(its), true
 		}
 		if unreached := seatings.Unreached(threeBridges, saved); (len(unreached) == 0) != c.confirmed {

@@ -95,6 +95,12 @@ func TestARestoreKeepsTheKeyOfADeletedPostThatItLoses(t *testing.T) {
 	must(0, c.nodes[0].host.Load().Backup(t.Context(), "/backup"))
 	secret := chain.IDFromBytes(c.send(post).Id)
 	c.delete(secret)
+	// The other two can save the deletion alone, and both are about to lose it.
+	logged, _ := c.awaitLeader().host.Load().Copies()
+	c.await("the disk that stays to have logged the deletion", func() bool {
+		copies, _ := c.nodes[1].host.Load().Copies()
+		return copies[0].Index >= logged[0].Index
+	})
 	c.save("club", "only lost", nil)
 	c.stop(c.nodes...)
 	c.nodes[2].dir = "/new"
