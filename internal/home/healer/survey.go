@@ -75,7 +75,7 @@ func (h *Healer) missingSeat(shard uint32) int {
 }
 
 // timeVacancy lets the time that a bridge is back only count against the time that it was away. So one that keeps
-// crashing loses its seat in the end. A bridge that is copying the shard gets all the time that it needs.
+// crashing loses its seat in the end. A bridge that is copying the shard counts as back.
 func (h *Healer) timeVacancy(shard uint32, passed time.Duration) {
 	c, seat := &h.shards[shard], h.missingSeat(shard)
 	if c.vacant = seat != placement.Nobody; !c.vacant {
@@ -85,7 +85,7 @@ func (h *Healer) timeVacancy(shard uint32, passed time.Duration) {
 	if name := h.netmap.Shards[shard].Seats[seat]; name != c.absentee {
 		c.absentee, c.awayFor = name, 0
 	} else if h.fellows[name].seat(h.now, h.netmap, shard).copying {
-		c.awayFor = 0
+		c.awayFor = max(c.awayFor-passed, 0)
 	} else if !h.paused {
 		c.awayFor = min(c.awayFor+passed, h.netmap.Limits.HealAfter())
 	}
@@ -93,7 +93,7 @@ func (h *Healer) timeVacancy(shard uint32, passed time.Duration) {
 
 func (h *Healer) surveyShard(number uint32) (step placement.Step, moving bool) {
 	m, shard, c := h.netmap, &h.fleet.Shards[number], &h.shards[number]
-	names := m.Shards[number].Seats
+	names, cleared := m.Shards[number].Seats, h.clearedSeats(number)
 	c.leaving, c.newcomer = "", ""
 	for seat, name := range names {
 		report := h.fellows[name].seat(h.now, m, number)
@@ -109,6 +109,8 @@ func (h *Healer) surveyShard(number uint32) (step placement.Step, moving bool) {
 			// It may be the newcomer of a command that is emptying a bridge, and has yet to retire it.
 			h.disturbedAt = h.now
 		}
+		holds := report.record.SeatOf(m.Bridges[shard.Members[seat]].Key) != replica.Nobody
+		shard.Movable[seat] = holds && cleared[(seat+1)%netmap.Seats] && cleared[(seat+2)%netmap.Seats]
 		if report.lost {
 			shard.Lost = h.missingSeat(number)
 		}
@@ -116,7 +118,6 @@ func (h *Healer) surveyShard(number uint32) (step placement.Step, moving bool) {
 			shard.Barred = append(shard.Barred, placeOf(m, barred))
 		}
 	}
-	shard.Whole = h.Whole(number)
 	if c.newcomer == "" || m.HasSeat(c.newcomer, number) {
 		c.newcomer = ""
 		return step, false
@@ -130,13 +131,17 @@ func (h *Healer) surveyShard(number uint32) (step placement.Step, moving bool) {
 
 // Whole reports whether the shard's three holders have lately said that they are cleared under its newest record.
 func (h *Healer) Whole(shard uint32) bool {
+	cleared := h.clearedSeats(shard)
+	return !slices.Contains(cleared[:], false)
+}
+
+func (h *Healer) clearedSeats(shard uint32) (cleared [netmap.Seats]bool) {
 	m := h.Map()
-	for _, name := range m.Shards[shard].Seats {
-		if report := h.fellows[name].seat(h.now, m, shard); !report.cleared || report.record.Entry != h.directory.of(m, shard).Entry {
-			return false
-		}
+	for seat, name := range m.Shards[shard].Seats {
+		report := h.fellows[name].seat(h.now, m, shard)
+		cleared[seat] = report.cleared && report.record.Entry == h.directory.of(m, shard).Entry
 	}
-	return true
+	return cleared
 }
 
 func placeOf(m *netmap.Map, name string) int {

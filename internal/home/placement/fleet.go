@@ -46,8 +46,8 @@ type Shard struct {
 	Members [netmap.Seats]int
 	// Lost is a seat that needs a new holder, or Nobody.
 	Lost int
-	// Whole is set if three holders are in order, so that any seat may move.
-	Whole bool
+	// Movable seats are held, and the other two holders are cleared. One on a full disk may never be cleared itself.
+	Movable [netmap.Seats]bool
 	// Pinned seats are where an operator has put them.
 	Pinned [netmap.Seats]bool
 	// Leader would send the copy. If it is Nobody, no seat can move.
@@ -56,6 +56,8 @@ type Shard struct {
 	// Barred are the bridges to which a copy has lately failed.
 	Barred []int
 }
+
+func (s Shard) whole() bool { return !slices.Contains(s.Movable[:], false) }
 
 // FleetOf returns a map's seats, with every bridge unfit and no shard led.
 func FleetOf(m *netmap.Map) Fleet {

@@ -27,7 +27,9 @@ func Next(m *netmap.Map, up func(name string) bool) (Move, bool) {
 		shard := &f.Shards[i]
 		if running := slices.DeleteFunc(slices.Clone(shard.Members[:]), down); len(running) > netmap.Seats/2 {
 			shard.Leader, shard.Lost = running[0], slices.IndexFunc(shard.Members[:], down)
-			shard.Whole, shard.Pinned = shard.Lost == Nobody, [netmap.Seats]bool{}
+			for seat := range shard.Members {
+				shard.Movable[seat], shard.Pinned[seat] = shard.Lost == Nobody, false
+			}
 		}
 	}
 	steps := f.Plan(nil, true).Steps

@@ -129,7 +129,7 @@ func (p *planner) relieve(bridge int) {
 		seat := slices.Index(p.Shards[shard].Members[:], bridge)
 		to := p.best(shard, seat, Fit)
 		cramped = cramped && to == Nobody
-		if to != Nobody && !p.taking[to] && p.canSend(shard, seat) && p.Shards[shard].Whole {
+		if to != Nobody && !p.taking[to] && p.canSend(shard, seat) && p.Shards[shard].Movable[seat] {
 			p.add(Step{shard, seat, to, DiskFull})
 			return
 		}
@@ -151,7 +151,7 @@ func (p *planner) tidiest() (best Step, found bool) {
 	for number, shard := range p.Shards {
 		for seat, from := range shard.Members {
 			clashes, load := p.clashes(number, seat, from), len(p.seats[from])
-			if !shard.Whole || cmp.Or(clashes-mostParted, load-lightest-widest) <= 0 || p.chosen(number, seat) || !p.canSend(number, seat) {
+			if !shard.whole() || cmp.Or(clashes-mostParted, load-lightest-widest) <= 0 || p.chosen(number, seat) || !p.canSend(number, seat) {
 				continue
 			}
 			to := p.best(number, seat, Steady)

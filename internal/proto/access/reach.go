@@ -70,16 +70,21 @@ func (s Seatings) Certain(m *netmap.Map) Seatings {
 	return s
 }
 
-// Unreached lists the shards that keep a revocation from being confirmed. A shard may have healed itself, which no map
-// shows. So if no seat in touch with a quorum has named its holders, most of all bridges must have had their say.
-func (s Seatings) Unreached(m *netmap.Map, saved Bridges) (shards []uint32) {
+// Unreached lists the shards that keep a revocation from being confirmed.
+func (s Seatings) Unreached(m *netmap.Map, saved Bridges) []uint32 {
+	return s.withoutQuorum(m, s.Certain(m), saved)
+}
+
+// withoutQuorum lists the shards in which fewer than two of the counted holders have saved a ban. A shard may have healed itself,
+// which no map shows. So if no seat in touch with a quorum has named its holders, most of all bridges must have had their say.
+func (s Seatings) withoutQuorum(m *netmap.Map, counted Seatings, saved Bridges) (shards []uint32) {
 	heard := 0
 	for _, bridge := range m.Bridges {
 		if saved[bridge.Name] {
 			heard++
 		}
 	}
-	for i, shard := range s.Certain(m) {
+	for i, shard := range counted {
 		if !saved.Quorum(shard) || s[i].MapVersion == 0 && 2*heard <= len(m.Bridges) {
 			shards = append(shards, uint32(i))
 		}
@@ -107,17 +112,17 @@ func (b Bridges) All(s Seatings) bool {
 	return !slices.ContainsFunc(s, func(shard *wire.Seating) bool { return b.in(shard) < len(shard.Holders) || !b.Quorum(shard) })
 }
 
-// Most reports whether they are over half of the bridges that a map seats, or half with the first seat of shard 0
-// among them. Any two such sets share a bridge, which would not be so if vacancies or healing changed the count.
+// Most reports whether they are over half of the seated bridges, or half with the first seat of shard 0 among them.
+// As in a command's majority, a bridge counts while its seat is vacant, and no longer once healing has moved that.
 func (b Bridges) Most(m *netmap.Map) bool {
 	seated, in := Bridges{}, 0
 	for _, shard := range m.Shards {
-		for _, name := range shard.Listed() {
+		for _, name := range shard.Seats {
 			if !seated[name] && b[name] {
 				in++
 			}
 			seated[name] = true
 		}
 	}
-	return 2*in > len(seated) || 2*in == len(seated) && b[m.Shards[0].Listed()[0]]
+	return 2*in > len(seated) || 2*in == len(seated) && b[m.Shards[0].Seats[0]]
 }

@@ -54,5 +54,5 @@ func (s Seatings) MayFinalize(m *netmap.Map, pending *wire.Ban, receipts []*wire
 			signed[""] = m.Network.Verify(text, receipt.Signature)
 		}
 	}
-	return signed[""] || !slices.ContainsFunc(s.OrMap(m), func(shard *wire.Seating) bool { return !signed.Quorum(shard) })
+	return signed[""] || len(s.withoutQuorum(m, s.OrMap(m), signed)) == 0
 }

@@ -293,3 +293,29 @@ func TestAnEmptyBridgeGetsNoSeatsWhileACommandsCopyRuns(t *testing.T) {
 	w.settle()
 	w.checkEven()
 }
+
+func TestABridgeThatDiesInEveryRefillLosesItsSeats(t *testing.T) {
+	w := twelve(t)
+	crashing := w.bridges[0]
+	crashing.refilling = true
+	for range 20 {
+		w.kill(crashing)
+		w.run(healAfter * 2 / 3)
+		w.start(crashing)
+		w.run(healAfter / 6)
+	}
+	w.checkWhole()
+}
+
+func TestABridgeThatRefillsForLongKeepsItsSeats(t *testing.T) {
+	w := twelve(t)
+	w.bridges[0].refilling = true
+	w.kill(w.bridges[0])
+	w.run(healAfter * 2 / 3)
+	w.start(w.bridges[0])
+	w.run(10 * healAfter)
+	w.bridges[0].refilling = false
+	w.settle()
+	w.checkWhole()
+	w.wantMoves(0)
+}

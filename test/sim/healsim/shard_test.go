@@ -37,7 +37,7 @@ func (s *shard) step() {
 	switch {
 	case vacancy == replica.Nobody && dead >= 0:
 		s.change(dead, identity.Key{}, s.record.Holders[dead])
-	case vacancy != replica.Nobody && s.withKey(s.record.Away).up():
+	case vacancy != replica.Nobody && s.withKey(s.record.Away).up() && !s.withKey(s.record.Away).refilling:
 		s.change(vacancy, s.record.Away, identity.Key{})
 	case !s.copying():
 	case s.copied < s.bytes:

@@ -42,7 +42,7 @@ type bridge struct {
 	memory *wire.Vitals
 	// diskBytes is what it can hold before it is full.
 	diskBytes uint64
-	// refilling has it copy the shards that it holds.
+	// refilling has it copy the shards that it holds or is away from, and get no seat back meanwhile.
 	refilling bool
 }
 
@@ -155,7 +155,7 @@ func (w *world) tick(b *bridge, elapsed time.Duration) {
 	var own healer.Condition
 	var used uint64
 	for _, s := range w.shards {
-		if holds := s.record.SeatOf(b.Key) != replica.Nobody; holds || s.move.To == b.Key {
+		if holds := s.record.SeatOf(b.Key) != replica.Nobody; holds || s.move.To == b.Key || b.refilling && s.record.Away == b.Key {
 			used += s.bytes
 			own.Seats = append(own.Seats, healer.Seat{
 				Shard: s.number, Seating: replica.Seating{Record: s.record, Move: s.move}, Bytes: s.bytes,
