@@ -134,7 +134,7 @@ func channelsOf(number int) []string {
 	return []string{"square", fmt.Sprint("hall-", number%2), fmt.Sprint("club-", number%3), fmt.Sprint("club-", 3+number%7)}
 }
 
-func (p *meteredPeer) open(b *testing.B, c *cluster.Cluster) *shardline.Subscription {
+func (p *meteredPeer) open(b *testing.B, c *cluster.Cluster) {
 	p.options.Dial = func(ctx context.Context, address string) (net.Conn, error) {
 		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 		if err != nil {
@@ -150,7 +150,7 @@ func (p *meteredPeer) open(b *testing.B, c *cluster.Cluster) *shardline.Subscrip
 		from[channel] = shardline.At(shardline.Cursor{})
 	}
 	p.Peer = c.Open(p.options)
-	return cluster.Must(p.Subscribe(b.Context(), from))
+	cluster.Must(p.Subscribe(b.Context(), from))
 }
 
 func settledPeers(b *testing.B, meterOf func(number int) *meter) (c *cluster.Cluster, peers []*meteredPeer) {

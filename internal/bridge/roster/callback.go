@@ -12,7 +12,12 @@ const (
 	callAgain = 20 * time.Second
 	// passTrust is how long a pass stands in for a call back. A firewall may have changed since it was made out.
 	passTrust = 10 * time.Minute
+	// backlogTime is for a member that dials in again to fetch and send what it missed. One that has failed over has missed little.
+	backlogTime = 4 * time.Second
 )
+
+// awaitsTurn reports whether callAt is still to come, and is not just the time of another call back.
+func (peer *member) awaitsTurn(now time.Duration) bool { return peer.calls == 0 && now < peer.callAt }
 
 // reachedBefore reports whether the peer's pass shows that a bridge has reached it at its present address.
 func (tp *topology) reachedBefore(peer *member) bool {

@@ -58,27 +58,32 @@ func calmSeat() *seat {
 	return s
 }
 
+// crowdedDoor is a bridge whose callers wait, and whose writes do not.
+type crowdedDoor struct{ fullRoom }
+
+func (crowdedDoor) Delay() time.Duration { return 0 }
+
 func TestAQueueLowersWhatASeatSendsAndAllows(t *testing.T) {
 	const queue = 200 * time.Millisecond
 	for name, c := range map[string]struct {
 		queues            map[string]time.Duration
-		waiting           int
+		room              Room
 		holds, slowsBeats bool
 	}{
-		"none":            {noQueue, 0, false, false},
-		"its own":         {map[string]time.Duration{"b": queue, "c": queue}, 0, true, true},
-		"another seat's":  {map[string]time.Duration{"b": queue, "c": 0}, 0, true, false},
-		"one at the door": {noQueue, 1000, true, false},
+		"none":            {noQueue, nil, false, false},
+		"its own":         {map[string]time.Duration{"b": queue, "c": queue}, nil, true, true},
+		"another seat's":  {map[string]time.Duration{"b": queue, "c": 0}, nil, true, false},
+		"one at the door": {noQueue, crowdedDoor{}, true, false},
 	} {
 		s := calmSeat()
 		calm, _ := s.run(4*time.Second, noQueue)
-		s.Waiting = func() int { return c.waiting }
+		s.SetRoom(c.room)
 		s.run(4*time.Second, c.queues)
 		beats, allowed := s.run(8*time.Second, c.queues)
 		if allowed < 2*leastSpare != c.holds || allowed == 0 || beats < calm*3/4 != c.slowsBeats {
 			t.Errorf("%s: %d beats a second, against %d in calm, and %d allow a dial", name, beats, calm, allowed)
 		}
-		s.Waiting = nil
+		s.SetRoom(nil)
 		s.run(10*time.Second, noQueue)
 		if beats, allowed := s.run(4*time.Second, noQueue); allowed != beats || beats < calm*9/10 || s.late > 0 {
 			t.Errorf("%s: 10 s later, %d of %d beats allow a dial, and %d were late", name, allowed, beats, s.late)
@@ -101,8 +106,8 @@ func TestAnEchoFromBeforeARestartIsNoMeasureOfTheWay(t *testing.T) {
 	}
 	// This is no standing queue, unless the 30 ms of the way itself are taken for a part of it.
 	s.run(4*time.Second, map[string]time.Duration{"b": 45 * time.Millisecond, "c": 45 * time.Millisecond})
-	if s.strain.slack > 0 || s.Queue() > 0 {
-		t.Errorf("an idle bridge has a queue of %v, and puts its beats off by %v", s.Queue(), s.strain.slack)
+	if s.strain.slack > 0 || s.strain.congested(s.now) {
+		t.Errorf("an idle bridge is congested, or puts its beats off by %v", s.strain.slack)
 	}
 }
 
@@ -113,8 +118,8 @@ func TestAWayThatHasGrownLongerIsNoQueue(t *testing.T) {
 			longer := 280*time.Millisecond + second%2*swing
 			s.run(time.Second, map[string]time.Duration{"b": longer, "c": longer})
 		}
-		if s.strain.slack > 0 != queued || s.Queue() > 0 != queued {
-			t.Errorf("with a swing of %v the queue is %v, and the slack %v", swing, s.Queue(), s.strain.slack)
+		if s.strain.slack > 0 != queued || s.strain.congested(s.now) != queued {
+			t.Errorf("with a swing of %v the slack is %v", swing, s.strain.slack)
 		}
 	}
 }

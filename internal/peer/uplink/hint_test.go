@@ -14,15 +14,17 @@ func TestAHintMovesAPeerOnlyFromAPrimaryThatStaysSilent(t *testing.T) {
 		about     identity.Key
 		answering map[wire.LinkID]bool
 		moves     bool
+		age       time.Duration
 	}{
-		"the primary is silent":      {own, nil, true},
-		"it answers":                 {own, map[wire.LinkID]bool{1: true, 2: true}, false},
-		"the hint is of another one": {other, map[wire.LinkID]bool{2: true}, false},
+		"the primary is silent":      {own, nil, true, 0},
+		"the hint is old":            {own, nil, false, 2 * time.Second},
+		"it answers":                 {own, map[wire.LinkID]bool{1: true, 2: true}, false, 0},
+		"the hint is of another one": {other, map[wire.LinkID]bool{2: true}, false, 0},
 	} {
 		u, p := attached()
 		u.primary.bridge.Key = own
 		p.now += step
-		u.Receive(p.now, 2, wire.Wrap(&wire.Beat{Silent: c.about.Signer()}))
+		u.Receive(p.now, 2, wire.Wrap(&wire.Beat{TimeMs: u.NetworkMs(p.now - c.age), Silent: c.about.Signer()}))
 		for end := p.now + hintTime + 100*time.Millisecond; p.now < end; u.Tick(p.now) {
 			for p.now += step; len(p.waiting) > 0; p.waiting = p.waiting[1:] {
 				if link := p.waiting[0].link; c.answering[link] {

@@ -44,7 +44,7 @@ func (s *stage) do(t *testing.T, words []string) []timedEvent {
 	case "wait", "count", "attach":
 		s.wait(milliseconds(words[1]))
 	case "hint":
-		s.tell(words[1], &wire.Beat{Silent: s.named(words[2]).Key.Signer()})
+		s.tell(words[1], &wire.Beat{TimeMs: s.now.Milliseconds(), Silent: s.named(words[2]).Key.Signer()})
 	case "handover":
 		s.tell(words[1], &wire.Handover{Bridge: s.named(words[2]).Name})
 	case "well", "dead", "frozen", "unreachable", "stale", "electing", "holding", "queueing", "vouching", "quiet", "light", "overloaded", "crowded", "incompatible", "full":

@@ -1,7 +1,10 @@
 package phone
 
 import (
+	"bytes"
+	"compress/flate"
 	"errors"
+	"io"
 	"slices"
 	"time"
 
@@ -100,7 +103,7 @@ func (rs *reads) start(l *link, to reader, queries []*wire.Query, urgent bool) *
 		r.credit = urgentWindow
 	}
 	rs.open[r.id] = r
-	l.send(&wire.Read{Id: r.id, Queries: queries, Window: uint32(r.credit)})
+	l.send(&wire.Read{Id: r.id, Queries: queries, Window: uint32(r.credit), Inflates: true})
 	return r
 }
 
@@ -170,6 +173,12 @@ func (rs *reads) takePage(page *wire.Page) error {
 	}
 	if int(page.Query) >= len(r.queries) || page.Run.GetChannel() != r.queries[page.Query].Channel {
 		return errors.New("a page fits no query")
+	}
+	if page.Deflated != nil {
+		page.Run.Records = make([]byte, min(page.RecordBytes, wire.MaxFrameBytes))
+		if _, err := io.ReadFull(flate.NewReader(bytes.NewReader(page.Deflated)), page.Run.Records); err != nil {
+			return err
+		}
 	}
 	run, err := rs.phone.check(page.Run)
 	if err != nil {

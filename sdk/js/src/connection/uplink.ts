@@ -10,7 +10,7 @@ import { NetworkMap } from "../protocol/netmap.js";
 import { fromProblem } from "../protocol/problem.js";
 import { Dialler } from "./dialler.js";
 import { keepAlive } from "./keep-alive.js";
-import { Link, type LinkOwner, signerOf } from "./link.js";
+import { BEAT_MS, Link, type LinkOwner, signerOf } from "./link.js";
 import { Watchdog } from "./watchdog.js";
 
 /** The wait after an urgent standby found no room. It paces clients that displace each other, and also holds up a new primary. */
@@ -376,6 +376,8 @@ export class Uplink implements LinkOwner {
       this.dialler.noteHold(beat.hold);
       this.dialler.noteLighter(beat.lighter);
     } else if (primary && beat.silent === signerOf(primary.target)) {
+      // One that comes late has waited in the queue that caused it.
+      if (this.steadyMs(now) - Number(beat.timeMs) >= BEAT_MS) return;
       watchdog.hintedAt = now;
       primary.ping();
     } else if (primary && beat.echo > 0n) {

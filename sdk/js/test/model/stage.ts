@@ -89,7 +89,10 @@ export class Stage {
   }
 
   hint(from: string, about: string): void {
-    this.tell(from, { case: "beat", value: { silent: view(keyOf(this.named(about))).getUint32(0) } });
+    this.tell(from, {
+      case: "beat",
+      value: { timeMs: BigInt(Date.now()), silent: view(keyOf(this.named(about))).getUint32(0) },
+    });
   }
 
   handOver(from: string, to: string): void {

@@ -1,0 +1,19 @@
+# Letting an idle phone's radio rest
+
+**Problem.** An idle phone had about 3,100 bursts of packets an hour: a beat every 1.6 s, and a ping with its answer on both links every 5 s. The aim was 1,000, while a frozen bridge still costs at most 2 s.
+
+| option | outcome |
+| --- | --- |
+| No standby | Not built. The phone could then find a frozen bridge only by a missed beat, and 2 s would need more beats than before. |
+| **Pings leave when a beat arrives.** The primary gets one after 8 s, without an answer, and both links one with an answer after 24 s. | Chosen. By arithmetic this alone leaves the beats' 2,250 bursts. |
+| **Beats with no news are left out for up to 3.8 s** | Chosen. That makes 947 bursts, and the real client has between 900 and 1,000 against scripted bridges. A frozen bridge is found by the other seats' hint, as before. |
+| All of a phone's beats 3.8 s apart | Not built. Watched channels' counts travel with beats, and would have missed their 5 s. The bridge still looks for news every 1.6 s. |
+| The bridge notices a write that is not acknowledged, and has the standby hint that one phone | Not built. It would remove the cost below, except behind a proxy, which acknowledges for the phone. |
+
+**The cost** falls on an idle phone whose own path to its primary breaks, which no seat can see. It notices after up to 4.2 s, where it took 2.0 s. Three limits keep that within the 5 s:
+
+- The client asks for 4.4 s less six round trips, so at 300 ms its beats are 2.6 s apart.
+- The time for which beats were left out comes off its wait for the standby's answer, so that it reaches the third seat in time if both paths break.
+- The bridge grants the rest one beat at a time. It grants none while it has slack or misses another seat, or to a phone whose pushes follow each other closely.
+
+Native peers do not ask for it, since their beats name the heads that they get from relays.
