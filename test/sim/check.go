@@ -116,7 +116,7 @@ func (w *world) checkWaits(r *Report) {
 		r.violate("the slowest delivery took over %v: %v", limit, r.seconds.slowest)
 	}
 	if r.SlowestCount > max(limit, promise) {
-		r.violate("a watcher counted a post %v after it was saved", r.SlowestCount)
+		r.violate("a watcher counted a post %v after it was saved: %s", r.SlowestCount, w.slowestWatcher())
 	}
 	// A peer that starts again has no promise of its own, so only a fault's end is timed.
 	if slowest := micros(all.Held.Max); slowest > promise && (w.scenario.strict || w.RoundTrip <= fastRoundTrip && w.scenario.fault != nil) {

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -17,8 +19,8 @@ type sidebar struct {
 	watch   *watching.Watch
 	beganAt time.Duration
 	rows    map[string]sidebarRow
-	// slowest is the longest that a post has taken to count, in all its lives.
-	slowest time.Duration
+	// slowest is the longest that a post has taken to count, in all its lives, and slowestAt when that was.
+	slowest, slowestAt time.Duration
 }
 
 type sidebarRow struct {
@@ -74,11 +76,16 @@ func (p *peer) checkHead(c *channel, before sidebarRow, head follow.Summary) {
 		}
 	default:
 		for n := max(before.head.Seq(), c.backlog) + 1; n <= seq; n++ {
-			if m := c.message(epoch, n); m.from >= p.liveFrom && !m.held {
-				p.sidebar.slowest = max(p.sidebar.slowest, p.region.now-m.savedAt)
+			if m := c.message(epoch, n); m.from >= p.liveFrom && !m.held && p.region.now-m.savedAt > p.sidebar.slowest {
+				p.sidebar.slowest, p.sidebar.slowestAt = p.region.now-m.savedAt, p.region.now
 			}
 		}
 	}
+}
+
+func (w *world) slowestWatcher() string {
+	p := slices.MaxFunc(w.peers, func(a, b *peer) int { return cmp.Compare(a.sidebar.slowest, b.sidebar.slowest) })
+	return fmt.Sprint(p.name, " at ", p.sidebar.slowestAt)
 }
 
 func (w *world) checkSidebars(r *Report) {

@@ -150,13 +150,15 @@ func (s *Shard) keptNonPosts() (map[string][]uint64, error) {
 		return nil, err
 	}
 	others := map[string][]uint64{}
-	note := func(name string, record chain.Record) error {
+	note := func(name string, record chain.Record) {
 		if !record.CountsAsPost() && record.ID().Stamp() >= chain.Stamp(progress.Cutoff) {
 			others[name] = append(others[name], record.ID().Seq())
 		}
-		return nil
 	}
-	err := s.eachRecord(context.Background(), note)
+	err := s.eachRecord(context.Background(), func(name string, record chain.Record) error {
+		note(name, record)
+		return nil
+	})
 	rots, rotsErr := s.Rots()
 	if err = cmp.Or(err, rotsErr); err != nil || len(rots) == 0 {
 		return others, err
@@ -168,7 +170,8 @@ func (s *Shard) keptNonPosts() (map[string][]uint64, error) {
 		if stored, _, err := s.record(t.Channel, t.Deletion.ID()); stored == nil && !errors.Is(err, ErrRotten) {
 			return err
 		}
-		return note(t.Channel, t.Deletion)
+		note(t.Channel, t.Deletion)
+		return nil
 	})
 	if errors.Is(err, ErrRotten) {
 		return others, nil
