@@ -56,6 +56,9 @@ The first two rows are one seed, and the others four to eight. A later summary i
 One trace also showed a peer that left a stalled bridge waiting 0.7 s for a quorum check that it did not need. A peer now names the head that it has even when that is stalled.
 That seed had two seats which each lacked a different home, so a peer that watches both must find the third. It took 5.7 s before that change, and was told of the stall after 2.9.
 
+Another seed took 5.3 s when a bridge was cut from its peers. An ack had come just before the beat was due, and the peer counts silence from any frame, so it waited a whole beat more.
+News that is half due now rides on acks too.
+
 Our own check hid the first row for a while: it compared the slowest count before it had worked that out. We saw it only because the test also logs the figure.
 
 ## One count on every seat

@@ -51,7 +51,10 @@ func (e effects) TrunkEnded(now time.Duration, t *feed.Trunk, cause error) {
 
 func (e effects) LeaderOf(shard uint32) string { return e.bridge.leaderOf(shard) }
 
-func (e effects) AnswerPeer(peer wire.LinkID, ack *wire.Ack) { e.bridge.answerSend(peer, ack) }
+func (e effects) AnswerPeer(peer wire.LinkID, ack *wire.Ack) {
+	e.bridge.answerSend(peer, ack)
+	e.bridge.roster.Acked(peer)
+}
 
 func (b *Bridge) dialSelf() *link.Link {
 	near, far := link.Pipe(identity.Of(b.config.Key))

@@ -26,7 +26,10 @@ func (b *bridge) LeaderOf(shard uint32) string {
 	return cmp.Or(b.homes.Get(shard).leader(), b.feeds.Leader(shard))
 }
 
-func (b *bridge) AnswerPeer(peer wire.LinkID, ack *wire.Ack) { b.Send(peer, ack) }
+func (b *bridge) AnswerPeer(peer wire.LinkID, ack *wire.Ack) {
+	b.Send(peer, ack)
+	b.roster.Acked(peer)
+}
 
 // Tell is part of both the roster's effects and the feeds'.
 func (b *bridge) Tell(name string, message wire.Message) { b.trunks.Tell(name, message) }

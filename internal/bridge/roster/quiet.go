@@ -29,7 +29,7 @@ func (q *quiet) notePush(now time.Duration) {
 // mayBeQuiet reports whether a beat has no news, and the other seats would warn the peer if this one froze.
 func (h *heartbeats) mayBeQuiet(now time.Duration, peer *member, beat *wire.Beat) bool {
 	return peer.quiet.asked > wire.BeatEvery && len(beat.Heads) == 0 && beat.SlackMs == 0 && !peer.follows(beat.Stale) &&
-		h.strain.hearsAll(now, peer.Shard)
+		!peer.watchlist.follows(beat.Stale) && h.strain.hearsAll(now, peer.Shard)
 }
 
 // send leaves a beat out if it has no news and is not owed yet. One that goes with another write costs nothing.

@@ -40,8 +40,8 @@ type watchlist struct {
 	serial   uint64
 	// allowedMs is a time until which it may read them all.
 	allowedMs int64
-	// gatherUntil is when it gets those first answers that are ready.
-	gatherUntil time.Duration
+	// toldAt is when it was last told all that was ready, or else began to wait for first answers.
+	toldAt time.Duration
 }
 
 // watch is one peer's watch of one channel, or an unused number.
@@ -109,7 +109,7 @@ func (ws *watches) change(now time.Duration, peer *member, request *wire.Watch) 
 	}
 	ws.tellEnded(peer, refused)
 	if len(request.Interests) > 0 && ws.unanswered.Get(peer) == nil {
-		list.gatherUntil = now + gatherTime
+		list.toldAt = now
 		ws.unanswered.Put(peer, peer)
 		ws.answer(now, peer)
 	}
@@ -219,10 +219,18 @@ func (ws *watches) tellUrgent(now time.Duration) {
 func (ws *watches) answer(now time.Duration, peer *member) {
 	if !peer.watchlist.awaitsHome(now) {
 		ws.unanswered.Delete(peer)
-	} else if now < peer.watchlist.gatherUntil {
+	} else if now < peer.watchlist.toldAt+gatherTime {
 		return
 	}
 	ws.tell(now, peer)
+}
+
+// Acked follows an ack to a peer, and adds the news that is half due. The peer takes any frame for a sign of life,
+// so news that stayed behind would be late by the time that it noticed a broken path.
+func (r *Roster) Acked(link wire.LinkID) {
+	if peer, now := r.directory.byLink[link], r.wheel.tickedAt; peer != nil && now-peer.watchlist.toldAt >= wire.BeatEvery/2 {
+		r.watches.tell(now, peer)
+	}
 }
 
 // tell sends a peer all that has changed, and reports whether anything has.
@@ -232,7 +240,7 @@ func (ws *watches) tell(now time.Duration, peer *member) bool {
 		return false
 	}
 	ws.holdToRights(peer, ws.Feeds.NetworkMs(now))
-	list.gatherUntil = now + gatherTime
+	list.toldAt = now
 	news := &wire.Watched{Serial: list.serial}
 	for number := range list.byNumber {
 		w := &list.byNumber[number]
