@@ -68,7 +68,13 @@ func (a *Attempts) oldestAt() time.Duration {
 // Refusal returns the answer to an attempt for which the link has no room, or nil. Only a leader could refuse
 // it otherwise, once it has queued for so long that its sender is in doubt.
 func (a *Attempts) Refusal(send *wire.Send) *wire.Ack {
-	if a.bytes < openBytesForLarge || a.bytes < openBytes && send.HeldBytes() <= largeBytes {
+	room := openBytesForLarge
+	if send.HeldBytes() <= largeBytes {
+		room = openBytes
+	} else if send.PastRefusing() {
+		room *= 2
+	}
+	if a.bytes < room {
 		return nil
 	}
 	// Those who were refused together must not come back together.

@@ -63,8 +63,9 @@ type home struct {
 	// committed is the group time that a seat had applied, by the latest word.
 	committed chain.Stamp
 	// load is the source's last word. peers changes only when all audiences are counted, since the source divides them by it.
-	load  surge.Prices
-	peers uint32
+	load   surge.Prices
+	loadAt time.Duration
+	peers  uint32
 
 	// joined and left are what the source has yet to be told, and turnAt paces the telling.
 	joined []*cursor
@@ -102,6 +103,7 @@ func (r *Reader) Fresh(now time.Duration, from string, fresh *wire.Fresh) (rtt t
 		h.detoured = false
 		r.settleAhead(now, h)
 		r.takeVouched(now, h)
+		h.loadAt = now
 		h.load = surge.Prices{ByPacket: float64(fresh.Load), ByMessage: float64(fresh.MessageLoad)}
 		if echo >= h.probedAt {
 			h.unechoed = wire.Never

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// loadTicks is how long a home's word of its load is fresh.
+	// loadTicks is how long a home's word of its load counts from its arrival. On a full bridge it is old by then, and must still start the pressure.
 	loadTicks = 3
 	// lateLoadTime ends a late one, or a home that stalls in a surge would press the others until it is back.
 	lateLoadTime = time.Minute
@@ -41,7 +41,7 @@ func (r *Reader) gaugeLoad(now time.Duration) {
 	for shard := range r.homes {
 		// Words come late when the network is fullest, so a late one keeps up the pressure. It starts none,
 		// since a home that is electing saves nothing.
-		if h := &r.homes[shard]; now-h.freshAt < loadTicks*tick+h.rtt || r.gauge.Own() > 0 && now-h.freshAt < lateLoadTime {
+		if h := &r.homes[shard]; now-h.loadAt < loadTicks*tick+h.rtt || r.gauge.Own() > 0 && now-h.freshAt < lateLoadTime {
 			load = load.Plus(h.load)
 		}
 	}

@@ -67,8 +67,11 @@ func (h *users) Pop() any {
 
 // put reports false if the queue has no memory left for that user.
 func (q *queue) put(now time.Duration, t *ticket) bool {
-	u := t.user
-	if u.queuedBytes >= lineBytes || q.bytes >= queueBytes && float64(q.bytes) >= queueBytes*(1+q.favour(u.use.value(now)+float64(u.queuedBytes+t.Bytes()))) {
+	u, size := t.user, t.Bytes()
+	if t.Send.PastRefusing() {
+		size /= 2
+	}
+	if u.queuedBytes >= lineBytes || q.bytes >= queueBytes && float64(q.bytes) >= queueBytes*(1+q.favour(u.use.value(now)+float64(u.queuedBytes+size))) {
 		return false
 	}
 	if t.queued, u.tickets = true, append(u.tickets, t); len(u.tickets) == 1 {

@@ -8,3 +8,6 @@ const DueTime = 2500 * time.Millisecond
 
 // Overdue reports whether an attempt was turned away for its Send.DueMs.
 func (p *Problem) Overdue() bool { return p.GetCode() == Code_CODE_EXPIRED && p.RetryMs > 0 }
+
+// PastRefusing reports whether the sender says that an earlier attempt is lost, so that only saving this one can settle the send.
+func (s *Send) PastRefusing() bool { return s.InDoubt && s.DueMs == 0 }
