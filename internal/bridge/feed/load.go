@@ -46,8 +46,10 @@ func (r *Reader) gaugeLoad(now time.Duration) {
 		}
 	}
 	budget := float64(r.netmap.Limits.Filled().PeerDeliveryRate)
-	r.gauge.Add(tick, load.Least(), budget)
-	r.packets.Add(tick, load.ByPacket, budget)
+	// On a full bridge the ticks come late.
+	span := min(tick+max(now-r.gaugeAt, 0), loadTicks*tick)
+	r.gauge.Add(span, load.Least(), budget)
+	r.packets.Add(span, load.ByPacket, budget)
 	r.gaugeAt = r.netmap.NextTick(r.name, now)
 	if r.Counters.LoadBytes += uint64(load.Least() * tick.Seconds()); r.Pressure() > 0 {
 		r.Counters.PressedMs += uint64(tick.Milliseconds())

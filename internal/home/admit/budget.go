@@ -26,6 +26,8 @@ type budget struct {
 	fullUntil time.Duration
 	// quickest rises only slowly, since a queue that has just formed makes every wait longer.
 	quickest, quickestAt time.Duration
+	// lateUntil is set by an entry that has waited too long.
+	lateUntil time.Duration
 }
 
 func (b *budget) full(now time.Duration) bool { return now < b.fullUntil }
@@ -50,7 +52,7 @@ func (b *budget) applied(now, waited time.Duration, bytes, ahead int) {
 	if waited <= allowed {
 		b.bytes = max(b.bytes, min(b.bytes+bytes/2, fitting, wire.MaxWindow))
 	} else {
-		b.bytes = max(min(b.bytes, fitting), leastBudget)
+		b.bytes, b.lateUntil = max(min(b.bytes, fitting), leastBudget), now+calmTime
 		if b.full(now) {
 			b.noteFull(now, b.bytes)
 		}

@@ -19,6 +19,8 @@ const (
 	heldTime = 100 * time.Millisecond
 	// logReserve is what favoured users may add to a full log, so that they do not wait for a commit.
 	logReserve = 512 << 10
+	// latePressure holds large channels near their habits, and spares the smallest.
+	latePressure = 0.6
 	// Each hintBytes of a refused send add to its hint, since its repeat must cross the links again.
 	hintBytes = 32 << 10
 	// retryHint goes with answers that an election will soon change.
@@ -119,7 +121,13 @@ func (d *Desk) SetMap(names [netmap.Seats]string, limits netmap.Limits) {
 func (d *Desk) SetOwnLimits(own netmap.OwnLimits) { d.rates.own, d.rates.maps = own, d.rates.maps+1 }
 
 // SetPressure says how far the whole network is over its budget, from 0 to 1.
-func (d *Desk) SetPressure(now time.Duration, pressure float64) { d.rates.weather.Set(now, pressure) }
+func (d *Desk) SetPressure(now time.Duration, pressure float64) {
+	// A full bridge hears of the network's load seconds late. The log's wait is timed here, so a wrong clock cannot cause this.
+	if d.lateness.QueueStands(now) && now < d.budget.lateUntil {
+		pressure = max(pressure, latePressure)
+	}
+	d.rates.weather.Set(now, pressure)
+}
 
 // Offer queues a request.
 func (d *Desk) Offer(now time.Duration, request Request) {

@@ -47,3 +47,16 @@ func TestALineOfChatPassesACrowdWithOnePictureEach(t *testing.T) {
 		t.Error("the line waits behind the pictures")
 	}
 }
+
+func TestLateSendsPressTheChannelsOnlyIfTheLogIsLateToo(t *testing.T) {
+	for commit, pressed := range map[time.Duration]bool{step: false, time.Second: true} {
+		r := newRig(nil)
+		for ; r.clock < time.Second; r.clock += step {
+			r.lateness.Judge(r.clock, 0, &wire.Send{DueMs: 1})
+		}
+		r.budget.applied(r.clock, commit, 1024, 1024)
+		if r.SetPressure(r.clock, 0); r.rates.weather.Pressure > 0 != pressed {
+			t.Errorf("after a commit of %v the pressure is %v", commit, r.rates.weather.Pressure)
+		}
+	}
+}
