@@ -1,6 +1,6 @@
 # Sends are refused at target load
 
-**State:** open
+**State:** partly fixed
 
 **Found** in runs on real machines: 6 refusals in the stand-in, and 35 in the million. They were not traced, and those machines were not to be had again.
 If they were the budget's, [its second price](stress-steady-load-refused.md) may have ended them.
@@ -17,4 +17,9 @@ Nearly every returner posts within seconds, so the senders' lane became the whol
 
 A lead about one user's many clients was [another bug](senders-many-runs-take-turns.md), and is fixed.
 
-**Test,** expected to fail: `TestKnownCrowds/K25` in `test/sim`.
+**Fix.** Bridges now schedule their writes and handshakes, so a crowd no longer puts them seconds behind. With 600 peers, near and far, no send of a peer in touch is refused or ends unknown.
+
+**Still open.** With 160 peers, whose bridges take a tenth of a second for a handshake, one seed in 16 had 17 refusals. Six were [for their age](../send-age.md), and the rest for waiting in their senders' lines.
+Those sends had really waited, so the remaining fault is the bridges' delay. It has not been run again on real machines.
+
+**Test.** `TestKnownCrowds/K25` in `test/sim`, which must pass, has the case of 600 peers.

@@ -1,1 +1,0 @@
-../../rigs/record/cluster.py
