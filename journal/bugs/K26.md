@@ -28,11 +28,14 @@ In the simulator, five kinds of single fault took as long as before, on 16 seeds
 
 **Test.** `TestAFloodThatFillsABridgesProcessorIsRefusedOrOnTime` in `test/sim/sendsim`, and the transcripts `stall` and `crowded-bridge`.
 
+**Second fix.** [A send's age now counts from its sender](../send-age.md). In that table the last two rows fell to 2.6 s, and they are now part of the test.
+On real processes, thirty times the posts on three bridges with one core took 3.5 to 4.8 s, and ten times what they can save 4.0 to 5.07 s.
+
 **Still open.**
 
-- The senders' first flights, which go before any has heard of the queue. `TestKnownTheFirstFlightsOfAFloodAreRefusedOrOnTime` is expected to fail.
-- Receivers whose processors are full. The audit's `phones-flooded` on four cores, where it needs six, took 7.0 s at 0.4.0 and 9.8 s just before this fix.
-- The first second of thirty times the posts, and a shard on half a core, were not run again.
+- Bridges that are starved as well. Beside two busy loops on their core, thirty times the posts took 8 to 18 s, against 23 s before. Peers then leave living bridges, and the sends that they had in flight cannot be refused. No test in CI shows this.
+- Receivers whose processors are full. The audit's `phones-flooded` on four cores, where it needs six, took 7.0 s at 0.4.0 and 9.8 s before the first fix.
+- Thirty times the posts has not been run again with 50,000 peers.
 
 **Tried, and not kept.** The first form (6d5c2a7) was reverted. It doubled any slow word into its patience, and counted trust from the stall's start, so after answers of 1.4 s a lost attempt waited too long, which `waiting.test.ts` forbids.
 Trust for 3 s on the other link gave 4.8 s at 2 ms, but `sender.test.ts` wants an attempt on each link every 2 s. Refusing the line after any word of over 1.5 s would refuse after an election too, and left the polite posts as late.
