@@ -12,7 +12,7 @@ With six peers posting twice a second in all, none of 120 posts then failed or t
 | Go by the age of the unanswered sends | A seat that only passes sends on would look as slow as the leader behind it. |
 | Send large pings all the time | It costs every idle pair of seats. Instead a follower with no sends of its own tests the way when the other speaks up. |
 | Drop Raft's round trip from the judgement | By reasoning, a leader with a narrow way out answers small pings promptly while its entries queue. |
-| Ping after 0.3 s | Built. On full bridges in the simulator, the slowest delivery of 16 seeds rose from 4.6 to 5.2 s. The ping now goes after 0.7 s and is timed from the send, which gives 4.7 s and finds a jam as soon. |
+| Ping after 0.7 s, and not 0.3 | Tried. On full bridges in the simulator, the slowest delivery of 16 seeds was 4.6 s with no ping, 5.2 s at 0.3 and 4.7 s at 0.7. But at 0.7 a force over long round trips ([K32](bugs/K32.md)) took 8.9 s on one seed, where 8.4 are allowed. Neither seed was traced. |
 | Have a leader tell its followers whom it passes over | Not needed once both followers pass over any seat that loses the lead while it is slow. |
 
 A trunk that has a MiB of sends answered during one ping is overloaded and not faulty, so its timing starts again. An election there would only put those sends in doubt.

@@ -73,7 +73,7 @@ func (ts *Trunks) ping(t *Trunk, padding []byte) {
 // timeOverdueAttempts sends a ping behind them.
 func (ts *Trunks) timeOverdueAttempts(now time.Duration, t *Trunk) {
 	p := &t.passage
-	if since := max(t.oldestAt(), p.echoAt); p.waitsSince == 0 && now-since >= doubtTime {
+	if since := max(t.oldestAt(), p.echoAt); p.waitsSince == 0 && now-since >= answerTime {
 		p.waitsSince, p.answeredBytes = max(since, p.ackAt, 1), 0
 		ts.ping(t, nil)
 	}
