@@ -39,12 +39,20 @@ func ReadOrCreate(path string) (ed25519.PrivateKey, error) {
 	if private, err := Read(path); !errors.Is(err, fs.ErrNotExist) {
 		return private, err
 	}
-	der, err := x509.MarshalPKCS8PrivateKey(identity.Generate())
+	if err := Create(path, identity.Generate()); err != nil && !errors.Is(err, fs.ErrExist) {
+		return nil, err
+	}
+	return Read(path)
+}
+
+// Create stores a private key that only its owner can read, unless the file exists.
+func Create(path string, private ed25519.PrivateKey) error {
+	der, err := x509.MarshalPKCS8PrivateKey(private)
 	if err == nil {
 		err = durable.CreateFile(path, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der}), 0o600)
 	}
-	if err != nil && !errors.Is(err, fs.ErrExist) {
-		return nil, fmt.Errorf("making %s: %w", path, err)
+	if err != nil {
+		return fmt.Errorf("making %s: %w", path, err)
 	}
-	return Read(path)
+	return nil
 }

@@ -2,6 +2,7 @@ package netcli
 
 import (
 	"cmp"
+	"fmt"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -22,7 +23,11 @@ func withNetwork(cmd *cobra.Command, run func(network *operate.Network, args []s
 		if err != nil {
 			return err
 		}
-		return run(network, args)
+		err = run(network, args)
+		if network.Unstored != nil {
+			fmt.Fprintf(os.Stderr, "warning: this folder's %s stays behind the bridges': %v\n", operate.MapFile, network.Unstored)
+		}
+		return err
 	}
 	return cmd
 }

@@ -85,10 +85,7 @@ func (n *Network) announce(ctx context.Context, draft *netmap.Map, say func(stri
 	if holders := survey.tellHolders(signed, say); holders == 0 {
 		return untaken
 	}
-	if err := cmp.Or(n.Learn(signed), n.learnFrom(survey)); err != nil {
-		return fmt.Errorf("the change is in effect, but this folder cannot keep it: %w", err)
-	}
-	return nil
+	return cmp.Or(n.Learn(signed), n.learnFrom(survey))
 }
 
 // tellHolders says which bridges have taken a new map, and counts them.

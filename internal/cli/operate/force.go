@@ -61,7 +61,7 @@ func (n *Network) stopAndOrder(ctx context.Context, accepted Survey, draft *netm
 	if holders := f.stopped.tellHolders(signed, say); holders == 0 {
 		return errors.New("no bridge has taken the force: see `shardline status`, and force again")
 	}
-	if err := n.store(signed); err != nil {
+	if err := n.Learn(signed); err != nil {
 		return err
 	}
 	if err := f.run(ctx); err != nil {

@@ -3,6 +3,7 @@
 package operate
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -32,38 +33,50 @@ const (
 type Network struct {
 	Dir string
 	Map *netmap.Map
+	// Unstored says why the folder's file lacks what has been learnt from the bridges, or is nil.
+	Unstored error
 }
 
-// Create makes a network's keys and signs the draft as its first map.
+// Create makes a network's keys and signs the draft as its first map. It never uses an existing network key, since
+// any peer of that key's earlier network could then merge its retention, forces and retirements into the new one.
 func Create(dir string, draft netmap.Map) (*Network, error) {
 	if _, err := os.Stat(filepath.Join(dir, MapFile)); err == nil {
 		return nil, fmt.Errorf("%s already holds a network", dir)
 	}
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return nil, err
-	}
-	key, err := keyfile.ReadOrCreate(filepath.Join(dir, NetworkKeyFile))
-	if err != nil {
+	if err := cmp.Or(checkNoKey(dir), os.MkdirAll(dir, 0o700)); err != nil {
 		return nil, err
 	}
 	issuer, err := keyfile.ReadOrCreate(filepath.Join(dir, IssuerKeyFile))
 	if err != nil {
 		return nil, err
 	}
+	key := identity.Generate()
 	draft.Version, draft.Issuers = 1, []identity.Key{identity.Of(issuer)}
 	m, err := netmap.Sign(draft, key)
 	if err != nil {
+		return nil, err
+	}
+	if err := keyfile.Create(filepath.Join(dir, NetworkKeyFile), key); err != nil {
 		return nil, err
 	}
 	n := &Network{Dir: dir}
 	return n, n.store(m)
 }
 
+// checkNoKey is for a folder without a map.
+func checkNoKey(dir string) error {
+	if _, err := os.Stat(filepath.Join(dir, NetworkKeyFile)); err != nil {
+		return nil
+	}
+	return fmt.Errorf("%s has a network's key and no %s: copy that from any bridge, or move %s away if you want a new network",
+		dir, MapFile, NetworkKeyFile)
+}
+
 // Open reads a network's folder.
 func Open(dir string) (*Network, error) {
 	m, err := ReadMap(filepath.Join(dir, MapFile))
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%s holds no network (make one with `shardline up` or `shardline network create`): %w", dir, err)
+		return nil, cmp.Or(checkNoKey(dir), fmt.Errorf("%s holds no network (make one with `shardline up` or `shardline network create`): %w", dir, err))
 	}
 	return &Network{Dir: dir, Map: m}, err
 }
@@ -85,7 +98,8 @@ func (n *Network) store(m *netmap.Map) (err error) {
 	return WriteMap(path, m)
 }
 
-// Learn keeps the facts of a bridge's map that the folder lacks.
+// Learn keeps the facts of a bridge's map that the folder lacks. The command goes on if the folder cannot store them,
+// since the bridge has them.
 func (n *Network) Learn(m *netmap.Map) error {
 	if m.Network != n.Map.Network {
 		return nil
@@ -94,7 +108,9 @@ func (n *Network) Learn(m *netmap.Map) error {
 	if err != nil || merged == n.Map {
 		return err
 	}
-	return n.store(merged)
+	n.Map = merged
+	n.Unstored = n.store(merged)
+	return nil
 }
 
 // Edit changes a draft of the next map.

@@ -1,6 +1,9 @@
 package operate
 
 import (
+	"errors"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -79,5 +82,40 @@ func TestAVacatedBridgeAndOneHolderAreTooFewForAChange(t *testing.T) {
 		if err := n.checkChange(t.Context(), survey, draft, nil); (err != nil) != refused || refused && !strings.Contains(err.Error(), "hold a seat") {
 			t.Errorf("with bridge-0 vacated and bridge-%d down, the change gave %v", down, err)
 		}
+	}
+}
+
+func TestALostMapIsNotMadeAgainWithItsKey(t *testing.T) {
+	dir := t.TempDir()
+	if _, err := Create(dir, netmap.Map{}); err == nil {
+		t.Fatal("a map without shards was signed")
+	}
+	_, err := Create(dir, draftOf(3, 3, 1))
+	check(t, err)
+	check(t, os.Remove(filepath.Join(dir, MapFile)))
+	_, unopened := Open(dir)
+	_, unmade := Create(dir, draftOf(3, 3, 1))
+	for _, err := range []error{unopened, unmade} {
+		if err == nil || !strings.Contains(err.Error(), "from any bridge") {
+			t.Errorf("got %v", err)
+		}
+	}
+}
+
+func TestAFolderThatCannotBeWrittenStillInspectsAndFinishesAForce(t *testing.T) {
+	t.Parallel()
+	running, say := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 3}), func(string) {}
+	_, err := running.Peer(t).Send(t.Context(), "club", nil)
+	check(t, err)
+	n := folderOf(t, running)
+	// Not even root can open a link that leads into a folder which is not there.
+	lock := filepath.Join(n.Dir, MapFile+".lock")
+	check(t, errors.Join(os.Remove(lock), os.Symlink(filepath.Join(n.Dir, "missing", "lock"), lock)))
+	check(t, folderOf(t, running).Change(t.Context(), func(m *netmap.Map) error { m.Limits.TickMs = 100; return nil }, say))
+	survey, err := n.Survey(t.Context(), "")
+	check(t, err)
+	check(t, n.Force(testnet.Context(t), survey, survey.ForceFromBest([]uint32{0}, []string{"bridge-0"}), say))
+	if n.Map.Limits.TickMs != 100 || n.Map.Shards[0].Epoch != 1 || n.Unstored == nil {
+		t.Errorf("the map is %+v, and storing it gave %v", n.Map, n.Unstored)
 	}
 }

@@ -43,7 +43,7 @@ func (n *Network) reserve(ctx context.Context) (survey Survey, release func(), e
 
 // overtaken reports whether the bridge took another map between greeting the visit and answering it.
 func (r Report) overtaken() bool {
-	return r.Status != nil && r.held != nil && r.Status.MapVersion != r.held.Version
+	return r.Status != nil && r.held != nil && !r.held.Is(r.Status.MapVersion, r.digest)
 }
 
 // majority reports whether more than half of a map's seated bridges have answered.
