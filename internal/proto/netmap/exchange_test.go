@@ -2,6 +2,7 @@ package netmap_test
 
 import (
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
@@ -93,5 +94,42 @@ func TestFactsCarryEveryFieldOfAMap(t *testing.T) {
 	}
 	if m = change(m, 0, func(m *netmap.Map) { m.OwnLimits = nil }); len(m.OwnLimits) > 0 {
 		t.Errorf("%v cannot be removed", m.OwnLimits)
+	}
+}
+
+// An old map's signature is over its bare text, which must not be a fact with its context in front.
+func TestAFactCannotBePassedOffAsAMapOfAnEarlierFormat(t *testing.T) {
+	first := firstMap(t, false)
+	wanted := draft(t, 2, 5)
+	wanted.Issuers = []identity.Key{{66}}
+	claims := strings.Split(signLegacy(wanted, nil).Signed, ".")[1]
+	m := change(first, 10, func(m *netmap.Map) { m.Name = "." + claims + "." })
+	line := strings.Split(m.NewsSince(first), "\n")[1]
+	cut := strings.LastIndex(line, " ")
+	text := "shardline-news 3 " + m.Network.String() + " 1 1\nshardline fact\x00" + line[:cut] + "." + line[cut+1:]
+	if merged, _, err := m.Receive(text); err == nil {
+		t.Errorf("the issuers are now %v", merged.Issuers)
+	}
+}
+
+func TestABridgeThatAMergeHasRenamedKeepsThatName(t *testing.T) {
+	first := firstMap(t, false)
+	add := func(key byte) *netmap.Map {
+		return change(first, 10*uint64(key), func(m *netmap.Map) {
+			m.Bridges = append(m.Bridges, netmap.Bridge{Name: "twin", Key: identity.Key{key}, Address: "h:2"})
+		})
+	}
+	both := must(add(77).Merge(add(88)))
+	m := change(both, 0, func(m *netmap.Map) { m.Bridges = slices.Delete(m.Bridges, 5, 6) })
+	if was, is := both.WithKey(identity.Key{88}).Name, m.WithKey(identity.Key{88}).Name; is != was {
+		t.Errorf("%s has become %s, which stops it", was, is)
+	}
+}
+
+func TestAFileThatIsNoMapIsToldWhy(t *testing.T) {
+	for text, cause := range map[string]string{"\n": "empty", "\xff\xfes\x00h\x00": "UTF-8"} {
+		if _, err := netmap.ParseSelfSigned(text); err == nil || !strings.Contains(err.Error(), cause) {
+			t.Errorf("%q gives %v", text, err)
+		}
 	}
 }

@@ -59,11 +59,12 @@ func splitFact(line string) (fact, error) {
 	if cut < 0 || len(f.signature) != signatureEncoding.EncodedLen(ed25519.SignatureSize) {
 		return f, errMalformed
 	}
-	if line[cut] == '.' {
+	// An earlier format's token has no space, and every fact has. So neither's signature can stand for the other's.
+	if !strings.Contains(line, " ") {
 		return f, nil
 	}
 	fields := strings.SplitN(line[:cut], " ", 5)
-	if len(fields) < 5 || fields[0] == legacySubject {
+	if line[cut] != ' ' || len(fields) < 5 || fields[0] == legacySubject {
 		return f, errMalformed
 	}
 	var badRank, badSerial error

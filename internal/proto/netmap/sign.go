@@ -32,6 +32,7 @@ func Sign(draft Map, key ed25519.PrivateKey) (*Map, error) {
 	standing := held.claims()
 	if len(held) > 0 {
 		before = old.statements(standing)
+		before.undoRenaming(old, standing)
 	}
 	if draft.RestatesRetention {
 		delete(before, retentionSubject)
@@ -51,6 +52,20 @@ func Sign(draft Map, key ed25519.PrivateKey) (*Map, error) {
 		return nil, fmt.Errorf("invalid network map: it has %d bytes, over the limit of %d", len(m.Signed), maxSignedBytes)
 	}
 	return m, err
+}
+
+// undoRenaming makes a name that a merge has given a bridge count as a change. Once signed, it outlasts the bridge's namesake.
+func (s statements) undoRenaming(m *Map, standing claims) {
+	for _, bridge := range m.Bridges {
+		subject := subjectOf(bridgeKind, bridge.Key)
+		for _, c := range standing[subject] {
+			var signed listing
+			_ = c.decode(&signed) // The map has been built from it.
+			if signed.Name != bridge.Name {
+				s[subject] = c.statement
+			}
+		}
+	}
 }
 
 // changedFrom also withdraws each subject that has gone.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/shardline/shardline/internal/proto/identity"
 )
@@ -69,6 +70,12 @@ func splitDocument(text string) (d document, err error) {
 // ParseSelfSigned reads a map of whichever network signed it. It is for a map that an operator
 // supplies, never for one from a link.
 func ParseSelfSigned(signed string) (*Map, error) {
+	if trim(signed) == "" {
+		return nil, errors.New("not a signed network map: it is empty")
+	}
+	if !utf8.ValidString(signed) {
+		return nil, errors.New("not a signed network map: it has not been saved as UTF-8")
+	}
 	d, err := splitDocument(signed)
 	if err != nil {
 		return nil, err

@@ -1,3 +1,4 @@
+import { generateKeyPairSync, sign } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { decodeJwt } from "jose";
 import { expect, test, vi } from "vitest";
@@ -62,4 +63,14 @@ test("a fact that the network's key has not signed is refused", async () => {
   const forged = map.signed.replace("shardline-map", "shardline-news").replace("b0.example", "evil.example");
   const base = await parse(map.signed.split("\n")[1] ?? "");
   await expect(base.receive(forged)).rejects.toMatchObject({ code: "incompatible" });
+});
+
+test("a fact cannot be passed off as a map of an earlier format", async () => {
+  const { publicKey, privateKey } = generateKeyPairSync("ed25519");
+  const network = new PublicKey(publicKey.export({ format: "jwk" }).x ?? "");
+  const token = (body: string) => `${body}.${sign(null, Buffer.from(body), privateKey).toString("base64url")}`;
+  const claims = fixture("netmap/testdata/format-2.map").split(".")[1];
+  await NetworkMap.parse(token(`header.${claims}`), network);
+  const disguised = token(`shardline fact\0name 0 2 - ".${claims}."`).replace(/\.(?=[\w-]+$)/, "x");
+  await expect(NetworkMap.parse(disguised, network)).rejects.toThrow("not signed");
 });

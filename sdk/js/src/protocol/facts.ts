@@ -47,6 +47,8 @@ function splitFact(line: string): Fact | undefined {
     const [, subject = "", rank, serial, guard = "", value = ""] = fields;
     return { line, subject, rank: Number(rank), serial: Number(serial), ids: guard.split(","), value, signature };
   }
+  // An earlier format's token has no space, and every fact has. So neither's signature can stand for the other's.
+  if (line.includes(" ")) return undefined;
   const legacy = ifSound(() => decodeJwt<{ map?: LegacyMap }>(line).map);
   return legacy && { line, subject: LEGACY, rank: 0, serial: legacy.version, ids: [], value: "", signature, legacy };
 }
