@@ -74,9 +74,10 @@ func (b *Bridge) greet(l *link.Link) {
 	}
 }
 
-// serveFellow keeps another bridge from the seats until this one has been shown its later map, which comes ahead of its bans.
+// serveFellow keeps another bridge from the seats until this one has been shown its map, which comes ahead of its bans.
+// Even a map with a lower version can have a fact that this bridge lacks.
 func (b *Bridge) serveFellow(l *link.Link, hello *wire.Hello, m *netmap.Map) {
-	if hello.MapVersion > m.Version {
+	if !m.Is(hello.MapVersion, hello.MapDigest) {
 		if fetched := b.fetchBans(m.WithKey(l.Remote).Name); !fetched {
 			l.Close()
 			return

@@ -43,6 +43,12 @@ func (b *Bridge) receiveStrangersMap(from *link.Link, allowance *mapAllowance, t
 	if allowance.spent > textsPerMap {
 		return nil
 	}
+	if b.lostMap() != "" {
+		// Any one late fact would give the bridge the version that it waits for, without the changes that it has lost.
+		if m, err := netmap.Parse(text, b.notary.Network); err != nil || !m.SignedAsWhole() {
+			return nil
+		}
+	}
 	return b.receiveMap(from, text)
 }
 

@@ -94,13 +94,14 @@ func (b *Bridge) handOut(m *netmap.Map, ban *wire.Ban, chosen func(i int) bool) 
 }
 
 // checkWarrant stops a send whose bridge has missed a ban or a map. Those reach that bridge ahead of
-// the answer, so the sender's next attempt is judged by them there.
+// the answer, so the sender's next attempt is judged by them there. If this bridge has missed a new issuer, the same exchange
+// brings it here. Versions cannot say which of the two is behind, since changes can cross.
 func (b *Bridge) checkWarrant(send *wire.Send, m *netmap.Map) *wire.Problem {
 	w := send.Warrant
 	if w == nil {
 		return nil
 	}
-	dropped := w.MapVersion <= m.Version && !slices.ContainsFunc(m.Issuers, func(key identity.Key) bool { return key.Signer() == w.Issuer })
+	dropped := !slices.ContainsFunc(m.Issuers, func(key identity.Key) bool { return key.Signer() == w.Issuer })
 	if dropped || access.Voids(b.roster.Bans.Of(send.Content.User), send.Content.Channel, w.IssuedMs) {
 		return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "the grant has been withdrawn, which its bridge had not heard").WithRetry(0)
 	}

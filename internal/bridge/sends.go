@@ -99,7 +99,7 @@ func (s *session) passSends(now time.Duration, id wire.LinkID, turn []admit.Arri
 // repeats what gets lost.
 func (s *session) forward(now time.Duration, id wire.LinkID, send admit.Arrival, rights access.Rights) *wire.Problem {
 	shard, attempt := s.netmap.Load().Home(send.Content.Channel), feed.AttemptOf(send.Send, rights.User, s.link.Remote[:], id)
-	attempt.Warrant = rights.Warrant(send.Content.Channel, send.Content.Moderates, s.feeds.NetworkMs(now), s.roster.MapVersion())
+	attempt.Warrant = rights.Warrant(send.Content.Channel, send.Content.Moderates, s.feeds.NetworkMs(now))
 	if s.roster.Passing(id, send.Attempt); !s.trunks.Forward(now, s.feeds, shard, send.Hedge, attempt) {
 		return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%s reaches no leader of shard %d", s.name, shard)
 	}

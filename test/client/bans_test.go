@@ -86,26 +86,32 @@ func TestABridgeThatMissedABanGivesAndTakesNothingForItsUser(t *testing.T) {
 			must(0, revoke(t, network, ada, user))(t)
 			must(ada.Send(t.Context(), channel, []byte("secret from "+user)))(t)
 			time.Sleep(time.Duration(round/2) * 3 * time.Second)
-			for n := range 200 {
-				if n == 10 {
-					network.Cables.Heal()
-				}
-				eve.Send(&wire.Send{Attempt: uint64(n), Content: &wire.Content{
-					Channel: channel, Key: fmt.Sprint(n), Salt: make([]byte, chain.SaltBytes), ExpiresMs: time.Now().Add(4 * time.Second).UnixMilli(),
-				}})
-				time.Sleep(10 * time.Millisecond)
-			}
-			time.Sleep(6 * time.Second)
-			eve.Close()
-			for frame := range eve.frames {
-				if bytes.Contains(frame.GetRun().GetRecords(), []byte("secret from "+user)) {
-					t.Errorf("%s got a message from after the revocation", user)
-				} else if len(frame.GetAck().GetId()) > 0 {
-					t.Fatalf("%s saved a post after the revocation", user)
-				}
-			}
+			wantNothingAcrossTheHeal(t, network, eve, user, channel)
 		}
 	})
+}
+
+// wantNothingAcrossTheHeal has a user who has been put out go on posting while the cut around its bridge ends.
+func wantNothingAcrossTheHeal(t *testing.T, network *testnet.Network, eve stubborn, user, channel string) {
+	t.Helper()
+	for n := range 200 {
+		if n == 10 {
+			network.Cables.Heal()
+		}
+		eve.Send(&wire.Send{Attempt: uint64(n), Content: &wire.Content{
+			Channel: channel, Key: fmt.Sprint(n), Salt: make([]byte, chain.SaltBytes), ExpiresMs: time.Now().Add(4 * time.Second).UnixMilli(),
+		}})
+		time.Sleep(10 * time.Millisecond)
+	}
+	time.Sleep(6 * time.Second)
+	eve.Close()
+	for frame := range eve.frames {
+		if bytes.Contains(frame.GetRun().GetRecords(), []byte("secret from "+user)) {
+			t.Errorf("%s got a message from after the revocation", user)
+		} else if len(frame.GetAck().GetId()) > 0 {
+			t.Fatalf("%s saved a post after the revocation", user)
+		}
+	}
 }
 
 func TestARevocationReachesAShardThatTheOthersCannotOrElseFails(t *testing.T) {

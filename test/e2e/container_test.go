@@ -8,6 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/link"
+	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/internal/proto/wire"
 	"github.com/shardline/shardline/test/e2e/cluster"
 )
 
@@ -62,6 +66,17 @@ func TestBridgesWithNoPlaceForNotesTakeChangesAndKeepThem(t *testing.T) {
 	wantText(t, c.Operate("network", "check"), "bridge-0 can write no notes outside its data folder")
 }
 
+// showOnlyTheLastFact gives each bridge the newest version without the changes, as any guest can.
+func showOnlyTheLastFact(t *testing.T, m *netmap.Map) {
+	lines := strings.Split(strings.Replace(m.Signed, "shardline-map", "shardline-rest", 1), "\n")
+	for _, bridge := range m.Bridges {
+		l := cluster.Must(cluster.Must(link.NewEndpoint(identity.Generate(), nil)).Dial(t.Context(), bridge.Address, bridge.Key))
+		t.Cleanup(l.Close)
+		l.Send(&wire.Hello{Version: wire.Version, Network: m.Network[:], Role: wire.Role_ROLE_GUEST})
+		l.Send(wire.SignedMap(lines[0] + "\n" + lines[len(lines)-1]))
+	}
+}
+
 // Earlier releases kept no map in the data folder.
 func TestBridgesThatHaveLostAMapWhichTheirDataHasSeenWaitForIt(t *testing.T) {
 	t.Parallel()
@@ -72,6 +87,7 @@ func TestBridgesThatHaveLostAMapWhichTheirDataHasSeenWaitForIt(t *testing.T) {
 		launchContainer(t, bridge, shipped)
 	}
 	awaitAnswers(t, c.Bridges...)
+	showOnlyTheLastFact(t, c.Map())
 	time.Sleep(3 * time.Second)
 	for _, bridge := range c.Bridges {
 		reason, _ := bridge.Get("/readyz")

@@ -98,9 +98,6 @@ func (r *Roster) Passing(link wire.LinkID, attempt uint64) {
 	}
 }
 
-// MapVersion returns that of the map by which rights are judged.
-func (r *Roster) MapVersion() uint64 { return r.netmap.Version }
-
 // Links returns the number of peers attached, standbys included.
 func (r *Roster) Links() int { return len(r.directory.byLink) }
 

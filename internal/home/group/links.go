@@ -131,7 +131,7 @@ func (ls *links) dial(ctx context.Context, address string, key identity.Key) (*l
 	}
 	m := ls.host.netmap.Load()
 	l.SetQueueLimit(queueBytes)
-	l.Send(&wire.Hello{Version: wire.BridgeVersion, Network: m.Network[:], Role: wire.Role_ROLE_GROUP, MapVersion: m.Version})
+	l.Send(&wire.Hello{Version: wire.BridgeVersion, Network: m.Network[:], Role: wire.Role_ROLE_GROUP, MapVersion: m.Version, MapDigest: m.Digest})
 	return l, nil
 }
 

@@ -14,8 +14,8 @@ const (
 	keepsAll = -1
 )
 
-// longestRetention is the longest in the maps of this seat and those in touch. These differ while the map
-// has forked or is on its way, and every seat deletes by the leader's cutoff.
+// longestRetention is the longest in the maps of this seat and those in touch. These differ while a change
+// is on its way, and every seat deletes by the leader's cutoff.
 func (ps *peers) longestRetention(own time.Duration) time.Duration {
 	if own == 0 {
 		return 0

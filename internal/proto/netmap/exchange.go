@@ -46,6 +46,9 @@ func (m *Map) Includes(other *Map) bool {
 	return merged == m
 }
 
+// SignedAsWhole reports whether an operator's folder has held exactly these facts, so that nobody can have left one out.
+func (m *Map) SignedAsWhole() bool { return m.Format <= lastLegacyFormat || m.facts().covered() }
+
 // Is reports whether another node's version and digest are those of this map. A digest of 0 has not been told.
 func (m *Map) Is(version, digest uint64) bool {
 	return version == m.Version && (digest == m.Digest || digest == 0)

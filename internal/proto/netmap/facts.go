@@ -81,10 +81,15 @@ func (all facts) merge(offered facts, network identity.Key) (_ facts, changed bo
 
 // needingProof returns the facts whose signatures would vouch for the fresh ones.
 func (all facts) needingProof(fresh facts) facts {
-	if cover := all.on(coverSubject); len(cover) == 1 && cover[0].value == all.coverValue() {
-		return cover
+	if all.covered() {
+		return all.on(coverSubject)
 	}
 	return fresh
+}
+
+func (all facts) covered() bool {
+	cover := all.on(coverSubject)
+	return len(cover) == 1 && cover[0].value == all.coverValue()
 }
 
 func (all facts) coverValue() string {
