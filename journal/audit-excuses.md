@@ -60,6 +60,13 @@ was denied four times, each 3.0 s into a lapse. The three dozing readers whose e
 A reader that dozes may now read a denial late, but only on a connection that was open during a lapse of that peer. Such a connection is owed one, and its first denial ends it.
 A longer allowance of time would also have excused a denial on a connection that began after the lapse.
 
+That was still looser than it had to be: a connection that had outlasted the lapse could be denied at any later time. The denial must now come before any post that was sent over 5 s after the lapse.
+
+### A reset in a shard that nobody forced
+
+A query after another shard's lost ID [may get a reset that drops nothing](bugs/force-hides-rollback-from-other-shards.md). The first exception for that let two planted faults through, which the checker had caught before.
+One reset took back the last message before the ID, within the allowance for clocks. The other came before the force that lost the ID. Both fail again, and are in `check_test.go`.
+
 ### What else passed
 
 36 planted faults kept every promise under the old checker. They are in `check_test.go`. The widest:

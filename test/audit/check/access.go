@@ -19,10 +19,21 @@ func (c *checker) mayDeny(peer string, at record.Time) bool {
 }
 
 // dozedThroughLapse reports whether a reader that dozes is owed a denial, because its peer's grant lapsed while this connection was open.
+// That denial waits ahead of any post from after the time in which a prompt reader may get it.
 func (c *checker) dozedThroughLapse(r *reader, at record.Time) bool {
 	return r.Dozes && slices.ContainsFunc(c.windows(record.Lapse, r.via), func(w *record.Window) bool {
-		return !w.Silent && r.asked < w.To && w.From < min(at, w.To)
+		return !w.Silent && r.asked < w.To && w.From < min(at, w.To) && !r.hadPostFrom(w.To.Add(deliveryTime+c.slack))
 	})
+}
+
+// hadPostFrom reports whether the reader has got a post that was first sent after a time.
+func (r *reader) hadPostFrom(after record.Time) bool {
+	for post := range r.had {
+		if post != nil && post.Attempts[0].Began > after {
+			return true
+		}
+	}
+	return false
 }
 
 // checkDenials wants a lapse to end a live subscription with its event, unless the status tells of it.

@@ -215,6 +215,7 @@ var tales = []tale{
 	{"a denial that waited for a reader that dozes", "", func(s *story) { s.lapse("p"); s.denyRoamerLate(true) }},
 	{"the same without a lapse", check.Available, func(s *story) { s.denyRoamerLate(true) }},
 	{"the same for a reader that does not doze", check.Available, func(s *story) { s.lapse("p"); s.denyRoamerLate(false) }},
+	{"the same on a connection that had outlasted the lapse", check.Available, func(s *story) { s.lapse("p"); s.denyRoamerAfterAPost() }},
 	{"a channel denied without a lapse", check.Available, func(s *story) { s.tell(40, record.EventDenied, "") }},
 	{"a subscription ended by a lapse that it must outlast", check.Available, func(s *story) {
 		s.tell(39, record.EventStatus, "connecting")
@@ -398,6 +399,10 @@ var tales = []tale{
 	{"a query after another channel's lost ID, and its reset", "", func(s *story) { s.askAfterAnotherChannel(3, 5) }},
 	{"a query after another channel's ID, whose reset takes back a kept message", check.Reset, func(s *story) { s.askAfterAnotherChannel(2, 3, 5) }},
 	{"a query after another channel's ID, whose reset skips a new message", check.Reset, func(s *story) { s.askAfterAnotherChannel(4) }},
+	{"a query after a forced shard's lost ID, and a reset that drops nothing", "", func(s *story) { s.askAfterAForcedShard(9, 3, 4) }},
+	{"the same, but the reset takes back the last message before the ID", check.Reset, func(s *story) { s.askAfterAForcedShard(9, 2, 3, 4) }},
+	{"the same, but the reset skips a message", check.Reset, func(s *story) { s.askAfterAForcedShard(9, 4) }},
+	{"the same, but only a later force loses the ID", check.Reset, func(s *story) { s.askAfterAForcedShard(80, 3, 4) }},
 	{"a query that is reset on a sound network", check.Reset, func(s *story) { s.ask(record.Query{After: s.messages[2].ID, ResetTo: new(uint64(3))}, 4) }},
 	{"a rollback that loses more than it must", check.Survives, func(s *story) { s.rollBack(3); s.Windows[0].From = at(5) }},
 	{"a rollback that reaches nobody", check.Evidence, func(s *story) { s.window(record.Forced, 50, 60).SameEpoch = true }},

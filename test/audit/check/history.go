@@ -62,14 +62,14 @@ func (c *checker) checkQueryReset(q *record.Query, ch *channel) {
 func (c *checker) wasUndone(id string, by record.Time) bool {
 	for _, ch := range c.channels {
 		if m := ch.byID[id]; m != nil {
-			return c.mayReset(ch.name, by) && !ch.final().has(m)
+			return c.mayReset(ch.name, by) && slices.ContainsFunc(ch.logs, func(l *log) bool { return l.epoch > m.epoch && l.from <= by && !l.has(m) })
 		}
 	}
 	return false
 }
 
 // checkResetAfterAnotherChannel allows a reset that drops nothing, but none that skips a message or takes back one
-// that was known by the time of the ID and never undone.
+// that was known by the time of the ID and never undone. In a shard that nobody forced, it may take back none at all.
 func (c *checker) checkResetAfterAnotherChannel(q *record.Query, ch *channel, logs []*log) {
 	id, _ := shardline.ParseID(q.After)
 	first := ch.final().at(*q.ResetTo + 1)
@@ -77,7 +77,7 @@ func (c *checker) checkResetAfterAnotherChannel(q *record.Query, ch *channel, lo
 	case !slices.ContainsFunc(logs, func(l *log) bool { return skipsNothing(q, l) }):
 		c.breach(Reset, "a query through %s at %v was reset to %s #%d, which is past %s", q.Peer, q.Began, q.Channel, *q.ResetTo, q.After)
 	case first == nil || ch.revived(first) || *q.ResetTo == 0 && c.abandonedEpoch(first, q.Ended):
-	case first.ID <= q.After && first.known().Add(c.slack) < record.TimeOf(id.Time()):
+	case first.ID <= q.After && (!c.mayReset(q.Channel, q.Ended) || first.known().Add(c.slack) < record.TimeOf(id.Time())):
 		c.breach(Reset, "a query through %s at %v was reset to %s #%d, and the next had survived from before %s", q.Peer, q.Began, q.Channel, *q.ResetTo, q.After)
 	}
 }

@@ -217,6 +217,24 @@ func (s *story) askAfterAnotherChannel(reset uint64, seqs ...int) {
 	s.ask(record.Query{After: message(9, 0, 5, "").ID, ResetTo: &reset}, seqs...)
 }
 
+// askAfterAForcedShard has a query after another channel's ID of second 3.05 be reset to a seq. Only that
+// channel is forced, at each of two times, and the second force undoes the ID.
+func (s *story) askAfterAForcedShard(undoneAt float64, reset uint64, seqs ...int) {
+	other := []record.Message{message(1, 0, 0.5, "kept"), message(2, 1, 3.05, "undone"), message(2, 2, undoneAt+1, "new")}
+	for backedUp, began := range map[float64]float64{1: 2, 2.5: undoneAt} {
+		s.window(record.Forced, backedUp, began).Channels = []string{"other"}
+		s.window(record.Stall, began-1, began).Channels = []string{"other"}
+	}
+	for i := range other {
+		m := &other[i]
+		m.Channel = "other"
+		attempt := record.Attempt{Call: call(m.Time.Sub(zero).Seconds(), record.OK), ID: m.ID, Seq: m.Seq, SavedBy: []string{"a", "b"}}
+		s.Posts = append(s.Posts, &record.Post{User: "u", Channel: m.Channel, Key: m.Key, Digest: "d", Attempts: []record.Attempt{attempt}})
+	}
+	s.Queries = append(s.Queries, &record.Query{Call: call(100, record.OK), Channel: "other", CompleteUntil: at(100), Messages: []record.Message{other[0], other[2]}})
+	s.ask(record.Query{After: other[1].ID, ResetTo: &reset}, seqs...)
+}
+
 // restoreLater has a backup of second 3.5 restored in an outage from second 59 to 60. The new epoch's
 // first post is sent at the given time.
 func (s *story) restoreLater(sent float64) {
@@ -341,6 +359,12 @@ func (s *story) tellRoamerOfStall() {
 func (s *story) denyRoamerLate(dozes bool) {
 	events := slices.DeleteFunc(slices.Clone(s.events), func(e *record.Event) bool { return e.Kind == record.EventDenied })
 	s.addRoamer(dozes, append(events, &record.Event{Kind: record.EventDenied, At: at(70), Channel: "c"}))
+}
+
+// denyRoamerAfterAPost has the reader that dozes get a post of second 68 before its denial.
+func (s *story) denyRoamerAfterAPost() {
+	s.save(message(5, 0, 68, "k5"))
+	s.denyRoamerLate(true)
 }
 
 func (s *story) addRoamer(dozes bool, events []*record.Event) {
