@@ -2,20 +2,27 @@ package netcli
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/shardline/shardline/internal/base/keyfile"
 )
 
 // certificatePoll is how often the files are read. That also notices a link which is swapped, as in a mounted Secret.
 const certificatePoll = time.Second
+
+const maxCertificateFileBytes = 1 << 20
 
 // certificateFiles serves the latest usable certificate that two files have held.
 type certificateFiles struct {
@@ -27,16 +34,21 @@ type certificateFiles struct {
 type certificate struct {
 	tls.Certificate
 	begins, ends time.Time
+	// incomplete is whether the parser has passed over a part of the chain that it could not read.
+	incomplete bool
 }
 
-func (c *certificate) checkDates() error {
+func (c *certificate) check() error {
+	if c.incomplete {
+		return errors.New("a certificate of the chain is cut short, or does not begin on a line of its own")
+	}
 	if now := time.Now(); now.Before(c.begins) || now.After(c.ends) {
 		return fmt.Errorf("the certificate is valid only from %s to %s", c.begins.Format(time.RFC3339), c.ends.Format(time.RFC3339))
 	}
 	return nil
 }
 
-// openCertificate accepts one that has expired, since the bridge's shards need it to start all the same.
+// openCertificate accepts one that has expired or is incomplete, since the bridge's shards need it to start all the same.
 func openCertificate(chainFile, keyFile string) (*certificateFiles, error) {
 	f := &certificateFiles{chainFile: chainFile, keyFile: keyFile}
 	first, err := f.read()
@@ -45,8 +57,10 @@ func openCertificate(chainFile, keyFile string) (*certificateFiles, error) {
 }
 
 func (f *certificateFiles) read() (*certificate, error) {
-	pair, err := tls.LoadX509KeyPair(f.chainFile, f.keyFile)
-	if err != nil {
+	text, chainErr := keyfile.ReadText(f.chainFile, maxCertificateFileBytes)
+	key, keyErr := keyfile.ReadText(f.keyFile, maxCertificateFileBytes)
+	pair, err := tls.X509KeyPair([]byte(text), []byte(key))
+	if err = cmp.Or(chainErr, keyErr, err); err != nil {
 		return nil, fmt.Errorf("--web-cert and --web-key: %w", err)
 	}
 	chain, err := x509.ParseCertificates(slices.Concat(pair.Certificate...))
@@ -55,6 +69,7 @@ func (f *certificateFiles) read() (*certificate, error) {
 	}
 	return &certificate{
 		Certificate: pair,
+		incomplete:  len(chain) < strings.Count(text, "-----BEGIN CERTIFICATE-----"),
 		begins:      slices.MaxFunc(chain, func(a, b *x509.Certificate) int { return a.NotBefore.Compare(b.NotBefore) }).NotBefore,
 		ends:        slices.MinFunc(chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter,
 	}, nil
@@ -91,12 +106,14 @@ func (f *certificateFiles) reload(logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	if err := next.checkDates(); err != nil {
-		return err
+	// Some authorities' bundles end in a root that has expired, which browsers pass over. That must not hold up a renewal.
+	now, invalid := time.Now(), next.check()
+	if invalid != nil && (f.served.Load().check() == nil || now.Before(next.Leaf.NotBefore) || now.After(next.Leaf.NotAfter)) {
+		return invalid
 	}
 	if !slices.EqualFunc(next.Certificate.Certificate, f.served.Load().Certificate.Certificate, bytes.Equal) {
 		f.served.Store(next)
 		logger.Info("serving a new certificate", "ends", next.ends)
 	}
-	return nil
+	return invalid
 }
