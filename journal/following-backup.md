@@ -21,4 +21,7 @@ Four things had to differ from a plain repeat of the refill. All were found by r
 At first it dropped the copy from before a force as soon as the new one was whole, since a force is the operator's word that the rest is given up. That was wrong: [it destroyed the only copy](bugs/backup-follows-lossy-force.md) of messages that the operator had never been told of.
 
 **Measured,** in one run with three bridges, the senders and the backup sharing two cores, and no delay. In 40 s, 69,380 posts of 1 KB went half to 20 busy channels and half to 34,857 new ones.
-The backup's lag had a median of 0.9 s and reached 5.0 s. A first copy of all that took 2.0 s, and a restore exported the same messages. Long round trips and larger shards were not measured.
+The backup's lag had a median of 0.9 s and reached 5.0 s. A first copy of all that took 2.0 s, and a restore exported the same messages. Larger shards were not measured.
+
+A model-run tester later made one run over 300 ms round trips, under light load, with eight kills in mid-copy. The lag was then sampled at 1 to 5 s, since the rest counts the round trips as work, and the restore exported the same 91 MB.
+On a 128 MB disk that was filled up, a deletion still reached the copy, and it caught up once there was room. A flipped byte in a table or the manifest ended it with its advice, and one in its write-ahead log was fetched again.
