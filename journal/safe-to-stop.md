@@ -21,6 +21,9 @@ The first design waited whenever the probe said no. An existing test, which stop
 A drain now waits only for a shard that runs, and that has a sound holder which has not been told to stop.
 That test still took 36 s, and once failed: with one bridge gone first, a leader waited for an heir that could not come. The hand-over now skips the shards that will stall, and gives up on one that has lost its quorum.
 
+A model-run tester then froze the staying bridge for 3 s while a drain waited. The drain took the shard for stalled already and stopped, without its error, so a short stall became a lasting one.
+It now remembers with whom each shard last ran, and waits on while one of those is silent, or answers and is not stopping. One whose host refuses the link has exited, as when the whole network is stopped.
+
 With nine bridges and three shards under light load on one machine, each third of the bridges was restarted at once, in turn. No send was refused, and the slowest delivery took 84 ms in that one run.
 
 ## Readiness

@@ -35,14 +35,20 @@ type departure struct {
 func (b *Bridge) AwaitTurnToStop(ctx context.Context) error {
 	b.departure.stopping.Store(true)
 	defer b.departure.draining.Store(true)
+	// A shard that has run during the wait may only be stalling for a moment, so its last such holders still count.
+	stayed := map[uint32][]string{}
 	for logged := false; ; logged = true {
 		// It claims the turn before it asks, so of two that ask at once, at least one sees the other's claim.
 		b.departure.draining.Store(true)
 		var reasons []string
 		b.departure.stalling = nil
-		for _, risk := range b.stopRisks() {
+		risks, fellows := b.stopRisks()
+		for _, risk := range risks {
 			b.departure.stalling = append(b.departure.stalling, risk.shard)
-			if risk.worthWaiting {
+			if len(risk.staying) > 0 {
+				stayed[risk.shard] = risk.staying
+			}
+			if slices.ContainsFunc(stayed[risk.shard], fellows.mayStay) {
 				reasons = append(reasons, risk.reason)
 			}
 		}
@@ -64,22 +70,26 @@ func (b *Bridge) AwaitTurnToStop(ctx context.Context) error {
 }
 
 // stopRisks asks the other holders afresh, since what a seat has last heard of them can be seconds old.
-func (b *Bridge) stopRisks() []stopRisk {
+func (b *Bridge) stopRisks() ([]stopRisk, canvass) {
 	own, m := b.Status(""), b.netmap.Load()
-	answers := make([]*Status, len(m.Bridges))
+	answers, silent := make([]*Status, len(m.Bridges)), make([]bool, len(m.Bridges))
 	var visits sync.WaitGroup
 	for i, other := range m.Bridges {
 		shares := slices.ContainsFunc(own.Shards, func(seat ShardStatus) bool { return slices.Contains(seat.Holders[:], other.Name) })
 		if shares && other.Name != b.name {
-			visits.Go(func() { answers[i] = b.askStatus(m, other) })
+			visits.Go(func() {
+				began := time.Now()
+				answers[i] = b.askStatus(m, other)
+				silent[i] = answers[i] == nil && time.Since(began) >= fellowTime
+			})
 		}
 	}
 	visits.Wait()
-	fellows := map[string]*Status{}
+	fellows := canvass{map[string]*Status{}, map[string]bool{}}
 	for i, other := range m.Bridges {
-		fellows[other.Name] = answers[i]
+		fellows.answers[other.Name], fellows.silent[other.Name] = answers[i], silent[i]
 	}
-	return judgeStop(&own, fellows)
+	return judgeStop(&own, fellows.answers), fellows
 }
 
 // askStatus returns nil if the other bridge does not answer.

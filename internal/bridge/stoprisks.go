@@ -10,23 +10,36 @@ import (
 type stopRisk struct {
 	shard  uint32
 	reason string
-	// worthWaiting is set if the shard runs now, with a holder that is meant to stay. It is not so for a shard that
-	// has stalled already, or when the operator is stopping all its bridges.
-	worthWaiting bool
+	// staying are the other holders with which the shard runs now, and which are meant to stay. There are none in a
+	// shard that has stalled already, or when the operator is stopping all its bridges.
+	staying []string
+}
+
+// canvass is what the other holders of a bridge's shards have just said of themselves.
+type canvass struct {
+	// answers has nil for one that did not answer, and silent whether that took all its time, so that it may still run.
+	answers map[string]*Status
+	silent  map[string]bool
+}
+
+func (c canvass) mayStay(name string) bool {
+	return c.silent[name] || c.answers[name] != nil && !c.answers[name].Stopping
 }
 
 // judgeStop takes what each of the other holders says of itself, or nil for one that does not answer.
 func judgeStop(own *Status, fellows map[string]*Status) (risks []stopRisk) {
 	for _, seat := range own.Shards {
-		var remaining, lacks []string
-		oneStays := false
+		var remaining, staying, lacks []string
+		runs := whyAbsent(seat, own.Name, &Status{Shards: own.Shards}) == ""
 		for _, name := range seat.Holders {
 			if name == own.Name {
 				continue
 			}
 			fellow := fellows[name]
 			absence := whyAbsent(seat, name, fellow)
-			oneStays = oneStays || absence == "" && !fellow.Stopping
+			if runs && absence == "" && !fellow.Stopping {
+				staying = append(staying, name)
+			}
 			switch {
 			case absence != "":
 				lacks = append(lacks, absence)
@@ -45,9 +58,9 @@ func judgeStop(own *Status, fellows map[string]*Status) (risks []stopRisk) {
 			lacks = append(lacks, strings.Join(remaining, " and ")+" do not reach each other")
 		}
 		risks = append(risks, stopRisk{
-			shard:        seat.Shard,
-			reason:       fmt.Sprintf("shard %d would not go on: %s", seat.Shard, strings.Join(lacks, ", and ")),
-			worthWaiting: oneStays && whyAbsent(seat, own.Name, &Status{Shards: own.Shards}) == "",
+			shard:   seat.Shard,
+			reason:  fmt.Sprintf("shard %d would not go on: %s", seat.Shard, strings.Join(lacks, ", and ")),
+			staying: staying,
 		})
 	}
 	return risks

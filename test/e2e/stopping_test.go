@@ -96,6 +96,29 @@ func TestOfTwoBridgesThatAreStoppedAtOnceOneWaits(t *testing.T) {
 	}
 }
 
+func TestADrainThatWaitsOutlastsAShortStall(t *testing.T) {
+	t.Parallel()
+	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1})
+	leaving, staying := c.Bridges[2], c.Bridges[0]
+	leaving.Terminate()
+	leaving.Argv = append(leaving.Argv, "--drain-time", "10m")
+	leaving.Start()
+	c.AwaitHealthy()
+	c.Bridges[1].Kill()
+	askToStop(leaving)
+	awaitLogged(t, leaving, "the drain waits until it is safe to stop")
+	staying.Pause()
+	time.Sleep(4 * time.Second)
+	staying.Resume()
+	time.Sleep(2 * time.Second)
+	if !leaving.Running() {
+		t.Fatal("it has stopped, and so stalled the shard for good")
+	}
+	sendSurely(t, c.Peers[0], "talk", "a", "the shard goes on")
+	c.Bridges[1].Launch()
+	awaitStopped(t, leaving)
+}
+
 func TestADrainThatRunsOutOfTimeSaysWhatItStalls(t *testing.T) {
 	t.Parallel()
 	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1})
