@@ -43,7 +43,7 @@ func TestTheKernelsAcknowledgmentOpensTheWindow(t *testing.T) {
 	}
 	s := NewScheduler(schedule.ForThreads(1), func() {})
 	bridge.Schedule(s)
-	s.watch(func() (bool, schedule.Path) { return false, schedule.Path{} }, 1<<20)
+	s.watch(func() (bool, schedule.Path) { return false, schedule.Path{Least: time.Millisecond} }, 1<<20)
 	bridge.Send(&wire.Ack{})
 	for inKernel(bridge.socket.plain) > 0 {
 		time.Sleep(time.Millisecond)

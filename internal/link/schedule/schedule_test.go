@@ -185,3 +185,17 @@ func TestAcksThatFillTheWindowDoNotStarveTheLine(t *testing.T) {
 		}
 	}
 }
+
+func TestCallersThatLeaveAtOnceHoldNoRoom(t *testing.T) {
+	const callers = 2000
+	h, admitted := newHost(0, 0), 0
+	for range callers {
+		h.Add(h.now, Handshake(Web, func() {
+			admitted++
+			h.WatchHandshake(h.now, func() (bool, Path) { return false, Path{} })
+		}))
+	}
+	if h.run(3 * time.Second); admitted != callers {
+		t.Errorf("%d of %d were let in", admitted, callers)
+	}
+}

@@ -3,6 +3,7 @@ package schedule
 import (
 	"cmp"
 	"math"
+	"slices"
 	"sort"
 	"time"
 )
@@ -75,7 +76,7 @@ func (w *window) full() bool { return w.unproved+w.promised >= w.size() }
 // needsScout reports whether one more write should pass, since only dead peers may be holding the window.
 func (w *window) needsScout(now time.Duration) bool {
 	stalled := now - w.provedAt
-	return stalled > w.loop() && now-w.scoutedAt >= max(stalled/scoutsPerStall, reviewEvery)
+	return stalled > w.loop() && now-w.scoutedAt >= max(min(stalled, lostTime)/scoutsPerStall, reviewEvery)
 }
 
 func (w *window) add(s sample) {
@@ -145,7 +146,12 @@ func (w *window) probe(now time.Duration) (index int, path Path) {
 	stride := 1 + max(ripe-1, 0)/probesAtOnce
 	w.reviews++
 	for i := ripe - 1 - w.reviews%stride; i >= 0; i -= stride {
-		if acknowledged, path := w.samples[i].probe(); acknowledged && path.Least > 0 {
+		switch acknowledged, path := w.samples[i].probe(); {
+		case path.Least == 0:
+			// Its link has ended, so it can prove nothing, and must hold no place.
+			w.unproved -= w.samples[i].packets
+			w.samples = slices.Delete(w.samples, i, i+1)
+		case acknowledged:
 			return i, path
 		}
 	}
