@@ -45,7 +45,7 @@ func (b *Bridge) receiveStrangersMap(from *link.Link, allowance *mapAllowance, t
 	}
 	if b.lostMap() != "" {
 		// Any one late fact would give the bridge the version that it waits for, without the changes that it has lost.
-		if m, err := netmap.Parse(text, b.notary.Network); err != nil || !m.SignedAsWhole() {
+		if m, _ := netmap.Parse(text, b.notary.Network); m == nil || !m.SignedAsWhole() {
 			return nil
 		}
 	}

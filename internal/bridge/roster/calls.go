@@ -115,8 +115,5 @@ func (r *Roster) Deliver(now time.Duration, channel string, run chain.Run, held 
 	r.fanout.deliver(now, channel, run, held)
 }
 
-// Queue returns how long frames wait in this bridge's own queues, or 0 if none stands.
-func (r *Roster) Queue() time.Duration { return r.strain.queue }
-
 // SetRoom says where to look up how full the bridge's machine is. Without it, there is always room.
 func (r *Roster) SetRoom(room Room) { r.strain.room = room }

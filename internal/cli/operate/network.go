@@ -65,11 +65,11 @@ func Create(dir string, draft netmap.Map) (*Network, error) {
 
 // checkNoKey is for a folder without a map.
 func checkNoKey(dir string) error {
-	if _, err := os.Stat(filepath.Join(dir, NetworkKeyFile)); err != nil {
-		return nil
+	if _, err := os.Stat(filepath.Join(dir, NetworkKeyFile)); err == nil {
+		return fmt.Errorf("%s has a network's key and no %s: copy that from any bridge, or move %s away if you want a new network",
+			dir, MapFile, NetworkKeyFile)
 	}
-	return fmt.Errorf("%s has a network's key and no %s: copy that from any bridge, or move %s away if you want a new network",
-		dir, MapFile, NetworkKeyFile)
+	return nil
 }
 
 // Open reads a network's folder.

@@ -27,7 +27,7 @@ const (
 	BeatEvery = 1600 * time.Millisecond
 	// LongestQuiet is the most that a peer may ask for in place of that, for beats with no news.
 	LongestQuiet = 3800 * time.Millisecond
-	PingEvery = 9 * time.Second
+	PingEvery    = 9 * time.Second
 	// PeerSilence is how long a bridge keeps a peer that it does not hear.
 	PeerSilence = 35 * time.Second
 )
