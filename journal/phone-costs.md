@@ -48,6 +48,21 @@ With the client's rarer pings and beats, three alternating runs on new seeds gav
 A connection costs 570 to 920 µs, where it cost 1,120 to 1,640. One core took 1,610 a second when half were standbys, and 1,260 when all joined channels.
 TLS is 40% of that, and the two signature checks are 10%. Leaving out the post-quantum key exchange would save about a tenth, which is not worth the protection.
 
+## The baselines' own rows
+
+These miss the targets. Each ran once with the lab's phones, side by side on an idle machine of 32 cores, and the servers shared their cores with their clients.
+
+| row | µs a delivery; Centrifuge's | ratio | KB a link | slowest, s |
+| --- | --- | --- | --- | --- |
+| `phones`, equal batching | 16.8; 12.8 | 1.31 | 37 | 4.7 |
+| `phones`, default settings | 17.0; 12.8 | 1.33 | 36 | 5.8, so the run failed |
+| `more-phones`, equal batching | 21.8; 12.6 | 1.73 | 44 | 2.0 |
+| `sidebar` | It failed after 133 s on eight cores, without figures | | | |
+
+The gap to the light client has not been traced. The 24,000 phones and their bridges had only ten cores, and in the default's run each bridge still made 143 handshakes a second while it was timed.
+With 16,000 phones a bridge has no files for standbys, so the phones probably keep dialling for them, which the light client never does.
+At a quarter of the scale, on four cores, the ratio was 1.60 with equal batching and 1.76 by default. The `capacity` row has run only with 640 phones, so the most that a bridge serves through a failover is not known.
+
 ## One write a tick
 
 A home lets a channel of 100 to 999 members talk at once while that channel is cheap. But such channels have 64% of the deliveries, and each of those was a write of its own.
@@ -63,6 +78,7 @@ Four rules ran once each on `commonhall`, with 6,000 peers and three bridges sha
 | The marked runs always wait | 338,000 | 1.37 | 17.7 |
 
 The third was chosen. It costs a bridge at most 1,000 writes a second more than the fourth, and keeps a small community's talk instant. The fourth is `SpendOnPush` returning false.
+Its price is the median wait, which rose from about 145 to 225 ms with 8,000 phones at a bridge.
 The second was a wrong guess. It did well with all phones on one bridge, and did nothing once they were spread over three.
 
 A budget of deliveries at the home was built first ([patch](phone-costs-home-budget.patch)). A home cannot see whether relays carry a channel, so that rule held posts in a network of 900 peers whose bridges were nearly idle.
