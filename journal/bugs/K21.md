@@ -9,3 +9,5 @@ No fix was tried in this round. A process that does not run cannot answer, but t
 
 Test, expected to fail: `TestKnownASendIsAnsweredInTimeWhileThePeersLockIsHeld` in `internal/peer`. It holds a real peer's lock for 13 s, as a goroutine that is kept from running would. It shows the wait for the lock, and not the starvation:
 neither model has the lock, and starving real processes would not be steady in CI.
+
+The bridges' [scheduler](../scheduler.md) does not change this, since the wait is inside the peer.

@@ -15,5 +15,6 @@ So most of this lateness is the audit's own, on a machine that is too small. Go 
 
 **What is left, and why.** A client that gets less processor time than its messages need falls behind, and loses nothing. No fix is possible in the client, which must check and deliver each message.
 Only a home could refuse posts for the sake of its slowest reader, and then any reader could stop a channel. See [K26](K26.md) and [K28](K28.md).
+The bridges' [scheduler](../scheduler.md) merges a slow link's pushes, but cannot see a phone's processor, since its kernel acknowledges on time.
 
 **Test.** `test/known/run K31`, which is expected to fail. Beside 60 busy programs on its core, the phone was 27 and 36 s behind. Its control was 0.1 s behind.
