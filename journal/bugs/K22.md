@@ -8,14 +8,17 @@
 
 In the simulator the attempts that reach the bridges rise from 46 a second to 260, and the queue goes on growing after the killed bridge is back.
 
-**Fix.** Senders [repeat less](K26.md). Of the 40 seeds below, 5 still break a promise, where 10 did. The worst takes 30 s.
+**Fix.** Senders [repeat less](K26.md). Of the 40 seeds below, 5 then still broke a promise, where 10 had, and the worst took 30 s.
+With [the scheduler](../scheduler.md) and [more patient peers](../slow-is-not-dead.md), none of the first 30 is late, and the rig's failover takes 3.1 to 4.2 s, where it took 26.
 
-**What is left,** from seed 10. The survivor that leads both shards has a queue of 250 to 400 ms. That is enough for most sends to get a hedge and a "held", so each costs it over twice the frames, and the queue grows.
+**What is left.** On two of those 30 seeds, 3 and 16 sends were refused or ended unknown.
+
+**Why repeating less was not enough,** from seed 10. The survivor that leads both shards has a queue of 250 to 400 ms. That is enough for most sends to get a hedge and a "held", so each costs it over twice the frames, and the queue grows.
 A sender posts too seldom to have learnt of the queue from its own answers.
 
 **Tried, and not kept,** on those ten seeds. With no repeat for 5 s, two stayed late, but every silent fault would be late. Holding the first hedge back while the bridge's beats have slack mended no further seed.
 
-**Test,** expected to fail: `TestKnownLateness/K22` in `test/sim`. It plays each seed with the kill (`full-bridge-killed`) and without (`full-bridges`), and the latter must hold.
+**Test.** `TestBridgesThatAreNearlyFullOutliveTheLossOfOne` in `test/sim/seeds`. It plays each seed with the kill (`full-bridge-killed`) and without (`full-bridges`).
 Three bridges use 65% of their packets in calm, so two have next to nothing to spare. Runs with 160 peers that broke a promise, before the fix:
 
 | share of packets | without the kill | with it |
