@@ -90,4 +90,5 @@ The rest are single runs. The freeze on 0.45 of a core took 4.3 s.
 - **A freeze across regions with 2,900 packets** took 34.5 s, before the last changes to the peers and the order. Those bridges are full even in calm, and the one that has just restarted has no standbys, so half the shard needs a handshake.
 - **A phone with posts to send** waits at the door like any other, since a browser can name no lane.
 - **The cold start with phones** across regions is no better than the 11.8 and 12.8 s of 0.7.0, and in the runs above it was mostly worse. Those ran five rigs side by side. Alone it took 9.0 s.
+- **A bridge with only a few hundred packets a second** never fills the least window, and takes its own queue for its peers' delay. In the simulator's `full-bridge-killed` a queue of 0.6 s went unseen, and only the spacing of slow links acted.
 - It has not run on real machines.
