@@ -17,6 +17,7 @@ since a missed beat was the only way for a peer to learn that its bridge had gon
 The three seats of a shard already exchange counts five times a second. A seat that misses three, while it still hears the third, tells the silent seat's peers
 over their standby links. Each pings both bridges, and leaves only if the standby alone answers. So the hint cannot move anyone by itself.
 A peer with no standby cannot be hinted, and asks for beats twice as often.
+[Later work](slow-is-not-dead.md) dropped those beats and the ping of the standby, and [idle phones](quiet-phones.md) now get rarer ones.
 
 ## Rounds as the heartbeat
 

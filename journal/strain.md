@@ -1,5 +1,7 @@
 # A strained bridge sends less
 
+Part of this design has since been replaced: see [Slow is not dead](slow-is-not-dead.md).
+
 ## The problem
 
 [The million collapsed](million.md#the-collapse) when one bridge was killed. Two rigs show the same in small:

@@ -47,7 +47,7 @@ During the first stall its two bridges were stale, so it dialled the dead third 
 | Refused dials are free | Not built. Every stale peer would poll the dead seat, and all would reach it within 1.5 s of its return. |
 | If the last paid dial failed at once, one dial may go ahead when the primary falls silent, unless its last beat said to hold | 0 of 100. Chosen, since the pace during a stall stays the same. |
 
-One case remains. A peer backs off from dead seats for up to 8 s, so it can still lack a standby. If its primary and the seat that it then dials are both frozen, it waits for that dial to time out. That took up to 11.4 s, for 4 of 200 scripted peers.
+One case remains. A peer backs off from dead seats for up to 8 s, so it can still lack a standby. If its primary and the seat that it then dials are both frozen, it waits for that dial to time out. That took up to 11.4 s, for 4 of 200 scripted peers. It has [since been mended](slow-is-not-dead.md#the-third-seat).
 
 ## A force
 
