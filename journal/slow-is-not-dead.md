@@ -54,6 +54,10 @@ Other runs near the end:
 | `storm`, short of processor time, across regions | 2.5 s, and all caught up in 3.8 s |
 | `freeze` with four phones in five, across regions, at 9,000 packets a second | 3.1 s |
 | `failover` with four phones in five, across regions, on one core a bridge | 2.1 s |
+| `storm` with four phones in five, across regions, at 9,000 packets a second | 2.8 s, where 0.7.0 took 4.6 s on another seed |
+| `failover` across regions, at 3,800 packets a second | 2.3 s |
+| A kill, a restart, and then a full bridge frozen, short of packets | **10.5 s.** The survivors had no room to spare for new standbys, so 2,900 peers dialled urgently. |
+| 2,000 peers with no limits, four in five phones: a bridge killed; frozen; a zone frozen | 0.4; 1.3; 2.2 s |
 | Four peers in five drop for a second, short of processor time, across regions | The others 1.7 s, and all caught up in 7.9 s. **Posts of the returning peers took up to 7.4 s,** since after so short an absence all of them take the senders' lane. |
 
 ## Wrong guesses

@@ -58,7 +58,6 @@ var Scenarios = withChaos([]Scenario{
 	{Name: "mixed", target: promise, strict: true, trace: "mixed", churn: true, wholePayloads: true, load: busyMachines, script: func(*world) {}},
 	{Name: "starved-peers", target: relaysTarget, load: smallMachines, script: func(w *world) { starveMachine(w, true) }},
 	// Without the scheduler this collapses (journal/scheduler.md).
-	// Some of its sends end unknown, which TestKnownCrowds/K25 shows.
 	{Name: "crowded-door", LeastPeers: 600, mayRefuse: true, target: promise, load: tightMachines, script: single("", promise, upon(0.6, false, killPeer)).script},
 	{Name: "storm", target: stormTarget, trace: "storm", churn: true, script: func(*world) {}},
 	{Name: "storm-minute", target: stormTarget, trace: "storm", churn: true, returnSpread: time.Minute, script: func(*world) {}},
