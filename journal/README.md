@@ -27,6 +27,10 @@ its day, so later ones can overrule it. [The manual](../README.md#documentation)
 | entry | decision |
 | --- | --- |
 | [One queue](one-queue.md) | The present design for sends |
+| [A send's age](send-age.md), [a leader's path](leaders-path.md) | Refusing what is really late; replacing a leader that sends cannot reach |
+| [The scheduler](scheduler.md) | A full bridge keeps its queue in the process |
+| [Slow is not dead](slow-is-not-dead.md), [cheap returns](cheap-returns.md) | When a peer leaves its bridge; what a return costs |
+| [Weak hosts](weak-hosts.md) | What peers do when their own machine is full |
 | [Surges](surges.md) | One budget for all channels, against feedback from peers' lag |
 | [Overload](overload.md), [a fault in overload](fault-in-overload.md), [capped disks](capped-disks.md) | The designs that it replaced, and their runs |
 
@@ -54,13 +58,17 @@ its day, so later ones can overrule it. [The manual](../README.md#documentation)
 | --- | --- |
 | [Lapsed grants](lapsed-grants.md) | When a denial is final |
 | [Revocations](revocations.md) | How a ban spreads |
-| [Map forks](map-forks.md) | Two operators, or an old copy of the map |
+| [The map's facts](map-facts.md), [map forks](map-forks.md) | Changes that merge, and the design that they replace |
+| [Healing](healing.md) | Seats move without an operator |
+| [Safe to stop](safe-to-stop.md), [a following backup](following-backup.md) | When a bridge may go; a copy that stays seconds behind |
 
 ## Clients
 
 | entry | decision |
 | --- | --- |
 | [The browser client](browser-client.md), [its storage](client-storage.md) | Filling a phone's link while checking everything; files, users and denials |
+| [What a phone costs a bridge](phone-costs.md), [quiet phones](quiet-phones.md) | The WebSocket path; letting a radio sleep |
+| [Watching](watching.md), [compressed pages](compressed-pages.md) | Unread counts without messages; smaller catch-ups |
 | [The subscription core](subscription-core.md) | The product and the simulator run one subscription |
 | [Transcripts for reconnecting](reconnect-transcripts.md) | Go and TypeScript replay the same scenes |
 | [The peer's process](peer-process.md) | Its size and threads |
