@@ -59,3 +59,9 @@ A relay now comes last if its address serves 96 more edges than it takes. With f
 - **Any standing queue calls for a rest.** In the simulator's `congested-bridge-frozen`, at 300 ms, six of 45 seeds then passed 5 s, the slowest with 6.2. A failover's backlog passes by itself, and taking the meshes apart added to it.
   No rest now begins within 5 s of a failover or a stale home, and the slowest of those seeds takes 4.6 s, as it does with no rests at all. A crowd at the bridge counts too, since one made most of a simulated machine rest.
 - **Every rest could last 10 to 50 s,** as in the runs above. After a passing overload, a simulated network was then still rebuilding its meshes half a minute later. A first rest is now half as long.
+
+## What is left
+
+With those last changes, and peers that are slower to leave a bridge, three new seeds gave 5.3 to 5.6 s short of packets, and 4.1 to 5.2 s short of processor time, with nothing refused.
+In the smaller runs the slowest posts were those of the first two seconds, when about half of all packets were dropped. Between 11 and 51 peers still left a living bridge, because their own queue looks like its silence.
+Short of processor time, the slowest wait before the fault was 2.9 to 4.1 s, where the earlier runs had 0.6 to 3.1. I did not trace that.
