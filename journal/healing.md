@@ -58,13 +58,14 @@ A Go peer that was cut off throughout, and whose options named only the dead bri
 The audit's `healing` and `healing-full` held with seed 4501, at 100 posts a second with twelve bridges on two cores. The slowest deliveries took 1.1 s and 1.0 s. `healing` held again with seed 4502 at 200 posts a second, where it took 1.7 s. There were no other runs.
 
 ## What a second reader found
-A model-run tester found these by reading, and reproduced each. One more has [its own entry](bugs/dropped-issuer-revokes-through-healed-holders.md).
+A model-run tester found the first three by reading and the last by random faults, and reproduced each. One more has [its own entry](bugs/dropped-issuer-revokes-through-healed-holders.md).
 
 | fault | cause | change |
 | --- | --- | --- |
 | With two of the first three bridges dead and healed away, and one holder frozen, a bridge that restarted admitted nobody. | It waited for most of the bridges that the *signed* map seats. | It counts the real seats, as commands do. Counting all bridges would have let idle spares hold a start up. |
 | A bridge that restarted with a full disk kept its seats for ever, and `status` did not say why. | It takes no entries, so it is never cleared, and only a shard with three cleared holders could move a seat. | The other two holders are enough, as they are for the `Vacate`. |
 | A bridge that was down four fifths of the time kept its seats, if it began to refill at each start. | Any copying set the time that it had been away back to zero. | Copying counts against that time, as any other time that it is back does. |
+| Over 300 ms round trips a former holder sometimes kept its copy, and over 500 ms always. A full disk would have gained nothing from a move. | It wanted a quorum's word that was under a second old, and such a word is older when it arrives. | It goes by whether the shard's feed is stale, which allows for the distance. |
 
 One stall stays. If a holder has lost all its files, and only one running bridge knows of the healing, that bridge's word looks just like a stolen key's.
 

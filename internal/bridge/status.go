@@ -2,7 +2,6 @@ package bridge
 
 import (
 	"slices"
-	"time"
 
 	"github.com/shardline/shardline/internal/bridge/roster"
 	"github.com/shardline/shardline/internal/home/admit"
@@ -151,7 +150,7 @@ func (b *Bridge) Status(channel string) Status {
 	return status
 }
 
-// served reports whether a quorum of a shard has answered within the last second, in the map's epoch.
+// served reports whether a quorum of a shard has answered as lately as its distance allows, in the map's epoch.
 func (b *Bridge) served(shard uint32) bool {
 	// The store asks while it opens. A turn at the lock would set the feeds going, which need the host.
 	if !b.opened.Load() {
@@ -159,5 +158,5 @@ func (b *Bridge) served(shard uint32) bool {
 	}
 	now := b.hub.Lock()
 	defer b.hub.Unlock()
-	return b.feeds.Source(shard) != "" && b.feeds.Lag(now, shard) < time.Second
+	return b.feeds.Source(shard) != "" && !slices.Contains(b.feeds.Stale(now), shard)
 }

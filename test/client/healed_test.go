@@ -19,23 +19,23 @@ import (
 	"github.com/shardline/shardline/test/rig/testnet"
 )
 
-func healingNetwork(t *testing.T, shards, bridges int, test func(*testing.T, *testnet.Network)) {
+func healingNetwork(t *testing.T, bridges int, test func(*testing.T, *testnet.Network)) {
 	t.Parallel()
-	testnet.OnVirtualTime(t, testnet.Config{Shards: shards, Bridges: bridges, RoundTrip: 2 * time.Millisecond, Limits: healingSoon}, test)
+	testnet.OnVirtualTime(t, testnet.Config{Shards: 1, Bridges: bridges, RoundTrip: 2 * time.Millisecond, Limits: healingSoon}, test)
 }
 
 // awaitHeldBy waits until three of the bridges hold shard 0.
 func awaitHeldBy(t *testing.T, bridges []*bridge.Bridge) {
 	t.Helper()
-	for deadline := time.Now().Add(2 * time.Minute); len(clearedIn(bridges, 0)) < netmap.Seats; time.Sleep(500 * time.Millisecond) {
+	for deadline := time.Now().Add(2 * time.Minute); len(clearedHolders(bridges)) < netmap.Seats; time.Sleep(500 * time.Millisecond) {
 		if time.Now().After(deadline) {
-			t.Fatalf("only %v of them hold the shard", clearedIn(bridges, 0))
+			t.Fatalf("only %v of them hold the shard", clearedHolders(bridges))
 		}
 	}
 }
 
 func TestBridgesWhoseSeatsWereHealedAwayHoldUpNoStart(t *testing.T) {
-	healingNetwork(t, 1, 6, func(t *testing.T, n *testnet.Network) {
+	healingNetwork(t, 6, func(t *testing.T, n *testnet.Network) {
 		for dead := range 2 {
 			must(0, n.Bridges[dead].Close())(t)
 			awaitHeldBy(t, n.Bridges[dead+1:])
@@ -51,7 +51,7 @@ func TestBridgesWhoseSeatsWereHealedAwayHoldUpNoStart(t *testing.T) {
 }
 
 func TestADroppedIssuerRevokesNobodyThroughHoldersThatWereHealedAway(t *testing.T) {
-	healingNetwork(t, 1, 5, func(t *testing.T, n *testnet.Network) {
+	healingNetwork(t, 5, func(t *testing.T, n *testnet.Network) {
 		old, dropped, former := n.Map, n.Issuer, []string{"bridge-0", "bridge-1"}
 		for i := range former {
 			n.Cables.Cut(func(from, to string) bool {
@@ -92,7 +92,7 @@ func (f *fillable) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 }
 
 func TestAFullBridgeThatHasRestartedGivesUpItsSeat(t *testing.T) {
-	healingNetwork(t, 1, 4, func(t *testing.T, n *testnet.Network) {
+	healingNetwork(t, 4, func(t *testing.T, n *testnet.Network) {
 		disk, writer := &fillable{FS: vfs.Default}, n.Peer(t)
 		n.Restart(t, 0, func(config *bridge.Config) { config.FS = disk })
 		n.AwaitReady(t)
@@ -101,14 +101,14 @@ func TestAFullBridgeThatHasRestartedGivesUpItsSeat(t *testing.T) {
 		post(t, writer, "missed", 1, 1)
 		n.Restart(t, 0)
 		c := startChat(t, n)
-		c.until(t, "the spare to take the seat", func() bool { return len(clearedIn(n.Bridges[1:], 0)) == netmap.Seats })
+		c.until(t, "the spare to take the seat", func() bool { return len(clearedHolders(n.Bridges[1:])) == netmap.Seats })
 		c.until(t, "the full bridge to delete its copy", func() bool { return len(n.Visit(t, "bridge-0").Inspect(t, "").Copies) == 0 })
 	})
 }
 
 // With only its partner's word, an emptied bridge cannot tell a healed shard from a stolen key's claim.
 func TestAnEmptiedHolderWithOneWitnessReturnsOnceTheMapRecordsTheHolders(t *testing.T) {
-	healingNetwork(t, 1, 5, func(t *testing.T, n *testnet.Network) {
+	healingNetwork(t, 5, func(t *testing.T, n *testnet.Network) {
 		post(t, n.Peer(t), "room", 1, 3)
 		for dead := range 2 {
 			must(0, n.Bridges[dead].Close())(t)
@@ -128,13 +128,13 @@ func TestAnEmptiedHolderWithOneWitnessReturnsOnceTheMapRecordsTheHolders(t *test
 }
 
 func TestEmptiedFoundersThatStartFirstAfterAPowerCutBeginNoNewShard(t *testing.T) {
-	healingNetwork(t, 1, 9, func(t *testing.T, n *testnet.Network) {
+	healingNetwork(t, 9, func(t *testing.T, n *testnet.Network) {
 		post(t, n.Peer(t), "room", 1, 3)
 		for dead := range netmap.Seats {
 			must(0, n.Bridges[dead].Close())(t)
 			awaitHeldBy(t, n.Bridges[dead+1:])
 		}
-		holders := clearedIn(n.Bridges[netmap.Seats:], 0)
+		holders := clearedHolders(n.Bridges[netmap.Seats:])
 		for _, b := range n.Bridges {
 			must(0, b.Close())(t)
 		}
@@ -146,7 +146,7 @@ func TestEmptiedFoundersThatStartFirstAfterAPowerCutBeginNoNewShard(t *testing.T
 			}
 		}
 		time.Sleep(30 * time.Second)
-		if rivals := clearedIn(n.Bridges[:netmap.Seats], 0); len(rivals) > 0 {
+		if rivals := clearedHolders(n.Bridges[:netmap.Seats]); len(rivals) > 0 {
 			t.Fatalf("%v serve the shard", rivals)
 		}
 		for i, listed := range n.Map.Bridges {
@@ -158,5 +158,20 @@ func TestEmptiedFoundersThatStartFirstAfterAPowerCutBeginNoNewShard(t *testing.T
 		reader := n.Peer(t)
 		post(t, reader, "room", 4, 4)
 		expect(t, subscribe(t, reader, "room", shardline.Start()), "room", 1, 4)
+	})
+}
+
+func TestAFormerHolderDeletesItsCopiesOverLongRoundTrips(t *testing.T) {
+	t.Parallel()
+	config := testnet.Config{Shards: 4, Bridges: 4, RoundTrip: 500 * time.Millisecond, Limits: healingSoon}
+	testnet.OnVirtualTime(t, config, func(t *testing.T, n *testnet.Network) {
+		must(0, n.Bridges[0].Close())(t)
+		time.Sleep(time.Minute)
+		n.Restart(t, 0)
+		// Its probation lasts twice as long, so it has no seat back yet.
+		time.Sleep(20 * time.Second)
+		if copies := n.Visit(t, "bridge-0").Inspect(t, "").Copies; len(copies) > 0 {
+			t.Errorf("it still has %v", copies)
+		}
 	})
 }

@@ -14,11 +14,11 @@ import (
 
 func healingSoon(limits *netmap.Limits) { limits.HealAfterSeconds = 10 }
 
-// clearedIn returns those of the bridges that hold a shard.
-func clearedIn(bridges []*bridge.Bridge, shard uint32) (names []string) {
+// clearedHolders returns those of the bridges that hold shard 0.
+func clearedHolders(bridges []*bridge.Bridge) (names []string) {
 	for _, b := range bridges {
 		status := b.Status("")
-		if slices.ContainsFunc(status.Shards, func(seat bridge.ShardStatus) bool { return seat.Shard == shard && seat.Cleared }) {
+		if slices.ContainsFunc(status.Shards, func(seat bridge.ShardStatus) bool { return seat.Shard == 0 && seat.Cleared }) {
 			names = append(names, status.Name)
 		}
 	}
@@ -62,7 +62,7 @@ func (c *chat) until(t *testing.T, what string, done func() bool) {
 func (c *chat) outliveFounders(t *testing.T, network *testnet.Network) {
 	for dead := range netmap.Seats {
 		must(0, network.Bridges[dead].Close())(t)
-		c.until(t, fmt.Sprint("successor ", dead), func() bool { return len(clearedIn(network.Bridges[dead+1:], 0)) == netmap.Seats })
+		c.until(t, fmt.Sprint("successor ", dead), func() bool { return len(clearedHolders(network.Bridges[dead+1:])) == netmap.Seats })
 	}
 }
 
@@ -104,7 +104,7 @@ func TestFormerHoldersThatReturnTogetherDoNotStartTheShardAgain(t *testing.T) {
 					})
 				}
 				time.Sleep(20 * time.Second)
-				if rivals := clearedIn(network.Bridges[:netmap.Seats], 0); len(rivals) > 0 {
+				if rivals := clearedHolders(network.Bridges[:netmap.Seats]); len(rivals) > 0 {
 					t.Fatalf("%v serve the shard too", rivals)
 				}
 				network.Cables.Heal()
@@ -117,7 +117,7 @@ func TestFormerHoldersThatReturnTogetherDoNotStartTheShardAgain(t *testing.T) {
 				for _, name := range founders {
 					c.until(t, name+" to delete its copy", func() bool { return len(network.Visit(t, name).Inspect(t, "").Copies) == 0 && c.posts > posted })
 				}
-				if holders := clearedIn(network.Bridges, 0); !slices.Equal(holders, []string{"bridge-3", "bridge-4", "bridge-5"}) {
+				if holders := clearedHolders(network.Bridges); !slices.Equal(holders, []string{"bridge-3", "bridge-4", "bridge-5"}) {
 					t.Fatalf("the holders are %v", holders)
 				}
 			})
