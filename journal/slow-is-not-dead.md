@@ -67,6 +67,7 @@ Other runs near the end:
 - **After 2 s, any other seat is worth a try.** That was the old rule. At the end of an outage that all seats shared, peers moved to the one that recovered first, and lost their reads on the way.
   Another seat must now have had the home for 0.4 s and two round trips.
 - **A killed bridge needs no hint, since its links close.** On a full link, 1,400 of its 1,500 peers never got that packet.
+- **Routine pings only keep a link open.** They were also all that found a primary that speaks and does not hear. Once they were spread out, 4 of 16 simulated seeds at 300 ms were late, by up to 5 s. A send that is answered through the standby now has the primary pinged.
 - **Putting every urgent dial off by 2 to 6 s under slack** gave 4.7 s in `failover`. It lost, because a peer with no standby would be late whenever a strained bridge froze.
 
 ## What it costs
