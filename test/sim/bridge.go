@@ -72,6 +72,7 @@ func (b *bridge) tick() {
 	}
 	for s := range b.homes.All {
 		if s.process != nil {
+			s.process.Desk.SetSkew(b.trunks.Skew(s.shard))
 			s.process.Desk.SetPressure(b.clock(), b.feeds.Pressure())
 		}
 		if b.clock() >= s.Deadline() {

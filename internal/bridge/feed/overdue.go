@@ -32,3 +32,24 @@ func (ts *Trunks) publishGroupTimes(now time.Duration, feeds *Reader) {
 	}
 	ts.groupTimes.Store(&times)
 }
+
+// leastSkew is more than the error in a bridge's estimates of two homes' times.
+const leastSkew = 300 * time.Millisecond
+
+// Skew returns how far a home's time was ahead of network time at the last Watch, or 0. It needs no lock.
+func (ts *Trunks) Skew(shard uint32) time.Duration {
+	if skews := ts.skews.Load(); skews != nil {
+		return (*skews)[shard]
+	}
+	return 0
+}
+
+func (ts *Trunks) publishSkews(feeds *Reader) {
+	skews := map[uint32]time.Duration{}
+	for shard := range feeds.homes {
+		if skew := feeds.homes[shard].clock - feeds.clock; skew >= leastSkew {
+			skews[uint32(shard)] = skew
+		}
+	}
+	ts.skews.Store(&skews)
+}

@@ -40,6 +40,7 @@ type Trunks struct {
 	lateness admit.Lateness
 	// groupTimes has each home's time at the last Watch, while late sends are being refused.
 	groupTimes atomic.Pointer[[]int64]
+	skews      atomic.Pointer[map[uint32]time.Duration]
 	delays     atomic.Pointer[map[string]time.Duration]
 }
 
@@ -106,7 +107,7 @@ func (ts *Trunks) hearing(now time.Duration) func(seat string) bool {
 
 // Forward passes a peer's attempt towards its home's leader, unless it is too late. It reports false if it reaches no seat.
 func (ts *Trunks) Forward(now time.Duration, feeds *Reader, shard uint32, hedge bool, send *wire.Send) bool {
-	if late := ts.lateness.Judge(now, feeds.groupMs(now, shard), send); late != nil {
+	if late := ts.lateness.Judge(now, feeds.groupMs(now, shard), ts.Skew(shard), send); late != nil {
 		ts.effects.AnswerPeer(wire.LinkID(send.Route), late)
 		return true
 	}
@@ -191,6 +192,7 @@ func (ts *Trunks) Watch(now time.Duration, feeds *Reader) {
 		}
 	}
 	ts.publishGroupTimes(now, feeds)
+	ts.publishSkews(feeds)
 	ts.publishDelays(now)
 	feeds.detour(now, ts.hearing(now))
 }

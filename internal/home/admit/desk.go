@@ -78,6 +78,7 @@ type Desk struct {
 	queue    queue
 	budget   budget
 	lateness Lateness
+	skew     time.Duration
 	// senders counts the users with an attempt unanswered.
 	senders int
 	fences  fences
@@ -119,6 +120,9 @@ func (d *Desk) SetMap(names [netmap.Seats]string, limits netmap.Limits) {
 
 // SetOwnLimits gives the limits of single channels and prefixes.
 func (d *Desk) SetOwnLimits(own netmap.OwnLimits) { d.rates.own, d.rates.maps = own, d.rates.maps+1 }
+
+// SetSkew says how far the shard's time is ahead of network time.
+func (d *Desk) SetSkew(skew time.Duration) { d.skew = skew }
 
 // SetPressure says how far the whole network is over its budget, from 0 to 1.
 func (d *Desk) SetPressure(now time.Duration, pressure float64) {

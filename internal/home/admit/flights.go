@@ -66,7 +66,7 @@ func (d *Desk) take(t *ticket, judge apply.Judge) (*flight, error) {
 		d.join(f, t)
 		return nil, nil
 	}
-	if late := d.lateness.Judge(d.now, judge.Now.UnixMilli(), t.Send); late != nil {
+	if late := d.lateness.Judge(d.now, judge.Now.UnixMilli(), d.skew, t.Send); late != nil {
 		d.answer(t, apply.Outcome{Problem: late.Problem, TimeMs: late.TimeMs}, nil)
 		return nil, nil
 	}

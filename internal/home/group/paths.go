@@ -2,12 +2,14 @@ package group
 
 import "time"
 
-// Paths are the ways by which a bridge passes sends to the others. Neither method may block.
+// Paths are the ways by which a bridge passes sends to the others. No method may block.
 type Paths interface {
 	// SendDelay returns how long sends take to reach a bridge.
 	SendDelay(bridge string) time.Duration
 	// TestPath has that measured, even if there is no send to pass.
 	TestPath(bridge string)
+	// Skew returns how far a home's time is ahead of network time, by which senders date their sends.
+	Skew(shard uint32) time.Duration
 }
 
 func (s *seat) reportSendDelays() {

@@ -39,6 +39,9 @@ func (s *seat) serve(now time.Duration) error {
 	if ask := s.host.config.Pressure; ask != nil {
 		s.desk.SetPressure(now, ask())
 	}
+	if paths := s.host.config.Paths; paths != nil {
+		s.desk.SetSkew(paths.Skew(s.shard))
+	}
 	if s.offer(now); s.doubt.Load() != "" {
 		s.desk.TurnAway(unavailable("this bridge's seat in shard %d is waiting for %s", s.shard, s.doubt.Load()))
 	}

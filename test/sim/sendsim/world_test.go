@@ -91,7 +91,7 @@ type arrival struct {
 func (w *world) readArrivals() {
 	for ; len(w.unread) > 0 && w.gateAt <= w.now; w.unread = w.unread[1:] {
 		next := w.unread[0]
-		if late := w.lateness.Judge(w.now, zeroMs+w.now.Milliseconds(), next.send); late != nil {
+		if late := w.lateness.Judge(w.now, zeroMs+w.now.Milliseconds(), 0, next.send); late != nil {
 			w.gateAt += w.gateCost / refusalsPerAttempt
 			next.answer(late)
 		} else {
