@@ -56,21 +56,34 @@ type Blanked map[Name]bool
 
 // Restore takes each of a purged log's batches in turn, and has it save the same messages as before. A blanked post
 // becomes an erased one, which keeps its seq. A send behind one no longer asks for the salt that has gone.
-func (b Blanked) Restore(batch *savepb.Batch) {
+func (b Blanked) Restore(batch *savepb.Batch, tombstones func(Name) ([]Tombstone, error)) error {
 	for i, encoded := range batch.Sends {
 		send := new(wire.Content)
 		if send.UnmarshalVTUnsafe(slices.Clone(encoded)) != nil || !wellFormed(send) {
 			continue
 		}
-		if send.Behind != nil && b[Name{Channel: send.Channel, User: send.User, Key: send.Behind.Key}] {
-			send.Behind.Salt = make([]byte, chain.SaltBytes)
-			batch.Sends[i] = savepb.Encode(send)
+		if earlier := (Name{Channel: send.Channel, User: send.User, Key: send.Behind.GetKey()}); send.Behind != nil && b[earlier] {
+			known, err := tombstones(earlier)
+			if err != nil {
+				return err
+			}
+			if mayHaveHadSalt(known, send.Behind.Salt) {
+				send.Behind.Salt = make([]byte, chain.SaltBytes)
+				batch.Sends[i] = savepb.Encode(send)
+			}
 		}
 		b[NameOf(send)] = send.Kind == wire.Kind_KIND_POST && IsBlank(send.Salt, send.Payload)
 		if b[NameOf(send)] {
 			eraseSend(batch, i, send)
 		}
 	}
+	return nil
+}
+
+// mayHaveHadSalt takes a blanked post's tombstones, which still know its salt. A send with another was behind a
+// repeat of that post, so it has failed, and its sender may have been told so.
+func mayHaveHadSalt(known []Tombstone, salt []byte) bool {
+	return len(known) == 0 || slices.ContainsFunc(known, func(t Tombstone) bool { return t.Message.HasSalt(salt) })
 }
 
 func fieldsOf(send *wire.Content, id chain.ID) chain.Fields {

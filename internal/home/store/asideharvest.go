@@ -131,7 +131,7 @@ func (s *Shard) harvestFrom(ctx context.Context, m *netmap.Map, paths []string, 
 		return errNoRoom
 	}
 	return s.inScratch(m, func(scratch *Shard) error {
-		if _, err := scratch.assemble(ctx, found, math.MaxUint32); err != nil {
+		if _, err := scratch.assemble(ctx, found, s, math.MaxUint32); err != nil {
 			return err
 		}
 		if err := cmp.Or(scratch.Prove(ctx), Deletions{scratch}.AddLogged(math.MaxUint32)); err != nil {

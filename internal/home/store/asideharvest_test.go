@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -56,6 +57,47 @@ func TestAForceFindsTheDeletionsThatAFolderHasOnlyLogged(t *testing.T) {
 	purge := c.store.AsidePurge()
 	c.wantDeleted(purge, network, false, false, false, false)
 	c.wantDeleted(purge, forced(), true, false, false, true)
+}
+
+// The sender of each of these can have been told that it has failed.
+func TestAFoldersLoggedDeletionThatFailedStaysVoid(t *testing.T) {
+	t.Parallel()
+	behind := func(key string, salt byte) func(*wire.Content) {
+		return func(send *wire.Content) {
+			send.Behind = &wire.Behind{Key: key, Salt: bytes.Repeat([]byte{salt}, chain.SaltBytes)}
+		}
+	}
+	for name, test := range map[string]struct {
+		change  func(*wire.Content)
+		deletes bool
+	}{
+		"the author's":                     {func(*wire.Content) {}, true},
+		"a moderator's":                    {func(send *wire.Content) { send.User, send.Moderates = "eve", true }, true},
+		"behind a purged post":             {behind("club 2>", 1), true},
+		"another user's":                   {func(send *wire.Content) { send.User = "eve" }, false},
+		"another channel's moderator's":    {func(send *wire.Content) { send.Channel, send.Moderates = "den", true }, false},
+		"expired":                          {func(send *wire.Content) { send.ExpiresMs-- }, false},
+		"under a used key":                 {func(send *wire.Content) { send.Key = "club 1>" }, false},
+		"behind a refused post":            {behind("refused", 1), false},
+		"behind a repeat of a purged post": {behind("club 2>", 2), false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newOnlyCopy(t)
+			c.post(2, "club")
+			purged := apply.NewTombstone("club", must(c.Page("club", 0, 2)).Record(2), nil)
+			deletion := changeSends(c.logged("club"), func(_ int, send *wire.Content) {
+				send.Kind, send.Key, send.Payload = wire.Kind_KIND_DELETION, "deletion", c.ids["club"][0][:]
+				test.change(send)
+			})
+			ok(c.Write([]*replica.Write{{Entries: []*raftpb.Entry{deletion}, Sync: true}}))
+			c.setAside()
+			ok(Deletions{c.Shard}.Add(purged))
+			purge := c.store.AsidePurge()
+			c.wantDeleted(purge, network, false)
+			c.wantDeleted(purge, forced(), test.deletes)
+		})
+	}
 }
 
 func TestAFoldersLoggedDeletionIsVoidIfTheShardWentOnWithoutIt(t *testing.T) {

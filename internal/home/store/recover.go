@@ -42,7 +42,7 @@ func (s *Shard) Recover(ctx context.Context, m *netmap.Map) (Losses, error) {
 	}
 	var losses Losses
 	err = s.inScratch(m, func(scratch *Shard) (err error) {
-		if losses, err = scratch.assemble(ctx, found, m.Shards[s.number].Epoch); err != nil {
+		if losses, err = scratch.assemble(ctx, found, s, m.Shards[s.number].Epoch); err != nil {
 			return err
 		}
 		return s.takeAsSpare(ctx, scratch)
@@ -76,7 +76,8 @@ func (s *Shard) inScratch(m *netmap.Map, work func(scratch *Shard) error) error 
 }
 
 // assemble fills a scratch shard with a consistent copy from before an epoch. That has no send keys yet.
-func (s *Shard) assemble(ctx context.Context, found *remains, before uint32) (Losses, error) {
+// The remains have been purged by the live shard's set.
+func (s *Shard) assemble(ctx context.Context, found *remains, live *Shard, before uint32) (Losses, error) {
 	if err := s.gather(ctx, found); err != nil {
 		return Losses{}, err
 	}
@@ -85,7 +86,7 @@ func (s *Shard) assemble(ctx context.Context, found *remains, before uint32) (Lo
 		return Losses{}, err
 	}
 	losses := Losses{Holes: r.holes}
-	if losses.Entries, err = s.recoverLog(r.newest, r.blanked, before); err != nil {
+	if losses.Entries, err = s.recoverLog(r.newest, r.blanked, live, before); err != nil {
 		return Losses{}, err
 	}
 	return losses, s.rechain(ctx, r.holes, r.rehash)
@@ -104,13 +105,13 @@ func (s *Shard) takeAsSpare(ctx context.Context, scratch *Shard) error {
 }
 
 // recoverLog makes the progress agree with the newest record, and keeps the entries that follow. It returns how many of those are missing.
-func (s *Shard) recoverLog(newest chain.ID, blanked apply.Blanked, before uint32) (missing int, err error) {
+func (s *Shard) recoverLog(newest chain.ID, blanked apply.Blanked, live *Shard, before uint32) (missing int, err error) {
 	hard, progress := new(savepb.Hard), new(savepb.Progress)
 	gaps, err := s.readGaps(s.store.db)
 	if err = errors.Join(err, s.read(s.store.db, kindHard, hard), s.read(s.store.db, kindProgress, progress)); err != nil {
 		return 0, err
 	}
-	entries, err := s.unappliedRemains(progress, newest.Stamp(), blanked)
+	entries, err := s.unappliedRemains(progress, newest.Stamp(), blanked, live)
 	if err != nil {
 		return 0, err
 	}
@@ -144,7 +145,7 @@ func (s *Shard) recoverLog(newest chain.ID, blanked apply.Blanked, before uint32
 }
 
 // unappliedRemains moves a progress that is lost or old past the entries that a record's stamp shows to be applied, and returns the rest.
-func (s *Shard) unappliedRemains(progress *savepb.Progress, newest chain.Stamp, blanked apply.Blanked) (entries []*raftpb.Entry, err error) {
+func (s *Shard) unappliedRemains(progress *savepb.Progress, newest chain.Stamp, blanked apply.Blanked, live *Shard) (entries []*raftpb.Entry, err error) {
 	outdated := progress.Stamp < uint64(newest)
 	err = s.store.scan(s.store.db, s.logKey(max(progress.Index, 1)+1), s.logKey(math.MaxUint64), func(key, value []byte) (bool, error) {
 		var batch savepb.Batch
@@ -157,7 +158,9 @@ func (s *Shard) unappliedRemains(progress *savepb.Progress, newest chain.Stamp, 
 			progress.Cutoff, progress.Level = max(progress.Cutoff, batch.Cutoff, batch.UncountedCutoff), max(progress.Level, batch.Level)
 			return true, nil
 		}
-		blanked.Restore(&batch)
+		if err := blanked.Restore(&batch, live.Tombstones); err != nil {
+			return false, err
+		}
 		batch.SeatRecord = nil
 		entries = append(entries, &raftpb.Entry{Index: &index, Term: &term, Data: savepb.Encode(&batch)})
 		return true, nil

@@ -204,6 +204,44 @@ func TestALeaderThatSendsCannotReachIsReplaced(t *testing.T) {
 	})
 }
 
+func TestSlowSendsDoNotKeepLeadersChanging(t *testing.T) {
+	far := fair
+	far.delay = 150 * ms
+	for name, test := range map[string]struct {
+		weather
+		delay     time.Duration
+		slow      func(from, to int) bool
+		mostTerms uint64
+	}{
+		"a far network":              {far, 1200 * ms, func(_, _ int) bool { return true }, 0},
+		"all to and from a follower": {fair, time.Minute, func(from, to int) bool { return from == 1 || to == 1 }, 0},
+		"all to and from the leader": {fair, time.Minute, func(from, to int) bool { return from == 0 || to == 0 }, 1},
+		"every path":                 {fair, time.Minute, func(_, _ int) bool { return true }, 4},
+	} {
+		t.Run(name, func(t *testing.T) {
+			script(t, test.weather, func(w *world, a, b, c *bridge) {
+				report := func(delay time.Duration) {
+					seated := []*bridge{a, b, c}
+					for from := range seated {
+						for to := range seated {
+							if from != to && test.slow(from, to) {
+								seated[from].process.Core.SetSendDelay(w.record.SeatOf(seated[to].key), delay)
+							}
+						}
+					}
+				}
+				term := w.highestTerm()
+				report(test.delay)
+				w.run(6 * time.Minute)
+				if terms := w.highestTerm() - term; terms > test.mostTerms {
+					broken("%d terms began", terms)
+				}
+				report(0)
+			})
+		})
+	}
+}
+
 // The narrow leader goes as silent, so neither follower has deposed it.
 func TestADrainsHeirKeepsTheLeadFromALateSeat(t *testing.T) {
 	script(t, fair, func(w *world, a, b, c *bridge) {
