@@ -101,6 +101,7 @@ func (r *rates) admitAudience(now time.Duration, send *wire.Send, u *user, c *ch
 	if talks {
 		r.talk.add(now, &r.weather, post)
 	}
+	r.posts.Add(now, &r.weather, 1)
 	c.habit.Add(now, &r.weather, all.cost)
 	return nil
 }

@@ -127,7 +127,8 @@ func (d *Desk) SetSkew(skew time.Duration) { d.skew = skew }
 // SetPressure says how far the whole network is over its budget, from 0 to 1.
 func (d *Desk) SetPressure(now time.Duration, pressure float64) {
 	// A full bridge hears of the network's load seconds late. The log's wait is timed here, so a wrong clock cannot cause this.
-	if d.lateness.QueueStands(now) && now < d.budget.lateUntil {
+	// A failover's backlog is as late, but is no flood.
+	if d.lateness.QueueStands(now) && now < d.budget.lateUntil && d.rates.posts.Flooded(now) {
 		pressure = max(pressure, latePressure)
 	}
 	d.rates.weather.Set(now, pressure)

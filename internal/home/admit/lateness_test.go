@@ -48,15 +48,25 @@ func TestALineOfChatPassesACrowdWithOnePictureEach(t *testing.T) {
 	}
 }
 
-func TestLateSendsPressTheChannelsOnlyIfTheLogIsLateToo(t *testing.T) {
-	for commit, pressed := range map[time.Duration]bool{step: false, time.Second: true} {
-		r := newRig(nil)
-		for ; r.clock < time.Second; r.clock += step {
+func TestLateSendsPressTheChannelsOnlyInAFloodThatMakesTheLogLateToo(t *testing.T) {
+	for _, test := range []struct {
+		commit  time.Duration
+		growth  int
+		pressed bool
+	}{{step, 30, false}, {time.Second, 30, true}, {time.Second, 3, false}} {
+		r := newRig(unlimited)
+		for ; r.clock < 20*time.Second; r.clock += step {
+			r.post("ada", "club", 100, false)
+		}
+		for ; r.clock < 21*time.Second; r.clock += step {
+			for range test.growth {
+				r.post("ada", "club", 100, false)
+			}
 			r.lateness.Judge(r.clock, agedAtMs, 0, aged(r.clock, wire.DueTime))
 		}
-		r.budget.applied(r.clock, commit, 1024, 1024)
-		if r.SetPressure(r.clock, 0); r.rates.weather.Pressure > 0 != pressed {
-			t.Errorf("after a commit of %v the pressure is %v", commit, r.rates.weather.Pressure)
+		r.budget.applied(r.clock, test.commit, 1024, 1024)
+		if r.SetPressure(r.clock, 0); r.rates.weather.Pressure > 0 != test.pressed {
+			t.Errorf("%+v: the pressure is %v", test, r.rates.weather.Pressure)
 		}
 	}
 }

@@ -58,6 +58,8 @@ type rates struct {
 	audience Audience
 	weather  surge.Weather
 	talk     talk
+	// posts counts all of the shard's, at 1 each.
+	posts surge.Habit
 	// maps counts the maps, so that a channel's account can keep its own limits until the next.
 	maps int
 	// posters has when each user may post again in a channel that is in slow mode.
@@ -154,6 +156,7 @@ func (r *rates) learnPost(now time.Duration, user, channel string, bytes int, u 
 		r.countAudience(channel, c)
 		r.talk.add(now, &r.weather, r.talk.charge(now, &r.weather, c.audience, bytes))
 	}
+	r.posts.Add(now, &r.weather, 1)
 	c.habit.Add(now, &r.weather, c.habit.Cost(now, bytes, r.Tick()))
 	if slow := r.limitsOf(channel, c).SlowSeconds; slow > 0 && feature.Of(kind).Cost == feature.RatesAndSlowMode {
 		*r.poster(user, channel) = now + time.Duration(slow)*time.Second

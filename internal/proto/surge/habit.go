@@ -17,6 +17,8 @@ const (
 	// Talk comes in bursts, so it may save that up for burstTime, and have burstPackets more.
 	burstTime    = 2 * time.Second
 	burstPackets = 3
+	// floodGrowth is more than the backlog of a failover adds.
+	floodGrowth = 2.5
 	// halvings is how often full pressure halves what a channel may cost beyond its habit.
 	halvings = 16
 )
@@ -70,10 +72,17 @@ func (h *Habit) Add(now time.Duration, w *Weather, cost float64) {
 	h.settling, h.postedAt, h.calmAt = h.settling+cost, now, calmAt
 }
 
+func (h *Habit) usualRate() float64 { return h.usual / max(h.span, leastSpan.Seconds()) }
+
+// Flooded reports whether the last seconds have cost several times the usual.
+func (h *Habit) Flooded(now time.Duration) bool {
+	return h.settling*kept(now-h.postedAt, settleLife)/settleLife.Seconds() > floodGrowth*h.usualRate()
+}
+
 // Allowance returns the cost a second, and at once, that a channel may have under pressure. In calm it
 // could have spare more, of which the pressure leaves a part.
 func (h *Habit) Allowance(w *Weather, spare float64) (rate, burst float64) {
-	rate = max(growth*h.usual/max(h.span, leastSpan.Seconds()), PacketBytes/quietGap.Seconds())
+	rate = max(growth*h.usualRate(), PacketBytes/quietGap.Seconds())
 	if burst = rate*burstTime.Seconds() + burstPackets*PacketBytes; w.Pressure > 0 {
 		rate += spare * math.Exp2(-halvings*w.Pressure)
 	}
