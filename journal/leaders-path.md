@@ -17,7 +17,9 @@ With six peers posting twice a second in all, none of 120 posts then failed or t
 
 A trunk that has a MiB of sends answered during one ping is overloaded and not faulty, so its timing starts again. An election there would only put those sends in doubt.
 
+Slow sends do not keep leaders changing. In six simulated minutes, a follower with no working trunk began no term, nor did sends that took 1.2 s everywhere. Such a leader cost one term, and a jam of every trunk cost three.
+
 **What stays.** Two older rules remain: a first seat that twice goes silent is passed over, and a leader that must go takes a late heir if it finds no other.
 A path that drops only packets of over 9 KiB may not be found. The whole-network simulator times its trunks, but does not tell its seats.
 
-**Tests.** `TestALeaderThatSendsCannotReachIsReplaced` and `TestATrunkThatIsJammedOneWayStaysLateUntilALargePingCrosses`.
+**Tests.** `TestALeaderThatSendsCannotReachIsReplaced`, `TestSlowSendsDoNotKeepLeadersChanging` and `TestATrunkThatIsJammedOneWayStaysLateUntilALargePingCrosses`.

@@ -58,6 +58,13 @@ A leader now presses its large channels once its own sends and log are both late
 **Built and dropped:** raising the pressure from a bridge's own deliveries, message by message ([the patch](send-age-inrush.patch)). In the model of 50,000 peers the flood's first second fell only from 99 to 92–95 deliveries a peer, and clubs that nobody flooded were refused.
 Large channels count for at most a quarter of the budget each, and their bursts probably let most of that second through.
 
+## What passed for an overload
+
+A model-run tester found three things that made a queue stand where there was none. [Their entry](bugs/false-queue-refuses-others.md) has the fixes.
+
+The leader's own pressure also fired on a failover's backlog, so nearly full bridges refused posts at target load (`full-bridge-killed`, seed 9, in the simulator).
+Switching it off mends that seed, but gives up the gain above. It now needs the shard's recent posts to be over 2.5 times its usual. No other factor was tried, and the tables above were measured before both changes.
+
 ## Which rules the deadline replaces
 
 None so far. Each was switched off by itself.
