@@ -88,3 +88,8 @@ Kept: the longer wait before a hint about a large seat, and the later return of 
 
 A Go peer with no standby, whose primary froze together with the seat that it dialled next, waited 11 s for that dial. It now dials the third seat after a second without a word, and is served after 3 s.
 A bridge that is only busy says within 0.4 s that the dial is in line, so a crowd causes no such dials.
+
+## Single faults in the simulator
+
+Every scenario of one fault was played on 16 seeds, at 2 and at 300 ms. Three runs fail, all at 300 ms: `epoch-forced` on seeds 13 and 16, by up to 0.5 s, and `partition` on seed 3, with a refused post.
+Version 0.7.0 fails the same three, the last by lateness, and `epoch-forced` on seed 10 too.
