@@ -8,7 +8,8 @@ import (
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
-// A bridge keeps its map as a note, since the one that it is started with may be old.
+// A bridge keeps its map as a note, since the one that it is started with may be old. Its store has a copy too,
+// which can be read only late in a start.
 
 // recollection is what a bridge finds of that at its start.
 type recollection struct {
@@ -46,6 +47,20 @@ func (r *recollection) take(note []byte, logger *slog.Logger) (found bool) {
 	}
 	r.own = known
 	return true
+}
+
+// outdatedMapError ends a start before any seat has run, since the store has facts that the bridge's notes have lost.
+type outdatedMapError struct{ merged *netmap.Map }
+
+func (outdatedMapError) Error() string { return "the store has facts that the bridge's map lacks" }
+
+func (b *Bridge) checkStoresMap(signed []byte) error {
+	r := b.recalled
+	r.take(signed, b.config.Logger)
+	if r.own != b.recalled.own {
+		return outdatedMapError{r.own}
+	}
+	return nil
 }
 
 func mapText(m *netmap.Map) []byte { return []byte(m.Signed + "\n") }

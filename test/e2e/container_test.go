@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -8,6 +9,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/shardline/shardline/internal/cli/operate"
 	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
@@ -66,6 +70,20 @@ func TestBridgesWithNoPlaceForNotesTakeChangesAndKeepThem(t *testing.T) {
 	wantText(t, c.Operate("network", "check"), "bridge-0 can write no notes outside its data folder")
 }
 
+func TestBridgesThatHaveOnlyTheirDatabasesLoseNoChangeToAnOldFoldersLaterMap(t *testing.T) {
+	t.Parallel()
+	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1})
+	old := copyOfFolder(t, c)
+	shipped, wantNothingUndone := outgrowTheMap(t, c)
+	cluster.WriteFile(filepath.Join(old, operate.MapFile), shipped)
+	later := signAlone(old, operate.Add(nil))
+	for _, bridge := range c.Bridges {
+		must(os.Remove(filepath.Join(bridge.Dir, "maps")))
+		launchContainer(t, bridge, later.Signed)
+	}
+	wantNothingUndone()
+}
+
 // showOnlyTheLastFact gives each bridge the newest version without the changes, as any guest can.
 func showOnlyTheLastFact(t *testing.T, m *netmap.Map) {
 	lines := strings.Split(strings.Replace(m.Signed, "shardline-map", "shardline-rest", 1), "\n")
@@ -83,7 +101,8 @@ func TestBridgesThatHaveLostAMapWhichTheirDataHasSeenWaitForIt(t *testing.T) {
 	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1})
 	shipped, wantNothingUndone := outgrowTheMap(t, c)
 	for _, bridge := range c.Bridges {
-		must(os.RemoveAll(filepath.Join(bridge.Dir, "maps")))
+		db := cluster.Must(pebble.Open(filepath.Join(bridge.Dir, "db"), &pebble.Options{ErrorIfNotExists: true}))
+		must(errors.Join(db.Delete([]byte("!map"), pebble.Sync), db.Close(), os.Remove(filepath.Join(bridge.Dir, "maps"))))
 		launchContainer(t, bridge, shipped)
 	}
 	awaitAnswers(t, c.Bridges...)

@@ -17,6 +17,9 @@ func (h *Host) arrangeSeats() error {
 	h.seating.Lock()
 	defer h.seating.Unlock()
 	m, seats := h.netmap.Load(), maps.Clone(*h.seats.Load())
+	if err := h.keepMap(m); err != nil {
+		return err
+	}
 	defer h.links.follow()
 	defer h.seats.Store(&seats)
 	for shard := range uint32(len(m.Shards)) {

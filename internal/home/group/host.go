@@ -44,6 +44,8 @@ type Host struct {
 	storeMu    sync.RWMutex
 	store      *store.Store
 	stopUpkeep func()
+	// keptMap is the signed map that the store has.
+	keptMap string
 	// leftovers are as of the arranged map. These three belong to the supervisor.
 	arranged     *netmap.Map
 	leftovers    []uint32
@@ -183,6 +185,9 @@ func (h *Host) openStore() error {
 	h.store = opened
 	h.storeMu.Unlock()
 	h.stopUpkeep = h.startUpkeep(opened)
+	if err := h.recallMap(); err != nil {
+		return err
+	}
 	return h.arrangeSeats()
 }
 

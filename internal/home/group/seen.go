@@ -1,6 +1,9 @@
 package group
 
-import "github.com/shardline/shardline/internal/home/marks"
+import (
+	"github.com/shardline/shardline/internal/home/marks"
+	"github.com/shardline/shardline/internal/proto/netmap"
+)
 
 // Witnessed returns the last entry that this bridge is known to have applied, whatever has become of its data.
 func (h *Host) Witnessed(shard uint32) marks.Mark {
@@ -18,4 +21,22 @@ func (h *Host) SeenVersion() uint64 {
 	// The store reports damage to the supervisor by itself.
 	version, _ := h.store.SeenVersion()
 	return version
+}
+
+func (h *Host) recallMap() error {
+	kept, err := h.store.KeptMap()
+	h.keptMap = string(kept)
+	if err != nil || h.config.CheckKeptMap == nil {
+		return err
+	}
+	return h.config.CheckKeptMap(kept)
+}
+
+// keepMap comes before any seat runs under a map.
+func (h *Host) keepMap(m *netmap.Map) error {
+	if m.Signed == h.keptMap {
+		return nil
+	}
+	h.keptMap = m.Signed
+	return h.store.KeepMap(m.Signed)
 }

@@ -63,6 +63,8 @@ type Config struct {
 	Fatal func(error)
 	// Ahead may be nil.
 	Ahead Ahead
+	// CheckKeptMap, if set, is shown the map that the store has kept, before any seat starts. Its error stops the host.
+	CheckKeptMap func(signed []byte) error
 }
 
 // Ahead is news of the bridge's own, which a fellow must have before anything that the seats send later. See Host.Announce.

@@ -31,6 +31,7 @@ func sample(t *testing.T, files vfs.FS, dir string) *seat {
 	s := open(t, files, dir)
 	s.save("club", "a", []byte("hello"))
 	s.found(1)
+	ok(s.store.KeepMap("the signed map"))
 	ok(s.repair(func(batch *pebble.Batch) error {
 		last := apply.Mark{ID: chain.NewID(stampOf(0)+2, s.number, 1, 2)}
 		s.putChannel(batch, "expired", channel{head: last, gone: last, tally: tally{1, 1}, epochEnds: []chain.ID{chain.NewID(stampOf(0)+1, s.number, 0, 1)}})
