@@ -18,7 +18,7 @@ With 2,000 senders and three bridges on one core, posts were acknowledged after 
 
 ## What the deadline alone did not mend
 
-In `sendsim` it was enough: floods of 14 and 21 times a bridge's capacity fell from 5.0 and 8.8 s to 2.6. That model assumes that a refusal costs a quarter of a save, which was not measured.
+In `sendsim` it was enough: floods of 14 and 21 times a bridge's capacity fell from 5.0 and 8.8 s to 2.6. Those runs assumed that a refusal costs a quarter of a save, which was not measured. The test now charges it in full, and still keeps the 5 s.
 On real processes the first run was no better, at 11.1 s. Tracing the slow sends showed three more causes.
 
 - A queue lengthened the measured round trip, so near senders behaved as far ones, and repeated every 0.4 s. They now go by the least round trip, and repeat nothing unanswered while they have a window.

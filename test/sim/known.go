@@ -1,6 +1,11 @@
 package sim
 
-import "github.com/shardline/shardline/test/lab/trace"
+import (
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/test/lab/trace"
+)
 
 // fullBridges holds in calm, and leaves two of three bridges next to nothing to spare.
 var fullBridges = Load{PeersPerMachine: 100, Peers: 0.3, Bridges: 0.65, PacketsOnly: true}
@@ -11,6 +16,27 @@ var openBugs = []Scenario{
 	{Name: "full-bridge-killed", target: promise, load: fullBridges, script: single("", promise, killBridge).script},
 	{Name: "starved-peers-timed", target: promise, load: smallMachines, script: func(w *world) { starveMachine(w, false) }},
 	{Name: "bridges-split", target: promise, script: single("", promise, splitBridges).script},
+	{Name: "leader-jammed", target: promise, script: jamTrunks(true)},
+	{Name: "follower-jammed", target: promise, script: jamTrunks(false)},
+}
+
+const longestJam = 6 * time.Second
+
+// jam is a queue on the way from all bridges to one. It grows by a second each second, up to longestJam.
+type jam struct {
+	at    *host
+	since time.Duration
+}
+
+// jamTrunks jams the victim, or another seat of its shard.
+func jamTrunks(leader bool) func(*world) {
+	begin := func(w *world) func() {
+		seats := w.channel(trace.TownSquare).home.Seats[:]
+		seat := slices.IndexFunc(seats, func(name string) bool { return (name == w.victim().name) == leader })
+		w.jam = jam{&w.named[seats[seat]].host, w.now}
+		return func() { w.jam = jam{} }
+	}
+	return func(w *world) { w.inflict(begin, w.Warmup+4*time.Second+w.between(0, time.Second), 2*longestJam) }
 }
 
 // splitBridges cuts the victim and the bridge that has no seat in its shard off from the other bridges.

@@ -21,6 +21,8 @@ func TestKnownLateness(t *testing.T) {
 		{"K29", "mixed", far, 4, []int64{19, 20, 39}},
 		{"K32", "epoch-forced", far, 4, []int64{1}},
 		{"K33", "bridges-split", near, 4, []int64{3, 4, 6}},
+		{"jammed-follower", "follower-jammed", far, 4, []int64{1, 2, 4}},
+		{"jammed-leader", "leader-jammed", far, 4, []int64{2}},
 	} {
 		t.Run(known.bug, func(t *testing.T) {
 			t.Parallel()
@@ -61,10 +63,10 @@ func TestKnownCrowds(t *testing.T) {
 		return report
 	}
 	const passes = "%s does not show: make this an ordinary test, and take it off the README's known issues"
-	far, large := crowd(600, 300*time.Millisecond), crowd(600, 2*time.Millisecond)
+	small, far, large := crowd(160, 2*time.Millisecond), crowd(600, 300*time.Millisecond), crowd(600, 2*time.Millisecond)
 	t.Run("K25", func(t *testing.T) {
-		if far.Unserved+large.Unserved > 0 {
-			t.Errorf("%d and %d sends of peers in touch were refused or ended unknown", far.Unserved, large.Unserved)
+		if small.Unserved+far.Unserved+large.Unserved > 0 {
+			t.Errorf("%d, %d and %d sends of peers in touch were refused or ended unknown", small.Unserved, far.Unserved, large.Unserved)
 		}
 	})
 	t.Run("K34", func(t *testing.T) {

@@ -66,6 +66,9 @@ func (h *host) oneWay(to *host) time.Duration {
 	}
 	w, random := h.world, h.region.random
 	delay := w.RoundTrip/2 + time.Duration(random.Int64N(int64(w.RoundTrip/8)))
+	if h.isBridge && to == w.jam.at {
+		delay += min(max(h.region.now-w.jam.since, 0), longestJam)
+	}
 	if w.loss > 0 && random.Float64() < w.loss {
 		delay += minRetransmit + w.RoundTrip
 	}

@@ -80,6 +80,7 @@ type world struct {
 	cuts []*cut
 	// loss is the share of writes that need a retransmission.
 	loss float64
+	jam  jam
 	// forcedOutage is how long forced shards have been without a leader.
 	forcedOutage time.Duration
 	// lied is whether a relay has lied, after which no peer can know its true depth.

@@ -21,8 +21,6 @@ const (
 	kib, mib   = 1 << 10, 1 << 20
 	// zeroMs is the wall time at which a run begins.
 	zeroMs = 1 << 40
-	// refusalsPerAttempt cost a bridge as much as one attempt that it passes on, and that is saved.
-	refusalsPerAttempt = 4
 
 	primary, standby wire.LinkID = 1, 2
 )
@@ -91,11 +89,10 @@ type arrival struct {
 func (w *world) readArrivals() {
 	for ; len(w.unread) > 0 && w.gateAt <= w.now; w.unread = w.unread[1:] {
 		next := w.unread[0]
+		w.gateAt += w.gateCost
 		if late := w.lateness.Judge(w.now, zeroMs+w.now.Milliseconds(), 0, next.send); late != nil {
-			w.gateAt += w.gateCost / refusalsPerAttempt
 			next.answer(late)
 		} else {
-			w.gateAt += w.gateCost
 			w.pass(next.send, next.answer)
 		}
 	}
