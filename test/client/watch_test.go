@@ -246,3 +246,62 @@ func TestAWatchNeedsTheRightToRead(t *testing.T) {
 		s.await(25*time.Second, "open-b", "denied")
 	})
 }
+
+func TestALongerRetentionBringsNoExpiredPreviewBack(t *testing.T) {
+	t.Parallel()
+	config := fourBridges
+	config.Limits = func(limits *netmap.Limits) { limits.RetentionSeconds = 10 }
+	testnet.OnVirtualTime(t, config, func(t *testing.T, n *testnet.Network) {
+		author := n.Peer(t)
+		var readers []*shardline.Peer
+		var channels []string
+		// Each channel is watched at one bridge while its post is kept, and at the others only afterwards.
+		for i := range 16 {
+			reader, channel := n.Peer(t, inShard(i%4)), localnet.ChannelIn(n.Map, uint32(i/4), fmt.Sprint("club-", i, "-"))
+			post(t, author, channel, 1, 1)
+			watch(t, reader, channel).want(channel, "1 of 1: "+channel+" #1")
+			readers, channels = append(readers, reader), append(channels, channel)
+		}
+		time.Sleep(time.Minute)
+		draft := *n.Map
+		draft.Version, draft.Limits.RetentionSeconds = draft.Version+1, 3600
+		n.Map = must(netmap.Sign(draft, n.Key))(t)
+		for _, bridge := range draft.Bridges {
+			n.Visit(t, bridge.Name)
+		}
+		time.Sleep(time.Second)
+		for _, reader := range readers {
+			s := watch(t, reader, channels...)
+			for _, channel := range channels {
+				s.wantFirst(channel, "1 of 1")
+			}
+		}
+	})
+}
+
+func TestAForceBringsNoDeletedPreviewBack(t *testing.T) {
+	t.Parallel()
+	testnet.OnVirtualTime(t, fourBridges, func(t *testing.T, n *testnet.Network) {
+		survivor, healthy := n.Map.Shards[0].Seats[0], uint32(1)
+		for n.Map.HasSeat(survivor, healthy) {
+			healthy++
+		}
+		peer, channel := n.Peer(t, inShard(int(healthy))), localnet.ChannelIn(n.Map, 0, "club")
+		id, s := post(t, peer, channel, 1, 1)[0].ID, watch(t, peer, channel)
+		time.Sleep(time.Second)
+		isolate(n, survivor)
+		time.Sleep(5 * time.Second)
+		must(peer.Delete(t.Context(), channel, id))(t)
+		post(t, peer, channel, 3, 3)
+		s.want(channel, "2 of 3: "+channel+" #3")
+		force(t, n, 0, survivor)
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+		defer cancel()
+		for event := range s.Events(ctx) {
+			if s.rows[event.Channel] = event; event.Preview != nil && event.Preview.ID == id {
+				t.Errorf("the deleted post is back, as %q", s.row(channel))
+			}
+		}
+		s.want(channel, "1 of 2")
+	})
+}

@@ -78,8 +78,25 @@ func (s *Source) summarize(channel string, epoch uint32, run chain.Run) {
 	if c.known {
 		c.summary = c.summary.After(run)
 	}
+	c.markUntold()
+}
+
+func (c *summarized) markUntold() {
 	for in := range c.interests.All {
 		in.follower.untold.Put(in, in)
+	}
+}
+
+// forgetPreviews has them read again before their next use. Followers hide those that have expired by the present
+// retention, but only the disk knows what an earlier one has taken.
+func (s *Source) forgetPreviews() {
+	for f := range s.followers.All {
+		for in := range f.interests.All {
+			if c := in.channel; c.known && c.summary.Preview != nil {
+				c.known = false
+				c.markUntold()
+			}
+		}
 	}
 }
 
