@@ -1,5 +1,6 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { afterAll, beforeAll, expect, test, vi } from "vitest";
+import { Link } from "../src/connection/link.js";
 import type { Client, WatchEvent } from "../src/index.js";
 import { fromUtf8 } from "../src/util/bytes.js";
 import { Deferred } from "../src/util/deferred.js";
@@ -74,6 +75,17 @@ test("the most channels cost no signature check, and an answer never goes to the
   expect(checks).toHaveBeenCalled();
   checks.mockRestore();
   expect(() => all.add([""])).toThrow("0 bytes");
+});
+
+test("adding a channel that the watch has asks for nothing, since each request voids the news on its way", async () => {
+  const seen = sidebar(await network.client("redrawer"), ["steady"]);
+  await seen.ready;
+  const sent = vi.spyOn(Link.prototype, "send");
+  seen.add(["steady", "new"]);
+  await seen.row("new").toBe("0 of 0");
+  const asked = sent.mock.calls.flatMap(([frame]) => (frame?.case === "watch" ? (frame.value.interests ?? []) : []));
+  sent.mockRestore();
+  expect(asked.map(({ channel }) => channel)).toEqual(["new"]);
 });
 
 test("a slow handler gets only the latest head", async () => {

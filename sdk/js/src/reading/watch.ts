@@ -110,9 +110,8 @@ export class Watcher {
     if (this.closed) throw closedError();
     const names = listOf(channels);
     for (const name of names) checkName("channel name", name);
-    for (const channel of this.list.open(names)) {
+    for (const channel of this.list.open(names.filter((name) => !this.has(name)))) {
       const earlier = this.interests.get(channel.name);
-      if (earlier?.channel === channel) continue;
       if (earlier) this.news.delete(earlier);
       const interest: Interest = { watcher: this, channel, stage: "unasked", toldStall: false };
       this.interests.set(channel.name, interest);
@@ -140,6 +139,11 @@ export class Watcher {
   notify(interest: Interest): void {
     this.news.add(interest);
     this.running ??= Promise.resolve().then(() => this.run());
+  }
+
+  private has(name: string): boolean {
+    const interest = this.interests.get(name);
+    return interest !== undefined && !interest.channel.ended;
   }
 
   private drop(interest: Interest): void {
