@@ -31,3 +31,15 @@ test.each([["A"], ["A", "B"]])("it is served again within 5 s if its paths break
     expect(stage.events.at(-1)?.text).toBe(`links ${"ABC"[broken.length]} -`);
   }),
 );
+
+test("a frame that is no beat does not put off the next, which a watched head may be waiting for", () =>
+  inVirtualTime(1, async () => {
+    const stage = await idle();
+    while (stage.frameTimes.length === 0) await sleep(10);
+    await sleep(1500);
+    stage.tell("A", { case: "readEnd", value: {} });
+    await sleep(50);
+    stage.change("A", "frozen", 0);
+    await sleep(3250);
+    expect(stage.events.at(-1)?.text).toBe("links B -");
+  }));

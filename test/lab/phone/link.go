@@ -29,7 +29,7 @@ type link struct {
 	urgent, hadPass bool
 
 	dialledAt, heardAt, pingedAt, spokeAt time.Duration
-	// quiet is how rare its pings ask beats to be, and beatTime within what time the last beat has promised the next.
+	// quiet is how rare its pings ask beats to be, and beatTime how long after the last frame the next beat is due.
 	quiet, beatTime time.Duration
 	// askedAt is when the oldest unanswered ping left, or never, and flowedAt when a page or part of a frame last came.
 	askedAt, flowedAt time.Duration

@@ -54,7 +54,7 @@ export class Link {
   /** When the last ping left that asks for an answer, and when any did. */
   pingedAt = this.dialledAt;
   spokeAt = this.dialledAt;
-  /** How rare its pings ask beats with no news to be, or 0, and within what time the last beat has promised the next. */
+  /** How rare its pings ask beats with no news to be, or 0, and how long after the last frame the next beat is due. */
   quietMs = 0;
   beatMs = BEAT_MS;
   /** When a page came, or part of a large frame last crossed either way. A ping or its answer may be queued behind the rest. */
@@ -168,6 +168,8 @@ export class Link {
   private arrive(message: Uint8Array): void {
     const arrivedAt = performance.now();
     if (this.beats && arrivedAt - this.heardAt > this.beatMs + OLD_NEWS_MS) this.askForProof();
+    // Other frames do not prolong a rest from beats, since news of watched channels waits for a beat.
+    this.beatMs = Math.max(this.beatMs - (arrivedAt - this.heardAt), BEAT_MS);
     this.heardAt = arrivedAt;
     this.unreadBytes += message.length;
     if (this.unreadBytes > MAX_UNREAD_BYTES) this.close(new Error("frames come faster than they can be checked"));

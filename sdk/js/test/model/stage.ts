@@ -133,7 +133,7 @@ export class Stage {
     link.socket.give(frame);
   }
 
-  private tell(bridge: string, frame: Outgoing): void {
+  tell(bridge: string, frame: Outgoing): void {
     for (const link of this.links) if (link.bridge === bridge && link.welcomed) this.give(link, frame);
   }
 
