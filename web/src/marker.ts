@@ -27,6 +27,7 @@ export class ReadMarker {
   takeHead(head: Head): void {
     // A head can lag behind the open channel, but only a force makes one fall.
     if (head.seq < Math.min(this.seq, this.head?.seq ?? Infinity)) [this.seq, this.posts] = [head.seq, head.posts];
+    if (head.seq === this.seq) this.posts = head.posts;
     this.head = head;
   }
 

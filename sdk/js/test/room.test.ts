@@ -77,3 +77,11 @@ test("an unread count is exact whether the watch or the open room is ahead, and 
   read(stretch("a", 104, 104));
   expect([room.marker.unread, unreadAt(80, 75), unreadAt(81, 76)]).toEqual([2, 0, 1]);
 });
+
+test("a marker that was set before any head came learns its count from a head at its place", () => {
+  const room = new Room("club", new ReadMarker(0, 0), { identity: "me" } as Client, () => {});
+  room.merge(stretch("a", 51, 100));
+  room.marker.pass(room);
+  for (const seq of [100, 102]) room.marker.takeHead({ channel: "club", epoch: 0, seq, posts: 90 });
+  expect(room.marker.unread).toBe(0);
+});
