@@ -297,7 +297,10 @@ func TestAForceBringsNoDeletedPreviewBack(t *testing.T) {
 		force(t, n, 0, survivor)
 		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 		defer cancel()
-		for event := range s.Events(ctx) {
+		for event, err := range s.Events(ctx) {
+			if err != nil {
+				break
+			}
 			if s.rows[event.Channel] = event; event.Preview != nil && event.Preview.ID == id {
 				t.Errorf("the deleted post is back, as %q", s.row(channel))
 			}
