@@ -8,6 +8,10 @@ import (
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
+// keptBytes is the most room that an outbox keeps between writes. Each round uses every outbox again, so
+// the collector never frees them, and all would come to be as large as a page.
+const keptBytes = 1 << 10
+
 // Shared is a frame that has been encoded once for many links.
 type Shared struct {
 	frame   *wire.Frame
@@ -36,6 +40,8 @@ type outbox struct {
 	shared []sharedAt
 	// few is the first room for shared, so that queueing touches no other memory.
 	few [4]sharedAt
+	// borrowed is set while own is a buffer from the pool. It holds the outbox's small one meanwhile.
+	borrowed *[]byte
 }
 
 // sharedAt is a shared frame that goes after so many of an outbox's own bytes.
@@ -62,6 +68,17 @@ func (o *outbox) size() int {
 	return o.bytes
 }
 
+// add returns the frame as it has been encoded.
+func (o *outbox) add(frame *wire.Frame, size int) []byte {
+	start := len(o.own)
+	if o.borrowed == nil && start+headerBytes+size > keptBytes {
+		o.borrowed = takeBuffer()
+		o.own, *o.borrowed = append(*o.borrowed, o.own...), o.own
+	}
+	o.own = appendFrame(o.own, frame, size)
+	return o.own[start:]
+}
+
 // empty passes all the frames to write, and gives the outbox back.
 func (o *outbox) empty(write func(frames []byte) error) error {
 	defer o.release()
@@ -81,6 +98,11 @@ func (o *outbox) empty(write func(frames []byte) error) error {
 }
 
 func (o *outbox) release() {
+	if o.borrowed != nil {
+		o.own, *o.borrowed = *o.borrowed, o.own
+		returnBuffer(o.borrowed)
+		o.borrowed = nil
+	}
 	clear(o.shared)
 	clear(o.few[:])
 	o.bytes, o.own, o.shared = 0, o.own[:0], o.shared[:0]
