@@ -17,6 +17,7 @@ import (
 	"github.com/coder/websocket"
 	"github.com/gobwas/ws"
 
+	"github.com/shardline/shardline/internal/link/schedule"
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/wire"
 	"github.com/shardline/shardline/test/rig/heap"
@@ -220,5 +221,16 @@ func TestAnswersOfTLSThatNobodyReadsCloseTheLink(t *testing.T) {
 	}
 	if err := s.cause(nil); !errors.Is(err, ErrTooSlow) || s.backlog() > 3*strayBytes {
 		t.Errorf("it holds %d bytes, and has ended with %v", s.backlog(), err)
+	}
+}
+
+// A browser takes a reset for an unclean close, and a proxy logs it as an error.
+func TestACloseFrameIsAnsweredWithoutAReset(t *testing.T) {
+	b, l := serveSecurely(t)()
+	l.Schedule(NewScheduler(schedule.ForThreads(1), func() {}))
+	serveAside(l, func(*wire.Frame) {})
+	_, _ = b.secured.Write(fromClient(ws.OpClose, true, nil))
+	if answer, err := io.ReadAll(b.secured); err != nil || !bytes.Equal(answer, ws.CompiledClose) {
+		t.Errorf("the answer was %x: %v", answer, err)
 	}
 }
