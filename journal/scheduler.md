@@ -72,7 +72,7 @@ The rest are single runs. The freeze on 0.45 of a core took 4.3 s.
 - **Writes to other bridges** and their acknowledgments were 700 of a bridge's 2,900 packets a second. Spaced by 40 ms while it is full, they were under 300 as a crowd returned, where they had been up to 1,070.
 - **A reset answers a peer that has closed.** When 600 left at once, the bridge had repeated its FINs 650 times in the next second. Together with the spacing, this took the storm from 11.8 s to 6.7.
 - **Calm** did not change: with phones and no limit, the scheduler alone had a median of 287 ms and a p99 of 754, against 295 and 737. Bridges used 0.30 of a core, against 0.28.
-- **The pages' pace and its exception for chasers are gone.** When 600 of 3,000 peers returned after ten minutes, those who stayed waited 2.2 s (2.0 before), and all had caught up in 5.3 s (12.8). Thirty times the town square's posts took 0.5 s, as before. A link that is short of bytes was not tried.
+- **The pages' pace and its exception for chasers are gone.** When 600 of 3,000 peers returned after ten minutes, those who stayed waited 2.2 s (2.0 before), and all had caught up in 5.3 s (12.8). Thirty times the town square's posts took 0.5 s, as before.
 - **Spacing a slow link's pushes** gains little alone: the weak host went from 22.5 s to 20.0, with half as many late deliveries.
 
 ## Wrong guesses
@@ -83,6 +83,9 @@ The rest are single runs. The freeze on 0.45 of a core took 4.3 s.
 - **A write that is never acknowledged frees its place.** In a choke the window then refilled every 1.5 s, until TCP was repeating 2,400 packets a second.
 - **A link's shortest round trip is its distance.** A link that was made behind a queue reports that queue, and the window grew to match.
 - **A late hint does no harm.** Hints made during a choke arrived 5 s after it, and began a second wave. A bridge that is a second behind now makes none, which took one seed from 23.2 s to 15.5.
+- **Dead peers use no room.** That held only while live ones were written to often. [A quiet bridge could stall for good](bugs/quiet-bridge-stalls-behind-vanished-callers.md).
+- **A reset suits every close.** A browser sends its close frame and waits for the FIN. Chromium called 40 of 40 closes unclean, and nginx logged an error for each of 20. Only a peer that has closed TCP now gets the reset, and both counts are 0.
+- **A pooled outbox may keep its buffer.** Each round uses every outbox again, so the collector freed none, and each kept the largest page that it had held: 64 MiB for 400 links in a test. An outbox now borrows whatever it needs beyond 1 KiB.
 
 ## Misses
 
@@ -91,4 +94,5 @@ The rest are single runs. The freeze on 0.45 of a core took 4.3 s.
 - **A phone with posts to send** waits at the door like any other, since a browser can name no lane.
 - **The cold start with phones** across regions is no better than the 11.8 and 12.8 s of 0.7.0, and in the runs above it was mostly worse. Those ran five rigs side by side. Alone it took 9.0 s.
 - **A bridge with only a few hundred packets a second** never fills the least window, and takes its own queue for its peers' delay. In the simulator's `full-bridge-killed` a queue of 0.6 s went unseen, and only the spacing of slow links acted.
+- **A link that is short of bytes** was tried with the link layer alone, for 16 s, with 100 peers that got pushes and readers that took pages of 128 KiB without end. At 100 Mbit/s with 200 readers, the slowest push took 0.9 and 1.1 s, and pages had 90% of the link. At 20 Mbit/s it took 2.2 and 2.3 s with 20 readers. With 200 it took 5.1 and 5.8 s, and whole pages had only 40% of the link. Smaller pages for such a host were not tried.
 - It has not run on real machines.

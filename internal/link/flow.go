@@ -82,11 +82,22 @@ func (l *Link) noteWrite(bytes int) (sample func()) {
 	if s.cancel(overtaken); packets == 0 || !f.visible {
 		return nil
 	}
-	probe := func() (bool, schedule.Path) {
-		unacknowledged := l.socket.backlog() + inKernel(l.socket.plain)
-		return int64(unacknowledged) <= f.written.Load()-through, pathOf(l.socket.plain)
-	}
+	probe := l.probe(through)
 	return func() { s.watch(probe, packets) }
+}
+
+// probe is for the write that has brought the link to so many bytes.
+func (l *Link) probe(through int64) schedule.Probe {
+	f := l.flow
+	return func() (bool, schedule.Path) {
+		unacknowledged := l.socket.backlog() + inKernel(l.socket.plain)
+		acknowledged := int64(unacknowledged) <= f.written.Load()-through
+		if !acknowledged && readerIsFull(l.socket.plain) {
+			// The write waits for its reader, and not for the host.
+			return false, schedule.Path{}
+		}
+		return acknowledged, pathOf(l.socket.plain)
+	}
 }
 
 // noteRead is for the goroutine that reads.

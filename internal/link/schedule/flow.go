@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -47,6 +48,9 @@ type Flow struct {
 	patience time.Duration
 	// beats is whether a heartbeat is among them, and asked whether the peer waits for an answer.
 	beats, asked bool
+	// echoes is whether the answer to a ping is among them, and pingedAt when that was first planned.
+	echoes   bool
+	pingedAt time.Duration
 	// relays is whether the peer has had children in a channel that it gets from the bridge.
 	relays bool
 	stuck  bool
@@ -85,6 +89,9 @@ func (f *Flow) Queued(frame *wire.Frame, bytes int) {
 	}
 	if f.bytes += bytes; f.bytes >= heldBytes {
 		f.patience = atOnce
+	}
+	if frame.GetBeat().GetEcho() != 0 && !f.trunk {
+		f.echoes, f.pingedAt = true, 0
 	}
 	if beat := frame.GetBeat(); isHeartbeat(beat) {
 		f.beats, f.slack = true, time.Duration(beat.SlackMs)*time.Millisecond
@@ -165,11 +172,15 @@ func (f *Flow) Plan(now time.Duration, holding bool, delay time.Duration) (job *
 	case (f.patience == pushPatience || f.beats) && f.missedAt <= max(dueAt, now):
 		dueAt, headStart = max(f.missedAt, now), -relayPatience
 	}
-	if f.job != nil && class >= f.jobClass && dueAt-headStart >= f.job.dueAt-f.job.headStart {
-		return nil, true
+	if f.job == nil || class < f.jobClass || dueAt-headStart < f.job.dueAt-f.job.headStart {
+		job = &Job{class: class, dueAt: dueAt, headStart: headStart, packets: packetsOf(f.bytes), write: true, replaces: f.job}
+		f.job, f.jobClass = job, class
 	}
-	f.job, f.jobClass = &Job{class: class, dueAt: dueAt, headStart: headStart, packets: packetsOf(f.bytes), write: true, replaces: f.job}, class
-	return f.job, true
+	if f.echoes {
+		f.pingedAt = cmp.Or(f.pingedAt, now)
+		f.job.pingedAt.Store(int64(f.pingedAt))
+	}
+	return job, true
 }
 
 // Called notes that a job has left the line.
@@ -193,6 +204,6 @@ func (f *Flow) Wrote(now time.Duration, holding bool) (packets int, overtaken *J
 		f.unsampled -= packets
 	}
 	overtaken, f.job, f.missedAt = f.job, nil, now+quietTime+f.slack
-	f.wroteAt, f.bytes, f.beats, f.asked = now, 0, false, false
+	f.wroteAt, f.bytes, f.beats, f.asked, f.echoes = now, 0, false, false, false
 	return packets, overtaken
 }

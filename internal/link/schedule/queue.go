@@ -3,6 +3,7 @@ package schedule
 import (
 	"cmp"
 	"container/heap"
+	"sync/atomic"
 	"time"
 )
 
@@ -27,6 +28,8 @@ type Job struct {
 	// write is set for a link's queued frames, which become Due at dueAt. Any other job is due when it is added.
 	write          bool
 	addedAt, dueAt time.Duration
+	// pingedAt is when a write was given the answer to a ping, or 0. Its link sets that while it is in line.
+	pingedAt atomic.Int64
 	// headStart moves it up the line once it is Due.
 	headStart time.Duration
 	serial    uint64

@@ -204,6 +204,12 @@ func (s *Scheduler) addScout(now time.Duration, jobs []*Job) []*Job {
 		return jobs
 	}
 	s.window.scoutedAt = now
+	if now-s.window.provedAt > s.window.loop()+longStall {
+		if job := s.lastPinged(); job != nil {
+			s.Cancel(job)
+			return append(jobs, job)
+		}
+	}
 	waiting := 0
 	for _, q := range s.queues[Due:deferred] {
 		waiting += len(q)
@@ -213,6 +219,17 @@ func (s *Scheduler) addScout(now time.Duration, jobs []*Job) []*Job {
 		index -= len(s.queues[class])
 	}
 	return append(jobs, s.queues[class].take(index))
+}
+
+// lastPinged returns the waiting write whose peer is the likeliest to be alive, or nil.
+func (s *Scheduler) lastPinged() (last *Job) {
+	latest := int64(0)
+	for _, job := range s.queues[Due] {
+		if at := job.pingedAt.Load(); at > latest {
+			last, latest = job, at
+		}
+	}
+	return last
 }
 
 // next returns the class that is furthest behind its share, of those that the processor has room for.

@@ -199,3 +199,22 @@ func TestCallersThatLeaveAtOnceHoldNoRoom(t *testing.T) {
 		t.Errorf("%d of %d were let in", admitted, callers)
 	}
 }
+
+func TestThePingOfASurvivorIsAnsweredWhenNearlyAllPeersHaveVanished(t *testing.T) {
+	for _, roundTrip := range roundTrips {
+		h := newHost(1000, roundTrip)
+		h.run(5 * time.Second)
+		survivor := h.peers[0]
+		for _, p := range h.peers[1:] {
+			p.dead = true
+		}
+		for range 15 {
+			h.run(wire.BeatEvery)
+			pingedAt := h.now
+			h.send(survivor, wire.Wrap(&wire.Beat{Echo: 1}))
+			if h.run(1500 * ms); survivor.wroteAt < pingedAt {
+				t.Fatalf("%v away: it has waited %v", roundTrip, h.now-survivor.waitingSince)
+			}
+		}
+	}
+}

@@ -33,6 +33,8 @@ const (
 	lostTime = 3 * time.Second
 	// Scouts are as far apart as a stall has lasted, divided by scoutsPerStall.
 	scoutsPerStall = 16
+	// longStall is when scouts that were picked by chance have failed for so long that few peers can be alive.
+	longStall = 500 * time.Millisecond
 )
 
 // Probe tells whether TCP has acknowledged a write.
