@@ -25,7 +25,7 @@ func readAsServer(t *testing.T, stream io.Reader) (data []byte, answers []ws.Fra
 		io.Writer
 	}{stream, &written}, new(socket)))
 	for written.Len() > 0 {
-		answer, torn := ws.ReadFrame(&written)
+		answer, torn := ws.ReadFrame(&written) //nolint:staticcheck // It reads only what the test has written.
 		if err := errors.Join(torn, ws.CheckHeader(answer.Header, ws.StateClientSide)); err != nil {
 			t.Fatalf("the server sent %+v: %v", answer.Header, err)
 		}
