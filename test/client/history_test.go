@@ -65,7 +65,7 @@ func TestHistoryRanges(t *testing.T) {
 		}
 	}
 	heads := must(network.Peer(t).Heads(t.Context(), []string{"empty", "club"}))(t)
-	if want := []shardline.Head{{Channel: "empty"}, {Channel: "club", Seq: 700, ID: id(700)}}; !slices.Equal(heads, want) {
+	if want := []shardline.Head{{Channel: "empty"}, {Channel: "club", Seq: 700, ID: id(700), Posts: 700}}; !slices.Equal(heads, want) {
 		t.Errorf("heads are %+v", heads)
 	}
 }
