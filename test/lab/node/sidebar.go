@@ -66,8 +66,10 @@ func (a *actor) noteHead(head shardline.Head) {
 	channel, now := head.Channel, a.clock().Now()
 	backlog, held := a.cast.Backlog[channel], a.heldHead(channel)
 	a.figures.Heads++
+	// A phone that starts offline may have got its first head before the backlog was saved.
+	beforeBacklog := a.Phone && a.Offline && head.Seq == 0 && a.lacksHead(channel, 0)
 	// A trace has no deletions, so each record is a post.
-	if head.Posts != head.Seq || head.Seq < held || head.Seq > backlog+uint64(len(a.cast.Clocks[channel])) {
+	if head.Posts != head.Seq || head.Seq < held && !beforeBacklog || head.Seq > backlog+uint64(len(a.cast.Clocks[channel])) {
 		a.cast.sidebars.note(channel, func(w *record.Watched) { w.Garbled++ })
 		return
 	}
