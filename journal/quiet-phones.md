@@ -12,7 +12,8 @@
 
 **The cost** falls on an idle phone whose own path to its primary breaks, which no seat can see. It notices after up to 4.2 s, where it took 2.0 s. Three limits keep that within the 5 s:
 
-- The client asks for 4.4 s less six round trips, so at 300 ms its beats are 2.6 s apart.
+- The client asks for 4.2 s less ten round trips. So it has the full 3.8 s up to 40 ms, 3.2 s at 100 ms (1,125 bursts an hour, by arithmetic), and ordinary beats from 260 ms.
+  It first asked for 4.4 s less six, which was tested only at 20 ms. A model-run tester broke both paths at 100 ms, and the move alone took 5.2 s, where 0.7.0 took 4.0.
 - The time for which beats were left out comes off its wait for the standby's answer, so that it reaches the third seat in time if both paths break.
 - The bridge grants the rest one beat at a time. It grants none while it has slack or misses another seat, or to a phone whose pushes follow each other closely.
 

@@ -43,3 +43,24 @@ test("a frame that is no beat does not put off the next, which a watched head ma
     await sleep(3250);
     expect(stage.events.at(-1)?.text).toBe("links B -");
   }));
+
+test.each([40, 60, 100, 200])("with both paths broken, it can read from the third seat in 5 s at %i ms", (rttMs) =>
+  inVirtualTime(1, async () => {
+    const stage = new Stage(rttMs);
+    const links = () =>
+      stage.events
+        .filter(({ text }) => text.startsWith("links"))
+        .at(-1)
+        ?.text.split(" ") ?? [];
+    stage.change("A", "quiet", 0);
+    await stage.start();
+    await sleep(16_000);
+    stage.frameTimes = [];
+    while (stage.frameTimes.length === 0) await sleep(10);
+    const broken = links().slice(1);
+    expect(broken).not.toContain("-");
+    for (const bridge of broken) stage.change(bridge, "frozen", 0);
+    await sleep(5000 - rttMs);
+    expect([...broken, "-"]).not.toContain(links()[1]);
+  }),
+);

@@ -5,9 +5,9 @@ const SPEAK_GAP_MS = 8000;
 const PING_GAP_MS = 24_000;
 /** An idle phone then wakes its radio 950 times an hour. */
 const LONGEST_QUIET_MS = 3800;
-/** A path can break just after a beat. This, less the round trips of a post and a move, keeps the next message on time. */
-const SAFE_QUIET_MS = 4400;
-const ROUND_TRIPS = 6;
+/** Both paths can break just after a beat. This, less the round trips of a move to the third seat, keeps the 5 s. */
+const SAFE_QUIET_MS = 4200;
+const ROUND_TRIPS = 10;
 
 /**
  * Shows the bridges that the client is there. Pings wait for a beat, which has woken the radio anyway.

@@ -11,7 +11,6 @@ import { NetworkMap } from "../../src/protocol/netmap.js";
 import { utf8, view } from "../../src/util/bytes.js";
 import { ModelSocket, Way } from "./socket.js";
 
-const RTT_MS = 20;
 const BEAT_MS = 1600;
 const TICK_MS = 100;
 const SEATS = ["one", "two", "three"];
@@ -51,6 +50,8 @@ export class Stage {
   /** The one that the client asked for first. */
   private firstShard?: number;
   private shown = "links - -";
+
+  constructor(private readonly rttMs = 20) {}
 
   /** Drives the uplink as a client does. */
   async start(): Promise<void> {
@@ -165,15 +166,15 @@ export class Stage {
   private dial(url: string): ModelSocket {
     this.showLinks();
     const name = SEATS.find((seat) => urlOf(seat) === url) ?? "seed";
-    const socket = new ModelSocket(new Way(RTT_MS / 2, () => false), new Way(RTT_MS / 2, () => false));
+    const socket = new ModelSocket(new Way(this.rttMs / 2, () => false), new Way(this.rttMs / 2, () => false));
     const link: StagedLink = { socket, bridge: this.letter(name) };
     const is = this.conducts.get(link.bridge)?.is ?? "well";
     this.links.push(link);
     this.note(`dial ${link.bridge}`);
     link.cut = ["dead", "frozen", "unreachable"].includes(is);
-    if (is === "dead") setTimeout(() => socket.hangUp(), RTT_MS / 2);
+    if (is === "dead") setTimeout(() => socket.hangUp(), this.rttMs / 2);
     socket.far = { take: (frame) => this.take(link, frame), end: () => Object.assign(link, { cut: true }) };
-    setTimeout(() => this.give(link, { case: "challenge", value: { bridge: keyOf(name) } }), 1.5 * RTT_MS);
+    setTimeout(() => this.give(link, { case: "challenge", value: { bridge: keyOf(name) } }), 1.5 * this.rttMs);
     return socket;
   }
 
