@@ -67,6 +67,11 @@ That was still looser than it had to be: a connection that had outlasted the lap
 A query after another shard's lost ID [may get a reset that drops nothing](bugs/force-hides-rollback-from-other-shards.md). The first exception for that let two planted faults through, which the checker had caught before.
 One reset took back the last message before the ID, within the allowance for clocks. The other came before the force that lost the ID. Both fail again, and are in `check_test.go`.
 
+### A head between two restores
+
+With seed 8212, `wrong-backup` called seven heads late. The first restore had undone a quiet channel's second post, and the second restore brought it back 8 s later.
+The checker timed that post from the first restore, although it did not exist in between. It is now due 5 s after the second restore, as it is for a subscriber, and the posts made in between are timed too.
+
 ### What else passed
 
 36 planted faults kept every promise under the old checker. They are in `check_test.go`. The widest:

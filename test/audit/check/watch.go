@@ -114,10 +114,21 @@ func (c *checker) nextPostDue(w *record.Watch, ch *channel, head record.Watched,
 	if fell {
 		from = head.At
 	}
+	afterOutages := dueAfter(max(from, c.lastOutage(ch.name)), deliveryTime+c.slack, c.excuses(w.Peer, ch.name))
 	if m := ch.byID[head.ID]; head.Seq > 0 && (m == nil || !kept.has(m)) {
-		return dueAfter(max(from, c.lastOutage(ch.name)), deliveryTime+c.slack, c.excuses(w.Peer, ch.name))
+		return afterOutages
 	}
 	next := kept.at(head.Seq + 1)
+	for _, l := range ch.during(head.At, head.At) {
+		if next != nil && l.epoch > next.epoch && !l.has(next) {
+			// One restore has undone that post. Until another brings it back, this epoch's own posts are due.
+			return min(afterOutages, c.postDue(w, ch, l.at(head.Seq+1), from))
+		}
+	}
+	return c.postDue(w, ch, next, from)
+}
+
+func (c *checker) postDue(w *record.Watch, ch *channel, next *saved, from record.Time) record.Time {
 	if next == nil || next.post == nil || next.post.Attempts[0].Outcome == record.MaybeSaved {
 		return never
 	}

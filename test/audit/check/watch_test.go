@@ -11,6 +11,14 @@ func headOf(m record.Message, seconds float64) record.Watched {
 	return record.Watched{Channel: "c", At: at(seconds), Seq: m.Seq, ID: m.ID, Posts: m.Seq, Preview: &record.Preview{ID: m.ID, User: m.User, Digest: m.Digest}}
 }
 
+// restoredTwice has a watcher see the first restore, then the post that follows it, and then what the second brings back.
+func restoredTwice(between, back float64) func(*story, *record.Watch) {
+	return func(s *story, w *record.Watch) {
+		s.restoreTwice(3, 24)
+		w.Heads = append(w.Heads, headOf(s.messages[2], 8), headOf(s.messages[4], between), headOf(s.messages[3], back), headOf(s.messages[5], 31))
+	}
+}
+
 func TestEachBreachOfAWatchIsFound(t *testing.T) {
 	for name, test := range map[string]struct {
 		broken check.Promise
@@ -34,6 +42,9 @@ func TestEachBreachOfAWatchIsFound(t *testing.T) {
 			w.Heads[1].At = at(12)
 			s.window(record.Stall, 7, 8)
 		}},
+		"two restores":                         {"", restoredTwice(14.9, 24.9)},
+		"a late head between two restores":     {check.Watching, restoredTwice(15.1, 21)},
+		"a late head after the second restore": {check.Watching, restoredTwice(11, 25.1)},
 	} {
 		s := newStory()
 		w := &record.Watch{Call: record.Call{Peer: "p", Began: at(2.5), Ended: at(100)}, Channels: []string{"c"}}
