@@ -66,8 +66,8 @@ func (a *actor) noteHead(head shardline.Head) {
 	channel, now := head.Channel, a.clock().Now()
 	backlog, held := a.cast.Backlog[channel], a.heldHead(channel)
 	a.figures.Heads++
-	// A phone that starts offline may have got its first head before the backlog was saved.
-	beforeBacklog := a.Phone && a.Offline && head.Seq == 0 && a.lacksHead(channel, 0)
+	// A phone that starts offline may have got its first head before or during the backlog, which waits for no other machine.
+	beforeBacklog := a.Phone && a.Offline && a.lacksHead(channel, 0)
 	// A trace has no deletions, so each record is a post.
 	if head.Posts != head.Seq || head.Seq < held && !beforeBacklog || head.Seq > backlog+uint64(len(a.cast.Clocks[channel])) {
 		a.cast.sidebars.note(channel, func(w *record.Watched) { w.Garbled++ })
@@ -122,8 +122,8 @@ func (a *actor) reportSidebar() {
 		owedAt = a.lastOwedBy(a.clock().Now())
 	}
 	for _, channel := range a.Watch {
-		if a.timeHead(channel, owedAt, record.Never); a.session != nil && a.lacksHead(channel, 0) {
-			a.fail("got no head of %q, which it watches", channel)
+		if a.timeHead(channel, owedAt, record.Never); a.session != nil && a.lacksHead(channel, a.cast.Backlog[channel]) {
+			a.fail("watches %q, and got no head that counts its backlog", channel)
 		}
 	}
 }
