@@ -65,6 +65,16 @@ A model-run tester found three things that made a queue stand where there was no
 The leader's own pressure also fired on a failover's backlog, so nearly full bridges refused posts at target load (`full-bridge-killed`, seed 9, in the simulator).
 Switching it off mends that seed, but gives up the gain above. It now needs the shard's recent posts to be over 2.5 times its usual. No other factor was tried, and the tables above were measured before both changes.
 
+These are the slowest deliveries in `overload-30`, in seconds, with the bridges alone on their core. The builds ran in turn, and the two changes were not measured apart.
+
+| seed | before | after |
+| --- | --- | --- |
+| 711 | 3.8, **5.2** | **9.3**, 3.5, 3.2 |
+| 712 | **5.04** | 4.1 |
+| 713 | 4.6 | 3.7 |
+
+The 9.3 s were the first run of all. It saved over a third more posts than its repeats, and was not traced. At 50,000 posts a second, the slowest ack took 4.4 s in one run of each build.
+
 ## Which rules the deadline replaces
 
 None so far. Each was switched off by itself.
