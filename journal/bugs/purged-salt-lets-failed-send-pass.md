@@ -1,6 +1,6 @@
 # A send that had failed could pass in the replay of a purged folder
 
-**State:** partly fixed
+**State:** fixed
 
 **Found** by a model-run tester, who asked whether [a folder's logged deletion](folder-keeps-only-deletion.md) can be one that was refused or denied.
 
@@ -12,7 +12,9 @@ A send behind a repeat of that post names another salt. It fails as out of order
 
 **Fix.** The post's tombstone has a hash of its salt, and the replay now asks that. A recovery's posts go through the same code.
 
-**What is left.** A post that the purge has overwritten because it expired, or only because its user was erased, has no tombstone. And a key can have a second tombstone, of a repeat that was saved after a force.
-Nothing then shows which salt was the post's. The replay lets the send pass, since it would otherwise lose the acknowledged sends behind such a post.
+**The limit.** A post that the purge has overwritten because it expired, because its user was erased, or because a later repeat of it was deleted, may have no tombstone of its own. Nothing then shows its salt.
+The replay drops the unapplied sends behind it, so a force from that folder can lose some that were acknowledged, and does not count them among its losses.
+A post that is itself overwritten keeps its place as an erased record, even if it had failed. Dropping it would change the IDs of other users' later posts, and void their deletions.
 
 **Tests.** `TestAFoldersLoggedDeletionThatFailedStaysVoid` has six deletions that fail and three that pass. Only the one behind a repeat went wrong before.
+`TestAFoldersLoggedDeletionIsVoidBehindAPostWhoseSaltIsUnknown` has the cases without proof.

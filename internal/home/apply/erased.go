@@ -67,7 +67,8 @@ func (b Blanked) Restore(batch *savepb.Batch, tombstones func(Name) ([]Tombstone
 			if err != nil {
 				return err
 			}
-			if mayHaveHadSalt(known, send.Behind.Salt) {
+			// A post that is blank itself keeps its place, since the IDs of later ones depend on that.
+			if IsBlank(send.Salt, send.Payload) || savedWithSalt(known, send.Behind.Salt, chain.Stamp(batch.Stamp)) {
 				send.Behind.Salt = make([]byte, chain.SaltBytes)
 				batch.Sends[i] = savepb.Encode(send)
 			}
@@ -80,10 +81,14 @@ func (b Blanked) Restore(batch *savepb.Batch, tombstones func(Name) ([]Tombstone
 	return nil
 }
 
-// mayHaveHadSalt takes a blanked post's tombstones, which still know its salt. A send with another was behind a
-// repeat of that post, so it has failed, and its sender may have been told so.
-func mayHaveHadSalt(known []Tombstone, salt []byte) bool {
-	return len(known) == 0 || slices.ContainsFunc(known, func(t Tombstone) bool { return t.Message.HasSalt(salt) })
+// savedWithSalt reports whether a blanked post's tombstones prove that it had been saved with a salt when an entry was logged.
+// If not, a send that names the salt may have failed behind a repeat of that post, and its sender have been told so.
+func savedWithSalt(known []Tombstone, salt []byte, logged chain.Stamp) bool {
+	// Messages are stamped a little later than their entry.
+	const slackMs = 1000
+	return slices.ContainsFunc(known, func(t Tombstone) bool {
+		return t.Message.HasSalt(salt) && t.Stamp().UnixMilli() <= logged.UnixMilli()+slackMs
+	})
 }
 
 func fieldsOf(send *wire.Content, id chain.ID) chain.Fields {

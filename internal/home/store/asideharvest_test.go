@@ -100,6 +100,35 @@ func TestAFoldersLoggedDeletionThatFailedStaysVoid(t *testing.T) {
 	}
 }
 
+func TestAFoldersLoggedDeletionIsVoidBehindAPostWhoseSaltIsUnknown(t *testing.T) {
+	t.Parallel()
+	for _, erased := range []bool{true, false} {
+		c := newOnlyCopy(t)
+		c.post(1, "club")
+		first := must(c.Page("club", 0, 1)).Record(1)
+		repeat := chain.Fields{ID: chain.NewID(stampOf(9<<20), c.number, 1, 1), User: "ada", Key: "club 1>", Salt: first.Salt(), Payload: first.Payload()}
+		repeat.Salt[chain.SaltBytes-1]++
+		tombstone := apply.NewTombstone("club", chain.AppendRecord(nil, repeat), nil)
+		if erased {
+			tombstone = apply.NewErasure("ada", first.ID())
+		}
+		c.post(1, "club")
+		deletion := changeSends(c.logged("club"), func(_ int, send *wire.Content) {
+			send.Kind, send.Key, send.Payload = wire.Kind_KIND_DELETION, "deletion", c.ids["club"][1][:]
+			send.Behind = &wire.Behind{Key: repeat.Key, Salt: repeat.Salt[:]}
+		})
+		ok(c.Write([]*replica.Write{{Entries: []*raftpb.Entry{deletion}, Sync: true}}))
+		c.setAside()
+		ok(Deletions{c.Shard}.Add(tombstone))
+		purge := c.store.AsidePurge()
+		c.wantDeleted(purge, network)
+		c.wantDeleted(purge, forced())
+		if len(must(c.Tombstones(apply.Name{Channel: "club", User: "ada", Key: "club 2>"}))) > 0 {
+			t.Errorf("by an erasure: %v: the deletion was carried out", erased)
+		}
+	}
+}
+
 func TestAFoldersLoggedDeletionIsVoidIfTheShardWentOnWithoutIt(t *testing.T) {
 	t.Parallel()
 	c := newOnlyCopy(t)
