@@ -182,3 +182,22 @@ A model-run tester played every scenario with seed 1101, on a busy machine and o
 | `rollbacks`: a phone's post was saved after a later one. | The load's fault. A rival payload was queued on a dead phone, the rollback freed its key, and the lane went on from another device. | The lane stays on its phone, as it does for any other queued post. |
 | `interrupted`: an epoch that nobody had forced. | The scenario's fault. It forces four times and noted one force, and a force that was cut short had given a message a new ID. | It notes all four, each as growing from the last. |
 | `interrupted`: a query after another shard's ID was reset to its channel's start. | A backup cannot show that the epoch of a force which was cut short never ran, since it may have been restored again afterwards. So the shard assumes that the reader has had that epoch. Nothing is lost or skipped. | **None, and the check is as strict as before.** If each restore had an ID that the force named, the next force could tell. It is [an open bug](bugs/restore-repeated-force-resets-too-far.md). |
+
+## On 0.8.0
+
+A model-run tester played 52 scenarios at 60 posts a second. Three to six ran at once on four to seven cores, beside other tests.
+It left out `floods`, `overload`, `overload-faults`, `capped-disks`, `surges`, `stutters`, `throttled`, `phones-flooded`, `grants`, `purges` and `quick`.
+
+| commit | seed | result |
+| --- | --- | --- |
+| 14b5e801 | 8211 | Six held. `far` broke `watch`. |
+| 17822ac6 | 8212 | Twenty-four held, with `interrupted`. `returns-far`, `wrong-backup` and `tails-restored` broke `watch`. |
+| a5715ac9 | 8213 | Twelve held. |
+| a5715ac9 | 8214 | Four held. Phones were late in `healing` and `healing-full`. |
+
+| Finding | Cause | Change |
+| --- | --- | --- |
+| `far` and `returns-far`: one head each came 5.17 and 5.002 s after its send, which was 4.3 and 1.5 s after its ack. | A head waits for a heartbeat, on top of an election or a slow send. In `far` the watcher may also have just changed its bridge, which is not confirmed. | **None.** The audit times a head from the send, and the manual from the saving. |
+| `wrong-backup` and `tails-restored`: heads between two restores. | [The checker's fault](audit-excuses.md#a-head-between-two-restores). | Both records hold under the mended checker. |
+| `healing` and `healing-full`: phones got the first posts after up to 8.3 s. Those were sent before any fault. | Probably the full processors, since both fleets started beside other scenarios and seven upgrades. | None. On less busy cores, with the same seed, the slowest deliveries took 0.4 and 0.8 s. |
+| In another recorded load, at 56be2be7 over 300 ms round trips, one of 2,832 reads failed under one fault. A leader was deaf for 1.9 s, and a TypeScript call for heads gave up on its shard after 7 s. | The shard had two elections in 3 s. By reading, the call's wait for its last channels allows for one. | **None.** This breaks promise 13, and was not tried on 0.7.0. |
