@@ -106,3 +106,6 @@ A model-run reader who wrote none of these changes judged them. Nobody else has 
 
 - `TestASubscriptionThatFallsFarBehindTakesOnlyTheNewest` sends 6.25 MiB, and one user gets 6 MiB of a channel's default burst. So it was rightly refused when it took under a quarter of a second. It now raises the burst.
 - `restore.test.ts` forked the map by adding a bridge that did not exist, and a cold start rightly waited for that bridge. It now starts it.
+
+**In 0.8.0.** A second reader judged two changes looser, and they stay. The test of a far peer that leaves a stale bridge went with its rule, in Go and TypeScript; [the case that it guarded](jammed-trunks-delay-peers.md) is now later.
+And the transcript `holding.txt` allows a dial 20 ms sooner.

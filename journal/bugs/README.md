@@ -13,7 +13,10 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [K32](K32.md) | A force over long round trips delays delivery past 5 s |
 | [K33](K33.md) | Deliveries are late when four bridges split two and two |
 | [K34](K34.md) | A catch-up can take far longer than seconds |
+| [jammed-trunks-delay-peers](jammed-trunks-delay-peers.md) | Deliveries are late when a queue grows on the way from the other bridges to one |
+| [relays-make-a-peer-rest](relays-make-a-peer-rest.md) | Two parents that lie about their clocks can make a peer rest |
 | [surges-flooders-doubts-are-late](surges-flooders-doubts-are-late.md) | A flooder's sends that a fault puts in doubt are late, or end unknown |
+| [suspected-wrong-answers](suspected-wrong-answers.md) | Wrong answers that readers of the code suspect |
 
 ## Partly fixed
 
@@ -134,6 +137,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [dropped-issuer-revokes-through-stale-bridge](dropped-issuer-revokes-through-stale-bridge.md) | A dropped issuer can revoke a user through a bridge that has missed the new map |
 | [erase-takes-invalid-for-expiry](erase-takes-invalid-for-expiry.md) | `erase` took any invalid deletion for a message that had expired |
 | [fact-passed-off-as-old-map](fact-passed-off-as-old-map.md) | A signed fact can be passed off as a map of an earlier format |
+| [false-queue-refuses-others](false-queue-refuses-others.md) | One user, or a home's clock, could make a queue seem to stand |
 | [final-drain-heir-hands-to-narrow](final-drain-heir-hands-to-narrow.md) | After a drain, the sound heir can hand the shard to a narrow first seat |
 | [final-reseated-copy-drops-deletions](final-reseated-copy-drops-deletions.md) | A second force that seated the first one's unseated bridges again discarded their deletions |
 | [final-unseated-spare-keeps-deletions](final-unseated-spare-keeps-deletions.md) | A bridge that is unseated in mid-refill never returned the deletions in its spare |
@@ -234,6 +238,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [overload-large-sidebar-escapes-audience](overload-large-sidebar-escapes-audience.md) | A user's 65th channel counted toward no audience |
 | [page-counts-and-blank-channel](page-counts-and-blank-channel.md) | The chat page took deletion records for messages |
 | [page-double-click-deletes-two](page-double-click-deletes-two.md) | On the chat page, a double click on Delete also deleted the message above |
+| [page-marker-never-learns-count](page-marker-never-learns-count.md) | The chat page counted deletions as unread |
 | [page-name-and-double-click](page-name-and-double-click.md) | The chat page forgot a chosen name, and a double click passed its question |
 | [peers-frozen-bridge-delays-tail-denial](peers-frozen-bridge-delays-tail-denial.md) | With its primary frozen, a lapsed Go peer's tail was denied after 11 to 13 s |
 | [peers-pause-in-appeal-denies](peers-pause-in-appeal-denies.md) | A Go peer that was suspended for 5 to 10 s just after its grant's end was denied 3 s after it woke |
@@ -252,6 +257,8 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [phones-stale-denial-ends-subscription](phones-stale-denial-ends-subscription.md) | An old join's denial ended a new subscription that a fresh grant allowed |
 | [phones-standby-without-pass](phones-standby-without-pass.md) | A TypeScript client whose first welcome was slow lost its place in a full shard at its first failover |
 | [purge-costs-other-messages](purge-costs-other-messages.md) | Purging a `damaged-N` folder cost messages that nobody had deleted |
+| [purged-salt-lets-failed-send-pass](purged-salt-lets-failed-send-pass.md) | A send that had failed could pass in the replay of a purged folder |
+| [quiet-bridge-stalls-behind-vanished-callers](quiet-bridge-stalls-behind-vanished-callers.md) | A quiet bridge holds all writes and handshakes behind peers that acknowledge nothing |
 | [readers-behind-chain-breaks](readers-behind-chain-breaks.md) | A send that failed by itself broke a `Behind` chain, so the next overtook a refused one |
 | [readers-deletion-starts-slow-mode](readers-deletion-starts-slow-mode.md) | After a change of leader, a deletion counted as a post in slow mode |
 | [readers-export-ends-whole-after-expiry](readers-export-ends-whole-after-expiry.md) | `export` printed its end line after retention had overtaken it |
@@ -355,3 +362,6 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [typescript-upgraded-indexeddb-never-opens](typescript-upgraded-indexeddb-never-opens.md) | A browser's 0.1.0 storage opened once after the upgrade and never again |
 | [typescript-wrapped-objects](typescript-wrapped-objects.md) | In a Vue app, `cancel` did nothing, and the cancelled post was published |
 | [upgrade-two-at-once-beside-empty-stalls](upgrade-two-at-once-beside-empty-stalls.md) | Two bridges that were upgraded from 0.3.0 at once stalled beside an empty one of that release |
+| [watch-expired-preview-returns](watch-expired-preview-returns.md) | A longer retention brought an expired post's preview back |
+| [watch-quiet-phone-late-head](watch-quiet-phone-late-head.md) | Any frame prolonged a quiet phone's wait for a beat |
+| [watch-repeated-add-starves-heads](watch-repeated-add-starves-heads.md) | Adding a watched channel again kept its heads away |
