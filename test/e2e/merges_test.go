@@ -71,7 +71,7 @@ func awaitFault(t *testing.T, c *cluster.Cluster, faults ...string) {
 func awaitAnswers(t *testing.T, bridges ...*cluster.Node) {
 	for _, bridge := range bridges {
 		cluster.Eventually(t, func() error {
-			_, err := bridge.Get("/livez")
+			_, err := bridge.Get("/status")
 			return err
 		})
 	}

@@ -82,7 +82,7 @@ func TestUpLeavesAFolderAloneWhileANodeOfItRuns(t *testing.T) {
 	}
 	before := files()
 	c.Bridges[1].Launch()
-	cluster.Eventually(t, func() error { _, err := c.Bridges[1].Get("/livez"); return err })
+	cluster.Eventually(t, func() error { _, err := c.Bridges[1].Get("/status"); return err })
 	wantFailure(t, cluster.Try(t, "", "up", "--dir", c.Dir), "bridge-1 seems to be running")
 	if !bytes.Equal(before, files()) {
 		t.Error("up has changed the folder's nodes or ports")

@@ -15,7 +15,7 @@ async function copyFolders(network: Network, fromSuffix: string, toSuffix: strin
     await cp(dir + fromSuffix, dir + toSuffix, { recursive: true });
   }
   for (const { name } of network.bridges) network.launch(name);
-  for (const { name } of network.bridges) await network.until(name, "livez");
+  for (const { name } of network.bridges) await network.until(name, "status");
 }
 
 test("a reader in an epoch that a restored backup never had keeps what both share", async () => {

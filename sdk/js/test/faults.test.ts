@@ -118,7 +118,7 @@ test("a newcomer whose shard is full joins the next", async () => {
 async function force(survivor: string | undefined, others: string[]): Promise<void> {
   for (const name of others) await rm(network.node(name).dir, { recursive: true });
   for (const name of [survivor, ...others]) network.launch(name);
-  for (const name of [survivor, ...others]) await network.until(name, "livez");
+  for (const name of [survivor, ...others]) await network.until(name, "status");
   await network.command("network", "force", "all", `--survivor=${survivor}`, "--yes");
 }
 

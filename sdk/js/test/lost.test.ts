@@ -36,7 +36,7 @@ test("a device goes on after a force has given up a block, and history marks its
   for (const { dir } of network.bridges.slice(1)) await rm(dir, { recursive: true });
   // Opening turns the write-ahead log into tables.
   network.launch("bridge-0");
-  await network.until("bridge-0", "livez");
+  await network.until("bridge-0", "status");
   await vi.waitFor(() => network.links("bridge-0"), 30_000);
   await network.kill("bridge-0");
   await spoil(join(network.node("bridge-0").dir, "db"), receipts[4]?.id ?? "", texts[4] ?? "");

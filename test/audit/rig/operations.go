@@ -40,7 +40,7 @@ func (r *rig) add() *node {
 	r.copyMapTo(b)
 	b.launch()
 	await(name+" to run", func() error {
-		_, err := b.ask(http.MethodGet, "/livez", nil)
+		_, err := b.ask(http.MethodGet, "/status", nil)
 		return err
 	})
 	return b

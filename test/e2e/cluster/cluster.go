@@ -192,7 +192,7 @@ func (c *Cluster) AddBridge(name string) *Node {
 	c.CopyMapTo(node)
 	node.Launch()
 	Eventually(c.t, func() error {
-		_, err := node.Get("/livez")
+		_, err := node.Get("/status")
 		return err
 	})
 	return node

@@ -89,7 +89,7 @@ func (n *Node) StartHeld() {
 func (n *Node) AwaitAnswer() {
 	n.t.Helper()
 	Eventually(n.t, func() error {
-		_, err := n.Get("/livez")
+		_, err := n.Get("/status")
 		return err
 	})
 }

@@ -180,7 +180,7 @@ export class Network implements Stage {
     await holdUp(victim, [...others.map(({ address }) => address), ...(clients ? ["peers"] : [])], mute, deaf);
   }
 
-  async until(name: string | undefined, path: "livez" | "readyz"): Promise<void> {
+  async until(name: string | undefined, path: "status" | "readyz"): Promise<void> {
     while (!(await this.answers(name, path))) await sleep(50);
   }
 
