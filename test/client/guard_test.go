@@ -198,9 +198,11 @@ func TestAPeerGetsAMapThatCameWhileItWasBeingAdmitted(t *testing.T) {
 		operator.Send(wire.SignedMap(must(netmap.Sign(draft, network.Key))(t).Signed))
 		testnet.Eventually(t, "the bridge has the map", func() bool { return network.Bridges[0].Status("").MapVersion == draft.Version })
 	}
-	// Many issuers and grants make the admission slow.
-	for range 100 {
-		draft.Issuers = slices.Insert(slices.Clone(draft.Issuers), 0, identity.Of(identity.Generate()))
+	// Many grants make the admission slow, if many issuers come before theirs. A map sorts its issuers.
+	for draft.Issuers = slices.Clone(draft.Issuers); len(draft.Issuers) <= 100; {
+		if other := identity.Of(identity.Generate()); other.String() < network.Map.Issuers[0].String() {
+			draft.Issuers = append(draft.Issuers, other)
+		}
 	}
 	publish()
 	grant := must(network.Grant("ada", access.Everything(), time.Hour)(t.Context(), identity.Of(key).String()))(t)

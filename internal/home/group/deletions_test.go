@@ -68,6 +68,7 @@ func TestBridgesOutsideAShardKeepItsDeletionsThroughARestoreOfAllItsSeats(t *tes
 	t.Parallel()
 	c := newCluster(t, 7, 1)
 	c.start(c.nodes...)
+	c.awaitCleared(c.nodes[:3]...)
 	seats, lostPost := c.nodes[:3], newSend("club", "lost", []byte("lost"))
 	secret := c.save("club", "secret", []byte("secret"))
 	must(0, seats[0].host.Load().Backup(t.Context(), "/backup"))
