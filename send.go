@@ -27,7 +27,7 @@ type SendOption func(*Pending)
 // same key are one message, from any device and for as long as it is kept.
 func WithKey(key string) SendOption { return func(p *Pending) { p.key = key } }
 
-// Behind makes the send fail if an earlier one to the same channel has been refused or ended
+// Behind makes the send fail if an earlier one to the same channel has been refused or denied, or ended
 // unknown: that one, or any that it is behind. Without it, a send made after that failure
 // could overtake the earlier one's retry.
 func Behind(earlier *Pending) SendOption { return func(p *Pending) { p.earlier = earlier } }
@@ -90,7 +90,7 @@ func (p *Pending) unfinished() *Pending {
 
 // due reports whether the send has ended in a way that asks for a repeat.
 func (p *Pending) due() bool {
-	return errors.As(p.err, new(*UnknownError)) || errors.As(p.err, new(*RefusedError))
+	return errors.As(p.err, new(*UnknownError)) || errors.As(p.err, new(*RefusedError)) || errors.As(p.err, new(*DeniedError))
 }
 
 func (p *Pending) settle(ack *wire.Ack) {
@@ -116,6 +116,8 @@ func (p *Pending) admit() bool {
 		p.end(&UnknownError{Key: p.key, RetryAfter: unknown.RetryAfter})
 	} else if refused, ok := errors.AsType[*RefusedError](earlier.err); ok {
 		p.end(refused)
+	} else if denied, ok := errors.AsType[*DeniedError](earlier.err); ok {
+		p.end(denied)
 	}
 	return p.err == nil
 }

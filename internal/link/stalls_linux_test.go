@@ -2,6 +2,7 @@ package link
 
 import (
 	"crypto/tls"
+	"errors"
 	"net"
 	"testing"
 	"time"
@@ -13,18 +14,13 @@ import (
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
-// vanishing drops all that arrives after its first write, as a phone does that has lost its signal.
-type vanishing struct{ net.Conn }
-
-func (v vanishing) Write(p []byte) (count int, err error) {
-	control(v.Conn, func(fd int) {
+// dropArrivals makes a caller deaf, as a phone is that has lost its signal.
+func dropArrivals(conn net.Conn) (err error) {
+	control(conn, func(fd int) {
 		dropAll := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET}}
 		err = unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll)
 	})
-	if err != nil {
-		return 0, err
-	}
-	return v.Conn.Write(p)
+	return err
 }
 
 func TestCallersThatVanishInTheirHandshakesDoNotShutTheDoor(t *testing.T) {
@@ -46,7 +42,10 @@ func TestCallersThatVanishInTheirHandshakesDoNotShutTheDoor(t *testing.T) {
 			t.Fatalf("the door did %+v: %v", door.Counts(), err)
 		}
 		defer conn.Close()
-		go func() { _ = tls.Client(vanishing{conn}, endpoint.config).Handshake() }()
+		if errors.Is(dropArrivals(conn), unix.EPERM) {
+			t.Skip("this kernel lets only root filter a TCP socket")
+		}
+		go func() { _ = tls.Client(conn, endpoint.config).Handshake() }()
 	}
 }
 
