@@ -88,6 +88,12 @@ func (d *director) carryOut(event trace.Event, bridges []int) error {
 			}
 		}
 	}
+	// A kill waits for its process to end, and meanwhile the next victim could vacate the first one's seat.
+	for _, number := range bridges {
+		if local := d.bridges[number]; event.Op == trace.OpKill && len(bridges) > 1 && local != nil && local.child != nil {
+			local.child.signal(freezeSignal(trace.OpPause))
+		}
+	}
 	for _, number := range bridges {
 		if err := d.hitBridge(event, number); err != nil {
 			return err
