@@ -63,7 +63,8 @@ func (m merger) opening(shard, theirEpoch uint32) (*savepb.Merge, error) {
 		return nil, err
 	}
 	have, err := set.Have(m.link.Remote)
-	return &savepb.Merge{Epoch: epoch, Cutoff: uint64(m.host.ownCutoff(shard, epoch)), Have: have[:]}, err
+	own := m.host.ownCutoffs(shard, epoch)
+	return &savepb.Merge{Epoch: epoch, Cutoff: uint64(own.cutoff), Horizon: uint64(own.horizon), Have: have[:]}, err
 }
 
 // answer stores the other end's turn, and returns this one's.
@@ -83,8 +84,8 @@ func (m merger) answer(shard uint32, theirs *savepb.Merge) (*savepb.Merge, error
 }
 
 func (m merger) take(shard uint32, theirs *savepb.Merge) error {
-	if theirs.Cutoff != 0 {
-		m.host.cutoffs.Store(shard, toldCutoff{theirs.Epoch, chain.Stamp(theirs.Cutoff)})
+	if theirs.Cutoff != 0 || theirs.Horizon != 0 {
+		m.host.cutoffs.Store(shard, cutoffs{theirs.Epoch, chain.Stamp(theirs.Cutoff), chain.Stamp(theirs.Horizon)})
 	}
 	page, err := apply.DecodeTombstones(theirs.Tombstones)
 	switch folder := m.host.folder; {
@@ -131,31 +132,33 @@ func (h *Host) withOpenStore(use func(*store.Store) error) error {
 	return errors.New("the store is closed")
 }
 
-// toldCutoff is what a seat of a shard has last said of its retention.
-type toldCutoff struct {
-	epoch  uint32
-	cutoff chain.Stamp
+// cutoffs are the stamps before which an epoch of a shard keeps no message, and no value that has ended.
+type cutoffs struct {
+	epoch           uint32
+	cutoff, horizon chain.Stamp
 }
 
-// ownCutoff is zero unless this bridge has a seat in that epoch of the shard.
-func (h *Host) ownCutoff(shard, epoch uint32) chain.Stamp {
+// ownCutoffs are zero unless this bridge has a seat in that epoch of the shard.
+func (h *Host) ownCutoffs(shard, epoch uint32) cutoffs {
 	if s := h.seat(shard); s != nil && s.disk.Epoch() == epoch {
-		return chain.Stamp(s.disk.Cutoff())
+		return cutoffs{epoch, chain.Stamp(s.disk.Cutoff()), s.disk.Horizon()}
 	}
-	return 0
+	return cutoffs{epoch: epoch}
 }
 
-// cutoffOf returns a stamp before which a shard's present epoch keeps nothing. An earlier
-// epoch's does not count, since a restore may be meant to undo a retention that was too short.
-func (h *Host) cutoffOf(shard uint32) chain.Stamp {
+// cutoffsOf returns those of a shard's present epoch. An earlier epoch's do not count, since a restore
+// may be meant to undo a retention that was too short.
+func (h *Host) cutoffsOf(shard uint32) cutoffs {
 	epoch := h.netmap.Load().Shards[shard].Epoch
-	own := h.ownCutoff(shard, epoch)
+	own := h.ownCutoffs(shard, epoch)
 	// A seat that is being refilled has none of its own yet.
-	if told, ok := h.cutoffs.Load(shard); ok && own == 0 && told.(toldCutoff).epoch == epoch {
-		return told.(toldCutoff).cutoff
+	if told, ok := h.cutoffs.Load(shard); ok && own == (cutoffs{epoch: epoch}) && told.(cutoffs).epoch == epoch {
+		return told.(cutoffs)
 	}
 	return own
 }
+
+func (h *Host) cutoffOf(shard uint32) chain.Stamp { return h.cutoffsOf(shard).cutoff }
 
 // takeDeletions adds another bridge's set to this seat's.
 func (s *seat) takeDeletions(from *netmap.Bridge) error {
@@ -217,15 +220,9 @@ func (s *seat) takeAllDeletions() error {
 	if err := errors.Join(failures...); err != nil {
 		return err
 	}
-	var erasures []apply.Tombstone
-	err := s.disk.EachTombstone(func(t apply.Tombstone) error {
-		if t.IsErasure() {
-			erasures = append(erasures, t)
-		}
-		return nil
-	})
-	if err != nil {
+	blankets := s.disk.Blankets()
+	if err := s.disk.EachTombstone(func(t apply.Tombstone) error { return blankets.Take(t) }); err != nil {
 		return err
 	}
-	return s.disk.AddErased(s.ctx, erasures)
+	return blankets.AddReached(s.ctx)
 }

@@ -15,7 +15,7 @@ import (
 //
 // It waits only while the seat's loop is so far behind that it has not even queued the last calls' sends.
 func (h *Host) Save(shard uint32, send *wire.Send, done func(*wire.Ack)) {
-	if s := h.seat(shard); s != nil && s.request(admit.Request{Send: send, Done: done}) {
+	if s := h.seat(shard); s != nil && s.request(admit.Request{Send: inItsLog(send), Done: done}) {
 		return
 	}
 	ack := &wire.Ack{Problem: notSeated(shard)}
@@ -42,7 +42,10 @@ func (s *seat) serve(now time.Duration) error {
 	if paths := s.host.config.Paths; paths != nil {
 		s.desk.SetSkew(paths.Skew(s.shard))
 	}
-	if s.offer(now); s.doubt.Load() != "" {
+	if !s.cadence.gathers(now) {
+		s.offer(now)
+	}
+	if s.doubt.Load() != "" {
 		s.desk.TurnAway(unavailable("this bridge's seat in shard %d is waiting for %s", s.shard, s.doubt.Load()))
 	}
 	more, err := s.desk.Serve(now)
@@ -51,14 +54,15 @@ func (s *seat) serve(now time.Duration) error {
 		more, err = true, nil
 	}
 	if more {
-		signal(s.requests.ready)
+		signal(s.events.ready)
 	}
 	return err
 }
 
 func (s *seat) offer(now time.Duration) {
-	bytes := 0
-	for _, request := range s.requests.take() {
+	requests, bytes := s.requests.take(), 0
+	s.cadence.took(now, s.host.config.Clock(), len(requests), s.core.Saving())
+	for _, request := range requests {
 		bytes += request.Bytes()
 		s.desk.Offer(now, request)
 	}

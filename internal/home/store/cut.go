@@ -28,7 +28,7 @@ var errCutOut = fmt.Errorf("%w: it has been cut out", ErrRotten)
 func (s *Store) HoldsUpCompactions() bool { return s.events.heldUp.Load() }
 
 // CutOut links a Rot's damaged tables into a folder of damaged data, which it returns, and takes them out of the database.
-// It returns "" if they are out already.
+// It returns "" if they are out already. Only a thin spare says which records it pins, so it must be taken back first.
 func (s *Store) CutOut(ctx context.Context, m *netmap.Map, rot Rot) (string, error) {
 	shard := s.shard(rot.Shard)
 	rot, err := s.widen(ctx, rot)
@@ -68,7 +68,10 @@ func (s *Shard) cut(ctx context.Context, rot Rot) error {
 	if err != nil {
 		return err
 	}
-	return s.replace(ctx, rot, func(_ uint32, _ Rot, take func(*savepb.Pairs) error) ([]*savepb.Mark, error) {
+	return s.replace(ctx, rot, func(_ uint32, _ Rot, take func(*savepb.Pairs) error) (Differences, error) {
+		if rot.HasRecords() && s.Pinned() {
+			return Differences{}, ErrPinned
+		}
 		holes, err := s.holes(ctx, []Rot{rot})
 		if err == nil {
 			err = s.sendOwn(ctx, rot, holes, take)
@@ -77,9 +80,9 @@ func (s *Shard) cut(ctx context.Context, rot Rot) error {
 			err = s.setCuts(append(s.cutsBeyond(rot), rot))
 		}
 		if err != nil {
-			return nil, err
+			return Differences{}, err
 		}
-		return s.tips()
+		return Differences{}, nil
 	})
 }
 

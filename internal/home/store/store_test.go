@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -77,8 +78,9 @@ func (s *seat) save(channel, key string, payload []byte) chain.ID {
 }
 
 func (s *seat) sweep() {
-	for next := must(s.Sweep("")); next != ""; {
-		next = must(s.Sweep(next))
+	ok(s.Expire(context.Background()))
+	for more := true; more; {
+		more = must(s.ForgetKeys(chain.Stamp(s.Cutoff())))
 	}
 }
 

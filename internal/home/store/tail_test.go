@@ -22,6 +22,8 @@ type tailer struct {
 	erased          int
 	undone, expired int
 	givenUp         int
+	// prepares has the seat prepare each next answer.
+	prepares bool
 }
 
 func (c *tailer) ask(s *seat, bytes int) (more bool) {
@@ -42,7 +44,9 @@ func (c *tailer) ask(s *seat, bytes int) (more bool) {
 	if answer.GivenUp {
 		c.givenUp++
 	}
-	c.place = answer.Next
+	if c.place = answer.Next; c.prepares {
+		s.PrepareTail(c.place)
+	}
 	return answer.More
 }
 

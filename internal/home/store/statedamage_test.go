@@ -1,0 +1,72 @@
+package store
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardline/shardline/internal/home/replica"
+	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/internal/proto/keyed"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+func (s *stateSeat) setTopic(value string) {
+	s.send("ada", keyed.Write{Name: "topic", Value: []byte(value)}.Content(clubLog, value))
+}
+
+// setOldTopics leaves them older than any message that is kept.
+func (s *stateSeat) setOldTopics(values ...string) {
+	for _, value := range values {
+		s.setTopic(value)
+	}
+	s.cutoff = s.now()
+	s.send("ada", &wire.Content{Channel: "club", Key: "later"})
+}
+
+func TestADamagedTableCostsNoValueAndLetsNoRetryOverwriteOne(t *testing.T) {
+	t.Parallel()
+	for name, kind := range map[string]byte{"records": kindRecord, "send keys": kindName, "tombstones": kindTombstone, "the index": kindIndex} {
+		t.Run(name, func(t *testing.T) {
+			p := newPair(t)
+			for _, s := range []*stateSeat{{seat: p.seat}, {seat: p.helper}} {
+				s.setOldTopics("first", "second")
+				ok(s.TendIndex(t.Context()))
+			}
+			ok(p.store.db.Flush())
+			var paths []string
+			for _, table := range must(p.store.tablesIn(p.bounds(kind))) {
+				paths = append(paths, "/data/db/"+fileOf(table))
+			}
+			p.restart(10, nil, paths...)
+			if err := p.store.Scrub(t.Context()); err != nil || len(must(p.Rots())) == 0 {
+				t.Fatalf("the damage is not one that can be mended: %v", err)
+			}
+			// A survivor has nobody to ask for send keys.
+			for rots := must(p.Rots()); kind != kindRecord && len(rots) > 0; rots = must(p.Rots()) {
+				ok(p.Rewrite(t.Context(), rots[0]))
+			}
+			p.mendAll()
+			ok(p.Prove(t.Context()))
+			s := &stateSeat{seat: p.seat}
+			s.setTopic("first")
+			if got, _, _ := s.readAll(&wire.StateQuery{}); len(got) != 1 || got[entry{name: "topic", owner: "ada"}] != "second" {
+				t.Errorf("after a retry of the first write, the state is %v", got)
+			}
+		})
+	}
+}
+
+func TestASpareWithAnOldValueThatAForceHasLostIsNotRedundant(t *testing.T) {
+	t.Parallel()
+	s := &stateSeat{seat: open(t, vfs.NewMem(), "/data")}
+	ok(s.Write([]*replica.Write{{Hard: &savepb.Hard{Version: 1}}}))
+	s.setOldTopics("only here")
+	afterAll := s.now()
+	must(s.WriteSpare(t.Context()))
+	must(s.Rebuild(&replica.Write{Rebuild: &replica.Rebuild{}, Hard: &savepb.Hard{Epoch: 1, Version: 1}}))
+	if err := s.CheckSpareRedundant(t.Context(), afterAll); err == nil || !strings.Contains(err.Error(), "the force has lost") {
+		t.Errorf("the check gave %v", err)
+	}
+}
