@@ -6,10 +6,8 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/shardline/shardline/internal/proto/chain"
-	"github.com/shardline/shardline/internal/proto/keyed"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -29,10 +27,6 @@ type SendOption func(*Pending)
 // same key are one message, from any device and for as long as it is kept.
 func WithKey(key string) SendOption { return func(p *Pending) { p.key = key } }
 
-// As makes it another user's post, deletion or entry, which needs a grant with act_for. The send key, the order of
-// sends, the rate limits and the revocations that count are then that user's. It can delete only that user's messages.
-func As(user string) SendOption { return func(p *Pending) { p.user = &user } }
-
 // Behind makes the send fail if an earlier one to the same channel has been refused or denied, or ended
 // unknown: that one, or any that it is behind. Without it, a send made after that failure
 // could overtake the earlier one's retry.
@@ -41,12 +35,9 @@ func Behind(earlier *Pending) SendOption { return func(p *Pending) { p.earlier =
 // Pending is a send whose outcome may still be open.
 type Pending struct {
 	key string
-	// user is nil for the peer's own.
-	user *string
 	// earlier outlasts the outcome for as long as the sends behind this one depend on it.
 	earlier *Pending
 	kind    wire.Kind
-	write   *keyed.Write
 	done    chan struct{}
 	ack     Ack
 	err     error
@@ -138,61 +129,33 @@ func (p *Peer) Send(ctx context.Context, channel string, payload []byte, options
 
 // Delete deletes one of the user's messages or, with the right to moderate, anyone's. The deletion is saved
 // and delivered as a message is, and has the same outcomes. A repeat saves nothing, and gets the same [Ack].
-// If another user has deleted the message, the Ack may name the message itself. [WithKey] has no effect.
-// Deletions and posts do not wait for each other.
-func (p *Peer) Delete(ctx context.Context, channel string, id ID, options ...SendOption) (Ack, error) {
+// If another user has deleted the message, the Ack may name the message itself.
+func (p *Peer) Delete(ctx context.Context, channel string, id ID) (Ack, error) {
 	if id.Seq() == 0 {
 		return Ack{}, invalid(fmt.Errorf("no message has the ID %v", id))
 	}
-	asDeletion := func(pending *Pending) { pending.kind, pending.key = wire.Kind_KIND_DELETION, chain.DeletionKey(id) }
-	return p.Send(ctx, channel, id[:], append(slices.Clip(options), asDeletion)...)
+	return p.Send(ctx, channel, id[:], func(pending *Pending) { pending.kind, pending.key = wire.Kind_KIND_DELETION, chain.DeletionKey(id) })
 }
 
 // SendAsync posts a copy of the payload without waiting. A peer's sends to one channel are saved
 // in the order of the calls. When one is refused or ends unknown, so do all those queued behind
 // it, and the caller can repeat them in order.
 func (p *Peer) SendAsync(channel string, payload []byte, options ...SendOption) *Pending {
-	pending := newPending(channel, options)
-	p.startSend(pending, payload)
-	return pending
-}
-
-func (p *Peer) startSend(pending *Pending, payload []byte) {
-	content, err := pending.content(payload)
-	if err == nil {
-		err = p.node.Send(content, pending.admit, pending.settle)
-	}
-	if err != nil {
-		pending.end(err)
-	}
-}
-
-func newPending(channel string, options []SendOption) *Pending {
 	pending := &Pending{key: rand.Text(), done: make(chan struct{}), ack: Ack{Channel: channel}}
 	for _, option := range options {
 		option(pending)
 	}
-	return pending
-}
-
-// content checks the send, and copies its payload.
-func (p *Pending) content(payload []byte) (*wire.Content, error) {
-	channel := p.ack.Channel
-	if err := errors.Join(chain.CheckChannel(channel), chain.CheckName("send key", p.key)); err != nil {
-		return nil, invalid(err)
+	if err := errors.Join(chain.CheckChannel(channel), chain.CheckName("send key", pending.key)); err != nil {
+		pending.end(invalid(err))
+		return pending
 	}
 	if len(payload) > MaxPayloadBytes {
-		return nil, ErrTooLarge
+		pending.end(ErrTooLarge)
+		return pending
 	}
-	content := &wire.Content{Kind: p.kind, Channel: channel, Key: p.key, Payload: bytes.Clone(payload)}
-	if p.write != nil {
-		content, p.write = p.write.Content(channel, p.key), nil
+	content := &wire.Content{Kind: pending.kind, Channel: channel, Key: pending.key, Payload: bytes.Clone(payload)}
+	if err := p.node.Send(content, pending.admit, pending.settle); err != nil {
+		pending.end(err)
 	}
-	if p.user != nil {
-		if err := chain.CheckName("user name", *p.user); err != nil {
-			return nil, invalid(err)
-		}
-		content.ActFor(*p.user)
-	}
-	return content, nil
+	return pending
 }

@@ -35,15 +35,13 @@ type firstAnswer struct {
 func (a *firstAnswer) begin(link corker) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.gathering.Load() {
+	if a.timer != nil {
 		return
 	}
 	link.Cork()
 	a.gathering.Store(true)
-	a.until, a.reading = time.Now().Add(longestGather), false
+	a.until = time.Now().Add(longestGather)
 	a.timer = time.AfterFunc(longestGather, func() {
-		a.mu.Lock()
-		defer a.mu.Unlock()
 		a.gathering.Store(false)
 		link.Uncork()
 	})

@@ -3,7 +3,6 @@ package bridge
 import (
 	"context"
 	"slices"
-	"time"
 
 	"github.com/shardline/shardline/internal/bridge/crowd"
 	"github.com/shardline/shardline/internal/bridge/history"
@@ -19,9 +18,6 @@ const maxQueryBytes = 256
 // maxRunning bounds a link's reads together with those that are cancelled and have yet to stop.
 const maxRunning = 2 * wire.MaxReads
 
-// checksPerTurn keeps a read of many channels from holding the bridge's lock for long.
-const checksPerTurn = 32
-
 type reading struct {
 	credit *history.Credit
 	cancel context.CancelFunc
@@ -30,18 +26,23 @@ type reading struct {
 // reader is a link as history sees it.
 type reader struct {
 	*link.Link
-	session *session
+	answer    *firstAnswer
+	scheduler *link.Scheduler
 }
 
-var pageClasses = [...]schedule.Class{crowd.Live: schedule.Due, crowd.Small: schedule.CatchUp, crowd.Large: schedule.History}
-
 func (r reader) AwaitRoom(ctx context.Context, priority crowd.Priority, bytes int) error {
-	return r.session.scheduler.AwaitPages(ctx, pageClasses[priority], bytes)
+	if priority == crowd.Live {
+		return r.scheduler.AwaitPages(ctx, schedule.Due, bytes)
+	}
+	return r.scheduler.AwaitPages(ctx, schedule.History, bytes)
 }
 
 func (r reader) Send(messages ...wire.Message) {
-	r.session.reply(messages...)
-	r.session.answer.complete()
+	for _, message := range messages {
+		r.Queue(message)
+	}
+	r.Flush()
+	r.answer.complete()
 }
 
 func (s *session) startRead(id wire.LinkID, read *wire.Read) {
@@ -49,11 +50,23 @@ func (s *session) startRead(id wire.LinkID, read *wire.Read) {
 	r := reading{history.NewCredit(read.Window), cancel}
 	if problem := s.addRead(read, r); problem != nil {
 		cancel()
-		s.reply(&wire.ReadEnd{Id: read.Id, Problem: problem})
+		s.link.Send(&wire.ReadEnd{Id: read.Id, Problem: problem})
 		return
 	}
-	request := history.Request{Read: read, User: s.user, To: reader{s.link, s}, Share: s.share, Credit: r.credit}
-	request.Allowed = func(channels ...string) []*wire.Problem { return s.checkChannels(id, channels) }
+	request := history.Request{Read: read, User: s.user, To: reader{s.link, &s.answer, s.scheduler}, Share: s.share, Credit: r.credit, Allowed: func(channel string) *wire.Problem {
+		if err := chain.CheckChannel(channel); err != nil {
+			return wire.Problemf(wire.Code_CODE_INVALID, "%v", err)
+		}
+		now := s.hub.LockBehind()
+		defer s.hub.Unlock()
+		rights, attached := s.roster.Rights(id)
+		if !attached {
+			return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "the link is closing")
+		}
+		problem := rights.CheckRead(channel, s.feeds.NetworkMs(now))
+		s.roster.Note(id, "read", channel, problem)
+		return problem
+	}}
 	request.Over = func() { s.endRead(read.Id) }
 	s.running.Add(1)
 	joined := s.joins.passed()
@@ -70,37 +83,6 @@ func (s *session) startRead(id wire.LinkID, read *wire.Read) {
 	}()
 }
 
-func (s *session) checkChannels(id wire.LinkID, channels []string) []*wire.Problem {
-	problems := make([]*wire.Problem, 0, len(channels))
-	for part := range slices.Chunk(channels, checksPerTurn) {
-		s.hub.DoBehind(func(now time.Duration) {
-			for _, channel := range part {
-				if err := chain.CheckChannel(channel); err != nil {
-					problems = append(problems, wire.Problemf(wire.Code_CODE_INVALID, "%v", err))
-				} else {
-					problems = append(problems, s.checkReadLocked(now, id, channel))
-				}
-			}
-		})
-	}
-	return problems
-}
-
-func (s *session) checkRead(id wire.LinkID, channel string) (problem *wire.Problem) {
-	s.hub.DoBehind(func(now time.Duration) { problem = s.checkReadLocked(now, id, channel) })
-	return problem
-}
-
-func (s *session) checkReadLocked(now time.Duration, id wire.LinkID, channel string) *wire.Problem {
-	rights, attached := s.roster.Rights(id)
-	if !attached {
-		return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "the link is closing")
-	}
-	problem := rights.CheckRead(channel, s.feeds.NetworkMs(now))
-	s.roster.Note(id, "read", channel, problem)
-	return problem
-}
-
 func (s *session) addRead(read *wire.Read, r reading) *wire.Problem {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -112,40 +94,30 @@ func (s *session) addRead(read *wire.Read, r reading) *wire.Problem {
 		return wire.Problemf(wire.Code_CODE_INVALID, "a query can have %d bytes", maxQueryBytes)
 	case len(s.reads) >= wire.MaxReads || s.running.Load() >= maxRunning:
 		return wire.Problemf(wire.Code_CODE_OVERLOADED, "a link can have %d reads at once", wire.MaxReads).WithRetry(startingWait)
-	case s.share == history.Share{}:
-		s.share = history.NewShare()
+	case s.reads == nil:
+		s.reads, s.share = map[uint64]reading{}, history.NewShare()
 	}
-	if s.reads != nil {
-		s.reads[read.Id] = r
-		return nil
+	if s.reads[read.Id] = r; len(s.reads) == 1 {
+		s.fitKernelQueue()
 	}
-	s.reads = map[uint64]reading{read.Id: r}
-	s.fitKernelQueue()
 	return nil
 }
 
-// takeCredit takes one without bytes for the receipt of a slice, whose read may have ended.
-func (s *session) takeCredit(credit *wire.Credit) {
+func (s *session) withRead(id uint64, use func(reading)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if credit.Bytes == 0 {
-		s.share.Receipt()
-	} else if r, ok := s.reads[credit.Id]; ok {
-		r.credit.Add(credit.Bytes)
+	if r, ok := s.reads[id]; ok {
+		use(r)
 	}
 }
 
 func (s *session) endRead(id uint64) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if r, ok := s.reads[id]; ok {
+	s.withRead(id, func(r reading) {
 		r.cancel()
 		if delete(s.reads, id); len(s.reads) == 0 {
-			// Most links read only as they begin.
-			s.reads = nil
 			s.fitKernelQueue()
 		}
-	}
+	})
 }
 
 // fitKernelQueue needs s.mu. Between reads and tails' answers, a burst of live messages is better held by the kernel.

@@ -137,7 +137,6 @@ func (b *Bridge) Status(channel string) Status {
 			LagMs: b.feeds.Lag(now, shard).Milliseconds(), Stale: slices.Contains(stale, shard),
 		})
 	}
-	status.Healing.Notes = status.Healing.NotesGiven(status.hearsALeader)
 	if c := status.Channel; c != nil {
 		c.Leader, c.FeedLagMs, c.Subscribers = status.Feeds[c.Home].Leader, status.Feeds[c.Home].LagMs, b.roster.Subscribers(channel)
 	}
@@ -149,12 +148,6 @@ func (b *Bridge) Status(channel string) Status {
 	c.LoadBytes, c.PressedMs = b.feeds.Counters.LoadBytes, b.feeds.Counters.PressedMs
 	c.Pushed, c.Pulled = b.roster.Counters.Pushed, b.roster.Counters.Pulled
 	return status
-}
-
-// hearsALeader goes by the bridge's feed of a shard, and by its own seat there if it has one.
-func (s Status) hearsALeader(shard uint32) bool {
-	leaderless := func(seat ShardStatus) bool { return seat.Shard == shard && seat.Cleared && seat.Leader == "" }
-	return !s.Feeds[shard].Stale && !slices.ContainsFunc(s.Shards, leaderless)
 }
 
 // served reports whether a quorum of a shard has answered as lately as its distance allows, in the map's epoch.

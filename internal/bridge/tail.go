@@ -22,59 +22,33 @@ func (s *session) startTail(id wire.LinkID, request *wire.Tail) {
 		problem = wire.Problemf(wire.Code_CODE_OVERLOADED, "the link has too many requests at once").WithRetry(startingWait)
 	}
 	if problem != nil {
-		s.reply(&wire.ReadEnd{Id: request.Id, Problem: problem})
+		s.link.Send(&wire.ReadEnd{Id: request.Id, Problem: problem})
 		return
-	}
-	earlier := s.tails.chain.take(request.Follows)
-	var end *tailEnd
-	if request.Bytes >= wire.MaxTailBytes {
-		end = s.tails.chain.add(request.Id)
 	}
 	s.tailing.Add(1)
 	go func() {
 		defer s.tailing.Add(-1)
-		answer, problem := s.fetchTailed(request, earlier)
-		if end != nil {
-			end.settle(answer.GetNext())
-		}
+		frame, problem := askSource(s.ctx, s.Bridge, request.Shard, func(ctx context.Context, seat string) (*wire.Frame, *wire.Problem) {
+			return s.call(ctx, request.Shard, seat, wire.Role_ROLE_PAGES, func(call uint64) wire.Message {
+				return &wire.Tail{Id: call, Shard: request.Shard, After: request.After, Bytes: s.tails.fit(request.Bytes)}
+			})
+		})
 		if problem == nil {
 			// The right may have ended meanwhile.
 			problem = s.checkTail(id)
 		}
+		answer := frame.GetTailed()
 		if problem == nil && answer != nil {
-			answer.Id, answer.Follows, answer.MayFollow = request.Id, request.Follows, end != nil
+			if request.Room > 0 && len(answer.Messages) > int(request.Room) {
+				answer = &wire.Tailed{Next: request.After, More: true, Left: 1, Committed: answer.Committed}
+			}
+			answer.Id = request.Id
 			problem = s.sendTailed(answer)
 		}
 		if problem != nil || answer == nil {
-			s.reply(&wire.ReadEnd{Id: request.Id, Problem: problem})
+			s.link.Send(&wire.ReadEnd{Id: request.Id, Problem: problem})
 		}
 	}()
-}
-
-func (s *session) fetchTailed(request *wire.Tail, earlier *tailEnd) (*wire.Tailed, *wire.Problem) {
-	question := &wire.Tail{Shard: request.Shard, After: request.After, Bytes: s.tails.fit(request.Bytes)}
-	answer, problem := askSource(s.ctx, s.Bridge, request.Shard, func(ctx context.Context, seat string) (*wire.Tailed, *wire.Problem) {
-		place := func() (problem *wire.Problem) {
-			if request.Follows != 0 {
-				question.After, problem = earlier.await(ctx)
-			}
-			return problem
-		}
-		if seat == s.name {
-			return s.host.TailOncePlaced(ctx, question, place)
-		}
-		if problem := place(); problem != nil {
-			return nil, problem
-		}
-		frame, problem := s.call(ctx, request.Shard, seat, wire.Role_ROLE_PAGES, func(call uint64) wire.Message {
-			return &wire.Tail{Id: call, Shard: question.Shard, After: question.After, Bytes: question.Bytes}
-		})
-		return frame.GetTailed(), problem
-	})
-	if request.Room > 0 && len(answer.GetMessages()) > int(request.Room) {
-		answer = &wire.Tailed{Next: question.After, More: true, Left: 1, Committed: answer.Committed}
-	}
-	return answer, problem
 }
 
 func (s *session) checkTail(id wire.LinkID) *wire.Problem {

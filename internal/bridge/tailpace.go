@@ -16,8 +16,7 @@ const (
 
 // tailPace gives a link its tails' answers one at a time, so that a live message waits behind no more than one.
 type tailPace struct {
-	turn  chan struct{}
-	chain tailChain
+	turn chan struct{}
 	// waiting counts the bytes of the answers that have yet to leave.
 	waiting atomic.Int64
 	// carried is what the link is known to take in answerTime.
@@ -41,7 +40,7 @@ func (p *tailPace) note(bytes int64, took time.Duration) {
 func (s *session) sendTailed(answer *wire.Tailed) *wire.Problem {
 	pace, bytes := &s.tails, int64(len(answer.Messages))
 	if bytes == 0 {
-		s.reply(answer)
+		s.link.Send(answer)
 		return nil
 	}
 	defer pace.waiting.Add(-bytes)
@@ -60,7 +59,7 @@ func (s *session) sendTailed(answer *wire.Tailed) *wire.Problem {
 	s.setTailSending(true)
 	defer s.setTailSending(false)
 	began := time.Now()
-	if s.reply(answer); s.link.Drained(s.ctx) == nil {
+	if s.link.Send(answer); s.link.Drained(s.ctx) == nil {
 		pace.note(bytes, time.Since(began))
 	}
 	return nil

@@ -13,11 +13,7 @@ import (
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
-const (
-	trunkQueueBytes = 64 << 20
-	// A trunk's reader goes on until unheardBytes wait for the lock. Each frame counts for at least leastFrameBytes.
-	unheardBytes, leastFrameBytes = 2 << 20, 8 << 10
-)
+const trunkQueueBytes = 64 << 20
 
 // DialTrunk and the methods down to AnswerPeer complete feed.TrunkEffects.
 func (e effects) DialTrunk(t *feed.Trunk) wire.LinkID {
@@ -27,7 +23,6 @@ func (e effects) DialTrunk(t *feed.Trunk) wire.LinkID {
 	if to == nil {
 		return 0
 	}
-	reader := &trunkReader{bridge: b, trunk: t}
 	id := e.Dial(func(ctx context.Context) (l *link.Link, err error) {
 		if to.Name == b.name {
 			l = b.dialSelf()
@@ -36,7 +31,7 @@ func (e effects) DialTrunk(t *feed.Trunk) wire.LinkID {
 		}
 		l.SetQueueLimit(trunkQueueBytes)
 		return l, nil
-	}, reader.hear)
+	}, func(_ wire.LinkID, frame *wire.Frame) error { return b.hearTrunk(t, frame) })
 	e.Send(id, &wire.Hello{
 		Version: wire.BridgeVersion, Network: m.Network[:], Role: t.Role, MapVersion: m.Version, MapDigest: m.Digest,
 		Bans: &wire.BanQuery{Buckets: b.roster.Bans.Buckets()},
@@ -57,7 +52,7 @@ func (e effects) TrunkEnded(now time.Duration, t *feed.Trunk, cause error) {
 func (e effects) LeaderOf(shard uint32) string { return e.bridge.leaderOf(shard) }
 
 func (e effects) AnswerPeer(peer wire.LinkID, ack *wire.Ack) {
-	e.bridge.answerSend(peer, e.bridge.roster.Qualify(ack))
+	e.bridge.answerSend(peer, ack)
 	e.bridge.roster.Acked(peer)
 }
 
@@ -71,17 +66,7 @@ func (b *Bridge) leaderOf(shard uint32) string {
 	return cmp.Or(b.host.Leader(shard), b.feeds.Leader(shard))
 }
 
-// trunkReader takes a trunk's frames. Those of a feed share their turns at the lock, since a burst brings hundreds,
-// and on a full machine each turn costs a wait for a processor.
-type trunkReader struct {
-	bridge *Bridge
-	trunk  *feed.Trunk
-	// unheard counts the bytes since it last waited for its turn.
-	unheard int
-}
-
-func (r *trunkReader) hear(_ wire.LinkID, frame *wire.Frame) (err error) {
-	b, t := r.bridge, r.trunk
+func (b *Bridge) hearTrunk(t *feed.Trunk, frame *wire.Frame) (err error) {
 	var run chain.Run
 	switch kind := frame.Kind.(type) {
 	case *wire.Frame_Map:
@@ -106,26 +91,14 @@ func (r *trunkReader) hear(_ wire.LinkID, frame *wire.Frame) (err error) {
 			return err
 		}
 	}
-	take := func(now time.Duration) { b.takeFromTrunk(now, t, frame, run) }
-	r.unheard += max(frame.SizeVT(), leastFrameBytes)
-	if t.Role == wire.Role_ROLE_FEED && frame.GetBanAnswer() == nil && r.unheard < unheardBytes {
-		b.soon(take)
-	} else {
-		r.unheard = 0
-		b.await(take)
-	}
-	return nil
-}
-
-func (b *Bridge) takeFromTrunk(now time.Duration, t *feed.Trunk, frame *wire.Frame, run chain.Run) {
+	now := b.hub.Lock()
+	defer b.hub.Unlock()
 	if t.Heard(now); t.Link == 0 {
-		return
+		return nil
 	}
 	switch kind := frame.Kind.(type) {
 	case *wire.Frame_Run:
 		b.feeds.Run(now, t.To, kind.Run, run)
-	case *wire.Frame_Boards:
-		b.courier.Take(b.feeds.NetworkMs(now), t.To, kind.Boards, b.roster.BoardChanged)
 	case *wire.Frame_Summaries:
 		b.feeds.Summaries(now, t.To, kind.Summaries)
 	case *wire.Frame_Beat:
@@ -141,6 +114,7 @@ func (b *Bridge) takeFromTrunk(now time.Duration, t *feed.Trunk, frame *wire.Fra
 			b.calls.answer(t, id, frame)
 		}
 	}
+	return nil
 }
 
 type trunkSender struct {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/shardline/shardline/internal/peer/outbox"
 	"github.com/shardline/shardline/internal/proto/access"
-	"github.com/shardline/shardline/internal/proto/keyed"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -53,28 +52,16 @@ func (p *Peer) screen(now time.Duration, frame *wire.Frame) {
 		}
 	case *wire.Frame_Ack:
 		// A leader's denial, which has its term, is of a deletion and not of the grant.
-		if ack := kind.Ack; ack.Problem.GetCode() == wire.Code_CODE_DENIED && ack.Term == 0 && !p.denialEndsSend(now, ack) {
+		if ack := kind.Ack; ack.Problem.GetCode() == wire.Code_CODE_DENIED && ack.Term == 0 && !p.denialEndsSend(now, ack.Attempt) {
 			// With this code only its own channel waits.
 			ack.Problem = wire.Problemf(wire.Code_CODE_OUT_OF_ORDER, "%v, and the grant is being renewed", ack.Problem).WithRetry(renewalWait)
 		}
 	}
 }
 
-func (p *Peer) denialEndsSend(now time.Duration, denial *wire.Ack) bool {
-	send := p.core.Outbox.ContentOf(denial.Attempt)
-	if send == nil || p.banned(now) {
-		return true
-	}
-	right := (*access.Grant).MayPost
-	if keyed.SendsShared(send) {
-		right = (*access.Grant).MayModerate
-	} else if user := send.ActsFor(); user != "" {
-		revokedMs := denial.Problem.UserRevokedMs
-		right = func(g *access.Grant, channel string) bool {
-			return g.MayPostAs(user, channel) && (revokedMs == 0 || g.IssuedMsFor(user) > revokedMs)
-		}
-	}
-	return p.renewal.RequestDenied(now, p.grants.allow(right, send.Channel, p.networkTime(now)))
+func (p *Peer) denialEndsSend(now time.Duration, attempt uint64) bool {
+	channel := p.core.Outbox.ChannelOf(attempt)
+	return channel == "" || p.banned(now) || p.renewal.RequestDenied(now, p.grants.allow((*access.Grant).MayPost, channel, p.networkTime(now)))
 }
 
 // banned reports whether the backend has been asked to replace a revoked grant, and has failed. That is

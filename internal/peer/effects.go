@@ -28,7 +28,6 @@ func (d driver) Tick(now time.Duration) {
 	}
 	if denial := d.lockedOut(now); denial != nil {
 		d.core.Watches.EndAll(denial)
-		d.core.Listenings.EndAll(denial)
 	}
 	d.renewal.Tick(now)
 }

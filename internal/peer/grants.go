@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -26,10 +25,6 @@ type grants struct {
 	added   []grant
 	// abandon cancels the callback's latest call.
 	abandon context.CancelFunc
-	// keptUser, if set, is the only one for whom the callback may return a grant.
-	keptUser string
-	// lackedUntil is when the callback last replaced a grant that had expired.
-	lackedUntil time.Time
 }
 
 // grant is a token and what it says, unchecked.
@@ -165,7 +160,7 @@ func (p *Peer) callBackend(limit time.Duration) {
 		now := p.hub.Lock()
 		defer p.hub.Unlock()
 		if p.grants.dropVoid(p.networkTime(now)); err == nil {
-			err = cmp.Or(p.grants.checkKeptUser(renewed), p.grants.checkSize(renewed, maxBytes))
+			err = p.grants.checkSize(renewed, maxBytes)
 		}
 		if p.core.Map != nil {
 			p.renewal.Trust(p.core.Map.Issuers)
@@ -192,13 +187,6 @@ func (p *Peer) takeFailure(now time.Duration, err error) {
 
 func (p *Peer) takeRenewal(now time.Duration, renewed grant) {
 	p.renewal.Granted(now, renewed.Issued(), renewed.ExpiresAt.Time, renewed.token != p.grants.renewed.token)
-	if p.lacksGrant(now) {
-		p.grants.lackedUntil = time.Now()
-	}
-	if p.grants.checkUser(renewed) != nil {
-		// The next link will be the new user's, and would save the open sends in that name.
-		p.core.Outbox.Close(now)
-	}
 	p.grants.renewed = renewed
 	p.grants.dropVoid(p.networkTime(now))
 	// To show one that is known to be void would only put off the bridges' denial.
@@ -206,7 +194,6 @@ func (p *Peer) takeRenewal(now time.Duration, renewed grant) {
 		p.core.Uplink.SetGrants(p.grants.tokens())
 	}
 	p.review(now)
-	p.hurryToBridge(now)
 }
 
 func (p *Peer) fetchGrant(ctx context.Context, limit time.Duration) (grant, error) {

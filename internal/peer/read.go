@@ -49,12 +49,9 @@ type read struct {
 	// headroom is atomic so that it is not allocated under the lock.
 	headroom atomic.Pointer[[headroomBytes]byte]
 
-	spans []*wire.Span
-	pages []*page
-	// sliced is the start of the next page.
-	sliced []byte
+	spans  []*wire.Span
+	pages  []*page
 	tailed *wire.Tailed
-	state  *wire.StatePage
 	// ended is io.EOF after a whole answer.
 	ended error
 }
@@ -138,7 +135,7 @@ func (p *Peer) sendRead(request *wire.Read, paged, preferStandby bool) (*read, <
 	r := p.newRead(via)
 	r.queries, r.placed = request.Queries, true
 	if request.Id = r.id; paged {
-		request.Window, request.TakesSlices = uint32(r.credit.window), true
+		request.Window = uint32(r.credit.window)
 	}
 	p.hub.Send(via, request)
 	return r, nil
@@ -153,9 +150,6 @@ func (p *Peer) newRead(via wire.LinkID) *read {
 }
 
 func (p *Peer) answerRead(from wire.LinkID, frame *wire.Frame) {
-	if len(frame.GetPage().GetSlice()) > 0 {
-		p.hub.Send(from, &wire.Credit{})
-	}
 	r := p.reads[frame.AnswerTo()]
 	if r == nil || r.link != from {
 		return
@@ -164,12 +158,11 @@ func (p *Peer) answerRead(from wire.LinkID, frame *wire.Frame) {
 	case *wire.Frame_Spans:
 		r.spans = kind.Spans.Spans
 	case *wire.Frame_Page:
-		p.takePage(r, kind.Page)
+		g := &page{Page: reading.Page{Query: int(kind.Page.Query)}, bytes: len(kind.Page.Run.GetRecords()), checked: make(chan struct{})}
+		r.pages = append(r.pages, g)
+		go g.check(p.checker, p.core.Map, kind.Page.Run)
 	case *wire.Frame_Tailed:
 		r.tailed = kind.Tailed
-		p.endRead(r, io.EOF)
-	case *wire.Frame_StatePage:
-		r.state = kind.StatePage
 		p.endRead(r, io.EOF)
 	case *wire.Frame_ReadEnd:
 		if problem := kind.ReadEnd.Problem; problem != nil {
@@ -179,21 +172,6 @@ func (p *Peer) answerRead(from wire.LinkID, frame *wire.Frame) {
 		}
 	}
 	r.notify()
-}
-
-func (p *Peer) takePage(r *read, frame *wire.Page) {
-	if frame.Run == nil {
-		if r.sliced = append(r.sliced, frame.Slice...); len(frame.Slice) == 0 || len(r.sliced) > wire.MaxFrameBytes {
-			p.endRead(r, reading.ErrBadPage)
-		}
-		return
-	}
-	if r.sliced != nil {
-		frame.Run.Records, r.sliced = append(r.sliced, frame.Run.Records...), nil
-	}
-	g := &page{Page: reading.Page{Query: int(frame.Query)}, bytes: len(frame.Run.Records), checked: make(chan struct{})}
-	r.pages = append(r.pages, g)
-	go g.check(p.checker, p.core.Map, frame.Run)
 }
 
 func (r *read) notify() {

@@ -35,11 +35,9 @@ func (p *Peer) Shards() int {
 }
 
 // Tail follows a shard from a place, or from now if that is nil. It hands each answer to take, and each failure that
-// is worth a retry, until ctx ends or the failure is final. While take runs, only a catch-up has a few more answers on their way.
+// is worth a retry, until ctx ends or the failure is final. It asks for no more while take runs.
 func (p *Peer) Tail(ctx context.Context, shard uint32, after *wire.TailPlace, take func(*wire.Tailed, error)) error {
 	var wait uplink.ReadWait
-	ahead := &tailAhead{peer: p}
-	defer ahead.drop()
 	began, atStart := time.Now(), after != nil && after.Stamp == 0 && !after.Begun
 	shards, caughtUp := max(p.Shards(), 1), after == nil
 	// cuts counts the answers in a row that left several messages. One is a burst, and more are a catch-up, which asks for ever more.
@@ -52,7 +50,7 @@ func (p *Peer) Tail(ctx context.Context, shard uint32, after *wire.TailPlace, ta
 		if caughtUp {
 			keepToShare(request, shards)
 		}
-		answer, err := p.nextTailed(ctx, ahead, request, &wait, tries.Standby)
+		answer, err := p.askTail(ctx, request, &wait, tries.Standby)
 		problem, _ := errors.AsType[*wire.Problem](err)
 		pause := tailPause
 		if cuts++; answer.GetLeft() <= 1 {
@@ -83,30 +81,11 @@ func (p *Peer) Tail(ctx context.Context, shard uint32, after *wire.TailPlace, ta
 func (p *Peer) denialEndsTail() bool {
 	now := p.hub.Lock()
 	defer p.hub.Unlock()
-	mayTail := func(g *access.Grant, _ string) bool { return g.MayTail() }
+	mayTail := func(g *access.Grant, _ string) bool { return g.Tail }
 	return p.lockedOut(now) != nil || p.renewal.RequestDenied(now, p.grants.allow(mayTail, "", p.networkTime(now)))
 }
 
-// nextTailed answers a request, which it sends only if it has not asked ahead.
-func (p *Peer) nextTailed(ctx context.Context, ahead *tailAhead, request *wire.Tail, wait *uplink.ReadWait, standby bool) (answer *wire.Tailed, err error) {
-	if answer = ahead.next(); answer == nil {
-		answer, err = p.askTail(ctx, request, wait, standby, func() {})
-	} else if denial := p.denialOfTails(); denial != nil {
-		answer, err = nil, denial
-	}
-	if err == nil {
-		err = checkTailed(request, answer)
-	}
-	// A bridge cuts its answers short for a slow link.
-	if err == nil && answer.MayFollow && answer.Left > 1 && len(answer.Messages) >= wire.MaxTailBytes {
-		ahead.extend(ctx, request.Shard, answer, standby)
-	} else {
-		ahead.drop()
-	}
-	return answer, err
-}
-
-func (p *Peer) askTail(ctx context.Context, request *wire.Tail, wait *uplink.ReadWait, standby bool, sent func()) (answer *wire.Tailed, err error) {
+func (p *Peer) askTail(ctx context.Context, request *wire.Tail, wait *uplink.ReadWait, standby bool) (answer *wire.Tailed, err error) {
 	if denial := p.denialOfTails(); denial != nil {
 		return nil, denial
 	}
@@ -131,7 +110,6 @@ func (p *Peer) askTail(ctx context.Context, request *wire.Tail, wait *uplink.Rea
 		return nil, err
 	}
 	defer p.stopRead(r, context.Canceled)
-	sent()
 	limit := uplink.SpansTime
 	if request.Bytes > liveTailBytes {
 		limit = uplink.PageTime
@@ -139,7 +117,7 @@ func (p *Peer) askTail(ctx context.Context, request *wire.Tail, wait *uplink.Rea
 	if err := p.await(ctx, r, wait, limit, wire.Never, func() bool { answer = r.tailed; return answer != nil }); err != nil {
 		return nil, err
 	}
-	return answer, nil
+	return answer, checkTailed(request, answer)
 }
 
 func (p *Peer) sendTail(request *wire.Tail, preferStandby bool) (*read, error) {

@@ -40,8 +40,6 @@ func heldBy(request *wire.Tail) int64 {
 // starts small, and is larger only while they come promptly.
 type tailRoom struct {
 	bytes *semaphore.Weighted
-	// ahead counts the requests of a tailAhead until their answers have been taken.
-	ahead *semaphore.Weighted
 	// forgets is set if it starts small again after each pause, when what it has learned may be hours old.
 	forgets bool
 
@@ -51,7 +49,7 @@ type tailRoom struct {
 }
 
 func newTailRoom(forgets bool) *tailRoom {
-	r := &tailRoom{bytes: semaphore.NewWeighted(tailRoomBytes), ahead: semaphore.NewWeighted(maxTailsAhead), forgets: forgets, withheld: mostWithheld}
+	r := &tailRoom{bytes: semaphore.NewWeighted(tailRoomBytes), forgets: forgets, withheld: mostWithheld}
 	r.bytes.TryAcquire(mostWithheld)
 	return r
 }

@@ -22,4 +22,4 @@ A lead about one user's many clients was [another bug](senders-many-runs-take-tu
 **Still open.** With 160 peers, whose bridges take a tenth of a second for a handshake, one seed in 16 had 17 refusals. Six were [for their age](../send-age.md), and the rest for waiting in their senders' lines.
 Those sends had really waited, so the remaining fault is the bridges' delay. It has not been run again on real machines.
 
-**Test.** `TestCrowds/K25` in `test/sim`, which must pass, has the case of 600 peers.
+**Test.** `TestKnownCrowds/K25` in `test/sim`, which must pass, has the case of 600 peers.

@@ -8,8 +8,6 @@ The crowd's dials and catch-ups use the packets and processor time that deliveri
 
 **Fix.** [The scheduler](../scheduler.md) lets callers in as fast as the machine really can. The rig's storm fell from 48 s to between 2.9 and 4.2 s, short of packets or of processor time.
 
-[Senders then went first](../spread-returns.md), [among phones too](../senders-port.md). With 31,250 peers on real machines, such a return now takes 3.3 to 4.9 s.
-
-**What is left.** With 125,000 peers it [took 7.5 s](../climb.md), because of senders on the fullest hosts. Idle returners wait up to 7 s on purpose, and phones up to 23 s when four in five return.
+**What is left.** With phones, one seed of three took 5.3 s. Nothing has been run again on real machines.
 
 **Test.** `TestACrowdDelaysNobodyOnSmallBridges` in `test/sim`, which is `crowded-door` with 160 peers.

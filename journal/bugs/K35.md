@@ -50,6 +50,7 @@ Nobody but their author has checked these.
 
 ## Still loose
 
+- The feeds' tests have 50,000 peers. At 5,000, the second reader saw `TestEveryBridgeFindsASurgeAndOnlyASurge` and `TestTargetLoadInLonePostsWaitsForRoundsAndIsNoSurge` fail. The latter's audiences may assume 50,000.
 - The audit's `surges` and its byte limit.
 - `stress-refill-on-narrow-links-late` and `record-far-bridge-cut-late` have left only tests of models, with no deadline for a delivery.
 - One user for a crowd's devices. The second reader did not check this.
@@ -108,10 +109,3 @@ A model-run reader who wrote none of these changes judged them. Nobody else has 
 
 **In 0.8.0.** A second reader judged two changes looser, and they stay. The test of a far peer that leaves a stale bridge went with its rule, in Go and TypeScript; [the case that it guarded](jammed-trunks-delay-peers.md) is now later.
 And the transcript `holding.txt` allows a dial 20 ms sooner.
-
-**In 0.9.0.** Nobody but their author has checked these.
-
-- `wasShed` is gone, so `TestKnownLateness` excuses only lateness.
-- The feeds' two tests of surges run with 5,000 peers as well as 50,000. They had failed at 5,000 only because their audiences assumed the larger number.
-- The far peer beside a stale bridge has a test again: `TestFaultsBetweenBridgesDelayNobody/follower-jammed` holds it to 5 s.
-- The old `holding.txt` was tried again. TypeScript passes it, and Go dials 10 ms before its window, so it stays as it is.

@@ -7,12 +7,16 @@ A name begins with its tester's part. A K number is a bug that the project had k
 
 | entry | what goes wrong |
 | --- | --- |
+| [K21](K21.md) | A send can go unanswered for over 13 s on a starved peer |
 | [K29](K29.md) | Two events at once can delay a delivery past 5 s |
 | [K31](K31.md) | Phones are late in the audit's `phones`, `phones-flooded` and `throttled` |
 | [K32](K32.md) | A force over long round trips delays delivery past 5 s |
+| [K33](K33.md) | Deliveries are late when four bridges split two and two |
 | [K34](K34.md) | A catch-up can take far longer than seconds |
-| [replace-waits-for-a-purges-rest](replace-waits-for-a-purges-rest.md) | Replacing a running bridge can wait two minutes for its next purge |
+| [jammed-trunks-delay-peers](jammed-trunks-delay-peers.md) | Deliveries are late when a queue grows on the way from the other bridges to one |
+| [relays-make-a-peer-rest](relays-make-a-peer-rest.md) | Two parents that lie about their clocks can make a peer rest |
 | [surges-flooders-doubts-are-late](surges-flooders-doubts-are-late.md) | A flooder's sends that a fault puts in doubt are late, or end unknown |
+| [suspected-wrong-answers](suspected-wrong-answers.md) | Wrong answers that readers of the code suspect |
 
 ## Partly fixed
 
@@ -24,10 +28,9 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [K26](K26.md) | Overload is accepted and delivered late, where it should be refused |
 | [K27](K27.md) | A crowd that returns at once makes deliveries late |
 | [K28](K28.md) | Peers on a host that is short of packets or processor time fall far behind |
-| [K33](K33.md) | Deliveries are late when four bridges split two and two |
 | [K35](K35.md) | Several tests had been loosened, or could not fail for what they name |
 | [apps-tail-of-many-shards-late](apps-tail-of-many-shards-late.md) | A live tail of many shards is late over long round trips |
-| [jammed-trunks-delay-peers](jammed-trunks-delay-peers.md) | Deliveries are late when a queue grows on the way from the other bridges to one |
+| [delivery-catch-up-delays-live](delivery-catch-up-delays-live.md) | On a slow link a catch-up makes other channels' live messages 12 s late |
 | [store-full-disk-behind-log-stops-reads](store-full-disk-behind-log-stops-reads.md) | Beside a full disk that was behind the log, the loss of a second bridge stopped reads |
 
 ## Fixed
@@ -45,7 +48,6 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [K18](K18.md) | Nothing withstood a flood of connections, and over `ws://` a receipt can be forged |
 | [K2](K2.md) | FileStorage's lock did not reach across machines |
 | [K20](K20.md) | A lab test once hung after two of three bridges were killed and restarted |
-| [K21](K21.md) | A send can go unanswered for over 13 s on a starved peer |
 | [K3](K3.md) | A channel that was stalled at subscription missed a post that was logged long before and committed afterwards |
 | [K30](K30.md) | The repeat of a send that ended unknown just as its cut healed is late |
 | [K37](K37.md) | Earlier releases' documented examples, and the suite on two cores, had never been run |
@@ -65,15 +67,12 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [access-scope-covers-too-much](access-scope-covers-too-much.md) | A `null` among a grant's prefixes opened every channel, and `members` matched part of a name |
 | [access-slow-read-outlives-deletion](access-slow-read-outlives-deletion.md) | A history read in progress got a payload 10 s after its deletion, and pages of a channel in which it had been revoked |
 | [access-thawed-bridge-serves-revoked](access-thawed-bridge-serves-revoked.md) | A bridge that was frozen or cut off during a revocation gave the user later messages, and saved its posts |
-| [aged-retention-misses-five-minutes](aged-retention-misses-five-minutes.md) | Turning retention on left expired text on the disks for over 5 minutes |
-| [answer-passes-rejection](answer-passes-rejection.md) | On a busy bridge, a read's denial could come ahead of the rejection that explains it |
 | [apps-descending-history-crawls](apps-descending-history-crawls.md) | A newest-first read from a far home took a round trip for every one or two messages |
 | [apps-slow-uplink-sends-collapse](apps-slow-uplink-sends-collapse.md) | On a slow uplink, pictures to many shards jam a Go peer's sends for as long as it repeats them |
 | [apps-stalled-channel-denial-withheld](apps-stalled-channel-denial-withheld.md) | A stalled channel that lost its grant got no `denied` until its shard was back |
 | [apps-tail-catch-up-delays-live](apps-tail-catch-up-delays-live.md) | A tail's catch-up made the same peer's live messages 13 s late at 2 Mbit/s |
 | [apps-ts-slow-uplink-jams-outbox](apps-ts-slow-uplink-jams-outbox.md) | On a slow uplink, pictures to many shards jam a TypeScript client's outbox |
 | [audit-late-envelope-sets-time-back](audit-late-envelope-sets-time-back.md) | A bridge that was paused, and then led, dated messages and judged grants by the time of its pause |
-| [backup-earlier-release-spoils-its-folder](backup-earlier-release-spoils-its-folder.md) | A following backup of an earlier release spoilt its own folder |
 | [backup-follows-lossy-force](backup-follows-lossy-force.md) | A following backup gave up the only copy of what a force had lost |
 | [backup-held-copy-keeps-deleted-text](backup-held-copy-keeps-deleted-text.md) | A following backup that could not advance kept deleted text |
 | [backup-revoked-reads-tombstones](backup-revoked-reads-tombstones.md) | A revoked backup could go on reading tombstones |
@@ -83,7 +82,6 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [bans-file-never-trimmed](bans-file-never-trimmed.md) | The files of revocations only grew |
 | [bans-lost-bans-count-as-most](bans-lost-bans-count-as-most.md) | A bridge that had lost its bans counted towards the "most" that a starting bridge must hear |
 | [bans-opened-backup-counts-as-whole](bans-opened-backup-counts-as-whole.md) | A restored bridge that was started twice vouched for its backup's revocations |
-| [bans-prefix-at-earlier-bridge](bans-prefix-at-earlier-bridge.md) | During an upgrade, a revocation under a prefix could ban the user from everything |
 | [bans-rejecting-firewall-excuses-shard](bans-rejecting-firewall-excuses-shard.md) | `revoke` succeeded while a running shard behind a rejecting firewall went on serving the user |
 | [bans-shared-file-loses-lines](bans-shared-file-loses-lines.md) | A bridge and `shardline revoke` that shared a file of revocations lost each other's lines |
 | [bans-wide-catch-up-crawls](bans-wide-catch-up-crawls.md) | After its first 2 s, a catch-up of many small channels brought one channel per quorum round |
@@ -108,7 +106,6 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [clocks-new-leader-expires-early](clocks-new-leader-expires-early.md) | A new leader could expire messages early while the clocks were behind |
 | [clocks-sleep-is-not-counted](clocks-sleep-is-not-counted.md) | After their hosts had slept, bridges admitted ended grants and stamped posts with the time before the sleep |
 | [clocks-woken-peer-counts-its-sleep-twice](clocks-woken-peer-counts-its-sleep-twice.md) | A peer that had slept dated its attempts ahead by the length of the sleep |
-| [comparison-waits-for-cutoff](comparison-waits-for-cutoff.md) | Under retention, a wrong seat was never found out |
 | [connectors-export-never-ends](connectors-export-never-ends.md) | `export` never ended if its output was slower than the network's posts |
 | [connectors-failed-deletes-use-up-limit](connectors-failed-deletes-use-up-limit.md) | Deletions that failed were sent again and again, and used up the user's limit |
 | [connectors-key-of-deleted-message-swallows-post](connectors-key-of-deleted-message-swallows-post.md) | New text under a deleted message's key was acknowledged and dropped |
@@ -124,14 +121,12 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [core-woken-bridge-admits-ended-grants](core-woken-bridge-admits-ended-grants.md) | A bridge whose host had slept admitted ended grants for 10 s |
 | [cursors-export-blames-retention-after-stall](cursors-export-blames-retention-after-stall.md) | `export` fails, and blames retention, if a shard is 5 s late at its start |
 | [delivery-asof-silent-gap](delivery-asof-silent-gap.md) | `Now().AsOf(t)` passed over expired messages with no event |
-| [delivery-catch-up-delays-live](delivery-catch-up-delays-live.md) | On a slow link a catch-up makes other channels' live messages 12 s late |
 | [delivery-descending-large-history-fails](delivery-descending-large-history-fails.md) | A descending `History` of large messages fails from a far home |
 | [delivery-down-shards-hold-up-tails](delivery-down-shards-hold-up-tails.md) | Shards that are down hold up the sound ones in a tail |
 | [delivery-downloads-lock-out-reads](delivery-downloads-lock-out-reads.md) | 24 downloads lock every other read and `Subscribe` out of a peer |
 | [delivery-reads-fail-behind-pages](delivery-reads-fail-behind-pages.md) | Coming back online over a slow link, most screenfuls fail |
 | [delivery-slow-link-catch-up-never-ends](delivery-slow-link-catch-up-never-ends.md) | On a slow link a Go peer's catch-up never yields a message |
 | [delivery-wide-send-kills-own-link](delivery-wide-send-kills-own-link.md) | Large posts to many shards make a peer close its own link over and over |
-| [disk-failure-in-backup-panics](disk-failure-in-backup-panics.md) | A disk that failed during a backup ended the bridge with a panic |
 | [disks-expired-message-shown-without-key](disks-expired-message-shown-without-key.md) | Between the cutoff and the sweep, history showed a message that had lost its key and could not be deleted |
 | [disks-failed-first-start-stalls-network](disks-failed-first-start-stalls-network.md) | One bridge's failed first start stalled every shard of a new network |
 | [disks-lead-handed-to-lagging-seat](disks-lead-handed-to-lagging-seat.md) | A leader hands the lead to a seat that is far behind in applying, and the shard stalls |
@@ -167,10 +162,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [format3-erased-text-served-during-slow-repeat](format3-erased-text-served-during-slow-repeat.md) | After a restore, erased text was served for as long as one pass for each erased user took |
 | [format3-erasure-not-noted-by-older-leader](format3-erasure-not-noted-by-older-leader.md) | An `erase` during a rolling upgrade was not repeated after a restore |
 | [former-holders-confirm-revocation](former-holders-confirm-revocation.md) | Bridges without a seat could confirm a revocation |
-| [gathering-holds-a-probe](gathering-holds-a-probe.md) | A busy leader kept a returning follower waiting |
-| [go-outbox-posts-as-the-next-user](go-outbox-posts-as-the-next-user.md) | A Go outbox saved one user's post as another's |
 | [higher-version-taken-for-newer-map](higher-version-taken-for-newer-map.md) | A map with a higher version is taken to have every earlier change |
-| [invalid-deletion-takes-effect](invalid-deletion-takes-effect.md) | A deletion that had ended as invalid could still remove a retry of its message |
 | [joins-over-budget-block-link](joins-over-budget-block-link.md) | A join that waits for its user's budget holds up the sends on its link |
 | [keep-purge-outgrows-ample-disk](keep-purge-outgrows-ample-disk.md) | A purge needed a whole period's room, and without it filled the disk every 12 s |
 | [keep-second-give-up-frees-held-key](keep-second-give-up-frees-held-key.md) | A second force that gave up damage freed the key that the first one held |
@@ -213,11 +205,8 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [maps-reused-epoch-skips-erasure](maps-reused-epoch-skips-erasure.md) | A force that was given up took its erasures with it |
 | [maps-thawed-leader-outlives-erasure](maps-thawed-leader-outlives-erasure.md) | A force from a thawed leader saved posts that a user made after being revoked and erased |
 | [move-and-rollback-lose-message](move-and-rollback-lose-message.md) | A move and one host that went back lost an acknowledged message |
-| [moved-watcher-gets-deleted-preview](moved-watcher-gets-deleted-preview.md) | A watcher that changed its bridge could be shown a text that had long been deleted |
 | [network-made-again-with-old-key](network-made-again-with-old-key.md) | A network that is made again with its old key takes over the old one's retention |
 | [notes-read-only-are-not-read](notes-read-only-are-not-read.md) | Notes that had become read-only were not read |
-| [offline-write-dropped-as-too-old](offline-write-dropped-as-too-old.md) | A TypeScript write that was never sent was dropped as too old to repeat |
-| [open-send-saved-as-the-next-user](open-send-saved-as-the-next-user.md) | An open send was saved as the next user's |
 | [operator-backup-success-but-empty](operator-backup-success-but-empty.md) | `backup` printed success for a folder that the bridge then emptied |
 | [operator-check-passes-full-newcomer](operator-check-passes-full-newcomer.md) | `network check` passed with an added bridge's disk full, and `replace` retired a sound bridge for it |
 | [operator-check-passes-shards-cut](operator-check-passes-shards-cut.md) | `network check` passed while no message could cross between two shards |
@@ -252,8 +241,6 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [page-double-click-deletes-two](page-double-click-deletes-two.md) | On the chat page, a double click on Delete also deleted the message above |
 | [page-marker-never-learns-count](page-marker-never-learns-count.md) | The chat page counted deletions as unread |
 | [page-name-and-double-click](page-name-and-double-click.md) | The chat page forgot a chosen name, and a double click passed its question |
-| [page-uncounted-marker-counts-deletions](page-uncounted-marker-counts-deletions.md) | The chat page counted deletions as unread behind a marker that had no count |
-| [paused-tab-misses-messages](paused-tab-misses-messages.md) | A tab that had been paused reordered other tabs' posts |
 | [peers-frozen-bridge-delays-tail-denial](peers-frozen-bridge-delays-tail-denial.md) | With its primary frozen, a lapsed Go peer's tail was denied after 11 to 13 s |
 | [peers-pause-in-appeal-denies](peers-pause-in-appeal-denies.md) | A Go peer that was suspended for 5 to 10 s just after its grant's end was denied 3 s after it woke |
 | [peers-tail-burst-delays-live](peers-tail-burst-delays-live.md) | A burst in many shards made a tailing peer's live messages 9 to 12 s late at 2 Mbit/s |
@@ -273,7 +260,6 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [purge-costs-other-messages](purge-costs-other-messages.md) | Purging a `damaged-N` folder cost messages that nobody had deleted |
 | [purged-salt-lets-failed-send-pass](purged-salt-lets-failed-send-pass.md) | A send that had failed could pass in the replay of a purged folder |
 | [quiet-bridge-stalls-behind-vanished-callers](quiet-bridge-stalls-behind-vanished-callers.md) | A quiet bridge holds all writes and handshakes behind peers that acknowledge nothing |
-| [read-fails-in-two-elections](read-fails-in-two-elections.md) | A read of several shards failed for one that elected twice |
 | [readers-behind-chain-breaks](readers-behind-chain-breaks.md) | A send that failed by itself broke a `Behind` chain, so the next overtook a refused one |
 | [readers-deletion-starts-slow-mode](readers-deletion-starts-slow-mode.md) | After a change of leader, a deletion counted as a post in slow mode |
 | [readers-export-ends-whole-after-expiry](readers-export-ends-whole-after-expiry.md) | `export` printed its end line after retention had overtaken it |
@@ -301,9 +287,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [recovery-fork-drops-added-issuer](recovery-fork-drops-added-issuer.md) | A fork of the map locks out the users of an issuer that an older release had added |
 | [recovery-older-map-wrong-port](recovery-older-map-wrong-port.md) | A bridge that is given an older map listens at that map's port |
 | [recovery-stale-force-goes-out-unasked](recovery-stale-force-goes-out-unasked.md) | A force that had reached no bridge went out later, unnamed, and lost messages that were saved since |
-| [refill-damage-costs-the-store](refill-damage-costs-the-store.md) | Under retention, damage in a refill cost the bridge all its data |
 | [refounded-epoch-reuses-term](refounded-epoch-reuses-term.md) | An epoch that was begun again could use a term twice |
-| [relays-make-a-peer-rest](relays-make-a-peer-rest.md) | Two parents that lie about their clocks can make a peer rest |
 | [reports-scratch-map-undoes-changes](reports-scratch-map-undoes-changes.md) | Bridges whose map's folder did not last went back to an old map |
 | [restart-beside-vacancy-takes-slow-clock](restart-beside-vacancy-takes-slow-clock.md) | One slow clock could set a shard's time after a restart beside a vacant seat |
 | [restore-repeated-force-resets-too-far](restore-repeated-force-resets-too-far.md) | After a restore's force was cut short and repeated, a reader is reset to its channel's start |
@@ -320,13 +304,6 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [spare-keeps-deleted-text](spare-keeps-deleted-text.md) | Deleted text stayed in a spare while its seat was refilled |
 | [spare-refounding-undoes-deletions](spare-refounding-undoes-deletions.md) | An epoch that was begun a second time lacked the spares' deletions |
 | [spare-stays-after-going-back](spare-stays-after-going-back.md) | Going back to 0.5.0 during a refill left a spare with deleted text |
-| [state-copy-erases-former-seats-value](state-copy-erases-former-seats-value.md) | Copying a value forward erased it in data that a force could begin from |
-| [state-damaged-index-costs-the-store](state-damaged-index-costs-the-store.md) | One bad block in the index of the state set the whole database aside |
-| [state-force-deletes-replaced-values](state-force-deletes-replaced-values.md) | A force saved a deletion for every value that had ever been replaced |
-| [state-old-values-taken-for-expired](state-old-values-taken-for-expired.md) | Values older than the retention were taken for expired |
-| [state-overwrites-pile-up](state-overwrites-pile-up.md) | Overwritten state took room for good |
-| [state-restore-revives-cleared-value](state-restore-revives-cleared-value.md) | A restore brought back a value that had been cleared or erased |
-| [state-retry-of-unsaved-write-wins](state-retry-of-unsaved-write-wins.md) | The retry of an unsaved write overwrote a later one |
 | [store-bad-sector-crash-loop](store-bad-sector-crash-loop.md) | A table that gave read errors put its bridge in a crash loop |
 | [store-deleted-text-returns-after-pause](store-deleted-text-returns-after-pause.md) | After a pause of 4 s, a seat served deleted messages' text for good |
 | [store-erase-on-full-disks-blames-lead](store-erase-on-full-disks-blames-lead.md) | `erase` on full disks says that a bridge does not lead |
@@ -352,14 +329,8 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [stress-user-places-failover](stress-user-places-failover.md) | A failover took a connected device's place, and locked it out while one bridge was down |
 | [surges-neighbours-pay-for-doubts-and-large-posts](surges-neighbours-pay-for-doubts-and-large-posts.md) | Beside a flood, a light user's large post starves, and the flooder's sends in doubt get neighbours refused |
 | [surges-restarted-leader-knows-no-habits](surges-restarted-leader-knows-no-habits.md) | A bridge that restarts in a surge and then leads refuses light users |
-| [survivor-deletes-its-thin-spare](survivor-deletes-its-thin-spare.md) | A survivor deleted the spare that held its copy |
 | [survivor-export-fails-after-giving-up](survivor-export-fails-after-giving-up.md) | Once a force had given up a bad block, no `export` finished |
 | [survivor-one-bad-seat-stalls-forced-shard](survivor-one-bad-seat-stalls-forced-shard.md) | After a force, one dead or slow bridge stalled the shard beside two sound ones |
-| [tabs-differ-from-a-plain-client](tabs-differ-from-a-plain-client.md) | Tabs that shared a client kept deleted text, dropped a deletion, and stayed stalled |
-| [tag-key-outlives-its-link](tag-key-outlives-its-link.md) | Whoever had once held a device's key could forge messages to that device |
-| [tail-ahead-false-reset](tail-ahead-false-reset.md) | A tail that asked ahead could be sent back to the start |
-| [thin-spare-beside-damage](thin-spare-beside-damage.md) | One bad block beside a thin spare stopped its bridge |
-| [thin-spare-loses-pinned-records](thin-spare-loses-pinned-records.md) | Replacing a damaged table dropped records that a thin spare needed |
 | [tombstone-deletes-another-message](tombstone-deletes-another-message.md) | A tombstone could delete a message that nobody had deleted |
 | [tools-check-passes-unready-newcomer](tools-check-passes-unready-newcomer.md) | `network check` passed with an added bridge cut off from the others, and `replace` retired a sound bridge for it |
 | [tools-erase-skips-unswept](tools-erase-skips-unswept.md) | `erase` exited 0 while history still returned the user's text |
@@ -384,7 +355,6 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [typescript-history-fails-on-slow-link](typescript-history-fails-on-slow-link.md) | On a slow link, `history` failed with "no answer" while the answer was arriving |
 | [typescript-indexeddb-cut-off-request](typescript-indexeddb-cut-off-request.md) | A read or write failed if the browser closed its connection meanwhile |
 | [typescript-indexeddb-half-commit](typescript-indexeddb-half-commit.md) | A failed IndexedDB write could commit its first changes |
-| [typescript-level-rollback-noticed-late](typescript-level-rollback-noticed-late.md) | A TypeScript client noticed a rollback up to 20 s late |
 | [typescript-reads-fail-behind-pages](typescript-reads-fail-behind-pages.md) | In TypeScript, screenfuls that queue on a slow link fail while pages arrive |
 | [typescript-rejected-send-is-published](typescript-rejected-send-is-published.md) | A post that `send` had rejected for a full disk was published at the next start |
 | [typescript-silent-subscription](typescript-silent-subscription.md) | A subscription that had caught up never got `stalled` |
@@ -392,17 +362,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [typescript-stored-then-subscribe-skips](typescript-stored-then-subscribe-skips.md) | `stored` and then `subscribe` skipped a message if the channel had just been closed while its handler ran |
 | [typescript-upgraded-indexeddb-never-opens](typescript-upgraded-indexeddb-never-opens.md) | A browser's 0.1.0 storage opened once after the upgrade and never again |
 | [typescript-wrapped-objects](typescript-wrapped-objects.md) | In a Vue app, `cancel` did nothing, and the cancelled post was published |
-| [unproved-suspicions](unproved-suspicions.md) | Seven faults that readers of the code suspected |
-| [upgrade-beside-damage-miscounts-posts](upgrade-beside-damage-miscounts-posts.md) | A seat that met damage during its upgrade counted deletions as posts |
 | [upgrade-two-at-once-beside-empty-stalls](upgrade-two-at-once-beside-empty-stalls.md) | Two bridges that were upgraded from 0.3.0 at once stalled beside an empty one of that release |
-| [waiting-push-keeps-deleted-text](waiting-push-keeps-deleted-text.md) | A push that waited for its round still had the text of a deleted message |
-| [watch-banned-user-never-ends](watch-banned-user-never-ends.md) | A banned TypeScript user's watch never ended |
 | [watch-expired-preview-returns](watch-expired-preview-returns.md) | A longer retention brought an expired post's preview back |
-| [watch-force-hides-unread-posts](watch-force-hides-unread-posts.md) | After a force, an unread count was too low |
-| [watch-head-goes-back](watch-head-goes-back.md) | Watchers got wrong heads while their bridges collapsed |
-| [watch-overlooks-overtaken-rollback](watch-overlooks-overtaken-rollback.md) | A running watch overlooked a rollback that new posts had made up for |
-| [watch-preview-outlives-late-cutoff](watch-preview-outlives-late-cutoff.md) | A post that expired just as the retention grew kept its preview |
 | [watch-quiet-phone-late-head](watch-quiet-phone-late-head.md) | Any frame prolonged a quiet phone's wait for a beat |
 | [watch-repeated-add-starves-heads](watch-repeated-add-starves-heads.md) | Adding a watched channel again kept its heads away |
-| [watch-reset-counts-too-few](watch-reset-counts-too-few.md) | After a force with deletions on both sides, an unread count was too high |
-| [watch-reset-sets-a-good-marker-back](watch-reset-sets-a-good-marker-back.md) | A watch's reset set back a marker that was past the loss |

@@ -25,9 +25,8 @@ type upgrade struct {
 
 func newUpgrade(t *testing.T, peers int) upgrade {
 	u := upgrade{t: t, tool: cluster.Build(t, "github.com/shardline/shardline/test/rig/nextrelease"), next: filepath.Join(t.TempDir(), "next")}
-	// The compiler gets no deadline, since with a cold cache it builds most of the program.
-	if output, err := exec.CommandContext(t.Context(), u.tool, "build", u.next).CombinedOutput(); err != nil {
-		t.Fatalf("%v\n%s", err, output)
+	if built := cluster.TryProgram(t, "", u.tool, "build", u.next); built.Err != nil {
+		t.Fatal(built.Stderr)
 	}
 	u.Cluster = cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: peers})
 	return u
@@ -191,20 +190,4 @@ func wantSkippedByEveryRead(t *testing.T, c *cluster.Cluster, head uint64) {
 			return
 		}
 	}
-}
-
-func TestABackupThatLacksTheShardsLevelWaitsForItsUpgrade(t *testing.T) {
-	t.Parallel()
-	u := newUpgrade(t, 1)
-	follower := newFollower(t, u.Cluster, "--tail")
-	follower.Start()
-	for _, bridge := range u.Bridges {
-		u.restart(bridge, u.next)
-		bridge.AwaitReady()
-		u.AwaitHealthy()
-	}
-	u.saveLaterKind()
-	cluster.Eventually(t, func() error { return containing(string(cluster.Must(os.ReadFile(follower.Log))), "upgrade the backup") })
-	u.restart(follower, u.next)
-	awaitFollowed(t, follower)
 }

@@ -77,21 +77,6 @@ func TestAnOperatorSlowsAChannelAndSeesWhoIsRefused(t *testing.T) {
 	cluster.Must(ada.Send(patient(t), "stage/main", []byte("second")))
 }
 
-func TestADeletionIsNotRefusedWithItsSendersSlowModePost(t *testing.T) {
-	t.Parallel()
-	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3})
-	c.Operate("network", "limit", "stage", "--slow", "1h")
-	ada := c.Open(c.Options("ada"))
-	first := cluster.Must(ada.Send(patient(t), "stage", []byte("first")))
-	second := ada.SendAsync("stage", []byte("second"))
-	if _, err := ada.Delete(patient(t), "stage", first.ID); err != nil {
-		t.Errorf("the deletion got %v", err)
-	}
-	if _, err := second.Wait(patient(t)); !errors.As(err, new(*shardline.RefusedError)) {
-		t.Errorf("the post got %v", err)
-	}
-}
-
 func TestOneUserCannotTakeAShardsPlaces(t *testing.T) {
 	t.Parallel()
 	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3})

@@ -7,7 +7,6 @@ import (
 
 	"github.com/shardline/shardline/internal/cli/apiclient"
 	"github.com/shardline/shardline/internal/cli/httpapi"
-	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/test/e2e/cluster"
 )
 
@@ -36,35 +35,14 @@ func checkWatch(api contract) {
 		}
 	}
 	api.call(204, "DELETE /v1/messages?channel=w&id="+ack.ID.String(), "")
-	head, text := next()
-	if head.Seq != 4 || head.Posts != 3 || head.Preview != nil {
+	if head, text := next(); head.Seq != 4 || head.Posts != 3 || head.Preview != nil {
 		api.Errorf("after the deletion: %s", text)
 	}
-	checkWatchReset(api, head.ID)
 	tooMany := `"w"`
 	for i := range 2000 {
 		tooMany += fmt.Sprintf(`,"%d"`, i)
 	}
-	for _, body := range []string{`{}`, `{"channels":[]}`, `{"channels":[""]}`, `{"channels":["w"],"previews":true}`,
-		`{"channels":["w"],"preview_bytes":161}`, `{"channels":["w"],"read":[{"channel":"x"}]}`, `{"channels":["w"],"read":[{"channel":"w","seq":2,"posts":2}]}`, `{"channels":[` + tooMany + `]}`} {
+	for _, body := range []string{`{}`, `{"channels":[]}`, `{"channels":[""]}`, `{"channels":["w"],"previews":true}`, `{"channels":[` + tooMany + `]}`} {
 		api.call(400, "POST /v1/watch", body)
-	}
-}
-
-// checkWatchReset names a marker that the shard has never had. Nothing says where it forked, so it is reset to the start.
-func checkWatchReset(api contract, last chain.ID) {
-	lost := chain.NewID(last.Stamp(), last.Shard(), last.Epoch(), 9)
-	body := fmt.Sprintf(`{"channels":["w"],"read":[{"channel":"w","seq":9,"id":"%v","posts":8}]}`, lost)
-	events := apiclient.ReadEvents(api.open("POST /v1/watch", body).Body) //nolint:bodyclose // Close does.
-	defer events.Close()
-	for _, want := range []string{"reset 0 of 0", "head 3 of 4"} {
-		event := cluster.Must(events.Next())
-		for event.Kind == "status" {
-			event = cluster.Must(events.Next())
-		}
-		api.conforms("WatchedHead", event.Data)
-		if head := decoded[httpapi.WatchedHead](event.Data); fmt.Sprintf("%s %d of %d", event.Kind, head.Posts, head.Seq) != want {
-			api.Errorf("got %s %s, not %s", event.Kind, event.Data, want)
-		}
 	}
 }

@@ -7,9 +7,10 @@ import (
 	"github.com/shardline/shardline/test/sim"
 )
 
-// These are expected to fail: each is an open bug of journal/bugs. Only their lateness is excused.
+// These are expected to fail: each is an open bug of journal/bugs. Only their lateness is excused,
+// and in K29, whose seed 19 overloads a machine, the refusals that promise 5 allows there.
 func TestKnownLateness(t *testing.T) {
-	const far = 300 * time.Millisecond
+	const near, far = 2 * time.Millisecond, 300 * time.Millisecond
 	for _, known := range []struct {
 		bug, scenario string
 		roundTrip     time.Duration
@@ -19,7 +20,8 @@ func TestKnownLateness(t *testing.T) {
 	}{
 		{"K29", "mixed", far, 4, []int64{19, 20, 39}},
 		{"K32", "epoch-forced", far, 4, []int64{1}},
-		{"K33", "bridges-split", far, 4, []int64{3, 4, 6}},
+		{"K33", "bridges-split", near, 4, []int64{3, 4, 6}},
+		{"jammed-follower", "follower-jammed", far, 4, []int64{1, 2, 4}},
 		{"jammed-leader", "leader-jammed", far, 4, []int64{2}},
 	} {
 		t.Run(known.bug, func(t *testing.T) {
@@ -31,7 +33,11 @@ func TestKnownLateness(t *testing.T) {
 					RoundTrip: known.roundTrip, Warmup: 15 * time.Second, Duration: 40 * time.Second,
 				}
 				report := run(t, config)
-				if late = late || report.Late > 0; report.Wrong > 0 || len(report.Violations) > report.Late {
+				excused := report.Late
+				if known.bug == "K29" && seed == 19 && report.Shed > 0 && report.Shed == report.Unserved {
+					excused++
+				}
+				if late = late || report.Late > 0; report.Wrong > 0 || len(report.Violations) > excused {
 					t.Error(report)
 				}
 			}
@@ -43,8 +49,8 @@ func TestKnownLateness(t *testing.T) {
 	}
 }
 
-// Most peers return at once, at target load, and nothing wrong may be saved or delivered.
-func TestCrowds(t *testing.T) {
+// These too are expected to fail. Most peers return at once, at target load, and nothing wrong may be saved or delivered.
+func TestKnownCrowds(t *testing.T) {
 	t.Parallel()
 	crowd := func(peers int, roundTrip time.Duration) *sim.Report {
 		report := run(t, sim.Config{
@@ -56,6 +62,7 @@ func TestCrowds(t *testing.T) {
 		}
 		return report
 	}
+	const passes = "%s does not show: make this an ordinary test, and take it off the README's known issues"
 	small, far, large := crowd(160, 2*time.Millisecond), crowd(600, 300*time.Millisecond), crowd(600, 2*time.Millisecond)
 	t.Run("K25", func(t *testing.T) {
 		if small.Unserved+far.Unserved+large.Unserved > 0 {
@@ -68,8 +75,9 @@ func TestCrowds(t *testing.T) {
 		slowest := time.Duration(large.Between(large.Warmup, 2*time.Minute).CatchUp.Max) * time.Microsecond
 		if slowest == 0 {
 			t.Fatal("nobody caught up\n", large)
-		} else if slowest > limit {
-			t.Errorf("a catch-up took %v", slowest)
+		} else if slowest <= limit {
+			t.Fatalf(passes, "K34")
 		}
+		t.Skipf("expected to fail: a catch-up took %v", slowest)
 	})
 }

@@ -20,8 +20,6 @@ type scheduler struct {
 	*schedule.Scheduler
 	host    *host
 	armedAt time.Duration
-
-	seatFlows map[seatLink]*seatFlow
 }
 
 // flow is what a bridge keeps for a link.
@@ -32,7 +30,7 @@ type flow struct {
 }
 
 func newScheduler(h *host) *scheduler {
-	return &scheduler{Scheduler: schedule.New(schedule.ForThreads(bridgeThreads)), host: h, armedAt: wire.Never, seatFlows: map[seatLink]*seatFlow{}}
+	return &scheduler{Scheduler: schedule.New(schedule.ForThreads(bridgeThreads)), host: h, armedAt: wire.Never}
 }
 
 func (s *scheduler) arm() {

@@ -5,7 +5,6 @@ export const SCREENFUL = 50;
 /** A room that is not being scrolled back holds this many messages. */
 const USUAL_LENGTH = 200;
 const RESUBSCRIBE_MS = 2000;
-const RECOUNT_MS = 10_000;
 
 const erased = (message: Message): Message => ({ ...message, payload: new Uint8Array(), deleted: true });
 
@@ -21,8 +20,6 @@ export class Room {
   expiredThrough = 0;
   /** Why no new messages come. */
   stopped?: Error;
-  /** How many posts its subscriptions have brought. */
-  delivered = 0;
   loadingEarlier = false;
   /** Why the last call for earlier messages brought none. */
   earlierProblem?: Error;
@@ -31,7 +28,6 @@ export class Room {
   /** The seqs of the saved posts that are still shown as posts. */
   private readonly savedAt = new Map<string, number>();
   private caughtUp = false;
-  private counting = false;
   private resetTo = 0;
   /** The seq from which the subscription goes on. */
   private nextLive?: number;
@@ -103,17 +99,14 @@ export class Room {
     if (event.kind === "stalled") this.stopped = event.error;
     if (event.kind === "caught-up" || event.kind === "resumed") this.stopped = this.earlierProblem = undefined;
     if (event.kind === "caught-up") this.caughtUp = true;
-    if (event.kind === "messages") {
-      this.merge(event.messages, { first: this.nextLive });
-      this.nextLive = (event.messages.at(-1)?.seq ?? 0) + 1;
-      this.delivered += event.messages.filter(({ deletes }) => !deletes).length;
-    }
+    if (event.kind === "messages") this.merge(event.messages, { first: this.nextLive });
+    if (event.kind === "messages") this.nextLive = (event.messages.at(-1)?.seq ?? 0) + 1;
     if ("cursor" in event) this.nextLive = undefined;
     if (event.kind === "expired") this.expiredThrough = event.cursor.seq;
     if (event.kind === "reset") {
       this.messages = this.messages.filter(({ seq }) => seq <= event.cursor.seq);
       this.resetTo = event.cursor.seq;
-      this.marker.resetTo(event.cursor);
+      this.marker.resetTo(event.cursor.seq);
     }
     this.changed();
   }
@@ -121,11 +114,10 @@ export class Room {
   track(post: Post): void {
     if (post.state !== "saved" && !this.shows(post)) this.posts.set(post.key, post);
     if (post.state !== "saved") return;
-    void post.saved.then((receipt) => {
-      const { seq, savedBy } = receipt;
+    void post.saved.then(({ seq, savedBy }) => {
       this.savedBy.set(post.key, savedBy);
       this.savedAt.set(post.key, seq);
-      if (!post.deletes) this.marker.passOwn(receipt);
+      if (!post.deletes) this.marker.passOwn(seq);
       this.dropPassedPosts();
       this.changed();
     });
@@ -179,32 +171,8 @@ export class Room {
     await this.client.delete(this.name, id);
   }
 
-  /** Under its own key, so that it is saved once even if an earlier try got through. */
-  async retry({ key, payload }: Post): Promise<void> {
-    await this.client.send(this.name, payload, { key });
-  }
-
-  discard({ key }: Post): void {
-    this.posts.delete(key);
-    this.changed();
-  }
-
   private at(seq: number): Message | undefined {
     return this.messages.findLast((message) => message.seq === seq);
-  }
-
-  /** Only the records after a marker that has no count can tell posts from deletions. */
-  async countUnread(): Promise<void> {
-    const { head, seq, needsRecords } = this.marker;
-    if (!head || !needsRecords || this.counting) return;
-    this.counting = true;
-    const range = { before: { seq: head.seq + 1 }, limit: Math.min(head.seq - seq, USUAL_LENGTH) };
-    await this.client.history(this.name, range).then(
-      (page) => this.marker.countBack(head, page),
-      () => new Promise((resolve) => setTimeout(resolve, RECOUNT_MS)),
-    );
-    this.counting = false;
-    this.changed();
   }
 
   async loadEarlier(): Promise<void> {
@@ -213,11 +181,7 @@ export class Room {
     this.earlierProblem = undefined;
     this.changed();
     try {
-      // A page of deletions adds nothing to scroll to.
-      for (const [top] = this.rows; this.hasEarlier && this.rows[0]?.id === top?.id; ) {
-        await (["connected", "stale"].includes(this.client.status.state) ? this.fetchEarlier() : this.recallEarlier());
-        if (!this.browsing) break;
-      }
+      await (["connected", "stale"].includes(this.client.status.state) ? this.fetchEarlier() : this.recallEarlier());
     } catch (error) {
       this.earlierProblem = error as Error;
     }

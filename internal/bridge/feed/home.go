@@ -66,9 +66,6 @@ type home struct {
 	load   surge.Prices
 	loadAt time.Duration
 	peers  uint32
-	// lasting is the lesser of the last two loads, and gauged is set once the last has counted.
-	lasting surge.Prices
-	gauged  bool
 
 	// joined and left are what the source has yet to be told, and turnAt paces the telling.
 	joined []*cursor
@@ -105,8 +102,9 @@ func (r *Reader) Fresh(now time.Duration, from string, fresh *wire.Fresh) (rtt t
 	case from == h.source && min(echo, checked) >= h.since:
 		h.detoured = false
 		r.settleAhead(now, h)
-		r.takeVouched(now, h, echo)
-		h.noteLoad(now, surge.Prices{ByPacket: float64(fresh.Load), ByMessage: float64(fresh.MessageLoad)})
+		r.takeVouched(now, h)
+		h.loadAt = now
+		h.load = surge.Prices{ByPacket: float64(fresh.Load), ByMessage: float64(fresh.MessageLoad)}
 		if echo >= h.probedAt {
 			h.unechoed = wire.Never
 		} else if echo >= h.unechoed {
@@ -195,7 +193,7 @@ func (r *Reader) watch(now time.Duration, h *home, renew bool) {
 		h.peers = uint32(r.effects.Peers())
 		r.count(h, h.cursors.All, r.probe(now, h, false))
 		if h.source != h.chosen && r.mayGoHome(now, h) {
-			r.effects.Ask(h.chosen, h.probeOfOther(now))
+			r.effects.Ask(h.chosen, &wire.Probe{Shard: h.shard, Stamp: uint64(now), Prompt: true})
 		}
 	}
 }
@@ -208,15 +206,9 @@ func (r *Reader) probeAll(now time.Duration, h *home) {
 		if seat == h.source {
 			r.effects.Ask(seat, r.probe(now, h, true))
 		} else {
-			r.effects.Ask(seat, h.probeOfOther(now))
+			r.effects.Ask(seat, &wire.Probe{Shard: h.shard, Stamp: uint64(now), Prompt: true})
 		}
 	}
-}
-
-// probeOfOther returns a probe for a seat that is not the source. Its stamp is before now, since the seat may become the source
-// in this very tick, and its answer must not then pass for a word on channels that it has yet to hear of.
-func (h *home) probeOfOther(now time.Duration) *wire.Probe {
-	return &wire.Probe{Shard: h.shard, Stamp: uint64(max(now-1, 0)), Prompt: true}
 }
 
 // probe returns one for the source, which has it write just before each of this bridge's rounds.
@@ -277,7 +269,7 @@ func (r *Reader) speak(now time.Duration, h *home, prompt bool) {
 		}
 		r.effects.Tell(h.source, request)
 	}
-	r.tellWatchlist(now, h)
+	r.tellWatchlist(h)
 	h.joined, h.wantsWord, prompt = nil, false, prompt || h.wantsWord
 	r.count(h, slices.Values(joined), r.probe(now, h, prompt))
 }

@@ -11,24 +11,18 @@ import (
 )
 
 func TestEveryBridgeFindsASurgeAndOnlyASurge(t *testing.T) {
-	findsOnlyASurge(t, 5_000)
-	findsOnlyASurge(t, 50_000)
-}
-
-func findsOnlyASurge(t *testing.T, peers int) {
 	for name, c := range map[string]struct {
 		channels, members int
 		rate              float64
 		surge             bool
 	}{
-		"many busy channels":  {200, peers / 50, 10, true},
-		"many quiet ones":     {200, peers / 50, 0.5, false},
-		"one flooded channel": {1, peers, 1000, false},
+		"many busy channels":  {200, 1000, 10, true},
+		"many quiet ones":     {200, 1000, 0.5, false},
+		"one flooded channel": {1, 50_000, 1000, false},
 	} {
 		n, random := newNetwork(9, 6, 2*time.Millisecond), rand.New(rand.NewPCG(3, 4))
 		for i := range c.channels {
 			for _, b := range n.nodes {
-				b.peers = peers
 				b.join(fmt.Sprint("square", i), c.members)
 			}
 		}
@@ -94,17 +88,11 @@ func TestAHomeThatStallsInASurgeDoesNotPressTheOthersForGood(t *testing.T) {
 }
 
 func TestTargetLoadInLonePostsWaitsForRoundsAndIsNoSurge(t *testing.T) {
-	targetLoadIsNoSurge(t, 5_000)
-	targetLoadIsNoSurge(t, 50_000)
-}
-
-func targetLoadIsNoSurge(t *testing.T, peers int) {
 	n, random := newNetwork(9, 6, 2*time.Millisecond), rand.New(rand.NewPCG(3, 4))
 	// Each peer is in a fiftieth of them, and so gets seven posts a second.
 	for i := range 700 {
 		for _, b := range n.nodes {
-			b.peers = peers
-			b.join(fmt.Sprint("club", i), peers/50)
+			b.join(fmt.Sprint("club", i), 1000)
 		}
 		n.chat(random, fmt.Sprint("club", i), 0.5)
 	}
@@ -123,24 +111,5 @@ func targetLoadIsNoSurge(t *testing.T, peers int) {
 	n.post("small")
 	if n.run(time.Second); !waits {
 		t.Error("a small channel does not wait for the round")
-	}
-}
-
-func TestABurstCountsOnceThoughTheNextWordOrTheGaugeIsLate(t *testing.T) {
-	for name, gaugedAfter := range map[string][]time.Duration{"word": {0, 1, 2}, "gauge": {2}} {
-		for _, flood := range []bool{false, true} {
-			b := newNetwork(3, 1, 2*time.Millisecond).nodes["b0"]
-			limits, heardAt := b.Reader.netmap.Limits.Filled(), b.gaugeAt
-			high := surge.Prices{ByPacket: 2.5 * float64(limits.PeerDeliveryRate), ByMessage: 8 * float64(limits.PeerDeliveryRate)}
-			if b.homes[0].noteLoad(heardAt, high); flood {
-				b.homes[0].noteLoad(heardAt, high)
-			}
-			for _, ticks := range gaugedAfter {
-				b.gaugeLoad(heardAt + ticks*limits.Tick())
-			}
-			if b.Pressure() > 0 != flood {
-				t.Errorf("with a late %s and flood = %v, the pressure is %v", name, flood, b.Pressure())
-			}
-		}
 	}
 }

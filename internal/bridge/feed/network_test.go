@@ -1,7 +1,6 @@
 package feed
 
 import (
-	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -44,7 +43,6 @@ func (n *network) run(span time.Duration) {
 
 // node is a bridge. Each has a clock of its own.
 type node struct {
-	peers int
 	*network
 	*Reader
 	name          string
@@ -66,17 +64,12 @@ type path struct {
 }
 
 func newNetwork(bridges, shards int, roundTrip time.Duration) *network {
-	return newZonedNetwork(bridges, shards, roundTrip, "")
-}
-
-func newZonedNetwork(bridges, shards int, roundTrip time.Duration, zones ...string) *network {
 	random := rand.New(rand.NewPCG(1, 2))
 	n := &network{netmap: &netmap.Map{}, nodes: map[string]*node{}, oneWay: roundTrip / 2, heads: map[string]chain.Run{}}
 	n.cut, n.delivered = func(string, string) bool { return false }, func(*node, string, chain.Run, bool) {}
 	draft := netmap.Map{Name: "model", Version: 1, Limits: netmap.DefaultLimits(), Issuers: []identity.Key{identity.Of(identity.Generate())}}
 	for i := range bridges {
 		draft.Bridges = append(draft.Bridges, netmap.Bridge{Name: fmt.Sprint("b", i), Key: identity.Of(identity.Generate()), Address: fmt.Sprint("b", i, ":1")})
-		draft.Bridges[i].Zone = zones[i%len(zones)]
 	}
 	draft.Shards = must(netmap.Layout(draft.Bridges, shards))
 	n.netmap = must(netmap.Sign(draft, identity.Generate()))
@@ -187,7 +180,7 @@ func (b *node) Ask(to string, message wire.Message)  { b.Tell(to, message) }
 func (b *node) Undo(channel string)                  { panic(channel + " was taken for rolled back") }
 
 // Peers is so many that these tests' traffic is no surge.
-func (b *node) Peers() int { return cmp.Or(b.peers, 50_000) }
+func (b *node) Peers() int { return 50_000 }
 
 func (*node) SpendOnPush(time.Duration, string) bool { return true }
 
@@ -409,17 +402,17 @@ func TestReadsOfANearHomeGatherBehindAnUnansweredOne(t *testing.T) {
 // BenchmarkTheMillion reports what the feeds alone cost a bridge, with the traffic of a million peers.
 func BenchmarkTheMillion(b *testing.B) {
 	const bridges, seconds = 192, 4
-	n, random := newZonedNetwork(bridges, 128, 2*time.Millisecond, "a", "b", "c"), rand.New(rand.NewPCG(5, 6))
+	n, random := newNetwork(bridges, 128, 2*time.Millisecond), rand.New(rand.NewPCG(5, 6))
 	n.writes = 0
 	n.run(seconds * time.Second)
 	b.ReportMetric(float64(n.writes)/bridges/seconds, "idle-writes/s")
 	sizes := map[string]int{}
 	for rank := 1; rank <= 40_000; rank++ {
 		channel, size := fmt.Sprint(rank), 150_000*math.Pow(float64(rank), -0.842)
-		// This is fitted to the bridges that a channel reaches in the lab's trace of the million.
-		spread := int(math.Ceil(bridges * (1 - math.Exp(-0.6*size/bridges))))
-		for place, i := range random.Perm(bridges)[:spread] {
-			n.nodes[fmt.Sprint("b", i)].join(channel, (int(size)+place)/spread)
+		// Members cluster, so that a bridge has about ten of a channel's, or its even share.
+		spread := min(max(int(size/10), 3), bridges)
+		for _, i := range random.Perm(bridges)[:spread] {
+			n.nodes[fmt.Sprint("b", i)].join(channel, int(size)/spread)
 		}
 		sizes[channel] = min(int(math.Log10(size)), 3)
 		n.chat(random, channel, 16*math.Pow(size/150_000, 0.7))

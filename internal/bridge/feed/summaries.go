@@ -1,7 +1,6 @@
 package feed
 
 import (
-	"math"
 	"slices"
 	"strings"
 
@@ -88,30 +87,17 @@ func (c *summarized) markUntold() {
 	}
 }
 
-// Expire withdraws the previews from before the seat's logged cutoff. Followers hide them sooner, by their maps'
-// retention, but that may already be longer than the one by which the cutoff was logged.
-func (s *Source) Expire(cutoff chain.Stamp) {
-	if cutoff <= s.oldestPreview {
-		return
-	}
-	s.oldestPreview = math.MaxUint64
+// forgetPreviews has them read again before their next use. Followers hide those that have expired by the present
+// retention, but only the disk knows what an earlier one has taken.
+func (s *Source) forgetPreviews() {
 	for f := range s.followers.All {
 		for in := range f.interests.All {
-			c := in.channel
-			if previewStamp(c.summary) < cutoff {
-				c.summary.Preview = nil
+			if c := in.channel; c.known && c.summary.Preview != nil {
+				c.known = false
 				c.markUntold()
 			}
-			s.oldestPreview = min(s.oldestPreview, previewStamp(c.summary))
 		}
 	}
-}
-
-func previewStamp(summary follow.Summary) chain.Stamp {
-	if summary.Preview == nil {
-		return math.MaxUint64
-	}
-	return chain.IDFromBytes(summary.Preview.Id).Stamp()
 }
 
 func (f *follower) forgetSummaries() {
@@ -130,24 +116,10 @@ func (s *Source) sendSummaries(f *follower) {
 			break
 		}
 		frames = append(frames, summary.Frame(in.channel.name))
-	}
-	if len(frames) == 0 {
-		return
-	}
-	// They are read last, so that no summary is newer.
-	gaps, problem := s.seat.Gaps(f.epoch)
-	if problem != nil {
-		return
-	}
-	for _, frame := range frames {
-		f.untold.Delete(f.interests.Get(frame.Channel))
+		f.untold.Delete(in)
 	}
 	for some := range slices.Chunk(frames, wire.MaxChannels) {
-		news := &wire.Summaries{Shard: f.shard, Epoch: f.epoch, Summaries: some}
-		if !slices.Equal(gaps, f.gaps) {
-			news.Gaps, f.gaps = gaps, gaps
-		}
-		f.Send(news)
+		f.Send(&wire.Summaries{Shard: f.shard, Epoch: f.epoch, Summaries: some})
 	}
 }
 
@@ -163,6 +135,5 @@ func (s *Source) summaryFor(in *interest) (follow.Summary, *wire.Problem) {
 	if !in.preview {
 		return follow.Summary{ID: c.summary.ID, Posts: c.summary.Posts}, nil
 	}
-	s.oldestPreview = min(s.oldestPreview, previewStamp(c.summary))
 	return c.summary, nil
 }

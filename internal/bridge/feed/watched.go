@@ -32,10 +32,6 @@ type Watched struct {
 	// idle counts the renewals that have found no holder.
 	idle      int
 	unvouched *wire.Summary
-	// askedAt is when a source was first asked for it. What comes before the echo of that may be left from an earlier watch.
-	askedAt time.Duration
-	// first is that summary if it was recent, until any has counted.
-	first follow.Summary
 }
 
 // watchlist is the channels that the bridge watches at one home.
@@ -48,25 +44,13 @@ type watchlist struct {
 	unvouched ordered.Map[*Watched, *Watched]
 	// wantsWord is set while a watcher waits for a quorum check that has not been asked for.
 	wantsWord bool
-	gaps      follow.Gaps
 }
 
 // Has reports whether the summary has come, with its preview if that is needed.
 func (w *Watched) Has(preview bool) bool { return w.known && (w.Previewed || !preview) }
 
-// Latest returns the newest summary that has come, with or without its seat's word. It may be old, but its post has been saved.
-func (w *Watched) Latest() follow.Summary {
-	if w.known {
-		return w.Summary
-	}
-	return w.first
-}
-
 // ConfirmedAt returns the last time at which a summary that has come provably had all that the home had saved.
 func (w *Watched) ConfirmedAt() time.Duration { return w.home.freshAt }
-
-// Gaps returns the home's, up to the latest summary.
-func (w *Watched) Gaps() follow.Gaps { return w.home.gaps }
 
 // Home returns the channel's shard.
 func (w *Watched) Home() uint32 { return w.home.shard }
@@ -79,7 +63,7 @@ func (r *Reader) Watch(channel string, preview bool) *Watched {
 	w := r.watched[channel]
 	asked := w != nil && (w.wantsPreview || !preview)
 	if w == nil {
-		w = &Watched{Channel: strings.Clone(channel), home: &r.homes[r.netmap.Home(channel)], askedAt: wire.Never}
+		w = &Watched{Channel: strings.Clone(channel), home: &r.homes[r.netmap.Home(channel)]}
 		r.watched[w.Channel] = w
 		w.home.watched.Put(w.Channel, w)
 	}
@@ -109,9 +93,6 @@ func (r *Reader) Summaries(now time.Duration, from string, frame *wire.Summaries
 		return
 	}
 	h := &r.homes[frame.Shard]
-	if gaps := follow.Gaps(frame.Gaps); gaps.End() > h.gaps.End() {
-		h.gaps = gaps
-	}
 	for _, summary := range frame.Summaries {
 		switch w := h.watched.Get(summary.Channel); {
 		case w == nil:
@@ -119,58 +100,33 @@ func (r *Reader) Summaries(now time.Duration, from string, frame *wire.Summaries
 			r.takeSummary(now, w, summary)
 		default:
 			w.unvouched = summary
-			if h.unvouched.Put(w, w); w.Version == 0 && r.isRecent(now, summary) {
-				w.first = r.parseSummary(now, summary)
-			}
+			h.unvouched.Put(w, w)
 		}
 	}
-}
-
-// isRecent reports whether a summary's head shows that its seat is not far behind, and so lacks no deletion that is overdue.
-func (r *Reader) isRecent(now time.Duration, summary *wire.Summary) bool {
-	const recentTime = 5 * time.Second
-	return r.NetworkMs(now)-chain.IDFromBytes(summary.Id).Stamp().UnixMilli() <= recentTime.Milliseconds()
 }
 
 // takeVouched follows the source's word.
-func (r *Reader) takeVouched(now time.Duration, h *home, echo time.Duration) {
+func (r *Reader) takeVouched(now time.Duration, h *home) {
 	for w := range h.unvouched.All {
-		if echo >= w.askedAt {
-			r.takeSummary(now, w, w.unvouched)
-		}
+		r.takeSummary(now, w, w.unvouched)
 	}
 }
 
-func (r *Reader) parseSummary(now time.Duration, frame *wire.Summary) follow.Summary {
+func (r *Reader) takeSummary(now time.Duration, w *Watched, frame *wire.Summary) {
 	summary := follow.ParseSummary(frame)
 	if r.hasExpired(now, summary.Preview) {
 		summary.Preview = nil
 	}
-	return summary
-}
-
-func (r *Reader) takeSummary(now time.Duration, w *Watched, frame *wire.Summary) {
-	summary := r.parseSummary(now, frame)
 	if !w.known || !summary.Same(w.Summary) {
 		w.Version++
 	}
-	w.Summary, w.known, w.unvouched, w.first = summary, true, nil, follow.Summary{}
+	w.Summary, w.known, w.unvouched = summary, true, nil
 	w.home.unvouched.Delete(w)
 }
 
 func (r *Reader) hasExpired(now time.Duration, preview *wire.Preview) bool {
 	kept := r.netmap.Limits.RetentionSeconds
 	return preview != nil && kept > 0 && (r.NetworkMs(now)-chain.IDFromBytes(preview.Id).Stamp().UnixMilli())/1000 >= kept
-}
-
-// askForHiddenPreviews follows a change of the retention, which may have come in time to save their posts.
-func (r *Reader) askForHiddenPreviews(h *home) {
-	for w := range h.watched.All {
-		if w.wantsPreview && w.Preview == nil {
-			h.newlyWatched.Put(w, w)
-			r.Confirm(w)
-		}
-	}
 }
 
 // askAfresh prepares for another source.
@@ -183,13 +139,12 @@ func (l *watchlist) askAfresh() {
 }
 
 func (l *watchlist) forgetSummaries() {
-	l.gaps = nil
 	for w := range l.watched.All {
-		w.known, w.first = false, follow.Summary{}
+		w.known = false
 	}
 }
 
-func (r *Reader) tellWatchlist(now time.Duration, h *home) {
+func (r *Reader) tellWatchlist(h *home) {
 	epoch := r.netmap.Shards[h.shard].Epoch
 	for channels := range slices.Chunk(h.unwatched, wire.MaxChannels) {
 		r.effects.Tell(h.source, &wire.Follow{Shard: h.shard, Epoch: epoch, Unwatch: channels})
@@ -197,7 +152,6 @@ func (r *Reader) tellWatchlist(now time.Duration, h *home) {
 	for some := range slices.Chunk(h.newlyWatched.Values(), wire.MaxChannels) {
 		request := &wire.Follow{Shard: h.shard, Epoch: epoch}
 		for _, w := range some {
-			w.askedAt = min(w.askedAt, now)
 			request.Watch = append(request.Watch, &wire.Interest{Channel: w.Channel, Preview: w.wantsPreview})
 		}
 		r.effects.Tell(h.source, request)
@@ -225,6 +179,6 @@ func (r *Reader) reviewWatchlist(now time.Duration, h *home) {
 	if h.source == "" {
 		h.unwatched = nil
 	} else {
-		r.tellWatchlist(now, h)
+		r.tellWatchlist(h)
 	}
 }

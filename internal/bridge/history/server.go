@@ -55,9 +55,8 @@ type Request struct {
 	To     Reader
 	Share  Share
 	Credit *Credit
-	// Allowed is asked just before pages are sent, since a grant can end during a download. It returns a problem or nil
-	// for each channel. One call serves them all, since in a crowd each waits long for the bridge's lock.
-	Allowed func(channels ...string) []*wire.Problem
+	// Allowed is asked just before pages are sent, since a grant can end during a download.
+	Allowed func(channel string) *wire.Problem
 	// Over is called once, before the ReadEnd is sent.
 	Over func()
 }
@@ -127,15 +126,11 @@ func (s *Server) Load() (reads int, fetched uint64) {
 func (s *Server) locate(ctx context.Context, request Request) []Located {
 	spans := make([]Located, len(request.Queries))
 	var allowed []*wire.Query
-	channels := make([]string, len(request.Queries))
 	for i, query := range request.Queries {
-		channels[i] = query.Channel
-	}
-	for i, problem := range request.Allowed(channels...) {
-		if problem != nil {
+		if problem := request.Allowed(query.Channel); problem != nil {
 			spans[i].Span = &wire.Span{Problem: problem}
 		} else {
-			allowed = append(allowed, request.Queries[i])
+			allowed = append(allowed, query)
 		}
 	}
 	// The home works on if the read is cancelled, so the read must go on counting against its link.

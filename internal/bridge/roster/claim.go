@@ -18,7 +18,6 @@ func (ch *channels) undo(channel string) {
 	if t := ch.topics.Get(channel); t != nil {
 		ch.restart(t, t.epoch)
 		t.undone++
-		ch.undos++
 	}
 }
 

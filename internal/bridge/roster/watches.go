@@ -1,7 +1,6 @@
 package roster
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"github.com/shardline/shardline/internal/base/ordered"
 	"github.com/shardline/shardline/internal/bridge/feed"
 	"github.com/shardline/shardline/internal/proto/chain"
-	"github.com/shardline/shardline/internal/proto/follow"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -54,39 +52,12 @@ type watch struct {
 	// told is the version that the peer has, or 0.
 	told             uint32
 	preview, stalled bool
-	// previewBytes is 0 for a peer that has not said.
-	previewBytes uint8
-	// resumes is set if the peer only goes on from another link.
-	resumes bool
-	// has is the stamp of the peer's last head. Without one it is the greatest.
-	has chain.Stamp
 }
 
 func (w *watch) stalls(now time.Duration) bool { return now-w.channel.ConfirmedAt() > stallTime }
 
 func (w *watch) ready() bool {
 	return w.channel.Has(w.preview) && w.channel.ConfirmedAt() >= w.askedAt
-}
-
-// appendMissed adds a head that the peer's last bridge had yet to tell it. That need not wait for a home that is electing.
-func (w *watch) appendMissed(news *wire.Watched, number uint32) {
-	if latest := w.channel.Latest(); w.resumes && latest.ID.Stamp() > w.has && (latest.Previewed || !w.preview) {
-		w.appendTo(news, number, latest)
-	}
-}
-
-func (w *watch) appendTo(news *wire.Watched, number uint32, summary follow.Summary) {
-	past, lost := w.channel.Gaps().Between(w.has, summary.ID.Stamp())
-	if w.has = summary.ID.Stamp(); past {
-		news.PastGap = append(news.PastGap, number)
-	}
-	if lost {
-		news.Lost = append(news.Lost, number)
-	}
-	if w.previewBytes > 0 {
-		summary = summary.Brief(int(w.previewBytes))
-	}
-	summary.AppendTo(news, number, w.preview)
 }
 
 func (w *watch) end() {
@@ -167,12 +138,8 @@ func checkWatch(peer *member, interest *wire.Interest, networkMs int64) (untilMs
 func (ws *watches) begin(now time.Duration, interest *wire.Interest) watch {
 	c := ws.Feeds.Watch(interest.Channel, interest.Preview)
 	w, has := watch{channel: c, preview: interest.Preview, stalled: interest.Stalled}, chain.Stamp(interest.GetHas())
-	w.previewBytes = uint8(min(interest.PreviewBytes, follow.PreviewBytes))
-	if w.has, w.resumes = has, interest.Has != nil; !w.resumes {
-		w.has = cmp.Or(chain.Stamp(interest.Had), math.MaxUint64)
-	}
 	switch {
-	case !w.resumes || !c.Has(w.preview) || c.ID.Stamp() < has || now-c.ConfirmedAt() > recentTime:
+	case interest.Has == nil || !c.Has(w.preview) || c.ID.Stamp() < has || now-c.ConfirmedAt() > recentTime:
 		w.askedAt = now
 		ws.Feeds.Confirm(c)
 	case c.ID.Stamp() == has && (!w.preview || c.Preview != nil):
@@ -283,9 +250,7 @@ func (ws *watches) tell(now time.Duration, peer *member) bool {
 		stalls := w.stalls(now)
 		if (w.told != w.channel.Version || w.stalled && !stalls) && w.ready() {
 			w.told, w.stalled = w.channel.Version, false
-			w.appendTo(news, uint32(number), w.channel.Summary)
-		} else if w.told == 0 && !w.stalled && !stalls {
-			w.appendMissed(news, uint32(number))
+			w.channel.AppendTo(news, uint32(number), w.preview)
 		}
 		if stalls && !w.stalled {
 			w.stalled, news.Stalled = true, append(news.Stalled, uint32(number))

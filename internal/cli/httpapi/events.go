@@ -9,8 +9,7 @@ import (
 )
 
 func (s *Server) eventsByQuery(w http.ResponseWriter, r *http.Request) error {
-	p := parseStreamParams(r, "channel", "after", "last", "newest", "signals")
-	request := EventsRequest{Signals: p.flag("signals")}
+	p := parseParams(r.URL.RawQuery, "channel", "after", "last", "newest")
 	var from From
 	if p.Has("after") {
 		from.After = new(p.one("after"))
@@ -24,6 +23,7 @@ func (s *Server) eventsByQuery(w http.ResponseWriter, r *http.Request) error {
 	if p.err != nil {
 		return p.err
 	}
+	var request EventsRequest
 	for _, from.Channel = range slices.Compact(slices.Sorted(slices.Values(p.Values["channel"]))) {
 		request.Channels = append(request.Channels, from)
 	}
@@ -31,9 +31,6 @@ func (s *Server) eventsByQuery(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (s *Server) eventsByBody(w http.ResponseWriter, r *http.Request) error {
-	if p := parseStreamParams(r); p.err != nil {
-		return p.err
-	}
 	var request EventsRequest
 	if err := readJSON(w, r, &request); err != nil {
 		return err
@@ -111,8 +108,8 @@ func (s *Server) startingPlaces(request EventsRequest, lastEventID string) (map[
 }
 
 func (s *Server) events(w http.ResponseWriter, r *http.Request, request EventsRequest) error {
-	resumeAt := lastEventID(r)
-	positions, mark, err := s.startingPlaces(request, resumeAt)
+	lastEventID := r.Header.Get("Last-Event-ID")
+	positions, mark, err := s.startingPlaces(request, lastEventID)
 	if err != nil {
 		return err
 	}
@@ -124,21 +121,14 @@ func (s *Server) events(w http.ResponseWriter, r *http.Request, request EventsRe
 		return err
 	}
 	defer subscription.Close()
-	if id, shared := request.sharedAfter(); shared && resumeAt == "" && len(positions) > fewChannels {
+	if id, shared := request.sharedAfter(); shared && lastEventID == "" && len(positions) > fewChannels {
 		mark.startAfter(id, s.peer.Home, subscription.Ends)
 	}
 	mark.begin(positions, subscription.Positions())
-	listener, err := s.listenerFor(request, mark.channels)
-	if err != nil {
-		return err
-	}
 	out := openStream(w, mark.appendText, s.OnFullBatch)
 	out.mark = mark
 	defer out.close()
 	out.ready(subscription.Cursors())
-	if listener != nil {
-		defer out.addSignals(r.Context(), listener)()
-	}
 	open := len(positions)
 	for event, err := range subscription.Events(r.Context()) {
 		if err != nil {

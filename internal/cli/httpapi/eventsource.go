@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"cmp"
 	"fmt"
 	"net/http"
 	"strings"
@@ -10,21 +9,6 @@ import (
 
 // deniedRetry is how often an EventSource whose access has lapsed asks whether it is back.
 const deniedRetry = 5 * time.Second
-
-// lastEventIDParam stands in for the header, for polyfills and for a page that has stored an id.
-const lastEventIDParam = "lastEventId"
-
-// lastEventID prefers the header, which a browser keeps fresh while it repeats its first URL.
-func lastEventID(r *http.Request) string {
-	return cmp.Or(r.Header.Get("Last-Event-ID"), r.URL.Query().Get(lastEventIDParam))
-}
-
-// parseStreamParams is parseParams for a stream that can be resumed.
-func parseStreamParams(r *http.Request, known ...string) *params {
-	p := parseParams(r.URL.RawQuery, append(known, lastEventIDParam)...)
-	p.one(lastEventIDParam)
-	return p
-}
 
 func beginEvents(w http.ResponseWriter) {
 	w.Header().Set("Content-Type", "text/event-stream")
@@ -36,10 +20,10 @@ func beginEvents(w http.ResponseWriter) {
 // request. It would take any status but 200 as final, so it gets a stream without events.
 func retryLater(w http.ResponseWriter, r *http.Request, problem *Problem) bool {
 	wait := problem.RetryAfter()
-	if problem.Code == CodeDenied && lastEventID(r) != "" {
+	if problem.Code == CodeDenied && r.Header.Get("Last-Event-ID") != "" {
 		wait = deniedRetry
 	}
-	if wait == 0 || r.Method != http.MethodGet || !strings.HasPrefix(r.Header.Get("Accept"), "text/event-stream") || r.URL.Path == "/v1/messages" || r.URL.Path == "/v1/state" {
+	if wait == 0 || r.Method != http.MethodGet || !strings.HasPrefix(r.Header.Get("Accept"), "text/event-stream") || r.URL.Path == "/v1/messages" {
 		return false
 	}
 	beginEvents(w)

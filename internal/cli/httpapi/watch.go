@@ -18,11 +18,6 @@ const EventHead = "head"
 type WatchRequest struct {
 	Channels []string `json:"channels"`
 	Preview  bool     `json:"preview,omitempty"`
-	Online   bool     `json:"online,omitempty"`
-	// PreviewBytes asks for previews of at most that size.
-	PreviewBytes int `json:"preview_bytes,omitempty"`
-	// Read has the heads up to which the user has read.
-	Read []WatchedHead `json:"read,omitempty"`
 }
 
 // WatchedHead is a channel's newest record and its count of posts. An empty channel has seq 0 and no ID.
@@ -67,16 +62,11 @@ func (s *Server) watch(w http.ResponseWriter, r *http.Request) error {
 	if len(channels) == 0 {
 		return problemf(CodeInvalid, "name at least one channel")
 	}
-	markers, err := markersOf(request.Read, channels)
-	if err != nil {
-		return err
-	}
-	watch, err := s.peer.Watch(channels, shardline.WatchOptions{Preview: request.Preview, Online: request.Online, PreviewBytes: request.PreviewBytes})
+	watch, err := s.peer.Watch(channels, shardline.WatchOptions{Preview: request.Preview})
 	if err != nil {
 		return err
 	}
 	defer watch.Close()
-	watch.Mark(markers...)
 	first, open, err := awaitFirstChannel(r, watch, len(channels))
 	if err != nil {
 		return err
@@ -98,20 +88,6 @@ func (s *Server) watch(w http.ResponseWriter, r *http.Request) error {
 		}
 	}
 	return nil //nolint:nilerr // The client or the peer has gone, and the answer has begun.
-}
-
-func markersOf(read []WatchedHead, sortedChannels []string) ([]shardline.Head, error) {
-	markers := make([]shardline.Head, len(read))
-	for i, head := range read {
-		if _, watched := slices.BinarySearch(sortedChannels, head.Channel); !watched {
-			return nil, problemf(CodeInvalid, "read names %.140q, which is not among the channels", head.Channel)
-		}
-		if head.Seq != head.ID.Seq() || head.Posts > head.Seq {
-			return nil, problemf(CodeInvalid, "read needs the seq, id and posts of one head of %q", head.Channel)
-		}
-		markers[i] = shardline.Head{Channel: head.Channel, Seq: head.Seq, ID: head.ID, Posts: head.Posts}
-	}
-	return markers, nil
 }
 
 // awaitFirstChannel returns the events until a bridge has taken some channel, and how many channels those leave open.
@@ -144,10 +120,8 @@ func (s *stream) watchEvent(event shardline.WatchEvent, more bool) {
 	if event.Err != nil {
 		notice.Detail = event.Err.Error()
 	}
-	if head := event.Head; event.Kind == shardline.EventHead || event.Kind == shardline.EventReset {
-		s.write(string(event.Kind), false, WatchedHead{Channel: head.Channel, Seq: head.Seq, ID: head.ID, Posts: head.Posts, Preview: previewOf(event.Preview)})
-	} else if event.Kind == shardline.EventOnline {
-		s.write(string(event.Kind), false, ChannelCount{event.Channel, event.Online})
+	if head := event.Head; event.Kind == shardline.EventHead {
+		s.write(EventHead, false, WatchedHead{Channel: head.Channel, Seq: head.Seq, ID: head.ID, Posts: head.Posts, Preview: previewOf(event.Preview)})
 	} else {
 		s.write(string(event.Kind), false, notice)
 	}

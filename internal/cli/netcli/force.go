@@ -47,7 +47,7 @@ func forceCommand() *cobra.Command {
 			return err
 		}
 		for _, shard := range plan.shards {
-			describeLoss(network.Map, plan.survey, shard, plan.draft.Shards[shard], say)
+			describeLoss(network.Map, plan.survey, shard, plan.draft.Shards[shard])
 		}
 		if !*yes {
 			return errors.New("nothing was changed: if the other bridges can come back, start them instead; if not, repeat this with --yes")
@@ -178,7 +178,7 @@ func (f forceFlags) seatMoves(m *netmap.Map, shards []uint32) (moves []operate.M
 	return moves, nil
 }
 
-func describeLoss(m *netmap.Map, survey operate.Survey, shard uint32, next netmap.Shard, say func(string)) {
+func describeLoss(m *netmap.Map, survey operate.Survey, shard uint32, next netmap.Shard) {
 	say(fmt.Sprintf("shard %d would start epoch %d from the disk of %s.", shard, next.Epoch, next.Survivor))
 	say("  Every saved message that is not on that disk is lost for good, and subscribers that had one get a reset.")
 	if next.Empty {
@@ -189,7 +189,7 @@ func describeLoss(m *netmap.Map, survey operate.Survey, shard uint32, next netma
 		say(fmt.Sprintf("  By this machine's clock, messages from before %s have expired. They are deleted if the bridges' clocks agree.",
 			time.Unix(max(next.ForcedMs/1000-keep, 0), 0).UTC().Format(time.RFC3339)))
 	}
-	for _, name := range survivorFirst(survey.Holders(m, shard), next.Survivor) {
+	for _, name := range survey.Holders(m, shard) {
 		if name == "" {
 			say("  One seat is vacant, so every saved message is on both of the other two.")
 		} else if seat := survey.Of(name).Seat(shard); seat != nil {
@@ -208,12 +208,6 @@ func describeLoss(m *netmap.Map, survey operate.Survey, shard uint32, next netma
 	if leader := survey.Leader(m, shard); leader != "" {
 		say(fmt.Sprintf("  This shard is not stalled: %s leads it.", leader))
 	}
-}
-
-// survivorFirst puts the other holders in the order of their names, and a vacant seat last.
-func survivorFirst(holders [netmap.Seats]string, survivor string) []string {
-	rank := map[string]int{survivor: -1, "": 1}
-	return slices.SortedFunc(slices.Values(holders[:]), func(a, b string) int { return cmp.Or(rank[a]-rank[b], cmp.Compare(a, b)) })
 }
 
 func describeMarks(survey operate.Survey, shard uint32, survivor string) string {

@@ -4,18 +4,7 @@ import (
 	"github.com/shardline/shardline/internal/cli"
 	"github.com/shardline/shardline/internal/cli/operate"
 	"github.com/shardline/shardline/internal/home/healer"
-	"github.com/shardline/shardline/internal/proto/netmap"
 )
-
-// withdrawPromises takes those of healing out of every report, for the shards in which the survey has found no leader.
-func withdrawPromises(m *netmap.Map, survey operate.Survey) {
-	hasLeader := func(shard uint32) bool { return survey.Leader(m, shard) != "" }
-	for _, report := range survey {
-		if report.Status != nil {
-			report.Status.Healing.Notes = report.Status.Healing.NotesGiven(hasLeader)
-		}
-	}
-}
 
 // showHealing goes by the bridge that hears most of the others.
 func showHealing(t cli.Table, survey operate.Survey) {

@@ -59,7 +59,6 @@ func showSurvey(ctx context.Context, dir, channel, user string, asJSON bool) err
 		return err
 	}
 	m, t := survey.InForce(network.Map), cli.NewTable(os.Stdout)
-	withdrawPromises(m, survey)
 	switch {
 	case asJSON:
 		err = cli.PrintJSON(os.Stdout, map[string]any{"network": m.Network, "map_version": m.Version, "bridges": survey})

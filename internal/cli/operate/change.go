@@ -17,9 +17,6 @@ import (
 func (n *Network) Change(ctx context.Context, edit Edit, say func(string)) error {
 	opened := n.Map
 	before, moves, err := n.amend(ctx, edit, say)
-	if errors.Is(err, errNoIssuer) {
-		return n.changeWithNewIssuer(ctx, edit, say)
-	}
 	for deadline := time.Now().Add(GraceTime); errors.Is(err, errUnsound) && n.Map == opened && time.Now().Before(deadline); {
 		time.Sleep(pollTime)
 		before, moves, err = n.amend(ctx, edit, say)
@@ -34,7 +31,9 @@ func (n *Network) Change(ctx context.Context, edit Edit, say func(string)) error
 func (n *Network) amend(ctx context.Context, edit Edit, say func(string)) (before Survey, moves []Move, err error) {
 	opened := n.Map
 	before, release, err := n.reserve(ctx)
-	if err != nil {
+	if err != nil && len(n.Map.Issuers) == 0 {
+		return nil, nil, n.trustAnIssuer(ctx, edit, say)
+	} else if err != nil {
 		return nil, nil, err
 	}
 	defer release()
@@ -51,6 +50,18 @@ func (n *Network) amend(ctx context.Context, edit Edit, say func(string)) (befor
 		return nil, nil, err
 	}
 	return before, moves, n.announce(ctx, draft, say)
+}
+
+// trustAnIssuer is the way out when two folders have each dropped the other's issuer, and no bridge can be inspected.
+func (n *Network) trustAnIssuer(ctx context.Context, edit Edit, say func(string)) error {
+	draft, err := n.Preview(nil, edit)
+	if err != nil {
+		return err
+	}
+	if _, err := (&Network{Dir: n.Dir, Map: draft}).issuer(); err != nil {
+		return fmt.Errorf("nothing was changed: every issuer has been dropped, so first name this folder's with `shardline network set --issuer`: %w", err)
+	}
+	return n.announce(ctx, draft, say)
 }
 
 // announce signs a draft and hands it out. The folder keeps it only once a bridge has, so that a command which fails

@@ -16,6 +16,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"github.com/shardline/shardline/internal/base/keyfile"
+	"github.com/shardline/shardline/internal/proto/access"
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
@@ -179,4 +180,22 @@ func (n *Network) networkKey() (ed25519.PrivateKey, error) {
 		return nil, fmt.Errorf("%s is not the key of network %s", path, n.Map.Network)
 	}
 	return key, err
+}
+
+func (n *Network) issuer() (ed25519.PrivateKey, error) {
+	path := filepath.Join(n.Dir, IssuerKeyFile)
+	key, err := keyfile.Read(path)
+	if err == nil && !slices.Contains(n.Map.Issuers, identity.Of(key)) {
+		return nil, fmt.Errorf("%s is not the key of an issuer in the map", path)
+	}
+	return key, err
+}
+
+// Grant issues a grant with the folder's issuer key.
+func (n *Network) Grant(user string, grant access.Grant, lifetime time.Duration) (string, error) {
+	issuer, err := n.issuer()
+	if err != nil {
+		return "", err
+	}
+	return access.Issue(issuer, user, grant, time.Now(), lifetime)
 }

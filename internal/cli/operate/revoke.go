@@ -23,12 +23,12 @@ const revocationsALink = 100
 
 // Revoke voids the grants that a user has been issued until now, with the folder's issuer key. It returns the
 // latest iat that is void, which is later than now if the backend's clock is ahead of this machine's.
-func (n *Network) Revoke(ctx context.Context, user string, extent access.Extent, lifetime time.Duration) (_ *wire.Revoked, through time.Time, _ error) {
+func (n *Network) Revoke(ctx context.Context, user string, channel *string, lifetime time.Duration) (_ *wire.Revoked, through time.Time, _ error) {
 	began := time.Now()
 	for through = began; ; {
 		// Only the grants from before the call count, or the clocks would outrun every attempt.
 		spent := time.Since(began)
-		revoked, err := n.revokeThrough(ctx, user, extent, through, lifetime, func(issuedMs int64) bool {
+		revoked, err := n.revokeThrough(ctx, user, channel, through, lifetime, func(issuedMs int64) bool {
 			return time.UnixMilli(issuedMs).Add(-spent).Unix() > through.Unix()
 		})
 		if !errors.Is(err, peer.ErrOutdated) {
@@ -39,13 +39,13 @@ func (n *Network) Revoke(ctx context.Context, user string, extent access.Extent,
 }
 
 func (n *Network) revokeThrough(
-	ctx context.Context, user string, extent access.Extent, through time.Time, lifetime time.Duration, outdated func(issuedMs int64) bool,
+	ctx context.Context, user string, channel *string, through time.Time, lifetime time.Duration, outdated func(issuedMs int64) bool,
 ) (*wire.Revoked, error) {
 	issuer, err := n.issuer()
 	if err = errors.Join(err, chain.CheckName("user name", user)); err != nil {
 		return nil, err
 	}
-	token, err := access.RevokeByAnyClock(issuer, user, extent, through, lifetime)
+	token, err := access.RevokeByAnyClock(issuer, user, channel, through, lifetime)
 	if err != nil {
 		return nil, err
 	}

@@ -34,8 +34,6 @@ type Request struct {
 	Done    func(*wire.Ack)
 	// Fence makes it no attempt. It is called, and must not block, once all earlier attempts have their answers.
 	Fence func()
-	// Renews is the record of a state log whose value the leader itself saves again.
-	Renews chain.ID
 }
 
 // Bytes returns roughly the memory that the request holds.
@@ -77,7 +75,6 @@ type Desk struct {
 	channels accounts[channel]
 	rates    rates
 	boots    boots
-	state    stateWrites
 	queue    queue
 	budget   budget
 	lateness Lateness
@@ -144,7 +141,7 @@ func (d *Desk) Offer(now time.Duration, request Request) {
 		d.fences.raise(request.Fence)
 		return
 	}
-	t := &ticket{Request: request, user: d.users.open(accountOf(request.Send.Content.User, request.Send.Content.Channel)), number: d.fences.number()}
+	t := &ticket{Request: request, user: d.users.open(request.Send.Content.User), number: d.fences.number()}
 	if t.user.unansweredBytes == 0 {
 		d.senders++
 	}
@@ -196,7 +193,6 @@ func (d *Desk) TurnAway(why *wire.Problem) {
 
 func (d *Desk) fillEntry() (more bool, err error) {
 	judge := apply.Judge{Find: d.ledger.Find, Tombstones: d.ledger.Tombstones, Now: d.log.Now(), Cutoff: chain.Stamp(d.log.Progress().Cutoff), Epoch: d.epoch}
-	judge.Horizon = apply.Horizon(d.log.Progress())
 	var batch []*flight
 	defer func() { d.propose(batch) }()
 	for size := 0; size < replica.MaxBatchBytes; {

@@ -26,7 +26,6 @@ type flight struct {
 	inReserve bool
 	// target names the message that it deletes, if the leader has found that.
 	target apply.Name
-	write  *recentWrite
 }
 
 type proposal struct {
@@ -92,9 +91,6 @@ func (d *Desk) take(t *ticket, judge apply.Judge) (*flight, error) {
 		earlier := apply.Name{Channel: send.Channel, User: send.User, Key: send.Behind.GetKey()}
 		outcome, err = judge.Obstacle(send, d.inFlight(earlier, send.Behind.GetSalt()) != nil)
 	}
-	if err == nil && !outcome.Decided() && send.Kind == wire.Kind_KIND_STATE {
-		outcome, err = d.judgeState(t, judge)
-	}
 	if err != nil {
 		return nil, err
 	}
@@ -125,7 +121,7 @@ func (d *Desk) join(f *flight, t *ticket) {
 
 func (d *Desk) launch(t *ticket, target apply.Name, now chain.Stamp) *flight {
 	send, name := t.Send.Content, apply.NameOf(t.Send.Content)
-	f := &flight{Content: send, tickets: []*ticket{t}, inReserve: d.logBytes >= d.budgetFor(t.user), target: target, write: d.state.note(send)}
+	f := &flight{Content: send, tickets: []*ticket{t}, inReserve: d.logBytes >= d.budgetFor(t.user), target: target}
 	if !target.ID.IsZero() {
 		d.deleting[target] = f
 	}
@@ -144,9 +140,6 @@ func (d *Desk) charge(t *ticket) apply.Outcome {
 	if d.log.Full() {
 		refusal := wire.Problemf(wire.Code_CODE_DISK_FULL, "the channel's bridges are short of disk").WithRetry(diskHint)
 		return apply.Outcome{Problem: refusal, TimeMs: d.unsavedThroughMs()}
-	}
-	if !t.Renews.IsZero() {
-		return apply.Outcome{} // The leader paces these itself, and they must not use up the rates of their users.
 	}
 	c, favour := d.channels.open(t.Send.Content.Channel), d.queue.favour(d.queue.standing(d.now, t.user, t.Send.InDoubt))
 	if refusal := d.rates.admit(d.now, t.Send, t.user, c, favour); refusal != nil {
@@ -223,7 +216,7 @@ func (d *Desk) learnUse(runs []apply.ChannelRun) {
 			record := saved.Run.Record(seq)
 			user := string(record.User())
 			bytes := (&wire.Content{Payload: record.Payload()}).HeldBytes()
-			u := d.users.open(accountOf(user, saved.Channel))
+			u := d.users.open(user)
 			d.queue.charge(d.now, u, bytes)
 			d.rates.learnPost(d.now, user, saved.Channel, bytes, u, c, record.Kind())
 		}
@@ -262,7 +255,6 @@ func (d *Desk) land(f *flight, outcome apply.Outcome, holders []string) {
 		delete(d.flights, name)
 	}
 	delete(d.deleting, f.target)
-	f.write.land(outcome)
 	if d.logBytes -= f.HeldBytes(); f.inReserve {
 		d.reserveBytes -= f.HeldBytes()
 	}

@@ -23,7 +23,7 @@ func EraseSends(data []byte, chosen func(*wire.Content) (bool, error)) ([]byte, 
 		if err := post.UnmarshalVTUnsafe(encoded); err != nil {
 			return nil, err
 		}
-		if !post.Kind.HasText() || !wellFormed(post) || slices.Contains(batch.Erased[:before], uint32(i)) {
+		if post.Kind != wire.Kind_KIND_POST || !wellFormed(post) || slices.Contains(batch.Erased[:before], uint32(i)) {
 			continue
 		}
 		if erase, err := chosen(post); err != nil {
@@ -73,7 +73,7 @@ func (b Blanked) Restore(batch *savepb.Batch, tombstones func(Name) ([]Tombstone
 				batch.Sends[i] = savepb.Encode(send)
 			}
 		}
-		b[NameOf(send)] = send.Kind.HasText() && IsBlank(send.Salt, send.Payload)
+		b[NameOf(send)] = send.Kind == wire.Kind_KIND_POST && IsBlank(send.Salt, send.Payload)
 		if b[NameOf(send)] {
 			eraseSend(batch, i, send)
 		}

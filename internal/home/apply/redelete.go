@@ -23,11 +23,7 @@ func (j Judge) HeldKey(name Name) (Outcome, error) {
 	}
 	known, err := j.Tombstones(name)
 	for _, t := range known {
-		switch id := t.Message.ID(); {
-		case id.Epoch() == j.Epoch || t.Expiry() < j.Cutoff || t.LivesOn():
-		case wire.IsStateLog(name.Channel):
-			return Outcome{ID: id}, nil
-		default:
+		if id := t.Message.ID(); id.Epoch() != j.Epoch && id.Stamp() >= j.Cutoff {
 			return keyOfDeleted(id), nil
 		}
 	}
@@ -58,9 +54,6 @@ func (j Judge) DeletionOf(channel string, message chain.Record) (chain.Record, e
 
 // Owed returns the deletion that the shard must save to honour a tombstone, or nil. Its right was checked when it was first saved.
 func (j Judge) Owed(t Tombstone) (*wire.Content, error) {
-	if t.endedAs(replacedKey) || t.endedAs(clearedKey) {
-		return j.owedForValue(t)
-	}
 	message, err := j.messageOf(t)
 	if message == nil {
 		return nil, err
@@ -90,16 +83,12 @@ func (j Judge) Owed(t Tombstone) (*wire.Content, error) {
 }
 
 // messageOf returns the message that the shard keeps and a tombstone covers, or nil. Stores of old
-// releases can have one key twice, so the ID comes first. In a state log, a value's latest copy does.
+// releases can have one key twice, so the ID comes first.
 func (j Judge) messageOf(t Tombstone) (chain.Record, error) {
-	if t.IsErasure() || t.Expiry() < j.Cutoff {
+	if t.IsErasure() || t.Stamp() < j.Cutoff {
 		return nil, nil
 	}
-	names := []Name{{Channel: t.Channel, ID: t.Message.ID()}, t.Name()}
-	if wire.IsStateLog(t.Channel) {
-		slices.Reverse(names)
-	}
-	for _, name := range names {
+	for _, name := range []Name{{Channel: t.Channel, ID: t.Message.ID()}, t.Name()} {
 		if record, err := j.kept(name); err != nil || record != nil && t.Covers(record) {
 			return record, err
 		}
@@ -116,8 +105,8 @@ type Survivor interface {
 
 // Found is Entries for the rest of a survivor's log, which it alone applies, in the epoch that a force begins. It then saves
 // every deletion that the copy owes, so the epoch never serves that text.
-func Found(survivor Survivor, shard, loggedIn, epoch uint32, from *savepb.Progress, entries []*raftpb.Entry) (*Changes, error) {
-	return walk(survivor, shard, loggedIn, epoch, from, entries, func(o *overlay) error { return o.redelete(survivor) })
+func Found(survivor Survivor, shard, epoch uint32, from *savepb.Progress, entries []*raftpb.Entry) (*Changes, error) {
+	return walk(survivor, shard, epoch, from, entries, func(o *overlay) error { return o.redelete(survivor) })
 }
 
 func (o *overlay) redelete(survivor Survivor) error {

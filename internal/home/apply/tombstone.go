@@ -7,8 +7,6 @@ import (
 
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
-	"github.com/shardline/shardline/internal/proto/keyed"
-	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 // Tombstone says that a message has been deleted, in whichever epoch. A shard's tombstones are a set that only grows until
@@ -42,15 +40,10 @@ func ErasuresOutside(epoch uint32, all []Tombstone) []Tombstone {
 	return slices.DeleteFunc(slices.Clone(all), func(t Tombstone) bool { return !t.IsErasure() || t.Message.ID().Epoch() == epoch })
 }
 
-// ClearingsOutside picks the clearings that were saved in another epoch, so that this one may lack them.
-func ClearingsOutside(epoch uint32, all []Tombstone) []Tombstone {
-	return slices.DeleteFunc(slices.Clone(all), func(t Tombstone) bool { return !t.IsClearing() || t.Deletion.ID().Epoch() == epoch })
-}
-
 // Name returns the send key that the tombstone holds.
 func (t Tombstone) Name() Name { return NameOfRecord(t.Channel, t.Message) }
 
-// Stamp returns the time of its message.
+// Stamp returns the time by which the tombstone expires, as its message would.
 func (t Tombstone) Stamp() chain.Stamp { return t.Message.ID().Stamp() }
 
 // NameOfRecord returns the name under which a record was saved.
@@ -66,14 +59,11 @@ func (t Tombstone) Covers(record chain.Record) bool {
 	case !record.Deletes().IsZero() || !bytes.Equal(record.User(), t.Message.User()):
 		return false
 	case t.IsErasure():
-		return t.Reaches(id) && !keyed.IsShared(record)
+		return t.Reaches(id)
 	case !bytes.Equal(record.Key(), t.Message.Key()):
 		return false
 	case record.Erased():
 		return inEpoch(id, own.Epoch()) == own
-	case wire.IsStateLog(t.Channel) && id.Stamp() > own.Stamp()+stampsIn(keyed.KeyLife):
-		// A value's tombstone can outlast its send key. This is then a new write, or a copy that goes if the value was deleted.
-		return !t.endedAs(replacedKey) && IsCopy(record, t.Message)
 	}
 	salt := record.Salt()
 	return t.Message.Held(salt[:], record.Payload())
@@ -88,8 +78,7 @@ func (t Tombstone) Reaches(id chain.ID) bool {
 // AddsTo reports whether the tombstone says more than those that are known under its name.
 func (t Tombstone) AddsTo(known []Tombstone) bool {
 	return !slices.ContainsFunc(known, func(other Tombstone) bool {
-		saysLess := t.endedAs(replacedKey) && !other.UndoneIn(t.Deletion.ID().Epoch()) || t.Deletion == nil && !other.endedAs(replacedKey)
-		return bytes.Equal(other.Message, t.Message) && (saysLess || bytes.Equal(other.Deletion, t.Deletion))
+		return bytes.Equal(other.Message, t.Message) && (t.Deletion == nil || bytes.Equal(other.Deletion, t.Deletion))
 	})
 }
 

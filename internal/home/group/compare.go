@@ -1,17 +1,16 @@
 package group
 
 import (
+	"context"
 	"errors"
 	"fmt"
-	"slices"
-	"strings"
-	"sync"
 	"time"
 
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/home/store"
+	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
@@ -21,7 +20,7 @@ import (
 const (
 	waitingToCompare = "both other seats to agree with its data"
 	comparePoll      = 50 * time.Millisecond
-	// compareRetry is long, since a seat may be down for hours and the other reads all its channels each time.
+	// compareRetry is long, since a seat may be down for hours and the other lists all its channels each time.
 	compareRetry = time.Minute
 )
 
@@ -79,23 +78,19 @@ func (s *seat) awaitComparing(due <-chan time.Time) bool {
 }
 
 func (s *seat) compare() (failures error) {
-	epoch := s.disk.Epoch()
-	var results []comparison
-	var mu sync.Mutex
-	// With both at once, the comparisons that these set off end at about the same time, and set off no more.
-	var both sync.WaitGroup
-	for _, other := range s.others() {
-		both.Go(func() {
-			difference, err := s.compareWith(other, epoch, headsPerPage)
-			mu.Lock()
-			defer mu.Unlock()
-			if failures = errors.Join(failures, err); err == nil {
-				results = append(results, comparison{difference, other})
-			}
-		})
+	view, err := s.disk.View()
+	if err != nil {
+		return err
 	}
-	both.Wait()
-	slices.SortFunc(results, func(a, b comparison) int { return strings.Compare(a.with.Name, b.with.Name) })
+	epoch, at := view.Epoch, view.Progress.Stamp
+	view.Close()
+	var results []comparison
+	for _, other := range s.others() {
+		difference, err := s.compareWith(other, epoch, at)
+		if failures = errors.Join(failures, err); err == nil {
+			results = append(results, comparison{difference, other})
+		}
+	}
 	return errors.Join(s.judge(epoch, results), failures)
 }
 
@@ -148,16 +143,75 @@ func (s *seat) showDoubt(reason string) error {
 	return err
 }
 
-// othersAreSound asks them for an empty range, which only a seat that is cleared and current supplies.
+// askForMarks gets them as of a stamp or earlier. Without one, only a seat that is cleared and current answers.
+func (s *seat) askForMarks(other *netmap.Bridge, epoch uint32, at uint64) (answer *savepb.Manifest, err error) {
+	err = s.consult(other, func(t transfer) error {
+		none := s.disk.NoKeys()
+		answer, err = t.request(&savepb.Mend{Epoch: epoch, Lower: none.Lower, Upper: none.Upper, HeadsAt: at}, func(*savepb.Pairs) error { return nil })
+		return err
+	})
+	return answer, err
+}
+
 func (s *seat) othersAreSound(epoch uint32) bool {
-	others, none := s.others(), s.disk.NoKeys()
-	ask := func(t transfer) error {
-		return t.request(&savepb.Mend{Epoch: epoch, Lower: none.Lower, Upper: none.Upper, NoMarks: true}, func(*savepb.Pairs) error { return nil })
-	}
+	others := s.others()
 	for _, other := range others {
-		if err := s.consult(other, ask); err != nil {
+		if _, err := s.askForMarks(other, epoch, 0); err != nil {
 			return false
 		}
 	}
 	return len(others) >= netmap.Seats-1
+}
+
+func (s *seat) compareWith(other *netmap.Bridge, epoch uint32, at uint64) (apply.Difference, error) {
+	if at == 0 {
+		return apply.Difference{}, nil
+	}
+	theirs, err := s.askForMarks(other, epoch, at)
+	if err != nil {
+		return apply.Difference{}, fmt.Errorf("%s: %w", other.Name, err)
+	}
+	// The answer is as of a stamp, or as of an entry, which may be yet to come here.
+	at, entry := theirs.Progress.Stamp, theirs.Progress.Index
+	reached := func(stamp, index uint64) bool { return stamp >= at || entry > 0 && index >= entry }
+	ctx, cancel := context.WithTimeout(s.ctx, stallTime)
+	defer cancel()
+	for !reached(s.committed.Load(), s.status().Applied) && ctx.Err() == nil {
+		rest(ctx, comparePoll)
+	}
+	view, err := s.disk.View()
+	if err != nil {
+		return apply.Difference{}, err
+	}
+	defer view.Close()
+	if view.Epoch != epoch || !reached(view.Progress.Stamp, view.Progress.Index) {
+		return apply.Difference{}, fmt.Errorf("%s is ahead", other.Name)
+	}
+	if view.Progress.Index == entry {
+		at = max(at, view.Progress.Stamp)
+	}
+	return view.Compare(theirs.Marks, chain.Stamp(at))
+}
+
+// tellHeads answers whatever the seat waits for, since all three may be waiting for this.
+func (t transfer) tellHeads(question *savepb.Mend) error {
+	if _, ok := t.enter(); !ok {
+		return nil
+	}
+	defer t.users.Done()
+	signal(t.asked)
+	view, err := t.disk.View()
+	if err != nil {
+		return err
+	}
+	// Seats that differ on their last entry have stamps that differ within its millisecond.
+	asOf := view.Progress
+	if chain.Stamp(question.HeadsAt).UnixMilli() < chain.Stamp(asOf.Stamp).UnixMilli() {
+		asOf = &savepb.Progress{Stamp: question.HeadsAt}
+	}
+	marks, err := view.HeadsAt(chain.Stamp(asOf.Stamp))
+	if view.Close(); err != nil || view.Epoch != question.Epoch {
+		return err
+	}
+	return t.endAnswer(marks, asOf)
 }

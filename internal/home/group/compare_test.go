@@ -232,23 +232,3 @@ func TestASeatLeadsRightlyAfterHarmToAnyKindOfFile(t *testing.T) {
 		}
 	}
 }
-
-// Under retention every entry moves the cutoff, and this seat can apply no more of them.
-func TestAWrongSeatBehindTheLogIsFoundOutUnderRetention(t *testing.T) {
-	t.Parallel()
-	c := startOnDisk(t, 3)
-	c.publish(func(m *netmap.Map) { m.Limits.RetentionSeconds = 3600 })
-	ids, wrong := c.settle("quiet", "quiet", "club")["quiet"], c.nodes[2]
-	wrong.lose(func(key []byte) bool { return key[0] != 'l' && bytes.Contains(key, []byte("quiet")) })
-	c.start(c.nodes...)
-	c.awaitCleared(c.nodes...)
-	c.await("a sound seat to lead", func() bool { return c.leader(0) == c.nodes[0] })
-	ids = append(ids, c.save("quiet", "later", nil))
-	c.locate(wrong, &wire.Query{Channel: "quiet"})
-	c.stop(wrong)
-	c.fill("photos")
-	c.start(wrong)
-	c.await("the wrong seat to set its data aside", wrong.hasSetAside)
-	c.awaitCleared(c.nodes...)
-	c.wantHistory("quiet", ids, c.nodes...)
-}

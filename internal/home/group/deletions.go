@@ -63,8 +63,7 @@ func (m merger) opening(shard, theirEpoch uint32) (*savepb.Merge, error) {
 		return nil, err
 	}
 	have, err := set.Have(m.link.Remote)
-	own := m.host.ownCutoffs(shard, epoch)
-	return &savepb.Merge{Epoch: epoch, Cutoff: uint64(own.cutoff), Horizon: uint64(own.horizon), Have: have[:]}, err
+	return &savepb.Merge{Epoch: epoch, Cutoff: uint64(m.host.ownCutoff(shard, epoch)), Have: have[:]}, err
 }
 
 // answer stores the other end's turn, and returns this one's.
@@ -84,8 +83,8 @@ func (m merger) answer(shard uint32, theirs *savepb.Merge) (*savepb.Merge, error
 }
 
 func (m merger) take(shard uint32, theirs *savepb.Merge) error {
-	if theirs.Cutoff != 0 || theirs.Horizon != 0 {
-		m.host.cutoffs.Store(shard, cutoffs{theirs.Epoch, chain.Stamp(theirs.Cutoff), chain.Stamp(theirs.Horizon)})
+	if theirs.Cutoff != 0 {
+		m.host.cutoffs.Store(shard, toldCutoff{theirs.Epoch, chain.Stamp(theirs.Cutoff)})
 	}
 	page, err := apply.DecodeTombstones(theirs.Tombstones)
 	switch folder := m.host.folder; {
@@ -132,33 +131,31 @@ func (h *Host) withOpenStore(use func(*store.Store) error) error {
 	return errors.New("the store is closed")
 }
 
-// cutoffs are the stamps before which an epoch of a shard keeps no message, and no value that has ended.
-type cutoffs struct {
-	epoch           uint32
-	cutoff, horizon chain.Stamp
+// toldCutoff is what a seat of a shard has last said of its retention.
+type toldCutoff struct {
+	epoch  uint32
+	cutoff chain.Stamp
 }
 
-// ownCutoffs are zero unless this bridge has a seat in that epoch of the shard.
-func (h *Host) ownCutoffs(shard, epoch uint32) cutoffs {
+// ownCutoff is zero unless this bridge has a seat in that epoch of the shard.
+func (h *Host) ownCutoff(shard, epoch uint32) chain.Stamp {
 	if s := h.seat(shard); s != nil && s.disk.Epoch() == epoch {
-		return cutoffs{epoch, chain.Stamp(s.disk.Cutoff()), s.disk.Horizon()}
+		return chain.Stamp(s.disk.Cutoff())
 	}
-	return cutoffs{epoch: epoch}
+	return 0
 }
 
-// cutoffsOf returns those of a shard's present epoch. An earlier epoch's do not count, since a restore
-// may be meant to undo a retention that was too short.
-func (h *Host) cutoffsOf(shard uint32) cutoffs {
+// cutoffOf returns a stamp before which a shard's present epoch keeps nothing. An earlier
+// epoch's does not count, since a restore may be meant to undo a retention that was too short.
+func (h *Host) cutoffOf(shard uint32) chain.Stamp {
 	epoch := h.netmap.Load().Shards[shard].Epoch
-	own := h.ownCutoffs(shard, epoch)
+	own := h.ownCutoff(shard, epoch)
 	// A seat that is being refilled has none of its own yet.
-	if told, ok := h.cutoffs.Load(shard); ok && own == (cutoffs{epoch: epoch}) && told.(cutoffs).epoch == epoch {
-		return told.(cutoffs)
+	if told, ok := h.cutoffs.Load(shard); ok && own == 0 && told.(toldCutoff).epoch == epoch {
+		return told.(toldCutoff).cutoff
 	}
 	return own
 }
-
-func (h *Host) cutoffOf(shard uint32) chain.Stamp { return h.cutoffsOf(shard).cutoff }
 
 // takeDeletions adds another bridge's set to this seat's.
 func (s *seat) takeDeletions(from *netmap.Bridge) error {
@@ -220,9 +217,15 @@ func (s *seat) takeAllDeletions() error {
 	if err := errors.Join(failures...); err != nil {
 		return err
 	}
-	blankets := s.disk.Blankets()
-	if err := s.disk.EachTombstone(func(t apply.Tombstone) error { return blankets.Take(t) }); err != nil {
+	var erasures []apply.Tombstone
+	err := s.disk.EachTombstone(func(t apply.Tombstone) error {
+		if t.IsErasure() {
+			erasures = append(erasures, t)
+		}
+		return nil
+	})
+	if err != nil {
 		return err
 	}
-	return blankets.AddReached(s.ctx)
+	return s.disk.AddErased(s.ctx, erasures)
 }

@@ -23,8 +23,6 @@ func (h *Host) Erase(ctx context.Context, by string, order *wire.Erase) *wire.Er
 	if s == nil || !s.status().leads {
 		return &wire.Erased{Problem: unavailable("this bridge does not lead shard %d", order.Shard)}
 	}
-	s.renewing.Lock()
-	defer s.renewing.Unlock()
 	if len(order.From) == 0 && !s.settle(ctx) {
 		return &wire.Erased{Problem: unavailable("shard %d is still saving posts from before the order", order.Shard)}
 	}

@@ -1,7 +1,6 @@
 package group
 
 import (
-	"cmp"
 	"context"
 	"time"
 
@@ -10,6 +9,7 @@ import (
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/home/store"
 	"github.com/shardline/shardline/internal/link"
+	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -25,7 +25,7 @@ import (
 //	seat:   the next page of that set, and its cutoff; these two repeat until a page is empty
 //	seat:   the runs that the backup lacks, the marks that change, end
 
-// ServeFollower serves the link of a Follower, until it ends. mayRead is asked before each page and parcel, so that nothing
+// ServeFollower serves the link of a Follower, until it ends. mayRead is asked before each page and run, so that nothing
 // overtakes a revocation.
 func (h *Host) ServeFollower(l *link.Link, mayRead func() *wire.Problem) {
 	packet, err := readPacket(l, deadTime)
@@ -33,10 +33,10 @@ func (h *Host) ServeFollower(l *link.Link, mayRead func() *wire.Problem) {
 		l.Close()
 		return
 	}
-	l.Refuse(unavailable("%v", h.serveFollower(l, packet.Shard, packet.ReleaseLevel, mayRead)))
+	l.Refuse(unavailable("%v", h.serveFollower(l, packet.Shard, mayRead)))
 }
 
-func (h *Host) serveFollower(l *link.Link, shard, theirLevel uint32, hasRight func() *wire.Problem) error {
+func (h *Host) serveFollower(l *link.Link, shard uint32, mayRead func() *wire.Problem) error {
 	s := h.seat(shard)
 	if s == nil {
 		return notSeated(shard)
@@ -49,36 +49,33 @@ func (h *Host) serveFollower(l *link.Link, shard, theirLevel uint32, hasRight fu
 	if _, problem := s.await(s.ctx, 0, confirmTime); problem != nil {
 		return problem
 	}
-	mayRead := func() *wire.Problem { return cmp.Or(hasRight(), s.checkFollowerLevel(theirLevel)) }
 	t, record := s.over(l), s.seating.Load().Record
 	if err := t.send(&savepb.Packet{Kind: &savepb.Packet_Recollection{Recollection: &savepb.Recollection{SeatRecord: record.Encode()}}}); err != nil {
 		return err
 	}
-	sh, err := t.beginShipment(mayRead)
+	var paced window
+	refill, err := t.beginRefill(func(channel string, run chain.Run) error {
+		if problem := mayRead(); problem != nil {
+			return problem
+		}
+		return t.sendRun(&paced, channel, run)
+	})
 	if err != nil {
 		return err
 	}
-	sh.refill.ToOutsider()
+	refill.ToOutsider()
 	for took := closeTime; ; {
 		if err := t.sendDeletions(mayRead); err != nil {
 			return err
 		}
 		// The window keeps its size, or each round would take many round trips.
-		sh.paced.pieces, sh.paced.bytes = nil, 0
+		paced.pieces, paced.bytes = nil, 0
 		began := time.Now()
-		if err := sh.sendRound(record, took >= closeTime); err != nil {
+		if err := t.sendRound(record, refill, took >= closeTime); err != nil {
 			return err
 		}
 		took = time.Since(began)
 	}
-}
-
-// checkFollowerLevel turns away a backup that would store a new kind of record as it does posts, and so spoil its whole folder.
-func (s *seat) checkFollowerLevel(theirs uint32) *wire.Problem {
-	if level := s.disk.Level(); level > theirs {
-		return unavailable("the shard is at feature level %d, and this backup's release has only %d: upgrade the backup", level, theirs)
-	}
-	return nil
 }
 
 func (t transfer) sendDeletions(mayRead func() *wire.Problem) error {
@@ -104,14 +101,14 @@ func (t transfer) sendDeletions(mayRead func() *wire.Problem) error {
 }
 
 // sendRound sends all that the shard had acknowledged before the call.
-func (sh *shipment) sendRound(record replica.Record, farBehind bool) error {
+func (t transfer) sendRound(record replica.Record, refill *store.Refill, farBehind bool) error {
 	if farBehind {
-		if err := sh.approach(); err != nil {
+		if err := approach(refill); err != nil {
 			return err
 		}
 	}
-	if _, problem := sh.await(sh.ctx, 0, confirmTime); problem != nil {
+	if _, problem := t.await(t.ctx, 0, confirmTime); problem != nil {
 		return problem
 	}
-	return sh.finish(record.Epoch, func() bool { return sh.seating.Load().Record == record })
+	return t.finish(record.Epoch, refill, func() bool { return t.seating.Load().Record == record })
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/shardline/shardline/internal/home/store"
 	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/proto/chain"
-	"github.com/shardline/shardline/internal/proto/feature"
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
@@ -133,7 +132,7 @@ func (c *followedCopy) aboutSpare(err error) error {
 
 func (c *followedCopy) greet(st stream) (*savepb.SeatRecord, error) {
 	// A bridge that refuses the link may have closed it already, and the read then says why.
-	_ = st.send(&savepb.Packet{Kind: &savepb.Packet_Inquiry{Inquiry: true}, ReleaseLevel: feature.Level})
+	_ = st.send(&savepb.Packet{Kind: &savepb.Packet_Inquiry{Inquiry: true}})
 	answer, err := st.receive()
 	if err != nil {
 		return nil, err
@@ -193,11 +192,15 @@ func (c *followedCopy) takeDeletions(st stream) (chain.Stamp, error) {
 }
 
 func (c *followedCopy) takeSnapshot(st stream, record *savepb.SeatRecord) error {
-	manifest, err := st.takeParcels(c.store, func(runs []ChannelRun) error {
+	manifest, err := st.readTurn(func(packet *savepb.Packet) error {
 		if c.config.Folder.Space() == savepb.Space_SPACE_EXHAUSTED {
 			return errors.New("the backup's disk is full")
 		}
-		return c.disk.StageRuns(record.Epoch, runs)
+		name, run, err := parseRun(packet.GetRun())
+		if err != nil {
+			return err
+		}
+		return c.disk.Stage(record.Epoch, name, run)
 	})
 	if err != nil {
 		return err
@@ -225,7 +228,6 @@ func (f *Follower) Tend(ctx context.Context) error {
 			_ = f.store.Scrub(ctx) // What it finds shows in Rots.
 		}
 	})
-	running.Go(func() { keepMergingTables(ctx, f.store, f.config.Logger) })
 	running.Go(func() { cancel(f.keepPurging(ctx)) })
 	select {
 	case <-f.store.Dead():
@@ -248,26 +250,24 @@ func (f *Follower) keepPurging(ctx context.Context) error {
 			return fmt.Errorf("%w: a table of shard %d", store.ErrDamaged, rots[0].Shard)
 		}
 		began := time.Now()
-		if err := cmp.Or(f.sweep(ctx, swept), f.tendState(ctx), f.purge(ctx)); err != nil && ctx.Err() == nil {
+		if err := cmp.Or(f.sweep(ctx, swept), f.purge(ctx)); err != nil && ctx.Err() == nil {
 			f.config.Logger.Warn("deleted text stays on the disk for now", "error", err)
 		}
-		pause = max(restAfterPurge(f.store, time.Since(began)), purgeNotice)
+		pause = min(max(purgeRests*time.Since(began), purgeNotice), mostPurgeRest)
 	}
 	return nil
 }
 
 // sweep takes the cutoff to which each shard has been swept, and moves it.
 func (f *Follower) sweep(ctx context.Context, swept []uint64) error {
-	turn, cancel := context.WithTimeout(ctx, keysTurn)
-	defer cancel()
 	for shard, c := range f.copies {
 		cutoff := c.disk.Cutoff()
 		if cutoff == swept[shard] {
 			continue
 		}
-		err := c.disk.Expire(ctx)
-		if err == nil {
-			err = forgetKeys(turn, c.disk, cutoff)
+		next, err := c.disk.Sweep("")
+		for next != "" && ctx.Err() == nil {
+			next, err = c.disk.Sweep(next)
 		}
 		for more := true; more && err == nil; {
 			more, err = f.store.Deletions(uint32(shard)).Expire(chain.Stamp(cutoff))

@@ -33,8 +33,6 @@ type Host struct {
 	witness    *store.Witness
 	witnessing sync.WaitGroup
 	draining   atomic.Bool
-	// diskBusyUntil counts from started.
-	diskBusyUntil atomic.Int64
 
 	netmap atomic.Pointer[netmap.Map]
 	diskID atomic.Pointer[string]
@@ -59,8 +57,6 @@ type Host struct {
 	cutoffs sync.Map
 	// setsCut counts the damaged tables that have been cut out of sets of deletions.
 	setsCut atomic.Uint32
-	// shipments counts the snapshots whose records are being sent.
-	shipments atomic.Int32
 
 	ctx      context.Context
 	cancel   context.CancelFunc
@@ -103,7 +99,6 @@ func Open(config Config) (*Host, error) {
 	if config.Lag == nil {
 		h.config.Lag = startLagProbe(h.ctx.Done()).lag
 	}
-	folder.Busy = h.busy
 	h.netmap.Store(config.Map)
 	h.seats.Store(&map[uint32]*seat{})
 	h.links, h.metrics = newLinks(h), newMetrics(h)

@@ -9,7 +9,6 @@ import (
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
-	"github.com/shardline/shardline/internal/proto/feature"
 )
 
 func TestASeatStopsAtAnEntryThatItDoesNotUnderstand(t *testing.T) {
@@ -32,17 +31,4 @@ func TestASeatStopsAtAnEntryThatItDoesNotUnderstand(t *testing.T) {
 	c.stop(older)
 	c.start(older)
 	c.wantHistory("club", ids, c.nodes...)
-}
-
-// awaitLevel waits until the first shard is at this release's feature level.
-func (c *cluster) awaitLevel() {
-	c.t.Helper()
-	c.await("the feature level to rise", func() bool {
-		view, err := c.awaitLeader().host.Load().seat(0).disk.View()
-		if err != nil {
-			c.t.Fatal(err)
-		}
-		defer view.Close()
-		return view.Progress.Level == feature.Level
-	})
 }

@@ -34,8 +34,8 @@ func (h *Host) keepMending(ctx context.Context, s *store.Store, mended chan stru
 	for pause := mendInterval; rest(ctx, pause); {
 		rots, err := s.Rots()
 		for _, rot := range rots {
-			if rot.GrowsBack() {
-				err = errors.Join(err, s.DropRot(ctx, rot))
+			if rot.HasTombstones() {
+				err = errors.Join(err, s.DropTombstones(ctx, rot))
 				h.setsCut.Add(1)
 				signal(mended)
 			} else if seat := h.seat(rot.Shard); seat == nil {
@@ -67,12 +67,10 @@ func (h *Host) keepMending(ctx context.Context, s *store.Store, mended chan stru
 
 func (h *Host) cutOut(ctx context.Context, s *store.Store) error {
 	rots, err := s.Rots()
-	for _, rot := range slices.DeleteFunc(rots, store.Rot.GrowsBack) {
+	for _, rot := range slices.DeleteFunc(rots, store.Rot.HasTombstones) {
 		aside, failure := s.CutOut(ctx, h.netmap.Load(), rot)
 		if failure == nil && aside != "" {
 			h.config.Logger.Warn("cut out a damaged table that no seat has mended yet", "shard", rot.Shard, "kept_in", aside)
-		} else if seat := h.seat(rot.Shard); seat != nil && errors.Is(failure, store.ErrPinned) {
-			seat.do(func() { seat.takeSpareBack("a table that the spare needs must be cut out") })
 		}
 		err = errors.Join(err, failure)
 	}
@@ -100,14 +98,12 @@ func (s *seat) mend(rot store.Rot) (failures error) {
 		failures = errors.Join(failures, fmt.Errorf("%s: %w", other.Name, err))
 	}
 	err := s.disk.Renew(s.ctx, rot)
-	switch hopeless := s.stuck.Load() > 0 && behind >= netmap.Seats-1; {
+	switch {
 	case err == nil:
 		s.host.metrics.mended.Inc()
 		s.logger.Warn("replaced a damaged table whose damage no read needs")
 		return nil
-	case hopeless && s.disk.Refilling():
-		return s.refillAfresh()
-	case hopeless:
+	case s.stuck.Load() > 0 && behind >= netmap.Seats-1:
 		// Only a seat that is cleared and current answers, so there are two sound ones to refill from.
 		return fmt.Errorf("%w, and no other seat can supply it: %w", store.ErrDamaged, failures)
 	case errors.Is(err, store.ErrRotten) && rot.HasRecords():
@@ -120,45 +116,23 @@ func (s *seat) mend(rot store.Rot) (failures error) {
 	return errors.Join(failures, err)
 }
 
-// refillAfresh gives up what is staged, after which no read needs the damaged table.
-func (s *seat) refillAfresh() error {
-	if s.disk.Pinned() {
-		s.do(func() { s.takeSpareBack("what this seat has kept is damaged, and no other seat can supply it") })
-		return nil
-	}
-	// A transfer that is under way counts on what is staged.
-	if incoming := s.incoming.Swap(nil); incoming != nil {
-		incoming.Close()
-	}
-	s.receiving.Lock()
-	defer s.receiving.Unlock()
-	s.logger.Warn("beginning the refill again, since no other seat can supply a damaged table")
-	return s.disk.DropKept(s.disk.Epoch())
-}
-
 func (s *seat) mendFrom(other *netmap.Bridge, rot store.Rot) error {
 	return s.consult(other, func(t transfer) error {
-		return s.disk.Mend(s.ctx, rot, func(epoch uint32, span store.Rot, take func(*savepb.Pairs) error) (store.Differences, error) {
-			if err := t.send(&savepb.Packet{Kind: &savepb.Packet_Mend{Mend: &savepb.Mend{Epoch: epoch, Lower: span.Lower, Upper: span.Upper}}}); err != nil {
-				return store.Differences{}, err
-			}
-			return s.disk.Differences(func(takeMarks func([]*savepb.Mark) error) error {
-				_, err := t.streamTurn(func(packet *savepb.Packet) error { return take(packet.GetPairs()) }, func(marks []*savepb.Mark) error {
-					s.do(s.core.Ail)
-					return takeMarks(marks)
-				})
-				return err
+		return s.disk.Mend(s.ctx, rot, func(epoch uint32, span store.Rot, take func(*savepb.Pairs) error) ([]*savepb.Mark, error) {
+			answer, err := t.request(&savepb.Mend{Epoch: epoch, Lower: span.Lower, Upper: span.Upper}, func(pairs *savepb.Pairs) error {
+				s.do(s.core.Ail)
+				return take(pairs)
 			})
+			return answer.GetMarks(), err
 		})
 	})
 }
 
-func (t transfer) request(mend *savepb.Mend, take func(*savepb.Pairs) error) error {
+func (t transfer) request(mend *savepb.Mend, take func(*savepb.Pairs) error) (*savepb.Manifest, error) {
 	if err := t.send(&savepb.Packet{Kind: &savepb.Packet_Mend{Mend: mend}}); err != nil {
-		return err
+		return nil, err
 	}
-	_, err := t.readTurn(func(packet *savepb.Packet) error { return take(packet.GetPairs()) })
-	return err
+	return t.readTurn(func(packet *savepb.Packet) error { return take(packet.GetPairs()) })
 }
 
 // helpMend answers only once it has all that the asker can have applied.
@@ -166,12 +140,6 @@ func (s *seat) helpMend(l *link.Link, mend *savepb.Mend) {
 	defer context.AfterFunc(s.ctx, l.Close)()
 	t := s.over(l)
 	if !t.ask(func(identity.Key) bool { return true }) {
-		return
-	}
-	if mend.WantsDigest {
-		if err := t.tellDigest(mend); err != nil {
-			s.logger.Info("cannot tell another seat what this one shares with it", "error", err)
-		}
 		return
 	}
 	if mend.HeadsAt != 0 {
@@ -201,15 +169,15 @@ func (t transfer) supply(mend *savepb.Mend) error {
 		return err
 	}
 	defer view.Close()
-	err = t.sendRange(view, mend)
-	if err == nil && !mend.NoMarks {
-		err = t.streamMarks(view.EachMark)
-	}
+	marks, err := view.Marks()
 	if err != nil {
+		return err
+	}
+	if err := t.sendRange(view, mend); err != nil {
 		// An answer cannot be begun again, as a read is that meets damage.
 		return errors.New(err.Error())
 	}
-	return t.endAnswer(view.Progress)
+	return t.endAnswer(marks, view.Progress)
 }
 
 func (t transfer) sendRange(view *store.View, mend *savepb.Mend) error {
@@ -219,8 +187,8 @@ func (t transfer) sendRange(view *store.View, mend *savepb.Mend) error {
 	})
 }
 
-func (t transfer) endAnswer(progress *savepb.Progress) error {
-	err := t.endTurn(nil, progress)
+func (t transfer) endAnswer(marks []*savepb.Mark, progress *savepb.Progress) error {
+	err := t.endTurn(marks, progress)
 	// Closing with the asker's words unread could cut the answer short.
 	for wait := err; wait == nil; {
 		_, wait = readPacket(t.link, stallTime)

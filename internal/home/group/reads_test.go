@@ -42,7 +42,6 @@ func TestCommittedTimeMovesOnlyWhenAskedFor(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	c.await("the first seat to lead", func() bool { return c.leader(0) == c.nodes[0] })
-	c.awaitLevel()
 	c.save("club", "a", nil)
 	follower, idle := c.nodes[2], c.nodes[0].host.Load().Status()[0]
 	for began := time.Now(); time.Since(began) < 2*recentTime; time.Sleep(50 * time.Millisecond) {

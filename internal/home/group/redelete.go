@@ -6,7 +6,6 @@ import (
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/home/store"
 	"github.com/shardline/shardline/internal/proto/chain"
-	"github.com/shardline/shardline/internal/proto/keyed"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -41,8 +40,8 @@ func (s *seat) keepHonouring() {
 func (s *seat) honour() error {
 	set, epoch := s.store.Deletions(s.shard), s.disk.Epoch()
 	place, err := set.Honoured()
-	// These wait for the end, where one pass through the records serves them all.
-	blankets := s.disk.Blankets()
+	// Erasures wait for the end, where one pass through the messages serves them all.
+	var erasures []apply.Tombstone
 	for err == nil {
 		page, through, err := set.After(place)
 		if err != nil {
@@ -53,12 +52,9 @@ func (s *seat) honour() error {
 		if err := s.redelete(epoch, page); err != nil {
 			return err
 		}
-		if err := blankets.Take(append(apply.ErasuresOutside(epoch, page), apply.ClearingsOutside(epoch, page)...)...); err != nil {
-			return err
-		}
-		place = through
+		erasures, place = append(erasures, apply.ErasuresOutside(epoch, page)...), through
 	}
-	if err = cmp.Or(err, blankets.AddReached(s.ctx)); err != nil {
+	if err = cmp.Or(err, s.disk.AddErased(s.ctx, erasures)); err != nil {
 		return err
 	}
 	if err := s.disk.NoteHonoured(epoch, place); err != nil {
@@ -104,17 +100,16 @@ func (s *seat) redelete(epoch uint32, page []apply.Tombstone) error {
 // saveDeletions makes one attempt at each, and waits for their answers.
 func (s *seat) saveDeletions(now Confirmation, deletions []*wire.Content) (saved uint64, failure *wire.Problem) {
 	type result struct {
-		log     string
 		target  chain.ID
 		problem *wire.Problem
 	}
 	results := make(chan result, len(deletions))
 	for _, deletion := range deletions {
-		log, target := deletion.Channel, chain.IDFromBytes(deletion.Payload)
+		target := chain.IDFromBytes(deletion.Payload)
 		deletion.ExpiresMs = now.groupMs + eraseLife.Milliseconds()
 		s.host.Save(s.shard, &wire.Send{Content: deletion, Epoch: now.Epoch}, func(ack *wire.Ack) {
 			if !ack.Held {
-				results <- result{log, target, ack.Problem}
+				results <- result{target, ack.Problem}
 			}
 		})
 	}
@@ -122,7 +117,7 @@ func (s *seat) saveDeletions(now Confirmation, deletions []*wire.Content) (saved
 		switch r := <-results; {
 		case r.problem == nil:
 			saved++
-		case r.target.Stamp() >= keyed.CutoffIn(r.log, chain.Stamp(s.disk.Cutoff())): // Or else retention has taken it meanwhile.
+		case r.target.Stamp() >= chain.Stamp(s.disk.Cutoff()): // Or else retention has taken it meanwhile.
 			failure = r.problem
 		}
 	}

@@ -15,7 +15,7 @@ import (
 //
 // It waits only while the seat's loop is so far behind that it has not even queued the last calls' sends.
 func (h *Host) Save(shard uint32, send *wire.Send, done func(*wire.Ack)) {
-	if s := h.seat(shard); s != nil && s.request(admit.Request{Send: inItsLog(send), Done: done}) {
+	if s := h.seat(shard); s != nil && s.request(admit.Request{Send: send, Done: done}) {
 		return
 	}
 	ack := &wire.Ack{Problem: notSeated(shard)}
@@ -42,10 +42,7 @@ func (s *seat) serve(now time.Duration) error {
 	if paths := s.host.config.Paths; paths != nil {
 		s.desk.SetSkew(paths.Skew(s.shard))
 	}
-	if !s.cadence.gathers(now) {
-		s.offer(now)
-	}
-	if s.doubt.Load() != "" {
+	if s.offer(now); s.doubt.Load() != "" {
 		s.desk.TurnAway(unavailable("this bridge's seat in shard %d is waiting for %s", s.shard, s.doubt.Load()))
 	}
 	more, err := s.desk.Serve(now)
@@ -54,15 +51,14 @@ func (s *seat) serve(now time.Duration) error {
 		more, err = true, nil
 	}
 	if more {
-		signal(s.events.ready)
+		signal(s.requests.ready)
 	}
 	return err
 }
 
 func (s *seat) offer(now time.Duration) {
-	requests, bytes := s.requests.take(), 0
-	s.cadence.took(now, s.host.config.Clock(), len(requests), s.core.Saving())
-	for _, request := range requests {
+	bytes := 0
+	for _, request := range s.requests.take() {
 		bytes += request.Bytes()
 		s.desk.Offer(now, request)
 	}

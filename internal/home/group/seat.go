@@ -24,9 +24,6 @@ import (
 // seat drives one Replica. Its loop never waits for a write or a callback: the log, the state and
 // the answers each have a goroutine of their own.
 type seat struct {
-	// renewing keeps a value from being saved again while the erasure of its user looks for it.
-	renewing sync.Mutex
-
 	host   *Host
 	shard  uint32
 	logger *slog.Logger
@@ -49,7 +46,6 @@ type seat struct {
 	waiters   []waiter
 	unflushed []*link.Link
 	contact   contact
-	cadence   cadence
 	// sending cancels the transfers that are under way, by their IDs.
 	sending map[uint64]context.CancelFunc
 	// gathering is set while the other bridges are asked for their deletions.
@@ -125,7 +121,6 @@ func startSeat(h *Host, m *netmap.Map, shard uint32) (*seat, error) {
 		s.core.Drain()
 	}
 	s.desk = admit.NewDesk(s.core, disk, s.audience)
-	s.desk.SetStateLedger(disk)
 	if err := s.showDoubt(waitingToCompare); err != nil {
 		s.cancel()
 		return nil, err
@@ -145,8 +140,6 @@ func startSeat(h *Host, m *netmap.Map, shard uint32) (*seat, error) {
 		s.changeState()
 	})
 	s.users.Go(s.sweep)
-	s.users.Go(s.keepIndexing)
-	s.users.Go(s.keepTrimming)
 	s.users.Go(s.keepHonouring)
 	s.users.Go(s.keepComparing)
 	return s, nil
@@ -204,8 +197,6 @@ func (s *seat) loop() {
 	defer s.finish()
 	ticker := time.NewTicker(replica.TickInterval)
 	defer ticker.Stop()
-	gathered := time.NewTimer(0)
-	defer gathered.Stop()
 	watch := uptime.Start(uptime.System())
 	for ticked := false; s.ctx.Err() == nil; {
 		_, slept := watch.Read()
@@ -228,17 +219,11 @@ func (s *seat) loop() {
 			s.repeatWishes()
 			s.armPulses()
 		}
-		wasGathering := s.cadence.gathers(now)
 		if err := s.serve(now); err != nil {
 			s.host.fail(err)
 			return
 		}
-		if s.cadence.gathers(now) && !wasGathering {
-			gathered.Reset(s.cadence.dueAt - time.Since(s.host.started))
-		}
-		out := s.core.Take()
-		out.Messages = s.cadence.sift(now, out.Messages)
-		s.perform(out)
+		s.perform(s.core.Take())
 		s.queueCheck()
 		s.followSpare()
 		s.followRecovery()
@@ -246,21 +231,16 @@ func (s *seat) loop() {
 		s.show()
 		s.release(now)
 		s.reply(now)
-		ticked = s.awaitWork(now, ticker.C, gathered.C)
+		ticked = s.awaitWork(ticker.C)
 	}
 }
 
 // awaitWork returns once there is work, and reports whether a tick is due. Steady work must not put that off.
-func (s *seat) awaitWork(now time.Duration, ticks, gathered <-chan time.Time) bool {
-	requests := s.requests.ready
-	if s.cadence.gathers(now) {
-		requests = nil
-	}
+func (s *seat) awaitWork(ticks <-chan time.Time) bool {
 	select {
 	case <-s.ctx.Done():
 	case <-s.events.ready:
-	case <-requests:
-	case <-gathered:
+	case <-s.requests.ready:
 	case <-ticks:
 		return true
 	}

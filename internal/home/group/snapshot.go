@@ -10,6 +10,7 @@ import (
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/home/store"
 	"github.com/shardline/shardline/internal/link"
+	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
@@ -91,10 +92,6 @@ func (s *seat) sendSnapshot(ctx context.Context, to *netmap.Bridge, epoch uint32
 		return
 	}
 	began := time.Now()
-	if epoch > 0 && s.disk.Cutoff() > 0 {
-		// A channel that the receiver has kept through a force would be sent whole, for the sake of one record that only this seat has yet to sweep.
-		_ = s.disk.Expire(ctx) // The sweeper reports any failure.
-	}
 	err := s.consult(to, func(t transfer) error {
 		defer context.AfterFunc(ctx, t.link.Close)()
 		return t.offer(epoch, offer)
@@ -113,12 +110,13 @@ func (t transfer) offer(epoch uint32, offer replica.Transfer) error {
 	if err := t.send(&savepb.Packet{Kind: &savepb.Packet_Offer{Offer: offer.Envelope}}); err != nil {
 		return err
 	}
-	sh, err := t.beginShipment(nil)
+	var paced window
+	refill, err := t.beginRefill(func(channel string, run chain.Run) error { return t.sendRun(&paced, channel, run) })
 	if err == nil {
-		err = sh.approach()
+		err = approach(refill)
 	}
 	if err == nil {
-		err = sh.finish(epoch, func() bool { return t.ask(func(identity.Key) bool { return t.core.MayFinish(offer) }) })
+		err = t.finish(epoch, refill, func() bool { return t.ask(func(identity.Key) bool { return t.core.MayFinish(offer) }) })
 	}
 	if err == nil {
 		_, err = t.readTurn(nil)
@@ -126,38 +124,48 @@ func (t transfer) offer(epoch uint32, offer replica.Transfer) error {
 	return err
 }
 
-func (sh *shipment) approach() (err error) {
+// beginRefill reads the receiver's marks.
+func (t transfer) beginRefill(send func(channel string, run chain.Run) error) (*store.Refill, error) {
+	theirs, err := t.readTurn(nil)
+	if err != nil {
+		return nil, err
+	}
+	return t.disk.Refill(theirs.Marks, send)
+}
+
+func (t transfer) sendRun(paced *window, channel string, run chain.Run) error {
+	t.host.metrics.snapshotBytes.Add(float64(run.Bytes()))
+	return t.sendPaced(paced, &savepb.Packet{Kind: &savepb.Packet_Run{Run: savepb.Encode(run.Frame(channel, nil))}})
+}
+
+func approach(refill *store.Refill) (err error) {
 	for tries, took := 0, closeTime; err == nil && took >= closeTime && tries < maxApproaches; tries++ {
 		began := time.Now()
-		err = sh.ship(sh.refill.Approach)
+		err = refill.Approach()
 		took = time.Since(began)
 	}
 	return err
 }
 
-func (sh *shipment) finish(epoch uint32, mayFinish func() bool) error {
-	view, err := sh.disk.View()
+func (t transfer) finish(epoch uint32, refill *store.Refill, mayFinish func() bool) error {
+	view, err := t.disk.View()
 	if err != nil {
 		return err
 	}
 	defer view.Close()
 	if view.Epoch != epoch {
 		return errors.New("the shard's epoch has changed")
-	} else if sh.doubt.Load() != "" {
+	} else if t.doubt.Load() != "" {
 		return errors.New("this seat's data is in doubt")
 	}
 	if !mayFinish() {
 		return errors.New("the leader or the seats have changed")
 	}
-	var marks []*savepb.Mark
-	err = sh.ship(func() (err error) {
-		marks, err = sh.refill.Finish(view)
-		return err
-	})
+	marks, err := refill.Finish(view)
 	if err != nil {
 		return err
 	}
-	return sh.endTurn(marks, view.Progress)
+	return t.endTurn(marks, view.Progress)
 }
 
 func (t transfer) ask(question func(from identity.Key) bool) bool {
@@ -200,25 +208,26 @@ func (s *seat) receiveSnapshot(l *link.Link, offer *savepb.Envelope) {
 	if err != nil {
 		s.logger.Warn("receiving a snapshot failed", "error", err)
 	}
-	if errors.Is(err, store.ErrPinned) {
-		s.do(func() { s.takeSpareBack("the leader does not have what this seat has kept") })
-	}
 }
 
 func (t transfer) accept(epoch uint32, offer *savepb.Envelope) error {
-	if err := t.checkKept(epoch); err != nil {
-		return err
-	}
 	if err := t.sendMarks(t.disk); err != nil {
 		return err
 	}
 	// A leader offers a full disk a snapshot only if the shard's reads wait for that.
 	needed := t.ask(func(identity.Key) bool { return t.core.Status().Space == savepb.Space_SPACE_EXHAUSTED })
-	manifest, err := t.takeParcels(t.store, func(runs []ChannelRun) error {
+	unsynced := 0
+	manifest, err := t.readTurn(func(packet *savepb.Packet) error {
 		if folder := t.host.folder; folder.Space() == savepb.Space_SPACE_EXHAUSTED && (!needed || !folder.HasReserve()) {
 			return errors.New("the disk is full")
 		}
-		return t.inTime(func() error { return t.disk.StageRuns(epoch, runs) })
+		if unsynced += len(packet.GetRun()); unsynced > syncBytes {
+			unsynced = 0
+			if err := t.store.Sync(); err != nil {
+				return err
+			}
+		}
+		return t.stage(epoch, packet.GetRun())
 	})
 	if err == nil && epoch > 0 {
 		// The records do not show the keys of deleted posts that a force has lost.
@@ -244,14 +253,17 @@ func (t transfer) accept(epoch uint32, offer *savepb.Envelope) error {
 	}
 }
 
+func (t transfer) stage(epoch uint32, encoded []byte) error {
+	channel, run, err := parseRun(encoded)
+	if err != nil {
+		return err
+	}
+	return t.inTime(func() error { return t.disk.Stage(epoch, channel, run) })
+}
+
 // inTime waits for a mending as long as the leader waits for this seat.
 func (t transfer) inTime(change func() error) error {
 	ctx, cancel := context.WithTimeout(t.ctx, stallTime)
 	defer cancel()
-	return t.onceMended(ctx, func() error {
-		if t.incoming.Load() != t.link {
-			return errors.New("the transfer has been given up")
-		}
-		return change()
-	})
+	return t.onceMended(ctx, change)
 }

@@ -5,14 +5,10 @@ import (
 	"errors"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/proto/identity"
 )
-
-// pinTime is how long a refill may stand still beside a thin spare. No deletion reaches the records that it pins.
-const pinTime = 30 * time.Second
 
 // spareOrders pass from a seat that stops to the one that starts in its place.
 type spareOrders struct {
@@ -49,8 +45,6 @@ func (s *seat) followSpare() {
 	case s.spareOrders.takeBack:
 	case s.core.NeedsSpareBack():
 		s.takeSpareBack("another force")
-	case s.core.OnlyInSpare() && s.disk.PinnedStill() > pinTime:
-		s.takeSpareBack("the refill stands still, so the spare must be a whole one")
 	case inTheWay && expendable:
 		s.logger.Warn("deleting the spare copy, since the disk is short and another seat has a better one")
 		s.core.SetSpare(replica.Copy{})
@@ -91,20 +85,9 @@ func (t transfer) speakForCopy(epoch uint32) error {
 }
 
 func (s *seat) writeSpare(ctx context.Context) {
-	shared := s.sharedWithSurvivor(ctx)
-	var spare replica.Copy
-	var err error
-	if shared == nil {
-		shared, err = unlessShared(ctx, surveyTime, s.sharedWithSurvivor, func(ctx context.Context) (err error) {
-			spare, err = s.disk.WriteSpare(ctx)
-			return err
-		})
-	}
-	if shared != nil {
-		spare, err = s.disk.WriteSpareBeyond(ctx, shared)
-	}
+	spare, err := s.disk.WriteSpare(ctx)
 	if err == nil {
-		s.logger.Info("keeping a spare copy from before the force, until this seat has refilled", "epoch", spare.Epoch, "index", spare.Index, "thin", shared != nil)
+		s.logger.Info("keeping a spare copy from before the force, until this seat has refilled", "epoch", spare.Epoch, "index", spare.Index)
 		s.do(func() { s.core.SetSpare(spare) })
 	} else if ctx.Err() == nil {
 		s.logger.Warn("cannot keep a spare copy, so this seat may have to refill after the other", "error", err)

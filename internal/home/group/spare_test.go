@@ -159,7 +159,7 @@ func TestASurvivorGivesUpNothingThatASpareHas(t *testing.T) {
 
 			c.stop(c.survivor)
 			c.survivor.dir = copied
-			bad := c.spoil(c.ids["bees"][4], true)
+			c.spoil(c.ids["bees"][4], true)
 			empty.setFree(50 << 30)
 			late := keeper.host.Swap(nil)
 			c.publish(func(m *netmap.Map) { m.Shards[0].Epoch += epochs })
@@ -174,7 +174,7 @@ func TestASurvivorGivesUpNothingThatASpareHas(t *testing.T) {
 			}
 			late.SetMap(c.netmap)
 			c.wantAll(c.nodes...)
-			c.wantDatabaseKept(bad)
+			c.wantNothingSetAside(c.survivor)
 		})
 	}
 }

@@ -25,8 +25,6 @@ type strayPurge struct {
 	asides *store.AsidePurge
 	// done says by what each former seat's data was last purged.
 	done map[uint32]purgedBy
-	// horizons has the one by which each set last let go of values' tombstones.
-	horizons map[uint32]chain.Stamp
 }
 
 type purgedBy struct {
@@ -35,7 +33,7 @@ type purgedBy struct {
 }
 
 func (h *Host) keepPurgingStrays(ctx context.Context, s *store.Store) {
-	p := &strayPurge{host: h, store: s, asides: s.AsidePurge(), done: map[uint32]purgedBy{}, horizons: map[uint32]chain.Stamp{}}
+	p := &strayPurge{host: h, store: s, asides: s.AsidePurge(), done: map[uint32]purgedBy{}}
 	defer h.strays.Store(nil)
 	for pause := time.Duration(0); rest(ctx, pause); {
 		began := time.Now()
@@ -77,24 +75,8 @@ func (p *strayPurge) run(ctx context.Context) error {
 		for more := h.cutoffOf(shard) > 0; more && failures == nil && ctx.Err() == nil; {
 			more, failures = p.store.Deletions(shard).Expire(h.cutoffOf(shard))
 		}
-		if failures == nil {
-			failures = p.expireValues(ctx, shard)
-		}
 	}
 	return failures
-}
-
-// expireValues waits until the horizon has moved for a while, since each pass reads past the deleted messages too.
-func (p *strayPurge) expireValues(ctx context.Context, shard uint32) error {
-	horizon := p.host.cutoffsOf(shard).horizon
-	if hour := time.Hour.Milliseconds(); horizon.UnixMilli()/hour == p.horizons[shard].UnixMilli()/hour {
-		return nil
-	}
-	err := p.store.Deletions(shard).ExpireValues(ctx, horizon)
-	if err == nil {
-		p.horizons[shard] = horizon
-	}
-	return err
 }
 
 // publish says of which shards the bridge needs the deletions, for the sake of stray text.

@@ -9,6 +9,7 @@ import (
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/home/store"
 	"github.com/shardline/shardline/internal/link"
+	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -19,8 +20,6 @@ type stream struct {
 	until context.Context
 	// ahead may be nil.
 	ahead Ahead
-	// takeAnswers is set if whoever takes a piece says later that it is stored.
-	takeAnswers bool
 }
 
 func (st stream) receive() (*savepb.Packet, error) {
@@ -42,7 +41,7 @@ func (st stream) endTurn(marks []*savepb.Mark, progress *savepb.Progress) error 
 			return err
 		}
 	}
-	return st.send(&savepb.Packet{Kind: &savepb.Packet_End{End: progress}, TakesParcels: true})
+	return st.send(&savepb.Packet{Kind: &savepb.Packet_End{End: progress}})
 }
 
 // sendPaced sends a run or pairs, and waits until the window has room for more.
@@ -70,19 +69,6 @@ func (st stream) sendPaced(w *window, packet *savepb.Packet) error {
 
 // readTurn reads up to the other side's end. It passes runs and pairs to take, unless that is nil.
 func (st stream) readTurn(take func(*savepb.Packet) error) (*savepb.Manifest, error) {
-	var marks []*savepb.Mark
-	manifest, err := st.streamTurn(take, func(some []*savepb.Mark) error {
-		marks = append(marks, some...)
-		return nil
-	})
-	if err == nil {
-		manifest.Marks = marks
-	}
-	return manifest, err
-}
-
-// streamTurn is readTurn for marks that are not to be held all at once.
-func (st stream) streamTurn(take func(*savepb.Packet) error, takeMarks func([]*savepb.Mark) error) (*savepb.Manifest, error) {
 	manifest := new(savepb.Manifest)
 	if take != nil {
 		st.link.WatchSlowFrames(func() {})
@@ -90,23 +76,16 @@ func (st stream) streamTurn(take func(*savepb.Packet) error, takeMarks func([]*s
 	for manifest.Progress == nil {
 		packet, err := st.receive()
 		if err == nil && take != nil && (packet.GetRun() != nil || packet.GetPairs() != nil) {
-			if err = take(packet); err == nil && !st.takeAnswers {
-				err = st.sayStored(packet)
+			if err = take(packet); err == nil {
+				err = st.send(&savepb.Packet{Kind: &savepb.Packet_Stored{Stored: uint64(packet.SizeVT())}})
 			}
-		}
-		if err == nil {
-			err = takeMarks(packet.GetMarks().GetMarks())
 		}
 		if err != nil {
 			return nil, err
 		}
-		manifest.Progress, manifest.TakesParcels = packet.GetEnd(), packet.TakesParcels
+		manifest.Marks, manifest.Progress = append(manifest.Marks, packet.GetMarks().GetMarks()...), packet.GetEnd()
 	}
 	return manifest, nil
-}
-
-func (st stream) sayStored(piece *savepb.Packet) error {
-	return st.send(&savepb.Packet{Kind: &savepb.Packet_Stored{Stored: uint64(piece.SizeVT())}})
 }
 
 // sendMarks is the receiver's first turn.
@@ -115,28 +94,18 @@ func (st stream) sendMarks(disk *store.Shard) error {
 	if err != nil {
 		return err
 	}
-	err = st.streamMarks(view.EachMark)
+	marks, err := view.Marks()
 	if view.Close(); err != nil {
 		return err
 	}
-	return st.endTurn(nil, view.Progress)
+	return st.endTurn(marks, view.Progress)
 }
 
-// streamMarks sends the marks that each visits, as they come.
-func (st stream) streamMarks(each func(visit func(*savepb.Mark) error) error) error {
-	some := new(savepb.Marks)
-	flush := func() error {
-		defer some.Reset()
-		return st.send(&savepb.Packet{Kind: &savepb.Packet_Marks{Marks: some}})
+func parseRun(encoded []byte) (channel string, run chain.Run, err error) {
+	var frame wire.Run
+	if err := frame.UnmarshalVTUnsafe(encoded); err != nil {
+		return "", run, err
 	}
-	err := each(func(mark *savepb.Mark) error {
-		if some.Marks = append(some.Marks, mark); len(some.Marks) < marksPerPacket {
-			return nil
-		}
-		return flush()
-	})
-	if err != nil || len(some.Marks) == 0 {
-		return err
-	}
-	return flush()
+	run, err = chain.ParseRun(&frame)
+	return frame.Channel, run, err
 }

@@ -18,16 +18,3 @@ func (h *Host) Summary(channel string, epoch uint32, preview bool) (summary foll
 	})
 	return summary, problem
 }
-
-// Gaps returns a shard's, as far as this seat has applied an epoch's log.
-func (h *Host) Gaps(shard, epoch uint32) (gaps follow.Gaps, problem *wire.Problem) {
-	s := h.seat(shard)
-	if s == nil {
-		return nil, notSeated(shard)
-	}
-	problem = s.read(epoch, func() (err error) {
-		gaps, err = s.disk.EndedGaps()
-		return err
-	})
-	return gaps, problem
-}

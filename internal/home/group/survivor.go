@@ -13,7 +13,7 @@ import (
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
-// A force's survivor reads its copy before it begins the epoch, while the other seats still have theirs.
+// A force's survivor reads all of its copy before it begins the epoch, while the other seats still have theirs.
 
 const (
 	waitingForCheck  = "the check of its copy, from which the epoch begins"
@@ -51,10 +51,9 @@ func (s *seat) followForce() {
 }
 
 // queueCheck comes after the entries that the core has handed out, and after a snapshot, whose staged records it would drop.
-// A seat whose copy is in its spare checks nothing, since it is about to start again with that copy.
 func (s *seat) queueCheck() {
 	s.followForce()
-	if c := s.check.Load(); c != nil && !c.queued && !s.core.Rebuilding() && !s.core.OnlyInSpare() {
+	if c := s.check.Load(); c != nil && !c.queued && !s.core.Rebuilding() {
 		c.queued = true
 		s.jobs.put(stateJob{check: c})
 	}
@@ -70,17 +69,6 @@ func (c *check) withhold(reason string) {
 
 // run returns once the copy is sound, or the force is no longer this seat's to begin.
 func (c *check) run() error {
-	if c.disk.Pinned() {
-		// It is from a force that named another survivor. The copy itself is still whole, and a salvage may change what the spare pins.
-		c.do(func() { c.core.SetSpare(replica.Copy{}) })
-		if err := c.disk.DropSpare(); err != nil {
-			return err
-		}
-	}
-	if c.findsNoDamage() {
-		c.withhold("")
-		return nil
-	}
 	rots, err := c.disk.CheckTables(c.ctx)
 	for proved := false; c.ctx.Err() == nil; {
 		switch {
@@ -105,39 +93,6 @@ func (c *check) run() error {
 		}
 	}
 	return nil
-}
-
-// findsNoDamage reads a small copy whole. Of a large one it leaves out what another seat keeps, since the shard is down meanwhile.
-func (c *check) findsNoDamage() bool {
-	shared, err := unlessShared(c.ctx, surveyTime, c.keptElsewhere, func(ctx context.Context) error {
-		if rots, err := c.disk.CheckTables(ctx); err != nil || len(rots) > 0 {
-			return err
-		}
-		return c.disk.Prove(ctx)
-	})
-	if err == nil && shared != nil {
-		c.logger.Info("checking only the part of the survivor's copy that no other seat keeps")
-		err = c.disk.ProveBeyond(c.ctx, shared)
-	}
-	rots, rotsErr := c.disk.Rots()
-	return err == nil && rotsErr == nil && len(rots) == 0
-}
-
-// keptElsewhere returns nil for a copy that has been restored, or that may have to give something up.
-func (c *check) keptElsewhere(ctx context.Context) (most *savepb.Digest) {
-	if own, err := c.store.Copy(c.shard); err != nil || own.Restored || c.host.netmap.Load().Shards[c.shard].Empty {
-		return nil
-	}
-	answers, others := make(chan *savepb.Digest, netmap.Seats), c.others()
-	for _, other := range others {
-		go func() { answers <- c.sharedWith(ctx, other) }()
-	}
-	for range others {
-		if theirs := <-answers; theirs.GetKeeps() && theirs.Stamp > most.GetStamp() {
-			most = theirs
-		}
-	}
-	return most
 }
 
 // salvage replaces damaged tables. Those of records come first, since their audit expects the send keys.
@@ -201,10 +156,11 @@ func (c *check) fill(holes []store.Hole) ([]store.Hole, error) {
 }
 
 func (c *check) fetchFrom(other *netmap.Bridge) store.Fetch {
-	return func(_ uint32, span store.Rot, take func(*savepb.Pairs) error) (store.Differences, error) {
-		return store.Differences{}, c.consult(other, func(t transfer) error {
+	return func(_ uint32, span store.Rot, take func(*savepb.Pairs) error) ([]*savepb.Mark, error) {
+		return nil, c.consult(other, func(t transfer) error {
 			defer context.AfterFunc(c.ctx, t.link.Close)()
-			return t.request(&savepb.Mend{Epoch: c.epoch, Lower: span.Lower, Upper: span.Upper, AnyCopy: true}, take)
+			_, err := t.request(&savepb.Mend{Epoch: c.epoch, Lower: span.Lower, Upper: span.Upper, AnyCopy: true}, take)
+			return err
 		})
 	}
 }
@@ -226,5 +182,5 @@ func (t transfer) lendCopy(mend *savepb.Mend) error {
 	if view.Close(); err != nil && !errors.Is(err, store.ErrRotten) {
 		return err
 	}
-	return t.endAnswer(view.Progress)
+	return t.endAnswer(nil, view.Progress)
 }

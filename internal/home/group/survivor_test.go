@@ -55,24 +55,17 @@ func (c stalled) wantAll(nodes ...*node) {
 	}
 }
 
-// badTable is the name of a table's file, and when it was spoiled.
-type badTable struct {
-	name  string
-	since time.Time
-}
-
 // spoil flips a bit of a message's ID, in the table of records or in that of send keys. Neither the log's nor the heads' has it.
-func (c stalled) spoil(id chain.ID, inRecords bool) badTable {
+func (c stalled) spoil(id chain.ID, inRecords bool) {
 	for _, name := range must(filepath.Glob(c.survivor.dir + "/db/*.sst")) {
 		data := must(os.ReadFile(name))
 		if at := bytes.Index(data, id[:]); at >= 0 && bytes.Contains(data, []byte("<bees 5>")) == inRecords {
 			data[at] ^= 1
 			must(0, os.WriteFile(name, data, 0o600))
-			return badTable{filepath.Base(name), time.Now()}
+			return
 		}
 	}
 	c.t.Fatal("no table has the message")
-	return badTable{}
 }
 
 // logOnly appends a send to the stopped survivor's log.
@@ -106,27 +99,16 @@ func (c stalled) awaitWaiting(n *node, words string) {
 	c.await(n.name+" to wait for "+words, func() bool { return strings.Contains(n.host.Load().Status()[0].Waiting, words) })
 }
 
-// wantDatabaseKept allows nothing to be set aside, except the bad table once it can have held up compactions for cutAfter.
-func (c stalled) wantDatabaseKept(bad badTable) {
-	c.t.Helper()
-	aside := func(pattern string) []string { return must(filepath.Glob(c.survivor.dir + "/damaged-*" + pattern)) }
-	early := len(aside("")) > 0 && time.Since(bad.since) < cutAfter
-	isSound := func(path string) bool { return filepath.Base(path) != bad.name }
-	if tables := aside("/*.sst"); early || len(tables) > 1 || slices.ContainsFunc(tables, isSound) || len(aside("/MANIFEST-*")) > 0 {
-		c.t.Errorf("%v after %s went bad, the survivor has set aside %q", time.Since(bad.since), bad.name, aside("/*"))
-	}
-}
-
 func TestASurvivorsBadBlockCostsNothingThatAnotherSeatHas(t *testing.T) {
 	t.Parallel()
 	c := startStalled(t)
-	bad := c.spoil(c.ids["bees"][4], true)
+	c.spoil(c.ids["bees"][4], true)
 	// The operator's word gives up only what nobody has.
 	c.force(c.survivor, true)
 	c.nodes[1].dir += "-new"
 	c.start(c.nodes...)
 	c.wantAll(c.nodes...)
-	c.wantDatabaseKept(bad)
+	c.wantNothingSetAside(c.survivor)
 }
 
 func TestALoneSurvivorRestoresItsSendKeysFromItsMessages(t *testing.T) {
@@ -134,7 +116,7 @@ func TestALoneSurvivorRestoresItsSendKeysFromItsMessages(t *testing.T) {
 	c := startStalled(t)
 	// A repeat that is only in the log needs its key as the epoch begins.
 	c.logOnly(newSend("bees", "5", textOf("bees", 5)))
-	bad := c.spoil(c.ids["bees"][4], false)
+	c.spoil(c.ids["bees"][4], false)
 	c.loseOtherDisks()
 	c.force(c.survivor, false)
 	c.start(c.nodes...)
@@ -144,24 +126,24 @@ func TestALoneSurvivorRestoresItsSendKeysFromItsMessages(t *testing.T) {
 		}
 	}
 	c.wantAll(c.nodes...)
-	c.wantDatabaseKept(bad)
+	c.wantNothingSetAside(c.survivor)
 }
 
 func TestALoneSurvivorGivesUpMessagesOnlyOnTheOperatorsWordAndReadersAreTold(t *testing.T) {
 	t.Parallel()
 	c := startStalled(t)
-	bad := c.spoil(c.ids["bees"][4], true)
+	c.spoil(c.ids["bees"][4], true)
 	c.loseOtherDisks()
 	c.force(c.survivor, false)
 	c.start(c.nodes...)
 	c.awaitWaiting(c.survivor, replica.WaitingForOperator+"the survivor's copy is damaged")
-	c.wantDatabaseKept(bad)
+	c.wantNothingSetAside(c.survivor)
 
 	c.force(c.survivor, true)
 	c.wantLostAround("bees", 5)
 	c.ids["bees"] = append(c.ids["bees"], c.save("bees", "13", nil))
 	c.wantAll(c.nodes...)
-	if !slices.ContainsFunc(must(filepath.Glob(c.survivor.dir+"/damaged-*/*.sst")), func(name string) bool {
+	if !slices.ContainsFunc(must(filepath.Glob(c.survivor.dir+"/damaged-1/*.sst")), func(name string) bool {
 		return bytes.Contains(must(os.ReadFile(name)), []byte("<bees 1>"))
 	}) {
 		t.Error("what was given up is not kept")
@@ -182,13 +164,13 @@ func TestASurvivorThatGoesBadAfterItsCheckKeepsItsDataForAnotherForce(t *testing
 	c.awaitWaiting(empty, replica.WaitingForLog)
 	c.awaitWaiting(keeper, replica.WaitingForLog)
 	c.stop(c.survivor)
-	bad := c.spoil(c.ids["bees"][4], true)
+	c.spoil(c.ids["bees"][4], true)
 	empty.setFree(50 << 30)
 	c.start(c.survivor)
 	c.awaitWaiting(c.survivor, "force the shard again")
 	c.force(c.survivor, false)
 	c.wantAll(c.nodes...)
-	c.wantDatabaseKept(bad)
+	c.wantNothingSetAside(c.survivor)
 }
 
 // No seat mends a table for the epoch before, so the entry would hold up the force for good.

@@ -3,7 +3,6 @@ package group
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"sync"
 	"time"
 
@@ -35,7 +34,6 @@ func (h *Host) startUpkeep(s *store.Store) (stop func()) {
 	running.Go(func() { h.keepErasing(ctx, s) })
 	running.Go(func() { h.keepSpreadingDeletions(ctx, s) })
 	running.Go(func() { h.keepPurgingStrays(ctx, s) })
-	running.Go(func() { keepMergingTables(ctx, s, h.config.Logger) })
 	running.Go(func() { h.keepScrubbing(ctx, s) })
 	running.Go(func() { h.keepMending(ctx, s, mended) })
 	running.Go(func() { h.keepAuditing(ctx, mended) })
@@ -55,7 +53,7 @@ func rest(ctx context.Context, d time.Duration) bool {
 }
 
 func (h *Host) keepPurging(ctx context.Context, s *store.Store) {
-	for pause := purgeNotice; restUnlessBacklog(ctx, s, pause); {
+	for pause := purgeNotice; rest(ctx, pause); {
 		if err := s.RetryRemovals(); err != nil {
 			h.config.Logger.Warn("deleted text may stay on the disk for now", "error", err)
 			rest(ctx, leastPurgeRest)
@@ -69,7 +67,7 @@ func (h *Host) keepPurging(ctx context.Context, s *store.Store) {
 			err = h.purge(ctx, s, residue)
 		}
 		if h.folder.Space() == savepb.Space_SPACE_AMPLE {
-			pause = max(restAfterPurge(s, time.Since(began)), leastPurgeRest)
+			pause = min(max(purgeRests*time.Since(began), leastPurgeRest), mostPurgeRest)
 		}
 		switch {
 		case err == nil:
@@ -79,22 +77,6 @@ func (h *Host) keepPurging(ctx context.Context, s *store.Store) {
 			pause = leastPurgeRest
 		}
 	}
-}
-
-// restAfterPurge counts no more of a purge's time than rewriting the whole store takes. The remainder was a wait, and no work.
-func restAfterPurge(s *store.Store, took time.Duration) time.Duration {
-	const rewriteOfAByte = 10 * time.Nanosecond
-	return min(purgeRests*min(took, time.Duration(s.TableBytes())*rewriteOfAByte), mostPurgeRest)
-}
-
-// restUnlessBacklog is rest for the purge, which rests so as not to rewrite the same tables again and again. A backlog lies in others.
-func restUnlessBacklog(ctx context.Context, s *store.Store, pause time.Duration) bool {
-	for ; pause > leastPurgeRest && rest(ctx, leastPurgeRest); pause -= leastPurgeRest {
-		if residue, err := s.Residue(); err == nil && residue.IsBacklog() {
-			return true
-		}
-	}
-	return rest(ctx, pause)
 }
 
 func (h *Host) purge(ctx context.Context, s *store.Store, residue *store.Residue) error {
@@ -114,15 +96,6 @@ func (s *seat) forgetLog(through uint64) bool {
 		return dropped
 	case <-s.ctx.Done():
 		return false
-	}
-}
-
-func keepMergingTables(ctx context.Context, s *store.Store, logger *slog.Logger) {
-	const first, later = time.Minute, 10 * time.Minute
-	for pause := first; rest(ctx, pause); pause = later {
-		if err := s.MergeSmallTables(ctx); err != nil && ctx.Err() == nil {
-			logger.Warn("merging small tables failed", "error", err)
-		}
 	}
 }
 

@@ -47,7 +47,7 @@ func (s *seat) writeLog() {
 				s.host.fail(err)
 				return
 			}
-			s.host.noteLogWrite(time.Since(began))
+			s.host.metrics.writeSeconds.Observe(time.Since(began).Seconds())
 			writes = writes[plain:]
 			s.do(func() {
 				for range plain {
@@ -129,7 +129,7 @@ func (s *seat) run(job stateJob) error {
 		return nil
 	}
 	if job.rebuild != nil {
-		progress, err := s.disk.Rebuild(s.keepingShared(job.rebuild))
+		progress, err := s.disk.Rebuild(job.rebuild)
 		if err == nil {
 			err = s.dropSpare(job.rebuild)
 		}

@@ -2,9 +2,7 @@ package healer
 
 import (
 	"fmt"
-	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -57,29 +55,7 @@ func (h *Healer) Status() Status {
 	return s
 }
 
-// Why a seat is still vacant.
-const (
-	noRoom   = "no other bridge can take a seat, for lack of disk or of links, or because it keeps failing: add a bridge"
-	noLeader = "healing waits for the shard to have a leader, since it never forces"
-	dueIn    = "another bridge gets it in "
-	inLine   = "it waits its turn, since a bridge sends and takes one copy at a time"
-)
-
-var promise = regexp.MustCompile(`^(shard (\d+): .*)(?:` + dueIn + `|` + inLine + `)`)
-
-// NotesGiven returns the notes without their promises to shards that have no leader. A feed or a survey
-// shows that sooner than the healer, which believes a dead leader's last report until it has missed several.
-func (s Status) NotesGiven(hasLeader func(shard uint32) bool) []string {
-	notes := slices.Clone(s.Notes)
-	for i, note := range notes {
-		if parts := promise.FindStringSubmatch(note); parts != nil {
-			if shard, err := strconv.ParseUint(parts[2], 10, 32); err == nil && !hasLeader(uint32(shard)) {
-				notes[i] = parts[1] + noLeader
-			}
-		}
-	}
-	return notes
-}
+const noRoom = "no other bridge can take a seat, for lack of disk or of links, or because it keeps failing: add a bridge"
 
 func (h *Healer) whyVacant(shard int) string {
 	wait := h.netmap.Limits.HealAfter()
@@ -89,11 +65,11 @@ func (h *Healer) whyVacant(shard int) string {
 	case h.paused:
 		return "healing is paused"
 	case h.fleet.Shards[shard].Leader == placement.Nobody:
-		return noLeader
+		return "healing waits for the shard to have a leader, since it never forces"
 	case slices.Contains(h.plan.Homeless, shard):
 		return noRoom
 	case left > 0:
-		return dueIn + max(left.Round(time.Second), time.Second).String()
+		return fmt.Sprintf("another bridge gets it in %v", max(left.Round(time.Second), time.Second))
 	}
-	return inLine
+	return "it waits its turn, since a bridge sends and takes one copy at a time"
 }

@@ -44,18 +44,6 @@ func (c *consensus) probes(to int) (probes bool) {
 	return probes
 }
 
-// mayHave returns how far a follower's log is known to match, or may while it is being probed.
-func (c *consensus) mayHave(follower int) (index uint64) {
-	c.eachFollower(func(seat int, progress tracker.Progress) {
-		if seat == follower && progress.State == tracker.StateProbe {
-			index = progress.Next - 1
-		} else if seat == follower {
-			index = progress.Match
-		}
-	})
-	return index
-}
-
 // forgetProgress has a leader know nothing of a seat's log. Raft starts afresh only with a voter that is added.
 func (c *consensus) forgetProgress(seat int) {
 	if !c.leads() {

@@ -47,8 +47,6 @@ type Rebuild struct {
 	Logged uint64
 	// LoggedStamps has the stamp that each of Tail's entries had in the log, for as many as came from there.
 	LoggedStamps []chain.Stamp
-	// Shared is for the driver to set. It has a discard stage the records that the survivor has too.
-	Shared *savepb.Digest
 }
 
 // disk is what the seat has stored, and the work that is on its way there.

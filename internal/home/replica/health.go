@@ -90,7 +90,7 @@ func (h *health) full() bool {
 		switch {
 		case h.peers.of[seat].last.GetSpace() != savepb.Space_SPACE_AMPLE:
 			short = true
-		case h.peers.helpsToCommit(seat):
+		case h.pace.ticks-h.peers.of[seat].heardAt < quorumTicks:
 			roomy++
 		}
 	}

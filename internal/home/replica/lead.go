@@ -31,9 +31,12 @@ func (r *Replica) Propose(sends []*wire.Content) (uint64, error) {
 	// It may have settled since SetTime.
 	r.learnTimeFromLog()
 	stamp := r.Now()
-	batch := new(savepb.Batch)
+	batch := &savepb.Batch{Sends: make([][]byte, len(sends))}
+	for i, s := range sends {
+		batch.Sends[i] = savepb.Encode(s)
+	}
 	r.clock.date(batch, r.peers.longestRetention(r.members.layout.Retention))
-	if err := r.raft.node.Propose(encodeBatch(batch, sends)); err != nil {
+	if err := r.raft.node.Propose(savepb.Encode(batch)); err != nil {
 		return 0, err
 	}
 	r.clock.proposed = stamp
@@ -54,7 +57,7 @@ func (r *Replica) WantTime(ms int64) {
 
 // latestStamp is the newest stamp that is committed, or on its way to that.
 func (r *Replica) latestStamp() chain.Stamp {
-	if r.Saving() {
+	if r.disk.tail.Index > r.disk.progress.Index {
 		return max(r.clock.proposed, chain.Stamp(r.disk.progress.Stamp))
 	}
 	return chain.Stamp(r.disk.progress.Stamp)
@@ -83,9 +86,6 @@ func (r *Replica) Holders(index uint64) []int {
 	})
 	return holders
 }
-
-// Saving reports whether the log has entries that are yet to be applied.
-func (r *Replica) Saving() bool { return r.disk.tail.Index > r.disk.progress.Index }
 
 // Committed returns the leader's commit index.
 func (r *Replica) Committed() uint64 { return r.raft.committed() }

@@ -65,18 +65,7 @@ type Output struct {
 type Message struct {
 	To       identity.Key
 	Envelope *savepb.Envelope
-	Appends  Appends
 }
-
-// Appends says whether a message is one of a leader's appends. Each of those tells how far the log is committed.
-type Appends uint8
-
-// An append without entries is of no more use once another follows it.
-const (
-	NoAppend Appends = iota
-	OnlyCommit
-	SomeEntries
-)
 
 // Apply is committed entries.
 type Apply struct {
@@ -167,7 +156,7 @@ func (r *Replica) connectParts() {
 		clock: &r.clock, pace: &r.pace, peers: &r.peers, raft: &r.raft, health: &r.health,
 		members: &r.members, sender: &r.sender, vote: &r.vote,
 	}
-	r.strain = strain{clock: &r.clock, pace: &r.pace, disk: &r.disk, peers: &r.peers, raft: &r.raft}
+	r.strain = strain{clock: &r.clock, pace: &r.pace, peers: &r.peers, raft: &r.raft}
 	r.reads = reads{disk: &r.disk, raft: &r.raft, roll: &r.roll}
 	r.backing = backing{clock: &r.clock, raft: &r.raft, reads: &r.reads}
 	r.roll = rollCall{

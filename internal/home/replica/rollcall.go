@@ -136,8 +136,7 @@ func (r *Replica) HeldUp(from identity.Key) {
 }
 
 func (rc *rollCall) call(seat int) {
-	// After a force, a seat that is still in the old epoch may be about to found the new one.
-	if rc.calling && (rc.answers[seat] == nil || rc.answers[seat].Outdated) {
+	if rc.calling && rc.answers[seat] == nil {
 		own := rc.ownAnswer()
 		call := &savepb.Call{LastTerm: own.LastTerm, LastIndex: own.LastIndex, Echo: rc.echoes[seat], Again: rc.again()}
 		rc.sender.send(seat, 0, &savepb.Envelope{SeatRecord: rc.members.record.Encode(), Kind: &savepb.Envelope_Call{Call: call}})

@@ -44,7 +44,7 @@ func (s *sender) address(to identity.Key, boot uint64, e *savepb.Envelope) Messa
 			e.Move = move.encode()
 		}
 	}
-	return Message{To: to, Envelope: e}
+	return Message{to, e}
 }
 
 func (s *sender) send(seat int, boot uint64, e *savepb.Envelope) {
@@ -116,20 +116,7 @@ func (s *sender) sendRaft(m *raftpb.Message) {
 	if err != nil {
 		panic(err) // Raft's messages have no field that can be invalid.
 	}
-	before := len(s.out.Messages)
-	if s.send(to, p.boot, &savepb.Envelope{Kind: &savepb.Envelope_Raft{Raft: data}}); len(s.out.Messages) > before {
-		s.out.Messages[before].Appends = appendsOf(m)
-	}
-}
-
-func appendsOf(m *raftpb.Message) Appends {
-	switch {
-	case m.GetType() != raftpb.MsgApp:
-		return NoAppend
-	case len(m.Entries) == 0:
-		return OnlyCommit
-	}
-	return SomeEntries
+	s.send(to, p.boot, &savepb.Envelope{Kind: &savepb.Envelope_Raft{Raft: data}})
 }
 
 // seeksSupport reports whether a message is a leader's or a candidate's request. A seat with a Vacate in its log makes none of
@@ -158,8 +145,5 @@ func (s *sender) offerSnapshot(to int) {
 // needsToCommit reports whether a seat must have the entries after an index although its disk is full. A term confirms no
 // read before it has a commit. No new send enters the log meanwhile, and one follower always has all that is committed.
 func (s *sender) needsToCommit(seat int, after uint64) bool {
-	third := s.peers.third(seat)
-	// A leader that has restarted does not know how much is committed, so the other follower's log counts too.
-	furthest := after >= max(s.raft.committed(), s.raft.mayHave(third))
-	return s.health.full() && (furthest || !s.peers.helpsToCommit(third))
+	return s.health.full() && (after >= s.raft.committed() || s.pace.ticks-s.peers.of[s.peers.third(seat)].heardAt >= quorumTicks)
 }

@@ -3,6 +3,7 @@ package replica
 import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/identity"
@@ -93,8 +94,8 @@ func (r *Replica) open(from int, e *savepb.Envelope) *raftpb.Message {
 		e.Boot != r.peers.of[from].boot || e.ToBoot != r.roll.boot {
 		return nil
 	}
-	m, err := decodeRaft(e.GetRaft())
-	if err != nil || m.GetFrom() != raftID(from) || m.GetTo() != raftID(r.peers.self) {
+	m := new(raftpb.Message)
+	if proto.Unmarshal(e.GetRaft(), m) != nil || m.GetFrom() != raftID(from) || m.GetTo() != raftID(r.peers.self) {
 		return nil
 	}
 	return m

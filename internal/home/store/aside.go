@@ -84,12 +84,6 @@ func (f *Folder) Asides(m *netmap.Map) (current, doubtful []string) {
 	return current, doubtful
 }
 
-// hasAside reports whether there may be any Asides.
-func (f *Folder) hasAside() bool {
-	names, err := f.fs.List(f.dir)
-	return err != nil || slices.ContainsFunc(names, asideName.MatchString)
-}
-
 // isForeign reports whether a database's note names another network.
 func (f *Folder) isForeign(database string, m *netmap.Map) bool {
 	owner, _, _ := strings.Cut(f.readNote(database, epochsName), " ")

@@ -17,7 +17,6 @@ import (
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/home/store/blank"
 	"github.com/shardline/shardline/internal/proto/chain"
-	"github.com/shardline/shardline/internal/proto/keyed"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -119,7 +118,7 @@ func (p *AsidePurge) forgetReached(shard uint32, cutoff chain.Stamp) error {
 		for path, stamps := range p.files {
 			own, has := stamps[shard]
 			reaches := func(t apply.Tombstone) bool {
-				return t.IsErasure() || own.first <= expiryOf(t.Message.Kind(), t.Stamp()) && t.Stamp() <= own.last
+				return own.first <= t.Stamp() && (t.Stamp() <= own.last || t.IsErasure())
 			}
 			if has && (own.first < cutoff || slices.ContainsFunc(page, reaches)) {
 				delete(p.files, path)
@@ -267,7 +266,7 @@ func (c *asideChooser) Pair(key, value []byte) {
 		return
 	}
 	all, _ := apply.DecodeTombstones(&encoded) // What is garbled here says nothing about the database.
-	all = slices.DeleteFunc(all, func(t apply.Tombstone) bool { return !t.LivesOn() && t.Expiry() < c.cutoffOf(shardOf(key)) })
+	all = slices.DeleteFunc(all, func(t apply.Tombstone) bool { return t.Stamp() < c.cutoffOf(shardOf(key)) })
 	c.err = cmp.Or(c.err, c.store.Deletions(shardOf(key)).Add(all...))
 }
 
@@ -283,14 +282,12 @@ func (c *asideChooser) Record(record chain.Record) bool {
 	shard := &Shard{store: c.store, number: id.Shard()}
 	all, err := shard.tombstonesAt(id.Stamp())
 	c.err = cmp.Or(c.err, err)
-	all = apply.WithoutLasting(slices.DeleteFunc(all, func(t apply.Tombstone) bool { return t.UndoneIn(c.clues.epochs[id.Shard()]) }))
 	// Its text may be damaged, so it is known by its ID, user and key alone.
-	erased := chain.AppendErased(nil, chain.AppendRecord(nil, chain.Fields{Kind: record.Kind(), ID: id, User: string(record.User()), Key: string(record.Key())}))
-	expiry := expiryOf(record.Kind(), id.Stamp())
-	if expiry < c.cutoffOf(id.Shard()) || covered(append(all, c.erasuresOf(shard, string(record.User()))...), erased) {
+	erased := chain.AppendErased(nil, chain.AppendRecord(nil, chain.Fields{ID: id, User: string(record.User()), Key: string(record.Key())}))
+	if id.Stamp() < c.cutoffOf(id.Shard()) || covered(append(all, c.erasuresOf(shard, string(record.User()))...), erased) {
 		return true
 	}
-	c.keep(id.Shard(), expiry, id.Stamp())
+	c.keep(id.Shard(), id.Stamp(), id.Stamp())
 	return false
 }
 
@@ -298,13 +295,13 @@ func (c *asideChooser) Logged(post *wire.Content) bool {
 	shard := &Shard{store: c.store, number: c.netmap.Home(post.Channel)}
 	doomed, err := shard.doomed(post, c.cutoffOf(shard.number))
 	c.err = cmp.Or(c.err, err)
-	doomed = doomed || !keyed.SendsShared(post) && slices.ContainsFunc(c.erasuresOf(shard, post.User), func(t apply.Tombstone) bool {
+	doomed = doomed || slices.ContainsFunc(c.erasuresOf(shard, post.User), func(t apply.Tombstone) bool {
 		return post.ExpiresMs <= t.Stamp().UnixMilli()
 	})
 	if !doomed {
 		// An attempt can have been saved from its making on, and its retry at any later time.
 		first, _ := chain.StampsIn(post.ExpiresMs - apply.MaxLifetime.Milliseconds())
-		c.keep(shard.number, expiryOf(post.Kind, first), math.MaxUint64)
+		c.keep(shard.number, first, math.MaxUint64)
 	}
 	return doomed
 }

@@ -2,10 +2,8 @@ package store
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -13,14 +11,10 @@ import (
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
-	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 // maxOwed send keys, 12 MB of them, are looked up at a time in their own order, which reads each block once.
 const maxOwed = 1 << 18
-
-// auditChannels are followed at a time, which takes about 30 MB.
-const auditChannels = 1 << 17
 
 // audit checks what checksums cannot: that every chain is whole, every deletion carried out and in the set, and every send key
 // known. It makes up for the last two from the records. A broken chain is ErrDamaged.
@@ -29,13 +23,7 @@ type audit struct {
 	wait pace
 	// inherited is set for what an earlier release may have stored, where all three seats may have saved a key twice.
 	inherited bool
-	// since is a stamp through which the posts are left out.
-	since chain.Stamp
-	owed  []owedKey
-	// sums, unless it is nil, takes the keys that it can in place of owed.
-	sums *keySums
-	// only, unless it is nil, has the periods to check, in order.
-	only []period
+	owed      []owedKey
 	// erased, unless it is nil, collects the erased messages whose deletions have yet to come.
 	erased map[Post]apply.Tombstone
 }
@@ -49,109 +37,82 @@ type owedKey struct {
 
 // Audit checks all of the shard, slowly unless it is urgent.
 func (s *Shard) Audit(ctx context.Context, urgent bool) error {
-	a := audit{Shard: s, wait: s.store.inBackground(ctx), sums: newKeySums()}
+	a := audit{Shard: s, wait: slowly(ctx)}
 	if urgent {
 		a.wait = untilDone(ctx)
 	}
-	if err := a.run(s.bounds(kindRecord)); err != nil {
-		return err
-	}
-	if err := a.sums.settle(s, a.wait); err != nil || len(a.sums.open) == 0 {
-		return unlessRotten(err)
-	}
-	again := audit{Shard: s, wait: a.wait, only: slices.Sorted(maps.Keys(a.sums.open))}
-	return again.run(s.bounds(kindRecord))
-}
-
-// covers reports whether any period from first to last is to be checked.
-func (a *audit) covers(first, last period) bool {
-	at, _ := slices.BinarySearch(a.only, first)
-	return a.only == nil || at < len(a.only) && a.only[at] <= last
+	return a.run(s.bounds(kindRecord))
 }
 
 // run checks the stretches that reach into a range of keys. It passes over damaged tables, since mending them checks their range.
-func (a *audit) run(lower, upper []byte) (err error) {
-	for next, _ := a.bounds(kindChannel); next != nil; {
-		some := &course{shard: a.Shard, skips: func(l leg) bool { return !a.covers(l.period, l.period) || !a.reachesInto(l, lower, upper) }}
-		err = some.stepNow(func() (err error) {
-			next, err = a.addChannels(some, next)
-			return err
-		})
-		for err == nil && !some.done() {
-			err = a.checkPage(some)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return unlessRotten(a.findKeys())
-}
-
-func unlessRotten(err error) error {
-	if errors.Is(err, ErrRotten) {
-		return nil
-	}
-	return err
-}
-
-// addChannels gives a course the next channels from a key, and returns the key at which to go on, or nil.
-func (a *audit) addChannels(to *course, from []byte) (next []byte, err error) {
-	_, upper := a.bounds(kindChannel)
-	err = a.store.scan(to.from, from, upper, func(key, value []byte) (bool, error) {
-		if len(to.tracks) == auditChannels {
-			next = slices.Clone(key)
-			return false, nil
-		}
-		c, err := decodeChannel(value)
-		if err != nil || !a.covers(periodOf(c.gone.ID.Stamp()), periodOf(c.head.ID.Stamp())) {
-			return err == nil, err
-		}
-		name, last := string(key[prefixBytes:]), c.gone
-		if since := keptThrough(name, a.since); since > 0 {
-			last, err = a.markThrough(to.from, name, c, since)
-		}
-		return true, cmp.Or(err, to.add(name, c, last.ID.Seq()))
-	})
-	return next, err
-}
-
-func (a *audit) checkPage(of *course) error {
-	var runs []apply.ChannelRun
-	err := unlessRotten(of.stepNow(func() (err error) {
-		runs, err = of.read()
-		return err
-	}))
-	size := 0
-	for i := 0; err == nil && i < len(runs); i++ {
-		size, err = size+runs[i].Run.Bytes(), unlessRotten(a.checkRecords(runs[i].Channel, runs[i].Run))
-	}
-	if err == nil && len(a.owed) >= maxOwed {
-		err = unlessRotten(a.findKeys())
-	}
-	return cmp.Or(err, a.wait(size))
-}
-
-func (a *audit) checkRecords(name string, run chain.Run) error {
-	if err := a.redoDeletions(name, run); err != nil {
+func (a *audit) run(lower, upper []byte) error {
+	now, err := a.freeze()
+	if err != nil {
 		return err
 	}
-	for seq := run.After() + 1; seq <= run.Through(); seq++ {
-		record := run.Record(seq)
-		if record.Lost() {
+	legs, err := (&Refill{shard: a.Shard, tips: map[string]uint64{}}).plan(now)
+	if now.close(); err != nil {
+		return err
+	}
+	for _, l := range legs {
+		if bytes.Compare(a.recordKey(l.period, l.name, l.through), lower) < 0 || bytes.Compare(a.recordKey(l.period, l.name, l.first), upper) >= 0 {
 			continue
 		}
-		if key := (owedKey{hashName(apply.NameOfRecord(name, record)), record.ID(), name}); a.sums != nil && summable(key.hash[:]) {
-			a.sums.owe(key)
-		} else {
-			a.owed = append(a.owed, key)
+		if err := a.follow(l); err != nil && !errors.Is(err, ErrRotten) {
+			return err
 		}
-		delete(a.erased, Post{name, record.Deletes()})
-		// A value that has merely been replaced is erased too, and owes no deletion.
-		if a.erased != nil && record.Erased() && !wire.IsStateLog(name) {
-			a.erased[Post{name, record.ID()}] = apply.NewTombstone(name, record, nil)
+	}
+	if err := a.findKeys(); !errors.Is(err, ErrRotten) {
+		return err
+	}
+	return nil
+}
+
+func (a *audit) follow(l leg) error {
+	for after := l.first - 1; after < l.through; {
+		run, err := a.next(l, after)
+		if err != nil || run.Len() == 0 {
+			return err
+		}
+		if err := errors.Join(a.wait(run.Bytes()), a.redoDeletions(l.name, run)); err != nil {
+			return err
+		}
+		for after = run.After(); after < run.Through(); after++ {
+			record := run.Record(after + 1)
+			if record.Lost() {
+				continue
+			}
+			a.owed = append(a.owed, owedKey{hashName(apply.NameOfRecord(l.name, record)), record.ID(), l.name})
+			delete(a.erased, Post{l.name, record.Deletes()})
+			if a.erased != nil && record.Erased() {
+				a.erased[Post{l.name, record.ID()}] = apply.NewTombstone(l.name, record, nil)
+			}
+		}
+		if len(a.owed) >= maxOwed {
+			if err := a.findKeys(); err != nil && !errors.Is(err, ErrRotten) {
+				return err
+			}
 		}
 	}
 	return nil
+}
+
+// next reads the page of a leg that follows a seq, or what retention has left of it.
+func (a *audit) next(l leg, after uint64) (chain.Run, error) {
+	now, err := a.freeze()
+	if err != nil {
+		return chain.Run{}, err
+	}
+	defer now.close()
+	c, err := a.channel(now, l.name)
+	if after = max(after, c.gone.ID.Seq()); err != nil || after >= l.through {
+		return chain.Run{}, err
+	}
+	run, err := a.page(now, l.name, after, l.through)
+	if err == nil && run.Through() == c.head.ID.Seq() && run.Hash() != c.head.Hash {
+		err = a.store.events.check(damaged("the chain of channel %q does not lead to its head", l.name))
+	}
+	return run, err
 }
 
 func (a *audit) redoDeletions(name string, run chain.Run) error {
@@ -224,7 +185,7 @@ func (a *audit) restoreKey(batch *pebble.Batch, o owedKey) error {
 	record, _, recordErr := a.record(o.channel, o.id)
 	ids, err := a.store.get(a.store.db, a.hashKey(o.hash))
 	if err = errors.Join(err, recordErr, a.read(a.store.db, kindProgress, &progress)); err != nil || record == nil ||
-		o.id.Stamp() < neededFrom(o.channel, &progress) || hasID(ids, func(id chain.ID) bool { return id == o.id }) {
+		o.id.Stamp() < chain.Stamp(progress.Cutoff) || hasID(ids, func(id chain.ID) bool { return id == o.id }) {
 		return err
 	}
 	newest, err := a.Find(apply.NameOfRecord(o.channel, record))

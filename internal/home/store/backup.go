@@ -66,11 +66,11 @@ func checkVacant(files vfs.FS, dir string) error {
 func (s *Store) draftBackup(draft string, finish []func(draft string) error) error {
 	files := s.folder.fs
 	// A restore notices a table that is missing or cut short, and does not notice that of a write-ahead log.
-	if err := errors.Join(syncDir(files, files.PathDir(draft)), files.RemoveAll(draft), s.events.unlessDead(s.db.Flush)); err != nil {
+	if err := errors.Join(syncDir(files, files.PathDir(draft)), files.RemoveAll(draft), s.db.Flush()); err != nil {
 		return err
 	}
 	copied := files.PathJoin(draft, databaseName)
-	err := s.events.unlessDead(func() error { return s.db.Checkpoint(copied, pebble.WithFlushedWAL()) })
+	err := s.db.Checkpoint(copied, pebble.WithFlushedWAL())
 	if err == nil {
 		err = s.checkCopy(copied)
 	}

@@ -6,11 +6,9 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/home/store/rawfile"
 )
 
@@ -33,15 +31,9 @@ const (
 type part struct {
 	// changing is held for any change of the state.
 	changing sync.Mutex
-	// expiring lets in one Expire at a time. It comes before every other lock.
-	expiring sync.Mutex
 	// sparing keeps a purge out of a spare that is being dropped or taken back. It guards sparePurge, which goes with the spare.
 	sparing    sync.Mutex
 	sparePurge *sparePurge
-	// pinned says which records a thin spare has left in the database. It is nil without one.
-	pinned atomic.Pointer[savepb.Digest]
-	// movedAt is when the refill beside a spare began or last staged anything. It is nil before that refill.
-	movedAt atomic.Pointer[time.Time]
 	// batons are the numbers that were left last, or zero during a migration.
 	batons [writers]uint64
 	// lastPlace is that of the latest tombstone, or zero until one is added.

@@ -20,17 +20,7 @@ func (s *seat) compareWith(other *seat) apply.Difference {
 	defer mine.Close()
 	defer theirs.Close()
 	at := chain.Stamp(min(mine.Progress.Stamp, theirs.Progress.Stamp))
-	var d apply.Difference
-	for heads, more := (Heads{At: at}), true; more; heads.After, more = heads.Through, heads.Through != "" {
-		var marks []*savepb.Mark
-		page := must(theirs.TellHeads(Heads{At: at, After: heads.After, Limit: 2}, func(mark *savepb.Mark) error {
-			marks = append(marks, mark)
-			return nil
-		}))
-		heads.Through = string(page.Through)
-		ok(mine.Compare(&d, heads, marks, theirs.Progress))
-	}
-	return d
+	return must(mine.Compare(must(theirs.HeadsAt(at)), at))
 }
 
 // A false alarm would stop a sound seat, or set its data aside.

@@ -28,7 +28,7 @@ var errCutOut = fmt.Errorf("%w: it has been cut out", ErrRotten)
 func (s *Store) HoldsUpCompactions() bool { return s.events.heldUp.Load() }
 
 // CutOut links a Rot's damaged tables into a folder of damaged data, which it returns, and takes them out of the database.
-// It returns "" if they are out already. Only a thin spare says which records it pins, so it must be taken back first.
+// It returns "" if they are out already.
 func (s *Store) CutOut(ctx context.Context, m *netmap.Map, rot Rot) (string, error) {
 	shard := s.shard(rot.Shard)
 	rot, err := s.widen(ctx, rot)
@@ -68,10 +68,7 @@ func (s *Shard) cut(ctx context.Context, rot Rot) error {
 	if err != nil {
 		return err
 	}
-	return s.replace(ctx, rot, func(_ uint32, _ Rot, take func(*savepb.Pairs) error) (Differences, error) {
-		if rot.HasRecords() && s.Pinned() {
-			return Differences{}, ErrPinned
-		}
+	return s.replace(ctx, rot, func(_ uint32, _ Rot, take func(*savepb.Pairs) error) ([]*savepb.Mark, error) {
 		holes, err := s.holes(ctx, []Rot{rot})
 		if err == nil {
 			err = s.sendOwn(ctx, rot, holes, take)
@@ -80,9 +77,9 @@ func (s *Shard) cut(ctx context.Context, rot Rot) error {
 			err = s.setCuts(append(s.cutsBeyond(rot), rot))
 		}
 		if err != nil {
-			return Differences{}, err
+			return nil, err
 		}
-		return Differences{}, nil
+		return s.tips()
 	})
 }
 

@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -13,7 +14,6 @@ import (
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/identity"
-	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 // A shard's set of tombstones is no part of its copy. No discard, spare or snapshot touches it, and
@@ -81,13 +81,11 @@ func (s *Shard) decodeTombstones(value []byte) ([]apply.Tombstone, error) {
 
 // tombstonesAt returns those of the messages with a stamp, and any others under their send keys.
 func (s *Shard) tombstonesAt(stamp chain.Stamp) (all []apply.Tombstone, err error) {
-	for _, at := range [...]chain.Stamp{stamp, stamp | stateStamps} {
-		err = cmp.Or(err, s.store.scan(s.store.db, s.byStampKey(at), s.byStampKey(at+1), func(_, hash []byte) (bool, error) {
-			some, err := s.tombstonesUnder(s.setKey(kindTombstone, hash))
-			all = append(all, some...)
-			return true, err
-		}))
-	}
+	err = s.store.scan(s.store.db, s.byStampKey(stamp), s.byStampKey(stamp+1), func(_, hash []byte) (bool, error) {
+		some, err := s.tombstonesUnder(s.setKey(kindTombstone, hash))
+		all = append(all, some...)
+		return true, err
+	})
 	return all, err
 }
 
@@ -126,17 +124,8 @@ func (s *Shard) place(batch *pebble.Batch, t apply.Tombstone) error {
 	key := s.tombstoneKey(t.Name())
 	s.lastPlace = s.lastPlace.next(savepb.Encode(apply.EncodeTombstones(t)))
 	_ = batch.Set(s.setKey(kindByPlace, s.lastPlace[:]), key[prefixBytes:], nil)
-	_ = batch.Set(append(s.byStampKey(t.Expiry()), s.lastPlace[:]...), key[prefixBytes:], nil)
-	if wire.IsStateLog(t.Channel) {
-		_ = batch.Set(s.valueStampKey(t), key[prefixBytes:], nil)
-	}
+	_ = batch.Set(append(s.byStampKey(t.Stamp()), s.lastPlace[:]...), key[prefixBytes:], nil)
 	return nil
-}
-
-// valueStampKey finds a value's tombstone by the value's stamp, which is not the one by which it expires.
-func (s *Shard) valueStampKey(t apply.Tombstone) []byte {
-	hash := hashName(t.Name())
-	return append(s.byStampKey(t.Stamp()|stateStamps), hash[:]...)
 }
 
 // noticeRetry places a tombstone again if a new record is a retry of its message, which a force has lost. The leader that
@@ -243,9 +232,29 @@ func (s *Shard) cursor(name []byte) (Place, error) {
 }
 
 func (s *Shard) clearCopyCursors(batch *pebble.Batch) {
-	for _, name := range [][]byte{honouredCursor, purgedCursor, expiredCursor, fromSpareCursor, keptCursor, mendedCursor} {
+	for _, name := range [][]byte{honouredCursor, purgedCursor, expiredCursor, fromSpareCursor} {
 		_ = batch.Delete(s.setKey(kindCursor, name), nil)
 	}
+}
+
+// HasTombstones reports whether the range is one of a set.
+func (r Rot) HasTombstones() bool { return r.Lower[0] == kindTombstone }
+
+// DropTombstones cuts out a damaged table of a set, which merges and audits then fill again.
+func (s *Store) DropTombstones(ctx context.Context, rot Rot) error {
+	return s.shard(rot.Shard).Mend(ctx, rot, nil)
+}
+
+func (s *Shard) dropTombstones(ctx context.Context, rot Rot) error {
+	// A merge in between would take the tombstones that can still be read for known.
+	s.changing.Lock()
+	defer s.changing.Unlock()
+	if err := cmp.Or(s.forgetMerges(), s.store.db.Flush()); err != nil {
+		return err
+	}
+	s.store.events.excising.Store(&rot)
+	defer s.store.events.excising.Store(nil)
+	return s.store.events.check(s.store.db.Excise(ctx, pebble.KeyRange{Start: rot.Lower, End: rot.Upper}))
 }
 
 // forgetMerges has the other bridges tell their whole sets again, after this one has lost some of its own.
@@ -273,6 +282,39 @@ func (s *Shard) NoteHonoured(epoch uint32, through Place) error {
 		}
 		return batch.Set(s.setKey(kindCursor, honouredCursor), through[:], nil)
 	})
+}
+
+// Expire lets go of some tombstones whose messages lie before a cutoff, and reports whether there may be more.
+func (d Deletions) Expire(cutoff chain.Stamp) (more bool, err error) {
+	s, steps := d.shard, 0
+	err = s.repair(func(batch *pebble.Batch) error {
+		ends, err := s.store.setEnds(s.bounds(kindByPlace))
+		if err != nil {
+			return err
+		}
+		return s.store.scan(s.store.db, s.byStampKey(0), s.byStampKey(cutoff), func(key, hash []byte) (bool, error) {
+			// The last place stays, since every cursor that is up to date names it.
+			if place := Place(key[prefixBytes+8:]); place != ends[s.number] {
+				_ = batch.Delete(key, nil)
+				_ = batch.Delete(s.setKey(kindByPlace, place[:]), nil)
+			}
+			steps++
+			return steps < sweepSteps, s.expireUnder(batch, s.setKey(kindTombstone, hash), cutoff)
+		})
+	})
+	return steps == sweepSteps, err
+}
+
+func (s *Shard) expireUnder(batch *pebble.Batch, key []byte, cutoff chain.Stamp) error {
+	all, err := s.tombstonesUnder(key)
+	switch kept := slices.DeleteFunc(slices.Clone(all), func(t apply.Tombstone) bool { return t.Stamp() < cutoff }); len(kept) {
+	case len(all):
+		return err
+	case 0:
+		return batch.Delete(key, nil)
+	default:
+		return batch.Set(key, savepb.Encode(apply.EncodeTombstones(kept...)), nil)
+	}
 }
 
 // Drop deletes the set if it still ends at a place, through which other bridges have it.

@@ -30,7 +30,6 @@ type events struct {
 	// excising is the range that a mending is cutting out, or nil.
 	excising    atomic.Pointer[Rot]
 	compactions *compactions
-	binder      binder
 	taken       takenRoom
 	complaints  rate.Sometimes
 }
@@ -109,7 +108,6 @@ func (e *events) check(err error) error {
 
 // flushEnded gives up on a flush that failed. Pebble would try it again at once, for ever.
 func (e *events) flushEnded(info pebble.FlushInfo) {
-	e.binder.stale.Store(true)
 	if pebble.IsCorruptionError(info.Err) {
 		// Only a mending that release 0.3.0 left in the write-ahead log makes a flush read tables.
 		e.die(errWedged)
@@ -122,9 +120,6 @@ func (e *events) flushEnded(info pebble.FlushInfo) {
 // failedInBackground does the same for a compaction, unless it met damage, which is mended, or lacked room,
 // which the bridge can do without for a while.
 func (e *events) failedInBackground(err error) {
-	if errors.Is(err, pebble.ErrCancelledCompaction) {
-		return
-	}
 	errno, ofDisk := errors.AsType[syscall.Errno](err)
 	if ofDisk && errno != syscall.ENOSPC {
 		e.Fatalf("%v", err)

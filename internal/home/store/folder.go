@@ -18,8 +18,6 @@ import (
 type Folder struct {
 	// Memory sizes the stores that are opened from then on.
 	Memory memory.Budget
-	// Busy, unless it is nil, reports whether background checks are to give way.
-	Busy func() bool
 
 	fs   vfs.FS
 	dir  string

@@ -18,9 +18,7 @@ import (
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
-	"github.com/shardline/shardline/internal/proto/feature"
 	"github.com/shardline/shardline/internal/proto/identity"
-	"github.com/shardline/shardline/internal/proto/keyed"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -51,66 +49,7 @@ func sample(t *testing.T, files vfs.FS, dir string) *seat {
 	ok(must(former, err).Write([]*replica.Write{{Entries: []*raftpb.Entry{s.entry(1, 1, "gone", "a", []byte("expired"))}}}))
 	ok(s.store.EraseInFormerSeat(t.Context(), s.number+1, stampOf(2), func(step func() error) error { return step() }))
 	sampleSeatsAndDamage(t, s.store, s.number-1)
-	sampleState(t, s.store, s.number-2)
-	sampleThinSpare(t, s.store, s.number-3)
 	return s
-}
-
-// sampleThinSpare gives a shard one message that it has kept through a force, and one that is only in its spare.
-func sampleThinSpare(t *testing.T, store *Store, number uint32) {
-	shard, _, err := store.Load(number)
-	s := &seat{Shard: must(shard, err)}
-	ok(s.Write([]*replica.Write{{Hard: &savepb.Hard{Version: 1}}}))
-	kept := s.save("club", "a", []byte("kept"))
-	s.save("club", "b", []byte("spare"))
-	must(s.WriteSpareBeyond(t.Context(), must(s.Digest(0, kept.Stamp()))))
-	must(s.Rebuild(&replica.Write{Hard: &savepb.Hard{Version: 2, Epoch: 1}, Rebuild: &replica.Rebuild{}}))
-	ok(s.repair(func(batch *pebble.Batch) error {
-		_ = batch.Set(s.setKey(kindCursor, mendedCursor), []byte{1}, nil)
-		return batch.Set(s.setKey(kindCursor, staleKeysCursor), make([]byte, nameHashBytes), nil)
-	}))
-}
-
-func TestEveryFormatsThinSpareStillComesBack(t *testing.T) {
-	for format := 8; format <= Format; format++ {
-		store := open(t, vfs.Default, copyOf(t, fixture(format))).store
-		must(store.SettleSpare(4, 2))
-		shard, _, err := store.Load(4)
-		if run := must(must(shard, err).Page("club", 0, 2)); string(run.Record(1).Payload())+" "+string(run.Record(2).Payload()) != "kept spare" {
-			t.Errorf("format %d has %q and %q", format, run.Record(1), run.Record(2))
-		}
-	}
-}
-
-// sampleState gives a shard a replaced, a cleared and a shared entry, and one about a message.
-func sampleState(t *testing.T, store *Store, number uint32) {
-	shard, _, err := store.Load(number)
-	s := &stateSeat{seat: &seat{Shard: must(shard, err)}, level: feature.StateHorizon}
-	s.write("ada", keyed.Write{Name: "like", About: s.save("club", "a", nil)})
-	for _, w := range []keyed.Write{{Name: "away"}, {Name: "away", Clears: true}, {Name: "topic", Shared: true}, {Name: "topic", Shared: true, Value: []byte("chess")}} {
-		s.write("ada", w)
-	}
-	ok(s.repair(func(batch *pebble.Batch) error {
-		return batch.Set(s.setKey(kindIndex), indexRoot{Totals: true, Generation: 1}.encode(), nil)
-	}))
-	ok(s.TendIndex(t.Context()))
-}
-
-func TestEveryFormatsStateStillReadsWithItsIndexOrWithout(t *testing.T) {
-	for format := 8; format <= Format; format++ {
-		first := open(t, vfs.Default, copyOf(t, fixture(format)))
-		shard, _, err := first.store.Load(first.number - 2)
-		s := &stateSeat{seat: &seat{Shard: must(shard, err)}}
-		post := must(s.Head("club")).ID
-		for range 2 {
-			own, _, _ := s.readAll(&wire.StateQuery{})
-			about, _, _ := s.readAll(&wire.StateQuery{About: [][]byte{post[:]}})
-			if !maps.Equal(own, picture{{name: "topic"}: "chess"}) || !maps.Equal(about, picture{{about: post, name: "like", owner: "ada"}: ""}) {
-				t.Errorf("format %d has %v and %v", format, own, about)
-			}
-			ok(s.dropIndex())
-		}
-	}
 }
 
 func sampleHard() *savepb.Hard {
@@ -184,7 +123,6 @@ func TestEveryFormatStillOpens(t *testing.T) {
 		ok(s.store.Backup(fixture(Format)))
 		must(s.WriteSpare(t.Context()))
 		ok(os.CopyFS(fixture(Format)+"/db/spare-7", os.DirFS(s.store.sparePath(s.number, ""))))
-		ok(os.CopyFS(fixture(Format)+"/db/spare-4", os.DirFS(s.store.sparePath(4, ""))))
 	}
 	for format := 1; format <= Format; format++ {
 		s := open(t, vfs.Default, copyOf(t, fixture(format)))
@@ -237,10 +175,10 @@ func TestWhatIsStoredIsStillItsFormat(t *testing.T) {
 		t.Errorf("this build stores\n%q\nand format %d is\n%q", now, Format, then)
 	}
 	var fields []int
-	for _, stored := range []proto.Message{new(savepb.Batch), new(savepb.Progress), new(savepb.End), new(savepb.Hard), new(savepb.Tenure), new(savepb.SeatRecord), new(savepb.Holder), new(savepb.Digest)} {
+	for _, stored := range []proto.Message{new(savepb.Batch), new(savepb.Progress), new(savepb.End), new(savepb.Hard), new(savepb.Tenure), new(savepb.SeatRecord), new(savepb.Holder)} {
 		fields = append(fields, stored.ProtoReflect().Descriptor().Fields().Len())
 	}
-	if want := []int{12, 12, 5, 14, 1, 7, 2, 3}; !slices.Equal(fields, want) {
+	if want := []int{12, 11, 5, 14, 1, 7, 2}; !slices.Equal(fields, want) {
 		t.Errorf("the stored messages have %v fields, and those of format %d have %v", fields, Format, want)
 	}
 }

@@ -69,7 +69,6 @@ func (s *Shard) eraseCovered(ctx context.Context, step stepper, unmet func(epoch
 		if err := s.AddErased(ctx, unmet(epoch, page)); err != nil {
 			return err
 		}
-		page = slices.DeleteFunc(page, func(t apply.Tombstone) bool { return t.Spares(epoch) })
 		err = step(func(batch *pebble.Batch) error {
 			return errors.Join(s.erasePage(batch, page), batch.Set(s.setKey(kindCursor, purgedCursor), through[:], nil))
 		})
@@ -133,11 +132,11 @@ func (s *Shard) eraseLogged(batch *pebble.Batch, from []byte, cutoff chain.Stamp
 
 // doomed reports whether a logged post has been deleted, or would have expired by a cutoff if it was saved.
 func (s *Shard) doomed(post *wire.Content, cutoff chain.Stamp) (bool, error) {
-	if post.ExpiresMs < cutoff.UnixMilli() && !wire.IsStateLog(post.Channel) {
+	if post.ExpiresMs < cutoff.UnixMilli() {
 		return true, nil
 	}
 	all, err := s.Tombstones(apply.NameOf(post))
-	return slices.ContainsFunc(slices.DeleteFunc(all, apply.Tombstone.LivesOn), func(t apply.Tombstone) bool {
+	return slices.ContainsFunc(all, func(t apply.Tombstone) bool {
 		// An attempt from well after the message may be a new post under a key that has expired. A retry gets its own tombstone.
 		return post.ExpiresMs <= t.Stamp().UnixMilli()+2*apply.MaxLifetime.Milliseconds() && t.Message.Held(post.Salt, post.Payload)
 	}), err

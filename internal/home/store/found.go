@@ -76,7 +76,7 @@ func (s *Shard) foundEpoch(ledger apply.Ledger, shard, epoch uint32, from *savep
 	if err != nil {
 		return nil, err
 	}
-	changes, err := apply.Found(survivor{ledger, s}, shard, s.epoch, epoch, from, entries)
+	changes, err := apply.Found(survivor{ledger, s}, shard, epoch, from, entries)
 	if err != nil {
 		return nil, err
 	}

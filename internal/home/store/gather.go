@@ -59,9 +59,6 @@ type remains struct {
 	deleted map[byte]deletedRanges
 	// fromSpare is the newest write of fromSpareCursor, if there is any.
 	fromSpare *rawfile.Write
-	// base is the database of a thin spare, which has its records through the stamp pinned.
-	base   *remains
-	pinned chain.Stamp
 }
 
 // hides reports whether a range has deleted a write. A spare's tables have their number only in the manifest,
@@ -86,13 +83,6 @@ func (s *Shard) bestRemains(ctx context.Context, m *netmap.Map) (best *remains, 
 	}
 	for dir, paths := range byFolder {
 		r, err := s.remainsIn(ctx, paths)
-		if pinned := s.store.folder.spareNoteIn(dir).Pinned; err == nil && pinned != nil && r.bytes > 0 {
-			r.pinned = chain.Stamp(pinned.Stamp)
-			if r.base, err = s.remainsIn(ctx, byFolder[files.PathDir(dir)]); err == nil {
-				// On a tie the spare must win, since nothing that its database has counts.
-				r.bytes, r.newest = r.bytes+r.base.bytes, max(r.newest, r.pinned+1)
-			}
-		}
 		if err != nil {
 			return nil, err
 		}
@@ -142,22 +132,10 @@ func (s *Shard) survey(r *remains, w rawfile.Write) {
 
 // gather fills an empty store's shard with the newest sound value of each key. It needs no manifest, since every write has its number.
 func (s *Shard) gather(ctx context.Context, r *remains) error {
-	err := s.gatherSome(ctx, r, func(rawfile.Write) bool { return true })
-	if err != nil || r.base == nil {
-		return err
-	}
-	return s.gatherSome(ctx, r.base, func(w rawfile.Write) bool {
-		_, name, _, keyErr := parseRecordKey(w.Key)
-		_, mark, err := decodeRecord(w.Value)
-		return w.Op == rawfile.Set && w.Key[0] == kindRecord && keyErr == nil && err == nil && mark.ID.Stamp() <= keptThrough(name, r.pinned)
-	})
-}
-
-func (s *Shard) gatherSome(ctx context.Context, r *remains, wanted func(rawfile.Write) bool) error {
 	for _, path := range slices.Sorted(slices.Values(r.paths)) {
 		batch := s.store.db.NewIndexedBatch()
 		err := s.store.readFile(path, func(w rawfile.Write) error {
-			if w.Op == rawfile.DeleteRange || !s.gathers(w.Key) || r.hides(w) || !wanted(w) {
+			if w.Op == rawfile.DeleteRange || !s.gathers(w.Key) || r.hides(w) {
 				return nil
 			}
 			return cmp.Or(ctx.Err(), s.putIfNewest(batch, w))

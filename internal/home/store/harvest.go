@@ -19,7 +19,7 @@ import (
 )
 
 // Storing a deletion adds its tombstone. This file finds the rest of those that a copy stands for: in the part of
-// its log that was never applied, and in records of an earlier format.
+// its log that was never applied, in records of an earlier format, and in the posts of a user who has been erased.
 
 // tombstoneOf returns that of a deletion, unless the store knows nothing of its message.
 func (s *Shard) tombstoneOf(channel string, deletion chain.Record) ([]apply.Tombstone, error) {
@@ -100,12 +100,11 @@ func (s *Shard) addLogged(batch *pebble.Batch, before uint32) error {
 	return err
 }
 
-// eachRecord visits all from a period on, and passes over what is left of a table once it has met damage there.
+// eachRecord visits all that are stored, and passes over what is left of a table once it has met damage there.
 // It holds nothing still for long.
-func (s *Shard) eachRecord(ctx context.Context, first period, visit func(channel string, record chain.Record) error) error {
+func (s *Shard) eachRecord(ctx context.Context, visit func(channel string, record chain.Record) error) error {
 	const stepBytes = 64 << 20
-	_, upper := s.bounds(kindRecord)
-	for next := s.periodKey(first, 0); next != nil; {
+	for next, upper := s.bounds(kindRecord); next != nil; {
 		at, size := next, 0
 		next = nil
 		err := s.store.scan(s.store.db, slices.Clone(at), upper, func(key, value []byte) (bool, error) {
@@ -142,6 +141,39 @@ func (s *Shard) pastRot(key []byte) ([]byte, error) {
 	return nil, err
 }
 
+// AddErased adds a tombstone for each post of the copy that one of some erasures covers. That takes a pass through its messages.
+func (s *Shard) AddErased(ctx context.Context, erasures []apply.Tombstone) error {
+	if len(erasures) == 0 {
+		return nil
+	}
+	byUser := map[string][]apply.Tombstone{}
+	for _, erasure := range erasures {
+		byUser[erasure.Name().User] = append(byUser[erasure.Name().User], erasure)
+	}
+	s.changing.Lock()
+	ends := s.progress.GetEnds()
+	postponed, readErr := s.readPostponements(s.store.db)
+	runs, err := s.unapplied(math.MaxUint32)
+	s.changing.Unlock()
+	err = cmp.Or(err, readErr)
+	visit := func(channel string, record chain.Record) error {
+		reaches := func(erasure apply.Tombstone) bool { return erasure.Reaches(asLogged(record.ID(), ends, postponed)) }
+		if record.Erased() || !record.Deletes().IsZero() || !slices.ContainsFunc(byUser[string(record.User())], reaches) {
+			return nil
+		}
+		return Deletions{s}.Add(apply.NewTombstone(channel, record, nil))
+	}
+	for _, added := range runs {
+		for seq := added.Run.After() + 1; err == nil && seq <= added.Run.Through(); seq++ {
+			err = visit(added.Channel, added.Run.Record(seq))
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return s.eachRecord(ctx, visit)
+}
+
 func covered(by []apply.Tombstone, record chain.Record) bool {
 	return slices.ContainsFunc(by, func(t apply.Tombstone) bool { return t.Covers(record) })
 }
@@ -155,7 +187,7 @@ func harvestDeletions(s *Store) error {
 		}
 		shard := s.shard(number)
 		undeleted := map[Post]apply.Tombstone{}
-		err := shard.eachRecord(context.Background(), 0, func(channel string, record chain.Record) error {
+		err := shard.eachRecord(context.Background(), func(channel string, record chain.Record) error {
 			if record.Erased() {
 				undeleted[Post{channel, record.ID()}] = apply.NewTombstone(channel, record, nil)
 			}

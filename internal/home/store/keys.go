@@ -7,7 +7,6 @@ import (
 
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/proto/chain"
-	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 // A key is a kind, the shard (2 bytes) and what the kind adds. Numbers are big-endian. The kind
@@ -29,7 +28,6 @@ const (
 	kindProgress  = 'p' // → savepb.Progress
 	kindCut       = 'q' // a Rot's lower key after its length (1), its upper key → nothing
 	kindUnproven  = 'u' // → 1
-	kindIndex     = 'v' // see indexkeys.go
 	kindResidue   = 'x' // period (4), a random number (8) → nothing
 	kindNumber    = 'z' // only in a recovery's scratch database, and with no shard: a key → its write's number (8)
 
@@ -80,7 +78,7 @@ func (s *Shard) periodKey(p period, room int) []byte {
 }
 
 func (s *Shard) recordKey(p period, channel string, seq uint64) []byte {
-	return binary.BigEndian.AppendUint64(appendName(s.periodKey(p.in(channel), 1+len(channel)+8), channel), seq)
+	return binary.BigEndian.AppendUint64(appendName(s.periodKey(p, 1+len(channel)+8), channel), seq)
 }
 
 func (s *Shard) keyOf(channel string, id chain.ID) []byte {
@@ -93,25 +91,25 @@ func parseRecordKey(key []byte) (p period, channel string, seq uint64, err error
 		return 0, "", 0, damaged("a record's key has %d bytes", len(key))
 	}
 	seqAt := len(key) - 8
-	return period(binary.BigEndian.Uint32(key[prefixBytes:])) &^ statePeriods, string(key[nameAt:seqAt]), binary.BigEndian.Uint64(key[seqAt:]), nil
+	return period(binary.BigEndian.Uint32(key[prefixBytes:])), string(key[nameAt:seqAt]), binary.BigEndian.Uint64(key[seqAt:]), nil
 }
 
 func shardOf(key []byte) uint32 { return uint32(binary.BigEndian.Uint16(key[1:])) }
 
-// kindEnd returns where a table that begins with key must end at the latest, or nil. So the logs, and each shard's tombstones,
-// send keys, records and index have tables of their own, which can be purged or mended without the rest.
-func kindEnd(key []byte) []byte {
+// tableEnd returns where a table that begins with key must end, or nil. So the logs, each shard's tombstones and send keys
+// and each period's records have tables of their own, which can be purged or mended without the rest.
+func tableEnd(key []byte) []byte {
 	switch {
 	case len(key) == 0 || key[0] < kindTombstone:
 		return []byte{kindTombstone, 0, 0}
-	case key[0] > kindIndex:
+	case key[0] > kindRecord:
 		return nil
-	case key[0] > kindRecord && key[0] < kindIndex:
-		// Every Apply writes keys on either side of the index of the state.
-		return []byte{kindIndex, 0, 0}
 	case key[0] == kindLog || len(key) < prefixBytes:
 		return []byte{key[0] + 1, 0, 0}
+	case key[0] == kindRecord && len(key) > prefixBytes+periodBytes:
+		return binary.BigEndian.AppendUint32(slices.Clone(key[:prefixBytes]), binary.BigEndian.Uint32(key[prefixBytes:])+1)
 	}
+	// This also keeps the deletion of a whole shard from being cut into one table for each period there could be.
 	return prefix(key[0], shardOf(key)+1, 0)
 }
 
@@ -127,9 +125,6 @@ func hashName(name apply.Name) [nameHashBytes]byte {
 		text = append(append(text, byte(len(part))), part...)
 	}
 	sum := sha256.Sum256(text)
-	if wire.IsStateLog(name.Channel) {
-		copy(sum[:], stateNamesPrefix)
-	}
 	return [nameHashBytes]byte(sum[:])
 }
 

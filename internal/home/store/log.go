@@ -31,8 +31,6 @@ type Shard struct {
 	disputes   chan struct{}
 	rivalled   atomic.Uint32
 	plausible  plausibleIDs
-	recounts   recounts
-	indexing   indexing
 
 	// changing guards the rest.
 	epoch    uint32
@@ -40,8 +38,6 @@ type Shard struct {
 	gaps     apply.Gaps
 	// grown are channels as Apply last wrote them. Any other change of a channel removes it.
 	grown map[string]channel
-	// unindexed are the state logs that have changed since the index last looked.
-	unindexed map[string]bool
 	// revised are the channels in which the batch under way erases.
 	revised   []string
 	revisions *revisions
@@ -52,7 +48,7 @@ type Shard struct {
 func (s *Store) shard(number uint32) *Shard {
 	return &Shard{
 		part: &s.parts[number], store: s, number: number, disputes: make(chan struct{}, 1),
-		grown: map[string]channel{}, unindexed: map[string]bool{}, revisions: &revisions{base: rand.Uint64()},
+		grown: map[string]channel{}, revisions: &revisions{base: rand.Uint64()},
 	}
 }
 
@@ -142,15 +138,8 @@ func (s *Shard) clear(batch *pebble.Batch, kinds ...byte) {
 }
 
 func (s *Shard) clearMessages(batch *pebble.Batch) {
-	s.clearHeads(batch)
-	s.clear(batch, kindStretch, kindName, kindRecord)
-	_ = batch.Delete(s.setKey(kindCursor, staleKeysCursor), nil)
-	s.noteResidue(batch, everyPeriod)
-}
-
-// clearHeads leaves the records, none of which counts any more.
-func (s *Shard) clearHeads(batch *pebble.Batch) {
-	s.clear(batch, kindChannel, kindIndex)
+	s.clear(batch, kindChannel, kindStretch, kindName, kindRecord)
 	s.clearCopyCursors(batch)
 	s.putUnproven(batch, false)
+	s.noteResidue(batch, everyPeriod)
 }

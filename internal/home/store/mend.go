@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,7 +14,6 @@ import (
 
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
-	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 // Records and send keys are nearly all of a store, and every seat has them under the same keys. So a
@@ -24,9 +22,9 @@ import (
 // ErrBehind says that the other seat has swept messages which this one's log may yet ask for.
 var ErrBehind = errors.New("this seat has yet to apply the cutoff by which the other has deleted")
 
-// mendable reports whether the keys from first to last are one shard's records, send keys, tombstones or index of the state.
+// mendable reports whether the keys from first to last are one shard's records, send keys or tombstones.
 func mendable(first, last []byte) bool {
-	return len(first) >= prefixBytes && (first[0] == kindRecord || first[0] == kindName || first[0] == kindTombstone || first[0] == kindIndex) &&
+	return len(first) >= prefixBytes && (first[0] == kindRecord || first[0] == kindName || first[0] == kindTombstone) &&
 		bytes.Compare(last, prefix(first[0], shardOf(first)+1, 0)) <= 0
 }
 
@@ -116,8 +114,8 @@ func (v *View) Range(lower, upper []byte, send func(*savepb.Pairs) error) error 
 	return send(pairs)
 }
 
-// Fetch passes take what another seat has in a range, and returns how that seat differed from this one at the same moment.
-type Fetch func(epoch uint32, span Rot, take func(*savepb.Pairs) error) (Differences, error)
+// Fetch passes take what another seat has in a range, and returns that seat's marks of the same moment.
+type Fetch func(epoch uint32, span Rot, take func(*savepb.Pairs) error) ([]*savepb.Mark, error)
 
 func (s *Store) mendingPath() string { return s.folder.fs.PathJoin(s.folder.dir, "mending") }
 
@@ -126,11 +124,8 @@ func (s *Shard) Mend(ctx context.Context, rot Rot, fetch Fetch) error {
 	s.store.mending.Lock()
 	defer s.store.mending.Unlock()
 	rot, err := s.store.widen(ctx, rot)
-	if err == nil && rot.GrowsBack() {
-		return s.dropRot(ctx, rot)
-	}
-	if err == nil {
-		err = s.repair(s.noteMended)
+	if err == nil && rot.HasTombstones() {
+		return s.dropTombstones(ctx, rot)
 	}
 	if err == nil {
 		err = s.replace(ctx, rot, fetch)
@@ -141,35 +136,7 @@ func (s *Shard) Mend(ctx context.Context, rot Rot, fetch Fetch) error {
 	if err != nil || !rot.HasRecords() {
 		return err
 	}
-	if err := s.reindexIfIn(rot); err != nil {
-		return err
-	}
 	return (&audit{Shard: s, wait: untilDone(ctx)}).run(rot.Lower, rot.Upper)
-}
-
-// GrowsBack reports whether the range needs no other seat's content: merges and audits fill a set of tombstones
-// again, and the index of the state follows from the state logs.
-func (r Rot) GrowsBack() bool { return r.Lower[0] == kindTombstone || r.Lower[0] == kindIndex }
-
-// DropRot cuts out one that GrowsBack.
-func (s *Store) DropRot(ctx context.Context, rot Rot) error {
-	return s.shard(rot.Shard).Mend(ctx, rot, nil)
-}
-
-func (s *Shard) dropRot(ctx context.Context, rot Rot) error {
-	// A merge in between would take the tombstones that can still be read for known, and a new index would lose rows.
-	s.changing.Lock()
-	defer s.changing.Unlock()
-	startAfresh := s.forgetMerges
-	if rot.Lower[0] == kindIndex {
-		startAfresh = s.clearIndex
-	}
-	if err := cmp.Or(startAfresh(), s.store.db.Flush()); err != nil {
-		return err
-	}
-	s.store.events.excising.Store(&rot)
-	defer s.store.events.excising.Store(nil)
-	return s.store.events.check(s.store.db.Excise(ctx, pebble.KeyRange{Start: rot.Lower, End: rot.Upper}))
 }
 
 // DropDiscarded cuts out a Rot of a shard that has been discarded. No compaction could get past it.
@@ -177,13 +144,17 @@ func (s *Store) DropDiscarded(ctx context.Context, rot Rot) error {
 	if _, held, err := s.Holds(rot.Shard); err != nil || held {
 		return err
 	}
-	return s.shard(rot.Shard).Mend(ctx, rot, func(uint32, Rot, func(*savepb.Pairs) error) (Differences, error) { return Differences{}, nil })
+	return s.shard(rot.Shard).Mend(ctx, rot, func(uint32, Rot, func(*savepb.Pairs) error) ([]*savepb.Mark, error) { return nil, nil })
 }
 
 // replace keeps the shard's state still meanwhile.
 func (s *Shard) replace(ctx context.Context, rot Rot, fetch Fetch) error {
 	s.changing.Lock()
 	defer s.changing.Unlock()
+	channels := map[string]channel{}
+	if err := s.eachChannel(s.store.db, func(name string, c channel) error { channels[name] = c; return nil }); err != nil {
+		return err
+	}
 	files, path, db := s.store.folder.fs, s.store.mendingPath(), s.store.db
 	file, err := files.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
@@ -191,9 +162,9 @@ func (s *Shard) replace(ctx context.Context, rot Rot, fetch Fetch) error {
 	}
 	defer files.Remove(path) //nolint:errcheck // Pebble removes a file that it has taken.
 	table := sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.store.tables.MakeWriterOptions(0, db.TableFormat()))
-	theirs, err := fetch(s.epoch, rot, func(pairs *savepb.Pairs) error { return s.writePairs(table, rot, pairs) })
+	theirs, err := fetch(s.epoch, rot, func(pairs *savepb.Pairs) error { return writePairs(table, rot, pairs, channels) })
 	if err = errors.Join(err, table.Close()); err == nil {
-		err = s.adoptGone(theirs)
+		err = s.adoptGone(channels, theirs)
 	}
 	if err == nil {
 		// An ingest that must wait for a flush holds up every write.
@@ -216,25 +187,14 @@ func (s *Shard) replace(ctx context.Context, rot Rot, fetch Fetch) error {
 	return s.store.events.check(err)
 }
 
-// writePairs leaves out the records that are past their channel's tip here and not pinned, and those that no trimming would meet again.
-func (s *Shard) writePairs(table *sstable.Writer, rot Rot, pairs *savepb.Pairs) error {
-	current, trimmed, tip := "", uint64(0), uint64(0)
+// writePairs leaves out the records that are past their channel's tip here.
+func writePairs(table *sstable.Writer, rot Rot, pairs *savepb.Pairs, channels map[string]channel) error {
 	for i, key := range pairs.GetKeys() {
 		if i >= len(pairs.Values) || bytes.Compare(key, rot.Lower) < 0 || bytes.Compare(key, rot.Upper) >= 0 {
 			return errors.New("the other seat sent what was not asked for")
 		}
 		if key[0] == kindRecord {
-			_, name, seq, err := parseRecordKey(key)
-			if err == nil && name != current {
-				c, err := s.channel(s.store.db, name)
-				if err != nil {
-					return err
-				}
-				if current, trimmed, tip = name, 0, c.tip().ID.Seq(); wire.IsStateLog(name) {
-					trimmed = c.gone.ID.Seq()
-				}
-			}
-			if err != nil || seq <= trimmed || seq > tip && !s.pins(name, pairs.Values[i]) {
+			if _, name, seq, err := parseRecordKey(key); err != nil || seq > channels[name].tip().ID.Seq() {
 				continue
 			}
 		}
@@ -246,17 +206,19 @@ func (s *Shard) writePairs(table *sstable.Writer, rot Rot, pairs *savepb.Pairs) 
 }
 
 // adoptGone checks that the other seat had all that this one needs, and gives up what that one has swept.
-func (s *Shard) adoptGone(differences Differences) error {
+func (s *Shard) adoptGone(channels map[string]channel, marks []*savepb.Mark) error {
+	theirs, err := parseMarks(marks)
+	if err != nil {
+		return err
+	}
 	batch := s.store.db.NewBatch()
 	defer batch.Close()
-	for name, other := range differences.theirs {
-		switch c, err := s.channel(s.store.db, name); {
-		case err != nil:
-			return err
+	for name, c := range channels {
+		switch other := theirs[name]; {
 		case other.head.ID.Seq() < c.tip().ID.Seq():
 			return fmt.Errorf("the other seat is behind in channel %q", name)
 		case other.gone.ID.Seq() <= c.gone.ID.Seq():
-		case other.gone.ID.Stamp() >= neededFrom(name, s.progress):
+		case other.gone.ID.Stamp() >= chain.Stamp(s.progress.Cutoff):
 			return ErrBehind
 		default:
 			c.takeGone(other)

@@ -93,14 +93,10 @@ func (p *pair) restart(at int, injector errorfs.InjectorFunc, paths ...string) {
 	p.seat = open(p.t, errorfs.Wrap(p.files, injector), "/data")
 }
 
-func (p *pair) fetch(_ uint32, span Rot, take func(*savepb.Pairs) error) (Differences, error) {
+func (p *pair) fetch(_ uint32, span Rot, take func(*savepb.Pairs) error) ([]*savepb.Mark, error) {
 	view := must(p.helper.View())
 	defer view.Close()
-	var differences Differences
-	if p.seat != nil {
-		differences = must(p.Differences(inPairs(must(view.Marks()))))
-	}
-	return differences, view.Range(span.Lower, span.Upper, take)
+	return must(view.Marks()), view.Range(span.Lower, span.Upper, take)
 }
 
 func (p *pair) mend(rot Rot) error { return p.Mend(p.t.Context(), rot, p.fetch) }
@@ -240,7 +236,7 @@ func TestANeighbourThatGoesBadDuringAMendIsNotDropped(t *testing.T) {
 	shard, _, err := s.Load(7)
 	ok(err)
 	err = s.events.unlessDead(func() error {
-		return shard.Mend(t.Context(), must(s.Rots())[0], func(epoch uint32, span Rot, take func(*savepb.Pairs) error) (Differences, error) {
+		return shard.Mend(t.Context(), must(s.Rots())[0], func(epoch uint32, span Rot, take func(*savepb.Pairs) error) ([]*savepb.Mark, error) {
 			failing.Store(true)
 			return p.fetch(epoch, span, take)
 		})

@@ -11,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
@@ -141,9 +140,7 @@ func TestANewEpochKeepsNothingThatWasOnlyStaged(t *testing.T) {
 func TestAPurgeRewritesOnlyThePeriodsThatLostMessages(t *testing.T) {
 	s := open(t, vfs.NewMem(), "/data")
 	for index := uint64(1); index <= 40; index++ {
-		// Each period is too large to share a table.
-		s.applySends(slowStamp(index), &wire.Content{Channel: clubs[index%3], User: "ada", Payload: make([]byte, leastVolumeBytes/3)})
-		ok(s.store.db.Flush())
+		s.commit(slowEntry(index, clubs[index%3], 0))
 	}
 	ok(s.store.db.Compact(t.Context(), []byte{0}, []byte{255}, false))
 	recordTables := func() (names []string) {
@@ -155,17 +152,11 @@ func TestAPurgeRewritesOnlyThePeriodsThatLostMessages(t *testing.T) {
 		return names
 	}
 	before := recordTables()
-	s.cutoff = slowStamp(3)
-	s.applySends(slowStamp(41), &wire.Content{Channel: "club", User: "ada"})
+	s.commit(slowEntry(41, "club", slowStamp(3)))
 	s.sweep()
 	s.purge()
 	after := recordTables()
 	if replaced := slices.DeleteFunc(slices.Clone(before), func(name string) bool { return slices.Contains(after, name) }); len(replaced) == 0 || len(replaced) > 2 || len(before) < 10 {
 		t.Errorf("%d of %d tables were replaced", len(replaced), len(before))
 	}
-}
-
-// Stage stages one run.
-func (s *Shard) Stage(epoch uint32, name string, run chain.Run) error {
-	return s.StageRuns(epoch, []apply.ChannelRun{{Channel: name, Run: run}})
 }

@@ -55,28 +55,13 @@ func (s *Store) Residue() (*Residue, error) {
 		r.periods[shard] = append(r.periods[shard], period(binary.BigEndian.Uint32(key[prefixBytes:])))
 		return true, nil
 	})
-	for number, periods := range r.periods {
-		r.periods[number] = slices.Compact(periods)
+	for number := range r.periods {
 		var progress savepb.Progress
 		err = errors.Join(err, (&Shard{store: s, number: number}).read(s.db, kindProgress, &progress))
 		r.Logs[number] = progress.Index
 	}
 	return r, err
 }
-
-// IsBacklog reports whether some shard's residue lies in over three days' worth of periods, as after the erasure of a user.
-func (r *Residue) IsBacklog() bool {
-	const usualPeriods = 64
-	for _, periods := range r.periods {
-		if len(periods) > usualPeriods {
-			return true
-		}
-	}
-	return false
-}
-
-// TableBytes returns the size of all tables, which is the most that a purge has to rewrite.
-func (s *Store) TableBytes() int64 { return s.db.Metrics().Total().TablesSize }
 
 // Purge takes the residue off the disk.
 func (s *Store) Purge(ctx context.Context, r *Residue) error {
@@ -88,7 +73,7 @@ func (s *Store) Purge(ctx context.Context, r *Residue) error {
 		shard := s.shard(number)
 		from, to := shard.bounds(kindLog)
 		err = cmp.Or(shard.rewriteRemnants(ctx), s.rewrite(ctx, from, to), err)
-		for _, p := range periods {
+		for _, p := range slices.Compact(periods) {
 			if from, to = shard.periodKey(p, 0), shard.periodKey(p+1, 0); p == everyPeriod {
 				from, to = shard.bounds(kindRecord)
 			}
@@ -139,7 +124,7 @@ func (s *Store) cutsIn(from, to []byte) (cuts [][]byte, err error) {
 	return cuts, err
 }
 
-// remnants lists the shard's tables of records that a mending or retention has cut. Each hides the rest of its file.
+// remnants lists the shard's tables of records that a mending has cut. Each hides the rest of its file.
 func (s *Shard) remnants() ([]pebble.SSTableInfo, error) {
 	levels, err := s.store.db.SSTables(pebble.WithKeyRangeFilter(s.bounds(kindRecord)))
 	return slices.DeleteFunc(slices.Concat(levels...), func(table pebble.SSTableInfo) bool { return !table.Virtual }), err
@@ -151,7 +136,13 @@ func (s *Shard) rewriteRemnants(ctx context.Context) error {
 	for _, table := range remnants {
 		span := rangeOf(table)
 		if err == nil {
-			err = s.writeAgain(span.Lower)
+			err = s.repair(func(batch *pebble.Batch) error {
+				value, err := s.store.get(s.store.db, span.Lower)
+				if value == nil {
+					return errors.Join(err, batch.Delete(span.Lower, nil))
+				}
+				return batch.Set(span.Lower, value, nil)
+			})
 		}
 		if err == nil {
 			err = s.store.rewrite(ctx, span.Lower, span.Upper)
@@ -161,26 +152,9 @@ func (s *Shard) rewriteRemnants(ctx context.Context) error {
 		remnants, err = s.remnants()
 	}
 	if err == nil && len(remnants) > 0 {
-		return fmt.Errorf("table %s still hides what was cut out of it", fileOf(remnants[0]))
+		return fmt.Errorf("table %s still hides what a mending cut out of it", fileOf(remnants[0]))
 	}
 	return err
-}
-
-// writeAgain gives some keys the values that they have.
-func (s *Shard) writeAgain(keys ...[]byte) error {
-	return s.repair(func(batch *pebble.Batch) error {
-		for _, key := range keys {
-			switch value, err := s.store.get(s.store.db, key); {
-			case err != nil:
-				return err
-			case value == nil:
-				_ = batch.Delete(key, nil)
-			default:
-				_ = batch.Set(key, value, nil)
-			}
-		}
-		return nil
-	})
 }
 
 // RetryRemovals deletes the files that Pebble has failed to, which it does not try again before the next start.

@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"math"
 	"slices"
 	"sort"
 
@@ -55,7 +54,8 @@ func (s *Shard) page(from moment, name string, after, through uint64) (chain.Run
 			return true, nil
 		}
 		if records == nil {
-			records = roomForRun(through-after, record)
+			const slack = 8 << 10
+			records = make([]byte, 0, min((through-after)*uint64(len(record)+len(record)/32), chain.RunBytes+slack))
 		}
 		records = append(records, record...)
 		return len(records) < chain.RunBytes, nil
@@ -83,21 +83,18 @@ func (v *View) Spans(queries []*wire.Query) ([]*wire.Span, error) {
 	}
 	defer iterator.Close()
 	spans, ends := make([]*wire.Span, len(queries)), chain.FormatEnds(v.ends())
-	search, allowance := &idSearch{queries: queries, lost: map[chain.ID]bool{}}, uint64(countedRecords)
+	search := &idSearch{queries: queries, lost: map[chain.ID]bool{}}
 	for i, query := range queries {
 		c, err := v.shard.channel(v.moment, query.Channel)
 		if err != nil {
 			return nil, err
 		}
 		f := &finder{channel: c, name: query.Channel, epoch: v.Epoch, now: chain.Stamp(v.Progress.Stamp), gaps: gaps, view: v, iterator: iterator, search: search}
-		if spans[i] = f.keptSpan(query); query.CountsPosts && spans[i].ResetTo != nil {
-			spans[i].ResetPosts = f.postsAt(spans[i].ResetTo.Seq, &allowance)
-		}
-		if f.err != nil {
+		if spans[i] = f.keptSpan(query); f.err != nil {
 			return nil, v.shard.store.events.check(f.err)
 		}
 		if f.undecided {
-			spans[i] = &wire.Span{Problem: wire.Problemf(wire.Code_CODE_UNAVAILABLE, "the shard is busy searching its channels")}
+			spans[i] = &wire.Span{Problem: wire.Problemf(wire.Code_CODE_UNAVAILABLE, "the shard is busy searching its channels for another ID")}
 			continue
 		}
 		spans[i].Epoch, spans[i].CompleteUntilMs, spans[i].Unstamped = v.Epoch, f.now.UnixMilli(), gaps.Open()
@@ -245,16 +242,7 @@ func (f *finder) count(holds func(chain.ID) bool) uint64 {
 		}
 		return 0
 	}
-	// Most bounds are recent, so the search closes in from the head, and reads nothing much older than its answer.
-	low, high := gone, head
-	for back := uint64(64); back < high-low; back *= 8 {
-		if holds(f.idAt(high - back)) {
-			low = high - back
-		} else {
-			high -= back
-		}
-	}
-	return low + uint64(sort.Search(int(high-low), func(i int) bool { return !holds(f.idAt(low + uint64(i) + 1)) }))
+	return gone + uint64(sort.Search(int(head-gone), func(i int) bool { return !holds(f.idAt(gone + uint64(i) + 1)) }))
 }
 
 // idAt needs 0, an epoch's end, or a seq from gone to the head.
@@ -288,7 +276,7 @@ func (f *finder) isLost(seq uint64) bool {
 // recordAt needs a seq after gone, up to the head. The record lasts until the next call, and is nil after an error.
 func (f *finder) recordAt(seq uint64) chain.Record {
 	if len(f.stretches) == 0 || f.stretches[0].first > seq {
-		if f.stretches, f.err = f.view.shard.stretchesFrom(f.view.moment, f.name, seq, math.MaxInt); f.err != nil {
+		if f.stretches, f.err = f.view.shard.stretchesFrom(f.view.moment, f.name, seq); f.err != nil {
 			return nil
 		}
 	}

@@ -6,11 +6,8 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"math"
 	"slices"
 	"sort"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
@@ -66,18 +63,7 @@ func (s *Shard) legsIn(rot Rot) (legs []leg, err error) {
 		return nil, err
 	}
 	defer now.close()
-	var all []leg
-	whole := &course{shard: s}
-	err = whole.step(now, func() error {
-		if err := s.eachChannel(now, func(name string, c channel) error { return whole.add(name, c, 0) }); err != nil {
-			return err
-		}
-		return whole.eachLeg(func(l leg) {
-			if s.reachesInto(l, rot.Lower, rot.Upper) {
-				all = append(all, l)
-			}
-		})
-	})
+	all, err := (&Refill{shard: s, tips: map[string]uint64{}}).plan(now)
 	staged, stagedErr := s.stagedLegs(now)
 	all, err = append(all, staged...), cmp.Or(err, stagedErr)
 	slices.SortStableFunc(all, compareLegs)
@@ -182,7 +168,7 @@ func joined(rots []Rot) (ranges []Rot) {
 
 // recordAt reads one record without an iterator, which would also open the blocks beside it.
 func (s *Shard) recordAt(name string, seq uint64) (chain.Record, apply.Mark, error) {
-	stretches, err := s.stretchesFrom(s.store.db, name, seq, 1)
+	stretches, err := s.stretchesFrom(s.store.db, name, seq)
 	if err != nil {
 		return nil, apply.Mark{}, err
 	}
@@ -195,11 +181,11 @@ func (s *Shard) recordAt(name string, seq uint64) (chain.Record, apply.Mark, err
 
 // Rewrite replaces a Rot that has no holes by the records that it holds. It drops send keys and tombstones, which Prove restores.
 func (s *Shard) Rewrite(ctx context.Context, rot Rot) error {
-	return s.Mend(ctx, rot, func(_ uint32, span Rot, take func(*savepb.Pairs) error) (Differences, error) {
+	return s.Mend(ctx, rot, func(_ uint32, span Rot, take func(*savepb.Pairs) error) ([]*savepb.Mark, error) {
 		if err := s.sendOwn(ctx, span, nil, take); err != nil {
-			return Differences{}, err
+			return nil, err
 		}
-		return Differences{}, nil
+		return s.tips()
 	})
 }
 
@@ -223,33 +209,7 @@ func (s *Shard) sendOwn(ctx context.Context, span Rot, holes []Hole, take func(*
 
 // Prove audits a copy that an epoch is to begin from. Its chains are whole afterwards, unless there are Rots.
 func (s *Shard) Prove(ctx context.Context) error {
-	if err := s.proveAfter(ctx, 0); err != nil {
-		return err
-	}
-	if rots, err := s.Rots(); err != nil || len(rots) > 0 {
-		return err
-	}
-	return s.repair(func(batch *pebble.Batch) error { return batch.Delete(s.setKey(kindCursor, mendedCursor), nil) })
-}
-
-// ProveBeyond stands in for CheckTables and Prove where another seat keeps the rest, and can mend that later.
-func (s *Shard) ProveBeyond(ctx context.Context, shared *savepb.Digest) error {
-	// Beginning the epoch reads these, and can wait for no mending.
-	s.changing.Lock()
-	_, err := s.unapplied(math.MaxUint32)
-	s.changing.Unlock()
-	findMessage := func(t apply.Tombstone) error {
-		_, err := s.Find(t.Name())
-		return cmp.Or(err, ctx.Err())
-	}
-	if err = cmp.Or(err, s.EachTombstone(findMessage)); err != nil {
-		return err
-	}
-	return s.proveAfter(ctx, chain.Stamp(shared.Stamp))
-}
-
-func (s *Shard) proveAfter(ctx context.Context, since chain.Stamp) error {
-	a := audit{Shard: s, wait: untilDone(ctx), inherited: true, erased: map[Post]apply.Tombstone{}, since: since}
+	a := audit{Shard: s, wait: untilDone(ctx), inherited: true, erased: map[Post]apply.Tombstone{}}
 	if err := a.run(s.bounds(kindRecord)); err != nil {
 		return err
 	}
@@ -270,10 +230,19 @@ func (s *Shard) Renew(ctx context.Context, rot Rot) error {
 	if err := own(rot, func(*savepb.Pairs) error { return ctx.Err() }); err != nil {
 		return err
 	}
-	return s.Mend(ctx, rot, func(_ uint32, span Rot, take func(*savepb.Pairs) error) (Differences, error) {
+	return s.Mend(ctx, rot, func(_ uint32, span Rot, take func(*savepb.Pairs) error) ([]*savepb.Mark, error) {
 		if err := own(span, take); err != nil {
-			return Differences{}, err
+			return nil, err
 		}
-		return Differences{}, nil
+		return s.tips()
 	})
+}
+
+// tips returns the marks of a seat that mends itself, and so has all that it needs.
+func (s *Shard) tips() (marks []*savepb.Mark, err error) {
+	err = s.eachChannel(s.store.db, func(name string, c channel) error {
+		marks = append(marks, channel{head: c.tip(), gone: c.gone}.mark(name))
+		return nil
+	})
+	return marks, err
 }

@@ -10,14 +10,30 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 )
+
+// scrubRate reads 86 GB a day, and leaves even a slow disk most of its time.
+const scrubRate = 1 << 20
+
+// pace waits until so many more bytes may be read.
+type pace func(bytes int) error
+
+func unpaced(int) error { return nil }
+
+func untilDone(ctx context.Context) pace { return func(int) error { return ctx.Err() } }
+
+func slowly(ctx context.Context) pace {
+	limiter := rate.NewLimiter(scrubRate, scrubRate)
+	return func(bytes int) error { return limiter.WaitN(ctx, min(bytes, scrubRate)) }
+}
 
 // Scrub reads every table once, so that damage is found and mended while the other seats' copies are
 // sound. The order is random, so that no table is left out by restarts.
 func (s *Store) Scrub(ctx context.Context) error {
 	tables, err := s.listTables()
 	rand.Shuffle(len(tables), func(i, j int) { tables[i], tables[j] = tables[j], tables[i] })
-	wait := s.inBackground(ctx)
+	wait := slowly(ctx)
 	for _, table := range tables {
 		if err == nil || errors.Is(err, ErrRotten) {
 			err = s.scrubTable(table, wait)

@@ -9,7 +9,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -40,14 +39,10 @@ type sharedDisk struct {
 	// keeping puts removals off until the database has shown that it is whole. After damage in the manifest or in a log,
 	// Pebble takes files for obsolete that have the only copy of some writes.
 	keeping atomic.Bool
-	closing atomic.Bool
 }
 
 func (d *sharedDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	compacts := category == "pebble-compaction"
-	if compacts && d.closing.Load() {
-		return nil, pebble.ErrCancelledCompaction
-	}
 	if compacts && d.events.taken.tooMuchOf(d.FS, d.PathDir(name)) {
 		return nil, &fs.PathError{Op: "compact into", Path: name, Err: syscall.ENOSPC}
 	}
@@ -100,9 +95,6 @@ func (d *sharedDisk) Unwrap() vfs.FS { return d.FS }
 
 func (d *sharedDisk) watch(name string, file vfs.File, err error) (vfs.File, error) {
 	switch {
-	case d.isLiveLog(name):
-		d.events.dieOf(err)
-		return logFile{vitalFile{file, d.events}, d}, nil
 	case err != nil:
 		return nil, err
 	case strings.HasSuffix(name, ".log"):

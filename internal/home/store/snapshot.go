@@ -2,13 +2,13 @@ package store
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
+	"maps"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/shardline/shardline/internal/base/pipeline"
-	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
 )
@@ -24,107 +24,135 @@ var errEpochChanged = errors.New("the shard's epoch has changed")
 type Refill struct {
 	shard *Shard
 	send  func(channel string, run chain.Run) error
-	// other is what the other seat had at the start or the last Finish, and tips how far it has come in the channels sent since.
-	other      Differences
+	// theirs is what the other seat had at the start or the last Finish, and tips how far it has come in the channels looked at since.
+	theirs     map[string]channel
 	tips       map[string]uint64
 	toOutsider bool
-	// Working, unless it is nil, is called now and then while many channels are looked through and nothing is sent.
-	Working func()
 }
 
-// BeginRefill reads the other seat's marks.
-func (s *Shard) BeginRefill(theirs MarkSource, send func(channel string, run chain.Run) error) (r *Refill, err error) {
+// Refill begins one for a seat with the given marks.
+func (s *Shard) Refill(theirs []*savepb.Mark, send func(channel string, run chain.Run) error) (r *Refill, err error) {
 	r = &Refill{shard: s, send: send, tips: map[string]uint64{}}
-	r.other, err = s.Differences(theirs)
+	r.theirs, err = parseMarks(theirs)
 	return r, err
-}
-
-// eachChannel visits this seat's channels, each with the other seat's state of it.
-func (r *Refill) eachChannel(from moment, visit func(name string, here, there channel) error) error {
-	const channelsPerSign = 1 << 17
-	v, seen := &View{shard: r.shard, moment: from}, 0
-	return r.shard.eachChannel(from, func(name string, here channel) error {
-		if seen++; seen%channelsPerSign == 0 && r.Working != nil {
-			r.Working()
-		}
-		there, err := r.other.of(v, name, here)
-		if err != nil {
-			return err
-		}
-		return visit(name, here, there)
-	})
 }
 
 // resume returns how far the other seat has a channel. What it has staged counts only if no record
 // that is kept here is missing before it.
-func (r *Refill) resume(name string, here, there channel) uint64 {
-	if tip, sent := r.tips[name]; sent {
-		return tip
-	} else if there.stagedAfter <= max(there.head.ID.Seq(), here.gone.ID.Seq()) {
-		return there.tip().ID.Seq()
-	}
-	return there.head.ID.Seq()
-}
-
-// follow sends what the seat lacks as of the first step.
-func (r *Refill) follow(c *course, step func(work func() error) error) error {
-	err := step(func() error {
-		return r.eachChannel(c.from, func(name string, here, there channel) error { return c.add(name, here, r.resume(name, here, there)) })
-	})
-	var sending pipeline.Stage
-	for err == nil && !c.done() {
-		var runs []apply.ChannelRun
-		err = step(func() (err error) {
-			runs, err = c.read()
-			return err
-		})
-		err = cmp.Or(sending.Next(func() error { return r.sendAll(runs) }), err)
-	}
-	return cmp.Or(sending.Wait(), err)
-}
-
-func (r *Refill) sendAll(runs []apply.ChannelRun) error {
-	for _, next := range runs {
-		if err := r.send(next.Channel, next.Run); err != nil {
-			return err
+func (r *Refill) resume(name string, c channel) uint64 {
+	if _, known := r.tips[name]; !known {
+		other := r.theirs[name]
+		if r.tips[name] = other.head.ID.Seq(); other.stagedAfter <= max(r.tips[name], c.gone.ID.Seq()) {
+			r.tips[name] = other.tip().ID.Seq()
 		}
-		r.tips[next.Channel] = next.Run.Through()
+	}
+	return r.tips[name]
+}
+
+// leg is one stretch to send.
+type leg struct {
+	name           string
+	period         period
+	first, through uint64
+}
+
+// plan lists the stretches in the order of their keys, so that both disks work from one end to the other.
+func (r *Refill) plan(from moment) (legs []leg, err error) {
+	err = r.shard.eachChannel(from, func(name string, c channel) error {
+		head, next := c.head.ID.Seq(), max(r.resume(name, c), c.gone.ID.Seq())+1
+		if next > head {
+			return nil
+		}
+		stretches, err := r.shard.stretchesFrom(from, name, next)
+		for _, st := range slices.Backward(stretches) {
+			if st.first <= head {
+				legs, head = append(legs, leg{name, st.period, st.first, head}), st.first-1
+			}
+		}
+		return err
+	})
+	slices.SortFunc(legs, compareLegs)
+	return legs, err
+}
+
+// compareLegs gives the order of their keys.
+func compareLegs(a, b leg) int {
+	return cmp.Or(cmp.Compare(a.period, b.period), len(a.name)-len(b.name), cmp.Compare(a.name, b.name))
+}
+
+// next reads the next page of a leg, which is empty at its end.
+func (r *Refill) next(from moment, l leg) (chain.Run, error) {
+	c, err := r.shard.channel(from, l.name)
+	after := max(r.tips[l.name], c.gone.ID.Seq())
+	if err != nil || after >= l.through {
+		return chain.Run{}, err
+	}
+	return r.shard.page(from, l.name, after, l.through)
+}
+
+func (r *Refill) follow(legs []leg, next func(leg) (chain.Run, error)) error {
+	for _, l := range legs {
+		for r.tips[l.name] < l.through {
+			run, err := next(l)
+			if err == nil && run.Len() == 0 {
+				break
+			}
+			if err == nil {
+				err = r.send(l.name, run)
+			}
+			if err != nil {
+				return err
+			}
+			r.tips[l.name] = run.Through()
+		}
 	}
 	return nil
 }
 
 // Approach sends what the seat lacks now. It can take hours, so it holds nothing still for longer than a page.
 func (r *Refill) Approach() error {
-	c := &course{shard: r.shard}
-	return r.follow(c, c.stepNow)
+	now, err := r.shard.freeze()
+	if err != nil {
+		return err
+	}
+	legs, err := r.plan(now)
+	if now.close(); err != nil {
+		return err
+	}
+	return r.follow(legs, func(l leg) (chain.Run, error) {
+		now, err := r.shard.freeze()
+		if err != nil {
+			return chain.Run{}, err
+		}
+		defer now.close()
+		return r.next(now, l)
+	})
 }
 
 // Finish sends the rest of a View, and returns the marks that then change, and those for the postponements and gaps.
 // A later call goes on from those marks.
 func (r *Refill) Finish(v *View) (changed []*savepb.Mark, err error) {
-	rest := &course{shard: r.shard}
-	if err := r.follow(rest, func(work func() error) error { return rest.step(v.moment, work) }); err != nil {
+	legs, err := r.plan(v.moment)
+	if err == nil {
+		err = r.follow(legs, func(l leg) (chain.Run, error) { return r.next(v.moment, l) })
+	}
+	if err != nil {
 		return nil, err
 	}
-	ahead := map[string]uint64{}
-	for name, theirs := range r.other.theirs {
-		if seq := theirs.head.ID.Seq(); seq > 0 {
-			ahead[name] = seq
+	ahead := maps.Clone(r.theirs)
+	err = r.shard.eachChannel(v.moment, func(name string, c channel) error {
+		if theirs := r.theirs[name]; c.head.ID.Seq() > theirs.head.ID.Seq() || c.head == theirs.head && c.tally != theirs.tally {
+			r.theirs[name] = channel{head: c.head, gone: c.gone, epochEnds: c.epochEnds, tally: c.tally}
+			changed = append(changed, r.theirs[name].mark(name))
+		} else if c.head != theirs.head {
+			return nil
 		}
-	}
-	err = r.eachChannel(v.moment, func(name string, c, theirs channel) error {
-		if c.head.ID.Seq() > theirs.head.ID.Seq() || c.head == theirs.head && c.tally != theirs.tally {
-			theirs = channel{head: c.head, gone: c.gone, epochEnds: c.epochEnds, tally: c.tally}
-			r.other.theirs[name], changed = theirs, append(changed, theirs.mark(name))
-		}
-		if c.head == theirs.head {
-			delete(ahead, name)
-		}
+		delete(ahead, name)
 		return nil
 	})
-	for name, seq := range ahead {
+	for name, other := range ahead {
 		// The other seat would skip whatever this one has put under numbers that it has already.
-		if err == nil {
+		if seq := other.head.ID.Seq(); err == nil && seq > 0 {
 			err = r.dispute(name, seq)
 		}
 	}
@@ -134,6 +162,49 @@ func (r *Refill) Finish(v *View) (changed []*savepb.Mark, err error) {
 		changed = append(changed, &savepb.Mark{Channel: gapsMark, Gone: some.encode()})
 	}
 	return append(changed, &savepb.Mark{Channel: gapsMark, Head: encodeGaps(gaps)}), errors.Join(err, gapsErr, postponedErr)
+}
+
+// Stage stores records of a snapshot. They count once a Rebuild has installed its manifest.
+func (s *Shard) Stage(epoch uint32, name string, run chain.Run) error {
+	s.changing.Lock()
+	defer s.changing.Unlock()
+	if epoch != s.epoch || s.chosen {
+		return errEpochChanged
+	}
+	c, err := s.channel(s.store.db, name)
+	if err != nil {
+		return err
+	}
+	if err := s.checkRun(name, c.head, run); err != nil || run.Len() == 0 || run.Through() <= c.head.ID.Seq() {
+		return err
+	}
+	batch := s.store.db.NewBatch()
+	defer batch.Close()
+	if differs := s.checkRun(name, c.staged, run); differs != nil {
+		// Two senders disagree. The next snapshot begins at the head.
+		if err := s.dropPastHead(batch, name, &c); err != nil {
+			return err
+		}
+		return errors.Join(differs, s.commitState(batch, pebble.NoSync))
+	}
+	run = run.Since(c.head.ID.Seq())
+	current := periodOf(run.Record(run.After() + 1).ID().Stamp())
+	first, err := s.store.get(s.store.db, s.stretchKey(name, current))
+	if err != nil {
+		return err
+	}
+	if len(first) != 8 || binary.BigEndian.Uint64(first) > run.After()+1 {
+		current = everyPeriod
+	}
+	if err := s.putRun(batch, name, current, run); err != nil {
+		return err
+	}
+	if run.After() != c.staged.ID.Seq() {
+		c.stagedAfter = run.After()
+	}
+	c.staged = lastOf(run)
+	s.putChannel(batch, name, c)
+	return s.commitState(batch, pebble.NoSync)
 }
 
 // CheckStaged checks, before a snapshot is installed, that what is stored leads to each of its heads.

@@ -8,19 +8,15 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"slices"
 	"strings"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
-	"github.com/shardline/shardline/internal/proto/chain"
 )
 
 // After a force a seat discards its copy, and until it has refilled the survivor's may be the only one. So it first
@@ -39,21 +35,15 @@ var errNoRoom = errors.New("the disk has no room for a second copy")
 type spareNote struct {
 	Copy replica.Copy `json:"copy"`
 	Hard []byte       `json:"hard"`
-	// Pinned is set for a thin spare.
-	Pinned *savepb.Digest `json:"pinned,omitempty"`
 }
 
 func (s *Store) sparePath(number uint32, name string) string {
 	return s.folder.fs.PathJoin(s.folder.dir, databaseName, fmt.Sprint(sparePrefix, number), name)
 }
 
-// spareNote returns the zero value unless the shard has a finished spare.
-func (s *Store) spareNote(number uint32) spareNote {
-	return s.folder.spareNoteIn(s.sparePath(number, ""))
-}
-
-func (f *Folder) spareNoteIn(dir string) (note spareNote) {
-	file, err := f.fs.Open(f.fs.PathJoin(dir, spareNoteName))
+// spareNote returns the zero value unless the shard has a whole spare.
+func (s *Store) spareNote(number uint32) (note spareNote) {
+	file, err := s.folder.fs.Open(s.sparePath(number, spareNoteName))
 	if err != nil {
 		return note
 	}
@@ -64,93 +54,71 @@ func (f *Folder) spareNoteIn(dir string) (note spareNote) {
 	return note
 }
 
-// WriteSpare writes a whole one, of a state that stands still.
+// WriteSpare writes one, of a state that stands still.
 func (s *Shard) WriteSpare(ctx context.Context) (replica.Copy, error) {
-	return s.WriteSpareBeyond(ctx, nil)
-}
-
-// WriteSpareBeyond writes a thin one, without the records that the survivor shares, unless that is nil.
-func (s *Shard) WriteSpareBeyond(ctx context.Context, shared *savepb.Digest) (replica.Copy, error) {
-	if s.store.folder.spaceAfter(s.roomForSpare(shared)) != savepb.Space_SPACE_AMPLE {
+	// A force may have every shard write its own at once.
+	if s.store.folder.spaceAfter(s.store.db.Metrics().DiskSpaceUsage()) != savepb.Space_SPACE_AMPLE {
 		return replica.Copy{}, errNoRoom
 	}
-	if err := errors.Join(s.DropSpare(), makeDurableDir(s.store.folder.fs, s.store.sparePath(s.number, ""))); err != nil {
+	now, err := s.freeze()
+	if err != nil {
 		return replica.Copy{}, err
 	}
-	s.changing.Lock()
-	s.movedAt.Store(nil)
-	s.pinned.Store(shared)
-	s.changing.Unlock()
-	note := spareNote{Pinned: shared}
-	if err := s.writeSpare(ctx, &note); err != nil {
+	defer now.close()
+	var note spareNote
+	if note.Copy, err = s.copyIn(now); err == nil {
+		note.Hard, err = s.store.get(now, prefix(kindHard, s.number, 0))
+	}
+	if err == nil {
+		err = s.writeSpareTables(ctx, now)
+	}
+	if err == nil {
+		err = s.writeSpareNote(note)
+	}
+	if err != nil {
 		return replica.Copy{}, errors.Join(err, s.DropSpare())
 	}
 	return note.Copy, nil
 }
 
-// roomForSpare allows for a force that has every shard write its own at once.
-func (s *Shard) roomForSpare(shared *savepb.Digest) uint64 {
-	all := s.store.db.Metrics().DiskSpaceUsage()
-	if shared == nil {
-		return all
-	}
-	_, upper := s.bounds(kindRecord)
-	beyond, err := s.store.db.EstimateDiskUsage(s.periodKey(periodOf(chain.Stamp(shared.Stamp)), 0), upper)
-	if err != nil {
-		return all
-	}
-	return min(all, beyond*uint64(len(s.store.parts)))
-}
-
-func (s *Shard) writeSpare(ctx context.Context, note *spareNote) error {
-	now, err := s.freeze()
-	if err != nil {
+func (s *Shard) writeSpareTables(ctx context.Context, from moment) error {
+	if err := errors.Join(s.DropSpare(), makeDurableDir(s.store.folder.fs, s.store.sparePath(s.number, ""))); err != nil {
 		return err
 	}
-	defer now.close()
-	spans, err := s.spareSpans(now, note.Pinned)
-	if err == nil {
-		note.Copy, err = s.copyIn(now)
+	tables := 0
+	for _, kind := range []byte{kindPostponed, kindChannel, kindGaps, kindStretch, kindName, kindLog, kindRecord, kindProgress, kindUnproven} {
+		for lower, upper := s.bounds(kind); lower != nil; tables++ {
+			var err error
+			if lower, err = s.writeSpareTable(ctx, fmt.Sprint(tables), from, lower, upper); err != nil {
+				return err
+			}
+		}
 	}
-	if err == nil {
-		note.Hard, err = s.store.get(now, prefix(kindHard, s.number, 0))
-	}
-	tables := &tableSet{store: s.store, dir: s.store.sparePath(s.number, "")}
-	for i := 0; err == nil && i < len(spans); i++ {
-		err = s.store.scan(now, spans[i].Start, spans[i].End, func(key, value []byte) (bool, error) {
-			return true, cmp.Or(tables.set(key, value), ctx.Err())
-		})
-	}
-	if err = errors.Join(err, tables.close()); err != nil {
-		return err
-	}
-	return s.writeSpareNote(*note)
+	return nil
 }
 
-// spareSpans returns the ranges of keys that a spare has, in order.
-func (s *Shard) spareSpans(now moment, pinned *savepb.Digest) (spans []pebble.KeyRange, err error) {
-	add := func(lower, upper []byte) { spans = append(spans, pebble.KeyRange{Start: lower, End: upper}) }
-	kinds := []byte{kindPostponed, kindChannel, kindGaps, kindLog, kindProgress, kindUnproven}
-	if pinned == nil {
-		kinds = append(kinds, kindStretch, kindName, kindRecord)
-	} else {
-		err = s.eachShared(now, chain.Stamp(pinned.Stamp), func(name string, _ channel, _ apply.Mark, rest surplus) error {
-			// The refill may give these their text back.
-			for _, id := range rest.deleted {
-				add(s.keyOf(name, id), append(s.keyOf(name, id), 0))
+// writeSpareTable ends one where the database would, and returns the key that comes next, or nil.
+func (s *Shard) writeSpareTable(ctx context.Context, name string, from reader, lower, upper []byte) (next []byte, err error) {
+	var table *sstable.Writer
+	var end []byte
+	size := 0
+	err = s.store.scan(from, lower, upper, func(key, value []byte) (_ bool, err error) {
+		if table == nil {
+			if table, err = s.newSpareTable(name); err != nil {
+				return false, err
 			}
-			for _, l := range rest.legs {
-				add(s.stretchKey(l.name, l.period), s.stretchKey(l.name, l.period+1))
-				add(s.recordKey(l.period, l.name, l.first), s.recordKey(l.period, l.name, l.through+1))
-			}
-			return nil
-		})
+			end = tableEnd(key)
+		} else if size >= spareTableBytes || end != nil && bytes.Compare(key, end) >= 0 {
+			next = bytes.Clone(key)
+			return false, nil
+		}
+		size += len(key) + len(value)
+		return true, cmp.Or(table.Set(key, value), ctx.Err())
+	})
+	if table != nil {
+		err = errors.Join(err, table.Close())
 	}
-	for _, kind := range kinds {
-		add(s.bounds(kind))
-	}
-	slices.SortFunc(spans, func(a, b pebble.KeyRange) int { return bytes.Compare(a.Start, b.Start) })
-	return spans, err
+	return next, err
 }
 
 func (s *Shard) newSpareTable(name string) (*sstable.Writer, error) {
@@ -184,13 +152,11 @@ func (s *Shard) dropSpare() error {
 	s.sparePurge = nil
 	files, dir := s.store.folder.fs, s.store.sparePath(s.number, "")
 	if _, err := files.Stat(dir); errors.Is(err, fs.ErrNotExist) {
-		s.pinned.Store(nil)
 		return nil
 	}
 	if err := errors.Join(files.RemoveAll(s.store.sparePath(s.number, spareNoteName)), syncDir(files, dir)); err != nil {
 		return err
 	}
-	s.pinned.Store(nil)
 	return errors.Join(files.RemoveAll(dir), syncDir(files, files.PathDir(dir)))
 }
 
@@ -207,8 +173,6 @@ func (s *Store) SettleSpare(number, epoch uint32) (replica.Copy, error) {
 	}
 	if own.Index == 0 && note.Copy.Index > 0 {
 		if hard.Epoch >= epoch {
-			shard.movedAt.Store(new(time.Now()))
-			shard.pinned.Store(note.Pinned)
 			return note.Copy, nil
 		} else if err := shard.takeSpareBack(note, &hard); pebble.IsCorruptionError(err) {
 			return replica.Copy{}, damaged("%w", err)
@@ -237,24 +201,20 @@ func (s *Shard) takeSpareBack(note spareNote, now *savepb.Hard) error {
 	if err != nil {
 		return err
 	}
-	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".sst") })
 	var paths []string
 	for _, name := range names {
-		paths = append(paths, s.store.sparePath(s.number, name))
+		if strings.HasSuffix(name, ".sst") {
+			paths = append(paths, s.store.sparePath(s.number, name))
+		}
 	}
 	err = s.repair(func(batch *pebble.Batch) error {
-		if err := s.clearUnpinned(batch, note.Pinned, names); err != nil {
-			return err
-		}
+		s.clearMessages(batch)
 		s.clear(batch, kindPostponed, kindGaps, kindProgress)
 		return batch.Set(s.setKey(kindCursor, fromSpareCursor), nil, nil)
 	})
 	if err != nil {
 		return err
 	}
-	// Or writeAgain might find a key missing just before the ingest, and delete it just after.
-	s.changing.Lock()
-	defer s.changing.Unlock()
 	return s.store.events.unlessDead(func() error {
 		if err := s.store.db.Flush(); err != nil {
 			return err

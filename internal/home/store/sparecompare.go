@@ -9,7 +9,6 @@ import (
 
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/proto/chain"
-	"github.com/shardline/shardline/internal/proto/keyed"
 )
 
 // CheckSpareRedundant fails if the shard has a spare with a post, from a cutoff on, that its stored and staged records lack.
@@ -21,7 +20,7 @@ func (s *Shard) CheckSpareRedundant(ctx context.Context, cutoff chain.Stamp) err
 			continue
 		}
 		lower, upper := s.bounds(kindRecord)
-		err := p.scanSpareTable(name, lower, upper, func(key, value []byte) error {
+		err := p.scanTable(name, lower, upper, func(key, value []byte) error {
 			return cmp.Or(ctx.Err(), s.checkSurvived(key, value, cutoff))
 		})
 		if err != nil {
@@ -38,7 +37,7 @@ func (s *Shard) SpareFolder() string { return s.store.sparePath(s.number, "") }
 func (s *Shard) checkSurvived(key, value []byte, cutoff chain.Stamp) error {
 	_, channel, seq, keyErr := parseRecordKey(key)
 	post, mark, err := decodeRecord(value)
-	if err = cmp.Or(keyErr, err); err != nil || !hasText(post) || post.Lost() || mark.ID.Stamp() < keyed.CutoffIn(channel, cutoff) {
+	if err = cmp.Or(keyErr, err); err != nil || !hasText(post) || post.Lost() || mark.ID.Stamp() < cutoff {
 		return err
 	}
 	if same, hash, err := s.record(channel, mark.ID); err != nil || same != nil && hash == mark.Hash {

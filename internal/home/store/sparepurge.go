@@ -16,7 +16,6 @@ import (
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
-	"github.com/shardline/shardline/internal/proto/keyed"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -89,7 +88,7 @@ func (s *Shard) beginSparePurge() (*sparePurge, []string) {
 // readTimes takes from a table those of the copy's few keys on which the fate of a message depends.
 func (p *sparePurge) readTimes(name string) error {
 	read := func(key []byte, take func(value []byte) error) error {
-		return p.scanSpareTable(name, key, append(slices.Clip(key), 0), func(_, value []byte) error { return take(slices.Clone(value)) })
+		return p.scanTable(name, key, append(slices.Clip(key), 0), func(_, value []byte) error { return take(slices.Clone(value)) })
 	}
 	return cmp.Or(
 		read(prefix(kindProgress, p.number, 0), p.copyProgress.UnmarshalVTUnsafe),
@@ -134,7 +133,7 @@ func (p *sparePurge) purgeTable(name string, cutoff chain.Stamp) error {
 	}
 	var pairs [][2][]byte
 	left, changed := stampRange{first: math.MaxUint64}, false
-	err := p.scanSpareTable(name, nil, nil, func(key, value []byte) (err error) {
+	err := p.scanTable(name, nil, nil, func(key, value []byte) (err error) {
 		var erased []byte
 		switch key[0] {
 		case kindRecord:
@@ -179,9 +178,9 @@ func (p *sparePurge) eraseRecord(key, value []byte, cutoff chain.Stamp, left *st
 		return nil, err
 	}
 	p.heads[channel] = max(p.heads[channel], seq)
-	if stamp := mark.ID.Stamp(); expiryOf(record.Kind(), stamp) >= cutoff {
+	if stamp := mark.ID.Stamp(); stamp >= cutoff {
 		if deleted, err := p.checkDeleted(channel, record); err != nil || !deleted {
-			left.include(expiryOf(record.Kind(), stamp), stamp)
+			left.include(stamp, stamp)
 			return nil, err
 		}
 	}
@@ -192,14 +191,12 @@ func (p *sparePurge) eraseRecord(key, value []byte, cutoff chain.Stamp, left *st
 func (p *sparePurge) checkDeleted(channel string, record chain.Record) (bool, error) {
 	own, err := p.Tombstones(apply.NameOfRecord(channel, record))
 	// Once retention has freed the key, the same text under it is a new post.
-	own = slices.DeleteFunc(own, func(t apply.Tombstone) bool {
-		return uint64(t.Expiry()) < p.copyProgress.Cutoff || t.Spares(p.copyEpoch)
-	})
+	own = slices.DeleteFunc(own, func(t apply.Tombstone) bool { return uint64(t.Stamp()) < p.copyProgress.Cutoff })
 	if err != nil || covered(own, record) {
 		return err == nil, err
 	}
 	erased, err := p.erasureReaches(string(record.User()), asLogged(record.ID(), p.copyProgress.Ends, p.postponed))
-	if !erased || keyed.IsShared(record) {
+	if !erased {
 		return false, err
 	}
 	return true, Deletions{p.Shard}.Add(apply.NewTombstone(channel, record, nil))
@@ -219,11 +216,11 @@ func (p *sparePurge) eraseEntry(value []byte, cutoff chain.Stamp, left *stampRan
 	latest := chain.NewID(chain.Stamp(batch.Stamp+uint64(len(batch.Sends))), p.number, p.copyEpoch, 0)
 	erased, err := apply.EraseSends(value[8:], func(post *wire.Content) (bool, error) {
 		doomed, err := p.doomed(post, cutoff)
-		if err == nil && !doomed && !keyed.SendsShared(post) {
+		if err == nil && !doomed {
 			doomed, err = p.erasureReaches(post.User, latest)
 		}
 		if expiry, _ := chain.StampsIn(post.ExpiresMs); !doomed {
-			left.include(expiryOf(post.Kind, expiry), math.MaxUint64)
+			left.include(expiry, math.MaxUint64)
 		}
 		return doomed, err
 	})
@@ -233,9 +230,9 @@ func (p *sparePurge) eraseEntry(value []byte, cutoff chain.Stamp, left *stampRan
 	return slices.Concat(value[:8], erased), err
 }
 
-// scanSpareTable fails at any damage, so that no rewriting hides it.
-func (s *Shard) scanSpareTable(name string, lower, upper []byte, visit func(key, value []byte) error) error {
-	file, err := s.store.folder.fs.Open(s.store.sparePath(s.number, name))
+// scanTable fails at any damage, so that no rewriting hides it.
+func (p *sparePurge) scanTable(name string, lower, upper []byte, visit func(key, value []byte) error) error {
+	file, err := p.store.folder.fs.Open(p.store.sparePath(p.number, name))
 	if err != nil {
 		return err
 	}
@@ -243,7 +240,7 @@ func (s *Shard) scanSpareTable(name string, lower, upper []byte, visit func(key,
 	if err != nil {
 		return errors.Join(err, file.Close())
 	}
-	table, err := sstable.NewReader(context.Background(), readable, s.store.tables.MakeReaderOptions())
+	table, err := sstable.NewReader(context.Background(), readable, p.store.tables.MakeReaderOptions())
 	if err != nil {
 		return errors.Join(err, readable.Close())
 	}

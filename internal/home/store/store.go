@@ -98,7 +98,6 @@ func (f *Folder) Open(m *netmap.Map, logger *slog.Logger) (*Store, error) {
 	} else if err != nil {
 		return nil, damaged("%w", err)
 	}
-	events.binder.db.Store(db)
 	events.compactions.allow()
 	options.EnsureDefaults()
 	s := &Store{folder: f, db: db, events: events, disk: disk, tables: options, parts: make([]part, len(m.Shards))}
@@ -148,7 +147,7 @@ func tuned(disk vfs.FS, events *events) *pebble.Options {
 		options.TargetFileSizes[level] = 16 << 20 << min(level, 1)
 	}
 	options.Experimental.SpanPolicyFunc = func(key []byte) (pebble.SpanPolicy, []byte, error) {
-		return pebble.SpanPolicy{}, events.binder.tableEnd(key), nil
+		return pebble.SpanPolicy{}, tableEnd(key), nil
 	}
 	// Otherwise a mending that cannot be done is logged as done, and every flush fails from then on.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
@@ -221,8 +220,5 @@ func (s *Store) Dead() <-chan struct{} { return s.events.dead }
 // Death returns the failure, once Dead is closed.
 func (s *Store) Death() error { return s.events.death }
 
-// Close syncs and closes the database. A compaction that is under way gives up at the end of its table.
-func (s *Store) Close() error {
-	s.disk.closing.Store(true)
-	return s.db.Close()
-}
+// Close syncs and closes the database.
+func (s *Store) Close() error { return s.db.Close() }

@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -78,9 +77,8 @@ func (s *seat) save(channel, key string, payload []byte) chain.ID {
 }
 
 func (s *seat) sweep() {
-	ok(s.Expire(context.Background()))
-	for more := true; more; {
-		more = must(s.ForgetKeys(chain.Stamp(s.Cutoff())))
+	for next := must(s.Sweep("")); next != ""; {
+		next = must(s.Sweep(next))
 	}
 }
 

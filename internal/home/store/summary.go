@@ -36,17 +36,3 @@ func (s *Shard) Summary(name string, preview bool) (follow.Summary, error) {
 	}
 	return summary, err
 }
-
-// EndedGaps returns the gaps in which a rollback may have lost records.
-func (s *Shard) EndedGaps() (stamps follow.Gaps, err error) {
-	gaps, err := s.readGaps(s.store.db)
-	if gaps.Open() {
-		gaps = gaps[:len(gaps)-1]
-	}
-	for _, gap := range gaps {
-		if gap.After < gap.Until {
-			stamps = append(stamps, uint64(gap.After), uint64(gap.Until))
-		}
-	}
-	return stamps, err
-}

@@ -79,7 +79,7 @@ func (v *View) findExpired(from string) (expired []expiry, next string, err erro
 func (s *Shard) deleteExpired(v *View, expired []expiry, endsPass bool) error {
 	s.changing.Lock()
 	defer s.changing.Unlock()
-	if !s.sweepsIn(v.Epoch) {
+	if s.epoch != v.Epoch {
 		return nil
 	}
 	batch := s.store.db.NewBatch()

@@ -40,12 +40,12 @@ func (t *tableSet) begin(key []byte) error {
 	if err := files.MkdirAll(t.dir, 0o700); err != nil {
 		return err
 	}
-	file, err := t.store.disk.Create(path, vfs.WriteCategoryUnspecified)
+	file, err := files.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
 	t.open = sstable.NewWriter(objstorageprovider.NewFileWritable(file), t.store.tables.MakeWriterOptions(0, t.store.db.TableFormat()))
-	t.paths, t.kind, t.end, t.bytes = append(t.paths, path), key[0], t.store.events.binder.tableEnd(key), 0
+	t.paths, t.kind, t.end, t.bytes = append(t.paths, path), key[0], tableEnd(key), 0
 	return nil
 }
 

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"sync"
@@ -27,8 +28,6 @@ const (
 type tails struct {
 	// surveying is held while all the channels are looked through.
 	surveying sync.Mutex
-	// preparing has a channel for the stamp of each walk that PrepareTail has taken out. It is closed when that ends.
-	preparing sync.Map
 
 	mu sync.Mutex
 	// latest are all the messages of the epoch that were stamped later than after, and no later than through.
@@ -53,9 +52,6 @@ func (t *tails) note(changes *apply.Changes) {
 		t.latest = slices.Delete(t.latest, 0, maxLatest/2)
 	}
 	for _, added := range changes.Runs {
-		if wire.IsStateLog(added.Channel) {
-			continue
-		}
 		for seq := added.Run.After() + 1; seq <= added.Run.Through(); seq++ {
 			t.latest = append(t.latest, Post{added.Channel, added.Run.Record(seq).ID()})
 		}
@@ -148,7 +144,6 @@ func (s *Shard) tailView() (v tailView, err error) {
 // Tail answers a request with what has been applied. The request's place must be of this epoch or an earlier one.
 func (s *Shard) Tail(epoch uint32, request *wire.Tail) (*wire.Tailed, error) {
 	after := chain.Stamp(request.After.GetStamp())
-	s.tails.awaitPrepared(after)
 	w := s.tails.resume(epoch, after)
 	resumed := w != nil
 	if !resumed {
@@ -266,53 +261,47 @@ func (v *View) wasOwed(place *wire.TailPlace, removed chain.Stamp) bool {
 
 // walkFrom begins after a stamp or, if that is later, after the last message that retention has removed.
 func (v *View) walkFrom(after chain.Stamp) (*walk, error) {
+	var finders []finder
 	w := &walk{epoch: v.Epoch, at: after, horizon: chain.Stamp(v.Progress.Stamp)}
 	err := v.shard.eachChannel(v.moment, func(name string, c channel) error {
-		if wire.IsStateLog(name) {
-			return nil
-		}
 		if gone := c.gone.ID.Stamp(); gone < chain.Stamp(v.Progress.Cutoff) {
 			w.at = max(w.at, gone)
 		} else if gone > after {
 			w.forfeits = append(w.forfeits, gone)
 		}
+		if c.head.ID.Stamp() > after && c.head != c.gone {
+			finders = append(finders, finder{channel: c, name: name, view: v})
+		}
 		return nil
 	})
 	slices.Sort(w.forfeits)
+	lower, upper := v.shard.bounds(kindRecord)
+	iterator, opening := v.moment.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	if opening != nil {
+		return nil, opening
+	}
+	defer iterator.Close()
 	// A tail that is under way gets what has yet to be swept. It could never catch up with a cutoff that moves between its requests.
-	if cutoff := chain.Stamp(v.Progress.Cutoff); err == nil && after == 0 && cutoff > 0 {
-		err = v.searchChannelsPast(after, func(f *finder) {
+	if cutoff := chain.Stamp(v.Progress.Cutoff); after == 0 && cutoff > 0 {
+		for _, f := range finders {
+			f.iterator = iterator
 			if last := f.lastBefore(cutoff).Stamp(); last < cutoff {
 				w.at = max(w.at, last)
 			}
-		})
+			err = cmp.Or(err, f.err)
+		}
 	}
-	if err != nil {
-		return nil, err
-	}
-	return w, v.searchChannelsPast(w.at, func(f *finder) {
+	for _, f := range finders {
+		if err != nil || f.head.ID.Stamp() <= w.at {
+			continue
+		}
+		f.iterator = iterator
 		next := f.idAt(f.gone.ID.Seq() + 1)
 		if next.Stamp() <= w.at {
 			next = f.idAt(f.count(func(id chain.ID) bool { return id.Stamp() <= w.at }) + 1)
 		}
 		w.add(&strand{name: f.name, next: next, through: f.head.ID.Seq()})
-	})
-}
-
-// searchChannelsPast visits the channels that keep a post from after a stamp.
-func (v *View) searchChannelsPast(stamp chain.Stamp, search func(*finder)) error {
-	lower, upper := v.shard.bounds(kindRecord)
-	iterator, err := v.moment.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
-	if err != nil {
-		return err
+		err = cmp.Or(err, f.err)
 	}
-	defer iterator.Close()
-	return v.shard.eachChannel(v.moment, func(name string, c channel) error {
-		if wire.IsStateLog(name) || c.head.ID.Stamp() <= stamp || c.head == c.gone {
-			return nil
-		}
-		f := &finder{channel: c, name: name, view: v, iterator: iterator}
-		search(f)
-		return f.err
-	})
+	return w, err
 }

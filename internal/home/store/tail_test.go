@@ -22,8 +22,6 @@ type tailer struct {
 	erased          int
 	undone, expired int
 	givenUp         int
-	// prepares has the seat prepare each next answer.
-	prepares bool
 }
 
 func (c *tailer) ask(s *seat, bytes int) (more bool) {
@@ -44,9 +42,7 @@ func (c *tailer) ask(s *seat, bytes int) (more bool) {
 	if answer.GivenUp {
 		c.givenUp++
 	}
-	if c.place = answer.Next; c.prepares {
-		s.PrepareTail(c.place)
-	}
+	c.place = answer.Next
 	return answer.More
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
 )
@@ -22,15 +23,6 @@ const (
 	countBytes = 5
 	tallyBytes = 2 * countBytes
 )
-
-// errOtherCutoff puts a comparison off, since the cutoff between the two tallies may be one that lowers them.
-var errOtherCutoff = errors.New("counts of posts differ, and can be compared only under one cutoff")
-
-// countAlike reports whether no entry between two places in a log can lower a tally. Only those of formats
-// up to 6 do, and none of them follows an entry that raises the feature level.
-func countAlike(a, b *savepb.Progress) bool {
-	return a.Cutoff == b.Cutoff || min(a.Level, b.Level) > 0
-}
 
 // tally counts a channel's records that are not posts: all up to its head, and those that follow its newest post.
 type tally struct{ others, trailing uint64 }
@@ -120,15 +112,10 @@ func countPosts(s *Store) error {
 
 func (s *Shard) countPosts() error {
 	others, err := s.keptNonPosts()
-	rots, rotsErr := s.Rots()
-	if err = cmp.Or(err, rotsErr); err != nil {
+	if err != nil {
 		return err
 	}
 	return s.repair(func(batch *pebble.Batch) error {
-		if slices.ContainsFunc(rots, Rot.HasRecords) {
-			// The comparison that ends the doubt brings what this count has missed.
-			s.putUnproven(batch, true)
-		}
 		for name, seqs := range others {
 			c, err := s.channel(s.store.db, name)
 			if err != nil {
@@ -156,59 +143,38 @@ func tallyOf(seqs []uint64, head uint64) (t tally) {
 	return t
 }
 
-// keptNonPosts returns their seqs by channel, except for those in damaged tables.
+// keptNonPosts returns their seqs by channel. The set of deletions stands in for any damaged table.
 func (s *Shard) keptNonPosts() (map[string][]uint64, error) {
 	var progress savepb.Progress
 	if err := s.read(s.store.db, kindProgress, &progress); err != nil {
 		return nil, err
 	}
 	others := map[string][]uint64{}
-	return others, s.eachRecord(context.Background(), 0, func(name string, record chain.Record) error {
+	note := func(name string, record chain.Record) {
 		if !record.CountsAsPost() && record.ID().Stamp() >= chain.Stamp(progress.Cutoff) {
 			others[name] = append(others[name], record.ID().Seq())
 		}
-		return nil
-	})
-}
-
-// tallyAt returns a channel's tally as it was at a seq, from gone's to the head's. Its trailing is zero if a post has come since.
-func (s *Shard) tallyAt(from reader, name string, c channel, seq uint64) (tally, error) {
-	then, head := c.tally, c.head.ID.Seq()
-	if then.trailing -= min(then.trailing, head-seq); then.others == 0 {
-		return then, nil
 	}
-	err := s.scanRecords(from, name, seq+1, head, func(value []byte) (bool, error) {
-		record, _, err := decodeRecord(value)
-		if err == nil && !record.CountsAsPost() {
-			then.others--
-		}
-		return then.others > 0, err
-	})
-	return then, err
-}
-
-// raiseTally takes over what another seat had counted beyond this one, at a head that both have had. The higher tally
-// is the right one, since damage can only hide a record from a count.
-func (v *View) raiseTally(name string, theirs channel) error {
-	s, seq := v.shard, theirs.head.ID.Seq()
-	return s.repair(func(batch *pebble.Batch) error {
-		c, err := s.channel(s.store.db, name)
-		if err != nil {
-			return err
-		}
-		if s.epoch != v.Epoch || !countAlike(s.progress, v.Progress) || seq < c.gone.ID.Seq() || seq > c.head.ID.Seq() {
-			return errOtherCutoff
-		}
-		mine, err := s.tallyAt(s.store.db, name, c, seq)
-		if err != nil || mine.others >= theirs.tally.others {
-			return err
-		}
-		c.tally.others += theirs.tally.others - mine.others
-		if since := c.head.ID.Seq() - seq; c.tally.trailing >= since {
-			c.tally.trailing = max(c.tally.trailing, theirs.tally.trailing+since)
-		}
-		s.store.events.logger.Warn("took a channel's count of posts from another seat", "shard", s.number, "channel", name)
-		s.putChannel(batch, name, c)
+	err := s.eachRecord(context.Background(), func(name string, record chain.Record) error {
+		note(name, record)
 		return nil
 	})
+	rots, rotsErr := s.Rots()
+	if err = cmp.Or(err, rotsErr); err != nil || len(rots) == 0 {
+		return others, err
+	}
+	err = s.EachTombstone(func(t apply.Tombstone) error {
+		if t.Deletion == nil {
+			return nil
+		}
+		if stored, _, err := s.record(t.Channel, t.Deletion.ID()); stored == nil && !errors.Is(err, ErrRotten) {
+			return err
+		}
+		note(t.Channel, t.Deletion)
+		return nil
+	})
+	if errors.Is(err, ErrRotten) {
+		return others, nil
+	}
+	return others, err
 }

@@ -128,21 +128,13 @@ func TestEveryFormatsPostsAreCounted(t *testing.T) {
 	}
 }
 
-func TestAMigrationThatMeetsDamageIsInDoubtAndTakesAnotherSeatsCount(t *testing.T) {
+func TestAMigrationCountsTheDeletionsOfADamagedTable(t *testing.T) {
 	p := newPair(t)
-	ids := p.posts(2)
-	p.commit(deletion(3, "ada", false, ids[0]))
-	p.helper.posts(2)
-	for i, id := range ids {
-		p.helper.commit(deletion(uint64(3+i), "ada", false, id))
-	}
+	p.commit(deletion(3, "ada", false, p.posts(2)[0]))
 	p.restart(0, nil, p.table(kindRecord))
 	p.forgetTallies()
-	if ok(p.countPosts()); !must(p.Unproven()) {
-		t.Error("the seat may answer before it has compared")
-	}
-	p.compareWith(p.helper)
-	if got := must(p.channel(p.store.db, "club")).tally; got != (tally{1, 1}) || len(must(p.Rots())) == 0 {
+	ok(p.countPosts())
+	if got := must(p.Summary("club", true)); got.Posts != 2 || len(must(p.Rots())) == 0 {
 		t.Errorf("got %+v beside the damage %v", got, must(p.Rots()))
 	}
 }

@@ -21,7 +21,6 @@ type walk struct {
 	rivals int
 	// forfeits are the stamps, in order, through which a force has given up some channel's messages.
 	forfeits []chain.Stamp
-	prepared prepared
 }
 
 // room is what it may read ahead. Half of parkedBytes is left for the walks' strands.
@@ -29,7 +28,7 @@ func (w *walk) room() int { return min(walkBytes, parkedBytes/2/(w.rivals+1)) }
 
 func (w *walk) bytes() int {
 	const ownBytes, strandBytes = 64 << 10, 256
-	return ownBytes + w.held + cap(w.prepared.messages) + len(w.strands)*strandBytes
+	return ownBytes + w.held + len(w.strands)*strandBytes
 }
 
 // shed drops what it has read ahead, and returns how much that was.
@@ -71,14 +70,11 @@ func (w *walk) add(st *strand) {
 }
 
 func (w *walk) atForfeit() bool {
-	return len(w.forfeits) > 0 && len(w.prepared.messages) == 0 && (len(w.strands) == 0 || w.strands[0].next.Stamp() > w.forfeits[0])
+	return len(w.forfeits) > 0 && (len(w.strands) == 0 || w.strands[0].next.Stamp() > w.forfeits[0])
 }
 
 // take returns the next messages, up to the one that reaches a size. After an error the walk is spent.
 func (w *walk) take(v tailView, size int) (messages []byte, err error) {
-	if len(w.prepared.messages) > 0 {
-		return w.takePrepared(v, size)
-	}
 	const slack = 8 << 10
 	messages = make([]byte, 0, min(uint64(size), w.left<<10)+slack)
 	for len(w.strands) > 0 && len(messages) < size && !w.atForfeit() {

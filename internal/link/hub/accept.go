@@ -4,7 +4,6 @@ import (
 	"context"
 	"net"
 	"runtime"
-	"time"
 
 	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/link/schedule"
@@ -13,7 +12,8 @@ import (
 // Behind returns once all that waited for a processor or for the lock has had its turn.
 func (h *Hub) Behind() {
 	runtime.Gosched()
-	h.DoBehind(func(time.Duration) {})
+	h.LockBehind()
+	h.mu.Unlock()
 }
 
 // callBacksAtOnce is how many bridges may be dialling a peer back.

@@ -36,16 +36,6 @@ func TestFramesKeepTheOrderOfTheirTurnsAndComeAheadOfTheGoodbye(t *testing.T) {
 				if random.IntN(10) == 0 {
 					count = links
 				}
-				if random.IntN(10) == 0 {
-					h.Split(func(worker int) {
-						for id := worker + h.Workers(); id <= links; id += h.Workers() {
-							h.Send(wire.LinkID(id), run)
-							sent[id]++
-						}
-					})
-					turn++
-					run = &wire.Run{After: turn}
-				}
 				for _, i := range random.Perm(links)[:count] {
 					h.Send(wire.LinkID(i+1), run)
 					sent[i+1]++
@@ -67,31 +57,6 @@ func TestFramesKeepTheOrderOfTheirTurnsAndComeAheadOfTheGoodbye(t *testing.T) {
 		if got[id] != sent[id]+1 || left > 0 {
 			t.Fatalf("link %d got %d of %d frames, and %d links are left", id, got[id], sent[id]+1, left)
 		}
-	}
-}
-
-func TestAnAnswerFromOutsideTheLockFollowsWhatAWorkerHasYetToQueue(t *testing.T) {
-	h := New(idle{})
-	defer h.Shutdown()
-	near, far := link.Pipe(identity.Key{})
-	h.Lock()
-	id := h.Add(near)
-	h.ServeInBackground(id, near, func(wire.LinkID, *wire.Frame) error { return nil }, func() {})
-	for turn := range uint64(fewFrames + 1) {
-		h.Send(id, &wire.Run{After: turn + 1})
-	}
-	// The worker never gets a processor.
-	h.crew.endTurn()
-	go func() {
-		h.Unlock()
-		h.QueueEarlier(id)
-		near.Send(&wire.Run{After: fewFrames + 2})
-		h.Lock()
-		defer h.Unlock()
-		h.Close(id, wire.Problemf(wire.Code_CODE_UNAVAILABLE, "goodbye"))
-	}()
-	if got := readInOrder(t, far); got != fewFrames+2 {
-		t.Errorf("%d frames came in order", got)
 	}
 }
 

@@ -48,8 +48,6 @@ func TestOnlyAQueueOfItsOwnThatStandsMakesAPeerRest(t *testing.T) {
 		"the backlog of a pause":  {[]arrival{{parent, 2000, 900}, {firstBridge, 2010, 600}, {parent, 2200, 0}}, 0, false},
 		"two packets were lost":   {[]arrival{{firstBridge, 2000, 300}, {parent, 2400, 0}, {firstBridge, 3600, 300}}, 0, false},
 		"the queue is a bridge's": {[]arrival{{firstBridge, 2000, 300}, {firstBridge, 3600, 300}}, 300, false},
-		"a short one in a crowd":  {[]arrival{{parent, 2000, 300}, {firstBridge, 2600, 400}}, 300, false},
-		"a long one in a crowd":   {[]arrival{{parent, 2000, 600}, {firstBridge, 2600, 700}}, 300, true},
 	} {
 		r := newRelay()
 		r.adopts(firstChild, "club")
@@ -59,32 +57,6 @@ func TestOnlyAQueueOfItsOwnThatStandsMakesAPeerRest(t *testing.T) {
 		ch := r.channels.Get("club")
 		if ch.fed() != c.rests || ch.reported.resting != c.rests || slices.Equal(r.closed, []wire.LinkID{firstChild, parent}) != c.rests {
 			t.Errorf("%s: it closed %v, and told its bridge %+v", name, r.closed, ch.reported)
-		}
-	}
-}
-
-func TestLateParentsMakeAPeerRestOnlyIfItsBridgeIsLateToo(t *testing.T) {
-	const secondParent wire.LinkID = 77
-	for name, c := range map[string]struct {
-		echoAtMs uint32
-		rests    bool
-	}{"a prompt answer": {2150, false}, "a late answer": {2350, true}, "no answer": {0, true}} {
-		r := newRelay()
-		r.neighbours.Put(secondParent, &neighbour{link: secondParent})
-		r.arrive(arrival{parent, 1000, 0}, 0)
-		r.arrive(arrival{secondParent, 1000, 0}, 0)
-		for atMs := uint32(2000); atMs < 3000; atMs += 50 {
-			switch {
-			case atMs == c.echoAtMs:
-				r.FromBridge(time.Minute+time.Duration(atMs)*time.Millisecond, wire.Wrap(&wire.Beat{Echo: 1}))
-			case atMs%400 == 0:
-				r.arrive(arrival{parent, atMs, 900}, 0)
-			case atMs%400 == 100:
-				r.arrive(arrival{secondParent, atMs, 900}, 0)
-			}
-		}
-		if r.Lagging() != c.rests || (r.Counters.Rests == 1) != c.rests || r.pings != 1 {
-			t.Errorf("with %s it rested %d times, after %d pings", name, r.Counters.Rests, r.pings)
 		}
 	}
 }

@@ -10,7 +10,7 @@ import (
 // ghostTime is how long sends that were given up are remembered.
 const ghostTime = time.Minute
 
-// ghost is a lane's sends that were given up together while they could still be saved. What follows them is
+// ghost is a channel's sends that were given up together while they could still be saved. What follows them is
 // saved only behind the last, or once their attempts have lapsed.
 //
 // A repeat of the first need not wait. If it is saved, the first's own attempts find their key used, and
@@ -25,11 +25,12 @@ type ghost struct {
 
 func (g ghost) firstIs(send *wire.Content) bool { return len(g.keys) > 0 && g.keys[0] == send.Key }
 
-type ghosts map[LaneKey]ghost
+// ghosts are by channel.
+type ghosts map[string]ghost
 
 // ahead returns what a send that is first in its lane may only be saved behind.
 func (all ghosts) ahead(now time.Duration, send *wire.Content) *wire.Behind {
-	switch g := all[LaneKeyOf(send)]; {
+	switch g := all[send.Channel]; {
 	case now >= g.forgetAt:
 		return nil
 	case g.firstIs(send):
@@ -41,8 +42,8 @@ func (all ghosts) ahead(now time.Duration, send *wire.Content) *wire.Behind {
 
 // add remembers a lane's sends, up to the last that has an attempt open.
 func (all ghosts) add(now time.Duration, l *lane) {
-	maps.DeleteFunc(all, func(_ LaneKey, g ghost) bool { return now >= g.forgetAt })
-	before := all[l.LaneKey].last
+	maps.DeleteFunc(all, func(_ string, g ghost) bool { return now >= g.forgetAt })
+	before := all[l.channel].last
 	lapsesMs := before.GetLapsesMs()
 	var keys []string
 	for _, send := range l.queue {
@@ -53,18 +54,18 @@ func (all ghosts) add(now time.Duration, l *lane) {
 			lapsesMs = max(lapsesMs, made.expiresMs)
 		}
 		last := &wire.Behind{Key: send.Content.Key, Salt: send.Content.Salt, LapsesMs: lapsesMs}
-		all[l.LaneKey] = ghost{last, before, keys, now + ghostTime}
+		all[l.channel] = ghost{last, before, keys, now + ghostTime}
 	}
 }
 
 // noteSaved takes the word that a send's key names a message.
 func (all ghosts) noteSaved(send *wire.Content) {
-	g := all[LaneKeyOf(send)]
+	g := all[send.Channel]
 	if !g.firstIs(send) {
 		return
 	}
 	if g.keys = g.keys[1:]; len(g.keys) == 0 {
 		g.last = g.before
 	}
-	all[LaneKeyOf(send)] = g
+	all[send.Channel] = g
 }

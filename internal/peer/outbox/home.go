@@ -34,7 +34,7 @@ type home struct {
 	// inLine is set while it waits for the room that all homes share.
 	inLine bool
 
-	lanes ordered.Map[LaneKey, *lane]
+	lanes ordered.Map[string, *lane]
 	// lanesMade numbers the lanes.
 	lanesMade int
 	// When the home last told its time, that was skewMs ahead of network time, and clockMs ahead of the driver's.
@@ -54,19 +54,19 @@ type home struct {
 	ghosts  ghosts
 }
 
-func (h *home) addLane(now time.Duration, key LaneKey) *lane {
+func (h *home) addLane(now time.Duration, channel string) *lane {
 	if h.lanes.Len() == 0 {
 		h.link, h.stall, h.reviewAt = 0, nil, now+reviewEvery
 		h.busy.Put(h.Shard, h)
 	}
 	h.lanesMade++
-	l := &lane{LaneKey: key, home: h, serial: h.lanesMade, most: maxSends}
-	h.lanes.Put(key, l)
+	l := &lane{channel: channel, home: h, serial: h.lanesMade, most: maxSends}
+	h.lanes.Put(channel, l)
 	return l
 }
 
 func (h *home) dropLane(l *lane) {
-	if h.lanes.Delete(l.LaneKey); h.lanes.Len() == 0 {
+	if h.lanes.Delete(l.channel); h.lanes.Len() == 0 {
 		h.doubts, h.turns, h.flight, h.unheld = nil, nil, nil, nil
 		h.busy.Delete(h.Shard)
 	}
@@ -245,7 +245,7 @@ func (h *home) take(now time.Duration, made *attempt, ack *wire.Ack) {
 	case problem == nil || problem.Permanent() && (len(send.open) == 0 || h.befallsAll(send, ack)):
 		h.settle(send, ack)
 	case problem.Permanent() && send == l.queue[0]:
-		// The grant or the epoch has ended since an attempt that may yet be saved, and no new one can tell.
+		// The grant has ended since an attempt that may yet be saved, and no new one can tell.
 		h.giveUp(now, l)
 	case send.refusal != nil && len(send.open) == 0:
 		h.refuseFrom(send, send.refusal)
@@ -291,14 +291,8 @@ func (h *home) noteRefusal(send *Send, ack *wire.Ack) {
 func (h *home) befallsAll(send *Send, ack *wire.Ack) bool {
 	channel := send.Content.Channel
 	switch {
-	case len(ack.Problem.Deleted) > 0:
-		// A tombstone holds its key in every epoch.
-		return true
 	case ack.Problem.Code != wire.Code_CODE_DENIED:
-		// Another epoch had other messages, so it may have decided otherwise.
-		return !slices.ContainsFunc(send.open, func(a *attempt) bool { return a.epoch != h.Epoch })
-	case send.Content.ActsFor() != "":
-		return send.Content.Deletes() && ack.Term != 0
+		return true
 	case send.Content.Deletes() && h.uplink.MayHaveModerated(channel):
 		return false
 	}

@@ -17,26 +17,14 @@ const (
 
 var noBridge = &wire.Problem{Detail: "no bridge has been in reach"}
 
-// LaneKey is shared by the sends that keep their order. Each kind of record has limits of its own, so a
-// deletion must not wait for a post that slow mode holds back. So has each user that a backend acts for.
-type LaneKey struct {
-	channel, user string
-	kind          wire.Kind
-}
-
-// LaneKeyOf returns a send's.
-func LaneKeyOf(send *wire.Content) LaneKey {
-	return LaneKey{channel: send.Channel, user: send.User, kind: send.Kind}
-}
-
-// lane is the sends with one key. The first few of them are in flight.
+// lane is one channel's sends. The first few of them are in flight.
 type lane struct {
-	LaneKey
-	home   *home
-	serial int
-	queue  []*Send
-	sent   int
-	inTurn bool
+	channel string
+	home    *home
+	serial  int
+	queue   []*Send
+	sent    int
+	inTurn  bool
 	// trustsFrom is the first attempt that has not been given up.
 	trustsFrom uint64
 	// After a setback it rests, and then has no more than most in flight, which each saved send raises by step.

@@ -142,7 +142,7 @@ func (o *Outbox) SetHomes(now time.Duration, homeOf func(channel string) Home) {
 		}
 	}
 	for _, old := range moved {
-		l := o.laneOf(now, old.LaneKey)
+		l := o.laneOf(now, old.channel)
 		for _, send := range old.queue {
 			l.push(send)
 		}
@@ -154,21 +154,21 @@ func (o *Outbox) SetHomes(now time.Duration, homeOf func(channel string) Home) {
 	o.callLine(now)
 }
 
-func (o *Outbox) laneOf(now time.Duration, key LaneKey) *lane {
-	at := o.homeOf(key.channel)
+func (o *Outbox) laneOf(now time.Duration, channel string) *lane {
+	at := o.homeOf(channel)
 	h := o.homes[at.Shard]
 	if h == nil || h.Home != at {
 		h = &home{Outbox: o, Home: at, pace: pace{quickest: farBridges}, faultAt: now, ghosts: ghosts{}}
 		o.homes[at.Shard] = h
 	}
-	l := h.lanes.Get(key)
+	l := h.lanes.Get(channel)
 	if l == nil {
-		l = h.addLane(now, key)
+		l = h.addLane(now, channel)
 	}
 	return l
 }
 
-// Add queues a send behind the channel's earlier ones of its kind.
+// Add queues a send behind the channel's earlier ones.
 func (o *Outbox) Add(now time.Duration, send *Send) {
 	if o.sends >= maxSends || o.bytes+send.bytes() > maxBytes {
 		send.Done(&wire.Ack{Problem: wire.Problemf(wire.Code_CODE_OVERLOADED, "too many sends are unsettled").WithRetry(retryHint)})
@@ -179,7 +179,7 @@ func (o *Outbox) Add(now time.Duration, send *Send) {
 		o.fitting, o.distance = 0, 0
 	}
 	o.sends, o.bytes, send.addedAt = o.sends+1, o.bytes+send.bytes(), now
-	l := o.laneOf(now, LaneKeyOf(send.Content))
+	l := o.laneOf(now, send.Content.Channel)
 	l.push(send)
 	l.home.fill(now)
 	o.callLine(now)
@@ -188,12 +188,12 @@ func (o *Outbox) Add(now time.Duration, send *Send) {
 // Sending reports whether any send is unsettled.
 func (o *Outbox) Sending() bool { return o.sends > 0 }
 
-// ContentOf returns that of an attempt that awaits its answer, or nil.
-func (o *Outbox) ContentOf(attempt uint64) *wire.Content {
+// ChannelOf returns the channel of an attempt that awaits its answer, or "".
+func (o *Outbox) ChannelOf(attempt uint64) string {
 	if made := o.attempts[attempt]; made != nil {
-		return made.send.Content
+		return made.send.Content.Channel
 	}
-	return nil
+	return ""
 }
 
 // Ack handles the answer to an attempt, or the word that it is held.

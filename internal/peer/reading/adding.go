@@ -35,13 +35,6 @@ func NewSearch(channels []string, from map[string]Position) *Search {
 	return s
 }
 
-// CountPosts has the homes count the posts up to each place to which they reset.
-func (s *Search) CountPosts() {
-	for _, query := range s.queries {
-		query.CountsPosts = true
-	}
-}
-
 // Request returns the download to run. Its callbacks touch only the search.
 func (s *Search) Request() Request {
 	return Request{

@@ -39,7 +39,7 @@ func (u *Uplink) Await(now time.Duration, w *ReadWait, queries []*wire.Query) ti
 			u.readUntil[u.netmap.Home(query.Channel)] = now + wire.BeatEvery
 		}
 	}
-	if w.checks++; (w.checks <= 2 || u.primary.staleForReads && waited < stalledRead) && !u.comparing() && !u.inCrowd(waited) {
+	if w.checks++; (w.checks <= 2 || u.primary.staleForReads && waited < stalledRead) && !u.comparing() && !u.inCrowd() {
 		if u.primary.staleForReads || u.primary.awaited && waited >= lateRead {
 			u.inquire(now, &u.primary, &u.standby)
 		} else {
@@ -54,11 +54,9 @@ func (u *Uplink) Await(now time.Duration, w *ReadWait, queries []*wire.Query) ti
 // primary, so a new one would void it.
 func (u *Uplink) comparing() bool { return u.primary.stale > 0 && u.standby.awaited }
 
-// inCrowd reports whether the standby has been put off to spare the bridges. A bridge that is cut off puts
-// standbys off too, but names no slack. So a late read spares only one that does.
-func (u *Uplink) inCrowd(waited time.Duration) bool {
-	held := !u.standby.welcomed && u.standby.failures == 0 && u.search.spareAt == wire.Never
-	return held && (waited < lateRead || u.primary.slack > 0)
+// inCrowd reports whether the standby has been put off to spare the bridges.
+func (u *Uplink) inCrowd() bool {
+	return !u.standby.welcomed && u.standby.failures == 0 && u.search.spareAt == wire.Never
 }
 
 // fetchStandby asks the standby, or hurries one that is still to come, if the primary has lost a late read's home.
@@ -67,7 +65,7 @@ func (u *Uplink) fetchStandby(now time.Duration) {
 	case !u.primary.staleForReads || u.standby.answeredAt != 0 && u.standby.pinged >= u.primary.pinged:
 	case u.standby.welcomed:
 		u.ping(now, &u.standby)
-	case u.standby.failures == 0 && !u.inCrowd(lateRead):
+	case u.standby.failures == 0 && !u.inCrowd():
 		u.hastenStandby(now)
 	}
 }

@@ -142,34 +142,3 @@ func TestALateReadAsksAStandbyThatHasJustCome(t *testing.T) {
 		t.Errorf("the pings were %v", p.waiting)
 	}
 }
-
-// A bridge that hears no other seat holds most standbys back, though no crowd is there.
-func TestALateReadLeavesACutOffBridgeThatHoldsItsStandbyBack(t *testing.T) {
-	for slackMs, leaves := range map[uint32]bool{0: true, 1200: false} {
-		p := &pinger{}
-		u := onThreeBridges(p)
-		u.SetGrants([]string{"grant"})
-		u.Tick(0)
-		u.Receive(0, 1, wire.Wrap(&wire.Welcome{}))
-		u.Receive(step, 1, wire.Wrap(&wire.Beat{Hold: true, SlackMs: slackMs}))
-		wait, pings := ReadWait{}, 0
-		p.waiting = nil
-		for now := step; now <= lateRead+5*step; now += step {
-			dialled := p.last
-			if u.Tick(now); p.last > dialled {
-				u.Receive(now, p.last, wire.Wrap(&wire.Welcome{}))
-			}
-			u.Await(now, &wait, []*wire.Query{{Channel: "club"}})
-			for ; len(p.waiting) > 0; p.waiting, pings = p.waiting[1:], pings+1 {
-				answer := &wire.Beat{Echo: 1}
-				if p.waiting[0].link == 1 {
-					answer.Stale = []uint32{0}
-				}
-				u.Receive(now, p.waiting[0].link, wire.Wrap(answer))
-			}
-		}
-		if primary, _ := u.Links(); (primary == 2) != leaves || !leaves && pings > 0 {
-			t.Errorf("with a slack of %d ms, the primary is link %d after %d pings", slackMs, primary, pings)
-		}
-	}
-}

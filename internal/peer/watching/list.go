@@ -2,7 +2,6 @@
 package watching
 
 import (
-	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/base/ordered"
@@ -95,17 +94,13 @@ func (l *List) ask(channels []*channel) {
 		want := &wire.Interest{Channel: c.name, Number: c.number}
 		c.serial, c.asking = l.serial, false
 		for _, in := range c.interests {
-			want.PreviewBytes = max(want.PreviewBytes, uint32(in.watch.previewBytes))
-			want.Preview = want.PreviewBytes > 0
+			want.Preview = want.Preview || in.watch.preview
 			if in.stage != answered {
 				in.stage, c.asking = asked, true
 			}
 		}
 		if !c.asking {
 			want.Has, want.Stalled = new(uint64(c.head.ID.Stamp())), c.stall != nil
-		} else if slices.ContainsFunc(c.interests, func(in *interest) bool { return in.stage == answered }) {
-			// An empty channel's head counts too, and 0 would mean none.
-			want.Had = max(uint64(c.head.ID.Stamp()), 1)
 		}
 		request.Interests = append(request.Interests, want)
 	}
@@ -158,10 +153,6 @@ func (l *List) Receive(now time.Duration, news *wire.Watched) {
 	var again []*channel
 	for number, head := range follow.SummariesIn(news) {
 		if c := l.named(news, number); c != nil {
-			if _, past := slices.BinarySearch(news.PastGap, number); past {
-				_, lost := slices.BinarySearch(news.Lost, number)
-				c.passGap(head.ID, lost)
-			}
 			if c.take(head); c.hasUnasked() {
 				again = append(again, c)
 			}

@@ -1,7 +1,6 @@
 package watching
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -22,8 +21,6 @@ const (
 	Resumed
 	// Ended says that the channel has left the watch.
 	Ended
-	// Reset has the last place that is left of what the reader had, and a head follows it.
-	Reset
 )
 
 // Event is news of one channel.
@@ -36,16 +33,12 @@ type Event struct {
 
 // Watch is one reader's channels. It keeps no events, only which channels have news, so a slow reader gets the latest.
 type Watch struct {
-	// Resets is set by a reader that settles what TakeChecks returns. Any other gets no Reset.
-	Resets bool
-
-	list         *List
-	previewBytes int
-	wake         func()
-	interests    ordered.Map[string, *interest]
+	list      *List
+	preview   bool
+	wake      func()
+	interests ordered.Map[string, *interest]
 	// news are the interests to look at, oldest first.
-	news   []*interest
-	checks []Check
+	news []*interest
 }
 
 // stage is how far an interest has come. Its first head must answer a Watch that left after it began.
@@ -67,12 +60,11 @@ type interest struct {
 	// told is the head that the reader has, if hasHead, and toldStall whether it knows of a stall.
 	told               follow.Summary
 	hasHead, toldStall bool
-	trail              trail
 }
 
-// Open returns a watch without channels. With previewBytes of 0 it gets no previews. It calls wake when Next may have more.
-func (l *List) Open(previewBytes int, wake func()) *Watch {
-	return &Watch{list: l, previewBytes: previewBytes, wake: wake}
+// Open returns a watch without channels. It calls wake when Next may have more.
+func (l *List) Open(preview bool, wake func()) *Watch {
+	return &Watch{list: l, preview: preview, wake: wake}
 }
 
 // Add skips the channels that the watch has. It adds none if the peer would then have too many.
@@ -143,7 +135,6 @@ func (w *Watch) Close() {
 // Pending reports whether Next has an event.
 func (w *Watch) Pending() bool {
 	for len(w.news) > 0 {
-		w.news[0].checkIfDue()
 		if _, has := w.news[0].next(); has {
 			return true
 		}
@@ -162,10 +153,6 @@ func (w *Watch) Next() (Event, bool) {
 	switch event.Kind {
 	case Moved:
 		in.told, in.hasHead = event.Head, true
-		in.trail.advance(event.Head)
-	case Reset:
-		in.trail.endReset()
-		in.hasHead = false
 	case Stalled:
 		in.toldStall = true
 	case Resumed:
@@ -179,19 +166,20 @@ func (w *Watch) Next() (Event, bool) {
 
 func (in *interest) next() (event Event, has bool) {
 	c := in.channel
-	head, stall := c.head.WithPreviewOf(in.watch.previewBytes), cmp.Or(c.stall, in.trail.checkStall)
+	head := c.head
+	if !in.watch.preview {
+		head.Preview = nil
+	}
 	switch {
 	case in.ended != nil:
 		return Event{Kind: Ended, Channel: c.name, Problem: in.ended}, true
-	case in.stage != answered || in.trail.checking:
-	case in.toldStall && stall == nil:
+	case in.stage != answered:
+	case in.toldStall && c.stall == nil:
 		return Event{Kind: Resumed, Channel: c.name}, true
-	case in.trail.reset != nil:
-		return Event{Kind: Reset, Channel: c.name, Head: *in.trail.reset}, true
 	case !in.hasHead || !head.Same(in.told):
 		return Event{Kind: Moved, Channel: c.name, Head: head}, true
 	}
-	return Event{Kind: Stalled, Channel: c.name, Problem: stall}, stall != nil && !in.toldStall
+	return Event{Kind: Stalled, Channel: c.name, Problem: c.stall}, c.stall != nil && !in.toldStall
 }
 
 func (in *interest) notify() {

@@ -17,30 +17,13 @@ import (
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
-// Extent is where a revocation holds: in one channel, in all that begin with a prefix or, with neither, everywhere.
-type Extent struct {
-	Channel *string `json:"channel,omitempty"`
-	Prefix  *string `json:"prefix,omitempty"`
-}
-
-func (e Extent) check() error {
-	switch {
-	case e.Channel != nil && e.Prefix != nil:
-		return errors.New("it has both a channel and a prefix: sign one revocation for each")
-	case e.Channel != nil:
-		return chain.CheckChannel(*e.Channel)
-	case e.Prefix != nil:
-		return chain.CheckName("prefix", *e.Prefix)
-	}
-	return nil
-}
-
 // revocation is the claims of a JWT that voids the subject's grants whose iat is not later than its own.
 // Its exp, if any, is when the last of them ends.
 type revocation struct {
 	jwt.RegisteredClaims
 	Revoke bool `json:"revoke"`
-	Extent
+	// Channel, if present, is the only one in which they are void.
+	Channel *string `json:"channel,omitempty"`
 	// AnyClock says that the grants may have been dated by other clocks than this, and that all until now are meant.
 	AnyClock bool `json:"any_clock,omitempty"`
 }
@@ -48,21 +31,21 @@ type revocation struct {
 // Revoke signs a revocation of a user's grants until now, in one channel or, with nil, in all. None of
 // them may last longer than lifetime, unless that is 0.
 func Revoke(issuer ed25519.PrivateKey, user string, channel *string, now time.Time, lifetime time.Duration) (string, error) {
-	return newRevocation(user, Extent{Channel: channel}, now, lifetime).sign(issuer)
+	return newRevocation(user, channel, now, lifetime).sign(issuer)
 }
 
 // RevokeByAnyClock is Revoke for a signer that is not the backend, and so has another clock than the grants'.
-func RevokeByAnyClock(issuer ed25519.PrivateKey, user string, extent Extent, now time.Time, lifetime time.Duration) (string, error) {
+func RevokeByAnyClock(issuer ed25519.PrivateKey, user string, channel *string, now time.Time, lifetime time.Duration) (string, error) {
 	if lifetime != 0 {
 		lifetime += IssuerSkew
 	}
-	claims := newRevocation(user, extent, now, lifetime)
+	claims := newRevocation(user, channel, now, lifetime)
 	claims.AnyClock = true
 	return claims.sign(issuer)
 }
 
-func newRevocation(user string, extent Extent, now time.Time, lifetime time.Duration) revocation {
-	claims := revocation{RegisteredClaims: jwt.RegisteredClaims{Subject: user, IssuedAt: jwt.NewNumericDate(now)}, Extent: extent}
+func newRevocation(user string, channel *string, now time.Time, lifetime time.Duration) revocation {
+	claims := revocation{RegisteredClaims: jwt.RegisteredClaims{Subject: user, IssuedAt: jwt.NewNumericDate(now)}, Channel: channel}
 	if lifetime != 0 {
 		claims.ExpiresAt = jwt.NewNumericDate(now.Add(lifetime + time.Second))
 	}
@@ -72,9 +55,7 @@ func newRevocation(user string, extent Extent, now time.Time, lifetime time.Dura
 // SignBan signs the revocation that a ban was made from.
 func SignBan(issuer ed25519.PrivateKey, ban *wire.Ban) (string, error) {
 	claims := revocation{RegisteredClaims: jwt.RegisteredClaims{Subject: ban.User, IssuedAt: jwt.NewNumericDate(time.UnixMilli(ban.ThroughMs))}}
-	if ban.Prefix {
-		claims.Prefix = &ban.Channel
-	} else if ban.Channel != "" {
+	if ban.Channel != "" {
 		claims.Channel = &ban.Channel
 	}
 	if ban.UntilMs != 0 {
@@ -101,8 +82,8 @@ func ParseRevocation(token string, m *netmap.Map, now time.Time) (*wire.Ban, err
 	default:
 		err = checkClaims(&claims.RegisteredClaims, m, now)
 	}
-	if err == nil {
-		err = claims.check()
+	if err == nil && claims.Channel != nil {
+		err = chain.CheckChannel(*claims.Channel)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("bad revocation: %w", err)
@@ -110,8 +91,6 @@ func ParseRevocation(token string, m *netmap.Map, now time.Time) (*wire.Ban, err
 	ban := &wire.Ban{User: claims.Subject, ThroughMs: claims.IssuedAt.UnixMilli(), TakenMs: now.UnixMilli(), AnyClock: claims.AnyClock, Issuer: issuer[:]}
 	if claims.Channel != nil {
 		ban.Channel = *claims.Channel
-	} else if claims.Prefix != nil {
-		ban.Channel, ban.Prefix = *claims.Prefix, true
 	}
 	if claims.ExpiresAt != nil {
 		ban.UntilMs = claims.ExpiresAt.UnixMilli()
@@ -138,13 +117,4 @@ func IssuerDropped(m *netmap.Map, ticketUser uint64) bool {
 // Bearer is whom a channel's ticket is made out to: a device that acts as a user.
 func Bearer(device identity.Key, userHash uint64) identity.Key {
 	return sha256.Sum256(binary.BigEndian.AppendUint64(device[:], userHash))
-}
-
-// RevokeRequest returns the frame that hands a revocation to a bridge.
-func RevokeRequest(token string) *wire.Revoke {
-	var claims revocation
-	if err := decode(token, &struct{}{}, &claims); err == nil && claims.Prefix != nil {
-		return &wire.Revoke{PrefixToken: token}
-	}
-	return &wire.Revoke{Token: token}
 }

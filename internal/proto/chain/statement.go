@@ -46,7 +46,7 @@ func SendStatement(network identity.Key, send *wire.Content) []byte {
 	salted := sha256.New()
 	salted.Write(send.Salt)
 	salted.Write(send.Payload)
-	return append(salted.Sum(append(text, send.Key...)), send.ActsFor()...)
+	return salted.Sum(append(text, send.Key...))
 }
 
 // ErasuresStatement is what the network's key signs to give a bridge some erasures.

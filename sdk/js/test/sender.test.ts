@@ -245,24 +245,3 @@ test("a sleep that the home and then a beat have told of counts once", () => {
   expect(lateMs).toBeGreaterThan(0);
   expect(lateMs).toBeLessThanOrEqual(200);
 });
-
-test.each([Code.INVALID, Code.KEY_REUSED])("a new epoch's code %i leaves open what the old one did", (code) => {
-  const doubts: boolean[] = [];
-  const s = new Sending({ attempt() {}, failed: (_post, _error, maybeSaved) => doubts.push(maybeSaved) });
-  s.post("c", "unanswered", 0);
-  s.tick();
-  s.force(1);
-  s.tick();
-  s.ack({ attempt: 2n, term: 1n, problem: { code } });
-  expect(doubts).toEqual([true]);
-});
-
-test.each([0, 1])("a taken key in epoch %i leaves an earlier run's post open only after a force", (epoch) => {
-  const doubts: boolean[] = [];
-  const s = new Sending({ attempt() {}, failed: (_post, _error, maybeSaved) => doubts.push(maybeSaved) });
-  s.force(epoch);
-  s.post("c", "unanswered", 0, true);
-  s.tick();
-  s.ack({ attempt: 1n, term: 1n, problem: { code: Code.KEY_REUSED } });
-  expect(doubts).toEqual([epoch > 0]);
-});

@@ -8,9 +8,7 @@ test("a stale primary is left only for a fresher standby, and not twice in a row
   expect(watchdog.shouldSwitch(heardAt(0), [], 0)).toBe(false);
   watchdog.staleHomes = [2];
   expect(watchdog.shouldSwitch(heardAt(0), [2], 0)).toBe(false);
-  watchdog.standbyReported([3]);
-  expect([watchdog.shouldSwitch(heardAt(0), [3], 0), watchdog.borrowedHomes]).toEqual([false, [2]]);
-  expect(watchdog.shouldSwitch(heardAt(0), [], 0)).toBe(true);
+  expect(watchdog.shouldSwitch(heardAt(0), [3], 0)).toBe(true);
   watchdog.gaveUp(0);
   expect([1000, 6000].map((now) => watchdog.shouldSwitch(heardAt(now), [], now))).toEqual([false, true]);
 });

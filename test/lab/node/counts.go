@@ -11,10 +11,7 @@ import (
 func (c *cast) takeCounts() {
 	defer close(c.counted)
 	for moment, at := range c.Moments {
-		select {
-		case <-time.After(c.clock.Load().Until(at)):
-		case <-c.stopped:
-		}
+		time.Sleep(c.clock.Load().Until(at))
 		counts := &c.counts[moment]
 		counts.BridgeDials, counts.PeerDials = c.Network.Dials()
 		for _, a := range c.actors {

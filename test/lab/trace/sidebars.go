@@ -1,6 +1,9 @@
 package trace
 
-import "math/rand/v2"
+import (
+	"math/rand/v2"
+	"slices"
+)
 
 // A phone watches usualSidebar channels besides those that it has joined, and one in wideSidebarEvery watches wideSidebar.
 const (
@@ -12,10 +15,6 @@ const (
 // drawSidebars draws from a source of its own, so that watching changes nothing else in a trace. Every channel is as likely as any other.
 func (g *generator) drawSidebars() {
 	random, order, phones := rand.New(rand.NewPCG(uint64(g.spec.Seed), 2)), numbered(0, len(g.channels)), 0
-	places, lastMember := map[string]int{}, make([]*Peer, len(g.channels))
-	for place, known := range g.channels {
-		places[known.name] = place
-	}
 	for number := range g.trace.Peers {
 		peer, size := &g.trace.Peers[number], usualSidebar
 		if !peer.Phone {
@@ -24,17 +23,11 @@ func (g *generator) drawSidebars() {
 		if phones++; phones%wideSidebarEvery == 0 {
 			size = wideSidebar
 		}
-		for _, name := range peer.Channels {
-			lastMember[places[name]] = peer
-		}
-		for i := 0; i < len(order) && size > 0; i++ {
+		for i := 0; i < len(order) && len(peer.Watch) < size; i++ {
 			other := i + random.IntN(len(order)-i)
 			order[i], order[other] = order[other], order[i]
-			if lastMember[order[i]] == peer {
-				continue
-			}
-			if size--; g.trace.Network.Share.Has(number) {
-				peer.Watch = append(peer.Watch, g.channels[order[i]].name)
+			if name := g.channels[order[i]].name; !slices.Contains(peer.Channels, name) {
+				peer.Watch = append(peer.Watch, name)
 			}
 		}
 	}

@@ -294,7 +294,7 @@ func (w *world) checkCopies() {
 		if last.GetIndex() <= im.Progress.Index || w.terms[inEpoch{im.Hard.Epoch, last.GetIndex()}] == last.GetTerm() {
 			continue
 		}
-		changes, err := apply.Found(im, 0, im.Hard.Epoch, im.Hard.Epoch+1, im.Progress, im.Entries[im.Progress.Index-im.Hard.BaseIndex:])
+		changes, err := apply.Found(im, 0, im.Hard.Epoch+1, im.Progress, im.Entries[im.Progress.Index-im.Hard.BaseIndex:])
 		check(err)
 		for _, added := range changes.Runs {
 			for seq := added.Run.After() + 1; seq <= added.Run.Through(); seq++ {

@@ -253,7 +253,7 @@ func (p *Process) rebuilt(w *replica.Write) Image {
 	deleted := im.DeletedBefore(p.shard, w.Hard.Epoch)
 	switch {
 	case w.Rebuild.Found:
-		im = im.withChanges(must(apply.Found(im, p.shard, im.Hard.GetEpoch(), w.Hard.Epoch, im.Progress, w.Rebuild.Tail)))
+		im = im.withChanges(must(apply.Found(im, p.shard, w.Hard.Epoch, im.Progress, w.Rebuild.Tail)))
 	case w.Rebuild.Manifest != nil:
 		var manifest savepb.Manifest
 		must(0, manifest.UnmarshalVTUnsafe(w.Rebuild.Manifest))

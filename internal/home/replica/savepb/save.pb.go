@@ -286,9 +286,7 @@ type Progress struct {
 	// The index of the first entry of term. It holds once an entry that begins a term has been applied.
 	TermStart uint64 `protobuf:"varint,40,opt,name=term_start,json=termStart,proto3" json:"term_start,omitempty"`
 	// The committed feature level.
-	Level uint32 `protobuf:"varint,50,opt,name=level,proto3" json:"level,omitempty"`
-	// From level 2, the stamps at which the latest ages of the state logs began, oldest first. See apply.Horizon.
-	Ages          []uint64 `protobuf:"fixed64,51,rep,packed,name=ages,proto3" json:"ages,omitempty"`
+	Level         uint32 `protobuf:"varint,50,opt,name=level,proto3" json:"level,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -398,13 +396,6 @@ func (x *Progress) GetLevel() uint32 {
 		return x.Level
 	}
 	return 0
-}
-
-func (x *Progress) GetAges() []uint64 {
-	if x != nil {
-		return x.Ages
-	}
-	return nil
 }
 
 // The shard has every message of an epoch that was stamped up to here.
@@ -1030,18 +1021,10 @@ type Packet struct {
 	//	*Packet_Stored
 	//	*Packet_Mend
 	//	*Packet_Pairs
-	//	*Packet_HeadsPage
 	//	*Packet_Inquiry
 	//	*Packet_Recollection
 	//	*Packet_Merge
-	//	*Packet_Digest
-	Kind isPacket_Kind `protobuf_oneof:"kind"`
-	// These follow run, if the receiver takes parcels.
-	MoreRuns [][]byte `protobuf:"bytes,90,rep,name=more_runs,json=moreRuns,proto3" json:"more_runs,omitempty"`
-	// Goes with an end, from release 0.9.0.
-	TakesParcels bool `protobuf:"varint,91,opt,name=takes_parcels,json=takesParcels,proto3" json:"takes_parcels,omitempty"`
-	// Goes with a following backup's inquiry: the highest feature level that its release has.
-	ReleaseLevel  uint32 `protobuf:"varint,50,opt,name=release_level,json=releaseLevel,proto3" json:"release_level,omitempty"`
+	Kind          isPacket_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1162,15 +1145,6 @@ func (x *Packet) GetPairs() *Pairs {
 	return nil
 }
 
-func (x *Packet) GetHeadsPage() *HeadsPage {
-	if x != nil {
-		if x, ok := x.Kind.(*Packet_HeadsPage); ok {
-			return x.HeadsPage
-		}
-	}
-	return nil
-}
-
 func (x *Packet) GetInquiry() bool {
 	if x != nil {
 		if x, ok := x.Kind.(*Packet_Inquiry); ok {
@@ -1196,36 +1170,6 @@ func (x *Packet) GetMerge() *Merge {
 		}
 	}
 	return nil
-}
-
-func (x *Packet) GetDigest() *Digest {
-	if x != nil {
-		if x, ok := x.Kind.(*Packet_Digest); ok {
-			return x.Digest
-		}
-	}
-	return nil
-}
-
-func (x *Packet) GetMoreRuns() [][]byte {
-	if x != nil {
-		return x.MoreRuns
-	}
-	return nil
-}
-
-func (x *Packet) GetTakesParcels() bool {
-	if x != nil {
-		return x.TakesParcels
-	}
-	return false
-}
-
-func (x *Packet) GetReleaseLevel() uint32 {
-	if x != nil {
-		return x.ReleaseLevel
-	}
-	return 0
 }
 
 type isPacket_Kind interface {
@@ -1269,10 +1213,6 @@ type Packet_Pairs struct {
 	Pairs *Pairs `protobuf:"bytes,9,opt,name=pairs,proto3,oneof"`
 }
 
-type Packet_HeadsPage struct {
-	HeadsPage *HeadsPage `protobuf:"bytes,80,opt,name=heads_page,json=headsPage,proto3,oneof"`
-}
-
 type Packet_Inquiry struct {
 	// Opens a link of its own to any bridge, which answers with a recollection.
 	Inquiry bool `protobuf:"varint,40,opt,name=inquiry,proto3,oneof"`
@@ -1285,11 +1225,6 @@ type Packet_Recollection struct {
 type Packet_Merge struct {
 	// Between any two bridges, on a link of its own. Each is answered by another.
 	Merge *Merge `protobuf:"bytes,70,opt,name=merge,proto3,oneof"`
-}
-
-type Packet_Digest struct {
-	// Answers a Mend that has wants_digest.
-	Digest *Digest `protobuf:"bytes,92,opt,name=digest,proto3,oneof"`
 }
 
 func (*Packet_Envelope) isPacket_Kind() {}
@@ -1308,15 +1243,11 @@ func (*Packet_Mend) isPacket_Kind() {}
 
 func (*Packet_Pairs) isPacket_Kind() {}
 
-func (*Packet_HeadsPage) isPacket_Kind() {}
-
 func (*Packet_Inquiry) isPacket_Kind() {}
 
 func (*Packet_Recollection) isPacket_Kind() {}
 
 func (*Packet_Merge) isPacket_Kind() {}
-
-func (*Packet_Digest) isPacket_Kind() {}
 
 // What a bridge knows of a shard, in which it need have no seat.
 type Recollection struct {
@@ -1459,15 +1390,7 @@ type Mend struct {
 	// If set, only the channels' heads are wanted, as they were at this stamp or at the last one applied.
 	HeadsAt uint64 `protobuf:"fixed64,4,opt,name=heads_at,json=headsAt,proto3" json:"heads_at,omitempty"`
 	// If set, a force's survivor wants whatever the seat can read there, cleared or not.
-	AnyCopy bool `protobuf:"varint,5,opt,name=any_copy,json=anyCopy,proto3" json:"any_copy,omitempty"`
-	// If set, the heads of at most so many channels are wanted, from those whose names sort after heads_after.
-	// A HeadsPage comes before the answer's end. Release 0.8.0 sends none, and every channel's mark.
-	HeadsLimit uint32 `protobuf:"varint,80,opt,name=heads_limit,json=headsLimit,proto3" json:"heads_limit,omitempty"`
-	HeadsAfter []byte `protobuf:"bytes,81,opt,name=heads_after,json=headsAfter,proto3" json:"heads_after,omitempty"`
-	// The answer is to have no marks.
-	NoMarks bool `protobuf:"varint,82,opt,name=no_marks,json=noMarks,proto3" json:"no_marks,omitempty"`
-	// If set, only a Digest is wanted: at heads_at, or where the seat's copy of the epoch ends before that.
-	WantsDigest   bool `protobuf:"varint,90,opt,name=wants_digest,json=wantsDigest,proto3" json:"wants_digest,omitempty"`
+	AnyCopy       bool `protobuf:"varint,5,opt,name=any_copy,json=anyCopy,proto3" json:"any_copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1537,152 +1460,6 @@ func (x *Mend) GetAnyCopy() bool {
 	return false
 }
 
-func (x *Mend) GetHeadsLimit() uint32 {
-	if x != nil {
-		return x.HeadsLimit
-	}
-	return 0
-}
-
-func (x *Mend) GetHeadsAfter() []byte {
-	if x != nil {
-		return x.HeadsAfter
-	}
-	return nil
-}
-
-func (x *Mend) GetNoMarks() bool {
-	if x != nil {
-		return x.NoMarks
-	}
-	return false
-}
-
-func (x *Mend) GetWantsDigest() bool {
-	if x != nil {
-		return x.WantsDigest
-	}
-	return false
-}
-
-// A page of a seat's heads.
-type HeadsPage struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The name of its last channel. It is empty if the page reaches the end.
-	Through []byte `protobuf:"bytes,1,opt,name=through,proto3" json:"through,omitempty"`
-	// A SHA-256 of the names, heads and counts of posts.
-	Digest        []byte `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *HeadsPage) Reset() {
-	*x = HeadsPage{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[14]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *HeadsPage) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*HeadsPage) ProtoMessage() {}
-
-func (x *HeadsPage) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[14]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use HeadsPage.ProtoReflect.Descriptor instead.
-func (*HeadsPage) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{14}
-}
-
-func (x *HeadsPage) GetThrough() []byte {
-	if x != nil {
-		return x.Through
-	}
-	return nil
-}
-
-func (x *HeadsPage) GetDigest() []byte {
-	if x != nil {
-		return x.Digest
-	}
-	return nil
-}
-
-// Two copies with the same digest have had the same messages up to its stamp.
-type Digest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Stamp uint64                 `protobuf:"fixed64,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
-	// A SHA-256 of the channels' heads as they were then.
-	Heads []byte `protobuf:"bytes,2,opt,name=heads,proto3" json:"heads,omitempty"`
-	// The sender will keep those messages through the force that it knows of, if the survivor has them too.
-	Keeps         bool `protobuf:"varint,3,opt,name=keeps,proto3" json:"keeps,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Digest) Reset() {
-	*x = Digest{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[15]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Digest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Digest) ProtoMessage() {}
-
-func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[15]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Digest.ProtoReflect.Descriptor instead.
-func (*Digest) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{15}
-}
-
-func (x *Digest) GetStamp() uint64 {
-	if x != nil {
-		return x.Stamp
-	}
-	return 0
-}
-
-func (x *Digest) GetHeads() []byte {
-	if x != nil {
-		return x.Heads
-	}
-	return nil
-}
-
-func (x *Digest) GetKeeps() bool {
-	if x != nil {
-		return x.Keeps
-	}
-	return false
-}
-
 // One turn in the merging of two bridges' sets of deletions. Each bridge keeps its set in the order in which it learnt them.
 type Merge struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1693,17 +1470,15 @@ type Merge struct {
 	// The place in the receiver's set through which the sender has it all.
 	Have []byte `protobuf:"bytes,3,opt,name=have,proto3" json:"have,omitempty"`
 	// The next of the sender's set, and the place that they reach. Without a place there are no more.
-	Tombstones *Tombstones `protobuf:"bytes,4,opt,name=tombstones,proto3" json:"tombstones,omitempty"`
-	Through    []byte      `protobuf:"bytes,5,opt,name=through,proto3" json:"through,omitempty"`
-	// With the cutoff, the horizon of the epoch's state logs.
-	Horizon       uint64 `protobuf:"fixed64,6,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	Tombstones    *Tombstones `protobuf:"bytes,4,opt,name=tombstones,proto3" json:"tombstones,omitempty"`
+	Through       []byte      `protobuf:"bytes,5,opt,name=through,proto3" json:"through,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Merge) Reset() {
 	*x = Merge{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[16]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1715,7 +1490,7 @@ func (x *Merge) String() string {
 func (*Merge) ProtoMessage() {}
 
 func (x *Merge) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[16]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1728,7 +1503,7 @@ func (x *Merge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merge.ProtoReflect.Descriptor instead.
 func (*Merge) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{16}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Merge) GetEpoch() uint32 {
@@ -1766,13 +1541,6 @@ func (x *Merge) GetThrough() []byte {
 	return nil
 }
 
-func (x *Merge) GetHorizon() uint64 {
-	if x != nil {
-		return x.Horizon
-	}
-	return 0
-}
-
 // Keys of the store in order, and their values.
 type Pairs struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1784,7 +1552,7 @@ type Pairs struct {
 
 func (x *Pairs) Reset() {
 	*x = Pairs{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[17]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1796,7 +1564,7 @@ func (x *Pairs) String() string {
 func (*Pairs) ProtoMessage() {}
 
 func (x *Pairs) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[17]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1809,7 +1577,7 @@ func (x *Pairs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pairs.ProtoReflect.Descriptor instead.
 func (*Pairs) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{17}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Pairs) GetKeys() [][]byte {
@@ -1877,7 +1645,7 @@ type Envelope struct {
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[18]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1889,7 +1657,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[18]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1902,7 +1670,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{18}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Envelope) GetAssignment() uint64 {
@@ -2203,7 +1971,7 @@ type Application struct {
 
 func (x *Application) Reset() {
 	*x = Application{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[19]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2215,7 +1983,7 @@ func (x *Application) String() string {
 func (*Application) ProtoMessage() {}
 
 func (x *Application) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[19]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2228,7 +1996,7 @@ func (x *Application) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Application.ProtoReflect.Descriptor instead.
 func (*Application) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{19}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Application) GetApplied() uint64 {
@@ -2258,7 +2026,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[20]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2270,7 +2038,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[20]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2283,7 +2051,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{20}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Call) GetLastTerm() uint64 {
@@ -2347,7 +2115,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[21]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2359,7 +2127,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[21]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2372,7 +2140,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{21}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Answer) GetTerm() uint64 {
@@ -2493,7 +2261,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[22]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2505,7 +2273,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[22]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2518,7 +2286,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{22}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Copy) GetEpoch() uint32 {
@@ -2567,7 +2335,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[23]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2579,7 +2347,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[23]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2592,7 +2360,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{23}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Mark) GetChannel() string {
@@ -2646,7 +2414,7 @@ type Marks struct {
 
 func (x *Marks) Reset() {
 	*x = Marks{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[24]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2658,7 +2426,7 @@ func (x *Marks) String() string {
 func (*Marks) ProtoMessage() {}
 
 func (x *Marks) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[24]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2671,7 +2439,7 @@ func (x *Marks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Marks.ProtoReflect.Descriptor instead.
 func (*Marks) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{24}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Marks) GetMarks() []*Mark {
@@ -2683,18 +2451,16 @@ func (x *Marks) GetMarks() []*Mark {
 
 // The data of a Raft snapshot: what makes the records that were streamed ahead of it visible.
 type Manifest struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Progress *Progress              `protobuf:"bytes,1,opt,name=progress,proto3" json:"progress,omitempty"`
-	Marks    []*Mark                `protobuf:"bytes,2,rep,name=marks,proto3" json:"marks,omitempty"`
-	// As in the Packet that ended the marks.
-	TakesParcels  bool `protobuf:"varint,90,opt,name=takes_parcels,json=takesParcels,proto3" json:"takes_parcels,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Progress      *Progress              `protobuf:"bytes,1,opt,name=progress,proto3" json:"progress,omitempty"`
+	Marks         []*Mark                `protobuf:"bytes,2,rep,name=marks,proto3" json:"marks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[25]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2706,7 +2472,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[25]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2719,7 +2485,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{25}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Manifest) GetProgress() *Progress {
@@ -2734,13 +2500,6 @@ func (x *Manifest) GetMarks() []*Mark {
 		return x.Marks
 	}
 	return nil
-}
-
-func (x *Manifest) GetTakesParcels() bool {
-	if x != nil {
-		return x.TakesParcels
-	}
-	return false
 }
 
 var File_home_replica_savepb_save_proto protoreflect.FileDescriptor
@@ -2764,7 +2523,7 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\vseat_record\x18\f \x01(\v2\x1d.shardline.save.v1.SeatRecordR\n" +
 	"seatRecord\x12\x16\n" +
 	"\x06erased\x18F \x03(\rR\x06erased\x12\x14\n" +
-	"\x05level\x182 \x01(\rR\x05level\"\xb9\x02\n" +
+	"\x05level\x182 \x01(\rR\x05level\"\xa5\x02\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -2779,8 +2538,7 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\x04ends\x18\a \x03(\v2\x16.shardline.save.v1.EndR\x04ends\x12\x1d\n" +
 	"\n" +
 	"term_start\x18( \x01(\x04R\ttermStart\x12\x14\n" +
-	"\x05level\x182 \x01(\rR\x05level\x12\x12\n" +
-	"\x04ages\x183 \x03(\x06R\x04ages\"}\n" +
+	"\x05level\x182 \x01(\rR\x05level\"}\n" +
 	"\x03End\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x06R\x05stamp\x12\x18\n" +
@@ -2836,7 +2594,7 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\bdeletion\x18\x03 \x01(\fR\bdeletion\"<\n" +
 	"\n" +
 	"Tombstones\x12.\n" +
-	"\x03all\x18\x01 \x03(\v2\x1c.shardline.save.v1.TombstoneR\x03all\"\xf8\x05\n" +
+	"\x03all\x18\x01 \x03(\v2\x1c.shardline.save.v1.TombstoneR\x03all\"\x9d\x04\n" +
 	"\x06Packet\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x129\n" +
 	"\benvelope\x18\x02 \x01(\v2\x1b.shardline.save.v1.EnvelopeH\x00R\benvelope\x123\n" +
@@ -2846,16 +2604,10 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\x03end\x18\x06 \x01(\v2\x1b.shardline.save.v1.ProgressH\x00R\x03end\x12\x18\n" +
 	"\x06stored\x18\a \x01(\x04H\x00R\x06stored\x12-\n" +
 	"\x04mend\x18\b \x01(\v2\x17.shardline.save.v1.MendH\x00R\x04mend\x120\n" +
-	"\x05pairs\x18\t \x01(\v2\x18.shardline.save.v1.PairsH\x00R\x05pairs\x12=\n" +
-	"\n" +
-	"heads_page\x18P \x01(\v2\x1c.shardline.save.v1.HeadsPageH\x00R\theadsPage\x12\x1a\n" +
+	"\x05pairs\x18\t \x01(\v2\x18.shardline.save.v1.PairsH\x00R\x05pairs\x12\x1a\n" +
 	"\ainquiry\x18( \x01(\bH\x00R\ainquiry\x12E\n" +
 	"\frecollection\x18) \x01(\v2\x1f.shardline.save.v1.RecollectionH\x00R\frecollection\x120\n" +
-	"\x05merge\x18F \x01(\v2\x18.shardline.save.v1.MergeH\x00R\x05merge\x123\n" +
-	"\x06digest\x18\\ \x01(\v2\x19.shardline.save.v1.DigestH\x00R\x06digest\x12\x1b\n" +
-	"\tmore_runs\x18Z \x03(\fR\bmoreRuns\x12#\n" +
-	"\rtakes_parcels\x18[ \x01(\bR\ftakesParcels\x12#\n" +
-	"\rrelease_level\x182 \x01(\rR\freleaseLevelB\x06\n" +
+	"\x05merge\x18F \x01(\v2\x18.shardline.save.v1.MergeH\x00R\x05mergeB\x06\n" +
 	"\x04kind\"\x94\x01\n" +
 	"\fRecollection\x120\n" +
 	"\x04mark\x18\x01 \x01(\v2\x1c.shardline.save.v1.ShardMarkR\x04mark\x12>\n" +
@@ -2867,26 +2619,13 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x1d\n" +
 	"\n" +
-	"term_start\x18\x04 \x01(\x04R\ttermStart\"\xfe\x01\n" +
+	"term_start\x18\x04 \x01(\x04R\ttermStart\"~\n" +
 	"\x04Mend\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x14\n" +
 	"\x05lower\x18\x02 \x01(\fR\x05lower\x12\x14\n" +
 	"\x05upper\x18\x03 \x01(\fR\x05upper\x12\x19\n" +
 	"\bheads_at\x18\x04 \x01(\x06R\aheadsAt\x12\x19\n" +
-	"\bany_copy\x18\x05 \x01(\bR\aanyCopy\x12\x1f\n" +
-	"\vheads_limit\x18P \x01(\rR\n" +
-	"headsLimit\x12\x1f\n" +
-	"\vheads_after\x18Q \x01(\fR\n" +
-	"headsAfter\x12\x19\n" +
-	"\bno_marks\x18R \x01(\bR\anoMarks\x12!\n" +
-	"\fwants_digest\x18Z \x01(\bR\vwantsDigest\"=\n" +
-	"\tHeadsPage\x12\x18\n" +
-	"\athrough\x18\x01 \x01(\fR\athrough\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\fR\x06digest\"J\n" +
-	"\x06Digest\x12\x14\n" +
-	"\x05stamp\x18\x01 \x01(\x06R\x05stamp\x12\x14\n" +
-	"\x05heads\x18\x02 \x01(\fR\x05heads\x12\x14\n" +
-	"\x05keeps\x18\x03 \x01(\bR\x05keeps\"\xbc\x01\n" +
+	"\bany_copy\x18\x05 \x01(\bR\aanyCopy\"\xa2\x01\n" +
 	"\x05Merge\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x16\n" +
 	"\x06cutoff\x18\x02 \x01(\x06R\x06cutoff\x12\x12\n" +
@@ -2894,8 +2633,7 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\n" +
 	"tombstones\x18\x04 \x01(\v2\x1d.shardline.save.v1.TombstonesR\n" +
 	"tombstones\x12\x18\n" +
-	"\athrough\x18\x05 \x01(\fR\athrough\x12\x18\n" +
-	"\ahorizon\x18\x06 \x01(\x06R\ahorizon\"3\n" +
+	"\athrough\x18\x05 \x01(\fR\athrough\"3\n" +
 	"\x05Pairs\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\fR\x06values\"\x80\b\n" +
@@ -2982,11 +2720,10 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"epoch_ends\x18\x05 \x01(\fR\tepochEnds\x12\x14\n" +
 	"\x05tally\x18\x06 \x01(\fR\x05tally\"6\n" +
 	"\x05Marks\x12-\n" +
-	"\x05marks\x18\x01 \x03(\v2\x17.shardline.save.v1.MarkR\x05marks\"\x97\x01\n" +
+	"\x05marks\x18\x01 \x03(\v2\x17.shardline.save.v1.MarkR\x05marks\"r\n" +
 	"\bManifest\x127\n" +
 	"\bprogress\x18\x01 \x01(\v2\x1b.shardline.save.v1.ProgressR\bprogress\x12-\n" +
-	"\x05marks\x18\x02 \x03(\v2\x17.shardline.save.v1.MarkR\x05marks\x12#\n" +
-	"\rtakes_parcels\x18Z \x01(\bR\ftakesParcels*H\n" +
+	"\x05marks\x18\x02 \x03(\v2\x17.shardline.save.v1.MarkR\x05marks*H\n" +
 	"\aFitness\x12\x11\n" +
 	"\rFITNESS_UNFIT\x10\x00\x12\x15\n" +
 	"\x11FITNESS_RELUCTANT\x10\x01\x12\x13\n" +
@@ -3009,7 +2746,7 @@ func file_home_replica_savepb_save_proto_rawDescGZIP() []byte {
 }
 
 var file_home_replica_savepb_save_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_home_replica_savepb_save_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_home_replica_savepb_save_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_home_replica_savepb_save_proto_goTypes = []any{
 	(Fitness)(0),         // 0: shardline.save.v1.Fitness
 	(Space)(0),           // 1: shardline.save.v1.Space
@@ -3027,18 +2764,16 @@ var file_home_replica_savepb_save_proto_goTypes = []any{
 	(*Recollection)(nil), // 13: shardline.save.v1.Recollection
 	(*ShardMark)(nil),    // 14: shardline.save.v1.ShardMark
 	(*Mend)(nil),         // 15: shardline.save.v1.Mend
-	(*HeadsPage)(nil),    // 16: shardline.save.v1.HeadsPage
-	(*Digest)(nil),       // 17: shardline.save.v1.Digest
-	(*Merge)(nil),        // 18: shardline.save.v1.Merge
-	(*Pairs)(nil),        // 19: shardline.save.v1.Pairs
-	(*Envelope)(nil),     // 20: shardline.save.v1.Envelope
-	(*Application)(nil),  // 21: shardline.save.v1.Application
-	(*Call)(nil),         // 22: shardline.save.v1.Call
-	(*Answer)(nil),       // 23: shardline.save.v1.Answer
-	(*Copy)(nil),         // 24: shardline.save.v1.Copy
-	(*Mark)(nil),         // 25: shardline.save.v1.Mark
-	(*Marks)(nil),        // 26: shardline.save.v1.Marks
-	(*Manifest)(nil),     // 27: shardline.save.v1.Manifest
+	(*Merge)(nil),        // 16: shardline.save.v1.Merge
+	(*Pairs)(nil),        // 17: shardline.save.v1.Pairs
+	(*Envelope)(nil),     // 18: shardline.save.v1.Envelope
+	(*Application)(nil),  // 19: shardline.save.v1.Application
+	(*Call)(nil),         // 20: shardline.save.v1.Call
+	(*Answer)(nil),       // 21: shardline.save.v1.Answer
+	(*Copy)(nil),         // 22: shardline.save.v1.Copy
+	(*Mark)(nil),         // 23: shardline.save.v1.Mark
+	(*Marks)(nil),        // 24: shardline.save.v1.Marks
+	(*Manifest)(nil),     // 25: shardline.save.v1.Manifest
 }
 var file_home_replica_savepb_save_proto_depIdxs = []int32{
 	6,  // 0: shardline.save.v1.Batch.seat_record:type_name -> shardline.save.v1.SeatRecord
@@ -3047,36 +2782,34 @@ var file_home_replica_savepb_save_proto_depIdxs = []int32{
 	6,  // 3: shardline.save.v1.Hard.seat_record:type_name -> shardline.save.v1.SeatRecord
 	8,  // 4: shardline.save.v1.SeatRecord.holders:type_name -> shardline.save.v1.Holder
 	10, // 5: shardline.save.v1.Tombstones.all:type_name -> shardline.save.v1.Tombstone
-	20, // 6: shardline.save.v1.Packet.envelope:type_name -> shardline.save.v1.Envelope
-	20, // 7: shardline.save.v1.Packet.offer:type_name -> shardline.save.v1.Envelope
-	26, // 8: shardline.save.v1.Packet.marks:type_name -> shardline.save.v1.Marks
+	18, // 6: shardline.save.v1.Packet.envelope:type_name -> shardline.save.v1.Envelope
+	18, // 7: shardline.save.v1.Packet.offer:type_name -> shardline.save.v1.Envelope
+	24, // 8: shardline.save.v1.Packet.marks:type_name -> shardline.save.v1.Marks
 	3,  // 9: shardline.save.v1.Packet.end:type_name -> shardline.save.v1.Progress
 	15, // 10: shardline.save.v1.Packet.mend:type_name -> shardline.save.v1.Mend
-	19, // 11: shardline.save.v1.Packet.pairs:type_name -> shardline.save.v1.Pairs
-	16, // 12: shardline.save.v1.Packet.heads_page:type_name -> shardline.save.v1.HeadsPage
-	13, // 13: shardline.save.v1.Packet.recollection:type_name -> shardline.save.v1.Recollection
-	18, // 14: shardline.save.v1.Packet.merge:type_name -> shardline.save.v1.Merge
-	17, // 15: shardline.save.v1.Packet.digest:type_name -> shardline.save.v1.Digest
-	14, // 16: shardline.save.v1.Recollection.mark:type_name -> shardline.save.v1.ShardMark
-	6,  // 17: shardline.save.v1.Recollection.seat_record:type_name -> shardline.save.v1.SeatRecord
-	11, // 18: shardline.save.v1.Merge.tombstones:type_name -> shardline.save.v1.Tombstones
-	0,  // 19: shardline.save.v1.Envelope.fitness:type_name -> shardline.save.v1.Fitness
-	1,  // 20: shardline.save.v1.Envelope.space:type_name -> shardline.save.v1.Space
-	6,  // 21: shardline.save.v1.Envelope.seat_record:type_name -> shardline.save.v1.SeatRecord
-	7,  // 22: shardline.save.v1.Envelope.move:type_name -> shardline.save.v1.Move
-	22, // 23: shardline.save.v1.Envelope.call:type_name -> shardline.save.v1.Call
-	23, // 24: shardline.save.v1.Envelope.answer:type_name -> shardline.save.v1.Answer
-	21, // 25: shardline.save.v1.Envelope.application:type_name -> shardline.save.v1.Application
-	14, // 26: shardline.save.v1.Answer.mark:type_name -> shardline.save.v1.ShardMark
-	24, // 27: shardline.save.v1.Answer.copy:type_name -> shardline.save.v1.Copy
-	25, // 28: shardline.save.v1.Marks.marks:type_name -> shardline.save.v1.Mark
-	3,  // 29: shardline.save.v1.Manifest.progress:type_name -> shardline.save.v1.Progress
-	25, // 30: shardline.save.v1.Manifest.marks:type_name -> shardline.save.v1.Mark
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	17, // 11: shardline.save.v1.Packet.pairs:type_name -> shardline.save.v1.Pairs
+	13, // 12: shardline.save.v1.Packet.recollection:type_name -> shardline.save.v1.Recollection
+	16, // 13: shardline.save.v1.Packet.merge:type_name -> shardline.save.v1.Merge
+	14, // 14: shardline.save.v1.Recollection.mark:type_name -> shardline.save.v1.ShardMark
+	6,  // 15: shardline.save.v1.Recollection.seat_record:type_name -> shardline.save.v1.SeatRecord
+	11, // 16: shardline.save.v1.Merge.tombstones:type_name -> shardline.save.v1.Tombstones
+	0,  // 17: shardline.save.v1.Envelope.fitness:type_name -> shardline.save.v1.Fitness
+	1,  // 18: shardline.save.v1.Envelope.space:type_name -> shardline.save.v1.Space
+	6,  // 19: shardline.save.v1.Envelope.seat_record:type_name -> shardline.save.v1.SeatRecord
+	7,  // 20: shardline.save.v1.Envelope.move:type_name -> shardline.save.v1.Move
+	20, // 21: shardline.save.v1.Envelope.call:type_name -> shardline.save.v1.Call
+	21, // 22: shardline.save.v1.Envelope.answer:type_name -> shardline.save.v1.Answer
+	19, // 23: shardline.save.v1.Envelope.application:type_name -> shardline.save.v1.Application
+	14, // 24: shardline.save.v1.Answer.mark:type_name -> shardline.save.v1.ShardMark
+	22, // 25: shardline.save.v1.Answer.copy:type_name -> shardline.save.v1.Copy
+	23, // 26: shardline.save.v1.Marks.marks:type_name -> shardline.save.v1.Mark
+	3,  // 27: shardline.save.v1.Manifest.progress:type_name -> shardline.save.v1.Progress
+	23, // 28: shardline.save.v1.Manifest.marks:type_name -> shardline.save.v1.Mark
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_home_replica_savepb_save_proto_init() }
@@ -3093,13 +2826,11 @@ func file_home_replica_savepb_save_proto_init() {
 		(*Packet_Stored)(nil),
 		(*Packet_Mend)(nil),
 		(*Packet_Pairs)(nil),
-		(*Packet_HeadsPage)(nil),
 		(*Packet_Inquiry)(nil),
 		(*Packet_Recollection)(nil),
 		(*Packet_Merge)(nil),
-		(*Packet_Digest)(nil),
 	}
-	file_home_replica_savepb_save_proto_msgTypes[18].OneofWrappers = []any{
+	file_home_replica_savepb_save_proto_msgTypes[16].OneofWrappers = []any{
 		(*Envelope_Raft)(nil),
 		(*Envelope_Call)(nil),
 		(*Envelope_Challenge)(nil),
@@ -3116,7 +2847,7 @@ func file_home_replica_savepb_save_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_home_replica_savepb_save_proto_rawDesc), len(file_home_replica_savepb_save_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   26,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -63,7 +63,7 @@ func (b *blanker) recordAt(data []byte) chain.Record {
 		return nil
 	}
 	record, err := chain.NextRecord(data[:min(len(data), maxBytes)])
-	if err != nil || !record.Shown() && !record.Kind().HasText() || !plausible(record) || !b.Possible(record.ID()) || !inThisCentury(record.ID().Time()) {
+	if err != nil || !record.Shown() || !plausible(record) || !b.Possible(record.ID()) || !inThisCentury(record.ID().Time()) {
 		return nil
 	}
 	return record
@@ -88,7 +88,7 @@ func parseSend(encoded []byte) *wire.Content {
 	}
 	send := new(wire.Content)
 	if send.UnmarshalVTUnsafe(encoded) != nil || len(send.Salt) != chain.SaltBytes || len(send.Sender) != len(identity.Key{}) ||
-		!areNames(wire.ChannelOf(send.Channel), send.User, send.Key) {
+		!areNames(send.Channel, send.User, send.Key) {
 		return nil
 	}
 	return send

@@ -58,14 +58,14 @@ func (b *blanker) entry(data []byte) {
 }
 
 func (b *blanker) record(record chain.Record) {
-	if !record.Erased() && record.Kind().HasText() && !apply.IsBlank(record.Text()) && b.Record(record) {
+	if !record.Erased() && record.Kind() == wire.Kind_KIND_POST && !apply.IsBlank(record.Text()) && b.Record(record) {
 		clear(record.Text())
 		b.changed = true
 	}
 }
 
 func (b *blanker) send(send *wire.Content) {
-	if send.Kind.HasText() && !apply.IsBlank(send.Salt, send.Payload) && b.Logged(send) {
+	if send.Kind == wire.Kind_KIND_POST && !apply.IsBlank(send.Salt, send.Payload) && b.Logged(send) {
 		clear(send.Salt)
 		clear(send.Payload)
 		b.changed = true

@@ -1,5 +1,6 @@
-import { ADDRCONFIG, type LookupAddress } from "node:dns";
+import type { LookupAddress } from "node:dns";
 import { lookup } from "node:dns/promises";
+import type { LookupFunction } from "node:net";
 import { setTimeout } from "node:timers/promises";
 
 /** How long a dial waits for a fresh answer, if it has an earlier one. As in the Go peer. */
@@ -8,14 +9,10 @@ const HEAD_START_MS = 250;
 const pending = new Map<string, Promise<LookupAddress[]>>();
 const known = new Map<string, LookupAddress[]>();
 
-/**
- * Node cannot cancel a lookup, and runs only two at a time. So dials share one for each name, and its answer
- * outlives those that have been given up.
- */
-export function addressesOf(host: string): Promise<LookupAddress[]> {
+function addressesOf(host: string, hints?: number): Promise<LookupAddress[]> {
   const fresh =
     pending.get(host) ??
-    lookup(host, { all: true, hints: ADDRCONFIG })
+    lookup(host, { all: true, hints })
       .then((addresses) => {
         known.set(host, addresses);
         return addresses;
@@ -25,3 +22,14 @@ export function addressesOf(host: string): Promise<LookupAddress[]> {
   const last = known.get(host);
   return last ? Promise.race([fresh.catch(() => last), setTimeout(HEAD_START_MS, last, { ref: false })]) : fresh;
 }
+
+/**
+ * Node cannot cancel a lookup, and runs only two at a time. So dials share one for each name, and its answer
+ * outlives those that have been given up.
+ */
+export const sharedLookup: LookupFunction = (host, { all, hints }, answer) => {
+  addressesOf(host, hints).then(
+    (addresses) => answer(null, all ? addresses : (addresses[0]?.address ?? ""), addresses[0]?.family),
+    (error) => answer(error, []),
+  );
+};

@@ -48,10 +48,10 @@ export class Owner {
 
   /** No bridge takes a grant that names nobody, so such a one is let through to be told why. */
   admitGrant(token: string): ShardlineError | undefined {
-    const { sub: user, read, except } = ifSound(() => decodeJwt(token.trim())) ?? {};
+    const { sub: user, read } = ifSound(() => decodeJwt(token.trim())) ?? {};
     if (!user || typeof user !== "string") return undefined;
     const refusal = this.admit(user);
-    if (!refusal) this.unclaimed.reveal(user, read ?? {}, except ?? {});
+    if (!refusal) this.unclaimed.reveal(user, read ?? {});
     return refusal;
   }
 }

@@ -11,11 +11,9 @@ interface Scope {
   channels?: string[];
   prefixes?: string[];
   members?: string[];
-  except?: Scope;
 }
 
-function covers({ channels, prefixes, members, except }: Scope, user: string, channel: string): boolean | undefined {
-  if (except && covers(except, user, channel)) return false;
+function covers({ channels, prefixes, members }: Scope, user: string, channel: string): boolean | undefined {
   const isMember = (prefix: string) =>
     channel.startsWith(prefix) && channel.slice(prefix.length).split("/").includes(user);
   return (
@@ -64,9 +62,8 @@ export class Unclaimed {
     return { put: KEY, value: utf8(JSON.stringify({ through: this.through, channels: [...this.channels] })) };
   }
 
-  reveal(user: string, read: Scope, except: Scope): void {
-    const mayRead = (channel: string) => covers(read, user, channel) && !covers(except, user, channel);
-    const covered = [...this.channels].filter((channel) => ifSound(() => mayRead(channel)));
+  reveal(user: string, read: Scope): void {
+    const covered = [...this.channels].filter((channel) => ifSound(() => covers(read, user, channel)));
     for (const channel of covered) this.channels.delete(channel);
     if (covered.length > 0) void this.writer.write([this.record()]);
   }

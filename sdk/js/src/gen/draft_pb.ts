@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file draft.proto.
  */
 export const file_draft: GenFile = /*@__PURE__*/
-  fileDesc("CgtkcmFmdC5wcm90bxITc2hhcmRsaW5lLmRldmljZS52MSKlAQoLU3RvcmVkRHJhZnQSDwoHY2hhbm5lbBgCIAEoCRILCgNrZXkYAyABKAkSDAoEc2FsdBgEIAEoDBIPCgdwYXlsb2FkGAUgASgMEhAKCGNoZWNrc3VtGAYgASgMEg8KAmFzGAkgASgJSACIAQESEAoIZGVsZXRpb24YUCABKAgSDQoFa2V5ZWQYUSABKAgSDgoGdW5zZW50GFIgASgIQgUKA19hc2IGcHJvdG8z");
+  fileDesc("CgtkcmFmdC5wcm90bxITc2hhcmRsaW5lLmRldmljZS52MSJuCgtTdG9yZWREcmFmdBIPCgdjaGFubmVsGAIgASgJEgsKA2tleRgDIAEoCRIMCgRzYWx0GAQgASgMEg8KB3BheWxvYWQYBSABKAwSEAoIY2hlY2tzdW0YBiABKAwSEAoIZGVsZXRpb24YUCABKAhiBnByb3RvMw");
 
 /**
  * An unsent post.
@@ -48,30 +48,9 @@ export type StoredDraft = Message<"shardline.device.v1.StoredDraft"> & {
   checksum: Uint8Array;
 
   /**
-   * The user that the sender acts for.
-   *
-   * @generated from field: optional string as = 9;
-   */
-  as?: string | undefined;
-
-  /**
    * @generated from field: bool deletion = 80;
    */
   deletion: boolean;
-
-  /**
-   * It is a write to the channel's state.
-   *
-   * @generated from field: bool keyed = 81;
-   */
-  keyed: boolean;
-
-  /**
-   * It is a write that has had no attempt, so the time in its salt says nothing. The checksum leaves this out.
-   *
-   * @generated from field: bool unsent = 82;
-   */
-  unsent: boolean;
 };
 
 /**

@@ -2,12 +2,10 @@ import type { MessageInitShape } from "@bufbuild/protobuf";
 import type { Link } from "../connection/link.js";
 import { ShardlineError } from "../errors.js";
 import type { Page, QuerySchema, ReadEnd, Span, Spans } from "../gen/wire_pb.js";
-import { MAX_FRAME_BYTES } from "../limits.js";
 import type { Run } from "../protocol/chain.js";
 import { inflate } from "../protocol/inflate.js";
 import type { NetworkMap } from "../protocol/netmap.js";
 import { fromProblem } from "../protocol/problem.js";
-import { concat } from "../util/bytes.js";
 import { CreditWindow } from "./window.js";
 
 /** A bridge allows 32 on a link. Each kind gets its own share, so that neither starves the other. */
@@ -38,8 +36,6 @@ interface Open {
   window: CreditWindow;
   /** Pages that the reader has not finished with. */
   unconsumed: number;
-  /** The start of the next page. */
-  slices: Uint8Array[];
   activeAt: number;
   /** Pings since then. */
   pings: number;
@@ -51,8 +47,6 @@ export class Reads {
   private lastId = 0n;
   private unhinderedAt = 0;
   private pagedAt = 0;
-  /** How late the primary says that it is. Pings would make it later. */
-  slackMs = 0;
 
   get urgent(): boolean {
     return this.count(true) > 0;
@@ -71,9 +65,8 @@ export class Reads {
   start(link: Link, reader: Reader): void {
     const id = ++this.lastId;
     const window = new CreditWindow(reader.urgent ? URGENT_WINDOW_BYTES : undefined);
-    this.open.set(id, { reader, link, window, unconsumed: 0, slices: [], activeAt: performance.now(), pings: 0 });
-    const { queries } = reader;
-    link.send({ case: "read", value: { id, queries, window: window.initial, inflates: true, takesSlices: true } });
+    this.open.set(id, { reader, link, window, unconsumed: 0, activeAt: performance.now(), pings: 0 });
+    link.send({ case: "read", value: { id, queries: reader.queries, window: window.initial, inflates: true } });
   }
 
   cancel(reader: Reader, error: ShardlineError): void {
@@ -94,7 +87,7 @@ export class Reads {
     for (const [id, read] of this.open) {
       const { reader, link, window } = read;
       if (read.unconsumed > 0) this.touch(read, now);
-      if (now - read.activeAt > (PING_AFTER_MS[read.pings] ?? Infinity) + this.slackMs + 3 * link.rttMs) {
+      if (now - read.activeAt > (PING_AFTER_MS[read.pings] ?? Infinity) + 3 * link.rttMs) {
         read.pings++;
         if (link.askedAt === undefined) link.ping();
       }
@@ -112,13 +105,11 @@ export class Reads {
     read.reader.spans(spans);
   }
 
-  async takePage({ id, query, run: frame, deflated, recordBytes, slice }: Page, map: NetworkMap): Promise<void> {
+  async takePage({ id, query, run: frame, deflated, recordBytes }: Page, map: NetworkMap): Promise<void> {
     const read = this.open.get(id);
     if (!read) return;
-    if (slice.length > 0) return this.takeSlice(read, slice);
     if (!frame || frame.channel !== read.reader.queries[query]?.channel) throw new Error("a page fits no query");
-    const whole = (end: Uint8Array) => (read.slices.length > 0 ? concat(...read.slices.splice(0), end) : end);
-    frame.records = deflated.length > 0 ? inflate(whole(deflated), recordBytes) : whole(frame.records);
+    if (deflated.length > 0) frame.records = inflate(deflated, recordBytes);
     const run = await map.check(frame);
     if (!this.open.has(id)) return;
     if (frame.seal?.epoch !== map.epochOf(run.channel)) {
@@ -137,14 +128,6 @@ export class Reads {
 
   takeEnd({ id, problem }: ReadEnd): void {
     this.finish(id, problem && fromProblem(problem));
-  }
-
-  private takeSlice(read: Open, slice: Uint8Array): void {
-    read.slices.push(slice);
-    const bytes = read.slices.reduce((sum, { length }) => sum + length, 0);
-    if (bytes > MAX_FRAME_BYTES) throw new Error("a page's slices are over the limit of a frame");
-    this.touch(read, performance.now());
-    this.pagedAt = read.activeAt;
   }
 
   private touch(read: Open, now: number): void {

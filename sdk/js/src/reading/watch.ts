@@ -1,10 +1,7 @@
 import { closedError, type ShardlineError } from "../errors.js";
-import { checkCount, checkKind, checkName } from "../limits.js";
-import { checkCursor, copyCursor } from "../protocol/cursor.js";
+import { checkKind, checkName } from "../limits.js";
+import type { Cursor } from "../protocol/cursor.js";
 import { Deferred } from "../util/deferred.js";
-import { type Marker, Trail } from "./trail.js";
-
-export const MAX_PREVIEW_BYTES = 160;
 
 /** The start of a channel's newest post. */
 export interface Preview {
@@ -19,7 +16,7 @@ export interface Preview {
 }
 
 /** A channel's newest record. It is also the cursor just after that. */
-export interface Head extends Marker {
+export interface Head extends Cursor {
   readonly channel: string;
   /** An empty channel has none. */
   readonly id?: string;
@@ -31,10 +28,6 @@ export interface Head extends Marker {
 
 export type WatchEvent =
   | { readonly kind: "head"; readonly channel: string; readonly head: Head }
-  /** A force or a rollback has lost what followed this marker. It replaces one with a higher `seq`. A head follows. */
-  | { readonly kind: "reset"; readonly channel: string; readonly marker: Marker }
-  /** How many users are online, if the watch has asked. */
-  | { readonly kind: "online"; readonly channel: string; readonly count: number }
   /** The channel's last head may be old. */
   | { readonly kind: "stalled"; readonly channel: string; readonly error: ShardlineError }
   /** That is over, and the channel's head follows. */
@@ -46,10 +39,6 @@ export type WatchHandler = (event: WatchEvent) => unknown;
 
 export interface WatchOptions {
   preview?: boolean;
-  /** Brings each channel's count of the connected users who watch it with this option. */
-  online?: boolean;
-  /** Asks for previews of at most this size, up to 160. */
-  previewBytes?: number;
 }
 
 export interface Watch {
@@ -59,11 +48,6 @@ export interface Watch {
   add(channels: string | readonly string[]): void;
   /** Skips those that it does not have. */
   remove(channels: string | readonly string[]): void;
-  /**
-   * Says how far the user has read, so that the handler gets a `reset` if that place is lost. Give it a stored marker
-   * just after adding its channel, and each new one that is not a head of this watch.
-   */
-  mark(channel: string, marker: Marker): void;
   close(): void;
 }
 
@@ -84,34 +68,18 @@ export interface Interest {
   stage: "unasked" | "asked" | "answered";
   told?: Head;
   toldStall: boolean;
-  readonly trail: Trail;
-  /** The home is late in settling a doubt about the trail. */
-  checkStall?: ShardlineError;
 }
 
 export interface Watchlist {
   /** Throws, and opens none, if the client would then have too many. */
   open(names: readonly string[]): Watched[];
   release(channel: Watched): void;
-  /** Has the home asked about a trail that is in doubt. */
-  check(interest: Interest): void;
   closed(watcher: Watcher): void;
 }
 
 function listOf(channels: string | readonly string[]): string[] {
   checkKind("the channels", typeof channels === "string" || Array.isArray(channels), "a name or an array of names");
   return [...new Set([channels].flat())];
-}
-
-/** Cuts text between characters, as a bridge does. */
-function withPreviewOf(head: Head, bytes: number): Head {
-  const { preview } = head;
-  if (preview && bytes === 0) return { ...head, preview: undefined };
-  if (!preview || preview.payload.length <= bytes) return head;
-  const continuesCharacter = (at: number) => ((preview.payload[at] ?? 0) & 0xc0) === 0x80;
-  let end = bytes;
-  while (end > Math.max(bytes - 3, 0) && continuesCharacter(end)) end--;
-  return { ...head, preview: { ...preview, payload: preview.payload.slice(0, end), truncated: true } };
 }
 
 const isSame = (a: Head, b: Head) => a.id === b.id && a.posts === b.posts && a.preview?.id === b.preview?.id;
@@ -130,7 +98,7 @@ export class Watcher {
     private readonly list: Watchlist,
     channels: string | readonly string[],
     private readonly handler: WatchHandler,
-    readonly previewBytes: number,
+    readonly preview: boolean,
   ) {
     checkKind("the handler", typeof handler === "function", "a function");
     this.add(channels);
@@ -145,7 +113,7 @@ export class Watcher {
     for (const channel of this.list.open(names.filter((name) => !this.has(name)))) {
       const earlier = this.interests.get(channel.name);
       if (earlier) this.news.delete(earlier);
-      const interest: Interest = { watcher: this, channel, stage: "unasked", toldStall: false, trail: new Trail() };
+      const interest: Interest = { watcher: this, channel, stage: "unasked", toldStall: false };
       this.interests.set(channel.name, interest);
       channel.interests.add(interest);
       if (channel.stall) this.notify(interest);
@@ -158,15 +126,6 @@ export class Watcher {
       if (interest) this.drop(interest);
       this.stopAwaiting(name);
     }
-  }
-
-  mark(channel: string, marker: Marker): void {
-    checkCursor(marker);
-    checkCount("the marker's posts", marker.posts, marker.seq);
-    const interest = this.interests.get(channel);
-    if (!interest) return;
-    interest.trail.mark({ ...copyCursor(marker), posts: marker.posts }, !interest.told);
-    this.notify(interest);
   }
 
   /** Resolves when a running handler has returned. */
@@ -220,29 +179,19 @@ export class Watcher {
   }
 
   private take(interest: Interest): WatchEvent | undefined {
-    const { name: channel, head: whole, ended } = interest.channel;
-    const { trail } = interest;
-    const stall = interest.channel.stall ?? interest.checkStall;
+    const { name: channel, head: whole, stall, ended } = interest.channel;
     if (ended) {
       this.drop(interest);
       return { kind: "ended", channel, error: ended };
     }
-    const answered = whole && interest.stage === "answered";
-    if (answered && trail.doubt(whole)) this.list.check(interest);
-    else if (answered) {
+    if (whole && interest.stage === "answered") {
       if (interest.toldStall && !stall) {
         Object.assign(interest, { toldStall: false, told: undefined });
         return { kind: "resumed", channel };
       }
-      const marker = trail.takeReset();
-      if (marker) {
-        interest.told = undefined;
-        return { kind: "reset", channel, marker };
-      }
-      const head = withPreviewOf(whole, this.previewBytes);
+      const head = this.preview || !whole.preview ? whole : { ...whole, preview: undefined };
       if (!interest.told || !isSame(head, interest.told)) {
         interest.told = head;
-        trail.advance(head);
         return { kind: "head", channel, head };
       }
     }

@@ -7,10 +7,8 @@ import { epochAt, formatId, ID_BYTES, seqAt, timeAt } from "../protocol/id.js";
 import { fromProblem } from "../protocol/problem.js";
 import { Backoff } from "../util/backoff.js";
 import { view } from "../util/bytes.js";
-import type { Reads } from "./reads.js";
-import { TrailChecks } from "./trail-checks.js";
-import type { Head, Interest, Preview, Watch, Watched, WatchHandler, Watchlist, WatchOptions } from "./watch.js";
-import { MAX_PREVIEW_BYTES, Watcher } from "./watch.js";
+import type { Head, Preview, Watch, Watched, WatchHandler, Watchlist, WatchOptions } from "./watch.js";
+import { Watcher } from "./watch.js";
 
 interface Channel extends Watched {
   /** Its name on the link. */
@@ -26,8 +24,7 @@ interface Channel extends Watched {
   home?: number;
 }
 
-function previewOf({ id: named, user, payload, truncated }: PreviewFrame, headId: Uint8Array): Preview {
-  const id = named.length > 0 ? named : headId;
+function previewOf({ id, user, payload, truncated }: PreviewFrame): Preview {
   // The copy holds on to no frame.
   return { id: formatId(id), time: timeAt(view(id), 0), user, payload: new Uint8Array(payload), truncated };
 }
@@ -37,7 +34,7 @@ function headOf(channel: string, id: Uint8Array, posts: number, preview?: Previe
   const seq = seqAt(data, 0);
   if (seq === 0) return { channel, seq, epoch: 0, posts };
   const head = { channel, seq, epoch: epochAt(data, 0), time: timeAt(data, 0), id: formatId(id), posts };
-  return preview ? { ...head, preview: previewOf(preview, id) } : head;
+  return preview ? { ...head, preview: previewOf(preview) } : head;
 }
 
 /** Asks the primary for the channels of all of a client's watches, each once, and keeps their heads across links. */
@@ -52,27 +49,20 @@ export class Watches implements Watchlist {
   /** Those whose denial is not final, which are due after the backoff. */
   private readonly appealed = new Set<Channel>();
   private readonly backoff = new Backoff();
-  private readonly checks: TrailChecks;
   private serial = 0n;
 
   constructor(
     private readonly uplink: Pick<Uplink, "primary" | "map" | "grants">,
-    reads: Reads,
     private readonly wake: () => void,
-  ) {
-    this.checks = new TrailChecks(reads);
-  }
+  ) {}
 
-  start(channels: string | readonly string[], handler: WatchHandler, options: WatchOptions): Watch {
-    const previewBytes = options.previewBytes || (options.preview ? MAX_PREVIEW_BYTES : 0);
-    checkCount("previewBytes", previewBytes, MAX_PREVIEW_BYTES);
-    const watcher = new Watcher(this, channels, handler, previewBytes);
+  start(channels: string | readonly string[], handler: WatchHandler, { preview = false }: WatchOptions): Watch {
+    const watcher = new Watcher(this, channels, handler, Boolean(preview));
     this.watchers.add(watcher);
     return {
       ready: watcher.ready.promise,
       add: (more) => watcher.add(more),
       remove: (some) => watcher.remove(some),
-      mark: (channel, marker) => watcher.mark(channel, marker),
       close: () => void watcher.close(),
     };
   }
@@ -92,11 +82,6 @@ export class Watches implements Watchlist {
     if (channel !== released || channel.interests.size > 0) return;
     this.forget(channel);
     this.dropped.add(channel.number);
-    this.wake();
-  }
-
-  check(interest: Interest): void {
-    this.checks.add(interest, performance.now());
     this.wake();
   }
 
@@ -123,9 +108,7 @@ export class Watches implements Watchlist {
 
   tick(now: number): void {
     const { primary } = this.uplink;
-    if (!primary?.welcomed) this.endIfBanned();
     if (!primary) return;
-    this.checks.tick(now, primary);
     if (now >= this.backoff.notBefore) {
       for (const channel of this.appealed) this.due.add(channel);
       this.appealed.clear();
@@ -147,32 +130,14 @@ export class Watches implements Watchlist {
       return channel?.serial !== undefined && channel.serial <= news.serial ? channel : undefined;
     };
     const previewsByNumber = new Map(previewed.map((number, i) => [number, previews[i]]));
-    const [pastGap, lost] = [new Set(news.pastGap), new Set(news.lost)];
     for (const [i, number] of numbers.entries()) {
       const id = ids.subarray(i * ID_BYTES, (i + 1) * ID_BYTES);
-      const channel = named(number);
-      const last = channel?.head;
-      this.takeHead(channel, id, Number(posts[i]), previewsByNumber.get(number));
-      if (!last || !channel.head || !pastGap.has(number)) continue;
-      for (const { trail } of channel.interests) trail.passGap(last, channel.head, lost.has(number));
+      this.takeHead(named(number), id, Number(posts[i]), previewsByNumber.get(number));
     }
     for (const number of news.stalled) {
       this.tell(named(number), new ShardlineError("unavailable", "the bridge has no news from the channel's shard"));
     }
     for (const { number, problem } of news.ended) this.takeRefusal(named(number), problem);
-  }
-
-  /** No bridge admits a user who is banned from all channels, so no request would bring the denial. */
-  private endIfBanned(): void {
-    const { ban } = this.uplink.grants;
-    if (!ban?.whole) return;
-    for (const channel of this.channels.values()) {
-      if (!channel.appeal.banStands()) continue;
-      channel.ended = new ShardlineError("denied", ban.detail);
-      this.forget(channel);
-      this.dropped.add(channel.number);
-      this.tell(channel, channel.ended);
-    }
   }
 
   private create(name: string): Channel {
@@ -197,11 +162,9 @@ export class Watches implements Watchlist {
     const waiting = interests.filter(({ stage }) => stage !== "answered");
     for (const interest of waiting) interest.stage = "asked";
     Object.assign(channel, { serial, asking: waiting.length > 0, review: channel.appeal.attempt() });
-    const previewBytes = Math.max(0, ...interests.map(({ watcher }) => watcher.previewBytes));
-    const request = { channel: channel.name, number: channel.number, preview: previewBytes > 0, previewBytes };
-    // An empty channel's head counts too, and 0 would mean none.
-    if (channel.asking) return { ...request, had: channel.head ? channel.stamp || 1n : 0n };
-    return { ...request, has: channel.stamp, stalled: channel.stall !== undefined };
+    const preview = interests.some(({ watcher }) => watcher.preview);
+    const request = { channel: channel.name, number: channel.number, preview };
+    return channel.asking ? request : { ...request, has: channel.stamp, stalled: channel.stall !== undefined };
   }
 
   private takeHead(channel: Channel | undefined, id: Uint8Array, posts: number, preview?: PreviewFrame): void {

@@ -4,7 +4,7 @@ import { fromProblem } from "../protocol/problem.js";
 import type { Draft } from "../protocol/statements.js";
 import { HomeClock } from "./clock.js";
 import type { Decisions, Moment } from "./decisions.js";
-import { type Attempt, inDoubt, type Lane, laneNameOf, oldest, type Slot, settled } from "./lane.js";
+import { type Attempt, inDoubt, type Lane, oldest, type Slot, settled } from "./lane.js";
 import { ACK_ROUND_TRIPS, bytesOf, FARTHEST_MS, LEAST_FLIGHT_BYTES, Pace } from "./pace.js";
 
 const ATTEMPT_LIFE_MS = 15_000;
@@ -110,7 +110,7 @@ export class Home<T extends Draft, L> {
   /** Takes a lane that is new, or has a new post. */
   adopt(lane: Lane<T>): void {
     if (this.lanes.size === 0) [this.link, this.stall, this.reviewAt] = [undefined, undefined, 0];
-    this.lanes.set(lane.name, lane);
+    this.lanes.set(lane.channel, lane);
     this.takeTurn(lane);
     const error = lane.slots.at(-2)?.held;
     if (error) this.hold(lane, lane.slots.length - 1, error);
@@ -119,7 +119,7 @@ export class Home<T extends Draft, L> {
   /** Gives up a lane, with all that this home has said of it. */
   release(lane: Lane<T>): void {
     this.rewind(lane, 0);
-    this.lanes.delete(lane.name);
+    this.lanes.delete(lane.channel);
     [this.doubts, this.turns] = [this.doubts.filter((l) => l !== lane), this.turns.filter((l) => l !== lane)];
     Object.assign(lane, { inTurn: false, restsUntil: 0, most: Infinity, barrier: undefined });
     for (const slot of lane.slots) {
@@ -127,13 +127,12 @@ export class Home<T extends Draft, L> {
       // An error stays, since later posts may have been saved past it.
       slot.ack = undefined;
       for (const made of slot.open) this.sender.close(made, true);
-      slot.lostBeforeForce = slot.lost;
     }
   }
 
   /** Fails a post wherever it stands in its lane, unless it is known to be saved. */
   withdraw(post: T, error: ShardlineError, now: number): void {
-    const lane = this.lanes.get(laneNameOf(post));
+    const lane = this.lanes.get(post.channel);
     const slot = lane?.slots.find((slot) => slot.post === post);
     if (!lane || !slot || slot.ack || slot.withdrawn) return;
     const at = lane.slots.indexOf(slot);
@@ -423,16 +422,14 @@ export class Home<T extends Draft, L> {
         this.sender.out.saved(post, ack);
       } else if (error) {
         // While its key names another message, no attempt can save this one. And a late deletion overtakes nothing.
-        const mayPredateForce = slot.lostBeforeForce || (slot.restored && this.epoch > 0);
-        const keyTaken = error.code === "key_deleted" || (error.code === "key_reused" && !mayPredateForce);
-        const maybeSaved = !keyTaken && (slot.restored || slot.lost);
+        const maybeSaved = !["key_reused", "key_deleted"].includes(error.code) && (slot.restored || slot.lost);
         if (maybeSaved && !post.deletion) lane.bar(slot, now);
         this.sender.out.failed(post, error, maybeSaved);
       } else {
         lane.bar(slot, now);
       }
     }
-    if (lane.slots.length === 0 && !lane.barrier) this.lanes.delete(lane.name);
+    if (lane.slots.length === 0 && !lane.barrier) this.lanes.delete(lane.channel);
     this.takeTurn(lane);
   }
 }

@@ -37,8 +37,6 @@ export interface Slot<T extends Draft> {
   flying?: Attempt<T>;
   /** An attempt that is no longer open may have been saved. */
   lost: boolean;
-  /** Such an attempt went to an earlier epoch, in which its key may have been free. */
-  lostBeforeForce?: boolean;
   /** An earlier run of the program may have sent it. */
   readonly restored: boolean;
   /** When the last of the lost attempts lapses. */
@@ -63,11 +61,7 @@ export function oldest<T extends Draft>(flight: Attempt<T>[], after: number): At
   return flight[0];
 }
 
-/** Posts with the same name keep their order. One that slow mode holds back must delay no deletion, and no other user. */
-export const laneNameOf = ({ channel, deletion, keyed, as }: Draft) =>
-  JSON.stringify([channel, !!deletion, !!keyed, as]);
-
-/** One channel's unsettled posts of one kind. The first few of them are in flight. */
+/** One channel's unsettled posts. The first few of them are in flight. */
 export class Lane<T extends Draft> {
   readonly slots: Slot<T>[] = [];
   sent = 0;
@@ -85,12 +79,7 @@ export class Lane<T extends Draft> {
   barrier?: Behind;
   barredUntil = 0;
 
-  readonly channel: string;
-  readonly name: string;
-
-  constructor(first: Draft) {
-    [this.channel, this.name] = [first.channel, laneNameOf(first)];
-  }
+  constructor(readonly channel: string) {}
 
   /** The post whose turn it would be. */
   get next(): Slot<T> | undefined {

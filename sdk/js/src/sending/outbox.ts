@@ -5,47 +5,31 @@ import type { Uplink } from "../connection/uplink.js";
 import type { Writer } from "../device/writer.js";
 import { closedError, maybeSavedError, ShardlineError } from "../errors.js";
 import { type Ack, Code, type Problem } from "../gen/wire_pb.js";
-import { checkKind, checkName, MAX_PAYLOAD_BYTES, toBytes } from "../limits.js";
+import { checkKind, checkName, MAX_PAYLOAD_BYTES } from "../limits.js";
 import { epochAt, formatId, parseId, seqAt, timeAt } from "../protocol/id.js";
 import type { Identity } from "../protocol/identity.js";
 import type { PublicKey } from "../protocol/public-key.js";
 import { sha256 } from "../protocol/sha256.js";
 import { type Draft, sendStatement } from "../protocol/statements.js";
-import { WriteOrder } from "../state/order.js";
-import { encodeWrite, type StateOptions } from "../state/write.js";
 import { randomBytes, utf8, view } from "../util/bytes.js";
 import { sendOf } from "./attempt.js";
 import type { Decisions, Moment, Terms } from "./decisions.js";
 import { decodeDraft, draftKey, draftNumber, draftsIn, encodeDraft } from "./drafts.js";
-import {
-  type Cancellation,
-  Entry,
-  entryBehind,
-  isSamePost,
-  nameOf,
-  type Post,
-  type PostState,
-  type Receipt,
-} from "./post.js";
+import { type Cancellation, Entry, entryBehind, isSamePost, nameOf, type Post, type PostState } from "./post.js";
 import { Sender } from "./sender.js";
 
 const MAX_POSTS = 10_000;
 const MAX_BYTES = 64 << 20;
 /** How often a denied post is tried while the backend is asked for a new grant. */
 const APPEAL_MS = 250;
-const HOUR_MS = 3_600_000;
 
-export const randomKey = () => base64url.encode(randomBytes(16));
+const randomKey = () => base64url.encode(randomBytes(16));
 /** The same on all of a user's devices, and nothing that an app would choose for a post. */
 const deletionKey = (id: Uint8Array) => base64url.encode(sha256(utf8("shardline deletion key\0"), id).subarray(0, 16));
 /** Posts that are not yet saved. Each is on disk before its first attempt, and keeps its send key across restarts. */
 export class Outbox implements Decisions<Entry, Link> {
   private readonly entries = new Map<string, Entry>();
   private readonly sender = new Sender(this, (channel) => this.homeOf(channel));
-  private readonly order = new WriteOrder();
-  /** Repeats of failed writes that wait for a later write's outcome. They are not stored meanwhile. */
-  private readonly held = new Set<Entry>();
-  private agesCheckedMs = -Infinity;
   /** Settled posts that the storage has failed to remove. The next client would send them again. */
   private leftovers: string[] = [];
   private admitting: Promise<unknown> = Promise.resolve();
@@ -60,7 +44,7 @@ export class Outbox implements Decisions<Entry, Link> {
   private closed = false;
 
   constructor(
-    private readonly uplink: Pick<Uplink, "primary" | "standby" | "map" | "steadyMs" | "networkMs" | "grants">,
+    private readonly uplink: Pick<Uplink, "primary" | "standby" | "map" | "steadyMs" | "grants">,
     private readonly writer: Writer,
     private readonly signer: { identity: Identity; network: PublicKey },
     private readonly changed: (post: Post) => void,
@@ -89,37 +73,32 @@ export class Outbox implements Decisions<Entry, Link> {
       this.restored.add(entry);
       // The app may have used the key again while this post was unclaimed.
       const twin = this.entries.get(entry.name);
-      const takeUp = () => {
-        if (this.entries.has(entry.name)) return;
-        this.list(entry);
-        this.admit(entry, undefined);
-      };
+      const takeUp = () => this.entries.has(entry.name) || this.admit(entry, undefined);
       if (!twin) takeUp();
       else twin.saved.then(() => this.erase([storedAs], false), takeUp).catch(() => {});
     }
     await this.admitting;
   }
 
-  async add(channel: string, content: Uint8Array | string, key = randomKey(), as?: string): Promise<Post> {
-    return this.enter({ channel, key, payload: toBytes("the payload", content), as });
+  async add(channel: string, content: Uint8Array | string, key = randomKey()): Promise<Post> {
+    checkKind(
+      "the payload",
+      typeof content === "string" || content?.[Symbol.toStringTag] === "Uint8Array",
+      "a string or a Uint8Array",
+    );
+    return this.enter({ channel, key, payload: typeof content === "string" ? utf8(content) : new Uint8Array(content) });
   }
 
-  async addWrite(channel: string, name: string, value: Uint8Array | undefined, options: StateOptions): Promise<Post> {
-    const { about, shared = false, key = randomKey(), as } = options;
-    return this.enter({ channel, ...encodeWrite({ name, about, shared, value }, key), keyed: true, as });
-  }
-
-  async addDeletion(channel: string, id: string, as?: string): Promise<Post> {
+  async addDeletion(channel: string, id: string): Promise<Post> {
     checkKind("the ID", typeof id === "string", "a message's `id`");
     const payload = parseId(id);
-    return this.enter({ channel, key: deletionKey(payload), payload, deletion: true, as });
+    return this.enter({ channel, key: deletionKey(payload), payload, deletion: true });
   }
 
   private async enter(fields: Omit<Draft, "salt">): Promise<Post> {
     const { channel, key, payload } = fields;
     checkName("channel name", channel);
     checkName("send key", key);
-    if (fields.as !== undefined) checkName("user name", fields.as);
     if (payload.length > MAX_PAYLOAD_BYTES)
       throw new ShardlineError("too_large", "the payload is over the limit of 128 KiB");
     let entry = this.entries.get(nameOf(fields));
@@ -130,13 +109,11 @@ export class Outbox implements Decisions<Entry, Link> {
       const draft = {
         ...fields,
         salt: this.signer.identity.salts.for(fields, this.uplink.steadyMs(performance.now())),
-        unsent: fields.keyed && (!this.uplink.primary?.welcomed || this.seemsJustWoken()),
       };
       entry = new Entry(draftKey(++this.lastNumber), draft, new Appeal(this.uplink.grants));
-      const repeats = this.order.hasFailed(entry);
-      this.list(entry);
-      if (repeats) this.holdRepeat(entry);
-      else this.store(entry);
+      const change = { put: entry.storedAs, value: encodeDraft(draft) };
+      const write = () => this.writer.write([change], true);
+      this.admit(entry, this.leave?.()?.then(write) ?? write());
     }
     await entry.admitted.catch((error) => {
       throw error.inDoubt ? maybeSavedError(error, key) : error;
@@ -144,43 +121,13 @@ export class Outbox implements Decisions<Entry, Link> {
     return entry.post;
   }
 
-  private store(entry: Entry): void {
-    const change = { put: entry.storedAs, value: encodeDraft(entry) };
-    const write = () => this.writer.write([change], true);
-    this.admit(entry, this.leave?.()?.then(write) ?? write());
-  }
-
-  private holdRepeat(entry: Entry): void {
-    this.held.add(entry);
-    this.reviewRepeat(entry);
-    if (this.held.has(entry)) this.changed(entry.post);
-  }
-
-  /** Once a later write has been saved, the repeat succeeds without writing, as if it had been saved just before. */
-  private reviewRepeat(entry: Entry): void {
-    const [receipt, later] = [this.order.overtakerOf(entry), this.order.openAfter(entry)];
-    if (receipt) this.succeed(entry, receipt);
-    else if (later) {
-      void Promise.allSettled([later.admitted.then(() => later.saved)]).then(() => {
-        if (this.closed || !this.held.has(entry)) return;
-        this.reviewRepeat(entry);
-        entry.admitted.catch((error) => this.reportFailure(entry, error, !!error.inDoubt));
-      });
-    } else {
-      this.held.delete(entry);
-      this.store(entry);
-    }
-  }
-
   async cancel(post: Post): Promise<Cancellation> {
     const entry = post && this.find(post);
     if (!entry) throw new ShardlineError("invalid", "the post is not in this client's outbox, and may have been saved");
     // A post that is with the sender is withdrawn within the call, so a `close` that follows comes too late to keep it.
-    if (!entry.signature && !this.held.has(entry)) await entry.admitted;
+    if (!entry.signature) await entry.admitted;
     if (this.closed) throw closedError();
-    const cancelled = new ShardlineError("cancelled", "the post was cancelled");
-    if (this.held.has(entry)) this.failed(entry, cancelled, false);
-    else this.sender.withdraw(entry, cancelled, performance.now());
+    this.sender.withdraw(entry, new ShardlineError("cancelled", "the post was cancelled"), performance.now());
     return entry.saved.then(
       () => "saved",
       (error) => {
@@ -198,23 +145,7 @@ export class Outbox implements Decisions<Entry, Link> {
         if (entry.appeal.banStands()) this.sender.withdraw(entry, new ShardlineError("denied", grants.ban.detail), now);
       }
     }
-    if (primary?.welcomed) this.endOldWrites(now);
     this.sender.tick(this.moment(now));
-  }
-
-  private endOldWrites(now: number): void {
-    const networkMs = this.uplink.steadyMs(now);
-    if (Math.abs(networkMs - this.agesCheckedMs) < HOUR_MS) return;
-    this.agesCheckedMs = networkMs;
-    for (const entry of this.order.tooOld(networkMs)) {
-      const cause = "the write is over 29 days old, so repeating it could overwrite a newer value";
-      this.sender.withdraw(entry, new ShardlineError("cancelled", cause), now);
-    }
-  }
-
-  /** The steady clock stands still in a sleep, and only the next beat tells that from a step of the device's clock. */
-  private seemsJustWoken(): boolean {
-    return this.uplink.networkMs() - this.uplink.steadyMs(performance.now()) > 24 * HOUR_MS;
   }
 
   mapChanged(): void {
@@ -237,11 +168,8 @@ export class Outbox implements Decisions<Entry, Link> {
 
   attempt(entry: Entry, terms: Terms, link: Link): Review {
     const review = entry.appeal.attempt();
-    // A write would be dated before the sleep, and soon seem too old. So this attempt is as one that was lost.
-    const leaves = !entry.keyed || !this.seemsJustWoken();
-    if (leaves) this.order.attempted(entry, this.uplink.steadyMs(performance.now()));
     if (entry.state !== "sending") this.update(entry, "sending");
-    if (leaves) this.transmit(entry, terms, link);
+    this.transmit(entry, terms, link);
     const { grants } = this.uplink;
     const shown = grants.current;
     const banned = () => shown?.token === grants.ban?.token && !grants.seemsOver(shown) && entry.appeal.banStands();
@@ -251,21 +179,16 @@ export class Outbox implements Decisions<Entry, Link> {
   }
 
   saved(entry: Entry, { id, savedBy }: Ack): void {
+    // If this write is lost the post is sent again, and its key gets the same answer.
+    void this.remove(entry);
     const data = view(id);
-    this.succeed(entry, {
+    entry.outcome.resolve({
       id: formatId(id),
       seq: seqAt(data, 0),
       epoch: epochAt(data, 0),
       time: timeAt(data, 0),
       savedBy,
     });
-  }
-
-  private succeed(entry: Entry, receipt: Receipt): void {
-    entry.receipt = receipt;
-    // If this write is lost the post is sent again, and its key gets the same answer.
-    void this.remove(entry);
-    entry.outcome.resolve(receipt);
     this.update(entry, "saved");
   }
 
@@ -275,16 +198,15 @@ export class Outbox implements Decisions<Entry, Link> {
 
   /** The app hears of it only once the post is off the disk, or a restart with a wider grant would save it. */
   failed(entry: Entry, error: ShardlineError, maybeSaved: boolean): void {
+    const report = (stillStored: boolean) => {
+      entry.maybeSaved = maybeSaved || stillStored;
+      entry.outcome.reject(error);
+      this.update(entry, "failed", error);
+    };
     this.remove(entry, true).then(
-      () => this.reportFailure(entry, error, maybeSaved),
-      () => this.reportFailure(entry, error, true),
+      () => report(false),
+      () => report(true),
     );
-  }
-
-  private reportFailure(entry: Entry, error: ShardlineError, maybeSaved: boolean): void {
-    entry.maybeSaved = maybeSaved;
-    entry.outcome.reject(error);
-    this.update(entry, "failed", error);
   }
 
   /** A post that has been serialized, or is an earlier client's, is found by its contents. */
@@ -302,14 +224,13 @@ export class Outbox implements Decisions<Entry, Link> {
     const { salt, payload, signature } = entry;
     const unsigned = sendOf(entry, terms);
     const send = (signature?: Uint8Array) => link.send({ case: "send", value: { ...unsigned, signature } });
-    const dated = entry.unsent ? this.storeAsSent(entry) : undefined;
-    if (!entry.signsAnew && !this.signing && !dated) {
+    if (!entry.signsAnew && !this.signing) {
       send(signature);
       return;
     }
     const signed = entry.signsAnew ? identity.sign(sendStatement(network, entry)) : Promise.resolve(signature);
     this.signingBytes += payload.length;
-    const sent = Promise.allSettled([signed, this.signing, dated])
+    const sent = Promise.allSettled([signed, this.signing])
       .then(([result]) => {
         this.signingBytes -= payload.length;
         if (this.signing === sent) this.signing = undefined;
@@ -322,28 +243,17 @@ export class Outbox implements Decisions<Entry, Link> {
     this.signing = sent;
   }
 
-  /** The salt now has the network's time, by which the next client tells the write's age. */
-  private storeAsSent(entry: Entry): Promise<void> {
-    entry.unsent = false;
-    return this.writer.write([{ put: entry.storedAs, value: encodeDraft(entry) }], true);
-  }
-
-  private list(entry: Entry): void {
-    this.entries.set(entry.name, entry);
-    this.admitted.add(entry);
-    this.order.add(entry, this.restored.has(entry) && !entry.unsent);
-    this.bytes += entry.payload.length;
-  }
-
   /** Signing and storing run side by side, and posts still reach the sender in call order. */
   private admit(entry: Entry, written: Promise<void> | undefined): void {
     const signed = this.signer.identity.sign(sendStatement(this.signer.network, entry));
+    this.entries.set(entry.name, entry);
+    this.admitted.add(entry);
+    this.bytes += entry.payload.length;
     const earlier = this.admitting;
     entry.admitted = earlier
       .then(() => Promise.all([signed, written]))
       .then(([signature]) => {
         entry.signature = signature;
-        if (!written && entry.keyed) this.agesCheckedMs = -Infinity;
         this.sender.push(entry, !written, performance.now());
         this.changed(entry.post);
       });
@@ -352,8 +262,6 @@ export class Outbox implements Decisions<Entry, Link> {
 
   private remove(entry: Entry, sync = false): Promise<void> {
     this.entries.delete(entry.name);
-    this.held.delete(entry);
-    this.order.settle(entry, entry.receipt);
     this.bytes -= entry.payload.length;
     return this.erase([entry.storedAs], sync);
   }

@@ -40,8 +40,6 @@ function mapOf(epoch: number): Promise<NetworkMap> {
 export class Model implements Stage {
   attempts = 0;
   pings = 0;
-  /** How late the bridges say that they are. */
-  slackMs = 0;
   /** How far the devices' clock is ahead of the network's. */
   clockErrorMs = 0;
   /** The grants up to this number let nobody read. */
@@ -65,7 +63,6 @@ export class Model implements Stage {
   private stalled = false;
   private election?: { home: number; at: number; ms: number };
   private apart?: { bridges: (string | undefined)[]; at: number };
-  private splitAt?: number;
   private tunnel = { up: false, down: false };
 
   private constructor(
@@ -129,15 +126,6 @@ export class Model implements Stage {
     for (const session of this.sessions) session.hangUp();
   }
 
-  hangUp(bridge: string | undefined): void {
-    for (const session of this.sessions) if (session.bridge === bridge) session.hangUp();
-  }
-
-  /** Each channel, once for every link that has joined it. */
-  get joins(): string[] {
-    return this.sessions.flatMap(({ joined }) => [...joined.keys()]);
-  }
-
   /** Every shard begins a new epoch, in which a channel ends at `seq`. */
   async force(channel: string, seq: number): Promise<void> {
     this.map = await mapOf(this.map.version);
@@ -166,11 +154,6 @@ export class Model implements Stage {
     this.apart = { bridges, at: performance.now() };
   }
 
-  /** From now on the first two bridges do not reach the other two. */
-  split(): void {
-    this.splitAt = performance.now();
-  }
-
   /** Has a bridge ask its clients to move. */
   handOver(from: string | undefined, bridge: string): void {
     for (const socket of this.sockets)
@@ -190,9 +173,6 @@ export class Model implements Stage {
       return { sinceMs, leftMs: Math.max(this.election.ms - sinceMs, 0) };
     }
     if (this.apart?.bridges.includes(bridge)) return { sinceMs: performance.now() - this.apart.at, leftMs: Infinity };
-    const beyond = SEATS[home]?.filter((seat) => BRIDGES.indexOf(seat) < 2 !== BRIDGES.indexOf(bridge) < 2);
-    if (this.splitAt !== undefined && beyond?.length === 2)
-      return { sinceMs: performance.now() - this.splitAt, leftMs: Infinity };
     if (!this.failure) return { sinceMs: 0, leftMs: 0 };
     const { victim, fault, at } = this.failure;
     const sinceMs = performance.now() - at;

@@ -1,7 +1,6 @@
 import { decodeJwt } from "jose";
 import { Code, type Read, Role, type Send } from "../../src/gen/wire_pb.js";
 import type { Incoming } from "../../src/protocol/frames.js";
-import { view } from "../../src/util/bytes.js";
 // biome-ignore lint/suspicious/noImportCycles: a session is a part of the model, and sees all of it.
 import type { Model } from "./model.js";
 import { SEATS } from "./outages.js";
@@ -20,7 +19,7 @@ const ROLLED_BACK = { code: Code.UNAVAILABLE, detail: "the channel's home has be
 /** A bridge's end of one client's link. An attempt that meets an outage gets no answer. */
 export class Session implements FarEnd {
   /** How far each joined channel has been pushed. */
-  readonly joined = new Map<string, number | undefined>();
+  private readonly joined = new Map<string, number | undefined>();
   private readonly beats: ReturnType<typeof setInterval>;
   private role = Role.GUEST;
   private grantEndMs = 0;
@@ -31,7 +30,7 @@ export class Session implements FarEnd {
 
   constructor(
     private readonly model: Model,
-    readonly bridge: string,
+    private readonly bridge: string,
     private readonly socket: ModelSocket,
   ) {
     socket.far = this;
@@ -55,9 +54,8 @@ export class Session implements FarEnd {
     if (frame.case === "read") this.read(frame.value);
     if (frame.case === "leave") for (const channel of frame.value.channels) this.joined.delete(channel);
     if (frame.case === "join") {
-      for (const { channel, after, hash } of frame.value.wants) {
+      for (const { channel, after } of frame.value.wants) {
         this.joined.set(channel, after === undefined ? undefined : Number(after));
-        if (hash && this.refutes(channel, Number(after), hash)) this.drop(channel, ROLLED_BACK);
         this.push(channel);
       }
       this.dropUnallowed();
@@ -110,11 +108,6 @@ export class Session implements FarEnd {
     );
   }
 
-  private refutes(channel: string, seq: number, hash: bigint): boolean {
-    const log = this.model.log(channel);
-    return seq <= log.head && view(log.since(seq).hashAt(seq)).getBigUint64(0) !== hash;
-  }
-
   private drop(channel: string, problem: typeof REVOKED): void {
     this.joined.delete(channel);
     this.socket.give({ case: "joined", value: { channel, problem } });
@@ -161,10 +154,7 @@ export class Session implements FarEnd {
     });
     const everywhere = stale.filter((home) => model.isMarked(home));
     if (echo > 0n) model.pings++;
-    this.socket.give({
-      case: "beat",
-      value: { timeMs: BigInt(model.networkMs), stale, everywhere, echo, slackMs: model.slackMs },
-    });
+    this.socket.give({ case: "beat", value: { timeMs: BigInt(model.networkMs), stale, everywhere, echo } });
   }
 
   private save({ attempt, content: send }: Send): void {

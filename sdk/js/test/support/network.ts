@@ -32,9 +32,6 @@ export interface Rights {
   prefix?: string;
   /** The seconds by which the backend's clock is fast. */
   ahead?: number;
-  moderates?: boolean;
-  /** Any further claims. */
-  claims?: object;
 }
 
 /** A network from `shardline up`: real bridges and one Go peer, each its own process. */
@@ -89,11 +86,10 @@ export class Network implements Stage {
   async grant(
     user: string,
     identity: string,
-    { seconds = 3600, prefix = "", ahead = 0, moderates, claims }: Rights = {},
+    { seconds = 3600, prefix = "", ahead = 0 }: Rights = {},
   ): Promise<string> {
     const issuer = await importPKCS8(await readFile(join(this.dir, "issuer.pem"), "utf8"), "EdDSA");
-    const scope = { prefixes: [prefix] };
-    return new SignJWT({ identity, read: scope, post: scope, moderate: moderates ? scope : undefined, ...claims })
+    return new SignJWT({ identity, read: { prefixes: [prefix] }, post: { prefixes: [prefix] } })
       .setProtectedHeader({ alg: "EdDSA" })
       .setSubject(user)
       .setIssuedAt(Math.floor(Date.now() / 1000) + ahead)

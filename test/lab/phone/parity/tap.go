@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"io"
@@ -127,7 +128,7 @@ func (c *tapped) pass(from, to *websocket.Conn, note func(*wire.Frame)) {
 		if err != nil {
 			return
 		}
-		frames, err := reader.Take(message)
+		frames, err := reader.Take(bytes.NewReader(message))
 		if err != nil {
 			return
 		}

@@ -3,7 +3,6 @@ import { damagedError, ShardlineError } from "../../errors.js";
 import { Deferred } from "../../util/deferred.js";
 import { handleFor } from "../../util/handle.js";
 import type { Change, Entry, KeyRange, Storage } from "../storage.js";
-import { checkFence, readFence, renewFence, takenError } from "./fence.js";
 import { bounds, isEmpty } from "./idb-range.js";
 import { amendRoll, dropRoll, missesRoll, resetRoll } from "./roll.js";
 import { extendTally, readTally, resetTally } from "./tally.js";
@@ -14,26 +13,16 @@ const STORE = "entries";
 const LOCK_WAIT_MS = 2000;
 const RECONNECT_PAUSES_MS = [10, 100, 1000];
 
-export const storageLock = (database: string) => `shardline ${database}`;
-
-interface Hold {
-  stolen: boolean;
-  release(): void;
-}
-
-async function lock(database: string): Promise<Hold> {
-  const [name, waiting] = [storageLock(database), new AbortController()];
-  const [granted, released] = [new Deferred<Hold>(), new Deferred<void>()];
-  const hold = { stolen: false, release: released.resolve };
+/** Resolves to the function that releases the lock. */
+async function lock(database: string): Promise<() => void> {
+  const [name, waiting] = [`shardline ${database}`, new AbortController()];
+  const [granted, released] = [new Deferred<() => void>(), new Deferred<void>()];
   navigator.locks
     .request(name, { signal: waiting.signal }, () => {
-      granted.resolve(hold);
+      granted.resolve(released.resolve);
       return released.promise;
     })
-    .catch((error) => {
-      hold.stolen = true;
-      granted.reject(error);
-    });
+    .catch(granted.reject);
   // The wait also runs out while this page is too busy to take a free lock, so only the browser's queue shows a rival.
   const timer = setTimeout(async () => {
     const { pending } = await navigator.locks.query();
@@ -50,61 +39,25 @@ interface Connection {
   readonly witness: Witness;
   /** The number of the last synced write. */
   count: number;
-  /** The fencing token, as it was when the storage was opened. */
-  fence?: string;
   readonly lostWrites: boolean;
   /** Nothing is left to show whether it has its newest writes. */
   readonly lostWitness: boolean;
 }
 
-/** Each request reports its own failure, so the transaction's must not also go uncaught. */
-function storeToRead(db: IDBPDatabase) {
-  const { store, done } = db.transaction(STORE);
-  done.catch(() => {});
-  return store;
-}
-
-async function openDatabase(name: string): Promise<Pick<Connection, "db" | "emptied">> {
+async function connect(name: string): Promise<Connection> {
   let emptied = false;
-  const db = await openDB(name, 1, {
+  const opening = openDB(name, 1, {
     upgrade(empty, _from, _to, _transaction, event) {
       emptied = "dataLoss" in event && event.dataLoss === "total";
       empty.createObjectStore(STORE);
     },
   });
-  return { db, emptied };
-}
-
-/** Makes every later write fail in the page that now has the database open. */
-export async function fenceOff(name: string): Promise<void> {
-  const { db } = await openDatabase(name);
+  const [db, witness] = await Promise.all([opening, Witness.open(name)]);
   try {
-    const { store, done } = db.transaction(STORE, "readwrite");
-    await Promise.all([done, renewFence(store)]);
-  } finally {
-    db.close();
-  }
-}
-
-async function connect(name: string): Promise<Connection> {
-  const [{ db, emptied }, witness] = await Promise.all([openDatabase(name), Witness.open(name)]);
-  try {
-    const store = storeToRead(db);
-    const [{ count, hasGap }, lostPosts, fence] = await Promise.all([
-      readTally(store),
-      missesRoll(store),
-      readFence(store),
-    ]);
+    const { store } = db.transaction(STORE);
+    const [{ count, hasGap }, lostPosts] = await Promise.all([readTally(store), missesRoll(store)]);
     const lostWitness = await witness.begin(count);
-    return {
-      db,
-      emptied,
-      witness,
-      count,
-      fence,
-      lostWitness,
-      lostWrites: hasGap || lostPosts || count < witness.count,
-    };
+    return { db, emptied, witness, count, lostWitness, lostWrites: hasGap || lostPosts || count < witness.count };
   } catch (error) {
     db.close();
     throw error;
@@ -129,21 +82,18 @@ function disconnect({ db, witness }: Connection): Promise<void> {
 }
 
 const answers = ({ db }: Connection): Promise<boolean> =>
-  Promise.resolve()
-    .then(() => storeToRead(db).count(""))
-    .then(
-      () => true,
-      () => false,
-    );
+  db.count(STORE, "").then(
+    () => true,
+    () => false,
+  );
 
 type Store = IDBPObjectStore<unknown, [typeof STORE], typeof STORE, "readwrite">;
 
 /** A request that throws, unlike one that fails, does not abort its transaction: the earlier ones would commit. */
-async function atomically({ db, fence }: Connection, sync: boolean, ...parts: ((store: Store) => Promise<unknown>)[]) {
+async function atomically({ db }: Connection, sync: boolean, ...parts: ((store: Store) => Promise<unknown>)[]) {
   const transaction = db.transaction(STORE, "readwrite", { durability: sync ? "strict" : "relaxed" });
   try {
-    const steps = [(store: Store) => checkFence(store, fence), ...parts];
-    await Promise.all([transaction.done, ...steps.map(async (step) => step(transaction.store))]);
+    await Promise.all([transaction.done, ...parts.map(async (part) => part(transaction.store))]);
   } catch (error) {
     try {
       transaction.abort();
@@ -193,47 +143,47 @@ export class IndexedDbStorage implements Storage {
 
   private constructor(
     private connection: Connection,
-    private readonly hold: Hold,
+    private readonly unlock: () => void,
   ) {}
 
   /** Rejects with `damaged` if the browser has lost synced writes, or all that would show it. The next call goes on with what is left. */
   static async open(name: string): Promise<IndexedDbStorage> {
-    const hold = await lock(name);
+    const unlock = await lock(name);
     try {
       const connection = await connect(name);
       const { emptied, lostWrites, lostWitness } = connection;
-      if (!emptied && !lostWrites && !lostWitness) return handleFor(new IndexedDbStorage(connection, hold));
+      if (!emptied && !lostWrites && !lostWitness) return handleFor(new IndexedDbStorage(connection, unlock));
       // If this fails, the next call reports the loss again.
       if (lostWrites) await writeOff(connection).catch(() => {});
       await disconnect(connection);
       const loss = lostWrites ? "has lost writes" : "has lost its witness, and perhaps writes";
       throw emptied ? emptiedError() : damagedError(`the database ${JSON.stringify(name)}, which ${loss}`);
     } catch (error) {
-      hold.release();
+      unlock();
       throw error;
     }
   }
 
   /** Deletes a storage that is not open. Deleting only its database would look like damage. */
   static async delete(name: string): Promise<void> {
-    const hold = await lock(name);
+    const unlock = await lock(name);
     try {
       await Witness.delete(name);
       await deleteDB(name);
     } finally {
-      hold.release();
+      unlock();
     }
   }
 
   get(key: string): Promise<Uint8Array | undefined> {
-    return this.use(({ db }) => storeToRead(db).get(key));
+    return this.use(({ db }) => db.get(STORE, key));
   }
 
   last(range: KeyRange, limit: number): Promise<Entry[]> {
     return this.use(async ({ db }) => {
       const entries: Entry[] = [];
       if (isEmpty(range)) return entries;
-      let cursor = await storeToRead(db).openCursor(bounds(range), "prev");
+      let cursor = await db.transaction(STORE).store.openCursor(bounds(range), "prev");
       for (; cursor && entries.length < limit; cursor = await cursor.continue()) {
         entries.push([cursor.key as string, cursor.value]);
       }
@@ -243,7 +193,6 @@ export class IndexedDbStorage implements Storage {
 
   write(changes: readonly Change[], sync: boolean): Promise<void> {
     return this.use(async (connection) => {
-      if (this.hold.stolen) throw takenError();
       // Writes that overlap share a number, so one that fails leaves no gap.
       const count = sync && !connection.lostWrites ? connection.count + 1 : undefined;
       try {
@@ -266,7 +215,7 @@ export class IndexedDbStorage implements Storage {
     this.closed = true;
     await this.reconnecting?.catch(() => {});
     await disconnect(this.connection);
-    this.hold.release();
+    this.unlock();
   }
 
   /**
@@ -296,7 +245,6 @@ export class IndexedDbStorage implements Storage {
       this.reconnecting = undefined;
       throw error;
     });
-    connection.fence = this.connection.fence;
     if (connection.emptied) {
       await disconnect(connection);
       // `reconnecting` keeps the error, since a second try would find the emptied database sound.
@@ -304,7 +252,7 @@ export class IndexedDbStorage implements Storage {
     }
     try {
       // A database that still has them may be too full for a write.
-      const found = await Promise.all(this.retained.map(async ({ put }) => storeToRead(connection.db).count(put)));
+      const found = await Promise.all(this.retained.map(({ put }) => connection.db.count(STORE, put)));
       if (found.includes(0)) await transact(connection, this.retained, true);
       this.connection = connection;
     } catch (error) {

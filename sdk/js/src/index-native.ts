@@ -1,4 +1,0 @@
-// The package's entry under React Native.
-import "./platform/text-decoder.js";
-
-export * from "./index.js";
