@@ -61,8 +61,14 @@ func (fs fellows) hear(now time.Duration, m *netmap.Map, from *netmap.Bridge, vi
 	return f
 }
 
+// forgetRetired keeps every stored name one that the map lists.
 func (fs fellows) forgetRetired(m *netmap.Map) {
 	maps.DeleteFunc(fs, func(name string, f *fellow) bool { return nameOf(m.WithKey(f.key)) != name })
+	for _, f := range fs {
+		for i := range f.seats {
+			f.seats[i] = f.seats[i].listedIn(m)
+		}
+	}
 }
 
 // probation is how long a bridge must have been up before it gets seats that are in no danger.

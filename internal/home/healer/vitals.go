@@ -35,11 +35,17 @@ func readSeats(m *netmap.Map, all []*wire.SeatVitals) (seats []seatReport) {
 		if record, sound := replica.ParseRecord(v.Record); sound && int(v.Shard) < len(m.Shards) {
 			seats = append(seats, seatReport{
 				shard: v.Shard, record: record, cleared: v.Cleared, leads: v.Leads, copying: v.Copying, lost: v.Lost, bytes: v.Bytes,
-				moveFrom: listedName(m, v.MoveFrom), moveTo: listedName(m, v.MoveTo), barred: listedNames(m, v.Barred),
-			})
+				moveFrom: v.MoveFrom, moveTo: v.MoveTo, barred: v.Barred,
+			}.listedIn(m))
 		}
 	}
 	return seats
+}
+
+// listedIn returns the report with "" for each name that the map lacks.
+func (r seatReport) listedIn(m *netmap.Map) seatReport {
+	r.moveFrom, r.moveTo, r.barred = listedName(m, r.moveFrom), listedName(m, r.moveTo), listedNames(m, r.barred)
+	return r
 }
 
 // listedName returns the map's own copy of a name, or "".

@@ -319,3 +319,23 @@ func TestABridgeThatRefillsForLongKeepsItsSeats(t *testing.T) {
 	w.checkWhole()
 	w.wantMoves(0)
 }
+
+func TestHealingGoesOnWhenItsNewcomerIsRetired(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 6, 3, 1)
+	w.kill(w.bridges[0])
+	for w.begun == 0 {
+		w.run(time.Second)
+	}
+	// By then every bridge has heard of the move.
+	w.run(3 * time.Second)
+	newcomer := w.withKey(w.shards[0].move.To)
+	w.kill(newcomer)
+	w.publish(func(m *netmap.Map) {
+		m.Bridges = slices.DeleteFunc(slices.Clone(m.Bridges), func(b netmap.Bridge) bool { return b.Key == newcomer.Key })
+	})
+	w.settle()
+	if holders := w.shards[0].record.Holders; slices.ContainsFunc(holders[:], func(key identity.Key) bool { return !w.withKey(key).up() }) {
+		t.Errorf("the shard still lacks a holder: %v", holders)
+	}
+}
