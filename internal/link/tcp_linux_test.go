@@ -1,10 +1,17 @@
 package link
 
 import (
+	"math"
 	"testing"
 
 	"golang.org/x/sys/unix"
 )
+
+func TestARoundTripThatWasNeverTimedIsUnknown(t *testing.T) {
+	if path := pathIn(&unix.TCPInfo{Min_rtt: math.MaxUint32, Retransmits: 1}); path.Least != 0 || !path.Stuck {
+		t.Errorf("the path is %+v", path)
+	}
+}
 
 func TestTCPBacksOffLittleAndGivesUpOnlyLate(t *testing.T) {
 	dialled, accepted, _ := pair(t, nil)

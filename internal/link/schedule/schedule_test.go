@@ -41,6 +41,25 @@ func TestWithRoomToSpareNothingWaits(t *testing.T) {
 	}
 }
 
+func TestOneLinksRoundTripHoldsUpNoOther(t *testing.T) {
+	for _, calm := range []time.Duration{0, 5 * time.Second} {
+		for _, far := range []time.Duration{20 * time.Second, 72 * time.Minute} {
+			h := newHost(5000, 2*ms)
+			crowd := h.peers
+			h.peers = crowd[:1]
+			h.run(calm)
+			h.peers = nil
+			h.run(time.Second)
+			h.WatchHandshake(h.now, func() (bool, Path) { return true, Path{Least: far, Mean: far} })
+			h.run(time.Second)
+			h.peers = crowd
+			if got := h.run(90 * time.Second); got.longestWait > 2*time.Second || h.window.distance > time.Second || !h.Spare() {
+				t.Errorf("after %v, a caller from %v away: %+v, and the distance is %v", calm, far, got, h.window.distance)
+			}
+		}
+	}
+}
+
 func TestAFullLinkStaysBusyAndItsQueueShort(t *testing.T) {
 	const perSecond = 3000
 	for _, roundTrip := range roundTrips {

@@ -1,7 +1,6 @@
 package schedule
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"sort"
@@ -27,6 +26,9 @@ const (
 	// A host that is never idle cannot tell that from its own queue. It allows for commonAckLag, ackLagDrift times slower than time passes.
 	commonAckLag = 80 * time.Millisecond
 	ackLagDrift  = 250
+	// No write of any link is looked at until the distance has passed. So farthest bounds what links can make of
+	// that together, and the first link is believed at once only up to farthestAlone.
+	farthest, farthestAlone = time.Second, 400 * time.Millisecond
 	// distanceDrift is how much slower than time a busy host believes that its peers move away.
 	distanceDrift = 10
 	// lostTime is when an unacknowledged write no longer counts.
@@ -125,8 +127,11 @@ func (w *window) measureRate(now time.Duration, packets int, took time.Duration,
 
 func (w *window) timeRoundTrip(now time.Duration, path Path, queued time.Duration, idle bool) {
 	const smoothing = 16
-	w.distance = cmp.Or(w.distance, path.Least)
-	step, elapsed := (path.Least-w.distance)/smoothing, min(now-w.provedAt, longestStep)
+	distance := min(path.Least, farthest)
+	if w.distance == 0 && distance <= farthestAlone {
+		w.distance = distance
+	}
+	step, elapsed := (distance-w.distance)/smoothing, min(now-w.provedAt, longestStep)
 	// The link's mean includes the bursts of rounds, so it counts only as far as this write has shown it too.
 	lag := min(max(path.Mean-path.Least, 0), queued, longestAckLag)
 	if idle {
