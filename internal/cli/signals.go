@@ -34,8 +34,13 @@ func untilSignal() context.Context {
 		if <-signals == syscall.SIGINT {
 			cause = errInterrupted
 		}
-		signal.Reset(syscall.SIGINT, syscall.SIGTERM)
 		cancel(cause)
+		// The default action would not do, since a script's background commands begin with SIGINT ignored.
+		for next := range signals {
+			if next != syscall.SIGHUP {
+				os.Exit(128 + int(next.(syscall.Signal)))
+			}
+		}
 	}()
 	return ctx
 }

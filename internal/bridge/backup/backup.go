@@ -39,6 +39,8 @@ type Config struct {
 	Shards []uint32
 	Memory memory.Budget
 	Logger *slog.Logger
+	// Halt is that of store.Folder.
+	Halt func(cause error)
 }
 
 // Backup is an open folder.
@@ -60,7 +62,7 @@ func Open(config Config) (b *Backup, err error) {
 	if b.folder, err = store.LockFollowing(vfs.Default, config.Dir); err != nil {
 		return nil, err
 	}
-	b.folder.Memory = config.Memory
+	b.folder.Memory, b.folder.Halt = config.Memory, config.Halt
 	if b.news, err = openNews(config.Dir, config.Map); err == nil {
 		b.follower, err = group.OpenFollower(group.FollowerConfig{Folder: b.folder, Map: b.news.netmap, News: b.news, Logger: config.Logger})
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/shardline/shardline/internal/base/abrupt"
 	"github.com/shardline/shardline/internal/base/keyfile"
 	"github.com/shardline/shardline/internal/bridge/backup"
 	"github.com/shardline/shardline/internal/cli"
@@ -112,12 +113,15 @@ func (f backupFlags) keepFollowing(ctx context.Context, destination string, logg
 	if err != nil {
 		return err
 	}
-	config.Dir, config.Grant, config.Logger = destination, f.readGrant, logger
-	copies, err := backup.Open(config)
-	if err != nil {
-		return err
-	}
-	defer cli.ServeHTTP(listener, copies.Handler(), logger)()
-	logger.Info("started", "shards", len(config.Shards), "release", cli.Version())
-	return copies.Run(ctx)
+	return abrupt.Run(func(halt func(error)) error {
+		config.Dir, config.Grant, config.Logger, config.Halt = destination, f.readGrant, logger, halt
+		context.AfterFunc(ctx, func() { haltAfter(closeTime, halt, nil, logger) })
+		copies, err := backup.Open(config)
+		if err != nil {
+			return err
+		}
+		defer cli.ServeHTTP(listener, copies.Handler(), logger)()
+		logger.Info("started", "shards", len(config.Shards), "release", cli.Version())
+		return copies.Run(ctx)
+	})
 }

@@ -235,6 +235,7 @@ func (c *cluster) config(n *node) Config {
 		},
 		Served: func(uint32) bool { return c.served.Load() },
 		Fatal:  func(err error) { n.fatal <- err },
+		Halt:   func(cause error) { n.fatal <- cause },
 	}
 }
 

@@ -348,6 +348,8 @@ func TestFailedSyncsAreFatalAndNeverAcknowledged(t *testing.T) {
 	c.awaitCleared(c.nodes...)
 	for i, wantSaved := range []bool{true, false} {
 		failing[i].Store(true)
+		// A host that has halted cannot be closed.
+		t.Cleanup(func() { c.nodes[i].host.Swap(nil).cancel() })
 		limit := map[bool]time.Duration{true: patience, false: 2 * time.Second}[wantSaved]
 		ctx, cancel := context.WithTimeout(t.Context(), limit)
 		ack := c.trySave(ctx, 0, newSend("club", fmt.Sprint(i), nil))

@@ -230,8 +230,6 @@ func (f *Follower) Tend(ctx context.Context) error {
 	})
 	running.Go(func() { cancel(f.keepPurging(ctx)) })
 	select {
-	case <-f.store.Dead():
-		return f.store.Death()
 	case err := <-f.store.Damage():
 		cancel(err)
 	case <-ctx.Done():

@@ -85,7 +85,7 @@ func Open(config Config) (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
-	folder.Memory = config.Memory
+	folder.Memory, folder.Halt = config.Memory, config.Halt
 	h := &Host{
 		config: config, self: identity.Of(config.Key), started: time.Now(), folder: folder,
 		newMap: make(chan struct{}, 1), reseated: make(chan struct{}, 1), failure: make(chan error, 1), finished: make(chan struct{}),
@@ -140,8 +140,6 @@ func (h *Host) supervise() {
 			err = h.arrangeSeats()
 		case err = <-h.failure:
 		case err = <-h.store.Damage():
-		case <-h.store.Dead():
-			err = h.store.Death()
 		case <-ticker.C:
 			if now := h.folder.Space(); now != space {
 				space = now
@@ -217,25 +215,12 @@ func (h *Host) closeStore() error {
 	if h.store == nil {
 		return nil
 	}
-	closing, closed, stopUpkeep := h.store, make(chan error, 1), h.stopUpkeep
-	select {
-	case <-closing.Dead():
-		return nil
-	default:
-	}
-	go func() {
-		stopUpkeep()
-		h.storeMu.Lock()
-		h.store = nil
-		h.storeMu.Unlock()
-		closed <- closing.Close()
-	}()
-	select {
-	case err := <-closed:
-		return err
-	case <-closing.Dead():
-		return closing.Death()
-	}
+	h.stopUpkeep()
+	h.storeMu.Lock()
+	closing := h.store
+	h.store = nil
+	h.storeMu.Unlock()
+	return closing.Close()
 }
 
 func (h *Host) shutDown() error {

@@ -145,21 +145,13 @@ func startSeat(h *Host, m *netmap.Map, shard uint32) (*seat, error) {
 	return s, nil
 }
 
-// stop returns once nothing of the seat uses the disk, or the disk is dead.
+// stop returns once nothing of the seat uses the disk.
 func (s *seat) stop() {
 	s.mu.Lock()
 	s.cancel()
 	s.mu.Unlock()
 	s.running.Wait()
-	idle := make(chan struct{})
-	go func() {
-		s.users.Wait()
-		close(idle)
-	}()
-	select {
-	case <-idle:
-	case <-s.store.Dead():
-	}
+	s.users.Wait()
 }
 
 // enter lets another goroutine use the disk until it calls users.Done, unless the seat has stopped.

@@ -59,8 +59,10 @@ type Config struct {
 	Order func(shard uint32) replica.Order
 	// Mark returns how far the bridge knows any shard to have committed. It may be nil.
 	Mark func(shard uint32) marks.Mark
-	// Fatal reports a failure of the disk, after which the Host saves nothing.
+	// Fatal reports an error for which the Host has closed itself.
 	Fatal func(error)
+	// Halt is that of store.Folder.
+	Halt func(cause error)
 	// Ahead may be nil.
 	Ahead Ahead
 	// CheckKeptMap, if set, is shown the map that the store has kept, before any seat starts. Its error stops the host.

@@ -28,7 +28,7 @@ func (h heldCompactions) Create(name string, category vfs.DiskWriteCategory) (vf
 func TestAStartDoesNotWaitForACompaction(t *testing.T) {
 	files := heldCompactions{vfs.NewMem(), make(chan struct{}, 1), make(chan struct{})}
 	folder := must(Lock(files, "data"))
-	options := tuned(files, newEvents(quiet))
+	options := tuned(files, newEvents(quiet, nil))
 	options.DisableAutomaticCompactions = true
 	db := must(pebble.Open("data/"+databaseName, options))
 	for range 2 * options.L0CompactionThreshold {

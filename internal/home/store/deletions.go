@@ -211,7 +211,7 @@ func (d Deletions) Merge(from identity.Key, page []apply.Tombstone, through Plac
 	if err != nil {
 		return err
 	}
-	return s.store.events.unlessDead(s.store.Sync)
+	return s.store.Sync()
 }
 
 // The cursors that speak of the shard's copy, and go with it. The others are named by a bridge's key.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -11,6 +12,9 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/shardline/shardline/internal/base/abrupt"
 )
 
 func TestABackupSharesNoFileWithTheStore(t *testing.T) {
@@ -45,25 +49,53 @@ func (d *failingTables) Create(name string, category vfs.DiskWriteCategory) (vfs
 	return d.FS.Create(name, category)
 }
 
-// crowd leaves enough tables for a compaction. The store is never closed, since it may die.
-func crowd(files vfs.FS) *Store {
-	s := must(must(Lock(files, "/data")).Open(network, quiet))
+// openMortal opens a store that is never closed, since it may halt.
+func openMortal(files vfs.FS, halt func(error)) (*Store, error) {
+	folder := must(Lock(files, "/data"))
+	folder.Halt = halt
+	return folder.Open(network, quiet)
+}
+
+// crowd leaves enough tables for a compaction, and passes on why the store has halted.
+func crowd(files vfs.FS) <-chan error {
+	halted := make(chan error, 1)
+	s := must(openMortal(files, func(cause error) { halted <- cause }))
 	go func() {
 		for i := range 8 {
 			ok(s.db.Set([]byte("key"), fmt.Append(nil, i), nil))
 			ok(s.db.Flush())
 		}
 	}()
-	return s
+	return halted
 }
 
 func TestATableThatCannotBeWrittenIsFatal(t *testing.T) {
 	for _, work := range []vfs.DiskWriteCategory{"pebble-memtable-flush", "pebble-compaction"} {
 		files := &failingTables{FS: vfs.NewMem(), work: work, err: syscall.EIO}
 		select {
-		case <-crowd(files).Dead():
+		case <-crowd(files):
 		case <-time.After(10 * time.Second):
 			t.Errorf("%s: the store lives on after %d tries", work, files.tries.Load())
+		}
+	}
+}
+
+func TestAnyFailureOfTheLogHaltsTheStoreWithoutAPanic(t *testing.T) {
+	for step, kind := range map[string]errorfs.OpKind{"write": errorfs.OpFileWrite, "create": errorfs.OpCreate, "sync": errorfs.OpFileSyncData} {
+		var failing atomic.Bool
+		files := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == kind && strings.HasSuffix(op.Path, ".log") && failing.Load() {
+				return syscall.EIO
+			}
+			return nil
+		}))
+		err := abrupt.Run(func(halt func(error)) error {
+			s := must(openMortal(files, halt))
+			failing.Store(true)
+			return s.db.Flush()
+		})
+		if !errors.Is(err, errDead) {
+			t.Errorf("after a failed %s, the store ended with %v", step, err)
 		}
 	}
 }
@@ -71,13 +103,13 @@ func TestATableThatCannotBeWrittenIsFatal(t *testing.T) {
 func TestACompactionWithoutRoomWaits(t *testing.T) {
 	t.Parallel()
 	files := &failingTables{FS: vfs.NewMem(), work: "pebble-compaction", err: syscall.ENOSPC}
-	s := crowd(files)
+	halted := crowd(files)
 	for files.tries.Load() == 0 {
 		time.Sleep(time.Millisecond)
 	}
 	select {
-	case <-s.Dead():
-		t.Error(s.Death())
+	case cause := <-halted:
+		t.Error(cause)
 	case <-time.After(time.Second):
 	}
 	if tries := files.tries.Load(); tries > 5 {

@@ -20,8 +20,7 @@ type events struct {
 	logger *slog.Logger
 	damage chan error
 	dying  sync.Once
-	dead   chan struct{}
-	death  error
+	halt   func(cause error)
 
 	// rotten has the file names of damaged tables that can be mended.
 	rotten sync.Map
@@ -39,22 +38,10 @@ var (
 	errWedged = errors.New("an unfinished mending needs a table that is damaged")
 )
 
-func newEvents(logger *slog.Logger) *events {
+func newEvents(logger *slog.Logger, halt func(cause error)) *events {
 	return &events{
-		logger: logger, damage: make(chan error, 1), dead: make(chan struct{}),
+		logger: logger, damage: make(chan error, 1), halt: halt,
 		compactions: new(compactions), complaints: rate.Sometimes{Interval: time.Second},
-	}
-}
-
-// unlessDead runs work that would never end if the disk failed under it.
-func (e *events) unlessDead(work func() error) error {
-	done := make(chan error, 1)
-	go func() { done <- work() }()
-	select {
-	case err := <-done:
-		return err
-	case <-e.dead:
-		return e.death
 	}
 }
 
@@ -152,10 +139,15 @@ func (e *events) Fatalf(format string, args ...any) {
 	e.die(fmt.Errorf("%w: %s", errDead, fmt.Sprintf(format, args...)))
 }
 
+// mustSucceed returns nil, or does not return.
+func (e *events) mustSucceed(err error) error {
+	if err != nil {
+		e.Fatalf("%v", err)
+	}
+	return nil
+}
+
 func (e *events) die(cause error) {
-	e.dying.Do(func() {
-		e.death = cause
-		close(e.dead)
-	})
+	e.dying.Do(func() { e.halt(cause) })
 	select {}
 }

@@ -9,6 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/shardline/shardline/internal/base/abrupt"
 )
 
 func TestAnIOErrorAtAnyStepOfAFirstStartIsAClearError(t *testing.T) {
@@ -21,7 +23,12 @@ func TestAnIOErrorAtAnyStepOfAFirstStartIsAClearError(t *testing.T) {
 			}
 			return nil
 		}))
-		s, err := folder.Open(network, quiet)
+		var s *Store
+		err := abrupt.Run(func(halt func(error)) (err error) {
+			folder.Halt = halt
+			s, err = folder.Open(network, quiet)
+			return err
+		})
 		reached = calls.Swap(1<<40) >= step
 		if err == nil {
 			ok(s.Close())

@@ -18,6 +18,9 @@ import (
 type Folder struct {
 	// Memory sizes the stores that are opened from then on.
 	Memory memory.Budget
+	// Halt must end the process, without waiting for any user of the store. It is called when a write has failed, after
+	// which no call need return. The next start takes that for a crash. If Halt is nil, a panic ends the process.
+	Halt func(cause error)
 
 	fs   vfs.FS
 	dir  string
@@ -63,6 +66,13 @@ func syncDir(files vfs.FS, dir string) error {
 
 // Close releases the folder.
 func (f *Folder) Close() error { return f.lock.Close() }
+
+func (f *Folder) halt(cause error) {
+	if f.Halt == nil {
+		panic(cause)
+	}
+	f.Halt(fmt.Errorf("data folder %s: %w", f.dir, cause))
+}
 
 // SetAside moves the closed database out of the way, and returns where to. It deletes nothing.
 func (f *Folder) SetAside() (string, error) {

@@ -10,5 +10,5 @@ func (s *Store) KeptMap() ([]byte, error) { return s.get(s.db, mapKey) }
 
 // KeepMap stores a signed map durably.
 func (s *Store) KeepMap(signed string) error {
-	return s.events.unlessDead(func() error { return s.db.Set(mapKey, []byte(signed), pebble.Sync) })
+	return s.db.Set(mapKey, []byte(signed), pebble.Sync)
 }

@@ -46,7 +46,7 @@ func (s *Store) linkAside(m *netmap.Map, number uint32, link func(dir string) er
 	aside := f.nextAside()
 	epoch, _, err := s.Holds(number)
 	if err == nil {
-		err = errors.Join(s.events.unlessDead(s.db.Flush), makeDurableDir(f.fs, aside))
+		err = errors.Join(s.db.Flush(), makeDurableDir(f.fs, aside))
 	}
 	if err == nil {
 		err = link(aside)

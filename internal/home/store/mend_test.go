@@ -19,6 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/shardline/shardline/internal/base/abrupt"
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
@@ -169,11 +170,6 @@ func TestATableThatCannotBeReadIsMended(t *testing.T) {
 	}
 	p.table(kindRecord, "club")
 	await(t, "a compaction to fail", func() bool { return !p.store.events.compactions.allowed.Load() })
-	select {
-	case <-p.store.Dead():
-		t.Fatal(p.store.Death())
-	default:
-	}
 	p.mendAll()
 	p.wantWhole()
 }
@@ -225,17 +221,16 @@ func TestANeighbourThatGoesBadDuringAMendIsNotDropped(t *testing.T) {
 	p.restart(60, nil, bad)
 	var failing atomic.Bool
 	files := p.files.CrashClone(vfs.CrashCloneCfg{})
-	// This store is never closed, since it dies.
-	s := must(must(Lock(errorfs.Wrap(files, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if failing.Load() && op.Path == neighbour && op.Kind == errorfs.OpFileReadAt {
-			return syscall.EIO
-		}
-		return nil
-	})), "/data")).Open(network, quiet))
-	s.scrubNow(filepath.Base(bad))
-	shard, _, err := s.Load(7)
-	ok(err)
-	err = s.events.unlessDead(func() error {
+	err := abrupt.Run(func(halt func(error)) error {
+		s := must(openMortal(errorfs.Wrap(files, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if failing.Load() && op.Path == neighbour && op.Kind == errorfs.OpFileReadAt {
+				return syscall.EIO
+			}
+			return nil
+		})), halt))
+		s.scrubNow(filepath.Base(bad))
+		shard, _, err := s.Load(7)
+		ok(err)
 		return shard.Mend(t.Context(), must(s.Rots())[0], func(epoch uint32, span Rot, take func(*savepb.Pairs) error) ([]*savepb.Mark, error) {
 			failing.Store(true)
 			return p.fetch(epoch, span, take)
@@ -254,22 +249,24 @@ func TestAMendingThatCanNeverBeFlushedDoesNotHangTheStart(t *testing.T) {
 	t.Parallel()
 	p := newPair(t)
 	p.restart(-20, nil, p.table(kindRecord, "ants", "bees", "cats"))
-	files, events := p.files.CrashClone(vfs.CrashCloneCfg{}), newEvents(quiet)
+	halted := make(chan error)
+	files, events := p.files.CrashClone(vfs.CrashCloneCfg{}), newEvents(quiet, func(cause error) { halted <- cause })
 	// As in release 0.3.0.
 	options := tuned(files, events)
 	options.Experimental.DisableIngestAsFlushable = nil
 	db, key := must(pebble.Open("/data/db", options)), p.keyOf("bees", p.ids["bees/1"])
 	ok(db.Set(key, nil, pebble.Sync))
 	// The flush dies with Pebble's lock, which the excise may still be waiting for.
-	if err := events.unlessDead(func() error {
-		return db.Excise(t.Context(), pebble.KeyRange{Start: key, End: append(slices.Clone(key), 0)})
-	}); !errors.Is(err, errWedged) {
-		ok(err)
+	go func() { ok(db.Excise(t.Context(), pebble.KeyRange{Start: key, End: append(slices.Clone(key), 0)})) }()
+	if cause := <-halted; !errors.Is(cause, errWedged) {
+		t.Fatal(cause)
 	}
-	<-events.dead
 
 	files = files.CrashClone(vfs.CrashCloneCfg{})
-	if _, err := must(Lock(files, "/data")).Open(network, quiet); !errors.Is(err, errWedged) {
+	if err := abrupt.Run(func(halt func(error)) error {
+		_, err := openMortal(files, halt)
+		return err
+	}); !errors.Is(err, errWedged) {
 		t.Fatalf("the start ended with %v", err)
 	}
 	if saved := open(t, files.CrashClone(vfs.CrashCloneCfg{}), "/data").saved; !saved.SetAside {

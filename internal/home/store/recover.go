@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/shardline/shardline/internal/base/abrupt"
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
@@ -63,11 +64,15 @@ func (s *Shard) inScratch(m *netmap.Map, work func(scratch *Shard) error) error 
 		return err
 	}
 	defer files.RemoveAll(folder.dir) //nolint:errcheck // The next start does too.
-	scratch, err := folder.Open(m, s.store.events.logger)
-	if err != nil {
-		return err
-	}
-	err = scratch.events.unlessDead(func() error { return errors.Join(work(scratch.shard(s.number)), scratch.Close()) })
+	// A scratch database that fills the disk fails only the recovery.
+	err := abrupt.Run(func(halt func(error)) error {
+		folder.Halt = halt
+		scratch, err := folder.Open(m, s.store.events.logger)
+		if err != nil {
+			return err
+		}
+		return errors.Join(work(scratch.shard(s.number)), scratch.Close())
+	})
 	if errors.Is(err, ErrDamaged) {
 		// It says nothing about the bridge's own database.
 		return errors.New(err.Error())

@@ -99,7 +99,7 @@ func (s *Shard) putRescued(batch *pebble.Batch, w rawfile.Write) error {
 
 // writesIn returns the newest write of each key in some holes. It fails if a compaction replaces a table meanwhile.
 func (s *Shard) writesIn(ctx context.Context, rot Rot, holes holeSet) (newest map[string]rawfile.Write, deleted deletedRanges, err error) {
-	if err := s.store.events.unlessDead(s.store.db.Flush); err != nil {
+	if err := s.store.db.Flush(); err != nil {
 		return nil, nil, err
 	}
 	newest = map[string]rawfile.Write{}

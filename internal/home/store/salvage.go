@@ -28,7 +28,7 @@ func (s *Shard) CheckTables(ctx context.Context) ([]Rot, error) {
 	s.chosen = true
 	err := s.dropStaged()
 	s.changing.Unlock()
-	if err = errors.Join(err, s.store.events.unlessDead(s.store.db.Flush)); err != nil {
+	if err = errors.Join(err, s.store.db.Flush()); err != nil {
 		return nil, err
 	}
 	tables, err := s.store.listTables()

@@ -94,6 +94,9 @@ func (d *sharedDisk) Link(from, to string) error {
 func (d *sharedDisk) Unwrap() vfs.FS { return d.FS }
 
 func (d *sharedDisk) watch(name string, file vfs.File, err error) (vfs.File, error) {
+	if strings.HasSuffix(name, ".log") && d.isLive(d.PathDir(name)) {
+		file, err = vitalFile{file, d.events}, d.events.mustSucceed(err)
+	}
 	switch {
 	case err != nil:
 		return nil, err

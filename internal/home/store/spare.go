@@ -215,14 +215,12 @@ func (s *Shard) takeSpareBack(note spareNote, now *savepb.Hard) error {
 	if err != nil {
 		return err
 	}
-	return s.store.events.unlessDead(func() error {
-		if err := s.store.db.Flush(); err != nil {
-			return err
-		}
-		if err := s.store.db.Ingest(context.Background(), paths); err != nil {
-			return err
-		}
-		// A recovery would take the Hard that this has replaced for the newer.
-		return s.store.db.Set(prefix(kindHard, s.number, 0), savepb.Encode(&hard), pebble.NoSync)
-	})
+	if err := s.store.db.Flush(); err != nil {
+		return err
+	}
+	if err := s.store.db.Ingest(context.Background(), paths); err != nil {
+		return err
+	}
+	// A recovery would take the Hard that this has replaced for the newer.
+	return s.store.db.Set(prefix(kindHard, s.number, 0), savepb.Encode(&hard), pebble.NoSync)
 }

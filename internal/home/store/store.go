@@ -71,29 +71,30 @@ func (f *Folder) Open(m *netmap.Map, logger *slog.Logger) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("data folder %s: %w", f.dir, err)
 	}
-	events := newEvents(logger)
+	var disk *sharedDisk
+	events := newEvents(logger, func(cause error) {
+		if errors.Is(cause, errWedged) && disk.keeping.Load() {
+			// Pebble cannot be closed, so this process cannot use the folder again.
+			aside, failure := f.SetAside()
+			cause = errors.Join(fmt.Errorf("%w: start the bridge again, to refill what was moved to %s", cause, aside), failure)
+		}
+		f.halt(cause)
+	})
 	options := tuned(f.fs, events)
-	disk := options.FS.(*sharedDisk)
+	disk = options.FS.(*sharedDisk)
 	disk.keeping.Store(true)
 	options.CacheSize, options.MemTableSize = int64(f.Memory.Store()), f.memTableBytes()
 	// Without its manifest, Pebble would start afresh and delete the tables.
 	options.ErrorIfNotExists = len(names) > 0
 	options.Experimental.CompactionScheduler = events.compactions
 	var db *pebble.DB
-	err = events.unlessDead(func() (err error) {
-		if restored {
-			err = f.checkManifest(path, names, events)
-		}
-		if err == nil {
-			db, err = pebble.Open(path, options)
-		}
-		return err
-	})
-	if errors.Is(err, errWedged) {
-		// Pebble cannot be closed, so this process cannot use the folder again.
-		aside, failure := f.SetAside()
-		return nil, errors.Join(fmt.Errorf("data folder %s: %w: start the bridge again, to refill what was moved to %s", f.dir, err, aside), failure)
-	} else if err != nil && (len(names) == 0 || !showsDamage(err)) {
+	if restored {
+		err = f.checkManifest(path, names, events)
+	}
+	if err == nil {
+		db, err = pebble.Open(path, options)
+	}
+	if err != nil && (len(names) == 0 || !showsDamage(err)) {
 		return nil, fmt.Errorf("data folder %s: %w", f.dir, err)
 	} else if err != nil {
 		return nil, damaged("%w", err)
@@ -101,13 +102,13 @@ func (f *Folder) Open(m *netmap.Map, logger *slog.Logger) (*Store, error) {
 	events.compactions.allow()
 	options.EnsureDefaults()
 	s := &Store{folder: f, db: db, events: events, disk: disk, tables: options, parts: make([]part, len(m.Shards))}
-	if err = events.unlessDead(func() error { return s.prepare(m, restored) }); err == nil {
+	if err = s.prepare(m, restored); err == nil {
 		disk.keeping.Store(false)
 		_ = s.RetryRemovals() // The purge tries again, and reports.
 		return s, nil
 	}
 	err = fmt.Errorf("data folder %s: %w", f.dir, err)
-	return nil, errors.Join(err, events.unlessDead(db.Close))
+	return nil, errors.Join(err, db.Close())
 }
 
 // showsDamage tells a database that is broken from a disk that fails, and from one of a later release.
@@ -115,7 +116,7 @@ func showsDamage(err error) bool {
 	if errno, ok := errors.AsType[syscall.Errno](err); ok {
 		return errno == syscall.ENOENT
 	}
-	return !errors.Is(err, errDead) && !strings.Contains(err.Error(), "unknown format major version")
+	return !strings.Contains(err.Error(), "unknown format major version")
 }
 
 func (s *Store) prepare(m *netmap.Map, restored bool) error {
@@ -170,14 +171,14 @@ func (f *Folder) memTableBytes() uint64 {
 
 // get returns a copy of a value, or nil.
 func (s *Store) get(from reader, key []byte) (value []byte, err error) {
-	death := s.betweenSwaps(from, key, func() {
+	s.betweenSwaps(from, key, func() {
 		var closer io.Closer
 		if value, closer, err = from.Get(key); err == nil {
 			value = slices.Clone(value)
 			_ = closer.Close()
 		}
 	})
-	if failure := cmp.Or(death, s.checkUncut(key, value)); failure != nil || errors.Is(err, pebble.ErrNotFound) {
+	if failure := s.checkUncut(key, value); failure != nil || errors.Is(err, pebble.ErrNotFound) {
 		return nil, failure
 	} else if err != nil {
 		return nil, s.events.check(err)
@@ -213,12 +214,6 @@ func (s *Store) Sync() error { return s.db.LogData(nil, pebble.Sync) }
 
 // Damage delivers the first damage found while running.
 func (s *Store) Damage() <-chan error { return s.events.damage }
-
-// Dead is closed once a write has failed. Calls under way may then never return, nor may Close be called.
-func (s *Store) Dead() <-chan struct{} { return s.events.dead }
-
-// Death returns the failure, once Dead is closed.
-func (s *Store) Death() error { return s.events.death }
 
 // Close syncs and closes the database.
 func (s *Store) Close() error { return s.db.Close() }

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"errors"
 	"io"
 	"slices"
@@ -27,36 +26,32 @@ func (s *Shard) freeze() (moment, error) {
 }
 
 // betweenSwaps repeats a read that begins at a key, until no mending of that shard has overlapped it. Pebble shows
-// that a range is cut out before it shows what replaces it. A lock would hang its readers if the disk failed.
-func (s *Store) betweenSwaps(from reader, key []byte, read func()) error {
+// that a range is cut out before it shows what replaces it.
+func (s *Store) betweenSwaps(from reader, key []byte, read func()) {
 	if _, still := from.(moment); still || !mendable(key, key) || int(shardOf(key)) >= len(s.parts) {
 		read()
-		return nil
+		return
 	}
 	for latest := &s.parts[shardOf(key)].swap; ; {
 		swap := latest.Load()
 		if swap != nil {
-			select {
-			case <-*swap:
-			case <-s.Dead():
-				return s.Death()
-			}
+			<-*swap
 		}
 		if read(); latest.Load() == swap {
-			return nil
+			return
 		}
 	}
 }
 
 // iterate opens an iterator for the shard of a key.
 func (s *Store) iterate(from reader, key []byte, options *pebble.IterOptions) (iterator *pebble.Iterator, err error) {
-	death := s.betweenSwaps(from, key, func() {
+	s.betweenSwaps(from, key, func() {
 		if iterator != nil {
 			_ = iterator.Close()
 		}
 		iterator, err = from.NewIter(options)
 	})
-	return iterator, cmp.Or(death, err)
+	return iterator, err
 }
 
 func (m moment) close() { _ = m.iterator.Close() }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/shardline/shardline/internal/base/abrupt"
 	"github.com/shardline/shardline/internal/base/keyfile"
 	"github.com/shardline/shardline/internal/bridge"
 	"github.com/shardline/shardline/internal/cli/operate"
@@ -27,7 +28,9 @@ type Bridge struct {
 }
 
 // Run serves until the bridge fails.
-func (b Bridge) Run() (err error) {
+func (b Bridge) Run() error { return abrupt.Run(b.run) }
+
+func (b Bridge) run(halt func(error)) (err error) {
 	var conditions Conditions
 	if err := json.Unmarshal([]byte(b.Conditions), &conditions); err != nil {
 		return err
@@ -35,7 +38,7 @@ func (b Bridge) Run() (err error) {
 	node := &Node{}
 	node.Set(conditions)
 	config := bridge.Config{
-		Dir: b.Dir, Notes: b.Map, Held: b.Hold,
+		Dir: b.Dir, Notes: b.Map, Held: b.Hold, Halt: halt,
 		Dial: node.dialAsBridge, Clock: node.Now, FS: disk{vfs.Default, node},
 		SaveMap: func(m *netmap.Map) error { return operate.WriteMap(b.Map, m) },
 		Logger:  slog.New(slog.NewTextHandler(os.Stderr, nil)),
