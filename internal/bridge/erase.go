@@ -9,9 +9,12 @@ import (
 
 // erase answers a guest's order. A force's survivor must take the erasures before its shard runs, when it cannot
 // tell which grants are revoked, so the network's key vouches for those.
-func (b *Bridge) erase(l *link.Link, rights access.Rights, order *wire.Erase) error {
+func (b *Bridge) erase(l *link.Link, mandated bool, rights access.Rights, order *wire.Erase) error {
 	network := b.netmap.Load().Network
 	vouched := len(order.Known) > 0 && len(order.Signature) > 0 && network.Verify(chain.ErasuresStatement(network, order.Known), order.Signature)
+	if mandated {
+		vouched, rights.User = true, access.OperatorUser
+	}
 	switch {
 	case !vouched && !b.bans.inStep.Load():
 		l.Send(&wire.Erased{Problem: wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%s has not reached a quorum yet", b.name).WithRetry(startingWait)})

@@ -105,7 +105,8 @@ func (b *Bridge) inForce(rights access.Rights) access.Rights {
 func (b *Bridge) serveGuest(l *link.Link, hello *wire.Hello) {
 	now := b.guestClock()
 	rights, _ := b.rightsOf(l.Remote, hello.Grants, now, new(strangeGrants))
-	if b.inForce(rights).OperateUntil() > now.UnixMilli() {
+	mandated := access.Mandated(hello.Grants, b.notary.Network, l.Remote)
+	if mandated || b.inForce(rights).OperateUntil() > now.UnixMilli() {
 		l.Trust()
 	}
 	l.Send(&wire.Welcome{TimeMs: now.UnixMilli(), User: rights.User})
@@ -124,14 +125,14 @@ func (b *Bridge) serveGuest(l *link.Link, hello *wire.Hello) {
 		case *wire.Frame_Revoke:
 			l.Send(b.revoke(kind.Revoke))
 		case *wire.Frame_Inspect:
-			if b.inForce(rights).OperateUntil() <= b.guestClock().UnixMilli() {
+			if !mandated && b.inForce(rights).OperateUntil() <= b.guestClock().UnixMilli() {
 				return wire.Problemf(wire.Code_CODE_DENIED, "inspecting a bridge needs an operator's grant")
 			}
-			report, err := json.Marshal(b.inspect(l, kind.Inspect))
+			report, err := json.Marshal(b.inspect(l, mandated, kind.Inspect))
 			l.Send(wire.Report(report))
 			return err
 		case *wire.Frame_Erase:
-			return b.erase(l, rights, kind.Erase)
+			return b.erase(l, mandated, rights, kind.Erase)
 		}
 		return nil
 	})

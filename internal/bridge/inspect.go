@@ -22,13 +22,16 @@ type Inspection struct {
 	Refusal string `json:"refusal,omitempty"`
 	// PastTerms has, for each shard, what the bridge knows to be committed besides Status.Marks.
 	PastTerms map[uint32][]marks.Mark `json:"past_terms,omitempty"`
+	// InDoubt lists the shards in which its data may lack messages that another seat has.
+	InDoubt []uint32 `json:"in_doubt,omitempty"`
 	// MapDigest tells the bridge's map from another of its version. An answer to an order has none.
 	MapDigest uint64 `json:"map_digest,omitempty"`
 }
 
 // inspect reserves first, so that the status is of a map that no other command is replacing.
-func (b *Bridge) inspect(l *link.Link, request *wire.Inspect) Inspection {
-	taken := request.Reserve && !b.reserver.CompareAndSwap(nil, l)
+// Only a link with a mandate can reserve, or a leaked issuer could keep every command waiting.
+func (b *Bridge) inspect(l *link.Link, mandated bool, request *wire.Inspect) Inspection {
+	taken := request.Reserve && mandated && !b.reserver.CompareAndSwap(nil, l)
 	if request.Order != "" {
 		return b.obey(l, request.Order)
 	}
@@ -41,18 +44,22 @@ func (b *Bridge) inspect(l *link.Link, request *wire.Inspect) Inspection {
 	}
 	ctx, cancel := context.WithTimeout(b.hub.Context(), startingWait)
 	defer cancel()
-	answer.Busiest = b.host.Busiest(ctx)
+	answer.Busiest, answer.InDoubt = b.host.Busiest(ctx), b.host.Doubts()
 	answer.PastTerms, answer.MapDigest = b.marksBesides(answer.Marks), b.signed.Load().Digest
 	return answer
 }
 
-// marksBesides returns the past terms and the witness's entry. Until an epoch is about to end, only those past the told marks are news.
+// marksBesides returns the past terms and the witness's entry. Until an epoch is about to end, only those past the told marks are news,
+// unless they show that the shard has been rolled back.
 func (b *Bridge) marksBesides(told []marks.Mark) map[uint32][]marks.Mark {
 	past, byShard := b.pastTerms.all(), map[uint32][]marks.Mark{}
 	for number, shard := range b.netmap.Load().Shards {
 		all := slices.Concat(past[uint32(number)], []marks.Mark{b.host.Witnessed(uint32(number))})
-		ending := told[number].Epoch < shard.Epoch
-		all = slices.DeleteFunc(all, func(m marks.Mark) bool { return m.Term == 0 || !ending && m.Compare(told[number]) <= 0 })
+		forked := slices.ContainsFunc(all, func(m marks.Mark) bool {
+			return m.Term > 0 && (m.Contradicts(told[number]) || slices.ContainsFunc(all, m.Contradicts))
+		})
+		whole := forked || told[number].Epoch < shard.Epoch
+		all = slices.DeleteFunc(all, func(m marks.Mark) bool { return m.Term == 0 || !whole && m.Compare(told[number]) <= 0 })
 		if len(all) > 0 {
 			byShard[uint32(number)] = all
 		}

@@ -31,9 +31,7 @@ func (n *Network) Change(ctx context.Context, edit Edit, say func(string)) error
 func (n *Network) amend(ctx context.Context, edit Edit, say func(string)) (before Survey, moves []Move, err error) {
 	opened := n.Map
 	before, release, err := n.reserve(ctx)
-	if err != nil && len(n.Map.Issuers) == 0 {
-		return nil, nil, n.trustAnIssuer(ctx, edit, say)
-	} else if err != nil {
+	if err != nil {
 		return nil, nil, err
 	}
 	defer release()
@@ -49,19 +47,10 @@ func (n *Network) amend(ctx context.Context, edit Edit, say func(string)) (befor
 	if err != nil {
 		return nil, nil, err
 	}
+	if _, unlisted := (&Network{Dir: n.Dir, Map: draft}).issuer(); unlisted != nil && !slices.Equal(draft.Issuers, n.Map.Issuers) {
+		say(fmt.Sprintf("this folder cannot grant or revoke until it has a listed issuer's key: %v", unlisted))
+	}
 	return before, moves, n.announce(ctx, draft, say)
-}
-
-// trustAnIssuer is the way out when two folders have each dropped the other's issuer, and no bridge can be inspected.
-func (n *Network) trustAnIssuer(ctx context.Context, edit Edit, say func(string)) error {
-	draft, err := n.Preview(nil, edit)
-	if err != nil {
-		return err
-	}
-	if _, err := (&Network{Dir: n.Dir, Map: draft}).issuer(); err != nil {
-		return fmt.Errorf("nothing was changed: every issuer has been dropped, so first name this folder's with `shardline network set --issuer`: %w", err)
-	}
-	return n.announce(ctx, draft, say)
 }
 
 // announce signs a draft and hands it out. The folder keeps it only once a bridge has, so that a command which fails
@@ -118,9 +107,6 @@ func (n *Network) handOut(ctx context.Context) (Survey, error) {
 }
 
 func (n *Network) checkChange(ctx context.Context, survey Survey, draft *netmap.Map, moves []Move) error {
-	if _, err := (&Network{Dir: n.Dir, Map: draft}).issuer(); err != nil {
-		return fmt.Errorf("nothing was changed, since this folder could no longer inspect the bridges: %w", err)
-	}
 	held := survey.InForce(n.Map)
 	if err := cmp.Or(checkMoves(held, survey, moves), checkRetirements(held, draft, survey), checkCapacity(held, draft)); err != nil {
 		return err

@@ -13,10 +13,8 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/base/keyfile"
-	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/proto/access"
 	"github.com/shardline/shardline/internal/proto/chain"
-	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -32,9 +30,8 @@ const (
 // eraser gives bridges orders to erase.
 type eraser struct {
 	*Network
-	grant    string
-	endpoint *link.Endpoint
-	deleted  atomic.Uint64
+	guest
+	deleted atomic.Uint64
 }
 
 // Erase has each shard's leader delete all of a user's messages, and returns how many that were. After an
@@ -50,14 +47,9 @@ func (n *Network) Erase(ctx context.Context, user string) (deleted uint64, err e
 	return (&Network{Dir: n.Dir, Map: survey.InForce(n.Map)}).eraseEverywhere(ctx, user)
 }
 
-func (n *Network) newEraser() (e *eraser, err error) {
-	guest, e := identity.Generate(), &eraser{Network: n}
-	rights := access.Grant{Identity: identity.Of(guest), Operator: true, Moderate: access.Everything()}
-	if e.grant, err = n.Grant("operator", rights, 24*time.Hour); err != nil {
-		return nil, err
-	}
-	e.endpoint, err = link.NewEndpoint(guest, nil)
-	return e, err
+func (n *Network) newEraser() (*eraser, error) {
+	g, err := n.newGuest(access.Grant{Operator: true, Moderate: access.Everything()}, 24*time.Hour)
+	return &eraser{Network: n, guest: g}, err
 }
 
 // eraseEverywhere notes in the folder what it has done.
@@ -160,7 +152,7 @@ func (e *eraser) ask(ctx context.Context, seat *netmap.Bridge, order *wire.Erase
 	}
 	defer l.Close()
 	defer context.AfterFunc(ctx, l.Close)()
-	l.Queue(&wire.Hello{Version: wire.Version, Network: e.Map.Network[:], Role: wire.Role_ROLE_GUEST, Grants: []string{e.grant}})
+	l.Queue(e.hello())
 	l.Send(order)
 	for {
 		frame, err := l.ReadWithin(erasePatience / 2)

@@ -12,9 +12,7 @@ import (
 
 	"github.com/shardline/shardline/internal/bridge"
 	"github.com/shardline/shardline/internal/home/marks"
-	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/proto/access"
-	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -32,9 +30,10 @@ type Report struct {
 	// held is the bridge's map as the visit began, and digest that of its map as it answered.
 	held   *netmap.Map
 	digest uint64
-	// refusal and pastTerms are as in bridge.Inspection.
+	// refusal, pastTerms and inDoubt are as in bridge.Inspection.
 	refusal   string
 	pastTerms map[uint32][]marks.Mark
+	inDoubt   []uint32
 }
 
 // Seat returns the bridge's seat in a shard, or nil if it reports none.
@@ -99,17 +98,12 @@ type visit struct {
 	// giveUp, if set, makes the visit reserve its bridge until the context ends. It is called if another has.
 	giveUp context.CancelCauseFunc
 
-	own      *netmap.Map
-	endpoint *link.Endpoint
-	grant    string
+	own *netmap.Map
+	guest
 }
 
 func (n *Network) visitAll(ctx context.Context, bridges []netmap.Bridge, v visit) (_ Survey, err error) {
-	guest := identity.Generate()
-	if v.grant, err = n.Grant("operator", access.Grant{Identity: identity.Of(guest), Operator: true}, time.Hour); err != nil {
-		return nil, err
-	}
-	if v.endpoint, err = link.NewEndpoint(guest, nil); err != nil {
+	if v.guest, err = n.newGuest(access.Grant{Operator: true}, time.Hour); err != nil {
 		return nil, err
 	}
 	v.own = n.Map
@@ -140,7 +134,7 @@ func (v visit) run(outer context.Context, target netmap.Bridge, report *Report) 
 		return err
 	}
 	keepOpen := context.AfterFunc(ctx, l.Close)
-	l.Queue(&wire.Hello{Version: wire.Version, Network: v.own.Network[:], Role: wire.Role_ROLE_GUEST, Grants: []string{v.grant}})
+	l.Queue(v.hello())
 	if v.publish {
 		l.Queue(wire.SignedMap(v.own.Signed))
 	}
@@ -175,6 +169,6 @@ func (v visit) read(text []byte, report *Report) error {
 	if report.Status, report.User = &answer.Status, answer.User; answer.Taken && v.giveUp != nil {
 		v.giveUp(errReserved)
 	}
-	report.refusal, report.pastTerms, report.digest = answer.Refusal, answer.PastTerms, answer.MapDigest
+	report.refusal, report.pastTerms, report.inDoubt, report.digest = answer.Refusal, answer.PastTerms, answer.InDoubt, answer.MapDigest
 	return nil
 }

@@ -1,0 +1,41 @@
+package access
+
+import (
+	"crypto/ed25519"
+	"encoding/base64"
+	"strings"
+
+	"github.com/shardline/shardline/internal/proto/identity"
+)
+
+// A mandate is the word of the network's key that a link is an operator's command. It has no issuer, user or date,
+// so no drop, revocation or clock can void it. It needs no end, since the link's key ends with the command.
+const (
+	mandatePrefix  = "mandate:"
+	mandateContext = "shardline mandate\x00"
+)
+
+// OperatorUser is the user in whose name commands act.
+const OperatorUser = "operator"
+
+func mandateStatement(holder identity.Key) []byte {
+	return append([]byte(mandateContext), holder[:]...)
+}
+
+// SignMandate returns the token that a command shows first among its grants.
+func SignMandate(network ed25519.PrivateKey, holder identity.Key) string {
+	return mandatePrefix + base64.RawURLEncoding.EncodeToString(ed25519.Sign(network, mandateStatement(holder)))
+}
+
+// Mandated reports whether a Hello's grants begin with a mandate for its link's key.
+func Mandated(tokens []string, network, holder identity.Key) bool {
+	if len(tokens) == 0 {
+		return false
+	}
+	text, isMandate := strings.CutPrefix(tokens[0], mandatePrefix)
+	if !isMandate || len(text) != base64.RawURLEncoding.EncodedLen(ed25519.SignatureSize) {
+		return false
+	}
+	signature, err := base64.RawURLEncoding.DecodeString(text)
+	return err == nil && network.Verify(mandateStatement(holder), signature)
+}
