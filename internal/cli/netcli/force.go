@@ -1,7 +1,6 @@
 package netcli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -52,11 +51,14 @@ func forceCommand() *cobra.Command {
 		if !*yes {
 			return errors.New("nothing was changed: if the other bridges can come back, start them instead; if not, repeat this with --yes")
 		}
-		repeatRevocations(cmd.Context(), network, plan.draft, plan.shards)
-		if err := giveErasures(cmd.Context(), network, plan.draft, survivorsOf(plan.draft, plan.shards)); err != nil {
-			warn([]string{err.Error()})
+		prepare := func(draft *netmap.Map, shards []uint32) {
+			repeatRevocations(cmd.Context(), network, draft, shards)
+			if err := giveErasures(cmd.Context(), network, draft, survivorsOf(draft, shards)); err != nil {
+				warn([]string{err.Error()})
+			}
 		}
-		return network.Force(cmd.Context(), plan.survey, f.edit(plan.survey, plan.shards), say)
+		choice := operate.Choice{Accepted: plan.survey, Edit: f.edit(plan.survey, plan.shards), Survivors: f.survivors, Prepare: prepare}
+		return network.ForceBest(cmd.Context(), choice, say)
 	})
 }
 
@@ -201,27 +203,19 @@ func describeLoss(m *netmap.Map, survey operate.Survey, shard uint32, next netma
 			say(fmt.Sprintf("  %s does not answer, so what it holds is not known.", name))
 		}
 	}
-	say("  " + describeMarks(survey, shard, next.Survivor))
+	for _, sentence := range survey.DescribeLoss(shard, next.Survivor) {
+		say("  " + sentence)
+	}
+	for _, name := range survey.OtherHistories(shard, next.Survivor) {
+		say(fmt.Sprintf("  %s holds another history than %s.", name, next.Survivor))
+	}
 	for _, name := range survey.LaterCopies(shard, next.Survivor) {
 		say(fmt.Sprintf("  %s holds a later copy than %s.", name, next.Survivor))
 	}
 	if leader := survey.Leader(m, shard); leader != "" {
 		say(fmt.Sprintf("  This shard is not stalled: %s leads it.", leader))
 	}
-}
-
-func describeMarks(survey operate.Survey, shard uint32, survivor string) string {
-	switch end, latest, beyond := survey.Lost(shard, survivor); {
-	case !beyond:
-		return fmt.Sprintf("No bridge that answers knows of anything that the shard has saved beyond the log of %s.", survivor)
-	case end.Index == 0 || latest.Epoch != end.Epoch:
-		return fmt.Sprintf("The shard had saved up to %v in epoch %d. All of that epoch is lost, unless a damaged-N has some.", latest, latest.Epoch)
-	default:
-		shared := end.Index
-		if latest.Term > end.Term {
-			shared = min(shared, cmp.Or(latest.TermStart, latest.Index)-1)
-		}
-		return fmt.Sprintf("The shard had saved up to %v, and the log of %s ends at %v. At least %d entries are lost, each of which can hold many messages.",
-			latest, survivor, end, latest.Index-shared)
+	if others := survey.InStepWith(shard, next.Survivor); len(others) > 0 {
+		say(fmt.Sprintf("  If %s has gone further by the time that the shard stops, it starts from that disk instead.", strings.Join(others, " or ")))
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"reflect"
 	"slices"
 	"time"
@@ -46,9 +47,6 @@ func (n *Network) amend(ctx context.Context, edit Edit, say func(string)) (befor
 	}
 	if err != nil {
 		return nil, nil, err
-	}
-	if _, unlisted := (&Network{Dir: n.Dir, Map: draft}).issuer(); unlisted != nil && !slices.Equal(draft.Issuers, n.Map.Issuers) {
-		say(fmt.Sprintf("this folder cannot grant or revoke until it has a listed issuer's key: %v", unlisted))
 	}
 	return before, moves, n.announce(ctx, draft, say)
 }
@@ -108,7 +106,7 @@ func (n *Network) handOut(ctx context.Context) (Survey, error) {
 
 func (n *Network) checkChange(ctx context.Context, survey Survey, draft *netmap.Map, moves []Move) error {
 	held := survey.InForce(n.Map)
-	if err := cmp.Or(checkMoves(held, survey, moves), checkRetirements(held, draft, survey), checkCapacity(held, draft)); err != nil {
+	if err := cmp.Or(n.checkIssuers(draft), checkMoves(held, survey, moves), checkRetirements(held, draft, survey), checkCapacity(held, draft)); err != nil {
 		return err
 	}
 	if !survey.majority(held) && !onlyListsHosts(*n.Map, *draft) {
@@ -125,6 +123,18 @@ func (n *Network) checkChange(ctx context.Context, survey Survey, draft *netmap.
 			"see `shardline network check`")
 	}
 	return n.checkAddresses(ctx, survey, draft)
+}
+
+// checkIssuers keeps a mistyped key from shutting every user out.
+func (n *Network) checkIssuers(draft *netmap.Map) error {
+	if len(draft.Issuers) == 0 {
+		return errors.New("nothing was changed: every issuer has been dropped, so first name one with `shardline network set --issuer`")
+	}
+	_, err := (&Network{Dir: n.Dir, Map: draft}).issuer()
+	if err == nil || errors.Is(err, fs.ErrNotExist) || slices.Equal(draft.Issuers, n.Map.Issuers) {
+		return nil
+	}
+	return fmt.Errorf("nothing was changed: to drop this folder's own issuer, first replace its file or move it away: %w", err)
 }
 
 // checkCapacity lets a change pass that leaves the limits alone, if healing or a merge had already overloaded a bridge.

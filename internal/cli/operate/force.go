@@ -64,11 +64,20 @@ func (n *Network) stopAndOrder(ctx context.Context, accepted Survey, draft *netm
 	if err := n.Learn(signed); err != nil {
 		return err
 	}
-	if err := f.run(ctx); err != nil {
-		return fmt.Errorf("%w\n%s: %s", err, f.describeUnfinished(), strings.Trim(fmt.Sprint(f.shards), "[]"))
+	outgrown, err := f.setOutgrownAside(ctx)
+	if err == nil {
+		err = f.run(ctx)
+	}
+	if err != nil {
+		return fmt.Errorf("%w\n%s: %s", err, f.describeUnfinished(), listShards(slices.Concat(f.shards, outgrown)))
+	}
+	if len(outgrown) > 0 {
+		return outgrownError{outgrown}
 	}
 	return nil
 }
+
+func listShards(shards []uint32) string { return strings.Trim(fmt.Sprint(shards), "[]") }
 
 // forcing is the second step.
 type forcing struct {
@@ -83,12 +92,14 @@ type forcing struct {
 	inDoubt bool
 }
 
+const stoppedWhole = "these shards have lost nothing, and are stopped until you force them again"
+
 func (f *forcing) describeUnfinished() string {
 	if f.inDoubt {
 		return "these shards may have begun their new epochs at the last moment, so see `shardline status`, " +
 			"and repeat the force for those that wait for an operator"
 	}
-	return "these shards have lost nothing, and are stopped until you force them again"
+	return stoppedWhole
 }
 
 // wait is what keeps an epoch from beginning, and since when.
@@ -98,13 +109,46 @@ type wait struct {
 	told   bool
 }
 
-// run keeps the order in effect until every epoch has begun. Each visit's links stay open until the next has brought it again.
-func (f *forcing) run(ctx context.Context) error {
-	for _, shard := range f.shards {
-		if f.stopped.losesMore(f.accepted, shard, f.Map.Shards[shard].Survivor) {
-			return fmt.Errorf("shard %d would lose more than this command has said, since it has gone on or another bridge has answered", shard)
+// setOutgrownAside waits for the shards to stop, and takes out those that would lose more than the operator has accepted.
+func (f *forcing) setOutgrownAside(ctx context.Context) (outgrown []uint32, err error) {
+	for deadline := time.Now().Add(reserveWait); f.stillRunning() != ""; time.Sleep(orderGap) {
+		if time.Now().After(deadline) {
+			return nil, fmt.Errorf("%s has not stopped the old epoch", f.stillRunning())
+		}
+		if f.stopped, err = f.visitAll(ctx, f.Map.Bridges, visit{publish: true}); err != nil {
+			return nil, err
 		}
 	}
+	if err := f.stopped.unanswered(f.Map, f.shards); err != nil {
+		return nil, err
+	}
+	for _, number := range f.shards {
+		survivor := f.Map.Shards[number].Survivor
+		if f.stopped.losesMore(f.accepted, number, survivor) || f.stopped.fellBehind(f.accepted, f.Map, number) {
+			outgrown = append(outgrown, number)
+		} else if final := f.stopped.DescribeLoss(number, survivor); !slices.Equal(final, f.accepted.DescribeLoss(number, survivor)) {
+			f.say(fmt.Sprintf("shard %d has stopped. %s", number, strings.Join(final, " ")))
+		}
+	}
+	f.shards = slices.DeleteFunc(f.shards, func(number uint32) bool { return slices.Contains(outgrown, number) })
+	return outgrown, nil
+}
+
+// stillRunning names a seat that may yet confirm a write of an old epoch which its reported copy lacks, or returns "".
+func (f *forcing) stillRunning() string {
+	for _, number := range f.shards {
+		for _, name := range f.Map.Shards[number].Seats {
+			report := f.stopped.Of(name)
+			if seat := report.Seat(number); seat != nil && (seat.Epoch < f.Map.Shards[number].Epoch || report.Status.Copies == nil) {
+				return name
+			}
+		}
+	}
+	return ""
+}
+
+// run keeps the order in effect until every epoch has begun. Each visit's links stay open until the next has brought it again.
+func (f *forcing) run(ctx context.Context) error {
 	ctx, endOrder := context.WithCancel(ctx)
 	defer endOrder()
 	for seats, endLast := f.stopped, func() {}; len(f.shards) > 0; time.Sleep(orderGap) {

@@ -34,7 +34,8 @@ func TestTheNetworksKeyAloneDropsAnIssuerAndErasesAUser(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			running := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 3})
-			n, issuers, peer := folderOf(t, running), []identity.Key{newKey()}, running.Peer(t)
+			n, issuers, peer := folderOf(t, running), running.Map.Issuers, running.Peer(t)
+			check(t, n.Change(t.Context(), func(m *netmap.Map) error { m.Issuers = append(m.Issuers, newKey()); return nil }, func(string) {}))
 			_, err := peer.Send(t.Context(), "club", nil, shardline.WithKey("k"))
 			check(t, err)
 			user := peer.Status().User

@@ -1,6 +1,8 @@
 package operate
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/shardline/shardline/internal/home/marks"
@@ -21,38 +23,79 @@ func (s Survey) marksOf(shard uint32) (all []marks.Mark) {
 
 // termsOf returns the latest mark of each term that could say something of a copy's last entries.
 func (s Survey) termsOf(shard uint32, end replica.Copy) []marks.Mark {
-	all := slices.DeleteFunc(s.marksOf(shard), func(m marks.Mark) bool { return m.Epoch != end.Epoch })
+	known := s.marksOf(shard)
+	all := slices.DeleteFunc(slices.Clone(known), func(m marks.Mark) bool { return m.Epoch != end.Epoch || forked(known, m, endOf(end)) })
 	slices.Reverse(all)
 	return slices.CompactFunc(all, func(a, b marks.Mark) bool { return a.Term == b.Term && a.TermStart == b.TermStart })
 }
 
-// Lost returns the end of a survivor's log, and the shard's latest mark. That is beyond the end if committed entries would be lost.
-func (s Survey) Lost(shard uint32, survivor string) (end, latest marks.Mark, beyond bool) {
+// loss is what the marks show a survivor's log to lack.
+type loss struct {
+	end marks.Mark
+	// ahead is the latest mark past that end in the log's own history, and aside the latest of another history. Either may be none.
+	ahead, aside marks.Mark
+	// shared is the last index that the two histories can have in common.
+	shared uint64
+}
+
+func (s Survey) lossFrom(shard uint32, survivor string) loss {
 	held, _ := s.copyAt(survivor, shard)
-	end = marks.Mark{Epoch: held.Epoch, Term: held.Term, Index: held.Index}
-	all := s.marksOf(shard)
-	if len(all) > 0 {
-		latest = all[len(all)-1]
-	}
-	// A witness does not say where its term began.
+	l, all := loss{end: endOf(held), shared: held.Index}, s.marksOf(shard)
 	for _, mark := range all {
-		if mark.Epoch == latest.Epoch && mark.Term == latest.Term {
-			latest.TermStart = max(latest.TermStart, mark.TermStart)
+		for _, other := range all {
+			// A witness does not say where its term began.
+			if other.Epoch == mark.Epoch && other.Term == mark.Term {
+				mark.TermStart = max(mark.TermStart, other.TermStart)
+			}
+			if mark.Epoch == held.Epoch && mark.Term < other.Term && mark.Contradicts(other) {
+				l.shared = min(l.shared, other.TermStart-1)
+			}
+		}
+		if forked(all, mark, l.end) {
+			l.aside = mark
+		} else if mark.Compare(l.end) > 0 {
+			l.ahead = mark
 		}
 	}
-	return end, latest, latest.Compare(end) > 0
+	return l
+}
+
+// DescribeLoss says how many committed entries a force from a survivor is known to give up.
+func (s Survey) DescribeLoss(shard uint32, survivor string) (sentences []string) {
+	const entries = "At least %d entries are lost, each of which can hold many messages."
+	l := s.lossFrom(shard, survivor)
+	if l.aside.Index > 0 {
+		sentences = append(sentences, fmt.Sprintf("The shard was rolled back, and has saved up to %v in a history that %s does not have. "+entries,
+			l.aside, survivor, l.aside.Index-min(l.shared, l.aside.Index-1)))
+	}
+	switch shared := l.end.Index; {
+	case l.ahead.Index == 0 && l.aside.Index == 0 && !s.InDoubt(survivor, shard):
+		return []string{fmt.Sprintf("No bridge that answers knows of anything that the shard has saved beyond the log of %s.", survivor)}
+	case l.ahead.Index == 0:
+	case l.end.Index == 0 || l.ahead.Epoch != l.end.Epoch:
+		sentences = append(sentences, fmt.Sprintf("The shard had saved up to %v in epoch %d. All of that epoch is lost, unless a damaged-N has some.", l.ahead, l.ahead.Epoch))
+	default:
+		if l.ahead.Term > l.end.Term {
+			shared = min(shared, cmp.Or(l.ahead.TermStart, l.ahead.Index)-1)
+		}
+		sentences = append(sentences, fmt.Sprintf("The shard had saved up to %v, and the log of %s ends at %v. "+entries, l.ahead, survivor, l.end, l.ahead.Index-shared))
+	}
+	if s.InDoubt(survivor, shard) {
+		sentences = append(sentences, fmt.Sprintf("The data of %s is in doubt, and may lack messages from any time.", survivor))
+	}
+	return sentences
 }
 
 // losesMore reports whether a force would give up more than it was seen to when the operator accepted the loss.
-// Whoever forces a running shard gives up its last moments too.
+// Whoever accepts a survivor that a running shard has left behind gives up that shard's last moments too.
 func (s Survey) losesMore(accepted Survey, shard uint32, survivor string) bool {
-	for _, report := range accepted {
-		if seat := report.Seat(shard); seat != nil && seat.Cleared && !seat.OutOfTouch {
-			return false
-		}
-	}
-	_, before, _ := accepted.Lost(shard, survivor)
-	if _, latest, beyond := s.Lost(shard, survivor); beyond && latest.Compare(before) > 0 {
+	before, now, running := accepted.lossFrom(shard, survivor), s.lossFrom(shard, survivor), accepted.keepingUp(shard)
+	switch {
+	case now.aside.Index > 0 && before.aside.Index == 0 || s.InDoubt(survivor, shard) && !accepted.InDoubt(survivor, shard):
+		return true
+	case len(running) > 0 && !slices.Contains(running, survivor) && before.ahead.Index+before.aside.Index > 0:
+		return false
+	case now.ahead.Compare(before.ahead) > 0:
 		return true
 	}
 	return slices.ContainsFunc(s.LaterCopies(shard, survivor), func(name string) bool {

@@ -20,11 +20,12 @@ func (s Survey) copyAt(name string, shard uint32) (held replica.Copy, known bool
 	return held, known || seat != nil && seat.Applied == 0
 }
 
-// LaterCopies names the bridges that are seen to hold more of a shard than one does.
+// LaterCopies names the bridges that are seen to hold more of a shard than one does, in the same history.
 func (s Survey) LaterCopies(shard uint32, than string) (names []string) {
 	own, known := s.copyAt(than, shard)
+	apart := s.OtherHistories(shard, than)
 	for _, report := range s {
-		if theirs, _ := s.copyAt(report.Name, shard); known && theirs.Later(own) {
+		if theirs, _ := s.copyAt(report.Name, shard); known && theirs.Later(own) && !slices.Contains(apart, report.Name) {
 			names = append(names, report.Name)
 		}
 	}
@@ -37,6 +38,9 @@ func (s Survey) ForceFromBest(shards []uint32, survivors []string) Edit {
 		before := slices.Clone(m.Shards)
 		for _, number := range shards {
 			if err := checkShard(m, number); err != nil {
+				return err
+			}
+			if err := s.checkOneSide(m, number, survivors); err != nil {
 				return err
 			}
 			s.keepHolders(m, number, survivors)
@@ -52,15 +56,52 @@ func (s Survey) ForceFromBest(shards []uint32, survivors []string) Edit {
 			if s.neverBegan(number, before[number]) {
 				shard.Unbegun = before[number].Unbegun + 1
 			}
-			for _, name := range survivors {
-				if m.HasSeat(name, number) && slices.Contains(s.LaterCopies(number, shard.Survivor), name) {
-					shard.Survivor = name
-				}
+			var err error
+			if shard.Survivor, err = s.bestOf(m, number, survivors); err != nil {
+				return err
 			}
 			shard.SurvivorDisk = s.diskOf(shard.Survivor)
 		}
 		return nil
 	}
+}
+
+// bestOf returns the first of the seated candidates that has the latest copy. It passes over those in doubt while another is not.
+func (s Survey) bestOf(m *netmap.Map, shard uint32, candidates []string) (best string, _ error) {
+	seated := slices.DeleteFunc(slices.Clone(candidates), func(name string) bool { return !m.HasSeat(name, shard) })
+	sound := slices.DeleteFunc(slices.Clone(seated), func(name string) bool {
+		return slices.ContainsFunc(seated, func(other string) bool { return s.sounder(shard, other, name) })
+	})
+	for _, name := range sound {
+		for _, other := range s.OtherHistories(shard, name) {
+			if slices.Contains(sound, other) {
+				return "", twoHistories(shard, name, other)
+			}
+		}
+		if best == "" || slices.Contains(s.LaterCopies(shard, best), name) {
+			best = name
+		}
+	}
+	return best, nil
+}
+
+// checkOneSide refuses survivors from both sides of a contested shard. The map seats only one side.
+func (s Survey) checkOneSide(m *netmap.Map, number uint32, survivors []string) error {
+	bySeated := map[bool]string{}
+	for _, name := range survivors {
+		if held, _ := s.copyAt(name, number); m.Shards[number].Contested && held.Index > 0 && held.Epoch >= m.Shards[number].Rivalled {
+			bySeated[m.HasSeat(name, number)] = name
+		}
+	}
+	if len(bySeated) > 1 {
+		return twoHistories(number, bySeated[true], bySeated[false])
+	}
+	return nil
+}
+
+func twoHistories(shard uint32, one, other string) error {
+	return fmt.Errorf("nothing was changed: %s and %s hold different histories of shard %d, and each may have messages that the other lacks: "+
+		"name only the one whose messages are to stay", one, other, shard)
 }
 
 // keepHolders takes back each move away from a survivor that the shard has not carried out, since the map's bridge has no full copy yet.
@@ -92,7 +133,15 @@ func (s Survey) seatChosenSide(m *netmap.Map, number uint32, survivors []string)
 }
 
 // CheckRunning refuses a force unless all three seats of each shard have said what they hold.
-func (s Survey) CheckRunning(forced *netmap.Map, shards []uint32) (err error) {
+func (s Survey) CheckRunning(forced *netmap.Map, shards []uint32) error {
+	if err := s.unanswered(forced, shards); err != nil {
+		return fmt.Errorf("nothing was changed: a force needs the survivor and the shard's other two bridges to be running, so start them "+
+			"(with --hold, if they must save nothing first), or --replace those that are dead:\n%w", err)
+	}
+	return nil
+}
+
+func (s Survey) unanswered(forced *netmap.Map, shards []uint32) (err error) {
 	for _, listed := range forced.Bridges {
 		switch report := s.Of(listed.Name); {
 		case !slices.ContainsFunc(shards, func(shard uint32) bool { return forced.HasSeat(listed.Name, shard) }):
@@ -102,14 +151,10 @@ func (s Survey) CheckRunning(forced *netmap.Map, shards []uint32) (err error) {
 			err = errors.Join(err, fmt.Errorf("%s cannot say yet what it holds", listed.Name))
 		}
 	}
-	if err != nil {
-		return fmt.Errorf("nothing was changed: a force needs the survivor and the shard's other two bridges to be running, so start them "+
-			"(with --hold, if they must save nothing first), or --replace those that are dead:\n%w", err)
-	}
-	return nil
+	return err
 }
 
-// CheckSurvivors refuses a force whose survivor is seen to hold nothing, or to be outranked on any bridge.
+// CheckSurvivors refuses a force whose survivor is seen to hold nothing, to be outranked on any bridge, or to be in doubt beside a holder that is not.
 func (s Survey) CheckSurvivors(before, forced *netmap.Map, shards []uint32) (err error) {
 	for _, number := range shards {
 		shard := forced.Shards[number]
@@ -125,6 +170,9 @@ func (s Survey) CheckSurvivors(before, forced *netmap.Map, shards []uint32) (err
 		for _, report := range s {
 			if theirs, _ := s.copyAt(report.Name, number); theirs.Outranks(own) {
 				err = errors.Join(err, fmt.Errorf("%s holds a later copy of shard %d than %s", report.Name, number, shard.Survivor))
+			}
+			if s.sounder(number, report.Name, shard.Survivor) && s.heldItsSeat(before, number, report.Name) {
+				err = errors.Join(err, fmt.Errorf("the data of %s in shard %d is in doubt, and that of %s is not", shard.Survivor, number, report.Name))
 			}
 		}
 	}
