@@ -96,9 +96,8 @@ func TestAFolderWhoseIssuerAnotherHasDroppedCannotBringItBack(t *testing.T) {
 	restartWith(c, map[*cluster.Node]*netmap.Map{c.Bridges[0]: crossing, c.Bridges[1]: crossing, c.Bridges[2]: crossing})
 	eachNode(c.Bridges, (*cluster.Node).AwaitReady)
 	wantShutOut(t, eve)
-	wantFailure(t, networkIn(t, oldest, "publish"), "not the key of an issuer")
-	cluster.WriteFile(filepath.Join(oldest, operate.IssuerKeyFile), string(cluster.Must(os.ReadFile(filepath.Join(c.Dir, operate.IssuerKeyFile)))))
 	must(networkIn(t, oldest, "publish").Err)
+	wantFailure(t, cluster.Try(t, "", "revoke", "ada", "--dir", oldest), "not the key of an issuer")
 	c.AwaitHealthy()
 	wantShutOut(t, eve)
 }

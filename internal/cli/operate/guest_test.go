@@ -1,6 +1,7 @@
 package operate
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"slices"
@@ -9,8 +10,6 @@ import (
 
 	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/internal/proto/access"
-	"github.com/shardline/shardline/internal/proto/identity"
-	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
 	"github.com/shardline/shardline/test/rig/testnet"
 )
@@ -22,10 +21,14 @@ func TestTheNetworksKeyAloneDropsAnIssuerAndErasesAUser(t *testing.T) {
 			_, err := n.revokeThrough(t.Context(), "operator", nil, time.Now().Add(4*time.Minute), 0, func(int64) bool { return false })
 			check(t, err)
 		},
-		"an inspector asks to reserve a bridge": func(t *testing.T, running *testnet.Network, _ *Network) {
+		"an inspector asks to reserve a bridge": func(t *testing.T, running *testnet.Network, n *Network) {
 			inspector := running.Visit(t, "bridge-0")
 			inspector.Send(&wire.Inspect{Reserve: true})
 			inspector.Inspect(t, "")
+			held, release := context.WithCancelCause(t.Context())
+			defer release(nil)
+			_, err := n.visitAll(held, n.Map.Bridges, visit{giveUp: release})
+			check(t, err)
 		},
 		"the folder has no issuer's key": func(t *testing.T, _ *testnet.Network, n *Network) {
 			check(t, os.Remove(filepath.Join(n.Dir, IssuerKeyFile)))
@@ -35,12 +38,12 @@ func TestTheNetworksKeyAloneDropsAnIssuerAndErasesAUser(t *testing.T) {
 			t.Parallel()
 			running := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 3})
 			n, issuers, peer := folderOf(t, running), running.Map.Issuers, running.Peer(t)
-			check(t, n.Change(t.Context(), func(m *netmap.Map) error { m.Issuers = append(m.Issuers, newKey()); return nil }, func(string) {}))
+			check(t, n.Change(t.Context(), setIssuers(issuers[0], newKey()), func(string) {}))
 			_, err := peer.Send(t.Context(), "club", nil, shardline.WithKey("k"))
 			check(t, err)
 			user := peer.Status().User
 			hinder(t, running, n)
-			check(t, n.Change(t.Context(), func(m *netmap.Map) error { m.Issuers = issuers; return nil }, func(string) {}))
+			check(t, n.Change(t.Context(), setIssuers(issuers...), func(string) {}))
 			survey, err := n.Survey(t.Context(), "")
 			check(t, err)
 			for _, report := range survey {
