@@ -49,7 +49,10 @@ export class Client {
   private readonly listeners: Listeners = { status: new Set(), post: new Set(), progress: new Set() };
   private readonly duty = new Duty();
   private readonly reads = new Reads();
-  private readonly requests = new History(this.reads, () => new Appeal(this.uplink.grants));
+  private readonly requests = new History(
+    this.reads,
+    (channel) => new Appeal(this.uplink.grants, { channel, rights: ["read"] }),
+  );
   private readonly uplink: Uplink;
   private readonly subscriptions: Subscriptions;
   private readonly watches: Watches;

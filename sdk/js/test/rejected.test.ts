@@ -45,6 +45,9 @@ test("a renewal that is turned down is explained, and asked for again", async ()
   const calls = backend.calls;
   await expect.poll(() => backend.calls).toBeGreaterThan(calls);
   await say(client, "renewed", ["the earlier grant still holds"]);
+  client.disconnect();
+  client.connect();
+  await say(client, "renewed", ["on a new link too"]);
 });
 
 test("a backend that repeats the grant which was turned down is still asked again", async () => {

@@ -1,4 +1,5 @@
 import { afterAll, expect, test } from "vitest";
+import type { WatchEvent } from "../src/index.js";
 import { Network } from "./support/network.js";
 import { listen, say } from "./support/talk.js";
 
@@ -55,6 +56,25 @@ test.each([
   await say(client, "den", [`${ban.user} back`]);
   const texts = (await network.texts("den")).filter((text) => text.startsWith(ban.user));
   expect(texts).toEqual([`${ban.user} before`, `${ban.user} back`]);
+});
+
+test.each([
+  { user: "joe", from: "one channel", flags: ["--channel=den"] },
+  { user: "kim", from: "all channels", flags: [] },
+])("the watch and the history of a user who is banned from $from are denied", async ({ user, flags }) => {
+  let banned = false;
+  const grant = (key: string) => (banned ? Promise.reject(new Error("403")) : network.grant(user, key));
+  const client = await network.client(user, { grant });
+  const events: WatchEvent[] = [];
+  await client.watch("den", (event) => void events.push(event)).ready;
+  banned = true;
+  await network.command("revoke", user, ...flags);
+  await expect
+    .poll(() => events.at(-1), { timeout: 13_000 })
+    .toMatchObject({ kind: "ended", error: { code: "denied" } });
+  await expect(client.history("den")).rejects.toMatchObject({ code: "denied" });
+  banned = false;
+  await Promise.all([client.watch("den", () => {}).ready, client.history("den")]);
 });
 
 // The fast clocks come last, since the bridges remember them.

@@ -1,4 +1,4 @@
-import { decodeJwt } from "jose";
+import { decodeJwt, type JWTPayload } from "jose";
 import { asError, ShardlineError } from "../errors.js";
 import type { Rejected } from "../gen/wire_pb.js";
 import { checkKind, MAX_FRAME_BYTES } from "../limits.js";
@@ -26,6 +26,7 @@ const MAX_GRANT_BYTES = MAX_FRAME_BYTES - 4096;
 /** Its times are network time. */
 export interface Grant {
   readonly token: string;
+  readonly claims: JWTPayload;
   readonly issuedMs: number;
   readonly renewAtMs: number;
   readonly expiresMs: number;
@@ -55,6 +56,8 @@ interface Answer {
 interface Revocation {
   readonly throughMs: number;
   readonly exact: boolean;
+  /** Empty if it holds in all. */
+  readonly channel: string;
   readonly afterCall: number;
 }
 
@@ -68,9 +71,16 @@ function parse(answer: string): Grant {
   if (token.length > MAX_GRANT_BYTES) {
     throw new Error(`the grant is over ${MAX_GRANT_BYTES} bytes: name channels by prefixes or members`);
   }
-  const { iat, exp } = decodeJwt(token);
+  const claims = decodeJwt(token);
+  const { iat, exp } = claims;
   if (iat === undefined || exp === undefined) throw new Error("the grant lacks an iat or exp claim");
-  return { token, issuedMs: Math.floor(iat) * 1000, renewAtMs: ((iat + exp) / 2) * 1000, expiresMs: exp * 1000 };
+  return {
+    token,
+    claims,
+    issuedMs: Math.floor(iat) * 1000,
+    renewAtMs: ((iat + exp) / 2) * 1000,
+    expiresMs: exp * 1000,
+  };
 }
 
 /** Keeps a current grant, renewing it halfway through its life. */
@@ -94,6 +104,9 @@ export class Grants {
   private hurried = false;
   /** The last grant that a bridge has turned down on a link that stays open. */
   private rejected?: Grant;
+  /** The last grant before the current one that no bridge turned down. It stands in from when one refuses a renewal until it ends. */
+  private earlier?: Grant;
+  private standsIn = false;
   private readonly backoff = new Backoff(LONGEST_GAP_MS);
 
   constructor(
@@ -138,6 +151,11 @@ export class Grants {
     });
   }
 
+  /** What a new link shows besides its grant. */
+  get standIn(): Grant | undefined {
+    return this.standsIn && !this.seemsOver(this.earlier) ? this.earlier : undefined;
+  }
+
   /** The grant for a new link. It may seem over, and the bridge decides. */
   async forLink(): Promise<Grant> {
     if (this.current && this.seemsOver(this.current)) await this.waiting?.over.within(HUNG_MS);
@@ -164,9 +182,11 @@ export class Grants {
   }
 
   /** A bridge does not honour a grant, named by its end. Returns whether that is the current one. */
-  reject({ grant: tag, revoked, partly, ban, problem }: Rejected): boolean {
-    const revocation = ban && this.remember(Number(ban.throughMs), ban.exact);
+  reject({ grant: tag, withdrawn, revoked, partly, ban, problem }: Rejected): boolean {
+    const revocation = ban && this.remember(Number(ban.throughMs), ban.exact, ban.channel);
     if (!this.current?.token.endsWith(tag)) return false;
+    if (revoked || withdrawn) this.earlier = undefined;
+    else this.standsIn = true;
     this.rejected = this.current;
     if (revoked && (!this.ban || (!this.ban.whole && !partly))) {
       const afterCall = revocation?.afterCall ?? this.calls;
@@ -175,10 +195,21 @@ export class Grants {
     return true;
   }
 
-  private remember(throughMs: number, exact: boolean): Revocation {
-    const known = this.revocations.find((other) => other.throughMs === throughMs && other.exact === exact);
+  /** Whether a bridge has told of a revocation that explains a denial of the channel under this grant. */
+  isRevoked(grant: Grant, channel: string): boolean {
+    // A new link is told of only one of the channels in which a grant is revoked. Early in its life, no lapse can pass for another.
+    const young = this.networkMs() < grant.renewAtMs;
+    return this.revocations.some(
+      (one) => reaches(one, grant.issuedMs) && (young || ["", channel].includes(one.channel)),
+    );
+  }
+
+  private remember(throughMs: number, exact: boolean, channel: string): Revocation {
+    const known = this.revocations.find(
+      (other) => other.throughMs === throughMs && other.exact === exact && other.channel === channel,
+    );
     if (known) return known;
-    const revocation = { throughMs, exact, afterCall: this.calls };
+    const revocation = { throughMs, exact, channel, afterCall: this.calls };
     this.revocations = [revocation, ...this.revocations].slice(0, REMEMBERED_REVOCATIONS);
     return revocation;
   }
@@ -235,6 +266,8 @@ export class Grants {
     this.answer = { call, issuedMs, firstAt, still: askedAt >= firstAt + DATE_STEP_MS };
     if (grant.token !== this.ban?.token) this.ban = undefined;
     if (grant.token !== last?.token) {
+      if (last && last !== this.rejected && !this.standIn) [this.earlier, this.standsIn] = [last, false];
+      if (this.earlier?.claims.sub !== grant.claims.sub) this.earlier = undefined;
       this.current = grant;
       this.renewed(grant);
     }

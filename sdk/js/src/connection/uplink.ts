@@ -148,7 +148,7 @@ export class Uplink implements LinkOwner {
     };
     if (!link.target.key) return link.send({ case: "hello", value: { ...hello, role: Role.GUEST } });
     link.grant = await this.grants.forLink();
-    const grants = [link.grant.token];
+    const grants = [this.grants.standIn, link.grant].flatMap((grant) => grant?.token ?? []);
     if (link.closed) return;
     if (this.standby && this.lacksStandby(performance.now())) this.giveUp(this.standby, performance.now());
     if (this.standby || this.primary?.target.name === link.target.name) {

@@ -26,7 +26,11 @@ export interface Bound {
 }
 
 export function checkCursor({ seq, epoch, time = 0, ends }: Cursor): void {
-  checkKind("the cursor's ends", !ends || (typeof ends === "string" && /^[\w-]{14,54}$/.test(ends)), "its message's");
+  checkKind(
+    "the cursor's ends",
+    (ends ?? "") === "" || (typeof ends === "string" && /^[\w-]{14,54}$/.test(ends)),
+    "its message's",
+  );
   checkCount("the cursor's seq", seq);
   checkCount("the cursor's epoch", epoch, 2 ** 32 - 1);
   checkCount("the cursor's time", time);

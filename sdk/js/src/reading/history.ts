@@ -1,7 +1,7 @@
 import type { Appeal, Review } from "../access/appeal.js";
 import type { Link } from "../connection/link.js";
 import type { Uplink } from "../connection/uplink.js";
-import { ShardlineError } from "../errors.js";
+import { asError, ShardlineError } from "../errors.js";
 import type { Span } from "../gen/wire_pb.js";
 import { checkCount, checkKind, checkName, MAX_CHANNELS } from "../limits.js";
 import type { Run } from "../protocol/chain.js";
@@ -34,13 +34,19 @@ export interface HistoryOptions {
   from?: "newest" | "oldest";
 }
 
+/** For a bound that is no cursor. */
+function idOf(at?: string | Date | null): Uint8Array | undefined {
+  if (at === undefined || at === null) return undefined;
+  if (typeof at === "string") return parseId(at);
+  checkKind("after and before", typeof at.getTime === "function", "message IDs or Dates");
+  return firstIdAt(at);
+}
+
 function toQuery(channel: string, { after, before, limit = 50, from = "newest" }: HistoryOptions): Query {
   checkName("channel name", channel);
   checkCount("the limit", limit, MAX_LIMIT);
   checkKind("from", ["newest", "oldest"].includes(from), '"newest" or "oldest"');
-  checkKind("after and before", ![after, before].some((at) => typeof at === "number"), "message IDs or Dates");
   const query: Query = { channel, limit: BigInt(limit), newest: from === "newest" };
-  const idOf = (at?: string | Date) => (typeof at === "string" ? parseId(at) : at && firstIdAt(at));
   if (after && typeof after === "object" && "seq" in after) {
     checkCursor(after);
     query.after = cursorFrame(after);
@@ -86,7 +92,7 @@ class Request implements Reader {
   /** Those of the present read. */
   private asked: Gathering[] = [];
   private link?: Link;
-  private review: Review = (problem) => problem;
+  private reviews: (Review | undefined)[] = [];
   /** Since when some channels have had their whole answer, and the rest none, beyond what an election explains. */
   private partialAt?: number;
   /** For how long, by the last spans, a home that gave none may only be electing. */
@@ -97,7 +103,7 @@ class Request implements Reader {
   constructor(
     private readonly gatherings: Gathering[],
     private readonly reads: Reads,
-    private readonly appeal: Appeal,
+    private readonly appeals: ReadonlyMap<string, Appeal>,
   ) {}
 
   get deadline(): number {
@@ -106,6 +112,12 @@ class Request implements Reader {
 
   get unsettled(): Gathering[] {
     return this.gatherings.filter(({ complete, problem }) => !complete && problem?.transient !== false);
+  }
+
+  /** A ban from all channels is the same for each. */
+  shutOut(): ShardlineError | undefined {
+    const [first] = this.appeals.values();
+    return first?.shutOut();
   }
 
   /** Whether the channels that have answered have waited long enough for the rest. */
@@ -123,10 +135,15 @@ class Request implements Reader {
   start(link: Link): void {
     this.link = link;
     this.state = "reading";
-    this.review = this.appeal.attempt();
     this.asked = this.unsettled;
+    this.reviews = this.asked.map(({ channel }) => this.appeals.get(channel)?.attempt());
     this.queries = this.asked.map((gathering) => gathering.query());
-    this.reads.start(link, this);
+    try {
+      this.reads.start(link, this);
+    } catch (thrown) {
+      // This runs from a timer, where the app could not catch it.
+      this.finish(new ShardlineError("invalid", asError(thrown).message));
+    }
   }
 
   spans(spans: Span[]): void {
@@ -134,7 +151,7 @@ class Request implements Reader {
     this.electingMs = Math.max(0, ...spans.map(({ problem }) => problem?.electingMs ?? 0));
     for (const [i, span] of spans.entries()) {
       const gathering = this.asked[i] as Gathering;
-      gathering.problem = span.problem && fromProblem(this.review(span.problem));
+      gathering.problem = span.problem && fromProblem(this.reviews[i]?.(span.problem) ?? span.problem);
       if (span.problem) continue;
       gathering.takeSpan(span);
       this.partialAt = undefined;
@@ -186,7 +203,7 @@ export class History {
 
   constructor(
     private readonly reads: Reads,
-    private readonly newAppeal: () => Appeal,
+    private readonly newAppeal: (channel: string) => Appeal,
   ) {}
 
   get busy(): boolean {
@@ -197,7 +214,8 @@ export class History {
     checkCount("the number of channels", channels.length, MAX_CHANNELS);
     const gatherings = channels.map((channel) => new Gathering(toQuery(channel, options)));
     if (gatherings.length === 0) return [];
-    const request = new Request(gatherings, this.reads, this.newAppeal());
+    const appeals = new Map(channels.map((channel) => [channel, this.newAppeal(channel)]));
+    const request = new Request(gatherings, this.reads, appeals);
     this.requests.push(request);
     return request.answer.promise;
   }
@@ -205,6 +223,8 @@ export class History {
   tick(now: number, { primary, standby, error }: Pick<Uplink, "primary" | "standby" | "error">): void {
     for (const request of this.requests) {
       request.noteFlow(primary);
+      const denial = request.state !== "done" && !primary?.welcomed && request.shutOut();
+      if (denial) request.finish(denial);
       if (request.state !== "done" && now > request.deadline) {
         const cause = (error ?? request.error)?.message ?? "the bridge gave no answer";
         request.finish(new ShardlineError("unavailable", `no history for 12 s: ${cause}`));

@@ -96,7 +96,7 @@ export class Subscriptions {
       delivery,
       newest,
     );
-    const appeal = new Appeal(this.uplink.grants);
+    const appeal = new Appeal(this.uplink.grants, { channel: follower.channel, rights: ["read"], outlastsBan: true });
     const channel: Channel = { follower, delivery, appeal, backoff: new Backoff(), loaded: false, joined: false };
     this.channels.set(name, channel);
     void this.load(channel, after && copyCursor(after));

@@ -107,7 +107,13 @@ export class Watches implements Watchlist {
   }
 
   tick(now: number): void {
-    const { primary } = this.uplink;
+    const { primary, grants } = this.uplink;
+    if (grants.ban?.whole && !primary?.welcomed) {
+      for (const channel of this.channels.values()) {
+        const denial = channel.appeal.shutOut();
+        if (denial) this.end(channel, denial);
+      }
+    }
     if (!primary) return;
     if (now >= this.backoff.notBefore) {
       for (const channel of this.appealed) this.due.add(channel);
@@ -142,7 +148,7 @@ export class Watches implements Watchlist {
 
   private create(name: string): Channel {
     const number = this.free.pop() ?? this.byNumber.length;
-    const appeal = new Appeal(this.uplink.grants);
+    const appeal = new Appeal(this.uplink.grants, { channel: name, rights: ["read"] });
     const channel: Channel = { name, number, appeal, interests: new Set(), asking: false, stamp: 0n };
     this.byNumber[number] = channel;
     this.channels.set(name, channel);
@@ -183,13 +189,15 @@ export class Watches implements Watchlist {
   private takeRefusal(channel: Channel | undefined, problem?: Problem): void {
     if (!channel || !problem) return;
     const error = fromProblem(channel.review?.(problem) ?? problem);
-    if (error.transient) {
-      if (this.appealed.size === 0) this.backoff.fail(performance.now());
-      this.appealed.add(channel);
-    } else {
-      channel.ended = error;
-      this.forget(channel);
-    }
+    if (!error.transient) return void this.end(channel, error);
+    if (this.appealed.size === 0) this.backoff.fail(performance.now());
+    this.appealed.add(channel);
+    this.tell(channel, error);
+  }
+
+  private end(channel: Channel, error: ShardlineError): void {
+    channel.ended = error;
+    this.forget(channel);
     this.tell(channel, error);
   }
 

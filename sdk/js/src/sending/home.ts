@@ -173,7 +173,7 @@ export class Home<T extends Draft, L> {
     const ack = misjudged ? { ...word, window: 0, problem: { ...misjudged, retryMs: 0 } } : word;
     const { slot } = made;
     const { lane } = slot;
-    const problem = ack.problem && made.review(ack.problem);
+    const problem = ack.problem && made.review(ack.problem, ack.term > 0n);
     const awaited = made === slot.flying || (slot.flying && this.stall && made.number >= lane.trustsFrom);
     if (!ack.held) this.sender.close(made, problem?.code === Code.UNKNOWN);
     if (!problem || problem.code === Code.EXPIRED) this.clock.correct(Number(ack.timeMs), made.at, moment);

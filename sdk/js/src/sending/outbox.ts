@@ -69,7 +69,7 @@ export class Outbox implements Decisions<Entry, Link> {
     this.lastNumber = Math.max(this.lastNumber, after);
     for (const [storedAs, stored] of await this.writer.storage.last(draftsIn(after, through), Infinity)) {
       this.lastNumber = Math.max(this.lastNumber, draftNumber(storedAs));
-      const entry = new Entry(storedAs, decodeDraft(stored), new Appeal(this.uplink.grants));
+      const entry = this.newEntry(storedAs, decodeDraft(stored));
       this.restored.add(entry);
       // The app may have used the key again while this post was unclaimed.
       const twin = this.entries.get(entry.name);
@@ -110,7 +110,7 @@ export class Outbox implements Decisions<Entry, Link> {
         ...fields,
         salt: this.signer.identity.salts.for(fields, this.uplink.steadyMs(performance.now())),
       };
-      entry = new Entry(draftKey(++this.lastNumber), draft, new Appeal(this.uplink.grants));
+      entry = this.newEntry(draftKey(++this.lastNumber), draft);
       const change = { put: entry.storedAs, value: encodeDraft(draft) };
       const write = () => this.writer.write([change], true);
       this.admit(entry, this.leave?.()?.then(write) ?? write());
@@ -139,10 +139,10 @@ export class Outbox implements Decisions<Entry, Link> {
 
   tick(now: number): void {
     const { grants, primary } = this.uplink;
-    // No bridge admits a user who is banned from all channels, so no attempt would bring the denial.
     if (grants.ban?.whole && !primary?.welcomed) {
       for (const entry of this.entries.values()) {
-        if (entry.appeal.banStands()) this.sender.withdraw(entry, new ShardlineError("denied", grants.ban.detail), now);
+        const denial = entry.appeal.shutOut();
+        if (denial) this.sender.withdraw(entry, denial, now);
       }
     }
     this.sender.tick(this.moment(now));
@@ -170,12 +170,9 @@ export class Outbox implements Decisions<Entry, Link> {
     const review = entry.appeal.attempt();
     if (entry.state !== "sending") this.update(entry, "sending");
     this.transmit(entry, terms, link);
-    const { grants } = this.uplink;
-    const shown = grants.current;
-    const banned = () => shown?.token === grants.ban?.token && !grants.seemsOver(shown) && entry.appeal.banStands();
     // With this code only its own channel waits for the backend.
-    return (problem) =>
-      review(problem) === problem || banned() ? problem : { ...problem, code: Code.OUT_OF_ORDER, retryMs: APPEAL_MS };
+    return (problem, byHome) =>
+      review(problem, byHome) === problem ? problem : { ...problem, code: Code.OUT_OF_ORDER, retryMs: APPEAL_MS };
   }
 
   saved(entry: Entry, { id, savedBy }: Ack): void {
@@ -287,6 +284,11 @@ export class Outbox implements Decisions<Entry, Link> {
   private homeOf(channel: string): { shard: number; epoch: number } {
     const { map } = this.uplink;
     return { shard: map?.home(channel) ?? 0, epoch: map?.epochOf(channel) ?? 0 };
+  }
+
+  private newEntry(storedAs: string, draft: Draft): Entry {
+    const rights = draft.deletion ? (["post", "moderate"] as const) : (["post"] as const);
+    return new Entry(storedAs, draft, new Appeal(this.uplink.grants, { channel: draft.channel, rights }));
   }
 
   private moment(now: number): Moment<Link> {

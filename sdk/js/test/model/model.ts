@@ -83,7 +83,8 @@ export class Model implements Stage {
   }
 
   grant(seconds = 3600, iat = Math.floor(this.networkMs / 1000)): string {
-    return jwt({ sub: "user", iat, exp: iat + seconds, jti: Math.random(), number: ++this.grants });
+    const [read, post] = [{ prefixes: [""] }, { prefixes: [""] }];
+    return jwt({ sub: "user", read, post, iat, exp: iat + seconds, jti: Math.random(), number: ++this.grants });
   }
 
   async client(_user: string, options: Partial<Options> = {}): Promise<Client> {

@@ -68,7 +68,8 @@ export class Session implements FarEnd {
   }
 
   dropUnallowed(): void {
-    if (this.revoked) for (const channel of this.joined.keys()) this.drop(channel, REVOKED);
+    if (!this.revoked) return;
+    for (const channel of this.joined.keys()) this.drop(channel, this.revokedIn(channel));
   }
 
   get open(): boolean {
@@ -111,6 +112,16 @@ export class Session implements FarEnd {
   private drop(channel: string, problem: typeof REVOKED): void {
     this.joined.delete(channel);
     this.socket.give({ case: "joined", value: { channel, problem } });
+  }
+
+  /** A bridge tells of a revocation ahead of the denials that follow from it. */
+  private revokedIn(channel: string): typeof REVOKED {
+    const [grant, ban] = [
+      this.token.slice(-16),
+      { channel, throughMs: BigInt((decodeJwt(this.token).iat ?? 0) * 1000) },
+    ];
+    this.socket.give({ case: "rejected", value: { grant, revoked: true, partly: true, ban, problem: REVOKED } });
+    return REVOKED;
   }
 
   private get revoked(): boolean {
@@ -191,7 +202,7 @@ export class Session implements FarEnd {
       const known = model.tellsCommitted && sinceMs < Infinity;
       const committed = known ? (BigInt(Math.floor(model.networkMs - sinceMs) + 1) << 16n) - 1n : 0n;
       const failure = this.waitMs(channel) > limitMs ? { code: Code.UNAVAILABLE, electingMs, committed } : undefined;
-      const problem = this.expired ? DENIED : this.revoked ? REVOKED : failure;
+      const problem = this.expired ? DENIED : this.revoked ? this.revokedIn(channel) : failure;
       return { log: model.log(channel), query, problem, ms: Math.min(this.waitMs(channel), limitMs) };
     });
     const answer = () => {

@@ -1,0 +1,36 @@
+import { readFileSync } from "node:fs";
+import { create } from "@bufbuild/protobuf";
+import { UnsecuredJWT } from "jose";
+import { expect, test } from "vitest";
+import { Appeal } from "../src/access/appeal.js";
+import { Grants } from "../src/access/grants.js";
+import { Code, ProblemSchema, RejectedSchema } from "../src/gen/wire_pb.js";
+
+const FILE = new URL("../../../internal/peer/renewal/testdata/denials.txt", import.meta.url);
+const [, ...stories] = readFileSync(FILE, "utf8").trim().split("\n\n");
+
+test.each(stories.map((story) => story.split("\n")))("%s", async (_title, ...lines) => {
+  let [token, seconds] = ["", 0];
+  const grants = new Grants(
+    () => token,
+    () => seconds * 1000,
+    () => {},
+  );
+  const appeal = new Appeal(grants, { channel: "club", rights: ["post"] });
+  let review = appeal.attempt();
+  for (const line of lines) {
+    const [command, word, outcome] = line.split(" ");
+    if (command === "grant") {
+      const post = { channels: [word === "covers" ? "club" : "lobby"] };
+      token = new UnsecuredJWT({ iat: seconds, exp: seconds + 3600, post }).encode() + grants.calls;
+      await grants.refresh();
+    } else if (command === "wait") seconds += Number(word);
+    else if (command === "attempt") review = appeal.attempt();
+    else if (command === "withdraw")
+      grants.reject(create(RejectedSchema, { grant: token.slice(-16), withdrawn: true }));
+    else if (command === "denied") {
+      const { code } = review(create(ProblemSchema, { code: Code.DENIED }));
+      expect(code === Code.DENIED ? "final" : "waits").toBe(outcome);
+    } else throw new Error(`there is no command ${command}`);
+  }
+});
