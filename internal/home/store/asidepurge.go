@@ -142,7 +142,7 @@ func (p *AsidePurge) purgeFile(path string, chooser *asideChooser) error {
 	chooser.merges = !p.merged[path]
 	var changed bool
 	if number, isLog := logNumber(folder.fs.PathBase(path)); isLog {
-		changed = blank.Log(data, uint32(number), chooser)
+		changed = blank.Log(data, number, chooser)
 	} else {
 		changed = blank.Table(data, p.store.tables.MakeReaderOptions(), chooser)
 	}

@@ -6,7 +6,6 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -19,42 +18,37 @@ const (
 	maxBytes = chain.MaxPayloadBytes + 2<<10
 )
 
-// search tries every offset of damaged bytes. It steps over each text that it finds, so that no payload is read as a record.
-// A false find would hide the texts behind it, so each test is as narrow as it can be.
-func (b *blanker) search(data []byte) { b.searchAround(data, func([]byte) {}) }
+// search tries every offset of damaged bytes, which no recovery reads. Any find may be a payload that only looks like a
+// message, and claims the true ones behind it. So it looks inside each find too, and clears nothing until it has seen all.
+func (b *blanker) search(data []byte) {
+	chosen, _ := b.find(data)
+	b.clear(chosen...)
+}
 
 // keepOnlyNamed is search, which also clears all that lies outside a message.
 func (b *blanker) keepOnlyNamed(data []byte) {
-	b.searchAround(data, func(between []byte) {
-		b.changed = b.changed || !apply.IsBlank(between)
-		clear(between)
-	})
+	chosen, between := b.find(data)
+	b.clear(append(chosen, between...)...)
 }
 
-func (b *blanker) searchAround(data []byte, visitBetween func([]byte)) {
+// find returns the texts that must go, and what lies between the messages.
+func (b *blanker) find(data []byte) (chosen, between [][]byte) {
 	lastEnd := 0
-	for at := 0; at < len(data); {
-		if size := b.takeText(data[at:]); size == 0 {
-			at++
+	for at := range data {
+		send, size := sendAt(data[at:])
+		if send != nil {
+			chosen = append(chosen, b.chosenOfSend(send)...)
+		} else if record := b.recordAt(data[at:]); record != nil {
+			chosen, size = append(chosen, b.chosenOfRecord(record)...), len(record)
 		} else {
-			visitBetween(data[lastEnd:at])
-			at, lastEnd = at+size, at+size
+			continue
 		}
+		if lastEnd < at {
+			between = append(between, data[lastEnd:at])
+		}
+		lastEnd = max(lastEnd, at+size)
 	}
-	visitBetween(data[lastEnd:])
-}
-
-// takeText judges the record or send with which data begins, and returns its size, or 0.
-func (b *blanker) takeText(data []byte) int {
-	if record := b.recordAt(data); record != nil {
-		b.record(record)
-		return len(record)
-	}
-	send, size := sendAt(data)
-	if send != nil {
-		b.send(send)
-	}
-	return size
+	return chosen, append(between, data[lastEnd:])
 }
 
 // recordAt returns the record with which data begins, or nil.

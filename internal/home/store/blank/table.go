@@ -12,7 +12,10 @@ func Table(data []byte, options sstable.ReaderOptions, chooser Chooser) (changed
 	for _, part := range rawfile.Parts(data, options) {
 		b := &blanker{Chooser: chooser}
 		if part.HasWrites {
-			part.EditWrites(func(w rawfile.Write) { b.pair(w.Key, w.Value) })
+			part.EditWrites(func(w rawfile.Write) {
+				b.write(w)
+				chooser.Pair(w.Key, w.Value)
+			})
 		} else {
 			// It may end within a record, if a crash has left the table unfinished.
 			across([][]byte{part.Content, make([]byte, maxBytes)}, b.search)

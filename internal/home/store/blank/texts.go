@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/internal/home/store/rawfile"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -16,16 +17,16 @@ type Chooser interface {
 	// Record is asked about a stored message, and Logged about a post in a Raft entry.
 	Record(chain.Record) bool
 	Logged(*wire.Content) bool
-	// Pair is shown each sound key and value.
+	// Pair is shown each sound key and value that only the store can have written.
 	Pair(key, value []byte)
 	// Possible reports whether the network can have given an ID.
 	Possible(chain.ID) bool
 }
 
-// The store keeps a record behind its chain hash, and an entry behind its term, under a key that begins with entryKind.
+// The store keeps a record behind its chain hash, and an entry behind its term. A key begins with its kind.
 const (
-	hashBytes, termBytes = len(chain.Hash{}), 8
-	entryKind            = 'l'
+	hashBytes, termBytes                     = len(chain.Hash{}), 8
+	entryKind, recordKind, format1RecordKind = 'l', 'm', 'r'
 )
 
 // blanker works on one file.
@@ -34,14 +35,17 @@ type blanker struct {
 	changed bool
 }
 
-// pair takes one of the store's keys and its value.
-func (b *blanker) pair(key, value []byte) {
-	if len(key) > 0 && key[0] == entryKind {
-		b.entry(value[min(termBytes, len(value)):])
-	} else if record, err := chain.NextRecord(value[min(hashBytes, len(value)):]); err == nil && hashBytes+len(record) == len(value) && plausible(record) {
-		b.record(record)
+// write goes by the key, since a name in any other value can look like a record.
+func (b *blanker) write(w rawfile.Write) {
+	switch {
+	case len(w.Key) == 0 || w.Op != rawfile.Set:
+	case w.Key[0] == entryKind:
+		b.entry(w.Value[min(termBytes, len(w.Value)):])
+	case w.Key[0] == recordKind || w.Key[0] == format1RecordKind:
+		if record, err := chain.NextRecord(w.Value[min(hashBytes, len(w.Value)):]); err == nil && plausible(record) {
+			b.clear(b.chosenOfRecord(record)...)
+		}
 	}
-	b.Pair(key, value)
 }
 
 func (b *blanker) entry(data []byte) {
@@ -52,23 +56,30 @@ func (b *blanker) entry(data []byte) {
 	}
 	for _, encoded := range batch.Sends {
 		if send := parseSend(encoded); send != nil {
-			b.send(send)
+			b.clear(b.chosenOfSend(send)...)
 		}
 	}
 }
 
-func (b *blanker) record(record chain.Record) {
+// chosenOfRecord returns its text, if that must go.
+func (b *blanker) chosenOfRecord(record chain.Record) [][]byte {
 	if !record.Erased() && record.Kind() == wire.Kind_KIND_POST && !apply.IsBlank(record.Text()) && b.Record(record) {
-		clear(record.Text())
-		b.changed = true
+		return [][]byte{record.Text()}
 	}
+	return nil
 }
 
-func (b *blanker) send(send *wire.Content) {
+func (b *blanker) chosenOfSend(send *wire.Content) [][]byte {
 	if send.Kind == wire.Kind_KIND_POST && !apply.IsBlank(send.Salt, send.Payload) && b.Logged(send) {
-		clear(send.Salt)
-		clear(send.Payload)
-		b.changed = true
+		return [][]byte{send.Salt, send.Payload}
+	}
+	return nil
+}
+
+func (b *blanker) clear(parts ...[]byte) {
+	b.changed = b.changed || !apply.IsBlank(parts...)
+	for _, part := range parts {
+		clear(part)
 	}
 }
 

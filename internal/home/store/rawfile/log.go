@@ -1,76 +1,132 @@
 package rawfile
 
 import (
-	"bytes"
 	"encoding/binary"
-	"io"
 	"iter"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/batchrepr"
-	"github.com/cockroachdb/pebble/v2/record"
+	"google.golang.org/protobuf/encoding/protowire"
 )
-
-// pageBytes is the part of a log that damage takes with it.
-const pageBytes = 32 << 10
 
 // Log yields the writes in the content of the write-ahead log with a file number.
 func Log(data []byte, number uint64) iter.Seq[Write] {
 	return func(yield func(Write) bool) {
-		for rest := data; len(rest) > 0; {
-			if !isOf(rest, number) {
-				rest = rest[min(pageBytes, len(rest)):]
-				continue
-			}
-			batches, reached := openLog(record.NewReader, rest, number), int64(0)
-			for batch := nextBatch(batches); batch != nil; batch = nextBatch(batches) {
-				if !readBatch(batch, yield) {
+		for stretch := range Stretches(data, number) {
+			for _, w := range stretch.Writes {
+				if !yield(w) {
 					return
 				}
-				reached = batches.Offset()
 			}
-			rest = rest[min(int(reached/pageBytes+1)*pageBytes, len(rest)):]
 		}
 	}
 }
 
-// isOf reports whether a page begins with a chunk of the log. A file that has been reused ends with an earlier log's pages.
-func isOf(page []byte, number uint64) bool {
-	const numberAt = 7
-	return len(page) >= numberAt+4 && binary.LittleEndian.Uint32(page[numberAt:]) == uint32(number)
+// Stretch is a sound batch of a log, or all that lies between two.
+type Stretch struct {
+	// Content is a copy, without the chunks' headers. The Writes of a Sound one share its memory.
+	Content []byte
+	Writes  []Write
+	Sound   bool
+	// Proven is set if it is sound, and lies where no user's bytes can.
+	Proven bool
+	// Trailing is set for what follows the last sound batch.
+	Trailing bool
+	pieces   []piece
 }
 
-// openLog gets round the type of a file's number, which Pebble does not export.
-func openLog[Number ~uint64](newReader func(io.Reader, Number) *record.Reader, data []byte, number uint64) *record.Reader {
-	return newReader(bytes.NewReader(data), Number(number))
-}
-
-// nextBatch returns nil at the end, and at damage.
-func nextBatch(batches *record.Reader) []byte {
-	next, err := batches.Next()
-	if err != nil {
-		return nil
-	}
-	batch, err := io.ReadAll(next)
-	if err != nil {
-		return nil
-	}
-	return batch
-}
-
-// readBatch reports whether yield wants more.
-func readBatch(batch []byte, yield func(Write) bool) bool {
-	header, _ := batchrepr.ReadHeader(batch)
-	for writes, number := batchrepr.Read(batch), uint64(header.SeqNum); ; {
-		kind, key, value, ok, _ := writes.Next()
-		if !ok {
-			return true
-		} else if kind == pebble.InternalKeyKindLogData {
-			continue
+// Save puts a changed Content back in the log. Chunks that were sound stay so.
+func (s Stretch) Save() {
+	rest := s.Content
+	for _, p := range s.pieces {
+		if rest = rest[copy(p.bytes, rest):]; p.chunk != nil {
+			binary.LittleEndian.PutUint32(p.chunk, Sum(p.chunk[typeAt:]))
 		}
-		if !yield(Write{opOf(kind), key, value, number}) {
-			return false
-		}
-		number++
 	}
+}
+
+// Stretches yields those of the write-ahead log with a file number, in order.
+func Stretches(data []byte, number uint64) iter.Seq[Stretch] {
+	return func(yield func(Stretch) bool) {
+		pieces, done := piecesOf(data, uint32(number)), 0
+		var due uint64
+		for first, end := range wholeBatches(pieces) {
+			batch := stretchOf(pieces[first:end])
+			batch.Proven = !slices.ContainsFunc(batch.pieces, func(p piece) bool { return p.doubtful })
+			if batch.Writes, batch.Sound = readBatch(batch.Content); !batch.Sound {
+				continue
+			} else if done < first {
+				due = 0
+			}
+			if !batch.Proven && !batch.follows(due) {
+				break
+			} else if done < first && !yield(stretchOf(pieces[done:first])) || !yield(batch) {
+				return
+			}
+			if done = end; len(batch.Writes) > 0 {
+				due = batch.Writes[len(batch.Writes)-1].Number + 1
+			}
+		}
+		rest := stretchOf(pieces[done:])
+		rest.Trailing = true
+		yield(rest)
+	}
+}
+
+// follows reports whether a batch has the number that is due, if that is known.
+func (s Stretch) follows(due uint64) bool {
+	// Each table that the database takes in uses up a number outside the log.
+	const mostSkipped = 1 << 12
+	return due == 0 || len(s.Writes) == 0 || due <= s.Writes[0].Number && s.Writes[0].Number <= due+mostSkipped
+}
+
+// wholeBatches yields the bounds of each run of sound chunks from a batch's beginning to its end.
+func wholeBatches(pieces []piece) iter.Seq2[int, int] {
+	return func(yield func(first, end int) bool) {
+		first, whole := 0, false
+		for i, p := range pieces {
+			if p.beginsBatch {
+				first, whole = i, true
+			}
+			if whole && p.endsBatch && !yield(first, i+1) {
+				return
+			}
+			whole = whole && p.chunk != nil && !p.endsBatch
+		}
+	}
+}
+
+func stretchOf(pieces []piece) Stretch {
+	s := Stretch{pieces: pieces}
+	for _, p := range pieces {
+		s.Content = append(s.Content, p.bytes...)
+	}
+	return s
+}
+
+// readBatch is used in place of Pebble's reader, which trusts its input.
+func readBatch(batch []byte) (writes []Write, sound bool) {
+	header, sound := batchrepr.ReadHeader(batch)
+	rest := batch[min(batchrepr.HeaderLen, len(batch)):]
+	field := func() []byte {
+		value, size := protowire.ConsumeBytes(rest)
+		rest, sound = rest[max(size, 0):], sound && size > 0
+		return value
+	}
+	for sound && len(rest) > 0 {
+		kind := pebble.InternalKeyKind(rest[0])
+		rest = rest[1:]
+		w := Write{Op: opOf(kind), Key: field(), Number: uint64(header.SeqNum) + uint64(len(writes))}
+		if w.Op != Delete || kind == pebble.InternalKeyKindDeleteSized {
+			w.Value = field()
+		}
+		if kind != pebble.InternalKeyKindLogData {
+			writes = append(writes, w)
+		}
+	}
+	if !sound || len(writes) != int(header.Count) {
+		return nil, false
+	}
+	return writes, true
 }

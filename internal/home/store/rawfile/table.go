@@ -97,18 +97,25 @@ func (p Part) RenewSum() {
 }
 
 func split(data []byte, options sstable.ReaderOptions) (parts []Part, ranges []Write) {
-	table, err := sstable.NewMemReader(data, options)
+	leading, reach := leadingBlocks(data)
+	// Pebble must find no footer or index among the payloads.
+	behindData := make([]byte, len(data))
+	copy(behindData[reach:], data[reach:])
+	table, err := sstable.NewMemReader(behindData, options)
 	if err != nil {
-		return partsBySums(data), nil
+		return leading, nil
 	}
 	defer table.Close()
 	layout, err := table.Layout()
 	if err != nil {
-		return partsBySums(data), rangesOf(table)
+		return leading, rangesOf(table)
+	} else if !agreesWithHeaders(layout, data) {
+		return leading, nil
 	}
 	for _, handle := range layout.Data {
 		part := partAt(data, handle.Handle)
-		part.HasWrites = part.Sound && beginsWithDataBlock(part.Content)
+		_, size := dataBlockSize(part.Content)
+		part.HasWrites = part.Sound && size > 0
 		parts = append(parts, part)
 	}
 	// These have only values that a later one has replaced, end to end.
@@ -140,32 +147,8 @@ func rangesOf(table *sstable.Reader) (ranges []Write) {
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // Sum returns the checksum that Pebble stores for a block of a table, or a chunk of a log.
-func Sum(content []byte) uint32 { return masked(crc32.Checksum(content, castagnoli)) }
-
-func masked(sum uint32) uint32 { return bits.RotateLeft32(sum, 17) + 0xa282ead8 }
-
-// partsBySums needs no index. The data blocks come first, and each ends with a zero and the checksum of all through that.
-// It looks for none behind one that is damaged, where a payload could pass for one.
-func partsBySums(data []byte) (parts []Part) {
-	for sum, end := uint32(0), 0; end+block.TrailerLen <= len(data) && beginsWithDataBlock(data); {
-		sum = crc32.Update(sum, castagnoli, data[end:end+1])
-		if data[end] == 0 && binary.LittleEndian.Uint32(data[end+1:]) == masked(sum) {
-			parts = append(parts, Part{Content: data[:end], Sound: true, HasWrites: true})
-			data, sum, end = data[end+block.TrailerLen:], 0, 0
-		} else {
-			end++
-		}
-	}
-	return append(parts, Part{Content: data})
-}
-
-func beginsWithDataBlock(data []byte) bool {
-	const headerAt, headerBytes, columnsBesideKey = 4, 7, 5
-	if len(data) < headerAt+headerBytes {
-		return false
-	}
-	header := colblk.DecodeHeader(data[headerAt:])
-	return header.Version == colblk.Version1 && int(header.Columns) == len(schema.ColumnTypes)+columnsBesideKey
+func Sum(content []byte) uint32 {
+	return bits.RotateLeft32(crc32.Checksum(content, castagnoli), 17) + 0xa282ead8
 }
 
 // readBlock reports whether yield wants more.
