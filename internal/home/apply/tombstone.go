@@ -82,6 +82,17 @@ func (t Tombstone) AddsTo(known []Tombstone) bool {
 	})
 }
 
+// Distinct returns the first of each.
+func Distinct(all []Tombstone) (distinct []Tombstone) {
+	seen := map[[3]string]bool{}
+	for _, t := range all {
+		if content := [...]string{t.Channel, string(t.Message), string(t.Deletion)}; !seen[content] {
+			seen[content], distinct = true, append(distinct, t)
+		}
+	}
+	return distinct
+}
+
 // EncodeTombstones returns them as they are stored and sent.
 func EncodeTombstones(all ...Tombstone) *savepb.Tombstones {
 	encoded := new(savepb.Tombstones)

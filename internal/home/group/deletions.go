@@ -93,6 +93,9 @@ func (m merger) take(shard uint32, theirs *savepb.Merge) error {
 	case !m.onlyTakes && folder.Space() == savepb.Space_SPACE_EXHAUSTED && !folder.HasReserve():
 		return errors.New("the disk is full")
 	}
+	// Otherwise one that has expired here would get a new place, and go round again.
+	cutoff := m.host.cutoffOf(shard)
+	page = slices.DeleteFunc(page, func(t apply.Tombstone) bool { return t.Stamp() < cutoff })
 	return m.store.Deletions(shard).Merge(m.link.Remote, page, store.PlaceFromBytes(theirs.Through))
 }
 

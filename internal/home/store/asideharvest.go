@@ -46,7 +46,7 @@ func (c *clues) take(key, value []byte) {
 	switch {
 	case len(key) < prefixBytes || len(value) == 0:
 	case bytes.Equal(key, labelKey):
-		c.format = max(c.format, value[0])
+		c.format = max(c.format, completedLabel(value)[0])
 	case key[0] == kindHard:
 		var hard savepb.Hard
 		_ = hard.UnmarshalVTUnsafe(value) // One that is garbled has epoch 0.

@@ -47,18 +47,30 @@ func (s *Shard) setKey(kind byte, rest ...[]byte) []byte {
 	return append(prefix(kind, s.number, 32), slices.Concat(rest...)...)
 }
 
-func (s *Shard) tombstoneKey(name apply.Name) []byte {
-	hash := hashName(name)
-	return s.setKey(kindTombstone, hash[:])
+// tombstonePair returns a key that depends on all of the tombstone, so that storing one again changes nothing.
+func (s *Shard) tombstonePair(t apply.Tombstone) (key, value []byte) {
+	value = savepb.Encode(apply.EncodeTombstones(t))
+	name, sum := hashName(t.Name()), sha256.Sum256(value)
+	return s.setKey(kindTombstone, name[:], binary.BigEndian.AppendUint64(nil, uint64(t.Stamp())), sum[:tombstoneHashBytes]), value
 }
 
 func (s *Shard) byStampKey(stamp chain.Stamp) []byte {
 	return binary.BigEndian.AppendUint64(s.setKey(kindByStamp), uint64(stamp))
 }
 
+// pastTombstones sorts after all that can follow a name's hash in a key.
+var pastTombstones = slices.Repeat([]byte{0xff}, 8+tombstoneHashBytes+1)
+
 // Tombstones implements apply.Ledger.
 func (s *Shard) Tombstones(name apply.Name) ([]apply.Tombstone, error) {
-	return s.tombstonesUnder(s.tombstoneKey(name))
+	hash := hashName(name)
+	lower := s.setKey(kindTombstone, hash[:])
+	var all []apply.Tombstone
+	err := s.eachTombstoneIn(lower, slices.Concat(lower, pastTombstones), func(t apply.Tombstone) error {
+		all = append(all, t)
+		return nil
+	})
+	return all, err
 }
 
 func (s *Shard) tombstonesUnder(key []byte) ([]apply.Tombstone, error) {
@@ -79,7 +91,7 @@ func (s *Shard) decodeTombstones(value []byte) ([]apply.Tombstone, error) {
 	return all, nil
 }
 
-// tombstonesAt returns those of the messages with a stamp, and any others under their send keys.
+// tombstonesAt returns those of the messages with a stamp.
 func (s *Shard) tombstonesAt(stamp chain.Stamp) (all []apply.Tombstone, err error) {
 	err = s.store.scan(s.store.db, s.byStampKey(stamp), s.byStampKey(stamp+1), func(_, hash []byte) (bool, error) {
 		some, err := s.tombstonesUnder(s.setKey(kindTombstone, hash))
@@ -92,6 +104,10 @@ func (s *Shard) tombstonesAt(stamp chain.Stamp) (all []apply.Tombstone, err erro
 // EachTombstone implements apply.Survivor.
 func (s *Shard) EachTombstone(visit func(apply.Tombstone) error) error {
 	lower, upper := s.bounds(kindTombstone)
+	return s.eachTombstoneIn(lower, upper, visit)
+}
+
+func (s *Shard) eachTombstoneIn(lower, upper []byte, visit func(apply.Tombstone) error) error {
 	return s.store.scan(s.store.db, lower, upper, func(_, value []byte) (bool, error) {
 		all, err := s.decodeTombstones(slices.Clone(value))
 		for i := 0; err == nil && i < len(all); i++ {
@@ -101,14 +117,14 @@ func (s *Shard) EachTombstone(visit func(apply.Tombstone) error) error {
 	})
 }
 
-// addTombstone needs the state to stand still. It only appends, so a damaged table of the set holds up no entry.
+// addTombstone needs the state to stand still. It replaces no other, so a damaged table of the set holds up no entry.
 func (s *Shard) addTombstone(batch *pebble.Batch, t apply.Tombstone) error {
-	key := s.tombstoneKey(t.Name())
-	known, err := s.tombstonesUnder(key)
+	known, err := s.Tombstones(t.Name())
 	if err != nil && !errors.Is(err, ErrRotten) || !t.AddsTo(known) {
 		return err
 	}
-	_ = batch.Merge(key, savepb.Encode(apply.EncodeTombstones(t)), nil)
+	key, value := s.tombstonePair(t)
+	_ = batch.Set(key, value, nil)
 	return s.place(batch, t)
 }
 
@@ -121,8 +137,8 @@ func (s *Shard) place(batch *pebble.Batch, t apply.Tombstone) error {
 		}
 		s.lastPlace = ends[s.number]
 	}
-	key := s.tombstoneKey(t.Name())
-	s.lastPlace = s.lastPlace.next(savepb.Encode(apply.EncodeTombstones(t)))
+	key, value := s.tombstonePair(t)
+	s.lastPlace = s.lastPlace.next(value)
 	_ = batch.Set(s.setKey(kindByPlace, s.lastPlace[:]), key[prefixBytes:], nil)
 	_ = batch.Set(append(s.byStampKey(t.Stamp()), s.lastPlace[:]...), key[prefixBytes:], nil)
 	return nil
@@ -147,6 +163,7 @@ func (s *Shard) noticeRetry(batch *pebble.Batch, name apply.Name, record chain.R
 }
 
 func (s *Shard) addTombstones(batch *pebble.Batch, all []apply.Tombstone) (err error) {
+	all = apply.Distinct(all)
 	for i := 0; err == nil && i < len(all); i++ {
 		err = s.addTombstone(batch, all[i])
 	}
@@ -195,7 +212,7 @@ func (d Deletions) After(place Place) (page []apply.Tombstone, through Place, er
 		page, through = append(page, some...), PlaceFromBytes(key[prefixBytes:])
 		return len(page) < tombstonesPerPage, err
 	})
-	return page, through, err
+	return apply.Distinct(page), through, err
 }
 
 // Have returns the place in another bridge's set through which this one has it all.
@@ -293,28 +310,19 @@ func (d Deletions) Expire(cutoff chain.Stamp) (more bool, err error) {
 			return err
 		}
 		return s.store.scan(s.store.db, s.byStampKey(0), s.byStampKey(cutoff), func(key, hash []byte) (bool, error) {
+			steps++
+			own := s.setKey(kindTombstone, hash)
 			// The last place stays, since every cursor that is up to date names it.
 			if place := Place(key[prefixBytes+8:]); place != ends[s.number] {
 				_ = batch.Delete(key, nil)
 				_ = batch.Delete(s.setKey(kindByPlace, place[:]), nil)
+			} else if value, err := s.store.get(s.store.db, own); value == nil {
+				return steps < sweepSteps, err
 			}
-			steps++
-			return steps < sweepSteps, s.expireUnder(batch, s.setKey(kindTombstone, hash), cutoff)
+			return steps < sweepSteps, batch.Delete(own, nil)
 		})
 	})
 	return steps == sweepSteps, err
-}
-
-func (s *Shard) expireUnder(batch *pebble.Batch, key []byte, cutoff chain.Stamp) error {
-	all, err := s.tombstonesUnder(key)
-	switch kept := slices.DeleteFunc(slices.Clone(all), func(t apply.Tombstone) bool { return t.Stamp() < cutoff }); len(kept) {
-	case len(all):
-		return err
-	case 0:
-		return batch.Delete(key, nil)
-	default:
-		return batch.Set(key, savepb.Encode(apply.EncodeTombstones(kept...)), nil)
-	}
 }
 
 // Drop deletes the set if it still ends at a place, through which other bridges have it.

@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
@@ -77,6 +79,20 @@ func TestAPayloadThatLooksLikeALongRecordHidesNoDeletedText(t *testing.T) {
 			if bytes.Contains(readFile(c.files, asideLog), []byte("secret")) {
 				t.Errorf("the text stays behind a payload of %v that claims %d of its bytes", stamp, reach)
 			}
+		}
+	}
+}
+
+// After a crash, Pebble reads on behind a log's last write.
+func TestNoLogIsWrittenOverAnOlderOnesPayloads(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	s := open(t, vfs.Default, dir)
+	for round := range 5 {
+		s.save("club", fmt.Sprint(round), bytes.Repeat([]byte("payload"), 100))
+		ok(s.store.db.Flush())
+		if newest := slices.Max(must(filepath.Glob(dir + "/db/*.log"))); bytes.Contains(must(os.ReadFile(newest)), []byte("payload")) {
+			t.Fatalf("%s begins with payloads in it", filepath.Base(newest))
 		}
 	}
 }

@@ -11,20 +11,33 @@ import (
 
 // Format is the version of all that is stored: the keys in keys.go, their values, the log's entries and spares.
 // Any change of those raises it. Otherwise the older data would pass for damage, and be set aside.
-const Format = 7
+const Format = 8
 
-// labelKey holds the format (1), the network's key (32) and, from format 2, the number of shards (2).
+// labelKey holds the format (1), the network's key (32) and, from format 2, the number of shards (2). During a migration
+// the format is already the new one, which older releases refuse, and one more byte has the format that has been reached.
 var labelKey = []byte("!shardline")
 
 func labelOf(format byte, m *netmap.Map) []byte {
 	return binary.BigEndian.AppendUint16(append([]byte{format}, m.Network[:]...), uint16(len(m.Shards)))
 }
 
+const (
+	shardsAt   = 1 + len(identity.Key{})
+	labelBytes = shardsAt + 2
+)
+
+// completedLabel returns a label as the last format to be completed would have it.
+func completedLabel(label []byte) []byte {
+	if len(label) != labelBytes+1 || label[0] > Format {
+		return label
+	}
+	return append([]byte{label[labelBytes]}, label[1:labelBytes]...)
+}
+
 // claim marks a new database as the map's, or checks that it is.
 func (s *Store) claim(m *netmap.Map) error {
-	const shardsAt = 1 + len(identity.Key{})
 	label, err := s.get(s.db, labelKey)
-	switch {
+	switch label = completedLabel(label); {
 	case err != nil:
 		return err
 	case label == nil:
@@ -34,7 +47,7 @@ func (s *Store) claim(m *netmap.Map) error {
 		return s.label(s.db.NewBatch(), Format, m)
 	case len(label) > 0 && label[0] > Format:
 		return fmt.Errorf("it has storage format %d, and this release reads up to format %d", label[0], Format)
-	case len(label) < shardsAt || label[0] > 1 && len(label) != shardsAt+2:
+	case len(label) < shardsAt || label[0] > 1 && len(label) != labelBytes:
 		return damaged("the label has %d bytes", len(label))
 	case !bytes.Equal(label[1:shardsAt], m.Network[:]):
 		return fmt.Errorf("it belongs to network %s, not %s", identity.Key(label[1:]), m.Network)

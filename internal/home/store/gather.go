@@ -149,11 +149,7 @@ func (s *Shard) gather(ctx context.Context, r *remains) error {
 
 func (s *Shard) putIfNewest(batch *pebble.Batch, w rawfile.Write) error {
 	if w.Key[0] == kindTombstone {
-		// The set only grows, and its values can be joined.
-		if w.Op == rawfile.Delete {
-			return nil
-		}
-		return batch.Merge(w.Key, w.Value, nil)
+		return s.putGatheredTombstones(batch, w.Value)
 	}
 	numberKey := append([]byte{kindNumber}, w.Key...)
 	newest, err := s.store.get(batch, numberKey)
@@ -167,4 +163,14 @@ func (s *Shard) putIfNewest(batch *pebble.Batch, w rawfile.Write) error {
 		return batch.Delete(w.Key, nil)
 	}
 	return batch.Set(w.Key, w.Value, nil)
+}
+
+// putGatheredTombstones takes a value of any format. The set only grows, so older values count too.
+func (s *Shard) putGatheredTombstones(batch *pebble.Batch, value []byte) error {
+	all, err := s.decodeTombstones(value)
+	for _, t := range all {
+		key, encoded := s.tombstonePair(t)
+		_ = batch.Set(key, encoded, nil)
+	}
+	return err
 }

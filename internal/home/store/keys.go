@@ -21,7 +21,7 @@ const (
 	kindGaps      = 'g' // → apply.Gaps, as two stamps (8) each
 	kindHard      = 'h' // → savepb.Hard
 	kindStretch   = 'i' // name's length (1), name, period (4) → the channel's first seq in the period (8)
-	kindTombstone = 'j' // as for kindName → savepb.Tombstones
+	kindTombstone = 'j' // as for kindName, the message's stamp (8), hash of the value (16) → savepb.Tombstones, with one
 	kindName      = 'k' // hash of channel, user and send key (16) → IDs, end to end
 	kindLog       = 'l' // index (8) → term (8), data
 	kindRecord    = 'm' // period (4), name's length (1), name, seq (8) → chain hash (32), chain.Record
@@ -31,12 +31,13 @@ const (
 	kindResidue   = 'x' // period (4), a random number (8) → nothing
 	kindNumber    = 'z' // only in a recovery's scratch database, and with no shard: a key → its write's number (8)
 
-	nameHashBytes = 16
-	periodBytes   = 4
-	prefixBytes   = 3
-	idBytes       = len(chain.ID{})
-	hashBytes     = len(chain.Hash{})
-	markBytes     = idBytes + hashBytes
+	nameHashBytes      = 16
+	tombstoneHashBytes = 16
+	periodBytes        = 4
+	prefixBytes        = 3
+	idBytes            = len(chain.ID{})
+	hashBytes          = len(chain.Hash{})
+	markBytes          = idBytes + hashBytes
 )
 
 // period numbers about 70 minutes of group time. Records are sorted by it first, so what retention

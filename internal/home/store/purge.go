@@ -168,14 +168,12 @@ func (s *Store) RetryRemovals() (err error) {
 	return err
 }
 
-// wipeLogs flushes, and empties the logs that this frees. Pebble keeps those for reuse, which halves the time of a sync.
+// wipeLogs flushes, and empties the logs that this frees. Pebble keeps those until it needs new ones.
 func (s *Store) wipeLogs() error {
 	if !s.copying.TryLock() {
 		return ErrBusy
 	}
 	defer s.copying.Unlock()
-	s.disk.setWiping(true)
-	defer s.disk.setWiping(false)
 	dir := s.folder.fs.PathJoin(s.folder.dir, databaseName)
 	names, err := s.folder.fs.List(dir)
 	if err == nil {
@@ -187,13 +185,6 @@ func (s *Store) wipeLogs() error {
 		}
 	}
 	return err
-}
-
-// setWiping says whether a log that is reused must lose its old content first.
-func (d *sharedDisk) setWiping(wiping bool) {
-	d.naming.Lock()
-	defer d.naming.Unlock()
-	d.wiping = wiping
 }
 
 // empty holds the file open meanwhile, so that its room is freed only after the next log may be begun.

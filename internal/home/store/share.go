@@ -31,9 +31,8 @@ type sharedDisk struct {
 	logged    atomic.Int64
 	slowUntil atomic.Pointer[time.Time]
 
-	// naming is held while a log is reused, emptied or removed, and guards wiping.
+	// naming is held while a log is reused, emptied or removed.
 	naming sync.Mutex
-	wiping bool
 	// undeleted has the names of files that are of no use, and may hold deleted text.
 	undeleted sync.Map
 	// keeping puts removals off until the database has shown that it is whole. After damage in the manifest or in a log,
@@ -53,17 +52,15 @@ func (d *sharedDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 	return d.watch(name, file, err)
 }
 
+// ReuseForWrite gives every log a new file. After a crash Pebble reads on behind the last write, where an older log's
+// payload could pass for the next. See journal/bugs/disks-payload-forges-erasure.md.
 func (d *sharedDisk) ReuseForWrite(from, to string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	d.naming.Lock()
 	defer d.naming.Unlock()
-	if d.wiping {
-		if err := d.FS.Remove(from); err != nil {
-			return nil, err
-		}
-		return d.Create(to, category)
+	if err := d.FS.Remove(from); err != nil {
+		return nil, err
 	}
-	file, err := d.FS.ReuseForWrite(from, to, category)
-	return d.watch(to, file, err)
+	return d.Create(to, category)
 }
 
 func (d *sharedDisk) Remove(name string) error {

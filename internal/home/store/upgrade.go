@@ -10,10 +10,12 @@ import (
 
 // upgrade takes format 2 to the current one. Format 2 had no batons, so it may have lost writes unnoticed, and a snapshot
 // could undo a deletion. So all of it is audited, and its heads count only once the other seats have agreed with them.
-// The repairs are valid in format 2, and one batch then makes the change.
 func (s *Store) upgrade(m *netmap.Map) error {
 	began := time.Now()
 	if err := s.wantNone(kindBaton, kindBaton); err != nil {
+		return err
+	}
+	if err := s.db.Set(labelKey, labelOnTheWay(2, m), pebble.Sync); err != nil {
 		return err
 	}
 	s.events.logger.Info("checking every message before the data folder takes a new format", "to_format", Format)
@@ -47,28 +49,35 @@ func (s *Store) upgrade(m *netmap.Map) error {
 var stepsTo = map[byte][]func(*Store) error{
 	6: {harvestDeletions},
 	7: {countPosts},
+	8: {splitSets},
 }
 
-// stepUpFrom takes format 3 or a later one to the current one.
+// labelOnTheWay returns the label of a store that this release has brought as far as a format.
+func labelOnTheWay(format byte, m *netmap.Map) []byte {
+	if format == Format {
+		return labelOf(Format, m)
+	}
+	return append(labelOf(Format, m), format)
+}
+
+// stepUpFrom takes format 3 or a later one to the current one. Format 4 only lets a channel's state be longer, and format 5 only adds spares.
 func (s *Store) stepUpFrom(from byte, m *netmap.Map) error {
-	// Format 4 only lets a channel's state be longer, and format 5 only adds spares.
-	for format := max(from+1, 6); format <= Format; format++ {
-		for _, step := range stepsTo[format] {
+	for format := from; ; format++ {
+		if err := s.db.Set(labelKey, labelOnTheWay(format, m), pebble.Sync); err != nil || format == Format {
+			return err
+		}
+		for _, step := range stepsTo[format+1] {
 			if err := step(s); err != nil {
 				return err
 			}
 		}
-		if err := s.db.Set(labelKey, labelOf(format, m), pebble.Sync); err != nil {
-			return err
-		}
 	}
-	return nil
 }
 
 // label commits a batch that gives the store its first batons, and a format that has them.
 func (s *Store) label(batch *pebble.Batch, format byte, m *netmap.Map) error {
 	s.putFirstBatons(batch)
-	_ = batch.Set(labelKey, labelOf(format, m), nil)
+	_ = batch.Set(labelKey, labelOnTheWay(format, m), nil)
 	return batch.Commit(pebble.Sync)
 }
 

@@ -96,16 +96,17 @@ func batchOf(number uint64, key string, value []byte) []byte {
 	return batch.Repr()
 }
 
-func chunkOf(log uint32, batch []byte) []byte {
+// chunkOf returns one of log 9.
+func chunkOf(batch []byte) []byte {
 	const wholeWithNumber = 5
-	summed := append(binary.LittleEndian.AppendUint32([]byte{wholeWithNumber}, log), batch...)
+	summed := append(binary.LittleEndian.AppendUint32([]byte{wholeWithNumber}, 9), batch...)
 	return append(binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint32(nil, Sum(summed)), uint16(len(batch))), summed...)
 }
 
 // reusedLog returns log 9, which has ended just where a payload of log 4 begins.
 func reusedLog(payload []byte) []byte {
 	endOfLog4 := []byte{0, 0, 0, 0, 0, 0, 5, 5, 0, 0, 0}
-	return slices.Concat(chunkOf(9, batchOf(100, "a", nil)), chunkOf(9, batchOf(101, "b", nil)), payload, endOfLog4)
+	return slices.Concat(chunkOf(batchOf(100, "a", nil)), chunkOf(batchOf(101, "b", nil)), payload, endOfLog4)
 }
 
 func TestAnOlderLogsPayloadDoesNotContinueALog(t *testing.T) {
@@ -114,7 +115,7 @@ func TestAnOlderLogsPayloadDoesNotContinueALog(t *testing.T) {
 		"a late write":   batchOf(1<<40, forgedKey, nil),
 		"half a write":   batchOf(102, forgedKey, nil)[:13],
 	} {
-		if got := keysOf(Log(reusedLog(chunkOf(9, batch)), 9)); !slices.Equal(got, []string{"a", "b"}) {
+		if got := keysOf(Log(reusedLog(chunkOf(batch)), 9)); !slices.Equal(got, []string{"a", "b"}) {
 			t.Errorf("%s: the log has the keys %q", name, got)
 		}
 	}
@@ -139,7 +140,7 @@ func spoilt(data []byte, at uint, flip byte, zeros uint8, end uint) []byte {
 func FuzzNoDamageMakesALogsPayloadAWrite(f *testing.F) {
 	var data []byte
 	for i := range uint64(8) {
-		data = append(data, chunkOf(9, batchOf(i, fmt.Sprint(i), bytes.Repeat(chunkOf(9, batchOf(i+1, forgedKey, nil)), 10)))...)
+		data = append(data, chunkOf(batchOf(i, fmt.Sprint(i), bytes.Repeat(chunkOf(batchOf(i+1, forgedKey, nil)), 10)))...)
 	}
 	addDamage(f, len(data))
 	f.Fuzz(func(t *testing.T, at uint, flip byte, zeros uint8, end uint) {
@@ -167,7 +168,7 @@ func FuzzAnyBatchLeavesThoseBeforeIt(f *testing.F) {
 		f.Add(whole[:end])
 	}
 	f.Fuzz(func(t *testing.T, batch []byte) {
-		if got := keysOf(Log(reusedLog(chunkOf(9, batch)), 9)); len(got) < 2 || got[0] != "a" || got[1] != "b" {
+		if got := keysOf(Log(reusedLog(chunkOf(batch)), 9)); len(got) < 2 || got[0] != "a" || got[1] != "b" {
 			t.Errorf("the log has the keys %q", got)
 		}
 	})
