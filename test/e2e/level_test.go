@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/shardline/shardline"
@@ -23,10 +24,16 @@ type upgrade struct {
 	tool, next string
 }
 
+// building has later builds of the next release wait for the first, and take its work from the cache.
+var building sync.Mutex
+
 func newUpgrade(t *testing.T, peers int) upgrade {
 	u := upgrade{t: t, tool: cluster.Build(t, "github.com/shardline/shardline/test/rig/nextrelease"), next: filepath.Join(t.TempDir(), "next")}
-	if built := cluster.TryProgram(t, "", u.tool, "build", u.next); built.Err != nil {
-		t.Fatal(built.Stderr)
+	// The compiler gets no deadline, since with a cold cache it builds most of the program.
+	building.Lock()
+	output, err := exec.CommandContext(t.Context(), u.tool, "build", u.next).CombinedOutput()
+	if building.Unlock(); err != nil {
+		t.Fatalf("%v\n%s", err, output)
 	}
 	u.Cluster = cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: peers})
 	return u
