@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/test/lab/check"
+	"github.com/shardline/shardline/test/lab/record"
 	"github.com/shardline/shardline/test/lab/trace"
 )
 
@@ -136,16 +137,21 @@ func TestRunWithABridgeKilled(t *testing.T) {
 
 func TestThreeMachinesPlayOneTrace(t *testing.T) {
 	t.Parallel()
-	t.Run("from a fixed start", func(t *testing.T) {
-		playOnThreeMachines(t, partitioned(), "--start", strconv.FormatInt(time.Now().Unix()+12, 10))
-	})
+	var setUp time.Duration
 	t.Run("once all have joined", func(t *testing.T) {
-		profiles := t.TempDir()
-		playOnThreeMachines(t, partitioned(), "--keep-warm", "1s", "--warm-up", "0s", "--profile", profiles)
+		profiles, began := t.TempDir(), time.Now()
+		setUp = playOnThreeMachines(t, partitioned(), "--keep-warm", "1s", "--warm-up", "0s", "--profile", profiles).Sub(began)
 		for _, name := range []string{"join-bridge-0.prof", "peer-0.000s.prof", "bridge-1.counters.jsonl", "peer-0.counters.jsonl"} {
 			if file, err := os.Stat(filepath.Join(profiles, name)); err != nil || file.Size() == 0 {
 				t.Errorf("%s is missing or empty: %v", name, err)
 			}
+		}
+	})
+	t.Run("from a fixed start", func(t *testing.T) {
+		// A fixed start waits for nobody, so the room before it goes by what this machine has just needed.
+		start := time.Now().Add(12*time.Second + 3*setUp).Truncate(time.Second)
+		if got := playOnThreeMachines(t, partitioned(), "--start", strconv.FormatInt(start.Unix(), 10)); !got.Equal(start) {
+			t.Errorf("the clock started at %v, not at %v", got, start)
 		}
 	})
 }
@@ -166,7 +172,8 @@ func partitioned() *trace.Trace {
 	return played
 }
 
-func playOnThreeMachines(t *testing.T, played *trace.Trace, flags ...string) {
+// playOnThreeMachines returns when the trace's clock started.
+func playOnThreeMachines(t *testing.T, played *trace.Trace, flags ...string) time.Time {
 	folder, small := t.TempDir(), saveTrace(t, played)
 	// Addresses of this process's own keep two test runs apart.
 	prefix := fmt.Sprintf("127.%d.%d.", 200+os.Getpid()>>8%50, os.Getpid()%256)
@@ -201,6 +208,11 @@ func playOnThreeMachines(t *testing.T, played *trace.Trace, flags ...string) {
 	if text, err := lab(t, "report", folder).Output(); err == nil || !strings.Contains(string(text), "4 of 12 peers left no record") {
 		t.Errorf("without one machine's record, report gave %v:\n%s", err, text)
 	}
+	records, err := record.ReadFolder(folder)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return time.UnixMilli(records[0].Run.StartUnixMS)
 }
 
 func TestInterruptLeavesNothingBehind(t *testing.T) {

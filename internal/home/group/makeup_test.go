@@ -56,7 +56,8 @@ func TestAnUnseatedBridgeThatComesBackHasItsDeletionsSavedAgain(t *testing.T) {
 	survivor, unseated := c.nodes[0], c.nodes[1:3]
 	secret, kept := c.save("club", "secret", []byte("secret")), c.save("club", "kept", []byte("kept"))
 	c.wantHistory("club", []chain.ID{secret, kept}, c.nodes[:3]...)
-	c.stop(survivor)
+	// The bridges outside the shard would keep its deletions too, and bring them to the force.
+	c.stop(survivor, c.nodes[3], c.nodes[4])
 	for _, id := range []chain.ID{c.save("club", "lost", nil), secret} {
 		if ack := c.send(deletionOf(id)); ack.Problem != nil {
 			t.Fatal(ack)
@@ -66,7 +67,7 @@ func TestAnUnseatedBridgeThatComesBackHasItsDeletionsSavedAgain(t *testing.T) {
 	c.publish(func(m *netmap.Map) {
 		m.Shards[0] = netmap.Shard{Seats: [3]string{survivor.name, "bridge-3", "bridge-4"}, Epoch: 1, Survivor: survivor.name}
 	})
-	c.start(survivor)
+	c.start(survivor, c.nodes[3], c.nodes[4])
 	after := c.save("club", "after the force", nil)
 	c.served.Store(true)
 	c.start(unseated...)

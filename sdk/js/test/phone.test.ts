@@ -136,6 +136,7 @@ test("whenever posts are cancelled, each answer is true and the channel is in ca
   const network = await start();
   await network.liftLimits();
   const [client, random] = [await network.client("phone"), seeded(3)];
+  await expect.poll(() => client.status.bridge).toBeDefined();
   const rounds = numbered("club", 40).map(async (channel) => {
     await sleep(random() * 1500);
     const posts = await Promise.all(numbered("post", 12).map((text) => client.send(channel, text)));
