@@ -11,18 +11,24 @@ import (
 )
 
 func TestEveryBridgeFindsASurgeAndOnlyASurge(t *testing.T) {
+	findsOnlyASurge(t, 5_000)
+	findsOnlyASurge(t, 50_000)
+}
+
+func findsOnlyASurge(t *testing.T, peers int) {
 	for name, c := range map[string]struct {
 		channels, members int
 		rate              float64
 		surge             bool
 	}{
-		"many busy channels":  {200, 1000, 10, true},
-		"many quiet ones":     {200, 1000, 0.5, false},
-		"one flooded channel": {1, 50_000, 1000, false},
+		"many busy channels":  {200, peers / 50, 10, true},
+		"many quiet ones":     {200, peers / 50, 0.5, false},
+		"one flooded channel": {1, peers, 1000, false},
 	} {
 		n, random := newNetwork(9, 6, 2*time.Millisecond), rand.New(rand.NewPCG(3, 4))
 		for i := range c.channels {
 			for _, b := range n.nodes {
+				b.peers = peers
 				b.join(fmt.Sprint("square", i), c.members)
 			}
 		}
@@ -88,11 +94,17 @@ func TestAHomeThatStallsInASurgeDoesNotPressTheOthersForGood(t *testing.T) {
 }
 
 func TestTargetLoadInLonePostsWaitsForRoundsAndIsNoSurge(t *testing.T) {
+	targetLoadIsNoSurge(t, 5_000)
+	targetLoadIsNoSurge(t, 50_000)
+}
+
+func targetLoadIsNoSurge(t *testing.T, peers int) {
 	n, random := newNetwork(9, 6, 2*time.Millisecond), rand.New(rand.NewPCG(3, 4))
 	// Each peer is in a fiftieth of them, and so gets seven posts a second.
 	for i := range 700 {
 		for _, b := range n.nodes {
-			b.join(fmt.Sprint("club", i), 1000)
+			b.peers = peers
+			b.join(fmt.Sprint("club", i), peers/50)
 		}
 		n.chat(random, fmt.Sprint("club", i), 0.5)
 	}

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -46,6 +47,7 @@ type node struct {
 	*network
 	*Reader
 	name          string
+	peers         int
 	skew, armedAt time.Duration
 	sources       map[uint32]*Source
 	members       map[string]int
@@ -180,7 +182,7 @@ func (b *node) Ask(to string, message wire.Message)  { b.Tell(to, message) }
 func (b *node) Undo(channel string)                  { panic(channel + " was taken for rolled back") }
 
 // Peers is so many that these tests' traffic is no surge.
-func (b *node) Peers() int { return 50_000 }
+func (b *node) Peers() int { return cmp.Or(b.peers, 50_000) }
 
 func (*node) SpendOnPush(time.Duration, string) bool { return true }
 
