@@ -49,3 +49,16 @@ func TestADetourToASeatWithoutAQuorumEnds(t *testing.T) {
 		t.Errorf("it is still with %q", l.Source(0))
 	}
 }
+
+func TestAFarHomeIsGivenTimeForTwoElectionsBeforeItIsCalledStalled(t *testing.T) {
+	for rtt, stalled := range map[time.Duration]bool{2 * time.Millisecond: true, 300 * time.Millisecond: false} {
+		l := electing(t)
+		l.homes[0].rtt = rtt
+		if got := l.Stalled(l.now+2500*time.Millisecond, 0) != nil; got != stalled {
+			t.Errorf("%v away, and silent for 4.5 s: stalled is %v", rtt, got)
+		}
+		if l.Stalled(l.now+4*time.Second, 0) == nil {
+			t.Errorf("%v away, and silent for 6 s, it is not stalled", rtt)
+		}
+	}
+}

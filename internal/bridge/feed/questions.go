@@ -11,6 +11,8 @@ import (
 const (
 	// CallTime is shorter than a peer's wait for spans, so that one stalled home holds up no other.
 	CallTime = 2500 * time.Millisecond
+	// reelectionRoundTrips allows for a second election, which one fault can cause if the old leader is back at a bad moment.
+	reelectionRoundTrips = 6
 	// stalledHint leaves a peer time to try its standby too.
 	stalledHint = 300 * time.Millisecond
 )
@@ -68,7 +70,8 @@ func (r *Reader) Stalled(now time.Duration, shard uint32) *wire.Problem {
 // Electing returns for how much longer a home that gives no answer may only be electing. After that it is stalled.
 func (r *Reader) Electing(now time.Duration, shard uint32) time.Duration {
 	h := &r.homes[shard]
-	return min(max(CallTime-r.overdue(now, h, max(h.trustedAt, r.wokeAt)), 0), CallTime)
+	longest := CallTime + min(reelectionRoundTrips*h.rtt, CallTime)
+	return min(max(longest-r.overdue(now, h, max(h.trustedAt, r.wokeAt)), 0), longest)
 }
 
 func (r *Reader) noAnswer(h *home) Answer {
