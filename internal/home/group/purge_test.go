@@ -8,27 +8,54 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
-// filesWith lists the files in the node's folder that hold some text.
-func (n *node) filesWith(text string) (names []string) {
-	_ = filepath.WalkDir(n.dir, func(path string, _ fs.DirEntry, _ error) error {
-		if data, _ := os.ReadFile(path); bytes.Contains(data, []byte(text)) {
-			names = append(names, path)
+// filesWith lists the files in the node's folder that hold some text. A flush or a compaction can move the text past
+// a search, so only a search counts during which no file came or went.
+func (n *node) filesWith(text string) []string {
+	for {
+		files := n.files()
+		found := slices.DeleteFunc(slices.Clone(files), func(path string) bool {
+			data, _ := os.ReadFile(path)
+			return !bytes.Contains(data, []byte(text))
+		})
+		if slices.Equal(files, n.files()) {
+			return found
 		}
+	}
+}
+
+func (n *node) files() (paths []string) {
+	_ = filepath.WalkDir(n.dir, func(path string, _ fs.DirEntry, _ error) error {
+		paths = append(paths, path)
 		return nil
 	})
-	return names
+	return paths
 }
 
 func (c *cluster) awaitGone(text string, nodes ...*node) {
 	c.t.Helper()
+	var left []string
+	defer func() {
+		if len(left) > 0 {
+			c.t.Logf("%q is still in %s", text, left)
+		}
+	}()
 	c.await(fmt.Sprintf("%q to be off the disks", text), func() bool {
-		return !slices.ContainsFunc(nodes, func(n *node) bool { return len(n.filesWith(text)) > 0 })
+		left = nil
+		for _, n := range nodes {
+			left = append(left, n.filesWith(text)...)
+		}
+		return len(left) == 0
 	})
 }
 
@@ -79,4 +106,29 @@ func TestAMapWithAnotherNumberOfShardsIsRefused(t *testing.T) {
 	c.netmap = original
 	c.start(c.nodes...)
 	c.wantHistory("club", ids, c.nodes...)
+}
+
+func TestAPurgeThatWaitedForTheDiskDoesNotPutOffTheNext(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1)
+	var stalls atomic.Bool
+	slow := c.nodes[2]
+	slow.dir, slow.fs = t.TempDir(), errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpCreate && strings.HasSuffix(op.Path, ".sst") && stalls.CompareAndSwap(true, false) {
+			time.Sleep(mostPurgeRest / purgeRests)
+		}
+		return nil
+	}))
+	c.start(c.nodes...)
+	c.awaitCleared(c.nodes...)
+	first, second := c.save("club", "a", []byte("first secret")), c.save("club", "b", []byte("another text"))
+	c.wantHistory("club", []chain.ID{first, second}, slow)
+	stalls.Store(true)
+	c.delete(first)
+	c.awaitGone("first secret", slow)
+	if stalls.Load() || len(slow.filesWith("another text")) == 0 {
+		t.Fatal("the disk has not stalled, or the search does not find the text")
+	}
+	c.delete(second)
+	c.awaitGone("another text", slow)
 }

@@ -15,6 +15,8 @@ const (
 	// sweep every 30 s, the longer leaves a purge two of the five minutes in which text must be gone.
 	purgeRests                    = 100
 	leastPurgeRest, mostPurgeRest = 10 * time.Second, 2 * time.Minute
+	// rewriteOfAByte is that of a disk which writes 50 MB/s.
+	rewriteOfAByte = 20 * time.Nanosecond
 	// purgeNotice lets the other seats take the entries that a purge drops from the log.
 	purgeNotice = time.Second
 
@@ -53,7 +55,7 @@ func rest(ctx context.Context, d time.Duration) bool {
 }
 
 func (h *Host) keepPurging(ctx context.Context, s *store.Store) {
-	for pause := purgeNotice; rest(ctx, pause); {
+	for pause := purgeNotice; h.restWhileSeated(ctx, pause); {
 		if err := s.RetryRemovals(); err != nil {
 			h.config.Logger.Warn("deleted text may stay on the disk for now", "error", err)
 			rest(ctx, leastPurgeRest)
@@ -62,12 +64,12 @@ func (h *Host) keepPurging(ctx context.Context, s *store.Store) {
 		if pause = purgeNotice; err == nil && (len(residue.Logs) == 0 || !rest(ctx, purgeNotice)) {
 			continue
 		}
-		began := time.Now()
+		earnedRest := timePurge(s)
 		if err == nil {
 			err = h.purge(ctx, s, residue)
 		}
 		if h.folder.Space() == savepb.Space_SPACE_AMPLE {
-			pause = min(max(purgeRests*time.Since(began), leastPurgeRest), mostPurgeRest)
+			pause = max(earnedRest(), leastPurgeRest)
 		}
 		switch {
 		case err == nil:
@@ -77,6 +79,27 @@ func (h *Host) keepPurging(ctx context.Context, s *store.Store) {
 			pause = leastPurgeRest
 		}
 	}
+}
+
+// timePurge goes before a purge, and the function that it returns says afterwards how long a rest that has earned.
+// Time beyond what its bytes take to write was a wait, and no work.
+func timePurge(s *store.Store) (earnedRest func() time.Duration) {
+	began, before := time.Now(), s.RewrittenBytes()
+	return func() time.Duration {
+		work := min(time.Since(began), time.Duration(s.RewrittenBytes()-before)*rewriteOfAByte)
+		return min(purgeRests*work, mostPurgeRest)
+	}
+}
+
+// restWhileSeated cuts a long rest short once the bridge has no seat. It then has no work to protect, and whoever replaces
+// it waits for its purge.
+func (h *Host) restWhileSeated(ctx context.Context, pause time.Duration) bool {
+	for ; pause > leastPurgeRest && rest(ctx, leastPurgeRest); pause -= leastPurgeRest {
+		if len(*h.seats.Load()) == 0 {
+			return true
+		}
+	}
+	return rest(ctx, pause)
 }
 
 func (h *Host) purge(ctx context.Context, s *store.Store, residue *store.Residue) error {
