@@ -77,6 +77,8 @@ func generousLimits() netmap.Limits {
 
 // newCluster starts nothing. Each node has a file system in memory.
 func newCluster(t testing.TB, nodes, shards int) *cluster {
+	// The first call registers the removal of all the test's folders, which must come after the nodes have stopped.
+	t.TempDir()
 	c := &cluster{t: t, network: identity.Generate()}
 	draft := netmap.Map{Issuers: []identity.Key{identity.Of(c.network)}, Limits: generousLimits()}
 	for i := range nodes {

@@ -247,11 +247,11 @@ func (f *Follower) keepPurging(ctx context.Context) error {
 		if rots, _ := f.store.Rots(); len(rots) > 0 {
 			return fmt.Errorf("%w: a table of shard %d", store.ErrDamaged, rots[0].Shard)
 		}
-		began := time.Now()
+		earnedRest := timePurge(f.store)
 		if err := cmp.Or(f.sweep(ctx, swept), f.purge(ctx)); err != nil && ctx.Err() == nil {
 			f.config.Logger.Warn("deleted text stays on the disk for now", "error", err)
 		}
-		pause = min(max(purgeRests*time.Since(began), purgeNotice), mostPurgeRest)
+		pause = max(earnedRest(), purgeNotice)
 	}
 	return nil
 }
