@@ -54,9 +54,10 @@ func (u *Uplink) Await(now time.Duration, w *ReadWait, queries []*wire.Query) ti
 // primary, so a new one would void it.
 func (u *Uplink) comparing() bool { return u.primary.stale > 0 && u.standby.awaited }
 
-// inCrowd reports whether the standby has been put off to spare the bridges.
+// inCrowd reports whether the standby has been put off to spare a bridge that says it is late. One that is cut off from
+// its fellows puts standbys off too, and a read must not wait for its next beat to find that out.
 func (u *Uplink) inCrowd() bool {
-	return !u.standby.welcomed && u.standby.failures == 0 && u.search.spareAt == wire.Never
+	return !u.standby.welcomed && u.standby.failures == 0 && u.search.spareAt == wire.Never && u.primary.slack > 0
 }
 
 // fetchStandby asks the standby, or hurries one that is still to come, if the primary has lost a late read's home.

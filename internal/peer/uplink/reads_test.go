@@ -142,3 +142,30 @@ func TestALateReadAsksAStandbyThatHasJustCome(t *testing.T) {
 		t.Errorf("the pings were %v", p.waiting)
 	}
 }
+
+// A bridge that is cut off takes its fellows for failed, and so puts off new standbys although no crowd comes.
+func TestAReadLeavesACutOffBridgeThatHasPutOffItsStandby(t *testing.T) {
+	for name, c := range map[string]struct {
+		deaf    bool
+		slackMs uint32
+	}{"cut off": {}, "deaf": {deaf: true}, "in a real crowd": {slackMs: 400}} {
+		p := &pinger{}
+		u := onThreeBridges(p)
+		u.SetGrants([]string{"grant"})
+		u.Tick(0)
+		u.Receive(0, 1, wire.Wrap(&wire.Welcome{}))
+		u.Receive(0, 1, wire.Wrap(&wire.Beat{Hold: true, SlackMs: c.slackMs}))
+		var wait ReadWait
+		pings := 0
+		for now := step; now <= lateRead+100*time.Millisecond; now += step {
+			u.Tick(now)
+			u.Await(now, &wait, []*wire.Query{{Channel: "club"}})
+			for ; pings < len(p.waiting) && !c.deaf; pings++ {
+				u.Receive(now, 1, wire.Wrap(&wire.Beat{Echo: 1, Stale: []uint32{0}}))
+			}
+		}
+		if dialled, spared := p.last > 1, c.slackMs > 0; dialled == spared || spared && pings > 0 {
+			t.Errorf("%s: after %d pings, whether it has dialled a standby is %v", name, len(p.waiting), dialled)
+		}
+	}
+}
