@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -44,6 +45,12 @@ type home struct {
 	// source is the seat that feeds this bridge, or "" until one answers.
 	source, chosen string
 	since          time.Duration
+	// A probe's stamp is also its name, since each exceeds the last. opener is the probe behind all that the source was
+	// asked for at the move. A word that does not echo it says nothing of this bridge's channels.
+	lastProbe, opener time.Duration
+	// coveredAt is the last probe that is known to have left before one of the source's quorum checks began.
+	coveredAt time.Duration
+	backlog   backlog
 	// freshAt is when the source's last quorum check began. newsAt adds its wait for a write, until the next was due.
 	freshAt, newsAt time.Duration
 	// trustedAt stands in for newsAt while a new seat's first runs are on their way. It is granted
@@ -83,7 +90,8 @@ func (r *Reader) overdue(now time.Duration, h *home, since time.Duration) time.D
 
 func (r *Reader) late(now time.Duration, h *home) bool {
 	// After a pause the silence was this bridge's own, and what the source sent meanwhile waits to be read.
-	return h.source == "" || h.detoured || r.overdue(now, h, max(h.since, h.trustedAt, r.wokeAt)) > lateBy
+	return h.source == "" || h.detoured ||
+		r.overdue(now, h, max(h.since, h.trustedAt, r.wokeAt, h.backlog.advancedAt)) > lateBy+h.backlog.slack()
 }
 
 // Fresh takes a seat's word. It returns the round trip that this shows.
@@ -98,11 +106,18 @@ func (r *Reader) Fresh(now time.Duration, from string, fresh *wire.Fresh) (rtt t
 		r.NoteLeader(fresh.Shard, fresh.Leader)
 		h.committed = chain.Stamp(fresh.Committed)
 	}
+	if from == h.source && h.backlog.advance(now, echo) {
+		// Probes that have waited behind the list date the source's checks too early.
+		if r.wantWord(h); from == h.chosen {
+			h.backlog.patience = 0
+		}
+	}
+	covered := cmp.Or(time.Duration(fresh.CheckedAfter), min(echo, checked))
 	switch {
-	case from == h.source && min(echo, checked) >= h.since:
-		h.detoured = false
+	case from == h.source && echo >= h.opener && covered >= h.since:
+		h.detoured, h.coveredAt = false, max(h.coveredAt, covered)
 		r.settleAhead(now, h)
-		r.takeVouched(now, h)
+		r.takeVouched(now, h, echo)
 		h.loadAt = now
 		h.load = surge.Prices{ByPacket: float64(fresh.Load), ByMessage: float64(fresh.MessageLoad)}
 		if echo >= h.probedAt {
@@ -111,7 +126,10 @@ func (r *Reader) Fresh(now time.Duration, from string, fresh *wire.Fresh) (rtt t
 			h.unechoed = h.probedAt
 		}
 		h.freshAt, h.newsAt = max(h.freshAt, min(checked, h.unechoed)), max(h.newsAt, min(checked+min(held, r.netmap.Limits.Tick()/2), h.unechoed))
-		if h.rtt, h.path = min(rtt, h.rtt+rtt/16, maxRTT), min(path, h.path+path/16); rtt < 2*lateBy+h.rtt || h.clock == 0 {
+		if !h.backlog.open() {
+			h.rtt, h.path = min(rtt, h.rtt+rtt/16, maxRTT), min(path, h.path+path/16)
+		}
+		if rtt < 2*lateBy+h.rtt || h.clock == 0 {
 			h.clock = time.Duration(fresh.TimeMs)*time.Millisecond + held - now
 		}
 		if r.clock == 0 {
@@ -120,7 +138,7 @@ func (r *Reader) Fresh(now time.Duration, from string, fresh *wire.Fresh) (rtt t
 	case h.detoured && h.source != "" && checked > h.freshAt:
 		// The home has a quorum again, and the source gets the time that a move to this seat would take.
 		h.detoured, h.trustedAt = false, checked
-	case from == h.source || echo <= h.since && h.source != "":
+	case from == h.source || echo <= h.opener && h.source != "":
 	// A follower's check takes a round trip more than the leader's, so the chosen seat need not be the fresher.
 	case h.source == "" || r.late(now, h) && echo > h.freshAt || from == h.chosen && r.mayGoHome(now, h) && rtt < 2*h.rtt+lateBy:
 		if h.freshAt >= h.since {
@@ -145,6 +163,7 @@ func (r *Reader) move(now time.Duration, h *home, seat string) {
 	h.askAfresh()
 	h.peers = uint32(r.effects.Peers())
 	r.speak(now, h, true)
+	h.opener = h.probedAt
 }
 
 // settleAhead needs the source to have sent all that a quorum has.
@@ -156,7 +175,7 @@ func (r *Reader) settleAhead(now time.Duration, h *home) {
 }
 
 func (r *Reader) mayGoHome(now time.Duration, h *home) bool {
-	return now-h.since > homingTime || h.cursors.Len() == 0 && h.asked.Len() == 0
+	return now-h.since > homingTime && !h.backlog.open() || h.cursors.Len() == 0 && h.asked.Len() == 0
 }
 
 func (r *Reader) leaveSource(h *home) {
@@ -168,6 +187,7 @@ func (r *Reader) leaveSource(h *home) {
 
 func (h *home) dropSource() {
 	h.source = ""
+	h.backlog.abandon(h.lastProbe)
 	h.askAgain()
 }
 
@@ -193,7 +213,7 @@ func (r *Reader) watch(now time.Duration, h *home, renew bool) {
 		h.peers = uint32(r.effects.Peers())
 		r.count(h, h.cursors.All, r.probe(now, h, false))
 		if h.source != h.chosen && r.mayGoHome(now, h) {
-			r.effects.Ask(h.chosen, &wire.Probe{Shard: h.shard, Stamp: uint64(now), Prompt: true})
+			r.probeOther(now, h, h.chosen)
 		}
 	}
 }
@@ -206,16 +226,27 @@ func (r *Reader) probeAll(now time.Duration, h *home) {
 		if seat == h.source {
 			r.effects.Ask(seat, r.probe(now, h, true))
 		} else {
-			r.effects.Ask(seat, &wire.Probe{Shard: h.shard, Stamp: uint64(now), Prompt: true})
+			r.probeOther(now, h, seat)
 		}
 	}
 }
 
+func (h *home) nextProbe(now time.Duration) time.Duration {
+	h.lastProbe = max(now, h.lastProbe+1)
+	return h.lastProbe
+}
+
+// probeOther asks for one word from a seat that is not the source.
+func (r *Reader) probeOther(now time.Duration, h *home, seat string) {
+	r.effects.Ask(seat, &wire.Probe{Shard: h.shard, Stamp: uint64(h.nextProbe(now)), Prompt: true})
+}
+
 // probe returns one for the source, which has it write just before each of this bridge's rounds.
 func (r *Reader) probe(now time.Duration, h *home, prompt bool) *wire.Probe {
-	h.probedAt, h.unechoed = now, min(h.unechoed, now)
+	h.probedAt = h.nextProbe(now)
+	h.unechoed = min(h.unechoed, h.probedAt)
 	return &wire.Probe{
-		Shard: h.shard, Stamp: uint64(now), Prompt: prompt, Peers: h.peers,
+		Shard: h.shard, Stamp: uint64(h.probedAt), Prompt: prompt, Peers: h.peers,
 		Due: int64(r.netmap.NextTick(r.name, now) - h.path - margin), TickMs: uint32(r.netmap.Limits.Tick().Milliseconds()),
 	}
 }
@@ -262,14 +293,14 @@ func (r *Reader) speak(now time.Duration, h *home, prompt bool) {
 	r.askQuestions(now, h)
 	r.tellLeft(h)
 	joined := slices.DeleteFunc(h.joined, func(c *cursor) bool { return r.channels[c.channel] != c })
-	for batch := range slices.Chunk(joined, wire.MaxChannels) {
+	for batch := range slices.Chunk(joined, followPiece) {
 		request := &wire.Follow{Shard: h.shard, Epoch: r.netmap.Shards[h.shard].Epoch}
 		for _, c := range batch {
 			c.members, request.Wants = 0, append(request.Wants, c.head.Want(c.channel, c.fromEarlier))
 		}
-		r.effects.Tell(h.source, request)
+		r.tellPiece(now, h, request)
 	}
-	r.tellWatchlist(h)
+	r.tellWatchlist(now, h)
 	h.joined, h.wantsWord, prompt = nil, false, prompt || h.wantsWord
 	r.count(h, slices.Values(joined), r.probe(now, h, prompt))
 }

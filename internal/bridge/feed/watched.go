@@ -32,6 +32,9 @@ type Watched struct {
 	// idle counts the renewals that have found no holder.
 	idle      int
 	unvouched *wire.Summary
+	// askedAfter is the last probe before a source was first asked for it. What comes before the echo of a later
+	// one may be left from an earlier watch.
+	askedAfter time.Duration
 }
 
 // watchlist is the channels that the bridge watches at one home.
@@ -52,6 +55,10 @@ func (w *Watched) Has(preview bool) bool { return w.known && (w.Previewed || !pr
 // ConfirmedAt returns the last time at which a summary that has come provably had all that the home had saved.
 func (w *Watched) ConfirmedAt() time.Duration { return w.home.freshAt }
 
+// Covers reports whether a summary that has come has all that was saved before a call of Confirm at a time.
+// Unlike ConfirmedAt, it rests on no seat's estimate of this bridge's clock.
+func (w *Watched) Covers(askedAt time.Duration) bool { return w.home.coveredAt >= askedAt }
+
 // Home returns the channel's shard.
 func (w *Watched) Home() uint32 { return w.home.shard }
 
@@ -63,7 +70,7 @@ func (r *Reader) Watch(channel string, preview bool) *Watched {
 	w := r.watched[channel]
 	asked := w != nil && (w.wantsPreview || !preview)
 	if w == nil {
-		w = &Watched{Channel: strings.Clone(channel), home: &r.homes[r.netmap.Home(channel)]}
+		w = &Watched{Channel: strings.Clone(channel), home: &r.homes[r.netmap.Home(channel)], askedAfter: wire.Never}
 		r.watched[w.Channel] = w
 		w.home.watched.Put(w.Channel, w)
 	}
@@ -79,9 +86,11 @@ func (r *Reader) Watch(channel string, preview bool) *Watched {
 // Watches reports whether the bridge watches a channel already.
 func (r *Reader) Watches(channel string) bool { return r.watched[channel] != nil }
 
-// Confirm asks for a quorum check at a channel's home, so that ConfirmedAt need not wait for a tick.
-func (r *Reader) Confirm(w *Watched) {
-	if h := w.home; !h.wantsWord && h.source != "" {
+// Confirm asks for a quorum check at a channel's home, whose outcome Covers shows.
+func (r *Reader) Confirm(w *Watched) { r.wantWord(w.home) }
+
+func (r *Reader) wantWord(h *home) {
+	if !h.wantsWord && h.source != "" {
 		h.wantsWord = true
 		r.wantTurn(h)
 	}
@@ -106,9 +115,11 @@ func (r *Reader) Summaries(now time.Duration, from string, frame *wire.Summaries
 }
 
 // takeVouched follows the source's word.
-func (r *Reader) takeVouched(now time.Duration, h *home) {
+func (r *Reader) takeVouched(now time.Duration, h *home, echo time.Duration) {
 	for w := range h.unvouched.All {
-		r.takeSummary(now, w, w.unvouched)
+		if echo > w.askedAfter {
+			r.takeSummary(now, w, w.unvouched)
+		}
 	}
 }
 
@@ -144,17 +155,18 @@ func (l *watchlist) forgetSummaries() {
 	}
 }
 
-func (r *Reader) tellWatchlist(h *home) {
+func (r *Reader) tellWatchlist(now time.Duration, h *home) {
 	epoch := r.netmap.Shards[h.shard].Epoch
 	for channels := range slices.Chunk(h.unwatched, wire.MaxChannels) {
 		r.effects.Tell(h.source, &wire.Follow{Shard: h.shard, Epoch: epoch, Unwatch: channels})
 	}
-	for some := range slices.Chunk(h.newlyWatched.Values(), wire.MaxChannels) {
+	for some := range slices.Chunk(h.newlyWatched.Values(), followPiece) {
 		request := &wire.Follow{Shard: h.shard, Epoch: epoch}
 		for _, w := range some {
+			w.askedAfter = min(w.askedAfter, h.lastProbe)
 			request.Watch = append(request.Watch, &wire.Interest{Channel: w.Channel, Preview: w.wantsPreview})
 		}
-		r.effects.Tell(h.source, request)
+		r.tellPiece(now, h, request)
 	}
 	h.newlyWatched, h.unwatched = ordered.Map[*Watched, *Watched]{}, nil
 }
@@ -179,6 +191,6 @@ func (r *Reader) reviewWatchlist(now time.Duration, h *home) {
 	if h.source == "" {
 		h.unwatched = nil
 	} else {
-		r.tellWatchlist(h)
+		r.tellWatchlist(now, h)
 	}
 }

@@ -57,7 +57,7 @@ type watch struct {
 func (w *watch) stalls(now time.Duration) bool { return now-w.channel.ConfirmedAt() > stallTime }
 
 func (w *watch) ready() bool {
-	return w.channel.Has(w.preview) && w.channel.ConfirmedAt() >= w.askedAt
+	return w.channel.Has(w.preview) && w.channel.Covers(w.askedAt)
 }
 
 func (w *watch) end() {
