@@ -5,6 +5,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/shardline/shardline/internal/bridge/feed"
 	"github.com/shardline/shardline/internal/bridge/markbook"
 	"github.com/shardline/shardline/internal/home/marks"
 	"github.com/shardline/shardline/internal/proto/netmap"
@@ -39,7 +40,7 @@ func (b *Bridge) noteMark(now time.Duration, from string, fresh *wire.Fresh) {
 		b.markedAt[shard] = now
 	}
 	// A quorum check covers all that was committed before it began. This shows a rollback that has used a term again.
-	checked := time.Duration(fresh.Checked)
+	checked := feed.CheckedAfter(fresh)
 	wentBack := mark.Epoch == before.Epoch && mark.Compare(before) < 0 && b.markedAt[shard] < checked && checked <= now
 	if wentBack || before.Contradicts(mark) {
 		b.hub.Go(func() { b.rollbacks.byMarks(m, shard, before) })

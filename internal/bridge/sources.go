@@ -130,11 +130,18 @@ func (s seat) Summary(channel string, epoch uint32, preview bool) (follow.Summar
 	return s.host.Summary(channel, epoch, preview)
 }
 
+func (s seat) Breaks(epoch uint32) (follow.Breaks, *wire.Problem) {
+	return s.host.Breaks(s.shard, epoch)
+}
+
 func (s seat) Confirm(check *feed.Check) {
 	s.host.Confirm(s.shard, func(c group.Confirmation, problem *wire.Problem) {
 		word := &wire.Fresh{Shard: s.shard, TimeMs: c.TimeMs, Leader: c.Leader, Epoch: c.Epoch, Committed: uint64(s.host.Committed(s.shard))}
 		word.Term, word.Index, word.TermStart = c.Mark.Term, c.Mark.Index, c.Mark.TermStart
-		end := func(now time.Duration, source *feed.Source) { source.Confirmed(now, check, word, problem) }
+		end := func(now time.Duration, source *feed.Source) {
+			source.Expire(chain.Stamp(c.Cutoff))
+			source.Confirmed(now, check, word, problem)
+		}
 		if problem != nil {
 			// It may have come at once, under the source's lock.
 			go s.sources.with(s.shard, end)

@@ -8,6 +8,6 @@
 
 **Fix.** When the retention changes, a seat reads its previews from the disk again, which goes by the logged cutoff, and sends them to its followers.
 
-**Cost.** One read for each previewed channel at each change of the retention.
+**Cost.** One read for each previewed channel at each change of the retention. That left a race, and [a rule that follows the cutoff](watch-preview-outlives-late-cutoff.md) has replaced it.
 
 **Tests.** `TestALongerRetentionBringsNoExpiredPreviewBack`, which failed first. `TestAForceBringsNoDeletedPreviewBack` tries the same with a deletion that a force loses, and has always passed.

@@ -112,3 +112,5 @@ func (h *home) Summary(name string, epoch uint32, preview bool) (follow.Summary,
 	}
 	return summary, nil
 }
+
+func (*home) Breaks(uint32) (follow.Breaks, *wire.Problem) { return follow.Breaks{}, nil }

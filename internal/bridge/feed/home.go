@@ -112,7 +112,7 @@ func (r *Reader) Fresh(now time.Duration, from string, fresh *wire.Fresh) (rtt t
 			h.backlog.patience = 0
 		}
 	}
-	covered := cmp.Or(time.Duration(fresh.CheckedAfter), min(echo, checked))
+	covered := CheckedAfter(fresh)
 	switch {
 	case from == h.source && echo >= h.opener && covered >= h.since:
 		h.detoured, h.coveredAt = false, max(h.coveredAt, covered)
@@ -149,6 +149,15 @@ func (r *Reader) Fresh(now time.Duration, from string, fresh *wire.Fresh) (rtt t
 	}
 	return rtt
 }
+
+// CheckedAfter returns a time of this bridge's before which a word's quorum check had not begun. The word's own date is
+// good only for judging lateness, since it is wrong after either machine's clock has stood still. A seat of 0.8.0 has no other.
+func CheckedAfter(fresh *wire.Fresh) time.Duration {
+	return cmp.Or(time.Duration(fresh.CheckedAfter), min(time.Duration(fresh.Echo), time.Duration(fresh.Checked)))
+}
+
+// Covers reports whether the bridge provably has all that a home had saved by a time.
+func (r *Reader) Covers(shard uint32, at time.Duration) bool { return r.homes[shard].coveredAt > at }
 
 // Committed returns a time through which a home is known to have committed, or 0.
 func (r *Reader) Committed(shard uint32) chain.Stamp { return r.homes[shard].committed }

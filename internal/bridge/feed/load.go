@@ -18,12 +18,7 @@ const (
 )
 
 // SetLimits gives the map's limits.
-func (s *Source) SetLimits(limits netmap.Limits) {
-	if limits.RetentionSeconds != s.limits.RetentionSeconds {
-		s.forgetPreviews()
-	}
-	s.limits = limits.Filled()
-}
+func (s *Source) SetLimits(limits netmap.Limits) { s.limits = limits.Filled() }
 
 // meter counts saved messages in the home's load. A seat's followers stand for the whole network.
 func (s *Source) meter(now time.Duration, c *channel, run chain.Run) {

@@ -115,6 +115,9 @@ func (r *Reader) SetMap(m *netmap.Map) {
 		if !m.HasSeat(h.leader, h.shard) {
 			h.leader = ""
 		}
+		if m.Limits.RetentionSeconds != old.Limits.RetentionSeconds {
+			r.askForHiddenPreviews(h)
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"math"
 	"slices"
 	"strings"
 
@@ -87,17 +88,30 @@ func (c *summarized) markUntold() {
 	}
 }
 
-// forgetPreviews has them read again before their next use. Followers hide those that have expired by the present
-// retention, but only the disk knows what an earlier one has taken.
-func (s *Source) forgetPreviews() {
+// Expire withdraws the previews from before the seat's logged cutoff. Followers hide them sooner, by their maps'
+// retention, but that may already be longer than the one by which the cutoff was logged.
+func (s *Source) Expire(cutoff chain.Stamp) {
+	if cutoff <= s.oldestPreview {
+		return
+	}
+	s.oldestPreview = math.MaxUint64
 	for f := range s.followers.All {
 		for in := range f.interests.All {
-			if c := in.channel; c.known && c.summary.Preview != nil {
-				c.known = false
+			c := in.channel
+			if previewStamp(c.summary) < cutoff {
+				c.summary.Preview = nil
 				c.markUntold()
 			}
+			s.oldestPreview = min(s.oldestPreview, previewStamp(c.summary))
 		}
 	}
+}
+
+func previewStamp(summary follow.Summary) chain.Stamp {
+	if summary.Preview == nil {
+		return math.MaxUint64
+	}
+	return chain.IDFromBytes(summary.Preview.Id).Stamp()
 }
 
 func (f *follower) forgetSummaries() {
@@ -116,10 +130,24 @@ func (s *Source) sendSummaries(f *follower) {
 			break
 		}
 		frames = append(frames, summary.Frame(in.channel.name))
-		f.untold.Delete(in)
+	}
+	if len(frames) == 0 {
+		return
+	}
+	// They are read last, so that no summary is newer.
+	breaks, problem := s.seat.Breaks(f.epoch)
+	if problem != nil {
+		return
+	}
+	for _, frame := range frames {
+		f.untold.Delete(f.interests.Get(frame.Channel))
 	}
 	for some := range slices.Chunk(frames, wire.MaxChannels) {
-		f.Send(&wire.Summaries{Shard: f.shard, Epoch: f.epoch, Summaries: some})
+		news := &wire.Summaries{Shard: f.shard, Epoch: f.epoch, Summaries: some}
+		if !slices.Equal(breaks.Gaps, f.breaks.Gaps) || breaks.Ends != f.breaks.Ends {
+			news.Gaps, news.Ends, f.breaks = breaks.Gaps, breaks.Ends, breaks
+		}
+		f.Send(news)
 	}
 }
 
@@ -135,5 +163,6 @@ func (s *Source) summaryFor(in *interest) (follow.Summary, *wire.Problem) {
 	if !in.preview {
 		return follow.Summary{ID: c.summary.ID, Posts: c.summary.Posts}, nil
 	}
+	s.oldestPreview = min(s.oldestPreview, previewStamp(c.summary))
 	return c.summary, nil
 }

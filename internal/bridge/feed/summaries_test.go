@@ -21,6 +21,9 @@ func (s modelSeat) Summary(channel string, _ uint32, preview bool) (follow.Summa
 	return follow.Summary{ID: chain.NewID(0, 0, 0, head.After()), Posts: head.After(), Previewed: preview}.After(head), nil
 }
 
+func (*rig) Breaks(uint32) (follow.Breaks, *wire.Problem)      { return follow.Breaks{}, nil }
+func (modelSeat) Breaks(uint32) (follow.Breaks, *wire.Problem) { return follow.Breaks{}, nil }
+
 func TestASeatThatCannotReadASummaryGivesNoWord(t *testing.T) {
 	r := newRig(t, 3)
 	s := NewSource(r)
@@ -72,5 +75,36 @@ func TestASummaryCountsOnlyWithItsSeatsWord(t *testing.T) {
 	far.Summaries(far.time(), first, &wire.Summaries{Summaries: []*wire.Summary{{Channel: "square"}}})
 	if n.run(3 * time.Second); far.Source(0) == first || w.Posts != 1 || w.Version != 1 {
 		t.Errorf("from %s it has %d posts, in version %d", far.Source(0), w.Posts, w.Version)
+	}
+}
+
+// previewRig is a seat whose disk still has the post, and a follower that keeps the last summary.
+type previewRig struct {
+	*rig
+	last *wire.Summary
+}
+
+func (r *previewRig) Summary(string, uint32, bool) (follow.Summary, *wire.Problem) {
+	id := chain.NewID(100, 0, 0, 1)
+	return follow.Summary{ID: id, Previewed: true, Preview: &wire.Preview{Id: id[:]}}, nil
+}
+
+func (r *previewRig) Send(message wire.Message) {
+	if frame, ok := message.(*wire.Summaries); ok {
+		r.last = frame.Summaries[0]
+	}
+}
+
+func TestASeatWithdrawsAPreviewWhenItsCutoffPassesThePost(t *testing.T) {
+	r := &previewRig{rig: newRig(t, 1)}
+	s := NewSource(r)
+	s.Expire(50)
+	s.Watch(r, 0, &wire.Interest{Channel: "club", Preview: true})
+	for _, cutoff := range []chain.Stamp{99, 100, 101} {
+		s.Expire(cutoff)
+		s.Probe(0, r, &wire.Probe{Prompt: true})
+		if s.Confirmed(0, r.check, &wire.Fresh{}, nil); (r.last.Preview == nil) != (cutoff > 100) {
+			t.Errorf("at the cutoff %d the follower has %v", cutoff, r.last)
+		}
 	}
 }

@@ -47,6 +47,7 @@ type watchlist struct {
 	unvouched ordered.Map[*Watched, *Watched]
 	// wantsWord is set while a watcher waits for a quorum check that has not been asked for.
 	wantsWord bool
+	breaks    follow.Breaks
 }
 
 // Has reports whether the summary has come, with its preview if that is needed.
@@ -58,6 +59,9 @@ func (w *Watched) ConfirmedAt() time.Duration { return w.home.freshAt }
 // Covers reports whether a summary that has come has all that was saved before a call of Confirm at a time.
 // Unlike ConfirmedAt, it rests on no seat's estimate of this bridge's clock.
 func (w *Watched) Covers(askedAt time.Duration) bool { return w.home.coveredAt >= askedAt }
+
+// Breaks returns the home's, up to the latest summary.
+func (w *Watched) Breaks() follow.Breaks { return w.home.breaks }
 
 // Home returns the channel's shard.
 func (w *Watched) Home() uint32 { return w.home.shard }
@@ -102,6 +106,12 @@ func (r *Reader) Summaries(now time.Duration, from string, frame *wire.Summaries
 		return
 	}
 	h := &r.homes[frame.Shard]
+	if gaps := follow.Gaps(frame.Gaps); gaps.End() > h.breaks.Gaps.End() {
+		h.breaks.Gaps = gaps
+	}
+	if frame.Ends != "" {
+		h.breaks.Ends = strings.Clone(frame.Ends)
+	}
 	for _, summary := range frame.Summaries {
 		switch w := h.watched.Get(summary.Channel); {
 		case w == nil:
@@ -140,6 +150,16 @@ func (r *Reader) hasExpired(now time.Duration, preview *wire.Preview) bool {
 	return preview != nil && kept > 0 && (r.NetworkMs(now)-chain.IDFromBytes(preview.Id).Stamp().UnixMilli())/1000 >= kept
 }
 
+// askForHiddenPreviews follows a change of the retention, which may have come in time to save their posts.
+func (r *Reader) askForHiddenPreviews(h *home) {
+	for w := range h.watched.All {
+		if w.wantsPreview && w.Preview == nil {
+			h.newlyWatched.Put(w, w)
+			r.Confirm(w)
+		}
+	}
+}
+
 // askAfresh prepares for another source.
 func (l *watchlist) askAfresh() {
 	for w := range l.watched.All {
@@ -150,6 +170,7 @@ func (l *watchlist) askAfresh() {
 }
 
 func (l *watchlist) forgetSummaries() {
+	l.breaks = follow.Breaks{}
 	for w := range l.watched.All {
 		w.known = false
 	}

@@ -48,8 +48,8 @@ func TestASeatWhoseClockStoodStillDatesNoOldCheckAnew(t *testing.T) {
 	s.Await(time.Second, func(*wire.Fresh, *wire.Problem) {})
 	s.Confirmed(time.Second, r.check, &wire.Fresh{}, nil)
 	s.Probe(time.Second, word, &wire.Probe{Stamp: uint64(time.Hour + pause), TickMs: 400})
-	if s.Tick(2 * time.Second); time.Duration(word.GetChecked()) != time.Hour {
-		t.Errorf("a check that began at 1h is dated %v", time.Duration(word.GetChecked()))
+	if s.Tick(2 * time.Second); CheckedAfter(word.Fresh) != time.Hour {
+		t.Errorf("a check that began at 1h is dated %v", CheckedAfter(word.Fresh))
 	}
 }
 

@@ -42,7 +42,7 @@ func (ch *channels) refutes(now time.Duration, m *membership) bool {
 	if c.seq > t.window.Head.Seq {
 		n := len(t.unsealed)
 		coming := n > 0 && t.unsealed[n-1].Through() >= c.seq
-		return !coming && t.window.Head.Known && ch.Feeds.Lag(now, t.home) < now-c.at
+		return !coming && t.window.Head.Known && ch.Feeds.Covers(t.home, c.at) && ch.Feeds.Lag(now, t.home) < now-c.at
 	}
 	m.claim = claim{}
 	hash, held := t.window.HashAt(c.seq)

@@ -59,6 +59,8 @@ func (r *rig) Gauge() *surge.Gauge { return &r.gauge }
 
 func (r *rig) Lag(now time.Duration, _ uint32) time.Duration { return now - r.freshAt }
 
+func (r *rig) Covers(_ uint32, at time.Duration) bool { return r.freshAt > at }
+
 func (r *rig) Tell(_ string, m wire.Message) { r.told = int(wire.Wrap(m).GetCensus().GetMembers()) }
 
 func newRig(limits netmap.Limits) *rig {

@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -52,12 +53,36 @@ type watch struct {
 	// told is the version that the peer has, or 0.
 	told             uint32
 	preview, stalled bool
+	// has is the stamp of the peer's last head. Without one it is the greatest.
+	has chain.Stamp
+	// epoch is that of the last head that was told here.
+	epoch uint32
 }
 
 func (w *watch) stalls(now time.Duration) bool { return now-w.channel.ConfirmedAt() > stallTime }
 
 func (w *watch) ready() bool {
 	return w.channel.Has(w.preview) && w.channel.Covers(w.askedAt)
+}
+
+// appendTo adds the channel's summary, and what the peer needs to tell whether that continues its last head.
+func (w *watch) appendTo(news *wire.Watched, number uint32) {
+	breaks, id := w.channel.Breaks(), w.channel.ID
+	past, lost := breaks.Gaps.Between(w.has, id.Stamp())
+	if past {
+		news.PastGap = append(news.PastGap, number)
+	}
+	if lost {
+		news.Lost = append(news.Lost, number)
+	}
+	if id.Epoch() != w.epoch {
+		if news.Ends == nil {
+			news.Ends = map[uint32]string{}
+		}
+		news.Ends[id.Shard()] = breaks.Ends
+	}
+	w.has, w.epoch = id.Stamp(), id.Epoch()
+	w.channel.AppendTo(news, number, w.preview)
 }
 
 func (w *watch) end() {
@@ -138,11 +163,14 @@ func checkWatch(peer *member, interest *wire.Interest, networkMs int64) (untilMs
 func (ws *watches) begin(now time.Duration, interest *wire.Interest) watch {
 	c := ws.Feeds.Watch(interest.Channel, interest.Preview)
 	w, has := watch{channel: c, preview: interest.Preview, stalled: interest.Stalled}, chain.Stamp(interest.GetHas())
+	if w.has = has; interest.Has == nil {
+		w.has = cmp.Or(chain.Stamp(interest.Had), math.MaxUint64)
+	}
 	switch {
 	case interest.Has == nil || !c.Has(w.preview) || c.ID.Stamp() < has || now-c.ConfirmedAt() > recentTime:
 		w.askedAt = now
 		ws.Feeds.Confirm(c)
-	case c.ID.Stamp() == has && (!w.preview || c.Preview != nil):
+	case c.ID.Stamp() == has && c.ID.Epoch() == interest.HasEpoch && (!w.preview || c.Preview != nil):
 		// A preview that is absent may have expired since the peer got it.
 		w.told = c.Version
 	}
@@ -250,7 +278,7 @@ func (ws *watches) tell(now time.Duration, peer *member) bool {
 		stalls := w.stalls(now)
 		if (w.told != w.channel.Version || w.stalled && !stalls) && w.ready() {
 			w.told, w.stalled = w.channel.Version, false
-			w.channel.AppendTo(news, uint32(number), w.preview)
+			w.appendTo(news, uint32(number))
 		}
 		if stalls && !w.stalled {
 			w.stalled, news.Stalled = true, append(news.Stalled, uint32(number))

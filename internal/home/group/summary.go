@@ -18,3 +18,16 @@ func (h *Host) Summary(channel string, epoch uint32, preview bool) (summary foll
 	})
 	return summary, problem
 }
+
+// Breaks returns a shard's, as far as this seat has applied an epoch's log.
+func (h *Host) Breaks(shard, epoch uint32) (breaks follow.Breaks, problem *wire.Problem) {
+	s := h.seat(shard)
+	if s == nil {
+		return breaks, notSeated(shard)
+	}
+	problem = s.read(epoch, func() (err error) {
+		breaks, err = s.disk.Breaks()
+		return err
+	})
+	return breaks, problem
+}

@@ -88,6 +88,8 @@ type Confirmation struct {
 	Leader string
 	// Mark is how far the seat had applied the log.
 	Mark marks.Mark
+	// Cutoff is the stamp before which that much of the log keeps no message.
+	Cutoff uint64
 
 	// groupMs is an estimate of group time, which differs only after a step of the clocks.
 	groupMs int64

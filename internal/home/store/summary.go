@@ -36,3 +36,23 @@ func (s *Shard) Summary(name string, preview bool) (follow.Summary, error) {
 	}
 	return summary, err
 }
+
+// Breaks returns where a rollback or a force may have lost records.
+func (s *Shard) Breaks() (breaks follow.Breaks, err error) {
+	v, err := s.View()
+	if err != nil {
+		return breaks, err
+	}
+	defer v.Close()
+	gaps, err := s.readGaps(v.moment)
+	if gaps.Open() {
+		gaps = gaps[:len(gaps)-1]
+	}
+	for _, gap := range gaps {
+		if gap.After < gap.Until {
+			breaks.Gaps = append(breaks.Gaps, uint64(gap.After), uint64(gap.Until))
+		}
+	}
+	breaks.Ends = chain.FormatEnds(v.ends())
+	return breaks, err
+}

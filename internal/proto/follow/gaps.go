@@ -1,0 +1,31 @@
+package follow
+
+import "github.com/shardline/shardline/internal/proto/chain"
+
+// Gaps has two stamps for each time between a home's terms, oldest first. The home has no record that is later than
+// the first and no later than the second, so a head from such a time was lost in a rollback.
+type Gaps []uint64
+
+// End returns when the last one ended, or 0.
+func (g Gaps) End() chain.Stamp {
+	if len(g) == 0 {
+		return 0
+	}
+	return chain.Stamp(g[len(g)-1])
+}
+
+// Between reports whether a gap has ended between two heads, and whether the first lies in one.
+func (g Gaps) Between(last, next chain.Stamp) (past, lost bool) {
+	for i := len(g) - 1; i > 0 && chain.Stamp(g[i]) >= last; i -= 2 {
+		if chain.Stamp(g[i]) < next {
+			past, lost = true, lost || chain.Stamp(g[i-1]) < last
+		}
+	}
+	return past, lost
+}
+
+// Breaks are the places at which a home may have lost records: its gaps and, as in a span, the ends of its epochs.
+type Breaks struct {
+	Gaps Gaps
+	Ends string
+}
