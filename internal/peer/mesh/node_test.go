@@ -22,6 +22,7 @@ type rig struct {
 	closed, pruned []wire.LinkID
 	join           *wire.Join
 	lag, startedAt time.Duration
+	pings          int
 }
 
 func (r *rig) Send(link wire.LinkID, m wire.Message) {
@@ -41,7 +42,7 @@ func (r *rig) RTT() time.Duration                      { return 0 }
 func (r *rig) Lag() time.Duration                      { return r.lag }
 func (r *rig) BeatLateness() time.Duration             { return r.lag }
 func (r *rig) DownloadingUntil() time.Duration         { return 0 }
-func (r *rig) Suspect(time.Duration)                   {}
+func (r *rig) Suspect(time.Duration)                   { r.pings++ }
 
 func newRig() *rig {
 	r, other := &rig{}, identity.Key{1}

@@ -61,6 +61,32 @@ func TestOnlyAQueueOfItsOwnThatStandsMakesAPeerRest(t *testing.T) {
 	}
 }
 
+func TestLateParentsMakeAPeerRestOnlyIfItsBridgeIsLateToo(t *testing.T) {
+	const secondParent wire.LinkID = 77
+	for name, c := range map[string]struct {
+		echoAtMs uint32
+		rests    bool
+	}{"a prompt answer": {2150, false}, "a late answer": {2350, true}, "no answer": {0, true}} {
+		r := newRelay()
+		r.neighbours.Put(secondParent, &neighbour{link: secondParent})
+		r.arrive(arrival{parent, 1000, 0}, 0)
+		r.arrive(arrival{secondParent, 1000, 0}, 0)
+		for atMs := uint32(2000); atMs < 3000; atMs += 50 {
+			switch {
+			case atMs == c.echoAtMs:
+				r.FromBridge(time.Minute+time.Duration(atMs)*time.Millisecond, wire.Wrap(&wire.Beat{Echo: 1}))
+			case atMs%400 == 0:
+				r.arrive(arrival{parent, atMs, 900}, 0)
+			case atMs%400 == 100:
+				r.arrive(arrival{secondParent, atMs, 900}, 0)
+			}
+		}
+		if r.Lagging() != c.rests || r.pings != 1 {
+			t.Errorf("with %s resting is %v, after %d pings", name, r.Lagging(), r.pings)
+		}
+	}
+}
+
 func TestTheBacklogOfAFaultElsewhereBeginsNoRest(t *testing.T) {
 	for name, fault := range map[string]func(*rig){
 		"a failover":   func(r *rig) { r.SetBridge(time.Minute, firstBridge, 0) },
