@@ -53,17 +53,18 @@ func (s *session) startRead(id wire.LinkID, read *wire.Read) {
 		s.link.Send(&wire.ReadEnd{Id: read.Id, Problem: problem})
 		return
 	}
-	request := history.Request{Read: read, User: s.user, To: reader{s.link, &s.answer, s.scheduler}, Share: s.share, Credit: r.credit, Allowed: func(channel string) *wire.Problem {
+	request := history.Request{Read: read, User: s.user, To: reader{s.link, &s.answer, s.scheduler}, Share: s.share, Credit: r.credit, Allowed: func(channel string) (problem *wire.Problem) {
 		if err := chain.CheckChannel(channel); err != nil {
 			return wire.Problemf(wire.Code_CODE_INVALID, "%v", err)
 		}
+		defer func() { s.explainFirst(id, problem) }()
 		now := s.hub.LockBehind()
 		defer s.hub.Unlock()
 		rights, attached := s.roster.Rights(id)
 		if !attached {
 			return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "the link is closing")
 		}
-		problem := rights.CheckRead(channel, s.feeds.NetworkMs(now))
+		problem = rights.CheckRead(channel, s.feeds.NetworkMs(now))
 		s.roster.Note(id, "read", channel, problem)
 		return problem
 	}}
@@ -81,6 +82,13 @@ func (s *session) startRead(id wire.LinkID, read *wire.Read) {
 		}
 		s.history.Serve(ctx, request)
 	}()
+}
+
+// explainFirst keeps a denial that is sent without the lock from passing the rejection of its grant. Call it without the lock.
+func (s *session) explainFirst(id wire.LinkID, problem *wire.Problem) {
+	if problem.GetCode() == wire.Code_CODE_DENIED {
+		s.hub.QueueEarlier(id)
+	}
 }
 
 func (s *session) addRead(read *wire.Read, r reading) *wire.Problem {

@@ -51,14 +51,15 @@ func (s *session) startTail(id wire.LinkID, request *wire.Tail) {
 	}()
 }
 
-func (s *session) checkTail(id wire.LinkID) *wire.Problem {
+func (s *session) checkTail(id wire.LinkID) (problem *wire.Problem) {
+	defer func() { s.explainFirst(id, problem) }()
 	now := s.hub.LockBehind()
 	defer s.hub.Unlock()
 	rights, attached := s.roster.Rights(id)
 	if !attached {
 		return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "the link is closing")
 	}
-	problem := rights.CheckTail(s.feeds.NetworkMs(now))
+	problem = rights.CheckTail(s.feeds.NetworkMs(now))
 	s.roster.Note(id, "tail", "", problem)
 	return problem
 }

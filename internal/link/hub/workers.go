@@ -147,6 +147,16 @@ func (c *crew) encode(message wire.Message) *link.Shared {
 	return shared
 }
 
+// QueueEarlier puts in a link's queue all that the turns so far have sent it. A frame that is then written
+// straight to the link cannot pass those. Call it without the lock.
+func (h *Hub) QueueEarlier(id wire.LinkID) {
+	if w := h.crew.of(id); w.undelivered.Load() > 0 {
+		if unsent := w.deliver(); len(unsent) > 0 {
+			go flushMany(unsent)
+		}
+	}
+}
+
 // endTurn returns the workers that have something to do.
 func (c *crew) endTurn() []*worker {
 	busy := c.drafting

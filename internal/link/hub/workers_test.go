@@ -60,6 +60,31 @@ func TestFramesKeepTheOrderOfTheirTurnsAndComeAheadOfTheGoodbye(t *testing.T) {
 	}
 }
 
+func TestAnAnswerFromOutsideTheLockFollowsWhatAWorkerHasYetToQueue(t *testing.T) {
+	h := New(idle{})
+	defer h.Shutdown()
+	near, far := link.Pipe(identity.Key{})
+	h.Lock()
+	id := h.Add(near)
+	h.ServeInBackground(id, near, func(wire.LinkID, *wire.Frame) error { return nil }, func() {})
+	for turn := range uint64(fewFrames + 1) {
+		h.Send(id, &wire.Run{After: turn + 1})
+	}
+	// The worker never gets a processor.
+	h.crew.endTurn()
+	go func() {
+		h.Unlock()
+		h.QueueEarlier(id)
+		near.Send(&wire.Run{After: fewFrames + 2})
+		h.Lock()
+		defer h.Unlock()
+		h.Close(id, wire.Problemf(wire.Code_CODE_UNAVAILABLE, "goodbye"))
+	}()
+	if got := readInOrder(t, far); got != fewFrames+2 {
+		t.Errorf("%d frames came in order", got)
+	}
+}
+
 func readInOrder(t *testing.T, l *link.Link) (count int) {
 	defer l.Close()
 	for last := uint64(0); ; count++ {
