@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/peer/outbox"
+	"github.com/shardline/shardline/internal/peer/renewal"
 	"github.com/shardline/shardline/internal/proto/access"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -61,7 +62,16 @@ func (p *Peer) screen(now time.Duration, frame *wire.Frame) {
 
 func (p *Peer) denialEndsSend(now time.Duration, attempt uint64) bool {
 	channel := p.core.Outbox.ChannelOf(attempt)
-	return channel == "" || p.banned(now) || p.renewal.RequestDenied(now, p.grants.allow((*access.Grant).MayPost, channel, p.networkTime(now)))
+	return channel == "" || p.banned(now) || p.denialEnds(now, (*access.Grant).MayPost, channel)
+}
+
+func (p *Peer) denialEndsRead(now time.Duration, channel string) bool {
+	return p.denialEnds(now, (*access.Grant).MayRead, channel)
+}
+
+// denialEnds takes a bridge's denial of a request that needs a right in a channel, and reports whether it is final.
+func (p *Peer) denialEnds(now time.Duration, right func(*access.Grant, string) bool, channel string) bool {
+	return p.renewal.RequestDenied(now, p.grants.promise(right, channel, p.networkTime(now)))
 }
 
 // banned reports whether the backend has been asked to replace a revoked grant, and has failed. That is
@@ -75,9 +85,10 @@ func (p *Peer) takeRejection(now time.Duration, rejected *wire.Rejected) {
 	if held == nil {
 		return
 	}
-	held.void = held.void || !rejected.Partly
+	held.void, held.rejected = held.void || !rejected.Partly, true
 	if held.token == p.grants.renewed.token {
 		p.renewal.Rejected(now, rejected)
+		p.fallBack(now, rejected)
 	}
 	// A grant that ran out while the peer was away is nobody's fault.
 	if p.core.Uplink.Answering() || held.ExpiresAt.After(p.started.Add(now)) {
@@ -85,9 +96,46 @@ func (p *Peer) takeRejection(now time.Duration, rejected *wire.Rejected) {
 	}
 }
 
+// fallBack has new links shown the callback's earlier grant, if its latest is turned down for a fault of its own.
+func (p *Peer) fallBack(now time.Duration, rejected *wire.Rejected) {
+	if rejected.Revoked || rejected.Withdrawn {
+		p.grants.earlier = grant{}
+		return
+	}
+	p.grants.standsIn = true
+	p.grants.dropVoid(p.knownTime(now))
+	p.core.Uplink.SetGrants(p.grants.tokens())
+}
+
+// noteRequest makes a new send or watch of a locked-out peer wait for a call of the backend.
+func (p *Peer) noteRequest(now time.Duration) {
+	if p.lockedOut(now) != nil && p.renewal.Consult(now, p.requestedAt) {
+		p.requestedAt = p.renewal.Moment(now)
+		p.renewal.Consult(now, p.requestedAt)
+	}
+}
+
+// denyWaiting ends the sends and watches of a peer that no bridge lets in.
+func (p *Peer) denyWaiting(now time.Duration) {
+	if denial := p.denialOfSends(now); denial != nil {
+		p.core.Outbox.Deny(denial)
+	}
+	if denial := p.onceConsulted(now, p.requestedAt, p.lockedOut(now)); denial != nil {
+		p.core.Watches.EndAll(denial)
+	}
+}
+
+// onceConsulted holds a denial back until the backend has been asked since the request was made.
+func (p *Peer) onceConsulted(now time.Duration, madeAt renewal.Moment, denial *wire.Problem) *wire.Problem {
+	if denial == nil || !p.renewal.Consult(now, madeAt) {
+		return nil
+	}
+	return denial
+}
+
 // lockedOut returns the bridges' denial of the peer, once its backend has had its say.
 func (p *Peer) lockedOut(now time.Duration) *wire.Problem {
-	return p.denialIf(p.renewal.Hopeless(now) || p.renewal.MissedLastCall(now))
+	return p.denialIf(now, p.renewal.Hopeless(now) || p.renewal.MissedLastCall(now))
 }
 
 func (p *Peer) refusedForGood() bool {
@@ -96,28 +144,36 @@ func (p *Peer) refusedForGood() bool {
 
 // denialOfSends is lockedOut for sends. It refuses those that could not wait for the backend's clock to pass a revocation.
 func (p *Peer) denialOfSends(now time.Duration) *wire.Problem {
-	if wait := p.renewal.VoidFor(); p.denialIf(wait > longestVoidWait) != nil {
+	if wait := p.renewal.VoidFor(); p.denialIf(now, wait > longestVoidWait) != nil {
 		return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "the backend's grants are void until its clock has passed a revocation").WithRetry(wait)
 	}
-	return cmp.Or(p.lockedOut(now), p.denialIf(p.banned(now)))
+	return cmp.Or(p.onceConsulted(now, p.requestedAt, p.lockedOut(now)), p.denialIf(now, p.banned(now)))
 }
 
-func (p *Peer) denialIf(final bool) *wire.Problem {
-	if refusal := p.core.Uplink.Refusal; final && refusal.GetCode() == wire.Code_CODE_DENIED && !p.core.Uplink.Answering() {
+// denialIf returns the bridges' refusal of the peer. They name each grant that they turn down, so it says nothing of one added since.
+func (p *Peer) denialIf(now time.Duration, final bool) *wire.Problem {
+	refusal := p.core.Uplink.Refusal
+	if final && refusal.GetCode() == wire.Code_CODE_DENIED && !p.core.Uplink.Answering() && !p.grants.anyAddedHolds(p.knownTime(now)) {
 		return refusal
 	}
 	return nil
 }
 
 // denialOfReads lets a read use its patience while a grant may yet come. A tail has no end to that.
-func (p *Peer) denialOfReads() *wire.Problem {
+func (p *Peer) denialOfReads(madeAt renewal.Moment) *wire.Problem {
 	now := p.hub.Lock()
 	defer p.hub.Unlock()
-	return p.denialIf(p.renewal.Hopeless(now))
+	return p.onceConsulted(now, madeAt, p.denialIf(now, p.renewal.Hopeless(now)))
 }
 
-func (p *Peer) denialOfTails() *wire.Problem {
+func (p *Peer) denialOfTails(madeAt renewal.Moment) *wire.Problem {
 	now := p.hub.Lock()
 	defer p.hub.Unlock()
-	return p.lockedOut(now)
+	return p.onceConsulted(now, madeAt, p.lockedOut(now))
+}
+
+func (p *Peer) moment() renewal.Moment {
+	now := p.hub.Lock()
+	defer p.hub.Unlock()
+	return p.renewal.Moment(now)
 }

@@ -60,8 +60,8 @@ func (p *Peer) Fetch(ctx context.Context, request Download) error {
 		d.deadline, d.wait = time.Now().Add(patience), uplink.ReadWait{}
 		tries.Progressed()
 	}
-	for len(d.Queries) > 0 {
-		if denial := p.denialOfReads(); denial != nil && !d.OutlastsDenial {
+	for madeAt := p.moment(); len(d.Queries) > 0; {
+		if denial := p.denialOfReads(madeAt); denial != nil && !d.OutlastsDenial {
 			return denial
 		}
 		err := d.attempt(ctx, tries.Standby)
@@ -198,5 +198,5 @@ func (d *download) start(ctx context.Context, early *Early, standby bool) (r *re
 func (p *Peer) denialIsFinal(channel string) bool {
 	now := p.hub.Lock()
 	defer p.hub.Unlock()
-	return p.renewal.ReadDenied(now, channel)
+	return p.denialEndsRead(now, channel)
 }

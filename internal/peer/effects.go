@@ -23,12 +23,7 @@ func (d driver) Tick(now time.Duration) {
 		d.setTrouble(d.core.Uplink.Refusal, true)
 	}
 	d.review(now)
-	if denial := d.denialOfSends(now); denial != nil {
-		d.core.Outbox.Deny(denial)
-	}
-	if denial := d.lockedOut(now); denial != nil {
-		d.core.Watches.EndAll(denial)
-	}
+	d.denyWaiting(now)
 	d.renewal.Tick(now)
 }
 

@@ -23,6 +23,10 @@ const (
 type grants struct {
 	renewed grant
 	added   []grant
+	// earlier is the callback's last grant before that one which no bridge turned down. It is shown too
+	// while standsIn, which is from when a bridge refuses a renewal until this one ends.
+	earlier  grant
+	standsIn bool
 	// abandon cancels the callback's latest call.
 	abandon context.CancelFunc
 }
@@ -33,6 +37,8 @@ type grant struct {
 	*access.Grant
 	// void is whether a bridge has turned all of it down. It is still shown, until its place is needed.
 	void bool
+	// rejected is whether a bridge has turned any of it down.
+	rejected bool
 	// unreplaced is whether the backend has failed since it was revoked.
 	unreplaced bool
 }
@@ -63,7 +69,28 @@ func (g *grants) checkSize(other grant, limit int) error {
 }
 
 func (g *grants) dropVoid(at time.Time) {
-	g.added = slices.DeleteFunc(g.added, func(added grant) bool { return added.ExpiresAt.Before(at) || g.checkUser(added) != nil })
+	useless := func(one grant) bool { return one.ExpiresAt.Before(at) || g.checkUser(one) != nil }
+	g.added = slices.DeleteFunc(g.added, useless)
+	if g.earlier.Grant != nil && useless(g.earlier) {
+		g.earlier = grant{}
+	}
+}
+
+// renew takes the callback's latest grant.
+func (g *grants) renew(renewed grant) {
+	if renewed.token == g.renewed.token {
+		g.renewed.unreplaced = false
+		return
+	}
+	if standing := g.standsIn && g.earlier.Grant != nil; !standing && !g.renewed.void {
+		g.earlier, g.standsIn = g.renewed, false
+	}
+	g.renewed = renewed
+}
+
+// anyAddedHolds reports whether an added grant is unexpired, and no bridge has turned all of it down.
+func (g *grants) anyAddedHolds(at time.Time) bool {
+	return slices.ContainsFunc(g.added, func(added grant) bool { return !added.void && added.ExpiresAt.After(at) })
 }
 
 // makeRoom drops void grants while there is no room for another.
@@ -104,7 +131,16 @@ func (g *grants) allow(right func(*access.Grant, string) bool, channel string, a
 	return g.find(func(one grant) bool { return one.ExpiresAt.After(at) && right(one.Grant, channel) }).Grant != nil
 }
 
+// promise is allow without the added grants that a bridge has turned down.
+func (g *grants) promise(right func(*access.Grant, string) bool, channel string, at time.Time) bool {
+	sound := grants{renewed: g.renewed, added: slices.DeleteFunc(slices.Clone(g.added), func(added grant) bool { return added.rejected })}
+	return sound.allow(right, channel, at)
+}
+
 func (g *grants) tokens() (tokens []string) {
+	if g.standsIn && g.earlier.Grant != nil && g.checkSize(g.earlier, maxBytes-len(g.renewed.token)) == nil {
+		tokens = append(tokens, g.earlier.token)
+	}
 	for _, added := range g.added {
 		tokens = append(tokens, added.token)
 	}
@@ -125,7 +161,7 @@ func (p *Peer) AddGrant(token string) error {
 	if err == nil {
 		err = p.grants.checkUser(added)
 	}
-	p.grants.dropVoid(p.networkTime(now))
+	p.grants.dropVoid(p.knownTime(now))
 	if err != nil || slices.ContainsFunc(p.grants.added, func(g grant) bool { return g.token == token }) {
 		return err
 	}
@@ -149,6 +185,14 @@ func (p *Peer) networkTime(now time.Duration) time.Time {
 	return time.UnixMilli(p.core.Uplink.NetworkMs(now))
 }
 
+// knownTime is network time, or the zero time until a bridge has told that. No grant is given up by the device's own clock.
+func (p *Peer) knownTime(now time.Duration) time.Time {
+	if !p.core.Uplink.KnowsTime() {
+		return time.Time{}
+	}
+	return p.networkTime(now)
+}
+
 // callBackend runs the callback beside any earlier call that has yet to notice its cancellation.
 // Close does not wait for it, since the callback may be what calls Close.
 func (p *Peer) callBackend(limit time.Duration) {
@@ -159,7 +203,7 @@ func (p *Peer) callBackend(limit time.Duration) {
 		renewed, err := p.fetchGrant(wanted, limit)
 		now := p.hub.Lock()
 		defer p.hub.Unlock()
-		if p.grants.dropVoid(p.networkTime(now)); err == nil {
+		if p.grants.dropVoid(p.knownTime(now)); err == nil {
 			err = p.grants.checkSize(renewed, maxBytes)
 		}
 		if p.core.Map != nil {
@@ -172,6 +216,7 @@ func (p *Peer) callBackend(limit time.Duration) {
 		default:
 			p.takeRenewal(now, renewed)
 		}
+		p.denyWaiting(now)
 	}()
 }
 
@@ -179,7 +224,7 @@ func (p *Peer) takeFailure(now time.Duration, err error) {
 	p.grants.renewed.unreplaced = p.renewal.Revoked()
 	p.renewal.Failed(now)
 	err = fmt.Errorf("getting a grant: %w", err)
-	if denial := p.denialIf(p.banned(now)); denial != nil {
+	if denial := p.denialIf(now, p.banned(now)); denial != nil {
 		err = fmt.Errorf("%w, after %w", err, denial)
 	}
 	p.setTrouble(err, true)
@@ -187,8 +232,12 @@ func (p *Peer) takeFailure(now time.Duration, err error) {
 
 func (p *Peer) takeRenewal(now time.Duration, renewed grant) {
 	p.renewal.Granted(now, renewed.Issued(), renewed.ExpiresAt.Time, renewed.token != p.grants.renewed.token)
-	p.grants.renewed = renewed
-	p.grants.dropVoid(p.networkTime(now))
+	if p.grants.checkUser(renewed) != nil {
+		// The next link will be the new user's, and would save the open sends in that name.
+		p.core.Outbox.Close(now)
+	}
+	p.grants.renew(renewed)
+	p.grants.dropVoid(p.knownTime(now))
 	// To show one that is known to be void would only put off the bridges' denial.
 	if !p.renewal.RevokedIn("") {
 		p.core.Uplink.SetGrants(p.grants.tokens())

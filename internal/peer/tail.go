@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/peer/reading"
+	"github.com/shardline/shardline/internal/peer/renewal"
 	"github.com/shardline/shardline/internal/peer/uplink"
 	"github.com/shardline/shardline/internal/proto/access"
 	"github.com/shardline/shardline/internal/proto/chain"
@@ -39,6 +40,7 @@ func (p *Peer) Shards() int {
 func (p *Peer) Tail(ctx context.Context, shard uint32, after *wire.TailPlace, take func(*wire.Tailed, error)) error {
 	var wait uplink.ReadWait
 	began, atStart := time.Now(), after != nil && after.Stamp == 0 && !after.Begun
+	madeAt := p.moment()
 	shards, caughtUp := max(p.Shards(), 1), after == nil
 	// cuts counts the answers in a row that left several messages. One is a burst, and more are a catch-up, which asks for ever more.
 	for cuts, tries := 0, (uplink.ReadTries{}); ; {
@@ -50,7 +52,7 @@ func (p *Peer) Tail(ctx context.Context, shard uint32, after *wire.TailPlace, ta
 		if caughtUp {
 			keepToShare(request, shards)
 		}
-		answer, err := p.askTail(ctx, request, &wait, tries.Standby)
+		answer, err := p.askTail(ctx, madeAt, request, &wait, tries.Standby)
 		problem, _ := errors.AsType[*wire.Problem](err)
 		pause := tailPause
 		if cuts++; answer.GetLeft() <= 1 {
@@ -82,11 +84,11 @@ func (p *Peer) denialEndsTail() bool {
 	now := p.hub.Lock()
 	defer p.hub.Unlock()
 	mayTail := func(g *access.Grant, _ string) bool { return g.Tail }
-	return p.lockedOut(now) != nil || p.renewal.RequestDenied(now, p.grants.allow(mayTail, "", p.networkTime(now)))
+	return p.lockedOut(now) != nil || p.denialEnds(now, mayTail, "")
 }
 
-func (p *Peer) askTail(ctx context.Context, request *wire.Tail, wait *uplink.ReadWait, standby bool) (answer *wire.Tailed, err error) {
-	if denial := p.denialOfTails(); denial != nil {
+func (p *Peer) askTail(ctx context.Context, madeAt renewal.Moment, request *wire.Tail, wait *uplink.ReadWait, standby bool) (answer *wire.Tailed, err error) {
+	if denial := p.denialOfTails(madeAt); denial != nil {
 		return nil, denial
 	}
 	// Quiet shards' answers say nothing of the link's rate, so the requests that catch up have a room within the room.

@@ -9,3 +9,6 @@ The audit's `grants` found it with seed 9301. A peer was repeating 21 posts in a
 **Fix.** A send behind a denied one is now denied too.
 
 Test: `TestASendBehindOneThatWasDeniedIsDeniedToo`, which failed before.
+
+The TypeScript client never had this fault. It keeps a post that a lapsed grant has denied in its lane, and each later attempt names it as the post to be saved behind.
+`sdk/js/test/lapse-order.test.ts` checks that.

@@ -200,14 +200,19 @@ func TestASendOfAPeerThatIsLockedOutIsDenied(t *testing.T) {
 		var calls atomic.Int32
 		p.setBackend(func(context.Context, string) (string, error) { calls.Add(1); return *p.first.Load(), nil })
 		p.setIssuers(t, identity.Generate())
+		var unasked int32
 		for range 20 {
 			time.Sleep(5 * time.Second)
+			unasked += calls.Swap(0)
 			if _, err := p.Send(t.Context(), "club", nil); !strings.Contains(fmt.Sprint(err), "denied: bad grant") {
 				t.Fatalf("got %v", err)
 			}
+			if got := calls.Swap(0); got != 1 {
+				t.Errorf("the backend was called %d times for one denial", got)
+			}
 		}
-		if calls.Load() > 20 {
-			t.Errorf("the backend was called %d times in 100 s", calls.Load())
+		if unasked > 13 {
+			t.Errorf("between the sends, the backend was called %d times in 100 s", unasked)
 		}
 	})
 }

@@ -109,6 +109,9 @@ func (s *Subscription) Abandon(live Live, a *Adding) {
 func (s *Subscription) Place(live Live, a *Adding, began time.Time, early Fetch) *Stall {
 	stall := &Stall{subscription: s, interrupt: func() {}, back: map[uint32]bool{}, appealed: map[*channel]bool{}}
 	for i, c := range a.channels {
+		if !c.removed {
+			s.dropUnreadDenial(c.name)
+		}
 		if a.Spans[i] != nil {
 			s.place(live, c, a.Spans[i], early != nil)
 			continue

@@ -86,12 +86,22 @@ func NewSubscription(wake func(), fetch Fetch) *Subscription {
 
 // Remove leaves a channel, and forgets its place.
 func (s *Subscription) Remove(live Live, name string) {
+	s.dropUnreadDenial(name)
 	delete(s.denied, name)
 	if c := s.channels[name]; c != nil {
 		s.remove(live, c)
 	}
 	// Close has removed the channels, and kept them for their places.
 	delete(s.channels, name)
+}
+
+// dropUnreadDenial is for a channel that the reader has removed or added since it was denied.
+func (s *Subscription) dropUnreadDenial(name string) {
+	if _, denied := s.denied[name]; !denied {
+		return
+	}
+	isDenial := func(one step) bool { return one.Kind == Denied && one.Channel == name }
+	s.notices, s.ready = slices.DeleteFunc(s.notices, isDenial), slices.DeleteFunc(s.ready, isDenial)
 }
 
 // Close leaves every channel, and keeps their places.

@@ -141,25 +141,39 @@ func (r *Renewal) endedSince(now, at time.Duration, expiresMs int64) bool {
 }
 
 // RequestDenied takes a bridge's denial of a read or a send, and reports whether that is final.
-// named is whether a grant that the peer holds names the channel for it.
+// named is whether the latest grant, or an added one that no bridge has turned down, names the channel for it.
 func (r *Renewal) RequestDenied(now time.Duration, named bool) (final bool) {
 	if (now >= r.endAt() || r.rejected && named) && !r.backendHasSpoken(now) {
 		r.appeal(now)
 		return false
 	}
-	// The denial may be older than a grant that has just come, or may have waited out an absence.
-	return now >= max(r.grantedAt, r.backAt)+sayTime || r.rejected || !named
-}
-
-// ReadDenied is RequestDenied for a read.
-func (r *Renewal) ReadDenied(now time.Duration, channel string) (final bool) {
-	return r.RequestDenied(now, r.peer.MayRead(now, channel))
+	// A bridge says so first if it turns a grant down. Otherwise that had yet to arrive, or has ended by the bridge's clock.
+	return r.rejected || !named
 }
 
 // Hopeless reports whether the latest grant is turned down, and the backend has answered an appeal
 // against that, or has had its time to.
 func (r *Renewal) Hopeless(now time.Duration) bool {
 	return r.rejected && (r.answered(now) || r.heardAt-r.appealedAt >= appealTime)
+}
+
+// Moment is when a request was made, and how many calls of the backend had begun by then.
+type Moment struct {
+	at    time.Duration
+	calls int
+}
+
+// Moment returns the present one.
+func (r *Renewal) Moment(now time.Duration) Moment { return Moment{now, r.calls} }
+
+// Consult reports whether the backend has been asked since a request was made, or has had its time for that.
+// Until then it has the backend asked, once a second at most: it may have a grant by now.
+func (r *Renewal) Consult(now time.Duration, made Moment) (done bool) {
+	done = r.lastEnded > made.calls || now >= made.at+lastCallTime
+	if !done && r.calls == made.calls {
+		r.consulting = true
+	}
+	return done
 }
 
 func (r *Renewal) answered(now time.Duration) bool {

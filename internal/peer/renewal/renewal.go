@@ -72,6 +72,9 @@ type Renewal struct {
 	// askedAt is when the latest call began.
 	askedAt time.Duration
 	calling bool
+	// calls have begun, and lastEnded is the number of the latest to end. consulting is whether a request waits for another.
+	calls, lastEnded int
+	consulting       bool
 	// retryAt is the earliest next call, and retry the wait after that one.
 	retryAt, retry time.Duration
 	probing        probing
@@ -118,6 +121,8 @@ func (r *Renewal) callAt() time.Duration {
 	switch {
 	case r.calling:
 		return wire.Never
+	case r.consulting:
+		return min(r.retryAt, r.askedAt+firstRetry)
 	case r.appealing() || r.expiresMs == 0 || r.rejected:
 		return r.retryAt
 	}
@@ -129,7 +134,8 @@ func (r *Renewal) Tick(now time.Duration) {
 	if r.tickProbe(now); now < r.callAt() {
 		return
 	}
-	r.calling, r.askedAt = true, now
+	r.calling, r.consulting, r.askedAt = true, false, now
+	r.calls++
 	if r.appealing() && r.retry == firstRetry {
 		r.peer.Ask(firstAppealCallTime)
 	} else {
@@ -175,6 +181,7 @@ func (r *Renewal) endCall(now time.Duration) {
 	if r.appealing() && now-r.appealedAt < appealTime {
 		r.retry = min(r.retry, maxAppealRetry)
 	}
+	r.lastEnded = r.calls
 	r.calling, r.retryAt, r.retry = false, now+r.retry, min(2*r.retry, maxRetry)
 	if end := r.endAt(); now < end {
 		// A backend that has a new grant only at the last moment is still in time.

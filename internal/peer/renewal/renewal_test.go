@@ -223,11 +223,13 @@ func TestADenialFromBeforeAnAbsenceDoesNotCountAgainstANewGrant(t *testing.T) {
 		if d.now += 20 * time.Second; !grantsFirst {
 			d.grant()
 		}
-		if d.Heard(d.now, d.trueTime()); d.ReadDenied(d.now, "club") {
+		if d.Heard(d.now, d.trueTime()); d.RequestDenied(d.now, true) {
 			t.Errorf("with the grant first (%v), the denial was final", grantsFirst)
 		}
-		if d.stayInTouch(sayTime); !d.ReadDenied(d.now, "club") {
-			t.Error("a denial of the new grant is never final")
+		d.Appeal(d.now)
+		d.grant()
+		if d.Rejected(d.now, &wire.Rejected{}); !d.RequestDenied(d.now, true) {
+			t.Error("a denial is not final though the bridge has turned the backend's answer down")
 		}
 	}
 }

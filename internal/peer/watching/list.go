@@ -26,6 +26,8 @@ type Sender interface {
 type List struct {
 	// DenialIsFinal, if set, says whether no new grant can be hoped for. Until then a denied channel is stalled.
 	DenialIsFinal func(now time.Duration, channel string) bool
+	// Replacing, if set, says whether the backend goes on granting, so that a denial is no failure of its.
+	Replacing func() bool
 
 	sender   Sender
 	link     wire.LinkID
@@ -172,7 +174,9 @@ func (l *List) Receive(now time.Duration, news *wire.Watched) {
 }
 
 func (l *List) takeRefusal(now time.Duration, c *channel, problem *wire.Problem) {
-	c.denials++
+	if l.Replacing == nil || !l.Replacing() {
+		c.denials++
+	}
 	if problem.Code != wire.Code_CODE_DENIED || c.denials > mostDenials || l.DenialIsFinal == nil || l.DenialIsFinal(now, c.name) {
 		c.end(problem)
 		l.forget(c)

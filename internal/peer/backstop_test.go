@@ -1,0 +1,50 @@
+package peer
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/shardline/shardline/internal/peer/outbox"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// A goroutine that is kept from running can hold the lock for as long.
+func TestASendIsAnsweredInTimeWhileThePeersLockIsHeld(t *testing.T) {
+	t.Parallel()
+	const promised = 13 * time.Second
+	p := startOffline(t)
+	answered := make(chan *wire.Ack, 1)
+	if err := p.Send(&wire.Content{Channel: "club", Key: "k"}, func() bool { return true }, func(ack *wire.Ack) { answered <- ack }); err != nil {
+		t.Fatal(err)
+	}
+	p.hub.Lock()
+	time.Sleep(promised)
+	defer p.hub.Unlock()
+	if len(answered) == 0 {
+		t.Fatalf("the send had no answer in %v", promised)
+	} else if ack := <-answered; ack.Problem.GetCode() != wire.Code_CODE_UNKNOWN {
+		t.Fatalf("the send ended as %v", ack)
+	}
+}
+
+func TestAnOverdueSendTakesOnlyItsOwnChannelWithIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var b backstop
+		var ended []string
+		send := func(content *wire.Content) {
+			b.guard(content, func(*wire.Ack) { ended = append(ended, content.Key) })
+		}
+		send(&wire.Content{Channel: "club", Key: "overdue"})
+		time.Sleep(outbox.Patience - time.Second)
+		send(&wire.Content{Channel: "lobby", Key: "elsewhere"})
+		send(&wire.Content{Channel: "club", Key: "behind it"})
+		time.Sleep(2 * time.Second)
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		if !slices.Equal(ended, []string{"overdue", "behind it"}) {
+			t.Errorf("these ended unknown: %q", ended)
+		}
+	})
+}
