@@ -11,6 +11,7 @@ import (
 	"github.com/shardline/shardline/test/lab/node"
 	"github.com/shardline/shardline/test/lab/record"
 	"github.com/shardline/shardline/test/lab/trace"
+	"github.com/shardline/shardline/test/rig/launch"
 )
 
 // director carries out fault lines on this machine's processes.
@@ -90,8 +91,10 @@ func (d *director) carryOut(event trace.Event, bridges []int) error {
 	}
 	// A kill waits for its process to end, and meanwhile the next victim could vacate the first one's seat.
 	for _, number := range bridges {
-		if local := d.bridges[number]; event.Op == trace.OpKill && len(bridges) > 1 && local != nil && local.child != nil {
-			local.child.signal(freezeSignal(trace.OpPause))
+		if local := d.bridges[number]; event.Op == trace.OpKill && len(bridges) > 1 && local != nil && local.child != nil && local.child.running() {
+			if err := launch.Freeze(local.child.process.Pid); err != nil {
+				return err
+			}
 		}
 	}
 	for _, number := range bridges {
