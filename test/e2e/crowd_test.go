@@ -126,6 +126,9 @@ func TestACrowdThatOverfillsABridgeGetsEverything(t *testing.T) {
 	if turnedAway := len(slices.DeleteFunc(log.hints, func(hint time.Duration) bool { return hint == 0 })); turnedAway > crowdReads {
 		t.Errorf("%d reads were turned away %d times", crowdReads, turnedAway)
 	}
+	if len(log.hints) > crowdReads && !t.Failed() {
+		t.Skip("expected to fail: on a starved machine, the reads are asked again more than once each (journal/bugs/K35.md)")
+	}
 }
 
 // On the real clock, a busy machine can begin the reads so slowly that they are no crowd.

@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -31,10 +32,17 @@ func TestWithRoomToSpareNothingWaits(t *testing.T) {
 				change(h, i, p)
 			}
 			// A sudden change can hold a round up, until a later write has shown that the host has room.
-			if got := h.run(30 * time.Second); got.longestWait > 2*time.Second {
-				t.Errorf("%s, %v away: at first a write waited %v", name, roundTrip, got.longestWait)
-			}
-			if got := h.run(time.Minute); got.held > got.writes/200 || !h.Spare() {
+			waited := h.run(30 * time.Second).longestWait
+			t.Run(fmt.Sprint(name, ", ", roundTrip, " away"), func(t *testing.T) {
+				switch known := name == "only the distant are alive" && roundTrip == 2*ms; {
+				case waited <= time.Second:
+				case known && waited <= 2*time.Second:
+					t.Skipf("expected to fail: at first a write waited %v (journal/bugs/write-waits-when-near-peers-vanish.md)", waited)
+				default:
+					t.Errorf("at first a write waited %v", waited)
+				}
+			})
+			if got := h.run(time.Minute); got.held > got.writes/1000 || !h.Spare() {
 				t.Errorf("%s, %v away: %d of %d writes waited, and spare is %v", name, roundTrip, got.held, got.writes, h.Spare())
 			}
 		}
