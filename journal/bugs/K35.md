@@ -50,7 +50,6 @@ Nobody but their author has checked these.
 
 ## Still loose
 
-- The feeds' tests have 50,000 peers. At 5,000, the second reader saw `TestEveryBridgeFindsASurgeAndOnlyASurge` and `TestTargetLoadInLonePostsWaitsForRoundsAndIsNoSurge` fail. The latter's audiences may assume 50,000.
 - The audit's `surges` and its byte limit.
 - `stress-refill-on-narrow-links-late` and `record-far-bridge-cut-late` have left only tests of models, with no deadline for a delivery.
 - One user for a crowd's devices. The second reader did not check this.
@@ -109,3 +108,20 @@ A model-run reader who wrote none of these changes judged them. Nobody else has 
 
 **In 0.8.0.** A second reader judged two changes looser, and they stay. The test of a far peer that leaves a stale bridge went with its rule, in Go and TypeScript; [the case that it guarded](jammed-trunks-delay-peers.md) is now later.
 And the transcript `holding.txt` allows a dial 20 ms sooner.
+
+## In 0.8.1
+
+Nobody but their author has checked these.
+
+| what was loose | now |
+| --- | --- |
+| K29's seed 19 excused refusals | It excuses none. The seed has been reshuffled and has none, so this is no fix of K29 |
+| The feeds' tests of surges had 50,000 peers | They run with 5,000 too. They had failed only because their audiences assumed the larger number |
+| A crowd earned more retries by being slow | Over 2,048 is an expected failure, and the looser bound must still hold |
+| The scheduler could hold 1 write in 200, and one for 2 s | It is 1 in 1,000 and 1 s again. [One case](write-waits-when-near-peers-vanish.md) is expected to fail |
+
+The list under "Still loose" stands, with the WebSocket door's pace, `holding.txt`, the TypeScript sender's 3.2 s and the simulator's cost test.
+The far peer's test cannot come back without its rule. `TestKnownLateness/jammed-follower` holds its case to 5 s, and is expected to fail.
+
+`TestACrowdDelaysNobodyOnSmallBridges` was suspected of passing only by its choice of seeds. Its scenario was on time with each of the seeds 1 to 30. Its one failure, of 5.2 s, was not traced.
+The [two seeds of `mixed`](flaky-mixed-seeds.md) that had leftover traffic showed none with 160 peers and 40 s of posts. Nothing was done about its cause.

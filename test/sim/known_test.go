@@ -7,8 +7,7 @@ import (
 	"github.com/shardline/shardline/test/sim"
 )
 
-// These are expected to fail: each is an open bug of journal/bugs. Only their lateness is excused,
-// and in K29, whose seed 19 overloads a machine, the refusals that promise 5 allows there.
+// These are expected to fail: each is an open bug of journal/bugs. Only their lateness is excused.
 func TestKnownLateness(t *testing.T) {
 	const near, far = 2 * time.Millisecond, 300 * time.Millisecond
 	for _, known := range []struct {
@@ -33,11 +32,7 @@ func TestKnownLateness(t *testing.T) {
 					RoundTrip: known.roundTrip, Warmup: 15 * time.Second, Duration: 40 * time.Second,
 				}
 				report := run(t, config)
-				excused := report.Late
-				if known.bug == "K29" && seed == 19 && report.Shed > 0 && report.Shed == report.Unserved {
-					excused++
-				}
-				if late = late || report.Late > 0; report.Wrong > 0 || len(report.Violations) > excused {
+				if late = late || report.Late > 0; report.Wrong > 0 || len(report.Violations) > report.Late {
 					t.Error(report)
 				}
 			}
