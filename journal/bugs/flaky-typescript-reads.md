@@ -1,6 +1,6 @@
 # The TypeScript test of reads through one fault failed beside other tests
 
-**State:** fixed
+**State:** open
 
 **Found** by a model-run reviewer: `reads.test.ts` failed 2 of 8 runs beside other tests, with up to 3.5 s against its 2.5.
 
@@ -10,3 +10,7 @@ With four copies on those cores, 6 of the runs were over the limit, the slowest 
 **Fix.** The file runs after the others, by itself. Its limit and its faults stay.
 
 **Cost.** About 45 s of the suite's time.
+
+**A later attempt to trace it** did not reproduce it. With four copies on three cores, the slowest read of 32 faults took 1.96 s.
+[The Go client's slow read](read-waits-for-a-cut-off-bridges-beat.md) came from a rule that this client lacks. Running the file alone keeps CI steady, but the cause is still unknown.
+There are two leads, both from reading. A bridge that says it is late names no better seat until an outage has lasted 2 s. And a read whose second ping is told of an election then waits for the next beat.
