@@ -73,7 +73,7 @@ func TestATableThatCannotBeWrittenIsFatal(t *testing.T) {
 	for _, work := range []vfs.DiskWriteCategory{"pebble-memtable-flush", "pebble-compaction"} {
 		files := &failingTables{FS: vfs.NewMem(), work: work, err: syscall.EIO}
 		select {
-		case <-crowd(files):
+		case <-crowd(files): //nolint:errcheck // Only its end matters here.
 		case <-time.After(10 * time.Second):
 			t.Errorf("%s: the store lives on after %d tries", work, files.tries.Load())
 		}
