@@ -68,7 +68,9 @@ func (b Blanked) Restore(batch *savepb.Batch, tombstones func(Name) ([]Tombstone
 				return err
 			}
 			// A post that is blank itself keeps its place, since the IDs of later ones depend on that.
-			if IsBlank(send.Salt, send.Payload) || savedWithSalt(known, send.Behind.Salt, chain.Stamp(batch.Stamp)) {
+			// Expiry leaves no tombstone to check the salt by. A post is then kept, and a deletion, which destroys, is not.
+			unchecked := len(known) == 0 && send.Kind == wire.Kind_KIND_POST
+			if unchecked || IsBlank(send.Salt, send.Payload) || savedWithSalt(known, send.Behind.Salt, chain.Stamp(batch.Stamp)) {
 				send.Behind.Salt = make([]byte, chain.SaltBytes)
 				batch.Sends[i] = savepb.Encode(send)
 			}

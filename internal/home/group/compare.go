@@ -190,7 +190,11 @@ func (s *seat) compareWith(other *netmap.Bridge, epoch uint32, at uint64) (apply
 	if view.Progress.Index == entry {
 		at = max(at, view.Progress.Stamp)
 	}
-	return view.Compare(theirs.Marks, chain.Stamp(at))
+	difference, err := view.Compare(theirs.Marks, chain.Stamp(at))
+	if err == nil && difference == (apply.Difference{}) {
+		err = view.Recount(theirs.Marks, chain.Stamp(theirs.Progress.Cutoff))
+	}
+	return difference, err
 }
 
 // tellHeads answers whatever the seat waits for, since all three may be waiting for this.
@@ -207,7 +211,7 @@ func (t transfer) tellHeads(question *savepb.Mend) error {
 	// Seats that differ on their last entry have stamps that differ within its millisecond.
 	asOf := view.Progress
 	if chain.Stamp(question.HeadsAt).UnixMilli() < chain.Stamp(asOf.Stamp).UnixMilli() {
-		asOf = &savepb.Progress{Stamp: question.HeadsAt}
+		asOf = &savepb.Progress{Stamp: question.HeadsAt, Cutoff: asOf.Cutoff}
 	}
 	marks, err := view.HeadsAt(chain.Stamp(asOf.Stamp))
 	if view.Close(); err != nil || view.Epoch != question.Epoch {

@@ -34,9 +34,12 @@ func (v *View) HeadsAt(at chain.Stamp) (marks []*savepb.Mark, err error) {
 			if err != nil {
 				return err
 			}
+			if c.tally, err = v.shard.tallyAt(v.moment, name, c, seq); err != nil {
+				return err
+			}
 			c.head = apply.Mark{ID: id, Hash: run.Hash()}
 		}
-		marks = append(marks, channel{head: c.head, gone: c.gone}.mark(name))
+		marks = append(marks, channel{head: c.head, gone: c.gone, tally: c.tally}.mark(name))
 		return nil
 	})
 	return marks, v.shard.store.events.check(err)

@@ -23,6 +23,9 @@ import (
 // entries that two seats have synced, and a store opens only with a prefix of each writer's batches.
 type Shard struct {
 	*part
+	// uncountedBefore is no earlier than any cutoff that has lowered the tallies. It needs changing.
+	uncountedBefore chain.Stamp
+
 	store  *Store
 	number uint32
 
@@ -63,6 +66,7 @@ func (s *Store) Load(number uint32) (*Shard, replica.Saved, error) {
 	}
 	shard.base, shard.last = saved.Hard.BaseIndex, saved.Hard.BaseIndex
 	shard.progress, shard.gaps, shard.epoch = saved.Progress, gaps, saved.Hard.Epoch
+	shard.uncountedBefore = chain.Stamp(saved.Progress.Cutoff)
 	shard.tails.restart(shard.epoch, chain.Stamp(saved.Progress.Stamp))
 	err = s.scan(s.db, shard.logKey(shard.base+1), shard.logKey(math.MaxUint64), func(key, value []byte) (bool, error) {
 		if shard.last++; !slices.Equal(key, shard.logKey(shard.last)) || len(value) < 8 {

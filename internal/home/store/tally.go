@@ -72,6 +72,7 @@ func (s *Shard) uncount(batch *pebble.Batch, cutoff chain.Stamp) error {
 	if cutoff <= from {
 		return nil
 	}
+	s.uncountedBefore = cutoff
 	return s.eachChannel(s.store.db, func(name string, c channel) error {
 		if c.tally.others == 0 {
 			return nil
@@ -112,10 +113,15 @@ func countPosts(s *Store) error {
 
 func (s *Shard) countPosts() error {
 	others, err := s.keptNonPosts()
-	if err != nil {
+	rots, rotsErr := s.Rots()
+	if err = cmp.Or(err, rotsErr); err != nil {
 		return err
 	}
 	return s.repair(func(batch *pebble.Batch) error {
+		if slices.ContainsFunc(rots, Rot.HasRecords) {
+			// The comparison that ends the doubt brings what this count has missed.
+			s.putUnproven(batch, true)
+		}
 		for name, seqs := range others {
 			c, err := s.channel(s.store.db, name)
 			if err != nil {
@@ -166,6 +172,10 @@ func (s *Shard) keptNonPosts() (map[string][]uint64, error) {
 	err = s.EachTombstone(func(t apply.Tombstone) error {
 		if t.Deletion == nil {
 			return nil
+		}
+		// The set also has deletions that a force has lost.
+		if reach, err := s.reachIn(t.Deletion.ID().Epoch()); err != nil || reach < t.Deletion.ID().Stamp() {
+			return err
 		}
 		if stored, _, err := s.record(t.Channel, t.Deletion.ID()); stored == nil && !errors.Is(err, ErrRotten) {
 			return err

@@ -245,7 +245,7 @@ func (h *home) take(now time.Duration, made *attempt, ack *wire.Ack) {
 	case problem == nil || problem.Permanent() && (len(send.open) == 0 || h.befallsAll(send, ack)):
 		h.settle(send, ack)
 	case problem.Permanent() && send == l.queue[0]:
-		// The grant has ended since an attempt that may yet be saved, and no new one can tell.
+		// The grant or the epoch has ended since an attempt that may yet be saved, and no new one can tell.
 		h.giveUp(now, l)
 	case send.refusal != nil && len(send.open) == 0:
 		h.refuseFrom(send, send.refusal)
@@ -291,8 +291,12 @@ func (h *home) noteRefusal(send *Send, ack *wire.Ack) {
 func (h *home) befallsAll(send *Send, ack *wire.Ack) bool {
 	channel := send.Content.Channel
 	switch {
-	case ack.Problem.Code != wire.Code_CODE_DENIED:
+	case len(ack.Problem.Deleted) > 0:
+		// A tombstone holds its key in every epoch.
 		return true
+	case ack.Problem.Code != wire.Code_CODE_DENIED:
+		// Another epoch had other messages, so it may have decided otherwise.
+		return !slices.ContainsFunc(send.open, func(a *attempt) bool { return a.epoch != h.Epoch })
 	case send.Content.Deletes() && h.uplink.MayHaveModerated(channel):
 		return false
 	}
