@@ -53,7 +53,7 @@ func rolledBack(committed uint64, inDoubt ...int) (s Survey) {
 }
 
 func TestAForceComparesOnlySoundCopiesOfOneHistory(t *testing.T) {
-	n, shards := &Network{Map: newHistory(t, 1).first}, []uint32{0}
+	n, shards := &Network{Map: newHistory(t, 2).first}, []uint32{0}
 	for name, c := range map[string]struct {
 		survey Survey
 		want   string

@@ -6,7 +6,6 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -92,13 +91,25 @@ func (f *fact) verify(network identity.Key) error {
 // ids returns a guarded fact's own ID, and then those of the facts that it replaces.
 func (f *fact) ids() []string { return strings.Split(f.guard, ",") }
 
+// replaces allocates nothing, since the fact may be a stranger's, with a million IDs.
+func (f *fact) replaces(id string) bool {
+	_, ancestors, hasSome := strings.Cut(f.guard, ",")
+	for ancestor := range strings.SplitSeq(ancestors, ",") {
+		if ancestor == id {
+			return hasSome
+		}
+	}
+	return false
+}
+
 // beats reports whether f makes another fact on its subject void.
 func (f *fact) beats(other *fact) bool {
 	switch {
 	case f.subject == legacySubject:
 		return other.legacy != nil && f.legacy.replaces(other.legacy)
 	case f.guard != unguarded:
-		return slices.Contains(f.ids()[1:], other.ids()[0])
+		id, _, _ := strings.Cut(other.guard, ",")
+		return f.replaces(id)
 	}
 	return cmp.Or(cmp.Compare(f.rank, other.rank), cmp.Compare(f.serial, other.serial), cmp.Compare(f.signature, other.signature)) > 0
 }

@@ -62,11 +62,11 @@ func (all facts) beat(f *fact) bool {
 // merge returns what stands of both sets, and whether that is news. The offered facts need not have been verified,
 // and none has any effect before it is.
 func (all facts) merge(offered facts, network identity.Key) (_ facts, changed bool, _ error) {
-	fresh := offered.without(func(f *fact) bool { return all.has(f) || all.beat(f) })
+	fresh := all.on(sweepSubject).with(offered.without(all.has)).swept().without(func(f *fact) bool { return all.has(f) || all.beat(f) })
 	if len(fresh) == 0 {
 		return all, false, nil
 	}
-	both := all.without(fresh.without(isLegacy).beat).with(fresh)
+	both := all.without(fresh.without(isLegacy).beat).with(fresh).swept()
 	for _, f := range both.needingProof(fresh) {
 		if err := f.verify(network); err != nil {
 			return nil, false, err

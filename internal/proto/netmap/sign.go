@@ -2,6 +2,7 @@ package netmap
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -37,21 +38,51 @@ func Sign(draft Map, key ed25519.PrivateKey) (*Map, error) {
 	if draft.RestatesRetention {
 		delete(before, retentionSubject)
 	}
-	var fresh facts
 	changes := draft.statements(standing).changedFrom(before)
 	for _, subject := range slices.Sorted(maps.Keys(changes)) {
 		if slices.ContainsFunc(standing[subject], func(c claim) bool { return c.rank > changes[subject].rank }) {
 			return nil, fmt.Errorf("invalid network map: %s cannot go back, since a retirement and an epoch are final", subject)
 		}
-		fresh = append(fresh, new(signFact(subject, changes[subject], draft.Version, standing.nextGuard(subject), key)))
 	}
-	all := held.without(fresh.beat).with(fresh)
-	cover := facts{new(signFact(coverSubject, statement{value: all.coverValue()}, draft.Version, unguarded, key))}
-	m, err := all.without(cover.beat).with(cover).build(network)
-	if err == nil && len(m.Signed) > maxSignedBytes {
+	return change{draft.Version, standing, key}.apply(held, changes, len(draft.OwnLimits) > len(old.OwnLimits))
+}
+
+// change signs the facts of one version.
+type change struct {
+	serial   uint64
+	standing claims
+	key      ed25519.PrivateKey
+}
+
+// apply sweeps if that is due, and keeps the map within its size.
+func (c change) apply(held facts, changes statements, addsLimits bool) (*Map, error) {
+	all := c.state(held, changes)
+	m, err := c.cover(all)
+	if restated, freed := all.sweep(); err == nil && (freed > sweepBytes || freed > 0 && m.crowded()) {
+		m, err = c.cover(c.state(all.without(func(f *fact) bool { return isOwnLimit(f.subject) }), restated))
+	}
+	switch {
+	case err != nil:
+		return nil, err
+	case len(m.Signed) > maxSignedBytes:
 		return nil, fmt.Errorf("invalid network map: it has %d bytes, over the limit of %d", len(m.Signed), maxSignedBytes)
+	case addsLimits && m.crowded() && m.facts().limitBytes() > spareBytes:
+		return nil, errors.New("invalid network map: its last room is kept for forces and changes of keys, so first remove other channels' limits")
 	}
-	return m, err
+	return m, nil
+}
+
+func (c change) state(held facts, said statements) facts {
+	var fresh facts
+	for subject, s := range said {
+		fresh = append(fresh, new(signFact(subject, s, c.serial, c.standing.nextGuard(subject), c.key)))
+	}
+	fresh = fresh.with(nil)
+	return held.without(fresh.beat).with(fresh)
+}
+
+func (c change) cover(all facts) (*Map, error) {
+	return c.state(all, statements{coverSubject: {value: all.coverValue()}}).build(identity.Of(c.key))
 }
 
 // undoRenaming makes a name that a merge has given a bridge count as a change. Once signed, it outlasts the bridge's namesake.

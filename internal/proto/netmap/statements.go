@@ -46,7 +46,7 @@ func isGuarded(subject string) bool {
 
 func isTuning(subject string) bool {
 	kind := kindOf(subject)
-	return !isGuarded(subject) && (kind == limitKind || kind == channelKind || kind == prefixKind || kind == rangesKind)
+	return !isGuarded(subject) && (kind == limitKind || isOwnLimit(subject) || kind == rangesKind)
 }
 
 // statement is what a fact says. Its value is JSON.

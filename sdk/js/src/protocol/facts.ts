@@ -8,6 +8,8 @@ const FACT_CONTEXT = "shardline fact\0";
 const UNGUARDED = "-";
 /** The fact that ends every change. It has the hash of all the others, so its signature vouches for them too. */
 const COVER = "whole";
+/** The fact that voids every earlier one on a channel or a prefix. */
+const SWEEP = "swept";
 /** The subject of a whole map of format 1 or 2, which stays among the facts as one of them. */
 const LEGACY = "";
 
@@ -127,9 +129,9 @@ export class Facts {
 
   /** What stands of both sets, which is this one itself if nothing is new. No offered fact counts before it is verified. */
   async merge(offered: Facts, network: PublicKey): Promise<Facts> {
-    const fresh = offered.filter((fact) => !this.has(fact) && (!!fact.legacy || !this.beat(fact)));
+    const fresh = offered.sweptBy(this).filter((fact) => !this.has(fact) && (!!fact.legacy || !this.beat(fact)));
     if (fresh.all.length === 0) return this;
-    const both = new Facts([...this.all.filter((fact) => fact.legacy || !fresh.beat(fact)), ...fresh.all]);
+    const both = new Facts([...this.all.filter((fact) => fact.legacy || !fresh.beat(fact)), ...fresh.all]).sweptBy(fresh);
     const proofs = both.isCovered() ? both.on(COVER) : fresh.all;
     const verdicts = await Promise.all(proofs.map((fact) => isSigned(fact, network)));
     if (verdicts.includes(false)) throw unsignedError(network);
@@ -139,6 +141,12 @@ export class Facts {
 
   private on(subject: string): readonly Fact[] {
     return this.bySubject.get(subject) ?? [];
+  }
+
+  private sweptBy(other: Facts): Facts {
+    const horizon = new Facts(other.on(SWEEP)).version();
+    if (horizon === 0) return this;
+    return this.filter(({ subject, serial }) => serial >= horizon || !/^(channel|prefix)\//.test(subject));
   }
 
   private beat(fact: Fact): boolean {
