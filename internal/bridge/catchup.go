@@ -1,7 +1,6 @@
 package bridge
 
 import (
-	"fmt"
 	"math"
 	"slices"
 
@@ -59,13 +58,4 @@ func (b *Bridge) heardFromMost() bool {
 	b.hub.LockBehind()
 	defer b.hub.Unlock()
 	return b.bans.recovery.HeardFromMost(b.netmap.Load(), seatings)
-}
-
-// lostMap says that the bridge's data has run under a later map than any that it knows, or returns "".
-func (b *Bridge) lostMap() string {
-	seen, known := b.seenVersion, b.signed.Load().Version
-	if seen <= known {
-		return ""
-	}
-	return fmt.Sprintf("its data has seen map version %d, and it has only version %d: start one bridge with the current map, or run `shardline network publish`", seen, known)
 }

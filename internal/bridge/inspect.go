@@ -24,6 +24,8 @@ type Inspection struct {
 	PastTerms map[uint32][]marks.Mark `json:"past_terms,omitempty"`
 	// InDoubt lists the shards in which its data may lack messages that another seat has.
 	InDoubt []uint32 `json:"in_doubt,omitempty"`
+	// AwaitedMap is the version that Status.LostMap is about.
+	AwaitedMap uint64 `json:"awaited_map,omitempty"`
 	// MapDigest tells the bridge's map from another of its version. An answer to an order has none.
 	MapDigest uint64 `json:"map_digest,omitempty"`
 }
@@ -36,7 +38,7 @@ func (b *Bridge) inspect(l *link.Link, mandated bool, request *wire.Inspect) Ins
 		return b.obey(l, request.Order)
 	}
 	unreached := b.probeBridges()
-	answer := Inspection{Status: b.Status(request.Channel), Taken: taken}
+	answer := Inspection{Status: b.Status(request.Channel), Taken: taken, AwaitedMap: b.awaited.Load()}
 	answer.Unlinked = slices.Compact(slices.Sorted(slices.Values(append(answer.Unlinked, unreached...))))
 	answer.Copies, answer.Purging = b.host.Copies()
 	if request.User != "" {

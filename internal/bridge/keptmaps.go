@@ -16,6 +16,8 @@ type recollection struct {
 	own *netmap.Map
 	// inside and outside say which copies of the note had a map of this network.
 	inside, outside bool
+	// withData is the version of the copy in the data folder.
+	withData uint64
 }
 
 // NewestMap returns the map that a bridge will go by: the given one, merged with those that it has kept.
@@ -27,26 +29,39 @@ func NewestMap(config Config) *netmap.Map {
 func recallMaps(notes notebook, given *netmap.Map) recollection {
 	r := recollection{own: given}
 	inside, outside := notes.read(mapsNote)
-	r.outside = r.take(outside, notes.logger)
-	r.inside = r.take(inside, notes.logger)
+	r.outside = r.take(outside, notes.logger) > 0
+	r.withData = r.take(inside, notes.logger)
+	r.inside = r.withData > 0
 	return r
 }
 
-// take skips a damaged map, and one of another network, such as an earlier one in the same place.
-func (r *recollection) take(note []byte, logger *slog.Logger) (found bool) {
+// take returns the note's version. It skips a damaged map, and one of another network, such as an earlier one in the same place.
+func (r *recollection) take(note []byte, logger *slog.Logger) (version uint64) {
 	if len(note) == 0 {
-		return false
+		return 0
 	}
 	known, err := netmap.Parse(string(note), r.own.Network)
 	if err == nil {
+		version = known.Version
 		known, err = r.own.Merge(known)
 	}
 	if err != nil {
 		logger.Warn("a map that the bridge had kept is of no use", "error", err)
-		return false
+		return 0
 	}
 	r.own = known
-	return true
+	return version
+}
+
+// KeptMap returns a sound map that the bridge has kept, or nil. It stands in for a given one that is damaged.
+func KeptMap(config Config) *netmap.Map {
+	inside, outside := openNotebook(config).read(mapsNote)
+	for _, note := range [][]byte{inside, outside} {
+		if m, err := netmap.ParseSelfSigned(string(note)); err == nil {
+			return m
+		}
+	}
+	return nil
 }
 
 // outdatedMapError ends a start before any seat has run, since the store has facts that the bridge's notes have lost.
@@ -54,13 +69,16 @@ type outdatedMapError struct{ merged *netmap.Map }
 
 func (outdatedMapError) Error() string { return "the store has facts that the bridge's map lacks" }
 
-func (b *Bridge) checkStoresMap(signed []byte) error {
+func (b *Bridge) checkStoresMap(signed []byte, seen uint64) error {
 	r := b.recalled
-	r.take(signed, b.config.Logger)
+	kept := r.take(signed, b.config.Logger)
 	if r.own != b.recalled.own {
 		return outdatedMapError{r.own}
 	}
-	return nil
+	if b.opened.Load() {
+		return nil
+	}
+	return b.noteLostMap(seen, max(kept, r.withData))
 }
 
 func mapText(m *netmap.Map) []byte { return []byte(m.Signed + "\n") }
@@ -75,7 +93,6 @@ func (b *Bridge) keepFirstMaps(given *netmap.Map) error {
 		b.config.Logger.Warn("going by a later map than the one given", "given", given.Version, "version", own.Version)
 		b.replaceGivenMap(own)
 	}
-	b.seenVersion = b.host.SeenVersion()
 	if lost := b.lostMap(); lost != "" {
 		b.config.Logger.Warn("the bridge waits for a newer map", "reason", lost)
 	}

@@ -21,8 +21,8 @@ type mapState struct {
 	reserver atomic.Pointer[link.Link]
 
 	recalled recollection
-	// seenVersion is the highest that the bridge's data had seen at the start.
-	seenVersion uint64
+	// awaited is the version of a map that the bridge's data has run under and has lost, or 0.
+	awaited atomic.Uint64
 	// caughtUp is set once the bridge may take its map for the newest.
 	caughtUp atomic.Bool
 }
@@ -109,6 +109,9 @@ func (b *Bridge) goBy(m *netmap.Map) error {
 	b.host.SetMap(b.mapForSeats(m))
 	b.sources.setLimits(m.Limits)
 	b.spread(m, old)
+	if err := b.endWaitFor(m); err != nil {
+		b.fail(fmt.Errorf("%s cannot note that it has its lost map back: %w", b.name, err))
+	}
 	return nil
 }
 

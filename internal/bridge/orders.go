@@ -93,6 +93,9 @@ func (b *Bridge) takeOrder(l *link.Link, signed string) error {
 	if order.Processes[b.name] != b.process {
 		return errors.New("it has restarted since the order was given")
 	}
+	if lost := b.lostMap(); lost != "" {
+		return errors.New(lost)
+	}
 	b.adopting.Lock()
 	defer b.adopting.Unlock()
 	m := b.netmap.Load()

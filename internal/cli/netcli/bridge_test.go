@@ -1,6 +1,8 @@
 package netcli
 
 import (
+	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -51,5 +53,34 @@ func TestABridgeThatIsGivenAnOlderMapListensAtThePortOfItsOwn(t *testing.T) {
 	defer config.Listener.Close()
 	if _, port, _ := net.SplitHostPort(config.Listener.Addr().String()); "127.0.0.1:"+port != ports[1].Addr().String() {
 		t.Errorf("it listens at port %s, not at %s", port, ports[1].Addr())
+	}
+}
+
+func TestABridgeWhoseMapFileIsDamagedGoesByItsOwnCopy(t *testing.T) {
+	dir := t.TempDir()
+	flags := bridgeFlags{dir: dir, key: filepath.Join(dir, "key"), mapFile: filepath.Join(dir, operate.MapFile), memory: "4GiB", listen: "127.0.0.1:0"}
+	key, err := keyfile.ReadOrCreate(flags.key)
+	if err != nil {
+		t.Fatal(err)
+	}
+	draft := netmap.Map{Limits: netmap.DefaultLimits(), Shards: []netmap.Shard{{Seats: [netmap.Seats]string{"b0", "b1", "b2"}}}}
+	for i, key := range []ed25519.PrivateKey{key, identity.Generate(), identity.Generate()} {
+		draft.Bridges = append(draft.Bridges, netmap.Bridge{Name: fmt.Sprint("b", i), Key: identity.Of(key), Address: fmt.Sprint("127.0.0.1:", i+1)})
+	}
+	network, err := operate.Create(dir, draft)
+	if err = errors.Join(err, os.Truncate(flags.mapFile, 500)); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := flags.config(slog.New(slog.DiscardHandler)); err == nil {
+		t.Fatal("it starts without any sound map")
+	}
+	err = operate.WriteMap(filepath.Join(dir, "maps"), network.Map)
+	config, unstarted := flags.config(slog.New(slog.DiscardHandler))
+	if err = errors.Join(err, unstarted); err != nil {
+		t.Fatal(err)
+	}
+	defer config.Listener.Close()
+	if config.Map.Signed != network.Map.Signed {
+		t.Errorf("it goes by %s", config.Map.Signed)
 	}
 }

@@ -23,7 +23,7 @@ const orderGap = 50 * time.Millisecond
 // The operator has accepted the loss that the given survey shows.
 func (n *Network) Force(ctx context.Context, accepted Survey, edit Edit, say func(string)) error {
 	previewed := n.Map
-	_, release, err := n.reserve(ctx)
+	reserved, release, err := n.reserve(ctx)
 	if err != nil {
 		return err
 	}
@@ -32,10 +32,20 @@ func (n *Network) Force(ctx context.Context, accepted Survey, edit Edit, say fun
 		return errors.New("nothing was changed: another command has just changed the map: see `shardline status`, and decide again")
 	}
 	draft, err := n.Preview(accepted, edit)
-	if err != nil {
+	if err = errors.Join(err, reserved.checkNoLostMap(n.Map)); err != nil {
 		return err
 	}
 	return n.stopAndOrder(ctx, accepted, draft, say)
+}
+
+// checkNoLostMap refuses a map that may have a retention or an issuer which has been given up since.
+func (s Survey) checkNoLostMap(m *netmap.Map) error {
+	for _, report := range s {
+		if report.Status != nil && report.awaitedMap > 0 && !m.Follows(report.awaitedMap) {
+			return fmt.Errorf("nothing was changed: this folder's map may be out of date, since %s says that %s", report.Name, report.Status.LostMap)
+		}
+	}
+	return nil
 }
 
 // forcedBy lists the shards whose epochs a map itself raises.

@@ -30,10 +30,11 @@ type Report struct {
 	// held is the bridge's map as the visit began, and digest that of its map as it answered.
 	held   *netmap.Map
 	digest uint64
-	// refusal, pastTerms and inDoubt are as in bridge.Inspection.
-	refusal   string
-	pastTerms map[uint32][]marks.Mark
-	inDoubt   []uint32
+	// The rest are as in bridge.Inspection.
+	refusal    string
+	pastTerms  map[uint32][]marks.Mark
+	inDoubt    []uint32
+	awaitedMap uint64
 }
 
 // Seat returns the bridge's seat in a shard, or nil if it reports none.
@@ -170,5 +171,6 @@ func (v visit) read(text []byte, report *Report) error {
 		v.giveUp(errReserved)
 	}
 	report.refusal, report.pastTerms, report.inDoubt, report.digest = answer.Refusal, answer.PastTerms, answer.InDoubt, answer.MapDigest
+	report.awaitedMap = answer.AwaitedMap
 	return nil
 }

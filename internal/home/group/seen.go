@@ -11,25 +11,15 @@ func (h *Host) Witnessed(shard uint32) marks.Mark {
 	return marks.Mark{Epoch: entry.Epoch, Term: entry.Term, Index: entry.Index}
 }
 
-// SeenVersion returns the highest version of a map that the data has run under, or 0 if the store cannot tell.
-func (h *Host) SeenVersion() uint64 {
-	h.storeMu.RLock()
-	defer h.storeMu.RUnlock()
-	if h.store == nil {
-		return 0
-	}
-	// The store reports damage to the supervisor by itself.
-	version, _ := h.store.SeenVersion()
-	return version
-}
-
 func (h *Host) recallMap() error {
 	kept, err := h.store.KeptMap()
 	h.keptMap = string(kept)
 	if err != nil || h.config.CheckKeptMap == nil {
 		return err
 	}
-	return h.config.CheckKeptMap(kept)
+	// The store reports damage to the supervisor by itself.
+	seen, _ := h.store.SeenVersion()
+	return h.config.CheckKeptMap(kept, seen)
 }
 
 // keepMap comes before any seat runs under a map.

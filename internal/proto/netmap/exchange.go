@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/shardline/shardline/internal/proto/identity"
 )
@@ -44,6 +45,13 @@ func (m *Map) Merge(other *Map) (*Map, error) {
 func (m *Map) Includes(other *Map) bool {
 	merged, _ := m.Merge(other)
 	return merged == m
+}
+
+// Follows reports whether m can stand for a lost map of which only the version is known. A higher version proves nothing,
+// since an old folder can sign one. A fact of that very version does, and so does a retention that has been stated since.
+func (m *Map) Follows(version uint64) bool {
+	all := m.facts()
+	return max(m.legacyVersion, all.on(retentionSubject).version()) >= version || slices.ContainsFunc(all, func(f *fact) bool { return f.serial == version })
 }
 
 // SignedAsWhole reports whether an operator's folder has held exactly these facts, so that nobody can have left one out.

@@ -3,6 +3,7 @@ package netmap
 import (
 	"crypto/ed25519"
 	"fmt"
+	"os"
 	"runtime"
 	"slices"
 	"strings"
@@ -112,5 +113,16 @@ func TestAnUnsignedGuardCostsLittleMemory(t *testing.T) {
 		if cost := after.TotalAlloc - before.TotalAlloc; err == nil || cost > 4*uint64(len(text)) {
 			t.Errorf("%d bytes cost %d bytes: %v", len(text), cost, err)
 		}
+	}
+}
+
+// The TypeScript client reads the same two maps.
+func TestAStoredSweepStillVoidsWhatItDid(t *testing.T) {
+	text, err := os.ReadFile("testdata/swept.maps")
+	f := folder{t: t}
+	f.ok(nil, err)
+	before, after, _ := strings.Cut(trim(string(text)), "\n\n")
+	if merged := f.ok(f.ok(ParseSelfSigned(before)).Merge(f.ok(ParseSelfSigned(after)))); merged.Signed != after {
+		t.Errorf("the two come to %s", merged.Signed)
 	}
 }

@@ -22,6 +22,9 @@ const (
 	restKind = kindPrefix + "rest"
 )
 
+// ErrFormat is the error for a map that only another release can read.
+var ErrFormat = fmt.Errorf("this release reads formats 1 to %d", Format)
+
 // document is a text that has been split, and not verified.
 type document struct {
 	kind            string
@@ -48,7 +51,7 @@ func splitDocument(text string) (d document, err error) {
 	header, lines, _ := strings.Cut(text, "\n")
 	fields := strings.SplitN(trim(header), " ", 5)
 	if len(fields) > 1 && fields[1] != strconv.Itoa(Format) {
-		return d, fmt.Errorf("invalid network map: it has format %.8q, and this release reads formats 1 to %d", fields[1], Format)
+		return d, fmt.Errorf("invalid network map: it has format %.8q, and %w", fields[1], ErrFormat)
 	}
 	if len(fields) < 5 {
 		return d, errMalformed

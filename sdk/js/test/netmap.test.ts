@@ -74,3 +74,10 @@ test("a fact cannot be passed off as a map of an earlier format", async () => {
   const disguised = token(`shardline fact\0name 0 2 - ".${claims}."`).replace(/\.(?=[\w-]+$)/, "x");
   await expect(NetworkMap.parse(disguised, network)).rejects.toThrow("not signed");
 });
+
+test("a sweep voids the earlier facts on channels, in whichever order the maps meet", async () => {
+  const [before = "", after = ""] = fixture("netmap/testdata/swept.maps").split("\n\n");
+  const [old, swept] = await Promise.all([parse(before), parse(after)]);
+  expect((await old.receive(after)).map.signed).toBe(after);
+  expect((await swept.receive(before)).map).toBe(swept);
+});
