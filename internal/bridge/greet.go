@@ -118,6 +118,9 @@ func (b *Bridge) serveGuest(l *link.Link, hello *wire.Hello) {
 	_ = l.Serve(func(frame *wire.Frame) error {
 		switch kind := frame.Kind.(type) {
 		case *wire.Frame_Map:
+			if mandated {
+				return b.receiveMap(l, kind.Map)
+			}
 			if err := b.receiveStrangersMap(l, maps, kind.Map); err != nil || onlyGuest {
 				return err
 			}

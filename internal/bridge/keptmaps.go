@@ -16,7 +16,7 @@ type recollection struct {
 	own *netmap.Map
 	// inside and outside say which copies of the note had a map of this network.
 	inside, outside bool
-	// withData is the version of the copy in the data folder.
+	// withData is the highest version of the copies in the data folder.
 	withData uint64
 }
 
@@ -69,16 +69,16 @@ type outdatedMapError struct{ merged *netmap.Map }
 
 func (outdatedMapError) Error() string { return "the store has facts that the bridge's map lacks" }
 
-func (b *Bridge) checkStoresMap(signed []byte, seen uint64) error {
+func (b *Bridge) checkStoresMap(signed []byte) error {
 	r := b.recalled
 	kept := r.take(signed, b.config.Logger)
 	if r.own != b.recalled.own {
 		return outdatedMapError{r.own}
 	}
-	if b.opened.Load() {
-		return nil
+	if !b.opened.Load() {
+		b.recalled.withData = max(kept, r.withData)
 	}
-	return b.noteLostMap(seen, max(kept, r.withData))
+	return nil
 }
 
 func mapText(m *netmap.Map) []byte { return []byte(m.Signed + "\n") }
@@ -92,6 +92,9 @@ func (b *Bridge) keepFirstMaps(given *netmap.Map) error {
 	if own.Signed != given.Signed {
 		b.config.Logger.Warn("going by a later map than the one given", "given", given.Version, "version", own.Version)
 		b.replaceGivenMap(own)
+	}
+	if err := b.noteLostMap(b.host.SeenVersion(), b.recalled.withData); err != nil {
+		return err
 	}
 	if lost := b.lostMap(); lost != "" {
 		b.config.Logger.Warn("the bridge waits for a newer map", "reason", lost)

@@ -40,6 +40,9 @@ type Follower struct {
 	config FollowerConfig
 	store  *store.Store
 	copies []*followedCopy
+
+	keeping sync.Mutex
+	keptMap string
 }
 
 type followedCopy struct {
@@ -154,7 +157,11 @@ func (c *followedCopy) enterEpoch(ctx context.Context, record *savepb.SeatRecord
 			return fmt.Errorf("the shard has been forced, and the copy from before cannot be put aside: %w", err)
 		}
 	}
-	_, err := c.disk.Rebuild(&replica.Write{Rebuild: &replica.Rebuild{}, Hard: c.hardAt(record, nil), Sync: true})
+	hard, err := c.hardAt(record, nil)
+	if err != nil {
+		return err
+	}
+	_, err = c.disk.Rebuild(&replica.Write{Rebuild: &replica.Rebuild{}, Hard: hard, Sync: true})
 	if err == nil {
 		c.index = 0
 	}
@@ -162,10 +169,25 @@ func (c *followedCopy) enterEpoch(ctx context.Context, record *savepb.SeatRecord
 }
 
 // hardAt leaves ClearedAt at zero, so that a seat which starts from the copy counts as restored.
-func (c *followedCopy) hardAt(record *savepb.SeatRecord, at *savepb.Progress) *savepb.Hard {
+func (c *followedCopy) hardAt(record *savepb.SeatRecord, at *savepb.Progress) (*savepb.Hard, error) {
+	version, err := c.keepMap()
 	return &savepb.Hard{
-		Epoch: record.Epoch, Version: c.config.Map().Version, SeatRecord: record, Term: at.GetTerm(), BaseTerm: at.GetTerm(), BaseIndex: at.GetIndex(),
+		Epoch: record.Epoch, Version: version, SeatRecord: record, Term: at.GetTerm(), BaseTerm: at.GetTerm(), BaseIndex: at.GetIndex(),
+	}, err
+}
+
+// keepMap puts the map in the store, so that no restore has the messages without it, and returns its version.
+func (f *Follower) keepMap() (version uint64, _ error) {
+	f.keeping.Lock()
+	defer f.keeping.Unlock()
+	m := f.config.Map()
+	if m.Signed != f.keptMap {
+		if err := f.store.KeepMap(m.Signed); err != nil {
+			return 0, err
+		}
+		f.keptMap = m.Signed
 	}
+	return m.Version, nil
 }
 
 // takeDeletions also returns the seat's cutoff.
@@ -211,7 +233,11 @@ func (c *followedCopy) takeSnapshot(st stream, record *savepb.SeatRecord) error 
 	if err := c.disk.CheckSpareRedundant(st.until, chain.Stamp(manifest.Progress.Cutoff)); err != nil {
 		return c.aboutSpare(err)
 	}
-	if err := c.disk.Advance(manifest, c.hardAt(record, manifest.Progress)); err != nil {
+	hard, err := c.hardAt(record, manifest.Progress)
+	if err != nil {
+		return err
+	}
+	if err := c.disk.Advance(manifest, hard); err != nil {
 		return err
 	}
 	c.index = manifest.Progress.Index

@@ -45,7 +45,8 @@ type Host struct {
 	store      *store.Store
 	stopUpkeep func()
 	// keptMap is the signed map that the store has.
-	keptMap string
+	keptMap     string
+	seenVersion atomic.Uint64
 	// leftovers are as of the arranged map. These three belong to the supervisor.
 	arranged     *netmap.Map
 	leftovers    []uint32

@@ -11,15 +11,19 @@ func (h *Host) Witnessed(shard uint32) marks.Mark {
 	return marks.Mark{Epoch: entry.Epoch, Term: entry.Term, Index: entry.Index}
 }
 
+// SeenVersion returns the highest version of a map that the data had run under when it was opened, or 0 if the store could not tell.
+func (h *Host) SeenVersion() uint64 { return h.seenVersion.Load() }
+
 func (h *Host) recallMap() error {
 	kept, err := h.store.KeptMap()
 	h.keptMap = string(kept)
+	// The store reports damage to the supervisor by itself.
+	seen, _ := h.store.SeenVersion()
+	h.seenVersion.Store(seen)
 	if err != nil || h.config.CheckKeptMap == nil {
 		return err
 	}
-	// The store reports damage to the supervisor by itself.
-	seen, _ := h.store.SeenVersion()
-	return h.config.CheckKeptMap(kept, seen)
+	return h.config.CheckKeptMap(kept)
 }
 
 // keepMap comes before any seat runs under a map.
