@@ -131,7 +131,9 @@ export class Facts {
   async merge(offered: Facts, network: PublicKey): Promise<Facts> {
     const fresh = offered.sweptBy(this).filter((fact) => !this.has(fact) && (!!fact.legacy || !this.beat(fact)));
     if (fresh.all.length === 0) return this;
-    const both = new Facts([...this.all.filter((fact) => fact.legacy || !fresh.beat(fact)), ...fresh.all]).sweptBy(fresh);
+    const both = new Facts([...this.all.filter((fact) => fact.legacy || !fresh.beat(fact)), ...fresh.all]).sweptBy(
+      fresh,
+    );
     const proofs = both.isCovered() ? both.on(COVER) : fresh.all;
     const verdicts = await Promise.all(proofs.map((fact) => isSigned(fact, network)));
     if (verdicts.includes(false)) throw unsignedError(network);
