@@ -51,7 +51,9 @@ func (s *Store) NoteEpochs(m *netmap.Map) error {
 		return nil
 	}
 	for number, shard := range m.Shards {
-		if epoch, held, err := s.Holds(uint32(number)); err != nil || held && (epoch != shard.Epoch || s.spareNote(uint32(number)).Copy.Index > 0) {
+		spare, spareErr := s.spareNote(uint32(number))
+		epoch, held, err := s.Holds(uint32(number))
+		if err := errors.Join(err, spareErr); err != nil || held && (epoch != shard.Epoch || spare.Copy.Index > 0) {
 			return err
 		}
 	}

@@ -3,13 +3,10 @@ package store
 import (
 	"bytes"
 	"encoding/binary"
-	"strings"
 	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
-
-	"github.com/shardline/shardline/internal/home/store/rawfile"
 )
 
 // Pebble takes a damaged manifest or write-ahead log for one that a crash cut short, and still replays the
@@ -85,26 +82,4 @@ func (s *Store) takeBatons() error {
 		return damaged("some writes are lost, and later ones are not")
 	}
 	return err
-}
-
-// checkOrphans looks for later batons in the tables that the manifest does not name. After a crash such a table has
-// nothing that the write-ahead log lacks. One that has shows that the manifest has lost its end.
-func (s *Store) checkOrphans() (err error) {
-	for name := range s.disk.undeleted.Range {
-		if path := name.(string); err == nil && strings.HasSuffix(path, ".sst") {
-			err = s.readFile(path, s.checkOrphanedWrite)
-		}
-	}
-	return err
-}
-
-func (s *Store) checkOrphanedWrite(w rawfile.Write) error {
-	const numberAt = prefixBytes + 1
-	if w.Op != rawfile.Set || len(w.Key) != numberAt+8 || w.Key[0] != kindBaton || int(shardOf(w.Key)) >= len(s.parts) {
-		return nil
-	}
-	if shard := shardOf(w.Key); binary.BigEndian.Uint64(w.Key[numberAt:]) > s.parts[shard].batons[w.Key[prefixBytes]] {
-		return damaged("the manifest has lost the tables with the last writes of shard %d", shard)
-	}
-	return nil
 }

@@ -14,7 +14,8 @@ import (
 func (s *Store) Copy(number uint32) (replica.Copy, error) {
 	own, err := (&Shard{store: s, number: number}).copyIn(s.db)
 	if err == nil && own.Index == 0 && own.Epoch > 0 {
-		own = cmp.Or(s.spareNote(number).Copy, own)
+		note, err := s.spareNote(number)
+		return cmp.Or(note.Copy, own), s.events.check(err)
 	}
 	return own, err
 }

@@ -210,10 +210,21 @@ func (s *Shard) sendOwn(ctx context.Context, span Rot, holes []Hole, take func(*
 // Prove audits a copy that an epoch is to begin from. Its chains are whole afterwards, unless there are Rots.
 func (s *Shard) Prove(ctx context.Context) error {
 	a := audit{Shard: s, wait: untilDone(ctx), inherited: true, erased: map[Post]apply.Tombstone{}}
-	if err := a.run(s.bounds(kindRecord)); err != nil {
+	if err := errors.Join(s.checkHasHeads(), a.run(s.bounds(kindRecord))); err != nil {
 		return err
 	}
 	return s.addUndeleted(a.erased)
+}
+
+// checkHasHeads finds a copy from a spare that had lost its table of heads, and whose note is too old to list that.
+func (s *Shard) checkHasHeads() error {
+	if tips, err := s.tips(); err != nil || len(tips) > 0 {
+		return err
+	}
+	lower, upper := s.bounds(kindStretch)
+	return s.store.scan(s.store.db, lower, upper, func(_, _ []byte) (bool, error) {
+		return false, damaged("shard %d has messages, and no channel that they belong to", s.number)
+	})
 }
 
 // Renew replaces a Rot by this seat's own content, if no read of that meets the damage: as when all the table's keys are deleted.

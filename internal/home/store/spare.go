@@ -4,11 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
@@ -24,34 +21,14 @@ import (
 // while the seat has no log, and another force takes it back. It goes once the seat has refilled.
 
 const (
-	sparePrefix = "spare-"
-	// spareNoteName is written last and deleted first.
-	spareNoteName   = "note.1"
+	sparePrefix     = "spare-"
 	spareTableBytes = 16 << 20
 )
 
 var errNoRoom = errors.New("the disk has no room for a second copy")
 
-type spareNote struct {
-	Copy replica.Copy `json:"copy"`
-	Hard []byte       `json:"hard"`
-}
-
 func (s *Store) sparePath(number uint32, name string) string {
 	return s.folder.fs.PathJoin(s.folder.dir, databaseName, fmt.Sprint(sparePrefix, number), name)
-}
-
-// spareNote returns the zero value unless the shard has a whole spare.
-func (s *Store) spareNote(number uint32) (note spareNote) {
-	file, err := s.folder.fs.Open(s.sparePath(number, spareNoteName))
-	if err != nil {
-		return note
-	}
-	defer file.Close()
-	if json.NewDecoder(file).Decode(&note) != nil {
-		return spareNote{}
-	}
-	return note
 }
 
 // WriteSpare writes one, of a state that stands still.
@@ -73,7 +50,7 @@ func (s *Shard) WriteSpare(ctx context.Context) (replica.Copy, error) {
 		err = s.writeSpareTables(ctx, now)
 	}
 	if err == nil {
-		err = s.writeSpareNote(note)
+		err = s.finishSpare(note)
 	}
 	if err != nil {
 		return replica.Copy{}, errors.Join(err, s.DropSpare())
@@ -82,7 +59,7 @@ func (s *Shard) WriteSpare(ctx context.Context) (replica.Copy, error) {
 }
 
 func (s *Shard) writeSpareTables(ctx context.Context, from moment) error {
-	if err := errors.Join(s.DropSpare(), makeDurableDir(s.store.folder.fs, s.store.sparePath(s.number, ""))); err != nil {
+	if err := s.beginSpare(); err != nil {
 		return err
 	}
 	tables := 0
@@ -129,41 +106,10 @@ func (s *Shard) newSpareTable(name string) (*sstable.Writer, error) {
 	return sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.store.tables.MakeWriterOptions(0, s.store.db.TableFormat())), nil
 }
 
-func (s *Shard) writeSpareNote(note spareNote) error {
-	files, dir := s.store.folder.fs, s.store.sparePath(s.number, "")
-	if err := syncDir(files, dir); err != nil {
-		return err
-	}
-	file, err := files.Create(s.store.sparePath(s.number, spareNoteName), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	return errors.Join(json.NewEncoder(file).Encode(note), file.Sync(), file.Close(), syncDir(files, dir))
-}
-
-// DropSpare deletes the shard's, if there is one.
-func (s *Shard) DropSpare() error {
-	s.sparing.Lock()
-	defer s.sparing.Unlock()
-	return s.dropSpare()
-}
-
-func (s *Shard) dropSpare() error {
-	s.sparePurge = nil
-	files, dir := s.store.folder.fs, s.store.sparePath(s.number, "")
-	if _, err := files.Stat(dir); errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	if err := errors.Join(files.RemoveAll(s.store.sparePath(s.number, spareNoteName)), syncDir(files, dir)); err != nil {
-		return err
-	}
-	return errors.Join(files.RemoveAll(dir), syncDir(files, files.PathDir(dir)))
-}
-
 // SettleSpare comes before a seat starts in the map's epoch. It returns the spare that the seat keeps while it refills.
 // If a later force has overtaken that refill, the spare becomes the seat's data again.
 func (s *Store) SettleSpare(number, epoch uint32) (replica.Copy, error) {
-	shard, note := s.shard(number), s.spareNote(number)
+	shard := s.shard(number)
 	shard.sparing.Lock()
 	defer shard.sparing.Unlock()
 	var hard savepb.Hard
@@ -171,7 +117,14 @@ func (s *Store) SettleSpare(number, epoch uint32) (replica.Copy, error) {
 	if err = errors.Join(err, shard.read(s.db, kindHard, &hard)); err != nil {
 		return replica.Copy{}, err
 	}
-	if own.Index == 0 && note.Copy.Index > 0 {
+	if own.Index > 0 {
+		return replica.Copy{}, shard.dropSpare()
+	}
+	note, _, err := shard.inspectSpare()
+	if err != nil {
+		return replica.Copy{}, s.events.check(err)
+	}
+	if note.Copy.Index > 0 {
 		if hard.Epoch >= epoch {
 			return note.Copy, nil
 		} else if err := shard.takeSpareBack(note, &hard); pebble.IsCorruptionError(err) {
@@ -202,10 +155,8 @@ func (s *Shard) takeSpareBack(note spareNote, now *savepb.Hard) error {
 		return err
 	}
 	var paths []string
-	for _, name := range names {
-		if strings.HasSuffix(name, ".sst") {
-			paths = append(paths, s.store.sparePath(s.number, name))
-		}
+	for _, name := range onlyTables(names) {
+		paths = append(paths, s.store.sparePath(s.number, name))
 	}
 	err = s.repair(func(batch *pebble.Batch) error {
 		s.clearMessages(batch)

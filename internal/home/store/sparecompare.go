@@ -14,7 +14,10 @@ import (
 // CheckSpareRedundant fails if the shard has a spare with a post, from a cutoff on, that its stored and staged records lack.
 // It is for the goroutine that purges the spare and stages.
 func (s *Shard) CheckSpareRedundant(ctx context.Context, cutoff chain.Stamp) error {
-	p, names := s.beginSparePurge()
+	p, names, err := s.beginSparePurge()
+	if err != nil {
+		return err
+	}
 	for _, name := range names {
 		if p.redundantIn[name] == s.Epoch() {
 			continue

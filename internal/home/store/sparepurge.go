@@ -8,7 +8,6 @@ import (
 	"errors"
 	"math"
 	"slices"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2/objstorage"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -49,9 +48,9 @@ func (r *stampRange) include(first, last chain.Stamp) {
 
 // PurgeSpare erases in a shard's spare, if it has one, what its set covers and what lies before a cutoff. It is for a single goroutine.
 func (s *Store) PurgeSpare(ctx context.Context, number uint32, cutoff chain.Stamp) (failures error) {
-	p, names := s.shard(number).beginSparePurge()
+	p, names, failures := s.shard(number).beginSparePurge()
 	if p == nil {
-		return nil
+		return failures
 	}
 	if err := p.forgetReached(cutoff); err != nil {
 		return err
@@ -64,16 +63,14 @@ func (s *Store) PurgeSpare(ctx context.Context, number uint32, cutoff chain.Stam
 	return cmp.Or(failures, ctx.Err())
 }
 
-// beginSparePurge also returns the names of the spare's tables.
-func (s *Shard) beginSparePurge() (*sparePurge, []string) {
+// beginSparePurge also returns the names of the spare's tables. Those can be purged even if others are missing.
+func (s *Shard) beginSparePurge() (*sparePurge, []string, error) {
 	s.sparing.Lock()
 	defer s.sparing.Unlock()
-	note := s.store.spareNote(s.number)
+	note, names, err := s.inspectSpare()
 	if note.Copy.Index == 0 {
-		return nil, nil
+		return nil, nil, err
 	}
-	names, _ := s.store.folder.fs.List(s.store.sparePath(s.number, ""))
-	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".sst") })
 	if s.sparePurge == nil {
 		s.sparePurge = &sparePurge{
 			Shard: s, copyEpoch: note.Copy.Epoch, heads: map[string]uint64{}, clean: map[string]stampRange{}, redundantIn: map[string]uint32{},
@@ -82,7 +79,7 @@ func (s *Shard) beginSparePurge() (*sparePurge, []string) {
 			_ = s.sparePurge.readTimes(name) // The table's purge reports any damage.
 		}
 	}
-	return s.sparePurge, names
+	return s.sparePurge, names, err
 }
 
 // readTimes takes from a table those of the copy's few keys on which the fate of a message depends.

@@ -68,7 +68,7 @@ func (f *Folder) Open(m *netmap.Map, logger *slog.Logger) (*Store, error) {
 	if err == nil && len(names) == 0 && !f.HoldsDamaged() {
 		err = f.checkNew(restored)
 	}
-	if err != nil {
+	if err := cmp.Or(err, f.syncLogs(names)); err != nil {
 		return nil, fmt.Errorf("data folder %s: %w", f.dir, err)
 	}
 	var disk *sharedDisk
@@ -99,10 +99,11 @@ func (f *Folder) Open(m *netmap.Map, logger *slog.Logger) (*Store, error) {
 	} else if err != nil {
 		return nil, damaged("%w", err)
 	}
-	events.compactions.allow()
 	options.EnsureDefaults()
 	s := &Store{folder: f, db: db, events: events, disk: disk, tables: options, parts: make([]part, len(m.Shards))}
-	if err = s.prepare(m, restored); err == nil {
+	orphans, err := s.orphansAmong(names)
+	events.compactions.allow()
+	if err = cmp.Or(err, s.prepare(m, orphans, restored)); err == nil {
 		disk.keeping.Store(false)
 		_ = s.RetryRemovals() // The purge tries again, and reports.
 		return s, nil
@@ -119,11 +120,11 @@ func showsDamage(err error) bool {
 	return !strings.Contains(err.Error(), "unknown format major version")
 }
 
-func (s *Store) prepare(m *netmap.Map, restored bool) error {
+func (s *Store) prepare(m *netmap.Map, orphans []string, restored bool) error {
 	if err := errors.Join(s.claim(m), s.folder.fs.RemoveAll(s.mendingPath()), s.folder.fs.RemoveAll(s.recoveryPath())); err != nil {
 		return err
 	}
-	if err := cmp.Or(s.takeBatons(), s.checkOrphans(), s.loadCuts()); err != nil || !restored {
+	if err := cmp.Or(s.takeBatons(), s.checkOrphans(orphans), s.loadCuts()); err != nil || !restored {
 		return err
 	}
 	return s.distrustBackup()
