@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/shardline/shardline/internal/bridge/history"
 	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -47,13 +48,17 @@ func (s *session) sendTailed(answer *wire.Tailed) *wire.Problem {
 	if pace.waiting.Add(bytes) > link.DefaultQueueBytes {
 		return wire.Problemf(wire.Code_CODE_OVERLOADED, "the link has yet to take its earlier answers").WithRetry(answerTime)
 	}
+	held, release := s.history.Hold(s.ctx, reader{s.link, &s.answer, s.scheduler}, int(bytes))
+	defer release()
 	readyAt := time.Now()
 	select {
 	case pace.turn <- struct{}{}:
 		defer func() { <-pace.turn }()
-	case <-s.ctx.Done():
-		return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "the link is closing")
+	case <-held.Done():
+		return history.Explain(held, wire.Problemf(wire.Code_CODE_UNAVAILABLE, "the link is closing"))
 	}
+	// From here on it counts as the link's backlog.
+	release()
 	// More has likely been saved meanwhile. A peer also takes that word to mean that its other answers are on their way.
 	answer.More = answer.More || time.Since(readyAt) > answerTime
 	s.setTailSending(true)

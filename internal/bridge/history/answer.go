@@ -8,7 +8,6 @@ import (
 
 	"github.com/shardline/shardline/internal/bridge/crowd"
 	"github.com/shardline/shardline/internal/proto/chain"
-	"github.com/shardline/shardline/internal/proto/follow"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -18,6 +17,8 @@ type answer struct {
 	Request
 	ranges plan
 	place  crowd.Place
+	// shed ends the read, and drops the frames that have gathered.
+	shed context.CancelCauseFunc
 	// inHand is the view of the piece that it has last taken from its ranges.
 	inHand View
 	// words has what the homes have said since they located the ranges.
@@ -30,9 +31,10 @@ type answer struct {
 	begun map[string]bool
 
 	frames []wire.Message
-	// pages are those among the frames, and views are theirs.
+	// pages are those among the frames, and views and held are theirs.
 	pages    []*gathered
 	views    []View
+	held     []*hold
 	bytes    int
 	priority crowd.Priority
 }
@@ -40,6 +42,8 @@ type answer struct {
 // flush sends the frames that have gathered, and the end if there is one. After a problem it has sent nothing.
 func (a *answer) flush(ctx context.Context, end *wire.ReadEnd) *wire.Problem {
 	frames, pages, views, bytes := a.frames, a.pages, a.views, a.bytes
+	defer a.holds.release(a.held...)
+	a.held = nil
 	write := func() *wire.Problem {
 		if slices.ContainsFunc(views, func(view View) bool { return a.Allowed(view.Channel) != nil }) {
 			// The peer asks again, and then hears which of its channels it was.
@@ -82,13 +86,17 @@ func (a *answer) sendPiece(ctx context.Context, next step, priority crowd.Priori
 	a.inHand = next.View
 	for rest := next; rest.after < rest.through; {
 		run, problem := a.take(ctx, rest)
-		if rest.after = run.Through(); problem == nil && a.Descending && rest.after < rest.through {
+		if problem != nil {
+			return problem
+		}
+		inHand := a.holds.add(run.of, a.To, a.shed)
+		if rest.after = run.Through(); a.Descending && rest.after < rest.through {
 			problem, rest.through = a.sendBackward(ctx, rest, uint64(run.Len()), priority), rest.after
 		}
 		if problem == nil {
 			problem = a.sendPage(ctx, next, run, priority)
 		}
-		if problem != nil {
+		if a.holds.release(inHand); problem != nil {
 			return problem
 		}
 	}
@@ -109,7 +117,7 @@ func (a *answer) sendBackward(ctx context.Context, rest step, stride uint64, pri
 }
 
 // take returns a piece's first records. What has gathered does not wait for a load.
-func (a *answer) take(ctx context.Context, want step) (run follow.Sealed, problem *wire.Problem) {
+func (a *answer) take(ctx context.Context, want step) (run excerpt, problem *wire.Problem) {
 	if problem = a.awaitCredit(ctx); problem != nil {
 		return run, problem
 	}
@@ -135,7 +143,7 @@ func (a *answer) awaitCredit(ctx context.Context) *wire.Problem {
 	return a.Credit.await(ctx)
 }
 
-func (a *answer) sendPage(ctx context.Context, of step, run follow.Sealed, priority crowd.Priority) *wire.Problem {
+func (a *answer) sendPage(ctx context.Context, of step, run excerpt, priority crowd.Priority) *wire.Problem {
 	problem := a.awaitCredit(ctx)
 	// A page waits only with pages of its own priority. A range's live end may go with the part before it.
 	if problem == nil && (priority > a.priority || a.bytes+run.Bytes() > writeBytes) {
@@ -153,6 +161,7 @@ func (a *answer) sendPage(ctx context.Context, of step, run follow.Sealed, prior
 		a.cache.deflate(of.View, run.Run, frame)
 	}
 	a.frames, a.pages = append(a.frames, frame), append(a.pages, &gathered{of.View, run.Run, frame})
+	a.held = append(a.held, a.holds.add(run.of, a.To, a.shed))
 	if !slices.Contains(a.views, of.View) {
 		a.views = append(a.views, of.View)
 	}

@@ -79,11 +79,19 @@ type page struct {
 	through uint64
 	loaded  chan struct{}
 	bytes   int
+	// records is its memory as the holds count it.
+	records block
 
 	// deflating guards deflated, which is nil unless that has been tried and pays.
 	deflating sync.Mutex
 	tried     bool
 	deflated  []byte
+}
+
+// excerpt is some records, and the memory that stays for as long as they do.
+type excerpt struct {
+	follow.Sealed
+	of *block
 }
 
 type cache struct {
@@ -131,7 +139,7 @@ func (c *cache) load(key pageKey, p *page) {
 	defer close(p.loaded)
 	c.loads <- struct{}{}
 	if p.Run, p.problem = c.home.Fetch(key.View, key.after, p.through); p.problem == nil {
-		p.Seal = c.home.Seal(key.Channel, key.Epoch, p.Run)
+		p.Seal, p.records.size = c.home.Seal(key.Channel, key.Epoch, p.Run), p.Bytes()
 	}
 	<-c.loads
 	if p.problem == nil && p.Through() < p.through && key.after == pageStart(key.after) {
@@ -163,7 +171,7 @@ func (c *cache) grow(p *page, bytes int) {
 }
 
 // recall returns the first records of a piece, sealed, if they need no load.
-func (c *cache) recall(want piece) (follow.Sealed, bool) {
+func (c *cache) recall(want piece) (excerpt, bool) {
 	runs := c.home.Recall(want.View, want.head, want.after, want.through)
 	for i, bytes := 0, 0; i < len(runs); i++ {
 		if bytes += runs[i].Bytes(); bytes >= chain.RunBytes {
@@ -171,27 +179,27 @@ func (c *cache) recall(want piece) (follow.Sealed, bool) {
 		}
 	}
 	if len(runs) == 0 {
-		return follow.Sealed{}, false
+		return excerpt{}, false
 	}
 	run := chain.Concat(runs).Cut()
-	return follow.Sealed{Run: run, Seal: c.home.Seal(want.Channel, want.Epoch, run)}, true
+	return excerpt{follow.Sealed{Run: run, Seal: c.home.Seal(want.Channel, want.Epoch, run)}, &block{size: run.Bytes()}}, true
 }
 
 // get returns the first records of a piece, sealed.
-func (c *cache) get(ctx context.Context, want piece) (follow.Sealed, *wire.Problem) {
+func (c *cache) get(ctx context.Context, want piece) (excerpt, *wire.Problem) {
 	p, problem := c.request(want, pageStart(want.after)).await(ctx)
 	if problem != nil && want.after != pageStart(want.after) || problem == nil && p.Through() <= want.after {
 		// Large payloads cut the aligned page short, or retention has removed its start.
 		p, problem = c.request(want, want.after).await(ctx)
 	}
 	if problem != nil {
-		return follow.Sealed{}, problem
+		return excerpt{}, problem
 	}
 	part := follow.Sealed{Run: p.Slice(want.after, want.through), Seal: p.Seal}
 	if part.Through() != p.Through() {
 		part.Seal = c.home.Seal(want.Channel, want.Epoch, part.Run)
 	}
-	return part, nil
+	return excerpt{part, &p.records}, nil
 }
 
 func (p *page) await(ctx context.Context) (*page, *wire.Problem) {

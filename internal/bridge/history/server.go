@@ -38,15 +38,16 @@ type Server struct {
 	cache *cache
 	*traffic
 	deletions deletions
+	holds     holds
 }
 
 // NewServer returns a server with an empty cache.
 func NewServer(home Home) *Server {
-	return &Server{cache: newCache(home), traffic: newTraffic(), deletions: deletions{last: new(deletion)}}
+	return &Server{cache: newCache(home), traffic: newTraffic(), deletions: deletions{last: new(deletion)}, holds: holds{mostBytes: cacheBytes, byReader: map[Reader]int{}}}
 }
 
-// LimitCache bounds the shared pages. Call it before the first read.
-func (s *Server) LimitCache(bytes int) { s.cache.mostBytes = bytes }
+// LimitCache bounds the shared pages, and gives as much room to those that wait to be sent. Call it before the first read.
+func (s *Server) LimitCache(bytes int) { s.cache.mostBytes, s.holds.mostBytes = bytes, bytes }
 
 // Request is a read in progress.
 type Request struct {
@@ -63,18 +64,25 @@ type Request struct {
 
 // Serve sends the spans, the pages and the end.
 func (s *Server) Serve(ctx context.Context, request Request) {
+	ctx, shed := context.WithCancelCause(ctx)
+	defer shed(nil)
 	reading, end := context.WithCancelCause(ctx)
 	defer end(nil)
-	a := &answer{Server: s, Request: request, heard: s.deletions.newest(), deleted: map[string][]chain.ID{}, begun: map[string]bool{}}
+	a := &answer{Server: s, Request: request, shed: shed, heard: s.deletions.newest(), deleted: map[string][]chain.ID{}, begun: map[string]bool{}}
 	a.place = crowd.Place{User: request.User, End: func(wait time.Duration) { end(crowdedOut(wait)) }}
-	problem := a.sendRanges(reading)
-	if lost, ok := errors.AsType[*wire.Problem](context.Cause(reading)); ok && problem != nil {
-		problem = lost
-	}
+	problem := Explain(reading, a.sendRanges(reading))
 	if last := a.flush(ctx, &wire.ReadEnd{Id: a.Id, Problem: problem}); last != nil {
 		a.Over()
-		a.To.Send(&wire.ReadEnd{Id: a.Id, Problem: cmp.Or(problem, last)})
+		a.To.Send(&wire.ReadEnd{Id: a.Id, Problem: cmp.Or(problem, Explain(ctx, last))})
 	}
+}
+
+// Explain replaces a problem by the one for which the server has ended the context, if it has.
+func Explain(ctx context.Context, problem *wire.Problem) *wire.Problem {
+	if cause, ok := errors.AsType[*wire.Problem](context.Cause(ctx)); ok && problem != nil {
+		return cause
+	}
+	return problem
 }
 
 func crowdedOut(wait time.Duration) *wire.Problem {
@@ -91,6 +99,9 @@ func (a *answer) sendRanges(ctx context.Context) *wire.Problem {
 	a.ranges, a.locatedAt = newPlan(a.Read, spans, s.cache.home), time.Now()
 	ranges := &a.ranges
 	ahead, total := plan{ranges.descending, slices.Clone(ranges.left)}, ranges.messages()
+	if total > 0 && !s.holds.admits(a.To) {
+		return errNoRoom
+	}
 	s.cache.readers.Add(1)
 	defer s.cache.readers.Add(-1)
 	defer s.leave(&a.place)
