@@ -41,6 +41,7 @@ func (b *Bridge) serveBackup(l *link.Link, hello *wire.Hello, m *netmap.Map) {
 	}
 	l.Trust()
 	l.SetQueueLimit(trunkQueueBytes)
+	l.CountAgainst(b.backlogs)
 	if m.Is(hello.MapVersion, hello.MapDigest) {
 		f.shownMap = m.Signed
 	}
@@ -51,7 +52,7 @@ func (b *Bridge) serveBackup(l *link.Link, hello *wire.Hello, m *netmap.Map) {
 	ctx, cancel := context.WithCancel(b.hub.Context())
 	defer cancel()
 	go f.keepInformed(ctx)
-	b.host.ServeFollower(l, f.checkRights)
+	b.host.ServeFollower(l, f.rights.User, f.checkRights)
 }
 
 func (f *backupLink) checkRights() *wire.Problem {

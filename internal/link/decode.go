@@ -78,6 +78,11 @@ func dropUnknown(message protoreflect.Message) {
 	}
 }
 
+// CheckParts holds the encoding of a message that lies within a frame to the frame's own bound on parts.
+func CheckParts(encoded []byte, of protoreflect.ProtoMessage) error {
+	return new(survey).walk(encoded, of.ProtoReflect().Descriptor())
+}
+
 // survey is what a frame holds, found without allocating.
 type survey struct {
 	parts   int

@@ -27,12 +27,18 @@ import (
 
 // ServeFollower serves the link of a Follower, until it ends. mayRead is asked before each page and run, so that nothing
 // overtakes a revocation.
-func (h *Host) ServeFollower(l *link.Link, mayRead func() *wire.Problem) {
-	packet, err := readPacket(l, deadTime)
+func (h *Host) ServeFollower(l *link.Link, user string, mayRead func() *wire.Problem) {
+	packet, err := readBehind(l, deadTime, nil, func() {}, decodeOutsiders)
 	if err != nil {
 		l.Close()
 		return
 	}
+	who := following{user, packet.Shard}
+	if !h.links.followers.enter(who) {
+		l.Refuse(wire.Problemf(wire.Code_CODE_OVERLOADED, "one user can have %d backups that follow a seat", maxFollowers).WithRetry(stallTime))
+		return
+	}
+	defer h.links.followers.leave(who)
 	l.Refuse(unavailable("%v", h.serveFollower(l, packet.Shard, mayRead)))
 }
 
@@ -49,7 +55,11 @@ func (h *Host) serveFollower(l *link.Link, shard uint32, mayRead func() *wire.Pr
 	if _, problem := s.await(s.ctx, 0, confirmTime); problem != nil {
 		return problem
 	}
-	t, record := s.over(l), s.seating.Load().Record
+	t, err := s.fromOutsider(l)
+	if err != nil {
+		return err
+	}
+	record := s.seating.Load().Record
 	if err := t.send(&savepb.Packet{Kind: &savepb.Packet_Recollection{Recollection: &savepb.Recollection{SeatRecord: record.Encode()}}}); err != nil {
 		return err
 	}

@@ -31,8 +31,9 @@ const (
 // links joins this bridge to each that shares a shard with it. Each end sends on the link that it
 // dialled, so the two never have to agree which of two links to keep.
 type links struct {
-	host    *Host
-	running sync.WaitGroup
+	host      *Host
+	running   sync.WaitGroup
+	followers followers
 
 	mu       sync.Mutex
 	partners map[identity.Key]*partner
@@ -50,7 +51,9 @@ type partner struct {
 	refused atomic.Bool
 }
 
-func newLinks(h *Host) *links { return &links{host: h, partners: map[identity.Key]*partner{}} }
+func newLinks(h *Host) *links {
+	return &links{host: h, partners: map[identity.Key]*partner{}, followers: followers{links: map[following]int{}}}
+}
 
 // follow makes the partners those of the current map and of the running seats.
 func (ls *links) follow() {
@@ -208,11 +211,16 @@ func (h *Host) Announce(news wire.Message) {
 
 // readPacket returns the next group frame. It answers pings, and skips the rest.
 func readPacket(l *link.Link, limit time.Duration) (*savepb.Packet, error) {
-	return readBehind(l, limit, nil, func() {})
+	return readBehind(l, limit, nil, func() {}, decodePacket)
+}
+
+func decodePacket(encoded []byte) (*savepb.Packet, error) {
+	packet := new(savepb.Packet)
+	return packet, packet.UnmarshalVTUnsafe(encoded)
 }
 
 // readBehind is readPacket for a link that brings news ahead of its packets.
-func readBehind(l *link.Link, limit time.Duration, ahead Ahead, pinged func()) (*savepb.Packet, error) {
+func readBehind(l *link.Link, limit time.Duration, ahead Ahead, pinged func(), decode func([]byte) (*savepb.Packet, error)) (*savepb.Packet, error) {
 	for {
 		frame, err := l.ReadWithin(limit)
 		if err != nil {
@@ -225,8 +233,7 @@ func readBehind(l *link.Link, limit time.Duration, ahead Ahead, pinged func()) (
 		case *wire.Frame_Goodbye:
 			return nil, errors.New(kind.Goodbye.GetDetail())
 		case *wire.Frame_Group:
-			packet := new(savepb.Packet)
-			return packet, packet.UnmarshalVTUnsafe(kind.Group)
+			return decode(kind.Group)
 		default:
 			if ahead != nil {
 				if err := ahead.Hear(l.Remote, frame); err != nil {
@@ -325,7 +332,7 @@ func (h *Host) watchInbound(l *link.Link) (read func() (*savepb.Packet, error)) 
 	pinged := func() { dueAt = time.Now().Add(pingInterval + pingGrace) }
 	l.WatchSlowFrames(arriving)
 	return func() (*savepb.Packet, error) {
-		packet, err := readBehind(l, 2*deadTime, h.config.Ahead, pinged)
+		packet, err := readBehind(l, 2*deadTime, h.config.Ahead, pinged, decodePacket)
 		if err == nil {
 			arriving()
 		}

@@ -20,10 +20,16 @@ type stream struct {
 	until context.Context
 	// ahead may be nil.
 	ahead Ahead
+	// outsidersBytes is set if the other end is no bridge, and bounds the memory of its marks.
+	outsidersBytes int
 }
 
 func (st stream) receive() (*savepb.Packet, error) {
-	return readBehind(st.link, stallTime, st.ahead, func() {})
+	decode := decodePacket
+	if st.outsidersBytes > 0 {
+		decode = decodeOutsiders
+	}
+	return readBehind(st.link, stallTime, st.ahead, func() {}, decode)
 }
 
 func (st stream) send(packet *savepb.Packet) error {
@@ -73,7 +79,7 @@ func (st stream) readTurn(take func(*savepb.Packet) error) (*savepb.Manifest, er
 	if take != nil {
 		st.link.WatchSlowFrames(func() {})
 	}
-	for manifest.Progress == nil {
+	for held := 0; manifest.Progress == nil; {
 		packet, err := st.receive()
 		if err == nil && take != nil && (packet.GetRun() != nil || packet.GetPairs() != nil) {
 			if err = take(packet); err == nil {
@@ -82,6 +88,12 @@ func (st stream) readTurn(take func(*savepb.Packet) error) (*savepb.Manifest, er
 		}
 		if err != nil {
 			return nil, err
+		}
+		if marks := packet.GetMarks().GetMarks(); st.outsidersBytes > 0 && len(marks) > 0 {
+			// A mark keeps its whole frame in memory.
+			if held += max(markBytes(marks...), st.link.FrameBytes()); held > st.outsidersBytes {
+				return nil, errors.New("the backup names far more channels than the shard has")
+			}
 		}
 		manifest.Marks, manifest.Progress = append(manifest.Marks, packet.GetMarks().GetMarks()...), packet.GetEnd()
 	}

@@ -103,11 +103,16 @@ func (v *View) Close() { v.moment.close() }
 
 // Marks returns the Mark of every channel.
 func (v *View) Marks() (marks []*savepb.Mark, err error) {
-	err = v.shard.eachChannel(v.moment, func(name string, c channel) error {
-		marks = append(marks, c.mark(name))
+	err = v.EachMark(func(mark *savepb.Mark) error {
+		marks = append(marks, mark)
 		return nil
 	})
 	return marks, err
+}
+
+// EachMark visits the Mark of every channel, in the order of their names.
+func (v *View) EachMark(visit func(*savepb.Mark) error) error {
+	return v.shard.eachChannel(v.moment, func(name string, c channel) error { return visit(c.mark(name)) })
 }
 
 func (s *Shard) eachChannel(from reader, visit func(name string, c channel) error) error {
