@@ -120,7 +120,7 @@ func (c *crew) of(id wire.LinkID) *worker { return c.workers[id%wire.LinkID(len(
 func (c *crew) send(id wire.LinkID, message wire.Message) *link.Link {
 	w := c.of(id)
 	if c.sent++; c.sent <= fewFrames && !w.hasLetters() {
-		if l := w.links[id]; l != nil && l.Queue(message) {
+		if l := w.links[id]; l != nil && c.queue(l, message) {
 			return l
 		}
 		return nil
@@ -130,6 +130,15 @@ func (c *crew) send(id wire.LinkID, message wire.Message) *link.Link {
 	}
 	w.draft = append(w.draft, letter{id, c.encode(message)})
 	return nil
+}
+
+// queue shares a large run even among a few links, since their copies would count against no budget until they are flushed.
+func (c *crew) queue(l *link.Link, message wire.Message) (first bool) {
+	const largeRun = 16 << 10
+	if run, isRun := message.(*wire.Run); isRun && len(run.Records) > largeRun {
+		return l.QueueShared(c.encode(run))
+	}
+	return l.Queue(message)
 }
 
 func (c *crew) encode(message wire.Message) *link.Shared {
