@@ -5,6 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/shardline/shardline/internal/bridge/history"
 	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -14,7 +15,7 @@ import (
 func answerUnread(t *testing.T, count, bytes int) (far *link.Link, refused int) {
 	near, far := link.Pipe(identity.Key{})
 	t.Cleanup(far.Close)
-	s := &session{link: near, ctx: t.Context(), tails: tailPace{turn: make(chan struct{}, 1)}}
+	s := &session{Bridge: &Bridge{history: history.NewServer(nil)}, link: near, ctx: t.Context(), tails: tailPace{turn: make(chan struct{}, 1)}}
 	problems := make(chan *wire.Problem, count)
 	for range count {
 		go func() { problems <- s.sendTailed(&wire.Tailed{Messages: make([]byte, bytes)}) }()

@@ -17,6 +17,8 @@ const (
 	// linkBytes is a little over what a phone's link takes in calm, with the collector's slack.
 	linkBytes = 32 << 10
 	codeBytes = 48 << 20
+	// fixedBytes is about what the code and the queues take in a burst, whatever the budget.
+	fixedBytes = 160 << 20
 )
 
 // Budget is all the memory that a bridge may use, in bytes. Zero stands for Ample.
@@ -29,7 +31,7 @@ func (b Budget) part(sixtyFourths uint64) int {
 // Windows is for the channels' latest messages.
 func (b Budget) Windows() int { return b.part(8) }
 
-// Pages is for history that readers share.
+// Pages is for history that readers share. As much again is for pages that wait for their links.
 func (b Budget) Pages() int { return b.part(8) }
 
 // Store is for the store's cache, which its memtables come out of.
@@ -44,8 +46,15 @@ func (b Budget) MemTable() int { return b.part(1) }
 // Links is how many links of peers fit. What is left over is for queues and the collector's slack.
 func (b Budget) Links() int { return int(min(cmp.Or(b, Ample)/3/linkBytes, math.MaxInt32)) }
 
+// Channels is for peers' subscriptions and watches. It grows with the links.
+func (b Budget) Channels() int { return int(min(cmp.Or(b, Ample)/6, math.MaxInt)) }
+
 // Backlogs is for what peers' links have yet to take. It grows with the links, and holds most of a picture for each.
-func (b Budget) Backlogs() int { return int(min(cmp.Or(b, Ample)/4, math.MaxInt)) }
+// Much of a small budget is spent on what does not shrink, so there it is less than a quarter.
+func (b Budget) Backlogs() int {
+	b = cmp.Or(b, Ample)
+	return int(min(b/4, (max(b, Least)-fixedBytes)/3, math.MaxInt))
+}
 
 // Keep has the collector hold the process to the budget.
 func (b Budget) Keep() error {

@@ -90,6 +90,9 @@ func (r *Reader) Watch(channel string, preview bool) *Watched {
 // Watches reports whether the bridge watches a channel already.
 func (r *Reader) Watches(channel string) bool { return r.watched[channel] != nil }
 
+// WatchedChannels returns how many it watches.
+func (r *Reader) WatchedChannels() int { return len(r.watched) }
+
 // Confirm asks for a quorum check at a channel's home, whose outcome Covers shows.
 func (r *Reader) Confirm(w *Watched) { r.wantWord(w.home) }
 
