@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/store"
 	"github.com/shardline/shardline/internal/proto/chain"
 )
@@ -101,11 +102,16 @@ func (p *strayPurge) purgeAsides(ctx context.Context) error {
 }
 
 func (p *strayPurge) purgeFormerSeat(ctx context.Context, shard uint32, by purgedBy) error {
+	held, err := p.store.Copy(shard)
+	if err != nil || held.Restored {
+		// A backup may have been restored to undo a retention that was too short, whose cutoff the holders still have.
+		by.cutoff = min(by.cutoff, p.host.cutoffByMap(shard))
+	}
 	if last, ok := p.done[shard]; ok && last == by {
 		return nil
 	}
 	errSeated := errors.New("the bridge has the seat again")
-	err := p.store.EraseInFormerSeat(ctx, shard, by.cutoff, func(step func() error) error {
+	err = p.store.EraseInFormerSeat(ctx, shard, by.cutoff, func(step func() error) error {
 		p.host.seating.Lock()
 		defer p.host.seating.Unlock()
 		if p.host.seat(shard) != nil {
@@ -119,4 +125,13 @@ func (p *strayPurge) purgeFormerSeat(ctx context.Context, shard uint32, by purge
 		return nil
 	}
 	return err
+}
+
+// cutoffByMap is the latest cutoff that the present map's retention accounts for. It goes by one clock, so it may only lower another.
+func (h *Host) cutoffByMap(shard uint32) chain.Stamp {
+	retention := replica.LayoutOf(h.netmap.Load(), shard).Retention
+	if oldest := h.config.Clock().Add(-retention); retention > 0 && oldest.Unix() > 0 {
+		return chain.StampAt(oldest)
+	}
+	return 0
 }

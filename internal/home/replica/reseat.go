@@ -127,7 +127,7 @@ func (rs *reseater) review(seat int) {
 	rs.copied, rs.seatedBy = max(a.goal, a.last.GetApplication().Applied), rs.pace.ticks+levelTicks
 	switch {
 	case vacant && (a.last.GetApplication().Applied > 0 || rs.health.doubt != ""):
-		// Any copy is better than none. A leader in doubt gives none, and needs a third holder to compare with.
+		// Any copy is better than none. A leader in doubt gives none, and needs the third holder back to compare with.
 		rs.fill(seat, bridge)
 	case !vacant && rs.nearlyLevel(a) && bridge == rs.members.move.To:
 		// No map names the old holder, so the record must, in case the newcomer fails now.
@@ -146,6 +146,10 @@ func (rs *reseater) successor(seat int) (bridge identity.Key, best *applicant) {
 	wish, move := rs.members.wish(), rs.members.move
 	for _, key := range append(wish[:], rs.members.record.Away) {
 		if key == move.To && seat != move.Seat || key == move.From && rs.pace.ticks < rs.reservedUntil {
+			continue
+		}
+		if rs.health.doubt != "" && key != rs.members.record.Away {
+			// The holder may be the one that has more, and a newcomer's agreement would end the doubt.
 			continue
 		}
 		a := rs.applicants[key]

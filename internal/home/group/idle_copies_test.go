@@ -1,0 +1,68 @@
+package group
+
+import (
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/netmap"
+)
+
+func TestAnEmptyNewcomerEndsNoDoubt(t *testing.T) {
+	t.Parallel()
+	c := startOnDisk(t, 4)
+	short, best, newcomer := c.nodes[:2], c.nodes[2], c.nodes[3]
+	quiet := []chain.ID{c.save("quiet", "a", nil)}
+	c.wantHistory("club", []chain.ID{c.save("club", "b", nil)}, c.nodes[:3]...)
+	c.stop(c.nodes...)
+	for _, n := range short {
+		n.spoil("quiet")
+	}
+	c.start(c.nodes...)
+	c.awaitOperator(short...)
+	c.stop(best)
+	c.publish(func(m *netmap.Map) { m.Shards[0].Seats[2], m.Shards[0].Since[2] = newcomer.name, m.Version })
+	third := func() string {
+		holding, _ := short[0].host.Load().Holders(0)
+		return holding.Names[2]
+	}
+	c.await("the seat to be vacated", func() bool { return third() != best.name })
+	if time.Sleep(2 * mendRest); third() != "" {
+		t.Fatalf("%s has the seat of the bridge that caused the doubt", third())
+	}
+	c.awaitOperator(short...)
+	c.stop(short...)
+	c.forceOnto(best, short[0], short[1])
+	c.wantHistory("quiet", quiet, c.nodes[:3]...)
+}
+
+func TestARestoredCopyDoesNotExpireByARetentionThatWasUndone(t *testing.T) {
+	t.Parallel()
+	const wanted = "a post that the restore is for"
+	c := startOnDisk(t, 4)
+	former, backup := c.nodes[2], t.TempDir()+"/backup"
+	ids := []chain.ID{c.save("club", "a", []byte(wanted))}
+	c.wantHistory("club", ids, former)
+	must(0, former.host.Load().Backup(t.Context(), backup))
+	c.publish(func(m *netmap.Map) { m.Shards[0].Seats[2], m.Shards[0].Since[2] = c.nodes[3].name, m.Version })
+	c.await("the seat to move", func() bool { return former.host.Load().seat(0) == nil })
+	c.stop(former)
+	former.dir = backup
+	c.start(former)
+	h := former.host.Load()
+	c.await("the restored seat to stop", func() bool { return h.seat(0) == nil })
+	// The holders keep the cutoff of a retention that the map no longer has.
+	h.cutoffs.Store(uint32(0), toldCutoff{cutoff: ids[0].Stamp() + 1})
+	purge := func(retention time.Duration) {
+		c.publish(func(m *netmap.Map) { m.Limits.RetentionSeconds = int64(retention.Seconds()) })
+		p := &strayPurge{host: h, store: h.store, asides: h.store.AsidePurge(), done: map[uint32]purgedBy{}}
+		must(0, p.run(t.Context()))
+	}
+	purge(time.Hour)
+	purge(0)
+	c.stop(c.nodes...)
+	c.forceOnto(former, c.nodes[0], c.nodes[1])
+	if got := c.history(c.nodes[0], "club"); len(got) != 1 || string(got[0].Payload()) != wanted {
+		t.Errorf("the channel has %q", got)
+	}
+}
