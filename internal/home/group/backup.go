@@ -31,7 +31,7 @@ func (h *Host) Backup(ctx context.Context, dir string, extras ...func(draft stri
 	if h.store == nil || h.ctx.Err() != nil {
 		return errors.New("the store is closed")
 	}
-	return h.store.Backup(dir, append(slices.Clip(extras), func(string) error {
+	return h.store.Backup(ctx, dir, append(slices.Clip(extras), func(string) error {
 		// A force, a move or damage can empty a seat.
 		if !slices.EqualFunc(before, h.Status(), func(a, b Status) bool { return a.Shard == b.Shard && a.Epoch == b.Epoch && b.Cleared }) {
 			return errors.New("the bridge's seats changed during the copy: try again")

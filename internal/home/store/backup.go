@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -25,7 +26,7 @@ const (
 // Backup writes a consistent copy into a new folder, which can later serve as a data folder. Each of
 // finish may add files to the draft, or refuse it. The database arrives last and in one step, and no
 // bridge starts from a backup that lacks it.
-func (s *Store) Backup(dir string, finish ...func(draft string) error) error {
+func (s *Store) Backup(ctx context.Context, dir string, finish ...func(draft string) error) error {
 	files := s.folder.fs
 	mark, draft := files.PathJoin(dir, backupMark), files.PathJoin(dir, draftName)
 	if err := checkVacant(files, dir); err != nil {
@@ -45,7 +46,9 @@ func (s *Store) Backup(dir string, finish ...func(draft string) error) error {
 	if err := checkVacant(files, dir); err != nil {
 		return err
 	}
-	if err := s.draftBackup(draft, finish); err != nil {
+	s.disk.backup.Store(&ctx)
+	defer s.disk.backup.Store(nil)
+	if err := s.draftBackup(ctx, draft, finish); err != nil {
 		return errors.Join(err, files.RemoveAll(draft), files.Remove(mark))
 	}
 	return publishBackup(files, draft, dir)
@@ -63,7 +66,7 @@ func checkVacant(files vfs.FS, dir string) error {
 	return nil
 }
 
-func (s *Store) draftBackup(draft string, finish []func(draft string) error) error {
+func (s *Store) draftBackup(ctx context.Context, draft string, finish []func(draft string) error) error {
 	files := s.folder.fs
 	// A restore notices a table that is missing or cut short, and does not notice that of a write-ahead log.
 	if err := errors.Join(syncDir(files, files.PathDir(draft)), files.RemoveAll(draft), s.db.Flush()); err != nil {
@@ -72,7 +75,7 @@ func (s *Store) draftBackup(draft string, finish []func(draft string) error) err
 	copied := files.PathJoin(draft, databaseName)
 	err := s.db.Checkpoint(copied, pebble.WithFlushedWAL())
 	if err == nil {
-		err = s.checkCopy(copied)
+		err = s.checkCopy(ctx, copied)
 	}
 	for i := range s.parts {
 		if err == nil && len(s.parts[i].cutRanges()) > 0 {
@@ -102,7 +105,7 @@ func publishBackup(files vfs.FS, draft, dir string) error {
 }
 
 // checkCopy keeps damage that nothing has read yet from passing into a backup.
-func (s *Store) checkCopy(dir string) error {
+func (s *Store) checkCopy(ctx context.Context, dir string) error {
 	files := s.folder.fs
 	names, err := files.List(dir)
 	if err != nil {
@@ -112,7 +115,9 @@ func (s *Store) checkCopy(dir string) error {
 		if !strings.HasSuffix(name, ".sst") {
 			continue
 		}
-		if err := s.checkTable(files.PathJoin(dir, name), unpaced); err != nil {
+		if err := s.checkTable(files.PathJoin(dir, name), untilDone(ctx)); ctx.Err() != nil {
+			return ctx.Err()
+		} else if err != nil {
 			s.scrubNow(name)
 			return fmt.Errorf("the copy of table %s is damaged, so try again once the bridge has mended it: %w", name, err)
 		}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"io"
 	"math/rand/v2"
@@ -18,7 +19,7 @@ func TestABackupCopiedWithoutItsLogFilesKeepsItsMessages(t *testing.T) {
 	files := vfs.NewMem()
 	s := open(t, files, "/data")
 	id := s.save("club", "a", nil)
-	ok(s.store.Backup("/backup"))
+	ok(s.store.Backup(t.Context(), "/backup"))
 	for _, name := range must(files.List("/backup/db")) {
 		if strings.HasSuffix(name, ".log") {
 			ok(files.Remove("/backup/db/" + name))
@@ -34,9 +35,9 @@ func TestABackupWithADamagedManifestIsWholeOrRefused(t *testing.T) {
 	files := vfs.NewCrashableMem()
 	s := open(t, files, "/data")
 	s.save("club", "a", nil)
-	ok(s.store.Backup("/sunday"))
+	ok(s.store.Backup(t.Context(), "/sunday"))
 	last := s.save("club", "b", nil)
-	ok(s.store.Backup("/monday"))
+	ok(s.store.Backup(t.Context(), "/monday"))
 	names := must(files.List("/monday/db"))
 	path := "/monday/db/" + names[slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, "MANIFEST-") })]
 	sound := must(io.ReadAll(must(files.Open(path))))
@@ -72,7 +73,7 @@ func TestTablesThatARestoreHasNoNeedOfAreNoDamage(t *testing.T) {
 		files := vfs.NewMem()
 		s := open(t, files, "/data")
 		id := s.save("club", "a", nil)
-		ok(s.store.Backup("/backup"))
+		ok(s.store.Backup(t.Context(), "/backup"))
 		for _, name := range strays {
 			ok(must(files.Create("/backup/db/"+name, vfs.WriteCategoryUnspecified)).Close())
 		}
@@ -94,7 +95,7 @@ func TestAFailedBackupCanBeRepeatedAndNotRestored(t *testing.T) {
 		}
 		return nil
 	})), "/data")
-	if err := s.store.Backup("/backup"); err == nil {
+	if err := s.store.Backup(t.Context(), "/backup"); err == nil {
 		t.Fatal("a backup to a full disk succeeded")
 	}
 	folder := must(Lock(killed, "/backup"))
@@ -103,7 +104,7 @@ func TestAFailedBackupCanBeRepeatedAndNotRestored(t *testing.T) {
 		t.Errorf("restoring what a killed bridge left: %v", err)
 	}
 	failing = false
-	if err := s.store.Backup("/backup"); err != nil {
+	if err := s.store.Backup(t.Context(), "/backup"); err != nil {
 		t.Errorf("the repeat: %v", err)
 	}
 }
@@ -111,7 +112,7 @@ func TestAFailedBackupCanBeRepeatedAndNotRestored(t *testing.T) {
 // `cp -r` puts a backup inside a data folder that exists, as a mount point does even after `rm -r`.
 func TestABackupAtTheWrongDepthIsNotTakenForAnEmptyFolder(t *testing.T) {
 	files := vfs.NewMem()
-	ok(open(t, files, "/old").store.Backup("/data/monday"))
+	ok(open(t, files, "/old").store.Backup(t.Context(), "/data/monday"))
 	for _, dir := range []string{"/data", "/data/monday/db"} {
 		folder := must(Lock(files, dir))
 		if _, err := folder.Open(network, quiet); err == nil || !strings.Contains(err.Error(), "one level") {
@@ -133,7 +134,7 @@ func TestOfTwoBackupsToOneFolderTheLoserLeavesTheWinnersCopy(t *testing.T) {
 	// Both find the folder empty before either copies.
 	s.store.copying.Lock()
 	for range 2 {
-		go func() { results <- s.store.Backup("/backup") }()
+		go func() { results <- s.store.Backup(t.Context(), "/backup") }()
 		<-looked
 	}
 	s.store.copying.Unlock()
@@ -154,11 +155,11 @@ func TestABackupHasNoDatabaseUntilAllElseIsThere(t *testing.T) {
 		}
 		return must(files.Create(draft+"/extra", vfs.WriteCategoryUnspecified)).Close()
 	}
-	err := s.store.Backup("/backup", addFile, func(string) error { return refusal })
+	err := s.store.Backup(t.Context(), "/backup", addFile, func(string) error { return refusal })
 	if left := must(files.List("/backup")); !errors.Is(err, refusal) || len(left) > 0 {
 		t.Fatalf("a refused backup ended with %v, and left %q", err, left)
 	}
-	ok(s.store.Backup("/backup", addFile))
+	ok(s.store.Backup(t.Context(), "/backup", addFile))
 	if names := slices.Sorted(slices.Values(must(files.List("/backup")))); !slices.Equal(names, []string{backupMark, databaseName, "extra"}) {
 		t.Errorf("the backup has %q", names)
 	}
@@ -167,8 +168,24 @@ func TestABackupHasNoDatabaseUntilAllElseIsThere(t *testing.T) {
 // Such a folder's revocations count as complete, which a backup's are not.
 func TestABackupThatHasBeenOpenedIsNotTakenForAnOlderReleasesFolder(t *testing.T) {
 	files := vfs.NewMem()
-	ok(open(t, files, "/data").store.Backup("/backup"))
+	ok(open(t, files, "/data").store.Backup(t.Context(), "/backup"))
 	if open(t, files, "/backup"); PredatesEpochs(files, "/backup") {
 		t.Error("it is")
+	}
+}
+
+func TestABackupThatIsCancelledCopiesNoFurtherTable(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	memory, copied := vfs.NewMem(), 0
+	s := open(t, errorfs.Wrap(memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpCreate && strings.HasPrefix(op.Path, "/backup/") && strings.HasSuffix(op.Path, ".sst") {
+			copied++
+			cancel()
+		}
+		return nil
+	})), "/data")
+	s.save("club", "a", nil)
+	if err := s.store.Backup(ctx, "/backup"); !errors.Is(err, context.Canceled) || copied != 1 || len(must(memory.List("/backup"))) > 0 {
+		t.Errorf("after %d tables, it ended with %v", copied, err)
 	}
 }

@@ -66,7 +66,7 @@ func TestWhatIsCutOutFailsEveryReadUntilItIsMended(t *testing.T) {
 				t.Errorf("kind %c: %s gave %v", kind, what, err)
 			}
 		}
-		if p.store.Backup("/backup") == nil {
+		if p.store.Backup(t.Context(), "/backup") == nil {
 			t.Errorf("kind %c: a backup was taken", kind)
 		}
 		must(p.Page("club", 2, 3))

@@ -120,7 +120,7 @@ func TestEveryFormatStillOpens(t *testing.T) {
 	if *writeFixture {
 		ok(os.RemoveAll(fixture(Format)))
 		s := sample(t, vfs.Default, t.TempDir())
-		ok(s.store.Backup(fixture(Format)))
+		ok(s.store.Backup(t.Context(), fixture(Format)))
 		must(s.WriteSpare(t.Context()))
 		ok(os.CopyFS(fixture(Format)+"/db/spare-7", os.DirFS(s.store.sparePath(s.number, ""))))
 	}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"strings"
@@ -38,9 +39,14 @@ type sharedDisk struct {
 	// keeping puts removals off until the database has shown that it is whole. After damage in the manifest or in a log,
 	// Pebble takes files for obsolete that have the only copy of some writes.
 	keeping atomic.Bool
+	// backup is the context of the one that is being written, or nil.
+	backup atomic.Pointer[context.Context]
 }
 
 func (d *sharedDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if backup := d.backup.Load(); backup != nil && d.isDraft(d.PathDir(name)) && (*backup).Err() != nil {
+		return nil, (*backup).Err()
+	}
 	compacts := category == "pebble-compaction"
 	if compacts && d.events.taken.tooMuchOf(d.FS, d.PathDir(name)) {
 		return nil, &fs.PathError{Op: "compact into", Path: name, Err: syscall.ENOSPC}

@@ -10,7 +10,11 @@ type vitalFile struct {
 
 // isLive tells the database's own folder from that of a backup, whose failure is only the backup's.
 func (d *sharedDisk) isLive(dir string) bool {
-	return d.PathBase(dir) == databaseName && d.PathBase(d.PathDir(dir)) != draftName
+	return d.PathBase(dir) == databaseName && !d.isDraft(dir)
+}
+
+func (d *sharedDisk) isDraft(dir string) bool {
+	return d.PathBase(dir) == databaseName && d.PathBase(d.PathDir(dir)) == draftName
 }
 
 func (d *sharedDisk) OpenDir(name string) (vfs.File, error) {
