@@ -40,7 +40,7 @@ Pebble's logs could simply not be reused. Appending 2.5 KB and syncing took, at 
 | Fresh and preallocated | 332 and 375 µs |
 | Reused | 170 and 175 µs |
 
-That is on every ack's path, so reuse stays, and a purge empties the spare logs. Preallocation went: it gains little, and had taken 423 MB of an 800 MiB disk.
+Reuse [was ended later](bugs/disks-payload-forges-erasure.md), for safety. At the time, that was on every ack's path, so reuse stayed, and a purge empties the spare logs. Preallocation went: it gains little, and had taken 423 MB of an 800 MiB disk.
 
 Views are now iterators in place of snapshots. They pin files but do not change what a compaction writes.
 
