@@ -7,16 +7,22 @@ A name begins with its tester's part. A K number is a bug that the project had k
 
 | entry | what goes wrong |
 | --- | --- |
-| [K21](K21.md) | A send can go unanswered for over 13 s on a starved peer |
 | [K29](K29.md) | Two events at once can delay a delivery past 5 s |
 | [K31](K31.md) | Phones are late in the audit's `phones`, `phones-flooded` and `throttled` |
 | [K32](K32.md) | A force over long round trips delays delivery past 5 s |
 | [K33](K33.md) | Deliveries are late when four bridges split two and two |
 | [K34](K34.md) | A catch-up can take far longer than seconds |
+| [channels-compare-bursts-memory](channels-compare-bursts-memory.md) | With many channels, one restart takes all three bridges over their memory at once |
+| [flaky-typescript-reads](flaky-typescript-reads.md) | The TypeScript test of reads through one fault failed beside other tests |
 | [jammed-trunks-delay-peers](jammed-trunks-delay-peers.md) | Deliveries are late when a queue grows on the way from the other bridges to one |
+| [leads-healing-deletes-copy-from-before-force](leads-healing-deletes-copy-from-before-force.md) | Healing deletes the only copy of what a force lost |
+| [operator-N2-cut-off-bridges-ack-lost-posts](operator-N2-cut-off-bridges-ack-lost-posts.md) | Bridges that a force unseated go on acknowledging posts, which are then lost without a choice |
+| [operator-restored-copy-acks-unwritten-posts](operator-restored-copy-acks-unwritten-posts.md) | A restored copy that is ahead of its shard acknowledges posts that it never writes |
 | [relays-make-a-peer-rest](relays-make-a-peer-rest.md) | Two parents that lie about their clocks can make a peer rest |
 | [surges-flooders-doubts-are-late](surges-flooders-doubts-are-late.md) | A flooder's sends that a fault puts in doubt are late, or end unknown |
-| [suspected-wrong-answers](suspected-wrong-answers.md) | Wrong answers that readers of the code suspect |
+| [suspected-wrong-answers](suspected-wrong-answers.md) | A watch has no reset, and the chat page can count deletions as unread |
+| [verdicts-that-span-a-force](verdicts-that-span-a-force.md) | Two more sends can be reported as failed across a force, and still take effect |
+| [write-waits-when-near-peers-vanish](write-waits-when-near-peers-vanish.md) | A write waits 1.5 s when all of a bridge's near peers vanish |
 
 ## Partly fixed
 
@@ -48,6 +54,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [K18](K18.md) | Nothing withstood a flood of connections, and over `ws://` a receipt can be forged |
 | [K2](K2.md) | FileStorage's lock did not reach across machines |
 | [K20](K20.md) | A lab test once hung after two of three bridges were killed and restarted |
+| [K21](K21.md) | A send can go unanswered for over 13 s on a starved peer |
 | [K3](K3.md) | A channel that was stalled at subscription missed a post that was logged long before and committed afterwards |
 | [K30](K30.md) | The repeat of a send that ended unknown just as its cut healed is late |
 | [K37](K37.md) | Earlier releases' documented examples, and the suite on two cores, had never been run |
@@ -57,18 +64,27 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [K7](K7.md) | After a rollback, a relay handed a peer a lost message from just before that peer joined |
 | [K8](K8.md) | After a second force, resets went back to the start, and all that had survived came again |
 | [K9](K9.md) | Wrong clocks expired messages early, and two that are wrong alike give messages wrong times |
+| [access-backup-link-bursts-memory](access-backup-link-bursts-memory.md) | A client that may tail made a bridge keep 57 bytes for each that it sent, without bound |
 | [access-bad-query-cuts-bridge-links](access-bad-query-cuts-bridge-links.md) | One malformed 2 KB read ended the links between bridges, and other users' history with them |
 | [access-claim-names-ignore-case](access-claim-names-ignore-case.md) | An app's own `"Operator": true` claim gave operator rights |
 | [access-dropped-issuer-stays](access-dropped-issuer-stays.md) | A grant that was being checked while its issuer was dropped stayed valid until its own end |
+| [access-force-overrides-lost-map](access-force-overrides-lost-map.md) | A force ignored that its survivor had lost its map, and an old retention deleted the restored messages |
 | [access-guest-link-outlives-revocation](access-guest-link-outlives-revocation.md) | A revoked operator, or one whose issuer was dropped, could erase users for up to 30 s |
 | [access-huge-exp-crashes-bridges](access-huge-exp-crashes-bridges.md) | A grant whose `exp` overflowed in milliseconds crashed every bridge that its peer dialled |
 | [access-huge-limit-refuses-all](access-huge-limit-refuses-all.md) | A huge `--channel-byte-rate` refused every post, also after the default was put back |
+| [access-inspector-blocks-map-changes](access-inspector-blocks-map-changes.md) | A grant that may only inspect could block every change of the map |
+| [access-leaked-issuer-blocks-own-drop](access-leaked-issuer-blocks-own-drop.md) | A leaked issuer could prevent its own drop by revoking the user "operator" |
 | [access-restarted-shard-admits-revoked](access-restarted-shard-admits-revoked.md) | Bridges of a shard that was down during a revocation admitted the user when they restarted |
 | [access-scope-covers-too-much](access-scope-covers-too-much.md) | A `null` among a grant's prefixes opened every channel, and `members` matched part of a name |
 | [access-slow-read-outlives-deletion](access-slow-read-outlives-deletion.md) | A history read in progress got a payload 10 s after its deletion, and pages of a channel in which it had been revoked |
+| [access-stranger-map-bursts-memory](access-stranger-map-bursts-memory.md) | A stranger's malformed fact took a bridge far past its memory |
 | [access-thawed-bridge-serves-revoked](access-thawed-bridge-serves-revoked.md) | A bridge that was frozen or cut off during a revocation gave the user later messages, and saved its posts |
+| [answer-passes-rejection](answer-passes-rejection.md) | On a busy bridge, a read's denial could come ahead of the rejection that explains it |
+| [apps-denied-after-add-grant](apps-denied-after-add-grant.md) | A locked-out peer denied every call after `AddGrant` had taken a good grant |
 | [apps-descending-history-crawls](apps-descending-history-crawls.md) | A newest-first read from a far home took a round trip for every one or two messages |
+| [apps-renewals-push-out-added-grant](apps-renewals-push-out-added-grant.md) | A peer's renewals pushed its added grants off the link |
 | [apps-slow-uplink-sends-collapse](apps-slow-uplink-sends-collapse.md) | On a slow uplink, pictures to many shards jam a Go peer's sends for as long as it repeats them |
+| [apps-stale-denial-after-add](apps-stale-denial-after-add.md) | A subscription reported a channel as denied after `Add` had joined it |
 | [apps-stalled-channel-denial-withheld](apps-stalled-channel-denial-withheld.md) | A stalled channel that lost its grant got no `denied` until its shard was back |
 | [apps-tail-catch-up-delays-live](apps-tail-catch-up-delays-live.md) | A tail's catch-up made the same peer's live messages 13 s late at 2 Mbit/s |
 | [apps-ts-slow-uplink-jams-outbox](apps-ts-slow-uplink-jams-outbox.md) | On a slow uplink, pictures to many shards jam a TypeScript client's outbox |
@@ -94,17 +110,25 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [clients-denied-event-zero-cursor](clients-denied-event-zero-cursor.md) | `EventDenied` gave the channel's start as the cursor to store, so a reader got everything again |
 | [clients-grant-before-first-frame-denies](clients-grant-before-first-frame-denies.md) | A Go peer that woke at its grant's end denied tails, reads and posts, with a good grant in hand |
 | [clients-history-command-gives-up-on-busy-link](clients-history-command-gives-up-on-busy-link.md) | `shardline history` called a healthy peer silent when downloads shared its link |
+| [clients-lapse-in-hitch-drops-stored-posts](clients-lapse-in-hitch-drops-stored-posts.md) | A hitch at a grant's end made the TypeScript client give up stored posts |
+| [clients-late-grant-file-denies-unread](clients-late-grant-file-denies-unread.md) | A peer whose grant file was replaced late denied requests without reading it |
 | [clients-lone-picture-expires-on-slow-uplink](clients-lone-picture-expires-on-slow-uplink.md) | A Go peer's lone picture on a slow uplink was sent up to six times, and `shardline send` failed |
 | [clients-old-goodbye-makes-outage-403](clients-old-goodbye-makes-outage-403.md) | In an outage, a Go peer with a good grant answered reads with "the grant has expired" |
 | [clients-page-blank-after-restore](clients-page-blank-after-restore.md) | After a restore, the chat page showed a channel as empty although 30 of its messages had survived |
 | [clients-page-hides-post-behind-waiting](clients-page-hides-post-behind-waiting.md) | On the chat page, a post typed while an earlier one was waiting vanished, and was published later |
 | [clients-page-old-post-stays-last](clients-page-old-post-stays-last.md) | The chat page kept an old post of one's own below all newer messages |
 | [clients-regrant-after-revoke-drops-posts](clients-regrant-after-revoke-drops-posts.md) | After a revocation, clients dropped posts although the backend granted at every call |
+| [clients-rejected-renewal-replaces-good-grant](clients-rejected-renewal-replaces-good-grant.md) | A renewal that bridges turned down replaced a good grant |
 | [clients-tail-bursts-go-in-single-file](clients-tail-bursts-go-in-single-file.md) | One picture in each shard made a live tail 8 s late |
 | [clients-tail-denied-after-32s](clients-tail-denied-after-32s.md) | With its backend down, a Go peer's tail and posts were denied 32 s after the grant's end |
 | [clients-tail-resumed-held-back](clients-tail-resumed-held-back.md) | `GET /v1/tail` held `resumed` back until the next keep-alive |
+| [clocks-N1-force-drops-post-behind-expired](clocks-N1-force-drops-post-behind-expired.md) | A force from a damaged-N folder dropped a sound post behind an expired one |
+| [clocks-cut-manifest-missed-tables-deleted](clocks-cut-manifest-missed-tables-deleted.md) | About one start in ten missed a cut manifest, and deleted the sound tables |
+| [clocks-fast-device-drops-added-grant](clocks-fast-device-drops-added-grant.md) | A Go peer whose clock was ahead dropped a grant that was added before it connected |
 | [clocks-new-leader-expires-early](clocks-new-leader-expires-early.md) | A new leader could expire messages early while the clocks were behind |
+| [clocks-read-error-deletes-spare](clocks-read-error-deletes-spare.md) | One passing read error made a bridge delete its spare, the last copy |
 | [clocks-sleep-is-not-counted](clocks-sleep-is-not-counted.md) | After their hosts had slept, bridges admitted ended grants and stamped posts with the time before the sleep |
+| [clocks-spare-without-heads-empties-shard](clocks-spare-without-heads-empties-shard.md) | A force from a spare that lacked one file emptied the shard |
 | [clocks-woken-peer-counts-its-sleep-twice](clocks-woken-peer-counts-its-sleep-twice.md) | A peer that had slept dated its attempts ahead by the length of the sleep |
 | [connectors-export-never-ends](connectors-export-never-ends.md) | `export` never ended if its output was slower than the network's posts |
 | [connectors-failed-deletes-use-up-limit](connectors-failed-deletes-use-up-limit.md) | Deletions that failed were sent again and again, and used up the user's limit |
@@ -120,6 +144,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [core-wide-resume-after-force-misses](core-wide-resume-after-force-misses.md) | After a force, a reader after another channel's ID was reset too little, and kept a lost message in place of a saved one |
 | [core-woken-bridge-admits-ended-grants](core-woken-bridge-admits-ended-grants.md) | A bridge whose host had slept admitted ended grants for 10 s |
 | [cursors-export-blames-retention-after-stall](cursors-export-blames-retention-after-stall.md) | `export` fails, and blames retention, if a shard is 5 s late at its start |
+| [damaged-map-file-stops-bridge](damaged-map-file-stops-bridge.md) | A bridge with a damaged network.map would not start, though it had sound copies |
 | [delivery-asof-silent-gap](delivery-asof-silent-gap.md) | `Now().AsOf(t)` passed over expired messages with no event |
 | [delivery-descending-large-history-fails](delivery-descending-large-history-fails.md) | A descending `History` of large messages fails from a far home |
 | [delivery-down-shards-hold-up-tails](delivery-down-shards-hold-up-tails.md) | Shards that are down hold up the sound ones in a tail |
@@ -127,11 +152,16 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [delivery-reads-fail-behind-pages](delivery-reads-fail-behind-pages.md) | Coming back online over a slow link, most screenfuls fail |
 | [delivery-slow-link-catch-up-never-ends](delivery-slow-link-catch-up-never-ends.md) | On a slow link a Go peer's catch-up never yields a message |
 | [delivery-wide-send-kills-own-link](delivery-wide-send-kills-own-link.md) | Large posts to many shards make a peer close its own link over and over |
+| [disks-N11-invalid-deletion-removes-retry](disks-N11-invalid-deletion-removes-retry.md) | A deletion that was answered as invalid later removed a saved message |
+| [disks-N15-upgrade-counts-differ](disks-N15-upgrade-counts-differ.md) | Damage on one bridge at the upgrade gave it wrong counts of posts for good |
 | [disks-expired-message-shown-without-key](disks-expired-message-shown-without-key.md) | Between the cutoff and the sweep, history showed a message that had lost its key and could not be deleted |
 | [disks-failed-first-start-stalls-network](disks-failed-first-start-stalls-network.md) | One bridge's failed first start stalled every shard of a new network |
 | [disks-lead-handed-to-lagging-seat](disks-lead-handed-to-lagging-seat.md) | A leader hands the lead to a seat that is far behind in applying, and the shard stalls |
 | [disks-lost-revocations-file-admits-revoked](disks-lost-revocations-file-admits-revoked.md) | A bridge that had lost its revocations counted itself towards the quorum, and admitted a revoked user |
 | [disks-mend-drops-neighbour-table](disks-mend-drops-neighbour-table.md) | Mending one table threw away part of a second damaged one |
+| [disks-payload-crashes-every-start](disks-payload-crashes-every-start.md) | A post's bytes crashed a bridge at every start, once its database had been set aside |
+| [disks-payload-forges-erasure](disks-payload-forges-erasure.md) | A post's bytes were read as an erasure, which deleted another user's messages on every bridge |
+| [disks-tombstones-multiply-stall-shard](disks-tombstones-multiply-stall-shard.md) | After a repeated erase, tombstones multiplied at each new bridge until seats hung |
 | [disks-two-bad-tables-wedge-bridge](disks-two-bad-tables-wedge-bridge.md) | Two damaged tables wedged a bridge, which then no longer started |
 | [disks-unstored-map-keeps-expiring](disks-unstored-map-keeps-expiring.md) | A bridge that could not store a new map went on by the old one |
 | [dropped-issuer-revokes-through-healed-holders](dropped-issuer-revokes-through-healed-holders.md) | A dropped issuer could revoke a user through holders that healing had replaced |
@@ -146,7 +176,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [flaky-grant-added-by-hand](flaky-grant-added-by-hand.md) | A grant that came during a dial could wait out the old grant's back-off |
 | [flaky-mesh-test](flaky-mesh-test.md) | The deep mesh's test failed on a busy machine |
 | [flaky-mixed-seeds](flaky-mixed-seeds.md) | The simulator's check for leftover traffic failed on seats that were evening out |
-| [flaky-typescript-reads](flaky-typescript-reads.md) | The TypeScript test of reads through one fault failed beside other tests |
+| [flaky-set-ups](flaky-set-ups.md) | Tests failed now and then because of their set-up |
 | [folder-keeps-only-deletion](folder-keeps-only-deletion.md) | A deletion that existed only in a `damaged-N` folder could be lost |
 | [force-back-after-split-undoes-deletion](force-back-after-split-undoes-deletion.md) | A force back to the other side of a split undid a deletion that a seat had |
 | [force-bad-log-block-crash-loop](force-bad-log-block-crash-loop.md) | One bad block in the log's table made a bridge exit at every start |
@@ -186,9 +216,13 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [leads-K5-two-data-folders-go-back](leads-K5-two-data-folders-go-back.md) | Two data folders that went back by under 5 s lost saved messages, with the witnesses in place |
 | [leads-eight-strangers-block-large-hellos](leads-eight-strangers-block-large-hellos.md) | Eight silent connections without a grant kept out large Hellos and map changes |
 | [leads-empty-bodies-taken](leads-empty-bodies-taken.md) | `/v1/heads` took `{}` and `null`, and `/v1/events` took an empty cursor for the channel's start |
+| [leads-empty-spare-ends-doubt](leads-empty-spare-ends-doubt.md) | An empty bridge ended two seats' doubt, and the only copy was deleted |
+| [leads-false-proof-of-rollback](leads-false-proof-of-rollback.md) | A slow path and a freeze gave false proof of a rollback |
 | [leads-force-brings-back-deleted-text](leads-force-brings-back-deleted-text.md) | A force brought deleted messages back, although the survivor's log had their deletions |
+| [leads-force-prefers-seats-in-doubt](leads-force-prefers-seats-in-doubt.md) | A force took a seat in doubt, and discarded the only copy of saved posts |
 | [leads-old-backup-escapes-empty-guard](leads-old-backup-escapes-empty-guard.md) | On a new host, a backup from before another bridge held the seat needed no `--empty` |
 | [leads-one-user-fills-catch-up-places](leads-one-user-fills-catch-up-places.md) | One reader could hold all of a bridge's catch-up places, and lock out everyone's long reads |
+| [leads-paused-machine-vouches-for-old-head](leads-paused-machine-vouches-for-old-head.md) | A seat whose machine had paused vouched for an old head |
 | [leads-removed-channel-lingers](leads-removed-channel-lingers.md) | A channel that was removed from a Go subscription could linger |
 | [leads-revoked-grants-use-up-places](leads-revoked-grants-use-up-places.md) | Revoked added grants kept their places among the 60, so a later grant was refused |
 | [ledger-force-after-election-no-reset](ledger-force-after-election-no-reset.md) | After a force whose survivor had died just after an election, a reader after another shard's ID got no `reset` |
@@ -198,6 +232,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [links-picture-blocks-users-other-devices](links-picture-blocks-users-other-devices.md) | A slow picture held up the first text of its user's next device for 7 to 12 s |
 | [links-ready-but-join-waits](links-ready-but-join-waits.md) | A stream was `ready` at once, and got nothing for 18 s while its join waited |
 | [links-websockets-leak](links-websockets-leak.md) | Each WebSocket that ended without a close frame leaked, and unread pongs had no bound |
+| [manual-removed-limits-fill-the-map](manual-removed-limits-fill-the-map.md) | Removed channel limits filled the map, until no shard could be forced |
 | [map-held-by-one-holder-is-lost](map-held-by-one-holder-is-lost.md) | One lost disk could undo a change that a vacated bridge had helped to allow |
 | [map-names-no-holder](map-names-no-holder.md) | A shard was out of reach for good once the map named none of its holders |
 | [maps-erase-misses-force-of-finished-shard](maps-erase-misses-force-of-finished-shard.md) | `erase` succeeded though a shard that it had finished was forced meanwhile |
@@ -207,6 +242,10 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [move-and-rollback-lose-message](move-and-rollback-lose-message.md) | A move and one host that went back lost an acknowledged message |
 | [network-made-again-with-old-key](network-made-again-with-old-key.md) | A network that is made again with its old key takes over the old one's retention |
 | [notes-read-only-are-not-read](notes-read-only-are-not-read.md) | Notes that had become read-only were not read |
+| [open-send-saved-as-the-next-user](open-send-saved-as-the-next-user.md) | An open send was saved as the next user's |
+| [operator-N3-upgrade-takes-old-retention](operator-N3-upgrade-takes-old-retention.md) | Bridges that lost their map files at an upgrade deleted messages by an old retention |
+| [operator-N37-backup-panics-bridge](operator-N37-backup-panics-bridge.md) | A disk that failed during a backup ended the bridge with a panic |
+| [operator-aborted-upgrade-wrecks-stores](operator-aborted-upgrade-wrecks-stores.md) | Going back after an upgrade was cut short made bridges set their databases aside |
 | [operator-backup-success-but-empty](operator-backup-success-but-empty.md) | `backup` printed success for a folder that the bridge then emptied |
 | [operator-check-passes-full-newcomer](operator-check-passes-full-newcomer.md) | `network check` passed with an added bridge's disk full, and `replace` retired a sound bridge for it |
 | [operator-check-passes-shards-cut](operator-check-passes-shards-cut.md) | `network check` passed while no message could cross between two shards |
@@ -214,6 +253,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [operator-empty-seat-keeps-damaged-data](operator-empty-seat-keeps-damaged-data.md) | A bridge that had started afresh with a map from before a force never deleted damaged data |
 | [operator-erase-crawls-in-limited-channel](operator-erase-crawls-in-limited-channel.md) | `erase` went at the pace of a channel's own limit, and used it up |
 | [operator-erase-held-to-user-limit](operator-erase-held-to-user-limit.md) | `erase` was held to one user's limit of posts, and to a flooded channel's bytes |
+| [operator-expiring-deletions-stall-shard](operator-expiring-deletions-stall-shard.md) | Under retention, moving seats multiplied an expired tombstone until the shard stalled |
 | [operator-fork-trusts-retired-key](operator-fork-trusts-retired-key.md) | Bridges that knew of a fork went on trusting a key that the other side had retired |
 | [operator-interrupted-change-stays-pending](operator-interrupted-change-stays-pending.md) | An interrupted change of the map stayed pending unseen, and `rebalance` then reported success |
 | [operator-move-beside-full-disk-stalls](operator-move-beside-full-disk-stalls.md) | With one bridge's disk full, `rebalance` moved a sound seat and stalled the shard |
@@ -227,12 +267,14 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [operator-repeated-replace-misleads](operator-repeated-replace-misleads.md) | Repeating an interrupted `replace` of a dead bridge said only that the map has no such bridge |
 | [operator-replace-keeps-old-copy](operator-replace-keeps-old-copy.md) | A running bridge that was replaced never deleted its copy of the messages |
 | [operator-restart-on-narrow-link-never-catches-up](operator-restart-on-narrow-link-never-catches-up.md) | A bridge on a narrow link never caught up after a plain restart |
+| [operator-restore-expires-by-undone-retention](operator-restore-expires-by-undone-retention.md) | A restored backup expired by a retention that had been undone |
 | [operator-restore-takes-older-backup](operator-restore-takes-older-backup.md) | A restore from two backups began from the older, and erased the newer |
 | [operator-restore-undoes-revocations](operator-restore-undoes-revocations.md) | A restore let revoked users back in, without a word |
 | [operator-restore-wipes-sound-shards](operator-restore-wipes-sound-shards.md) | The documented restore of one shard rolled every other shard back too |
 | [operator-revoke-prefix-bans-nothing](operator-revoke-prefix-bans-nothing.md) | `revoke --channel 'club/*'` succeeded and left the user in every club |
 | [operator-revoke-skips-running-shard](operator-revoke-skips-running-shard.md) | `revoke` succeeded while a running shard had not saved it, and the user went on posting there |
 | [operator-seatless-backup-succeeds](operator-seatless-backup-succeeds.md) | `backup` of a bridge without seats said "backed up" |
+| [operator-stop-waits-for-backup](operator-stop-waits-for-backup.md) | A bridge that was stopped during a backup stayed until the copy ended |
 | [ops-check-skips-erasures-beside-a-fault](ops-check-skips-erasures-beside-a-fault.md) | `network check` repeated no erasures while anything else was at fault |
 | [ops-erasure-note-blocks-upgrade](ops-erasure-note-blocks-upgrade.md) | After `erase` and a force on bridges of 0.4.0, `network check` blocked the upgrade |
 | [ops-unmarked-files-lock-out-sound-shard](ops-unmarked-files-lock-out-sound-shard.md) | One bridge that was down at the first start after 0.4.0 locked every peer out |
@@ -249,6 +291,8 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [phones-cancel-then-close](phones-cancel-then-close.md) | `cancel` followed at once by `close` was rejected as `closed`, yet removed the post |
 | [phones-chdir-loses-posts](phones-chdir-loses-posts.md) | A FileStorage opened by a relative path lost posts after `chdir`, and overwrote another storage |
 | [phones-damaged-map-costs-outbox](phones-damaged-map-costs-outbox.md) | One flipped bit in FileStorage's cached map cost the device's key and its unsent posts |
+| [phones-dropped-issuer-drops-outbox](phones-dropped-issuer-drops-outbox.md) | Dropping an issuer made the TypeScript client give up stored posts |
+| [phones-false-bound-kills-process](phones-false-bound-kills-process.md) | `history` with `before: false` threw where no app could catch it |
 | [phones-full-disk-repeats-events](phones-full-disk-repeats-events.md) | After a moment of full disk, subscribing again repeated messages |
 | [phones-history-before-lost-message](phones-history-before-lost-message.md) | After a restore, `history({ before: message })` returned messages that were saved after that message |
 | [phones-resubscribe-in-handler-hangs](phones-resubscribe-in-handler-hangs.md) | A handler that closed its subscription, subscribed again and awaited `ready` hung its channel |
@@ -260,6 +304,8 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [purge-costs-other-messages](purge-costs-other-messages.md) | Purging a `damaged-N` folder cost messages that nobody had deleted |
 | [purged-salt-lets-failed-send-pass](purged-salt-lets-failed-send-pass.md) | A send that had failed could pass in the replay of a purged folder |
 | [quiet-bridge-stalls-behind-vanished-callers](quiet-bridge-stalls-behind-vanished-callers.md) | A quiet bridge holds all writes and handshakes behind peers that acknowledge nothing |
+| [read-fails-in-two-elections](read-fails-in-two-elections.md) | A read of several shards failed for one that elected twice |
+| [read-waits-for-a-cut-off-bridges-beat](read-waits-for-a-cut-off-bridges-beat.md) | A read took over 2.5 s on a bridge that was cut off from the others |
 | [readers-behind-chain-breaks](readers-behind-chain-breaks.md) | A send that failed by itself broke a `Behind` chain, so the next overtook a refused one |
 | [readers-deletion-starts-slow-mode](readers-deletion-starts-slow-mode.md) | After a change of leader, a deletion counted as a post in slow mode |
 | [readers-export-ends-whole-after-expiry](readers-export-ends-whole-after-expiry.md) | `export` printed its end line after retention had overtaken it |
@@ -278,6 +324,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [record-erase-misses-queued-posts](record-erase-misses-queued-posts.md) | In an overloaded shard, `erase` succeeded and left some of the user's posts |
 | [record-far-bridge-cut-late](record-far-bridge-cut-late.md) | Over 280 ms round trips, a bridge that was cut off from the others made delivery take 5 to 8 s |
 | [record-force-breaks-complete-until](record-force-breaks-complete-until.md) | After a force, a message could appear before a `complete_until`, and a reader by time missed it |
+| [record-force-of-running-shard-loses-acks](record-force-of-running-shard-loses-acks.md) | A force of a running shard lost acknowledged posts that its other survivors had |
 | [record-restore-brings-back-expired](record-restore-brings-back-expired.md) | A restore served expired messages again, for as long as the backup was old |
 | [record-retention-hides-reset](record-retention-hides-reset.md) | Under retention, a reader of a message that a force had lost got no `reset` |
 | [record-retention-resets-to-start](record-retention-resets-to-start.md) | Under retention, one force reset an absent reader to the channel's start |
@@ -288,9 +335,16 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [recovery-older-map-wrong-port](recovery-older-map-wrong-port.md) | A bridge that is given an older map listens at that map's port |
 | [recovery-stale-force-goes-out-unasked](recovery-stale-force-goes-out-unasked.md) | A force that had reached no bridge went out later, unnamed, and lost messages that were saved since |
 | [refounded-epoch-reuses-term](refounded-epoch-reuses-term.md) | An epoch that was begun again could use a term twice |
+| [replace-waits-for-a-purges-rest](replace-waits-for-a-purges-rest.md) | A purge that had waited for its disk put the next off by up to two minutes |
 | [reports-scratch-map-undoes-changes](reports-scratch-map-undoes-changes.md) | Bridges whose map's folder did not last went back to an old map |
 | [restart-beside-vacancy-takes-slow-clock](restart-beside-vacancy-takes-slow-clock.md) | One slow clock could set a shard's time after a restart beside a vacant seat |
 | [restore-repeated-force-resets-too-far](restore-repeated-force-resets-too-far.md) | After a restore's force was cut short and repeated, a reader is reset to its channel's start |
+| [review-drain-ignores-sigint](review-drain-ignores-sigint.md) | A draining bridge ignored SIGINT, if a script had started it in the background |
+| [review-failed-sync-in-copy-hangs-bridge](review-failed-sync-in-copy-hangs-bridge.md) | A sync that failed during a copy hung the bridge for good |
+| [review-lost-syn-ack-freezes-bridge](review-lost-syn-ack-freezes-bridge.md) | One caller's lost SYN-ACK later stopped all of a bridge's writes |
+| [review-upgrade-with-spare-exits](review-upgrade-with-spare-exits.md) | A bridge with a spare exited at its first start after the upgrade |
+| [seats-power-cut-in-restart-voids-sound-store](seats-power-cut-in-restart-voids-sound-store.md) | A power cut during a restart made a sound database pass for damaged |
+| [seats-remove-newcomer-crashes-bridges](seats-remove-newcomer-crashes-bridges.md) | Retiring a spare that healing was copying to crashed the other bridges |
 | [second-force-accepts-vacated-copy](second-force-accepts-vacated-copy.md) | After a force was cut short, the next accepted a vacated bridge's old copy |
 | [senders-delete-key-collides](senders-delete-key-collides.md) | A post under the key `delete ID` kept its user from deleting that message |
 | [senders-failed-owner-write-strands-posts](senders-failed-owner-write-strands-posts.md) | One failed write at a device's first start stranded its later posts, and left the storage to any user |
@@ -298,6 +352,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [senders-new-runs-starve-slow-device](senders-new-runs-starve-slow-device.md) | A user's short-lived clients kept that user's far or slow device from ever posting |
 | [senders-offline-post-repeat-key-deleted](senders-offline-post-repeat-key-deleted.md) | A device could not repeat its own deleted post if that had waited over 45 s |
 | [senders-repeated-deletion-names-message](senders-repeated-deletion-names-message.md) | After a 0.3.0 client's deletion, the same user's repeat was acknowledged with the message's own ID |
+| [shard-goes-on-after-two-emptied-disks](shard-goes-on-after-two-emptied-disks.md) | A shard went on after two of its disks were emptied |
 | [spare-drain-finds-no-heir](spare-drain-finds-no-heir.md) | A drain found no heir beside a sound first seat |
 | [spare-fills-disk-refill-never-ends](spare-fills-disk-refill-never-ends.md) | A spare took the room that the refill needed, so a forced shard stayed stalled |
 | [spare-given-up-before-spare-is-back](spare-given-up-before-spare-is-back.md) | A second force with `--empty` gave up messages that both spares held |
@@ -321,10 +376,14 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [stress-cut-crowd-bursts-memory](stress-cut-crowd-bursts-memory.md) | A partition of 900 peers takes all three bridges to four times their `--memory` |
 | [stress-drain-starts-refusals](stress-drain-starts-refusals.md) | Draining one bridge puts an unchanged load over the budget, and sends are refused |
 | [stress-failover-waits-for-join-budget](stress-failover-waits-for-join-budget.md) | A failover is charged to its user's join limit, so a large fleet is 12 s late after one fault |
+| [stress-feeds-move-without-end](stress-feeds-move-without-end.md) | With many watched channels, one short pause made bridges move their feeds without end |
+| [stress-frozen-subscribers-burst-memory](stress-frozen-subscribers-burst-memory.md) | Pictures for frozen subscribers took a bridge past its `--memory` before it had dropped them |
+| [stress-joins-burst-memory](stress-joins-burst-memory.md) | Subscriptions within the stated limit took a bridge past its `--memory`, and none was refused |
 | [stress-limited-channel-flooder-wins](stress-limited-channel-flooder-wins.md) | In a channel with a small limit, one flooder gets every post |
 | [stress-locked-out-beside-free-places](stress-locked-out-beside-free-places.md) | Peers that named their channel were locked out for good while its home had free places |
 | [stress-picture-crowd-stalls-shard](stress-picture-crowd-stalls-shard.md) | 4,000 pictures at once close the bridges' own links, where they should be refused |
 | [stress-refill-on-narrow-links-late](stress-refill-on-narrow-links-late.md) | A refill over narrow links makes some subscribers 10 to 14 s late |
+| [stress-slow-readers-burst-memory](stress-slow-readers-burst-memory.md) | A few hundred slow readers of history took a bridge to twice its `--memory` |
 | [stress-steady-load-refused](stress-steady-load-refused.md) | With 2,000 peers that get 6 lone posts a second, a quarter of the sends are refused for good |
 | [stress-user-places-failover](stress-user-places-failover.md) | A failover took a connected device's place, and locked it out while one bridge was down |
 | [surges-neighbours-pay-for-doubts-and-large-posts](surges-neighbours-pay-for-doubts-and-large-posts.md) | Beside a flood, a light user's large post starves, and the flooder's sends in doubt get neighbours refused |
@@ -363,6 +422,11 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [typescript-upgraded-indexeddb-never-opens](typescript-upgraded-indexeddb-never-opens.md) | A browser's 0.1.0 storage opened once after the upgrade and never again |
 | [typescript-wrapped-objects](typescript-wrapped-objects.md) | In a Vue app, `cancel` did nothing, and the cancelled post was published |
 | [upgrade-two-at-once-beside-empty-stalls](upgrade-two-at-once-beside-empty-stalls.md) | Two bridges that were upgraded from 0.3.0 at once stalled beside an empty one of that release |
+| [waiting-push-keeps-deleted-text](waiting-push-keeps-deleted-text.md) | A push that waited for its round still had the text of a deleted message |
+| [watch-N13-banned-typescript-watch-never-ends](watch-N13-banned-typescript-watch-never-ends.md) | A banned TypeScript user's watch never ended |
+| [watch-N8-head-goes-back](watch-N8-head-goes-back.md) | After a bridge froze, a watched head went back, or a first head was old |
 | [watch-expired-preview-returns](watch-expired-preview-returns.md) | A longer retention brought an expired post's preview back |
+| [watch-go-denied-while-backend-grants](watch-go-denied-while-backend-grants.md) | A Go watch was denied a channel that the backend went on granting |
+| [watch-preview-outlives-late-cutoff](watch-preview-outlives-late-cutoff.md) | A post that expired just as the retention grew kept its preview |
 | [watch-quiet-phone-late-head](watch-quiet-phone-late-head.md) | Any frame prolonged a quiet phone's wait for a beat |
 | [watch-repeated-add-starves-heads](watch-repeated-add-starves-heads.md) | Adding a watched channel again kept its heads away |
