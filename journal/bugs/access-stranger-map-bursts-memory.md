@@ -9,3 +9,5 @@ A model-run tester had 32 guests each send an unsigned fact whose guard was two 
 **Fix.** The comparison walks the guard, and allocates nothing. It has no cost.
 
 **Test.** `TestAnUnsignedGuardCostsLittleMemory`.
+
+**What failed.** `TestAnUnsignedGuardCostsLittleMemory` failed under the race detector, which allocates twice to grow a slice. Its bound stayed, and checking a signature now copies the text once, not twice.

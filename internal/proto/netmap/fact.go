@@ -78,11 +78,12 @@ func splitFact(line string) (fact, error) {
 
 func (f *fact) verify(network identity.Key) error {
 	signature, err := signatureEncoding.DecodeString(f.signature)
-	body := f.line[:len(f.line)-len(f.signature)-1]
+	var context []byte
 	if f.subject != legacySubject {
-		body = factContext + body
+		context = []byte(factContext)
 	}
-	if err != nil || !network.Verify([]byte(body), signature) {
+	body := f.line[:len(f.line)-len(f.signature)-1]
+	if err != nil || !network.Verify(append(context, body...), signature) {
 		return errForged
 	}
 	return nil
