@@ -74,6 +74,8 @@ func TestEraseReportsADeletionThatWasInvalid(t *testing.T) {
 func TestARepeatedDeletionGetsTheFirstAckByEitherIDAndUnderARandomKey(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
+	// A seat may know its leader before it has an entry, and no epoch begins from an empty log while another seat has one.
+	c.wantHistory("club", nil, c.nodes...)
 	c.stop(c.nodes...)
 	c.publish(func(m *netmap.Map) {
 		m.Shards[0].Epoch, m.Shards[0].Survivor, m.Shards[0].Empty = 1, c.nodes[0].name, true
