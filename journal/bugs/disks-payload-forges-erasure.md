@@ -31,3 +31,7 @@ Reading the other readers of raw files showed the same mistake five more times.
 **What is left.** Pebble replays the logs of 0.8.0 once more, at the upgrade. And a table that is cut exactly at a forged footer, and has a block's header damaged too, can be byte for byte another table with one damaged block.
 
 **Tests.** `TestOnlyBytesThatNoUserCanHaveWrittenAddATombstone`, `TestNoLogIsWrittenOverAnOlderOnesPayloads` and `TestAPayloadThatLooksLikeALongRecordHidesNoDeletedText`, and the tests and three fuzz targets in `rawfile/forgery_test.go`.
+
+**Measured cost.** 0.8.0 and d3d83cf1, which has this fix among many others, ran three times in turn on four cores of an idle machine.
+In `BenchmarkSaveAt3000` the median ack took 1.56 to 1.88 ms before and 1.78 to 1.88 ms after, and the 99th percentile 7.8 to 8.6 ms and 9.1 to 12.1 ms.
+`BenchmarkSaveFlatOut` saved 23,000 to 27,300 a second before, and 26,700 to 28,500 after.
