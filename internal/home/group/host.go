@@ -191,7 +191,7 @@ func (h *Host) openStore() error {
 }
 
 func (h *Host) startAfresh(damage error) error {
-	if err := h.closeStore(); err != nil {
+	if err := h.closeStore((*store.Store).CloseAsItIs); err != nil {
 		h.config.Logger.Warn("closing damaged data", "error", err)
 	}
 	aside, err := h.folder.SetAside()
@@ -208,7 +208,7 @@ func (h *Host) startAfresh(damage error) error {
 	return h.openStore()
 }
 
-func (h *Host) closeStore() error {
+func (h *Host) closeStore(how func(*store.Store) error) error {
 	stopping := *h.seats.Swap(&map[uint32]*seat{})
 	for _, s := range stopping {
 		s.stop()
@@ -221,7 +221,7 @@ func (h *Host) closeStore() error {
 	closing := h.store
 	h.store = nil
 	h.storeMu.Unlock()
-	return closing.Close()
+	return how(closing)
 }
 
 func (h *Host) shutDown() error {
@@ -229,7 +229,7 @@ func (h *Host) shutDown() error {
 	h.links.close()
 	h.witnessing.Wait()
 	defer h.witness.Close()
-	return errors.Join(h.closeStore(), h.folder.Close())
+	return errors.Join(h.closeStore((*store.Store).Close), h.folder.Close())
 }
 
 func (h *Host) seat(shard uint32) *seat { return (*h.seats.Load())[shard] }

@@ -215,6 +215,3 @@ func (s *Store) Sync() error { return s.db.LogData(nil, pebble.Sync) }
 
 // Damage delivers the first damage found while running.
 func (s *Store) Damage() <-chan error { return s.events.damage }
-
-// Close syncs and closes the database.
-func (s *Store) Close() error { return s.db.Close() }
