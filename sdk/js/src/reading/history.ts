@@ -42,7 +42,18 @@ function idOf(at?: string | Date | null): Uint8Array | undefined {
   return firstIdAt(at);
 }
 
-function toQuery(channel: string, { after, before, limit = 50, from = "newest" }: HistoryOptions): Query {
+/** A seq means something only in its own channel, so for any other a message or a receipt stands for its ID. */
+function boundIn<T extends Bound>(channel: string, alone: boolean, at?: string | Date | T): typeof at {
+  if (!at || typeof at !== "object" || !("seq" in at) || at.seq === 0) return at;
+  if ("channel" in at ? at.channel === channel : alone) return at;
+  if ("id" in at && typeof at.id === "string") return at.id;
+  throw new ShardlineError("invalid", "a cursor serves only its own channel: for others, pass a message ID or a Date");
+}
+
+function toQuery(channel: string, alone: boolean, options: HistoryOptions): Query {
+  const { limit = 50, from = "newest" } = options;
+  const after = boundIn(channel, alone, options.after);
+  const before = boundIn(channel, alone, options.before);
   checkName("channel name", channel);
   checkCount("the limit", limit, MAX_LIMIT);
   checkKind("from", ["newest", "oldest"].includes(from), '"newest" or "oldest"');
@@ -212,7 +223,7 @@ export class History {
 
   async ask(channels: readonly string[], options: HistoryOptions): Promise<HistoryPage[]> {
     checkCount("the number of channels", channels.length, MAX_CHANNELS);
-    const gatherings = channels.map((channel) => new Gathering(toQuery(channel, options)));
+    const gatherings = channels.map((channel) => new Gathering(toQuery(channel, channels.length === 1, options)));
     if (gatherings.length === 0) return [];
     const appeals = new Map(channels.map((channel) => [channel, this.newAppeal(channel)]));
     const request = new Request(gatherings, this.reads, appeals);

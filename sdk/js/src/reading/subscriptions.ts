@@ -81,6 +81,7 @@ export class Subscriptions {
     if (typeof start === "object") checkCount("last", start.last);
     else checkKind("start", ["now", "beginning"].includes(start), '"now", "beginning" or { last }');
     if (after) checkCursor(after);
+    if (after && "channel" in after) checkKind("after", after.channel === name, "a message of the same channel");
     if (newest !== undefined) checkCount("newest", newest);
     if (this.channels.has(name)) throw new ShardlineError("invalid", `${JSON.stringify(name)} is already subscribed`);
     const delivery: Delivery = new Delivery(name, handler, this.archive, {
