@@ -13,10 +13,6 @@ Only those with a linked entry can have a test that is expected to fail, and the
   Cause: The copy has applied up to entry 63 of an old term, and the shard's log is shorter, in a later term. The roll call (`internal/home/replica/tally.go:26`) never compares the seat's own applied entry with the others' logs. By reading, Raft then answers every append below its commit index as held, and the leader counts that.
 - `seats-rollback-skips-bridge-added-since`: Hosts that go back to before a bridge was added ignore its mark, and use numbers again.
   Cause: A cold start polls only the bridges in the seat's own map, which has gone back too. With none, `internal/home/replica/coldstart.go:149` goes on at once, ahead of the fourth's next dial. The newer map then arrives, but a cleared seat does not poll again.
-- `tools-flipped-erasure-deletes-other-user`: One flipped bit in the folder's erasures makes `network check` delete another user's messages.
-  Cause: The file is JSON with no checksum (`internal/cli/operate/erasures.go`), and `GiveErasures` sends whatever it reads.
-- `tools-follow-damaged-log-restores-short`: One flipped bit in a stopped following backup makes its restore drop sound messages, without a word.
-  Cause: `Follower.Close` (`internal/home/group/follower.go`) does not flush, so up to a memtable of every shard's messages lies only in the newest write-ahead log. Pebble takes damage there for a crash, and the batons agree. `draftBackup` (`internal/home/store/backup.go`) flushes for just this reason. N4 excuses the last writes of a copy that may have had a power cut. This copy was closed cleanly, so its end can be known.
 
 ## Crashes
 
@@ -80,8 +76,6 @@ Only those with a linked entry can have a test that is expected to fail, and the
   Cause: `Watch.Next` (`internal/peer/watching/watch.go:151`) leaves the interest that it has just served at the front of `news`. `Pending` moves on only when that one has nothing new. A channel that changes between every two calls keeps the front for good.
 - `watch-new-streams-silence-running-watch`: New watches silence a running watch of the same channels, with no `stalled`.
   Cause: each new watcher has its channel asked for again under a new serial (`internal/peer/watching/list.go:95`). `named` (line 145) then drops all news of that channel, heads and stalls alike, until the bridge has taken the request. The request waits for the user's budget. `payForJoins` (`internal/bridge/budgets.go:57`) charges lists of up to 64 in full, although `docs/overload.md` says that a channel which the bridge has already counts a 32nd.
-- `devices-history-after-message-false-reset`: `history(channels, { after: message })` reports a false `reset` to 0, and old messages, for every other channel.
-  Cause: `toQuery` (`sdk/js/src/reading/history.ts:43`) sends anything with a `seq` as a cursor, for every channel of the call, though the message names its `channel` and `id`. The home finds another time at that seq, and takes it for a rollback. `before` uses the message's ID, a few lines below.
 - `devices-repeated-post-cancelled-yet-saved`: After a `maybe-saved`, cancelling the post's repeat answers "cancelled", though the message is in the channel.
   Cause: doubt belongs to a slot, and not to a key. `Outbox.failed` forgets the entry (`sdk/js/src/sending/outbox.ts`), `Sender.push` gives the repeat a slot with `lost: false`, and `Home.withdraw` reports `slot.lost || slot.restored`, although `lane.barrier` still names the same key.
 - `devices-catch-up-empties-stored`: The first page of a long catch-up deletes all of a channel's stored messages, and `stored` is then empty.

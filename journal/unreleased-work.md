@@ -19,6 +19,7 @@ The names are those of its own `journal/bugs`.
 | Not checked against 0.8.0 | refill-damage-costs-the-store |
 
 [A port of the watch's reset](watch-reset.patch) to the TypeScript client and the chat page was finished too late to be tested. Its tests have passed once. Go and HTTP have none yet.
+Bridges already send the gaps and ends that it needs, which no client reads and no test covers. It also needs the two fields that d41af208 took out.
 By reading, the test that CI refused was wrong: its invented marker had the last record's time, and if the leader changes just after that record, a reset to #4 is right.
 
 ## Its seven suspicions

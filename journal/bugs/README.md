@@ -152,6 +152,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [delivery-reads-fail-behind-pages](delivery-reads-fail-behind-pages.md) | Coming back online over a slow link, most screenfuls fail |
 | [delivery-slow-link-catch-up-never-ends](delivery-slow-link-catch-up-never-ends.md) | On a slow link a Go peer's catch-up never yields a message |
 | [delivery-wide-send-kills-own-link](delivery-wide-send-kills-own-link.md) | Large posts to many shards make a peer close its own link over and over |
+| [devices-history-after-message-false-reset](devices-history-after-message-false-reset.md) | A history after another channel's message reported a false reset |
 | [disks-N11-invalid-deletion-removes-retry](disks-N11-invalid-deletion-removes-retry.md) | A deletion that was answered as invalid later removed a saved message |
 | [disks-N15-upgrade-counts-differ](disks-N15-upgrade-counts-differ.md) | Damage on one bridge at the upgrade gave it wrong counts of posts for good |
 | [disks-expired-message-shown-without-key](disks-expired-message-shown-without-key.md) | Between the cutoff and the sweep, history showed a message that had lost its key and could not be deleted |
@@ -393,6 +394,8 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [tombstone-deletes-another-message](tombstone-deletes-another-message.md) | A tombstone could delete a message that nobody had deleted |
 | [tools-check-passes-unready-newcomer](tools-check-passes-unready-newcomer.md) | `network check` passed with an added bridge cut off from the others, and `replace` retired a sound bridge for it |
 | [tools-erase-skips-unswept](tools-erase-skips-unswept.md) | `erase` exited 0 while history still returned the user's text |
+| [tools-flipped-erasure-deletes-other-user](tools-flipped-erasure-deletes-other-user.md) | One flipped bit in the folder's erasures deleted another user's messages |
+| [tools-follow-damaged-log-restores-short](tools-follow-damaged-log-restores-short.md) | One flipped bit in a stopped following backup made its restore drop sound messages |
 | [tools-fork-keeps-expiring](tools-fork-keeps-expiring.md) | During a fork, one bridge deleted everyone's messages under a retention that had been turned off |
 | [tools-reconcile-drops-bridges](tools-reconcile-drops-bridges.md) | `reconcile` dropped one side's change of address, and unseated a bridge for its name |
 | [tools-reconcile-stalls-running-shard](tools-reconcile-stalls-running-shard.md) | With one bridge dead, `reconcile` stalled a shard that was running |

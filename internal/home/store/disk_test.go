@@ -21,7 +21,7 @@ func TestABackupSharesNoFileWithTheStore(t *testing.T) {
 	dir := t.TempDir()
 	s := open(t, vfs.Default, dir+"/data")
 	s.save("club", "a", nil)
-	ok(s.store.Backup(t.Context(), dir + "/backup"))
+	ok(s.store.Backup(t.Context(), dir+"/backup"))
 	tables := must(filepath.Glob(dir + "/backup/db/*.sst"))
 	for _, table := range tables {
 		if os.SameFile(must(os.Stat(table)), must(os.Stat(dir+"/data/db/"+filepath.Base(table)))) {
