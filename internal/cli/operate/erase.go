@@ -82,12 +82,13 @@ func (n *Network) GiveErasures(ctx context.Context, m *netmap.Map, to func(shard
 			byBridge[bridge] = append(byBridge[bridge], one.encode())
 		}
 	}
-	if err != nil || len(byBridge) == 0 {
+	// A damaged entry is reported, and keeps no sound one back.
+	if len(byBridge) == 0 {
 		return err
 	}
-	e, err := n.newEraser()
-	if err != nil {
-		return err
+	e, failure := n.newEraser()
+	if failure != nil {
+		return errors.Join(err, failure)
 	}
 	// A folder without the network's key cannot force, and its grant serves a shard that runs.
 	key, noKey := keyfile.Read(filepath.Join(n.Dir, NetworkKeyFile))

@@ -3,6 +3,7 @@ package operate
 import (
 	"context"
 	"net"
+	"os"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -86,5 +87,24 @@ func TestAFailedErasureGivesTheLeadersReason(t *testing.T) {
 	}
 	if _, err := n.eraseEverywhere(ctx, "ada"); err == nil || !strings.Contains(err.Error(), "b0: short of disk") {
 		t.Error(err)
+	}
+}
+
+func TestADamagedErasureKeepsNoSoundOneBack(t *testing.T) {
+	given := make(chan []*wire.Erasure, 1)
+	n := ledFor(t, 1, func(order *wire.Erase) *wire.Erased {
+		given <- order.Known
+		return new(wire.Erased)
+	})
+	const entries = `[{"user":"rob","through_ms":6,"sum":"00000000"},{"user":"ada","through_ms":5}]`
+	check(t, os.WriteFile(filepath.Join(n.Dir, erasuresFile), []byte(entries), 0o600))
+	if err := n.GiveErasures(t.Context(), n.Map, func(uint32) string { return "b0" }); err == nil || !strings.Contains(err.Error(), "is damaged") {
+		t.Errorf("the damage is reported as %v", err)
+	}
+	if len(given) == 0 {
+		t.Fatal("the bridge was given nothing")
+	}
+	if known := <-given; len(known) != 1 || known[0].User != "ada" {
+		t.Errorf("the bridge was given %v", known)
 	}
 }
