@@ -58,6 +58,8 @@ type Reader struct {
 	homes    []home
 	channels map[string]*cursor
 	watched  map[string]*Watched
+	// While it watches over lingerLimit channels, it keeps none that has no watcher.
+	lingerLimit int
 	// waiting are the homes that have something to say at their next turn.
 	waiting ordered.Map[*home, *home]
 	// wokeAt is when the bridge last came back from a pause of its own.
@@ -91,7 +93,7 @@ type cursor struct {
 
 // NewReader returns the feeds of the named bridge, which follow nothing yet.
 func NewReader(name string, m *netmap.Map, effects Effects) *Reader {
-	r := &Reader{name: name, effects: effects, netmap: m, homes: make([]home, len(m.Shards)), channels: map[string]*cursor{}, watched: map[string]*Watched{}}
+	r := &Reader{name: name, effects: effects, netmap: m, homes: make([]home, len(m.Shards)), channels: map[string]*cursor{}, watched: map[string]*Watched{}, lingerLimit: manyWatched}
 	r.SetMap(m)
 	return r
 }

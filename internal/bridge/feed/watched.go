@@ -93,6 +93,9 @@ func (r *Reader) Watches(channel string) bool { return r.watched[channel] != nil
 // WatchedChannels returns how many it watches.
 func (r *Reader) WatchedChannels() int { return len(r.watched) }
 
+// LimitLingering gives up channels without a watcher early, while it watches more than so many.
+func (r *Reader) LimitLingering(channels int) { r.lingerLimit = min(channels, manyWatched) }
+
 // Confirm asks for a quorum check at a channel's home, whose outcome Covers shows.
 func (r *Reader) Confirm(w *Watched) { r.wantWord(w.home) }
 
@@ -205,7 +208,7 @@ func (r *Reader) reviewWatchlist(now time.Duration, h *home) {
 		if w.holders > 0 {
 			continue
 		}
-		if w.idle++; w.idle > lingerRenewals || len(r.watched) > manyWatched {
+		if w.idle++; w.idle > lingerRenewals || len(r.watched) > r.lingerLimit {
 			delete(r.watched, w.Channel)
 			h.watched.Delete(w.Channel)
 			h.newlyWatched.Delete(w)

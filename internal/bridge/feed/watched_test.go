@@ -84,3 +84,17 @@ func TestAChannelThatIsWatchedAgainTakesNoSummaryFromItsEarlierWatch(t *testing.
 	far.Summaries(far.time(), far.Source(0), &wire.Summaries{Summaries: []*wire.Summary{{Channel: "square"}}})
 	wantConfirmedOnlyWith(t, j, w, savedAt, 1)
 }
+
+func TestChannelsWithoutWatchersLingerOnlyWithinTheLimit(t *testing.T) {
+	n := newNetwork(4, 1, 2*time.Millisecond)
+	far := farReader(n)
+	far.LimitLingering(2)
+	far.Watch("square", false)
+	for _, channel := range []string{"a", "b", "c", "d"} {
+		far.Watch(channel, false).Release()
+	}
+	far.arm()
+	if n.run(3 * renewEvery); far.WatchedChannels() != 2 || !far.Watches("square") {
+		t.Errorf("it watches %d channels, and the one with a watcher: %v", far.WatchedChannels(), far.Watches("square"))
+	}
+}

@@ -30,11 +30,14 @@ type footprint struct {
 type Summaries interface {
 	Watches(channel string) bool
 	WatchedChannels() int
+	LimitLingering(channels int)
 }
 
 // LimitMemory bounds what subscriptions and watches may take. Call it before the first peer is admitted.
 func (r *Roster) LimitMemory(bytes int, summaries Summaries) {
 	r.channels.footprint = footprint{mostBytes: bytes, summaries: summaries, numbers: map[*member]int{}}
+	// Summaries that nobody wants any more are charged too, and must keep no peer out.
+	summaries.LimitLingering(r.channels.footprint.lingerBytes() / summaryBytes)
 }
 
 // affords sends a peer away if what its frame asks for does not fit. It then tries the other seats and comes back,
@@ -85,6 +88,9 @@ func (ch *channels) charge(peer *member, wants []*wire.Want, interests []*wire.I
 // commonBytes is the part of the room that anything may take.
 func (f *footprint) commonBytes() int { return f.mostBytes / 4 * 3 }
 
+// lingerBytes is the part of the room within which channels outlast their last peer for long.
+func (f *footprint) lingerBytes() int { return f.mostBytes / 4 }
+
 func (f *footprint) forget(peer *member) {
 	f.watches -= f.numbers[peer]
 	delete(f.numbers, peer)
@@ -97,5 +103,5 @@ func (ch *channels) takenBytes() int {
 
 // crowded reports whether topics without members are to be released soon.
 func (ch *channels) crowded() bool {
-	return ch.topics.Len() > manyTopics || ch.footprint.mostBytes > 0 && ch.takenBytes() > ch.footprint.mostBytes/4
+	return ch.topics.Len() > manyTopics || ch.footprint.mostBytes > 0 && ch.takenBytes() > ch.footprint.lingerBytes()
 }

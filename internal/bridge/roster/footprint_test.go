@@ -13,6 +13,16 @@ type noSummaries struct{}
 
 func (noSummaries) Watches(string) bool  { return false }
 func (noSummaries) WatchedChannels() int { return 0 }
+func (noSummaries) LimitLingering(int)   {}
+
+// leftSummaries has as many channels without a watcher as it may keep.
+type leftSummaries struct {
+	noSummaries
+	channels int
+}
+
+func (s *leftSummaries) WatchedChannels() int        { return s.channels }
+func (s *leftSummaries) LimitLingering(channels int) { s.channels = min(s.channels, channels) }
 
 // joinOwn admits a peer to channels that nobody else has, and reports whether it may stay.
 func (r *rig) joinOwn(t *testing.T, link wire.LinkID, channels int) bool {
@@ -62,5 +72,13 @@ func TestWatchesThatDoNotFitSendThePeerAwayWithAHint(t *testing.T) {
 	}
 	if r.Receive(0, 1, wire.Wrap(request)); r.closed[1].Retry() == 0 {
 		t.Errorf("the peer got %v", r.closed[1])
+	}
+}
+
+func TestWatchesThatHaveEndedKeepNoPeerOut(t *testing.T) {
+	const room = 16 << 20
+	r := newRig(netmap.DefaultLimits())
+	if r.LimitMemory(room, &leftSummaries{channels: room / summaryBytes}); !r.joinOwn(t, 1, wire.MaxChannels) {
+		t.Error("the bridge's only peer was sent away")
 	}
 }
