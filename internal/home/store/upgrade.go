@@ -49,7 +49,7 @@ func (s *Store) upgrade(m *netmap.Map) error {
 var stepsTo = map[byte][]func(*Store) error{
 	6: {harvestDeletions},
 	7: {countPosts},
-	8: {splitSets},
+	8: {splitSets, dropHalfSpares},
 }
 
 // labelOnTheWay returns the label of a store that this release has brought as far as a format.
