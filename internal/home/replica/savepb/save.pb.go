@@ -1024,6 +1024,8 @@ type Packet struct {
 	//	*Packet_Inquiry
 	//	*Packet_Recollection
 	//	*Packet_Merge
+	//	*Packet_Vouch
+	//	*Packet_Verdict
 	Kind          isPacket_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1172,6 +1174,24 @@ func (x *Packet) GetMerge() *Merge {
 	return nil
 }
 
+func (x *Packet) GetVouch() *Vouch {
+	if x != nil {
+		if x, ok := x.Kind.(*Packet_Vouch); ok {
+			return x.Vouch
+		}
+	}
+	return nil
+}
+
+func (x *Packet) GetVerdict() string {
+	if x != nil {
+		if x, ok := x.Kind.(*Packet_Verdict); ok {
+			return x.Verdict
+		}
+	}
+	return ""
+}
+
 type isPacket_Kind interface {
 	isPacket_Kind()
 }
@@ -1227,6 +1247,16 @@ type Packet_Merge struct {
 	Merge *Merge `protobuf:"bytes,70,opt,name=merge,proto3,oneof"`
 }
 
+type Packet_Vouch struct {
+	// Opens a link of its own to a holder. Each Marks that follows is answered by a verdict.
+	Vouch *Vouch `protobuf:"bytes,42,opt,name=vouch,proto3,oneof"`
+}
+
+type Packet_Verdict struct {
+	// A channel in which the holder lacks something of the copy, or "".
+	Verdict string `protobuf:"bytes,43,opt,name=verdict,proto3,oneof"`
+}
+
 func (*Packet_Envelope) isPacket_Kind() {}
 
 func (*Packet_Offer) isPacket_Kind() {}
@@ -1249,6 +1279,65 @@ func (*Packet_Recollection) isPacket_Kind() {}
 
 func (*Packet_Merge) isPacket_Kind() {}
 
+func (*Packet_Vouch) isPacket_Kind() {}
+
+func (*Packet_Verdict) isPacket_Kind() {}
+
+// A bridge without a seat asks a holder whether it has all that the bridge's copy has.
+type Vouch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The shard's epoch in the asker's map.
+	Epoch uint32 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The holder need not have messages that were stamped before this, if it has expired them.
+	MayExpire     uint64 `protobuf:"fixed64,2,opt,name=may_expire,json=mayExpire,proto3" json:"may_expire,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Vouch) Reset() {
+	*x = Vouch{}
+	mi := &file_home_replica_savepb_save_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Vouch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Vouch) ProtoMessage() {}
+
+func (x *Vouch) ProtoReflect() protoreflect.Message {
+	mi := &file_home_replica_savepb_save_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
+func (*Vouch) Descriptor() ([]byte, []int) {
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Vouch) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Vouch) GetMayExpire() uint64 {
+	if x != nil {
+		return x.MayExpire
+	}
+	return 0
+}
+
 // What a bridge knows of a shard, in which it need have no seat.
 type Recollection struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1256,14 +1345,16 @@ type Recollection struct {
 	// The newest that it has, if it runs a seat or a learner.
 	SeatRecord *SeatRecord `protobuf:"bytes,2,opt,name=seat_record,json=seatRecord,proto3" json:"seat_record,omitempty"`
 	// Its wall clock.
-	Wall          uint64 `protobuf:"fixed64,3,opt,name=wall,proto3" json:"wall,omitempty"`
+	Wall uint64 `protobuf:"fixed64,3,opt,name=wall,proto3" json:"wall,omitempty"`
+	// It has proof that the shard has been rolled back in the epoch of that mark.
+	RolledBack    bool `protobuf:"varint,4,opt,name=rolled_back,json=rolledBack,proto3" json:"rolled_back,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Recollection) Reset() {
 	*x = Recollection{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[11]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1275,7 +1366,7 @@ func (x *Recollection) String() string {
 func (*Recollection) ProtoMessage() {}
 
 func (x *Recollection) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[11]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1288,7 +1379,7 @@ func (x *Recollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recollection.ProtoReflect.Descriptor instead.
 func (*Recollection) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{11}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Recollection) GetMark() *ShardMark {
@@ -1312,6 +1403,13 @@ func (x *Recollection) GetWall() uint64 {
 	return 0
 }
 
+func (x *Recollection) GetRolledBack() bool {
+	if x != nil {
+		return x.RolledBack
+	}
+	return false
+}
+
 // A committed entry of a shard's log, and the index of that term's first.
 type ShardMark struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1325,7 +1423,7 @@ type ShardMark struct {
 
 func (x *ShardMark) Reset() {
 	*x = ShardMark{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[12]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1337,7 +1435,7 @@ func (x *ShardMark) String() string {
 func (*ShardMark) ProtoMessage() {}
 
 func (x *ShardMark) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[12]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1350,7 +1448,7 @@ func (x *ShardMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardMark.ProtoReflect.Descriptor instead.
 func (*ShardMark) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{12}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ShardMark) GetEpoch() uint32 {
@@ -1397,7 +1495,7 @@ type Mend struct {
 
 func (x *Mend) Reset() {
 	*x = Mend{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[13]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1409,7 +1507,7 @@ func (x *Mend) String() string {
 func (*Mend) ProtoMessage() {}
 
 func (x *Mend) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[13]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1422,7 +1520,7 @@ func (x *Mend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mend.ProtoReflect.Descriptor instead.
 func (*Mend) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{13}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Mend) GetEpoch() uint32 {
@@ -1478,7 +1576,7 @@ type Merge struct {
 
 func (x *Merge) Reset() {
 	*x = Merge{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[14]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1490,7 +1588,7 @@ func (x *Merge) String() string {
 func (*Merge) ProtoMessage() {}
 
 func (x *Merge) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[14]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1503,7 +1601,7 @@ func (x *Merge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merge.ProtoReflect.Descriptor instead.
 func (*Merge) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{14}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Merge) GetEpoch() uint32 {
@@ -1552,7 +1650,7 @@ type Pairs struct {
 
 func (x *Pairs) Reset() {
 	*x = Pairs{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[15]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1564,7 +1662,7 @@ func (x *Pairs) String() string {
 func (*Pairs) ProtoMessage() {}
 
 func (x *Pairs) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[15]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1577,7 +1675,7 @@ func (x *Pairs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pairs.ProtoReflect.Descriptor instead.
 func (*Pairs) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{15}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Pairs) GetKeys() [][]byte {
@@ -1645,7 +1743,7 @@ type Envelope struct {
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[16]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1657,7 +1755,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[16]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1670,7 +1768,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{16}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Envelope) GetAssignment() uint64 {
@@ -1965,13 +2063,14 @@ type Application struct {
 	Applied uint64 `protobuf:"varint,1,opt,name=applied,proto3" json:"applied,omitempty"`
 	// It has lately had a receipt from the holder of each seat whose bit is set.
 	Reaches       uint32 `protobuf:"varint,2,opt,name=reaches,proto3" json:"reaches,omitempty"`
+	Point         *Point `protobuf:"bytes,3,opt,name=point,proto3" json:"point,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Application) Reset() {
 	*x = Application{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[17]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1983,7 +2082,7 @@ func (x *Application) String() string {
 func (*Application) ProtoMessage() {}
 
 func (x *Application) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[17]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1996,7 +2095,7 @@ func (x *Application) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Application.ProtoReflect.Descriptor instead.
 func (*Application) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{17}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Application) GetApplied() uint64 {
@@ -2013,20 +2112,81 @@ func (x *Application) GetReaches() uint32 {
 	return 0
 }
 
+func (x *Application) GetPoint() *Point {
+	if x != nil {
+		return x.Point
+	}
+	return nil
+}
+
+// How far a disk has applied the epoch's log, and the group time there. It tells histories apart.
+type Point struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Mark          *ShardMark             `protobuf:"bytes,1,opt,name=mark,proto3" json:"mark,omitempty"`
+	Stamp         uint64                 `protobuf:"fixed64,2,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Point) Reset() {
+	*x = Point{}
+	mi := &file_home_replica_savepb_save_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Point) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Point) ProtoMessage() {}
+
+func (x *Point) ProtoReflect() protoreflect.Message {
+	mi := &file_home_replica_savepb_save_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Point.ProtoReflect.Descriptor instead.
+func (*Point) Descriptor() ([]byte, []int) {
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Point) GetMark() *ShardMark {
+	if x != nil {
+		return x.Mark
+	}
+	return nil
+}
+
+func (x *Point) GetStamp() uint64 {
+	if x != nil {
+		return x.Stamp
+	}
+	return 0
+}
+
 type Call struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	LastTerm  uint64                 `protobuf:"varint,1,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	LastIndex uint64                 `protobuf:"varint,2,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	Echo      uint64                 `protobuf:"fixed64,3,opt,name=echo,proto3" json:"echo,omitempty"`
 	// This is a cold start's second round.
-	Again         bool `protobuf:"varint,40,opt,name=again,proto3" json:"again,omitempty"`
+	Again         bool   `protobuf:"varint,40,opt,name=again,proto3" json:"again,omitempty"`
+	Point         *Point `protobuf:"bytes,41,opt,name=point,proto3" json:"point,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[18]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2038,7 +2198,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[18]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2051,7 +2211,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{18}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Call) GetLastTerm() uint64 {
@@ -2082,6 +2242,13 @@ func (x *Call) GetAgain() bool {
 	return false
 }
 
+func (x *Call) GetPoint() *Point {
+	if x != nil {
+		return x.Point
+	}
+	return nil
+}
+
 type Answer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Only what belongs to the current epoch counts in these.
@@ -2100,7 +2267,10 @@ type Answer struct {
 	// Its bridge's mark of the shard.
 	Mark *ShardMark `protobuf:"bytes,41,opt,name=mark,proto3" json:"mark,omitempty"`
 	// As in the call.
-	Again bool `protobuf:"varint,42,opt,name=again,proto3" json:"again,omitempty"`
+	Again bool   `protobuf:"varint,42,opt,name=again,proto3" json:"again,omitempty"`
+	Point *Point `protobuf:"bytes,43,opt,name=point,proto3" json:"point,omitempty"`
+	// The caller's point is not in this seat's history.
+	OtherHistory bool `protobuf:"varint,44,opt,name=other_history,json=otherHistory,proto3" json:"other_history,omitempty"`
 	// It still holds a log of an earlier epoch.
 	Outdated bool `protobuf:"varint,8,opt,name=outdated,proto3" json:"outdated,omitempty"`
 	// Data that it has set aside as damaged lies in its folder.
@@ -2115,7 +2285,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[19]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2127,7 +2297,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[19]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2140,7 +2310,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{19}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Answer) GetTerm() uint64 {
@@ -2220,6 +2390,20 @@ func (x *Answer) GetAgain() bool {
 	return false
 }
 
+func (x *Answer) GetPoint() *Point {
+	if x != nil {
+		return x.Point
+	}
+	return nil
+}
+
+func (x *Answer) GetOtherHistory() bool {
+	if x != nil {
+		return x.OtherHistory
+	}
+	return false
+}
+
 func (x *Answer) GetOutdated() bool {
 	if x != nil {
 		return x.Outdated
@@ -2261,7 +2445,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[20]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2273,7 +2457,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[20]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2286,7 +2470,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{20}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Copy) GetEpoch() uint32 {
@@ -2335,7 +2519,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[21]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2347,7 +2531,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[21]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2360,7 +2544,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{21}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Mark) GetChannel() string {
@@ -2406,15 +2590,17 @@ func (x *Mark) GetTally() []byte {
 }
 
 type Marks struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Marks         []*Mark                `protobuf:"bytes,1,rep,name=marks,proto3" json:"marks,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Marks []*Mark                `protobuf:"bytes,1,rep,name=marks,proto3" json:"marks,omitempty"`
+	// In the answer to heads_at, this is what the end will say.
+	AsOf          *Progress `protobuf:"bytes,2,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Marks) Reset() {
 	*x = Marks{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[22]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2426,7 +2612,7 @@ func (x *Marks) String() string {
 func (*Marks) ProtoMessage() {}
 
 func (x *Marks) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[22]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2439,12 +2625,19 @@ func (x *Marks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Marks.ProtoReflect.Descriptor instead.
 func (*Marks) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{22}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Marks) GetMarks() []*Mark {
 	if x != nil {
 		return x.Marks
+	}
+	return nil
+}
+
+func (x *Marks) GetAsOf() *Progress {
+	if x != nil {
+		return x.AsOf
 	}
 	return nil
 }
@@ -2460,7 +2653,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[23]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2472,7 +2665,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[23]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2485,7 +2678,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{23}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Manifest) GetProgress() *Progress {
@@ -2594,7 +2787,7 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\bdeletion\x18\x03 \x01(\fR\bdeletion\"<\n" +
 	"\n" +
 	"Tombstones\x12.\n" +
-	"\x03all\x18\x01 \x03(\v2\x1c.shardline.save.v1.TombstoneR\x03all\"\x9d\x04\n" +
+	"\x03all\x18\x01 \x03(\v2\x1c.shardline.save.v1.TombstoneR\x03all\"\xeb\x04\n" +
 	"\x06Packet\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x129\n" +
 	"\benvelope\x18\x02 \x01(\v2\x1b.shardline.save.v1.EnvelopeH\x00R\benvelope\x123\n" +
@@ -2607,13 +2800,21 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\x05pairs\x18\t \x01(\v2\x18.shardline.save.v1.PairsH\x00R\x05pairs\x12\x1a\n" +
 	"\ainquiry\x18( \x01(\bH\x00R\ainquiry\x12E\n" +
 	"\frecollection\x18) \x01(\v2\x1f.shardline.save.v1.RecollectionH\x00R\frecollection\x120\n" +
-	"\x05merge\x18F \x01(\v2\x18.shardline.save.v1.MergeH\x00R\x05mergeB\x06\n" +
-	"\x04kind\"\x94\x01\n" +
+	"\x05merge\x18F \x01(\v2\x18.shardline.save.v1.MergeH\x00R\x05merge\x120\n" +
+	"\x05vouch\x18* \x01(\v2\x18.shardline.save.v1.VouchH\x00R\x05vouch\x12\x1a\n" +
+	"\averdict\x18+ \x01(\tH\x00R\averdictB\x06\n" +
+	"\x04kind\"<\n" +
+	"\x05Vouch\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x1d\n" +
+	"\n" +
+	"may_expire\x18\x02 \x01(\x06R\tmayExpire\"\xb5\x01\n" +
 	"\fRecollection\x120\n" +
 	"\x04mark\x18\x01 \x01(\v2\x1c.shardline.save.v1.ShardMarkR\x04mark\x12>\n" +
 	"\vseat_record\x18\x02 \x01(\v2\x1d.shardline.save.v1.SeatRecordR\n" +
 	"seatRecord\x12\x12\n" +
-	"\x04wall\x18\x03 \x01(\x06R\x04wall\"j\n" +
+	"\x04wall\x18\x03 \x01(\x06R\x04wall\x12\x1f\n" +
+	"\vrolled_back\x18\x04 \x01(\bR\n" +
+	"rolledBack\"j\n" +
 	"\tShardMark\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -2675,16 +2876,21 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\x05offer\x18! \x01(\x04H\x00R\x05offerB\x06\n" +
 	"\x04kindB\f\n" +
 	"\n" +
-	"_wall_lead\"A\n" +
+	"_wall_lead\"q\n" +
 	"\vApplication\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\x04R\aapplied\x12\x18\n" +
-	"\areaches\x18\x02 \x01(\rR\areaches\"l\n" +
+	"\areaches\x18\x02 \x01(\rR\areaches\x12.\n" +
+	"\x05point\x18\x03 \x01(\v2\x18.shardline.save.v1.PointR\x05point\"O\n" +
+	"\x05Point\x120\n" +
+	"\x04mark\x18\x01 \x01(\v2\x1c.shardline.save.v1.ShardMarkR\x04mark\x12\x14\n" +
+	"\x05stamp\x18\x02 \x01(\x06R\x05stamp\"\x9c\x01\n" +
 	"\x04Call\x12\x1b\n" +
 	"\tlast_term\x18\x01 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x02 \x01(\x04R\tlastIndex\x12\x12\n" +
 	"\x04echo\x18\x03 \x01(\x06R\x04echo\x12\x14\n" +
-	"\x05again\x18( \x01(\bR\x05again\"\xd7\x03\n" +
+	"\x05again\x18( \x01(\bR\x05again\x12.\n" +
+	"\x05point\x18) \x01(\v2\x18.shardline.save.v1.PointR\x05point\"\xac\x04\n" +
 	"\x06Answer\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12\x1d\n" +
@@ -2701,7 +2907,9 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\x0ewitnessed_term\x18\f \x01(\x04R\rwitnessedTerm\x12\x18\n" +
 	"\acleared\x18( \x01(\bR\acleared\x120\n" +
 	"\x04mark\x18) \x01(\v2\x1c.shardline.save.v1.ShardMarkR\x04mark\x12\x14\n" +
-	"\x05again\x18* \x01(\bR\x05again\x12\x1a\n" +
+	"\x05again\x18* \x01(\bR\x05again\x12.\n" +
+	"\x05point\x18+ \x01(\v2\x18.shardline.save.v1.PointR\x05point\x12#\n" +
+	"\rother_history\x18, \x01(\bR\fotherHistory\x12\x1a\n" +
 	"\boutdated\x18\b \x01(\bR\boutdated\x12\x18\n" +
 	"\adamaged\x18\v \x01(\bR\adamaged\x12+\n" +
 	"\x04copy\x18\r \x01(\v2\x17.shardline.save.v1.CopyR\x04copy\x12\x18\n" +
@@ -2718,9 +2926,10 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\x06staged\x18\x04 \x01(\fR\x06staged\x12\x1d\n" +
 	"\n" +
 	"epoch_ends\x18\x05 \x01(\fR\tepochEnds\x12\x14\n" +
-	"\x05tally\x18\x06 \x01(\fR\x05tally\"6\n" +
+	"\x05tally\x18\x06 \x01(\fR\x05tally\"h\n" +
 	"\x05Marks\x12-\n" +
-	"\x05marks\x18\x01 \x03(\v2\x17.shardline.save.v1.MarkR\x05marks\"r\n" +
+	"\x05marks\x18\x01 \x03(\v2\x17.shardline.save.v1.MarkR\x05marks\x120\n" +
+	"\x05as_of\x18\x02 \x01(\v2\x1b.shardline.save.v1.ProgressR\x04asOf\"r\n" +
 	"\bManifest\x127\n" +
 	"\bprogress\x18\x01 \x01(\v2\x1b.shardline.save.v1.ProgressR\bprogress\x12-\n" +
 	"\x05marks\x18\x02 \x03(\v2\x17.shardline.save.v1.MarkR\x05marks*H\n" +
@@ -2746,7 +2955,7 @@ func file_home_replica_savepb_save_proto_rawDescGZIP() []byte {
 }
 
 var file_home_replica_savepb_save_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_home_replica_savepb_save_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_home_replica_savepb_save_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_home_replica_savepb_save_proto_goTypes = []any{
 	(Fitness)(0),         // 0: shardline.save.v1.Fitness
 	(Space)(0),           // 1: shardline.save.v1.Space
@@ -2761,19 +2970,21 @@ var file_home_replica_savepb_save_proto_goTypes = []any{
 	(*Tombstone)(nil),    // 10: shardline.save.v1.Tombstone
 	(*Tombstones)(nil),   // 11: shardline.save.v1.Tombstones
 	(*Packet)(nil),       // 12: shardline.save.v1.Packet
-	(*Recollection)(nil), // 13: shardline.save.v1.Recollection
-	(*ShardMark)(nil),    // 14: shardline.save.v1.ShardMark
-	(*Mend)(nil),         // 15: shardline.save.v1.Mend
-	(*Merge)(nil),        // 16: shardline.save.v1.Merge
-	(*Pairs)(nil),        // 17: shardline.save.v1.Pairs
-	(*Envelope)(nil),     // 18: shardline.save.v1.Envelope
-	(*Application)(nil),  // 19: shardline.save.v1.Application
-	(*Call)(nil),         // 20: shardline.save.v1.Call
-	(*Answer)(nil),       // 21: shardline.save.v1.Answer
-	(*Copy)(nil),         // 22: shardline.save.v1.Copy
-	(*Mark)(nil),         // 23: shardline.save.v1.Mark
-	(*Marks)(nil),        // 24: shardline.save.v1.Marks
-	(*Manifest)(nil),     // 25: shardline.save.v1.Manifest
+	(*Vouch)(nil),        // 13: shardline.save.v1.Vouch
+	(*Recollection)(nil), // 14: shardline.save.v1.Recollection
+	(*ShardMark)(nil),    // 15: shardline.save.v1.ShardMark
+	(*Mend)(nil),         // 16: shardline.save.v1.Mend
+	(*Merge)(nil),        // 17: shardline.save.v1.Merge
+	(*Pairs)(nil),        // 18: shardline.save.v1.Pairs
+	(*Envelope)(nil),     // 19: shardline.save.v1.Envelope
+	(*Application)(nil),  // 20: shardline.save.v1.Application
+	(*Point)(nil),        // 21: shardline.save.v1.Point
+	(*Call)(nil),         // 22: shardline.save.v1.Call
+	(*Answer)(nil),       // 23: shardline.save.v1.Answer
+	(*Copy)(nil),         // 24: shardline.save.v1.Copy
+	(*Mark)(nil),         // 25: shardline.save.v1.Mark
+	(*Marks)(nil),        // 26: shardline.save.v1.Marks
+	(*Manifest)(nil),     // 27: shardline.save.v1.Manifest
 }
 var file_home_replica_savepb_save_proto_depIdxs = []int32{
 	6,  // 0: shardline.save.v1.Batch.seat_record:type_name -> shardline.save.v1.SeatRecord
@@ -2782,34 +2993,40 @@ var file_home_replica_savepb_save_proto_depIdxs = []int32{
 	6,  // 3: shardline.save.v1.Hard.seat_record:type_name -> shardline.save.v1.SeatRecord
 	8,  // 4: shardline.save.v1.SeatRecord.holders:type_name -> shardline.save.v1.Holder
 	10, // 5: shardline.save.v1.Tombstones.all:type_name -> shardline.save.v1.Tombstone
-	18, // 6: shardline.save.v1.Packet.envelope:type_name -> shardline.save.v1.Envelope
-	18, // 7: shardline.save.v1.Packet.offer:type_name -> shardline.save.v1.Envelope
-	24, // 8: shardline.save.v1.Packet.marks:type_name -> shardline.save.v1.Marks
+	19, // 6: shardline.save.v1.Packet.envelope:type_name -> shardline.save.v1.Envelope
+	19, // 7: shardline.save.v1.Packet.offer:type_name -> shardline.save.v1.Envelope
+	26, // 8: shardline.save.v1.Packet.marks:type_name -> shardline.save.v1.Marks
 	3,  // 9: shardline.save.v1.Packet.end:type_name -> shardline.save.v1.Progress
-	15, // 10: shardline.save.v1.Packet.mend:type_name -> shardline.save.v1.Mend
-	17, // 11: shardline.save.v1.Packet.pairs:type_name -> shardline.save.v1.Pairs
-	13, // 12: shardline.save.v1.Packet.recollection:type_name -> shardline.save.v1.Recollection
-	16, // 13: shardline.save.v1.Packet.merge:type_name -> shardline.save.v1.Merge
-	14, // 14: shardline.save.v1.Recollection.mark:type_name -> shardline.save.v1.ShardMark
-	6,  // 15: shardline.save.v1.Recollection.seat_record:type_name -> shardline.save.v1.SeatRecord
-	11, // 16: shardline.save.v1.Merge.tombstones:type_name -> shardline.save.v1.Tombstones
-	0,  // 17: shardline.save.v1.Envelope.fitness:type_name -> shardline.save.v1.Fitness
-	1,  // 18: shardline.save.v1.Envelope.space:type_name -> shardline.save.v1.Space
-	6,  // 19: shardline.save.v1.Envelope.seat_record:type_name -> shardline.save.v1.SeatRecord
-	7,  // 20: shardline.save.v1.Envelope.move:type_name -> shardline.save.v1.Move
-	20, // 21: shardline.save.v1.Envelope.call:type_name -> shardline.save.v1.Call
-	21, // 22: shardline.save.v1.Envelope.answer:type_name -> shardline.save.v1.Answer
-	19, // 23: shardline.save.v1.Envelope.application:type_name -> shardline.save.v1.Application
-	14, // 24: shardline.save.v1.Answer.mark:type_name -> shardline.save.v1.ShardMark
-	22, // 25: shardline.save.v1.Answer.copy:type_name -> shardline.save.v1.Copy
-	23, // 26: shardline.save.v1.Marks.marks:type_name -> shardline.save.v1.Mark
-	3,  // 27: shardline.save.v1.Manifest.progress:type_name -> shardline.save.v1.Progress
-	23, // 28: shardline.save.v1.Manifest.marks:type_name -> shardline.save.v1.Mark
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	16, // 10: shardline.save.v1.Packet.mend:type_name -> shardline.save.v1.Mend
+	18, // 11: shardline.save.v1.Packet.pairs:type_name -> shardline.save.v1.Pairs
+	14, // 12: shardline.save.v1.Packet.recollection:type_name -> shardline.save.v1.Recollection
+	17, // 13: shardline.save.v1.Packet.merge:type_name -> shardline.save.v1.Merge
+	13, // 14: shardline.save.v1.Packet.vouch:type_name -> shardline.save.v1.Vouch
+	15, // 15: shardline.save.v1.Recollection.mark:type_name -> shardline.save.v1.ShardMark
+	6,  // 16: shardline.save.v1.Recollection.seat_record:type_name -> shardline.save.v1.SeatRecord
+	11, // 17: shardline.save.v1.Merge.tombstones:type_name -> shardline.save.v1.Tombstones
+	0,  // 18: shardline.save.v1.Envelope.fitness:type_name -> shardline.save.v1.Fitness
+	1,  // 19: shardline.save.v1.Envelope.space:type_name -> shardline.save.v1.Space
+	6,  // 20: shardline.save.v1.Envelope.seat_record:type_name -> shardline.save.v1.SeatRecord
+	7,  // 21: shardline.save.v1.Envelope.move:type_name -> shardline.save.v1.Move
+	22, // 22: shardline.save.v1.Envelope.call:type_name -> shardline.save.v1.Call
+	23, // 23: shardline.save.v1.Envelope.answer:type_name -> shardline.save.v1.Answer
+	20, // 24: shardline.save.v1.Envelope.application:type_name -> shardline.save.v1.Application
+	21, // 25: shardline.save.v1.Application.point:type_name -> shardline.save.v1.Point
+	15, // 26: shardline.save.v1.Point.mark:type_name -> shardline.save.v1.ShardMark
+	21, // 27: shardline.save.v1.Call.point:type_name -> shardline.save.v1.Point
+	15, // 28: shardline.save.v1.Answer.mark:type_name -> shardline.save.v1.ShardMark
+	21, // 29: shardline.save.v1.Answer.point:type_name -> shardline.save.v1.Point
+	24, // 30: shardline.save.v1.Answer.copy:type_name -> shardline.save.v1.Copy
+	25, // 31: shardline.save.v1.Marks.marks:type_name -> shardline.save.v1.Mark
+	3,  // 32: shardline.save.v1.Marks.as_of:type_name -> shardline.save.v1.Progress
+	3,  // 33: shardline.save.v1.Manifest.progress:type_name -> shardline.save.v1.Progress
+	25, // 34: shardline.save.v1.Manifest.marks:type_name -> shardline.save.v1.Mark
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_home_replica_savepb_save_proto_init() }
@@ -2829,8 +3046,10 @@ func file_home_replica_savepb_save_proto_init() {
 		(*Packet_Inquiry)(nil),
 		(*Packet_Recollection)(nil),
 		(*Packet_Merge)(nil),
+		(*Packet_Vouch)(nil),
+		(*Packet_Verdict)(nil),
 	}
-	file_home_replica_savepb_save_proto_msgTypes[16].OneofWrappers = []any{
+	file_home_replica_savepb_save_proto_msgTypes[17].OneofWrappers = []any{
 		(*Envelope_Raft)(nil),
 		(*Envelope_Call)(nil),
 		(*Envelope_Challenge)(nil),
@@ -2847,7 +3066,7 @@ func file_home_replica_savepb_save_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_home_replica_savepb_save_proto_rawDesc), len(file_home_replica_savepb_save_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   24,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
