@@ -32,6 +32,8 @@ type Request struct {
 	Send    *wire.Send
 	Arrived time.Duration
 	Done    func(*wire.Ack)
+	// Paid is set for a post that an earlier epoch has admitted. No rate holds it back, and it uses up none.
+	Paid bool
 	// Fence makes it no attempt. It is called, and must not block, once all earlier attempts have their answers.
 	Fence func()
 }

@@ -59,6 +59,8 @@ type Config struct {
 	Order func(shard uint32) replica.Order
 	// Mark returns how far the bridge knows any shard to have committed. It may be nil.
 	Mark func(shard uint32) marks.Mark
+	// Bans returns the revocations of a user. It may be nil.
+	Bans func(user string) []*wire.Ban
 	// Fatal reports an error for which the Host has closed itself.
 	Fatal func(error)
 	// Halt is that of store.Folder.

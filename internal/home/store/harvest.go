@@ -64,13 +64,17 @@ func (r readable) Find(name apply.Name) (chain.Record, error) {
 
 // unapplied returns what the rest of the log would save, if the copy is from before an epoch. The state must stand still.
 func (s *Shard) unapplied(before uint32) ([]apply.ChannelRun, error) {
+	return s.unappliedBelow(before, math.MaxUint64)
+}
+
+func (s *Shard) unappliedBelow(before uint32, index uint64) ([]apply.ChannelRun, error) {
 	var hard savepb.Hard
 	var progress savepb.Progress
 	if err := errors.Join(s.read(s.store.db, kindHard, &hard), s.read(s.store.db, kindProgress, &progress)); err != nil || hard.Epoch >= before {
 		return nil, err
 	}
 	var entries []*raftpb.Entry
-	err := s.store.scan(s.store.db, s.logKey(progress.Index+1), s.logKey(math.MaxUint64), func(key, value []byte) (bool, error) {
+	err := s.store.scan(s.store.db, s.logKey(progress.Index+1), s.logKey(index), func(key, value []byte) (bool, error) {
 		entries = append(entries, &raftpb.Entry{Index: new(binary.BigEndian.Uint64(key[prefixBytes:])), Data: slices.Clone(value[8:])})
 		return true, nil
 	})
@@ -103,8 +107,13 @@ func (s *Shard) addLogged(batch *pebble.Batch, before uint32) error {
 // eachRecord visits all that are stored, and passes over what is left of a table once it has met damage there.
 // It holds nothing still for long.
 func (s *Shard) eachRecord(ctx context.Context, visit func(channel string, record chain.Record) error) error {
+	first, _ := s.bounds(kindRecord)
+	return s.eachRecordFrom(ctx, first, visit)
+}
+
+func (s *Shard) eachRecordFrom(ctx context.Context, next []byte, visit func(channel string, record chain.Record) error) error {
 	const stepBytes = 64 << 20
-	for next, upper := s.bounds(kindRecord); next != nil; {
+	for _, upper := s.bounds(kindRecord); next != nil; {
 		at, size := next, 0
 		next = nil
 		err := s.store.scan(s.store.db, slices.Clone(at), upper, func(key, value []byte) (bool, error) {

@@ -75,6 +75,8 @@ type Shard struct {
 	Rivalled uint32 `json:"rivalled,omitempty"`
 	// Contested is set while the map has two forces that did not know of each other. Only a third starts the shard again.
 	Contested bool `json:"contested,omitempty"`
+	// Unheard are the bridges that hand their posts in to this epoch. A reader may ignore it.
+	Unheard Unheard `json:"unheard,omitzero"`
 	// ForcedMs is the operator's time at the last force under retention, or 0. A reader may ignore it.
 	ForcedMs int64 `json:"forced_ms,omitempty"`
 	// Empty lets this epoch start from a survivor that holds nothing, or not the latest copy.

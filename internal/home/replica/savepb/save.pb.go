@@ -1024,6 +1024,7 @@ type Packet struct {
 	//	*Packet_Inquiry
 	//	*Packet_Recollection
 	//	*Packet_Merge
+	//	*Packet_Stranded
 	//	*Packet_Vouch
 	//	*Packet_Verdict
 	Kind          isPacket_Kind `protobuf_oneof:"kind"`
@@ -1174,6 +1175,15 @@ func (x *Packet) GetMerge() *Merge {
 	return nil
 }
 
+func (x *Packet) GetStranded() *StrandedPosts {
+	if x != nil {
+		if x, ok := x.Kind.(*Packet_Stranded); ok {
+			return x.Stranded
+		}
+	}
+	return nil
+}
+
 func (x *Packet) GetVouch() *Vouch {
 	if x != nil {
 		if x, ok := x.Kind.(*Packet_Vouch); ok {
@@ -1247,6 +1257,11 @@ type Packet_Merge struct {
 	Merge *Merge `protobuf:"bytes,70,opt,name=merge,proto3,oneof"`
 }
 
+type Packet_Stranded struct {
+	// Follows a recollection that takes them. An empty one answers that they are saved.
+	Stranded *StrandedPosts `protobuf:"bytes,80,opt,name=stranded,proto3,oneof"`
+}
+
 type Packet_Vouch struct {
 	// Opens a link of its own to a holder. Each Marks that follows is answered by a verdict.
 	Vouch *Vouch `protobuf:"bytes,42,opt,name=vouch,proto3,oneof"`
@@ -1278,6 +1293,8 @@ func (*Packet_Inquiry) isPacket_Kind() {}
 func (*Packet_Recollection) isPacket_Kind() {}
 
 func (*Packet_Merge) isPacket_Kind() {}
+
+func (*Packet_Stranded) isPacket_Kind() {}
 
 func (*Packet_Vouch) isPacket_Kind() {}
 
@@ -1341,7 +1358,9 @@ func (x *Vouch) GetMayExpire() uint64 {
 // What a bridge knows of a shard, in which it need have no seat.
 type Recollection struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Mark  *ShardMark             `protobuf:"bytes,1,opt,name=mark,proto3" json:"mark,omitempty"`
+	// Set by the shard's leader, for a bridge that the last force has not heard.
+	TakesStranded *Progress  `protobuf:"bytes,80,opt,name=takes_stranded,json=takesStranded,proto3" json:"takes_stranded,omitempty"`
+	Mark          *ShardMark `protobuf:"bytes,1,opt,name=mark,proto3" json:"mark,omitempty"`
 	// The newest that it has, if it runs a seat or a learner.
 	SeatRecord *SeatRecord `protobuf:"bytes,2,opt,name=seat_record,json=seatRecord,proto3" json:"seat_record,omitempty"`
 	// Its wall clock.
@@ -1380,6 +1399,13 @@ func (x *Recollection) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Recollection.ProtoReflect.Descriptor instead.
 func (*Recollection) Descriptor() ([]byte, []int) {
 	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Recollection) GetTakesStranded() *Progress {
+	if x != nil {
+		return x.TakesStranded
+	}
+	return nil
 }
 
 func (x *Recollection) GetMark() *ShardMark {
@@ -1639,6 +1665,112 @@ func (x *Merge) GetThrough() []byte {
 	return nil
 }
 
+// Posts of a history that a force has left behind, each channel's in their order.
+type StrandedPosts struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The epoch that is to save them again.
+	Epoch         uint32          `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	All           []*StrandedPost `protobuf:"bytes,2,rep,name=all,proto3" json:"all,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StrandedPosts) Reset() {
+	*x = StrandedPosts{}
+	mi := &file_home_replica_savepb_save_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StrandedPosts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StrandedPosts) ProtoMessage() {}
+
+func (x *StrandedPosts) ProtoReflect() protoreflect.Message {
+	mi := &file_home_replica_savepb_save_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StrandedPosts.ProtoReflect.Descriptor instead.
+func (*StrandedPosts) Descriptor() ([]byte, []int) {
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *StrandedPosts) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *StrandedPosts) GetAll() []*StrandedPost {
+	if x != nil {
+		return x.All
+	}
+	return nil
+}
+
+type StrandedPost struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Channel       string                 `protobuf:"bytes,1,opt,name=channel,proto3" json:"channel,omitempty"`
+	Record        []byte                 `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StrandedPost) Reset() {
+	*x = StrandedPost{}
+	mi := &file_home_replica_savepb_save_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StrandedPost) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StrandedPost) ProtoMessage() {}
+
+func (x *StrandedPost) ProtoReflect() protoreflect.Message {
+	mi := &file_home_replica_savepb_save_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StrandedPost.ProtoReflect.Descriptor instead.
+func (*StrandedPost) Descriptor() ([]byte, []int) {
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *StrandedPost) GetChannel() string {
+	if x != nil {
+		return x.Channel
+	}
+	return ""
+}
+
+func (x *StrandedPost) GetRecord() []byte {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
 // Keys of the store in order, and their values.
 type Pairs struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1650,7 +1782,7 @@ type Pairs struct {
 
 func (x *Pairs) Reset() {
 	*x = Pairs{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[16]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1662,7 +1794,7 @@ func (x *Pairs) String() string {
 func (*Pairs) ProtoMessage() {}
 
 func (x *Pairs) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[16]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1675,7 +1807,7 @@ func (x *Pairs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pairs.ProtoReflect.Descriptor instead.
 func (*Pairs) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{16}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Pairs) GetKeys() [][]byte {
@@ -1743,7 +1875,7 @@ type Envelope struct {
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[17]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1755,7 +1887,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[17]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1768,7 +1900,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{17}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Envelope) GetAssignment() uint64 {
@@ -2070,7 +2202,7 @@ type Application struct {
 
 func (x *Application) Reset() {
 	*x = Application{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[18]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2082,7 +2214,7 @@ func (x *Application) String() string {
 func (*Application) ProtoMessage() {}
 
 func (x *Application) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[18]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2095,7 +2227,7 @@ func (x *Application) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Application.ProtoReflect.Descriptor instead.
 func (*Application) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{18}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Application) GetApplied() uint64 {
@@ -2130,7 +2262,7 @@ type Point struct {
 
 func (x *Point) Reset() {
 	*x = Point{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[19]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2142,7 +2274,7 @@ func (x *Point) String() string {
 func (*Point) ProtoMessage() {}
 
 func (x *Point) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[19]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2155,7 +2287,7 @@ func (x *Point) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Point.ProtoReflect.Descriptor instead.
 func (*Point) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{19}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Point) GetMark() *ShardMark {
@@ -2186,7 +2318,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[20]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2198,7 +2330,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[20]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2211,7 +2343,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{20}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Call) GetLastTerm() uint64 {
@@ -2285,7 +2417,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[21]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2297,7 +2429,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[21]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2310,7 +2442,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{21}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Answer) GetTerm() uint64 {
@@ -2445,7 +2577,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[22]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2457,7 +2589,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[22]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2470,7 +2602,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{22}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Copy) GetEpoch() uint32 {
@@ -2519,7 +2651,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[23]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2531,7 +2663,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[23]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2544,7 +2676,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{23}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Mark) GetChannel() string {
@@ -2600,7 +2732,7 @@ type Marks struct {
 
 func (x *Marks) Reset() {
 	*x = Marks{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[24]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2612,7 +2744,7 @@ func (x *Marks) String() string {
 func (*Marks) ProtoMessage() {}
 
 func (x *Marks) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[24]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2625,7 +2757,7 @@ func (x *Marks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Marks.ProtoReflect.Descriptor instead.
 func (*Marks) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{24}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Marks) GetMarks() []*Mark {
@@ -2653,7 +2785,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[25]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2665,7 +2797,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[25]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2678,7 +2810,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{25}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Manifest) GetProgress() *Progress {
@@ -2787,7 +2919,7 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\bdeletion\x18\x03 \x01(\fR\bdeletion\"<\n" +
 	"\n" +
 	"Tombstones\x12.\n" +
-	"\x03all\x18\x01 \x03(\v2\x1c.shardline.save.v1.TombstoneR\x03all\"\xeb\x04\n" +
+	"\x03all\x18\x01 \x03(\v2\x1c.shardline.save.v1.TombstoneR\x03all\"\xab\x05\n" +
 	"\x06Packet\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x129\n" +
 	"\benvelope\x18\x02 \x01(\v2\x1b.shardline.save.v1.EnvelopeH\x00R\benvelope\x123\n" +
@@ -2800,15 +2932,17 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\x05pairs\x18\t \x01(\v2\x18.shardline.save.v1.PairsH\x00R\x05pairs\x12\x1a\n" +
 	"\ainquiry\x18( \x01(\bH\x00R\ainquiry\x12E\n" +
 	"\frecollection\x18) \x01(\v2\x1f.shardline.save.v1.RecollectionH\x00R\frecollection\x120\n" +
-	"\x05merge\x18F \x01(\v2\x18.shardline.save.v1.MergeH\x00R\x05merge\x120\n" +
+	"\x05merge\x18F \x01(\v2\x18.shardline.save.v1.MergeH\x00R\x05merge\x12>\n" +
+	"\bstranded\x18P \x01(\v2 .shardline.save.v1.StrandedPostsH\x00R\bstranded\x120\n" +
 	"\x05vouch\x18* \x01(\v2\x18.shardline.save.v1.VouchH\x00R\x05vouch\x12\x1a\n" +
 	"\averdict\x18+ \x01(\tH\x00R\averdictB\x06\n" +
 	"\x04kind\"<\n" +
 	"\x05Vouch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x1d\n" +
 	"\n" +
-	"may_expire\x18\x02 \x01(\x06R\tmayExpire\"\xb5\x01\n" +
-	"\fRecollection\x120\n" +
+	"may_expire\x18\x02 \x01(\x06R\tmayExpire\"\xf9\x01\n" +
+	"\fRecollection\x12B\n" +
+	"\x0etakes_stranded\x18P \x01(\v2\x1b.shardline.save.v1.ProgressR\rtakesStranded\x120\n" +
 	"\x04mark\x18\x01 \x01(\v2\x1c.shardline.save.v1.ShardMarkR\x04mark\x12>\n" +
 	"\vseat_record\x18\x02 \x01(\v2\x1d.shardline.save.v1.SeatRecordR\n" +
 	"seatRecord\x12\x12\n" +
@@ -2834,7 +2968,13 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\n" +
 	"tombstones\x18\x04 \x01(\v2\x1d.shardline.save.v1.TombstonesR\n" +
 	"tombstones\x12\x18\n" +
-	"\athrough\x18\x05 \x01(\fR\athrough\"3\n" +
+	"\athrough\x18\x05 \x01(\fR\athrough\"X\n" +
+	"\rStrandedPosts\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x121\n" +
+	"\x03all\x18\x02 \x03(\v2\x1f.shardline.save.v1.StrandedPostR\x03all\"@\n" +
+	"\fStrandedPost\x12\x18\n" +
+	"\achannel\x18\x01 \x01(\tR\achannel\x12\x16\n" +
+	"\x06record\x18\x02 \x01(\fR\x06record\"3\n" +
 	"\x05Pairs\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\fR\x06values\"\x80\b\n" +
@@ -2955,36 +3095,38 @@ func file_home_replica_savepb_save_proto_rawDescGZIP() []byte {
 }
 
 var file_home_replica_savepb_save_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_home_replica_savepb_save_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_home_replica_savepb_save_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_home_replica_savepb_save_proto_goTypes = []any{
-	(Fitness)(0),         // 0: shardline.save.v1.Fitness
-	(Space)(0),           // 1: shardline.save.v1.Space
-	(*Batch)(nil),        // 2: shardline.save.v1.Batch
-	(*Progress)(nil),     // 3: shardline.save.v1.Progress
-	(*End)(nil),          // 4: shardline.save.v1.End
-	(*Hard)(nil),         // 5: shardline.save.v1.Hard
-	(*SeatRecord)(nil),   // 6: shardline.save.v1.SeatRecord
-	(*Move)(nil),         // 7: shardline.save.v1.Move
-	(*Holder)(nil),       // 8: shardline.save.v1.Holder
-	(*Tenure)(nil),       // 9: shardline.save.v1.Tenure
-	(*Tombstone)(nil),    // 10: shardline.save.v1.Tombstone
-	(*Tombstones)(nil),   // 11: shardline.save.v1.Tombstones
-	(*Packet)(nil),       // 12: shardline.save.v1.Packet
-	(*Vouch)(nil),        // 13: shardline.save.v1.Vouch
-	(*Recollection)(nil), // 14: shardline.save.v1.Recollection
-	(*ShardMark)(nil),    // 15: shardline.save.v1.ShardMark
-	(*Mend)(nil),         // 16: shardline.save.v1.Mend
-	(*Merge)(nil),        // 17: shardline.save.v1.Merge
-	(*Pairs)(nil),        // 18: shardline.save.v1.Pairs
-	(*Envelope)(nil),     // 19: shardline.save.v1.Envelope
-	(*Application)(nil),  // 20: shardline.save.v1.Application
-	(*Point)(nil),        // 21: shardline.save.v1.Point
-	(*Call)(nil),         // 22: shardline.save.v1.Call
-	(*Answer)(nil),       // 23: shardline.save.v1.Answer
-	(*Copy)(nil),         // 24: shardline.save.v1.Copy
-	(*Mark)(nil),         // 25: shardline.save.v1.Mark
-	(*Marks)(nil),        // 26: shardline.save.v1.Marks
-	(*Manifest)(nil),     // 27: shardline.save.v1.Manifest
+	(Fitness)(0),          // 0: shardline.save.v1.Fitness
+	(Space)(0),            // 1: shardline.save.v1.Space
+	(*Batch)(nil),         // 2: shardline.save.v1.Batch
+	(*Progress)(nil),      // 3: shardline.save.v1.Progress
+	(*End)(nil),           // 4: shardline.save.v1.End
+	(*Hard)(nil),          // 5: shardline.save.v1.Hard
+	(*SeatRecord)(nil),    // 6: shardline.save.v1.SeatRecord
+	(*Move)(nil),          // 7: shardline.save.v1.Move
+	(*Holder)(nil),        // 8: shardline.save.v1.Holder
+	(*Tenure)(nil),        // 9: shardline.save.v1.Tenure
+	(*Tombstone)(nil),     // 10: shardline.save.v1.Tombstone
+	(*Tombstones)(nil),    // 11: shardline.save.v1.Tombstones
+	(*Packet)(nil),        // 12: shardline.save.v1.Packet
+	(*Vouch)(nil),         // 13: shardline.save.v1.Vouch
+	(*Recollection)(nil),  // 14: shardline.save.v1.Recollection
+	(*ShardMark)(nil),     // 15: shardline.save.v1.ShardMark
+	(*Mend)(nil),          // 16: shardline.save.v1.Mend
+	(*Merge)(nil),         // 17: shardline.save.v1.Merge
+	(*StrandedPosts)(nil), // 18: shardline.save.v1.StrandedPosts
+	(*StrandedPost)(nil),  // 19: shardline.save.v1.StrandedPost
+	(*Pairs)(nil),         // 20: shardline.save.v1.Pairs
+	(*Envelope)(nil),      // 21: shardline.save.v1.Envelope
+	(*Application)(nil),   // 22: shardline.save.v1.Application
+	(*Point)(nil),         // 23: shardline.save.v1.Point
+	(*Call)(nil),          // 24: shardline.save.v1.Call
+	(*Answer)(nil),        // 25: shardline.save.v1.Answer
+	(*Copy)(nil),          // 26: shardline.save.v1.Copy
+	(*Mark)(nil),          // 27: shardline.save.v1.Mark
+	(*Marks)(nil),         // 28: shardline.save.v1.Marks
+	(*Manifest)(nil),      // 29: shardline.save.v1.Manifest
 }
 var file_home_replica_savepb_save_proto_depIdxs = []int32{
 	6,  // 0: shardline.save.v1.Batch.seat_record:type_name -> shardline.save.v1.SeatRecord
@@ -2993,40 +3135,43 @@ var file_home_replica_savepb_save_proto_depIdxs = []int32{
 	6,  // 3: shardline.save.v1.Hard.seat_record:type_name -> shardline.save.v1.SeatRecord
 	8,  // 4: shardline.save.v1.SeatRecord.holders:type_name -> shardline.save.v1.Holder
 	10, // 5: shardline.save.v1.Tombstones.all:type_name -> shardline.save.v1.Tombstone
-	19, // 6: shardline.save.v1.Packet.envelope:type_name -> shardline.save.v1.Envelope
-	19, // 7: shardline.save.v1.Packet.offer:type_name -> shardline.save.v1.Envelope
-	26, // 8: shardline.save.v1.Packet.marks:type_name -> shardline.save.v1.Marks
+	21, // 6: shardline.save.v1.Packet.envelope:type_name -> shardline.save.v1.Envelope
+	21, // 7: shardline.save.v1.Packet.offer:type_name -> shardline.save.v1.Envelope
+	28, // 8: shardline.save.v1.Packet.marks:type_name -> shardline.save.v1.Marks
 	3,  // 9: shardline.save.v1.Packet.end:type_name -> shardline.save.v1.Progress
 	16, // 10: shardline.save.v1.Packet.mend:type_name -> shardline.save.v1.Mend
-	18, // 11: shardline.save.v1.Packet.pairs:type_name -> shardline.save.v1.Pairs
+	20, // 11: shardline.save.v1.Packet.pairs:type_name -> shardline.save.v1.Pairs
 	14, // 12: shardline.save.v1.Packet.recollection:type_name -> shardline.save.v1.Recollection
 	17, // 13: shardline.save.v1.Packet.merge:type_name -> shardline.save.v1.Merge
-	13, // 14: shardline.save.v1.Packet.vouch:type_name -> shardline.save.v1.Vouch
-	15, // 15: shardline.save.v1.Recollection.mark:type_name -> shardline.save.v1.ShardMark
-	6,  // 16: shardline.save.v1.Recollection.seat_record:type_name -> shardline.save.v1.SeatRecord
-	11, // 17: shardline.save.v1.Merge.tombstones:type_name -> shardline.save.v1.Tombstones
-	0,  // 18: shardline.save.v1.Envelope.fitness:type_name -> shardline.save.v1.Fitness
-	1,  // 19: shardline.save.v1.Envelope.space:type_name -> shardline.save.v1.Space
-	6,  // 20: shardline.save.v1.Envelope.seat_record:type_name -> shardline.save.v1.SeatRecord
-	7,  // 21: shardline.save.v1.Envelope.move:type_name -> shardline.save.v1.Move
-	22, // 22: shardline.save.v1.Envelope.call:type_name -> shardline.save.v1.Call
-	23, // 23: shardline.save.v1.Envelope.answer:type_name -> shardline.save.v1.Answer
-	20, // 24: shardline.save.v1.Envelope.application:type_name -> shardline.save.v1.Application
-	21, // 25: shardline.save.v1.Application.point:type_name -> shardline.save.v1.Point
-	15, // 26: shardline.save.v1.Point.mark:type_name -> shardline.save.v1.ShardMark
-	21, // 27: shardline.save.v1.Call.point:type_name -> shardline.save.v1.Point
-	15, // 28: shardline.save.v1.Answer.mark:type_name -> shardline.save.v1.ShardMark
-	21, // 29: shardline.save.v1.Answer.point:type_name -> shardline.save.v1.Point
-	24, // 30: shardline.save.v1.Answer.copy:type_name -> shardline.save.v1.Copy
-	25, // 31: shardline.save.v1.Marks.marks:type_name -> shardline.save.v1.Mark
-	3,  // 32: shardline.save.v1.Marks.as_of:type_name -> shardline.save.v1.Progress
-	3,  // 33: shardline.save.v1.Manifest.progress:type_name -> shardline.save.v1.Progress
-	25, // 34: shardline.save.v1.Manifest.marks:type_name -> shardline.save.v1.Mark
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	18, // 14: shardline.save.v1.Packet.stranded:type_name -> shardline.save.v1.StrandedPosts
+	13, // 15: shardline.save.v1.Packet.vouch:type_name -> shardline.save.v1.Vouch
+	3,  // 16: shardline.save.v1.Recollection.takes_stranded:type_name -> shardline.save.v1.Progress
+	15, // 17: shardline.save.v1.Recollection.mark:type_name -> shardline.save.v1.ShardMark
+	6,  // 18: shardline.save.v1.Recollection.seat_record:type_name -> shardline.save.v1.SeatRecord
+	11, // 19: shardline.save.v1.Merge.tombstones:type_name -> shardline.save.v1.Tombstones
+	19, // 20: shardline.save.v1.StrandedPosts.all:type_name -> shardline.save.v1.StrandedPost
+	0,  // 21: shardline.save.v1.Envelope.fitness:type_name -> shardline.save.v1.Fitness
+	1,  // 22: shardline.save.v1.Envelope.space:type_name -> shardline.save.v1.Space
+	6,  // 23: shardline.save.v1.Envelope.seat_record:type_name -> shardline.save.v1.SeatRecord
+	7,  // 24: shardline.save.v1.Envelope.move:type_name -> shardline.save.v1.Move
+	24, // 25: shardline.save.v1.Envelope.call:type_name -> shardline.save.v1.Call
+	25, // 26: shardline.save.v1.Envelope.answer:type_name -> shardline.save.v1.Answer
+	22, // 27: shardline.save.v1.Envelope.application:type_name -> shardline.save.v1.Application
+	23, // 28: shardline.save.v1.Application.point:type_name -> shardline.save.v1.Point
+	15, // 29: shardline.save.v1.Point.mark:type_name -> shardline.save.v1.ShardMark
+	23, // 30: shardline.save.v1.Call.point:type_name -> shardline.save.v1.Point
+	15, // 31: shardline.save.v1.Answer.mark:type_name -> shardline.save.v1.ShardMark
+	23, // 32: shardline.save.v1.Answer.point:type_name -> shardline.save.v1.Point
+	26, // 33: shardline.save.v1.Answer.copy:type_name -> shardline.save.v1.Copy
+	27, // 34: shardline.save.v1.Marks.marks:type_name -> shardline.save.v1.Mark
+	3,  // 35: shardline.save.v1.Marks.as_of:type_name -> shardline.save.v1.Progress
+	3,  // 36: shardline.save.v1.Manifest.progress:type_name -> shardline.save.v1.Progress
+	27, // 37: shardline.save.v1.Manifest.marks:type_name -> shardline.save.v1.Mark
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_home_replica_savepb_save_proto_init() }
@@ -3046,10 +3191,11 @@ func file_home_replica_savepb_save_proto_init() {
 		(*Packet_Inquiry)(nil),
 		(*Packet_Recollection)(nil),
 		(*Packet_Merge)(nil),
+		(*Packet_Stranded)(nil),
 		(*Packet_Vouch)(nil),
 		(*Packet_Verdict)(nil),
 	}
-	file_home_replica_savepb_save_proto_msgTypes[17].OneofWrappers = []any{
+	file_home_replica_savepb_save_proto_msgTypes[19].OneofWrappers = []any{
 		(*Envelope_Raft)(nil),
 		(*Envelope_Call)(nil),
 		(*Envelope_Challenge)(nil),
@@ -3066,7 +3212,7 @@ func file_home_replica_savepb_save_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_home_replica_savepb_save_proto_rawDesc), len(file_home_replica_savepb_save_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   26,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,37 @@
+package apply
+
+import (
+	"slices"
+
+	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// A post is stranded if it was saved in a history that a force has left behind.
+
+// MayBeStranded reports whether a shard that has come so far may lack a message of an earlier epoch, and would still keep it.
+// rivalled is as in netmap.Shard.
+func MayBeStranded(id chain.ID, shard *savepb.Progress, rivalled uint32) bool {
+	shared := func(end *savepb.End) bool {
+		return end.Epoch == id.Epoch() && uint64(id.Stamp()) <= end.Stamp && (end.Epoch == 0 || end.Epoch > rivalled)
+	}
+	return uint64(id.Stamp()) >= shard.Cutoff && !slices.ContainsFunc(shard.Ends, shared)
+}
+
+// SendAgain returns the send that made a stranded post, or nil if that has expired or has been deleted.
+// It has the post's key and salt, so it is saved once at most, and a tombstone that comes later still covers it.
+func (j Judge) SendAgain(channel string, post chain.Record) (*wire.Content, error) {
+	if post.Kind() != wire.Kind_KIND_POST || post.Erased() || post.ID().Stamp() < j.Cutoff {
+		return nil, nil
+	}
+	name := NameOfRecord(channel, post)
+	for _, under := range []Name{name, {User: name.User}} {
+		known, err := j.Tombstones(under)
+		if err != nil || slices.ContainsFunc(known, func(t Tombstone) bool { return t.Covers(post) }) {
+			return nil, err
+		}
+	}
+	sender, salt := post.Sender(), post.Salt()
+	return &wire.Content{Channel: channel, User: name.User, Key: name.Key, Sender: sender[:], Salt: salt[:], Payload: post.Payload()}, nil
+}

@@ -1,0 +1,33 @@
+package netmap
+
+import (
+	"slices"
+
+	"github.com/shardline/shardline/internal/proto/identity"
+)
+
+// Unheard names the bridges whose copies of a shard a force could not take in: holders that did not answer, and those of a
+// rival force. Nobody has chosen to give up their posts, so the shard saves those again once it can reach them.
+type Unheard struct {
+	// Signers ends with zeros. It has room for the holders of two histories.
+	Signers [2 * Seats]uint32 `json:"signers"`
+	// Since is the map version of the first force that any of them has missed.
+	Since uint64 `json:"since"`
+}
+
+// Has reports whether a bridge is one of them.
+func (u Unheard) Has(bridge identity.Key) bool {
+	return u.Since > 0 && slices.Contains(u.Signers[:], bridge.Signer())
+}
+
+// With adds a bridge that has missed the force of a map version, if there is room.
+func (u Unheard) With(bridge identity.Key, missed uint64) Unheard {
+	free := slices.Index(u.Signers[:], 0)
+	if free >= 0 && !u.Has(bridge) {
+		u.Signers[free] = bridge.Signer()
+	}
+	if u.Since == 0 || missed < u.Since {
+		u.Since = missed
+	}
+	return u
+}
