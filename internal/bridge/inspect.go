@@ -24,6 +24,10 @@ type Inspection struct {
 	PastTerms map[uint32][]marks.Mark `json:"past_terms,omitempty"`
 	// InDoubt lists the shards in which its data may lack messages that another seat has.
 	InDoubt []uint32 `json:"in_doubt,omitempty"`
+	// Heard has the encoded seat record of each shard that has healed itself.
+	Heard map[uint32][]byte `json:"heard,omitempty"`
+	// Emptied is set once it has no seat, and no message in its data folder.
+	Emptied bool `json:"emptied,omitempty"`
 	// AwaitedMap is the version that Status.LostMap is about.
 	AwaitedMap uint64 `json:"awaited_map,omitempty"`
 	// MapDigest tells the bridge's map from another of its version. An answer to an order has none.
@@ -41,6 +45,7 @@ func (b *Bridge) inspect(l *link.Link, mandated bool, request *wire.Inspect) Ins
 	answer := Inspection{Status: b.Status(request.Channel), Taken: taken, AwaitedMap: b.awaited.Load()}
 	answer.Unlinked = slices.Compact(slices.Sorted(slices.Values(append(answer.Unlinked, unreached...))))
 	answer.Copies, answer.Purging = b.host.Copies()
+	answer.Heard, answer.Emptied = b.heardRecords(), b.host.Emptied()
 	if request.User != "" {
 		answer.User = b.userStatus(request.User)
 	}
@@ -49,6 +54,16 @@ func (b *Bridge) inspect(l *link.Link, mandated bool, request *wire.Inspect) Ins
 	answer.Busiest, answer.InDoubt = b.host.Busiest(ctx), b.host.Doubts()
 	answer.PastTerms, answer.MapDigest = b.marksBesides(answer.Marks), b.signed.Load().Digest
 	return answer
+}
+
+func (b *Bridge) heardRecords() map[uint32][]byte {
+	m, records := b.netmap.Load(), map[uint32][]byte{}
+	for number, shard := range m.Shards {
+		if shard.Healed() {
+			records[uint32(number)] = []byte(shard.Real.Record)
+		}
+	}
+	return records
 }
 
 // marksBesides returns the past terms and the witness's entry. Until an epoch is about to end, only those past the told marks are news,

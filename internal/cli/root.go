@@ -31,7 +31,11 @@ type Group struct {
 
 // Main runs a program that has a peer's commands and the given ones.
 func Main(name string, groups ...Group) {
-	if err := newRoot(name, groups).ExecuteContext(untilSignal()); err != nil {
+	err := newRoot(name, groups).ExecuteContext(untilSignal())
+	if failure := outputFailure.Load(); err == nil && failure != nil {
+		err = fmt.Errorf("the command has been carried out, but its output is lost: %w", *failure)
+	}
+	if err != nil {
 		// Standard error may be a pipe that nobody reads.
 		time.AfterFunc(lastWordsTime, func() { os.Exit(1) })
 		fmt.Fprintf(os.Stderr, "%s: %s\n", name, printableLines(err.Error()))

@@ -54,7 +54,7 @@ func sendCommand() *cobra.Command {
 		case *asJSON:
 			return PrintJSON(os.Stdout, ack)
 		}
-		fmt.Println(Printable(fmt.Sprintf("saved %s #%d as %s on %s", ack.Channel, ack.Seq, ack.ID, strings.Join(ack.SavedBy, ", "))))
+		Say(fmt.Sprintf("saved %s #%d as %s on %s", ack.Channel, ack.Seq, ack.ID, strings.Join(ack.SavedBy, ", ")))
 		return nil
 	})
 }

@@ -71,7 +71,7 @@ func (f backupFlags) request(ctx context.Context, destination string) error {
 	if err := operate.RequestBackup(ctx, f.admin, key, destination); err != nil {
 		return err
 	}
-	fmt.Println("backed up to", cli.Printable(destination))
+	say("backed up to " + destination)
 	return nil
 }
 

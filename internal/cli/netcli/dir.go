@@ -27,6 +27,9 @@ func withNetwork(cmd *cobra.Command, run func(network *operate.Network, args []s
 		if network.Unstored != nil {
 			fmt.Fprintf(os.Stderr, "warning: this folder's %s stays behind the bridges': %v\n", operate.MapFile, network.Unstored)
 		}
+		if network.Unnoted != nil {
+			fmt.Fprintf(os.Stderr, "warning: this folder cannot keep a note for a restore, so repeat the command in one that can, or after a restore: %v\n", network.Unnoted)
+		}
 		return err
 	}
 	return cmd

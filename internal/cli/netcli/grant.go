@@ -51,7 +51,7 @@ func grantCommand() *cobra.Command {
 		}
 		token, err := network.Grant(args[0], grant, *lifetime)
 		if err == nil {
-			fmt.Println(token)
+			say(token)
 		}
 		return err
 	})

@@ -36,7 +36,7 @@ func networkCommand() *cobra.Command {
 	return cmd
 }
 
-func say(line string) { fmt.Println(cli.Printable(line)) }
+func say(line string) { cli.Say(line) }
 
 func warn(warnings []string) {
 	for _, warning := range warnings {
@@ -44,15 +44,24 @@ func warn(warnings []string) {
 	}
 }
 
+// hostsFile is read only once, since it may be a pipe.
+type hostsFile struct{ path, text string }
+
 // readHosts takes no more than a map can hold.
-func readHosts(path string) ([]netmap.Bridge, error) {
+func readHosts(path string) (hostsFile, []netmap.Bridge, error) {
 	text, err := keyfile.ReadSmall(path, wire.MaxFrameBytes)
 	if err != nil {
-		return nil, err
+		return hostsFile{}, nil, err
 	}
-	bridges, err := operate.ParseHosts(string(text))
+	file := hostsFile{path, string(text)}
+	bridges, err := file.over(nil)
+	return file, bridges, err
+}
+
+func (f hostsFile) over(known []netmap.Bridge) ([]netmap.Bridge, error) {
+	bridges, err := operate.ParseHosts(f.text, known...)
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+		return nil, fmt.Errorf("%s: %w", f.path, err)
 	}
 	return bridges, nil
 }
@@ -74,7 +83,7 @@ func createCommand() *cobra.Command {
 			return fmt.Errorf("--shards must be 1 to %d", chain.MaxShards)
 		}
 		draft := netmap.Map{Name: *name, Limits: netmap.DefaultLimits(), DialRanges: []netip.Prefix{}}
-		if draft.Bridges, err = readHosts(args[0]); err != nil {
+		if _, draft.Bridges, err = readHosts(args[0]); err != nil {
 			return err
 		}
 		if draft.Shards, err = netmap.Layout(draft.Bridges, *shards); err != nil {
@@ -92,7 +101,7 @@ func createCommand() *cobra.Command {
 			return err
 		}
 		showMap(network.Map)
-		fmt.Println()
+		say("")
 		say("Copy " + filepath.Join(*dir, operate.MapFile) + " to each bridge. Keep the two .pem files beside it secret.")
 		warn(operate.Weaknesses(network.Map))
 		return nil
@@ -113,7 +122,7 @@ func showCommand() *cobra.Command {
 }
 
 func showMap(m *netmap.Map) {
-	t := cli.NewTable(os.Stdout)
+	t := cli.NewTable(cli.Stdout)
 	t.Row("network", m.Network)
 	t.Row("name", m.Name)
 	t.Row("version", m.Version)

@@ -1,6 +1,7 @@
 package netcli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -12,17 +13,6 @@ import (
 	"github.com/shardline/shardline/internal/cli/operate"
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
-
-// editCommand is a command that makes one change to the map.
-func editCommand(cmd *cobra.Command, edit func(args []string) (operate.Edit, error)) *cobra.Command {
-	return withNetwork(cmd, func(network *operate.Network, args []string) error {
-		change, err := edit(args)
-		if err != nil {
-			return err
-		}
-		return afterChange(cmd.Context(), network, network.Change(cmd.Context(), change, say))
-	})
-}
 
 func afterChange(ctx context.Context, network *operate.Network, failure error) error {
 	if failure != nil {
@@ -65,15 +55,23 @@ func addCommand() *cobra.Command {
 		Long:  "Add bridges without seats. Start them with the new map, then seat them with replace, move or rebalance.\n" + hostsForm,
 		Args:  cli.Arguments(1, 1),
 	}
-	return editCommand(cmd, func(args []string) (operate.Edit, error) {
-		bridges, err := readHosts(args[0])
-		return operate.Add(bridges), err
+	return withNetwork(cmd, func(network *operate.Network, args []string) error {
+		hosts, _, err := readHosts(args[0])
+		if err != nil {
+			return err
+		}
+		return afterChange(cmd.Context(), network, network.List(cmd.Context(), func(draft *netmap.Map) error {
+			bridges, err := hosts.over(draft.Bridges)
+			return cmp.Or(err, operate.Add(bridges)(draft))
+		}, say))
 	})
 }
 
 func removeCommand() *cobra.Command {
-	return editCommand(&cobra.Command{Use: "remove BRIDGE", Short: "Retire a bridge that has no seats", Args: cli.Arguments(1, 1)},
-		func(args []string) (operate.Edit, error) { return operate.Remove(args[0]), nil })
+	cmd := &cobra.Command{Use: "remove BRIDGE", Short: "Retire a bridge that has no seats", Args: cli.Arguments(1, 1)}
+	return withNetwork(cmd, func(network *operate.Network, args []string) error {
+		return afterChange(cmd.Context(), network, network.Change(cmd.Context(), operate.Remove(args[0]), say))
+	})
 }
 
 func replaceCommand() *cobra.Command {

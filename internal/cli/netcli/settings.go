@@ -7,11 +7,8 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 
-	"github.com/shardline/shardline/internal/cli"
 	"github.com/shardline/shardline/internal/cli/operate"
-	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
@@ -121,29 +118,4 @@ func parseEach[T any](flag string, texts []string, parse func(string) (T, error)
 		}
 	}
 	return values, nil
-}
-
-func setCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "set", Short: "Change limits, retention, healing, dial ranges or grant issuers", Args: cli.Arguments(0, 0)}
-	settings := settingFlags(cmd, netmap.Limits{})
-	issuers := cmd.Flags().StringSlice("issuer", nil, "the public `key` of every grant issuer, the folder's own among them")
-	yes := cmd.Flags().Bool("yes", false, "accept that a shorter retention deletes messages")
-	return withNetwork(cmd, func(network *operate.Network, _ []string) error {
-		given := false
-		cmd.Flags().Visit(func(flag *pflag.Flag) { given = given || flag.Name != "dir" && flag.Name != "yes" })
-		if !given {
-			return errors.New("name a setting to change (see `shardline network set --help`)")
-		}
-		return network.Change(cmd.Context(), func(m *netmap.Map) (err error) {
-			if cmd.Flags().Changed("issuer") {
-				m.Issuers, err = parseEach("issuer", *issuers, identity.Parse)
-			}
-			before := m.Limits
-			if err = errors.Join(err, settings(m)); err == nil && !*yes && m.Limits.KeepsLess(before) {
-				return fmt.Errorf("nothing was changed: retention is %s, and this would delete every message older than %s "+
-					"from all bridges, for good: if you mean that, repeat this with --yes", describeRetention(before), describeRetention(m.Limits))
-			}
-			return err
-		}, say)
-	})
 }

@@ -105,7 +105,7 @@ func showNetwork(t cli.Table, m *netmap.Map, survey operate.Survey) {
 	for i, shard := range m.Shards {
 		sound, peers := 0, 0
 		for _, name := range shard.Seats {
-			if survey.Unsound(m, name, uint32(i)) == "" {
+			if survey.Sound(m, name, uint32(i)) {
 				sound++
 			}
 			if seat := survey.Of(name).Seat(uint32(i)); seat != nil {

@@ -30,7 +30,7 @@ func upCommand() *cobra.Command {
 			return err
 		}
 		if *hold {
-			fmt.Println("The bridges are held. Run `shardline network force all` in another terminal.")
+			say("The bridges are held. Run `shardline network force all --survivor BRIDGE` in another terminal, with a --survivor for each bridge.")
 		}
 		network, err := localnet.Start(cmd.Context(), localnet.Options{
 			Dir: *dir, Held: *hold,
@@ -60,16 +60,16 @@ func greet(dir string, network *localnet.Network) {
 			peers = append(peers, node)
 		}
 	}
-	fmt.Printf("Shardline is up: %d bridges and %d peers, listed in %s\n\nChat in a browser:\n  %s\n\nOr in another terminal:\n",
+	fmt.Fprintf(cli.Stdout, "Shardline is up: %d bridges and %d peers, listed in %s\n\nChat in a browser:\n  %s\n\nOr in another terminal:\n",
 		len(network.Nodes)-len(peers), len(peers), filepath.Join(dir, localnet.NodesFile), network.Page)
 	quoted := func(parts ...string) string { return cli.ShellWord(filepath.Join(append([]string{dir}, parts...)...)) }
 	program := quoted("bin", "shardline")
 	if len(peers) > 0 {
 		first, last := peers[0], peers[len(peers)-1]
-		fmt.Printf("  %s send --peer %s general 'Hello, Commonhall'\n", program, quoted(first.Name))
-		fmt.Printf("  %s history --peer %s general\n", program, quoted(last.Name))
-		fmt.Printf("  %s tail --peer %s general\n", program, quoted(last.Name))
-		fmt.Printf("  curl -H 'Authorization: Bearer %s' '%s/v1/messages?channel=general' -d 'Hello from curl'\n", first.Token, first.API)
+		fmt.Fprintf(cli.Stdout, "  %s send --peer %s general 'Hello, Commonhall'\n", program, quoted(first.Name))
+		fmt.Fprintf(cli.Stdout, "  %s history --peer %s general\n", program, quoted(last.Name))
+		fmt.Fprintf(cli.Stdout, "  %s tail --peer %s general\n", program, quoted(last.Name))
+		fmt.Fprintf(cli.Stdout, "  curl -H 'Authorization: Bearer %s' '%s/v1/messages?channel=general' -d 'Hello from curl'\n", first.Token, first.API)
 	}
-	fmt.Printf("  %s status --dir %s\n\nCtrl-C stops it.\n", program, quoted())
+	fmt.Fprintf(cli.Stdout, "  %s status --dir %s\n\nCtrl-C stops it.\n", program, quoted())
 }

@@ -6,21 +6,31 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"reflect"
 	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
+// intent is what a command wants of the bridges. It cannot be told from the draft, which an old folder may find unchanged.
+type intent int
+
+const (
+	// deciding needs a quorum, before the change and after it.
+	deciding intent = iota
+	// listing only says where bridges are, or records what the shards have done. That must work with most bridges down,
+	// since it is how they are brought back.
+	listing
+)
+
 // Change signs and publishes a change, unless that could stall a shard or be lost with one disk,
 // and waits until each bridge that gains a seat is cleared. It tells say how it is getting on.
 func (n *Network) Change(ctx context.Context, edit Edit, say func(string)) error {
 	opened := n.Map
-	before, moves, err := n.amend(ctx, edit, say)
+	before, moves, err := n.amend(ctx, deciding, edit, say)
 	for deadline := time.Now().Add(GraceTime); errors.Is(err, errUnsound) && n.Map == opened && time.Now().Before(deadline); {
 		time.Sleep(pollTime)
-		before, moves, err = n.amend(ctx, edit, say)
+		before, moves, err = n.amend(ctx, deciding, edit, say)
 	}
 	if err != nil {
 		return err
@@ -28,8 +38,14 @@ func (n *Network) Change(ctx context.Context, edit Edit, say func(string)) error
 	return n.awaitMoves(ctx, before, moves, say)
 }
 
+// List is Change for an edit that only adds bridges or says where they are, however few answer.
+func (n *Network) List(ctx context.Context, edit Edit, say func(string)) error {
+	_, _, err := n.amend(ctx, listing, edit, say)
+	return err
+}
+
 // amend makes a change while the bridges are reserved.
-func (n *Network) amend(ctx context.Context, edit Edit, say func(string)) (before Survey, moves []Move, err error) {
+func (n *Network) amend(ctx context.Context, meant intent, edit Edit, say func(string)) (before Survey, moves []Move, err error) {
 	opened := n.Map
 	before, release, err := n.reserve(ctx)
 	if err != nil {
@@ -40,7 +56,7 @@ func (n *Network) amend(ctx context.Context, edit Edit, say func(string)) (befor
 	draft, err := n.Preview(before, seen(before.newlyWhole(held), held.Version, edit))
 	if err == nil {
 		moves = requestsIn(held, draft)
-		err = n.checkChange(ctx, before, draft, moves)
+		err = n.checkChange(ctx, meant, before, draft, moves)
 	}
 	if err != nil && n.Map != opened {
 		err = fmt.Errorf("%w\nanother command has changed the map: see `shardline network show`, and decide again", err)
@@ -48,37 +64,48 @@ func (n *Network) amend(ctx context.Context, edit Edit, say func(string)) (befor
 	if err != nil {
 		return nil, nil, err
 	}
-	return before, moves, n.announce(ctx, draft, say)
+	return before, moves, n.announce(ctx, meant, before, draft, say)
 }
 
 // announce signs a draft and hands it out. The folder keeps it only once a bridge has, so that a command which fails
 // leaves nothing behind to take effect later. A list of hosts is kept at once, since the bridges may have to be started with it.
-func (n *Network) announce(ctx context.Context, draft *netmap.Map, say func(string)) error {
+func (n *Network) announce(ctx context.Context, meant intent, before Survey, draft *netmap.Map, say func(string)) error {
+	old := n.Map
 	signed, err := n.signed(draft)
+	if err == nil && meant == listing {
+		err = n.Learn(signed)
+	}
 	if err != nil {
 		return err
 	}
-	untaken := errors.New("no bridge has confirmed the change: see `shardline status`, and repeat the command")
-	if onlyListsHosts(*n.Map, *draft) {
-		untaken = errors.New("the change is signed and not yet in effect: run `shardline network publish` once a bridge answers")
-		if err := n.store(signed); err != nil {
-			return err
-		}
-	}
-	survey, err := (&Network{Dir: n.Dir, Map: signed}).visitAll(ctx, signed.Bridges, visit{publish: true})
+	after, err := (&Network{Dir: n.Dir, Map: signed}).visitAll(ctx, signed.Bridges, visit{publish: true})
 	if err != nil {
 		return err
 	}
-	if holders := survey.tellHolders(signed, say); holders == 0 {
-		return untaken
+	switch taken := after.tellHolders(signed, say) > 0; {
+	case !taken && meant == listing && n.Unstored == nil:
+		return errors.New("the change is signed and not yet in effect: run `shardline network publish` once a bridge answers")
+	case !taken:
+		return errors.New("no bridge has confirmed the change: see `shardline status`, and repeat the command")
 	}
-	return cmp.Or(n.Learn(signed), n.learnFrom(survey))
+	if err := cmp.Or(n.Learn(signed), n.learnFrom(after)); err != nil || meant == listing {
+		return err
+	}
+	if before.checkQuorum(old, func(name string) bool { return after.hasTaken(signed, name) }) != nil {
+		return errors.New("too few bridges have taken the change, so it is in effect only where it has reached, and one lost disk could undo it: " +
+			"run `shardline network publish` once the others answer")
+	}
+	return nil
+}
+
+func (s Survey) hasTaken(m *netmap.Map, name string) bool {
+	return s.answers(name) && s.Of(name).Status.MapVersion >= m.Version
 }
 
 // tellHolders says which bridges have taken a new map, and counts them.
 func (s Survey) tellHolders(m *netmap.Map, say func(string)) (holders int) {
 	for _, bridge := range m.Bridges {
-		if s.Of(bridge.Name).Status == nil {
+		if !s.hasTaken(m, bridge.Name) {
 			say(s.Absent(m, bridge.Name))
 		} else {
 			holders++
@@ -104,23 +131,20 @@ func (n *Network) handOut(ctx context.Context) (Survey, error) {
 	return survey, cmp.Or(err, n.learnFrom(survey))
 }
 
-func (n *Network) checkChange(ctx context.Context, survey Survey, draft *netmap.Map, moves []Move) error {
+func (n *Network) checkChange(ctx context.Context, meant intent, survey Survey, draft *netmap.Map, moves []Move) error {
 	held := survey.InForce(n.Map)
 	if err := cmp.Or(n.checkIssuers(draft), checkMoves(held, survey, moves), checkRetirements(held, draft, survey), checkCapacity(held, draft)); err != nil {
 		return err
 	}
-	if !survey.majority(held) && !onlyListsHosts(*n.Map, *draft) {
-		err := errors.New("nothing was changed: more than half of the seated bridges must answer, or this could undo another change")
+	// A list that this folder has already says nothing to bridges that may have a later one.
+	saysNothing := slices.Equal(draft.Bridges, n.Map.Bridges) && slices.Equal(draft.Shards, n.Map.Shards)
+	if err := survey.checkQuorum(n.Map, survey.answers); err != nil && (meant == deciding || saysNothing) {
 		for _, report := range survey {
 			if report.Status == nil {
 				err = errors.Join(err, errors.New(survey.Absent(n.Map, report.Name)))
 			}
 		}
-		return err
-	}
-	if !survey.twoHolders(n.Map) && !onlyListsHosts(*n.Map, *draft) {
-		return errors.New("nothing was changed: two bridges that still hold a seat must answer, or one lost disk could undo this change: " +
-			"see `shardline network check`")
+		return fmt.Errorf("nothing was changed: %w", err)
 	}
 	return n.checkAddresses(ctx, survey, draft)
 }
@@ -145,14 +169,6 @@ func checkCapacity(held, draft *netmap.Map) error {
 		return fmt.Errorf("nothing was changed: %w", err)
 	}
 	return nil
-}
-
-// onlyListsHosts reports whether a draft only adds bridges, says where they are, or records what the shards have done.
-// That must work with most bridges down, since it is how they are brought back.
-func onlyListsHosts(old, draft netmap.Map) bool {
-	asksNothing := slices.EqualFunc(old.Shards, draft.Shards, func(was, is netmap.Shard) bool { return was.Epoch == is.Epoch && was.Since == is.Since })
-	draft.Version, draft.Bridges, draft.Shards = old.Version, old.Bridges, old.Shards
-	return asksNothing && reflect.DeepEqual(old, draft)
 }
 
 // checkAddresses keeps a mistyped address from cutting a running bridge off.

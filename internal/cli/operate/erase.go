@@ -44,7 +44,10 @@ func (n *Network) Erase(ctx context.Context, user string) (deleted uint64, err e
 	if err != nil {
 		return 0, err
 	}
-	return (&Network{Dir: n.Dir, Map: survey.InForce(n.Map)}).eraseEverywhere(ctx, user)
+	held := &Network{Dir: n.Dir, Map: survey.InForce(n.Map)}
+	deleted, err = held.eraseEverywhere(ctx, user)
+	n.Unnoted = held.Unnoted
+	return deleted, err
 }
 
 func (n *Network) newEraser() (*eraser, error) {
@@ -69,7 +72,7 @@ func (n *Network) eraseEverywhere(ctx context.Context, user string) (deleted uin
 		})
 	}
 	shards.Wait()
-	return e.deleted.Load(), errors.Join(append(failures, n.noteErasures(slices.Concat(done...)))...)
+	return e.deleted.Load(), errors.Join(append(failures, n.unlessReadOnly(n.noteErasures(slices.Concat(done...))))...)
 }
 
 // GiveErasures adds the folder's erasures to the shards' sets of deletions, at the bridge that to names for each, unless that is "".

@@ -10,8 +10,8 @@ import (
 )
 
 // healAfterAMove moves a seat to bridge-3, which then dies. Healing gives it to bridge-4, which no signed fact says.
-func healAfterAMove(t *testing.T) (*testnet.Network, *Network) {
-	running, say := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 5}), func(string) {}
+func healAfterAMove(t *testing.T, bridges int) (*testnet.Network, *Network) {
+	running, say := testnet.Start(t, testnet.Config{Shards: 1, Bridges: bridges}), func(string) {}
 	n := folderOf(t, running)
 	_, err := running.Peer(t).Send(t.Context(), "club", nil)
 	check(t, err)
@@ -30,7 +30,7 @@ func healAfterAMove(t *testing.T) (*testnet.Network, *Network) {
 
 func TestCommandsGoByTheHoldersThatHealingHasChosen(t *testing.T) {
 	t.Parallel()
-	_, n := healAfterAMove(t)
+	_, n := healAfterAMove(t, 5)
 	asked, say := n.Map.Shards[0].Asked(), func(string) {}
 	if err := n.Change(t.Context(), Remove("bridge-4"), say); err == nil || !strings.Contains(err.Error(), "still has seats") {
 		t.Errorf("removing the new holder gave %v", err)
@@ -47,7 +47,7 @@ func TestCommandsGoByTheHoldersThatHealingHasChosen(t *testing.T) {
 
 func TestAForceKeepsTheHoldersThatHealingHasChosen(t *testing.T) {
 	t.Parallel()
-	running, n := healAfterAMove(t)
+	running, n := healAfterAMove(t, 5)
 	survey, err := n.Survey(t.Context(), "")
 	check(t, err)
 	check(t, n.Force(testnet.Context(t), survey, survey.ForceFromBest([]uint32{0}, []string{"bridge-0"}), func(string) {}))

@@ -49,6 +49,17 @@ func (s Survey) Unsound(m *netmap.Map, name string, shard uint32) string {
 	return cmp.Or(s.Unready(m, name, shard), s.shortOfDisk(name))
 }
 
+// Sound is Unsound's opposite, but for a folder's map that the bridge lacks, which does not keep its seat from running.
+func (s Survey) Sound(m *netmap.Map, name string, shard uint32) bool {
+	return s.keepsUp(m, name, shard) && s.shortOfDisk(name) == ""
+}
+
+// keepsUp goes by the seat's own report, in the map's epoch.
+func (s Survey) keepsUp(m *netmap.Map, name string, shard uint32) bool {
+	seat := s.Of(name).Seat(shard)
+	return seat != nil && seat.Epoch == m.Shards[shard].Epoch && seat.Cleared && !seat.OutOfTouch
+}
+
 func (s Survey) shortOfDisk(name string) string {
 	status := s.Of(name).Status
 	if status != nil && (status.DiskLow || slices.ContainsFunc(status.Shards, func(seat bridge.ShardStatus) bool { return seat.DiskLow })) {

@@ -26,6 +26,12 @@ func (s Survey) newestRecord(m *netmap.Map, shard uint32) group.Status {
 			newest = seat.Status
 		}
 	}
+	// The holders may all be down, and every bridge hears of a healing.
+	for _, report := range s {
+		if heard := report.heard[shard]; heard.Epoch == m.Shards[shard].Epoch && heard.Entry.Index > newest.HoldersSince {
+			newest.ShowRecord(m, shard, heard)
+		}
+	}
 	return newest
 }
 
@@ -50,20 +56,6 @@ func withMembers(m *netmap.Map, shard netmap.Shard, members []string) netmap.Sha
 		}
 	}
 	return shard
-}
-
-// twoHolders reports whether two bridges that hold a seat have answered. A bridge that has lost its disk
-// takes the word of the other holders for the map, and does not wait for a bridge that has been vacated.
-func (s Survey) twoHolders(m *netmap.Map) bool {
-	answering := map[string]bool{}
-	for shard := range uint32(len(m.Shards)) {
-		for _, name := range s.Holders(m, shard) {
-			if s.Of(name).Status != nil {
-				answering[name] = true
-			}
-		}
-	}
-	return len(answering) >= 2
 }
 
 // Involved returns the bridges that the map wants in a shard, and then those that have yet to leave it.

@@ -12,8 +12,8 @@ import (
 )
 
 // ParseHosts reads a list of bridges, one a line: NAME HOST:PORT KEY [zone=ZONE] [web=URL].
-// A # begins a comment.
-func ParseHosts(text string) (bridges []netmap.Bridge, err error) {
+// A # begins a comment. A known bridge keeps each option that its line leaves out.
+func ParseHosts(text string, known ...netmap.Bridge) (bridges []netmap.Bridge, err error) {
 	if !utf8.ValidString(text) {
 		return nil, errors.New("the list of hosts is not UTF-8")
 	}
@@ -23,7 +23,7 @@ func ParseHosts(text string) (bridges []netmap.Bridge, err error) {
 		if len(fields) == 0 {
 			continue
 		}
-		bridge, err := parseHost(fields)
+		bridge, err := parseHost(fields, known)
 		if err != nil {
 			return nil, fmt.Errorf("line %d: %w", i+1, err)
 		}
@@ -43,13 +43,16 @@ func ParseHosts(text string) (bridges []netmap.Bridge, err error) {
 	return bridges, nil
 }
 
-func parseHost(fields []string) (bridge netmap.Bridge, err error) {
+func parseHost(fields []string, known []netmap.Bridge) (bridge netmap.Bridge, err error) {
 	if len(fields) < 3 {
 		return bridge, errors.New("want NAME HOST:PORT KEY [zone=ZONE] [web=URL]")
 	}
 	bridge.Name, bridge.Address = fields[0], fields[1]
 	if bridge.Key, err = identity.Parse(fields[2]); err != nil {
 		return bridge, err
+	}
+	if i := slices.IndexFunc(known, func(b netmap.Bridge) bool { return b.Key == bridge.Key }); i >= 0 {
+		bridge.Zone, bridge.Web = known[i].Zone, known[i].Web
 	}
 	for _, option := range fields[3:] {
 		switch name, value, _ := strings.Cut(option, "="); name {

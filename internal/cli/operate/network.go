@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -35,6 +36,16 @@ type Network struct {
 	Map *netmap.Map
 	// Unstored says why the folder's file lacks what has been learnt from the bridges, or is nil.
 	Unstored error
+	// Unnoted is set if a read-only folder lacks a revocation or an erasure that the bridges have.
+	Unnoted error
+}
+
+// unlessReadOnly takes the error of writing a note. A folder that is meant to be read-only fails no command.
+func (n *Network) unlessReadOnly(err error) error {
+	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) {
+		n.Unnoted, err = err, nil
+	}
+	return err
 }
 
 // Create makes a network's keys and signs the draft as its first map. It never uses an existing network key, since

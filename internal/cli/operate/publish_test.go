@@ -73,13 +73,13 @@ func TestAVacatedBridgeAndOneHolderAreTooFewForAChange(t *testing.T) {
 		survey, err := n.Survey(t.Context(), "")
 		check(t, err)
 		survey[down].Status = nil
-		check(t, n.checkChange(t.Context(), survey, draft, nil))
+		check(t, n.checkChange(t.Context(), deciding, survey, draft, nil))
 		for _, report := range survey {
 			if seat := report.Seat(0); seat != nil {
 				seat.Holders[0] = ""
 			}
 		}
-		if err := n.checkChange(t.Context(), survey, draft, nil); (err != nil) != refused || refused && !strings.Contains(err.Error(), "hold a seat") {
+		if err := n.checkChange(t.Context(), deciding, survey, draft, nil); (err != nil) != refused || refused && !strings.Contains(err.Error(), "hold a seat") {
 			t.Errorf("with bridge-0 vacated and bridge-%d down, the change gave %v", down, err)
 		}
 	}

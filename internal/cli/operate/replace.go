@@ -15,16 +15,14 @@ const purgeTime = 5 * time.Minute
 // ReplaceBridge gives all of a bridge's seats to another, and retires its key. A retired bridge cannot
 // run, so one that answers first gets the time to delete its copy of the messages.
 func (n *Network) ReplaceBridge(ctx context.Context, old, successor string, say func(string)) error {
-	if n.Map.Named(old) == nil {
-		// Change knows the reason better: the folder may be behind, or ahead.
-		err := n.Change(ctx, Replace(old, successor), say)
-		if err != nil && n.Map.Named(old) == nil && len(n.Map.ShardsOf(successor)) > 0 {
-			err = fmt.Errorf("%w\nif an earlier replace has retired it, its seats go on moving: `shardline network check --wait 5m` says when they have", err)
-		}
+	survey, err := n.Survey(ctx, "")
+	if err != nil {
 		return err
 	}
-	survey, err := n.visitAll(ctx, n.Map.Bridges, visit{})
-	if err != nil {
+	if err := checkNamed(n.Map, old); err != nil {
+		if len(n.Map.ShardsOf(successor)) > 0 {
+			err = fmt.Errorf("%w\nif an earlier replace has retired it, its seats go on moving: `shardline network check --wait 5m` says when they have", err)
+		}
 		return err
 	}
 	deleted := false
@@ -83,7 +81,7 @@ func (n *Network) awaitDeletion(ctx context.Context, old netmap.Bridge) (deleted
 			busy = busy || int(shard) < len(n.Map.Shards) && n.Map.Shards[shard].Settled() && n.Map.Shards[shard].Epoch == held.Epoch
 		}
 		if !busy {
-			return len(status.Copies) == 0, nil
+			return len(status.Copies) == 0 && survey[0].emptied, nil
 		}
 	}
 	return false, nil

@@ -7,8 +7,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
-
-	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
 // Any two changes merge, but of two on one subject only one counts. So the bridges have commands from copies of the
@@ -44,18 +42,4 @@ func (n *Network) reserve(ctx context.Context) (survey Survey, release func(), e
 // overtaken reports whether the bridge took another map between greeting the visit and answering it.
 func (r Report) overtaken() bool {
 	return r.Status != nil && r.held != nil && !r.held.Is(r.Status.MapVersion, r.digest)
-}
-
-// majority reports whether more than half of a map's seated bridges have answered.
-func (s Survey) majority(m *netmap.Map) bool {
-	seated, answering := 0, 0
-	for _, bridge := range m.Bridges {
-		if len(m.ShardsOf(bridge.Name)) == 0 {
-			continue
-		}
-		if seated++; s.Of(bridge.Name).Status != nil {
-			answering++
-		}
-	}
-	return 2*answering > seated
 }

@@ -58,7 +58,7 @@ func (n *Network) revokeThrough(
 		return nil, err
 	}
 	// One that has failed is in force too, wherever it has reached.
-	if unnoted := n.noteRevocation(token, through); unnoted != nil && !errors.Is(err, peer.ErrOutdated) {
+	if unnoted := n.unlessReadOnly(n.noteRevocation(token, through)); unnoted != nil && !errors.Is(err, peer.ErrOutdated) {
 		err = errors.Join(err, fmt.Errorf("%d bridges have the revocation, but this folder cannot keep it for a restore: %w", len(revoked.SavedBy), unnoted))
 	}
 	return revoked, err

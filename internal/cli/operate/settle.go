@@ -15,7 +15,7 @@ func (n *Network) Settle(ctx context.Context, survey Survey, say func(string)) e
 		return nil
 	}
 	say("recording in the map that the shards' present seats hold their messages")
-	return n.Change(ctx, func(*netmap.Map) error { return nil }, say)
+	return n.List(ctx, func(*netmap.Map) error { return nil }, say)
 }
 
 // newlyWhole lists the shards whose three seats keep up and hold a log, which the map does not say yet.

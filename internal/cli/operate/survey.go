@@ -12,6 +12,7 @@ import (
 
 	"github.com/shardline/shardline/internal/bridge"
 	"github.com/shardline/shardline/internal/home/marks"
+	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/proto/access"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -35,6 +36,8 @@ type Report struct {
 	pastTerms  map[uint32][]marks.Mark
 	inDoubt    []uint32
 	awaitedMap uint64
+	heard      map[uint32]replica.Record
+	emptied    bool
 }
 
 // Seat returns the bridge's seat in a shard, or nil if it reports none.
@@ -171,6 +174,9 @@ func (v visit) read(text []byte, report *Report) error {
 		v.giveUp(errReserved)
 	}
 	report.refusal, report.pastTerms, report.inDoubt, report.digest = answer.Refusal, answer.PastTerms, answer.InDoubt, answer.MapDigest
-	report.awaitedMap = answer.AwaitedMap
+	report.awaitedMap, report.emptied, report.heard = answer.AwaitedMap, answer.Emptied, map[uint32]replica.Record{}
+	for shard, record := range answer.Heard {
+		report.heard[shard], _ = replica.ParseRecord(record)
+	}
 	return nil
 }

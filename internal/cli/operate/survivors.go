@@ -200,7 +200,7 @@ func (s Survey) Stalled(m *netmap.Map) (shards []uint32) {
 	for shard := range uint32(len(m.Shards)) {
 		ready := 0
 		for _, name := range s.Involved(m, shard) {
-			if s.Unready(m, name, shard) == "" {
+			if s.keepsUp(m, name, shard) {
 				ready++
 			}
 		}

@@ -114,15 +114,20 @@ func (s *seat) contacts() []identity.Key {
 	return slices.Concat(seating.Holders[:], seating.Wanted[:], []identity.Key{seating.Away, seating.Invited})
 }
 
+// ShowRecord sets all that follows from a shard's seat record.
+func (s *Status) ShowRecord(m *netmap.Map, shard uint32, record replica.Record) {
+	s.Holders, s.HoldersSince, s.Away, s.Done = namesOf(m, record), record.Entry.Index, nameOf(m, record.Away), 0
+	listed, unseated := m.Shards[shard].Listed(), func(name string) bool { return !record.Names(m.Named(name).Key) }
+	if asked := m.Shards[shard].Asked(); !record.Heeds(asked) || !slices.ContainsFunc(listed[:], unseated) {
+		s.Done = asked
+	}
+}
+
 func (s *seat) showHolders(status *Status) {
 	seating := s.seating.Load()
-	status.Holders, status.HoldersSince = s.names, seating.Entry.Index
-	status.Away, status.Newcomer = nameOf(s.netmap, seating.Away), nameOf(s.netmap, seating.Move.To)
+	status.ShowRecord(s.netmap, s.shard, seating.Record)
+	status.Holders, status.Newcomer = s.names, nameOf(s.netmap, seating.Move.To)
 	status.Leaving = !slices.Contains(seating.Wanted[:], s.host.self)
-	unseated := func(key identity.Key) bool { return seating.SeatOf(key) == replica.Nobody && key != seating.Away }
-	if asked := s.netmap.Shards[s.shard].Asked(); !seating.Heeds(asked) || !slices.ContainsFunc(s.layout.Keys[:], unseated) {
-		status.Done = asked
-	}
 	status.Copying = s.incoming.Load() != nil
 	if seating.Vacating != replica.Nobody {
 		status.Vacating = s.names[seating.Vacating]

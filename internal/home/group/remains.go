@@ -1,0 +1,11 @@
+package group
+
+// Emptied reports whether the bridge is known to have no seat, and no message left in its data folder.
+func (h *Host) Emptied() bool {
+	// A store that is being closed may wait for a backup.
+	if len(*h.seats.Load()) > 0 || !h.storeMu.TryRLock() {
+		return false
+	}
+	defer h.storeMu.RUnlock()
+	return h.store != nil && !h.store.MayHoldMessages()
+}
