@@ -9,6 +9,6 @@ That holder then lost its disk and was started with the old map, while the vacat
 
 **Fix.** A change also needs an answer from two bridges that hold a seat. Without two, every shard is stalled anyway, and `add` and `force` still work.
 
-**What is left.** A bridge can fail between its answer and the new map. The command then says which bridges lack the map, and still succeeds.
+A bridge could also fail between its answer and the new map: see [N7](N7.md).
 
 **Test.** `TestAVacatedBridgeAndOneHolderAreTooFewForAChange`.

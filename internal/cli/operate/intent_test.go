@@ -93,12 +93,12 @@ func TestAnOldFolderThatCannotBeWrittenReplacesABridge(t *testing.T) {
 func TestReplaceSaysToWipeABridgeThatKeepsDamagedData(t *testing.T) {
 	t.Parallel()
 	running, n := startWhole(t, 4)
+	// A bridge never deletes a folder whose note names another network.
+	damaged := t.TempDir()
+	check(t, os.WriteFile(filepath.Join(damaged, "epochs.1"), fmt.Append(nil, identity.Of(identity.Generate())), 0o600))
+	check(t, os.Rename(damaged, filepath.Join(running.Dir(2), "damaged-1")))
 	var said []string
-	check(t, n.ReplaceBridge(t.Context(), "bridge-2", "bridge-3", func(line string) {
-		if said = append(said, line); strings.Contains(line, "to delete its copy") {
-			check(t, os.Mkdir(filepath.Join(running.Dir(2), "damaged-1"), 0o700))
-		}
-	}))
+	check(t, n.ReplaceBridge(t.Context(), "bridge-2", "bridge-3", func(line string) { said = append(said, line) }))
 	if !slices.ContainsFunc(said, func(line string) bool { return strings.Contains(line, "wipe") }) {
 		t.Errorf("it said %q", said)
 	}
