@@ -56,7 +56,7 @@ type Request struct {
 	To     Reader
 	Share  Share
 	Credit *Credit
-	// Allowed is asked just before pages are sent, since a grant can end during a download.
+	// Allowed is asked again when the home has answered and just before pages are sent, since a grant can end during a download.
 	Allowed func(channel string) *wire.Problem
 	// Over is called once, before the ReadEnd is sent.
 	Over func()
@@ -147,8 +147,13 @@ func (s *Server) locate(ctx context.Context, request Request) []Located {
 	// The home works on if the read is cancelled, so the read must go on counting against its link.
 	found := s.cache.home.Locate(context.WithoutCancel(ctx), allowed)
 	for i := range spans {
-		if spans[i].Span == nil {
-			spans[i], found = found[0], found[1:]
+		if spans[i].Span != nil {
+			continue
+		}
+		spans[i], found = found[0], found[1:]
+		// The home may have answered with a head from after the right's end.
+		if problem := request.Allowed(request.Queries[i].Channel); problem != nil {
+			spans[i] = Located{Span: &wire.Span{Problem: problem}}
 		}
 	}
 	return spans
