@@ -34,6 +34,13 @@ func (n *Node) pruneShutOut(now time.Duration) {
 	}
 }
 
+// pruneRetired ends the edges whose tickets were signed by a key that is no longer a bridge's.
+func (n *Node) pruneRetired(now time.Duration) {
+	for ch := range n.channels.All {
+		n.pruneWhere(now, ch, func(e *edge) bool { return n.netmap.WithSigner(e.signer) == nil })
+	}
+}
+
 func (n *Node) honours(now time.Duration, from *neighbour, channel string, ticket *wire.Ticket) bool {
 	return ticket.GetExpiresMs() > n.Uplink.NetworkMs(now) && !n.shutOut(now, ticket.User) &&
 		n.Checker.Ticket(n.netmap, channel, n.shard, access.Bearer(from.key, ticket.User), ticket)

@@ -10,6 +10,7 @@ import (
 	"github.com/shardline/shardline/internal/proto/access"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -17,7 +18,7 @@ func TestARelayEndsTheTicketsOfADroppedIssuerOrABannedUser(t *testing.T) {
 	r, kept, leaked := newRelay(), identity.Key{1}, identity.Key{2}
 	list := func(issuers ...identity.Key) {
 		m := *r.netmap
-		m.Issuers = issuers
+		m.Issuers, m.Bridges = issuers, []netmap.Bridge{{Name: "the tickets' signer"}}
 		r.SetMap(0, &m)
 	}
 	graft := func(child wire.LinkID, user uint64) {
@@ -57,5 +58,26 @@ func TestARelayThatMayHaveMissedABanPassesNothingOn(t *testing.T) {
 		if window, _ := r.Window("club"); window.Head.Seq != 1 || len(r.runs) != c.runs {
 			t.Errorf("%s, it has %d messages and has passed on %d", name, window.Head.Seq, len(r.runs))
 		}
+	}
+}
+
+func TestARelayEndsTheTicketsThatARetiredKeyHasSigned(t *testing.T) {
+	r, kept, leaked := newRelay(), netmap.Bridge{Key: identity.Key{1}}, netmap.Bridge{Key: identity.Key{2}}
+	list := func(bridges ...netmap.Bridge) {
+		m := *r.netmap
+		m.Bridges = bridges
+		r.SetMap(0, &m)
+	}
+	list(kept, leaked)
+	// Each child renews its ticket, and the later one counts.
+	for i, signers := range [][]netmap.Bridge{{leaked, kept}, {kept, leaked}} {
+		child := firstChild + wire.LinkID(i)
+		r.Accept(0, child, identity.Key{byte(child)}, netip.MustParseAddr("192.0.2.3"))
+		for _, by := range signers {
+			r.FromNeighbour(0, child, wire.Wrap(&wire.Graft{Channel: "club", Ticket: &wire.Ticket{ExpiresMs: math.MaxInt64, Signer: by.Key.Signer()}}))
+		}
+	}
+	if list(kept); !slices.Equal(r.pruned, []wire.LinkID{firstChild + 1}) {
+		t.Errorf("it has pruned %v", r.pruned)
 	}
 }
