@@ -48,7 +48,7 @@ func (b *Bridge) serveAsker(l *link.Link, hello *wire.Hello) {
 	id := b.hub.Add(l)
 	b.askers[id] = l.Remote
 	// The map may have changed since the greeting. It goes whole, since news could miss a fact that must come before all else.
-	if m := b.netmap.Load(); m.WithKey(l.Remote) == nil {
+	if m := b.netmap.Load(); b.heard.Load().WithKey(l.Remote) == nil {
 		l.Close()
 	} else if !m.Is(hello.MapVersion, hello.MapDigest) {
 		b.hub.Send(id, wire.SignedMap(m.Signed))
@@ -133,7 +133,7 @@ func (a *asker) save(shard uint32, send *wire.Send) {
 		}
 		a.Send(answer)
 	}
-	if problem := cmp.Or(admit.CheckLevel(feature.Level, send.Content), a.checkWarrant(send, a.netmap.Load())); problem != nil {
+	if problem := cmp.Or(admit.CheckLevel(feature.Level, send.Content), a.checkWarrant(send)); problem != nil {
 		done(&wire.Ack{Problem: problem})
 		return
 	}

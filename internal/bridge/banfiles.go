@@ -10,7 +10,7 @@ import (
 )
 
 // A ban that is trimmed cannot come back with the right time. So a bridge first lets its clocks settle
-// for trimGap, and keeps a ban until both have passed its end by trimMargin.
+// for trimGap, and keeps a ban until all have passed its end by trimMargin.
 const (
 	trimGap    = time.Hour
 	trimMargin = 24 * time.Hour
@@ -34,9 +34,9 @@ func (b *Bridge) recallBans() (lacking [][]*wire.Ban) {
 		// Its word counts for the newest map too.
 		recalled = recalled || complete && (b.recalled.inside || b.recalled.outside)
 		held[i].Add(stored, 0)
-		all = append(all, b.roster.Ban(0, stored)...)
+		all = append(all, b.roster.RecallBans(0, stored)...)
 	}
-	all = append(all, b.roster.Ban(0, b.readOnlyBans())...)
+	all = append(all, b.roster.RecallBans(0, b.readOnlyBans())...)
 	b.bans.recovery = bans.NewRecovery(b.name, recalled)
 	b.bans.digest.Store(b.roster.Bans.Digest())
 	for i := range held {
@@ -77,7 +77,7 @@ func (b *Bridge) storeBans(bans []*wire.Ban) (stored bool) {
 	return stored
 }
 
-// backUpBans writes all that are in force into a backup's folder.
+// backUpBans writes all that the bridge keeps into a backup's folder.
 func (b *Bridge) backUpBans(dir string) error {
 	return banfile.In(b.bans.files[0].FS, dir).Add(b.allBans())
 }
@@ -85,19 +85,24 @@ func (b *Bridge) backUpBans(dir string) error {
 func (b *Bridge) allBans() []*wire.Ban {
 	b.hub.LockBehind()
 	defer b.hub.Unlock()
-	return b.roster.Bans.Lacking(new(bans.Set).Buckets())
+	return b.roster.Bans.All()
 }
 
-// trimBanFiles does so now and then, until the bridge closes.
-func (b *Bridge) trimBanFiles() {
-	for {
+// trimBans takes ended bans out of the files and the memory now and then, until the bridge closes.
+func (b *Bridge) trimBans() {
+	// reachedMs follows the clocks, but cannot leap ahead with them.
+	for reachedMs := b.guestClock().UnixMilli(); ; {
 		select {
 		case <-time.After(trimGap):
 		case <-b.hub.Context().Done():
 			return
 		}
 		if now, known := b.networkTime(); known {
-			beforeMs := min(now.UnixMilli(), time.Now().UnixMilli()) - trimMargin.Milliseconds()
+			reachedMs = min(now.UnixMilli(), time.Now().UnixMilli(), reachedMs+2*trimGap.Milliseconds())
+			beforeMs := reachedMs - trimMargin.Milliseconds()
+			b.hub.LockBehind()
+			b.roster.Bans.Forget(beforeMs)
+			b.hub.Unlock()
 			b.eachBanFile(func(file banfile.File) error { return file.Trim(beforeMs) })
 		}
 	}

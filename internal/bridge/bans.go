@@ -49,7 +49,7 @@ func (b *Bridge) keepBans(lacking [][]*wire.Ban) {
 		b.storeBansIn(file, lacking[i])
 	}
 	var busy sync.Map
-	trim := sync.OnceFunc(func() { b.hub.Go(b.trimBanFiles) })
+	trim := sync.OnceFunc(func() { b.hub.Go(b.trimBans) })
 	for turn := 0; b.hub.Context().Err() == nil; turn++ {
 		if !b.bans.inStep.Load() {
 			b.reviewRecovery()
@@ -190,13 +190,16 @@ func (b *Bridge) banEarlyGrants(now time.Duration, user string, datesMs ...int64
 	}
 }
 
-// addBans is enforce under the lock.
+// addBans is enforce under the lock. It also enforces the bans that had ended, if the network's time has gone back.
 func (b *Bridge) addBans(now time.Duration, bans []*wire.Ban) {
-	added := b.roster.Ban(now, bans)
-	if len(added) == 0 {
+	add := b.roster.Ban
+	if !b.bans.inStep.Load() {
+		add = b.roster.RecallBans
+	}
+	added := add(now, bans)
+	if b.bans.digest.Store(b.roster.Bans.Digest()); len(added) == 0 {
 		return
 	}
-	b.bans.digest.Store(b.roster.Bans.Digest())
 	for _, news := range banNews(added) {
 		b.host.Announce(news)
 		for id := range b.askers {
@@ -220,6 +223,9 @@ type groupBans struct{ *Bridge }
 func (g groupBans) Opening() wire.Message { return &wire.BanQuery{Digest: g.bans.digest.Load()} }
 
 func (g groupBans) Hear(from identity.Key, frame *wire.Frame) error {
+	if news := frame.GetMap(); news != "" {
+		return g.hearFellowsTrust(news)
+	}
 	g.enforce(frame.GetBanAnswer().GetBans())
 	opening, other := frame.GetBanQuery(), g.netmap.Load().WithKey(from)
 	if opening == nil || opening.Digest == 0 || opening.Digest == g.bans.digest.Load() {

@@ -15,10 +15,10 @@ func (b *Bridge) erase(l *link.Link, mandated bool, rights access.Rights, order 
 	if mandated {
 		vouched, rights.User = true, access.OperatorUser
 	}
-	switch {
-	case !vouched && !b.bans.inStep.Load():
+	switch now, known := b.networkTime(); {
+	case !vouched && (!known || !b.bans.inStep.Load()):
 		l.Send(&wire.Erased{Problem: wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%s has not reached a quorum yet", b.name).WithRetry(startingWait)})
-	case !vouched && !b.inForce(rights).MayErase(b.guestClock().UnixMilli()):
+	case !vouched && !b.inForce(rights).MayErase(now.UnixMilli()):
 		return wire.Problemf(wire.Code_CODE_DENIED, "erasing a user needs an operator's grant that moderates every channel")
 	case len(order.Known) > 0:
 		l.Send(&wire.Erased{Problem: b.host.AddErasures(order.Known...)})

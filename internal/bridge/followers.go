@@ -2,6 +2,7 @@ package bridge
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/shardline/shardline/internal/link"
@@ -21,7 +22,8 @@ type backupLink struct {
 	*Bridge
 	link   *link.Link
 	rights access.Rights
-	// shownMap and shownBans are what it has.
+	// showing guards shownMap and shownBans, which are what it has.
+	showing   sync.Mutex
 	shownMap  string
 	shownBans *wire.BanQuery
 }
@@ -52,7 +54,7 @@ func (b *Bridge) serveBackup(l *link.Link, hello *wire.Hello, m *netmap.Map) {
 	ctx, cancel := context.WithCancel(b.hub.Context())
 	defer cancel()
 	go f.keepInformed(ctx)
-	b.host.ServeFollower(l, f.rights.User, f.checkRights)
+	b.host.ServeFollower(l, f.rights.User, f.checkRights, f.sendNews)
 }
 
 func (f *backupLink) checkRights() *wire.Problem {
@@ -66,14 +68,17 @@ func (f *backupLink) keepInformed(ctx context.Context) {
 			return
 		case <-ticks:
 		}
-		if f.checkRights() != nil {
-			return // The link's reader refuses it, since that reads too.
+		if problem := f.checkRights(); problem != nil {
+			f.link.Goodbye(problem)
+			return
 		}
 	}
 }
 
 func (f *backupLink) sendNews() {
-	if signed := f.netmap.Load().Signed; signed != f.shownMap {
+	f.showing.Lock()
+	defer f.showing.Unlock()
+	if signed := f.heard.Load().Signed; signed != f.shownMap {
 		f.link.Send(wire.SignedMap(signed))
 		f.shownMap = signed
 	}

@@ -70,7 +70,7 @@ func (b *Bridge) networkTime() (time.Time, bool) {
 // rightsOf checks a Hello's grants. One good grant is enough, and without one the rights name no user.
 func (b *Bridge) rightsOf(holder identity.Key, tokens []string, now time.Time, strange *strangeGrants) (rights access.Rights, rejected []*wire.Rejected) {
 	for _, token := range tokens[max(len(tokens)-access.MaxGrants, 0):] {
-		grant, err := strange.parse(token, b.netmap.Load(), holder, now)
+		grant, err := strange.parse(token, b.heard.Load(), holder, now)
 		if err == nil {
 			rights, err = rights.With(grant, now.UnixMilli())
 		}
@@ -118,7 +118,7 @@ func (b *Bridge) mayBeOld(m *netmap.Map, peersVersion uint64) bool {
 // takeGrant leaves the link as it is if the grant is bad, since the earlier ones still hold.
 func (s *session) takeGrant(id wire.LinkID, token string) {
 	at, _ := s.networkTime()
-	grant, err := s.strange.parse(token, s.netmap.Load(), s.link.Remote, at)
+	grant, err := s.strange.parse(token, s.heard.Load(), s.link.Remote, at)
 	now := s.hub.LockBehind()
 	defer s.hub.Unlock()
 	if err == nil {
@@ -132,7 +132,7 @@ func (s *session) takeGrant(id wire.LinkID, token string) {
 
 // reviewGrants tries the strange grants again if a new map has come.
 func (s *session) reviewGrants(id wire.LinkID) {
-	if tokens := s.strange.tokens; len(tokens) > 0 && s.strange.to != s.netmap.Load() {
+	if tokens := s.strange.tokens; len(tokens) > 0 && s.strange.to != s.heard.Load() {
 		s.strange = strangeGrants{}
 		for _, token := range tokens {
 			s.takeGrant(id, token)

@@ -36,7 +36,7 @@ func (b *Bridge) greet(l *link.Link) {
 		return
 	}
 	m := b.netmap.Load()
-	isBridge := m.WithKey(l.Remote) != nil
+	isBridge := m.WithKey(l.Remote) != nil && b.heard.Load().WithKey(l.Remote) != nil
 	if isBridge {
 		l.Trust()
 	}

@@ -109,9 +109,11 @@ func (b *Bridge) replaceGivenMap(m *netmap.Map) {
 	if b.config.SaveMap == nil {
 		return
 	}
-	if err := b.config.SaveMap(m); err != nil {
-		b.config.Logger.Info("the given map stays as it is, and the newer one is in the data folder", "error", err)
-	}
+	b.notes.copies.write("the given map", func() {
+		if err := b.config.SaveMap(m); err != nil {
+			b.config.Logger.Info("the given map stays as it is, and the newer one is in the data folder", "error", err)
+		}
+	})
 }
 
 // notesWeakness says why the bridge could not tell by itself that its data folder had gone back, or returns "".

@@ -13,9 +13,10 @@ import (
 
 // mapState is a bridge's part in keeping the network's map.
 type mapState struct {
+	trust
 	// signed is what the facts that the bridge has stored come to.
 	signed atomic.Pointer[netmap.Map]
-	// adopting puts the merges in order.
+	// adopting is held while a map is stored and acted on.
 	adopting sync.Mutex
 	// reserver is the link of the operator's command whose turn it is to change the map.
 	reserver atomic.Pointer[link.Link]
@@ -60,7 +61,10 @@ func (b *Bridge) receiveMap(from interface{ Send(wire.Message) }, text string) e
 		return wire.Problemf(wire.Code_CODE_INVALID, "%v", err)
 	}
 	// Even with nothing new, the link's next frame must wait for facts that another link has just brought.
-	if err := b.adopt(held, merged); err != nil {
+	if err := b.hear(held, merged); err != nil {
+		return err
+	}
+	if err := b.adoptHeard(); err != nil {
 		return err
 	}
 	if reply != "" {
@@ -69,17 +73,12 @@ func (b *Bridge) receiveMap(from interface{ Send(wire.Message) }, text string) e
 	return nil
 }
 
-// adopt takes a map that includes held, which may no longer be the bridge's.
-func (b *Bridge) adopt(held, m *netmap.Map) (err error) {
+// adoptHeard returns once the bridge goes by all the facts that it had heard at the call.
+func (b *Bridge) adoptHeard() error {
 	b.adopting.Lock()
 	defer b.adopting.Unlock()
-	current := b.signed.Load()
-	if current != held {
-		if m, err = current.Merge(m); err != nil {
-			return wire.Problemf(wire.Code_CODE_INVALID, "%v", err)
-		}
-	}
-	if m == current {
+	m := b.heard.Load()
+	if m == b.signed.Load() {
 		return nil
 	}
 	if err := b.goBy(m); err != nil {
@@ -108,6 +107,8 @@ func (b *Bridge) goBy(m *netmap.Map) error {
 	old := b.netmap.Swap(m)
 	b.host.SetMap(b.mapForSeats(m))
 	b.sources.setLimits(m.Limits)
+	// A link between seats that has opened since the bridge heard of this map has named the old one.
+	b.tellFellowsTrust(m, old)
 	b.spread(m, old)
 	if err := b.endWaitFor(m); err != nil {
 		b.fail(fmt.Errorf("%s cannot note that it has its lost map back: %w", b.name, err))
@@ -115,17 +116,13 @@ func (b *Bridge) goBy(m *netmap.Map) error {
 	return nil
 }
 
-// spread hands a map's news to every link, ends those of retired keys, and then has the cores act on it.
+// spread hands a map's news to every link, ends the trunks to changed bridges, and then has the cores act on it.
 func (b *Bridge) spread(m, old *netmap.Map) {
 	news := wire.SignedMap(m.NewsSince(old))
 	now := b.hub.Lock()
 	defer b.hub.Unlock()
-	for id, key := range b.askers {
+	for id := range b.askers {
 		b.hub.Send(id, news)
-		if m.WithKey(key) == nil {
-			b.hub.Close(id, wire.Problemf(wire.Code_CODE_DENIED, "map version %d has retired this key", m.Version))
-			delete(b.askers, id)
-		}
 	}
 	for t := range b.trunks.All {
 		b.hub.Send(t.Link, news)

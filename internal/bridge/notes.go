@@ -31,10 +31,12 @@ type notebook struct {
 	outside    string
 	unwritable bool
 	logger     *slog.Logger
+	copies     *secondCopies
 }
 
 func openNotebook(config Config) notebook {
 	n := notebook{disk: cmp.Or(config.FS, vfs.Default), dir: config.Dir, outside: config.Notes, logger: config.Logger}
+	n.copies = &secondCopies{logger: config.Logger, byName: map[string]*copyWriter{}}
 	if n.outside != "" {
 		probe, err := os.CreateTemp(filepath.Dir(n.outside), ".probe")
 		if n.unwritable = err != nil; err == nil {
@@ -96,13 +98,17 @@ func (n notebook) readFile(disk vfs.FS, path string) (text []byte) {
 
 // write needs the data folder's lock. It fails unless the copy there is durable, since only that one is known to last.
 func (n notebook) write(name string, text []byte) error {
-	inside, outside := n.read(name)
-	if path := n.outsidePath(name); path != "" && !bytes.Equal(outside, text) {
-		if err := durable.WriteFile(path, text, 0o644); err != nil {
-			n.logger.Error("a note is kept only in the data folder", "error", err)
-		}
+	if path := n.outsidePath(name); path != "" {
+		n.copies.write(path, func() {
+			if bytes.Equal(n.readFile(vfs.Default, path), text) {
+				return
+			}
+			if err := durable.WriteFile(path, text, 0o644); err != nil {
+				n.logger.Error("a note is kept only in the data folder", "error", err)
+			}
+		})
 	}
-	if bytes.Equal(inside, text) {
+	if bytes.Equal(n.readFile(n.disk, n.insidePath(name)), text) {
 		return nil
 	}
 	return replaceFile(n.disk, n.insidePath(name), text)

@@ -15,7 +15,7 @@ import (
 func (b *Bridge) answerBans(query *wire.BanQuery) *wire.BanAnswer {
 	b.enforce(query.Bans)
 	answer := &wire.BanAnswer{Id: query.Id, Whole: b.storeBans(query.Bans)}
-	if m := b.netmap.Load(); answer.Whole && len(query.Bans) == 1 && access.Pending(query.Bans[0]) {
+	if m := b.heard.Load(); answer.Whole && len(query.Bans) == 1 && access.Pending(query.Bans[0]) {
 		if answer.Whole = access.Counts(query.Bans[0], m.Issuers); answer.Whole {
 			answer.Receipt = access.SignReceipt(m.Network, b.name, b.config.Key, query.Bans[0])
 		}
@@ -40,7 +40,7 @@ func (b *Bridge) answerBans(query *wire.BanQuery) *wire.BanAnswer {
 // of every shard has saved its final ban. The caller then takes the receipts to the others itself.
 func (b *Bridge) revoke(request *wire.Revoke) *wire.Revoked {
 	m, at := b.netmap.Load(), b.guestClock()
-	ban, err := access.ParseRevocation(request.Token, m, at)
+	ban, err := access.ParseRevocation(request.Token, b.heard.Load(), at, request.Receipts...)
 	switch _, known := b.networkTime(); {
 	case !known && (err != nil || !request.OnlyHere):
 		return &wire.Revoked{Problem: wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%s has not reached a quorum yet", b.name)}
@@ -96,12 +96,12 @@ func (b *Bridge) handOut(m *netmap.Map, ban *wire.Ban, chosen func(i int) bool) 
 // checkWarrant stops a send whose bridge has missed a ban or a map. Those reach that bridge ahead of
 // the answer, so the sender's next attempt is judged by them there. If this bridge has missed a new issuer, the same exchange
 // brings it here. Versions cannot say which of the two is behind, since changes can cross.
-func (b *Bridge) checkWarrant(send *wire.Send, m *netmap.Map) *wire.Problem {
+func (b *Bridge) checkWarrant(send *wire.Send) *wire.Problem {
 	w := send.Warrant
 	if w == nil {
 		return nil
 	}
-	dropped := !slices.ContainsFunc(m.Issuers, func(key identity.Key) bool { return key.Signer() == w.Issuer })
+	dropped := !slices.ContainsFunc(b.heard.Load().Issuers, func(key identity.Key) bool { return key.Signer() == w.Issuer })
 	if dropped || access.Voids(b.roster.Bans.Of(send.Content.User), send.Content.Channel, w.IssuedMs) {
 		return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "the grant has been withdrawn, which its bridge had not heard").WithRetry(0)
 	}

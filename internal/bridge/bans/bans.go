@@ -32,6 +32,10 @@ type Set struct {
 	trusted atomic.Pointer[[]identity.Key]
 	// swept is the bucket that Sweep last looked at.
 	swept int
+	// shelved have ended, and so neither count nor are passed on. They are kept since the network's time can go back.
+	shelved ordered.Map[uint64, *wire.Ban]
+	// shelvedUntilMs is when the last of those ended.
+	shelvedUntilMs int64
 }
 
 // id is the same for one revocation, whichever bridge took it.
@@ -43,10 +47,16 @@ func id(ban *wire.Ban) uint64 {
 
 func ended(ban *wire.Ban, networkMs int64) bool { return ban.UntilMs != 0 && ban.UntilMs <= networkMs }
 
-// Add keeps the bans that are new and have not ended, and returns them.
+// Add keeps the bans that are new and have not ended, and returns them. If the time has gone back, shelved ones are among them.
 func (s *Set) Add(bans []*wire.Ban, networkMs int64) (added []*wire.Ban) {
+	if networkMs < s.shelvedUntilMs {
+		bans = slices.Concat(s.shelved.Values(), bans)
+		s.shelved, s.shelvedUntilMs = ordered.Map[uint64, *wire.Ban]{}, 0
+	}
 	for _, ban := range bans {
-		if id := id(ban); s.buckets[id%buckets].Get(id) == nil && !ended(ban, networkMs) {
+		if id := id(ban); ended(ban, networkMs) {
+			s.shelve(ban)
+		} else if s.buckets[id%buckets].Get(id) == nil {
 			s.buckets[id%buckets].Put(id, ban)
 			s.digests[id%buckets] ^= id
 			s.byUser.Store(ban.User, append(slices.Clip(s.EverOf(ban.User)), ban))
@@ -81,7 +91,7 @@ func (s *Set) EverOf(user string) []*wire.Ban {
 	return bans
 }
 
-// Sweep drops the ended bans of the next bucket, which is the same on all bridges at one time.
+// Sweep shelves the ended bans of the next bucket, which is the same on all bridges at one time.
 func (s *Set) Sweep(networkMs int64) {
 	bucket := int(networkMs / 1000 % buckets)
 	if bucket == s.swept {
@@ -94,12 +104,32 @@ func (s *Set) Sweep(networkMs int64) {
 		}
 		s.buckets[bucket].Delete(id(ban))
 		s.digests[bucket] ^= id(ban)
+		s.shelve(ban)
 		if left := slices.DeleteFunc(slices.Clone(s.EverOf(ban.User)), func(other *wire.Ban) bool { return other == ban }); len(left) > 0 {
 			s.byUser.Store(ban.User, left)
 		} else {
 			s.byUser.Delete(ban.User)
 		}
 	}
+}
+
+func (s *Set) shelve(ban *wire.Ban) {
+	s.shelved.Put(id(ban), ban)
+	s.shelvedUntilMs = max(s.shelvedUntilMs, ban.UntilMs)
+}
+
+// Forget drops for good the shelved bans that had ended by a time.
+func (s *Set) Forget(endedByMs int64) {
+	for ban := range s.shelved.All {
+		if ended(ban, endedByMs) {
+			s.shelved.Delete(id(ban))
+		}
+	}
+}
+
+// All returns every ban, the shelved ones too.
+func (s *Set) All() []*wire.Ban {
+	return append(s.Lacking(make([]uint64, buckets)), s.shelved.Values()...)
 }
 
 // Digest is the same for equal sets, and 0 for an empty one.

@@ -120,7 +120,7 @@ func TestAGrantThatWasCheckedBeforeItsIssuerWasDroppedIsNotTaken(t *testing.T) {
 	r, issuer := newBanRig(), identity.Generate()
 	before := *r.netmap
 	before.Issuers = []identity.Key{{}, identity.Of(issuer)}
-	r.SetMap(&before)
+	r.SetIssuers(before.Issuers)
 	r.admitUser(1, "ada", 0)
 	claims := access.Grant{Identity: identity.Of(issuer), Post: access.Everything()}
 	token, _ := access.Issue(issuer, "ada", claims, time.Unix(5, 0), time.Hour)
@@ -128,11 +128,46 @@ func TestAGrantThatWasCheckedBeforeItsIssuerWasDroppedIsNotTaken(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	after := before
-	after.Issuers = before.Issuers[:1]
-	r.SetMap(&after)
+	r.SetIssuers(before.Issuers[:1])
 	_ = r.Grant(r.now, 1, grant)
 	if rights, _ := r.Rights(1); rights.CheckPost("club", 5000) == nil || rights.CheckRead("club", 5000) != nil {
 		t.Error("the link has the dropped issuer's rights, or has lost the other's")
+	}
+}
+
+func TestRelaysHearOfABanThatSpreadsLongAfterItWasTaken(t *testing.T) {
+	r := newBanRig()
+	r.wait(time.Hour)
+	r.admitUser(1, "relay", 7400)
+	r.Ban(r.now, []*wire.Ban{{User: "eve", TakenMs: 1000}})
+	if r.wait(time.Second); !slices.Equal(r.banned[1], []uint64{access.UserHash("eve")}) {
+		t.Errorf("the relay was told %v", r.banned[1])
+	}
+}
+
+// fastFeeds tell a time that is ahead.
+type fastFeeds struct {
+	*rig
+	ahead time.Duration
+}
+
+func (f fastFeeds) NetworkMs(now time.Duration) int64 { return (now + f.ahead).Milliseconds() }
+
+func TestRelaysAreRemindedOfABanWhileTicketsFromFastClocksLast(t *testing.T) {
+	r := newBanRig()
+	r.Feeds = fastFeeds{r.rig, time.Hour}
+	r.wait(time.Second)
+	r.Feeds = r.rig
+	r.admitUser(1, "relay", 7400)
+	r.Ban(r.now, []*wire.Ban{{User: "eve", TakenMs: r.now.Milliseconds()}})
+	forgetsAt := r.now + wire.BanLife
+	for r.now < min(forgetsAt, 2*time.Hour) {
+		r.Receive(r.now, 1, wire.Wrap(&wire.Ping{}))
+		if r.wait(5 * time.Second); len(r.banned[1]) > 0 {
+			r.banned[1], forgetsAt = nil, r.now+wire.BanLife
+		}
+	}
+	if forgetsAt < time.Hour+wire.TicketLife || forgetsAt > 2*time.Hour {
+		t.Errorf("the relay forgets the ban after %v", forgetsAt)
 	}
 }

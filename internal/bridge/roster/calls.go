@@ -5,6 +5,7 @@ import (
 
 	"github.com/shardline/shardline/internal/proto/access"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -29,8 +30,18 @@ func (r *Roster) Audience(channel string) int {
 	return 0
 }
 
+// SetIssuers ends the grants of all other issuers. It comes ahead of the map that lists them.
+func (r *Roster) SetIssuers(issuers []identity.Key) { r.rights.setIssuers(issuers) }
+
 // Ban voids grants at once, and returns the bans that were new.
-func (r *Roster) Ban(now time.Duration, bans []*wire.Ban) []*wire.Ban { return r.rights.ban(now, bans) }
+func (r *Roster) Ban(now time.Duration, bans []*wire.Ban) []*wire.Ban {
+	return r.rights.ban(now, bans, r.rights.noteHeard)
+}
+
+// RecallBans is Ban for a bridge that is starting, to which even the oldest bans are new.
+func (r *Roster) RecallBans(now time.Duration, bans []*wire.Ban) []*wire.Ban {
+	return r.rights.ban(now, bans, r.rights.noteRecalled)
+}
 
 // CalledBack says whether a peer could be dialled.
 func (r *Roster) CalledBack(now time.Duration, link wire.LinkID, reachable bool) {

@@ -56,14 +56,14 @@ func (ho *handout) offerMap(old *netmap.Map) {
 }
 
 // hinders reports whether a map has other seats for the peer's shard, another epoch for one of its channels
-// or, for a relay, other issuers.
+// or, for a relay, other issuers or retired keys.
 func (ho *handout) hinders(old *netmap.Map, peer *member) bool {
 	for joined := range peer.joined.All {
 		if home := joined.topic.home; old.Shards[home].Epoch != ho.netmap.Shards[home].Epoch {
 			return true
 		}
 	}
-	return old.Shards[peer.Shard].Seats != ho.netmap.Shards[peer.Shard].Seats || peer.Address.Port() != 0 && !slices.Equal(old.Issuers, ho.netmap.Issuers)
+	return old.Shards[peer.Shard].Seats != ho.netmap.Shards[peer.Shard].Seats || peer.Address.Port() != 0 && !old.TrustsAs(ho.netmap)
 }
 
 // offerMissedMap is for a standby that fails over, whose last primary may not have got round to it with the map.

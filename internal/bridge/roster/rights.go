@@ -19,8 +19,8 @@ type rights struct {
 	channels  *channels
 	watches   *watches
 
-	// dropped are the issuers that earlier maps had, and the present one lacks.
-	dropped []identity.Key
+	// dropped are those that were once among the issuers.
+	issuers, dropped []identity.Key
 	banNews
 }
 
@@ -55,11 +55,12 @@ func (rs *rights) reject(link wire.LinkID, rejected *wire.Rejected) {
 
 // setIssuers ends the grants and pending bans of all other issuers. The next beats end the links that rested on them.
 func (rs *rights) setIssuers(issuers []identity.Key) {
-	if slices.Equal(issuers, rs.netmap.Issuers) {
+	if slices.Equal(issuers, rs.issuers) {
 		return
 	}
 	rs.Bans.Trust(issuers)
-	rs.dropped = slices.DeleteFunc(slices.Concat(rs.dropped, rs.netmap.Issuers), func(key identity.Key) bool { return slices.Contains(issuers, key) })
+	rs.dropped = slices.DeleteFunc(slices.Concat(rs.dropped, rs.issuers), func(key identity.Key) bool { return slices.Contains(issuers, key) })
+	rs.issuers = issuers
 	for peer := range rs.wheel.all {
 		rs.narrow(peer, rs.Feeds.NetworkMs(rs.wheel.tickedAt))
 	}

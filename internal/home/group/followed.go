@@ -26,8 +26,8 @@ import (
 //	seat:   the runs that the backup lacks, the marks that change, end
 
 // ServeFollower serves the link of a Follower, until it ends. mayRead is asked before each page and run, so that nothing
-// overtakes a revocation.
-func (h *Host) ServeFollower(l *link.Link, user string, mayRead func() *wire.Problem) {
+// overtakes a revocation. sendNews puts the bridge's map and revocations on the link, ahead of a round's end.
+func (h *Host) ServeFollower(l *link.Link, user string, mayRead func() *wire.Problem, sendNews func()) {
 	packet, err := readBehind(l, deadTime, nil, func() {}, decodeOutsiders)
 	if err != nil {
 		l.Close()
@@ -39,10 +39,10 @@ func (h *Host) ServeFollower(l *link.Link, user string, mayRead func() *wire.Pro
 		return
 	}
 	defer h.links.followers.leave(who)
-	l.Refuse(unavailable("%v", h.serveFollower(l, packet.Shard, mayRead)))
+	l.Refuse(unavailable("%v", h.serveFollower(l, packet.Shard, mayRead, sendNews)))
 }
 
-func (h *Host) serveFollower(l *link.Link, shard uint32, mayRead func() *wire.Problem) error {
+func (h *Host) serveFollower(l *link.Link, shard uint32, mayRead func() *wire.Problem, sendNews func()) error {
 	s := h.seat(shard)
 	if s == nil {
 		return notSeated(shard)
@@ -81,7 +81,7 @@ func (h *Host) serveFollower(l *link.Link, shard uint32, mayRead func() *wire.Pr
 		// The window keeps its size, or each round would take many round trips.
 		paced.pieces, paced.bytes = nil, 0
 		began := time.Now()
-		if err := t.sendRound(record, refill, took >= closeTime); err != nil {
+		if err := t.sendRound(record, refill, took >= closeTime, sendNews); err != nil {
 			return err
 		}
 		took = time.Since(began)
@@ -111,7 +111,7 @@ func (t transfer) sendDeletions(mayRead func() *wire.Problem) error {
 }
 
 // sendRound sends all that the shard had acknowledged before the call.
-func (t transfer) sendRound(record replica.Record, refill *store.Refill, farBehind bool) error {
+func (t transfer) sendRound(record replica.Record, refill *store.Refill, farBehind bool, sendNews func()) error {
 	if farBehind {
 		if err := approach(refill); err != nil {
 			return err
@@ -120,5 +120,7 @@ func (t transfer) sendRound(record replica.Record, refill *store.Refill, farBehi
 	if _, problem := t.await(t.ctx, 0, confirmTime); problem != nil {
 		return problem
 	}
+	// The quorum's word has come behind any revocation or drop that this bridge had missed.
+	sendNews()
 	return t.finish(record.Epoch, refill, func() bool { return t.seating.Load().Record == record })
 }

@@ -14,7 +14,7 @@ import (
 func openFollowing(t *testing.T, h *Host, user string) (stream, error) {
 	near, far := link.Pipe(identity.Key{})
 	t.Cleanup(near.Close)
-	go h.ServeFollower(far, user, func() *wire.Problem { return nil })
+	go h.ServeFollower(far, user, func() *wire.Problem { return nil }, func() {})
 	st := stream{link: near, until: t.Context()}
 	if err := st.send(&savepb.Packet{Kind: &savepb.Packet_Inquiry{Inquiry: true}}); err != nil {
 		return st, err

@@ -70,32 +70,51 @@ func (r revocation) sign(issuer ed25519.PrivateKey) (string, error) {
 }
 
 // ParseRevocation checks that one of the map's issuers signed a revocation, and returns its pending ban.
-func ParseRevocation(token string, m *netmap.Map, now time.Time) (*wire.Ban, error) {
-	var claims revocation
-	issuer, err := verify(token, m, &claims)
+// One that has a receipt by the network's key is being repeated for a restore. That key may have signed it too,
+// and it counts whatever the time, since a restored bridge has only its own clock.
+func ParseRevocation(token string, m *netmap.Map, now time.Time, receipts ...*wire.BanReceipt) (*wire.Ban, error) {
+	if i := slices.IndexFunc(receipts, func(receipt *wire.BanReceipt) bool { return receipt.Bridge == "" }); i >= 0 {
+		widened := *m
+		widened.Issuers = append(slices.Clip(m.Issuers), m.Network)
+		if ban, _, err := decodeRevocation(token, &widened); err == nil && m.Network.Verify(receiptText(m.Network, ban), receipts[i].Signature) {
+			ban.TakenMs = now.UnixMilli()
+			return ban, nil
+		}
+	}
+	ban, claims, err := decodeRevocation(token, m)
 	switch {
 	case err != nil:
-	case !claims.Revoke:
-		err = errors.New(`it lacks the claim "revoke": true`)
 	case claims.ExpiresAt != nil && !now.Before(claims.ExpiresAt.Time):
 		err = fmt.Errorf("it expired at %s", stamp(claims.ExpiresAt))
 	default:
 		err = checkClaims(&claims.RegisteredClaims, m, now)
 	}
-	if err == nil && claims.Channel != nil {
-		err = chain.CheckChannel(*claims.Channel)
-	}
 	if err != nil {
 		return nil, fmt.Errorf("bad revocation: %w", err)
 	}
-	ban := &wire.Ban{User: claims.Subject, ThroughMs: claims.IssuedAt.UnixMilli(), TakenMs: now.UnixMilli(), AnyClock: claims.AnyClock, Issuer: issuer[:]}
-	if claims.Channel != nil {
-		ban.Channel = *claims.Channel
+	ban.TakenMs = now.UnixMilli()
+	return ban, nil
+}
+
+// decodeRevocation checks its signature and its own claims.
+func decodeRevocation(token string, m *netmap.Map) (_ *wire.Ban, claims revocation, _ error) {
+	issuer, err := verify(token, m, &claims)
+	if err != nil {
+		return nil, claims, err
+	} else if !claims.Revoke {
+		return nil, claims, errors.New(`it lacks the claim "revoke": true`)
+	}
+	ban := &wire.Ban{User: claims.Subject, AnyClock: claims.AnyClock, Issuer: issuer[:]}
+	if claims.IssuedAt != nil {
+		ban.ThroughMs = claims.IssuedAt.UnixMilli()
 	}
 	if claims.ExpiresAt != nil {
 		ban.UntilMs = claims.ExpiresAt.UnixMilli()
 	}
-	return ban, nil
+	if claims.Channel != nil {
+		ban.Channel, err = *claims.Channel, chain.CheckChannel(*claims.Channel)
+	}
+	return ban, claims, err
 }
 
 // UserHash is the name of a user in bans for relays.
