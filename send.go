@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -27,20 +28,22 @@ type SendOption func(*Pending)
 // same key are one message, from any device and for as long as it is kept.
 func WithKey(key string) SendOption { return func(p *Pending) { p.key = key } }
 
-// Behind makes the send fail if an earlier one to the same channel has been refused or denied, or ended
-// unknown: that one, or any that it is behind. Without it, a send made after that failure
-// could overtake the earlier one's retry.
-func Behind(earlier *Pending) SendOption { return func(p *Pending) { p.earlier = earlier } }
+// Behind makes the send fail if an earlier one to the same channel has been refused or denied, has ended unknown
+// or has found its peer closed: that one, or any that it is behind. Sends to other channels only link the chain.
+// Without it, a send made after that failure could overtake the earlier one's retry.
+func Behind(earlier *Pending) SendOption { return func(p *Pending) { p.earlier.Store(earlier) } }
 
 // Pending is a send whose outcome may still be open.
 type Pending struct {
-	key string
+	channel, key string
 	// earlier outlasts the outcome for as long as the sends behind this one depend on it.
-	earlier *Pending
+	earlier atomic.Pointer[Pending]
 	kind    wire.Kind
 	done    chan struct{}
 	ack     Ack
 	err     error
+	// blocks is set if it has failed in a way that asks for a repeat, and not just for a send before it.
+	blocks bool
 }
 
 // Key returns the send key.
@@ -73,24 +76,30 @@ func (p *Pending) settled() bool {
 }
 
 func (p *Pending) end(err error) {
-	if p.err, p.earlier = err, p.earlier.unfinished(); p.due() {
-		p.earlier = nil
+	p.blocks = err != nil && (errors.As(err, new(*UnknownError)) || errors.As(err, new(*RefusedError)) ||
+		errors.As(err, new(*DeniedError)) || errors.Is(err, ErrClosed))
+	p.report(err)
+}
+
+func (p *Pending) report(err error) {
+	p.err = err
+	// A send that blocks its channel speaks for those just before it there, which need not stay in memory.
+	for before := p.before(); p.blocks && before != nil && before.channel == p.channel; before = p.before() {
+		p.earlier.Store(before.earlier.Load())
 	}
 	close(p.done)
 }
 
-// unfinished returns the nearest send of a chain that is open or is to be repeated, or nil. A repeated key
-// or a bad request ends by itself, whatever becomes of the sends before it.
-func (p *Pending) unfinished() *Pending {
-	for p != nil && p.settled() && !p.due() {
-		p = p.earlier
+// before returns the nearest earlier send of the chain that is open or blocks, or nil, and unlinks those between.
+// A repeated key or a bad request ends by itself, whatever becomes of the sends before it.
+func (p *Pending) before() *Pending {
+	for {
+		earlier := p.earlier.Load()
+		if earlier == nil || !earlier.settled() || earlier.blocks {
+			return earlier
+		}
+		p.earlier.CompareAndSwap(earlier, earlier.earlier.Load())
 	}
-	return p
-}
-
-// due reports whether the send has ended in a way that asks for a repeat.
-func (p *Pending) due() bool {
-	return errors.As(p.err, new(*UnknownError)) || errors.As(p.err, new(*RefusedError)) || errors.As(p.err, new(*DeniedError))
 }
 
 func (p *Pending) settle(ack *wire.Ack) {
@@ -106,20 +115,25 @@ func (p *Pending) settle(ack *wire.Ack) {
 	}
 }
 
-// admit fails the send if the one that it is behind has failed.
+// admit fails the send if the one that it is behind in its channel has failed. While that is open, the outbox ties the two.
 func (p *Pending) admit() bool {
-	earlier := p.earlier.unfinished()
+	earlier := p.before()
+	for earlier != nil && earlier.channel != p.channel {
+		earlier = earlier.before()
+	}
 	if earlier == nil || !earlier.settled() {
 		return true
 	}
-	if unknown, ok := errors.AsType[*UnknownError](earlier.err); ok {
-		p.end(&UnknownError{Key: p.key, RetryAfter: unknown.RetryAfter})
-	} else if refused, ok := errors.AsType[*RefusedError](earlier.err); ok {
-		p.end(refused)
-	} else if denied, ok := errors.AsType[*DeniedError](earlier.err); ok {
-		p.end(denied)
+	switch unknown, isUnknown := errors.AsType[*UnknownError](earlier.err); {
+	case !earlier.blocks:
+		// It has ended by itself just now.
+		return p.admit()
+	case isUnknown:
+		p.report(&UnknownError{Key: p.key, RetryAfter: unknown.RetryAfter})
+	default:
+		p.report(earlier.err)
 	}
-	return p.err == nil
+	return false
 }
 
 // Send posts a message and waits for the outcome, as [Pending.Wait] does.
@@ -141,7 +155,7 @@ func (p *Peer) Delete(ctx context.Context, channel string, id ID) (Ack, error) {
 // in the order of the calls. When one is refused or ends unknown, so do all those queued behind
 // it, and the caller can repeat them in order.
 func (p *Peer) SendAsync(channel string, payload []byte, options ...SendOption) *Pending {
-	pending := &Pending{key: rand.Text(), done: make(chan struct{}), ack: Ack{Channel: channel}}
+	pending := &Pending{channel: channel, key: rand.Text(), done: make(chan struct{}), ack: Ack{Channel: channel}}
 	for _, option := range options {
 		option(pending)
 	}

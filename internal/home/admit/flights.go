@@ -74,6 +74,9 @@ func (d *Desk) take(t *ticket, judge apply.Judge) (*flight, error) {
 	if err == nil && !outcome.Decided() {
 		outcome, err = judge.HeldKey(name)
 	}
+	if outcome.Problem.GetCode() == wire.Code_CODE_KEY_REUSED {
+		outcome.TimeMs = d.unsavedThroughMs()
+	}
 	var target apply.Name
 	if err == nil && !outcome.Decided() && send.Deletes() {
 		outcome, target, err = d.judgeDeletion(send, judge)

@@ -72,7 +72,7 @@ func TestSendKeysOrderAndExpiry(t *testing.T) {
 		test.change(send)
 		ack := c.send(send)
 		if ack.Problem.GetCode() != test.code || bytes.Equal(ack.Id, saved.Id) != test.repeat ||
-			test.code == 0 && len(ack.SavedBy) < 2 || test.code == wire.Code_CODE_EXPIRED && ack.TimeMs == 0 {
+			test.code == 0 && len(ack.SavedBy) < 2 || (test.code == wire.Code_CODE_EXPIRED || test.code == wire.Code_CODE_KEY_REUSED) && ack.TimeMs == 0 {
 			t.Errorf("%s: %v", test.name, ack)
 		}
 	}

@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -38,6 +39,13 @@ func (all ghosts) ahead(now time.Duration, send *wire.Content) *wire.Behind {
 	default:
 		return g.last
 	}
+}
+
+// outlives reports whether a send with the same key was given up, and can still be saved at a time of the home's.
+func (all ghosts) outlives(send *wire.Content, timeMs int64) bool {
+	g := all[send.Channel]
+	// The keys of those that were given up before these are not kept.
+	return g.before != nil && g.before.LapsesMs >= timeMs || slices.Contains(g.keys, send.Key) && g.last.LapsesMs >= timeMs
 }
 
 // add remembers a lane's sends, up to the last that has an attempt open.

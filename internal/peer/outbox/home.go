@@ -14,6 +14,8 @@ const (
 	lifetime = 3 * time.Second
 	// slowestLink, in bytes a second, is the least uplink over which a first attempt arrives alive.
 	slowestLink = 6000
+	// saltLife is how far a salt's time may be from its attempt's. A home looks 45 s to each side of a message's.
+	saltLife = 25 * time.Second
 	// reviewEvery is how often the sends that wait are looked at.
 	reviewEvery = 100 * time.Millisecond
 )
@@ -161,9 +163,7 @@ func (h *home) attempt(now time.Duration, l *lane, link wire.LinkID, inDoubt boo
 	send, life := l.queue[l.sent], lifetime+2*h.uplink.RTT()+h.uplink.UploadTime(now, h.taken())
 	// Nothing tells of a slow link before the first large frame has crossed it. Within the send's own time, that delays no other.
 	life = max(life, min(time.Duration(send.bytes())*time.Second/slowestLink, send.addedAt+Patience-now))
-	if send.Content.Salt == nil && h.Salts != nil {
-		send.Content.Salt = h.Salts.For(send.Content, h.uplink.NetworkMs(now))
-	}
+	h.salt(now, send)
 	made := &attempt{
 		number: h.lastAttempt, send: send, link: link, at: now, ahead: h.flying, allAhead: h.allFlying,
 		expiresMs: h.groupMs(now + life), dueAt: h.dueAt(now, send), epoch: h.Epoch, term: h.term,
@@ -178,6 +178,14 @@ func (h *home) attempt(now time.Duration, l *lane, link wire.LinkID, inDoubt boo
 	content.Boot, content.AgeMs, content.MadeMs = h.Boot, uint64((now - h.beganAt).Milliseconds()), h.groupMs(now)
 	h.links.Send(link, &wire.Send{Attempt: made.number, Content: content, Epoch: h.Epoch, Term: h.term, InDoubt: inDoubt, DueMs: dueMs})
 	return made
+}
+
+// salt gives a send a salt of the home's present time. With one of another, it could not be repeated once its message is deleted.
+func (h *home) salt(now time.Duration, send *Send) {
+	nowMs := h.groupMs(now)
+	if h.Salts != nil && (send.Content.Salt == nil || max(nowMs-send.saltedMs, send.saltedMs-nowMs) > saltLife.Milliseconds()) {
+		send.Content.Salt, send.saltedMs = h.Salts.For(send.Content, nowMs), nowMs
+	}
 }
 
 // flight has the attempts that sends wait for, oldest first, among some that none does.
@@ -222,7 +230,7 @@ func (h *home) restart(link wire.LinkID, trustFrom uint64) {
 
 // take handles a word about an attempt of this epoch.
 func (h *home) take(now time.Duration, made *attempt, ack *wire.Ack) {
-	send, problem := made.send, ack.Problem
+	send, problem, awaited := made.send, ack.Problem, made == made.send.flying
 	h.term = cmp.Or(ack.Term, h.term)
 	if problem == nil || problem.Code == wire.Code_CODE_EXPIRED {
 		h.correctClock(now, made, ack.TimeMs)
@@ -242,13 +250,13 @@ func (h *home) take(now time.Duration, made *attempt, ack *wire.Ack) {
 	}
 	switch l := send.lane; {
 	case ack.Held:
-	case problem == nil || problem.Permanent() && (len(send.open) == 0 || h.befallsAll(send, ack)):
+	case problem == nil:
 		h.settle(send, ack)
-	case problem.Permanent() && send == l.queue[0]:
-		// The grant or the epoch has ended since an attempt that may yet be saved, and no new one can tell.
-		h.giveUp(now, l)
+	case problem.Permanent() && h.fail(now, made, ack):
 	case send.refusal != nil && len(send.open) == 0:
 		h.refuseFrom(send, send.refusal)
+	case awaited && problem.Code == wire.Code_CODE_KEY_REUSED:
+		h.rest(now, l, wire.Problemf(problem.Code, "an earlier attempt with the send key has had no answer").WithRetry(keyRecheck))
 	case send.flying == nil || made != send.flying && (h.stall == nil || made.number < l.trustsFrom):
 		// It has been given up already.
 	case leaderless(problem):
@@ -271,36 +279,6 @@ func (h *home) hear(now time.Duration, made *attempt, ack *wire.Ack) {
 	if ack.Held && made.link == h.link {
 		h.held = max(h.held, made.number)
 	}
-}
-
-// noteRefusal closes the lost attempts for which the leader vouches. It cannot for those that another
-// epoch may have saved, or that may live on in a backup of an earlier leader's log.
-func (h *home) noteRefusal(send *Send, ack *wire.Ack) {
-	send.refusal = ack.Problem
-	send.open = slices.DeleteFunc(send.open, func(a *attempt) bool {
-		vouched := a.epoch == h.Epoch && a.term >= ack.Term && a.expiresMs < ack.TimeMs
-		if vouched {
-			delete(h.attempts, a.number)
-		}
-		return vouched
-	})
-}
-
-// befallsAll reports whether a permanent problem must also befall the attempts still open.
-// A leader's denial, which has its term, says that the message to delete is another's. Any other is of the grant.
-func (h *home) befallsAll(send *Send, ack *wire.Ack) bool {
-	channel := send.Content.Channel
-	switch {
-	case len(ack.Problem.Deleted) > 0:
-		// A tombstone holds its key in every epoch.
-		return true
-	case ack.Problem.Code != wire.Code_CODE_DENIED:
-		// Another epoch had other messages, so it may have decided otherwise.
-		return !slices.ContainsFunc(send.open, func(a *attempt) bool { return a.epoch != h.Epoch })
-	case send.Content.Deletes() && h.uplink.MayHaveModerated(channel):
-		return false
-	}
-	return send.Content.Deletes() && ack.Term != 0 || !h.uplink.MayHavePosted(channel)
 }
 
 func (h *home) tick(now time.Duration) {

@@ -85,22 +85,6 @@ func TestOnlyASendWithAnAttemptOpenClaimsDoubt(t *testing.T) {
 	}
 }
 
-func TestAReusedKeySettlesAtOnceWhateverAttemptsAreOpen(t *testing.T) {
-	for _, term := range []uint64{1, 2} {
-		r := newRig(1, true)
-		r.Ack(0, &wire.Ack{Attempt: r.last().Attempt, Term: 1})
-		outcome := r.post("rival")
-		r.pass(leastPatience + time.Millisecond)
-		r.Ack(r.now, &wire.Ack{Attempt: r.last().Attempt, Term: term, Problem: &wire.Problem{Code: wire.Code_CODE_KEY_REUSED}})
-		if got := (*outcome).GetProblem().GetCode(); got != wire.Code_CODE_KEY_REUSED {
-			t.Errorf("in term %d, with an attempt of term 1 open: %v", term, got)
-		}
-		if r.post("rival"); r.last().Content.Behind != nil {
-			t.Errorf("in term %d, the next send waits behind %v", term, r.last().Content.Behind)
-		}
-	}
-}
-
 func TestANewSendWaitsForASilentHomeAndNoOther(t *testing.T) {
 	r := silentRig()
 	r.post("new")

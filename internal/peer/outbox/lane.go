@@ -1,7 +1,6 @@
 package outbox
 
 import (
-	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -114,59 +113,4 @@ func (h *home) hint(now time.Duration, send *Send) time.Duration {
 	backlog := min(lineTime*time.Duration(h.bytes)/time.Duration(max(h.window(now), send.bytes())), maxHint-lineTime)
 	const steps = 64
 	return lineTime + backlog*time.Duration(send.lane.serial*37%steps)/steps
-}
-
-// settle ends one send.
-func (h *home) settle(send *Send, ack *wire.Ack) {
-	l := send.lane
-	at := slices.Index(l.queue, send)
-	if at < l.sent {
-		l.sent--
-	}
-	// Sends mostly settle at the front, so the ones before it are the fewer to move.
-	copy(l.queue[1:], l.queue[:at])
-	l.queue[0], l.queue, l.most = nil, l.queue[1:], min(l.most+l.step, maxSends)
-	if h.land(send); len(l.queue) == 0 {
-		h.dropLane(l)
-	}
-	if l.takeTurn(); ack.Problem == nil {
-		h.ghosts.noteSaved(send.Content)
-	}
-	h.finish(send, ack)
-}
-
-// refuseFrom ends a send that has no attempt open. Those behind it can only be saved behind it, so
-// none of them ever will be.
-func (h *home) refuseFrom(first *Send, problem *wire.Problem) {
-	l := first.lane
-	from := slices.Index(l.queue, first)
-	ended := l.queue[from:]
-	for _, send := range ended {
-		h.land(send)
-	}
-	if l.queue, l.sent = slices.Clip(l.queue[:from]), min(l.sent, from); from == 0 {
-		h.dropLane(l)
-	}
-	for _, send := range ended {
-		h.finish(send, &wire.Ack{Problem: problem})
-	}
-}
-
-// giveUp ends all of a lane's sends, so that the caller can repeat them in order. They are refused
-// if the bridges are the cause and no attempt of the first is open.
-func (h *home) giveUp(now time.Duration, l *lane) {
-	cause := l.setback
-	if h.stall != nil {
-		cause = h.stall.cause
-	} else if h.inLine {
-		cause = linkFull
-	} else if cause == nil && now >= l.queue[0].addedAt+Patience {
-		cause = noBridge
-	}
-	if cause != nil && len(l.queue[0].open) == 0 {
-		h.refuseFrom(l.queue[0], wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%s", cause.Detail).WithRetry(time.Second))
-		return
-	}
-	h.ghosts.add(now, l)
-	h.refuseFrom(l.queue[0], wire.Problemf(wire.Code_CODE_UNKNOWN, "no bridge confirmed the send").WithRetry(retryHint))
 }

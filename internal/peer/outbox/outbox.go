@@ -54,6 +54,8 @@ type Send struct {
 
 	lane    *lane
 	addedAt time.Duration
+	// saltedMs is what the home's time was taken to be when the salt was made.
+	saltedMs int64
 	// open are the attempts that may be saved, oldest first.
 	open []*attempt
 	// flying is the attempt whose answer it waits for, or nil while it waits for its turn.
@@ -82,7 +84,7 @@ type Outbox struct {
 	// Boot names this run of the program, whose first attempt was at beganAt. With it the home keeps the
 	// attempts of the user's earlier runs from landing behind these.
 	Boot uint64
-	// Salts gives a send without a salt one at its first attempt, when network time is known.
+	// Salts gives a send its salt at its first attempt, when network time is known.
 	Salts *chain.Salts
 	// Backlog returns the bytes that wait to leave over a link.
 	Backlog func(wire.LinkID) int

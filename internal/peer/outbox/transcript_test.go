@@ -67,6 +67,8 @@ func (p *player) do(words []string) {
 					p.say("saved %s", key)
 				} else if ack.Problem.Permanent() {
 					p.say("failed %s", key)
+				} else if ack.Problem.Code == wire.Code_CODE_UNKNOWN {
+					p.say("unknown %s", key)
 				} else {
 					p.say("refused %s", key)
 				}
@@ -82,6 +84,8 @@ func (p *player) do(words []string) {
 		p.Ack(p.now, &wire.Ack{Attempt: uint64(number(1)), Term: 1, Held: words[0] == "held", Window: uint32(number(2)), TimeMs: int64(number(3))})
 	case "overdue":
 		p.Ack(p.now, &wire.Ack{Attempt: uint64(number(1)), Window: 1, TimeMs: int64(number(2)), Problem: &wire.Problem{Code: wire.Code_CODE_EXPIRED, RetryMs: 1000}})
+	case "reused":
+		p.Ack(p.now, &wire.Ack{Attempt: uint64(number(1)), Term: 1, TimeMs: int64(number(2)), Problem: &wire.Problem{Code: wire.Code_CODE_KEY_REUSED}})
 	case "links":
 		p.links = [2]wire.LinkID{wire.LinkID(number(1)), wire.LinkID(number(2))}
 		p.CheckLinks(p.now)
@@ -109,7 +113,7 @@ func TestTranscripts(t *testing.T) {
 			t.Fatal(err)
 		}
 		p := &player{links: [2]wire.LinkID{primary, standby}, showsDue: strings.HasPrefix(filepath.Base(path), "due")}
-		p.Outbox = New(p, p)
+		p.Outbox, p.granted = New(p, p), true
 		p.setEpoch(0)
 		p.CheckLinks(0)
 		for line := range strings.Lines(string(text)) {

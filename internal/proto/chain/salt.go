@@ -25,14 +25,19 @@ const (
 // Salts makes one device's salts.
 type Salts struct {
 	secret []byte
-	// last has the recent stems' ticks.
-	last    map[[stemBytes]byte]int64
+	// used has the recent salts, each with a later tick that is worth trying in its place.
+	used    map[saltParts]int64
 	sweptAt int64
+}
+
+type saltParts struct {
+	stem [stemBytes]byte
+	tick int64
 }
 
 // NewSalts returns the salts of the device with a key.
 func NewSalts(device ed25519.PrivateKey) *Salts {
-	return &Salts{secret: append([]byte("shardline salt\x00"), device.Seed()...), last: map[[stemBytes]byte]int64{}}
+	return &Salts{secret: append([]byte("shardline salt\x00"), device.Seed()...), used: map[saltParts]int64{}}
 }
 
 // For returns a new salt for a send.
@@ -44,11 +49,15 @@ func (s *Salts) For(send *wire.Content, networkMs int64) []byte {
 	stem, now := [stemBytes]byte(hash.Sum(nil)), networkMs/saltTickMs
 	if now-s.sweptAt > keptTicks || now < s.sweptAt-keptTicks {
 		// The rest stay, since network time can go back a little.
-		maps.DeleteFunc(s.last, func(_ [stemBytes]byte, tick int64) bool { return tick < now-keptTicks })
+		maps.DeleteFunc(s.used, func(old saltParts, _ int64) bool { return old.tick < now-keptTicks })
 		s.sweptAt = now
 	}
-	s.last[stem] = max(now, s.last[stem]+1)
-	return binary.BigEndian.AppendUint32(stem[:], uint32(s.last[stem]))
+	tick := now
+	for s.used[saltParts{stem, tick}] != 0 {
+		tick = s.used[saltParts{stem, tick}]
+	}
+	s.used[saltParts{stem, now}], s.used[saltParts{stem, tick}] = tick+1, tick+1
+	return binary.BigEndian.AppendUint32(stem[:], uint32(tick))
 }
 
 // Held reports whether an erased record provably held a payload, by a salt of its own or with the same stem.

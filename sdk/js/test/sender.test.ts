@@ -218,7 +218,7 @@ test("repeats and reused keys in one flight cost the posts among them one round 
   pass(200);
   expect([last("b")?.behind?.key, last("c")?.behind?.key]).toEqual(["a", "b"]);
   for (const key of ["a", "b", "c"]) answer(key);
-  expect(ended).toEqual(["a", "repeat", "b", "reused: key_reused", "c"]);
+  expect(ended).toEqual(["reused: key_reused", "a", "repeat", "b", "c"]);
 });
 
 test("a deletion that is denied beside an unanswered attempt holds up no post", () => {
@@ -244,4 +244,28 @@ test("a sleep that the home and then a beat have told of counts once", () => {
   const lateMs = Number((last("awake")?.expiresMs ?? 0n) - (first?.expiresMs ?? 0n)) - 20_000;
   expect(lateMs).toBeGreaterThan(0);
   expect(lateMs).toBeLessThanOrEqual(200);
+});
+
+test.each(["a cancel", "a new map"])("%s ends the wait that a refused post has put on its channel", (relief) => {
+  const { s, last, pass } = noted();
+  const refused = s.post("c", "refused");
+  s.tick();
+  s.ack({ attempt: 1n, term: 1n, problem: { code: Code.OVERLOADED, retryMs: 600_000 } });
+  s.sender.withdraw(s.post("c", "other"), cancelled, s.now);
+  s.post("c", "next");
+  pass(1000);
+  expect(s.sender.lastAttempt).toBe(1);
+  if (relief === "a cancel") s.sender.withdraw(refused, cancelled, s.now);
+  else s.sender.moveLanes();
+  pass(200);
+  expect(last(relief === "a cancel" ? "next" : "refused")?.attempt).toBe(2n);
+});
+
+test("a post of an earlier run whose key is taken may still be saved", () => {
+  const doubts: boolean[] = [];
+  const s = new Sending({ attempt() {}, failed: (_, __, maybeSaved) => doubts.push(maybeSaved) });
+  s.post("c", "restored", 0, true);
+  s.tick();
+  s.ack({ attempt: 1n, term: 1n, problem: { code: Code.KEY_REUSED } });
+  expect(doubts).toEqual([true]);
 });

@@ -19,6 +19,8 @@ function follow(s: Sending, [command = "", ...words]: string[]): void {
   } else if (command === "overdue") {
     const problem = { code: Code.EXPIRED, retryMs: 1000 };
     s.ack({ attempt: attempt(), window: 1, timeMs: BigInt(s.offsetMs + second), problem });
+  } else if (command === "reused") {
+    s.ack({ attempt: attempt(), term: 1n, timeMs: BigInt(s.offsetMs + second), problem: { code: Code.KEY_REUSED } });
   } else if (command === "links") {
     s.links = [first || undefined, second || undefined];
   } else if (command === "rtt") {
@@ -45,11 +47,11 @@ test.each(readdirSync(FOLDER).filter((name) => name.endsWith(".txt")))(
     const s: Sending = new Sending({
       attempt: ({ key }, { attempt, behind, inDoubt, dueMs }, link) =>
         say(
-          `attempt ${attempt} on link ${link}: ${key}${behind ? `, behind ${behind.key}` : ""}${inDoubt ? ", in doubt" : ""}${due(dueMs)}`,
+          `attempt ${attempt} on link ${link}: ${key}${behind && behind.key !== key ? `, behind ${behind.key}` : ""}${inDoubt ? ", in doubt" : ""}${due(dueMs)}`,
         ),
       saved: ({ key }) => say(`saved ${key}`),
       waiting: ({ key }) => say(`refused ${key}`),
-      failed: ({ key }) => say(`failed ${key}`),
+      failed: ({ key }, _, maybeSaved) => say(`${maybeSaved ? "unknown" : "failed"} ${key}`),
     });
     const transcript = readFileSync(new URL(name, FOLDER), "utf8");
     for (const line of transcript.split("\n").filter((line) => !line.startsWith(" "))) {

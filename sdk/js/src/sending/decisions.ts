@@ -33,11 +33,12 @@ export interface Moment<L> {
   crossingMs(link: L, bytes: number): number;
 }
 
-/** What a sender has decided. */
+/** What a sender has decided. None of these may call the sender, which is in the middle of a step. */
 export interface Decisions<T, L> {
   /** Sends one attempt, and returns what its problems are to pass through. */
   attempt(post: T, terms: Terms, link: L): Review;
   saved(post: T, ack: Ack): void;
   waiting(post: T, error: ShardlineError): void;
+  /** Later posts of its channel wait until the sender is told that it is `removed`. */
   failed(post: T, error: ShardlineError, maybeSaved: boolean): void;
 }

@@ -4,6 +4,7 @@ import { fromProblem } from "../protocol/problem.js";
 import type { Draft } from "../protocol/statements.js";
 import { HomeClock } from "./clock.js";
 import type { Decisions, Moment } from "./decisions.js";
+import { conclude, type Exit, endSettled, fail } from "./ending.js";
 import { type Attempt, inDoubt, type Lane, oldest, type Slot, settled } from "./lane.js";
 import { ACK_ROUND_TRIPS, bytesOf, FARTHEST_MS, LEAST_FLIGHT_BYTES, Pace } from "./pace.js";
 
@@ -14,7 +15,7 @@ const LONGEST_LIFE_MS = 28_000;
 const MAX_OPEN_ATTEMPTS = 32;
 
 /** What the homes share: the numbering of attempts, and the room on the links. */
-export interface Traffic<T extends Draft, L> {
+export interface Traffic<T extends Draft, L> extends Exit<T> {
   readonly out: Decisions<T, L>;
   readonly attempts: Map<number, Attempt<T>>;
   readonly boot: bigint;
@@ -25,7 +26,6 @@ export interface Traffic<T extends Draft, L> {
   flying: number;
   takeTurn(home: Home<T, L>, link: L, moment: Moment<L>): boolean;
   queuedUntil(made: Attempt<T>): number;
-  close(made: Attempt<T>, maybeSaved: boolean): void;
 }
 /**
  * A stalled home has one post in flight, since the silence may be a queue that repeats would lengthen.
@@ -38,6 +38,8 @@ const HELD_PATIENCE_MS = 3000;
 const SCOUT_BYTES_PER_MS = 48;
 /** The pause after an answer such as "no leader". */
 const SETBACK_MS = 40;
+/** How often a post whose key is taken asks again, while another attempt can still be saved. */
+const KEY_RECHECK_MS = 500;
 /** How long a stall keeps its full pace, and the slowest pace, at which its end is still soon found. */
 const QUICK_MS = 5000;
 const LONGEST_SILENCE_MS = 1500;
@@ -64,9 +66,6 @@ const mayBeLost = ({ link, at }: Attempt<Draft>, { now, primary, standby }: Mome
 const leaderless = (code?: Code) => code === Code.UNAVAILABLE || code === Code.UNKNOWN || code === Code.DRAINING;
 const slowdown = ({ since }: { since: number }, now: number) =>
   1 + 5 * Math.min(Math.floor((now - since) / QUICK_MS), 2);
-/** A denial does not hold for other attempts. So a post in doubt goes on until it is first, and can bar the lane. */
-const ends = (slot: Slot<Draft>, problem: Problem) =>
-  !fromProblem(problem).transient && (problem.code !== Code.DENIED || !inDoubt(slot) || slot === slot.lane.slots[0]);
 
 /**
  * Sends to one shard in one epoch, and shares nothing with the others but the links.
@@ -127,21 +126,33 @@ export class Home<T extends Draft, L> {
       // An error stays, since later posts may have been saved past it.
       slot.ack = undefined;
       for (const made of slot.open) this.sender.close(made, true);
+      slot.inheritsDoubt ||= slot.lost;
     }
+  }
+
+  /** A new map may have lifted the limit for which a lane rests. */
+  retryRefused(lane: Lane<T>): void {
+    if (lane.refused) lane.wake();
+    this.takeTurn(lane);
   }
 
   /** Fails a post wherever it stands in its lane, unless it is known to be saved. */
   withdraw(post: T, error: ShardlineError, now: number): void {
-    const lane = this.lanes.get(post.channel);
-    const slot = lane?.slots.find((slot) => slot.post === post);
-    if (!lane || !slot || slot.ack || slot.withdrawn) return;
-    const at = lane.slots.indexOf(slot);
-    this.rewind(lane, at);
-    for (const made of slot.open) this.sender.close(made, true);
-    [slot.withdrawn, slot.held, slot.error] = [true, undefined, undefined];
-    if (!slot.lost) lane.slots.splice(at, 1);
-    this.sender.out.failed(post, error, slot.lost || slot.restored);
-    this.popSettled(lane, now);
+    const slot = this.slotOf(post);
+    if (!slot || slot.ack || slot.exit) return;
+    this.rewind(slot.lane, slot.lane.slots.indexOf(slot));
+    fail(this.sender, slot, error);
+    this.popSettled(slot.lane, now);
+  }
+
+  /** A post that has failed is out of the storage, so those behind it go on. */
+  removed(post: T, now: number): void {
+    const slot = this.slotOf(post);
+    if (!slot) return;
+    const at = slot.lane.slots.indexOf(slot);
+    slot.exit = "removed";
+    if (at > 0 && !slot.lost) slot.lane.drop(at);
+    this.popSettled(slot.lane, now);
   }
 
   tick(moment: Moment<L>): void {
@@ -179,9 +190,11 @@ export class Home<T extends Draft, L> {
     if (!problem || problem.code === Code.EXPIRED) this.clock.correct(Number(ack.timeMs), made.at, moment);
     if (!leaderless(problem?.code) && (ack.term > 0n || !problem || overdue(problem))) this.hear(made, ack, moment);
     if (ack.held || slot.ack) return;
-    if (!problem || ends(slot, problem)) {
+    if (!problem || conclude(this.sender, slot, problem, Number(ack.timeMs) || this.clock.at(made.at, moment))) {
       [slot.ack, slot.error] = problem ? [undefined, fromProblem(problem)] : [ack, undefined];
       this.land(slot);
+      // Were each reused key to wait until it is first, each would cost the posts behind it a round trip.
+      if (slot.error && problem?.code === Code.KEY_REUSED) fail(this.sender, slot, slot.error);
       this.popSettled(lane, moment.now);
     } else if (slot.error) {
       return;
@@ -192,8 +205,13 @@ export class Home<T extends Draft, L> {
     } else if (awaited && leaderless(problem.code)) {
       this.setBack(moment.now, problem.retryMs);
     } else if (awaited) {
-      this.rest(lane, 0, moment.now + Math.min(Math.max(problem.retryMs, SETBACK_MS), 1000), WARIEST_POSTS, Infinity);
+      const hintMs = problem.code === Code.KEY_REUSED ? KEY_RECHECK_MS : problem.retryMs;
+      this.rest(lane, 0, moment.now + Math.min(Math.max(hintMs, SETBACK_MS), 1000), WARIEST_POSTS, Infinity);
     }
+  }
+
+  private slotOf(post: T): Slot<T> | undefined {
+    return this.lanes.get(post.channel)?.slots.find((slot) => slot.post === post);
   }
 
   private takeTurn(lane: Lane<T>): void {
@@ -383,13 +401,14 @@ export class Home<T extends Draft, L> {
     // A post behind one that was refused before it is no news.
     if (lane.slots[from - 1]?.held) return;
     this.rest(lane, from, now + Math.max(problem.retryMs, SETBACK_MS), 1, 1);
+    lane.refused = slot;
     this.hold(lane, from, fromProblem(problem));
   }
 
   /** Tells the app that a post waits, and with it all those that can only be saved behind it. */
   private hold(lane: Lane<T>, from: number, error: ShardlineError): void {
     for (const slot of lane.slots.slice(from)) {
-      if (slot.held || settled(slot) || slot.withdrawn) continue;
+      if (slot.held || settled(slot)) continue;
       slot.held = error;
       this.sender.out.waiting(slot.post, error);
     }
@@ -405,30 +424,13 @@ export class Home<T extends Draft, L> {
     else
       this.hold(lane, from, new ShardlineError("unavailable", "the bridges have yet to answer earlier posts", LINE_MS));
     if (now < lane.restsUntil) this.reviewAt = Math.min(this.reviewAt, lane.restsUntil);
-    else lane.restsUntil = 0;
+    else lane.wake();
     if (now >= lane.barredUntil) lane.barrier = undefined;
     this.popSettled(lane, now);
   }
 
-  /** Tells the app of the outcomes that no earlier post holds back. */
   private popSettled(lane: Lane<T>, now: number): void {
-    for (let slot = lane.slots[0]; slot && (settled(slot) || slot.withdrawn); slot = lane.slots[0]) {
-      for (const made of slot.open) this.sender.close(made, true);
-      lane.slots.shift();
-      lane.sent = Math.max(lane.sent - 1, 0);
-      const { post, ack, error } = slot;
-      if (ack) {
-        lane.most += lane.step;
-        this.sender.out.saved(post, ack);
-      } else if (error) {
-        // While its key names another message, no attempt can save this one. And a late deletion overtakes nothing.
-        const maybeSaved = !["key_reused", "key_deleted"].includes(error.code) && (slot.restored || slot.lost);
-        if (maybeSaved && !post.deletion) lane.bar(slot, now);
-        this.sender.out.failed(post, error, maybeSaved);
-      } else {
-        lane.bar(slot, now);
-      }
-    }
+    endSettled(this.sender, lane, now);
     if (lane.slots.length === 0 && !lane.barrier) this.lanes.delete(lane.channel);
     this.takeTurn(lane);
   }

@@ -4,7 +4,7 @@ import type { Ack } from "../gen/wire_pb.js";
 import type { Draft } from "../protocol/statements.js";
 
 /** Longer than a home lets any attempt live. */
-const BARRIER_MS = 60_000;
+export const BARRIER_MS = 60_000;
 
 export interface Behind {
   key: string;
@@ -37,8 +37,8 @@ export interface Slot<T extends Draft> {
   flying?: Attempt<T>;
   /** An attempt that is no longer open may have been saved. */
   lost: boolean;
-  /** An earlier run of the program may have sent it. */
-  readonly restored: boolean;
+  /** An earlier run of the program, or an earlier epoch, may have saved it. No error of this home's rules that out. */
+  inheritsDoubt: boolean;
   /** When the last of the lost attempts lapses. */
   expiresMs: number;
   /** Its outcome, which is kept until the posts before it are settled too. */
@@ -46,8 +46,8 @@ export interface Slot<T extends Draft> {
   error?: ShardlineError;
   /** Why it waits, from when the app is told until its next attempt. */
   held?: ShardlineError;
-  /** It was cancelled while in doubt. It keeps its place until it is first, and then becomes the barrier. */
-  withdrawn?: boolean;
+  /** Set once it has failed. If it is in doubt, it keeps its place until it is first, and then becomes the barrier. */
+  exit?: "removing" | "removed";
 }
 
 /** A refusal of its next attempt would leave open whether it is saved. */
@@ -72,6 +72,8 @@ export class Lane<T extends Draft> {
   restsUntil = 0;
   most = Infinity;
   step = 0;
+  /** The post whose refusal it rests for. */
+  refused?: Slot<T>;
   /**
    * A failed post of which an attempt may still be on its way. It must not land after its successors. Only time
    * lifts it, since a successor's ack may be that of a repeat, which passes no barrier.
@@ -81,10 +83,21 @@ export class Lane<T extends Draft> {
 
   constructor(readonly channel: string) {}
 
-  /** The post whose turn it would be. */
+  /** The post whose turn it would be. None passes one that has an error, which a restart would send again. */
   get next(): Slot<T> | undefined {
     const slot = this.slots[this.sent];
-    return this.restsUntil === 0 && this.sent < this.most && !slot?.withdrawn ? slot : undefined;
+    const blocked = slot?.error ?? this.slots[this.sent - 1]?.error;
+    return this.restsUntil === 0 && this.sent < this.most && !blocked ? slot : undefined;
+  }
+
+  drop(at: number): void {
+    const [slot] = this.slots.splice(at, 1);
+    if (at < this.sent) this.sent--;
+    if (slot === this.refused) this.wake();
+  }
+
+  wake(): void {
+    [this.restsUntil, this.refused] = [0, undefined];
   }
 
   /** Keeps later posts behind one that leaves in doubt. */
@@ -98,8 +111,8 @@ export class Lane<T extends Draft> {
   /** What the next attempt may only be saved behind. */
   get behind(): Behind | undefined {
     for (let at = this.sent - 1, slot = this.slots[at]; slot; slot = this.slots[--at]) {
-      // One that has failed, or was a repeat, has saved nothing with its salt.
-      if (!settled(slot)) return { key: slot.post.key, salt: slot.post.salt };
+      // A repeat has saved nothing with its salt.
+      if (!slot.ack) return { key: slot.post.key, salt: slot.post.salt };
     }
     return this.barrier;
   }

@@ -15,6 +15,7 @@ import { randomBytes, utf8, view } from "../util/bytes.js";
 import { sendOf } from "./attempt.js";
 import type { Decisions, Moment, Terms } from "./decisions.js";
 import { decodeDraft, draftKey, draftNumber, draftsIn, encodeDraft } from "./drafts.js";
+import { Failures } from "./failures.js";
 import { type Cancellation, Entry, entryBehind, isSamePost, nameOf, type Post, type PostState } from "./post.js";
 import { Sender } from "./sender.js";
 
@@ -30,6 +31,21 @@ const deletionKey = (id: Uint8Array) => base64url.encode(sha256(utf8("shardline 
 export class Outbox implements Decisions<Entry, Link> {
   private readonly entries = new Map<string, Entry>();
   private readonly sender = new Sender(this, (channel) => this.homeOf(channel));
+  private readonly failures = new Failures({
+    erase: (entry) => this.erase([entry.storedAs, ...entry.copies], true),
+    removed: (entry, error) => {
+      entry.outcome.reject(error);
+      this.update(entry, "failed", error);
+      this.drive((now) => this.sender.removed(entry, now));
+    },
+    stuck: (entry, { message }) => {
+      const error = new ShardlineError("unavailable", `the storage cannot remove the post: ${message}`);
+      this.drive(() => this.waiting(entry, error));
+    },
+  });
+  /** The changes of which the app has yet to hear, with those that it is hearing of now. */
+  private readonly news: { entry: Entry; state: PostState; error?: ShardlineError }[] = [];
+  private telling = false;
   /** Settled posts that the storage has failed to remove. The next client would send them again. */
   private leftovers: string[] = [];
   private admitting: Promise<unknown> = Promise.resolve();
@@ -52,7 +68,7 @@ export class Outbox implements Decisions<Entry, Link> {
   ) {}
 
   get posts(): Post[] {
-    return [...this.entries.values()].map(({ post }) => post);
+    return this.unsaved.map(({ post }) => post);
   }
 
   get busy(): boolean {
@@ -61,7 +77,13 @@ export class Outbox implements Decisions<Entry, Link> {
 
   /** Those that this client has made. */
   get added(): Post[] {
-    return [...this.entries.values()].filter((entry) => !this.restored.has(entry)).map(({ post }) => post);
+    return this.unsaved.filter((entry) => !this.restored.has(entry)).map(({ post }) => post);
+  }
+
+  private get unsaved(): Entry[] {
+    const { stuck } = this.failures;
+    const all = [...stuck, ...this.entries.values()];
+    return stuck.length > 0 ? all.sort((a, b) => draftNumber(a.storedAs) - draftNumber(b.storedAs)) : all;
   }
 
   /** Takes up the stored posts with these numbers. */
@@ -73,9 +95,12 @@ export class Outbox implements Decisions<Entry, Link> {
       this.restored.add(entry);
       // The app may have used the key again while this post was unclaimed.
       const twin = this.entries.get(entry.name);
-      const takeUp = () => this.entries.has(entry.name) || this.admit(entry, undefined);
-      if (!twin) takeUp();
-      else twin.saved.then(() => this.erase([storedAs], false), takeUp).catch(() => {});
+      if (twin) {
+        twin.copies.push(storedAs);
+        this.failures.doubt(twin.name);
+      } else {
+        this.admit(entry, undefined);
+      }
     }
     await this.admitting;
   }
@@ -127,7 +152,8 @@ export class Outbox implements Decisions<Entry, Link> {
     // A post that is with the sender is withdrawn within the call, so a `close` that follows comes too late to keep it.
     if (!entry.signature) await entry.admitted;
     if (this.closed) throw closedError();
-    this.sender.withdraw(entry, new ShardlineError("cancelled", "the post was cancelled"), performance.now());
+    this.drive((now) => this.sender.withdraw(entry, new ShardlineError("cancelled", "the post was cancelled"), now));
+    await this.failures.remove(entry);
     return entry.saved.then(
       () => "saved",
       (error) => {
@@ -145,15 +171,16 @@ export class Outbox implements Decisions<Entry, Link> {
         if (denial) this.sender.withdraw(entry, denial, now);
       }
     }
-    this.sender.tick(this.moment(now));
+    this.failures.tick(now);
+    this.drive(() => this.sender.tick(this.moment(now)));
   }
 
   mapChanged(): void {
-    this.sender.moveLanes();
+    this.drive(() => this.sender.moveLanes());
   }
 
   takeAck(ack: Ack): void {
-    this.sender.takeAck(ack, this.moment(performance.now()));
+    this.drive((now) => this.sender.takeAck(ack, this.moment(now)));
   }
 
   takeGoodbye(link: Link, { unpassedFrom }: Problem): void {
@@ -163,6 +190,7 @@ export class Outbox implements Decisions<Entry, Link> {
   close(): void {
     this.closed = true;
     for (const entry of this.entries.values()) entry.outcome.reject(closedError());
+    this.failures.close(closedError());
     if (this.leftovers.length > 0) void this.erase([], false);
   }
 
@@ -177,7 +205,8 @@ export class Outbox implements Decisions<Entry, Link> {
 
   saved(entry: Entry, { id, savedBy }: Ack): void {
     // If this write is lost the post is sent again, and its key gets the same answer.
-    void this.remove(entry);
+    this.forget(entry);
+    void this.erase([entry.storedAs, ...entry.copies], false);
     const data = view(id);
     entry.outcome.resolve({
       id: formatId(id),
@@ -193,24 +222,28 @@ export class Outbox implements Decisions<Entry, Link> {
     this.update(entry, "waiting", error);
   }
 
-  /** The app hears of it only once the post is off the disk, or a restart with a wider grant would save it. */
   failed(entry: Entry, error: ShardlineError, maybeSaved: boolean): void {
-    const report = (stillStored: boolean) => {
-      entry.maybeSaved = maybeSaved || stillStored;
-      entry.outcome.reject(error);
-      this.update(entry, "failed", error);
-    };
-    this.remove(entry, true).then(
-      () => report(false),
-      () => report(true),
-    );
+    this.forget(entry);
+    this.failures.add(entry, error, maybeSaved);
+  }
+
+  /** Tells the app of a step's changes only once the sender has finished it, since a listener may call the client. */
+  private drive(step: (now: number) => void): void {
+    step(performance.now());
+    if (this.telling) return;
+    this.telling = true;
+    for (const { entry, state, error } of this.news) {
+      [entry.state, entry.error] = [state, error];
+      this.changed(entry.post);
+    }
+    [this.news.length, this.telling] = [0, false];
   }
 
   /** A post that has been serialized, or is an earlier client's, is found by its contents. */
   private find(post: Post): Entry | undefined {
     const entry = entryBehind(post);
     if (entry && this.admitted.has(entry)) return entry;
-    return [...this.entries.values()].find((candidate) => isSamePost(candidate, post));
+    return this.unsaved.find((candidate) => isSamePost(candidate, post));
   }
 
   /** A salt that has waited is renewed, or the post could not be repeated once its message is deleted. */
@@ -251,16 +284,18 @@ export class Outbox implements Decisions<Entry, Link> {
       .then(() => Promise.all([signed, written]))
       .then(([signature]) => {
         entry.signature = signature;
-        this.sender.push(entry, !written, performance.now());
+        this.drive((now) => this.sender.push(entry, !written, now));
         this.changed(entry.post);
       });
-    this.admitting = entry.admitted.catch(() => void this.remove(entry));
+    this.admitting = entry.admitted.catch(() => {
+      this.forget(entry);
+      void this.erase([entry.storedAs], false);
+    });
   }
 
-  private remove(entry: Entry, sync = false): Promise<void> {
+  private forget(entry: Entry): void {
     this.entries.delete(entry.name);
     this.bytes -= entry.payload.length;
-    return this.erase([entry.storedAs], sync);
   }
 
   private erase(storedAs: string[], sync: boolean): Promise<void> {
@@ -276,9 +311,7 @@ export class Outbox implements Decisions<Entry, Link> {
   }
 
   private update(entry: Entry, state: PostState, error?: ShardlineError): void {
-    entry.state = state;
-    entry.error = error;
-    this.changed(entry.post);
+    this.news.push({ entry, state, error });
   }
 
   private homeOf(channel: string): { shard: number; epoch: number } {

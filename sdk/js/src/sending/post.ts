@@ -58,6 +58,8 @@ export class Entry implements Post, Draft {
   state: PostState = "queued";
   error?: ShardlineError;
   maybeSaved = false;
+  /** Where else the storage has the same post. */
+  readonly copies: string[] = [];
   signature?: Uint8Array;
   /** Set while the signature is for an earlier salt. */
   signsAnew = false;

@@ -46,7 +46,7 @@ export class Sender<T extends Draft, L> implements Traffic<T, L> {
   push(post: T, restored: boolean, now: number): void {
     const home = this.homeFor(post.channel);
     const lane = home.lanes.get(post.channel) ?? new Lane(post.channel);
-    lane.slots.push({ post, lane, addedAt: now, open: [], lost: false, restored, expiresMs: 0 });
+    lane.slots.push({ post, lane, addedAt: now, open: [], lost: false, inheritsDoubt: restored, expiresMs: 0 });
     home.adopt(lane);
   }
 
@@ -54,11 +54,16 @@ export class Sender<T extends Draft, L> implements Traffic<T, L> {
     this.homeFor(post.channel).withdraw(post, error, now);
   }
 
+  removed(post: T, now: number): void {
+    this.homeFor(post.channel).removed(post, now);
+  }
+
   /** Follows a new map. A forced home may have lost what it had saved, so no answer from an earlier epoch settles anything. */
   moveLanes(): void {
     const lanes = [...this.homes.values()].flatMap((home) => [...home.lanes.values()].map((lane) => ({ home, lane })));
     for (const { home, lane } of lanes) {
       const next = this.homeFor(lane.channel);
+      home.retryRefused(lane);
       if (next === home) continue;
       home.release(lane);
       next.adopt(lane);

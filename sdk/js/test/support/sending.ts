@@ -18,6 +18,7 @@ export class Sending {
   epoch = 0;
   links: (number | undefined)[] = [1, 2];
   readonly sender: Sender<Draft, number>;
+  private readonly failed: Draft[] = [];
 
   constructor(hooks: Hooks) {
     const attempt = (post: Draft, terms: Terms, link: number) => {
@@ -26,7 +27,11 @@ export class Sending {
     };
     const homeOf = (channel: string) =>
       channel.startsWith("elsewhere") ? { shard: 1, epoch: 0 } : { shard: 0, epoch: this.epoch };
-    this.sender = new Sender({ saved() {}, waiting() {}, failed() {}, ...hooks, attempt }, homeOf);
+    const failed: Hooks["failed"] = (post, error, maybeSaved) => {
+      this.failed.push(post);
+      hooks.failed?.(post, error, maybeSaved);
+    };
+    this.sender = new Sender({ saved() {}, waiting() {}, ...hooks, attempt, failed }, homeOf);
   }
 
   get moment(): Moment<number> {
@@ -46,7 +51,9 @@ export class Sending {
     this.sender.takeAck(create(AckSchema, ack), this.moment);
   }
 
+  /** Its storage has removed the failed posts by the next tick. */
   tick(): void {
+    for (const post of this.failed.splice(0)) this.sender.removed(post, this.now);
     this.sender.tick(this.moment);
   }
 

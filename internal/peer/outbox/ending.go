@@ -1,0 +1,143 @@
+package outbox
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// keyRecheck is how often a send whose key is taken asks again, while another attempt can still be saved.
+const keyRecheck = 500 * time.Millisecond
+
+// fail takes a permanent problem, and reports whether that has ended the send. The caller is told of the problem only
+// if no attempt can still be saved. Otherwise the send goes on, or ends unknown.
+func (h *home) fail(now time.Duration, made *attempt, ack *wire.Ack) bool {
+	send, code := made.send, ack.Problem.Code
+	if code == wire.Code_CODE_KEY_REUSED && !h.keyOutlasts(send, cmp.Or(ack.TimeMs, h.groupMs(made.at))) {
+		return false
+	}
+	switch certain := len(send.open) == 0 || h.befallsAll(send, ack); {
+	case certain && code == wire.Code_CODE_DENIED && !send.Content.Deletes():
+		h.denyFrom(send, ack.Problem)
+	case certain:
+		h.settle(send, ack)
+	case send == send.lane.queue[0]:
+		// The grant or the epoch has ended since an attempt that may yet be saved, and no new one can tell.
+		h.giveUp(now, send.lane)
+	default:
+		return false
+	}
+	return true
+}
+
+// keyOutlasts reports whether all of this epoch's attempts with a send's key had lapsed by a time at which the key was taken.
+// Retention could free it for one that has not.
+func (h *home) keyOutlasts(send *Send, takenMs int64) bool {
+	queue := send.lane.queue
+	firstWithKey := queue[slices.IndexFunc(queue, func(s *Send) bool { return s.Content.Key == send.Content.Key })]
+	return firstWithKey == send && !h.ghosts.outlives(send.Content, takenMs) &&
+		!slices.ContainsFunc(send.open, func(a *attempt) bool { return a.epoch == h.Epoch && a.expiresMs >= takenMs })
+}
+
+// befallsAll reports whether a permanent problem must also befall the attempts still open.
+// A leader's denial, which has its term, says that the message to delete is another's. Any other is of the grant.
+func (h *home) befallsAll(send *Send, ack *wire.Ack) bool {
+	channel := send.Content.Channel
+	switch {
+	case len(ack.Problem.Deleted) > 0:
+		// A tombstone holds its key in every epoch.
+		return true
+	case ack.Problem.Code != wire.Code_CODE_DENIED:
+		// Another epoch had other messages, so it may have decided otherwise.
+		return !slices.ContainsFunc(send.open, func(a *attempt) bool { return a.epoch != h.Epoch })
+	case send.Content.Deletes() && h.uplink.MayHaveModerated(channel):
+		return false
+	}
+	return send.Content.Deletes() && ack.Term != 0 || !h.uplink.MayHavePosted(channel)
+}
+
+// noteRefusal closes the lost attempts for which the leader vouches. It cannot for those that another
+// epoch may have saved, or that may live on in a backup of an earlier leader's log.
+func (h *home) noteRefusal(send *Send, ack *wire.Ack) {
+	send.refusal = ack.Problem
+	send.open = slices.DeleteFunc(send.open, func(a *attempt) bool {
+		vouched := a.epoch == h.Epoch && a.term >= ack.Term && a.expiresMs < ack.TimeMs
+		if vouched {
+			delete(h.attempts, a.number)
+		}
+		return vouched
+	})
+}
+
+// settle ends one send.
+func (h *home) settle(send *Send, ack *wire.Ack) {
+	l := send.lane
+	at := slices.Index(l.queue, send)
+	if at < l.sent {
+		l.sent--
+	}
+	// Sends mostly settle at the front, so the ones before it are the fewer to move.
+	copy(l.queue[1:], l.queue[:at])
+	l.queue[0], l.queue, l.most = nil, l.queue[1:], min(l.most+l.step, maxSends)
+	if h.land(send); len(l.queue) == 0 {
+		h.dropLane(l)
+	}
+	if l.takeTurn(); ack.Problem == nil {
+		h.ghosts.noteSaved(send.Content)
+	}
+	h.finish(send, ack)
+}
+
+// cutFrom takes a send out of its lane, and returns it with those behind it. They can only be saved
+// behind it, so if it has no attempt open, none of them ever will be.
+func (h *home) cutFrom(first *Send) []*Send {
+	l := first.lane
+	from := slices.Index(l.queue, first)
+	ended := l.queue[from:]
+	for _, send := range ended {
+		h.land(send)
+	}
+	if l.queue, l.sent = slices.Clip(l.queue[:from]), min(l.sent, from); from == 0 {
+		h.dropLane(l)
+	}
+	return ended
+}
+
+func (h *home) refuseFrom(first *Send, problem *wire.Problem) {
+	for _, send := range h.cutFrom(first) {
+		h.finish(send, &wire.Ack{Problem: problem})
+	}
+}
+
+// denyFrom ends a post and all behind it, which would overtake its repeat under a new grant.
+// A deletion is only refused, since it takes another right.
+func (h *home) denyFrom(first *Send, denial *wire.Problem) {
+	for _, send := range h.cutFrom(first) {
+		problem := denial
+		if send.Content.Deletes() {
+			problem = wire.Problemf(wire.Code_CODE_UNAVAILABLE, "a post before this deletion was denied").WithRetry(retryHint)
+		}
+		h.finish(send, &wire.Ack{Problem: problem})
+	}
+}
+
+// giveUp ends all of a lane's sends, so that the caller can repeat them in order. They are refused
+// if the bridges are the cause and no attempt of the first is open.
+func (h *home) giveUp(now time.Duration, l *lane) {
+	cause := l.setback
+	if h.stall != nil {
+		cause = h.stall.cause
+	} else if h.inLine {
+		cause = linkFull
+	} else if cause == nil && now >= l.queue[0].addedAt+Patience {
+		cause = noBridge
+	}
+	if cause != nil && len(l.queue[0].open) == 0 {
+		h.refuseFrom(l.queue[0], wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%s", cause.Detail).WithRetry(time.Second))
+		return
+	}
+	h.ghosts.add(now, l)
+	h.refuseFrom(l.queue[0], wire.Problemf(wire.Code_CODE_UNKNOWN, "no bridge confirmed the send").WithRetry(retryHint))
+}

@@ -1,0 +1,73 @@
+package outbox
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+func (r *rig) answer(made sentAttempt, code wire.Code) {
+	r.Ack(r.now, &wire.Ack{Attempt: made.Attempt, Term: 1, Problem: &wire.Problem{Code: code}})
+}
+
+func TestADenialEndsTheSendsBehindIt(t *testing.T) {
+	r := newRig(0, true)
+	var deletion *wire.Ack
+	before, denied := r.post("c"), r.post("c")
+	r.Add(0, &Send{Content: &wire.Content{Channel: "c", Kind: wire.Kind_KIND_DELETION}, Done: func(ack *wire.Ack) { deletion = ack }})
+	behind, elsewhere := r.post("c"), r.post("d")
+	r.answer(r.sent[1], wire.Code_CODE_DENIED)
+	if (*denied).GetProblem().GetCode() != wire.Code_CODE_DENIED || (*behind).GetProblem().GetCode() != wire.Code_CODE_DENIED {
+		t.Errorf("the denied post ended as %v, and the one behind it as %v", *denied, *behind)
+	}
+	if deletion.GetProblem().GetCode() != wire.Code_CODE_UNAVAILABLE {
+		t.Errorf("a deletion, which takes another right, ended as %v", deletion)
+	}
+	if *before != nil || *elsewhere != nil {
+		t.Errorf("the post before it ended as %v, and another channel's as %v", *before, *elsewhere)
+	}
+}
+
+func TestAReusedKeySettlesOnceTheOpenAttemptsHaveLapsed(t *testing.T) {
+	for _, term := range []uint64{1, 2} {
+		r := newRig(1, true)
+		r.Ack(0, &wire.Ack{Attempt: r.last().Attempt, Term: 1})
+		outcome := r.post("rival")
+		lapsesAt := time.Duration(r.last().Content.ExpiresMs) * time.Millisecond
+		for r.pass(leastPatience + time.Millisecond); *outcome == nil; r.pass(time.Millisecond) {
+			r.Ack(r.now, &wire.Ack{Attempt: r.last().Attempt, Term: term, Problem: &wire.Problem{Code: wire.Code_CODE_KEY_REUSED}})
+		}
+		if got := (*outcome).Problem.GetCode(); got != wire.Code_CODE_KEY_REUSED || r.now <= lapsesAt || r.now > lapsesAt+time.Second {
+			t.Errorf("in term %d, with an attempt of term 1 open until %v: %v at %v", term, lapsesAt, got, r.now)
+		}
+		if r.post("rival"); r.last().Content.Behind != nil {
+			t.Errorf("in term %d, the next send waits behind %v", term, r.last().Content.Behind)
+		}
+	}
+}
+
+func TestARepeatIsNotFailedForItsKeyWhileTheFirstSendIsOpen(t *testing.T) {
+	r := newRig(0, true)
+	_, repeat := r.post("c"), r.post("c")
+	if r.answer(r.last(), wire.Code_CODE_KEY_REUSED); *repeat != nil {
+		t.Errorf("it ended as %v", *repeat)
+	}
+}
+
+func TestASaltIsRenewedIfItsTimeProvesWrong(t *testing.T) {
+	for _, wrongBy := range []time.Duration{-90 * time.Second, 90 * time.Second} {
+		r, device := newRig(0, true), identity.Generate()
+		r.Salts, r.slept = chain.NewSalts(device), time.Hour+wrongBy
+		r.post("c")
+		r.slept = time.Hour
+		r.answer(r.last(), wire.Code_CODE_EXPIRED)
+		r.pass(2 * setbackWait)
+		if want := chain.NewSalts(device).For(r.last().Content, r.NetworkMs(r.last().at)); !bytes.Equal(r.last().Content.Salt, want) {
+			t.Errorf("after a time that was off by %v, the salt is %x and not %x", wrongBy, r.last().Content.Salt, want)
+		}
+	}
+}
