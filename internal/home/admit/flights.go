@@ -74,7 +74,8 @@ func (d *Desk) take(t *ticket, judge apply.Judge) (*flight, error) {
 	if err == nil && !outcome.Decided() {
 		outcome, err = judge.HeldKey(name)
 	}
-	if outcome.Problem.GetCode() == wire.Code_CODE_KEY_REUSED {
+	// A deleted message may have been this very send, so nothing shows that its other attempts were not saved.
+	if outcome.Problem.GetCode() == wire.Code_CODE_KEY_REUSED && len(outcome.Problem.Deleted) == 0 {
 		outcome.TimeMs = d.unsavedThroughMs()
 	}
 	var target apply.Name
