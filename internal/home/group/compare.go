@@ -55,7 +55,7 @@ func (s *seat) awaitComparing(due <-chan time.Time) bool {
 	for s.ctx.Err() == nil {
 		if doubt, status := s.doubt.Load(), s.status(); doubt != "" {
 			// The roll call comes first.
-			if status.Leader != "" || status.Waiting == doubt {
+			if status.Leader != "" || status.Waiting == doubt || s.standsApart() {
 				return true
 			}
 			rest(s.ctx, comparePoll)
@@ -70,12 +70,15 @@ func (s *seat) awaitComparing(due <-chan time.Time) bool {
 		case <-due:
 		}
 		// A seat that is far behind would make the others search every channel.
-		if due = time.After(scrubDelay); s.status().Cleared {
+		if due = time.After(scrubDelay); s.status().Cleared || s.standsApart() {
 			return true
 		}
 	}
 	return false
 }
+
+// standsApart reports whether the seat has another history. What it has beyond the others' is then in no comparison.
+func (s *seat) standsApart() bool { return s.status().Waiting == replica.WaitingForOneHistory }
 
 func (s *seat) compare() (failures error) {
 	view, err := s.disk.View()
@@ -111,7 +114,7 @@ func (s *seat) judge(epoch uint32, results []comparison) error {
 		}
 	}
 	switch {
-	case outdone && s.othersAreSound(epoch):
+	case outdone && !s.standsApart() && s.othersAreSound(epoch):
 		return fmt.Errorf("%w: both other seats of shard %d have messages in channel %q that this one lacks", store.ErrDamaged, s.shard, results[0].Lacks)
 	case exceeds:
 		// It may have saved a repeat whose send key it had lost.

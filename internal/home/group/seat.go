@@ -113,7 +113,7 @@ func startSeat(h *Host, m *netmap.Map, shard uint32) (*seat, error) {
 	s.ctx, s.cancel = context.WithCancel(h.ctx)
 	s.core = replica.New(replica.Config{
 		Self: h.self, KeepBytes: replica.MostKeepBytes, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-		Logger: newRaftLogger(s.logger), Mark: func() marks.Mark { return h.config.Mark(shard) },
+		Logger: newRaftLogger(s.logger), Mark: func() marks.Mark { return h.config.Mark(shard) }, Gaps: disk.Gaps,
 	}, replica.LayoutOf(m, shard), saved)
 	s.core.SetSpace(h.folder.Space())
 	s.core.SetSpare(spare)

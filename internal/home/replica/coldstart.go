@@ -60,8 +60,7 @@ func (cs *coldStart) review(t *tally) string {
 	cold := cs.hearHolders()
 	if cold && cs.phase == warm {
 		// An outsider that was asked earlier could miss the mark of a holder that went back only then.
-		cs.phase = polling
-		cs.poll.begin()
+		cs.beginPoll()
 	}
 	if cs.phase != warm {
 		cs.floor, cs.term = later(cs.floor, t.floor), max(cs.term, t.term)
@@ -75,6 +74,11 @@ func (cs *coldStart) review(t *tally) string {
 		return loss
 	}
 	return cs.describePoll()
+}
+
+func (cs *coldStart) beginPoll() {
+	cs.phase = polling
+	cs.poll.begin()
 }
 
 // hearHolders notes the marks in their answers, and reports whether one is uncleared.
@@ -141,12 +145,19 @@ func (cs *coldStart) tick() {
 	}
 }
 
+// awaitsUnknown reports whether a shard with a log has nobody to ask. Its map may be from before bridges were added,
+// which then get the time of any straggler to dial and bring theirs.
+func (cs *coldStart) awaitsUnknown() bool {
+	answered, silent := cs.poll.count()
+	return answered+len(silent) == 0 && cs.floor.Index > 0 && !cs.forced
+}
+
 // advance begins the second round once half of the outsiders have answered, and the rest have had their time.
 func (cs *coldStart) advance() {
 	if !cs.roll.calling || cs.phase != polling {
 		return
 	}
-	if missing, silent := cs.missing(); len(silent) == 0 || missing <= 0 && cs.poll.age() > stragglerTicks {
+	if missing, silent := cs.missing(); len(silent) == 0 && !cs.awaitsUnknown() || missing <= 0 && cs.poll.age() > stragglerTicks {
 		cs.phase, cs.clock.unpolled = secondRound, false
 		cs.noteMark(cs.members.self, cs.config.Mark())
 		cs.roll.callAgain()

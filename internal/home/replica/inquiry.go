@@ -55,10 +55,14 @@ func (p *poll) begin() {
 
 func (p *poll) askTheRest() {
 	for bridge := range p.outsiders() {
-		if q := p.asked[bridge.Key]; !q.answered && !q.underWay && p.pace.ticks >= q.retryAt {
-			q.underWay = true
-			p.asked[bridge.Key], p.out.Inquiries = q, append(p.out.Inquiries, Inquiry{bridge.Key, p.round})
-		}
+		p.ask(bridge.Key)
+	}
+}
+
+func (p *poll) ask(bridge identity.Key) {
+	if q := p.asked[bridge]; !q.answered && !q.underWay && p.pace.ticks >= q.retryAt {
+		q.underWay = true
+		p.asked[bridge], p.out.Inquiries = q, append(p.out.Inquiries, Inquiry{bridge, p.round})
 	}
 }
 
@@ -108,6 +112,9 @@ func (r *Replica) InquiryEnded(inquiry Inquiry, answer *savepb.Recollection) {
 	}
 	r.clock.sampleOutsider(inquiry.To, chain.Stamp(answer.Wall))
 	r.cold.noteMark(inquiry.To, marks.Decode(answer.Mark))
+	if answer.RolledBack {
+		r.added.noteRollback(inquiry.To, marks.Decode(answer.Mark))
+	}
 	if ahead {
 		r.cold.noteMark(inquiry.To, marks.Mark{Epoch: record.Epoch, Term: record.Entry.Term, Index: record.Entry.Index})
 		r.compareRecords(inquiry.To, &savepb.Envelope{SeatRecord: answer.SeatRecord})

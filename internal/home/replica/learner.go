@@ -27,7 +27,7 @@ func (l *learner) apply() {
 	if l.members.seated() || !l.members.eligible(l.members.self) {
 		return
 	}
-	application := new(savepb.Application)
+	application := &savepb.Application{Point: l.roll.history.end().encode()}
 	if l.ready() {
 		application.Applied = l.disk.progress.Index
 	}

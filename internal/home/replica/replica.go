@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/home/marks"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
@@ -32,6 +33,8 @@ type Config struct {
 	Logger    raft.Logger
 	// Mark returns the bridge's own mark of the shard.
 	Mark func() marks.Mark
+	// Gaps returns those of the applied state.
+	Gaps func() apply.Gaps
 }
 
 // Saved is what the disk held at the start.
@@ -119,12 +122,14 @@ type Replica struct {
 	members   membership
 	copies    copies
 	evidence  evidence
+	history   history
 	sender    sender
 	reseat    reseater
 	learner   learner
 	transfers transfers
 	poll      poll
 	cold      coldStart
+	added     addedBridges
 }
 
 // New starts a seat, which is suspect until its roll call clears it.
@@ -162,14 +167,16 @@ func (r *Replica) connectParts() {
 	r.roll = rollCall{
 		config: &r.config, clock: &r.clock, pace: &r.pace, disk: &r.disk, peers: &r.peers,
 		raft: &r.raft, members: &r.members, copies: &r.copies, evidence: &r.evidence, reads: &r.reads,
-		sender: &r.sender, vote: &r.vote, cold: &r.cold, drain: r.drain,
+		sender: &r.sender, vote: &r.vote, cold: &r.cold, added: &r.added, history: &r.history, drain: r.drain,
 	}
+	r.history = history{config: &r.config, disk: &r.disk, members: &r.members}
+	r.added = addedBridges{pace: &r.pace, disk: &r.disk, raft: &r.raft, members: &r.members, history: &r.history, poll: &r.poll, cold: &r.cold, roll: &r.roll}
 	r.poll = poll{pace: &r.pace, members: &r.members, out: &r.out}
 	r.cold = coldStart{config: &r.config, clock: &r.clock, members: &r.members, poll: &r.poll, roll: &r.roll}
 	r.members = membership{disk: &r.disk}
 	r.reseat = reseater{
 		clock: &r.clock, pace: &r.pace, disk: &r.disk, peers: &r.peers, raft: &r.raft, members: &r.members,
-		health: &r.health, vote: &r.vote, sender: &r.sender, transfers: &r.transfers, drain: r.drain,
+		health: &r.health, vote: &r.vote, sender: &r.sender, transfers: &r.transfers, history: &r.history, drain: r.drain,
 		logTime: func() { r.WantTime(r.Now().UnixMilli()) },
 	}
 	r.learner = learner{pace: &r.pace, disk: &r.disk, members: &r.members, roll: &r.roll, sender: &r.sender}
@@ -214,6 +221,7 @@ func (r *Replica) Tick() {
 	}
 	r.roll.tick()
 	r.cold.tick()
+	r.added.tick()
 	r.tickMove()
 	r.learner.apply()
 	r.enquire()

@@ -29,6 +29,7 @@ type reseater struct {
 	vote      *election
 	sender    *sender
 	transfers *transfers
+	history   *history
 	drain     func()
 	logTime   func()
 
@@ -158,6 +159,10 @@ func (rs *reseater) successor(seat int) (bridge identity.Key, best *applicant) {
 		}
 		if !rs.members.wanted(key) && a.last.GetApplication().Applied == 0 {
 			// No copy is made for a bridge that is leaving.
+			continue
+		}
+		if key != rs.members.record.Away && rs.history.excludes(a.last.GetApplication().Point) {
+			// It could never be cleared. One that only returns to its seat says so there.
 			continue
 		}
 		if best == nil || a.last.GetApplication().Applied > best.last.GetApplication().Applied {

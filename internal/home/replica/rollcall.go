@@ -49,10 +49,12 @@ type rollCall struct {
 	members  *membership
 	copies   *copies
 	evidence *evidence
+	history  *history
 	reads    *reads
 	sender   *sender
 	vote     *election
 	cold     *coldStart
+	added    *addedBridges
 	drain    func()
 
 	attempt
@@ -138,7 +140,7 @@ func (r *Replica) HeldUp(from identity.Key) {
 func (rc *rollCall) call(seat int) {
 	if rc.calling && rc.answers[seat] == nil {
 		own := rc.ownAnswer()
-		call := &savepb.Call{LastTerm: own.LastTerm, LastIndex: own.LastIndex, Echo: rc.echoes[seat], Again: rc.again()}
+		call := &savepb.Call{LastTerm: own.LastTerm, LastIndex: own.LastIndex, Echo: rc.echoes[seat], Again: rc.again(), Point: own.Point}
 		rc.sender.send(seat, 0, &savepb.Envelope{SeatRecord: rc.members.record.Encode(), Kind: &savepb.Envelope_Call{Call: call}})
 	}
 }
@@ -146,7 +148,7 @@ func (rc *rollCall) call(seat int) {
 // ownAnswer is true of the disk once the writes so far are done.
 func (rc *rollCall) ownAnswer() *savepb.Answer {
 	answer := &savepb.Answer{Invited: rc.members.invited(), Damaged: rc.copies.setAside}
-	answer.Cleared, answer.Mark = rc.cleared, rc.config.Mark().Encode()
+	answer.Cleared, answer.Mark, answer.Point = rc.cleared, rc.config.Mark().Encode(), rc.history.end().encode()
 	witnessed := rc.evidence.witnessed.in(rc.members.layout.Epoch)
 	answer.WitnessedTerm, answer.Witnessed = witnessed.Term, witnessed.Index
 	if rc.disk.hard.Epoch != rc.members.layout.Epoch {
@@ -176,7 +178,7 @@ func (rc *rollCall) answerCall(from int, boot uint64, call *savepb.Call) {
 	}
 	rc.drain()
 	answer, assignment := rc.ownAnswer(), rc.members.assignment
-	answer.Again = call.Again
+	answer.Again, answer.OtherHistory = call.Again, rc.history.excludes(call.Point)
 	rc.thenInThisBoot(func() {
 		if rc.members.assignment == assignment && p.boot == boot {
 			rc.sender.send(from, boot, &savepb.Envelope{Kind: &savepb.Envelope_Answer{Answer: answer}})
@@ -253,7 +255,7 @@ func (rc *rollCall) conclude() {
 	tally := rc.tally()
 	rc.elsewhere = tally.blank && (tally.lost || rc.members.layout.Begun)
 	coldObstacle := rc.cold.review(&tally)
-	obstacle := cmp.Or(rc.obstacle(tally), coldObstacle)
+	obstacle := cmp.Or(rc.obstacle(tally), coldObstacle, rc.added.obstacle())
 	if obstacle == "" {
 		obstacle = rc.awaitedBeforeFounding(tally)
 	}

@@ -50,6 +50,7 @@ func (r *Replica) Finished() bool {
 func (r *Replica) SetLayout(layout Layout) {
 	ms := &r.members
 	fresh := r.roll.boot == 0 || ms.layout.Epoch != layout.Epoch
+	before := ms.layout.Bridges
 	ms.layout = layout
 	ms.dormant = ms.stopped != "" || layout.Halted != "" || max(r.disk.hard.Epoch, ms.record.Epoch) > layout.Epoch
 	if ms.dormant {
@@ -60,6 +61,7 @@ func (r *Replica) SetLayout(layout Layout) {
 		return
 	}
 	ms.noteMap(r.roll.cleared)
+	r.added.noteMap(before)
 	switch first := FirstRecord(layout); {
 	case first != ms.record && !ms.record.Newer(first):
 		r.startUnder(first)

@@ -17,7 +17,7 @@ type tally struct {
 	damaged bool
 	// newcomers counts the seats whose disks are empty or restored.
 	newcomers int
-	// doubtful counts the newcomers, and the seats whose logs are shorter than they are known to have been.
+	// doubtful counts the newcomers, the waiting seats with another history, and those whose logs are shorter than they are known to have been.
 	doubtful int
 	// lost is set if no seat has an entry that one is known to have applied.
 	lost bool
@@ -53,7 +53,7 @@ func (rc *rollCall) tally() tally {
 		}
 		// What all three had before a Fill says nothing of the bridge that it seated.
 		wentBack := answer.LastIndex < answer.Witnessed || answer.LastIndex < everywhere && record.Filled[seat] <= everywhere
-		if wentBack || answer.ClearedAt == 0 {
+		if wentBack || answer.ClearedAt == 0 || !answer.Cleared && rc.history.differs(answer) {
 			t.doubtful++
 		}
 		// The founder's flag may itself come from an old copy.
@@ -88,6 +88,8 @@ func (rc *rollCall) obstacle(t tally) string {
 		return WaitingForOrder
 	case unfounded && rc.copies.withheld != "":
 		return rc.copies.withheld
+	case rc.standsApart(t):
+		return WaitingForOneHistory
 	case !t.blank && !t.founding && t.newcomers > 1:
 		return WaitingForOperator + "two seats are new, empty or restored, so put one's data back, or force the shard"
 	case t.lost || !t.blank && !t.founding && t.doubtful > 1:

@@ -8,7 +8,6 @@ import (
 )
 
 func TestASeatWithAnotherHistoryTakesNoPart(t *testing.T) {
-	var shown []string
 	applied := Position{Term: 2, Index: 63}
 	starting := func(term, index uint64) *savepb.Answer {
 		return &savepb.Answer{Term: term, LastTerm: term, LastIndex: index, ClearedAt: 1}
@@ -35,14 +34,12 @@ func TestASeatWithAnotherHistoryTakesNoPart(t *testing.T) {
 			disk: &disk{hard: new(savepb.Hard), tail: logEnd(c.own), progress: &savepb.Progress{Term: applied.Term, Index: applied.Index}},
 		}
 		rc.copies = &copies{disk: rc.disk, peers: rc.peers, members: rc.members, roll: rc}
+		rc.history = &history{disk: rc.disk, members: rc.members}
 		rc.answers = [...]*savepb.Answer{c.own, c.second, c.third}
 		if obstacle := rc.obstacle(rc.tally()); !c.waits && obstacle != "" {
 			t.Errorf("%s: the seat waits for %q", name, obstacle)
 		} else if c.waits && !strings.HasPrefix(obstacle, WaitingForOperator) {
-			shown = append(shown, name)
+			t.Errorf("%s: the seat takes part", name)
 		}
-	}
-	if len(shown) > 0 {
-		t.Skipf("expected to fail: a seat that has applied more than its shard has logged takes part, where %q", shown)
 	}
 }

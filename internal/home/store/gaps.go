@@ -35,9 +35,13 @@ func (s *Shard) readGaps(from reader) (apply.Gaps, error) {
 	return gaps, s.store.events.check(err)
 }
 
+// Gaps returns those of a shard that has been loaded. It never waits.
+func (s *Shard) Gaps() apply.Gaps { return *s.shownGaps.Load() }
+
 func (s *Shard) putGaps(batch *pebble.Batch, gaps apply.Gaps) {
 	if !slices.Equal(gaps, s.gaps) {
 		s.gaps = gaps
+		s.shownGaps.Store(&gaps)
 		_ = batch.Set(prefix(kindGaps, s.number, 0), encodeGaps(gaps), nil)
 	}
 }

@@ -34,6 +34,7 @@ type Shard struct {
 	disputes   chan struct{}
 	rivalled   atomic.Uint32
 	plausible  plausibleIDs
+	shownGaps  atomic.Pointer[apply.Gaps]
 
 	// changing guards the rest.
 	epoch    uint32
@@ -66,6 +67,7 @@ func (s *Store) Load(number uint32) (*Shard, replica.Saved, error) {
 	}
 	shard.base, shard.last = saved.Hard.BaseIndex, saved.Hard.BaseIndex
 	shard.progress, shard.gaps, shard.epoch = saved.Progress, gaps, saved.Hard.Epoch
+	shard.shownGaps.Store(&gaps)
 	shard.uncountedBefore = chain.Stamp(saved.Progress.Cutoff)
 	shard.tails.restart(shard.epoch, chain.Stamp(saved.Progress.Stamp))
 	err = s.scan(s.db, shard.logKey(shard.base+1), shard.logKey(math.MaxUint64), func(key, value []byte) (bool, error) {

@@ -25,6 +25,8 @@ type bridge struct {
 	layout replica.Layout
 	disk   *seat.Disk
 	mark   marks.Mark
+	// sawRollback stands for proof from its feed.
+	sawRollback bool
 	// skew is how far its wall clock is ahead, and unnoticed the time that its monotonic one has missed.
 	skew, unnoticed time.Duration
 	// slowAnswers is added to each inquiry.

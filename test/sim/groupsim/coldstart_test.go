@@ -27,6 +27,7 @@ func (b *bridge) Inquire(inquiry replica.Inquiry) {
 		}
 		_, wall := to.Clocks()
 		answer := &savepb.Recollection{Mark: to.mark.Encode(), SeatRecord: to.disk.Now().Hard.SeatRecord, Wall: uint64(chain.StampAt(wall))}
+		answer.RolledBack = to.sawRollback
 		b.after(b.latency(), func() { b.do(p, func() { p.Core.InquiryEnded(inquiry, answer) }) })
 	})
 }

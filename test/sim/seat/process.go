@@ -98,6 +98,7 @@ func (l deskLog) SetBudget(bytes int) { l.Replica.SetBudget(max(bytes, l.process
 // New returns a process, which needs SetLimits. The machine then calls StartTicking.
 func New(machine Machine, shard uint32, disk *Disk, config replica.Config, layout replica.Layout) *Process {
 	config.Logger, config.Mark = silent, machine.Mark
+	config.Gaps = func() apply.Gaps { return disk.Now().Gaps }
 	p := &Process{Core: replica.New(config, layout, disk.saved()), machine: machine, shard: shard, disk: disk}
 	p.Sending = map[uint64]bool{}
 	p.started, _ = machine.Clocks()

@@ -1,0 +1,102 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/shardline/shardline/internal/home/marks"
+	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/netmap"
+)
+
+// addedTicks is for how long a bridge that is new in the map is asked, and its mark held against the log.
+const addedTicks = 300
+
+// addedBridges makes up for a cold start whose map had gone back too, and so lacked some of the bridges with marks.
+// It asks each bridge that a later map adds. One that shows a rollback stops the seat, even if that has been cleared meanwhile.
+type addedBridges struct {
+	pace    *pace
+	disk    *disk
+	raft    *consensus
+	members *membership
+	history *history
+	poll    *poll
+	cold    *coldStart
+	roll    *rollCall
+
+	// keys are heeded until the tick until.
+	keys  []identity.Key
+	until int
+	// prover has shown that the epoch provenIn was rolled back.
+	prover   identity.Key
+	provenIn uint32
+}
+
+// noteMap takes the bridges of the map before the present one.
+func (ab *addedBridges) noteMap(before []netmap.Bridge) {
+	if ab.cold.phase == warm {
+		return
+	}
+	known := len(ab.keys)
+	for _, bridge := range ab.members.layout.Bridges {
+		if !slices.ContainsFunc(before, func(listed netmap.Bridge) bool { return listed.Key == bridge.Key }) {
+			ab.keys, ab.until = append(ab.keys, bridge.Key), ab.pace.ticks+addedTicks
+		}
+	}
+	if len(ab.keys) > known && ab.roll.calling {
+		ab.roll.forgetAnswers()
+		ab.cold.beginPoll()
+	}
+}
+
+// noteRollback takes a bridge's word that the epoch of its mark was rolled back.
+func (ab *addedBridges) noteRollback(from identity.Key, mark marks.Mark) {
+	if slices.Contains(ab.keys, from) {
+		ab.prover, ab.provenIn = from, mark.Epoch
+	}
+}
+
+func (ab *addedBridges) tick() {
+	if ab.pace.ticks > ab.until {
+		ab.keys = nil
+	}
+	for _, key := range ab.keys {
+		ab.poll.ask(key)
+		mark := ab.cold.told[key]
+		if ab.raft.node == nil || mark.Epoch != ab.members.layout.Epoch || ab.name(key) == "" {
+			continue
+		}
+		if mark.Contradicts(ab.history.end().Mark) {
+			ab.noteRollback(key, mark)
+		}
+		if ab.obstacle() != "" || ab.fallsShortOf(mark) {
+			ab.roll.begin()
+			ab.cold.noteMark(key, mark)
+		}
+	}
+}
+
+// fallsShortOf reports whether this seat lacks a marked entry that no leader is about to bring. The roll call then decides.
+func (ab *addedBridges) fallsShortOf(mark marks.Mark) bool {
+	return ab.raft.leads() && (ab.disk.tail.Term < mark.Term || ab.disk.tail.Index < mark.Index)
+}
+
+// obstacle says what the seat must wait for, if anything. Removing the bridge takes its word back.
+func (ab *addedBridges) obstacle() string {
+	name := ab.name(ab.prover)
+	if name == "" || ab.provenIn != ab.members.layout.Epoch {
+		return ""
+	}
+	return fmt.Sprintf("%sits hosts have gone back to old copies, from before %s was added, and it has gone on without messages that it had saved, so force the shard",
+		WaitingForOperator, name)
+}
+
+// name returns "" for a bridge that the map lacks.
+func (ab *addedBridges) name(key identity.Key) string {
+	for _, bridge := range ab.members.layout.Bridges {
+		if bridge.Key == key {
+			return bridge.Name
+		}
+	}
+	return ""
+}

@@ -1,0 +1,143 @@
+package groupsim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/home/replica"
+	"github.com/shardline/shardline/test/sim/seat"
+)
+
+// forked is a shard on three bridges whose hosts have just gone back unseen.
+type forked struct {
+	*world
+	a, b, c, d *bridge
+	// lost is a disk of the history that they left.
+	lost seat.Image
+	// addFourth gives some bridges a map that has d, whose mark is of that history.
+	addFourth func(to ...*bridge)
+}
+
+// afterRollback does not heal the world, since only an operator can.
+func afterRollback(t *testing.T, scene func(forked)) {
+	t.Helper()
+	for seed := range uint64(5) {
+		w := newWorld(seed, fair)
+		f, four := forked{world: w, a: w.bridges[0], b: w.bridges[1], c: w.bridges[2], d: w.bridges[3]}, w.layout.Bridges[:4]
+		f.addFourth = func(to ...*bridge) {
+			w.publish(func(l *replica.Layout) { l.Bridges = four })
+			for _, b := range to {
+				b.learn(w.layout)
+			}
+		}
+		failure := w.play(func() {
+			w.remove(w.outsiders()...)
+			f.saveEverywhere(1)
+			putBack := keepMachines(f.a, f.b, f.c)
+			// Both histories then go on in the same term.
+			w.cutPower(f.a, f.b, f.c)
+			f.saveEverywhere(20)
+			f.c.feed(f.d)
+			f.lost = f.c.disk.Now()
+			putBack()
+			record := w.record
+			w.checker = newChecker()
+			w.record = record
+			scene(f)
+		})
+		if failure != "" {
+			t.Fatalf("seed %d: %s\n%s", seed, failure, strings.Join(w.story, "\n"))
+		}
+	}
+}
+
+func (w *world) saveEverywhere(messages int) {
+	for range messages {
+		w.save()
+	}
+	for _, b := range w.seated() {
+		w.confirm(b)
+	}
+	w.run(time.Second)
+}
+
+func (b *bridge) startFrom(image seat.Image) {
+	b.crash()
+	b.disk.Images, b.disk.Synced = []seat.Image{image}, 0
+	b.start()
+}
+
+func (b *bridge) waitsForOperator() bool {
+	return strings.HasPrefix(b.status().Waiting, replica.WaitingForOperator)
+}
+
+func TestACopyOfALostHistoryTakesNoPartHoweverFarTheShardHasCome(t *testing.T) {
+	for _, since := range []int{3, 20, 60} {
+		for _, restarts := range []int{0, 2} {
+			t.Run(fmt.Sprintf("%d messages and %d restarts", since, restarts), func(t *testing.T) {
+				afterRollback(t, func(f forked) {
+					f.saveEverywhere(since)
+					for range restarts {
+						f.cutPower(f.a, f.b, f.c)
+						f.saveEverywhere(1)
+					}
+					f.c.startFrom(f.lost)
+					f.never(5*time.Second, "the copy is cleared", func() bool { return f.c.status().Cleared })
+					f.must(0, "the copy to ask for an operator", f.c.waitsForOperator)
+					f.save()
+					f.must(0, "the copy to stay as it was", func() bool { return f.c.disk.Now().Progress == f.lost.Progress })
+				})
+			})
+		}
+	}
+}
+
+func TestNoHolderGivesWayToACopyOfALostHistory(t *testing.T) {
+	afterRollback(t, func(f forked) {
+		f.saveEverywhere(3)
+		f.d.mark = f.a.mark
+		f.d.startFrom(f.lost)
+		f.addFourth()
+		f.move(f.c, f.d)
+		f.never(5*time.Second, "the holder has lost its seat", func() bool { return !f.holds(f.c) })
+	})
+}
+
+func TestAColdStartWaitsToHearOfABridgeThatWasAddedSince(t *testing.T) {
+	afterRollback(t, func(f forked) {
+		f.never(1800*ms, "a seat is cleared before the fourth bridge can have dialled", f.anyCleared)
+		f.addFourth(f.a, f.b, f.c)
+		f.never(5*time.Second, "a seat is cleared", f.anyCleared)
+		f.must(0, "a call for an operator", f.a.waitsForOperator)
+	})
+}
+
+func TestABridgeThatIsHeardOfAfterTheColdStartStillStopsTheShard(t *testing.T) {
+	for _, since := range []int{1, 60} {
+		afterRollback(t, func(f forked) {
+			f.saveEverywhere(since)
+			// A longer log of the same term reaches the mark, so only the bridge's feed can show the rollback.
+			f.d.sawRollback = since > 20
+			f.addFourth(f.a, f.b, f.c)
+			f.run(5 * time.Second)
+			f.never(time.Minute, "the shard goes on", f.hasLeader)
+			f.must(0, "a call for an operator", func() bool { return slices.ContainsFunc(f.seated(), (*bridge).waitsForOperator) })
+		})
+	}
+}
+
+func TestAddingABridgeAfterAColdStartCostsNoElection(t *testing.T) {
+	afterRollback(t, func(f forked) {
+		f.saveEverywhere(1)
+		f.run(10 * time.Second)
+		defer f.keepPosting()()
+		f.d.mark = f.a.mark
+		leader, term := f.leader(), f.leader().status().Term
+		leader.feed(f.d)
+		f.addFourth(f.a, f.b, f.c)
+		f.never(5*time.Second, "the shard is disturbed", func() bool { return f.leader() != leader || leader.status().Term != term })
+	})
+}
