@@ -96,9 +96,9 @@ func (h *Host) proveWhole(ctx context.Context, shard, epoch uint32) error {
 		return errors.New("another seat is away or recovering")
 	}
 	for _, other := range s.others() {
-		if difference, err := s.compareWith(other, epoch, s.committed.Load()); err != nil {
+		if result, err := s.compareWith(other, epoch, s.committed.Load()); err != nil {
 			return err
-		} else if difference != (apply.Difference{}) {
+		} else if result.Difference != (apply.Difference{}) {
 			return fmt.Errorf("%s has other messages than this seat", other.Name)
 		}
 	}

@@ -1,16 +1,13 @@
 package group
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"time"
 
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/home/replica"
-	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/home/store"
-	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
@@ -28,6 +25,8 @@ const (
 type comparison struct {
 	apply.Difference
 	with *netmap.Bridge
+	// partial is set if that seat is empty or behind, so that only an earlier state was compared.
+	partial bool
 }
 
 func (s *seat) keepComparing() {
@@ -89,9 +88,9 @@ func (s *seat) compare() (failures error) {
 	view.Close()
 	var results []comparison
 	for _, other := range s.others() {
-		difference, err := s.compareWith(other, epoch, at)
+		result, err := s.compareWith(other, epoch, at)
 		if failures = errors.Join(failures, err); err == nil {
-			results = append(results, comparison{difference, other})
+			results = append(results, result)
 		}
 	}
 	return errors.Join(s.judge(epoch, results), failures)
@@ -144,81 +143,4 @@ func (s *seat) showDoubt(reason string) error {
 		s.do(func() { s.core.Doubt(reason) })
 	}
 	return err
-}
-
-// askForMarks gets them as of a stamp or earlier. Without one, only a seat that is cleared and current answers.
-func (s *seat) askForMarks(other *netmap.Bridge, epoch uint32, at uint64) (answer *savepb.Manifest, err error) {
-	err = s.consult(other, func(t transfer) error {
-		none := s.disk.NoKeys()
-		answer, err = t.request(&savepb.Mend{Epoch: epoch, Lower: none.Lower, Upper: none.Upper, HeadsAt: at}, func(*savepb.Pairs) error { return nil })
-		return err
-	})
-	return answer, err
-}
-
-func (s *seat) othersAreSound(epoch uint32) bool {
-	others := s.others()
-	for _, other := range others {
-		if _, err := s.askForMarks(other, epoch, 0); err != nil {
-			return false
-		}
-	}
-	return len(others) >= netmap.Seats-1
-}
-
-func (s *seat) compareWith(other *netmap.Bridge, epoch uint32, at uint64) (apply.Difference, error) {
-	if at == 0 {
-		return apply.Difference{}, nil
-	}
-	theirs, err := s.askForMarks(other, epoch, at)
-	if err != nil {
-		return apply.Difference{}, fmt.Errorf("%s: %w", other.Name, err)
-	}
-	// The answer is as of a stamp, or as of an entry, which may be yet to come here.
-	at, entry := theirs.Progress.Stamp, theirs.Progress.Index
-	reached := func(stamp, index uint64) bool { return stamp >= at || entry > 0 && index >= entry }
-	ctx, cancel := context.WithTimeout(s.ctx, stallTime)
-	defer cancel()
-	for !reached(s.committed.Load(), s.status().Applied) && ctx.Err() == nil {
-		rest(ctx, comparePoll)
-	}
-	view, err := s.disk.View()
-	if err != nil {
-		return apply.Difference{}, err
-	}
-	defer view.Close()
-	if view.Epoch != epoch || !reached(view.Progress.Stamp, view.Progress.Index) {
-		return apply.Difference{}, fmt.Errorf("%s is ahead", other.Name)
-	}
-	if view.Progress.Index == entry {
-		at = max(at, view.Progress.Stamp)
-	}
-	difference, err := view.Compare(theirs.Marks, chain.Stamp(at))
-	if err == nil && difference == (apply.Difference{}) {
-		err = view.Recount(theirs.Marks, chain.Stamp(theirs.Progress.Cutoff))
-	}
-	return difference, err
-}
-
-// tellHeads answers whatever the seat waits for, since all three may be waiting for this.
-func (t transfer) tellHeads(question *savepb.Mend) error {
-	if _, ok := t.enter(); !ok {
-		return nil
-	}
-	defer t.users.Done()
-	signal(t.asked)
-	view, err := t.disk.View()
-	if err != nil {
-		return err
-	}
-	// Seats that differ on their last entry have stamps that differ within its millisecond.
-	asOf := view.Progress
-	if chain.Stamp(question.HeadsAt).UnixMilli() < chain.Stamp(asOf.Stamp).UnixMilli() {
-		asOf = &savepb.Progress{Stamp: question.HeadsAt, Cutoff: asOf.Cutoff}
-	}
-	marks, err := view.HeadsAt(chain.Stamp(asOf.Stamp))
-	if view.Close(); err != nil || view.Epoch != question.Epoch {
-		return err
-	}
-	return t.endAnswer(marks, asOf)
 }

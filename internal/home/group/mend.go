@@ -169,15 +169,14 @@ func (t transfer) supply(mend *savepb.Mend) error {
 		return err
 	}
 	defer view.Close()
-	marks, err := view.Marks()
-	if err != nil {
-		return err
+	if err = t.sendRange(view, mend); err == nil {
+		err = t.endAnswer(view.MarksAfter, view.Progress)
 	}
-	if err := t.sendRange(view, mend); err != nil {
+	if err != nil {
 		// An answer cannot be begun again, as a read is that meets damage.
 		return errors.New(err.Error())
 	}
-	return t.endAnswer(marks, view.Progress)
+	return nil
 }
 
 func (t transfer) sendRange(view *store.View, mend *savepb.Mend) error {
@@ -187,8 +186,8 @@ func (t transfer) sendRange(view *store.View, mend *savepb.Mend) error {
 	})
 }
 
-func (t transfer) endAnswer(marks []*savepb.Mark, progress *savepb.Progress) error {
-	err := t.endTurn(marks, progress)
+func (t transfer) endAnswer(marks pages, progress *savepb.Progress) error {
+	err := t.endTurnInPages(marks, progress)
 	// Closing with the asker's words unread could cut the answer short.
 	for wait := err; wait == nil; {
 		_, wait = readPacket(t.link, stallTime)

@@ -24,8 +24,7 @@ import (
 //	follower: end, once it has installed them
 const (
 	// stallTime without progress ends a transfer.
-	stallTime      = 15 * time.Second
-	marksPerPacket = 256
+	stallTime = 15 * time.Second
 	// syncBytes of staged records are synced at a time, so that no log write has much to wait for.
 	syncBytes = 2 << 20
 	// The leader holds its state still once it has caught up in closeTime, or has tried maxApproaches times.

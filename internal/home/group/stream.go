@@ -42,12 +42,41 @@ func (st stream) send(packet *savepb.Packet) error {
 
 // endTurn sends marks and then the end.
 func (st stream) endTurn(marks []*savepb.Mark, progress *savepb.Progress) error {
-	for some := range slices.Chunk(marks, marksPerPacket) {
+	for some := range slices.Chunk(marks, store.MarksPerPage) {
 		if err := st.send(&savepb.Packet{Kind: &savepb.Packet_Marks{Marks: &savepb.Marks{Marks: some}}}); err != nil {
 			return err
 		}
 	}
 	return st.send(&savepb.Packet{Kind: &savepb.Packet_End{End: progress}})
+}
+
+// pages returns the marks of some of the channels after a name, or none at the end.
+type pages func(after string) ([]*savepb.Mark, error)
+
+func noPages(string) ([]*savepb.Mark, error) { return nil, nil }
+
+func (next pages) each(take func([]*savepb.Mark) error) error {
+	for after := ""; ; {
+		marks, err := next(after)
+		if err != nil || len(marks) == 0 {
+			return err
+		}
+		if err := take(marks); err != nil {
+			return err
+		}
+		after = marks[len(marks)-1].Channel
+	}
+}
+
+// endTurnInPages is endTurn for marks that are too many to hold at once.
+func (st stream) endTurnInPages(marks pages, progress *savepb.Progress) error {
+	err := marks.each(func(page []*savepb.Mark) error {
+		return st.send(&savepb.Packet{Kind: &savepb.Packet_Marks{Marks: &savepb.Marks{Marks: page, AsOf: progress}}})
+	})
+	if err != nil {
+		return err
+	}
+	return st.endTurn(nil, progress)
 }
 
 // sendPaced sends a run or pairs, and waits until the window has room for more.
@@ -106,11 +135,8 @@ func (st stream) sendMarks(disk *store.Shard) error {
 	if err != nil {
 		return err
 	}
-	marks, err := view.Marks()
-	if view.Close(); err != nil {
-		return err
-	}
-	return st.endTurn(marks, view.Progress)
+	defer view.Close()
+	return st.endTurnInPages(view.MarksAfter, view.Progress)
 }
 
 func parseRun(encoded []byte) (channel string, run chain.Run, err error) {

@@ -70,7 +70,7 @@ func TestSendsAreSavedWhileASweepWaitsForTheDisk(t *testing.T) {
 	swept := func() bool {
 		view := must(c.nodes[0].host.Load().seat(0).disk.View())
 		defer view.Close()
-		return slices.ContainsFunc(must(view.Marks()), func(m *savepb.Mark) bool { return m.Channel == "old" && chain.ID(m.Gone).Seq() == 8 })
+		return slices.ContainsFunc(must(view.MarksAfter("")), func(m *savepb.Mark) bool { return m.Channel == "old" && chain.ID(m.Gone).Seq() == 8 })
 	}
 	if swept() {
 		t.Fatal("the sends waited until the disk had let the sweep through")

@@ -1,8 +1,8 @@
 package store
 
 import (
-	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -13,57 +13,89 @@ import (
 
 // Stamps ascend through a shard's log, so two seats that have both applied a stamp must have had the same heads at it.
 
-// HeadsAt returns every channel's mark as it was at a stamp that has been applied. Where retention has
-// taken that head, it gives the last one taken.
-func (v *View) HeadsAt(at chain.Stamp) (marks []*savepb.Mark, err error) {
+// HeadsAt returns the marks of a page of the channels after a name, as they were at a stamp that has been applied.
+func (v *View) HeadsAt(at chain.Stamp, after string) (marks []*savepb.Mark, err error) {
+	err = v.eachHeadAt(at, after, func(name string, c channel) bool {
+		marks = append(marks, c.mark(name))
+		return len(marks) < MarksPerPage
+	})
+	return marks, err
+}
+
+// eachHeadAt goes on for as long as visit returns true. Where retention has taken a head, it gives the last one taken.
+func (v *View) eachHeadAt(at chain.Stamp, after string, visit func(name string, c channel) bool) error {
 	lower, upper := v.shard.bounds(kindRecord)
 	iterator, err := v.moment.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer iterator.Close()
-	err = v.shard.eachChannel(v.moment, func(name string, c channel) error {
+	err = v.shard.eachChannelAfter(v.moment, after, func(name string, c channel) (bool, error) {
 		f := &finder{channel: c, name: name, view: v, iterator: iterator}
 		seq := max(f.count(func(id chain.ID) bool { return id.Stamp() <= at }), c.gone.ID.Seq())
 		id := f.idAt(seq)
 		if f.err != nil {
-			return f.err
+			return false, f.err
 		}
 		if seq < c.head.ID.Seq() {
 			run, err := v.shard.page(v.moment, name, seq, seq)
 			if err != nil {
-				return err
+				return false, err
 			}
 			if c.tally, err = v.shard.tallyAt(v.moment, name, c, seq); err != nil {
-				return err
+				return false, err
 			}
 			c.head = apply.Mark{ID: id, Hash: run.Hash()}
 		}
-		marks = append(marks, channel{head: c.head, gone: c.gone, tally: c.tally}.mark(name))
-		return nil
+		return visit(name, channel{head: c.head, gone: c.gone, tally: c.tally}), nil
 	})
-	return marks, v.shard.store.events.check(err)
+	return v.shard.store.events.check(err)
 }
 
-// Compare takes another seat's marks as they were at a stamp that both have applied.
-func (v *View) Compare(marks []*savepb.Mark, at chain.Stamp) (d apply.Difference, err error) {
-	if at == 0 {
-		return d, nil
-	}
-	own, err := v.HeadsAt(at)
-	if err != nil {
-		return d, err
-	}
-	mine, myErr := parseMarks(own)
+// Comparison takes another seat's marks a page at a time, so its memory does not grow with the number of channels.
+type Comparison struct {
+	apply.Difference
+	// At is a stamp that both seats have applied.
+	At chain.Stamp
+
+	// after is the last channel compared.
+	after string
+	// recounts are the marks whose tallies may be higher than this seat's.
+	recounts []*savepb.Mark
+}
+
+// Compare takes the next marks, in the order of their names. None stand for the end.
+func (v *View) Compare(c *Comparison, marks []*savepb.Mark) error {
 	theirs, err := parseMarks(marks)
-	for _, channels := range [...]map[string]channel{mine, theirs} {
-		for name := range channels {
-			if here, there := mine[name].head, theirs[name].head; max(here.ID.Stamp(), there.ID.Stamp()) <= at {
-				d.Add(name, here, there)
-			}
-		}
+	if err != nil || c.At == 0 {
+		return err
 	}
-	return d, errors.Join(err, myErr)
+	after := c.after
+	if len(marks) > 0 {
+		c.after = marks[len(marks)-1].Channel
+	}
+	err = v.eachHeadAt(c.At, after, func(name string, mine channel) bool {
+		if len(marks) > 0 && name > c.after {
+			return false
+		}
+		c.add(name, mine, theirs[name])
+		delete(theirs, name)
+		return true
+	})
+	for name, other := range theirs {
+		c.add(strings.Clone(name), channel{}, other)
+	}
+	return err
+}
+
+func (c *Comparison) add(name string, mine, theirs channel) {
+	if max(mine.head.ID.Stamp(), theirs.head.ID.Stamp()) <= c.At {
+		c.Add(name, mine.head, theirs.head)
+	}
+	higher := theirs.tally.others > mine.tally.others || theirs.tally.others > 0 && theirs.head != mine.head
+	if higher && c.Difference == (apply.Difference{}) {
+		c.recounts = append(c.recounts, theirs.mark(name))
+	}
 }
 
 // Disputes signals that another seat's history has been seen to differ from this one's. That does not say which is wrong.

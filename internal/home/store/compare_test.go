@@ -15,12 +15,31 @@ import (
 	"github.com/shardline/shardline/internal/proto/chain"
 )
 
+// Marks returns the Mark of every channel.
+func (v *View) Marks() (marks []*savepb.Mark, err error) {
+	err = v.EachMark(func(mark *savepb.Mark) error {
+		marks = append(marks, mark)
+		return nil
+	})
+	return marks, err
+}
+
+func compareViews(mine, theirs *View) *Comparison {
+	c := &Comparison{At: chain.Stamp(min(mine.Progress.Stamp, theirs.Progress.Stamp))}
+	for after := ""; ; {
+		marks := must(theirs.HeadsAt(c.At, after))
+		if must(0, mine.Compare(c, marks)); len(marks) == 0 {
+			return c
+		}
+		after = marks[len(marks)-1].Channel
+	}
+}
+
 func (s *seat) compareWith(other *seat) apply.Difference {
 	mine, theirs := must(s.View()), must(other.View())
 	defer mine.Close()
 	defer theirs.Close()
-	at := chain.Stamp(min(mine.Progress.Stamp, theirs.Progress.Stamp))
-	return must(mine.Compare(must(theirs.HeadsAt(at)), at))
+	return compareViews(mine, theirs).Difference
 }
 
 // A false alarm would stop a sound seat, or set its data aside.

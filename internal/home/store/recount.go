@@ -5,7 +5,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
 )
 
@@ -29,9 +28,9 @@ func (s *Shard) tallyAt(from reader, name string, c channel, seq uint64) (tally,
 	return then, err
 }
 
-// Recount takes over the higher tallies among the marks of a seat whose heads agree with this one's, and which had applied a cutoff.
-func (v *View) Recount(marks []*savepb.Mark, cutoff chain.Stamp) error {
-	for _, mark := range marks {
+// Recount takes over the higher tallies that a comparison has found in a seat whose heads agree with this one's, and which had applied a cutoff.
+func (v *View) Recount(c *Comparison, cutoff chain.Stamp) error {
+	for _, mark := range c.recounts {
 		theirs, err := parseMark(mark)
 		if err == nil && theirs.tally.others > 0 {
 			err = v.shard.repair(func(batch *pebble.Batch) error { return v.raiseTally(batch, mark.Channel, theirs, cutoff) })

@@ -13,7 +13,7 @@ func (s *seat) recountBy(other *seat) error {
 	mine, theirs := must(s.View()), must(other.View())
 	defer mine.Close()
 	defer theirs.Close()
-	return mine.Recount(must(theirs.HeadsAt(chain.Stamp(min(mine.Progress.Stamp, theirs.Progress.Stamp)))), chain.Stamp(theirs.Progress.Cutoff))
+	return mine.Recount(compareViews(mine, theirs), chain.Stamp(theirs.Progress.Cutoff))
 }
 
 func TestSeatsComeToTheCountThatNoDamageHasShortened(t *testing.T) {

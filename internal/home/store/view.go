@@ -101,28 +101,35 @@ func (s *Shard) View() (*View, error) {
 // Close releases the View.
 func (v *View) Close() { v.moment.close() }
 
-// Marks returns the Mark of every channel.
-func (v *View) Marks() (marks []*savepb.Mark, err error) {
-	err = v.EachMark(func(mark *savepb.Mark) error {
-		marks = append(marks, mark)
-		return nil
-	})
-	return marks, err
-}
-
 // EachMark visits the Mark of every channel, in the order of their names.
 func (v *View) EachMark(visit func(*savepb.Mark) error) error {
 	return v.shard.eachChannel(v.moment, func(name string, c channel) error { return visit(c.mark(name)) })
 }
 
+// MarksPerPage is how many are read, sent or compared at a time.
+const MarksPerPage = 256
+
+// MarksAfter returns those of a page of the channels after a name.
+func (v *View) MarksAfter(after string) (marks []*savepb.Mark, err error) {
+	err = v.shard.eachChannelAfter(v.moment, after, func(name string, c channel) (bool, error) {
+		marks = append(marks, c.mark(name))
+		return len(marks) < MarksPerPage, nil
+	})
+	return marks, err
+}
+
 func (s *Shard) eachChannel(from reader, visit func(name string, c channel) error) error {
-	lower, upper := s.bounds(kindChannel)
-	return s.store.scan(from, lower, upper, func(key, value []byte) (bool, error) {
+	return s.eachChannelAfter(from, "", func(name string, c channel) (bool, error) { return true, visit(name, c) })
+}
+
+func (s *Shard) eachChannelAfter(from reader, after string, visit func(name string, c channel) (more bool, _ error)) error {
+	_, upper := s.bounds(kindChannel)
+	return s.store.scan(from, append(s.channelKey(after), 0), upper, func(key, value []byte) (bool, error) {
 		c, err := decodeChannel(value)
 		if err != nil {
 			return false, err
 		}
-		return true, visit(string(key[prefixBytes:]), c)
+		return visit(string(key[prefixBytes:]), c)
 	})
 }
 
