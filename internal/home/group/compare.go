@@ -25,8 +25,6 @@ const (
 type comparison struct {
 	apply.Difference
 	with *netmap.Bridge
-	// partial is set if that seat is empty or behind, so that only an earlier state was compared.
-	partial bool
 }
 
 func (s *seat) keepComparing() {

@@ -38,6 +38,7 @@ func (s *seat) inquire(inquiry replica.Inquiry) {
 func (h *Host) answerInquiry(l *link.Link, shard uint32) {
 	defer context.AfterFunc(h.ctx, l.Close)()
 	answer := &savepb.Recollection{Mark: h.config.Mark(shard).Encode(), SeatRecord: h.recordOf(shard), Wall: uint64(chain.StampAt(h.config.Clock()))}
+	answer.RolledBack = h.config.RolledBack != nil && h.config.RolledBack(shard)
 	answer.TakesStranded = h.inviteStranded(l.Remote, shard)
 	l.Send(wire.Group(savepb.Encode(&savepb.Packet{Shard: shard, Kind: &savepb.Packet_Recollection{Recollection: answer}})))
 	if answer.TakesStranded != nil {

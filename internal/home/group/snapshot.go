@@ -24,7 +24,8 @@ import (
 //	follower: end, once it has installed them
 const (
 	// stallTime without progress ends a transfer.
-	stallTime = 15 * time.Second
+	stallTime      = 15 * time.Second
+	marksPerPacket = store.MarksPerPage
 	// syncBytes of staged records are synced at a time, so that no log write has much to wait for.
 	syncBytes = 2 << 20
 	// The leader holds its state still once it has caught up in closeTime, or has tried maxApproaches times.

@@ -42,7 +42,7 @@ func (st stream) send(packet *savepb.Packet) error {
 
 // endTurn sends marks and then the end.
 func (st stream) endTurn(marks []*savepb.Mark, progress *savepb.Progress) error {
-	for some := range slices.Chunk(marks, store.MarksPerPage) {
+	for some := range slices.Chunk(marks, marksPerPacket) {
 		if err := st.send(&savepb.Packet{Kind: &savepb.Packet_Marks{Marks: &savepb.Marks{Marks: some}}}); err != nil {
 			return err
 		}
@@ -50,13 +50,11 @@ func (st stream) endTurn(marks []*savepb.Mark, progress *savepb.Progress) error 
 	return st.send(&savepb.Packet{Kind: &savepb.Packet_End{End: progress}})
 }
 
-// pages returns the marks of some of the channels after a name, or none at the end.
+// pages returns the marks of some of the channels after a name, or none at the end. Nil has no marks.
 type pages func(after string) ([]*savepb.Mark, error)
 
-func noPages(string) ([]*savepb.Mark, error) { return nil, nil }
-
 func (next pages) each(take func([]*savepb.Mark) error) error {
-	for after := ""; ; {
+	for after := ""; next != nil; {
 		marks, err := next(after)
 		if err != nil || len(marks) == 0 {
 			return err
@@ -66,6 +64,7 @@ func (next pages) each(take func([]*savepb.Mark) error) error {
 		}
 		after = marks[len(marks)-1].Channel
 	}
+	return nil
 }
 
 // endTurnInPages is endTurn for marks that are too many to hold at once.

@@ -61,6 +61,8 @@ type Config struct {
 	Mark func(shard uint32) marks.Mark
 	// Bans returns the revocations of a user. It may be nil.
 	Bans func(user string) []*wire.Ban
+	// RolledBack reports whether the bridge has proof that a shard was rolled back in its present epoch. It may be nil.
+	RolledBack func(shard uint32) bool
 	// Fatal reports an error for which the Host has closed itself.
 	Fatal func(error)
 	// Halt is that of store.Folder.
