@@ -1,7 +1,6 @@
 package bridge
 
 import (
-	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -24,10 +23,6 @@ func (n notebook) openMarks(m *netmap.Map) *markbook.Book {
 // keepMarks needs the data folder's lock.
 func (b *Bridge) keepMarks() {
 	b.marks.Keep(b.hub.Context(), func() time.Duration { return b.netmap.Load().Limits.Tick() })
-}
-
-func (b *Bridge) rolledBack(shard uint32) bool {
-	return slices.Contains(b.rollbacks.provenIn(b.netmap.Load()), shard)
 }
 
 // noteMark needs the hub's lock. It believes only the seat that feeds this bridge, since a false mark would stall the shard.

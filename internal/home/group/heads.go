@@ -43,6 +43,9 @@ func (s *seat) askForMarks(other *netmap.Bridge, epoch uint32, at uint64, take f
 			if packet, err = t.receive(); err != nil {
 				break
 			}
+			if packet.GetPairs() != nil {
+				err = t.acknowledge(packet)
+			}
 			page = append(page, packet.GetMarks().GetMarks()...)
 			// Releases before 0.8.2 say only at the end what their marks are as of.
 			if asOf := cmp.Or(packet.GetEnd(), packet.GetMarks().GetAsOf()); asOf != nil && len(page) > 0 {

@@ -111,7 +111,7 @@ func (st stream) readTurn(take func(*savepb.Packet) error) (*savepb.Manifest, er
 		packet, err := st.receive()
 		if err == nil && take != nil && (packet.GetRun() != nil || packet.GetPairs() != nil) {
 			if err = take(packet); err == nil {
-				err = st.send(&savepb.Packet{Kind: &savepb.Packet_Stored{Stored: uint64(packet.SizeVT())}})
+				err = st.acknowledge(packet)
 			}
 		}
 		if err != nil {
@@ -126,6 +126,10 @@ func (st stream) readTurn(take func(*savepb.Packet) error) (*savepb.Manifest, er
 		manifest.Marks, manifest.Progress = append(manifest.Marks, packet.GetMarks().GetMarks()...), packet.GetEnd()
 	}
 	return manifest, nil
+}
+
+func (st stream) acknowledge(packet *savepb.Packet) error {
+	return st.send(&savepb.Packet{Kind: &savepb.Packet_Stored{Stored: uint64(packet.SizeVT())}})
 }
 
 // sendMarks is the receiver's first turn.
