@@ -31,7 +31,10 @@ func (d *driver) start(ctx context.Context, p *Peer) {
 	d.peer, d.wake, d.results = p, make(chan struct{}, 1), make(chan func(), 4)
 	d.ctx, d.cancel = context.WithCancel(ctx)
 	d.core = reading.NewSubscription(d.signal, d.fetchAfter(nil))
-	p.node.Locked(func(live *peer.Live) { live.WatchState(watcher{d}) })
+	p.node.Locked(func(live *peer.Live) {
+		live.WatchState(watcher{d})
+		watcher{d}.StateChanged(live.State())
+	})
 }
 
 func (d *driver) signal() {
@@ -53,7 +56,7 @@ func (d *driver) withLive(use func(reading.Live)) {
 
 // next waits for an event. It gives the core more to do only when all that was ready has been taken.
 func (d *driver) next(ctx context.Context) (Event, error) {
-	for {
+	for ctx.Err() == nil {
 		d.mu.Lock()
 		event, ok := d.core.Next(1)
 		d.mu.Unlock()
@@ -68,13 +71,13 @@ func (d *driver) next(ctx context.Context) (Event, error) {
 			take()
 			d.mu.Unlock()
 		case <-ctx.Done():
-			return Event{}, ctx.Err()
 		case <-d.ctx.Done():
 			return Event{}, ErrClosed
 		case <-d.peer.node.Done():
 			return Event{}, ErrClosed
 		}
 	}
+	return Event{}, ctx.Err()
 }
 
 func (d *driver) join(channels []string, from map[string]reading.Position) (adding *reading.Adding, err error) {

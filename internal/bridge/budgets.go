@@ -51,10 +51,10 @@ func (s *session) payForJoins(frame *wire.Frame) (time.Duration, *wire.Problem) 
 	if len(wants)+len(interests) == 0 {
 		return 0, nil
 	}
-	// A short list is not worth a turn at the lock.
+	// A short list is not worth a turn at the lock, while its full price leaves enough for all of a device's channels.
 	const short, fedPerJoin = 64, 32
 	channels, fed := len(wants)+len(interests), 0
-	if channels > short {
+	if channels > short || s.budget.joins.Tokens() < float64(wire.MaxChannels+channels) {
 		s.hub.LockBehind()
 		for _, want := range wants {
 			if s.feeds.Follows(want.Channel) {
@@ -68,7 +68,7 @@ func (s *session) payForJoins(frame *wire.Frame) (time.Duration, *wire.Problem) 
 		}
 		s.hub.Unlock()
 	}
-	channels -= fed - fed/fedPerJoin
+	channels = max(channels-fed+fed/fedPerJoin, 1)
 	return pay(s.budget.joins, s.netmap.Load().Limits.Filled().UserJoinRate, channels, longestJoinWait, "joins")
 }
 

@@ -7,9 +7,9 @@ import (
 // Poll takes what the live windows have for the channels that have moved, and starts a catch-up for those that they cannot serve.
 func (s *Subscription) Poll(live Live) {
 	defer s.startCatchUp()
-	if s.state != "" {
+	if s.state != s.toldState {
 		s.announce(step{Event: Event{Kind: Status, State: s.state}})
-		s.state = ""
+		s.toldState = s.state
 	}
 	for _, u := range s.begun {
 		s.launch(u)

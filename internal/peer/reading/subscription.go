@@ -43,8 +43,8 @@ type Subscription struct {
 	// moved are the channels that may have something to read, and notices the events that wait for the next Poll.
 	moved   []*channel
 	notices []step
-	// state is the peer's newest, if the reader has not been told it.
-	state uplink.State
+	// state is the peer's, and toldState what the reader takes it for.
+	state, toldState uplink.State
 	queue
 
 	// begun are the catch-ups whose pages came with their places, until the next Poll.
@@ -81,7 +81,10 @@ type channel struct {
 
 // NewSubscription returns one without channels. wake asks for a Poll, and may not call it itself.
 func NewSubscription(wake func(), fetch Fetch) *Subscription {
-	return &Subscription{wake: wake, fetch: fetch, channels: map[string]*channel{}, denied: map[string]Position{}}
+	return &Subscription{
+		wake: wake, fetch: fetch, channels: map[string]*channel{}, denied: map[string]Position{},
+		state: uplink.Connected, toldState: uplink.Connected,
+	}
 }
 
 // Remove leaves a channel, and forgets its place.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/base/ordered"
+	"github.com/shardline/shardline/internal/peer/uplink"
 	"github.com/shardline/shardline/internal/proto/follow"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -28,6 +29,8 @@ type List struct {
 	DenialIsFinal func(now time.Duration, channel string) bool
 	// Replacing, if set, says whether the backend goes on granting, so that a denial is no failure of its.
 	Replacing func() bool
+	// Await, if set, has the bridge tested while a request waits, and returns when to call it again.
+	Await func(now time.Duration, wait *uplink.ReadWait) time.Duration
 
 	sender   Sender
 	link     wire.LinkID
@@ -38,6 +41,7 @@ type List struct {
 	// homes counts the channels of each shard.
 	homes  map[uint32]int
 	serial uint64
+	wait   wait
 	// appealed are the channels to ask for again at appealAt.
 	appealed ordered.Map[*channel, *channel]
 	appealAt time.Duration
@@ -46,6 +50,8 @@ type List struct {
 type channel struct {
 	name   string
 	number uint32
+	// firstSerial is that of the first Watch that can have named it. Older news is of another channel with its number.
+	firstSerial uint64
 	// serial is that of the last Watch that named it, and asking whether that has yet to be answered.
 	serial uint64
 	asking bool
@@ -58,7 +64,7 @@ type channel struct {
 
 // NewList returns an empty list.
 func NewList(sender Sender) *List {
-	return &List{sender: sender, homes: map[uint32]int{}, appealAt: wire.Never}
+	return &List{sender: sender, homes: map[uint32]int{}, appealAt: wire.Never, wait: wait{checkAt: wire.Never}}
 }
 
 // SetMap takes a newer map.
@@ -82,7 +88,7 @@ func (l *List) Follows(home uint32) bool { return l.homes[home] > 0 }
 
 // SetBridge takes a new primary link, or zero when there is none.
 func (l *List) SetBridge(link wire.LinkID) {
-	l.link = link
+	l.link, l.wait = link, wait{heard: l.serial, checkAt: wire.Never}
 	l.ask(l.channels.Values())
 }
 
@@ -95,13 +101,16 @@ func (l *List) ask(channels []*channel) {
 	for _, c := range channels {
 		want := &wire.Interest{Channel: c.name, Number: c.number}
 		c.serial, c.asking = l.serial, false
+		l.appealed.Delete(c)
 		for _, in := range c.interests {
 			want.Preview = want.Preview || in.watch.preview
 			if in.stage != answered {
 				in.stage, c.asking = asked, true
 			}
 		}
-		if !c.asking {
+		if c.asking {
+			l.wait.include(l.serial)
+		} else {
 			want.Has, want.Stalled = new(uint64(c.head.ID.Stamp())), c.stall != nil
 		}
 		request.Interests = append(request.Interests, want)
@@ -110,7 +119,7 @@ func (l *List) ask(channels []*channel) {
 }
 
 func (l *List) open(name string) *channel {
-	c := &channel{name: name, number: uint32(len(l.byNumber)), serial: l.serial + 1}
+	c := &channel{name: name, number: uint32(len(l.byNumber)), firstSerial: l.serial + 1}
 	if last := len(l.free) - 1; last >= 0 {
 		c.number, l.free = l.free[last], l.free[:last]
 	} else {
@@ -142,9 +151,9 @@ func (l *List) drop(channels []*channel) {
 	}
 }
 
-// named returns the channel that a number stood for when the bridge wrote, unless that has been asked for or dropped since.
+// named returns the channel that a number stood for when the bridge wrote, unless that has been dropped since.
 func (l *List) named(news *wire.Watched, number uint32) *channel {
-	if number >= uint32(len(l.byNumber)) || l.byNumber[number] == nil || l.byNumber[number].serial > news.Serial {
+	if number >= uint32(len(l.byNumber)) || l.byNumber[number] == nil || l.byNumber[number].firstSerial > news.Serial {
 		return nil
 	}
 	return l.byNumber[number]
@@ -152,12 +161,18 @@ func (l *List) named(news *wire.Watched, number uint32) *channel {
 
 // Receive takes news from the primary link.
 func (l *List) Receive(now time.Duration, news *wire.Watched) {
+	l.wait.hear(news.Serial)
 	var again []*channel
 	for number, head := range follow.SummariesIn(news) {
-		if c := l.named(news, number); c != nil {
-			if c.take(head); c.hasUnasked() {
-				again = append(again, c)
-			}
+		c := l.named(news, number)
+		if c == nil {
+			continue
+		}
+		if c.take(head); c.serial > news.Serial {
+			continue
+		}
+		if c.noteAnswer(); c.hasUnasked() {
+			again = append(again, c)
 		}
 	}
 	for _, number := range news.Stalled {
@@ -166,7 +181,11 @@ func (l *List) Receive(now time.Duration, news *wire.Watched) {
 		}
 	}
 	for _, ended := range news.Ended {
-		if c := l.named(news, ended.Number); c != nil && ended.Problem != nil {
+		switch c := l.named(news, ended.Number); {
+		case c == nil || ended.Problem == nil:
+		case c.serial > news.Serial:
+			c.setStall(wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%v, and the channel has been asked for again", ended.Problem))
+		default:
 			l.takeRefusal(now, c, ended.Problem)
 		}
 	}
@@ -197,8 +216,11 @@ func (l *List) EndAll(problem *wire.Problem) {
 	l.drop(ended)
 }
 
-// Tick asks again for the channels whose denials were not final.
+// Tick tests a bridge that leaves a request waiting, and asks again for the channels whose denials were not final.
 func (l *List) Tick(now time.Duration) {
+	if now >= l.wait.checkAt {
+		l.checkWait(now)
+	}
 	if now >= l.appealAt {
 		l.ask(l.appealed.Values())
 		l.appealed, l.appealAt = ordered.Map[*channel, *channel]{}, wire.Never
@@ -206,4 +228,4 @@ func (l *List) Tick(now time.Duration) {
 }
 
 // Deadline returns when Tick is next due.
-func (l *List) Deadline() time.Duration { return l.appealAt }
+func (l *List) Deadline() time.Duration { return min(l.appealAt, l.wait.checkAt) }

@@ -91,7 +91,7 @@ func (w *Watch) Add(names []string) error {
 		in := &interest{watch: w, channel: c}
 		w.interests.Put(name, in)
 		c.interests = append(c.interests, in)
-		// Each Watch voids the answers to the last, so a stream of newcomers would starve the channel's other readers.
+		// Only the answer to the last Watch gives first heads, so a stream of newcomers would starve the earlier ones.
 		if in.notify(); !c.asking {
 			due = append(due, c)
 		}
@@ -150,6 +150,10 @@ func (w *Watch) Next() (Event, bool) {
 	}
 	in := w.news[0]
 	event, _ := in.next()
+	// It may have more to tell, after the other channels.
+	if w.news = w.news[1:]; event.Kind != Ended {
+		w.news = append(w.news, in)
+	}
 	switch event.Kind {
 	case Moved:
 		in.told, in.hasHead = event.Head, true
@@ -159,7 +163,6 @@ func (w *Watch) Next() (Event, bool) {
 		in.toldStall, in.hasHead = false, false
 	case Ended:
 		w.interests.Delete(event.Channel)
-		w.news = w.news[1:]
 	}
 	return event, true
 }
@@ -190,13 +193,18 @@ func (in *interest) notify() {
 }
 
 func (c *channel) take(head follow.Summary) {
-	c.head, c.asking, c.denials = head, false, 0
+	c.head = head
+	c.setStall(nil)
+}
+
+// noteAnswer follows a head that answers the channel's last Watch.
+func (c *channel) noteAnswer() {
+	c.asking, c.denials = false, 0
 	for _, in := range c.interests {
 		if in.stage == asked {
 			in.stage = answered
 		}
 	}
-	c.setStall(nil)
 }
 
 func (c *channel) hasUnasked() bool {
