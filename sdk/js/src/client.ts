@@ -102,13 +102,13 @@ export class Client {
       awaitsHome: (shard) =>
         this.requests.lateChannels(performance.now()).some((name) => this.uplink.map?.home(name) === shard),
       newsless: (homes) => this.subscriptions.noteNewsless(homes, performance.now()),
-      ignoredSince: (link) => this.reads.ignoredSince(link),
+      ignoredSince: (link) => this.reads.ignoredSince(link, this.watches.late),
       wake,
     });
     const leave = () => this.awaitLeave();
     const progress = (value: Progress) => this.emit("progress", value);
     this.subscriptions = new Subscriptions(this.uplink, this.reads, this.archive, { wake, progress, leave });
-    this.watches = new Watches(this.uplink, wake);
+    this.watches = new Watches(this.uplink, this.reads, wake);
     const changed = (post: Post) => {
       if (post.deletes && post.state === "saved") void this.subscriptions.erase(post.channel, post.deletes);
       if (post.state === "saved") this.duty.renew(performance.now());

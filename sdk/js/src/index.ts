@@ -9,6 +9,7 @@ export type { HistoryPage } from "./reading/gathering.js";
 export { type HistoryOptions, PartialHistoryError } from "./reading/history.js";
 export type { ChannelEvent, Handler, SubscribeOptions, Subscription } from "./reading/subscription.js";
 export type { Progress } from "./reading/subscriptions.js";
+export type { Marker } from "./reading/trail.js";
 export type { Head, Preview, Watch, WatchEvent, WatchHandler, WatchOptions } from "./reading/watch.js";
 export type { Cancellation, Post, PostState, Receipt } from "./sending/post.js";
 export { IndexedDbStorage } from "./storage/browser/indexeddb.js";

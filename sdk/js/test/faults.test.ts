@@ -6,7 +6,7 @@ import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
 import { afterEach, beforeEach, expect, test } from "vitest";
 import { WebSocket } from "ws";
-import type { Client, Post } from "../src/index.js";
+import type { Client, Marker, Post } from "../src/index.js";
 import { FileStorage } from "../src/node.js";
 import { Network, run } from "./support/network.js";
 import { Shaper } from "./support/shaper.js";
@@ -228,4 +228,40 @@ test("a bridge with a certificate serves wss://", async () => {
   await say(client, "secure", ["over TLS"]);
   expect(client.status.bridge).toBe("bridge-0");
   expect(await network.texts("secure")).toEqual(["over TLS"]);
+});
+
+test("a watch resets a read marker that a force has lost, also for a client that was away", async () => {
+  const [author, sleeper] = [await network.client("marked"), await network.client("sleeper")];
+  const follow = async (client: Client, marker?: Marker) => {
+    const seen = { told: [] as string[], last: marker };
+    const watch = client.watch("marks", (event) => {
+      if (event.kind !== "head" && event.kind !== "reset") return;
+      seen.last = event.kind === "head" ? event.head : event.marker;
+      seen.told.push(`${event.kind} ${seen.last.posts}`);
+    });
+    if (marker) watch.mark("marks", marker);
+    await watch.ready;
+    return seen;
+  };
+  await say(author, "marks", numbered("kept", 2));
+  const kept = (await follow(author)).last;
+  for (const { name } of network.bridges) await expect.poll(() => network.head(name, "marks")).toBe(2);
+  // This one's sync takes the two before it to the survivor's disk as applied. It may itself get another ID.
+  const [synced] = await say(author, "marks", ["synced"]);
+  const survivor = synced?.savedBy[0];
+  const others = network.bridges.map(({ name }) => name).filter((name) => name !== survivor);
+  await network.kill(survivor);
+  await say(author, "marks", numbered("lost", 2));
+  const asleep = await follow(sleeper);
+  const lost = asleep.last;
+  sleeper.background();
+  for (const name of others) await network.kill(name);
+  await force(survivor, others);
+  await say(author, "marks", numbered("new", 3));
+  const shared = (await author.history("marks")).messages[2]?.id === synced?.id ? 3 : 2;
+  sleeper.foreground();
+  await expect.poll(() => asleep.told).toEqual(["head 5", `reset ${shared}`, "head 6"]);
+  const restarted = await follow(await network.client("restarted"), lost);
+  await expect.poll(() => restarted.told).toEqual([`reset ${shared}`, "head 6"]);
+  expect((await follow(sleeper, kept)).told).toEqual(["head 6"]);
 });

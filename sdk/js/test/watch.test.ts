@@ -1,5 +1,5 @@
 import { setTimeout as sleep } from "node:timers/promises";
-import { afterAll, beforeAll, expect, test, vi } from "vitest";
+import { afterAll, beforeAll, expect, onTestFinished, test, vi } from "vitest";
 import { Link } from "../src/connection/link.js";
 import type { Client, WatchEvent } from "../src/index.js";
 import { fromUtf8 } from "../src/util/bytes.js";
@@ -50,6 +50,23 @@ test("a watch counts posts, previews the newest until it is deleted, and leads i
   await expect.poll(() => opened.texts).toEqual(["later"]);
   expect(first.events.at(-1)).toBe(last);
   expect(() => first.add("club")).toThrow("closed");
+});
+
+test("a channel that is added while the bridge is deaf gets its head from the standby", async () => {
+  const reader = await network.client("unheard");
+  const send = Link.prototype.send;
+  let deaf: Link | undefined;
+  const seen = sidebar(reader, ["first"]);
+  await seen.ready;
+  await expect.poll(() => reader.status.standby).toBeDefined();
+  const spy = vi.spyOn(Link.prototype, "send").mockImplementation(function (this: Link, frame) {
+    if (frame.case === "watch") deaf ??= this;
+    if (this !== deaf) send.call(this, frame);
+  });
+  onTestFinished(() => spy.mockRestore());
+  seen.add("added");
+  // The bridge itself drops a silent peer only after half a minute.
+  await expect.poll(() => seen.told("added"), { timeout: 15_000 }).toEqual(["0 of 0"]);
 });
 
 test("the most channels cost no signature check, and an answer never goes to the wrong one", async () => {

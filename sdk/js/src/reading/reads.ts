@@ -6,6 +6,7 @@ import type { Run } from "../protocol/chain.js";
 import { inflate } from "../protocol/inflate.js";
 import type { NetworkMap } from "../protocol/netmap.js";
 import { fromProblem } from "../protocol/problem.js";
+import { pingIfLate, type Waiting } from "./request-wait.js";
 import { CreditWindow } from "./window.js";
 
 /** A bridge allows 32 on a link. Each kind gets its own share, so that neither starves the other. */
@@ -15,8 +16,6 @@ const URGENT_WINDOW_BYTES = 4 << 20;
 /** Catch-up gives way to urgent reads for this long at a stretch, so that they cannot starve it. */
 const YIELD_MS = 1000;
 const STALL_MS = 45_000;
-/** A read that waits has its bridge pinged twice: in case it is deaf, and then in case it has lost the home. */
-const PING_AFTER_MS = [500, 1500];
 
 export type Query = MessageInitShape<typeof QuerySchema> & { channel: string };
 
@@ -30,15 +29,12 @@ export interface Reader {
   end(error?: ShardlineError): void;
 }
 
-interface Open {
+interface Open extends Waiting {
   reader: Reader;
   link: Link;
   window: CreditWindow;
   /** Pages that the reader has not finished with. */
   unconsumed: number;
-  activeAt: number;
-  /** Pings since then. */
-  pings: number;
 }
 
 /** The reads in progress, and their credit. */
@@ -52,9 +48,9 @@ export class Reads {
     return this.count(true) > 0;
   }
 
-  /** Since when a link has left a ping unanswered, while a read waits there and nothing is ahead of the answer. */
-  ignoredSince(link: Link): number | undefined {
-    const waiting = [...this.open.values()].some((read) => read.link === link && read.pings > 0);
+  /** Since when a link has left a ping unanswered, while a request waits there and nothing is ahead of the answer. */
+  ignoredSince(link: Link, watchIsLate = false): number | undefined {
+    const waiting = watchIsLate || [...this.open.values()].some((read) => read.link === link && read.pings > 0);
     return waiting && link.askedAt !== undefined ? Math.max(link.askedAt, this.pagedAt) : undefined;
   }
 
@@ -87,10 +83,7 @@ export class Reads {
     for (const [id, read] of this.open) {
       const { reader, link, window } = read;
       if (read.unconsumed > 0) this.touch(read, now);
-      if (now - read.activeAt > (PING_AFTER_MS[read.pings] ?? Infinity) + 3 * link.rttMs) {
-        read.pings++;
-        if (link.askedAt === undefined) link.ping();
-      }
+      pingIfLate(read, link, now);
       const stalled = link.closed || now - Math.max(read.activeAt, link.flowedAt) > STALL_MS;
       if (stalled) this.cancel(reader, new ShardlineError("unavailable", "a read stalled"));
       else if (!yielding || reader.urgent) this.credit(id, link, window.grant(now, link.rttMs));

@@ -1,7 +1,8 @@
 import { closedError, type ShardlineError } from "../errors.js";
-import { checkKind, checkName } from "../limits.js";
-import type { Cursor } from "../protocol/cursor.js";
+import { checkCount, checkKind, checkName } from "../limits.js";
+import { checkCursor, copyCursor } from "../protocol/cursor.js";
 import { Deferred } from "../util/deferred.js";
+import { type Marker, Trail } from "./trail.js";
 
 /** The start of a channel's newest post. */
 export interface Preview {
@@ -16,7 +17,7 @@ export interface Preview {
 }
 
 /** A channel's newest record. It is also the cursor just after that. */
-export interface Head extends Cursor {
+export interface Head extends Marker {
   readonly channel: string;
   /** An empty channel has none. */
   readonly id?: string;
@@ -28,6 +29,8 @@ export interface Head extends Cursor {
 
 export type WatchEvent =
   | { readonly kind: "head"; readonly channel: string; readonly head: Head }
+  /** A force or a rollback has lost what followed this marker. It replaces one with a higher `seq`. A head follows. */
+  | { readonly kind: "reset"; readonly channel: string; readonly marker: Marker }
   /** The channel's last head may be old. */
   | { readonly kind: "stalled"; readonly channel: string; readonly error: ShardlineError }
   /** That is over, and the channel's head follows. */
@@ -48,6 +51,11 @@ export interface Watch {
   add(channels: string | readonly string[]): void;
   /** Skips those that it does not have. */
   remove(channels: string | readonly string[]): void;
+  /**
+   * Says how far the user has read, so that the handler gets a `reset` if that place is lost. Give it a stored marker
+   * just after adding its channel, and each new one that is not a head of this watch.
+   */
+  mark(channel: string, marker: Marker): void;
   close(): void;
 }
 
@@ -68,12 +76,17 @@ export interface Interest {
   stage: "unasked" | "asked" | "answered";
   told?: Head;
   toldStall: boolean;
+  readonly trail: Trail;
+  /** The home is late in settling a doubt about the trail. */
+  checkStall?: ShardlineError;
 }
 
 export interface Watchlist {
   /** Throws, and opens none, if the client would then have too many. */
   open(names: readonly string[]): Watched[];
   release(channel: Watched): void;
+  /** Has the home asked about a trail that is in doubt. */
+  check(interest: Interest): void;
   closed(watcher: Watcher): void;
 }
 
@@ -113,7 +126,7 @@ export class Watcher {
     for (const channel of this.list.open(names.filter((name) => !this.has(name)))) {
       const earlier = this.interests.get(channel.name);
       if (earlier) this.news.delete(earlier);
-      const interest: Interest = { watcher: this, channel, stage: "unasked", toldStall: false };
+      const interest: Interest = { watcher: this, channel, stage: "unasked", toldStall: false, trail: new Trail() };
       this.interests.set(channel.name, interest);
       channel.interests.add(interest);
       if (channel.stall) this.notify(interest);
@@ -126,6 +139,15 @@ export class Watcher {
       if (interest) this.drop(interest);
       this.stopAwaiting(name);
     }
+  }
+
+  mark(channel: string, marker: Marker): void {
+    checkCursor(marker);
+    checkCount("the marker's posts", marker.posts, marker.seq);
+    const interest = this.interests.get(channel);
+    if (!interest) return;
+    interest.trail.mark({ ...copyCursor(marker), posts: marker.posts }, !interest.told);
+    this.notify(interest);
   }
 
   /** Resolves when a running handler has returned. */
@@ -179,19 +201,29 @@ export class Watcher {
   }
 
   private take(interest: Interest): WatchEvent | undefined {
-    const { name: channel, head: whole, stall, ended } = interest.channel;
+    const { name: channel, head: whole, ended } = interest.channel;
+    const { trail } = interest;
+    const stall = interest.channel.stall ?? interest.checkStall;
     if (ended) {
       this.drop(interest);
       return { kind: "ended", channel, error: ended };
     }
-    if (whole && interest.stage === "answered") {
+    const answered = whole && interest.stage === "answered";
+    if (answered && trail.doubt(whole)) this.list.check(interest);
+    if (answered && !trail.holdsBack(whole)) {
       if (interest.toldStall && !stall) {
         Object.assign(interest, { toldStall: false, told: undefined });
         return { kind: "resumed", channel };
       }
+      const marker = trail.takeReset();
+      if (marker) {
+        interest.told = undefined;
+        return { kind: "reset", channel, marker };
+      }
       const head = this.preview || !whole.preview ? whole : { ...whole, preview: undefined };
       if (!interest.told || !isSame(head, interest.told)) {
         interest.told = head;
+        trail.advance(head);
         return { kind: "head", channel, head };
       }
     }

@@ -3,20 +3,26 @@ import type { Uplink } from "../connection/uplink.js";
 import { ShardlineError } from "../errors.js";
 import type { Watched as News, Preview as PreviewFrame, Problem } from "../gen/wire_pb.js";
 import { checkCount, MAX_CHANNELS } from "../limits.js";
-import { epochAt, formatId, ID_BYTES, seqAt, timeAt } from "../protocol/id.js";
+import { withEnds } from "../protocol/cursor.js";
+import { epochAt, formatId, ID_BYTES, seqAt, shardAt, timeAt } from "../protocol/id.js";
 import { fromProblem } from "../protocol/problem.js";
 import { Backoff } from "../util/backoff.js";
 import { view } from "../util/bytes.js";
-import type { Head, Preview, Watch, Watched, WatchHandler, Watchlist, WatchOptions } from "./watch.js";
+import type { Reads } from "./reads.js";
+import { RequestWait } from "./request-wait.js";
+import { TrailChecks } from "./trail-checks.js";
+import type { Head, Interest, Preview, Watch, Watched, WatchHandler, Watchlist, WatchOptions } from "./watch.js";
 import { Watcher } from "./watch.js";
 
 interface Channel extends Watched {
   /** Its name on the link. */
   readonly number: number;
   readonly appeal: Appeal;
-  /** That of the last request that named it. News from before that may be of another channel with its number. */
-  serial?: bigint;
-  /** That request has yet to be answered. */
+  /** That of the first request that named it. News from before that is of another channel with its number. */
+  firstSerial?: bigint;
+  /** That of the last. */
+  serial: bigint;
+  /** A request that is due, or else the last one, has yet to be answered. */
   asking: boolean;
   review?: Review;
   /** The head's. */
@@ -49,12 +55,17 @@ export class Watches implements Watchlist {
   /** Those whose denial is not final, which are due after the backoff. */
   private readonly appealed = new Set<Channel>();
   private readonly backoff = new Backoff();
+  private readonly checks: TrailChecks;
   private serial = 0n;
+  private wait = new RequestWait(0n);
 
   constructor(
     private readonly uplink: Pick<Uplink, "primary" | "map" | "grants">,
+    reads: Reads,
     private readonly wake: () => void,
-  ) {}
+  ) {
+    this.checks = new TrailChecks(reads);
+  }
 
   start(channels: string | readonly string[], handler: WatchHandler, { preview = false }: WatchOptions): Watch {
     const watcher = new Watcher(this, channels, handler, Boolean(preview));
@@ -63,6 +74,7 @@ export class Watches implements Watchlist {
       ready: watcher.ready.promise,
       add: (more) => watcher.add(more),
       remove: (some) => watcher.remove(some),
+      mark: (channel, marker) => watcher.mark(channel, marker),
       close: () => void watcher.close(),
     };
   }
@@ -71,8 +83,8 @@ export class Watches implements Watchlist {
     const total = this.channels.size + names.filter((name) => !this.channels.has(name)).length;
     checkCount("the number of watched channels", total, MAX_CHANNELS);
     const opened = names.map((name) => this.channels.get(name) ?? this.create(name));
-    // Each request voids the answers to the last, so a stream of newcomers would starve a channel's other watches.
-    for (const channel of opened) if (!channel.asking) this.due.add(channel);
+    // Only the answer to the last request gives first heads, so a stream of newcomers would starve the earlier ones.
+    for (const channel of opened) if (!channel.asking) this.wantAnswer(channel);
     this.wake();
     return opened;
   }
@@ -82,6 +94,11 @@ export class Watches implements Watchlist {
     if (channel !== released || channel.interests.size > 0) return;
     this.forget(channel);
     this.dropped.add(channel.number);
+    this.wake();
+  }
+
+  check(interest: Interest): void {
+    this.checks.add(interest, performance.now());
     this.wake();
   }
 
@@ -101,7 +118,13 @@ export class Watches implements Watchlist {
     return false;
   }
 
+  /** The primary has been pinged, because it has not shown that it has had a request. */
+  get late(): boolean {
+    return this.wait.late;
+  }
+
   attached(): void {
+    this.wait = new RequestWait(this.serial);
     this.dropped.clear();
     for (const channel of this.channels.values()) this.due.add(channel);
   }
@@ -115,6 +138,8 @@ export class Watches implements Watchlist {
       }
     }
     if (!primary) return;
+    this.checks.tick(now, primary);
+    this.wait.tick(now, primary, (heard) => this.byNumber.some((channel) => channel?.asking && channel.serial > heard));
     if (now >= this.backoff.notBefore) {
       for (const channel of this.appealed) this.due.add(channel);
       this.appealed.clear();
@@ -122,6 +147,7 @@ export class Watches implements Watchlist {
     if (this.due.size + this.dropped.size === 0) return;
     const serial = ++this.serial;
     const interests = [...this.due].map((channel) => this.ask(channel, serial));
+    if ([...this.due].some(({ asking }) => asking)) this.wait.include(serial, now);
     const drops = [...this.dropped].filter((number) => !this.byNumber[number]);
     this.due.clear();
     this.dropped.clear();
@@ -133,23 +159,34 @@ export class Watches implements Watchlist {
     if (ids.length !== numbers.length * ID_BYTES || posts.length !== numbers.length) throw new Error("garbled heads");
     const named = (number: number) => {
       const channel = this.byNumber[number];
-      return channel?.serial !== undefined && channel.serial <= news.serial ? channel : undefined;
+      return channel?.firstSerial !== undefined && channel.firstSerial <= news.serial ? channel : undefined;
     };
+    this.wait.hear(news.serial, performance.now());
     const previewsByNumber = new Map(previewed.map((number, i) => [number, previews[i]]));
+    const [pastGap, lost] = [new Set(news.pastGap), new Set(news.lost)];
     for (const [i, number] of numbers.entries()) {
       const id = ids.subarray(i * ID_BYTES, (i + 1) * ID_BYTES);
-      this.takeHead(named(number), id, Number(posts[i]), previewsByNumber.get(number));
+      const channel = named(number);
+      if (!channel) continue;
+      const last = channel.head;
+      const head = headOf(channel.name, id, Number(posts[i]), previewsByNumber.get(number));
+      const ends = news.ends[shardAt(view(id), 0)] ?? (last?.epoch === head.epoch ? last.ends : undefined);
+      [channel.head, channel.stamp] = [withEnds(head, ends), view(id).getBigUint64(0)];
+      if (channel.serial <= news.serial) this.noteAnswer(channel);
+      this.tell(channel, undefined);
+      if (!last || !pastGap.has(number)) continue;
+      for (const { trail } of channel.interests) trail.passGap(last, head, lost.has(number));
     }
     for (const number of news.stalled) {
       this.tell(named(number), new ShardlineError("unavailable", "the bridge has no news from the channel's shard"));
     }
-    for (const { number, problem } of news.ended) this.takeRefusal(named(number), problem);
+    for (const { number, problem } of news.ended) this.takeRefusal(named(number), news.serial, problem);
   }
 
   private create(name: string): Channel {
     const number = this.free.pop() ?? this.byNumber.length;
     const appeal = new Appeal(this.uplink.grants, { channel: name, rights: ["read"] });
-    const channel: Channel = { name, number, appeal, interests: new Set(), asking: false, stamp: 0n };
+    const channel: Channel = { name, number, appeal, interests: new Set(), serial: 0n, asking: false, stamp: 0n };
     this.byNumber[number] = channel;
     this.channels.set(name, channel);
     return channel;
@@ -167,27 +204,37 @@ export class Watches implements Watchlist {
     const interests = [...channel.interests];
     const waiting = interests.filter(({ stage }) => stage !== "answered");
     for (const interest of waiting) interest.stage = "asked";
-    Object.assign(channel, { serial, asking: waiting.length > 0, review: channel.appeal.attempt() });
+    channel.firstSerial ??= serial;
+    channel.asking ||= waiting.length > 0;
+    Object.assign(channel, { serial, review: channel.appeal.attempt() });
+    this.appealed.delete(channel);
     const preview = interests.some(({ watcher }) => watcher.preview);
     const request = { channel: channel.name, number: channel.number, preview };
-    return channel.asking ? request : { ...request, has: channel.stamp, stalled: channel.stall !== undefined };
+    // An empty channel's head counts too, and 0 would mean none.
+    if (channel.asking) return { ...request, had: channel.head ? channel.stamp || 1n : 0n };
+    return { ...request, has: channel.stamp, hasEpoch: channel.head?.epoch, stalled: channel.stall !== undefined };
   }
 
-  private takeHead(channel: Channel | undefined, id: Uint8Array, posts: number, preview?: PreviewFrame): void {
-    if (!channel) return;
-    channel.head = headOf(channel.name, id, posts, preview);
-    channel.stamp = view(id).getBigUint64(0);
+  private wantAnswer(channel: Channel): void {
+    channel.asking = true;
+    this.due.add(channel);
+  }
+
+  private noteAnswer(channel: Channel): void {
     channel.asking = false;
     channel.appeal.succeeded();
     for (const interest of channel.interests) {
-      if (interest.stage === "unasked") this.due.add(channel);
+      if (interest.stage === "unasked") this.wantAnswer(channel);
       else interest.stage = "answered";
     }
-    this.tell(channel, undefined);
   }
 
-  private takeRefusal(channel: Channel | undefined, problem?: Problem): void {
+  private takeRefusal(channel: Channel | undefined, serial: bigint, problem?: Problem): void {
     if (!channel || !problem) return;
+    if (serial < channel.serial) {
+      const detail = `${problem.detail}, and the channel has been asked for again`;
+      return void this.tell(channel, new ShardlineError("unavailable", detail));
+    }
     const error = fromProblem(channel.review?.(problem) ?? problem);
     if (!error.transient) return void this.end(channel, error);
     if (this.appealed.size === 0) this.backoff.fail(performance.now());

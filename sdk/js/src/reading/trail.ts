@@ -1,0 +1,137 @@
+import type { Span } from "../gen/wire_pb.js";
+import { type Cursor, toCursor } from "../protocol/cursor.js";
+import { seqAt } from "../protocol/id.js";
+import { view } from "../util/bytes.js";
+
+/** How far a user has read a channel. Any head serves as one. */
+export interface Marker extends Cursor {
+  /** The channel's posts up to there. */
+  readonly posts: number;
+}
+
+const START: Marker = { seq: 0, epoch: 0, posts: 0 };
+
+const samePlace = (a: Cursor, b: Cursor) => a.seq === b.seq && a.epoch === b.epoch && a.time === b.time;
+
+/** Whether nothing in two places shows that the second does not descend from the first. */
+const mayLead = (from: Cursor, to: Cursor) =>
+  from.seq === 0 ||
+  samePlace(from, to) ||
+  (from.epoch === to.epoch && from.seq < to.seq && (from.time ?? 0) <= (to.time ?? 0));
+
+/** Whether a head can neither be a place nor follow it. */
+const isBehind = (head: Cursor, place: Cursor) =>
+  head.seq < place.seq ||
+  head.epoch < place.epoch ||
+  (head.epoch === place.epoch && head.seq > place.seq && (head.time ?? 0) < (place.time ?? 0));
+
+/**
+ * The last place that a lost one shares with the home. If the home has not counted its posts, they are counted back
+ * from the lost place and from the home's head. Either count is too low by the deletions on its way,
+ * so the higher is the better.
+ */
+function survivorOf(lost: Marker, span: Span): Marker {
+  const at = toCursor(span.resetTo);
+  if (at.seq === 0) return START;
+  const fromHead = Number(span.posts) - (seqAt(view(span.headId), 0) - at.seq);
+  return { ...at, posts: Math.max(lost.posts - (lost.seq - at.seq), fromHead, Number(span.resetPosts ?? 0)) };
+}
+
+/**
+ * What a reader has of a channel. A head that may not continue from that is held back until the home has said
+ * whether a force or a rollback has lost any of it, since the reader would count its unread posts from there.
+ */
+export class Trail {
+  /** The last head that the reader was told, or may be told. */
+  private base = START;
+  /** The last place that has survived, until the reader is told. */
+  private reset?: Marker;
+  private marker = START;
+  /** It outlasts the marker's check, so that the same one is not checked again. */
+  private marked = START;
+  /** The time of the first head, or of the last that followed a gap of the home's. */
+  private unbrokenFrom?: number;
+  /** That of the last head whose forerunner lay in a gap. */
+  private lostBefore = 0;
+  /** The marker is from before `unbrokenFrom`, so anything may have happened since. */
+  private markerIsOld = false;
+  /**
+   * The reader gave a new marker while the home was confirming the last. One head may then pass,
+   * or a reader who marks each post of a busy channel would get none.
+   */
+  private outrun = false;
+
+  mark(marker: Marker, isOld: boolean): void {
+    if (samePlace(marker, this.marked) && marker.posts === this.marked.posts) return;
+    [this.marker, this.marked] = [marker, marker];
+    this.markerIsOld = isOld || (marker.time ?? Infinity) < (this.unbrokenFrom ?? 0);
+  }
+
+  /** Comes before a head that follows a change of the home's term, which may have been a rollback. */
+  passGap(last: Cursor, head: Cursor, lastIsLost: boolean): void {
+    // The bridge speaks only of the last head that it sent, and a slow reader may still have a lost one from before that.
+    const lost = lastIsLost || !mayLead(this.base, last);
+    this.unbrokenFrom = head.time ?? 0;
+    this.markerIsOld ||= lost || (last.seq < this.marker.seq && (this.marker.time ?? 0) < this.unbrokenFrom);
+    if (lost) this.lostBefore = this.unbrokenFrom;
+  }
+
+  /** Another device or tab may yet hand the reader the lost marker again. */
+  takeReset(): Marker | undefined {
+    const { reset } = this;
+    if (reset) [this.reset, this.marked] = [undefined, START];
+    return reset;
+  }
+
+  /** The reader has been told a head. */
+  advance(head: Marker): void {
+    [this.base, this.markerIsOld, this.outrun] = [head, !this.markerFits(head), false];
+    this.unbrokenFrom ??= head.time ?? 0;
+  }
+
+  /** A place that may not be on a head's chain. */
+  doubt(head: Marker): Marker | undefined {
+    if (this.doubtsBase(head)) return this.base;
+    const wouldBeReset = this.marker.seq > (this.reset?.seq ?? Infinity);
+    return wouldBeReset || !this.markerFits(head) ? this.marker : undefined;
+  }
+
+  holdsBack(head: Marker): boolean {
+    return this.doubt(head) !== undefined && (!this.outrun || this.reset !== undefined || this.doubtsBase(head));
+  }
+
+  /** If the home has the reader's last head, a head behind that is its bridge's mistake, and stays held back. */
+  isSettledBy(place: Marker, head: Marker, span: Span): boolean {
+    return span.resetTo !== undefined || !samePlace(this.base, place) || !isBehind(head, place);
+  }
+
+  /** Takes the span after a place that a head has put in doubt. */
+  settle(place: Marker, head: Marker, span: Span): void {
+    const [isBase, isMarker] = [samePlace(this.base, place), samePlace(this.marker, place)];
+    if (isBase) this.base = head;
+    if (isMarker) this.marker = START;
+    this.outrun = !isBase && !isMarker && !span.resetTo;
+    if (!span.resetTo) {
+      // A marker that has survived needs no reset, whatever has become of the heads after it.
+      if ((isMarker || this.outrun) && this.reset && place.seq > this.reset.seq) this.reset = undefined;
+      return;
+    }
+    const survivor = survivorOf(place, span);
+    if (survivor.seq > (this.reset?.seq ?? Infinity)) return;
+    this.reset = survivor;
+    // A later marker is checked before the reset is told, since the reader may have read on past the loss.
+    const { marked } = this;
+    if (marked.epoch > place.epoch || (marked.time ?? 0) > (place.time ?? 0)) this.marker = marked;
+  }
+
+  private doubtsBase(head: Marker): boolean {
+    const mayBeLost = (this.base.time ?? Infinity) < this.lostBefore && this.lostBefore <= (head.time ?? 0);
+    return mayBeLost || !mayLead(this.base, head);
+  }
+
+  private markerFits(head: Marker): boolean {
+    const { marker } = this;
+    if (marker.seq === 0 || samePlace(marker, head)) return true;
+    return !this.markerIsOld && (mayLead(marker, head) || mayLead(head, marker));
+  }
+}

@@ -1,0 +1,131 @@
+// One watched channel, whose bridge and home the test plays.
+import { create, type MessageInitShape } from "@bufbuild/protobuf";
+import { expect, test } from "vitest";
+import type { Uplink } from "../src/connection/uplink.js";
+import { SpanSchema, WatchedSchema } from "../src/gen/wire_pb.js";
+import type { WatchEvent } from "../src/index.js";
+import type { Reader, Reads } from "../src/reading/reads.js";
+import { Watches } from "../src/reading/watches.js";
+import { bigEndian, concat } from "../src/util/bytes.js";
+
+const place = (epoch: number, seq: number, time: number) => ({ epoch, seq, time, posts: seq });
+
+function describe(event: WatchEvent): string {
+  if (event.kind === "head") return `head ${event.head.posts}`;
+  return event.kind === "reset" ? `reset ${event.marker.posts}` : event.kind;
+}
+
+function rig() {
+  const [events, readers] = [[] as string[], [] as Reader[]];
+  const uplink = { primary: { welcomed: true, send: () => undefined }, grants: {} } as unknown as Uplink;
+  const reads = { hasRoom: () => true, start: (_: unknown, reader: Reader) => readers.push(reader) };
+  const watches = new Watches(uplink, reads as unknown as Reads, () => undefined);
+  const watch = watches.start("club", (event) => events.push(describe(event)), {});
+  watches.tick(performance.now());
+  /** Returns the events since the last call. */
+  const pass = async (ms = 0) => {
+    await new Promise(setImmediate);
+    watches.tick(ms ? performance.now() + ms : 0);
+    await new Promise(setImmediate);
+    return events.splice(0);
+  };
+  const hear = (
+    { epoch, seq, time, posts }: ReturnType<typeof place>,
+    more: MessageInitShape<typeof WatchedSchema> = {},
+  ) => {
+    const ids = concat(bigEndian(time * 2 ** 16, 8), bigEndian(epoch * 256, 4), bigEndian(seq, 4));
+    watches.take({ ...create(WatchedSchema, more), serial: 1n, numbers: [0], ids, posts: [BigInt(posts)] });
+    return pass();
+  };
+  const answer = (span: MessageInitShape<typeof SpanSchema>) => {
+    const reader = readers.shift();
+    if (!reader) throw new Error("the home was not asked");
+    reader.spans([create(SpanSchema, span)]);
+    reader.end();
+    return pass();
+  };
+  return { watch, watches, pass, hear, answer };
+}
+
+test.each([
+  ["lower", place(1, 3, 300)],
+  ["of an earlier epoch", place(0, 6, 600)],
+  ["from before a rollback", place(1, 6, 400)],
+])("a head that is %s is not shown while the home has the last one", async (_, old) => {
+  const { pass, hear, answer } = rig();
+  expect(await hear(place(1, 5, 500))).toEqual(["head 5"]);
+  expect(await hear(old)).toEqual([]);
+  expect(await answer({})).toEqual([]);
+  expect(await pass(60_000)).toEqual(["stalled"]);
+  expect(await answer({})).toEqual([]);
+  expect(await hear(place(1, 7, 700))).toEqual(["head 7"]);
+  expect(await pass(60_000)).toEqual(["resumed", "head 7"]);
+});
+
+const resetTo = (seq: number) => ({
+  resetTo: { seq: BigInt(seq), epoch: 1, timeMs: BigInt(100 * seq) },
+  headId: new Uint8Array(16),
+});
+
+test("a head that lay in a gap is reset, although new posts have overtaken it, with the home's count", async () => {
+  const { hear, answer } = rig();
+  await hear({ ...place(1, 5, 500), posts: 4 });
+  expect(await hear(place(1, 9, 900), { pastGap: [0], lost: [0] })).toEqual([]);
+  expect(await answer({ ...resetTo(3), resetPosts: 3n })).toEqual(["reset 3", "head 9"]);
+});
+
+test("a gap puts only a marker in doubt that it may have lost", async () => {
+  const { watch, pass, hear, answer } = rig();
+  await hear(place(1, 3, 300));
+  watch.mark("club", place(1, 3, 300));
+  expect(await hear(place(1, 5, 500), { pastGap: [0] })).toEqual(["head 5"]);
+  watch.mark("club", place(1, 6, 600));
+  expect(await hear(place(1, 9, 900), { pastGap: [0] })).toEqual([]);
+  expect(await answer(resetTo(5))).toEqual(["reset 5", "head 9"]);
+  watch.mark("club", place(1, 6, 600));
+  await pass();
+  expect(await answer(resetTo(5))).toEqual(["reset 5", "head 9"]);
+});
+
+test.each([
+  ["head", place(1, 5, 500)],
+  ["marker", place(1, 3, 300)],
+])("a lost %s is reset although the heads that showed the loss have merged", async (what, told) => {
+  const { watch, hear, answer } = rig();
+  await hear(told);
+  if (what === "marker") watch.mark("club", place(1, 5, 500));
+  const merged = [hear(place(1, 3, 300)), hear(place(1, 4, 800), { pastGap: [0] }), hear(place(1, 9, 900))];
+  expect((await Promise.all(merged)).flat()).toEqual([]);
+  expect(await answer(resetTo(3))).toEqual(["reset 3", "head 9"]);
+});
+
+test("a reader who has read on past a loss, ahead of the watch, is not set back", async () => {
+  const { watch, pass, hear, answer } = rig();
+  await hear(place(1, 5, 500));
+  watch.mark("club", place(2, 4, 800));
+  await pass();
+  expect(await answer({})).toEqual([]);
+  expect(await hear(place(2, 4, 800))).toEqual([]);
+  expect(await answer(resetTo(3))).toEqual([]);
+  expect(await answer({})).toEqual(["head 4"]);
+});
+
+test("a reader who marks faster than the home answers gets its head", async () => {
+  const { watch, hear, answer } = rig();
+  watch.mark("club", place(1, 6, 600));
+  expect(await hear(place(1, 5, 500))).toEqual([]);
+  watch.mark("club", place(1, 7, 700));
+  expect(await answer({})).toEqual(["head 5"]);
+  expect(await answer(resetTo(6))).toEqual(["reset 6", "head 5"]);
+});
+
+test("a new watch whose request waits silences no running one, and gets no head that is older than itself", async () => {
+  const { watches, pass, hear } = rig();
+  await hear(place(1, 5, 500));
+  const newcomers: WatchEvent[] = [];
+  watches.start("club", (event) => newcomers.push(event), {});
+  await pass();
+  expect(await hear(place(1, 6, 600))).toEqual(["head 6"]);
+  expect(await hear(place(1, 6, 600), { stalled: [0] })).toEqual(["stalled"]);
+  expect(newcomers).toEqual([]);
+});
