@@ -17,12 +17,12 @@ type Head struct {
 	ID      ID
 	// Posts counts all that the channel has ever had, deleted and expired ones too. A deletion takes a Seq, and adds nothing here.
 	Posts uint64
-
-	ends string
+	// Ends is as in a [Cursor]. Store it with the head.
+	Ends string
 }
 
 // Cursor returns the place just after the head.
-func (h Head) Cursor() Cursor { return cursorAt(h.ID, h.ends) }
+func (h Head) Cursor() Cursor { return cursorAt(h.ID, h.Ends) }
 
 // Heads returns the channels' heads in one request. Less those of the last head that was read, a head's Posts are the unread count.
 // If only some channels fail, it returns all the heads and a [*PartialError], which names those that are blank.
@@ -37,7 +37,7 @@ func (p *Peer) Heads(ctx context.Context, channels []string) ([]Head, error) {
 	heads, failed := make([]Head, len(channels)), map[string]error{}
 	for i, span := range found.Spans {
 		id := chain.IDFromBytes(span.GetHeadId())
-		heads[i] = Head{Channel: channels[i], Seq: id.Seq(), ID: id, Posts: span.GetPosts(), ends: cursorAt(id, span.GetEnds()).Ends}
+		heads[i] = Head{Channel: channels[i], Seq: id.Seq(), ID: id, Posts: span.GetPosts(), Ends: cursorAt(id, span.GetEnds()).Ends}
 		if span == nil {
 			failed[channels[i]] = publicError(found.Failed[i])
 		}

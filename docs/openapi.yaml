@@ -180,11 +180,17 @@ paths:
               properties:
                 channels: { type: array, minItems: 1, maxItems: 2000, items: { $ref: "#/components/schemas/Channel" } }
                 preview: { type: boolean, default: false, description: Give each head the start of the channel's newest post. }
+                read:
+                  type: array
+                  maxItems: 2000
+                  description: The heads up to which the user has read, at most one for each channel. One that has been lost gets a `reset` event.
+                  items: { $ref: "#/components/schemas/WatchedHead" }
       responses:
         "200":
           description: >
             Server-sent events. Each channel gets a `head` event at once, which counts every post that was acknowledged
-            before the request, and more as it moves. Its data is a WatchedHead. That of `stalled`, `resumed`, `denied`
+            before the request, and more as it moves. Its data is a WatchedHead. So is that of a `reset` event, which gives the last
+            place that is left after a force or a rollback has lost posts. That of `stalled`, `resumed`, `denied`
             and `status` is a Notice. Events have no ids: to resume, repeat the request. The answer is 403 if every channel is denied.
           content:
             text/event-stream:
@@ -380,6 +386,7 @@ components:
         seq: { $ref: "#/components/schemas/Count" }
         id: { $ref: "#/components/schemas/ID" }
         posts: { $ref: "#/components/schemas/Posts" }
+        ends: { type: string, description: "As in a cursor, once the shard has been forced. Store it with the head." }
         preview:
           type: object
           additionalProperties: false

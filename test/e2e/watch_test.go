@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardline/shardline/internal/cli/apiclient"
 	"github.com/shardline/shardline/internal/cli/httpapi"
+	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/test/e2e/cluster"
 )
 
@@ -35,14 +36,37 @@ func checkWatch(api contract) {
 		}
 	}
 	api.call(204, "DELETE /v1/messages?channel=w&id="+ack.ID.String(), "")
-	if head, text := next(); head.Seq != 4 || head.Posts != 3 || head.Preview != nil {
+	head, text := next()
+	if head.Seq != 4 || head.Posts != 3 || head.Preview != nil {
 		api.Errorf("after the deletion: %s", text)
 	}
+	checkWatchReset(api, head.ID)
 	tooMany := `"w"`
 	for i := range 2000 {
 		tooMany += fmt.Sprintf(`,"%d"`, i)
 	}
-	for _, body := range []string{`{}`, `{"channels":[]}`, `{"channels":[""]}`, `{"channels":["w"],"previews":true}`, `{"channels":[` + tooMany + `]}`} {
+	for _, body := range []string{`{}`, `{"channels":[]}`, `{"channels":[""]}`, `{"channels":["w"],"previews":true}`,
+		`{"channels":["w"],"read":[{"channel":"x"}]}`, `{"channels":["w"],"read":[{"channel":"w"},{"channel":"w"}]}`,
+		`{"channels":["w"],"read":[{"channel":"w","seq":2,"posts":2}]}`, `{"channels":[` + tooMany + `]}`} {
 		api.call(400, "POST /v1/watch", body)
+	}
+}
+
+// checkWatchReset names a marker that the shard has never had. It is older than every record, so it shares none of them.
+func checkWatchReset(api contract, last chain.ID) {
+	longAgo, _ := chain.StampsIn(last.Time().Add(-time.Hour).UnixMilli())
+	lost := chain.NewID(longAgo, last.Shard(), last.Epoch(), 9)
+	body := fmt.Sprintf(`{"channels":["w"],"read":[{"channel":"w","seq":9,"id":"%v","posts":8}]}`, lost)
+	events := apiclient.ReadEvents(api.open("POST /v1/watch", body).Body) //nolint:bodyclose // Close does.
+	defer events.Close()
+	for _, want := range []string{"reset 0 of 0", "head 3 of 4"} {
+		event := cluster.Must(events.Next())
+		for event.Kind != httpapi.EventHead && event.Kind != httpapi.EventReset {
+			event = cluster.Must(events.Next())
+		}
+		api.conforms("WatchedHead", event.Data)
+		if head := decoded[httpapi.WatchedHead](event.Data); fmt.Sprintf("%s %d of %d", event.Kind, head.Posts, head.Seq) != want {
+			api.Errorf("got %s %s, not %s", event.Kind, event.Data, want)
+		}
 	}
 }

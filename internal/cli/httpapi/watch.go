@@ -18,6 +18,8 @@ const EventHead = "head"
 type WatchRequest struct {
 	Channels []string `json:"channels"`
 	Preview  bool     `json:"preview,omitempty"`
+	// Read has the heads up to which the user has read.
+	Read []WatchedHead `json:"read,omitempty"`
 }
 
 // WatchedHead is a channel's newest record and its count of posts. An empty channel has seq 0 and no ID.
@@ -26,6 +28,7 @@ type WatchedHead struct {
 	Seq     uint64       `json:"seq"`
 	ID      shardline.ID `json:"id,omitzero"`
 	Posts   uint64       `json:"posts"`
+	Ends    string       `json:"ends,omitempty"`
 	Preview *Preview     `json:"preview,omitempty"`
 }
 
@@ -67,6 +70,9 @@ func (s *Server) watch(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	defer watch.Close()
+	if err := markRead(watch, request.Read, channels); err != nil {
+		return err
+	}
 	first, open, err := awaitFirstChannel(r, watch, len(channels))
 	if err != nil {
 		return err
@@ -88,6 +94,22 @@ func (s *Server) watch(w http.ResponseWriter, r *http.Request) error {
 		}
 	}
 	return nil //nolint:nilerr // The client or the peer has gone, and the answer has begun.
+}
+
+func markRead(watch *shardline.Watch, read []WatchedHead, sortedChannels []string) error {
+	markers, named := make([]shardline.Head, len(read)), make([]bool, len(sortedChannels))
+	for i, head := range read {
+		at, watched := slices.BinarySearch(sortedChannels, head.Channel)
+		if !watched {
+			return problemf(CodeInvalid, "read names %.140q, which is not among the channels", head.Channel)
+		}
+		if named[at] {
+			return problemf(CodeInvalid, "read names %q twice", head.Channel)
+		}
+		named[at] = true
+		markers[i] = shardline.Head{Channel: head.Channel, Seq: head.Seq, ID: head.ID, Posts: head.Posts, Ends: head.Ends}
+	}
+	return watch.Mark(markers...)
 }
 
 // awaitFirstChannel returns the events until a bridge has taken some channel, and how many channels those leave open.
@@ -120,12 +142,19 @@ func (s *stream) watchEvent(event shardline.WatchEvent, more bool) {
 	if event.Err != nil {
 		notice.Detail = event.Err.Error()
 	}
-	if head := event.Head; event.Kind == shardline.EventHead {
-		s.write(EventHead, false, WatchedHead{Channel: head.Channel, Seq: head.Seq, ID: head.ID, Posts: head.Posts, Preview: previewOf(event.Preview)})
+	if head := event.Head; event.Kind == shardline.EventHead || event.Kind == shardline.EventReset {
+		s.write(string(event.Kind), false, WatchedHead{
+			Channel: head.Channel, Seq: head.Seq, ID: head.ID, Posts: head.Posts, Ends: head.Ends, Preview: previewOf(event.Preview),
+		})
 	} else {
 		s.write(string(event.Kind), false, notice)
 	}
-	if !more || s.pending().Len() >= batchBytes {
-		s.flush()
+	if more && s.pending().Len() < batchBytes {
+		// The next event may yet be withdrawn, as a stall is when it ends, and a keep-alive then brings this one.
+		const longestHold = 100 * time.Millisecond
+		s.keepAlive.Reset(longestHold)
+		return
 	}
+	s.flush()
+	s.keepAlive.Reset(keepAliveTime)
 }

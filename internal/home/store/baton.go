@@ -39,6 +39,8 @@ type part struct {
 	cuts atomic.Pointer[[]Rot]
 	// swap is closed once the latest mending has put its range in place. It is nil before the first.
 	swap atomic.Pointer[chan struct{}]
+
+	recounts recounts
 }
 
 func batonKey(shard uint32, w writer, number uint64) []byte {

@@ -83,18 +83,21 @@ func (v *View) Spans(queries []*wire.Query) ([]*wire.Span, error) {
 	}
 	defer iterator.Close()
 	spans, ends := make([]*wire.Span, len(queries)), chain.FormatEnds(v.ends())
-	search := &idSearch{queries: queries, lost: map[chain.ID]bool{}}
+	search, allowance := &idSearch{queries: queries, lost: map[chain.ID]bool{}}, uint64(countedRecords)
 	for i, query := range queries {
 		c, err := v.shard.channel(v.moment, query.Channel)
 		if err != nil {
 			return nil, err
 		}
 		f := &finder{channel: c, name: query.Channel, epoch: v.Epoch, now: chain.Stamp(v.Progress.Stamp), gaps: gaps, view: v, iterator: iterator, search: search}
-		if spans[i] = f.keptSpan(query); f.err != nil {
+		if spans[i] = f.keptSpan(query); query.CountsPosts && spans[i].ResetTo != nil {
+			spans[i].ResetPosts = f.postsAt(spans[i].ResetTo.Seq, &allowance)
+		}
+		if f.err != nil {
 			return nil, v.shard.store.events.check(f.err)
 		}
 		if f.undecided {
-			spans[i] = &wire.Span{Problem: wire.Problemf(wire.Code_CODE_UNAVAILABLE, "the shard is busy searching its channels for another ID")}
+			spans[i] = &wire.Span{Problem: wire.Problemf(wire.Code_CODE_UNAVAILABLE, "the shard is busy searching its channels")}
 			continue
 		}
 		spans[i].Epoch, spans[i].CompleteUntilMs, spans[i].Unstamped = v.Epoch, f.now.UnixMilli(), gaps.Open()

@@ -35,6 +35,13 @@ func NewSearch(channels []string, from map[string]Position) *Search {
 	return s
 }
 
+// CountPosts asks for the count of posts at each reset's place.
+func (s *Search) CountPosts() {
+	for _, query := range s.queries {
+		query.CountsPosts = true
+	}
+}
+
 // Request returns the download to run. Its callbacks touch only the search.
 func (s *Search) Request() Request {
 	return Request{

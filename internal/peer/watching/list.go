@@ -55,7 +55,7 @@ type channel struct {
 	// serial is that of the last Watch that named it, and asking whether that has yet to be answered.
 	serial uint64
 	asking bool
-	head   follow.Summary
+	head   Head
 	// stall is why the head may be old, or nil.
 	stall     *wire.Problem
 	denials   int
@@ -109,13 +109,22 @@ func (l *List) ask(channels []*channel) {
 			}
 		}
 		if c.asking {
+			want.Had = c.lastStamp()
 			l.wait.include(l.serial)
 		} else {
-			want.Has, want.Stalled = new(uint64(c.head.ID.Stamp())), c.stall != nil
+			want.Has, want.HasEpoch, want.Stalled = new(uint64(c.head.ID.Stamp())), c.head.ID.Epoch(), c.stall != nil
 		}
 		request.Interests = append(request.Interests, want)
 	}
 	l.sender.Send(l.link, request)
+}
+
+// lastStamp returns the head's, or 0 if no reader has had a head. An empty channel's head counts too.
+func (c *channel) lastStamp() uint64 {
+	if !c.hasAt(answered) {
+		return 0
+	}
+	return max(uint64(c.head.ID.Stamp()), 1)
 }
 
 func (l *List) open(name string) *channel {
@@ -168,10 +177,10 @@ func (l *List) Receive(now time.Duration, news *wire.Watched) {
 		if c == nil {
 			continue
 		}
-		if c.take(head); c.serial > news.Serial {
+		if c.take(head, news); c.serial > news.Serial {
 			continue
 		}
-		if c.noteAnswer(); c.hasUnasked() {
+		if c.noteAnswer(); c.hasAt(unasked) {
 			again = append(again, c)
 		}
 	}

@@ -1,8 +1,10 @@
 package watching
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/shardline/shardline/internal/base/ordered"
 	"github.com/shardline/shardline/internal/proto/follow"
@@ -21,24 +23,36 @@ const (
 	Resumed
 	// Ended says that the channel has left the watch.
 	Ended
+	// Reset has the last place that is left of what the reader had, and a head follows it.
+	Reset
 )
+
+// Head is a channel's summary, and the ends of its shard's earlier epochs, as a cursor has them.
+type Head struct {
+	follow.Summary
+	Ends string
+}
 
 // Event is news of one channel.
 type Event struct {
 	Kind    Kind
 	Channel string
-	Head    follow.Summary
+	Head    Head
 	Problem *wire.Problem
 }
 
 // Watch is one reader's channels. It keeps no events, only which channels have news, so a slow reader gets the latest.
 type Watch struct {
+	// Resets is set by a reader that settles what TakeChecks returns. Any other gets no Reset.
+	Resets bool
+
 	list      *List
 	preview   bool
 	wake      func()
 	interests ordered.Map[string, *interest]
 	// news are the interests to look at, oldest first.
-	news []*interest
+	news   []*interest
+	checks []Check
 }
 
 // stage is how far an interest has come. Its first head must answer a Watch that left after it began.
@@ -60,6 +74,7 @@ type interest struct {
 	// told is the head that the reader has, if hasHead, and toldStall whether it knows of a stall.
 	told               follow.Summary
 	hasHead, toldStall bool
+	trail              trail
 }
 
 // Open returns a watch without channels. It calls wake when Next may have more.
@@ -135,6 +150,7 @@ func (w *Watch) Close() {
 // Pending reports whether Next has an event.
 func (w *Watch) Pending() bool {
 	for len(w.news) > 0 {
+		w.news[0].checkIfDue()
 		if _, has := w.news[0].next(); has {
 			return true
 		}
@@ -156,7 +172,11 @@ func (w *Watch) Next() (Event, bool) {
 	}
 	switch event.Kind {
 	case Moved:
-		in.told, in.hasHead = event.Head, true
+		in.told, in.hasHead = event.Head.Summary, true
+		in.trail.advance(event.Head)
+	case Reset:
+		in.trail.endReset()
+		in.hasHead = false
 	case Stalled:
 		in.toldStall = true
 	case Resumed:
@@ -169,20 +189,22 @@ func (w *Watch) Next() (Event, bool) {
 
 func (in *interest) next() (event Event, has bool) {
 	c := in.channel
-	head := c.head
+	head, stall := c.head, cmp.Or(c.stall, in.trail.checkStall)
 	if !in.watch.preview {
 		head.Preview = nil
 	}
 	switch {
 	case in.ended != nil:
 		return Event{Kind: Ended, Channel: c.name, Problem: in.ended}, true
-	case in.stage != answered:
-	case in.toldStall && c.stall == nil:
+	case in.stage != answered || in.trail.holdsBack(head.ID):
+	case in.toldStall && stall == nil:
 		return Event{Kind: Resumed, Channel: c.name}, true
+	case in.trail.reset != nil:
+		return Event{Kind: Reset, Channel: c.name, Head: *in.trail.reset}, true
 	case !in.hasHead || !head.Same(in.told):
 		return Event{Kind: Moved, Channel: c.name, Head: head}, true
 	}
-	return Event{Kind: Stalled, Channel: c.name, Problem: c.stall}, c.stall != nil && !in.toldStall
+	return Event{Kind: Stalled, Channel: c.name, Problem: stall}, stall != nil && !in.toldStall
 }
 
 func (in *interest) notify() {
@@ -192,8 +214,16 @@ func (in *interest) notify() {
 	in.watch.wake()
 }
 
-func (c *channel) take(head follow.Summary) {
-	c.head = head
+func (c *channel) take(summary follow.Summary, news *wire.Watched) {
+	if _, past := slices.BinarySearch(news.PastGap, c.number); past {
+		_, lost := slices.BinarySearch(news.Lost, c.number)
+		c.passGap(summary.ID, lost)
+	}
+	// Only an epoch's first head comes with its ends.
+	if ends, given := news.Ends[summary.ID.Shard()]; given || summary.ID.Epoch() != c.head.ID.Epoch() {
+		c.head.Ends = strings.Clone(ends)
+	}
+	c.head.Summary = summary
 	c.setStall(nil)
 }
 
@@ -207,8 +237,8 @@ func (c *channel) noteAnswer() {
 	}
 }
 
-func (c *channel) hasUnasked() bool {
-	return slices.ContainsFunc(c.interests, func(in *interest) bool { return in.stage == unasked })
+func (c *channel) hasAt(stage stage) bool {
+	return slices.ContainsFunc(c.interests, func(in *interest) bool { return in.stage == stage })
 }
 
 func (c *channel) setStall(cause *wire.Problem) {

@@ -1,0 +1,106 @@
+package watching
+
+import (
+	"strings"
+
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/follow"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// Check is a question to a channel's home: whether Place is still on its chain. Settle ends it.
+type Check struct {
+	Channel string
+	Place   Head
+
+	interest *interest
+	// head is the one that raised the doubt.
+	head     Head
+	ofMarker bool
+}
+
+// TakeChecks returns those that Next and Pending have found to be due.
+func (w *Watch) TakeChecks() []Check {
+	checks := w.checks
+	w.checks = nil
+	return checks
+}
+
+// checkIfDue asks about one place at a time.
+func (in *interest) checkIfDue() {
+	t, c := &in.trail, in.channel
+	if !in.watch.Resets || in.stage != answered || in.ended != nil || t.checking {
+		return
+	}
+	place, doubted := t.doubt(c.head.ID)
+	if !doubted {
+		t.checkStall = nil
+		return
+	}
+	t.checking = true
+	in.watch.checks = append(in.watch.checks, Check{Channel: c.name, Place: place, interest: in, head: c.head, ofMarker: !t.doubtsBase(c.head.ID)})
+}
+
+// Stall has the reader told that the answer is late.
+func (c Check) Stall() {
+	c.interest.trail.checkStall = wire.Problemf(wire.Code_CODE_UNAVAILABLE, "the channel's shard has yet to say whether it has lost messages")
+	c.notify()
+}
+
+// EndsWith reports whether a span settles the check. If the home has the reader's last head, a head behind that is only
+// its bridge's mistake. It stays held back until the bridge has caught up.
+func (c Check) EndsWith(span *wire.Span) bool {
+	return span != nil && (span.ResetTo != nil || c.interest.trail.base.ID != c.Place.ID || !isBehind(c.head.ID, c.Place.ID))
+}
+
+// Settle takes the span after Place, or nil. Unless the check ends with that, it is due again.
+func (c Check) Settle(span *wire.Span) {
+	defer c.notify()
+	t := &c.interest.trail
+	t.checking = false
+	if !c.EndsWith(span) {
+		return
+	}
+	t.checkStall = nil
+	if t.base.ID == c.Place.ID {
+		t.base = c.head
+	}
+	if t.outrun = c.ofMarker && span.ResetTo == nil; t.marker.ID == c.Place.ID {
+		t.marker, t.outrun, c.ofMarker = Head{}, false, true
+	}
+	switch {
+	case span.ResetTo == nil:
+		// A marker that has survived needs no reset, whatever has become of the heads after it.
+		if c.ofMarker && t.reset != nil && c.Place.ID.Seq() > t.reset.ID.Seq() {
+			t.reset = nil
+		}
+	case t.reset == nil || span.ResetTo.Seq <= t.reset.ID.Seq():
+		t.reset = new(survivorOf(c.Place, span))
+		// A later marker is checked before the reset is told, since the reader may have read on past the loss.
+		if marked := t.marked.ID; marked.Epoch() > c.Place.ID.Epoch() || marked.Stamp() > c.Place.ID.Stamp() {
+			t.marker = t.marked
+		}
+	}
+}
+
+func (c Check) notify() {
+	if in := c.interest; in.watch.interests.Get(c.Channel) == in {
+		in.notify()
+	}
+}
+
+// survivorOf returns the last place that a lost one shares with the home. If the home has not counted its posts, they
+// are counted back from the lost place and from the home's head. Either count is too low by the deletions on its way,
+// so the higher is the better.
+func survivorOf(lost Head, span *wire.Span) Head {
+	at := span.ResetTo
+	if at.Seq == 0 {
+		return Head{}
+	}
+	countBack := func(seq, posts uint64) uint64 { return posts - min(seq-at.Seq, posts) }
+	stamp, _ := chain.StampsIn(at.TimeMs)
+	return Head{Ends: strings.Clone(at.Ends), Summary: follow.Summary{
+		ID:    chain.NewID(stamp, lost.ID.Shard(), at.Epoch, at.Seq),
+		Posts: max(span.GetResetPosts(), countBack(lost.ID.Seq(), lost.Posts), countBack(chain.IDFromBytes(span.HeadId).Seq(), span.Posts)),
+	}}
+}

@@ -1,0 +1,94 @@
+package watching
+
+import (
+	"cmp"
+
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// trail is what a reader has of a channel. A head that may not continue from that is held back until the home has said
+// whether a force or a rollback has lost any of it, since the reader would count its unread posts from there.
+type trail struct {
+	// base is the last head that the reader was told, or may be told. marker is how far it says that it has read.
+	base, marker Head
+	// marked outlasts the marker's check, so that the same one is not checked again.
+	marked Head
+	// unbrokenFrom is the stamp of the first head, or of the last that followed a gap of the home's. lostBefore is that
+	// of the last head whose forerunner lay in a gap.
+	unbrokenFrom, lostBefore chain.Stamp
+	// markerIsOld is set if the marker is from before unbrokenFrom, so that anything may have happened since.
+	markerIsOld bool
+	// outrun is set if the reader gave a new marker while the home was confirming the last. One head may then pass, or
+	// a reader who marks each post of a busy channel would get none.
+	outrun   bool
+	checking bool
+	// checkStall is why the home's answer is late, or nil.
+	checkStall *wire.Problem
+	// reset is the last place that has survived, until the reader is told.
+	reset *Head
+}
+
+// mayLead reports whether nothing in two IDs shows that the second does not descend from the first.
+func mayLead(from, to chain.ID) bool {
+	return from == to || from.Seq() == 0 || from.Epoch() == to.Epoch() && from.Seq() < to.Seq() && from.Stamp() <= to.Stamp()
+}
+
+// isBehind reports whether a head can neither be a place nor follow it.
+func isBehind(head, place chain.ID) bool {
+	return head.Seq() < place.Seq() || head.Epoch() < place.Epoch() ||
+		head.Epoch() == place.Epoch() && head.Seq() > place.Seq() && head.Stamp() < place.Stamp()
+}
+
+func (t *trail) markerFits(head chain.ID) bool {
+	marker := t.marker.ID
+	return marker == head || marker.Seq() == 0 || !t.markerIsOld && (mayLead(marker, head) || mayLead(head, marker))
+}
+
+func (t *trail) doubtsBase(head chain.ID) bool {
+	base := t.base.ID
+	return !mayLead(base, head) || base.Seq() > 0 && base.Stamp() < t.lostBefore && t.lostBefore <= head.Stamp()
+}
+
+// doubt returns a place that may not be on a head's chain.
+func (t *trail) doubt(head chain.ID) (place Head, doubted bool) {
+	if t.doubtsBase(head) {
+		return t.base, true
+	}
+	return t.marker, !t.markerFits(head) || t.reset != nil && t.marker.ID.Seq() > t.reset.ID.Seq()
+}
+
+func (t *trail) holdsBack(head chain.ID) bool {
+	return t.checking && (!t.outrun || t.reset != nil || t.doubtsBase(head))
+}
+
+// advance follows the telling of a head.
+func (t *trail) advance(head Head) {
+	t.markerIsOld = !t.markerFits(head.ID)
+	t.base, t.outrun, t.unbrokenFrom = head, false, cmp.Or(t.unbrokenFrom, head.ID.Stamp(), 1)
+}
+
+// passGap comes before a head that follows a change of the home's term, which may have been a rollback.
+func (c *channel) passGap(head chain.ID, lastIsLost bool) {
+	for _, in := range c.interests {
+		t := &in.trail
+		// The bridge speaks only of the last head that it sent, and a slow reader may still have a lost one from before that.
+		lost, marker := lastIsLost || !mayLead(t.base.ID, c.head.ID), t.marker.ID
+		t.markerIsOld = t.markerIsOld || lost || c.head.ID.Seq() < marker.Seq() && marker.Stamp() < head.Stamp()
+		if t.unbrokenFrom = head.Stamp(); lost {
+			t.lostBefore = head.Stamp()
+		}
+	}
+}
+
+// endReset follows its telling. Another device may yet hand the reader the lost marker again.
+func (t *trail) endReset() { t.reset, t.marked = nil, Head{} }
+
+// Mark notes how far the reader has read a channel. It skips one that the watch does not have.
+func (w *Watch) Mark(name string, marker Head) {
+	if in := w.interests.Get(name); in != nil && in.trail.marked.ID != marker.ID {
+		t := &in.trail
+		t.marker, t.marked, t.markerIsOld = marker, marker, !in.hasHead || marker.ID.Stamp() < t.unbrokenFrom
+		in.notify()
+	}
+}

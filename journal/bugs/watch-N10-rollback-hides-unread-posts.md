@@ -1,0 +1,17 @@
+# A watch overlooked a rollback that new posts had made up for
+
+**State:** fixed
+
+**Found** by a model-run tester. All hosts went back to snapshots, and a watch gave two heads with one seq and count, and different IDs.
+
+**Cause.** A rollback that the seats miss changes no epoch. If the next head has a higher seq and a later time, nothing in the two IDs shows that the first was lost.
+
+**Fix.** A home remembers its gaps, the times between terms in which it stamped nothing. A bridge tells a peer when its last head lies in one, or when one lies between two heads. Both clients now read that, ask the home, and send [a reset](watch-N9-force-hides-unread-posts.md). Asking after every election would have been simpler, but every watcher would then read just when bridges are fullest.
+
+**What failed.** A bridge compares a gap only with the last head that it sent, and a slow reader may still have an older one. The peer also doubts that head if it does not lead to the bridge's last.
+
+**What is left.** If the hosts' clocks went back with their disks, the lost head lies in no gap. A running watch misses that once new posts have passed it in both seq and time. The next watch that is given the marker finds it.
+
+**Cost.** One read for each head or marker in doubt.
+
+**Tests.** `TestARunningWatchIsResetByARollbackThatNewPostsHaveOvertaken`, `TestAGapPutsOnlyWhatItMayHaveLostInDoubt` and `trail.test.ts`.
