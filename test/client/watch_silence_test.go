@@ -57,8 +57,8 @@ func TestASubscriptionEndsWithItsContextAlthoughEventsAreReady(t *testing.T) {
 		sub := subscribe(t, peer, "club", shardline.Start())
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
-		for event := range sub.Events(ctx) {
-			if event.Kind == shardline.EventMessage {
+		for event, err := range sub.Events(ctx) {
+			if err == nil && event.Kind == shardline.EventMessage {
 				cancel()
 			}
 		}

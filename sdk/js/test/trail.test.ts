@@ -127,5 +127,5 @@ test("a new watch whose request waits silences no running one, and gets no head 
   await pass();
   expect(await hear(place(1, 6, 600))).toEqual(["head 6"]);
   expect(await hear(place(1, 6, 600), { stalled: [0] })).toEqual(["stalled"]);
-  expect(newcomers).toEqual([]);
+  expect(newcomers.map(describe)).toEqual(["stalled"]);
 });
