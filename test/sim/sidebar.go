@@ -48,7 +48,7 @@ func (p *peer) tendSidebar() {
 		row := p.sidebar.rows[event.Channel]
 		switch event.Kind {
 		case watching.Moved:
-			p.checkHead(p.world.channels[event.Channel], row, event.Head)
+			p.checkHead(p.world.channels[event.Channel], row, event.Head.Summary)
 			row.head, row.known = event.Head.ID, true
 		case watching.Stalled, watching.Resumed:
 			if row.stalled = event.Kind == watching.Stalled; p.world.scenario.calm && p.region.now > p.world.Warmup {
