@@ -13,7 +13,7 @@ func (d *Desk) judgeDeletion(send *wire.Content, judge apply.Judge) (outcome app
 		// Another seat may have applied the message first, or have deposed this one. Only the log can tell.
 		return outcome, target, nil
 	}
-	message, err := judge.Retarget(send)
+	message, err := judge.Retarget(send, d.log.Progress().Ends)
 	if err == nil {
 		outcome, err = judge.Deletion(send)
 	}

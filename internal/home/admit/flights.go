@@ -146,8 +146,10 @@ func (d *Desk) charge(t *ticket) apply.Outcome {
 		return apply.Outcome{Problem: refusal, TimeMs: d.unsavedThroughMs()}
 	}
 	c, favour := d.channels.open(t.Send.Content.Channel), d.queue.favour(d.queue.standing(d.now, t.user, t.Send.InDoubt))
-	if refusal := d.rates.admit(d.now, t.Send, t.user, c, favour); refusal != nil {
-		return apply.Outcome{Problem: refusal, TimeMs: d.unsavedThroughMs()}
+	if !t.Paid {
+		if refusal := d.rates.admit(d.now, t.Send, t.user, c, favour); refusal != nil {
+			return apply.Outcome{Problem: refusal, TimeMs: d.unsavedThroughMs()}
+		}
 	}
 	d.queue.charge(d.now, t.user, t.Bytes())
 	c.use.add(d.now, t.Bytes())

@@ -2,6 +2,7 @@ package apply
 
 import (
 	"errors"
+	"iter"
 	"slices"
 
 	"github.com/shardline/shardline/internal/home/replica/savepb"
@@ -110,4 +111,22 @@ func appendSend(dst []byte, send *wire.Content, id chain.ID, erased bool) ([]byt
 		return nil, errors.New("an erased send is garbled")
 	}
 	return chain.AppendWithID(dst, record, id), nil
+}
+
+// LoggedRecords yields the channel of each of an entry's sends, and the record that it would make, without an ID.
+// It passes over what is garbled.
+func LoggedRecords(data []byte) iter.Seq2[string, chain.Record] {
+	return func(yield func(string, chain.Record) bool) {
+		batch, _ := decodeBatch(data)
+		for i, encoded := range batch.GetSends() {
+			send, err := decodeSend(encoded)
+			if err != nil || !wellFormed(send) {
+				continue
+			}
+			record, err := appendSend(nil, send, chain.ID{}, slices.Contains(batch.Erased, uint32(i)))
+			if err == nil && !yield(send.Channel, record) {
+				return
+			}
+		}
+	}
 }

@@ -2,8 +2,10 @@ package apply
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/feature"
 	"github.com/shardline/shardline/internal/proto/identity"
@@ -67,17 +69,32 @@ func inEpoch(id chain.ID, epoch uint32) chain.ID {
 }
 
 // Retarget has a deletion name its message by the ID that it has now, and returns that message or nil. A force
-// gives the rest of the survivor's log the new epoch, under the same stamps and seqs.
-func (j Judge) Retarget(send *wire.Content) (chain.Record, error) {
+// gives the rest of the survivor's log the next epoch, under the same stamps and seqs. ends are those of the epochs so far.
+func (j Judge) Retarget(send *wire.Content, ends []*savepb.End) (chain.Record, error) {
 	named := chain.IDFromBytes(send.Payload)
-	for epoch := named.Epoch(); epoch <= j.Epoch && named.Seq() > 0; epoch++ {
-		id := inEpoch(named, epoch)
+	if named.Seq() == 0 {
+		return nil, nil
+	}
+	for _, id := range slices.Compact([]chain.ID{named, j.renamed(named, ends)}) {
 		if target, err := j.kept(Name{Channel: send.Channel, ID: id}); target != nil || err != nil {
 			send.Payload = id[:]
 			return target, err
 		}
 	}
 	return nil, nil
+}
+
+// renamed returns the ID that a force can have given a message, or else its own. Any other message in that place is a
+// later one, which has the same stamp only because the clocks went back.
+func (j Judge) renamed(id chain.ID, ends []*savepb.End) chain.ID {
+	next := j.Epoch
+	for _, end := range slices.Backward(ends) {
+		if end.Epoch == id.Epoch() && uint64(id.Stamp()) <= end.Founded {
+			return inEpoch(id, next)
+		}
+		next = end.Epoch
+	}
+	return id
 }
 
 // Obstacle decides an attempt that cannot be saved now. With inLine, the send that it is behind

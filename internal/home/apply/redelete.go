@@ -101,12 +101,21 @@ type Survivor interface {
 	Ledger
 	// EachTombstone visits all of the shard's set, in an order that depends only on what it holds.
 	EachTombstone(visit func(Tombstone) error) error
+	Force() Force
+}
+
+// Force is what a survivor knows beside its ledger.
+type Force struct {
+	// LogEpoch is the epoch of its copy.
+	LogEpoch uint32
+	// Now is the present time by its seats' clocks.
+	Now chain.Stamp
 }
 
 // Found is Entries for the rest of a survivor's log, which it alone applies, in the epoch that a force begins. It then saves
 // every deletion that the copy owes, so the epoch never serves that text.
 func Found(survivor Survivor, shard, epoch uint32, from *savepb.Progress, entries []*raftpb.Entry) (*Changes, error) {
-	return walk(survivor, shard, epoch, from, entries, func(o *overlay) error { return o.redelete(survivor) })
+	return walk(survivor, shard, epoch, from, entries, survivor)
 }
 
 func (o *overlay) redelete(survivor Survivor) error {
@@ -115,11 +124,11 @@ func (o *overlay) redelete(survivor Survivor) error {
 		owed, err := judge.Owed(t)
 		target := chain.IDFromBytes(owed.GetPayload())
 		switch {
-		case owed == nil || o.deleted[target] || debts[target].stamp != 0:
+		case owed == nil || o.deleted[target] || debts[target].dated:
 		case t.Deletion == nil:
-			debts[target] = debt{Content: owed}
+			debts[target] = debt{owed, o.force.Now, false}
 		default:
-			debts[target] = debt{owed, t.Deletion.ID().Stamp()}
+			debts[target] = debt{owed, t.Deletion.ID().Stamp(), true}
 		}
 		return err
 	})
@@ -138,7 +147,9 @@ func (o *overlay) redelete(survivor Survivor) error {
 }
 
 // debt is a deletion that a survivor owes. It keeps its first stamp, if that is known, so a reader that polls by time has it once.
+// Otherwise it gets the time of the force, since such a reader may have been told that any earlier time is complete.
 type debt struct {
 	*wire.Content
 	stamp chain.Stamp
+	dated bool
 }

@@ -87,6 +87,9 @@ func Open(config Config) (*Host, error) {
 		return nil, err
 	}
 	folder.Memory, folder.Halt = config.Memory, config.Halt
+	if config.WitnessFile != "" {
+		folder.UncountedFile = config.WitnessFile + ".uncounted.1"
+	}
 	h := &Host{
 		config: config, self: identity.Of(config.Key), started: time.Now(), folder: folder,
 		newMap: make(chan struct{}, 1), reseated: make(chan struct{}, 1), failure: make(chan error, 1), finished: make(chan struct{}),

@@ -75,7 +75,7 @@ func TestStrandedPostsAreSavedOnceAndInOrderWhateverTheLimits(t *testing.T) {
 	})
 	c.saveAs("ada", "retried")
 	c.publish(func(m *netmap.Map) {
-		m.OwnLimits = netmap.OwnLimits{{Name: "club", MessageRate: 1 << 20}}
+		m.OwnLimits = netmap.OwnLimits{{Name: "club", SlowSeconds: 3600}}
 	})
 	c.start(away...)
 	c.await("the posts", func() bool { return len(c.texts()) >= len(want) })

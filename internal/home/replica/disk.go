@@ -47,6 +47,8 @@ type Rebuild struct {
 	Logged uint64
 	// LoggedStamps has the stamp that each of Tail's entries had in the log, for as many as came from there.
 	LoggedStamps []chain.Stamp
+	// Now is the time of the force, by the seats' clocks.
+	Now chain.Stamp
 }
 
 // disk is what the seat has stored, and the work that is on its way there.

@@ -49,7 +49,7 @@ func BenchmarkDeletions(b *testing.B) {
 	})
 	b.Run("founding", func(b *testing.B) {
 		for b.Loop() {
-			must(s.foundEpoch(s.Shard, s.number, 1, s.progress, nil))
+			must(survivor{shard: s.Shard}.foundEpoch(s.Shard, s.number, 1, s.progress, nil))
 		}
 	})
 	b.Run("migration", func(b *testing.B) {

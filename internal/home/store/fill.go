@@ -99,11 +99,19 @@ func (s *Shard) fillEnd(batch *pebble.Batch, h *Hole, theirs map[string][]byte) 
 	for ; err == nil && h.through >= h.first; h.through-- {
 		key := s.recordKey(h.period, h.name, h.through)
 		record, mark, missing := decodeRecord(theirs[string(key)])
-		if missing != nil || next == nil && mark != nextMark || next != nil && next.Extend(mark.Hash) != nextMark.Hash {
+		if missing != nil || !leadsTo(mark, next, nextMark) {
 			break
 		}
 		_ = batch.Set(key, theirs[string(key)], nil)
 		next, nextMark = record, mark
 	}
 	return err
+}
+
+// leadsTo reports whether a mark is that of the record before another, or without one, the head itself.
+func leadsTo(mark apply.Mark, next chain.Record, nextMark apply.Mark) bool {
+	if next == nil {
+		return mark == nextMark
+	}
+	return next.Extend(mark.Hash) == nextMark.Hash
 }

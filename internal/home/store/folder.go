@@ -16,6 +16,8 @@ import (
 
 // Folder is a locked data folder.
 type Folder struct {
+	// UncountedFile, if set, lies outside the folder. It keeps what a backup of a format without counts of posts lacks.
+	UncountedFile string
 	// Memory sizes the stores that are opened from then on.
 	Memory memory.Budget
 	// Halt must end the process, without waiting for any user of the store. It is called when a write has failed, after

@@ -12,7 +12,10 @@ import (
 type survivor struct {
 	apply.Ledger
 	shard *Shard
+	now   chain.Stamp
 }
+
+func (s survivor) Force() apply.Force { return apply.Force{LogEpoch: s.shard.epoch, Now: s.now} }
 
 func (s survivor) EachTombstone(visit func(apply.Tombstone) error) error {
 	return s.shard.EachTombstone(visit)
@@ -71,17 +74,20 @@ func (s *Shard) remembered(name apply.Name) (newest chain.Record, err error) {
 }
 
 // foundEpoch is the apply.Func for the rest of a survivor's log.
-func (s *Shard) foundEpoch(ledger apply.Ledger, shard, epoch uint32, from *savepb.Progress, entries []*raftpb.Entry) (*apply.Changes, error) {
-	expired, err := s.expiredBefore()
+func (s survivor) foundEpoch(ledger apply.Ledger, shard, epoch uint32, from *savepb.Progress, entries []*raftpb.Entry) (*apply.Changes, error) {
+	s.Ledger = ledger
+	expired, err := s.shard.expiredBefore()
 	if err != nil {
 		return nil, err
 	}
-	changes, err := apply.Found(survivor{ledger, s}, shard, epoch, from, entries)
+	changes, err := apply.Found(s, shard, epoch, from, entries)
 	if err != nil {
 		return nil, err
 	}
 	// What the copy lost to retention while it had no seat must not pass for deleted.
 	progress := changes.Progress
 	progress.Cutoff = max(progress.Cutoff, min(uint64(expired), progress.Stamp+1))
+	uncounted := s.shard.store.uncounted.of(shard, s.shard.epoch)
+	changes.UncountedCutoff = max(changes.UncountedCutoff, min(uncounted, chain.Stamp(progress.Cutoff)))
 	return changes, nil
 }

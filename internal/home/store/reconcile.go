@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/shardline/shardline/internal/home/apply"
+	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
 )
 
@@ -21,6 +22,8 @@ type reconciliation struct {
 	rehash  map[string]uint64
 	newest  chain.ID
 	blanked apply.Blanked
+	// keepsAll is set if nothing of the shard is known to have expired.
+	keepsAll bool
 }
 
 // reconciled is a channel as it was found, and how far its records have been followed.
@@ -32,8 +35,13 @@ type reconciled struct {
 	seen tally
 }
 
-func (s *Shard) reconcile(ctx context.Context) (*reconciliation, error) {
-	r := &reconciliation{Shard: s, channels: map[string]*reconciled{}, rehash: map[string]uint64{}, blanked: apply.Blanked{}}
+func (s *Shard) reconcile(ctx context.Context, blanked apply.Blanked) (*reconciliation, error) {
+	var progress savepb.Progress
+	if err := s.read(s.store.db, kindProgress, &progress); err != nil {
+		return nil, err
+	}
+	r := &reconciliation{Shard: s, channels: map[string]*reconciled{}, rehash: map[string]uint64{}, blanked: blanked}
+	r.keepsAll = progress.Index > 0 && progress.Cutoff == 0
 	return r, s.repair(func(batch *pebble.Batch) error {
 		r.batch = batch
 		err := s.eachChannel(s.store.db, func(name string, c channel) error {
@@ -68,7 +76,10 @@ func (r *reconciliation) take(key, value []byte) {
 		_ = r.batch.Delete(key, nil)
 		return
 	}
-	delete(r.blanked, apply.NameOfRecord(name, record))
+	// An earlier pass has left the blanked posts erased.
+	if !wasBlanked(record) {
+		delete(r.blanked, apply.NameOfRecord(name, record))
+	}
 	if record.Extend(c.last.Hash) != mark.Hash {
 		r.rehash[name] = cmp.Or(r.rehash[name], seq)
 		if blanked(record) {
@@ -82,11 +93,12 @@ func (r *reconciliation) take(key, value []byte) {
 	r.advance(name, c, mark, seq-1)
 }
 
-// channelOf takes what came before the first record of a channel whose head is lost for expired.
+// channelOf takes what came before the first record of a channel whose head is lost for expired, if anything has.
+// Otherwise that is a hole like any other.
 func (r *reconciliation) channelOf(name string, first chain.ID) *reconciled {
 	if r.channels[name] == nil {
 		c := new(reconciled)
-		if first.Seq() > 1 {
+		if first.Seq() > 1 && !r.keepsAll {
 			c.gone.ID = chain.NewID(first.Stamp()-1, r.number, first.Epoch(), first.Seq()-1)
 		}
 		c.last, r.channels[name] = c.gone, c

@@ -86,7 +86,14 @@ func (s *Shard) assemble(ctx context.Context, found *remains, live *Shard, befor
 	if err := s.gather(ctx, found); err != nil {
 		return Losses{}, err
 	}
-	r, err := s.reconcile(ctx)
+	r, err := s.reconcile(ctx, apply.Blanked{})
+	if err != nil {
+		return Losses{}, err
+	}
+	unhidden, err := s.unhide(ctx, found, r.holes)
+	if err == nil && unhidden {
+		r, err = s.reconcile(ctx, r.blanked)
+	}
 	if err != nil {
 		return Losses{}, err
 	}

@@ -213,6 +213,9 @@ func (s *Shard) Prove(ctx context.Context) error {
 	if err := errors.Join(s.checkHasHeads(), a.run(s.bounds(kindRecord))); err != nil {
 		return err
 	}
+	if err := s.noteBlankedAsExpired(ctx, a.erased); err != nil {
+		return err
+	}
 	return s.addUndeleted(a.erased)
 }
 

@@ -6,6 +6,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
@@ -71,7 +73,10 @@ func (s *Shard) writeSpareTables(ctx context.Context, from moment) error {
 			}
 		}
 	}
-	return nil
+	// Without this, what the copy has lost to retention as a former seat would pass for deleted.
+	expired := s.setKey(kindCursor, expiredCursor)
+	_, err := s.writeSpareTable(ctx, strings.TrimSuffix(expiredTableName, ".sst"), from, expired, append(slices.Clip(expired), 0))
+	return err
 }
 
 // writeSpareTable ends one where the database would, and returns the key that comes next, or nil.

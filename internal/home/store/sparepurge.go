@@ -158,9 +158,7 @@ func (p *sparePurge) purgeTable(name string, cutoff chain.Stamp) error {
 }
 
 func (p *sparePurge) noteExpired(cutoff chain.Stamp) error {
-	var cursor Place
-	binary.BigEndian.PutUint64(cursor[:], uint64(cutoff))
-	err := p.replaceTable(expiredTableName, [2][]byte{p.setKey(kindCursor, expiredCursor), cursor[:]})
+	err := p.replaceTable(expiredTableName, [2][]byte{p.setKey(kindCursor, expiredCursor), expiredCursorAt(cutoff)})
 	if err == nil {
 		p.expired = cutoff
 	}

@@ -37,6 +37,8 @@ func damaged(format string, args ...any) error {
 
 // Store is an open database.
 type Store struct {
+	uncounted uncountedNote
+
 	folder *Folder
 	db     *pebble.DB
 	events *events
@@ -101,6 +103,7 @@ func (f *Folder) Open(m *netmap.Map, logger *slog.Logger) (*Store, error) {
 	}
 	options.EnsureDefaults()
 	s := &Store{folder: f, db: db, events: events, disk: disk, tables: options, parts: make([]part, len(m.Shards))}
+	s.uncounted = uncountedNote{f.UncountedFile, m.Network}
 	orphans, err := s.orphansAmong(names)
 	events.compactions.allow()
 	if err = cmp.Or(err, s.prepare(m, orphans, restored)); err == nil {

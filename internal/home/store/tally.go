@@ -73,6 +73,7 @@ func (s *Shard) uncount(batch *pebble.Batch, cutoff chain.Stamp) error {
 		return nil
 	}
 	s.uncountedBefore = cutoff
+	s.noteUncounted(s.epoch, cutoff)
 	return s.eachChannel(s.store.db, func(name string, c channel) error {
 		if c.tally.others == 0 {
 			return nil
@@ -112,7 +113,13 @@ func countPosts(s *Store) error {
 }
 
 func (s *Shard) countPosts() error {
-	others, err := s.keptNonPosts()
+	var progress savepb.Progress
+	epoch, _, err := s.store.Holds(s.number)
+	if err = cmp.Or(err, s.read(s.store.db, kindProgress, &progress)); err != nil {
+		return err
+	}
+	s.noteUncounted(epoch, chain.Stamp(progress.Cutoff))
+	others, err := s.keptNonPosts(chain.Stamp(progress.Cutoff))
 	rots, rotsErr := s.Rots()
 	if err = cmp.Or(err, rotsErr); err != nil {
 		return err
@@ -150,14 +157,10 @@ func tallyOf(seqs []uint64, head uint64) (t tally) {
 }
 
 // keptNonPosts returns their seqs by channel. The set of deletions stands in for any damaged table.
-func (s *Shard) keptNonPosts() (map[string][]uint64, error) {
-	var progress savepb.Progress
-	if err := s.read(s.store.db, kindProgress, &progress); err != nil {
-		return nil, err
-	}
+func (s *Shard) keptNonPosts(cutoff chain.Stamp) (map[string][]uint64, error) {
 	others := map[string][]uint64{}
 	note := func(name string, record chain.Record) {
-		if !record.CountsAsPost() && record.ID().Stamp() >= chain.Stamp(progress.Cutoff) {
+		if !record.CountsAsPost() && record.ID().Stamp() >= cutoff {
 			others[name] = append(others[name], record.ID().Seq())
 		}
 	}

@@ -1,0 +1,27 @@
+package e2e
+
+import (
+	"testing"
+
+	"github.com/shardline/shardline/test/e2e/cluster"
+)
+
+func TestPostsThatUnseatedBridgesAcknowledgedAreSavedAgainWhenTheSidesMeet(t *testing.T) {
+	t.Parallel()
+	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1})
+	c.Peers[0].Kill()
+	unseated, seats := c.Bridges[1:3], []*cluster.Node{c.Bridges[0], c.AddBridge("one"), c.AddBridge("other")}
+	c.AwaitHealthy()
+	eachNode(seats, (*cluster.Node).Kill)
+	postOnce(t, c, "on the far side")
+	eachNode(unseated, (*cluster.Node).Kill)
+	eachNode(seats, (*cluster.Node).StartHeld)
+	c.Operate("network", "force", "0", "--survivor", "bridge-0", "--replace", "bridge-1=one,bridge-2=other", "--yes")
+	postOnce(t, c, "on the near side")
+	// A second force must not forget whom the first has missed.
+	c.Operate("network", "force", "0", "--survivor", "bridge-0,one,other", "--yes")
+	eachNode(unseated, (*cluster.Node).Launch)
+	c.AwaitHealthy()
+	cluster.Eventually(t, func() error { return containing(c.Operate("export"), "on the far side") })
+	wantText(t, c.Operate("export"), "on the near side")
+}
