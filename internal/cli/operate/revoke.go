@@ -84,13 +84,14 @@ func (n *Network) RepeatRevocations(ctx context.Context, to netmap.Bridge) error
 	if err != nil || len(bans) == 0 {
 		return err
 	}
-	issuer, err := n.issuer()
-	if err != nil {
-		return err
-	}
 	key, err := n.networkKey()
 	if err != nil {
 		return err
+	}
+	// The issuer comes first, since bridges before 0.8.2 take no revocation that the network's key has signed.
+	issuer, err := n.issuer()
+	if err != nil {
+		issuer = key
 	}
 	endpoint, err := link.NewEndpoint(identity.Generate(), nil)
 	if err != nil {
