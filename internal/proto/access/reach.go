@@ -76,7 +76,8 @@ func (s Seatings) Unreached(m *netmap.Map, saved Bridges) []uint32 {
 }
 
 // withoutQuorum lists the shards in which fewer than two of the counted holders have saved a ban. A shard may have healed itself,
-// which no map shows. So if no seat in touch with a quorum has named its holders, most of all bridges must have had their say.
+// which no map shows. So if no seat in touch with a quorum has named its holders, the bridges that have not had their say
+// must be too few to run a shard.
 func (s Seatings) withoutQuorum(m *netmap.Map, counted Seatings, saved Bridges) (shards []uint32) {
 	heard := 0
 	for _, bridge := range m.Bridges {
@@ -85,7 +86,7 @@ func (s Seatings) withoutQuorum(m *netmap.Map, counted Seatings, saved Bridges) 
 		}
 	}
 	for i, shard := range counted {
-		if !saved.Quorum(shard) || s[i].MapVersion == 0 && 2*heard <= len(m.Bridges) {
+		if !saved.Quorum(shard) || s[i].MapVersion == 0 && len(m.Bridges)-heard > netmap.Seats/2 {
 			shards = append(shards, uint32(i))
 		}
 	}
