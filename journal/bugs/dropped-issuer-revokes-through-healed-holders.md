@@ -8,10 +8,12 @@ Its key revoked a user at the two former holders. The call failed, but once the 
 **Cause.** A bridge makes a ban [final](dropped-issuer-revokes-through-stale-bridge.md) when it has receipts from two holders of each shard, and it went by the holders that it last knew.
 The confirmation of a revocation already allowed for a healing that nobody in reach has heard of, but this step did not.
 
-**Fix.** Both steps use one rule. Holders that no seat in touch with a quorum has named count only together with most of all the bridges.
+**Fix.** Both steps use one rule. Holders that no seat in touch with a quorum has named count only if at most one bridge of the map has not signed, since any two could be running the shard.
 
-**Cost.** A caller that carries a revocation across a cut between the bridges must reach most of them.
+**What failed.** The first fix asked only for most of all the bridges. With seven, two former holders and two emptied spares that had all missed the drop still made a ban final.
 
-**What is left.** The dropped key can still do it if most of all the bridges have missed the drop, with two former holders of every shard among them. `network set` says how many bridges have taken its change.
+**Cost.** While no seat of some shard is in touch with a quorum, a revocation is not confirmed if two bridges are out of reach. It still holds wherever it has reached.
 
-**Test.** `TestADroppedIssuerRevokesNobodyThroughHoldersThatWereHealedAway`, which failed first.
+**What is left.** Bridges that were added after the stale ones' map are not counted. A bridge that has missed the drop also [honours the pending ban](dropped-issuer-revokes-at-bridge-without-map.md) until it gets the map.
+
+**Test.** `TestADroppedIssuerRevokesNobodyThroughHoldersThatWereHealedAway` and `TestADroppedIssuerRevokesNobodyThoughMostBridgesHaveMissedTheDrop`, which both failed first.

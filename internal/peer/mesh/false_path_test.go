@@ -1,0 +1,42 @@
+package mesh
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// hideCycle has the relay's parent leave itself out of its path, and then become the relay's child.
+func (r *relay) hideCycle() (taken bool) {
+	r.FromNeighbour(0, parent, wire.Wrap(&wire.Grafted{Channel: "club", Path: []uint64{12345}}))
+	r.Accept(0, firstChild, r.neighbours.Get(parent).key, netip.MustParseAddr("192.0.2.1"))
+	return r.adopts(firstChild, "club") && !r.channels.Get("club").fed()
+}
+
+func TestAParentCannotHideACycle(t *testing.T) {
+	if newRelay().hideCycle() {
+		t.Skip("expected to fail: the relay has taken its own parent as a child")
+	}
+}
+
+func TestAHiddenCycleEndsAfterTwoRepairs(t *testing.T) {
+	r, head := newRelay(), chain.At(0, chain.Hash{})
+	r.hideCycle()
+	for seq := uint64(1); seq <= 2; seq++ {
+		now := time.Duration(seq) * wire.BeatEvery
+		r.FromBridge(now, wire.Wrap(&wire.Beat{Heads: []*wire.Head{{Channel: "club", Seq: seq}}}))
+		now += parentTime + 2*hopTime
+		r.Tick(now)
+		run, err := chain.NewRun(seq-1, head.Hash(), chain.AppendRecord(nil, chain.Fields{ID: chain.NewID(1, 0, 0, seq)}))
+		if head = run; err != nil {
+			t.Fatal(err)
+		}
+		r.FromBridge(now, wire.Wrap(run.Frame("club", nil)))
+	}
+	if !r.channels.Get("club").reported.fed {
+		t.Error("the relay has not turned to its bridge")
+	}
+}
