@@ -100,6 +100,9 @@ func (s *session) passSends(now time.Duration, id wire.LinkID, turn []admit.Arri
 func (s *session) forward(now time.Duration, id wire.LinkID, send admit.Arrival, rights access.Rights) *wire.Problem {
 	shard, attempt := s.netmap.Load().Home(send.Content.Channel), feed.AttemptOf(send.Send, rights.User, s.link.Remote[:], id)
 	attempt.Warrant = rights.Warrant(send.Content.Channel, send.Content.Moderates, s.feeds.NetworkMs(now))
+	if send.WantsReceipt && s.link.WebSocket {
+		s.receipts.await(id, send.Send)
+	}
 	if s.roster.Passing(id, send.Attempt); !s.trunks.Forward(now, s.feeds, shard, send.Hedge, attempt) {
 		return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%s reaches no leader of shard %d", s.name, shard)
 	}
@@ -111,5 +114,6 @@ func (b *Bridge) answerSend(peer wire.LinkID, ack *wire.Ack) {
 		b.metrics.countSend(ack.Problem)
 	}
 	b.noteAck(peer, ack)
+	b.receipts.sign(b.config.Key, peer, ack)
 	b.hub.Send(peer, ack)
 }

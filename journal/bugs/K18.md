@@ -21,8 +21,18 @@ No post failed. WebSocket floods were not measured.
 Strangers who took every connection anew within 2 s still kept peers out. A full door now closes the oldest stranger of an address, or of an IPv6 network, that has an eighth of all connections more than the caller's has.
 Test: `TestStrangersThatTakeEveryConnectionAnewKeepNoPeerOut`, of the door alone.
 
-Limits:
+A flood that fills the network link or the kernel's queues cannot be stopped by the process that it hits. Nor can one that comes from many addresses or through the peers' own proxy, since a stranger and a peer then look alike until the handshake has been paid for.
 
-- A flood that fills the network link or the kernel's queues cannot be stopped by the process that it hits. Nor can one that comes from many addresses or through the peers' own proxy, since a stranger and a peer then look alike until the handshake has been paid for.
-- Over `ws://` whoever is on the path can forge an acknowledgment, as it can read everything. `wss://` is the protection. A signed acknowledgment would cost a signature for each post and a change of protocol, and was not tried.
-  `sdk/js/test/forged.test.ts` shows it against real bridges, and is expected to fail.
+## The forged receipt
+
+**Cause.** Over `ws://` nothing tied an `Ack` to the bridge, so whoever was on the path could swallow a post and report it as saved.
+
+**Fix.** On such a link the TypeScript client asks for signed receipts. The bridge signs the send's own signature, its epoch, the ID and the holders, and the client checks that against the key in the map. A receipt that fails ends the link, and the post is sent again.
+
+**What we weighed.** Signing the attempt's number would prove nothing, since the path can give it to an earlier post. Signing the send is not enough either: with two sends under one number, the bridge could sign the wrong one's ack. So the numbers on such a link must rise. Taking unsigned receipts from older bridges would undo the fix, since the path can pass for an older bridge. Checking each post in the sealed history needs a right to read, which a sender may lack.
+
+**Cost.** Over `ws://`, each saved post takes 69 more bytes, a signature under the bridge's lock and a check in the client. We did not measure the time. `wss://` and older clients pay nothing. A new client on `ws://` gets no post confirmed by an older bridge, so the bridges must be upgraded first.
+
+The path can still read everything, forge an error, or reorder a sender's posts. Only `wss://` prevents that.
+
+**Test.** `sdk/js/test/forged.test.ts` tries four forgeries against real bridges. All four succeeded before.

@@ -1,6 +1,6 @@
 # FileStorage's lock did not reach across machines
 
-**State:** fixed
+**State:** fixed, apart from a limit
 
 **Found** in the design. Its other half is [the lock of release 0.1.0](leads-K2-old-and-new-client-share-folder.md). It was reproduced only with a stand-in for the file system and the machine's names, not on a real NFS mount.
 
@@ -9,6 +9,10 @@
 **Fix.** A lock's name has marks of its machine's boot and host name. On a file system that machines can share, a lock with neither mark in common is held, and the error names the file.
 A lease was considered. It needs a clock, and a holder that is paused past it still writes.
 
-**Cost.** After a client crashes on such a file system, one on another machine waits until somebody removes that file. Two machines with one host name, and clients of earlier releases, do not see each other.
+**The second fix.** Two machines with one host name still took each other for their own earlier boot, and a lock without marks counted as dead. A lock now also has a mark of `/etc/machine-id`. On a shared file system, every lock holds unless it is of this boot, or has both this host name and this ID.
 
-**Test.** `shared-folder.test.ts`.
+**Cost.** After a client crashes on such a file system, one on another machine waits until somebody removes that file. So does the same machine after a restart, if it has no ID or the lock is an earlier release's.
+
+**What is left.** A clone with the same host name and ID leaves the same lock as this machine did before a restart, and nothing answers at either. Holding both would lock every app on a FUSE or network file system out after a power cut. A client of an earlier release still removes the locks that it does not recognise.
+
+**Test.** `shared-folder.test.ts`, where the clone's case is expected to fail.

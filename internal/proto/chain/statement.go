@@ -49,6 +49,16 @@ func SendStatement(network identity.Key, send *wire.Content) []byte {
 	return salted.Sum(append(text, send.Key...))
 }
 
+// ReceiptStatement is what a bridge signs to say that an attempt for an epoch was saved.
+// The sender's signature stands for the network and the send.
+func ReceiptStatement(sendSignature []byte, epoch uint32, ack *wire.Ack) []byte {
+	text := binary.BigEndian.AppendUint32(append([]byte("shardline receipt\x00"), sendSignature...), epoch)
+	for _, part := range append([]string{string(ack.Id)}, ack.SavedBy...) {
+		text = append(binary.BigEndian.AppendUint32(text, uint32(len(part))), part...)
+	}
+	return text
+}
+
 // ErasuresStatement is what the network's key signs to give a bridge some erasures.
 func ErasuresStatement(network identity.Key, erasures []*wire.Erasure) []byte {
 	text := statement("shardline erasures", network, "")

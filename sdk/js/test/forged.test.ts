@@ -1,49 +1,69 @@
 import { afterAll, beforeAll, expect, test } from "vitest";
 import { WebSocket } from "ws";
-import { encodeFrame, FrameReader } from "../src/protocol/frames.js";
-import { ID_BYTES } from "../src/protocol/id.js";
+import type { Ack, Send } from "../src/gen/wire_pb.js";
+import { encodeFrame, FrameReader, type Outgoing } from "../src/protocol/frames.js";
 import { Network } from "./support/network.js";
 
-/** A path that keeps each post from its bridge, and answers in the bridge's name. */
-class ForgingSocket extends WebSocket {
-  private readonly frames = new FrameReader();
+/** What a path does with a post that it keeps from its bridge, given an earlier post and that one's receipt. */
+type Forgery = (post: Send, earlier: Send, receipt: Ack) => { up?: Send[]; down?: Outgoing };
 
-  override send(data: Uint8Array): void {
-    for (const frame of this.frames.take(data)) {
-      if (frame.case !== "send") {
-        super.send(encodeFrame(frame));
-        continue;
-      }
-      const id = new Uint8Array(ID_BYTES).fill(1);
-      const ack = encodeFrame({
-        case: "ack",
-        value: { attempt: frame.value.attempt, id, savedBy: ["bridge-0", "bridge-1"] },
-      });
-      setImmediate(() => this.emit("message", ack.slice().buffer, true));
-    }
-  }
-}
+const forgeries: Record<string, Forgery> = {
+  unsigned: ({ attempt }, _, { id, savedBy }) => ({ down: { case: "ack", value: { attempt, id, savedBy } } }),
+  replayed: ({ attempt }, _, receipt) => ({ down: { case: "ack", value: { ...receipt, attempt } } }),
+  swapped: ({ attempt }, earlier) => ({ up: [{ ...earlier, attempt, dueMs: 0n }] }),
+  // The post has expired when it comes, and the earlier one's ack is on its way under the same number.
+  doubled: (post, earlier) => ({
+    up: [
+      { ...earlier, attempt: post.attempt, dueMs: 0n, wantsReceipt: false },
+      { ...post, content: post.content && { ...post.content, expiresMs: 1n } },
+    ],
+  }),
+};
 
 let network: Network;
-let saved = false;
-let history: string[];
 
 beforeAll(async () => {
   network = await Network.start({ shards: 1 });
-  const client = await network.client("ada", { WebSocket: ForgingSocket });
-  saved = await client.send("talk", "swallowed").then(
-    () => true,
-    () => false,
-  );
-  history = await network.texts("talk");
 }, 90_000);
 afterAll(() => network.stop());
 
-test("a post that the path has swallowed is in no history", () => {
-  expect(history).toEqual([]);
-});
+test.each(Object.entries(forgeries))("over ws:// a receipt that is %s saves no post", async (channel, forge) => {
+  const path: { earlier?: Send; receipt?: Ack; forges: boolean; forged: number } = { forges: false, forged: 0 };
+  class ForgingSocket extends WebSocket {
+    private readonly frames = new FrameReader();
 
-// A known issue: see journal/bugs/K18.md.
-test.fails("over ws:// a post that the path has swallowed is not reported saved", () => {
-  expect(saved).toBe(false);
+    constructor(url: string) {
+      super(url);
+      const answers = new FrameReader();
+      this.on("message", (data: ArrayBuffer) => {
+        for (const frame of answers.take(new Uint8Array(data))) {
+          if (frame.case === "ack" && frame.value.id.length > 0) path.receipt ??= frame.value;
+        }
+      });
+    }
+
+    override send(data: Uint8Array): void {
+      for (const frame of this.frames.take(data)) {
+        if (frame.case === "send") path.earlier ??= frame.value;
+        if (frame.case !== "send" || !path.forges || !path.earlier || !path.receipt) {
+          super.send(encodeFrame(frame));
+          continue;
+        }
+        path.forged++;
+        const { up = [], down } = forge(frame.value, path.earlier, path.receipt);
+        for (const value of up) super.send(encodeFrame({ case: "send", value }));
+        if (down) setImmediate(() => this.emit("message", encodeFrame(down).buffer, true));
+      }
+    }
+  }
+  const client = await network.client(channel, { WebSocket: ForgingSocket });
+  await (await client.send(channel, "earlier")).saved;
+  path.forges = true;
+  const post = await client.send(channel, "swallowed");
+  await expect.poll(() => path.forged >= 2 || post.state === "saved").toBe(true);
+  expect([await network.texts(channel), post.state === "saved"]).toEqual([["earlier"], false]);
+
+  path.forges = false;
+  await post.saved;
+  expect(await network.texts(channel)).toEqual(["earlier", "swallowed"]);
 });

@@ -5,6 +5,7 @@ import type { Identity } from "../protocol/identity.js";
 import type { PublicKey } from "../protocol/public-key.js";
 import { proofStatement } from "../protocol/statements.js";
 import { type Bytes, equal, view } from "../util/bytes.js";
+import { Receipts } from "./receipts.js";
 import { Upload } from "./upload.js";
 
 /** A device that cannot check frames as fast as they come drops the link, and reads by credit instead. */
@@ -78,6 +79,7 @@ export class Link {
 
   private readonly socket: Socket;
   private readonly reader = new FrameReader();
+  private readonly receipts?: Receipts;
   private handling = Promise.resolve();
   private renewal?: { grant: Grant; at: number };
   private unreadBytes = 0;
@@ -92,6 +94,7 @@ export class Link {
     private readonly identity: Identity,
     private readonly owner: LinkOwner,
   ) {
+    if (!target.url.startsWith("wss:")) this.receipts = new Receipts(target);
     this.socket = new WebSocket(target.url);
     this.socket.binaryType = "arraybuffer";
     this.socket.addEventListener("message", ({ data }) => this.arrive(new Uint8Array(data as ArrayBuffer)));
@@ -115,7 +118,7 @@ export class Link {
 
   send(frame: Outgoing): void {
     if (this.closed) return;
-    const encoded = encodeFrame(frame);
+    const encoded = encodeFrame(this.receipts?.ask(frame) ?? frame);
     this.socket.send(encoded);
     if (this.upload.wrote(encoded.length) && this.welcomed) this.ping();
   }
@@ -206,6 +209,7 @@ export class Link {
       if (frame.value.echo >= (this.proofPingedAt ?? 0)) this.proofPingedAt = undefined;
       if (this.renewal && frame.value.echo >= this.renewal.at) this.grant = this.renewal.grant;
     }
+    if (frame.case === "ack" && this.receipts && (!(await this.receipts.admit(frame.value)) || this.closed)) return;
     if (this.proved || frame.case !== "challenge") return this.owner.received(this, frame);
     const { bridge, nonce } = frame.value;
     if (this.target.key && !equal(bridge, this.target.key.bytes)) {

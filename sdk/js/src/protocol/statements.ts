@@ -1,4 +1,5 @@
 // What keys sign. Each statement begins with its own label, so that a signature serves one purpose.
+import type { Ack } from "../gen/wire_pb.js";
 import { type Bytes, bigEndian, concat, utf8 } from "../util/bytes.js";
 import type { Run } from "./chain.js";
 import type { PublicKey } from "./public-key.js";
@@ -44,6 +45,11 @@ export function provedStatement(network: PublicKey, statement: Bytes, proof: Uin
 export function sendStatement(network: PublicKey, { channel, key, salt, payload, deletion }: Draft): Bytes {
   const label = deletion ? "shardline delete\0" : "shardline send\0";
   return concat(utf8(label), network.bytes, counted(channel), counted(key), sha256(salt, payload));
+}
+
+export function receiptStatement(sendSignature: Uint8Array, epoch: number, { id, savedBy }: Ack): Bytes {
+  const parts = [id, ...savedBy.map(utf8)].map((part) => concat(bigEndian(part.length, 4), part));
+  return concat(utf8("shardline receipt\0"), sendSignature, bigEndian(epoch, 4), ...parts);
 }
 
 export function proofStatement(bridge: Uint8Array, nonce: Uint8Array): Bytes {

@@ -20,7 +20,7 @@ import { inVirtualTime } from "./time.js";
 const { publicKey, privateKey } = generateKeyPairSync("ed25519");
 const key = new PublicKey(publicKey.export({ format: "jwk" }).x ?? "");
 const MARKED_MS = 2900;
-const urlOf = (bridge: string) => `ws://${bridge}.invalid`;
+const urlOf = (bridge: string) => `wss://${bridge}.invalid`;
 /** Any bridge's seal counts, so only the first needs a key that signs. */
 const keyOf = (bridge: string) =>
   bridge === BRIDGES[0] ? key : new PublicKey(base64url.encode(new Uint8Array(32).fill(BRIDGES.indexOf(bridge))));

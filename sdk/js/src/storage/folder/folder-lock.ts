@@ -22,19 +22,23 @@ const SHARED_FILE_SYSTEMS = [
 
 const textOf = (path: string) => readFile(path, "utf8").catch(() => "");
 
-/** Two marks of this machine: its containers share the first, and the second outlasts a restart. */
+/**
+ * Three marks of this machine. Its containers share the first, and the other two outlast a restart.
+ * Without an ID, nothing tells its earlier boot from another machine with its name.
+ */
 async function machineMarks(): Promise<string[]> {
-  const names = [await textOf("/proc/sys/kernel/random/boot_id"), hostname()];
+  const boot = await textOf("/proc/sys/kernel/random/boot_id");
+  const names = [boot, hostname(), (await textOf("/etc/machine-id")).trim() || boot];
   return names.map((name) => createHash("sha256").update(name).digest("hex").slice(0, 8));
 }
 
 /** A socket answers only on its own machine, so nothing tells whether another machine's holder still runs. */
-async function refuseOtherMachines(dir: string, marks: string[]): Promise<void> {
+async function refuseOtherMachines(dir: string, [boot, host, id]: string[]): Promise<void> {
   if (!SHARED_FILE_SYSTEMS.includes((await statfs(dir)).type)) return;
   for (const name of await readdir(dir)) {
-    const theirs = /^lock_\d+_(\w{8})\.(\w{8})_/.exec(name)?.slice(1);
-    if (!theirs?.every((mark, i) => mark !== marks[i])) continue;
-    throw new ShardlineError("locked", `another machine holds ${join(dir, name)}: remove that if its client has ended`);
+    if (!name.startsWith(PREFIX) || name.includes(`_${boot}.`) || name.includes(`.${host}_${id}_`)) continue;
+    const path = join(dir, name);
+    throw new ShardlineError("locked", `another machine may hold ${path}: remove that if its client has ended`);
   }
 }
 
@@ -88,7 +92,7 @@ async function lockBySocket(dir: string): Promise<Unlock> {
   // A socket's path may have only 107 bytes.
   const shortDir = `/proc/self/fd/${folder.fd}`;
   // Release 0.1.0 removes a lock that names no running process.
-  const own = `${PREFIX}${process.pid}_${marks.join(".")}_${randomUUID()}`;
+  const own = `${PREFIX}${process.pid}_${marks[0]}.${marks[1]}_${marks[2]}_${randomUUID()}`;
   const path = join(shortDir, own);
   const server = createServer((probe) => probe.destroy()).unref();
   const unlock = async () => {
