@@ -1,6 +1,6 @@
 # Two parents that lie about their clocks can make a peer rest
 
-**State:** open
+**State:** fixed
 
 A model-run tester found it by reading, and reproduced it on the mesh's core alone.
 
@@ -10,9 +10,14 @@ So two parents, in different channels, can begin a rest between two prompt beats
 The peer then resets its links to all its parents and children, in every channel, and takes its messages from its bridge for 5 to 50 s, each up to 0.8 s later. Its children are fed by their bridges until they have new parents.
 By reading, nothing is lost, and the rest does not spread, since each hop has its own stamp. The cost to the bridges of many such liars was not measured.
 
-**Why it was not fixed.** Only a beat is beyond a relay's reach, and waiting for one takes up to 1.6 s, while a weak host must act within a second.
-One fix was tried and undone: when only parents are late, ping the bridge, and rest unless it answers promptly.
-It passed the test below. But with it the simulator's `mixed` scenario, at 300 ms with seed 1, had a delivery of 5.064 s, and without it that run passes.
-It is not known whether the pings caused that, or only changed the run so that another fault showed.
+**Fix.** When two senders are late, the peer pings its bridge. It rests only if that answer is 200 ms late, or if two beats are (`internal/peer/mesh/sounding.go`).
+After a prompt answer, late parents count for nothing for a second. That doubles up to a minute, so that liars cannot have the bridge asked over and over until a packet is lost.
+The ping has a stamp of its own, and plays no part in judging the bridge.
 
-`TestLateParentsMakeAPeerRestOnlyIfItsBridgeIsLateToo` is expected to fail.
+**What failed.** An earlier attempt also pinged the bridge, and was undone because the simulator's `mixed` scenario, at 300 ms with seed 1, then had a delivery of 5.064 s. That run now takes 4.745 s, and 4.854 s without the fix.
+Over seeds 1 to 8, at 2 and 300 ms, the slowest live delivery is 4.874 s with the fix and 4.879 s without. Seed 3 at 2 ms is late for a sender that was away, with the fix and without.
+
+**Cost.** A weak host rests up to a round trip and 200 ms later, and may wait for two beats if its link has lately proved free. This has not been measured on real machines.
+
+**Test.** `TestLateParentsMakeAPeerRestOnlyIfItsBridgeIsLateToo`, which had been expected to fail, and `TestParentsThatStayLateHaveTheBridgeAskedEverLessOften`.
+In `TestOnlyAQueueOfItsOwnThatStandsMakesAPeerRest`, one late parent beside one late beat used to be enough, which was this bug. That case now needs the ping to go unanswered too.

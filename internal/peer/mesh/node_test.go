@@ -29,6 +29,8 @@ func (r *rig) Send(link wire.LinkID, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Join:
 		r.join = m
+	case *wire.Ping:
+		r.pings++
 	case *wire.Prune:
 		r.pruned = append(r.pruned, link)
 	}
@@ -42,7 +44,7 @@ func (r *rig) RTT() time.Duration                      { return 0 }
 func (r *rig) Lag() time.Duration                      { return r.lag }
 func (r *rig) BeatLateness() time.Duration             { return r.lag }
 func (r *rig) DownloadingUntil() time.Duration         { return 0 }
-func (r *rig) Suspect(time.Duration)                   { r.pings++ }
+func (r *rig) Suspect(time.Duration)                   {}
 
 func newRig() *rig {
 	r, other := &rig{}, identity.Key{1}

@@ -42,12 +42,13 @@ func TestOnlyAQueueOfItsOwnThatStandsMakesAPeerRest(t *testing.T) {
 		slackMs  uint32
 		rests    bool
 	}{
-		"two senders are late":    {[]arrival{{parent, 2000, 300}, {firstBridge, 2200, 400}}, 0, true},
-		"two beats are late":      {[]arrival{{firstBridge, 2000, 300}, {firstBridge, 3600, 300}}, 0, true},
-		"only a parent is late":   {[]arrival{{parent, 2000, 900}, {parent, 2400, 900}, {parent, 2800, 900}}, 0, false},
-		"the backlog of a pause":  {[]arrival{{parent, 2000, 900}, {firstBridge, 2010, 600}, {parent, 2200, 0}}, 0, false},
-		"two packets were lost":   {[]arrival{{firstBridge, 2000, 300}, {parent, 2400, 0}, {firstBridge, 3600, 300}}, 0, false},
-		"the queue is a bridge's": {[]arrival{{firstBridge, 2000, 300}, {firstBridge, 3600, 300}}, 300, false},
+		"two senders are late":     {[]arrival{{parent, 2000, 300}, {firstBridge, 2200, 400}, {parent, 2400, 500}}, 0, true},
+		"a parent beside one beat": {[]arrival{{parent, 2000, 300}, {firstBridge, 2200, 400}}, 0, false},
+		"two beats are late":       {[]arrival{{firstBridge, 2000, 300}, {firstBridge, 3600, 300}}, 0, true},
+		"only a parent is late":    {[]arrival{{parent, 2000, 900}, {parent, 2400, 900}, {parent, 2800, 900}}, 0, false},
+		"the backlog of a pause":   {[]arrival{{parent, 2000, 900}, {firstBridge, 2010, 600}, {parent, 2200, 0}}, 0, false},
+		"two packets were lost":    {[]arrival{{firstBridge, 2000, 300}, {parent, 2400, 0}, {firstBridge, 3600, 300}}, 0, false},
+		"the queue is a bridge's":  {[]arrival{{firstBridge, 2000, 300}, {firstBridge, 3600, 300}}, 300, false},
 	} {
 		r := newRelay()
 		r.adopts(firstChild, "club")
@@ -74,19 +75,33 @@ func TestLateParentsMakeAPeerRestOnlyIfItsBridgeIsLateToo(t *testing.T) {
 		for atMs := uint32(2000); atMs < 3000; atMs += 50 {
 			switch {
 			case atMs == c.echoAtMs:
-				r.FromBridge(time.Minute+time.Duration(atMs)*time.Millisecond, wire.Wrap(&wire.Beat{Echo: 1}))
+				r.FromBridge(time.Minute+time.Duration(atMs)*time.Millisecond, wire.Wrap(&wire.Beat{Echo: wire.SoundingStamp}))
 			case atMs%400 == 0:
 				r.arrive(arrival{parent, atMs, 900}, 0)
 			case atMs%400 == 100:
 				r.arrive(arrival{secondParent, atMs, 900}, 0)
 			}
 		}
-		if r.Lagging() && r.pings == 0 {
-			t.Skip("expected to fail: two late parents began a rest, and the bridge was not asked")
-		}
-		if r.Lagging() != c.rests || r.pings != 1 {
+		if r.Lagging() != c.rests || r.rest.resting != c.rests || r.pings != 1 {
 			t.Errorf("with %s resting is %v, after %d pings", name, r.Lagging(), r.pings)
 		}
+	}
+}
+
+func TestParentsThatStayLateHaveTheBridgeAskedEverLessOften(t *testing.T) {
+	r, liars := newRelay(), []wire.LinkID{parent, 77}
+	r.neighbours.Put(liars[1], &neighbour{link: liars[1]})
+	for atMs := uint32(0); atMs < 60_000; atMs += 100 {
+		asked := r.pings
+		for _, liar := range liars {
+			r.noteWait(time.Minute+time.Duration(atMs)*time.Millisecond, liar, time.Second)
+		}
+		if r.pings > asked {
+			r.hearSounding(time.Minute + time.Duration(atMs+50)*time.Millisecond)
+		}
+	}
+	if r.Lagging() || r.pings != 6 {
+		t.Errorf("after a minute resting is %v, and there were %d pings", r.Lagging(), r.pings)
 	}
 }
 

@@ -1,0 +1,41 @@
+package mesh
+
+import (
+	"time"
+
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// After a prompt answer, late parents count for nothing for a while. That doubles each time, or
+// parents that lie would have the bridge asked until an answer happened to be late.
+const shortestCalm, longestCalm = time.Second, time.Minute
+
+// sounding asks the bridge whether the node's link is full, since a parent's frame is late only by the parent's own word.
+type sounding struct {
+	// lateAt is when the answer is late, or 0 if none is awaited.
+	lateAt          time.Duration
+	calm, calmUntil time.Duration
+}
+
+func (s *sounding) overdue(now time.Duration) bool { return s.lateAt != 0 && now >= s.lateAt }
+
+func (n *Node) sound(now time.Duration) {
+	if s := &n.rest.sounding; s.lateAt == 0 && now >= s.calmUntil && n.bridge != 0 {
+		s.lateAt = now + n.Uplink.RTT() + lateTime
+		n.Effects.Send(n.bridge, &wire.Ping{Stamp: wire.SoundingStamp})
+	}
+}
+
+func (n *Node) hearSounding(now time.Duration) {
+	s := &n.rest.sounding
+	if s.overdue(now) {
+		n.reviewQueue(now)
+	} else {
+		if now > s.calmUntil+longestCalm {
+			s.calm = 0
+		}
+		s.calm = min(max(2*s.calm, shortestCalm), longestCalm)
+		s.calmUntil, n.rest.streak, n.rest.late = now+s.calm, lateStreak{}, false
+	}
+	s.lateAt = 0
+}
