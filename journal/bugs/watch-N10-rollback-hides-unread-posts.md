@@ -1,6 +1,6 @@
 # A watch overlooked a rollback that new posts had made up for
 
-**State:** fixed
+**State:** fixed, but for a rollback that takes the clocks back too
 
 **Found** by a model-run tester. All hosts went back to snapshots, and a watch gave two heads with one seq and count, and different IDs.
 
@@ -11,6 +11,7 @@
 **What failed.** A bridge compares a gap only with the last head that it sent, and a slow reader may still have an older one. The peer also doubts that head if it does not lead to the bridge's last.
 
 **What is left.** If the hosts' clocks went back with their disks, the lost head lies in no gap. A running watch misses that once new posts have passed it in both seq and time. The next watch that is given the marker finds it.
+The peer gets the same frames in two histories: posts 6 to 9 followed its head, or posts 3 to 9 replaced it. The home can tell them apart, but only if it is asked about every head, which would be one read for each watcher and change. That was not built. `TestAHeadIsResetAfterARollbackOfClocksToo` is expected to fail.
 
 **Cost.** One read for each head or marker in doubt.
 

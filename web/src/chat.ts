@@ -1,23 +1,21 @@
-import type { Client, Message, Preview, Progress, Status, Watch, WatchEvent } from "@shardline/client";
+import type { Client, Message, Preview, Status, Watch, WatchEvent } from "@shardline/client";
+import { CatchUpBar } from "./catch-up.js";
+import { formatChannels, type MarkedChannel, parseChannels } from "./channels.js";
 import { Composer } from "./composer.js";
 import { arrange, count, find, html, onSubmit } from "./dom.js";
 import { ReadMarker } from "./marker.js";
 import { recall, remember } from "./memory.js";
-import { notify } from "./notice.js";
+import { notify, withdraw } from "./notice.js";
 import { Room, SCREENFUL } from "./room.js";
 import { Timeline } from "./timeline.js";
 
 const FIRST_CHANNELS = ["general", "garden-club", "book-swap", "bike-repair"];
 const NEAR_EDGE_PX = 120;
 const REWATCH_MS = 10_000;
-const CAUGHT_UP_SHOWN_MS = 4000;
+const MOST_LEFT = 100;
 
-function parseChannels(text: string): { name: string; marker: ReadMarker }[] {
-  const channels: [name: string, seq: number, posts?: number][] = JSON.parse(text);
-  return channels
-    .filter(([name, seq]) => typeof name === "string" && Number.isInteger(seq))
-    .map(([name, seq, posts]) => ({ name, marker: new ReadMarker(seq, Number.isInteger(posts) ? posts : undefined) }));
-}
+/** The scroller is reversed: 0 is the bottom, and scrolling up goes below it. */
+const isScrolledUp = () => find("#scroller").scrollTop < -NEAR_EDGE_PX;
 
 const lineOf = ({ user, payload }: Preview) => `${user}: ${new TextDecoder().decode(payload)}`;
 
@@ -39,7 +37,11 @@ export class Chat {
   private state?: Status["state"];
   /** The notice is about the connection, and goes with its cause. */
   private troubled = false;
-  private hideProgress?: ReturnType<typeof setTimeout>;
+  /** Why the last channel that was asked for could not be opened. */
+  private joinProblem?: unknown;
+  /** The channels that were left last, which are still read as far if they are joined again. */
+  private left: MarkedChannel[];
+  private readonly catchUp = new CatchUpBar();
 
   constructor(
     private readonly client: Client,
@@ -48,6 +50,7 @@ export class Chat {
     private readonly memoryKey: string,
   ) {
     this.timeline = new Timeline(user, client.identity, () => this.changed());
+    this.left = recall(`left ${memoryKey}`, parseChannels) ?? [];
     this.composer = new Composer(client, user);
     this.watch = client.watch([], (event) => this.takeWatched(event), { preview: true });
   }
@@ -57,7 +60,7 @@ export class Chat {
     const channels =
       recall(this.memoryKey, parseChannels) ?? FIRST_CHANNELS.map((name) => ({ name, marker: new ReadMarker(0, 0) }));
     client.on("status", (status) => this.showStatus(status));
-    client.on("progress", (progress) => this.showProgress(progress));
+    client.on("progress", (progress) => this.open && this.catchUp.show(progress, this.open));
     client.on("post", (post) => {
       this.rooms.get(post.channel)?.track(post);
       this.changed();
@@ -68,36 +71,47 @@ export class Chat {
     for (const control of document.querySelectorAll(":disabled")) control.removeAttribute("disabled");
     this.showStatus(client.status);
     const first = channels[0]?.name ?? "general";
-    await this.enter(new URLSearchParams(location.search).get("channel") || first).catch((error) => {
-      notify(error);
-      return this.enter(first);
+    await this.enter(new URLSearchParams(location.search).get("channel") || first).catch(async (error) => {
+      await this.enter(first);
+      this.refuseJoin(error);
     });
+  }
+
+  private refuseJoin(problem: unknown): void {
+    this.joinProblem = problem;
+    notify(problem);
+  }
+
+  private lastMarker(name: string): ReadMarker {
+    return this.left.find((channel) => channel.name === name)?.marker ?? new ReadMarker(0, 0);
   }
 
   private join(name: string, marker: ReadMarker, stored: Message[]): Room {
     const { client } = this;
     const room = new Room(name, marker, client, () => this.changed());
-    this.watch.add(name);
+    this.watchRoom(room);
     for (const post of client.outbox) if (post.channel === name) room.posts.set(post.key, post);
-    room.merge(stored);
+    room.takeStored(stored);
     this.rooms.set(name, room);
     return room;
   }
 
   private async enter(name: string): Promise<void> {
     const room =
-      this.rooms.get(name) ?? this.join(name, new ReadMarker(0, 0), await this.client.stored(name, SCREENFUL));
+      this.rooms.get(name) ?? this.join(name, this.lastMarker(name), await this.client.stored(name, SCREENFUL));
+    withdraw(this.joinProblem);
     if (this.open !== room) {
       this.open?.unfollow();
       this.open = room;
+      this.catchUp.clear();
       void this.showNewest();
       room.follow();
     }
     const url = new URL(location.href);
     url.searchParams.set("channel", name);
     history.replaceState(null, "", url);
-    this.render();
     find("#scroller").scrollTop = 0;
+    this.render();
     this.composer.open(name);
   }
 
@@ -105,6 +119,10 @@ export class Chat {
   private async leave(room: Room): Promise<void> {
     const next = [...this.rooms.keys()].find((name) => name !== room.name);
     if (next === undefined) return;
+    const { name, marker } = room;
+    marker.head = undefined;
+    this.left = [...this.left.filter((channel) => channel.name !== name), { name, marker }].slice(-MOST_LEFT);
+    remember(`left ${this.memoryKey}`, formatChannels(this.left));
     this.rooms.delete(room.name);
     this.tabs.delete(room);
     this.heldUp.delete(room.name);
@@ -122,7 +140,7 @@ export class Chat {
     };
     onSubmit("#join", () => {
       // The list shows each name after a #, so people type one.
-      this.enter(channel.value.replace(/^[\s#]+/, "").trim()).catch(notify);
+      this.enter(channel.value.replace(/^[\s#]+/, "").trim()).catch((error) => this.refuseJoin(error));
       channel.value = "";
     });
     find("#toggle").addEventListener("click", () =>
@@ -130,10 +148,10 @@ export class Chat {
     );
     find("#leave").addEventListener("click", () => this.open && this.leave(this.open).catch(notify));
     find("#earlier").addEventListener("click", earlier);
-    // The scroller is reversed: 0 is the bottom, and scrolling up goes below it.
     scroller.addEventListener("scroll", () => {
       if (!this.open) return;
-      this.open.browsing = scroller.scrollTop < -NEAR_EDGE_PX;
+      if (this.open.browsing && !isScrolledUp()) this.changed();
+      this.open.browsing = isScrolledUp();
       if (scroller.scrollHeight + scroller.scrollTop - scroller.clientHeight < NEAR_EDGE_PX) void earlier();
     });
   }
@@ -155,28 +173,27 @@ export class Chat {
     // If the link stays down this fails, which is harmless: the subscription brings the same messages.
     const page = await this.client.history(open.name, { limit: SCREENFUL }).catch(() => undefined);
     // They would take the place of what the reader has scrolled up to.
-    if (page && !open.browsing) open.merge(page.messages);
+    if (page && !open.browsing) open.takeNewest(page);
+  }
+
+  private watchRoom(room: Room | undefined): void {
+    if (!room) return;
+    this.watch.add(room.name);
+    this.mark(room);
+  }
+
+  private mark({ name, marker: { place } }: Room): void {
+    if (place) this.watch.mark(name, place);
   }
 
   private takeWatched(event: WatchEvent): void {
     const { channel } = event;
     if (event.kind === "head") this.rooms.get(channel)?.marker.takeHead(event.head);
-    if (event.kind === "ended") setTimeout(() => this.rooms.has(channel) && this.watch.add(channel), REWATCH_MS);
+    if (event.kind === "reset") this.rooms.get(channel)?.marker.resetTo(event.marker, event.marker.posts);
+    if (event.kind === "ended") setTimeout(() => this.watchRoom(this.rooms.get(channel)), REWATCH_MS);
     if ("error" in event) this.heldUp.set(channel, event.error);
     else this.heldUp.delete(channel);
     this.changed();
-  }
-
-  private showProgress({ done, total }: Progress): void {
-    const bar = find("#catch-up");
-    bar.hidden = total === 0;
-    find("#catch-up span").textContent =
-      done < total
-        ? `Catching up: ${done.toLocaleString("en")} of ${count(total, "message")}`
-        : `Caught up on ${count(total, "message")}`;
-    Object.assign(find<HTMLProgressElement>("#catch-up progress"), { max: total || 1, value: done });
-    clearTimeout(this.hideProgress);
-    if (done === total) this.hideProgress = setTimeout(() => Object.assign(bar, { hidden: true }), CAUGHT_UP_SHOWN_MS);
   }
 
   private changed(): void {
@@ -189,9 +206,15 @@ export class Chat {
   private render(): void {
     const { open } = this;
     if (!open) return;
-    open.marker.pass(open);
+    const reading = isScrolledUp() ? undefined : open;
+    reading?.marker.pass(reading);
     const rooms = [...this.rooms.values()];
-    remember(this.memoryKey, JSON.stringify(rooms.map(({ name, marker }) => [name, marker.seq, marker.posts])));
+    remember(this.memoryKey, formatChannels(rooms));
+    for (const room of rooms) {
+      this.mark(room);
+      if (room !== reading) void room.countUnread();
+      if (room !== open) room.sweepIfDue();
+    }
     arrange(
       find("#channels"),
       rooms.map((room) => this.tab(room)),
@@ -210,15 +233,16 @@ export class Chat {
       tab.addEventListener("click", () => void this.enter(room.name));
       this.tabs.set(room, tab);
     }
-    const [{ unread, head }, trouble] = [room.marker, this.heldUp.get(room.name)];
+    const [{ unread, exact, head }, trouble] = [room.marker, this.heldUp.get(room.name)];
     tab.title = trouble?.message ?? "";
     tab.firstElementChild?.setAttribute(
       "data-preview",
-      trouble ? "Not up to date" : head?.preview ? lineOf(head.preview) : "",
+      trouble || room.sweep.running ? "Not up to date" : head?.preview ? lineOf(head.preview) : "",
     );
     tab.ariaCurrent = String(room === this.open);
-    if (unread > 0) tab.dataset.unread = unread.toLocaleString("en");
-    else delete tab.dataset.unread;
+    if (unread > 0) tab.dataset.unread = unread.toLocaleString("en") + (exact ? "" : "+");
+    else if (exact || room === this.open) delete tab.dataset.unread;
+    else tab.dataset.unread = "?";
     return tab;
   }
 }

@@ -40,10 +40,10 @@ export function onSubmit(selector: string, handle: () => void): void {
   });
 }
 
-/** A press changes what its button means, so the rest of a double click, or a held key's repeats, would do more. */
+/** A press changes what most buttons mean, so the rest of a double click, or a held key's repeats, would do more. */
 export function ignoreRepeatedPresses(): void {
   const ignoreOnButton = (event: Event) => {
-    if (!(event.target instanceof Element && event.target.closest("button"))) return;
+    if (!(event.target instanceof Element && event.target.closest("button:not([data-repeats])"))) return;
     event.preventDefault();
     event.stopPropagation();
   };

@@ -2,16 +2,23 @@ import { count, find, onSubmit } from "./dom.js";
 import { recall, remember } from "./memory.js";
 import { notify } from "./notice.js";
 
+const MAX_NAME_BYTES = 128;
+
+/** The client refuses any other, so a page that remembered it would always open on that error. */
+const isName = (name = "") => name !== "" && new TextEncoder().encode(name).length <= MAX_NAME_BYTES;
+
 /**
  * Each name has its own key and storage, so two tabs under two names can talk to each other.
  * An address without a name means this tab's last one, or else the browser's.
  */
 export function chooseUser(): string {
   const named = new URLSearchParams(location.search).get("user");
-  const last = recall("user", String, "sessionStorage") || recall("user", String);
+  const last = [recall("user", String, "sessionStorage"), recall("user", String)].find(isName);
   const user = named || last || `guest-${Math.floor(1000 + Math.random() * 9000)}`;
-  remember("user", user);
-  remember("user", user, "sessionStorage");
+  if (isName(user)) {
+    remember("user", user);
+    remember("user", user, "sessionStorage");
+  }
   return user;
 }
 

@@ -1,7 +1,9 @@
-import type { ChannelEvent, Client, Message, Post, Subscription } from "@shardline/client";
+import type { ChannelEvent, Client, HistoryPage, Message, Post, Subscription } from "@shardline/client";
 import type { ReadMarker } from "./marker.js";
+import { Sweep } from "./sweep.js";
 
 export const SCREENFUL = 50;
+const RECOUNT_MS = 10_000;
 /** A room that is not being scrolled back holds this many messages. */
 const USUAL_LENGTH = 200;
 const RESUBSCRIBE_MS = 2000;
@@ -23,6 +25,11 @@ export class Room {
   loadingEarlier = false;
   /** Why the last call for earlier messages brought none. */
   earlierProblem?: Error;
+  /** How many posts its subscriptions have brought. */
+  deliveredPosts = 0;
+  readonly sweep: Sweep;
+  /** The last seq that the client has stored. The newest screenful can be shown ahead of that. */
+  private storedThrough = 0;
   /** The IDs of the messages whose deletion it has seen. A page that was already on its way may still have them. */
   private readonly deleted = new Set<string>();
   /** The seqs of the saved posts that are still shown as posts. */
@@ -33,16 +40,25 @@ export class Room {
   private nextLive?: number;
   private subscription?: Subscription;
   private resubscribe?: ReturnType<typeof setTimeout>;
+  private counting = false;
 
   constructor(
     readonly name: string,
     readonly marker: ReadMarker,
     private readonly client: Client,
     private readonly changed: () => void,
-  ) {}
+  ) {
+    this.sweep = new Sweep((afterEach) => {
+      const handle = (event: ChannelEvent) => {
+        if (event.kind !== "ended") this.take(event);
+        afterEach(event);
+      };
+      return client.subscribe(name, handle, { start: { last: SCREENFUL }, newest: USUAL_LENGTH });
+    }, changed);
+  }
 
   get head(): number {
-    return this.messages.at(-1)?.seq ?? this.resetTo;
+    return Math.max(this.messages.at(-1)?.seq ?? this.resetTo, this.expiredThrough);
   }
 
   /** The seq of the first record that is loaded, or would be. */
@@ -76,6 +92,7 @@ export class Room {
 
   /** Only the room that is open gets its messages. */
   follow(): void {
+    this.sweep.stop();
     this.subscription = this.client.subscribe(this.name, (event) => this.take(event), { start: { last: SCREENFUL } });
   }
 
@@ -86,7 +103,31 @@ export class Room {
     this.stopped = undefined;
   }
 
+  sweepIfDue(): void {
+    const { head } = this.marker;
+    if (head && this.messages.length > 0) this.sweep.runIfDue(head, this.storedThrough);
+  }
+
+  takeStored(messages: readonly Message[]): void {
+    this.storedThrough = messages.at(-1)?.seq ?? 0;
+    this.merge(messages);
+  }
+
+  takeNewest({ messages, expiredThrough }: HistoryPage): void {
+    if (expiredThrough > this.head) this.expire(expiredThrough);
+    this.merge(messages);
+  }
+
+  /** Earlier messages go too, since a gap may lie between them and the next. */
+  private expire(through: number): void {
+    this.expiredThrough = through;
+    this.messages = this.messages.filter(({ seq }) => seq > through);
+    this.dropPassedPosts();
+    this.changed();
+  }
+
   leave(): Promise<void> {
+    this.sweep.stop();
     this.unfollow();
     return this.client.forget(this.name);
   }
@@ -99,25 +140,45 @@ export class Room {
     if (event.kind === "stalled") this.stopped = event.error;
     if (event.kind === "caught-up" || event.kind === "resumed") this.stopped = this.earlierProblem = undefined;
     if (event.kind === "caught-up") this.caughtUp = true;
-    if (event.kind === "messages") this.merge(event.messages, { first: this.nextLive });
-    if (event.kind === "messages") this.nextLive = (event.messages.at(-1)?.seq ?? 0) + 1;
-    if ("cursor" in event) this.nextLive = undefined;
-    if (event.kind === "expired") this.expiredThrough = event.cursor.seq;
+    if (event.kind === "messages") {
+      this.merge(event.messages, { first: this.nextLive });
+      this.deliveredPosts += event.messages.filter(({ deletes }) => !deletes).length;
+      this.storedThrough = event.messages.at(-1)?.seq ?? 0;
+      this.nextLive = this.storedThrough + 1;
+    }
+    if ("cursor" in event) [this.nextLive, this.storedThrough] = [undefined, event.cursor.seq];
+    if (event.kind === "gap") this.messages = this.messages.filter(({ seq }) => seq > event.cursor.seq);
+    if (event.kind === "expired") this.expire(event.cursor.seq);
     if (event.kind === "reset") {
       this.messages = this.messages.filter(({ seq }) => seq <= event.cursor.seq);
       this.resetTo = event.cursor.seq;
-      this.marker.resetTo(event.cursor.seq);
+      this.expiredThrough = Math.min(this.expiredThrough, this.resetTo);
+      this.marker.resetTo(event.cursor);
     }
+    this.changed();
+  }
+
+  /** Only the records after a marker that has no count can tell posts from deletions. */
+  async countUnread(): Promise<void> {
+    const { head, seq, needsRecords } = this.marker;
+    if (!head || !needsRecords || this.counting) return;
+    this.counting = true;
+    const range = { before: { seq: head.seq + 1 }, limit: Math.min(head.seq - seq, USUAL_LENGTH) };
+    await this.client.history(this.name, range).then(
+      (page) => this.marker.countBack(head, page),
+      () => new Promise((resolve) => setTimeout(resolve, RECOUNT_MS)),
+    );
+    this.counting = false;
     this.changed();
   }
 
   track(post: Post): void {
     if (post.state !== "saved" && !this.shows(post)) this.posts.set(post.key, post);
     if (post.state !== "saved") return;
-    void post.saved.then(({ seq, savedBy }) => {
-      this.savedBy.set(post.key, savedBy);
-      this.savedAt.set(post.key, seq);
-      if (!post.deletes) this.marker.passOwn(seq);
+    void post.saved.then((receipt) => {
+      this.savedBy.set(post.key, receipt.savedBy);
+      this.savedAt.set(post.key, receipt.seq);
+      if (!post.deletes) this.marker.passOwn(receipt);
       this.dropPassedPosts();
       this.changed();
     });
@@ -154,7 +215,7 @@ export class Room {
       this.messages = [...batch.filter(({ seq }) => seq < start), ...this.messages, ...newer];
     }
     const oldest = this.browsing ? undefined : this.rows.at(-USUAL_LENGTH);
-    if (oldest) this.messages = this.messages.filter(({ seq }) => seq >= oldest.seq);
+    this.messages = this.messages.filter(({ seq }) => seq >= (oldest?.seq ?? 0) && seq > this.expiredThrough);
     this.dropDeleted(batch);
     this.dropPassedPosts();
     this.changed();
@@ -181,12 +242,21 @@ export class Room {
     this.earlierProblem = undefined;
     this.changed();
     try {
-      await (["connected", "stale"].includes(this.client.status.state) ? this.fetchEarlier() : this.recallEarlier());
+      await this.loadEarlierRow();
     } catch (error) {
       this.earlierProblem = error as Error;
     }
     this.loadingEarlier = false;
     this.changed();
+  }
+
+  /** Deletions add nothing to scroll through, so it goes on until a message has come. */
+  private async loadEarlierRow(): Promise<void> {
+    const top = this.rows[0]?.seq;
+    for (let reached = Infinity; this.start < reached && this.hasEarlier && this.rows[0]?.seq === top; ) {
+      reached = this.start;
+      await (["connected", "stale"].includes(this.client.status.state) ? this.fetchEarlier() : this.recallEarlier());
+    }
   }
 
   private async fetchEarlier(): Promise<void> {

@@ -1,6 +1,7 @@
 import { join } from "node:path";
 import type { BrowserContext, Page } from "playwright-core";
 import { afterEach, beforeEach, expect, test } from "vitest";
+import type { Client, Receipt } from "../src/index.js";
 import { launch } from "./support/browser.js";
 import { DATABASE_LOG, harmFiles, zeroSector } from "./support/browser-files.js";
 import { Network } from "./support/network.js";
@@ -501,4 +502,200 @@ test("on a phone's screen the composer is in sight", async () => {
     return [bottom + scrollY, Math.max(right, document.documentElement.scrollWidth)];
   });
   expect(edges).toEqual([expect.toSatisfy((bottom) => bottom <= 720), 390]);
+});
+
+test("a stored read marker that the network has lost hides no unread post", async () => {
+  const neighbour = await network.client("neighbour");
+  await say(neighbour, "book-swap", numbered("kept", 2));
+  const page = await visit("returning");
+  await page.click('#channels button:has-text("book-swap")');
+  await shown(page).toEqual(numbered("kept", 2));
+  await expect.poll(() => page.evaluate(() => Object.values(localStorage).join())).toContain('"book-swap",2,2,0,');
+  await page.close();
+  await network.command("network", "force", "all", "--survivor=bridge-0", "--yes");
+  await say(neighbour, "book-swap", numbered("new", 3));
+  // As if the page had read two more posts, which the force has lost.
+  await browser.addInitScript(() => {
+    for (const [key, text] of Object.entries(localStorage)) {
+      localStorage.setItem(key, text.replace('"book-swap",2,2,', '"book-swap",4,4,'));
+    }
+  });
+  const tab = (await visit("returning")).locator('#channels li:has-text("book-swap")');
+  await expect.poll(() => tab.getAttribute("data-unread")).toBe("3");
+});
+
+test("a marker without a count takes no deletion for unread, though its channel has moved on", async () => {
+  const [page, neighbour] = [await visit("regular"), await network.client("neighbour")];
+  const [said] = await Promise.all([
+    say(neighbour, "book-swap", numbered("book", 5)),
+    say(neighbour, "garden-club", numbered("seed", 300)),
+  ]);
+  for (const { id } of said.slice(0, 4)) await (await neighbour.delete("book-swap", id)).saved;
+  await page.addInitScript(() => {
+    const key = Object.keys(localStorage).find((name) => name.startsWith("commonhall")) ?? "";
+    localStorage.setItem(key, '[["general",0],["book-swap",3],["garden-club",1]]');
+  });
+  await page.reload();
+  await shown(page, '[data-unread="2"]').toEqual(["book-swap"]);
+  await shown(page, '[data-unread="200+"]').toEqual(["garden-club"]);
+  await say(neighbour, "book-swap", ["one more"]);
+  await shown(page, '[data-unread="3"]').toEqual(["book-swap"]);
+});
+
+const unread = (page: Page, channel: string) =>
+  expect.poll(() => page.locator(`#channels li:has-text("${channel}")`).getAttribute("data-unread"));
+
+const preview = (page: Page, channel: string) =>
+  expect.poll(() => page.locator(`#channels button:has-text("${channel}")`).getAttribute("data-preview"));
+
+async function openChannel(page: Page, name: string): Promise<void> {
+  await page.click(`#channels >> text=${name}`);
+  await shown(page, "#title").toEqual([name]);
+}
+
+const deleteAll = (author: Client, channel: string, posts: Receipt[]) =>
+  Promise.all(posts.map(async ({ id }) => (await author.delete(channel, id)).saved));
+
+test("text that is deleted in a closed channel leaves the device", async () => {
+  const [page, neighbour] = [await visit("regular"), await network.client("neighbour")];
+  await shown(page, "#summary").toEqual(["0 messages"]);
+  const said = await say(neighbour, "general", ["regretted", "kept"]);
+  await shown(page).toEqual(["regretted", "kept"]);
+  await openChannel(page, "book-swap");
+  await page.click("#toggle");
+  await deleteAll(neighbour, "general", said.slice(0, 1));
+  await say(neighbour, "general", ["news"]);
+  await page.reload();
+  await preview(page, "general").toBe("neighbour: news");
+  await unread(page, "general").toBe("1");
+  await page.click("#toggle");
+  await openChannel(page, "general");
+  await shown(page).toEqual(["This message was deleted.", "kept", "news"]);
+});
+
+test("one scroll to the top passes a long stretch of deletions", async () => {
+  const neighbour = await network.client("neighbour");
+  await deleteAll(neighbour, "general", (await say(neighbour, "general", numbered("old", 130))).slice(0, 120));
+  await say(neighbour, "general", numbered("new", 50));
+  const page = await visit("latecomer");
+  await shown(page).toEqual(numbered("new", 50));
+  await page.locator("#scroller").evaluate((scroller) => scroller.scrollTo(0, -scroller.scrollHeight));
+  await shown(page).toContain("old 129");
+});
+
+test("a quick second click loads earlier messages too", async () => {
+  await say(await network.client("neighbour"), "general", numbered("old", 60));
+  const page = await visit("hasty");
+  await shown(page, "#summary").toEqual(["50+ messages"]);
+  await page.locator("#earlier").dispatchEvent("click", { detail: 2 });
+  await shown(page).toEqual(numbered("old", 60));
+});
+
+test("the user's own posts are not unread, although another's came before them", async () => {
+  const [page, neighbour] = [await visit("traveller"), await network.client("neighbour")];
+  await page.click("#toggle");
+  await type(page, ...numbered("mine", 3));
+  await shown(page, '[data-state="queued"] .text').toEqual(numbered("mine", 3));
+  await openChannel(page, "book-swap");
+  await say(neighbour, "general", ["theirs"]);
+  await page.click("#toggle");
+  await preview(page, "general").toBe("traveller: mine 2");
+  await unread(page, "general").toBe("1");
+  await page.reload();
+  await unread(page, "general").toBe("1");
+  // As if a rollback had lost the last of them, and another post had taken its seq.
+  await page.addInitScript(() => {
+    for (const [key, text] of Object.entries(localStorage)) {
+      localStorage.setItem(key, text.replace(/("seq":4,"epoch":0,"time":)\d+/, "$1 5"));
+    }
+  });
+  await page.reload();
+  await unread(page, "general").toBe("2");
+});
+
+test("posts that come below a reader who has scrolled up stay unread", async () => {
+  const [page, neighbour] = [await visit("browser"), await network.client("neighbour")];
+  await say(neighbour, "general", numbered("old", 40));
+  await shown(page).toEqual(numbered("old", 40));
+  const scrollTo = (top: number) => page.locator("#scroller").evaluate((scroller, y) => scroller.scrollTo(0, y), top);
+  await scrollTo(-500);
+  await say(neighbour, "general", numbered("seen", 2));
+  await unread(page, "general").toBe("2");
+  await scrollTo(0);
+  await unread(page, "general").toBeNull();
+  await scrollTo(-500);
+  await say(neighbour, "general", numbered("unseen", 10));
+  await shown(page).toContain("unseen 9");
+  await openChannel(page, "book-swap");
+  await unread(page, "general").toBe("10");
+});
+
+test("a channel that is left and joined again is still read", async () => {
+  const [page, neighbour] = [await visit("wanderer"), await network.client("neighbour")];
+  await say(neighbour, "general", numbered("read", 5));
+  await shown(page).toEqual(numbered("read", 5));
+  await page.click("#leave");
+  await shown(page, "#title").toEqual(["garden-club"]);
+  await page.reload();
+  await shown(page, "#state").toEqual(["connected"]);
+  await page.click("#toggle");
+  await joinChannel(page, "general");
+  await shown(page, "#title").toEqual(["general"]);
+  await openChannel(page, "book-swap");
+  await say(neighbour, "general", ["news"]);
+  await page.click("#toggle");
+  await unread(page, "general").toBe("1");
+});
+
+test("a page that reaches no bridge does not show its channels as read", async () => {
+  await browser.routeWebSocket(/./, (socket) => socket.close());
+  const page = await visit("stranded", "connecting");
+  await shown(page, '#channels [data-unread="?"]').toEqual(["garden-club", "book-swap", "bike-repair"]);
+});
+
+test("a catch-up counts no deletion as a message, and its bar stays with its channel", async () => {
+  const [page, neighbour] = [await visit("regular"), await network.client("neighbour")];
+  await shown(page, "#summary").toEqual(["0 messages"]);
+  await openChannel(page, "book-swap");
+  await deleteAll(neighbour, "general", (await say(neighbour, "general", numbered("new", 5))).slice(0, 3));
+  await openChannel(page, "general");
+  await shown(page, "#catch-up span").toEqual(["Caught up on 5 messages"]);
+  await openChannel(page, "book-swap");
+  expect(await page.isVisible("#catch-up")).toBe(false);
+});
+
+test("opening a channel whose unread posts have expired clears its count", async () => {
+  await network.command("network", "set", "--retention=1s", "--yes");
+  const [page, neighbour] = [await visit("regular"), await network.client("neighbour")];
+  await say(neighbour, "book-swap", numbered("gone", 3));
+  await expect.poll(async () => (await neighbour.history("book-swap")).expiredThrough).toBe(3);
+  await unread(page, "book-swap").toBe("3");
+  await openChannel(page, "book-swap");
+  await unread(page, "book-swap").toBeNull();
+  await openChannel(page, "general");
+  // An earlier release left the marker behind, although its subscription had passed the posts.
+  await page.addInitScript(() => {
+    const key = Object.keys(localStorage).find((name) => name.startsWith("commonhall")) ?? "";
+    localStorage.setItem(key, '[["general",0,0],["book-swap",0,0]]');
+  });
+  await page.reload();
+  await unread(page, "book-swap").toBe("3");
+  await openChannel(page, "book-swap");
+  await unread(page, "book-swap").toBeNull();
+  await openChannel(page, "general");
+  await say(neighbour, "book-swap", ["news"]);
+  await unread(page, "book-swap").toBe("1");
+});
+
+test("neither a bad channel name's error nor a bad user name outlasts its try", async () => {
+  const page = await visit("ada");
+  await joinChannel(page, "x".repeat(129));
+  await shown(page, "#notice:visible").toEqual([expect.stringContaining("129 bytes")]);
+  await joinChannel(page, "club");
+  await shown(page, "#notice:visible").toEqual([]);
+  await page.goto(`${network.page}/?user=${"x".repeat(300)}`);
+  await page.waitForSelector("#notice:visible");
+  await page.goto(network.page);
+  await shown(page, "#state").toEqual(["connected"]);
+  expect(await page.inputValue("#rename input")).toBe("ada");
 });
