@@ -2,6 +2,7 @@
 package watching
 
 import (
+	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/base/ordered"
@@ -231,7 +232,7 @@ func (l *List) Tick(now time.Duration) {
 		l.checkWait(now)
 	}
 	if now >= l.appealAt {
-		l.ask(l.appealed.Values())
+		l.ask(slices.Clone(l.appealed.Values()))
 		l.appealed, l.appealAt = ordered.Map[*channel, *channel]{}, wire.Never
 	}
 }

@@ -39,6 +39,13 @@ test("a page that is busy while it opens IndexedDB is not told of another tab", 
   expect(await sandbox.call("tryIndexedDbWhileBusy")).toBe("opened");
 });
 
+test("a read that the browser aborts fails only its caller", async () => {
+  const sandbox = await Sandbox.open<typeof contract>("test/support/storage-contract.ts");
+  onTestFinished(() => sandbox.close());
+  await sandbox.load(1);
+  expect(await sandbox.call("abortRead")).toBe(0);
+});
+
 /** Chromium, started again after a sector of its database "contract" was zeroed. */
 async function withCorruptDatabase(): Promise<Sandbox<typeof contract>> {
   let sandbox = await Sandbox.open<typeof contract>("test/support/storage-contract.ts");

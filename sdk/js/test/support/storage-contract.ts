@@ -51,3 +51,19 @@ export async function exercise(open: () => Promise<Storage>, valueBytes = 4): Pr
   await storage.close();
   return agreed;
 }
+
+/** How many rejections nobody handles when the browser aborts a read. */
+export async function abortRead(): Promise<number> {
+  let unhandled = 0;
+  addEventListener("unhandledrejection", () => unhandled++);
+  const storage = await IndexedDbStorage.open("contract");
+  const { openCursor } = IDBObjectStore.prototype;
+  IDBObjectStore.prototype.openCursor = function (...range) {
+    queueMicrotask(() => this.transaction.abort());
+    return openCursor.apply(this, range);
+  };
+  await storage.last({ from: "a", to: "b" }, 1).catch(() => {});
+  await storage.close();
+  await new Promise((resolve) => setTimeout(resolve, 200));
+  return unhandled;
+}

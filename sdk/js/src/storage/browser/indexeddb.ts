@@ -54,7 +54,7 @@ async function connect(name: string): Promise<Connection> {
   });
   const [db, witness] = await Promise.all([opening, Witness.open(name)]);
   try {
-    const { store } = db.transaction(STORE);
+    const store = reading(db);
     const [{ count, hasGap }, lostPosts] = await Promise.all([readTally(store), missesRoll(store)]);
     const lostWitness = await witness.begin(count);
     return { db, emptied, witness, count, lostWitness, lostWrites: hasGap || lostPosts || count < witness.count };
@@ -62,6 +62,13 @@ async function connect(name: string): Promise<Connection> {
     db.close();
     throw error;
   }
+}
+
+/** An abort fails the read's own requests, so nobody needs to wait for its transaction. */
+function reading(db: IDBPDatabase) {
+  const { store, done } = db.transaction(STORE);
+  done.catch(() => {});
+  return store;
 }
 
 /** While a browser is closing a site's connections, it aborts new ones too. */
@@ -183,7 +190,7 @@ export class IndexedDbStorage implements Storage {
     return this.use(async ({ db }) => {
       const entries: Entry[] = [];
       if (isEmpty(range)) return entries;
-      let cursor = await db.transaction(STORE).store.openCursor(bounds(range), "prev");
+      let cursor = await reading(db).openCursor(bounds(range), "prev");
       for (; cursor && entries.length < limit; cursor = await cursor.continue()) {
         entries.push([cursor.key as string, cursor.value]);
       }
