@@ -92,8 +92,8 @@ func (p *Peer) History(ctx context.Context, query Query) *History {
 	return &History{ctx: ctx, node: p.node, query: query}
 }
 
-// End is valid once a loop over Messages has finished with no error but an [*ExpiredError]. Its Reset
-// is valid from the first message on.
+// End is valid once a loop over Messages has finished with no error but an [*ExpiredError]. Its Reset,
+// and its ExpiredThrough as far as the loop has come, are valid from the first message on.
 func (h *History) End() End { return h.end }
 
 // Messages yields the range in order, verified, with flat memory. It carries on through the loss

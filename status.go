@@ -1,6 +1,8 @@
 package shardline
 
 import (
+	"time"
+
 	"github.com/shardline/shardline/internal/peer/mesh"
 	"github.com/shardline/shardline/internal/peer/peercore"
 	"github.com/shardline/shardline/internal/peer/uplink"
@@ -43,6 +45,8 @@ type Status struct {
 	Bridge  string `json:"bridge"`
 	Standby string `json:"standby"`
 	State   State  `json:"state"`
+	// Time is the network's, which dates messages. It is zero until a bridge has told it.
+	Time time.Time `json:"time,omitzero"`
 	// Warning is why a bridge has turned down a grant, or the peer's key, within the last minute.
 	Warning string `json:"warning,omitempty"`
 	// Links counts all connections, to bridges and to peers.
@@ -61,6 +65,6 @@ func (p *Peer) Status() (status Status) {
 		}
 		status.Bridge, status.Standby = core.Uplink.Bridges()
 	})
-	status.Warning = p.node.Warning()
+	status.Warning, status.Time = p.node.Warning(), p.node.Time().UTC()
 	return status
 }

@@ -29,6 +29,7 @@ type departure struct {
 	stalling []uint32
 	// asking lets the admin address, which needs no credentials, cause one round of dials at a time.
 	asking sync.Mutex
+	disk   diskProbe
 }
 
 // AwaitTurnToStop goes on serving until no shard would stall for this bridge's stop. If ctx ends first, it says which would.
@@ -120,7 +121,7 @@ func (b *Bridge) askStatus(m *netmap.Map, other netmap.Bridge) (status *Status) 
 // tellStatus answers askStatus. The asker closes the link.
 func (b *Bridge) tellStatus(l *link.Link) {
 	defer l.Close()
-	if report, err := json.Marshal(b.Status("")); err == nil {
+	if report, err := json.Marshal(b.provenStatus("", askedSyncTime, askedSyncTime)); err == nil {
 		l.Send(wire.Report(report))
 		_, _ = l.ReadWithin(fellowTime)
 	}

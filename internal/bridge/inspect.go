@@ -42,7 +42,7 @@ func (b *Bridge) inspect(l *link.Link, mandated bool, request *wire.Inspect) Ins
 		return b.obey(l, request.Order)
 	}
 	unreached := b.probeBridges()
-	answer := Inspection{Status: b.Status(request.Channel), Taken: taken, AwaitedMap: b.awaited.Load()}
+	answer := Inspection{Status: b.provenStatus(request.Channel, askedSyncTime, askedSyncTime), Taken: taken, AwaitedMap: b.awaited.Load()}
 	answer.Unlinked = slices.Compact(slices.Sorted(slices.Values(append(answer.Unlinked, unreached...))))
 	answer.Copies, answer.Purging = b.host.Copies()
 	answer.Heard, answer.Emptied = b.heardRecords(), b.host.Emptied()

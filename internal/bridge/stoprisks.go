@@ -43,6 +43,9 @@ func judgeStop(own *Status, fellows map[string]*Status) (risks []stopRisk) {
 			switch {
 			case absence != "":
 				lacks = append(lacks, absence)
+			case fellow.Stopping && !own.Draining:
+				// It only waits for its turn, and goes ahead unless this bridge has claimed that.
+				lacks = append(lacks, name+" is stopping")
 			case fellow.DiskLow:
 				lacks = append(lacks, name+" is short of disk")
 			case !fellow.Admitting:

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/url"
 	"os"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -33,30 +34,45 @@ func historyCommand() *cobra.Command {
 	return withPeer(cmd, func(ctx context.Context, peer apiclient.Client, args []string) error {
 		query := parameters(cmd, "after", "before", "since", "until", "limit", "order")
 		query.Set("channel", args[0])
-		if err := errors.Join(resolveAge(query, "since"), resolveAge(query, "until")); err != nil {
+		now := sync.OnceValues(func() (time.Time, error) { return networkTime(ctx, peer, args[0]) })
+		if err := cmp.Or(resolveAge(query, "since", now), resolveAge(query, "until", now)); err != nil {
 			return err
 		}
 		return unlessStuck(ctx, outputGrace, func() error {
 			out := newPrinter(*asJSON)
 			end, err := peer.History(ctx, query, out.message)
-			if err := cmp.Or(out.Flush(), err); err != nil {
-				return err
-			}
+			err = cmp.Or(out.Flush(), err)
 			noteEnd(end)
-			return nil
+			return err
 		})
 	})
 }
 
 // resolveAge turns a bound that is an age into a time.
-func resolveAge(query url.Values, bound string) error {
+func resolveAge(query url.Values, bound string, now func() (time.Time, error)) error {
 	text := query.Get(bound)
 	if age, err := time.ParseDuration(text); err == nil && age >= 0 {
-		query.Set(bound, time.Now().Add(-age).UTC().Format(time.RFC3339Nano))
+		at, err := now()
+		query.Set(bound, at.Add(-age).UTC().Format(time.RFC3339Nano))
+		return err
 	} else if _, err := httpapi.ParseTime(text); err != nil && query.Has(bound) {
 		return fmt.Errorf("--%s: %w, or an age such as 48h or 90m", bound, err)
 	}
 	return nil
+}
+
+// networkTime returns the time that dates messages. A peer that has yet to reach a bridge learns it during a read.
+func networkTime(ctx context.Context, peer apiclient.Client, channel string) (time.Time, error) {
+	status, err := peer.Status(ctx)
+	if err == nil && status.Time.IsZero() {
+		if _, err = peer.Heads(ctx, channel); err == nil {
+			status, err = peer.Status(ctx)
+		}
+	}
+	if err == nil && status.Time.IsZero() {
+		err = errors.New("the peer does not tell the network's time: restart it with this release, or give a time in place of an age")
+	}
+	return status.Time, err
 }
 
 func noteEnd(end httpapi.End) {

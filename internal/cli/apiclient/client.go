@@ -53,10 +53,15 @@ func (c Client) Save(dir string) error {
 }
 
 // open returns the body of a successful answer. An empty header value is left out.
-func (c Client) open(ctx context.Context, method, target string, body []byte, header, value string) (io.ReadCloser, error) {
+func (c Client) open(ctx context.Context, method, target string, content []byte, header, value string) (io.ReadCloser, error) {
+	body, _, err := c.openWithHeader(ctx, method, target, content, header, value)
+	return body, err
+}
+
+func (c Client) openWithHeader(ctx context.Context, method, target string, body []byte, header, value string) (io.ReadCloser, http.Header, error) {
 	request, err := http.NewRequestWithContext(ctx, method, c.API+target, bytes.NewReader(body))
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if header == keyHeader {
 		// The transport would repeat it unasked on a broken connection, and report only how the repeat went.
@@ -68,16 +73,16 @@ func (c Client) open(ctx context.Context, method, target string, body []byte, he
 	}
 	response, err := direct.Do(request)
 	if err != nil {
-		return nil, fmt.Errorf("no answer from the peer at %s: %w", c.API, errors.Unwrap(err))
+		return nil, nil, fmt.Errorf("no answer from the peer at %s: %w", c.API, errors.Unwrap(err))
 	}
 	if response.StatusCode < http.StatusMultipleChoices {
-		return response.Body, nil
+		return response.Body, response.Header, nil
 	}
 	problem := new(httpapi.Problem)
 	if err := decode(response.Body, problem); err != nil {
-		return nil, fmt.Errorf("%s answered %s, and not as a peer does", c.API, response.Status)
+		return nil, nil, fmt.Errorf("%s answered %s, and not as a peer does", c.API, response.Status)
 	}
-	return nil, problem
+	return nil, nil, problem
 }
 
 func decode(body io.ReadCloser, into any) error {

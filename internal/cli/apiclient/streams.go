@@ -9,7 +9,9 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"strconv"
 
+	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/internal/cli/httpapi"
 )
 
@@ -30,13 +32,17 @@ func wholeLines(r io.Reader) *bufio.Scanner {
 	return lines
 }
 
-// History hands each message's JSON to take, which must not keep it.
+// History hands each message's JSON to take, which must not keep it. After an error, the end still has the gaps at the start.
 func (c Client) History(ctx context.Context, query url.Values, take func(message []byte) error) (end httpapi.End, err error) {
-	body, err := c.open(ctx, http.MethodGet, "/v1/messages?"+query.Encode(), nil, "", "")
+	body, header, err := c.openWithHeader(ctx, http.MethodGet, "/v1/messages?"+query.Encode(), nil, "", "")
 	if err != nil {
 		return end, err
 	}
 	defer body.Close()
+	if seq, err := strconv.ParseUint(header.Get(httpapi.ResetHeader), 10, 64); err == nil {
+		end.Reset = &shardline.Cursor{Seq: seq}
+	}
+	end.ExpiredThrough, _ = strconv.ParseUint(header.Get(httpapi.ExpiredHeader), 10, 64)
 	for lines := wholeLines(body); lines.Scan(); {
 		if bytes.HasPrefix(lines.Bytes(), []byte(`{"end":`)) {
 			err = json.Unmarshal(lines.Bytes(), &end)

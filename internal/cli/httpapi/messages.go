@@ -88,9 +88,8 @@ func (s *Server) history(w http.ResponseWriter, r *http.Request) error {
 			panic(http.ErrAbortHandler)
 		}
 		if batch.Write(AppendMessage(batch.AvailableBuffer(), message)); batch.Len() >= batchBytes {
-			if reset := history.End().Reset; reset != nil {
-				// A client that loses the end line asks again after a message that is not lost.
-				w.Header().Set("Shardline-Reset", strconv.FormatUint(reset.Seq, 10))
+			if !begun {
+				tellGaps(w.Header(), history.End())
 			}
 			// A failed write cancels the request's context, which ends the loop.
 			_, _ = batch.WriteTo(w)
@@ -102,4 +101,19 @@ func (s *Server) history(w http.ResponseWriter, r *http.Request) error {
 	encodeLine(batch, End{End: true, More: end.More, CompleteUntil: end.CompleteUntil.UTC(), ExpiredThrough: end.ExpiredThrough, Reset: end.Reset})
 	_, _ = batch.WriteTo(w)
 	return nil
+}
+
+// The headers of a long history. A client that loses the end line asks again from past the gap, and would never hear of it.
+const (
+	ResetHeader   = "Shardline-Reset"
+	ExpiredHeader = "Shardline-Expired-Through"
+)
+
+func tellGaps(header http.Header, end shardline.End) {
+	if end.Reset != nil {
+		header.Set(ResetHeader, strconv.FormatUint(end.Reset.Seq, 10))
+	}
+	if end.ExpiredThrough > 0 {
+		header.Set(ExpiredHeader, strconv.FormatUint(end.ExpiredThrough, 10))
+	}
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/shardline/shardline/internal/proto/identity"
 )
 
-// The seats' clocks can be wrong alike. So before they move a shard's time by a step, its leader polls the other
+// The seats' clocks can be wrong alike. So when they differ, or would move a shard's time by a step, its leader polls the other
 // bridges, and goes by the median of all. While the seats agree with the time so far, nobody is asked.
 
 const (
@@ -36,7 +36,8 @@ func (c *clock) sampleOutsider(bridge identity.Key, wall chain.Stamp) {
 
 // overrule takes the seats' wall clocks and what they agree on, if anything. It returns the median of all bridges' if that differs.
 func (c *clock) overrule(walls []chain.Stamp, agreed chain.Stamp, vouched bool) (chain.Stamp, bool) {
-	c.questioned = !c.running || vouched && !agree(agreed, c.trusted)
+	disputed := c.running && !vouched && len(walls) > 1
+	c.questioned = !c.running || disputed || vouched && !agree(agreed, c.trusted)
 	if !c.questioned {
 		c.outsiders, c.pollAt = nil, 0
 		return agreed, vouched
@@ -51,9 +52,16 @@ func (c *clock) overrule(walls []chain.Stamp, agreed chain.Stamp, vouched bool) 
 		return agreed, vouched
 	}
 	if median := c.median(all); !vouched || !agree(median, agreed) {
-		return median, true
+		return median, !disputed || isSeconded(median, all)
 	}
 	return agreed, true
+}
+
+// isSeconded reports whether one of the wall clocks has another that agrees with it.
+func isSeconded(one chain.Stamp, walls []chain.Stamp) bool {
+	i := slices.Index(walls, one)
+	agrees := func(other chain.Stamp) bool { return agree(one, other) }
+	return slices.ContainsFunc(walls[:i], agrees) || slices.ContainsFunc(walls[i+1:], agrees)
 }
 
 // median settles a tie by the time so far. At a start it takes the earlier, which can be made up, unless that is far behind the log.

@@ -40,6 +40,10 @@ func (f *finder) fork(cursor *wire.Cursor) uint64 {
 	if _, had := f.view.endOf(cursor.Epoch); !had && f.idAt(shared).Epoch() != cursor.Epoch || f.mayBeRival(cursor.Epoch, cursor.Ends) {
 		shared = min(shared, f.inherited(cursor.Ends, cursor.Epoch))
 	}
+	if cursor.Epoch == f.epoch && timeTells {
+		// A chain that had the cursor's seq by its time has forked before that gap.
+		timeTells = f.count(func(id chain.ID) bool { return id.Stamp().UnixMilli() <= cursor.TimeMs }) < cursor.Seq
+	}
 	if shared == cursor.Seq || !timeTells {
 		// Nothing says where the cursor's chain forked.
 		return 0

@@ -133,7 +133,7 @@ func TestALostCursorIsResetThoughRetentionHasPassedIt(t *testing.T) {
 	s.cutoff = stampOf(s.last + 1)
 	s.saveInTerm()
 	s.sweep()
-	for index, want := range map[uint64]string{4: "reset to 0", 5: "5"} {
+	for index, want := range map[uint64]string{4: "reset to 3", 5: "5"} {
 		if got := s.locate(t, &wire.Query{After: &wire.Cursor{Seq: 4, TimeMs: stampOf(index).UnixMilli()}}); got != want {
 			t.Errorf("with the time of entry %d: got %s, want %s", index, got, want)
 		}

@@ -137,7 +137,7 @@ type channel struct {
 	// once the log has overwritten some, which may have given one its payload back.
 	staged      apply.Mark
 	stagedAfter uint64
-	// epochEnds are the last IDs of the epochs before gone's, oldest first. A reset goes back to one of them.
+	// epochEnds are the last IDs of the epochs before gone's, and before the latest gaps, oldest first. A reset goes back to one of them.
 	epochEnds []chain.ID
 	tally     tally
 }
@@ -165,30 +165,6 @@ func (c *channel) moveHead(to apply.Mark, counted tally) {
 }
 
 func (c *channel) unstage() { c.staged, c.stagedAfter = apply.Mark{}, 0 }
-
-func (c *channel) raiseGone(to apply.Mark) {
-	last := c.gone.ID
-	if last.Seq() > 0 && to.ID.Seq() == last.Seq()+1 && to.ID.Epoch() != last.Epoch() {
-		c.noteEpochEnd(last)
-	}
-	if to.ID.Seq() > last.Seq() {
-		c.gone = to
-	}
-}
-
-// takeGone gives up what another seat has swept.
-func (c *channel) takeGone(other channel) {
-	for _, end := range other.epochEnds {
-		c.noteEpochEnd(end)
-	}
-	c.raiseGone(other.gone)
-}
-
-func (c *channel) noteEpochEnd(end chain.ID) {
-	if n := len(c.epochEnds); n == 0 || c.epochEnds[n-1].Seq() < end.Seq() {
-		c.epochEnds = append(slices.Clip(c.epochEnds), end)
-	}
-}
 
 func lastOf(run chain.Run) apply.Mark {
 	return apply.Mark{ID: run.Record(run.Through()).ID(), Hash: run.Hash()}

@@ -102,7 +102,7 @@ func (s *Shard) deleteExpired(v *View, expired []expiry, endsPass bool) error {
 			return err
 		}
 		p := periodOf(e.mark.ID.Stamp())
-		c.raiseGone(e.mark)
+		c.raiseGone(e.mark, s.gaps)
 		channels[e.channel], periods[p] = c, true
 		_ = batch.DeleteSized(s.keyOf(e.channel, e.mark.ID), uint32(e.bytes), nil)
 		// A stretch of the present period may have grown since the View.

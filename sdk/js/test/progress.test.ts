@@ -16,7 +16,7 @@ test.each(["retention", "a force"])("a catch-up's progress ends when %s takes th
   const send: Link["send"] = (frame) => {
     if (frame.case === "read") asked = frame.value.id;
   };
-  const uplink = { primary: { welcomed: true, send } as Link, map: mapOf(0), grants: {} as never, networkMs: Date.now };
+  const uplink = { primary: { welcomed: true, send } as Link, map: mapOf(0), grants: {} as never, steadyMs: Date.now };
   const reads = new Reads();
   const subscriptions = new Subscriptions(uplink, reads, new Archive(new Writer(new MemoryStorage()), 10), {
     wake() {},

@@ -99,3 +99,25 @@ func TestAStepOfAllBridgesClocksIsFollowed(t *testing.T) {
 		w.wantTime()
 	})
 }
+
+func TestTheOtherBridgesSettleADisputeBetweenTwoSeats(t *testing.T) {
+	for _, paused := range []bool{true, false} {
+		script(t, fair, func(w *world, a, b, c *bridge) {
+			c.crash()
+			w.run(time.Second)
+			if a.skew = -20 * time.Second; paused {
+				// Both its clocks lose the time, too slowly for an election.
+				for a.skew = 0; a.unnoticed < 20*time.Second; w.run(100 * ms) {
+					a.skew, a.unnoticed = a.skew-10*ms, a.unnoticed+10*ms
+				}
+			}
+			w.run(25 * time.Second)
+			if wrong := w.save().id.Time().Sub(w.trueTime()); wrong.Abs() > time.Second {
+				broken("a message's time is off by %v", wrong)
+			}
+			if wrong := b.process.Core.Trusted().Time().Sub(w.trueTime()); wrong.Abs() > time.Second {
+				broken("grants are judged by a time that is off by %v", wrong)
+			}
+		})
+	}
+}

@@ -69,7 +69,7 @@ export class Subscriptions {
   private promoted = false;
 
   constructor(
-    private readonly uplink: Pick<Uplink, "primary" | "map" | "grants" | "networkMs">,
+    private readonly uplink: Pick<Uplink, "primary" | "map" | "grants" | "steadyMs">,
     private readonly reads: Reads,
     private readonly archive: Archive,
     private readonly client: { wake(): void; progress(progress: Progress): void; leave?(): Promise<void> | undefined },
@@ -205,7 +205,7 @@ export class Subscriptions {
     if (!channel?.joined) return;
     const run = await map.check(frame);
     if (!channel.joined || frame.seal?.epoch !== channel.epoch) return;
-    if (run.firstTime !== undefined) this.uplink.primary?.noteLag(this.uplink.networkMs() - run.firstTime);
+    if (run.firstTime !== undefined) this.uplink.primary?.noteLag(this.uplink.steadyMs(performance.now()) - run.firstTime);
     channel.follower.takeLive(run);
   }
 
@@ -351,7 +351,7 @@ export class Subscriptions {
       const otherEpoch = new ShardlineError("unavailable", "a span is from another epoch");
       const error = span.problem ? fromProblem(review(span.problem)) : otherEpoch;
       follower.suspect();
-      channel.unanswered ??= { ms: this.uplink.networkMs(), committed: 0n };
+      channel.unanswered ??= { ms: this.uplink.steadyMs(performance.now()), committed: 0n };
       const committed = span.problem?.committed ?? 0n;
       if (committed > channel.unanswered.committed) channel.unanswered.committed = committed;
       if (error.transient) channel.delivery.answered(error, span.problem?.electingMs);
