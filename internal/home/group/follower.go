@@ -107,8 +107,10 @@ func (f *Follower) Follow(ctx context.Context, l *link.Link, shard uint32, level
 
 // Holds reports whether the folder has a copy of a shard, or has begun one.
 func (f *Follower) Holds(shard uint32) (bool, error) {
-	_, held, err := f.store.Holds(shard)
-	return held, err
+	if _, held, err := f.store.Holds(shard); held || err != nil {
+		return held, err
+	}
+	return f.store.HasRecords(shard)
 }
 
 func restAfterRound(ctx context.Context, began time.Time) {

@@ -24,9 +24,21 @@ type sample struct {
 }
 
 func (c *clock) sample(seat int, e *savepb.Envelope) {
+	c.noticePause(c.samples[seat], e)
 	c.samples[seat] = sample{wall: chain.Stamp(e.Wall), roundTrip: c.roundTrip(e), at: c.elapsed, lead: c.leadOver(e)}
 	if c.trusted == 0 {
 		c.kept = max(c.kept, chain.Stamp(min(e.Stamp, e.Trusted)))
+	}
+}
+
+// noticePause counts it as a sleep if both of another seat's clocks have leapt ahead. A paused virtual machine has no other sign of that.
+func (c *clock) noticePause(last sample, e *savepb.Envelope) {
+	expected, wall, theirs := last.wall+span(c.elapsed-last.at), chain.Stamp(e.Wall), chain.Stamp(e.Trusted)
+	if !c.running || last.wall == 0 || wall <= expected || theirs <= c.trusted+span(agreement/2) {
+		return
+	}
+	if missed := min(c.missed+wall-expected, theirs-c.trusted); missed > c.missed {
+		c.missed, c.wokeAt = missed, c.elapsed
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"slices"
 	"strings"
 	"time"
@@ -18,7 +17,6 @@ import (
 	"github.com/shardline/shardline/internal/home/store/blank"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/netmap"
-	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 // draftSuffix marks a file of a damaged-N folder that is being written again.
@@ -49,7 +47,24 @@ type badSectors struct {
 	at      time.Time
 }
 
-type stampsByShard map[uint32]stampRange
+type stampsByShard map[uint32]textStamps
+
+// textStamps are those of one shard's text in a file.
+type textStamps struct {
+	stampRange
+	// newest is the ID of its last record with text.
+	newest chain.ID
+}
+
+// mayBeRetriedIn reports whether a force may have lost one of the records, which a later epoch can then have under another stamp.
+func (s textStamps) mayBeRetriedIn(epoch uint32, own *savepb.Progress) bool {
+	for _, end := range own.Ends {
+		if end.Epoch == s.newest.Epoch() && s.newest.Stamp() <= chain.Stamp(end.Stamp) {
+			return false
+		}
+	}
+	return !s.newest.IsZero() && s.newest.Epoch() < epoch
+}
 
 // AsidePurge returns one for a single goroutine.
 func (s *Store) AsidePurge() *AsidePurge {
@@ -113,12 +128,16 @@ func (p *AsidePurge) Run(ctx context.Context, m *netmap.Map, cutoffOf func(shard
 
 // forgetReached has the files read again that may have text of a shard which must go by now.
 func (p *AsidePurge) forgetReached(shard uint32, cutoff chain.Stamp) error {
+	var progress savepb.Progress
+	if err := p.store.shard(shard).read(p.store.db, kindProgress, &progress); err != nil {
+		return err
+	}
 	for place := p.seen[shard]; ; {
 		page, through, err := p.store.Deletions(shard).After(place)
 		for path, stamps := range p.files {
 			own, has := stamps[shard]
 			reaches := func(t apply.Tombstone) bool {
-				return own.first <= t.Stamp() && (t.Stamp() <= own.last || t.IsErasure())
+				return own.first <= t.Stamp() && (t.Stamp() <= own.last || t.IsErasure() || own.mayBeRetriedIn(t.Message.ID().Epoch(), &progress))
 			}
 			if has && (own.first < cutoff || slices.ContainsFunc(page, reaches)) {
 				delete(p.files, path)
@@ -243,80 +262,4 @@ func (f *Folder) asideFiles(m *netmap.Map) (paths []string) {
 		}
 	}
 	return paths
-}
-
-// asideChooser judges the texts of one file, and notes the times of those that stay.
-type asideChooser struct {
-	store    *Store
-	netmap   *netmap.Map
-	cutoffOf func(shard uint32) chain.Stamp
-	merges   bool
-	clues    *clues
-	kept     stampsByShard
-	err      error
-}
-
-// Pair adds the file's tombstones to the bridge's sets, since no other copy may have them.
-func (c *asideChooser) Pair(key, value []byte) {
-	if c.merges {
-		c.clues.take(key, value)
-	}
-	var encoded savepb.Tombstones
-	if !c.merges || len(key) < prefixBytes || key[0] != kindTombstone || int(shardOf(key)) >= len(c.netmap.Shards) || encoded.UnmarshalVTUnsafe(value) != nil {
-		return
-	}
-	all, _ := apply.DecodeTombstones(&encoded) // What is garbled here says nothing about the database.
-	all = slices.DeleteFunc(all, func(t apply.Tombstone) bool { return t.Stamp() < c.cutoffOf(shardOf(key)) })
-	c.err = cmp.Or(c.err, c.store.Deletions(shardOf(key)).Add(all...))
-}
-
-func (c *asideChooser) Possible(id chain.ID) bool {
-	return int(id.Shard()) < len(c.netmap.Shards) && id.Epoch() <= c.netmap.Shards[id.Shard()].Epoch
-}
-
-func (c *asideChooser) Record(record chain.Record) bool {
-	id := record.ID()
-	if int(id.Shard()) >= len(c.netmap.Shards) {
-		return false
-	}
-	shard := &Shard{store: c.store, number: id.Shard()}
-	all, err := shard.tombstonesAt(id.Stamp())
-	c.err = cmp.Or(c.err, err)
-	// Its text may be damaged, so it is known by its ID, user and key alone.
-	erased := chain.AppendErased(nil, chain.AppendRecord(nil, chain.Fields{ID: id, User: string(record.User()), Key: string(record.Key())}))
-	if id.Stamp() < c.cutoffOf(id.Shard()) || covered(append(all, c.erasuresOf(shard, string(record.User()))...), erased) {
-		return true
-	}
-	c.keep(id.Shard(), id.Stamp(), id.Stamp())
-	return false
-}
-
-func (c *asideChooser) Logged(post *wire.Content) bool {
-	shard := &Shard{store: c.store, number: c.netmap.Home(post.Channel)}
-	doomed, err := shard.doomed(post, c.cutoffOf(shard.number))
-	c.err = cmp.Or(c.err, err)
-	doomed = doomed || slices.ContainsFunc(c.erasuresOf(shard, post.User), func(t apply.Tombstone) bool {
-		return post.ExpiresMs <= t.Stamp().UnixMilli()
-	})
-	if !doomed {
-		// An attempt can have been saved from its making on, and its retry at any later time.
-		first, _ := chain.StampsIn(post.ExpiresMs - apply.MaxLifetime.Milliseconds())
-		c.keep(shard.number, first, math.MaxUint64)
-	}
-	return doomed
-}
-
-func (c *asideChooser) erasuresOf(shard *Shard, user string) []apply.Tombstone {
-	erasures, err := shard.Tombstones(apply.Name{User: user})
-	c.err = cmp.Or(c.err, err)
-	return erasures
-}
-
-func (c *asideChooser) keep(shard uint32, first, last chain.Stamp) {
-	stamps, has := c.kept[shard]
-	if !has {
-		stamps.first = first
-	}
-	stamps.include(first, last)
-	c.kept[shard] = stamps
 }

@@ -69,7 +69,7 @@ func (s *Store) Load(number uint32) (*Shard, replica.Saved, error) {
 	shard.progress, shard.gaps, shard.epoch = saved.Progress, gaps, saved.Hard.Epoch
 	shard.shownGaps.Store(&gaps)
 	shard.uncountedBefore = chain.Stamp(saved.Progress.Cutoff)
-	shard.tails.restart(shard.epoch, chain.Stamp(saved.Progress.Stamp))
+	shard.tails.restart(shard.epoch, saved.Progress)
 	err = s.scan(s.db, shard.logKey(shard.base+1), shard.logKey(math.MaxUint64), func(key, value []byte) (bool, error) {
 		if shard.last++; !slices.Equal(key, shard.logKey(shard.last)) || len(value) < 8 {
 			return false, damaged("the log of shard %d lacks entry %d", number, shard.last)

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/shardline/shardline/internal/home/apply"
+	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -24,7 +25,7 @@ const (
 	slowSurvey = time.Second
 )
 
-// tails is what a shard keeps in memory for those who tail it. None of it is needed for a right answer.
+// tails is what a shard keeps in memory for those who tail it.
 type tails struct {
 	// surveying is held while all the channels are looked through.
 	surveying sync.Mutex
@@ -35,6 +36,8 @@ type tails struct {
 	epoch          uint32
 	after, through chain.Stamp
 	walks          []parked
+	// floor is the cutoff at the last restart. A force or a refill may have brought back deleted text before it.
+	floor chain.Stamp
 }
 
 type parked struct {
@@ -84,10 +87,11 @@ func (t *tails) recent(epoch uint32, after chain.Stamp) *walk {
 }
 
 // restart is for a state that did not come from Apply.
-func (t *tails) restart(epoch uint32, at chain.Stamp) {
+func (t *tails) restart(epoch uint32, from *savepb.Progress) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.latest, t.epoch, t.after, t.through = nil, epoch, at, at
+	at := chain.Stamp(from.Stamp)
+	t.latest, t.epoch, t.after, t.through, t.floor = nil, epoch, at, at, chain.Stamp(from.Cutoff)
 }
 
 // park makes room first by what the older walks have read ahead, which costs far less to redo than a survey.
@@ -281,8 +285,7 @@ func (v *View) walkFrom(after chain.Stamp) (*walk, error) {
 		return nil, opening
 	}
 	defer iterator.Close()
-	// A tail that is under way gets what has yet to be swept. It could never catch up with a cutoff that moves between its requests.
-	if cutoff := chain.Stamp(v.Progress.Cutoff); after == 0 && cutoff > 0 {
+	if cutoff := v.tailCutoff(after); cutoff > after {
 		for _, f := range finders {
 			f.iterator = iterator
 			if last := f.lastBefore(cutoff).Stamp(); last < cutoff {

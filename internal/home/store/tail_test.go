@@ -217,7 +217,7 @@ func TestATailThatWaitedAtTheStartIsToldOnlyOfWhatExpiredMeanwhile(t *testing.T)
 func TestManyTailsThatTakeTurnsEachKeepTheirWalk(t *testing.T) {
 	s := open(t, vfs.NewMem(), "/data")
 	want := s.postBatch(rand.New(rand.NewPCG(1, 2)), 2000)
-	s.tails.restart(s.epoch, chain.Stamp(s.progress.Stamp))
+	s.tails.restart(s.epoch, s.progress)
 	tails := make([]*tailer, 12)
 	for i := range tails {
 		tails[i] = tailFrom(0)

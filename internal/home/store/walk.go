@@ -85,7 +85,10 @@ func (w *walk) take(v tailView, size int) (messages []byte, err error) {
 				return nil, err
 			}
 		}
-		record := st.ahead.Record(seq)
+		record, err := v.unlessErased(st.ahead.Record(seq))
+		if err != nil {
+			return nil, err
+		}
 		messages = chain.AppendNamed(messages, st.name, record)
 		w.at, w.left = st.next.Stamp(), w.left-1
 		if err := w.step(v, st); err != nil {

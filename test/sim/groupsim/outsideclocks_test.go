@@ -121,3 +121,21 @@ func TestTheOtherBridgesSettleADisputeBetweenTwoSeats(t *testing.T) {
 		})
 	}
 }
+
+func TestALeaderWhoseMachinePausedBesideAVacantSeatTakesNoTimeBack(t *testing.T) {
+	script(t, fair, func(w *world, a, b, c *bridge) {
+		const pause = 20 * time.Second
+		c.crash()
+		w.run(3 * time.Second)
+		a.process.frozen = true
+		w.run(pause)
+		a.skew, a.unnoticed = -pause, pause
+		a.thaw()
+		if wrong := w.save().id.Time().Sub(w.trueTime()); wrong.Abs() > time.Second {
+			broken("a message's time is off by %v", wrong)
+		}
+		if w.confirm(b); w.trueTime().Sub(b.process.Core.Trusted().Time()).Abs() > time.Second {
+			broken("grants are judged by the time %v at %v", b.process.Core.Trusted().Time(), w.trueTime())
+		}
+	})
+}

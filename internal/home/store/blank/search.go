@@ -39,7 +39,7 @@ func (b *blanker) find(data []byte) (chosen, between [][]byte) {
 		if send != nil {
 			chosen = append(chosen, b.chosenOfSend(send)...)
 		} else if record := b.recordAt(data[at:]); record != nil {
-			chosen, size = append(chosen, b.chosenOfRecord(record)...), len(record)
+			chosen, size = append(chosen, b.chosenOfRecord(nil, record)...), len(record)
 		} else {
 			continue
 		}

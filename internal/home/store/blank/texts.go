@@ -14,8 +14,8 @@ import (
 
 // Chooser is shown each text that a file still has, and says whether it must go.
 type Chooser interface {
-	// Record is asked about a stored message, and Logged about a post in a Raft entry.
-	Record(chain.Record) bool
+	// Record is asked about a stored message, and Logged about a post in a Raft entry. The key is nil where it is damaged.
+	Record(key []byte, record chain.Record) bool
 	Logged(*wire.Content) bool
 	// Pair is shown each sound key and value that only the store can have written.
 	Pair(key, value []byte)
@@ -43,7 +43,7 @@ func (b *blanker) write(w rawfile.Write) {
 		b.entry(w.Value[min(termBytes, len(w.Value)):])
 	case w.Key[0] == recordKind || w.Key[0] == format1RecordKind:
 		if record, err := chain.NextRecord(w.Value[min(hashBytes, len(w.Value)):]); err == nil && plausible(record) {
-			b.clear(b.chosenOfRecord(record)...)
+			b.clear(b.chosenOfRecord(w.Key, record)...)
 		}
 	}
 }
@@ -62,8 +62,8 @@ func (b *blanker) entry(data []byte) {
 }
 
 // chosenOfRecord returns its text, if that must go.
-func (b *blanker) chosenOfRecord(record chain.Record) [][]byte {
-	if !record.Erased() && record.Kind() == wire.Kind_KIND_POST && !apply.IsBlank(record.Text()) && b.Record(record) {
+func (b *blanker) chosenOfRecord(key []byte, record chain.Record) [][]byte {
+	if !record.Erased() && record.Kind() == wire.Kind_KIND_POST && !apply.IsBlank(record.Text()) && b.Record(key, record) {
 		return [][]byte{record.Text()}
 	}
 	return nil

@@ -1,0 +1,107 @@
+package store
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/shardline/shardline/internal/home/apply"
+	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// asideChooser judges the texts of one file, and notes the times of those that stay.
+type asideChooser struct {
+	store    *Store
+	netmap   *netmap.Map
+	cutoffOf func(shard uint32) chain.Stamp
+	merges   bool
+	clues    *clues
+	kept     stampsByShard
+	err      error
+}
+
+// Pair adds the file's tombstones to the bridge's sets, since no other copy may have them.
+func (c *asideChooser) Pair(key, value []byte) {
+	if c.merges {
+		c.clues.take(key, value)
+	}
+	var encoded savepb.Tombstones
+	if !c.merges || len(key) < prefixBytes || key[0] != kindTombstone || int(shardOf(key)) >= len(c.netmap.Shards) || encoded.UnmarshalVTUnsafe(value) != nil {
+		return
+	}
+	all, _ := apply.DecodeTombstones(&encoded) // What is garbled here says nothing about the database.
+	all = slices.DeleteFunc(all, func(t apply.Tombstone) bool { return t.Stamp() < c.cutoffOf(shardOf(key)) })
+	c.err = cmp.Or(c.err, c.store.Deletions(shardOf(key)).Add(all...))
+}
+
+func (c *asideChooser) Possible(id chain.ID) bool {
+	return int(id.Shard()) < len(c.netmap.Shards) && id.Epoch() <= c.netmap.Shards[id.Shard()].Epoch
+}
+
+func (c *asideChooser) Record(key []byte, record chain.Record) bool {
+	id := record.ID()
+	if int(id.Shard()) >= len(c.netmap.Shards) {
+		return false
+	}
+	shard := &Shard{store: c.store, number: id.Shard()}
+	all, err := shard.tombstonesAt(id.Stamp())
+	c.err = cmp.Or(c.err, err)
+	// Its text may be damaged, so it is known by its ID, user and key alone.
+	erased := chain.AppendErased(nil, chain.AppendRecord(nil, chain.Fields{ID: id, User: string(record.User()), Key: string(record.Key())}))
+	if id.Stamp() < c.cutoffOf(id.Shard()) || covered(append(all, c.erasuresOf(shard, string(record.User()))...), erased) {
+		return true
+	}
+	if _, channel, _, err := parseRecordKey(key); err == nil && covered(c.tombstonesOf(shard, apply.NameOfRecord(channel, record)), record) {
+		// A force has lost it, and its retry has been deleted.
+		return true
+	}
+	c.keep(id.Shard(), id.Stamp(), id.Stamp(), id)
+	return false
+}
+
+func (c *asideChooser) Logged(post *wire.Content) bool {
+	shard := &Shard{store: c.store, number: c.netmap.Home(post.Channel)}
+	doomed, err := shard.doomed(post, c.cutoffOf(shard.number))
+	c.err = cmp.Or(c.err, err)
+	doomed = doomed || slices.ContainsFunc(c.erasuresOf(shard, post.User), func(t apply.Tombstone) bool {
+		return post.ExpiresMs <= t.Stamp().UnixMilli()
+	})
+	// Its text or salt may be damaged, so it is also known by its name and time alone.
+	doomed = doomed || slices.ContainsFunc(c.tombstonesOf(shard, apply.NameOf(post)), func(t apply.Tombstone) bool {
+		leftMs := post.ExpiresMs - t.Stamp().UnixMilli()
+		return leftMs >= 0 && leftMs <= apply.MaxLifetime.Milliseconds()
+	})
+	if !doomed {
+		// An attempt can have been saved from its making on, and its retry at any later time.
+		first, _ := chain.StampsIn(post.ExpiresMs - apply.MaxLifetime.Milliseconds())
+		c.keep(shard.number, first, math.MaxUint64, chain.ID{})
+	}
+	return doomed
+}
+
+func (c *asideChooser) erasuresOf(shard *Shard, user string) []apply.Tombstone {
+	erasures, err := shard.Tombstones(apply.Name{User: user})
+	c.err = cmp.Or(c.err, err)
+	return erasures
+}
+
+// tombstonesOf leaves out those that have expired, since the key may then name a new post.
+func (c *asideChooser) tombstonesOf(shard *Shard, name apply.Name) []apply.Tombstone {
+	all, err := shard.Tombstones(name)
+	c.err = cmp.Or(c.err, err)
+	return slices.DeleteFunc(all, func(t apply.Tombstone) bool { return t.Stamp() < c.cutoffOf(shard.number) })
+}
+
+func (c *asideChooser) keep(shard uint32, first, last chain.Stamp, record chain.ID) {
+	stamps, has := c.kept[shard]
+	if !has {
+		stamps.first = first
+	}
+	if stamps.include(first, last); record.Compare(stamps.newest) > 0 {
+		stamps.newest = record
+	}
+	c.kept[shard] = stamps
+}
