@@ -66,7 +66,7 @@ type End struct {
 	More bool
 	// CompleteUntil is a time before which the channel will never gain a message.
 	CompleteUntil time.Time
-	// ExpiredThrough is the last seq that retention has removed from the range, or 0.
+	// ExpiredThrough is 0 unless retention may have removed some of the range. It is then the channel's last removed seq.
 	ExpiredThrough uint64
 	// Reset is set if the shard has lost the message that After names. As with [EventReset], what the
 	// caller holds beyond this cursor is no longer part of the channel. The answer goes on from there.

@@ -69,6 +69,9 @@ paths:
             Shardline-Reset:
               description: The seq of the End's reset, in an answer that is long enough to be cut short.
               schema: { type: integer, minimum: 0 }
+            Shardline-Expired-Through:
+              description: The End's expired_through, in an answer that is long enough to be cut short.
+              schema: { type: integer, minimum: 1 }
           content:
             application/x-ndjson:
               schema: { type: string }
@@ -460,6 +463,7 @@ components:
         shard: { type: integer }
         bridge: { type: string }
         standby: { type: string }
+        time: { type: string, format: date-time, description: "The network's time, once a bridge has told it." }
         warning: { type: string }
         state: { $ref: "#/components/schemas/State" }
         links: { $ref: "#/components/schemas/Count" }

@@ -57,7 +57,7 @@ type Log interface {
 	Holders(index uint64) []int
 	Propose(sends []*wire.Content) (uint64, error)
 	Trailing() bool
-	Full() bool
+	Full(forDeletion bool) bool
 	Budget() int
 	SetBudget(bytes int)
 }

@@ -58,7 +58,7 @@ func (r *rig) Progress() *savepb.Progress                     { return &savepb.P
 func (r *rig) Committed() uint64                              { return 0 }
 func (r *rig) Holders(uint64) []int                           { return nil }
 func (r *rig) Trailing() bool                                 { return r.trailing }
-func (r *rig) Full() bool                                     { return false }
+func (r *rig) Full(bool) bool                                 { return false }
 func (r *rig) Budget() int                                    { return r.lastBudget }
 func (r *rig) SetBudget(bytes int)                            { r.lastBudget = bytes }
 func (r *rig) Head(string) (apply.Mark, error)                { return apply.Mark{}, nil }

@@ -141,7 +141,7 @@ func (d *Desk) launch(t *ticket, target apply.Name, now chain.Stamp) *flight {
 
 // charge counts a send that is about to enter the log, unless it is over one of the map's limits.
 func (d *Desk) charge(t *ticket) apply.Outcome {
-	if d.log.Full() {
+	if d.log.Full(t.Send.Content.Deletes()) {
 		refusal := wire.Problemf(wire.Code_CODE_DISK_FULL, "the channel's bridges are short of disk").WithRetry(diskHint)
 		return apply.Outcome{Problem: refusal, TimeMs: d.unsavedThroughMs()}
 	}

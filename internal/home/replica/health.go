@@ -77,18 +77,23 @@ func (r *Replica) SetSpace(space savepb.Space) {
 	}
 }
 
-// Full reports whether a shortage of disk leaves fewer than two seats with room. A leader that is
-// short by itself goes on until it has handed over.
-func (r *Replica) Full() bool { return r.health.full() }
+// Full reports whether a shortage of disk leaves fewer than two seats with room. A leader that is short by itself goes on
+// until it has handed over. A deletion is the cure for a flood, and has room for as long as a seat takes entries.
+func (r *Replica) Full(forDeletion bool) bool {
+	if forDeletion {
+		return r.health.full(savepb.Space_SPACE_EXHAUSTED)
+	}
+	return r.health.full(savepb.Space_SPACE_LOW)
+}
 
-func (h *health) full() bool {
-	short, roomy := h.space != savepb.Space_SPACE_AMPLE, 0
+func (h *health) full(from savepb.Space) bool {
+	short, roomy := h.space >= from, 0
 	if !short {
 		roomy++
 	}
 	for _, seat := range h.peers.others() {
 		switch {
-		case h.peers.of[seat].last.GetSpace() != savepb.Space_SPACE_AMPLE:
+		case h.peers.of[seat].last.GetSpace() >= from:
 			short = true
 		case h.pace.ticks-h.peers.of[seat].heardAt < quorumTicks:
 			roomy++

@@ -60,7 +60,7 @@ func TestAShardWithTwoFullDisksConfirmsReadsWhoeverLeads(t *testing.T) {
 			w.must(5*time.Second, "b2 to lead", func() bool { return w.leader() == c })
 			w.confirm(c)
 			w.confirm(a)
-			if !c.process.Core.Full() || b.process.Core.Progress().Index != behind {
+			if !c.process.Core.Full(false) || b.process.Core.Progress().Index != behind {
 				broken("the full disks take sends")
 			}
 			c.kill()

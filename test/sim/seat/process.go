@@ -92,7 +92,9 @@ type deskLog struct {
 	process *Process
 }
 
-func (l deskLog) Full() bool          { return l.process.Refusing || l.Replica.Full() }
+func (l deskLog) Full(forDeletion bool) bool {
+	return l.process.Refusing || l.Replica.Full(forDeletion)
+}
 func (l deskLog) SetBudget(bytes int) { l.Replica.SetBudget(max(bytes, l.process.Budget)) }
 
 // New returns a process, which needs SetLimits. The machine then calls StartTicking.

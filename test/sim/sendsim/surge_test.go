@@ -56,7 +56,7 @@ func (*quickHome) Progress() *savepb.Progress                       { return &sa
 func (*quickHome) Committed() uint64                                { return 0 }
 func (*quickHome) Holders(uint64) []int                             { return nil }
 func (*quickHome) Trailing() bool                                   { return false }
-func (*quickHome) Full() bool                                       { return false }
+func (*quickHome) Full(bool) bool                                   { return false }
 func (*quickHome) Budget() int                                      { return 0 }
 func (*quickHome) SetBudget(int)                                    {}
 func (*quickHome) Head(string) (apply.Mark, error)                  { return apply.Mark{}, nil }
