@@ -14,7 +14,7 @@ test("a handler may wait for its own subscription to be ready", async () => {
       heard.push(event.kind);
     },
     archive,
-    { head: () => 0, stored() {}, stalled() {}, ended() {} },
+    { stored() {}, stalled() {}, ended() {} },
   );
   delivery.caughtUp();
   delivery.placed({ seq: 0, epoch: 0 }, false);

@@ -121,10 +121,10 @@ export class Archive {
     return this.inTurn(channel, () => this.writer.write([{ put: anchorKey(channel), value }], true));
   }
 
-  /** Stores a step that the application has taken, or keeps it for `mend`. The channel is known to go to `head`. */
-  async take(channel: string, step: Step, head: number, series: Series): Promise<void> {
+  /** Stores a step that the application has taken, or keeps it for `mend`. */
+  async take(channel: string, step: Step, series: Series): Promise<void> {
     this.unstored.add(channel, step);
-    await this.inTurn(channel, () => this.put(channel, step, head, series));
+    await this.inTurn(channel, () => this.put(channel, step, series));
     if (!series.broken) this.unstored.removeThrough(channel, step);
   }
 
@@ -193,7 +193,7 @@ export class Archive {
     await this.purger.finish();
   }
 
-  private put(channel: string, { place, over }: Step, head = place.seq, series?: Series): Promise<void> {
+  private put(channel: string, { place, over }: Step, series?: Series): Promise<void> {
     const prefix = runsPrefix(channel);
     const changes = putPlace(channel, place);
     // A jump syncs, since a subscription that lost its first place would start afresh and skip what had come since.
@@ -201,7 +201,7 @@ export class Archive {
       return this.writer.write([{ clear: under(prefix) }, { remove: anchorKey(channel) }, ...changes], true, series);
     }
     const { records, after } = over;
-    const oldest = head - this.keep;
+    const oldest = place.seq - this.keep;
     const due = Math.floor(after / PRUNE_EVERY) !== Math.floor(records.through / PRUNE_EVERY);
     if (oldest > 0 && (due || after < oldest))
       changes.push({ clear: { from: prefix, to: prefix + sortable(oldest + 1) } });

@@ -54,7 +54,6 @@ export interface Subscription {
 }
 
 export interface DeliveryOwner {
-  head(): number;
   /** Messages up to `seq` have been handled and stored. */
   stored(seq: number): void;
   /** The application is about to be told that nothing is missed. */
@@ -176,7 +175,7 @@ export class Delivery implements Sink {
   }
 
   private store(step: Step): Promise<void> {
-    return this.archive.take(this.channel, step, this.owner.head(), this.writes);
+    return this.archive.take(this.channel, step, this.writes);
   }
 
   /** It waits for no handler, which may itself be waiting for `ready`. Later events wait for it. */

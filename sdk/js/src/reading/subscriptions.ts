@@ -85,7 +85,6 @@ export class Subscriptions {
     if (newest !== undefined) checkCount("newest", newest);
     if (this.channels.has(name)) throw new ShardlineError("invalid", `${JSON.stringify(name)} is already subscribed`);
     const delivery: Delivery = new Delivery(name, handler, this.archive, {
-      head: () => follower.head,
       stored: (seq) => this.stored(channel, seq),
       stalled: () => this.anchor(channel),
       ended: () => this.remove(channel),
