@@ -204,7 +204,8 @@ export class Subscriptions {
     if (!channel?.joined) return;
     const run = await map.check(frame);
     if (!channel.joined || frame.seal?.epoch !== channel.epoch) return;
-    if (run.firstTime !== undefined) this.uplink.primary?.noteLag(this.uplink.steadyMs(performance.now()) - run.firstTime);
+    if (run.firstTime !== undefined)
+      this.uplink.primary?.noteLag(this.uplink.steadyMs(performance.now()) - run.firstTime);
     channel.follower.takeLive(run);
   }
 
