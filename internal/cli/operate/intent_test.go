@@ -16,10 +16,6 @@ import (
 
 func quietly(string) {}
 
-func spareHost() string {
-	return fmt.Sprint("spare 127.0.0.1:1 ", identity.Of(identity.Generate()))
-}
-
 // makeUnwritable works for root too, which cannot open a link into a folder that is not there.
 func makeUnwritable(t *testing.T, n *Network) {
 	t.Helper()
