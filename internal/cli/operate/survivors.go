@@ -17,7 +17,7 @@ func (s Survey) copyAt(name string, shard uint32) (held replica.Copy, known bool
 	}
 	held, known = report.Status.Copies[shard]
 	seat := report.Seat(shard)
-	return held, known || seat != nil && seat.Applied == 0
+	return held, known || report.Status.Copies != nil || seat != nil && seat.Applied == 0
 }
 
 // LaterCopies names the bridges that are seen to hold more of a shard than one does, in the same history.

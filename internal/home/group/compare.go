@@ -3,6 +3,7 @@ package group
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/home/apply"
@@ -25,6 +26,8 @@ const (
 type comparison struct {
 	apply.Difference
 	with *netmap.Bridge
+	// partial is set if that seat is empty or behind, so that only an earlier state was compared.
+	partial bool
 }
 
 func (s *seat) keepComparing() {
@@ -98,6 +101,12 @@ func (s *seat) judge(epoch uint32, results []comparison) error {
 	// Beside a vacant seat no doubt ends, since the bridge that is away may be the one with more.
 	whole := len(results) >= netmap.Seats-1
 	outdone, exceeds, doubt := whole, whole, ""
+	if short, err := s.disk.ShownShort(); err != nil {
+		return err
+	} else if short && slices.ContainsFunc(results, func(c comparison) bool { return c.partial }) {
+		// The seat that had more may have lost its disk since, or have set it aside.
+		whole = false
+	}
 	for _, c := range results {
 		outdone, exceeds = outdone && c.Outdone(), exceeds && c.Exceeds != ""
 		if channel := c.Against(); channel != "" {

@@ -92,7 +92,7 @@ func (s *seat) compareWith(other *netmap.Bridge, epoch uint32, at uint64) (compa
 	if err != nil {
 		return comparison{}, fmt.Errorf("%s: %w", other.Name, err)
 	}
-	return comparison{Difference: c.Difference, with: other}, nil
+	return comparison{Difference: c.Difference, with: other, partial: c.At.UnixMilli() < chain.Stamp(at).UnixMilli()}, nil
 }
 
 // awaitProgress returns this seat's stamp for an answer that is as of a stamp, or of an entry, which may be yet to come here.

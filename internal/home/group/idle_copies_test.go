@@ -1,6 +1,7 @@
 package group
 
 import (
+	"os"
 	"testing"
 	"time"
 
@@ -34,6 +35,34 @@ func TestAnEmptyNewcomerEndsNoDoubt(t *testing.T) {
 	c.stop(short...)
 	c.forceOnto(best, short[0], short[1])
 	c.wantHistory("quiet", quiet, c.nodes[:3]...)
+}
+
+func TestADoubtOutlastsTheDiskThatCausedIt(t *testing.T) {
+	t.Parallel()
+	c := startOnDisk(t, 3)
+	short, best := c.nodes[:2], c.nodes[2]
+	c.wantHistory("quiet", []chain.ID{c.save("quiet", "a", nil)}, c.nodes...)
+	for _, n := range short {
+		applied := n.host.Load().Status()[0].Applied
+		c.await(n.name+" to drop its log", func() bool { return n.host.Load().seat(0).forgetLog(applied) })
+	}
+	c.stop(c.nodes...)
+	for _, n := range short {
+		n.spoil("quiet")
+	}
+	c.start(c.nodes...)
+	c.awaitOperator(short...)
+	c.stop(c.nodes...)
+	// As when its volume is not mounted.
+	must(0, os.Rename(best.dir, best.dir+".away"))
+	c.start(c.nodes...)
+	c.awaitLeader()
+	time.Sleep(mendRest)
+	for _, n := range short {
+		if n.host.Load().Status()[0].Cleared {
+			t.Errorf("an empty seat has ended the doubt of %s", n.name)
+		}
+	}
 }
 
 func TestARestoredCopyDoesNotExpireByARetentionThatWasUndone(t *testing.T) {

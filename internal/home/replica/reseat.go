@@ -5,6 +5,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/identity"
 )
 
@@ -50,6 +51,19 @@ type applicant struct {
 	// goal is what the last copy had to bring, and copiedAt the last tick at which that was under way.
 	goal     uint64
 	copiedAt int
+	// lag is how far in group time the last copy left it behind. outrun is set if that is much, and more than the time before.
+	lag    chain.Stamp
+	outrun bool
+}
+
+// noteLag takes an application, and the leader's own group time.
+func (a *applicant) noteLag(next *savepb.Application, now chain.Stamp) {
+	reached := decodePoint(next.Point).stamp
+	if a.goal == 0 || reached == 0 || next.Applied <= a.last.GetApplication().GetApplied() {
+		return
+	}
+	lag := now - min(reached, now)
+	a.lag, a.outrun = lag, lag > max(a.lag, span(levelTicks*TickInterval))
 }
 
 // Refused reports that a bridge has no link to this one, and that its host refuses a new one or the map has retired its
@@ -75,6 +89,7 @@ func (rs *reseater) takeApplication(from identity.Key, e *savepb.Envelope) {
 	if rs.applicants[from] == nil {
 		rs.applicants[from] = new(applicant)
 	}
+	rs.applicants[from].noteLag(e.GetApplication(), chain.Stamp(rs.disk.progress.Stamp))
 	rs.applicants[from].last, rs.applicants[from].heardAt = e, rs.pace.ticks
 	rs.act()
 }
@@ -174,7 +189,7 @@ func (rs *reseater) successor(seat int) (bridge identity.Key, best *applicant) {
 
 func (rs *reseater) nearlyLevel(a *applicant) bool {
 	applied := a.last.GetApplication().Applied
-	return applied >= rs.disk.progress.Index || a.goal > 0 && applied >= a.goal && rs.pace.ticks-a.copiedAt <= levelTicks
+	return applied >= rs.disk.progress.Index || a.goal > 0 && applied >= a.goal && !a.outrun && rs.pace.ticks-a.copiedAt <= levelTicks
 }
 
 func (rs *reseater) copyTo(bridge identity.Key, a *applicant) {

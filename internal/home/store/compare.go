@@ -115,16 +115,31 @@ func (s *Shard) Unproven() (bool, error) {
 	return value != nil, err
 }
 
+// shownShort is the value of kindUnproven once another seat has been seen to have more.
+const shownShort = "\x02"
+
+// ShownShort reports whether the state is unproven for that reason, and not only yet to be compared.
+func (s *Shard) ShownShort() (bool, error) {
+	value, err := s.store.get(s.store.db, prefix(kindUnproven, s.number, 0))
+	return string(value) == shownShort, err
+}
+
 // SetUnproven records what a comparison has shown, unless its epoch is over.
 func (s *Shard) SetUnproven(epoch uint32, unproven bool) error {
 	s.changing.Lock()
 	defer s.changing.Unlock()
-	if was, err := s.Unproven(); err != nil || was == unproven || epoch != s.epoch {
+	key := prefix(kindUnproven, s.number, 0)
+	was, err := s.store.get(s.store.db, key)
+	if err != nil || epoch != s.epoch || unproven && string(was) == shownShort || !unproven && was == nil {
 		return err
 	}
 	batch := s.store.db.NewBatch()
 	defer batch.Close()
-	s.putUnproven(batch, unproven)
+	if unproven {
+		_ = batch.Set(key, []byte(shownShort), nil)
+	} else {
+		s.putUnproven(batch, false)
+	}
 	return s.commitState(batch, pebble.Sync)
 }
 

@@ -218,7 +218,7 @@ func (b *bridge) Offer(offer replica.Transfer) {
 	took := b.transferTime + 3*b.latency() + b.upTo(200*ms)
 	arrives := !b.blocked[b.number][to.number] && !b.chance(b.loss)
 	b.Soon(took, func() {
-		lastLeg := b.latency()
+		lastLeg := b.lastLegTime + b.latency()
 		if im, running := p.Snapshot(offer); running && arrives {
 			to.Soon(lastLeg, func() { to.process.Install(b.key, offer.Envelope, im) })
 		}

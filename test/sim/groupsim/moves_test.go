@@ -48,6 +48,23 @@ func TestAMoveAndOneHostThatGoesBackLoseNothing(t *testing.T) {
 	})
 }
 
+func TestANewcomerThatFallsFurtherBehindReplacesNoHolder(t *testing.T) {
+	script(t, fair, func(w *world, _, _, c *bridge) {
+		posting := &storm{world: w}
+		posting.every(200*ms, func() { w.attempt(w.leader(), w.newSend(0, nil)) })
+		w.lastLegTime = 4 * time.Second
+		w.move(c, w.bridges[3])
+		for range 30 {
+			w.never(time.Second, "the holder has lost its seat", func() bool { return !w.holds(c) })
+			w.lastLegTime += 300 * ms
+		}
+		// A copy that always takes long is no reason to wait.
+		w.lastLegTime = 5 * time.Second
+		w.must(time.Minute, "the move", func() bool { return !w.holds(c) })
+		posting.over = true
+	})
+}
+
 func TestAMoveUnderLoadLeavesASeatVacantOnlyForAMoment(t *testing.T) {
 	for leaving := range 3 {
 		script(t, fair, func(w *world, _, _, _ *bridge) {

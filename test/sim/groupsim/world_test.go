@@ -32,6 +32,8 @@ type weather struct {
 	rejecting bool
 	// transferTime is added to each snapshot's.
 	transferTime time.Duration
+	// lastLegTime is added to the time from reading a snapshot to installing it.
+	lastLegTime time.Duration
 }
 
 var fair = weather{delay: ms, jitter: ms / 2, sync: ms, keepBytes: 1 << 20}
