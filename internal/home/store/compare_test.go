@@ -88,6 +88,33 @@ func TestSoundSeatsPassEveryCheckWhereverEachIs(t *testing.T) {
 	}
 }
 
+func TestAComparisonInPagesFindsAMissingChannelOnEitherSide(t *testing.T) {
+	t.Parallel()
+	const channels = 2*MarksPerPage + 1
+	name := func(i int) string { return fmt.Sprintf("dm/%04d", i) }
+	for _, missing := range []int{0, MarksPerPage - 1, MarksPerPage, channels - 1} {
+		sound, short := open(t, vfs.NewMem(), "/data"), open(t, vfs.NewMem(), "/data")
+		for i := range channels {
+			entry := slowEntry(uint64(i+1), name(i), 0)
+			sound.commit(entry)
+			short.commit(entry)
+		}
+		if d := sound.compareWith(short); d != (apply.Difference{}) {
+			t.Fatalf("equal seats differ: %+v", d)
+		}
+		ok(short.store.db.Delete(short.channelKey(name(missing)), pebble.NoSync))
+		got := [2]apply.Difference{sound.compareWith(short), short.compareWith(sound)}
+		if got != [2]apply.Difference{{Exceeds: name(missing)}, {Lacks: name(missing)}} {
+			t.Errorf("without channel %d: %+v", missing, got)
+		}
+		view := must(sound.View())
+		if page := must(view.HeadsAt(chain.Stamp(view.Progress.Stamp), "")); len(page) != MarksPerPage {
+			t.Errorf("a page has %d marks", len(page))
+		}
+		view.Close()
+	}
+}
+
 // forked returns a sound seat, and one that lost the channel "club" after two entries and went on.
 func forked(t *testing.T, entries uint64) (sound, wrong *seat) {
 	sound, wrong = open(t, vfs.NewMem(), "/data"), open(t, vfs.NewMem(), "/data")

@@ -1,0 +1,16 @@
+# Hosts that went back to before a bridge was added ignored its mark
+
+**State:** fixed if the added bridge reaches a seat within 2 s. Otherwise the shard stops when it does.
+
+A model-run tester took snapshots of three hosts, added a fourth bridge, saved 20 posts, and put the snapshots back. In 7 of 21 starts the shard used their numbers again.
+
+**Cause.** A cold start asked only the bridges of its own map, which had gone back too, and went on at once if there were none.
+
+**Fix.** A shard with a log and nobody to ask waits the 2 s that a silent bridge would get. A bridge that a later map adds is asked even after the seat is cleared. If its mark or its feed shows the rollback, the seat stops and waits for an operator.
+
+**Cost.** A cold start of three bridges takes 2 s longer, except for the network's first.
+
+**Left.** Take a network of three that lost power, and one whose fourth bridge is out of reach for a while. The three hosts hold and hear the same bytes in both, and must go on in the first. So no wait is long enough.
+Posts that are saved before the fourth is heard use numbers again. The late stop is kept only in memory, so after a restart of the seats only `network check` shows the rollback.
+
+**Tests.** `TestAColdStartWaitsToHearOfABridgeThatWasAddedSince`, `TestABridgeThatIsHeardOfAfterTheColdStartStillStopsTheShard` and `TestAddingABridgeAfterAColdStartCostsNoElection`.
