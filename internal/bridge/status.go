@@ -38,6 +38,8 @@ type Status struct {
 	// Only an operator's Inspect has them.
 	Copies  map[uint32]replica.Copy `json:"copies,omitzero"`
 	Purging bool                    `json:"purging,omitempty"`
+	// Kept lists the shards in which it has no seat, and a copy that may have messages which the holders lack.
+	Kept []uint32 `json:"kept,omitempty"`
 	// Marks says how far it knows each shard of the network to have committed.
 	Marks []marks.Mark `json:"marks"`
 	// Healing is of the whole network.
@@ -112,7 +114,7 @@ type Counters struct {
 func (b *Bridge) Status(channel string) Status {
 	m, seats := b.netmap.Load(), b.host.Status()
 	status := Status{Name: b.name, Process: b.process, MapVersion: m.Version, Shards: []ShardStatus{}, Unlinked: b.host.Unlinked()}
-	status.DiskLow, status.RolledBack = b.host.DiskLow(), b.rollbacks.provenIn(m)
+	status.DiskLow, status.RolledBack, status.Kept = b.host.DiskLow(), b.rollbacks.provenIn(m), b.host.Kept()
 	status.LostMap, status.NotesWeakness = b.lostMap(), b.notesWeakness()
 	status.Marks, status.Disk = b.marks.All(), b.host.DiskID()
 	status.Healing = b.healing.status()

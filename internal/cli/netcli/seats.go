@@ -89,11 +89,13 @@ func replaceCommand() *cobra.Command {
 
 func moveCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "move SHARD FROM TO", Short: "Move one seat, and wait until it is cleared", Args: cli.Arguments(3, 3)}
+	discard := cmd.Flags().Bool("discard-copy", false, "give up the copy from before a force that TO keeps, which may have lost messages")
 	return withSeats(cmd, func(network *operate.Network, args []string) error {
 		shard, err := parseShard(args[0])
 		if err != nil {
 			return err
 		}
+		network.DiscardsCopies = *discard
 		move := operate.Move{Shard: shard, From: args[1], To: args[2]}
 		return afterChange(cmd.Context(), network, network.Change(cmd.Context(), move.ByHand, say))
 	})

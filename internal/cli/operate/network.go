@@ -38,6 +38,8 @@ type Network struct {
 	Unstored error
 	// Unnoted is set if a read-only folder lacks a revocation or an erasure that the bridges have.
 	Unnoted error
+	// DiscardsCopies lets a move overwrite a copy from before a force.
+	DiscardsCopies bool
 }
 
 // unlessReadOnly takes the error of writing a note. A folder that is meant to be read-only fails no command.

@@ -79,7 +79,7 @@ func TestRebalancingEndsEvenAndKeepsZonesApart(t *testing.T) {
 		m := draftOf(founders+added, 3, 0)
 		m.Shards, _ = netmap.Layout(m.Bridges[:founders], rapid.IntRange(1, 24).Draw(t, "shards"))
 		up := func(string) bool { return true }
-		for move, found := placement.Next(&m, up); found; move, found = placement.Next(&m, up) {
+		for move, found := placement.Next(&m, up, Survey{}.keeps); found; move, found = placement.Next(&m, up, Survey{}.keeps) {
 			if err := Move(move).Apply(&m); err != nil || zoneClashes(m.Seated(move.Shard)) > 0 {
 				t.Fatalf("%+v gives %v: %v", move, m.Shards[move.Shard], err)
 			}

@@ -19,7 +19,7 @@ func (n *Network) Rebalance(ctx context.Context, say func(string)) error {
 		if survey, err = n.Survey(ctx, ""); err != nil {
 			return err
 		}
-		move, found := placement.Next(survey.InForce(n.Map), func(name string) bool { return survey.Of(name).Status != nil })
+		move, found := placement.Next(survey.InForce(n.Map), func(name string) bool { return survey.Of(name).Status != nil }, survey.keeps)
 		if !found {
 			return nil
 		}

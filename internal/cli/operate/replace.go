@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/proto/netmap"
@@ -78,7 +79,8 @@ func (n *Network) awaitDeletion(ctx context.Context, old netmap.Bridge) (deleted
 		status := survey[0].Status
 		busy := status.Purging
 		for shard, held := range status.Copies {
-			busy = busy || int(shard) < len(n.Map.Shards) && n.Map.Shards[shard].Settled() && n.Map.Shards[shard].Epoch == held.Epoch
+			stays := held.Restored || slices.Contains(status.Kept, shard)
+			busy = busy || !stays && int(shard) < len(n.Map.Shards) && n.Map.Shards[shard].Settled() && n.Map.Shards[shard].Epoch == held.Epoch
 		}
 		if !busy {
 			return len(status.Copies) == 0 && survey[0].emptied, nil

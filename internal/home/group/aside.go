@@ -22,12 +22,12 @@ func (h *Host) keepErasing(ctx context.Context, s *store.Store) {
 	var warned []string
 	for pause := time.Duration(0); rest(ctx, pause); {
 		m := h.netmap.Load()
-		if err := s.NoteEpochs(m); err != nil {
+		if err := h.noteContents(s, m); err != nil {
 			h.config.Logger.Debug("cannot note the store's epochs", "error", err)
 		}
 		current, doubtful := h.folder.Asides(m)
 		if slices.Sort(doubtful); len(doubtful) > 0 && !slices.Equal(doubtful, warned) {
-			h.config.Logger.Warn("keeping damaged data that may have what a force has lost: delete it once you need nothing of it", "folders", doubtful)
+			h.config.Logger.Warn("keeping damaged data that may have what a force has lost, or a rollback: delete it once you need nothing of it", "folders", doubtful)
 		}
 		if pause, warned = asideInterval, doubtful; len(current) == 0 || !h.looksWhole(m) {
 			continue
@@ -39,7 +39,24 @@ func (h *Host) keepErasing(ctx context.Context, s *store.Store) {
 	}
 }
 
-// looksWhole asks nobody. For a shard without a seat here, it wants the proofs on which a former seat's data goes.
+// noteContents says in advance whether the database could go, were it set aside. While a leftover is unjudged, the last note stands.
+func (h *Host) noteContents(s *store.Store, m *netmap.Map) error {
+	h.seating.Lock()
+	judged, leftovers := h.arranged != nil, *h.leftovers.Load()
+	h.seating.Unlock()
+	for _, lo := range leftovers {
+		if lo.verdict.Load() == unique {
+			return s.NoteUnique(m)
+		}
+		judged = judged && lo.verdict.Load() == redundant
+	}
+	if !judged {
+		return nil
+	}
+	return s.NoteEpochs(m)
+}
+
+// looksWhole asks nobody. For a shard without a seat here, no move may be under way.
 func (h *Host) looksWhole(m *netmap.Map) bool {
 	for number, shard := range m.Shards {
 		s := h.seat(uint32(number))

@@ -47,9 +47,9 @@ type Host struct {
 	// keptMap is the signed map that the store has.
 	keptMap     string
 	seenVersion atomic.Uint64
-	// leftovers are as of the arranged map. These three belong to the supervisor.
+	// leftovers are as of the arranged map, and are replaced under seating. Only the supervisor changes the next two.
+	leftovers    atomic.Pointer[map[uint32]*leftover]
 	arranged     *netmap.Map
-	leftovers    []uint32
 	asideRetryAt time.Time
 	// seating is held while seats start and stop, and asideMu while a damaged-N folder is purged or deleted.
 	seating, asideMu sync.Mutex
@@ -105,6 +105,7 @@ func Open(config Config) (*Host, error) {
 	}
 	h.netmap.Store(config.Map)
 	h.seats.Store(&map[uint32]*seat{})
+	h.leftovers.Store(&map[uint32]*leftover{})
 	h.links, h.metrics = newLinks(h), newMetrics(h)
 	if err = h.openStore(); errors.Is(err, store.ErrDamaged) {
 		err = h.startAfresh(err)
@@ -150,9 +151,7 @@ func (h *Host) supervise() {
 				h.config.Logger.Warn("free disk crossed a mark", "space", space.String())
 				h.eachSeat(func(s *seat) { s.core.SetSpace(now) })
 			}
-			if err = h.discardLeftover(); err == nil {
-				err = h.dropRottenLeftover()
-			}
+			err = h.dropRottenLeftover()
 		}
 		if errors.Is(err, store.ErrDamaged) {
 			err = h.startAfresh(err)
@@ -220,6 +219,7 @@ func (h *Host) closeStore(how func(*store.Store) error) error {
 		return nil
 	}
 	h.stopUpkeep()
+	h.leftovers.Store(&map[uint32]*leftover{})
 	h.storeMu.Lock()
 	closing := h.store
 	h.store = nil

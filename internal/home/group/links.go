@@ -262,7 +262,7 @@ func (h *Host) Accept(l *link.Link, _ *wire.Hello) {
 		}
 		return
 	}
-	if err == nil && (packet.GetMerge() != nil || packet.GetInquiry()) {
+	if err == nil && (packet.GetMerge() != nil || packet.GetInquiry() || packet.GetVouch() != nil) {
 		h.serveAnyBridge(l, packet)
 		return
 	}
@@ -293,6 +293,8 @@ func (h *Host) Accept(l *link.Link, _ *wire.Hello) {
 func (h *Host) serveAnyBridge(l *link.Link, packet *savepb.Packet) {
 	if packet.GetInquiry() {
 		h.answerInquiry(l, packet.Shard)
+	} else if question := packet.GetVouch(); question != nil {
+		h.vouch(l, packet.Shard, question)
 	} else {
 		h.serveMerges(l, packet)
 	}

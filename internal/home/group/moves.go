@@ -14,7 +14,7 @@ func (h *Host) Reseated() <-chan struct{} { return h.reseated }
 // Condition describes the bridge's disk and seats for its healer.
 func (h *Host) Condition() healer.Condition {
 	c := healer.Condition{RoomBytes: h.folder.Room(), Full: h.folder.Space() != savepb.Space_SPACE_AMPLE}
-	c.Closed = h.draining.Load()
+	c.Closed, c.Kept = h.draining.Load(), h.Kept()
 	seats := *h.seats.Load()
 	for _, shard := range slices.Sorted(maps.Keys(seats)) {
 		status := seats[shard].status()

@@ -103,7 +103,7 @@ func startSeat(h *Host, m *netmap.Map, shard uint32) (*seat, error) {
 	if err != nil {
 		return nil, err
 	}
-	saved.Witnessed = h.witness.Of(shard)
+	saved.Witnessed, saved.Unvouched = h.witness.Of(shard), !h.isRedundant(shard)
 	s := &seat{
 		host: h, shard: shard, logger: h.config.Logger.With("shard", shard), store: h.store, disk: disk, spareOrders: orders,
 		events: newQueue[func()](), requests: newQueue[admit.Request](), answers: newQueue[func()](), setGrew: make(chan struct{}, 1),

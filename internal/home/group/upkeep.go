@@ -34,6 +34,7 @@ func (h *Host) startUpkeep(s *store.Store) (stop func()) {
 	mended := make(chan struct{}, 1)
 	running.Go(func() { h.keepPurging(ctx, s) })
 	running.Go(func() { h.keepErasing(ctx, s) })
+	running.Go(func() { h.keepJudgingLeftovers(ctx, s) })
 	running.Go(func() { h.keepSpreadingDeletions(ctx, s) })
 	running.Go(func() { h.keepPurgingStrays(ctx, s) })
 	running.Go(func() { h.keepHandingIn(ctx, s) })

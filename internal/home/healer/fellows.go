@@ -26,6 +26,8 @@ type fellow struct {
 	roomBytes        uint64
 	full, closed     bool
 	seats            []seatReport
+	// kept is as in wire.Vitals.
+	kept []uint32
 	// distrusts are the bridges that it has on probation.
 	distrusts []string
 
@@ -57,7 +59,7 @@ func (fs fellows) hear(now time.Duration, m *netmap.Map, from *netmap.Bridge, vi
 		f.lapses = 0
 	}
 	f.heardAt, f.roomBytes, f.full, f.closed = now, vitals.RoomBytes, vitals.Full, vitals.Closed
-	f.seats, f.distrusts = readSeats(m, vitals.Seats), listedNames(m, vitals.OnProbation)
+	f.seats, f.distrusts, f.kept = readSeats(m, vitals.Seats), listedNames(m, vitals.OnProbation), slices.Clone(vitals.Kept)
 	return f
 }
 

@@ -24,6 +24,8 @@ type Condition struct {
 	// Full is set while its disk is low, and Closed while it wants no more seats for another reason.
 	Full, Closed bool
 	Seats        []Seat
+	// Kept is as in wire.Vitals.
+	Kept []uint32
 }
 
 // Seat is one that the bridge runs, as a holder or as a learner.

@@ -53,6 +53,11 @@ func (h *Healer) surveyBridges() {
 		if f == nil {
 			continue
 		}
+		for _, shard := range f.kept {
+			if int(shard) < len(h.fleet.Shards) {
+				h.fleet.Shards[shard].Barred = append(h.fleet.Shards[shard].Barred, i)
+			}
+		}
 		f.noteLoad(h.now, m, loads[i])
 		bridge.Standing, bridge.RoomBytes = f.standing(h.now, m), f.roomBytes
 		bridge.Full = f.full && f.up(h.now, m) && h.now-f.fullSince >= m.Limits.HealAfter()

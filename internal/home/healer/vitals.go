@@ -71,7 +71,7 @@ func nameOf(bridge *netmap.Bridge) string {
 }
 
 func (h *Healer) describe(own Condition) *wire.Vitals {
-	vitals := &wire.Vitals{Current: true, RoomBytes: own.RoomBytes, Full: own.Full, Closed: own.Closed, OnProbation: h.fellows.onProbation(h.now, h.netmap)}
+	vitals := &wire.Vitals{Current: true, RoomBytes: own.RoomBytes, Full: own.Full, Closed: own.Closed, Kept: own.Kept, OnProbation: h.fellows.onProbation(h.now, h.netmap)}
 	for _, seat := range own.Seats {
 		v := &wire.SeatVitals{Shard: seat.Shard, Record: savepb.Encode(seat.Encode()), Cleared: seat.Cleared, Leads: seat.Leads, Copying: seat.Copying, Bytes: seat.Bytes}
 		if seat.Move.UnderWay() {
@@ -87,7 +87,7 @@ func (h *Healer) describe(own Condition) *wire.Vitals {
 
 // sameNews leaves out the sizes, which always change.
 func sameNews(a, b *wire.Vitals) bool {
-	return b != nil && a.Full == b.Full && a.Closed == b.Closed && slices.EqualFunc(a.Seats, b.Seats, func(a, b *wire.SeatVitals) bool {
+	return b != nil && a.Full == b.Full && a.Closed == b.Closed && slices.Equal(a.Kept, b.Kept) && slices.EqualFunc(a.Seats, b.Seats, func(a, b *wire.SeatVitals) bool {
 		return a.Shard == b.Shard && bytes.Equal(a.Record, b.Record) && a.Cleared == b.Cleared && a.Leads == b.Leads && a.Lost == b.Lost && a.MoveTo == b.MoveTo
 	})
 }

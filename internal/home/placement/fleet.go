@@ -53,7 +53,7 @@ type Shard struct {
 	// Leader would send the copy. If it is Nobody, no seat can move.
 	Leader int
 	Bytes  uint64
-	// Barred are the bridges to which a copy has lately failed.
+	// Barred are the bridges to which a copy has lately failed, and those that keep one which a seat would overwrite.
 	Barred []int
 }
 

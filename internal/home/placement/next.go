@@ -15,11 +15,17 @@ type Move struct {
 
 // Next returns the move that an operator's rebalancing should make now, given a map with the real holders. The seats
 // of bridges that are down come first, then two seats in one zone, and then uneven loads. No seat counts as pinned.
-func Next(m *netmap.Map, up func(name string) bool) (Move, bool) {
+// None goes to a bridge that keeps an old copy of its shard.
+func Next(m *netmap.Map, up func(name string) bool, keeps func(name string, shard uint32) bool) (Move, bool) {
 	f := FleetOf(m)
 	for i, bridge := range m.Bridges {
 		if up(bridge.Name) {
 			f.Bridges[i].Standing, f.Bridges[i].RoomBytes = Steady, math.MaxUint64
+		}
+		for shard := range f.Shards {
+			if keeps(bridge.Name, uint32(shard)) {
+				f.Shards[shard].Barred = append(f.Shards[shard].Barred, i)
+			}
 		}
 	}
 	down := func(bridge int) bool { return f.Bridges[bridge].Standing == Unfit }

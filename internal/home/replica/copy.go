@@ -49,9 +49,14 @@ type copies struct {
 
 	// spare is the copy from before a force that is kept until the seat has refilled, or zero.
 	spare Copy
-	// setAside is as in Saved, and withheld as in Withhold.
-	setAside bool
-	withheld string
+	// setAside and unvouched are as in Saved, and withheld as in Withhold.
+	setAside, unvouched bool
+	withheld            string
+}
+
+// barsHealing reports whether a seat would cost a copy that may have what a force has lost. Only an operator can give that up.
+func (cs *copies) barsHealing() bool {
+	return cs.unvouched && (cs.onlyInSpare() || cs.disk.hard.Epoch < cs.members.layout.Epoch && cs.disk.tail.Index > 0)
 }
 
 // betterSeat returns the seat whose copy from an earlier epoch most outranks this one's, or Nobody.

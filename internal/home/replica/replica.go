@@ -44,6 +44,8 @@ type Saved struct {
 	Progress *savepb.Progress
 	// SetAside is set while damaged data lies beside it.
 	SetAside bool
+	// Unvouched is set unless the holders are known to have all that the data has.
+	Unvouched bool
 	// Witnessed comes from outside the data folder, and so outlasts an old or empty one.
 	Witnessed Witnessed
 }
@@ -136,7 +138,7 @@ type Replica struct {
 func New(config Config, layout Layout, saved Saved) *Replica {
 	r := &Replica{config: config}
 	r.connectParts()
-	r.copies.setAside = saved.SetAside
+	r.copies.setAside, r.copies.unvouched = saved.SetAside, saved.Unvouched
 	r.clock.unpolled = true
 	r.disk.load(saved)
 	r.members.load(config.Self, saved)

@@ -25,7 +25,7 @@ func (r *Replica) Receive(from identity.Key, e *savepb.Envelope) {
 	case seat != Nobody && r.members.seated():
 		r.receiveFromSeat(seat, e)
 	case seat != Nobody:
-		if move := decodeMove(e.Move); move.To == r.members.self {
+		if move := decodeMove(e.Move); move.To == r.members.self && !r.copies.barsHealing() {
 			r.followMove(move)
 		}
 		r.learner.receive(seat, e)

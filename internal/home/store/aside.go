@@ -60,6 +60,21 @@ func (s *Store) NoteEpochs(m *netmap.Map) error {
 	return f.writeNote(f.fs.PathJoin(f.dir, databaseName), epochsName, note)
 }
 
+func uniqueNote(m *netmap.Map) string { return fmt.Sprintln(m.Network, "unique") }
+
+// NoteUnique has the note say that the store may hold what no other bridge does.
+func (s *Store) NoteUnique(m *netmap.Map) error {
+	if s.folder.readNote(databaseName, epochsName) == uniqueNote(m) {
+		return nil
+	}
+	return s.folder.NoteUnique(s.folder.fs.PathJoin(s.folder.dir, databaseName), m)
+}
+
+// NoteUnique does the same for data that has been set aside in a folder.
+func (f *Folder) NoteUnique(dir string, m *netmap.Map) error {
+	return f.writeNote(dir, epochsName, uniqueNote(m))
+}
+
 func (f *Folder) writeNote(dir, name, note string) error {
 	file, err := f.fs.Create(f.fs.PathJoin(dir, name), vfs.WriteCategoryUnspecified)
 	if err != nil {
@@ -77,7 +92,7 @@ func (f *Folder) Asides(m *netmap.Map) (current, doubtful []string) {
 		if !asideName.MatchString(name) {
 			continue
 		}
-		if f.readNote(name, epochsName) == epochsNote(m) || !forced && !f.isForeign(name, m) {
+		if note := f.readNote(name, epochsName); note == epochsNote(m) || !forced && note != uniqueNote(m) && !f.isForeign(name, m) {
 			current = append(current, name)
 		} else {
 			doubtful = append(doubtful, name)

@@ -49,6 +49,21 @@ func TestADeadBridgesSeatsMoveOnlyAfterTheWait(t *testing.T) {
 	w.wantMoves(2)
 }
 
+func TestNoSeatGoesToABridgeThatKeepsAnOldCopyOfTheShard(t *testing.T) {
+	w := twelve(t)
+	for _, s := range w.shards {
+		for _, b := range w.bridges {
+			if !s.record.Names(b.Key) {
+				b.kept = append(b.kept, s.number)
+			}
+		}
+	}
+	w.kill(w.bridges[0])
+	w.run(2 * healAfter)
+	w.wantNote(w.bridges[1], "keeps an old copy of the shard")
+	w.wantMoves(0)
+}
+
 func TestNothingMovesWhileHealingIsOff(t *testing.T) {
 	w := twelve(t)
 	w.publish(func(m *netmap.Map) { m.Limits.HealAfterSeconds = -1 })

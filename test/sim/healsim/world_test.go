@@ -36,6 +36,7 @@ type world struct {
 }
 
 type bridge struct {
+	kept []uint32
 	netmap.Bridge
 	// healer is nil while the bridge is down.
 	healer *healer.Healer
@@ -152,7 +153,7 @@ func (w *world) publish(change func(*netmap.Map)) {
 }
 
 func (w *world) tick(b *bridge, elapsed time.Duration) {
-	var own healer.Condition
+	own := healer.Condition{Kept: b.kept}
 	var used uint64
 	for _, s := range w.shards {
 		if holds := s.record.SeatOf(b.Key) != replica.Nobody; holds || s.move.To == b.Key || b.refilling && s.record.Away == b.Key {

@@ -1,0 +1,107 @@
+package group
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/shardline/shardline/internal/home/replica"
+	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/internal/home/store"
+	"github.com/shardline/shardline/internal/link"
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/netmap"
+)
+
+// A holder vouches for a copy if it has the same history, and every message of that copy. That takes a link of its own:
+//
+//	copy's bridge: vouch
+//	holder:        an empty verdict, once a quorum has confirmed it current
+//	copy's bridge: a page of its marks
+//	holder:        a verdict, and so on
+
+var errUnique = errors.New("it may have messages that the holders lack")
+
+// gatherVouchers returns how many holders vouch for a leftover. It fails with errUnique if one will not, and with another error if one cannot say.
+func (h *Host) gatherVouchers(ctx context.Context, s *store.Store, m *netmap.Map, shard uint32, held replica.Copy) (vouchers int, failures error) {
+	view, err := s.ViewOf(shard)
+	if err != nil {
+		return 0, err
+	}
+	defer view.Close()
+	question := &savepb.Vouch{Epoch: m.Shards[shard].Epoch, MayExpire: math.MaxUint64}
+	if held.Epoch > question.Epoch || held.Epoch < question.Epoch && held.Index > view.Progress.Index {
+		// Its heads say nothing of a spare, or of log entries that it has not applied.
+		return 0, errUnique
+	}
+	if isBackup(held) {
+		// It may have been restored to undo a retention that was too short.
+		question.MayExpire = max(view.Progress.Cutoff, uint64(h.cutoffByMap(shard)))
+	}
+	for _, holder := range m.Seated(shard) {
+		if holder.Key == h.self {
+			continue
+		}
+		if err := h.askToVouch(ctx, holder, shard, question, view.MarksAfter); err != nil {
+			failures = errors.Join(failures, fmt.Errorf("%s: %w", holder.Name, err))
+		} else {
+			vouchers++
+		}
+	}
+	return vouchers, failures
+}
+
+func (h *Host) askToVouch(ctx context.Context, holder *netmap.Bridge, shard uint32, question *savepb.Vouch, marks pages) error {
+	l, err := h.links.dial(ctx, holder.Address, holder.Key)
+	if err != nil {
+		return err
+	}
+	defer l.Close()
+	defer context.AfterFunc(ctx, l.Close)()
+	st := stream{link: l, of: shard, until: ctx}
+	if err := st.askVerdict(&savepb.Packet{Kind: &savepb.Packet_Vouch{Vouch: question}}); err != nil {
+		return err
+	}
+	return marks.each(func(page []*savepb.Mark) error {
+		return st.askVerdict(&savepb.Packet{Kind: &savepb.Packet_Marks{Marks: &savepb.Marks{Marks: page}}})
+	})
+}
+
+func (st stream) askVerdict(question *savepb.Packet) error {
+	if err := st.send(question); err != nil {
+		return err
+	}
+	answer, err := st.receive()
+	if err != nil {
+		return err
+	} else if _, isVerdict := answer.Kind.(*savepb.Packet_Verdict); !isVerdict {
+		return errors.New("the answer is no verdict")
+	} else if channel := answer.GetVerdict(); channel != "" {
+		return fmt.Errorf("%w, as in channel %.80q", errUnique, channel)
+	}
+	return nil
+}
+
+// vouch is the holder's end. Whatever fails only closes the link, which proves nothing.
+func (h *Host) vouch(l *link.Link, shard uint32, question *savepb.Vouch) {
+	s := h.seat(shard)
+	if s == nil {
+		return
+	}
+	defer context.AfterFunc(s.ctx, l.Close)()
+	if _, problem := s.await(s.ctx, 0, confirmTime); problem != nil {
+		return
+	}
+	var packet *savepb.Packet
+	for t, err := s.over(l), error(nil); err == nil; packet, err = t.receive() {
+		verdict := new(savepb.Packet_Verdict)
+		problem := s.read(question.Epoch, func() (err error) {
+			verdict.Verdict, err = s.disk.Lacks(packet.GetMarks().GetMarks(), chain.Stamp(question.MayExpire))
+			return err
+		})
+		if problem != nil || t.send(&savepb.Packet{Kind: verdict}) != nil {
+			return
+		}
+	}
+}
