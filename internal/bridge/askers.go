@@ -94,6 +94,8 @@ func (a *asker) receive(id wire.LinkID, frame *wire.Frame) error {
 		}
 	case *wire.Frame_Vitals:
 		a.hearVitals(a.netmap.Load().WithKey(a.link.Remote), kind.Vitals)
+	case *wire.Frame_Fresh:
+		a.hearEarlyMark(a.link.Remote, kind.Fresh)
 	case *wire.Frame_Ping:
 		a.Send(&wire.Beat{})
 	case *wire.Frame_Map:

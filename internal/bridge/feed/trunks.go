@@ -37,7 +37,8 @@ type Trunks struct {
 	byName map[trunkName]*Trunk
 	byLink ordered.Map[wire.LinkID, *Trunk]
 
-	lateness admit.Lateness
+	earlyMarks map[uint32]earlyMark
+	lateness   admit.Lateness
 	// groupTimes has each home's time at the last Watch, while late sends are being refused.
 	groupTimes atomic.Pointer[[]int64]
 	skews      atomic.Pointer[map[uint32]time.Duration]
@@ -51,7 +52,7 @@ type trunkName struct {
 
 // NewTrunks returns those of the named bridge, which has none yet.
 func NewTrunks(name string, effects TrunkEffects) *Trunks {
-	return &Trunks{name: name, effects: effects, byName: map[trunkName]*Trunk{}}
+	return &Trunks{name: name, effects: effects, byName: map[trunkName]*Trunk{}, earlyMarks: map[uint32]earlyMark{}}
 }
 
 // To returns the trunk to a bridge, or nil if there is no such bridge or its link has just failed.

@@ -43,6 +43,8 @@ type Config struct {
 	// Applied is called in log order, from one goroutine a shard, once the records are committed
 	// and Page can read them. It must return quickly.
 	Applied func(shard, epoch uint32, runs []ChannelRun)
+	// Committed follows Applied on a leader, ahead of the acks. It may be nil.
+	Committed func(shard uint32, mark marks.Mark)
 	// Rebuilt takes the place of Applied after a snapshot or a change of epoch.
 	Rebuilt func(shard uint32)
 	// Audience is asked for every send, in the seat's loop. It may be nil.

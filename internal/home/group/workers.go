@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/home/apply"
+	"github.com/shardline/shardline/internal/home/marks"
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/store"
 )
@@ -153,6 +154,9 @@ func (s *seat) run(job stateJob) error {
 	}
 	if len(changes.Runs) > 0 {
 		s.host.config.Applied(s.shard, job.apply.Epoch, changes.Runs)
+		if tell := s.host.config.Committed; tell != nil && s.status().leads {
+			tell(s.shard, marks.Of(job.apply.Epoch, changes.Progress))
+		}
 	}
 	s.do(func() {
 		s.core.Applied(changes.Progress)
