@@ -10,6 +10,6 @@ A model-run tester stopped the one seat that had 20 posts which the other two la
 
 **Cost.** If that bridge is gone for good, the shard needs a force, also in the doubt that follows an upgrade from format 2.
 
-**Left.** By reading, a seat that dies before the leader has compared with it can still be replaced, and a former seat's data is still deleted without a comparison of heads.
+**Left.** By reading, a seat that dies before the leader has compared with it can still be replaced. Its data [then stays](leads-healing-deletes-copy-from-before-force.md).
 
 **Test.** `TestAnEmptyNewcomerEndsNoDoubt`.
