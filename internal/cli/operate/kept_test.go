@@ -10,7 +10,7 @@ import (
 func TestOnlyAnOperatorsWordMovesASeatOntoAKeptCopy(t *testing.T) {
 	h := newHistory(t, 2)
 	m := h.after(h.first, Force([]uint32{0, 1}, []string{"b0"}))
-	survey, n := running(m, 0, "b0", "b1", "b2", "b3"), &Network{Map: m}
+	survey, n := running(m, 1, "b0", "b1", "b2", "b3"), &Network{Map: m}
 	up := func(name string) bool { return name != "b4" }
 	if move, _ := placement.Next(m, up, survey.keeps); move.To != "b3" {
 		t.Fatalf("rebalancing begins with %+v", move)
