@@ -34,7 +34,7 @@ function rig() {
     more: MessageInitShape<typeof WatchedSchema> = {},
   ) => {
     const ids = concat(bigEndian(time * 2 ** 16, 8), bigEndian(epoch * 256, 4), bigEndian(seq, 4));
-    watches.take({ ...create(WatchedSchema, more), serial: 1n, numbers: [0], ids, posts: [BigInt(posts)] });
+    watches.take({ ...create(WatchedSchema, more), serial: more.serial ?? 1n, numbers: [0], ids, posts: [BigInt(posts)] });
     return pass();
   };
   const answer = (span: MessageInitShape<typeof SpanSchema>) => {
@@ -128,4 +128,15 @@ test("a new watch whose request waits silences no running one, and gets no head 
   expect(await hear(place(1, 6, 600))).toEqual(["head 6"]);
   expect(await hear(place(1, 6, 600), { stalled: [0] })).toEqual(["stalled"]);
   expect(newcomers.map(describe)).toEqual(["stalled"]);
+});
+
+test("each head of an epoch has the ends that came with its first", async () => {
+  const { watch, watches, pass, hear } = rig();
+  const ends: (string | undefined)[] = [];
+  await hear(place(1, 4, 400), { ends: { 0: "AAABovks-TC8-Q" } });
+  watches.start("club", (event) => event.kind === "head" && ends.push(event.head.ends), {});
+  await pass();
+  watch.close();
+  await hear(place(1, 5, 500), { serial: 2n });
+  expect(ends).toEqual(["AAABovks-TC8-Q"]);
 });
