@@ -34,7 +34,13 @@ function rig() {
     more: MessageInitShape<typeof WatchedSchema> = {},
   ) => {
     const ids = concat(bigEndian(time * 2 ** 16, 8), bigEndian(epoch * 256, 4), bigEndian(seq, 4));
-    watches.take({ ...create(WatchedSchema, more), serial: more.serial ?? 1n, numbers: [0], ids, posts: [BigInt(posts)] });
+    watches.take({
+      ...create(WatchedSchema, more),
+      serial: more.serial ?? 1n,
+      numbers: [0],
+      ids,
+      posts: [BigInt(posts)],
+    });
     return pass();
   };
   const answer = (span: MessageInitShape<typeof SpanSchema>) => {
