@@ -317,6 +317,9 @@ func (d *Desk) answer(t *ticket, outcome apply.Outcome, holders []string) {
 	ack := &wire.Ack{Problem: outcome.Problem, TimeMs: outcome.TimeMs, Term: d.term, Window: d.window(t.user)}
 	if outcome.Problem == nil {
 		ack.Id, ack.SavedBy = outcome.ID[:], holders
+		if outcome.ID.Epoch() > 0 {
+			ack.Ends = chain.FormatEnds(apply.EndsOf(d.log.Progress()))
+		}
 		if d.lateness.QueueStands(d.now) {
 			ack.TimeMs = d.log.Now().UnixMilli()
 		}

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
@@ -46,13 +47,7 @@ func (v *View) endOf(epoch uint32) (end chain.Stamp, had bool) {
 	return 0, false
 }
 
-func (v *View) ends() []chain.End {
-	ends := make([]chain.End, len(v.Progress.Ends))
-	for i, end := range v.Progress.Ends {
-		ends[i] = chain.End{Epoch: end.Epoch, Stamp: chain.Stamp(end.Stamp)}
-	}
-	return ends
-}
+func (v *View) ends() []chain.End { return apply.EndsOf(v.Progress) }
 
 // SetRivalled takes netmap.Shard.Rivalled.
 func (s *Shard) SetRivalled(epoch uint32) { s.rivalled.Store(epoch) }

@@ -28,13 +28,13 @@ test("a reader in an epoch that a restored backup never had keeps what both shar
   await copyFolders(network, "", ".backup");
   await network.command("network", "check", "--wait=30s");
   await force();
-  await say(writer, "talk", ["lost"]);
+  const receipts = await say(writer, "talk", ["lost"]);
 
   const before = await network.client("bob", { storage });
   const had = listen(before, "talk", { start: "beginning" });
   await expect.poll(async () => [had.texts.length, (await before.stored("talk")).length]).toEqual([3, 3]);
   const lasts = [(await before.history("talk")).messages.at(-1), (await before.stored("talk")).at(-1)];
-  const cursors: Cursor[] = JSON.parse(JSON.stringify(lasts));
+  const cursors: Cursor[] = JSON.parse(JSON.stringify([...lasts, ...receipts]));
   await before.close();
 
   await copyFolders(network, ".backup", "");

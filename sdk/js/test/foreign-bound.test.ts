@@ -30,3 +30,14 @@ test("a place in one channel is refused for others", () =>
     await expect(subscribe()).rejects.toMatchObject(invalid);
     expect(await client.history(["a", "b"], { after: { seq: 0, epoch: 0 } })).toHaveLength(2);
   }));
+
+test("a receipt bounds another channel's history as its ID does", () =>
+  Model.play({}, async (model) => {
+    const client = await model.client("ada");
+    model.post("b", "before");
+    await client.history("b");
+    const after = await (await client.send("a", "hello")).saved;
+    model.post("b", "after");
+    expect(await client.history("b", { after })).toEqual(await client.history("b", { after: after.id }));
+    expect(() => client.subscribe("b", () => {}, { after })).toThrow("same channel");
+  }));

@@ -6,6 +6,7 @@ import type { Writer } from "../device/writer.js";
 import { closedError, maybeSavedError, ShardlineError } from "../errors.js";
 import { type Ack, Code, type Problem } from "../gen/wire_pb.js";
 import { checkKind, checkName, MAX_PAYLOAD_BYTES } from "../limits.js";
+import { withEnds } from "../protocol/cursor.js";
 import { epochAt, formatId, parseId, seqAt, timeAt } from "../protocol/id.js";
 import type { Identity } from "../protocol/identity.js";
 import type { PublicKey } from "../protocol/public-key.js";
@@ -203,18 +204,13 @@ export class Outbox implements Decisions<Entry, Link> {
       review(problem, byHome) === problem ? problem : { ...problem, code: Code.OUT_OF_ORDER, retryMs: APPEAL_MS };
   }
 
-  saved(entry: Entry, { id, savedBy }: Ack): void {
+  saved(entry: Entry, { id, savedBy, ends }: Ack): void {
     // If this write is lost the post is sent again, and its key gets the same answer.
     this.forget(entry);
     void this.erase([entry.storedAs, ...entry.copies], false);
     const data = view(id);
-    entry.outcome.resolve({
-      id: formatId(id),
-      seq: seqAt(data, 0),
-      epoch: epochAt(data, 0),
-      time: timeAt(data, 0),
-      savedBy,
-    });
+    const cursor = withEnds({ seq: seqAt(data, 0), epoch: epochAt(data, 0), time: timeAt(data, 0) }, ends);
+    entry.outcome.resolve({ channel: entry.channel, id: formatId(id), ...cursor, savedBy });
     this.update(entry, "saved");
   }
 

@@ -9,10 +9,12 @@ import { handleFor } from "../util/handle.js";
 
 /** The network's word that a post is on two bridges' disks. It is also the cursor just after the post. */
 export interface Receipt {
+  readonly channel: string;
   readonly id: string;
   readonly seq: number;
   readonly epoch: number;
   readonly time: number;
+  readonly ends?: string;
   readonly savedBy: readonly string[];
 }
 
