@@ -12,6 +12,7 @@ It was known from [the work on rollbacks](../rollbacks.md), and model-run tester
 | Whole hosts go back to snapshots: all three, or two while the third has heard nothing since | Fixed by [marks](../marks.md). The shard stalls, and `status` says why. |
 | Virtual machines resume with old memory | Fixed. A jump of the clocks counts as a restart. |
 | Three hosts lose all, and start from a map older than the first `network check` | Fixed by marks. |
+| All that was saved since the snapshots was saved in the last second | Narrowed to milliseconds by [early marks](#the-last-second). |
 | Nothing tells the senders | A limit, below. |
 
 ## Why the seats cannot tell
@@ -28,9 +29,19 @@ a start can wait for half of however many other bridges there are, which on thre
 Marks move the same argument out to the bridges that answer. If none of them has a mark beyond the snapshots, every byte that the seats can learn is again the same in both runs. That is so in four cases.
 
 - The network has three bridges, or the others went back too.
-- The messages were saved in the last second, or while the shard was cut off from the other bridges. Only storing the mark before the ack would change that, which would make every ack depend on bridges outside the shard.
+- The messages were saved in the last milliseconds, or while the shard was cut off from the other bridges. Only storing the mark before the ack would change that, which would make every ack depend on bridges outside the shard.
 - The bridges that have the mark are in the half that does not answer. They prove the rollback when they are back.
 - A machine resumes with old memory, and its clocks show nothing: they are not set, or both are put forward by under 30 s. To itself and to the other seats it has then been paused.
+
+## The last second
+
+A mark used to leave the shard only at the feeds' next tick. Now a leader also sends it to one bridge outside the shard as it applies the entry, at most once in 20 ms. Any one mark that is later than the snapshots is enough.
+On four real bridges on one machine, three hosts were stopped as soon as the only post since their snapshots had its ack, and were put back. Before the change the shard went on silently in 8 of 8 runs, and after it in none of 8.
+
+It costs one small frame for each such mark, and the ack waits for nothing. That is also why it only narrows the case. The mark can be lost on its way, wait behind a busy bridge's other work, or reach a bridge that dies within a tick.
+The hosts that are left then hold the same bytes as if the post had never been made. Holding the ack until the mark is stored was not built: with one outsider, its failure would either stop all saving, or need a timeout that opens the same hole.
+
+`TestEarlyMarksGoToTheOutsidersThatAnswerInTurn` covers the choice of the bridge and the pace.
 
 ## The senders
 
