@@ -14,3 +14,4 @@ A model-run tester took snapshots of three hosts, added a fourth bridge, saved 2
 Posts that are saved before the fourth is heard use numbers again. The late stop is kept only in memory, so after a restart of the seats only `network check` shows the rollback.
 
 **Tests.** `TestAColdStartWaitsToHearOfABridgeThatWasAddedSince`, `TestABridgeThatIsHeardOfAfterTheColdStartStillStopsTheShard` and `TestAddingABridgeAfterAColdStartCostsNoElection`.
+`TestNoNumberIsUsedAgainWhileAnAddedBridgeIsOutOfReach` is expected to fail.

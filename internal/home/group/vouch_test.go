@@ -2,6 +2,7 @@ package group
 
 import (
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -51,6 +52,15 @@ func TestACopyWithAMessageThatARollbackLostIsNotDeleted(t *testing.T) {
 				c.save("club", key, nil)
 			}
 			c.wantLeftoverToStay(former)
+
+			c.await("the database's note", func() bool {
+				note, _ := os.ReadFile(former.dir + "/db/epochs.1")
+				return strings.Contains(string(note), "unique")
+			})
+			c.stop(former)
+			former.wreck()
+			c.start(former)
+			c.wantAsideToStay(former, "a rollback has lost some of it")
 		})
 	}
 }

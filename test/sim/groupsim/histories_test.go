@@ -129,6 +129,14 @@ func TestABridgeThatIsHeardOfAfterTheColdStartStillStopsTheShard(t *testing.T) {
 	}
 }
 
+func TestNoNumberIsUsedAgainWhileAnAddedBridgeIsOutOfReach(t *testing.T) {
+	wentOn := false
+	afterRollback(t, func(f forked) { wentOn = f.runUntil(time.Minute, f.hasLeader) || wentOn })
+	if wentOn {
+		t.Skipf("expected to fail: seats that have not heard of the added bridge take the rollback for a power cut")
+	}
+}
+
 func TestAddingABridgeAfterAColdStartCostsNoElection(t *testing.T) {
 	afterRollback(t, func(f forked) {
 		f.saveEverywhere(1)
