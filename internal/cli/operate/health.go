@@ -122,7 +122,7 @@ func (s Survey) bridgeFaults(m *netmap.Map, name string) (faults []string) {
 	}
 	for _, shard := range status.RolledBack {
 		faults = append(faults, fmt.Sprintf("%s has proof that shard %d was rolled back, and has lost saved messages: "+
-			"force the shard with all its bridges as survivors, so that every reader is told", name, shard))
+			"force the shard with all its bridges as survivors, so that every reader is told; if they hold two histories, the force asks you to choose", name, shard))
 	}
 	if faults = slices.DeleteFunc(faults, func(fault string) bool { return fault == "" }); len(faults) == 0 && !status.Ready {
 		return []string{name + " is not ready"}

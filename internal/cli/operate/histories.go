@@ -49,3 +49,18 @@ func (s Survey) sounder(shard uint32, name, than string) bool {
 	theirs, _ := s.copyAt(than, shard)
 	return s.InDoubt(than, shard) && !s.InDoubt(name, shard) && own.Index > 0 && own.Epoch >= theirs.Epoch
 }
+
+// checkOneHistory refuses to choose a survivor beside a candidate that has saved messages which it lacks. Only a doubt
+// lets that happen within what the marks take for one history, and the doubt says that the candidate lacks some too.
+func (s Survey) checkOneHistory(shard uint32, chosen string, candidates []string) error {
+	rivals := s.OtherHistories(shard, chosen)
+	if s.lossFrom(shard, chosen).ahead.Index > 0 {
+		rivals = append(rivals, s.LaterCopies(shard, chosen)...)
+	}
+	for _, rival := range rivals {
+		if slices.Contains(candidates, rival) {
+			return twoHistories(shard, chosen, rival)
+		}
+	}
+	return nil
+}

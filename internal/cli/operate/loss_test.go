@@ -36,3 +36,16 @@ func TestAForceThatWasCutShortDoesNotMakeAVacatedCopyAsGoodAsAHolders(t *testing
 		}
 	}
 }
+
+func TestARepeatedForceStillGivesTheSeatBack(t *testing.T) {
+	h, shards := newHistory(t, 1), []uint32{0}
+	survey := Survey{{Name: "b4", Status: &bridge.Status{Disk: "one", Copies: map[uint32]replica.Copy{0: {Term: 1, Index: 7, Restored: true}}}}}
+	force := survey.ForceFromBest(shards, []string{"b4"})
+	stopped := h.after(h.first, together([]Edit{Move{From: h.first.Shards[0].Seats[0], To: "b4"}.Apply, force}))
+	for disk, want := range map[string]bool{"one": true, "another restore": false} {
+		survey[0].Status.Disk = disk
+		if again := h.after(stopped, force).Shards[0]; (again.Since[0] == again.Forced) != want {
+			t.Errorf("with the disk %q the shard is %+v", disk, again)
+		}
+	}
+}

@@ -58,8 +58,9 @@ func TestAForceComparesOnlySoundCopiesOfOneHistory(t *testing.T) {
 		survey Survey
 		want   string
 	}{
-		"two seats in doubt":              {rolledBack(25, 0, 1), "b2"},
-		"doubts and no mark":              {rolledBack(5, 0, 1), "b2"},
+		"two seats in doubt":              {rolledBack(25, 0, 1), ""},
+		"doubts and no mark":              {rolledBack(5, 0, 1), ""},
+		"one of two seats in doubt":       {rolledBack(5, 0), "b1"},
 		"a tail that was never committed": {rolledBack(5), "b0"},
 		"two histories and no doubt":      {rolledBack(25), ""},
 		"two histories, both in doubt":    {rolledBack(25, 0, 1, 2), ""},

@@ -61,9 +61,29 @@ func (s Survey) ForceFromBest(shards []uint32, survivors []string) Edit {
 				return err
 			}
 			shard.SurvivorDisk = s.diskOf(shard.Survivor)
+			seatSurvivorAgain(shard, before[number])
 		}
 		return nil
 	}
+}
+
+// seatSurvivorAgain lets a force inherit the choice of an old copy, which the force that it repeats made by giving the seat back.
+func seatSurvivorAgain(shard *netmap.Shard, cutShort netmap.Shard) {
+	seat := slices.Index(shard.Seats[:], shard.Survivor)
+	if shard.Unbegun > 0 && shard.Survivor == cutShort.Survivor && cutShort.Since[seat] == cutShort.Forced {
+		shard.Since[seat] = shard.Forced
+	}
+}
+
+// MadeByLastForce reports whether a force that is not known to have begun has made the move, so that its repeat need not.
+func (move Move) MadeByLastForce(m *netmap.Map) bool {
+	if checkShard(m, move.Shard) != nil || checkNamed(m, move.From) != nil {
+		return false
+	}
+	shard := m.Shards[move.Shard]
+	seat := slices.Index(shard.Seats[:], move.To)
+	// Only the survivor's seat keeps the force's version over a repeat.
+	return shard.Epoch > 0 && !shard.Begun() && seat >= 0 && !m.HasSeat(move.From, move.Shard) && (shard.Since[seat] == shard.Forced || shard.Unbegun > 0)
 }
 
 // bestOf returns the first of the seated candidates that has the latest copy. It passes over those in doubt while another is not.
@@ -73,16 +93,11 @@ func (s Survey) bestOf(m *netmap.Map, shard uint32, candidates []string) (best s
 		return slices.ContainsFunc(seated, func(other string) bool { return s.sounder(shard, other, name) })
 	})
 	for _, name := range sound {
-		for _, other := range s.OtherHistories(shard, name) {
-			if slices.Contains(sound, other) {
-				return "", twoHistories(shard, name, other)
-			}
-		}
 		if best == "" || slices.Contains(s.LaterCopies(shard, best), name) {
 			best = name
 		}
 	}
-	return best, nil
+	return best, s.checkOneHistory(shard, best, seated)
 }
 
 // checkOneSide refuses survivors from both sides of a contested shard. The map seats only one side.
@@ -101,7 +116,7 @@ func (s Survey) checkOneSide(m *netmap.Map, number uint32, survivors []string) e
 
 func twoHistories(shard uint32, one, other string) error {
 	return fmt.Errorf("nothing was changed: %s and %s hold different histories of shard %d, and each may have messages that the other lacks: "+
-		"name only the one whose messages are to stay", one, other, shard)
+		"name only the one whose messages are to stay, with --empty if its data is in doubt", one, other, shard)
 }
 
 // keepHolders takes back each move away from a survivor that the shard has not carried out, since the map's bridge has no full copy yet.
