@@ -41,7 +41,11 @@ func ranApart(t *testing.T) bool {
 	child := exec.Command(program, "-test.v", "-test.run="+only,
 		fmt.Sprint("-test.short=", testing.Short()), fmt.Sprint("-test.timeout=", limit))
 	child.Env = append(os.Environ(), apartVariable+"=1", "GOMAXPROCS=1", "GORACE=atexit_sleep_ms=0 "+os.Getenv("GORACE"))
-	if output, err := child.CombinedOutput(); err != nil || !bytes.Contains(output, []byte("--- PASS: "+t.Name()+" ")) {
+	output, err := child.CombinedOutput()
+	if err == nil && bytes.Contains(output, []byte("--- SKIP: "+t.Name()+" ")) {
+		t.Skipf("it was skipped in its own process:\n%s", output)
+	}
+	if err != nil || !bytes.Contains(output, []byte("--- PASS: "+t.Name()+" ")) {
 		t.Fatalf("it did not pass in its own process (%v):\n%s", err, output)
 	}
 	return true
