@@ -1,9 +1,23 @@
-# Bridges that a force unseated go on acknowledging posts, which are then lost without a choice
+# Bridges that a force unseated went on acknowledging posts, which were then lost without a choice
 
-**State:** open
+**State:** fixed
 
-A model-run tester cut two bridges and a peer off, and forced the shard on the other side. Three posts were acknowledged on the far side, and none was in the history once the sides met.
+**Found** by a model-run tester, who cut two bridges and a peer off, and forced the shard on the other side. Three posts were acknowledged on the far side, and none was in the history once the sides met.
 
-**Cause.** The old pair needs nobody's word to go on in its epoch, and only a second force makes a shard contested.
+**Cause.** The old pair needs nobody's word to go on in its epoch. It kept its copy when it heard of the force, and nothing used that.
 
-**No fix has been tried yet.** The force could record the latest mark whose loss the operator accepted. A returning bridge with a later mark of that epoch could then stop the shard for a choice.
+**Fix.** The force's fact names the holders that did not answer, and after [rival forces](K14.md) every unseated bridge with a copy. Such a bridge hands the leader its committed posts from past the survivor's end, and the leader saves them under their send keys.
+The keys make a repeat harmless, so no state is stored. Posts that were deleted, erased or have expired stay out, as do those sent after a revocation that the far side had missed.
+
+**Options that were passed over.**
+
+- Stopping the shard for a choice, as 0.7.0 did, still loses one side's posts, and stalls a shard that was running.
+- Taking posts from every former seat would undo a restore that was meant to go back. It would also have brought back, at the upgrade, what forces had lost months before. So forces of earlier releases hand nothing in.
+- A new kind of link would have replaced Raft's own at a bridge of 0.8.1. So the posts follow an inquiry, and only a leader that invites them gets any.
+
+**Cost.** The posts get new IDs and times, and [can follow their sender's later ones](stranded-posts-return-out-of-order.md). They are saved one commit at a time. A named bridge reads its copy once after each start. A force's fact grows by up to about 110 bytes.
+
+**What still is not saved again.** A post whose key has since been used for another payload, which the leader logs. The posts of a bridge that is removed before it returns, that is given a seat before it has handed them in, or whose copy is in a `damaged-N` folder.
+A record does not name its grant, so a post under an issuer that was dropped meanwhile does come back.
+
+**Tests.** `TestPostsThatUnseatedBridgesAcknowledgedAreSavedAgainWhenTheSidesMeet`, `TestRivalForcesStopTheirShardWhenTheyMeet`, `TestStrandedPostsAreSavedOnceAndInOrderWhateverTheLimits` and `TestNoStrandedPostReturnsThatWasDeletedErasedOrSentUnderARevocation`.

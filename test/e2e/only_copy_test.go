@@ -28,7 +28,7 @@ func spoilPost(bridge *cluster.Node, id shardline.ID, inLog bool) {
 }
 
 // wantLostBlock checks that the posts are whole but for a few around the tenth, and returns how many those are.
-func wantLostBlock(t *testing.T, messages []httpapi.Message, ids []shardline.ID) (lost int) {
+func wantLostBlock(t *testing.T, messages []httpapi.Message, ids []shardline.ID, costly bool) (lost int) {
 	t.Helper()
 	for i, id := range ids {
 		if m := messages[i]; m.Lost && m.Deleted && m.Seq == id.Seq() {
@@ -37,14 +37,16 @@ func wantLostBlock(t *testing.T, messages []httpapi.Message, ids []shardline.ID)
 			t.Errorf("post %d has become %v, %.20q", id.Seq(), m.ID, cluster.Payload(m))
 		}
 	}
-	if !messages[9].Lost || lost > 3 {
+	if messages[9].Lost != costly || lost > 3 || lost > 0 && !costly {
 		t.Errorf("a block of three posts has cost %d", lost)
 	}
 	return lost
 }
 
 func TestEveryReaderIsToldOfThePostsThatABadBlockInAnOnlyCopyHasCost(t *testing.T) {
-	for name, inLog := range map[string]bool{"in the records": false, "in the log too": true} {
+	for name, harm := range map[string]struct{ logDropped, inLog bool }{
+		"in the records": {logDropped: true}, "in the log too": {inLog: true}, "beside a sound log": {},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1})
@@ -55,6 +57,12 @@ func TestEveryReaderIsToldOfThePostsThatABadBlockInAnOnlyCopyHasCost(t *testing.
 				ids = append(ids, sendSurely(t, peer, "talk", fmt.Sprint(seq), numberedText(seq+1)).ID)
 			}
 			awaitDeliveries(t, live, len(ids))
+			if harm.logDropped {
+				// A purge drops the log.
+				purged := sendSurely(t, peer, "aside", "key", "purged text")
+				cluster.Eventually(t, func() error { return peer.Client.Delete(patient(t), "aside", purged.ID) })
+				awaitOffTheDisks(t, c, "purged text")
+			}
 			survivor.Terminate()
 			survivor.Start() // Opening turns the write-ahead log into tables.
 			survivor.Terminate()
@@ -64,7 +72,7 @@ func TestEveryReaderIsToldOfThePostsThatABadBlockInAnOnlyCopyHasCost(t *testing.
 					bridge.Wipe()
 				}
 			}
-			spoilPost(survivor, ids[9], inLog)
+			spoilPost(survivor, ids[9], harm.inLog)
 			for _, bridge := range c.Bridges {
 				bridge.Launch()
 				bridge.AwaitAnswer()
@@ -73,15 +81,18 @@ func TestEveryReaderIsToldOfThePostsThatABadBlockInAnOnlyCopyHasCost(t *testing.
 			ids = append(ids, sendSurely(t, peer, "talk", "next", numberedText(21)).ID)
 
 			history, _ := cluster.History(t, peer, talk)
-			lost := wantLostBlock(t, history, ids)
+			costly := harm.logDropped || harm.inLog
+			lost := wantLostBlock(t, history, ids, costly)
 			awaitDeliveries(t, live, len(ids))
 			late := cluster.NewReader(t, peer, url.Values{"channel": {"talk"}, "after": {"start"}})
 			awaitDeliveries(t, late, len(ids))
-			if resets := live.Notices(httpapi.EventReset); len(resets) > 0 || live.Deliveries()[20].ID != ids[20] || !late.Deliveries()[9].Lost {
+			if resets := live.Notices(httpapi.EventReset); len(resets) > 0 || live.Deliveries()[20].ID != ids[20] || late.Deliveries()[9].Lost != costly {
 				t.Errorf("a reader that had it all got %v, and a new one %+v", resets, late.Deliveries()[9])
 			}
 			export := cluster.Try(t, "", "export", "--dir", c.Dir)
-			wantText(t, export.Stderr, fmt.Sprint(lost, " messages, of unknown users, were lost"))
+			if costly {
+				wantText(t, export.Stderr, fmt.Sprint(lost, " messages, of unknown users, were lost"))
+			}
 			if export.Err != nil || strings.Count(export.Stdout, `"lost":true`) != lost || strings.Count(export.Stdout, "<post") != len(ids)-lost {
 				t.Errorf("the export ended with %v, and has %d posts", export.Err, strings.Count(export.Stdout, "<post"))
 			}

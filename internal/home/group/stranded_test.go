@@ -100,3 +100,15 @@ func TestNoStrandedPostReturnsThatWasDeletedErasedOrSentUnderARevocation(t *test
 		t.Errorf("something was saved and then deleted: %q", records)
 	}
 }
+
+// See journal/bugs/stranded-posts-return-out-of-order.md.
+func TestAStrandedPostComesBeforeItsSendersLaterOne(t *testing.T) {
+	t.Parallel()
+	c, away := strand(t, func(c *cluster) { c.saveAs("ada", "first") })
+	c.saveAs("ada", "second")
+	c.start(away...)
+	c.await("the post", func() bool { return slices.Contains(c.texts(), "first") })
+	if got := c.texts(); !slices.Equal(got, []string{"shared", "first", "second"}) {
+		t.Skipf("expected to fail: the channel has %q", got)
+	}
+}

@@ -101,6 +101,9 @@ func (c *check) salvage(rots []store.Rot) error {
 	if err == nil {
 		holes, err = c.disk.FillFromAsides(c.ctx, c.host.netmap.Load(), holes)
 	}
+	if err == nil {
+		holes, err = c.disk.FillFromLogs(c.ctx, c.host.netmap.Load(), holes)
+	}
 	for pause := mendInterval; err == nil && len(holes) > 0; pause = min(2*pause, mendRest) {
 		if holes, err = c.fill(holes); err == nil && len(holes) > 0 && !rest(c.ctx, pause) {
 			return c.ctx.Err()

@@ -56,7 +56,14 @@ func (c stalled) wantAll(nodes ...*node) {
 }
 
 // spoil flips a bit of a message's ID, in the table of records or in that of send keys. Neither the log's nor the heads' has it.
+// A record could be made again from the log, so that goes first.
 func (c stalled) spoil(id chain.ID, inRecords bool) {
+	if inRecords {
+		c.write(func(saved replica.Saved) *replica.Write {
+			saved.Hard.BaseIndex, saved.Hard.BaseTerm = saved.Progress.Index, saved.Progress.Term
+			return &replica.Write{Hard: saved.Hard, Sync: true}
+		})
+	}
 	for _, name := range must(filepath.Glob(c.survivor.dir + "/db/*.sst")) {
 		data := must(os.ReadFile(name))
 		if at := bytes.Index(data, id[:]); at >= 0 && bytes.Contains(data, []byte("<bees 5>")) == inRecords {
@@ -68,18 +75,25 @@ func (c stalled) spoil(id chain.ID, inRecords bool) {
 	c.t.Fatal("no table has the message")
 }
 
-// logOnly appends a send to the stopped survivor's log.
-func (c stalled) logOnly(send *wire.Send) {
+// write changes the stopped survivor's log.
+func (c stalled) write(change func(replica.Saved) *replica.Write) {
 	folder := must(store.Lock(c.survivor.fs, c.survivor.dir))
 	defer folder.Close()
 	opened := must(folder.Open(c.netmap, slog.New(slog.DiscardHandler)))
 	defer opened.Close()
 	disk, saved, err := opened.Load(0)
 	must(0, err)
-	last := saved.Entries[len(saved.Entries)-1]
-	batch := &savepb.Batch{Stamp: uint64(chain.StampAt(time.Now())), Sends: [][]byte{savepb.Encode(send.Content)}}
-	entry := &raftpb.Entry{Term: last.Term, Index: new(last.GetIndex() + 1), Data: savepb.Encode(batch)}
-	must(0, disk.Write([]*replica.Write{{Entries: []*raftpb.Entry{entry}, Sync: true}}))
+	must(0, disk.Write([]*replica.Write{change(saved)}))
+}
+
+// logOnly appends a send to that log.
+func (c stalled) logOnly(send *wire.Send) {
+	c.write(func(saved replica.Saved) *replica.Write {
+		last := saved.Entries[len(saved.Entries)-1]
+		batch := &savepb.Batch{Stamp: uint64(chain.StampAt(time.Now())), Sends: [][]byte{savepb.Encode(send.Content)}}
+		entry := &raftpb.Entry{Term: last.Term, Index: new(last.GetIndex() + 1), Data: savepb.Encode(batch)}
+		return &replica.Write{Entries: []*raftpb.Entry{entry}, Sync: true}
+	})
 }
 
 func (c stalled) force(from *node, empty bool) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -24,6 +25,8 @@ type reconciliation struct {
 	blanked apply.Blanked
 	// keepsAll is set if nothing of the shard is known to have expired.
 	keepsAll bool
+	// deletions has, by channel, the IDs of those that the tombstones remember.
+	deletions map[string][]chain.ID
 }
 
 // reconciled is a channel as it was found, and how far its records have been followed.
@@ -48,6 +51,7 @@ func (s *Shard) reconcile(ctx context.Context, blanked apply.Blanked) (*reconcil
 			r.channels[name] = &reconciled{channel: c, last: c.gone}
 			return nil
 		})
+		err = cmp.Or(err, r.recallDeletions())
 		lower, upper := s.bounds(kindRecord)
 		err = cmp.Or(err, s.store.scan(s.store.db, lower, upper, func(key, value []byte) (bool, error) {
 			r.take(key, value)
@@ -111,6 +115,7 @@ func (r *reconciliation) advance(name string, c *reconciled, to apply.Mark, lack
 	p, next := periodOf(to.ID.Stamp()), c.last.ID.Seq()+1
 	if next <= lacksThrough {
 		r.holes = append(r.holes, Hole{leg{name, p, next, lacksThrough}})
+		c.countLost(r.deletions[name], to.ID, lacksThrough)
 	}
 	if p != c.period {
 		r.putStretch(r.batch, name, stretch{p, next})
@@ -130,5 +135,31 @@ func (r *reconciliation) finish(name string, c *reconciled) {
 	r.putChannel(r.batch, name, c.channel)
 	if c.head.ID.Compare(r.newest) > 0 {
 		r.newest = c.head.ID
+	}
+}
+
+func (r *reconciliation) recallDeletions() error {
+	r.deletions = map[string][]chain.ID{}
+	return r.EachTombstone(func(t apply.Tombstone) error {
+		if t.Deletion != nil {
+			r.deletions[t.Channel] = append(r.deletions[t.Channel], t.Deletion.ID())
+		}
+		return nil
+	})
+}
+
+// countLost tallies the deletions that lay in a hole, which would otherwise pass for lost posts.
+func (c *reconciled) countLost(deletions []chain.ID, next chain.ID, through uint64) {
+	var seqs []uint64
+	for _, id := range deletions {
+		if follows(id, c.last.ID) && id.Seq() <= through && id.Epoch() == next.Epoch() && id.Stamp() <= next.Stamp() {
+			seqs = append(seqs, id.Seq())
+		}
+	}
+	slices.Sort(seqs)
+	for _, seq := range slices.Compact(seqs) {
+		if c.seen.others++; seq > c.head.ID.Seq() {
+			c.tally.others++
+		}
 	}
 }

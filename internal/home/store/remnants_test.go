@@ -77,3 +77,19 @@ func (c *onlyCopy) setAsideWithout(table string) {
 		}
 	}
 }
+
+func TestADeletionThatIsLostWithItsChannelsHeadDoesNotCountAsAPost(t *testing.T) {
+	t.Parallel()
+	c := newOnlyCopy(t)
+	c.posts(2)
+	ok(c.store.db.Flush())
+	lost := c.commit(deletion(3, "ada", false, must(c.Head("club")).ID)).ID
+	ok(c.store.db.Delete(c.keyOf("club", lost), nil))
+	c.posts(1)
+	ok(c.store.db.Delete(c.channelKey("club"), nil))
+	c.setAsideWithout("")
+	c.force()
+	if got := must(c.Summary("club", false)).Posts; got != 3 {
+		t.Errorf("3 posts count as %d", got)
+	}
+}
