@@ -9,6 +9,6 @@
 **Fix.** A post behind a blanked one that has no tombstone under its key is kept. A deletion there still needs the proof.
 Having the purge keep a hash of the salt would be exact, but would do nothing for folders that are purged already.
 
-**Cost.** If the unapplied log has a post that was turned away because the earlier key had been saved with another salt, such a recovery now saves it.
+**Cost.** If the unapplied log has a post that was turned away because the earlier key had been saved with another salt, such a recovery now [saves it](force-cannot-know.md).
 
 **Test.** `TestARecoveryKeepsALoggedPostBehindOneThatHasExpired`.

@@ -182,7 +182,8 @@ func (f forceFlags) seatMoves(m *netmap.Map, shards []uint32) (moves []operate.M
 
 func describeLoss(m *netmap.Map, survey operate.Survey, shard uint32, next netmap.Shard) {
 	say(fmt.Sprintf("shard %d would start epoch %d from the disk of %s.", shard, next.Epoch, next.Survivor))
-	say("  Every saved message that is not on that disk is lost for good, and subscribers that had one get a reset.")
+	say("  Every saved message that is not on that disk is lost for good, unless a holder that does not answer returns with it.")
+	say("  Subscribers that had such a message get a reset.")
 	if next.Empty {
 		say("  If that disk holds nothing of the shard, it begins with what can be recovered from a damaged-N there, or else with no messages.")
 		say("  If it has damaged messages that no other seat has, those are marked as lost.")

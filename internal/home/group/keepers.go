@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -101,13 +102,16 @@ func (sp *spreader) spread(ctx context.Context, ends map[uint32]store.Place) (er
 	errands, strays := map[identity.Key][]errand{}, h.strays.Load()
 	for shard := range uint32(len(m.Shards)) {
 		e, seated := errand{shard, setState{m.Shards[shard].Epoch, h.setsCut.Load(), ends[shard]}, keeperRecheck}, h.seat(shard) != nil
-		// Until a force, a seat has all of the set from its log.
 		needed := seated && e.epoch > 0
 		if strays != nil && (*strays)[shard] {
 			needed, e.recheck = true, strayRecheck
 		}
 		if !needed && e.end == (store.Place{}) {
-			continue
+			if !seated {
+				continue
+			}
+			// Until a force, the log brings all but the erasures. Asking once finds those that an emptied disk has lost.
+			e.recheck = math.MaxInt64
 		}
 		handedOver := !needed && !seated && strays != nil
 		for _, keeper := range sp.partners(shard) {

@@ -129,5 +129,5 @@ func PredatesEpochs(disk vfs.FS, dir string) bool {
 		_, err := disk.Stat(disk.PathJoin(path...))
 		return err == nil
 	}
-	return has(dir, databaseName) && !has(dir, databaseName, epochsName) && !has(dir, backupMark)
+	return has(dir, databaseName) && !has(dir, databaseName, epochsName) && !has(dir, backupMark) && !isCheckpoint(disk, dir)
 }

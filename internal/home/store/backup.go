@@ -128,10 +128,21 @@ func (s *Store) checkCopy(ctx context.Context, dir string) error {
 // isBackup reports whether the folder is a backup that no bridge has opened yet, and is being restored.
 func (f *Folder) isBackup() (bool, error) {
 	_, err := f.fs.Stat(f.fs.PathJoin(f.dir, backupMark))
-	if errors.Is(err, fs.ErrNotExist) || f.following {
+	switch unmarked := errors.Is(err, fs.ErrNotExist); {
+	case f.following || unmarked && !isCheckpoint(f.fs, f.dir):
 		return false, nil
+	case unmarked:
+		// Opening the database takes the other sign away.
+		return true, errors.Join(f.writeNote(f.dir, backupMark, ""), syncDir(f.fs, f.dir))
 	}
 	return err == nil, err
+}
+
+// isCheckpoint tells a backup whose mark has been lost: its database has tables, and none of the files that a bridge leaves there.
+func isCheckpoint(files vfs.FS, dir string) bool {
+	names, _ := files.List(files.PathJoin(dir, databaseName))
+	return len(onlyTables(slices.Clone(names))) > 0 &&
+		!slices.ContainsFunc(names, func(name string) bool { return name == "LOCK" || name == diskIDName || name == epochsName })
 }
 
 // checkManifest finds a backup whose manifest has lost its last record. Pebble takes that for a crash, and would
