@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/shardline/shardline/internal/proto/chain"
-	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -34,15 +33,23 @@ func TestAMessageGetsOneDeletionWhateverTheirKeys(t *testing.T) {
 	}
 }
 
+// renameByForce saves a post in a channel, and has a force save one in "club" that was only in the survivor's log.
+func renameByForce(t *testing.T, first string) (*cluster, chain.ID) {
+	c := stalled{cluster: startCluster(t, 1)}
+	c.survivor = c.nodes[0]
+	c.wantHistory(first, []chain.ID{c.save(first, "first", nil)}, c.nodes...)
+	c.stop(c.nodes...)
+	c.logOnly(newSend("club", "renamed", []byte("secret")))
+	c.force(c.survivor, false)
+	c.start(c.nodes...)
+	c.awaitCleared(c.nodes...)
+	records := c.history(c.survivor, "club")
+	return c.cluster, records[len(records)-1].ID()
+}
+
 func TestAMessageIsDeletedByItsIDOfAnEarlierEpoch(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 1)
-	c.save("club", "first", nil)
-	survivor := c.awaitLeader()
-	c.stop(c.nodes...)
-	c.publish(func(m *netmap.Map) { m.Shards[0].Epoch, m.Shards[0].Survivor = 1, survivor.name })
-	c.start(c.nodes...)
-	id := c.save("club", "renamed", []byte("secret"))
+	c, id := renameByForce(t, "club")
 	var acks [2]*wire.Ack
 	for i := range acks {
 		send := deletionOf(chain.NewID(id.Stamp(), id.Shard(), 0, id.Seq()))
@@ -73,15 +80,7 @@ func TestEraseReportsADeletionThatWasInvalid(t *testing.T) {
 
 func TestARepeatedDeletionGetsTheFirstAckByEitherIDAndUnderARandomKey(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 1)
-	// A seat may know its leader before it has an entry, and no epoch begins from an empty log while another seat has one.
-	c.wantHistory("club", nil, c.nodes...)
-	c.stop(c.nodes...)
-	c.publish(func(m *netmap.Map) {
-		m.Shards[0].Epoch, m.Shards[0].Survivor, m.Shards[0].Empty = 1, c.nodes[0].name, true
-	})
-	c.start(c.nodes...)
-	id := c.save("club", "renamed", nil)
+	c, id := renameByForce(t, "elsewhere")
 	former := chain.NewID(id.Stamp(), id.Shard(), 0, id.Seq())
 	sends := []*wire.Send{deletionOf(former), deletionOf(id), deletionOf(id)}
 	sends[0].Content.Key, sends[1].Content.Key = chain.DeletionKey(former), chain.DeletionKey(id)

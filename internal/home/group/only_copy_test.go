@@ -76,7 +76,7 @@ func TestATableThatNobodyMendsIsCutOutAndMendedLater(t *testing.T) {
 	}
 	c.wantAll(c.nodes...)
 	c.stop(c.nodes...)
-	c.spoil(c.ids["bees"][4], true)
+	c.flip(c.ids["bees"][4], true)
 	c.start(c.survivor)
 	disk := c.survivor.host.Load().seat(0).store
 	c.await("a compaction to fail", disk.HoldsUpCompactions)

@@ -64,6 +64,10 @@ func (c stalled) spoil(id chain.ID, inRecords bool) {
 			return &replica.Write{Hard: saved.Hard, Sync: true}
 		})
 	}
+	c.flip(id, inRecords)
+}
+
+func (c stalled) flip(id chain.ID, inRecords bool) {
 	for _, name := range must(filepath.Glob(c.survivor.dir + "/db/*.sst")) {
 		data := must(os.ReadFile(name))
 		if at := bytes.Index(data, id[:]); at >= 0 && bytes.Contains(data, []byte("<bees 5>")) == inRecords {
