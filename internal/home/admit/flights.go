@@ -102,7 +102,7 @@ func (d *Desk) take(t *ticket, judge apply.Judge) (*flight, error) {
 		outcome.Problem = CheckLevel(d.log.Progress().Level, send)
 	}
 	if !outcome.Decided() {
-		outcome = d.boots.overtaken(send, judge.Now)
+		outcome = d.boots.overtaken(t.Send, judge.Now)
 	}
 	if !outcome.Decided() {
 		outcome = d.charge(t)
@@ -130,7 +130,7 @@ func (d *Desk) launch(t *ticket, target apply.Name, now chain.Stamp) *flight {
 		d.deleting[target] = f
 	}
 	if boot, young := apply.BootOf(send, now); young {
-		d.boots.note(boot)
+		d.boots.note(boot, now)
 	}
 	if f.inReserve {
 		d.reserveBytes += send.HeldBytes()
