@@ -140,9 +140,9 @@ func (s Survey) seatChosenSide(m *netmap.Map, number uint32, survivors []string)
 	shard := &m.Shards[number]
 	for _, name := range survivors {
 		held, _ := s.copyAt(name, number)
-		seat := slices.IndexFunc(shard.Seats[:], func(seated string) bool { return !slices.Contains(survivors, seated) })
-		if shard.Contested && held.Index > 0 && !m.HasSeat(name, number) && seat >= 0 {
-			shard.Seats[seat] = name
+		rivals := slices.DeleteFunc(slices.Clone(shard.Seats[:]), func(seated string) bool { return slices.Contains(survivors, seated) })
+		if shard.Contested && held.Index > 0 && !m.HasSeat(name, number) && len(rivals) > 0 {
+			shard.Seats[slices.Index(shard.Seats[:], s.rivalToUnseat(number, rivals))] = name
 		}
 	}
 }

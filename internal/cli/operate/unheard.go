@@ -28,3 +28,15 @@ func (s Survey) unheardBy(draft, before *netmap.Map, number uint32) (unheard net
 	}
 	return unheard
 }
+
+// rivalToUnseat returns the one that may have most posts, since only a rival without a seat keeps its copy and hands them in.
+func (s Survey) rivalToUnseat(number uint32, rivals []string) string {
+	if silent := slices.IndexFunc(rivals, func(name string) bool { return s.Of(name).Status == nil }); silent >= 0 {
+		return rivals[silent]
+	}
+	return slices.MaxFunc(rivals, func(a, b string) int {
+		one, _ := s.copyAt(a, number)
+		other, _ := s.copyAt(b, number)
+		return endOf(one).Compare(endOf(other))
+	})
+}
