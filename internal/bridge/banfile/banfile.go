@@ -1,5 +1,6 @@
 // Package banfile keeps revocations on disk, a line for each: its checksum and its frame's form, in hexadecimal.
 // A line that is torn or damaged is passed over, since a bridge fetches what it lacks before it admits anyone.
+// An operator's folder fetches from nobody, so the commands ask for such lines.
 package banfile
 
 import (
@@ -45,22 +46,47 @@ func (f File) Read() ([]*wire.Ban, error) {
 
 // Recall is Read, and says whether the file has been marked by Complete.
 func (f File) Recall() (bans []*wire.Ban, complete bool, err error) {
-	file, err := f.FS.Open(f.Path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, false, nil
-	} else if err != nil {
-		return nil, false, err
-	}
-	text, err := io.ReadAll(file)
+	text, err := f.text()
 	for line := range bytes.Lines(text) {
-		var sum uint32
-		var raw []byte
-		ban := new(wire.Ban)
-		if _, err := fmt.Sscanf(string(line), "%x %x", &sum, &raw); err == nil && sum == crc32.ChecksumIEEE(raw) && ban.UnmarshalVTUnsafe(raw) == nil {
+		if ban, _ := parseLine(line); ban != nil {
 			bans = append(bans, ban)
 		}
 	}
-	return bans, bytes.Contains(text, []byte(completeLine)), errors.Join(err, file.Close())
+	return bans, bytes.Contains(text, []byte(completeLine)), err
+}
+
+// DamagedLines returns the numbers, from 1, of the lines that may have held a ban which Read leaves out.
+func (f File) DamagedLines() (numbers []int, _ error) {
+	text, err := f.text()
+	for i, line := range bytes.Split(text, []byte("\n")) {
+		line = bytes.TrimSpace(line)
+		if _, alone := parseLine(line); !alone && len(line) > 0 && string(line) != completeLine[1:] {
+			numbers = append(numbers, i+1)
+		}
+	}
+	return numbers, err
+}
+
+func (f File) text() ([]byte, error) {
+	file, err := f.FS.Open(f.Path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	text, err := io.ReadAll(file)
+	return text, errors.Join(err, file.Close())
+}
+
+// parseLine returns the ban with which a line begins, or nil. It is not alone if damage has taken the line break after it.
+func parseLine(line []byte) (_ *wire.Ban, alone bool) {
+	var sum uint32
+	var raw []byte
+	ban := new(wire.Ban)
+	if _, err := fmt.Sscanf(string(line), "%x %x", &sum, &raw); err != nil || sum != crc32.ChecksumIEEE(raw) || ban.UnmarshalVTUnsafe(raw) != nil {
+		return nil, false
+	}
+	return ban, len(line) == 2*crc32.Size+1+2*len(raw)
 }
 
 // Add returns once the bans are on disk.

@@ -32,8 +32,7 @@ func checkCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		leaderOf := func(shard uint32) string { return survey.Leader(network.Map, shard) }
-		if err := giveErasures(cmd.Context(), network, network.Map, leaderOf); err != nil {
+		if err := network.ReinstateAfter(cmd.Context(), survey); err != nil {
 			faults = append(faults, err.Error())
 		}
 		if len(faults) > 0 {

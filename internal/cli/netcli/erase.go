@@ -1,7 +1,6 @@
 package netcli
 
 import (
-	"context"
 	"errors"
 	"fmt"
 
@@ -9,7 +8,6 @@ import (
 
 	"github.com/shardline/shardline/internal/cli"
 	"github.com/shardline/shardline/internal/cli/operate"
-	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
 func eraseCommand() *cobra.Command {
@@ -31,12 +29,4 @@ func eraseCommand() *cobra.Command {
 		say(fmt.Sprintf("deleted %d messages of %q", deleted, args[0]))
 		return nil
 	})
-}
-
-// giveErasures has the bridge that to names for each shard delete what a force brings back of the users who were erased from this folder.
-func giveErasures(ctx context.Context, network *operate.Network, m *netmap.Map, to func(shard uint32) string) error {
-	if err := network.GiveErasures(ctx, m, to); err != nil {
-		return fmt.Errorf("a force may bring back messages of erased users, until `shardline network check` has passed: %w", err)
-	}
-	return nil
 }

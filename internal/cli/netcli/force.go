@@ -11,7 +11,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/shardline/shardline/internal/bridge/banfile"
 	"github.com/shardline/shardline/internal/cli"
 	"github.com/shardline/shardline/internal/cli/operate"
 	"github.com/shardline/shardline/internal/proto/netmap"
@@ -51,25 +50,9 @@ func forceCommand() *cobra.Command {
 		if !*yes {
 			return errors.New("nothing was changed: if the other bridges can come back, start them instead; if not, repeat this with --yes")
 		}
-		prepare := func(draft *netmap.Map, shards []uint32) {
-			repeatRevocations(cmd.Context(), network, draft, shards)
-			if err := giveErasures(cmd.Context(), network, draft, survivorsOf(draft, shards)); err != nil {
-				warn([]string{err.Error()})
-			}
-		}
-		choice := operate.Choice{Accepted: plan.survey, Edit: f.edit(plan.survey, plan.shards), Survivors: f.survivors, Prepare: prepare}
+		choice := operate.Choice{Accepted: plan.survey, Edit: f.edit(plan.survey, plan.shards), Survivors: f.survivors}
 		return network.ForceBest(cmd.Context(), choice, say)
 	})
-}
-
-// survivorsOf names the survivor of each forced shard, and nobody for any other.
-func survivorsOf(draft *netmap.Map, forced []uint32) func(shard uint32) string {
-	return func(shard uint32) string {
-		if !slices.Contains(forced, shard) {
-			return ""
-		}
-		return draft.Shards[shard].Survivor
-	}
 }
 
 // forcePlan is a force that the bridges, as surveyed, allow.
@@ -92,23 +75,9 @@ func (f forceFlags) plan(ctx context.Context, network *operate.Network, args []s
 			return p, err
 		}
 		if err = p.survey.CheckRunning(p.draft, p.shards); err == nil {
-			return p, p.survey.CheckSurvivors(network.Map, p.draft, p.shards)
+			return p, errors.Join(p.survey.CheckSurvivors(network.Map, p.draft, p.shards), network.CheckNotes())
 		} else if time.Now().After(deadline) {
 			return p, err
-		}
-	}
-}
-
-// repeatRevocations comes before the force, since no shard goes on without its survivor.
-func repeatRevocations(ctx context.Context, network *operate.Network, draft *netmap.Map, shards []uint32) {
-	survivors := map[string]bool{}
-	for _, shard := range shards {
-		survivors[draft.Shards[shard].Survivor] = true
-	}
-	for _, name := range slices.Sorted(maps.Keys(survivors)) {
-		if err := network.RepeatRevocations(ctx, *draft.Named(name)); err != nil {
-			warn([]string{fmt.Sprintf("%s could not be given this folder's revocations (%v): if its host is new, put %s.%s beside its map before it starts",
-				name, err, operate.MapFile, banfile.Name)})
 		}
 	}
 }
@@ -166,11 +135,16 @@ func (f forceFlags) seatMoves(m *netmap.Map, shards []uint32) (moves []operate.M
 		if err != nil || !whole || !slices.Contains(shards, shard) {
 			return nil, fmt.Errorf("--move: %.80q is not SHARD:FROM=TO, with a shard that is being forced", text)
 		}
-		moves = append(moves, operate.Move{Shard: shard, From: from, To: to})
+		if move := (operate.Move{Shard: shard, From: from, To: to}); !move.MadeByLastForce(m) {
+			moves = append(moves, move)
+		}
 	}
 	for _, old := range slices.Sorted(maps.Keys(f.replacements)) {
 		seats := slices.DeleteFunc(m.ShardsOf(old), func(shard uint32) bool { return !slices.Contains(shards, shard) })
-		if len(seats) == 0 || slices.Contains(f.survivors, old) {
+		made := func(shard uint32) bool {
+			return operate.Move{Shard: shard, From: old, To: f.replacements[old]}.MadeByLastForce(m)
+		}
+		if len(seats) == 0 && !slices.ContainsFunc(shards, made) || slices.Contains(f.survivors, old) {
 			return nil, fmt.Errorf("--replace: %q is a survivor, or has no seat in these shards", old)
 		}
 		for _, shard := range seats {

@@ -21,3 +21,19 @@ func TestAForceUnderRetentionSignsTheOperatorsTime(t *testing.T) {
 		}
 	}
 }
+
+func TestAForceThatWasCutShortIsRepeatedWithTheSameFlags(t *testing.T) {
+	for _, flags := range []forceFlags{{moves: []string{"0:d=c"}}, {replacements: map[string]string{"d": "c"}}} {
+		for seen, allowed := range map[uint64]bool{0: true, 6: false} {
+			m := &netmap.Map{
+				Version: 7,
+				Bridges: []netmap.Bridge{{Name: "a"}, {Name: "b"}, {Name: "c"}, {Name: "d"}},
+				Shards:  []netmap.Shard{{Seats: [netmap.Seats]string{"a", "b", "c"}, Epoch: 1, Forced: 5, Since: [netmap.Seats]uint64{2: 5}, Seen: seen}},
+			}
+			flags.survivors = []string{"a"}
+			if err := flags.edit(nil, []uint32{0})(m); (err == nil) != allowed {
+				t.Errorf("%+v, after a check at version %d: %v", flags, seen, err)
+			}
+		}
+	}
+}

@@ -23,8 +23,6 @@ type Choice struct {
 	Accepted  Survey
 	Edit      Edit
 	Survivors []string
-	// Prepare is called before the shards of a draft are forced.
-	Prepare func(draft *netmap.Map, shards []uint32)
 }
 
 // ForceBest is Force, and chooses again where another survivor has the best copy once the shard has stopped.
@@ -34,7 +32,9 @@ func (n *Network) ForceBest(ctx context.Context, c Choice, say func(string)) err
 		if err != nil {
 			return err
 		}
-		c.Prepare(draft, forcedBy(draft))
+		if err := n.reinstateBefore(ctx, draft); err != nil {
+			return err
+		}
 		return n.Force(ctx, c.Accepted, edit, say)
 	}
 	err := force(c.Edit)

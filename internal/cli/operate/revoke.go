@@ -70,12 +70,23 @@ func (n *Network) noteRevocation(token string, at time.Time) error {
 	if err != nil {
 		return err
 	}
-	return banfile.Beside(filepath.Join(n.Dir, MapFile)).Add([]*wire.Ban{access.Final(ban)})
+	return n.revocations().Add([]*wire.Ban{access.Final(ban)})
+}
+
+func (n *Network) revocations() banfile.File { return banfile.Beside(filepath.Join(n.Dir, MapFile)) }
+
+func (n *Network) checkRevocations() error {
+	lines, err := n.revocations().DamagedLines()
+	for _, line := range lines {
+		err = errors.Join(err, fmt.Errorf("line %d of %s is damaged: restore the file, or copy it from a bridge's host, or delete the line and revoke its user again",
+			line, n.revocations().Path))
+	}
+	return err
 }
 
 // RepeatRevocations has a bridge save all that were made from this folder, which a restored disk on a new host may lack.
 func (n *Network) RepeatRevocations(ctx context.Context, to netmap.Bridge) error {
-	bans, err := banfile.Beside(filepath.Join(n.Dir, MapFile)).Read()
+	bans, err := n.revocations().Read()
 	// One that is about to end may have by the bridge's clock. One of nobody, of one date or of a dropped issuer is from a bridge that shares the file.
 	bans = slices.DeleteFunc(bans, func(ban *wire.Ban) bool {
 		return ban.User == "" || ban.Exact || !access.Counts(ban, n.Map.Issuers) ||
@@ -90,7 +101,7 @@ func (n *Network) RepeatRevocations(ctx context.Context, to netmap.Bridge) error
 	}
 	// The issuer comes first, since bridges before 0.8.2 take no revocation that the network's key has signed.
 	issuer, err := n.issuer()
-	if err != nil {
+	if err != nil || !slices.Contains(n.Map.Issuers, identity.Of(issuer)) {
 		issuer = key
 	}
 	endpoint, err := link.NewEndpoint(identity.Generate(), nil)
