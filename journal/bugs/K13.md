@@ -27,6 +27,9 @@ So the bridge now follows the structure of every sound block and batch. It searc
 
 **Cost.** The folder is read once after each start, at about 150 MB a second, so a folder of over 45 GB takes longer than the 5 minutes. Sectors that the disk cannot read for 2 minutes become zeros in a file that is rewritten.
 
+**Behind a backup.** A purge waited for the whole of a backup, though it only must not empty a log that has yet to be copied. It now goes on once the backup has its files, and so beside the check of every table.
+On the bridge's own file system those files are links. `TestAPurgeDoesNotWaitForABackupThatHasAllItsFiles` failed first. A copy to another disk still holds the purge up, since it needs the old tables.
+
 **The limits.** No fix can reach a disk that is not running. Nor can a bridge tell that text is deleted if damage has taken the ID, user or send key that lay with it:
 those bytes are the same as those of a message that was not deleted, and may be its only copy.
 

@@ -32,8 +32,8 @@ func (s *Store) Backup(ctx context.Context, dir string, finish ...func(draft str
 	if err := checkVacant(files, dir); err != nil {
 		return err
 	}
-	s.copying.Lock()
-	defer s.copying.Unlock()
+	s.backingUp.Lock()
+	defer s.backingUp.Unlock()
 	if err := makeDurableDir(files, dir); err != nil {
 		return err
 	}
@@ -73,7 +73,9 @@ func (s *Store) draftBackup(ctx context.Context, draft string, finish []func(dra
 		return err
 	}
 	copied := files.PathJoin(draft, databaseName)
+	s.copying.Lock()
 	err := s.db.Checkpoint(copied, pebble.WithFlushedWAL())
+	s.copying.Unlock()
 	if err == nil {
 		err = s.checkCopy(ctx, copied)
 	}

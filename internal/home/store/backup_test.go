@@ -132,12 +132,12 @@ func TestOfTwoBackupsToOneFolderTheLoserLeavesTheWinnersCopy(t *testing.T) {
 	})), "/data")
 	id, results := s.save("club", "a", nil), make(chan error)
 	// Both find the folder empty before either copies.
-	s.store.copying.Lock()
+	s.store.backingUp.Lock()
 	for range 2 {
 		go func() { results <- s.store.Backup(t.Context(), "/backup") }()
 		<-looked
 	}
-	s.store.copying.Unlock()
+	s.store.backingUp.Unlock()
 	if first, second := <-results, <-results; (first == nil) == (second == nil) {
 		t.Fatalf("the backups ended with %v and %v", first, second)
 	}
@@ -187,5 +187,20 @@ func TestABackupThatIsCancelledCopiesNoFurtherTable(t *testing.T) {
 	s.save("club", "a", nil)
 	if err := s.store.Backup(ctx, "/backup"); !errors.Is(err, context.Canceled) || copied != 1 || len(must(memory.List("/backup"))) > 0 {
 		t.Errorf("after %d tables, it ended with %v", copied, err)
+	}
+}
+
+func TestAPurgeDoesNotWaitForABackupThatHasAllItsFiles(t *testing.T) {
+	files := vfs.NewMem()
+	s := open(t, files, "/data")
+	id := s.save("club", "a", nil)
+	ok(s.store.Backup(t.Context(), "/backup", func(string) error {
+		if err := s.store.wipeLogs(); err != nil {
+			t.Error(err)
+		}
+		return nil
+	}))
+	if head := must(open(t, files, "/backup").Head("club")); head.ID != id {
+		t.Errorf("the backup ends at seq %d", head.ID.Seq())
 	}
 }

@@ -51,6 +51,8 @@ type Store struct {
 	tables *pebble.Options
 	// copying keeps a purge from emptying a log that a backup has yet to copy.
 	copying sync.Mutex
+	// backingUp lets one backup run at a time.
+	backingUp sync.Mutex
 	// These each let in one at a time.
 	mending, recovering, linking sync.Mutex
 }
