@@ -47,7 +47,7 @@ A retry of such a post gets the error for a deleted message even if it is provab
 
 ## What retention lets go
 
-A tombstone goes when its message expires. We considered keeping the cutoff in the set as a floor, so that no restore could bring expired text back.
+A tombstone goes when its message expires. At first it left nothing, and [a restore could then undo the deletion](bugs/operator-restore-expires-given-erasure.md), so it now leaves a trace. We considered keeping the cutoff in the set as a floor, so that no restore could bring expired text back.
 But a restore is the only remedy for a retention that was set too short by mistake, and the floor would destroy it. So only the cutoff of the shard's present epoch counts anywhere.
 
 ## What it costs

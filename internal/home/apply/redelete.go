@@ -85,7 +85,7 @@ func (j Judge) Owed(t Tombstone) (*wire.Content, error) {
 // messageOf returns the message that the shard keeps and a tombstone covers, or nil. Stores of old
 // releases can have one key twice, so the ID comes first.
 func (j Judge) messageOf(t Tombstone) (chain.Record, error) {
-	if t.IsErasure() || t.Stamp() < j.Cutoff {
+	if t.IsErasure() || t.IsTrace() || t.Stamp() < j.Cutoff {
 		return nil, nil
 	}
 	for _, name := range []Name{{Channel: t.Channel, ID: t.Message.ID()}, t.Name()} {

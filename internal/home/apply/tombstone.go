@@ -2,6 +2,8 @@ package apply
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"encoding/base64"
 	"errors"
 	"slices"
 
@@ -9,13 +11,13 @@ import (
 	"github.com/shardline/shardline/internal/proto/chain"
 )
 
-// Tombstone says that a message has been deleted, in whichever epoch. A shard's tombstones are a set that only grows until
-// retention takes their messages. It lies outside the log, so no force takes any away, and two bridges merge theirs by union.
+// Tombstone says that a message has been deleted, in whichever epoch. A shard's tombstones are a set that only grows, though
+// retention leaves only their traces. It lies outside the log, so no force takes any away, and two bridges merge theirs by union.
 //
 // Seats learn of a tombstone at different times, so applying an entry never consults the set. A leader does before the log,
 // and so does a survivor, which begins its epoch alone.
 type Tombstone struct {
-	// Channel is empty in an erasure.
+	// Channel is empty in an erasure and in a trace.
 	Channel string
 	// Message is the erased record. Deletion is the record that deleted it, or nil if that is not known.
 	Message, Deletion chain.Record
@@ -33,7 +35,43 @@ func NewErasure(user string, through chain.ID) Tombstone {
 }
 
 // IsErasure reports whether the tombstone came from NewErasure.
-func (t Tombstone) IsErasure() bool { return t.Channel == "" }
+func (t Tombstone) IsErasure() bool { return t.Channel == "" && !t.IsTrace() }
+
+// IsTrace reports whether this is what retention has left of a tombstone: its message's ID and a salted hash, which name
+// no user or channel. A restore under a longer retention can bring that message back.
+func (t Tombstone) IsTrace() bool { return t.Channel == "" && len(t.Message.User()) == 0 }
+
+// Expires reports whether retention replaces the tombstone by a trace.
+func (t Tombstone) Expires() bool { return t.Channel != "" }
+
+// Under returns what a set keeps of the tombstone under a retention's cutoff.
+func (t Tombstone) Under(cutoff chain.Stamp) Tombstone {
+	if !t.Expires() || t.Stamp() >= cutoff {
+		return t
+	}
+	return NewTombstone("", chain.AppendRecord(nil, chain.Fields{ID: t.Message.ID(), Key: fingerprint(t.Message)}), nil)
+}
+
+// AllUnder is Under for each of some tombstones, in place.
+func AllUnder(cutoff chain.Stamp, all []Tombstone) []Tombstone {
+	for i, t := range all {
+		all[i] = t.Under(cutoff)
+	}
+	return all
+}
+
+// Traces reports whether a trace was left by the deletion of a record that has its stamp.
+func (t Tombstone) Traces(record chain.Record) bool {
+	return string(t.Message.Key()) == fingerprint(record)
+}
+
+// fingerprint leaves out the ID, which a force can change.
+func fingerprint(record chain.Record) string {
+	id := record.ID()
+	_, rest, _ := bytes.Cut(chain.AppendErased(nil, record), id[:])
+	sum := sha256.Sum256(rest)
+	return base64.RawURLEncoding.EncodeToString(sum[:16])
+}
 
 // ErasuresOutside picks the erasures that were carried out in another epoch, and so have not deleted all of this one's posts.
 func ErasuresOutside(epoch uint32, all []Tombstone) []Tombstone {

@@ -94,8 +94,7 @@ func (m merger) take(shard uint32, theirs *savepb.Merge) error {
 		return errors.New("the disk is full")
 	}
 	// Otherwise one that has expired here would get a new place, and go round again.
-	cutoff := m.host.cutoffOf(shard)
-	page = slices.DeleteFunc(page, func(t apply.Tombstone) bool { return t.Stamp() < cutoff })
+	page = apply.AllUnder(m.host.cutoffOf(shard), page)
 	return m.store.Deletions(shard).Merge(m.link.Remote, page, store.PlaceFromBytes(theirs.Through))
 }
 
@@ -222,7 +221,7 @@ func (s *seat) takeAllDeletions() error {
 	}
 	var erasures []apply.Tombstone
 	err := s.disk.EachTombstone(func(t apply.Tombstone) error {
-		if t.IsErasure() {
+		if t.IsErasure() || s.mayKeepTraced(t) {
 			erasures = append(erasures, t)
 		}
 		return nil

@@ -24,7 +24,7 @@ func (c *cluster) delete(id chain.ID) chain.ID {
 	return chain.IDFromBytes(ack.Id)
 }
 
-// tombstones returns the node's set of shard 0.
+// tombstones returns the node's set of shard 0, but for the traces.
 func (n *node) tombstones() (all []apply.Tombstone) {
 	for place := (store.Place{}); ; {
 		page, through, err := n.host.Load().store.Deletions(0).After(place)
@@ -32,7 +32,7 @@ func (n *node) tombstones() (all []apply.Tombstone) {
 			return all
 		}
 		for _, t := range page {
-			if t.AddsTo(all) {
+			if !t.IsTrace() && t.AddsTo(all) {
 				all = append(all, t)
 			}
 		}
@@ -242,7 +242,7 @@ func TestRetentionTakesTombstonesFromEveryBridge(t *testing.T) {
 func TestABridgeLetsGoOfASetThatItsKeepersHave(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 6, 1)
-	keepers := keepersOf(c.netmap, 0)
+	keepers := keepersOf(c.netmap, 0)[:netmap.Seats+outsideKeepers]
 	other := c.nodes[slices.IndexFunc(c.nodes, func(n *node) bool { return !slices.Contains(keepers, c.netmap.Named(n.name)) })]
 	c.start(c.nodes[1:]...)
 	must(0, other.host.Load().store.Deletions(0).Add(apply.NewErasure("ada", chain.ID{})))

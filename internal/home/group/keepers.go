@@ -21,6 +21,8 @@ import (
 // Whoever has any merges with those keepers: when its set has grown, after a start or a force, and now and then.
 const (
 	outsideKeepers = 2
+	// After silentAfter failed merges in a row, the next bridge in line stands in for an outside keeper.
+	silentAfter = 2
 
 	mergeInterval = 250 * time.Millisecond
 	// mergeRest follows a failure. After mergeIdle without work a link is closed.
@@ -29,7 +31,7 @@ const (
 	keeperRecheck, strayRecheck = time.Minute, 10 * time.Second
 )
 
-// keepersOf chooses the outside ones by rendezvous hashing, so that a change of the map moves few sets.
+// keepersOf lists the seats, and then all others in line. Rendezvous hashing orders those, so that a change of the map moves few sets.
 func keepersOf(m *netmap.Map, shard uint32) []*netmap.Bridge {
 	type candidate struct {
 		bridge *netmap.Bridge
@@ -45,7 +47,7 @@ func keepersOf(m *netmap.Map, shard uint32) []*netmap.Bridge {
 		}
 	}
 	slices.SortFunc(outside, func(a, b candidate) int { return slices.Compare(a.draw[:], b.draw[:]) })
-	for _, chosen := range outside[:min(len(outside), outsideKeepers)] {
+	for _, chosen := range outside {
 		keepers = append(keepers, chosen.bridge)
 	}
 	return keepers
@@ -135,7 +137,14 @@ func (sp *spreader) partners(shard uint32) []*netmap.Bridge {
 	if sp.keepers[shard] == nil {
 		sp.keepers[shard] = keepersOf(sp.netmap, shard)
 	}
-	partners := slices.Clip(sp.keepers[shard])
+	// A silent keeper stays a partner, so its stand-in keeps the set until it is back.
+	line, count := sp.keepers[shard], netmap.Seats
+	for answering := 0; count < len(line) && answering < outsideKeepers; count++ {
+		if sp.courierTo(line[count].Key).failures.Load() < silentAfter {
+			answering++
+		}
+	}
+	partners := slices.Clip(line[:count])
 	if s := sp.host.seat(shard); s != nil {
 		for _, other := range s.others() {
 			if holder := sp.netmap.WithKey(other.Key); holder != nil && !slices.Contains(partners, holder) {
@@ -174,7 +183,10 @@ func (sp *spreader) dispatch(ctx context.Context, keeper *netmap.Bridge, errands
 		defer c.busy.Store(false)
 		if err := c.run(ctx, keeper, errands); err != nil {
 			sp.host.config.Logger.Debug("cannot merge deletions", "with", keeper.Name, "error", err)
+			c.failures.Add(1)
 			rest(ctx, mergeRest)
+		} else {
+			c.failures.Store(0)
 		}
 	})
 }
@@ -184,6 +196,8 @@ type courier struct {
 	host  *Host
 	store *store.Store
 	busy  atomic.Bool
+	// failures counts the runs since the last that succeeded.
+	failures atomic.Int64
 	// done has a delivery for each shard.
 	done sync.Map
 	// link is closed by idle, or by the end of the context that release lets go of.

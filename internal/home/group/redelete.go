@@ -40,7 +40,7 @@ func (s *seat) keepHonouring() {
 func (s *seat) honour() error {
 	set, epoch := s.store.Deletions(s.shard), s.disk.Epoch()
 	place, err := set.Honoured()
-	// Erasures wait for the end, where one pass through the messages serves them all.
+	// Erasures and traces wait for the end, where one pass through the messages serves them all.
 	var erasures []apply.Tombstone
 	for err == nil {
 		page, through, err := set.After(place)
@@ -53,6 +53,11 @@ func (s *seat) honour() error {
 			return err
 		}
 		erasures, place = append(erasures, apply.ErasuresOutside(epoch, page)...), through
+		for _, t := range page {
+			if s.mayKeepTraced(t) && t.Message.ID().Epoch() != epoch {
+				erasures = append(erasures, t)
+			}
+		}
 	}
 	if err = cmp.Or(err, s.disk.AddErased(s.ctx, erasures)); err != nil {
 		return err
@@ -62,6 +67,11 @@ func (s *seat) honour() error {
 	}
 	s.honoured.Store(place)
 	return nil
+}
+
+// mayKeepTraced reports whether a tombstone is the trace of a message that has not expired in this seat's copy.
+func (s *seat) mayKeepTraced(t apply.Tombstone) bool {
+	return t.IsTrace() && t.Stamp() >= chain.Stamp(s.disk.Cutoff())
 }
 
 // redelete judges some tombstones by a copy that is current, with no retry of their messages left in the leader's log.

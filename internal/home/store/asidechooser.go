@@ -33,7 +33,7 @@ func (c *asideChooser) Pair(key, value []byte) {
 		return
 	}
 	all, _ := apply.DecodeTombstones(&encoded) // What is garbled here says nothing about the database.
-	all = slices.DeleteFunc(all, func(t apply.Tombstone) bool { return t.Stamp() < c.cutoffOf(shardOf(key)) })
+	all = apply.AllUnder(c.cutoffOf(shardOf(key)), all)
 	c.err = cmp.Or(c.err, c.store.Deletions(shardOf(key)).Add(all...))
 }
 

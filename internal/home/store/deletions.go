@@ -140,7 +140,9 @@ func (s *Shard) place(batch *pebble.Batch, t apply.Tombstone) error {
 	key, value := s.tombstonePair(t)
 	s.lastPlace = s.lastPlace.next(value)
 	_ = batch.Set(s.setKey(kindByPlace, s.lastPlace[:]), key[prefixBytes:], nil)
-	_ = batch.Set(append(s.byStampKey(t.Stamp()), s.lastPlace[:]...), key[prefixBytes:], nil)
+	if !t.IsTrace() {
+		_ = batch.Set(append(s.byStampKey(t.Stamp()), s.lastPlace[:]...), key[prefixBytes:], nil)
+	}
 	return nil
 }
 
@@ -301,7 +303,7 @@ func (s *Shard) NoteHonoured(epoch uint32, through Place) error {
 	})
 }
 
-// Expire lets go of some tombstones whose messages lie before a cutoff, and reports whether there may be more.
+// Expire leaves only the traces of some tombstones whose messages lie before a cutoff, and reports whether there may be more.
 func (d Deletions) Expire(cutoff chain.Stamp) (more bool, err error) {
 	s, steps := d.shard, 0
 	err = s.repair(func(batch *pebble.Batch) error {
@@ -309,18 +311,32 @@ func (d Deletions) Expire(cutoff chain.Stamp) (more bool, err error) {
 		if err != nil {
 			return err
 		}
-		return s.store.scan(s.store.db, s.byStampKey(0), s.byStampKey(cutoff), func(key, hash []byte) (bool, error) {
+		var expired []apply.Tombstone
+		err = s.store.scan(s.store.db, s.byStampKey(0), s.byStampKey(cutoff), func(key, hash []byte) (bool, error) {
 			steps++
 			own := s.setKey(kindTombstone, hash)
+			some, err := s.tombstonesUnder(own)
+			if err != nil && !errors.Is(err, ErrRotten) {
+				return false, err
+			}
+			// An erasure stays, and need not be met again.
+			if len(some) > 0 && !some[0].Expires() {
+				return steps < sweepSteps, batch.Delete(key, nil)
+			}
 			// The last place stays, since every cursor that is up to date names it.
 			if place := Place(key[prefixBytes+8:]); place != ends[s.number] {
 				_ = batch.Delete(key, nil)
 				_ = batch.Delete(s.setKey(kindByPlace, place[:]), nil)
-			} else if value, err := s.store.get(s.store.db, own); value == nil {
-				return steps < sweepSteps, err
+			} else if some == nil {
+				return steps < sweepSteps, nil
 			}
+			expired = append(expired, some...)
 			return steps < sweepSteps, batch.Delete(own, nil)
 		})
+		if err != nil {
+			return err
+		}
+		return s.addTombstones(batch, apply.AllUnder(cutoff, expired))
 	})
 	return steps == sweepSteps, err
 }

@@ -24,7 +24,9 @@ func (s *seat) deletedAfter(place Place) (ids []chain.ID, end Place) {
 			return ids, place
 		}
 		for _, t := range page {
-			ids = append(ids, t.Message.ID())
+			if !t.IsTrace() {
+				ids = append(ids, t.Message.ID())
+			}
 		}
 		place = through
 	}
@@ -90,6 +92,24 @@ func TestTombstonesExpireWithTheirMessagesAndCursorsHold(t *testing.T) {
 	s.wantDeleted(t, tombstone(3).Message.ID())
 	if news, _ := s.deletedAfter(end); len(news) > 0 {
 		t.Errorf("a bridge that had it all is told %v again", news)
+	}
+}
+
+func TestRetentionLeavesOneNamelessTraceOfATombstoneAndKeepsErasures(t *testing.T) {
+	s := open(t, vfs.NewMem(), "/data")
+	set, erasure := Deletions{s.Shard}, erasureAt(1)
+	ok(set.Add(erasure))
+	for range 2 {
+		ok(set.Add(tombstone(2)))
+		must(set.Expire(stampOf(3)))
+	}
+	all, _, err := set.After(Place{})
+	if len(must(all, err)) != 2 || !all[0].IsErasure() || !all[1].Traces(tombstone(2).Message) || s.count(kindTombstone) != 2 {
+		t.Fatalf("the set has %q", all)
+	}
+	other := chain.AppendRecord(nil, chain.Fields{ID: tombstone(2).Message.ID(), User: "bob"})
+	if name := all[1].Name(); name.User+name.Channel != "" || all[1].Traces(other) {
+		t.Errorf("the trace is %q", all[1])
 	}
 }
 

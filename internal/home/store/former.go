@@ -84,7 +84,7 @@ func (s *Shard) erasePage(batch *pebble.Batch, page []apply.Tombstone) error {
 	if err := s.read(s.store.db, kindProgress, &progress); err != nil {
 		return err
 	}
-	for _, t := range slices.DeleteFunc(page, apply.Tombstone.IsErasure) {
+	for _, t := range slices.DeleteFunc(page, func(t apply.Tombstone) bool { return t.IsErasure() || t.IsTrace() }) {
 		retry, err := s.Find(t.Name())
 		// Once retention has freed the key, the same text under it is a new post.
 		if err == nil && retry != nil && retry.ID() != t.Message.ID() && uint64(t.Stamp()) >= progress.Cutoff {

@@ -150,14 +150,18 @@ func (s *Shard) pastRot(key []byte) ([]byte, error) {
 	return nil, err
 }
 
-// AddErased adds a tombstone for each post of the copy that one of some erasures covers. That takes a pass through its messages.
+// AddErased adds a tombstone for each post of the copy that one of some erasures or traces covers. That takes a pass through its messages.
 func (s *Shard) AddErased(ctx context.Context, erasures []apply.Tombstone) error {
 	if len(erasures) == 0 {
 		return nil
 	}
-	byUser := map[string][]apply.Tombstone{}
-	for _, erasure := range erasures {
-		byUser[erasure.Name().User] = append(byUser[erasure.Name().User], erasure)
+	byUser, byStamp := map[string][]apply.Tombstone{}, map[chain.Stamp][]apply.Tombstone{}
+	for _, t := range erasures {
+		if t.IsTrace() {
+			byStamp[t.Stamp()] = append(byStamp[t.Stamp()], t)
+		} else {
+			byUser[t.Name().User] = append(byUser[t.Name().User], t)
+		}
 	}
 	s.changing.Lock()
 	ends := s.progress.GetEnds()
@@ -166,8 +170,12 @@ func (s *Shard) AddErased(ctx context.Context, erasures []apply.Tombstone) error
 	s.changing.Unlock()
 	err = cmp.Or(err, readErr)
 	visit := func(channel string, record chain.Record) error {
-		reaches := func(erasure apply.Tombstone) bool { return erasure.Reaches(asLogged(record.ID(), ends, postponed)) }
-		if record.Erased() || !record.Deletes().IsZero() || !slices.ContainsFunc(byUser[string(record.User())], reaches) {
+		logged := asLogged(record.ID(), ends, postponed)
+		reaches := func(erasure apply.Tombstone) bool { return erasure.Reaches(logged) }
+		traces := func(trace apply.Tombstone) bool { return trace.Traces(record) }
+		deleted := slices.ContainsFunc(byUser[string(record.User())], reaches) ||
+			slices.ContainsFunc(byStamp[record.ID().Stamp()], traces) || slices.ContainsFunc(byStamp[logged.Stamp()], traces)
+		if record.Erased() || !record.Deletes().IsZero() || !deleted {
 			return nil
 		}
 		return Deletions{s}.Add(apply.NewTombstone(channel, record, nil))

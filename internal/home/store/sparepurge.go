@@ -108,7 +108,7 @@ func (p *sparePurge) forgetReached(cutoff chain.Stamp) error {
 			reaches := func(t apply.Tombstone) bool {
 				// A retry is later than its message, and a post that the force has postponed was earlier.
 				id := t.Message.ID()
-				return t.IsErasure() || id.Stamp() <= text.last || id.Epoch() > p.copyEpoch && id.Seq() <= p.heads[t.Channel]
+				return t.IsErasure() || !t.IsTrace() && (id.Stamp() <= text.last || id.Epoch() > p.copyEpoch && id.Seq() <= p.heads[t.Channel])
 			}
 			if text.first < cutoff || text.last > 0 && slices.ContainsFunc(page, reaches) {
 				delete(p.clean, name)
