@@ -7,7 +7,6 @@ import (
 	"github.com/shardline/shardline/internal/bridge"
 	"github.com/shardline/shardline/internal/home/marks"
 	"github.com/shardline/shardline/internal/home/replica"
-	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/test/rig/testnet"
 )
 
@@ -29,7 +28,7 @@ func TestAForceOfARunningShardKeepsWhatWasSavedUntilItStopped(t *testing.T) {
 		preview.Of("bridge-2").Status.Process = running.Bridges[2].Status("").Process
 		_, err = peer.Send(t.Context(), "club", nil)
 		check(t, err)
-		choice := Choice{Accepted: preview, Edit: Force([]uint32{0}, survivors), Survivors: survivors, Prepare: func(*netmap.Map, []uint32) {}}
+		choice := Choice{Accepted: preview, Edit: Force([]uint32{0}, survivors), Survivors: survivors}
 		check(t, n.ForceBest(testnet.Context(t), choice, func(string) {}))
 		if forced := n.Map.Shards[0]; forced.Survivor == "bridge-2" || forced.Unbegun != 1 {
 			t.Fatalf("with survivors %v, the shard is %+v", survivors, forced)
