@@ -14,4 +14,4 @@ An erased record without a tombstone is later taken for a deleted one. So before
 
 **Limit.** A table of the spare that is damaged keeps its text until the refill ends, and the bridge warns of it. Rewriting it would hide the damage from the checks that follow when the spare is taken back.
 
-**Test.** `TestDeletedTextLeavesASpareThatCanStillBeTakenBack` failed first.
+**Test.** `TestDeletedTextLeavesASpareThatCanStillBeTakenBack` failed first. `TestDeletedTextLeavesADamagedTableOfASpare` shows the limit, and is expected to fail.

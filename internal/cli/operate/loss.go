@@ -74,6 +74,9 @@ func (s Survey) DescribeLoss(shard uint32, survivor string) (sentences []string)
 	case l.ahead.Index == 0:
 	case l.end.Index == 0 || l.ahead.Epoch != l.end.Epoch:
 		sentences = append(sentences, fmt.Sprintf("The shard had saved up to %v in epoch %d. All of that epoch is lost, unless a damaged-N has some.", l.ahead, l.ahead.Epoch))
+	case len(s.InStepWith(shard, survivor)) > 0:
+		sentences = append(sentences, fmt.Sprintf("The shard has saved up to %v, and %s follows it at %v. "+
+			"The entries between are lost only if no bridge that keeps its seat has them when the shard stops.", l.ahead, survivor, l.end))
 	default:
 		if l.ahead.Term > l.end.Term {
 			shared = min(shared, cmp.Or(l.ahead.TermStart, l.ahead.Index)-1)

@@ -1,11 +1,13 @@
 package operate
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/shardline/shardline/internal/bridge"
 	"github.com/shardline/shardline/internal/home/marks"
 	"github.com/shardline/shardline/internal/home/replica"
+	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
 func TestAForceTakesAnEpochThatNoBridgeHasSeen(t *testing.T) {
@@ -46,6 +48,38 @@ func TestARepeatedForceStillGivesTheSeatBack(t *testing.T) {
 		survey[0].Status.Disk = disk
 		if again := h.after(stopped, force).Shards[0]; (again.Since[0] == again.Forced) != want {
 			t.Errorf("with the disk %q the shard is %+v", disk, again)
+		}
+	}
+}
+
+// lagging is a survey in which b0 has yet to log the last entry that the other two have committed.
+func lagging(m *netmap.Map) Survey {
+	survey := running(m, 0, "b0", "b1", "b2")
+	for name, index := range map[string]uint64{"b0": 39, "b1": 40, "b2": 40} {
+		status := survey.Of(name).Status
+		status.Copies, status.Marks = map[uint32]replica.Copy{0: {Term: 1, Index: index}}, []marks.Mark{{Term: 1, Index: index, TermStart: 1}}
+	}
+	return survey
+}
+
+func TestARepeatedForceDoesNotGiveUpWhatTheShardSavedUntilItStopped(t *testing.T) {
+	h, shards := newHistory(t, 1), []uint32{0}
+	survey := lagging(h.first)
+	stopped := h.after(h.first, survey.ForceFromBest(shards, []string{"b0"}))
+	for survivor, allowed := range map[string]bool{"b0": false, "b1": true} {
+		forced := h.after(stopped, survey.ForceFromBest(shards, []string{survivor}))
+		if err := survey.CheckSurvivors(stopped, forced, shards); (err == nil) != allowed {
+			t.Errorf("a second force from %s gives %v", survivor, err)
+		}
+	}
+}
+
+func TestAPreviewCallsNothingLostThatASeatOfARunningShardHasYetToLog(t *testing.T) {
+	survey := lagging(newHistory(t, 1).first)
+	for _, cutOff := range []bool{false, true} {
+		survey.Of("b0").Status.Shards[0].OutOfTouch = cutOff
+		if said := survey.DescribeLoss(0, "b0"); strings.Contains(said[0], "entries are lost") != cutOff {
+			t.Errorf("cut off: %v: %s", cutOff, said)
 		}
 	}
 }

@@ -179,6 +179,10 @@ func (s Survey) CheckSurvivors(before, forced *netmap.Map, shards []uint32) (err
 		}
 		// A copy stops growing when its seat is vacated, and so can be as old as a backup.
 		own.Restored = own.Restored || !s.heldItsSeat(before, number, shard.Survivor)
+		// A force that was cut short could have taken a better copy once the shard had stopped, so its repeat must not give that up.
+		if shard.Unbegun > 0 && shard.Survivor == before.Shards[number].Survivor && s.lossFrom(number, shard.Survivor).ahead.Index > 0 {
+			own.Restored = true
+		}
 		if own.Index == 0 {
 			err = errors.Join(err, fmt.Errorf("%s holds nothing of shard %d", shard.Survivor, number))
 		}
