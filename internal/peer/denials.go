@@ -47,22 +47,39 @@ func (p *Peer) screen(now time.Duration, frame *wire.Frame) {
 	switch kind := frame.Kind.(type) {
 	case *wire.Frame_Rejected:
 		p.takeRejection(now, kind.Rejected)
+	case *wire.Frame_Beat:
+		if echo := kind.Beat.Echo; echo != 0 && echo != wire.SoundingStamp {
+			p.grants.readThrough(time.Duration(echo - 1))
+		}
 	case *wire.Frame_Goodbye:
 		if kind.Goodbye.Code == wire.Code_CODE_KEY_IN_USE {
 			p.warn(now, kind.Goodbye)
 		}
 	case *wire.Frame_Ack:
 		// A leader's denial, which has its term, is of a deletion and not of the grant.
-		if ack := kind.Ack; ack.Problem.GetCode() == wire.Code_CODE_DENIED && ack.Term == 0 && !p.denialEndsSend(now, ack.Attempt) {
+		if ack := kind.Ack; ack.Problem.GetCode() == wire.Code_CODE_DENIED && ack.Term == 0 && !p.denialEndsSend(now, ack) {
 			// With this code only its own channel waits.
 			ack.Problem = wire.Problemf(wire.Code_CODE_OUT_OF_ORDER, "%v, and the grant is being renewed", ack.Problem).WithRetry(renewalWait)
 		}
 	}
 }
 
-func (p *Peer) denialEndsSend(now time.Duration, attempt uint64) bool {
-	channel := p.core.Outbox.ChannelOf(attempt)
-	return channel == "" || p.banned(now) || p.denialEnds(now, (*access.Grant).MayPost, channel)
+func (p *Peer) denialEndsSend(now time.Duration, ack *wire.Ack) bool {
+	channel, addedAt := p.core.Outbox.SendOf(ack.Attempt)
+	if channel == "" {
+		return true
+	}
+	if !p.revokedIn(channel, ack.Problem) {
+		return p.denialEnds(now, (*access.Grant).MayPost, channel)
+	}
+	// What the backend said before the send was made does not count: it may have let the user back in since.
+	return (p.banned(now) || p.denialEnds(now, (*access.Grant).MayPost, channel)) && p.renewal.Consult(now, p.renewal.PastMoment(addedAt))
+}
+
+// revokedIn reports whether a bridge has said, before a denial or in it, that the callback's grant is revoked in a channel.
+func (p *Peer) revokedIn(channel string, denial *wire.Problem) bool {
+	own := p.grants.renewed
+	return p.renewal.RevokedIn(channel) || own != nil && denial.Ban != nil && access.Reaches(denial.Ban, own.Issued().UnixMilli())
 }
 
 func (p *Peer) denialEndsRead(now time.Duration, channel string) bool {
@@ -77,7 +94,8 @@ func (p *Peer) denialEnds(now time.Duration, right func(*access.Grant, string) b
 // banned reports whether the backend has been asked to replace a revoked grant, and has failed. That is
 // how many a backend says no, so sends wait no longer. Channels do, since they lose nothing by it.
 func (p *Peer) banned(now time.Duration) bool {
-	return p.grants.renewed.unreplaced && p.grants.renewed.ExpiresAt.After(p.networkTime(now))
+	own := p.grants.renewed
+	return own != nil && own.unreplaced && own.ExpiresAt.After(p.networkTime(now))
 }
 
 func (p *Peer) takeRejection(now time.Duration, rejected *wire.Rejected) {
@@ -86,7 +104,7 @@ func (p *Peer) takeRejection(now time.Duration, rejected *wire.Rejected) {
 		return
 	}
 	held.void, held.rejected = held.void || !rejected.Partly, true
-	if held.token == p.grants.renewed.token {
+	if held == p.grants.renewed {
 		p.renewal.Rejected(now, rejected)
 		p.fallBack(now, rejected)
 	}
@@ -96,27 +114,33 @@ func (p *Peer) takeRejection(now time.Duration, rejected *wire.Rejected) {
 	}
 }
 
-// fallBack has new links shown the callback's earlier grant, if its latest is turned down for a fault of its own.
+// fallBack has new links shown the callback's earlier grants, if its latest is turned down for a fault of its own.
 func (p *Peer) fallBack(now time.Duration, rejected *wire.Rejected) {
-	if rejected.Revoked || rejected.Withdrawn {
-		p.grants.earlier = grant{}
+	if rejected.Partly {
 		return
 	}
-	p.grants.standsIn = true
+	if rejected.Revoked || rejected.Withdrawn {
+		p.grants.earlier, p.grants.standIn = nil, false
+		return
+	}
+	p.grants.standIn = true
 	p.grants.dropVoid(p.knownTime(now))
 	p.core.Uplink.SetGrants(p.grants.tokens())
 }
 
 // noteRequest makes a new send or watch of a locked-out peer wait for a call of the backend.
 func (p *Peer) noteRequest(now time.Duration) {
-	if p.lockedOut(now) != nil && p.renewal.Consult(now, p.requestedAt) {
-		p.requestedAt = p.renewal.Moment(now)
+	if p.shutOut(now) != nil && p.renewal.Consult(now, p.requestedAt) {
+		// Those that have had their wait must not begin another.
+		p.denyWaiting(now)
+		p.requestedAt, p.consulting = p.renewal.Moment(now), true
 		p.renewal.Consult(now, p.requestedAt)
 	}
 }
 
 // denyWaiting ends the sends and watches of a peer that no bridge lets in.
 func (p *Peer) denyWaiting(now time.Duration) {
+	p.consulting = p.consulting && now < p.requestedAt.WaitEnd()
 	if denial := p.denialOfSends(now); denial != nil {
 		p.core.Outbox.Deny(denial)
 	}
@@ -138,6 +162,11 @@ func (p *Peer) lockedOut(now time.Duration) *wire.Problem {
 	return p.denialIf(now, p.renewal.Hopeless(now) || p.renewal.MissedLastCall(now))
 }
 
+// shutOut is lockedOut, but holds also once the backend has failed to replace a revoked grant.
+func (p *Peer) shutOut(now time.Duration) *wire.Problem {
+	return cmp.Or(p.lockedOut(now), p.denialIf(now, p.banned(now)))
+}
+
 func (p *Peer) refusedForGood() bool {
 	return p.core.Uplink.Refusal.Permanent() && !p.renewal.Replacing()
 }
@@ -147,13 +176,13 @@ func (p *Peer) denialOfSends(now time.Duration) *wire.Problem {
 	if wait := p.renewal.VoidFor(); p.denialIf(now, wait > longestVoidWait) != nil {
 		return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "the backend's grants are void until its clock has passed a revocation").WithRetry(wait)
 	}
-	return cmp.Or(p.onceConsulted(now, p.requestedAt, p.lockedOut(now)), p.denialIf(now, p.banned(now)))
+	return p.onceConsulted(now, p.requestedAt, p.shutOut(now))
 }
 
-// denialIf returns the bridges' refusal of the peer. They name each grant that they turn down, so it says nothing of one added since.
+// denialIf returns the bridges' refusal of the peer. They name each grant that they turn down, so it says nothing of one shown since.
 func (p *Peer) denialIf(now time.Duration, final bool) *wire.Problem {
 	refusal := p.core.Uplink.Refusal
-	if final && refusal.GetCode() == wire.Code_CODE_DENIED && !p.core.Uplink.Answering() && !p.grants.anyAddedHolds(p.knownTime(now)) {
+	if final && refusal.GetCode() == wire.Code_CODE_DENIED && !p.core.Uplink.Answering() && !p.grants.anyOtherHolds(p.knownTime(now)) {
 		return refusal
 	}
 	return nil

@@ -15,7 +15,13 @@ import (
 // driver is the peer as the hub sees it.
 type driver struct{ *Peer }
 
-func (d driver) Deadline() time.Duration { return min(d.core.Deadline(), d.renewal.Deadline()) }
+func (d driver) Deadline() time.Duration {
+	deadline := min(d.core.Deadline(), d.renewal.Deadline())
+	if d.consulting {
+		return min(deadline, d.requestedAt.WaitEnd())
+	}
+	return deadline
+}
 
 func (d driver) Tick(now time.Duration) {
 	d.core.Tick(now)
@@ -72,7 +78,7 @@ type renewing struct{ *Peer }
 func (r renewing) NetworkMs(now time.Duration) int64 { return r.networkTime(now).UnixMilli() }
 func (r renewing) Answering() bool                   { return r.core.Uplink.Answering() }
 func (r renewing) Ask(limit time.Duration)           { r.callBackend(limit) }
-func (r renewing) Abandon()                          { r.grants.abandon() }
+func (r renewing) Abandon()                          { r.abandonCall() }
 
 func (r renewing) WokeAt() time.Duration { return r.hub.WokeAt() }
 
@@ -102,12 +108,11 @@ func (r renewing) Probe(first, count int) {
 }
 
 func (r renewing) MayRead(now time.Duration, channel string) bool {
-	return r.grants.allow((*access.Grant).MayRead, channel, r.networkTime(now))
+	return allows(r.grants.shown(), (*access.Grant).MayRead, channel, r.networkTime(now))
 }
 
 func (r renewing) MayReadByHand(now time.Duration, channel string) bool {
-	byHand := grants{added: r.grants.added}
-	return byHand.allow((*access.Grant).MayRead, channel, r.networkTime(now))
+	return allows(r.grants.added, (*access.Grant).MayRead, channel, r.networkTime(now))
 }
 
 func (r renewing) Join(channels []string) {

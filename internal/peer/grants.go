@@ -11,145 +11,6 @@ import (
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
-const (
-	// maxAdded leaves room on a link for the callback's grants, whose lives overlap.
-	maxAdded = access.MaxGrants - 4
-	// maxBytes is what a Hello has room for. Added grants get half, so that the callback's can grow.
-	maxBytes      = wire.MaxFrameBytes - 4<<10
-	maxAddedBytes = maxBytes / 2
-)
-
-// grants are the tokens that the peer shows: the callback's latest, and those added by hand.
-type grants struct {
-	renewed grant
-	added   []grant
-	// earlier is the callback's last grant before that one which no bridge turned down. It is shown too
-	// while standsIn, which is from when a bridge refuses a renewal until this one ends.
-	earlier  grant
-	standsIn bool
-	// abandon cancels the callback's latest call.
-	abandon context.CancelFunc
-}
-
-// grant is a token and what it says, unchecked.
-type grant struct {
-	token string
-	*access.Grant
-	// void is whether a bridge has turned all of it down. It is still shown, until its place is needed.
-	void bool
-	// rejected is whether a bridge has turned any of it down.
-	rejected bool
-	// unreplaced is whether the backend has failed since it was revoked.
-	unreplaced bool
-}
-
-func readGrant(token string) (grant, error) {
-	claims, err := access.Peek(token)
-	return grant{token: token, Grant: claims}, err
-}
-
-// checkUser keeps the peer one user: a new link belongs to whomever its first grant names.
-func (g *grants) checkUser(other grant) error {
-	if own := g.renewed; own.Grant != nil && other.Subject != own.Subject {
-		return fmt.Errorf("bad grant: it is for user %q, and the peer is %q's", other.Subject, own.Subject)
-	}
-	return nil
-}
-
-// checkSize refuses a grant that, with the added ones, would be over a limit.
-func (g *grants) checkSize(other grant, limit int) error {
-	bytes := len(other.token)
-	for _, added := range g.added {
-		bytes += len(added.token)
-	}
-	if bytes > limit {
-		return fmt.Errorf("with this grant the peer's would take %d bytes, and a link has room for %d: name channels by prefixes or members", bytes, limit)
-	}
-	return nil
-}
-
-func (g *grants) dropVoid(at time.Time) {
-	useless := func(one grant) bool { return one.ExpiresAt.Before(at) || g.checkUser(one) != nil }
-	g.added = slices.DeleteFunc(g.added, useless)
-	if g.earlier.Grant != nil && useless(g.earlier) {
-		g.earlier = grant{}
-	}
-}
-
-// renew takes the callback's latest grant.
-func (g *grants) renew(renewed grant) {
-	if renewed.token == g.renewed.token {
-		g.renewed.unreplaced = false
-		return
-	}
-	if standing := g.standsIn && g.earlier.Grant != nil; !standing && !g.renewed.void {
-		g.earlier, g.standsIn = g.renewed, false
-	}
-	g.renewed = renewed
-}
-
-// anyAddedHolds reports whether an added grant is unexpired, and no bridge has turned all of it down.
-func (g *grants) anyAddedHolds(at time.Time) bool {
-	return slices.ContainsFunc(g.added, func(added grant) bool { return !added.void && added.ExpiresAt.After(at) })
-}
-
-// makeRoom drops void grants while there is no room for another.
-func (g *grants) makeRoom(other grant, limit int) {
-	for len(g.added) >= maxAdded || g.checkSize(other, limit) != nil {
-		i := slices.IndexFunc(g.added, func(added grant) bool { return added.void })
-		if i < 0 {
-			return
-		}
-		g.added = slices.Delete(g.added, i, i+1)
-	}
-}
-
-// find returns the callback's grant if it matches, or else an added one, or the zero value.
-func (g *grants) find(matches func(grant) bool) grant {
-	if g.renewed.Grant != nil && matches(g.renewed) {
-		return g.renewed
-	}
-	if i := slices.IndexFunc(g.added, matches); i >= 0 {
-		return g.added[i]
-	}
-	return grant{}
-}
-
-// tagged returns the grant that a bridge has named, or nil.
-func (g *grants) tagged(tag string) *grant {
-	if g.renewed.Grant != nil && g.renewed.Tag() == tag {
-		return &g.renewed
-	}
-	if i := slices.IndexFunc(g.added, func(added grant) bool { return added.Tag() == tag }); i >= 0 {
-		return &g.added[i]
-	}
-	return nil
-}
-
-// allow reports whether an unexpired grant names a channel for a right.
-func (g *grants) allow(right func(*access.Grant, string) bool, channel string, at time.Time) bool {
-	return g.find(func(one grant) bool { return one.ExpiresAt.After(at) && right(one.Grant, channel) }).Grant != nil
-}
-
-// promise is allow without the added grants that a bridge has turned down.
-func (g *grants) promise(right func(*access.Grant, string) bool, channel string, at time.Time) bool {
-	sound := grants{renewed: g.renewed, added: slices.DeleteFunc(slices.Clone(g.added), func(added grant) bool { return added.rejected })}
-	return sound.allow(right, channel, at)
-}
-
-func (g *grants) tokens() (tokens []string) {
-	if g.standsIn && g.earlier.Grant != nil && g.checkSize(g.earlier, maxBytes-len(g.renewed.token)) == nil {
-		tokens = append(tokens, g.earlier.token)
-	}
-	for _, added := range g.added {
-		tokens = append(tokens, added.token)
-	}
-	if g.renewed.token != "" {
-		tokens = append(tokens, g.renewed.token)
-	}
-	return tokens
-}
-
 // AddGrant presents one more grant, now and on later links, until it expires.
 func (p *Peer) AddGrant(token string) error {
 	added, err := readGrant(token)
@@ -162,10 +23,13 @@ func (p *Peer) AddGrant(token string) error {
 		err = p.grants.checkUser(added)
 	}
 	p.grants.dropVoid(p.knownTime(now))
-	if err != nil || slices.ContainsFunc(p.grants.added, func(g grant) bool { return g.token == token }) {
+	if err != nil {
 		return err
 	}
-	limit := min(maxAddedBytes, maxBytes-len(p.grants.renewed.token))
+	if added = p.grants.record(now, added); slices.Contains(p.grants.added, added) {
+		return nil
+	}
+	limit := min(maxAddedBytes, maxBytes-bytesOf(p.grants.withRenewed(nil)))
 	if p.grants.makeRoom(added, limit); len(p.grants.added) >= maxAdded {
 		return fmt.Errorf("a peer holds %d added grants at most: issue one for several channels", maxAdded)
 	}
@@ -197,7 +61,7 @@ func (p *Peer) knownTime(now time.Duration) time.Time {
 // Close does not wait for it, since the callback may be what calls Close.
 func (p *Peer) callBackend(limit time.Duration) {
 	wanted, abandon := context.WithCancel(p.hub.Context())
-	p.grants.abandon = abandon
+	p.abandonCall = abandon
 	go func() {
 		defer abandon()
 		renewed, err := p.fetchGrant(wanted, limit)
@@ -205,6 +69,9 @@ func (p *Peer) callBackend(limit time.Duration) {
 		defer p.hub.Unlock()
 		if p.grants.dropVoid(p.knownTime(now)); err == nil {
 			err = p.grants.checkSize(renewed, maxBytes)
+		}
+		if err == nil && p.grants.changesUser(renewed) {
+			err = p.checkNextUser(now, renewed)
 		}
 		if p.core.Map != nil {
 			p.renewal.Trust(p.core.Map.Issuers)
@@ -221,7 +88,9 @@ func (p *Peer) callBackend(limit time.Duration) {
 }
 
 func (p *Peer) takeFailure(now time.Duration, err error) {
-	p.grants.renewed.unreplaced = p.renewal.Revoked()
+	if own := p.grants.renewed; own != nil {
+		own.unreplaced = p.renewal.Revoked()
+	}
 	p.renewal.Failed(now)
 	err = fmt.Errorf("getting a grant: %w", err)
 	if denial := p.denialIf(now, p.banned(now)); denial != nil {
@@ -230,27 +99,49 @@ func (p *Peer) takeFailure(now time.Duration, err error) {
 	p.setTrouble(err, true)
 }
 
-func (p *Peer) takeRenewal(now time.Duration, renewed grant) {
-	p.renewal.Granted(now, renewed.Issued(), renewed.ExpiresAt.Time, renewed.token != p.grants.renewed.token)
-	if p.grants.checkUser(renewed) != nil {
-		// The next link will be the new user's, and would save the open sends in that name.
-		p.core.Outbox.Close(now)
+// checkNextUser keeps a grant that bridges would refuse from ending the present user's links and grants.
+func (p *Peer) checkNextUser(now time.Duration, renewed *grant) (err error) {
+	self := identity.Of(p.config.Key)
+	if p.core.Map != nil {
+		// The peer's time lags after a sleep, so it cannot show that a grant is early.
+		times := []time.Time{p.knownTime(now), renewed.Issued()}
+		_, err = access.ParseGrant(renewed.token, p.core.Map, self, slices.MaxFunc(times, time.Time.Compare))
+	} else if renewed.Identity != self {
+		err = fmt.Errorf("bad grant: it is for identity %s, not %s", renewed.Identity, self)
 	}
+	if err != nil {
+		p.warn(now, wire.Problemf(wire.Code_CODE_DENIED, "%v", err))
+	}
+	return err
+}
+
+func (p *Peer) takeRenewal(now time.Duration, renewed *grant) {
+	if p.grants.changesUser(renewed) {
+		// Keys are per user, so a send that went over links of both would be saved twice.
+		p.core.Outbox.Close(now)
+		p.core.Uplink.Redial(now)
+		p.core.Outbox.CheckLinks(now)
+		p.renewal.ForgetBan()
+	}
+	renewed = p.grants.record(now, renewed)
+	p.renewal.Granted(now, renewed.Issued(), renewed.ExpiresAt.Time, renewed != p.grants.renewed)
 	p.grants.renew(renewed)
 	p.grants.dropVoid(p.knownTime(now))
-	// To show one that is known to be void would only put off the bridges' denial.
-	if !p.renewal.RevokedIn("") {
+	if p.renewal.RevokedIn("") {
+		// To show it would only put off the bridges' denial.
+		renewed.void = true
+	} else {
 		p.core.Uplink.SetGrants(p.grants.tokens())
 	}
 	p.review(now)
 }
 
-func (p *Peer) fetchGrant(ctx context.Context, limit time.Duration) (grant, error) {
+func (p *Peer) fetchGrant(ctx context.Context, limit time.Duration) (*grant, error) {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	token, err := p.config.Grant(ctx, identity.Of(p.config.Key).String())
 	if err != nil {
-		return grant{}, err
+		return nil, err
 	}
 	return readGrant(token)
 }

@@ -190,12 +190,12 @@ func (o *Outbox) Add(now time.Duration, send *Send) {
 // Sending reports whether any send is unsettled.
 func (o *Outbox) Sending() bool { return o.sends > 0 }
 
-// ChannelOf returns the channel of an attempt that awaits its answer, or "".
-func (o *Outbox) ChannelOf(attempt uint64) string {
+// SendOf returns the channel of an attempt that awaits its answer, or "", and when its send was made.
+func (o *Outbox) SendOf(attempt uint64) (channel string, addedAt time.Duration) {
 	if made := o.attempts[attempt]; made != nil {
-		return made.send.Content.Channel
+		return made.send.Content.Channel, made.send.addedAt
 	}
-	return ""
+	return "", 0
 }
 
 // Ack handles the answer to an attempt, or the word that it is held.

@@ -166,10 +166,21 @@ type Moment struct {
 // Moment returns the present one.
 func (r *Renewal) Moment(now time.Duration) Moment { return Moment{now, r.calls} }
 
+// PastMoment returns an earlier one. Of the calls since then, only the latest counts.
+func (r *Renewal) PastMoment(at time.Duration) Moment {
+	if r.askedAt > at {
+		return Moment{at, r.calls - 1}
+	}
+	return Moment{at, r.calls}
+}
+
+// WaitEnd returns when a request of that moment has waited long enough for the backend.
+func (m Moment) WaitEnd() time.Duration { return m.at + lastCallTime }
+
 // Consult reports whether the backend has been asked since a request was made, or has had its time for that.
 // Until then it has the backend asked, once a second at most: it may have a grant by now.
 func (r *Renewal) Consult(now time.Duration, made Moment) (done bool) {
-	done = r.lastEnded > made.calls || now >= made.at+lastCallTime
+	done = r.lastEnded > made.calls || now >= made.WaitEnd()
 	if !done && r.calls == made.calls {
 		r.consulting = true
 	}

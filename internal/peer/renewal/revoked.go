@@ -41,6 +41,9 @@ func (d *dating) Trust(issuers []identity.Key) {
 	}
 }
 
+// ForgetBan is for a peer that has become another user's.
+func (d *dating) ForgetBan() { d.ban = nil }
+
 // Revoked reports whether the latest grant is known to be void, in one channel or in all.
 func (d *dating) Revoked() bool { return d.ban != nil && access.Reaches(d.ban, d.issuedMs) }
 

@@ -34,6 +34,10 @@ func replay(t *testing.T, lines []string) {
 			}
 			d.stayInTouch(lasts)
 		case "attempt":
+		case "fail":
+			d.Failed(d.now)
+		case "revoke":
+			d.Rejected(d.now, &wire.Rejected{Withdrawn: true, Revoked: true, Partly: true, Ban: &wire.Ban{Channel: words[1], ThroughMs: d.issuedMs}})
 		case "withdraw":
 			d.Rejected(d.now, &wire.Rejected{Withdrawn: true})
 		case "denied":

@@ -196,10 +196,23 @@ func (r Rights) check(action, channel string, untilMs, nowMs int64) *wire.Proble
 	if untilMs > nowMs {
 		return nil
 	}
+	denial := wire.Problemf(wire.Code_CODE_DENIED, "no current grant allows %s %q", action, channel)
 	if r.rejection != "" {
-		return wire.Problemf(wire.Code_CODE_DENIED, "no current grant allows %s %q (%s)", action, channel, r.rejection)
+		denial.Detail += " (" + r.rejection + ")"
 	}
-	return wire.Problemf(wire.Code_CODE_DENIED, "no current grant allows %s %q", action, channel)
+	denial.Ban = r.banIn(channel)
+	return denial
+}
+
+// banIn returns a channel's furthest ban of the latest grant that has one, or nil.
+func (r Rights) banIn(channel string) *wire.Ban {
+	bans := slices.DeleteFunc(slices.Clone(r.bans), func(ban *wire.Ban) bool { return ban.Channel != channel })
+	for _, g := range slices.Backward(r.grants) {
+		if ban := furthestBan(bans, g); ban != nil {
+			return ban
+		}
+	}
+	return nil
 }
 
 // Ended returns the denial of a link that has no current grant left.

@@ -10,9 +10,9 @@ const FILE = new URL("../../../internal/peer/renewal/testdata/denials.txt", impo
 const [, ...stories] = readFileSync(FILE, "utf8").trim().split("\n\n");
 
 test.each(stories.map((story) => story.split("\n")))("%s", async (_title, ...lines) => {
-  let [token, seconds] = ["", 0];
+  let [token, seconds, down] = ["", 0, false];
   const grants = new Grants(
-    () => token,
+    () => (down ? Promise.reject(new Error("down")) : token),
     () => seconds * 1000,
     () => {},
   );
@@ -20,7 +20,12 @@ test.each(stories.map((story) => story.split("\n")))("%s", async (_title, ...lin
   let review = appeal.attempt();
   for (const line of lines) {
     const [command, word, outcome] = line.split(" ");
-    if (command === "grant") {
+    down = command === "fail";
+    if (down) await expect(grants.refresh()).rejects.toThrow("down");
+    else if (command === "revoke") {
+      const [grant, ban] = [token.slice(-16), { channel: word, throughMs: BigInt(seconds * 1000) }];
+      grants.reject(create(RejectedSchema, { grant, withdrawn: true, revoked: true, partly: true, ban }));
+    } else if (command === "grant") {
       const post = { channels: [word === "covers" ? "club" : "lobby"] };
       token = new UnsecuredJWT({ iat: seconds, exp: seconds + 3600, post }).encode() + grants.calls;
       await grants.refresh();

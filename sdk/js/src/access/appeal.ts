@@ -1,7 +1,8 @@
 import { create } from "@bufbuild/protobuf";
 import { ShardlineError } from "../errors.js";
 import { Code, type Problem, ProblemSchema } from "../gen/wire_pb.js";
-import type { Grant, Grants } from "./grants.js";
+import type { Grant } from "./grant.js";
+import type { Answer, Grants } from "./grants.js";
 import { gives, type Right } from "./scope.js";
 
 /** What a request asks of a grant. */
@@ -35,15 +36,12 @@ export class Appeal {
   /** Call it as a request leaves, and pass that request's problems through the result. */
   attempt(): Review {
     const { grants } = this;
-    const { answered: shown, current: grant, answer } = grants;
-    return (problem, byHome) => {
+    const { answered, current, answer } = grants;
+    return (problem, byHome = false) => {
       if (problem.code !== Code.DENIED) return problem;
       this.afterCall ??= grants.calls;
-      if (grant && (byHome || this.isBarredBy(grant))) {
-        if (shown > this.afterCall && !grants.premature(answer)) return problem;
-        if (grant.token === grants.ban?.token && this.banStands()) return problem;
-      }
-      grants.demand(Math.max(this.afterCall, shown));
+      if (current && answer && this.isFinal(problem, byHome, current, answer)) return problem;
+      grants.demand(Math.max(this.afterCall, answered));
       return create(ProblemSchema, { code: Code.UNAVAILABLE, detail: `${problem.detail}; waiting for a new grant` });
     };
   }
@@ -58,10 +56,19 @@ export class Appeal {
     this.afterCall = undefined;
   }
 
-  /** Any other grant was denied because it had ended or lost its issuer, which says nothing of the user's rights. */
-  private isBarredBy(grant: Grant): boolean {
+  /** Judges the denial of an attempt by the grant that it left under, and the answer that had brought that. */
+  private isFinal(denial: Problem, byHome: boolean, grant: Grant, answer: Answer): boolean {
+    const { grants, afterCall = 0 } = this;
     const { channel, rights } = this.need;
-    return !rights.some((right) => gives(grant.claims, right, channel)) || this.grants.isRevoked(grant, channel);
+    const revoked = grants.isRevoked(grant, channel, denial.ban);
+    const named = rights.some((right) => gives(grant.claims, right, channel));
+    // The grant had ended or lost its issuer, which says nothing of the user's rights.
+    if (named && !revoked && !byHome) return false;
+    if (answer.call > afterCall && !grants.premature(answer)) return true;
+    if (revoked) return grant.token === grants.ban?.token && this.banStands();
+    // A deletion of another user's message holds up its channel's posts, so it waits out no outage of the backend.
+    const othersMessage = byHome && rights.includes("moderate") && !gives(grant.claims, "moderate", channel);
+    return othersMessage && grant.verdict !== "void" && grants.hasOnlyFailedSince(answer, afterCall);
   }
 
   /**

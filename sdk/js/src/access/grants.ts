@@ -1,9 +1,9 @@
-import { decodeJwt, type JWTPayload } from "jose";
 import { asError, ShardlineError } from "../errors.js";
-import type { Rejected } from "../gen/wire_pb.js";
-import { checkKind, MAX_FRAME_BYTES } from "../limits.js";
+import type { Rejected, Ban as WireBan } from "../gen/wire_pb.js";
 import { Backoff } from "../util/backoff.js";
 import { Deferred } from "../util/deferred.js";
+import { type Grant, MAX_GRANT_BYTES, parse } from "./grant.js";
+import { StandIns } from "./stand-ins.js";
 
 const FETCH_TIMEOUT_MS = 15_000;
 /** An issuer that hands out a cached grant is not asked again in a loop. */
@@ -17,20 +17,8 @@ const MARGIN_MS = 500;
 const DATE_STEP_MS = 1100;
 /** Bridges let a clock be five minutes ahead. One that is further behind a revocation than twice that is not waited for. */
 const FURTHEST_BEHIND_MS = 600_000;
-/** More revocations than a request's denial can lag behind. */
-const REMEMBERED_REVOCATIONS = 16;
-
-/** What a Hello has room for. */
-const MAX_GRANT_BYTES = MAX_FRAME_BYTES - 4096;
-
-/** Its times are network time. */
-export interface Grant {
-  readonly token: string;
-  readonly claims: JWTPayload;
-  readonly issuedMs: number;
-  readonly renewAtMs: number;
-  readonly expiresMs: number;
-}
+/** A revocation that is forgotten is news again, which puts its denial off. So there is room for all of a client's channels. */
+const REMEMBERED_REVOCATIONS = 4096;
 
 /** A revocation of the backend's latest grant. */
 export interface Ban {
@@ -43,7 +31,7 @@ export interface Ban {
 }
 
 /** One of the backend's answers. */
-interface Answer {
+export interface Answer {
   readonly call: number;
   /** The grant's `iat`, and when the backend first gave that date. */
   readonly issuedMs: number;
@@ -58,29 +46,12 @@ interface Revocation {
   readonly exact: boolean;
   /** Empty if it holds in all. */
   readonly channel: string;
+  readonly untilMs: number;
   readonly afterCall: number;
 }
 
 function reaches({ throughMs, exact }: Revocation, issuedMs: number): boolean {
   return exact ? issuedMs === throughMs : issuedMs <= throughMs;
-}
-
-function parse(answer: string): Grant {
-  checkKind("its result", typeof answer === "string", "the JWT as a string");
-  const token = answer.trim();
-  if (token.length > MAX_GRANT_BYTES) {
-    throw new Error(`the grant is over ${MAX_GRANT_BYTES} bytes: name channels by prefixes or members`);
-  }
-  const claims = decodeJwt(token);
-  const { iat, exp } = claims;
-  if (iat === undefined || exp === undefined) throw new Error("the grant lacks an iat or exp claim");
-  return {
-    token,
-    claims,
-    issuedMs: Math.floor(iat) * 1000,
-    renewAtMs: ((iat + exp) / 2) * 1000,
-    expiresMs: exp * 1000,
-  };
 }
 
 /** Keeps a current grant, renewing it halfway through its life. */
@@ -104,9 +75,7 @@ export class Grants {
   private hurried = false;
   /** The last grant that a bridge has turned down on a link that stays open. */
   private rejected?: Grant;
-  /** The last grant before the current one that no bridge turned down. It stands in from when one refuses a renewal until it ends. */
-  private earlier?: Grant;
-  private standsIn = false;
+  private readonly earlier = new StandIns();
   private readonly backoff = new Backoff(LONGEST_GAP_MS);
 
   constructor(
@@ -117,7 +86,7 @@ export class Grants {
 
   /** Why no dial can succeed until the application gives another grant. */
   get lack(): Error | undefined {
-    return this.current ? undefined : this.error;
+    return this.usable ? undefined : this.error;
   }
 
   /** Starts a renewal if one is due. */
@@ -151,17 +120,27 @@ export class Grants {
     });
   }
 
-  /** What a new link shows besides its grant. */
-  get standIn(): Grant | undefined {
-    return this.standsIn && !this.seemsOver(this.earlier) ? this.earlier : undefined;
+  /** The tokens that a Hello shows, given the result of `forLink`. */
+  forHello(grant: Grant): string[] {
+    const others = this.standIns(MAX_GRANT_BYTES - grant.token.length).filter((other) => other !== grant);
+    return [...others, grant].map(({ token }) => token);
+  }
+
+  private standIns(room: number): Grant[] {
+    return this.earlier.within(room, (grant) => this.seemsOver(grant));
+  }
+
+  private get usable(): Grant | undefined {
+    return this.current ?? this.standIns(MAX_GRANT_BYTES).at(-1);
   }
 
   /** The grant for a new link. It may seem over, and the bridge decides. */
   async forLink(): Promise<Grant> {
     if (this.current && this.seemsOver(this.current)) await this.waiting?.over.within(HUNG_MS);
-    if (!this.current) await this.waiting?.over.promise;
-    if (!this.current) throw this.error ?? new ShardlineError("denied", "there is no grant");
-    return this.current;
+    if (!this.usable) await this.waiting?.over.promise;
+    const { usable } = this;
+    if (!usable) throw this.error ?? new ShardlineError("denied", "there is no grant");
+    return usable;
   }
 
   /** Asks the application now. A request that is under way may be older than the reason for this one. */
@@ -170,23 +149,38 @@ export class Grants {
     if (error) throw error;
   }
 
+  /** Whether an answer is still the latest, and a call after both it and another call has failed. */
+  hasOnlyFailedSince(answer: Answer, call: number): boolean {
+    return answer === this.answer && this.ended > Math.max(answer.call, call);
+  }
+
   /** Has the application asked again, until a later call than this one has given a grant. */
   demand(afterCall: number): void {
     this.demandedAfter = Math.max(this.demandedAfter, afterCall);
   }
 
-  /** A bridge turned the grant down. */
-  discard(reason: Error): void {
-    this.error = reason;
-    this.current = undefined;
+  /** A bridge has denied the link that rested on a grant. */
+  discard(grant: Grant, reason: Error): void {
+    grant.verdict = "void";
+    if (grant === this.current) [this.error, this.current] = [reason, undefined];
+  }
+
+  /** A bridge has read a grant, and would have turned it down by now. */
+  noteRead(grant: Grant): void {
+    grant.verdict ??= "accepted";
+    if (grant !== this.current || grant.verdict === "void") return;
+    this.earlier.needed = false;
+    if (this.ban?.whole) this.ban = undefined;
   }
 
   /** A bridge does not honour a grant, named by its end. Returns whether that is the current one. */
   reject({ grant: tag, withdrawn, revoked, partly, ban, problem }: Rejected): boolean {
-    const revocation = ban && this.remember(Number(ban.throughMs), ban.exact, ban.channel);
-    if (!this.current?.token.endsWith(tag)) return false;
-    if (revoked || withdrawn) this.earlier = undefined;
-    else this.standsIn = true;
+    const revocation = ban && this.remember(ban);
+    const grant = this.current?.token.endsWith(tag) ? this.current : this.earlier.tagged(tag);
+    if (grant && !partly) grant.verdict = "void";
+    if (!this.current || grant !== this.current) return false;
+    if (!partly && (revoked || withdrawn)) this.earlier.clear();
+    else if (!partly) this.earlier.needed = true;
     this.rejected = this.current;
     if (revoked && (!this.ban || (!this.ban.whole && !partly))) {
       const afterCall = revocation?.afterCall ?? this.calls;
@@ -195,21 +189,21 @@ export class Grants {
     return true;
   }
 
-  /** Whether a bridge has told of a revocation that explains a denial of the channel under this grant. */
-  isRevoked(grant: Grant, channel: string): boolean {
-    // A new link is told of only one of the channels in which a grant is revoked. Early in its life, no lapse can pass for another.
-    const young = this.networkMs() < grant.renewAtMs;
+  /** Whether a bridge has said, in a denial or before it, that a grant is revoked in a channel. */
+  isRevoked(grant: Grant, channel: string, named: WireBan | undefined): boolean {
+    if (named && reaches(this.remember(named), grant.issuedMs)) return true;
     return this.revocations.some(
-      (one) => reaches(one, grant.issuedMs) && (young || ["", channel].includes(one.channel)),
+      (one) => reaches(one, grant.issuedMs) && ["", channel].includes(one.channel) && this.networkMs() < one.untilMs,
     );
   }
 
-  private remember(throughMs: number, exact: boolean, channel: string): Revocation {
+  private remember({ exact, channel, ...dates }: WireBan): Revocation {
+    const [throughMs, untilMs] = [Number(dates.throughMs), Number(dates.untilMs) || Infinity];
     const known = this.revocations.find(
       (other) => other.throughMs === throughMs && other.exact === exact && other.channel === channel,
     );
     if (known) return known;
-    const revocation = { throughMs, exact, channel, afterCall: this.calls };
+    const revocation = { throughMs, exact, channel, untilMs, afterCall: this.calls };
     this.revocations = [revocation, ...this.revocations].slice(0, REMEMBERED_REVOCATIONS);
     return revocation;
   }
@@ -266,8 +260,7 @@ export class Grants {
     this.answer = { call, issuedMs, firstAt, still: askedAt >= firstAt + DATE_STEP_MS };
     if (grant.token !== this.ban?.token) this.ban = undefined;
     if (grant.token !== last?.token) {
-      if (last && last !== this.rejected && !this.standIn) [this.earlier, this.standsIn] = [last, false];
-      if (this.earlier?.claims.sub !== grant.claims.sub) this.earlier = undefined;
+      this.earlier.replace(last, grant);
       this.current = grant;
       this.renewed(grant);
     }

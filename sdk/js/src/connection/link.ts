@@ -1,4 +1,4 @@
-import type { Grant } from "../access/grants.js";
+import type { Grant } from "../access/grant.js";
 import { asError, ShardlineError } from "../errors.js";
 import { encodeFrame, FrameReader, type Incoming, type Outgoing } from "../protocol/frames.js";
 import type { Identity } from "../protocol/identity.js";

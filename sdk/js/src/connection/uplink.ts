@@ -148,7 +148,7 @@ export class Uplink implements LinkOwner {
     };
     if (!link.target.key) return link.send({ case: "hello", value: { ...hello, role: Role.GUEST } });
     link.grant = await this.grants.forLink();
-    const grants = [this.grants.standIn, link.grant].flatMap((grant) => grant?.token ?? []);
+    const grants = this.grants.forHello(link.grant);
     if (link.closed) return;
     if (this.standby && this.lacksStandby(performance.now())) this.giveUp(this.standby, performance.now());
     if (this.standby || this.primary?.target.name === link.target.name) {
@@ -346,7 +346,7 @@ export class Uplink implements LinkOwner {
     const now = performance.now();
     const error = fromProblem(problem);
     this.client.dismissed(link, problem);
-    if (problem.code === Code.DENIED && link.grant === this.grants.current) this.grants.discard(error);
+    if (problem.code === Code.DENIED && link.grant) this.grants.discard(link.grant, error);
     if (problem.code === Code.KEY_IN_USE) this.warned = { text: problem.detail, at: now };
     if (problem.code === Code.OVERLOADED && link === this.primary) this.dialler.hold(now, problem.retryMs);
     if ([Code.INCOMPATIBLE, Code.INVALID].includes(problem.code) && link === this.primary)
@@ -361,6 +361,7 @@ export class Uplink implements LinkOwner {
   private takeBeat(link: Link, beat: Beat): void {
     const now = performance.now();
     const { primary, watchdog } = this;
+    if (beat.echo > 0n && link.grant) this.grants.noteRead(link.grant);
     // The standby is judged by the same requests as the primary was, though they may have ended since.
     const awaited = (home: number) =>
       link === primary ? this.client.awaitsHome(home) : watchdog.staleHomes.includes(home);

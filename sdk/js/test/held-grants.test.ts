@@ -1,0 +1,55 @@
+import { readFile } from "node:fs/promises";
+import { join } from "node:path";
+import { importPKCS8, SignJWT } from "jose";
+import { afterAll, expect, test } from "vitest";
+import { Network } from "./support/network.js";
+import { say } from "./support/talk.js";
+
+const network = await Network.start();
+afterAll(() => network.stop());
+
+const down = () => Promise.reject<string>(new Error("the backend is down"));
+
+async function grant(sub: string, identity: string, claims: object = {}): Promise<string> {
+  const issuer = await importPKCS8(await readFile(join(network.dir, "issuer.pem"), "utf8"), "EdDSA");
+  const [all, iat] = [{ prefixes: [""] }, Math.floor(Date.now() / 1000)];
+  const usual = { sub, identity, read: all, post: all, iat, exp: iat + 1200, jti: crypto.randomUUID() };
+  return new SignJWT({ ...usual, ...claims }).setProtectedHeader({ alg: "EdDSA" }).sign(issuer);
+}
+
+async function member(user: string) {
+  const backend = { answer: (key: string) => grant(user, key) };
+  const client = await network.client(user, { grant: (key) => backend.answer(key) });
+  await say(client, user, ["hello"]);
+  return { backend, client };
+}
+
+test.each([1, 6])("%i bad renewals with no link, and then an outage, cost no good grant", async (renewals) => {
+  const user = `ann${renewals}`;
+  const { backend, client } = await member(user);
+  client.disconnect();
+  backend.answer = (key) => grant(user, key, { aud: "another network" });
+  for (let i = 0; i < renewals; i++) await client.refreshGrant();
+  backend.answer = down;
+  client.connect();
+  await say(client, user, ["the first grant still holds"]);
+});
+
+test("an old grant that is revoked in two channels is denied in both", async () => {
+  for (const channel of ["one", "two"]) await network.command("revoke", "ben", `--channel=${channel}`);
+  const iat = Math.floor(Date.now() / 1000) - 2400;
+  const client = await network.client("ben", { grant: (key) => grant("ben", key, { iat }) });
+  for (const channel of ["one", "two"]) {
+    await expect(say(client, channel, ["no"])).rejects.toMatchObject({ code: "denied" });
+    await expect(client.history(channel)).rejects.toMatchObject({ code: "denied" });
+  }
+});
+
+test("a denied deletion holds up no post while the backend is down", async () => {
+  const [cat, dan] = await Promise.all([member("cat"), member("dan")]);
+  const { id } = await (await cat.client.send("club", "cat's")).saved;
+  dan.backend.answer = down;
+  const deletion = await dan.client.delete("club", id);
+  await say(dan.client, "club", ["dan's"]);
+  await expect(deletion.saved).rejects.toMatchObject({ code: "denied" });
+});
