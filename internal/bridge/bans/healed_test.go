@@ -17,7 +17,10 @@ func TestHoldersThatNoQuorumVouchesForConfirmNoRevocationAlone(t *testing.T) {
 	if len(stale.Unreached(m, access.Bridges{"a": true, "b": true})) == 0 {
 		t.Error("it is confirmed, though c, d and e may be running the shard without it")
 	}
-	if len(stale.Unreached(m, access.Bridges{"a": true, "b": true, "d": true})) > 0 {
-		t.Error("a stalled shard holds it up, though most bridges know of no other holders")
+	if len(stale.Unreached(m, access.Bridges{"a": true, "b": true, "d": true})) == 0 {
+		t.Error("it is confirmed, though c and e may be running the shard without it")
+	}
+	if len(stale.Unreached(m, access.Bridges{"a": true, "b": true, "d": true, "e": true})) > 0 {
+		t.Error("a stalled shard holds it up, though too few bridges are left to run it")
 	}
 }
