@@ -91,11 +91,18 @@ func (r *rollback) hostFiles(bridge *cluster.Node) []string {
 
 // snapshot copies the first hosts. Any other is down from then on.
 func (r *rollback) snapshot(hosts int) {
+	if others := r.seats[hosts:]; len(others) > 0 {
+		// One that ran for even a moment after the snapshots could rightly tell that the rest had gone back.
+		eachNode(r.seats, (*cluster.Node).Pause)
+		r.copyHosts(r.seats[:hosts])
+		eachNode(others, (*cluster.Node).Kill)
+		eachNode(r.seats[:hosts], (*cluster.Node).Resume)
+		return
+	}
 	eachNode(r.seats, (*cluster.Node).Kill)
 	r.copyHosts(r.seats[:hosts])
 	eachNode(r.seats, (*cluster.Node).Launch)
 	eachNode(r.seats, (*cluster.Node).AwaitReady)
-	eachNode(r.seats[hosts:], (*cluster.Node).Kill)
 }
 
 func (r *rollback) copyHosts(hosts []*cluster.Node) {
