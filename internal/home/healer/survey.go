@@ -116,7 +116,8 @@ func (h *Healer) surveyShard(number uint32) (step placement.Step, moving bool) {
 		}
 		holds := report.record.SeatOf(m.Bridges[shard.Members[seat]].Key) != replica.Nobody
 		shard.Movable[seat] = holds && cleared[(seat+1)%netmap.Seats] && cleared[(seat+2)%netmap.Seats]
-		if report.lost {
+		// Its own report is from before it knew whom the seat now waits for. Only the leader's word begins a move.
+		if report.lost && (name != h.name || c.lost(m)) {
 			shard.Lost = h.missingSeat(number)
 		}
 		for _, barred := range report.barred {
