@@ -40,6 +40,8 @@ type Status struct {
 	Purging bool                    `json:"purging,omitempty"`
 	// Kept lists the shards in which it has no seat, and a copy that may have messages which the holders lack.
 	Kept []uint32 `json:"kept,omitempty"`
+	// HandedIn has, by shard, the epoch to which it has handed in all the posts that a force had left behind.
+	HandedIn map[uint32]uint32 `json:"handed_in,omitempty"`
 	// Marks says how far it knows each shard of the network to have committed.
 	Marks []marks.Mark `json:"marks"`
 	// Healing is of the whole network.
@@ -117,7 +119,7 @@ func (b *Bridge) Status(channel string) Status {
 	status.DiskLow, status.RolledBack, status.Kept = b.host.DiskLow(), b.rollbacks.provenIn(m), b.host.Kept()
 	status.LostMap, status.NotesWeakness = b.lostMap(), b.notesWeakness()
 	status.Marks, status.Disk = b.marks.All(), b.host.DiskID()
-	status.Healing = b.healing.status()
+	status.Healing, status.HandedIn = b.healing.status(), b.host.HandedIn()
 	if channel != "" {
 		head, _, _ := b.host.Head(channel)
 		status.Channel = &ChannelStatus{Channel: channel, Home: m.Home(channel), Head: head.Through()}

@@ -6,17 +6,39 @@ import (
 	"github.com/shardline/shardline/test/e2e/cluster"
 )
 
-func TestPostsThatUnseatedBridgesAcknowledgedAreSavedAgainWhenTheSidesMeet(t *testing.T) {
-	t.Parallel()
-	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1})
+// forceWithoutAPost forces a shard from a survivor that lacks a post, while the two bridges that have it are stopped.
+func forceWithoutAPost(t *testing.T) (c *cluster.Cluster, unseated, seats []*cluster.Node) {
+	c = cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1})
 	c.Peers[0].Kill()
-	unseated, seats := c.Bridges[1:3], []*cluster.Node{c.Bridges[0], c.AddBridge("one"), c.AddBridge("other")}
+	unseated, seats = c.Bridges[1:3], []*cluster.Node{c.Bridges[0], c.AddBridge("one"), c.AddBridge("other")}
 	c.AwaitHealthy()
 	eachNode(seats, (*cluster.Node).Kill)
 	postOnce(t, c, "on the far side")
 	eachNode(unseated, (*cluster.Node).Kill)
 	eachNode(seats, (*cluster.Node).StartHeld)
 	c.Operate("network", "force", "0", "--survivor", "bridge-0", "--replace", "bridge-1=one,bridge-2=other", "--yes")
+	return c, unseated, seats
+}
+
+func TestARunningBridgeIsRemovedOnlyOnceItHasHandedItsPostsIn(t *testing.T) {
+	t.Parallel()
+	c, unseated, seats := forceWithoutAPost(t)
+	// Without a leader, nothing can be handed in.
+	eachNode(seats[1:], (*cluster.Node).Kill)
+	eachNode(unseated, (*cluster.Node).Launch)
+	cluster.Eventually(t, func() error {
+		return containing(networkIn(t, c.Dir, "remove", "bridge-1").Stderr, "bridge-1 has yet to hand in")
+	})
+	eachNode(seats[1:], (*cluster.Node).Launch)
+	for _, old := range unseated {
+		cluster.Eventually(t, func() error { return networkIn(t, c.Dir, "remove", old.Name).Err })
+	}
+	wantText(t, c.Operate("export"), "on the far side")
+}
+
+func TestPostsThatUnseatedBridgesAcknowledgedAreSavedAgainWhenTheSidesMeet(t *testing.T) {
+	t.Parallel()
+	c, unseated, _ := forceWithoutAPost(t)
 	postOnce(t, c, "on the near side")
 	// A second force must not forget whom the first has missed.
 	c.Operate("network", "force", "0", "--survivor", "bridge-0,one,other", "--yes")

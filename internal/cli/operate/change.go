@@ -133,7 +133,8 @@ func (n *Network) handOut(ctx context.Context) (Survey, error) {
 
 func (n *Network) checkChange(ctx context.Context, meant intent, survey Survey, draft *netmap.Map, moves []Move) error {
 	held := survey.InForce(n.Map)
-	if err := cmp.Or(n.checkIssuers(draft), checkMoves(held, survey, moves), n.checkKept(survey, moves), checkRetirements(held, draft, survey), checkCapacity(held, draft)); err != nil {
+	if err := cmp.Or(n.checkIssuers(draft), checkMoves(held, survey, moves), n.checkKept(survey, moves), checkRetirements(held, draft, survey),
+		survey.checkHandedIn(held, draft), checkCapacity(held, draft)); err != nil {
 		return err
 	}
 	// A list that this folder has already says nothing to bridges that may have a later one.

@@ -69,7 +69,7 @@ func (n *Network) replaceRunning(ctx context.Context, held *netmap.Map, old, suc
 	return deleted, nil
 }
 
-// awaitDeletion waits for as long as a bridge without seats has text that it is going to delete.
+// awaitDeletion waits for as long as a bridge without seats has text that it is going to delete, or posts to hand in.
 func (n *Network) awaitDeletion(ctx context.Context, old netmap.Bridge) (deleted bool, err error) {
 	for deadline := time.Now().Add(purgeTime); time.Now().Before(deadline); time.Sleep(pollTime) {
 		survey, err := n.visitAll(ctx, []netmap.Bridge{old}, visit{publish: true})
@@ -77,7 +77,7 @@ func (n *Network) awaitDeletion(ctx context.Context, old netmap.Bridge) (deleted
 			return false, errors.Join(err, n.learnFrom(survey))
 		}
 		status := survey[0].Status
-		busy := status.Purging
+		busy := status.Purging || len(survey.owedShards(n.Map, old)) > 0
 		for shard, held := range status.Copies {
 			stays := held.Restored || slices.Contains(status.Kept, shard)
 			busy = busy || !stays && int(shard) < len(n.Map.Shards) && n.Map.Shards[shard].Settled() && n.Map.Shards[shard].Epoch == held.Epoch

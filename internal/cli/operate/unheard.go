@@ -1,6 +1,7 @@
 package operate
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/shardline/shardline/internal/proto/netmap"
@@ -27,6 +28,32 @@ func (s Survey) unheardBy(draft, before *netmap.Map, number uint32) (unheard net
 		}
 	}
 	return unheard
+}
+
+// owedShards lists those to which a bridge that answers may still have posts to hand in.
+func (s Survey) owedShards(m *netmap.Map, b netmap.Bridge) (owed []uint32) {
+	status := s.Of(b.Name).Status
+	for number := range uint32(len(m.Shards)) {
+		shard := &m.Shards[number]
+		if status == nil || !shard.Unheard.Has(b.Key) || status.HandedIn[number] == shard.Epoch {
+			continue
+		}
+		if held, known := s.copyAt(b.Name, number); !known || held.Index > 0 && held.Epoch < shard.Epoch {
+			owed = append(owed, number)
+		}
+	}
+	return owed
+}
+
+// checkHandedIn keeps such a bridge in the map, since a retired key never returns.
+func (s Survey) checkHandedIn(m, draft *netmap.Map) error {
+	for _, b := range m.Bridges {
+		if owed := s.owedShards(m, b); len(owed) > 0 && draft.Named(b.Name) == nil {
+			return fmt.Errorf("nothing was changed: %s has yet to hand in the posts that a force left behind in shard %d: "+
+				"wait, upgrade any bridge that is older than 0.8.2, or stop it to give them up", b.Name, owed[0])
+		}
+	}
+	return nil
 }
 
 // rivalToUnseat returns the one that may have most posts, since only a rival without a seat keeps its copy and hands them in.

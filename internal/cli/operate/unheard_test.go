@@ -5,6 +5,7 @@ import (
 
 	"github.com/shardline/shardline/internal/bridge"
 	"github.com/shardline/shardline/internal/home/replica"
+	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
@@ -16,5 +17,28 @@ func TestTheRivalThatLosesItsSeatIsTheOneWithMostToHandIn(t *testing.T) {
 	m := &netmap.Map{Shards: []netmap.Shard{{Seats: [3]string{"behind", "ahead", "level"}, Contested: true}}}
 	if survey.seatChosenSide(m, 0, []string{"chosen"}); m.Shards[0].Seats != [3]string{"behind", "chosen", "level"} {
 		t.Errorf("the seats are %q", m.Shards[0].Seats)
+	}
+}
+
+func TestABridgeIsNotRetiredWhileItHasPostsToHandIn(t *testing.T) {
+	old := netmap.Bridge{Name: "old", Key: identity.Key{1}}
+	m := &netmap.Map{Bridges: []netmap.Bridge{old}, Shards: []netmap.Shard{{Epoch: 2, Unheard: netmap.Unheard{}.With(old.Key, 1)}}}
+	retired, stranded := &netmap.Map{Shards: m.Shards}, map[uint32]replica.Copy{0: {Term: 2, Index: 9}}
+	for name, c := range map[string]struct {
+		status  *bridge.Status
+		draft   *netmap.Map
+		refused bool
+	}{
+		"under way":                 {&bridge.Status{Copies: stranded}, retired, true},
+		"done for an earlier epoch": {&bridge.Status{Copies: stranded, HandedIn: map[uint32]uint32{0: 1}}, retired, true},
+		"with its store closed":     {&bridge.Status{}, retired, true},
+		"done":                      {&bridge.Status{Copies: stranded, HandedIn: map[uint32]uint32{0: 2}}, retired, false},
+		"without a copy":            {&bridge.Status{Copies: map[uint32]replica.Copy{}}, retired, false},
+		"stopped":                   {nil, retired, false},
+		"in another change":         {&bridge.Status{Copies: stranded}, m, false},
+	} {
+		if err := (Survey{{Name: old.Name, Status: c.status}}).checkHandedIn(m, c.draft); (err != nil) != c.refused {
+			t.Errorf("%s: the error is %v", name, err)
+		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -37,6 +38,11 @@ const (
 
 var errNoLeader = errors.New("no leader of the shard's epoch has answered")
 
+// HandedIn returns, by shard, the epoch to which the bridge has handed in all its posts.
+func (h *Host) HandedIn() map[uint32]uint32 {
+	return *cmp.Or(h.handedIn.Load(), new(map[uint32]uint32))
+}
+
 func (h *Host) keepHandingIn(ctx context.Context, s *store.Store) {
 	doneIn := map[uint32]uint32{}
 	for pause := leastHandInRest; rest(ctx, pause); {
@@ -51,6 +57,7 @@ func (h *Host) keepHandingIn(ctx context.Context, s *store.Store) {
 				failed = true
 			} else {
 				doneIn[shard] = mapped.Epoch
+				h.handedIn.Store(new(maps.Clone(doneIn)))
 			}
 		}
 		if pause = min(2*pause, mostHandInRest); !failed {
