@@ -56,6 +56,7 @@ type Log interface {
 	Committed() uint64
 	Holders(index uint64) []int
 	Propose(sends []*wire.Content) (uint64, error)
+	WantTime(ms int64)
 	Trailing() bool
 	Full(forDeletion bool) bool
 	Budget() int

@@ -57,6 +57,7 @@ func (r *rig) Now() chain.Stamp                               { return 0 }
 func (r *rig) Progress() *savepb.Progress                     { return &savepb.Progress{} }
 func (r *rig) Committed() uint64                              { return 0 }
 func (r *rig) Holders(uint64) []int                           { return nil }
+func (r *rig) WantTime(int64)                                 {}
 func (r *rig) Trailing() bool                                 { return r.trailing }
 func (r *rig) Full(bool) bool                                 { return false }
 func (r *rig) Budget() int                                    { return r.lastBudget }

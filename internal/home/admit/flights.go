@@ -17,6 +17,8 @@ const (
 	maxCopies = 32
 	// diskHint is short, so that a post that was refused just before space was freed is still on time.
 	diskHint = 2 * time.Second
+	// vouchLag is how far committed time may trail before a reused key costs an empty entry.
+	vouchLag = 250 * time.Millisecond
 )
 
 // flight is a send in the log that has not been applied, with every attempt that waits on it.
@@ -77,6 +79,8 @@ func (d *Desk) take(t *ticket, judge apply.Judge) (*flight, error) {
 	// A deleted message may have been this very send, so nothing shows that its other attempts were not saved.
 	if outcome.Problem.GetCode() == wire.Code_CODE_KEY_REUSED && len(outcome.Problem.Deleted) == 0 {
 		outcome.TimeMs = d.unsavedThroughMs()
+		// The sender may ask until that time has passed a lost attempt's, and in a quiet shard nothing else moves it.
+		d.log.WantTime(judge.Now.UnixMilli() - vouchLag.Milliseconds())
 	}
 	var target apply.Name
 	if err == nil && !outcome.Decided() && send.Deletes() {

@@ -145,3 +145,15 @@ func TestABurstIsSavedInOrderAndARepeatNeedsNoBudget(t *testing.T) {
 		t.Errorf("a repeat over the limit: %v", ack)
 	}
 }
+
+func TestAQuietShardsTimeMovesForASenderWhoseKeyIsTaken(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.await("the first seat to lead", func() bool { return c.leader(0) == c.nodes[0] })
+	saved := c.send(newSend("club", "a", []byte("one")))
+	lapsesMs := chain.IDFromBytes(saved.Id).Stamp().UnixMilli() + 1000
+	c.await("the key to outlast a lost attempt", func() bool {
+		ack := c.send(newSend("club", "a", []byte("two")))
+		return ack.Problem.GetCode() == wire.Code_CODE_KEY_REUSED && ack.TimeMs > lapsesMs
+	})
+}

@@ -155,6 +155,7 @@ func (s *seat) Now() chain.Stamp           { return chain.StampAt(time.UnixMilli
 func (s *seat) Progress() *savepb.Progress { return s.progress }
 func (s *seat) Committed() uint64          { return s.progress.Index }
 func (s *seat) Holders(uint64) []int       { return []int{0, 1} }
+func (s *seat) WantTime(int64)             {}
 func (s *seat) Trailing() bool             { return false }
 func (s *seat) Full(bool) bool             { return false }
 func (s *seat) Budget() int                { return s.budget }

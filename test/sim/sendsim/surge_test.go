@@ -55,6 +55,7 @@ func (*quickHome) Now() chain.Stamp                                 { return 0 }
 func (*quickHome) Progress() *savepb.Progress                       { return &savepb.Progress{} }
 func (*quickHome) Committed() uint64                                { return 0 }
 func (*quickHome) Holders(uint64) []int                             { return nil }
+func (*quickHome) WantTime(int64)                                   {}
 func (*quickHome) Trailing() bool                                   { return false }
 func (*quickHome) Full(bool) bool                                   { return false }
 func (*quickHome) Budget() int                                      { return 0 }
