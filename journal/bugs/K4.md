@@ -1,6 +1,6 @@
 # A sender's posts were saved out of order across its restart
 
-**State:** fixed, apart from a limit
+**State:** partly fixed
 
 It was a documented exception, which model-run testers then showed in [Go](record-K4-order-across-restart.md) and [TypeScript](phones-K4-order-across-restart.md). A post is held up on its way, its process is killed, the next run posts, and the first arrives: history has `0 2 1`.
 
@@ -14,10 +14,11 @@ Holding a new run's first sends until the old attempts have lapsed would have br
 
 **The first version** dated a run by the home's time alone. Senders go by the network's, so at a home with slow clocks the old attempt still looked new. A run is dated by the later of the two.
 
-**The second fix.** The old attempt still passed if its sender's time was ahead by more than the restart took. Each attempt now also names the latest time that its sender has had from the home, in an ID or in an answer that turned it away. For two minutes after another run has begun, an attempt passes only if that time is not from before the beginning. No sender's clock enters into it.
+**What is left.** The old attempt passes only if its sender's time was ahead of both the home's and the next run's, by more than the restart took. Senders, bridges and leaders of release 0.3.0 do not take part.
 
-A dead run's first attempt and a new run's look alike without a clock. So the cost is one round trip for a run's first send to a channel in which another of the user's runs has lately begun. The added field takes 8 bytes.
+**A second fix was tried and undone** (fa80687a). Each attempt named the latest time that its sender had had from the home, and passed only if that was not from before another run's beginning. That needs no sender's clock.
+But a new run has heard no time, so its first attempt was turned away, and a model-run tester showed that the repeat uploads the payload again. After a plain restart, 120 KB at 140 kbit/s ended unknown, where it had been saved in 7.2 s.
+That is worse than the bug, which takes a wrong clock. The fix also missed a leader that had restarted, and a run that had been sending for over 30 s before its first post to the channel.
+Fetching the home's time with a small attempt before a large one is untried.
 
-**What is left.** The sender's clock still decides for an attempt that is held up for over two minutes, at a leader that missed the next run's send because it restarted, and where a sender, bridge or leader is older than 0.8.2. Those of release 0.3.0 do not take part at all.
-
-**Tests.** `TestARestartedLeaderLetsNoDeadRunsAttemptPass` is expected to fail. The others are `TestAClockThatWasAheadLetsNoDeadRunsAttemptPass`, `TestAnEarlierRunsAttemptIsNotSavedBehindTheNextRunsSend`, `TestEveryLeaderTurnsAwayAnEarlierRunsAttempt`, `TestAHomeWhoseClocksAreBehindTurnsAwayAnEarlierRunsAttempt`, and `keys.test.ts`.
+**Tests.** `TestAClockThatWasAheadLetsNoDeadRunsAttemptPass` is expected to fail. The others are `TestAnEarlierRunsAttemptIsNotSavedBehindTheNextRunsSend`, `TestEveryLeaderTurnsAwayAnEarlierRunsAttempt`, `TestAHomeWhoseClocksAreBehindTurnsAwayAnEarlierRunsAttempt`, and `keys.test.ts`.

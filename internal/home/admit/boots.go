@@ -40,18 +40,14 @@ const (
 	maxAwaited = 32
 	// maxRoundTripMs leaves those who wait for a repeat time for their own delivery.
 	maxRoundTripMs = 3000
-	// proofMs is how long an attempt that its sender's clock keeps alive is taken to last on its way.
-	proofMs = 120_000
 )
 
 type boot struct {
 	id      uint64
 	beganMs int64
-	// notedMs is a time of the home's own by which it had begun. beganMs can go by its sender's.
-	notedMs int64
 }
 
-func (b *boots) note(seen apply.Boot, now chain.Stamp) {
+func (b *boots) note(seen apply.Boot) {
 	if _, oldest, _ := b.latest.GetOldest(); b.latest.Len() == maxAccounts {
 		b.knownFromMs = max(b.knownFromMs, oldest.last[0].beganMs)
 	}
@@ -61,7 +57,7 @@ func (b *boots) note(seen apply.Boot, now chain.Stamp) {
 		replaced = &latest[0]
 	}
 	if seen.BeganMs > replaced.beganMs {
-		*replaced = boot{seen.ID, seen.BeganMs, min(seen.BeganMs, now.UnixMilli())}
+		*replaced = boot{seen.ID, seen.BeganMs}
 	}
 	if latest[1].beganMs > latest[0].beganMs {
 		latest[0], latest[1] = latest[1], latest[0]
@@ -77,13 +73,12 @@ func (b *boots) learn(changes *apply.Changes) {
 		b.index = changes.Progress.Index
 	}
 	for _, seen := range changes.Boots {
-		b.note(seen, chain.Stamp(changes.Progress.Stamp))
+		b.note(seen)
 	}
 }
 
 // overtaken decides an attempt that a later boot may have overtaken. The time in the answer lets the next one pass.
-func (b *boots) overtaken(attempt *wire.Send, now chain.Stamp) apply.Outcome {
-	send := attempt.Content
+func (b *boots) overtaken(send *wire.Content, now chain.Stamp) apply.Outcome {
 	if send.Boot == 0 {
 		return apply.Outcome{}
 	}
@@ -102,22 +97,13 @@ func (b *boots) overtaken(attempt *wire.Send, now chain.Stamp) apply.Outcome {
 	switch {
 	case send.MadeMs < sinceMs:
 		known.await(send, nowMs, max(nowMs, sinceMs))
-	case known.unproved(attempt, nowMs):
-		known.await(send, nowMs, nowMs)
 	case known.wouldOvertake(send, now):
 		detail = "another of the user's devices goes first"
 	default:
 		known.forget(func(due repeat) bool { return due.boot == send.Boot })
 		return apply.Outcome{}
 	}
-	return apply.Outcome{Problem: &wire.Problem{Code: wire.Code_CODE_EXPIRED, Detail: detail, HomeMs: nowMs}, TimeMs: max(nowMs, sinceMs)}
-}
-
-// unproved reports whether only its sender's clock says that an attempt is later than another boot that began lately.
-func (r *runs) unproved(attempt *wire.Send, nowMs int64) bool {
-	return attempt.HeardMs != 0 && slices.ContainsFunc(r.last[:], func(other boot) bool {
-		return other.id != attempt.Content.Boot && attempt.HeardMs < other.notedMs && nowMs-other.notedMs < proofMs
-	})
+	return apply.Outcome{Problem: wire.Problemf(wire.Code_CODE_EXPIRED, "%s", detail), TimeMs: max(nowMs, sinceMs)}
 }
 
 // await gives a boot that may live the time for one repeat. Without it, a steady stream of short runs would

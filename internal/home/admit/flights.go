@@ -106,7 +106,7 @@ func (d *Desk) take(t *ticket, judge apply.Judge) (*flight, error) {
 		outcome.Problem = CheckLevel(d.log.Progress().Level, send)
 	}
 	if !outcome.Decided() {
-		outcome = d.boots.overtaken(t.Send, judge.Now)
+		outcome = d.boots.overtaken(send, judge.Now)
 	}
 	if !outcome.Decided() {
 		outcome = d.charge(t)
@@ -134,7 +134,7 @@ func (d *Desk) launch(t *ticket, target apply.Name, now chain.Stamp) *flight {
 		d.deleting[target] = f
 	}
 	if boot, young := apply.BootOf(send, now); young {
-		d.boots.note(boot, now)
+		d.boots.note(boot)
 	}
 	if f.inReserve {
 		d.reserveBytes += send.HeldBytes()

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/base/ordered"
-	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -42,8 +41,6 @@ type home struct {
 	lanesMade int
 	// When the home last told its time, that was skewMs ahead of network time, and clockMs ahead of the driver's.
 	skewMs, clockMs int64
-	// heardMs is the latest time that the home is known to have had.
-	heardMs int64
 	// doubts and turns are the lanes that wait for room: those whose next send has an attempt open, and the rest.
 	doubts, turns []*lane
 	// flying is the size of the flight. The leader holds the attempts up to held, and unheld has the rest.
@@ -179,9 +176,7 @@ func (h *home) attempt(now time.Duration, l *lane, link wire.LinkID, inDoubt boo
 	content := send.Content.Copy()
 	content.ExpiresMs, content.Behind = made.expiresMs, l.behind(now)
 	content.Boot, content.AgeMs, content.MadeMs = h.Boot, uint64((now - h.beganAt).Milliseconds()), h.groupMs(now)
-	h.links.Send(link, &wire.Send{
-		Attempt: made.number, Content: content, Epoch: h.Epoch, Term: h.term, InDoubt: inDoubt, DueMs: dueMs, HeardMs: max(h.heardMs, 1),
-	})
+	h.links.Send(link, &wire.Send{Attempt: made.number, Content: content, Epoch: h.Epoch, Term: h.term, InDoubt: inDoubt, DueMs: dueMs})
 	return made
 }
 
@@ -237,7 +232,6 @@ func (h *home) restart(link wire.LinkID, trustFrom uint64) {
 func (h *home) take(now time.Duration, made *attempt, ack *wire.Ack) {
 	send, problem, awaited := made.send, ack.Problem, made == made.send.flying
 	h.term = cmp.Or(ack.Term, h.term)
-	h.heardMs = max(h.heardMs, problem.GetHomeMs(), chain.IDFromBytes(ack.Id).Stamp().UnixMilli())
 	if problem == nil || problem.Code == wire.Code_CODE_EXPIRED {
 		h.correctClock(now, made, ack.TimeMs)
 	}

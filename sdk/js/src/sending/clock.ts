@@ -1,6 +1,3 @@
-import type { Ack } from "../gen/wire_pb.js";
-import { ID_BYTES, timeAt } from "../protocol/id.js";
-import { view } from "../util/bytes.js";
 import type { Moment } from "./decisions.js";
 
 /** An estimate of one home's time, by which its attempts expire and fall due. */
@@ -8,13 +5,6 @@ export class HomeClock {
   /** When the home last told its time, that was `skewMs` ahead of network time, and `clockMs` ahead of `now`. */
   private skewMs = 0;
   private clockMs = Infinity;
-  /** The latest time that the home is known to have had. */
-  heardMs = 1;
-
-  hear({ id, problem }: Ack): void {
-    const toldMs = id.length === ID_BYTES ? Math.floor(timeAt(view(id), 0)) : Number(problem?.homeMs ?? 0);
-    this.heardMs = Math.max(this.heardMs, toldMs);
-  }
 
   /** Network time may have made up the skew. Too early a time costs a repeat, and too late a one outlives its sender. */
   at(time: number, { now, networkMs }: Moment<unknown>): number {

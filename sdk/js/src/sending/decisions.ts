@@ -16,7 +16,6 @@ export interface Terms {
   boot: bigint;
   ageMs: bigint;
   madeMs: bigint;
-  heardMs: bigint;
 }
 
 /** What a sender needs to know of the bridges at one moment. It only compares links. */

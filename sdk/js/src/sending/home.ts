@@ -187,7 +187,6 @@ export class Home<T extends Draft, L> {
     const problem = ack.problem && made.review(ack.problem, ack.term > 0n);
     const awaited = made === slot.flying || (slot.flying && this.stall && made.number >= lane.trustsFrom);
     if (!ack.held) this.sender.close(made, problem?.code === Code.UNKNOWN);
-    this.clock.hear(ack);
     if (!problem || problem.code === Code.EXPIRED) this.clock.correct(Number(ack.timeMs), made.at, moment);
     if (!leaderless(problem?.code) && (ack.term > 0n || !problem || overdue(problem))) this.hear(made, ack, moment);
     if (ack.held || slot.ack) return;
@@ -312,7 +311,6 @@ export class Home<T extends Draft, L> {
       boot: this.sender.boot,
       ageMs: BigInt(Math.floor(now - this.sender.beganAt)),
       madeMs: BigInt(madeMs),
-      heardMs: BigInt(this.clock.heardMs),
     };
     const terms = { attempt: BigInt(number), epoch: this.epoch, expiresMs: BigInt(expiresMs), inDoubt: doubted, dueMs };
     const review = this.sender.out.attempt(slot.post, { ...terms, ...run, behind: slot.lane.behind }, link);
