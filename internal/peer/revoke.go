@@ -140,7 +140,7 @@ func (r *revocation) complete(outdated func(issuedMs int64) bool) error {
 				r.ask(*bridge, false)
 			}
 			for _, shard := range unreached {
-				for _, name := range slices.Concat(r.seatings[shard].Holders, r.netmap.Shards[shard].Seats[:]) {
+				for _, name := range r.neededFor(shard) {
 					if bridge := r.netmap.Named(name); bridge != nil && !r.final[name] && !r.open[name] {
 						r.open[name] = true
 						r.ask(*bridge, true)
@@ -151,11 +151,33 @@ func (r *revocation) complete(outdated func(issuedMs int64) bool) error {
 		case answer := <-r.answers:
 			r.take(answer)
 		case <-r.ctx.Done():
-			return fmt.Errorf("%d bridges have saved it, but not two of shard %d, which may still serve the user", len(r.saved),
-				append(r.seatings.Unreached(r.netmap, r.saved), unreached...)[0])
+			return r.shortfall(append(r.seatings.Unreached(r.netmap, r.saved), unreached...)[0])
 		}
 	}
 	return ErrOutdated
+}
+
+// restsOnOthers reports whether two of a shard's holders have saved it, but are out of touch and may have been replaced.
+func (r *revocation) restsOnOthers(shard uint32) bool {
+	return r.seatings[shard].MapVersion == 0 && r.saved.Quorum(r.seatings.Certain(r.netmap)[shard])
+}
+
+// neededFor names the bridges whose word can confirm the revocation in a shard.
+func (r *revocation) neededFor(shard uint32) (names []string) {
+	if !r.restsOnOthers(shard) {
+		return slices.Concat(r.seatings[shard].Holders, r.netmap.Shards[shard].Seats[:])
+	}
+	for _, bridge := range r.netmap.Bridges {
+		names = append(names, bridge.Name)
+	}
+	return names
+}
+
+func (r *revocation) shortfall(shard uint32) error {
+	if r.restsOnOthers(shard) {
+		return fmt.Errorf("%d of %d bridges have saved it, and while shard %d is stalled or cut off, all but one must", len(r.saved), len(r.netmap.Bridges), shard)
+	}
+	return fmt.Errorf("%d bridges have saved it, but not two of shard %d, which may still serve the user", len(r.saved), shard)
 }
 
 func (r *revocation) take(answer revokeAnswer) {
