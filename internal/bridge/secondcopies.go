@@ -48,6 +48,14 @@ func (c *secondCopies) write(name string, write func()) {
 	}
 }
 
+// overdue reports whether the bridge has gone on without a file that is still being written.
+func (c *secondCopies) overdue(name string) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	w := c.byName[name]
+	return w != nil && time.Since(w.began) >= secondCopyTime
+}
+
 // take returns a file's next write, or ends its writer.
 func (c *secondCopies) take(name string) (next func()) {
 	c.mu.Lock()

@@ -159,7 +159,7 @@ func publishCommand() *cobra.Command {
 			return err
 		}
 		for _, report := range survey {
-			if absent := survey.Absent(network.Map, report.Name); absent != "" {
+			if absent := survey.Unkept(network.Map, report.Name); absent != "" {
 				err = errors.Join(err, errors.New(absent))
 			} else {
 				say(fmt.Sprintf("%s holds map version %d", report.Name, network.Map.Version))

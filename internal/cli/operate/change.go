@@ -91,7 +91,7 @@ func (n *Network) announce(ctx context.Context, meant intent, before Survey, dra
 	if err := cmp.Or(n.Learn(signed), n.learnFrom(after)); err != nil || meant == listing {
 		return err
 	}
-	if before.checkQuorum(old, func(name string) bool { return after.hasTaken(signed, name) }) != nil {
+	if before.checkQuorum(old, func(name string) bool { return after.hasTaken(signed, name) && !after.Of(name).notesHang }) != nil {
 		return errors.New("too few bridges have taken the change, so it is in effect only where it has reached, and one lost disk could undo it: " +
 			"run `shardline network publish` once the others answer")
 	}
@@ -102,13 +102,23 @@ func (s Survey) hasTaken(m *netmap.Map, name string) bool {
 	return s.answers(name) && s.Of(name).Status.MapVersion >= m.Version
 }
 
+// Unkept says why a bridge does not hold a map in a way that outlasts its data folder, or returns "".
+func (s Survey) Unkept(m *netmap.Map, name string) string {
+	if s.Of(name).notesHang {
+		return name + " cannot put the map in its notes, since their volume hangs"
+	}
+	return s.Absent(m, name)
+}
+
 // tellHolders says which bridges have taken a new map, and counts them.
 func (s Survey) tellHolders(m *netmap.Map, say func(string)) (holders int) {
 	for _, bridge := range m.Bridges {
-		if !s.hasTaken(m, bridge.Name) {
-			say(s.Absent(m, bridge.Name))
-		} else {
+		taken := s.hasTaken(m, bridge.Name)
+		if taken {
 			holders++
+		}
+		if !taken || s.Of(bridge.Name).notesHang {
+			say(s.Unkept(m, bridge.Name))
 		}
 	}
 	say(fmt.Sprintf("signed map version %d; %d of %d bridges hold it", m.Version, holders, len(s)))

@@ -38,6 +38,7 @@ type Report struct {
 	awaitedMap uint64
 	heard      map[uint32]replica.Record
 	emptied    bool
+	notesHang  bool
 }
 
 // Seat returns the bridge's seat in a shard, or nil if it reports none.
@@ -175,6 +176,7 @@ func (v visit) read(text []byte, report *Report) error {
 	}
 	report.refusal, report.pastTerms, report.inDoubt, report.digest = answer.Refusal, answer.PastTerms, answer.InDoubt, answer.MapDigest
 	report.awaitedMap, report.emptied, report.heard = answer.AwaitedMap, answer.Emptied, map[uint32]replica.Record{}
+	report.notesHang = answer.NotesHang
 	for shard, record := range answer.Heard {
 		report.heard[shard], _ = replica.ParseRecord(record)
 	}
