@@ -41,7 +41,14 @@ func (m Mark) Contradicts(other Mark) bool {
 	if m.Term > other.Term {
 		return other.Contradicts(m)
 	}
-	return m.Epoch == other.Epoch && m.Term < other.Term && other.TermStart != 0 && m.Index >= other.TermStart
+	if m.Epoch != other.Epoch || other.TermStart == 0 {
+		return false
+	}
+	if m.Term == other.Term {
+		// Hosts that have gone back use a term again.
+		return m.TermStart != 0 && m.TermStart != other.TermStart
+	}
+	return m.Index >= other.TermStart
 }
 
 func (m Mark) String() string { return fmt.Sprintf("entry %d of term %d", m.Index, m.Term) }

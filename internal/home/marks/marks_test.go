@@ -10,6 +10,8 @@ func TestOnlyMarksThatNoLogHasBothContradict(t *testing.T) {
 		{1, 4, 89, 1}:    false,
 		{1, 6, 101, 101}: false,
 		{2, 6, 50, 50}:   false,
+		{1, 5, 95, 0}:    false,
+		{1, 5, 500, 80}:  true,
 		{1, 4, 90, 1}:    true,
 		{1, 6, 500, 100}: true,
 		{1, 6, 50, 50}:   true,
