@@ -31,6 +31,13 @@ func (b *Bridge) rolledBack(shard uint32) bool {
 	return slices.Contains(b.rollbacks.provenIn(b.netmap.Load()), shard)
 }
 
+// noteUndone keeps a seat's proof. The seat stops the shard, so no feed will give that proof to the bridge with the mark.
+func (b *Bridge) noteUndone(shard uint32, lost marks.Mark) {
+	if m := b.netmap.Load(); lost.Epoch == m.Shards[shard].Epoch {
+		b.soon(func(time.Duration) { b.hub.Go(func() { b.rollbacks.byMarks(m, shard, lost) }) })
+	}
+}
+
 // noteMark needs the hub's lock. It believes only the seat that feeds this bridge, since a false mark would stall the shard.
 func (b *Bridge) noteMark(now time.Duration, from string, fresh *wire.Fresh) {
 	if m := b.netmap.Load(); isOfEpoch(m, fresh) && from == b.feeds.Source(fresh.Shard) {

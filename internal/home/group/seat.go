@@ -268,6 +268,11 @@ func (s *seat) perform(out replica.Output) {
 	for _, loss := range out.Losses {
 		s.logger.Info("lost the leader", "leader", s.status().Leader, "term", loss.Term, "reason", loss.Reason)
 	}
+	for _, lost := range out.Undone {
+		if tell := s.host.config.Undone; tell != nil {
+			tell(s.shard, lost)
+		}
+	}
 	s.followTransfers(out)
 	for _, inquiry := range out.Inquiries {
 		s.inquire(inquiry)

@@ -65,6 +65,8 @@ type Config struct {
 	Bans func(user string) []*wire.Ban
 	// RolledBack reports whether the bridge has proof that a shard was rolled back in its present epoch. It may be nil.
 	RolledBack func(shard uint32) bool
+	// Undone reports a committed entry that a shard has gone on without. It must return quickly, and may be nil.
+	Undone func(shard uint32, lost marks.Mark)
 	// Fatal reports an error for which the Host has closed itself.
 	Fatal func(error)
 	// Halt is that of store.Folder.

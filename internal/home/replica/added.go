@@ -12,6 +12,8 @@ import (
 // addedTicks is for how long a bridge that is new in the map is asked, and its mark held against the log.
 const addedTicks = 300
 
+const keptTerms = 16
+
 // addedBridges makes up for a cold start whose map had gone back too, and so lacked some of the bridges with marks.
 // It asks each bridge that a later map adds. One that shows a rollback stops the seat, even if that has been cleared meanwhile.
 type addedBridges struct {
@@ -23,6 +25,7 @@ type addedBridges struct {
 	poll    *poll
 	cold    *coldStart
 	roll    *rollCall
+	out     *Output
 
 	// keys are heeded until the tick until.
 	keys  []identity.Key
@@ -30,6 +33,8 @@ type addedBridges struct {
 	// prover has shown that the epoch provenIn was rolled back.
 	prover   identity.Key
 	provenIn uint32
+	// terms has a mark of each of the first terms since the cold start. A later one can begin past the entry that was lost.
+	terms []marks.Mark
 }
 
 // noteMap takes the bridges of the map before the present one.
@@ -56,7 +61,16 @@ func (ab *addedBridges) noteRollback(from identity.Key, mark marks.Mark) {
 	}
 }
 
+func (ab *addedBridges) noteTerm() {
+	if end, n := ab.history.end().Mark, len(ab.terms); ab.cold.phase == warm {
+		ab.terms = append(ab.terms[:0], end)
+	} else if n == 0 || n < keptTerms && ab.terms[n-1].Term != end.Term {
+		ab.terms = append(ab.terms, end)
+	}
+}
+
 func (ab *addedBridges) tick() {
+	ab.noteTerm()
 	if ab.pace.ticks > ab.until {
 		ab.keys = nil
 	}
@@ -66,8 +80,9 @@ func (ab *addedBridges) tick() {
 		if ab.raft.node == nil || mark.Epoch != ab.members.layout.Epoch || ab.name(key) == "" {
 			continue
 		}
-		if mark.Contradicts(ab.history.end().Mark) {
+		if ab.obstacle() == "" && (mark.Contradicts(ab.history.end().Mark) || slices.ContainsFunc(ab.terms, mark.Contradicts)) {
 			ab.noteRollback(key, mark)
+			ab.out.Undone = append(ab.out.Undone, mark)
 		}
 		if ab.obstacle() != "" || ab.fallsShortOf(mark) {
 			ab.roll.begin()

@@ -64,6 +64,8 @@ type Output struct {
 	Inquiries []Inquiry
 	// Losses are for the operator's log.
 	Losses []Loss
+	// Undone are marks that the applied log contradicts. The bridge keeps that as proof of a rollback.
+	Undone []marks.Mark
 }
 
 // Message is an envelope for another bridge. It may be lost, delayed or reordered.
@@ -172,7 +174,9 @@ func (r *Replica) connectParts() {
 		sender: &r.sender, vote: &r.vote, cold: &r.cold, added: &r.added, history: &r.history, drain: r.drain,
 	}
 	r.history = history{config: &r.config, disk: &r.disk, members: &r.members}
-	r.added = addedBridges{pace: &r.pace, disk: &r.disk, raft: &r.raft, members: &r.members, history: &r.history, poll: &r.poll, cold: &r.cold, roll: &r.roll}
+	r.added = addedBridges{
+		pace: &r.pace, disk: &r.disk, raft: &r.raft, members: &r.members, history: &r.history, poll: &r.poll, cold: &r.cold, roll: &r.roll, out: &r.out,
+	}
 	r.poll = poll{pace: &r.pace, members: &r.members, out: &r.out}
 	r.cold = coldStart{config: &r.config, clock: &r.clock, members: &r.members, poll: &r.poll, roll: &r.roll}
 	r.members = membership{disk: &r.disk}

@@ -137,6 +137,18 @@ func TestNoNumberIsUsedAgainWhileAnAddedBridgeIsOutOfReach(t *testing.T) {
 	}
 }
 
+func TestASeatThatAnAddedBridgeStopsGivesItsOwnBridgeTheProof(t *testing.T) {
+	afterRollback(t, func(f forked) {
+		f.saveEverywhere(1)
+		f.cutPower(f.a, f.b, f.c)
+		f.saveEverywhere(60)
+		lost := f.d.mark
+		f.addFourth(f.a, f.b, f.c)
+		f.run(5 * time.Second)
+		f.must(0, "one proof", func() bool { return len(f.a.process.Undone) == 1 && f.a.process.Undone[0] == lost })
+	})
+}
+
 func TestAddingABridgeAfterAColdStartCostsNoElection(t *testing.T) {
 	afterRollback(t, func(f forked) {
 		f.saveEverywhere(1)

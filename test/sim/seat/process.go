@@ -60,6 +60,9 @@ type Machine interface {
 
 // Process is one life of a seat.
 type Process struct {
+	// Undone is the proof of rollbacks that the core has given.
+	Undone []marks.Mark
+
 	Core *replica.Replica
 	Desk *admit.Desk
 	// Refusing makes it short of disk, and Budget overloaded.
@@ -174,6 +177,7 @@ func (p *Process) Turn(event func()) []replica.Loss {
 	}
 	p.writes, p.applies = append(p.writes, out.Writes...), append(p.applies, out.Applies...)
 	p.work()
+	p.Undone = append(p.Undone, out.Undone...)
 	return out.Losses
 }
 
