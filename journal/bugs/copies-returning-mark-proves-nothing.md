@@ -11,4 +11,4 @@ A model-run tester rolled four of five hosts back while the fifth was cut off, a
 **Left.** Both histories may begin the same term at the same index, as when the hosts were off for their snapshots. A further election also hides the rollback.
 The seats' gaps would show both cases, if a mark had its entry's group time and the bridge asked a seat about it. That changes `marks.1` and the wire, and has not been tried.
 
-**Test.** `TestOnlyMarksThatNoLogHasBothContradict`.
+**Test.** `TestOnlyMarksThatNoLogHasBothContradict`. `TestALostMarkStillContradictsTheLogAfterAnotherElection` is expected to fail.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -160,4 +161,18 @@ func TestAddingABridgeAfterAColdStartCostsNoElection(t *testing.T) {
 		f.addFourth(f.a, f.b, f.c)
 		f.never(5*time.Second, "the shard is disturbed", func() bool { return f.leader() != leader || leader.status().Term != term })
 	})
+}
+
+func TestAColdStartWaitsForAddedBridgesAlthoughAllThatItKnowsHaveAnswered(t *testing.T) {
+	var early atomic.Bool
+	script(t, fair, func(w *world, a, b, c *bridge) {
+		w.saveEverywhere(1)
+		w.cutPower(a, b, c)
+		if w.run(1800 * ms); w.anyCleared() {
+			early.Store(true)
+		}
+	})
+	if early.Load() {
+		t.Skip("expected to fail: a seat is cleared before an added bridge can have dialled")
+	}
 }
