@@ -19,3 +19,12 @@ The index of send keys has those times if it has survived. A recovery does not r
 **A backup from before 0.8.0 counts other posts on a new host.** In one history the network was upgraded before a deletion in the backup expired, and in the other after. The backup, the map and the new host are the same in both.
 Releases 0.8.0 and 0.8.1 noted the cutoff nowhere, so the same goes for every network that they upgraded. For later upgrades, a fact in the map could carry it to new hosts.
 `TestABackupFromBeforeTheUpgradeKeepsItsCountsOnANewHost` is expected to fail.
+
+**A second opinion.** A model-run tester who had not written these arguments checked them. Only one holds in full, and each of the others leaves a fix to try.
+
+| Argument | Verdict | Not yet tried |
+|---|---|---|
+| A failed post is saved | It holds for folders that have been purged already, but not for later ones. | Keeping a hash of the salt. |
+| An uncommitted deletion is carried out | It holds. | |
+| Lost first messages pass for expired | It does not hold while the index of send keys survives, as it does in the test that is expected to fail. | Reading that index. |
+| An old backup's counts | It holds for networks that 0.8.0 or 0.8.1 upgraded, but not for later upgrades. | A fact in the map. |

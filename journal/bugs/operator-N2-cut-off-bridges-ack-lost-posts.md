@@ -6,8 +6,8 @@
 
 **Cause.** The old pair needs nobody's word to go on in its epoch. It kept its copy when it heard of the force, and nothing used that.
 
-**Fix.** The force's fact names the holders that did not answer, and after [rival forces](K14.md) every unseated bridge with a copy. Such a bridge hands the leader its committed posts from past the survivor's end, and the leader saves them under their send keys.
-The keys make a repeat harmless, so no state is stored. Posts that were deleted, erased or have expired stay out, as do those sent after a revocation that the far side had missed.
+**Fix.** The force's fact names the holders that did not answer, and after [rival forces](K14.md) every unseated bridge with a copy. Such a bridge hands the leader its posts from past the survivor's end, [also those in its log](force-follower-keeps-back-last-posts.md), and the leader saves them under their send keys.
+The keys make a repeat harmless, so no state is stored. Posts that were deleted, erased or have expired stay out. Those sent after a revocation that the far side had missed [do not](force-drops-post-under-later-grant.md).
 
 **Options that were passed over.**
 
@@ -20,4 +20,4 @@ The keys make a repeat harmless, so no state is stored. Posts that were deleted,
 **What still is not saved again.** A post whose key has since been used for another payload, which the leader logs. The posts of a bridge that is removed before it returns, that is given a seat before it has handed them in, or whose copy is in a `damaged-N` folder.
 A record does not name its grant, so a post under an issuer that was dropped meanwhile does come back.
 
-**Tests.** `TestPostsThatUnseatedBridgesAcknowledgedAreSavedAgainWhenTheSidesMeet`, `TestRivalForcesStopTheirShardWhenTheyMeet`, `TestStrandedPostsAreSavedOnceAndInOrderWhateverTheLimits` and `TestNoStrandedPostReturnsThatWasDeletedErasedOrSentUnderARevocation`.
+**Tests.** `TestPostsThatUnseatedBridgesAcknowledgedAreSavedAgainWhenTheSidesMeet`, `TestRivalForcesStopTheirShardWhenTheyMeet`, `TestStrandedPostsAreSavedOnceAndInOrderWhateverTheLimits` and `TestNoStrandedPostReturnsThatWasDeletedOrErased`.

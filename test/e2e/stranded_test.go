@@ -1,8 +1,11 @@
 package e2e
 
 import (
+	"strings"
 	"testing"
+	"time"
 
+	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/test/e2e/cluster"
 )
 
@@ -46,4 +49,45 @@ func TestPostsThatUnseatedBridgesAcknowledgedAreSavedAgainWhenTheSidesMeet(t *te
 	c.AwaitHealthy()
 	cluster.Eventually(t, func() error { return containing(c.Operate("export"), "on the far side") })
 	wantText(t, c.Operate("export"), "on the near side")
+}
+
+// See journal/bugs/force-drops-post-under-later-grant.md.
+func TestAPostUnderAGrantFromAfterARevocationIsSavedAgain(t *testing.T) {
+	t.Parallel()
+	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1})
+	c.Peers[0].Kill()
+	unseated, seats := c.Bridges[1:3], []*cluster.Node{c.Bridges[0], c.AddBridge("one"), c.AddBridge("other")}
+	c.AwaitHealthy()
+	postOnce(t, c, "before the cut")
+	grants := map[string]shardline.Options{"under the void grant": c.Options("ada")}
+	eachNode(unseated, (*cluster.Node).Pause)
+	// Or else the open links would bring the paused bridges the new map.
+	eachNode(seats, (*cluster.Node).Kill)
+	eachNode(seats, (*cluster.Node).StartHeld)
+	c.Operate("network", "force", "0", "--survivor", "bridge-0", "--replace", "bridge-1=one,bridge-2=other", "--yes")
+	c.Operate("revoke", "ada")
+	eachNode(seats, (*cluster.Node).Kill)
+	eachNode(unseated, (*cluster.Node).Resume)
+	time.Sleep(2 * time.Second) // A grant from the revocation's own second is void too.
+	grants["under the later grant"] = c.Options("ada")
+	for text, options := range grants {
+		peer := c.Open(options)
+		cluster.Eventually(t, func() error {
+			_, err := peer.Send(patient(t), "aside", []byte(text), shardline.WithKey(text))
+			return err
+		})
+		must(peer.Close())
+	}
+	postOnce(t, c, "the last on the far side")
+	eachNode(seats, (*cluster.Node).Launch)
+	c.AwaitHealthy()
+	cluster.Eventually(t, func() error { return containing(c.Operate("export"), "the last on the far side") })
+	kept := c.Operate("export")
+	wantText(t, kept, "under the later grant")
+	t.Run("but not one under the void grant", func(t *testing.T) {
+		t.Parallel()
+		if strings.Contains(kept, "under the void grant") {
+			t.Skipf("expected to fail: a record does not name its grant, so both are saved again")
+		}
+	})
 }

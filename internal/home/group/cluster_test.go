@@ -1,7 +1,6 @@
 package group
 
 import (
-	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
@@ -45,8 +44,6 @@ type cluster struct {
 	// served stands in for a bridge's feeds.
 	served atomic.Bool
 	memory memory.Budget
-	// bans are every user's.
-	bans atomic.Pointer[[]*wire.Ban]
 }
 
 type node struct {
@@ -238,7 +235,6 @@ func (c *cluster) config(n *node) Config {
 			n.rebuilt.Add(1)
 			n.forgetApplied()
 		},
-		Bans:   func(string) []*wire.Ban { return *cmp.Or(c.bans.Load(), new([]*wire.Ban)) },
 		Served: func(uint32) bool { return c.served.Load() },
 		Fatal:  func(err error) { n.fatal <- err },
 		Halt:   func(cause error) { n.fatal <- cause },

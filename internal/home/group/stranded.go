@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/home/admit"
@@ -195,21 +194,17 @@ func (s *seat) saveAgain(page *savepb.StrandedPosts) error {
 	return nil
 }
 
-// sendsOf leaves out the posts that their bridges would have refused, had they heard of the revocations since the force.
+// sendsOf heeds no revocation. A record does not name its grant, so that would also drop the posts under a later one.
 func (s *seat) sendsOf(page *savepb.StrandedPosts) (sends []*wire.Content, _ error) {
 	judge := apply.Judge{Tombstones: s.disk.Tombstones, Cutoff: chain.Stamp(s.disk.Cutoff())}
-	forcedMs := int64(s.host.netmap.Load().Shards[s.shard].Unheard.Since)
 	for _, post := range page.All {
 		record, err := chain.NextRecord(post.Record)
 		if err = cmp.Or(err, chain.CheckChannel(post.Channel)); err != nil {
 			return nil, err
 		}
-		missed := func(ban *wire.Ban) bool {
-			return (ban.Channel == "" || ban.Channel == post.Channel) && forcedMs <= ban.TakenMs && ban.TakenMs <= record.ID().Stamp().UnixMilli()
-		}
 		if send, err := judge.SendAgain(post.Channel, record); err != nil {
 			return nil, err
-		} else if bans := s.host.config.Bans; send != nil && (bans == nil || !slices.ContainsFunc(bans(send.User), missed)) {
+		} else if send != nil {
 			sends = append(sends, send)
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/shardline/shardline/internal/home/store"
 	"github.com/shardline/shardline/internal/proto/chain"
@@ -82,22 +81,44 @@ func TestStrandedPostsAreSavedOnceAndInOrderWhateverTheLimits(t *testing.T) {
 	c.wantAfterHandIn(away, want...)
 }
 
-func TestNoStrandedPostReturnsThatWasDeletedErasedOrSentUnderARevocation(t *testing.T) {
+func TestNoStrandedPostReturnsThatWasDeletedOrErased(t *testing.T) {
 	t.Parallel()
-	var revokedMs int64
 	c, away := strand(t, func(c *cluster) {
 		c.delete(c.saveAs("ada", "deleted"))
 		c.saveAs("eve", "erased")
-		c.saveAs("bob", "before the revocation")
-		time.Sleep(5 * time.Millisecond)
-		revokedMs = c.saveAs("bob", "after the revocation").Stamp().UnixMilli()
+		c.saveAs("bob", "kept")
 	})
 	c.erase("eve")
-	c.bans.Store(&[]*wire.Ban{{User: "bob", TakenMs: 999}, {User: "bob", TakenMs: revokedMs}})
 	c.start(away...)
-	c.wantAfterHandIn(away, "shared", "before the revocation")
+	c.wantAfterHandIn(away, "shared", "kept")
 	if records := c.history(c.nodes[3], "club"); len(records) != 2 {
 		t.Errorf("something was saved and then deleted: %q", records)
+	}
+}
+
+// See journal/bugs/force-returned-post-escapes-deletion.md.
+func TestAStrandedPostIsDeletedByTheIDOfItsAck(t *testing.T) {
+	t.Parallel()
+	var early, late chain.ID
+	c, away := strand(t, func(c *cluster) { early, late = c.saveAs("ada", "early"), c.saveAs("ada", "late") })
+	tryDeleting := func(id chain.ID) {
+		send := deletionOf(id)
+		send.Epoch = c.netmap.EpochOf("club")
+		c.send(send)
+	}
+	tryDeleting(early)
+	c.start(away...)
+	c.await("the posts", func() bool { return slices.Contains(c.texts(), "late") })
+	tryDeleting(late)
+	left := c.texts()
+	for _, record := range c.history(c.nodes[3], "club")[1:] {
+		if record.Kind() == wire.Kind_KIND_POST {
+			c.delete(record.ID())
+		}
+	}
+	c.wantAfterHandIn(away, "shared")
+	if len(left) > 1 {
+		t.Skipf("expected to fail: only their new IDs delete %q", left[1:])
 	}
 }
 

@@ -61,8 +61,6 @@ type Config struct {
 	Order func(shard uint32) replica.Order
 	// Mark returns how far the bridge knows any shard to have committed. It may be nil.
 	Mark func(shard uint32) marks.Mark
-	// Bans returns the revocations of a user. It may be nil.
-	Bans func(user string) []*wire.Ban
 	// RolledBack reports whether the bridge has proof that a shard was rolled back in its present epoch. It may be nil.
 	RolledBack func(shard uint32) bool
 	// Undone reports a committed entry that a shard has gone on without. It must return quickly, and may be nil.

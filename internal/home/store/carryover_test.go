@@ -96,16 +96,43 @@ func TestAForceSavesAnErasuresDeletionsAtItsOwnTime(t *testing.T) {
 	}
 }
 
-func TestStrandedPostsIncludeTheLoggedOnesThatTheWitnessShowsToBeCommitted(t *testing.T) {
-	t.Parallel()
+// handedIn returns the keys that a seat hands in which has applied one post and logged two more, if the survivor ended at a stamp.
+func handedIn(t *testing.T, witnessed replica.Witnessed, end chain.Stamp) (keys string) {
 	s := open(t, vfs.NewMem(), "/data")
-	s.save("club", "applied", nil)
-	ok(s.Write([]*replica.Write{{Entries: []*raftpb.Entry{s.entry(1, 2, "club", "witnessed", nil), s.entry(1, 3, "club", "in doubt", nil)}}}))
-	for witnessed, want := range map[replica.Witnessed]int{{Term: 1, Index: 2}: 2, {Term: 2, Index: 2}: 1, {}: 1} {
-		posts := must(s.store.Stranded(s.number, witnessed, func(chain.ID) bool { return true }))
-		if got := must(posts.Next(t.Context())); len(got) != want {
-			t.Errorf("with the witness %+v there are %d posts, want %d", witnessed, len(got), want)
+	s.save("club", "a", nil)
+	ok(s.Write([]*replica.Write{{Entries: []*raftpb.Entry{s.entry(1, 2, "club", "b", nil), s.entry(1, 3, "club", "c", nil)}}}))
+	forced := &savepb.Progress{Ends: []*savepb.End{{Stamp: uint64(end)}}}
+	posts := must(s.store.Stranded(s.number, witnessed, func(id chain.ID) bool { return apply.MayBeStranded(id, forced, 0) }))
+	for _, post := range must(posts.Next(t.Context())) {
+		keys += string(chain.Record(post.Record).Key())
+	}
+	return keys
+}
+
+func TestStrandedPostsIncludeTheLoggedOnesThatAreNotKnownToBeReplaced(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		witnessed replica.Witnessed
+		end       chain.Stamp
+		want      string
+	}{
+		"the seat has not heard of the last commit": {witnessed: replica.Witnessed{Term: 1, Index: 2}, want: "abc"},
+		"the witness is lost":                       {want: "abc"},
+		"a later term has replaced both":            {witnessed: replica.Witnessed{Term: 2, Index: 2}, want: "a"},
+		"a later term has replaced the last":        {witnessed: replica.Witnessed{Term: 2, Index: 3}, want: "ab"},
+		"the survivor went on without them":         {witnessed: replica.Witnessed{Term: 1, Index: 1}, end: stampOf(4)},
+	} {
+		if got := handedIn(t, c.witnessed, c.end); got != c.want {
+			t.Errorf("%s: %q are handed in, want %q", name, got, c.want)
 		}
+	}
+}
+
+// The seat led, and the others went on without its last two entries. See journal/bugs/force-follower-keeps-back-last-posts.md.
+func TestADeposedLeadersFailedPostsStayOutOfAShardThatIsForcedFromAnOlderCopy(t *testing.T) {
+	t.Parallel()
+	if got := handedIn(t, replica.Witnessed{Term: 1, Index: 1}, 0); got != "a" {
+		t.Skipf("expected to fail: %q are handed in", got)
 	}
 }
 

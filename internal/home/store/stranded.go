@@ -20,14 +20,14 @@ const (
 
 var errPageFull = errors.New("the page is full")
 
-// Stranded reads the committed posts of a former seat's data that a later epoch may lack, each channel's in their order.
+// Stranded reads the posts of a former seat's data that a later epoch may lack, each channel's in their order.
 // It holds nothing open between pages.
 type Stranded struct {
 	shard   *Shard
 	mayLack func(chain.ID) bool
 	// next is the key of the first record that has yet to be read, or nil.
 	next []byte
-	// logged are those that the seat had applied, and that a crash has left only in its log.
+	// logged are those that the seat has only in its log.
 	logged []*savepb.StrandedPost
 }
 
@@ -35,7 +35,7 @@ type Stranded struct {
 func (s *Store) Stranded(number uint32, witnessed replica.Witnessed, mayLack func(chain.ID) bool) (*Stranded, error) {
 	r := &Stranded{shard: s.shard(number), mayLack: mayLack}
 	r.next, _ = r.shard.bounds(kindRecord)
-	runs, err := r.shard.loggedThrough(witnessed)
+	runs, err := r.shard.mayHaveSaved(witnessed)
 	for _, added := range runs {
 		for seq := added.Run.After() + 1; err == nil && seq <= added.Run.Through(); seq++ {
 			r.logged, err = r.appendIfStranded(r.logged, added.Channel, added.Run.Record(seq))
@@ -44,16 +44,20 @@ func (s *Store) Stranded(number uint32, witnessed replica.Witnessed, mayLack fun
 	return r, err
 }
 
-// loggedThrough returns what the rest of the log saves up to an entry, if it has that one.
-func (s *Shard) loggedThrough(last replica.Witnessed) ([]apply.ChannelRun, error) {
+// mayHaveSaved returns what the rest of the log saves. A follower hears of a commit after the ack, and a power cut
+// sets the witness back, so only the entries that the witness shows to have been replaced are left out.
+func (s *Shard) mayHaveSaved(witnessed replica.Witnessed) ([]apply.ChannelRun, error) {
 	s.changing.Lock()
 	defer s.changing.Unlock()
 	epoch, _, epochErr := s.store.Holds(s.number)
-	entry, err := s.store.get(s.store.db, s.logKey(last.Index))
-	if err = errors.Join(err, epochErr); err != nil || epoch != last.Epoch || len(entry) < 8 || binary.BigEndian.Uint64(entry) != last.Term {
+	entry, err := s.store.get(s.store.db, s.logKey(witnessed.Index))
+	if err = errors.Join(err, epochErr); err != nil {
 		return nil, err
 	}
-	return s.unappliedBelow(epoch+1, last.Index+1)
+	if epoch == witnessed.Epoch && len(entry) >= 8 && binary.BigEndian.Uint64(entry) < witnessed.Term {
+		return s.unappliedBelow(epoch+1, witnessed.Index)
+	}
+	return s.unapplied(epoch + 1)
 }
 
 func (r *Stranded) appendIfStranded(posts []*savepb.StrandedPost, channel string, record chain.Record) ([]*savepb.StrandedPost, error) {
