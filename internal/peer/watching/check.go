@@ -19,8 +19,15 @@ type Check struct {
 	ofMarker bool
 }
 
-// TakeChecks returns those that Next and Pending have found to be due.
+// TakeChecks returns those that Next and Pending have found to be due. They stop at the first event, so it adds
+// the checks behind that, or each would take a read of its own.
 func (w *Watch) TakeChecks() []Check {
+	if len(w.checks) == 0 {
+		return nil
+	}
+	for _, in := range w.news {
+		in.checkIfDue()
+	}
 	checks := w.checks
 	w.checks = nil
 	return checks
@@ -62,7 +69,8 @@ func (c Check) Settle(span *wire.Span) {
 		return
 	}
 	t.checkStall = nil
-	if t.base.ID == c.Place.ID {
+	// A marker is forgotten after its check, so the head stands in for it, even if the reader is too slow to be told that one.
+	if t.base.ID == c.Place.ID || !t.doubtsBase(c.head.ID) {
 		t.base = c.head
 	}
 	if t.outrun = c.ofMarker && span.ResetTo == nil; t.marker.ID == c.Place.ID {

@@ -162,6 +162,37 @@ func TestAReaderWhoMarksFasterThanTheHomeAnswersGetsItsHead(t *testing.T) {
 	r.want("reset 6, head 5", 0)
 }
 
+func TestASlowReaderIsResetIfItsMarkerIsLostAfterItsCheck(t *testing.T) {
+	r := newRig(t)
+	r.Mark("club", placeAt(1, 5, 500))
+	r.hear(placeAt(1, 6, 600), &wire.Watched{})
+	r.want("", 1)[0].Settle(&wire.Span{})
+	r.hear(placeAt(2, 7, 900), &wire.Watched{})
+	r.want("", 1)[0].Settle(&wire.Span{ResetTo: &wire.Cursor{Seq: 3, Epoch: 1, TimeMs: 300}})
+	r.want("reset 3, head 7", 0)
+}
+
+func TestMarkersAreCheckedTogetherAlthoughEventsLieBetweenThem(t *testing.T) {
+	r, others := newRig(t), []string{"quiet", "square"}
+	if err := r.Add(others); err != nil {
+		t.Fatal(err)
+	}
+	r.want("", 0)
+	news := &wire.Watched{Serial: r.list.serial}
+	for number := range uint32(3) {
+		placeAt(1, 6, 600).AppendTo(news, number, false)
+	}
+	r.list.Receive(0, news)
+	r.Mark("club", placeAt(1, 5, 500))
+	r.Mark("square", placeAt(1, 5, 500))
+	if event, _ := r.Next(); event.Channel != "quiet" {
+		t.Fatalf("got %+v", event)
+	}
+	if checks := r.TakeChecks(); len(checks) != 2 {
+		t.Errorf("the first read has %d of the 2 markers", len(checks))
+	}
+}
+
 type lastRequest struct{ *wire.Watch }
 
 func (l *lastRequest) Send(_ wire.LinkID, message wire.Message) { l.Watch, _ = message.(*wire.Watch) }

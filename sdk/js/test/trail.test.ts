@@ -5,6 +5,7 @@ import type { Uplink } from "../src/connection/uplink.js";
 import { SpanSchema, WatchedSchema } from "../src/gen/wire_pb.js";
 import type { WatchEvent } from "../src/index.js";
 import type { Reader, Reads } from "../src/reading/reads.js";
+import { Trail } from "../src/reading/trail.js";
 import { Watches } from "../src/reading/watches.js";
 import { bigEndian, concat } from "../src/util/bytes.js";
 
@@ -78,6 +79,15 @@ test("a head that lay in a gap is reset, although new posts have overtaken it, w
   await hear({ ...place(1, 5, 500), posts: 4 });
   expect(await hear(place(1, 9, 900), { pastGap: [0], lost: [0] })).toEqual([]);
   expect(await answer({ ...resetTo(3), resetPosts: 3n })).toEqual(["reset 3", "head 9"]);
+});
+
+test("a slow handler is reset if its marker is lost after its check", () => {
+  const [trail, marker, next] = [new Trail(), place(1, 5, 500), place(2, 7, 900)];
+  trail.mark(marker, true);
+  trail.settle(marker, place(1, 6, 600), create(SpanSchema));
+  const doubted = trail.doubt(next);
+  if (doubted) trail.settle(doubted, next, create(SpanSchema, resetTo(3)));
+  expect(trail.takeReset()).toMatchObject({ seq: 3, posts: 3 });
 });
 
 test("a gap puts only a marker in doubt that it may have lost", async () => {

@@ -108,7 +108,8 @@ export class Trail {
   /** Takes the span after a place that a head has put in doubt. */
   settle(place: Marker, head: Marker, span: Span): void {
     const [isBase, isMarker] = [samePlace(this.base, place), samePlace(this.marker, place)];
-    if (isBase) this.base = head;
+    // A marker is forgotten after its check, so the head stands in for it, even if the reader is too slow to be told it.
+    if (isBase || !this.doubtsBase(head)) this.base = head;
     if (isMarker) this.marker = START;
     this.outrun = !isBase && !isMarker && !span.resetTo;
     if (!span.resetTo) {
