@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -94,12 +95,21 @@ func awaitsOperator(m *netmap.Map, shard uint32) bool {
 	return s.Asked() > 0 && !s.Settled() && replica.LayoutOf(m, shard).Heard.Heeds(s.Asked())
 }
 
+// keepJudgingLeftovers asks about several at once, since each takes about five round trips.
 func (h *Host) keepJudgingLeftovers(ctx context.Context, s *store.Store) {
+	const atOnce = 4
 	for rest(ctx, spaceInterval) {
-		for shard, lo := range *h.leftovers.Load() {
-			if m := h.netmap.Load(); m.Shards[shard].Epoch == lo.judgedIn && h.mayDiscard(ctx, s, m, shard, lo) {
-				h.discard(s, shard, lo)
+		all := *h.leftovers.Load()
+		for shards := range slices.Chunk(slices.Sorted(maps.Keys(all)), atOnce) {
+			var judged sync.WaitGroup
+			for _, shard := range shards {
+				judged.Go(func() {
+					if m, lo := h.netmap.Load(), all[shard]; m.Shards[shard].Epoch == lo.judgedIn && h.mayDiscard(ctx, s, m, shard, lo) {
+						h.discard(s, shard, lo)
+					}
+				})
 			}
+			judged.Wait()
 		}
 	}
 }

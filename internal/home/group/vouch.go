@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"sync"
 
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
@@ -39,16 +40,24 @@ func (h *Host) gatherVouchers(ctx context.Context, s *store.Store, m *netmap.Map
 		// It may have been restored to undo a retention that was too short.
 		question.MayExpire = max(view.Progress.Cutoff, uint64(h.cutoffByMap(shard)))
 	}
+	var asked sync.WaitGroup
+	var mu sync.Mutex
 	for _, holder := range m.Seated(shard) {
 		if holder.Key == h.self {
 			continue
 		}
-		if err := h.askToVouch(ctx, holder, shard, question, view.MarksAfter); err != nil {
-			failures = errors.Join(failures, fmt.Errorf("%s: %w", holder.Name, err))
-		} else {
-			vouchers++
-		}
+		asked.Go(func() {
+			err := h.askToVouch(ctx, holder, shard, question, view.MarksAfter)
+			mu.Lock()
+			defer mu.Unlock()
+			if err != nil {
+				failures = errors.Join(failures, fmt.Errorf("%s: %w", holder.Name, err))
+			} else {
+				vouchers++
+			}
+		})
 	}
+	asked.Wait()
 	return vouchers, failures
 }
 

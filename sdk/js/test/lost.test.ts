@@ -2,18 +2,16 @@ import { readdir, readFile, rm, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { expect, onTestFinished, test, vi } from "vitest";
 import { MemoryStorage } from "../src/index.js";
-import { parseId } from "../src/protocol/id.js";
 import { Network } from "./support/network.js";
 import { sleep } from "./support/one-fault.js";
 import { listen, numbered, say, textOf } from "./support/talk.js";
 
-/** Flips a bit of a message in a stopped bridge's table of records. */
-async function spoil(db: string, id: string, text: string): Promise<void> {
+/** Flips a bit of a message in a stopped bridge's tables: in its log too, from which a force would make it again. */
+async function spoil(db: string, text: string): Promise<void> {
   for (const name of (await readdir(db)).filter((name) => name.endsWith(".sst"))) {
     const data = await readFile(join(db, name));
     const at = data.indexOf(text);
-    if (at >= 0 && data.indexOf(parseId(id)) >= 0)
-      await writeFile(join(db, name), data.fill(text.charCodeAt(0) ^ 1, at, at + 1));
+    if (at >= 0) await writeFile(join(db, name), data.fill(text.charCodeAt(0) ^ 1, at, at + 1));
   }
 }
 
@@ -24,7 +22,7 @@ test("a device goes on after a force has given up a block, and history marks its
   const client = await network.client("ada", { storage });
   const heard = listen(client, "club");
   await heard.ready;
-  const receipts = await say(client, "club", texts);
+  await say(client, "club", texts);
   await vi.waitFor(
     async () => expect([heard.texts.length, await network.head("bridge-0", "club")]).toEqual([12, 12]),
     30_000,
@@ -39,7 +37,7 @@ test("a device goes on after a force has given up a block, and history marks its
   await network.until("bridge-0", "status");
   await vi.waitFor(() => network.links("bridge-0"), 30_000);
   await network.kill("bridge-0");
-  await spoil(join(network.node("bridge-0").dir, "db"), receipts[4]?.id ?? "", texts[4] ?? "");
+  await spoil(join(network.node("bridge-0").dir, "db"), texts[4] ?? "");
   for (const { name } of network.bridges) network.launch(name);
   for (const { name } of network.bridges) await vi.waitFor(() => network.links(name), 30_000);
   await network.command("network", "force", "0", "--survivor=bridge-0", "--empty", "--yes");

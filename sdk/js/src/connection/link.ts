@@ -181,8 +181,12 @@ export class Link {
     if (progress) this.upload.progressed(progress.value.bytesPerSecond, arrivedAt);
     if (progress || this.reader.midFrame || frames.some((frame) => frame.case === "page")) this.flowedAt = arrivedAt;
     for (const frame of this.closed ? [] : frames) this.owner.arrived(frame);
+    // Checked one at a time, a burst of receipts would hold up every frame behind it.
+    const admissions = frames.map((frame) => (frame.case === "ack" ? this.receipts?.admit(frame.value) : undefined));
+    for (const admission of admissions) admission?.catch(() => {});
     this.enqueue(async () => {
-      for (const frame of frames) {
+      for (const [i, frame] of frames.entries()) {
+        if (admissions[i] && !(await admissions[i])) continue;
         if (!this.closed) await this.handle(frame, arrivedAt);
       }
       this.unreadBytes -= message.length;
@@ -209,7 +213,6 @@ export class Link {
       if (frame.value.echo >= (this.proofPingedAt ?? 0)) this.proofPingedAt = undefined;
       if (this.renewal && frame.value.echo >= this.renewal.at) this.grant = this.renewal.grant;
     }
-    if (frame.case === "ack" && this.receipts && (!(await this.receipts.admit(frame.value)) || this.closed)) return;
     if (this.proved || frame.case !== "challenge") return this.owner.received(this, frame);
     const { bridge, nonce } = frame.value;
     if (this.target.key && !equal(bridge, this.target.key.bytes)) {
