@@ -39,7 +39,10 @@ func (t Tombstone) IsErasure() bool { return t.Channel == "" && !t.IsTrace() }
 
 // IsTrace reports whether this is what retention has left of a tombstone: its message's ID and a salted hash, which name
 // no user or channel. A restore under a longer retention can bring that message back.
-func (t Tombstone) IsTrace() bool { return t.Channel == "" && len(t.Message.User()) == 0 }
+func (t Tombstone) IsTrace() bool { return t.Channel == "" && string(t.Message.User()) == nobody }
+
+// nobody is a trace's user, and no valid name. Releases up to 0.8.1 erase that user's records, so it is not empty, as a lost record's is.
+const nobody = "\xff"
 
 // Expires reports whether retention replaces the tombstone by a trace.
 func (t Tombstone) Expires() bool { return t.Channel != "" }
@@ -49,7 +52,7 @@ func (t Tombstone) Under(cutoff chain.Stamp) Tombstone {
 	if !t.Expires() || t.Stamp() >= cutoff {
 		return t
 	}
-	return NewTombstone("", chain.AppendRecord(nil, chain.Fields{ID: t.Message.ID(), Key: fingerprint(t.Message)}), nil)
+	return NewTombstone("", chain.AppendRecord(nil, chain.Fields{ID: t.Message.ID(), User: nobody, Key: fingerprint(t.Message)}), nil)
 }
 
 // AllUnder is Under for each of some tombstones, in place.

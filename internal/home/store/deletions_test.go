@@ -108,7 +108,7 @@ func TestRetentionLeavesOneNamelessTraceOfATombstoneAndKeepsErasures(t *testing.
 		t.Fatalf("the set has %q", all)
 	}
 	other := chain.AppendRecord(nil, chain.Fields{ID: tombstone(2).Message.ID(), User: "bob"})
-	if name := all[1].Name(); name.User+name.Channel != "" || all[1].Traces(other) {
+	if name := all[1].Name(); name.User != "\xff" || name.Channel != "" || all[1].Traces(other) {
 		t.Errorf("the trace is %q", all[1])
 	}
 }
@@ -203,5 +203,13 @@ func TestASeatMeetsATombstoneAgainWhenItStoresARetryOfItsMessage(t *testing.T) {
 	follower.save("club", "reused", []byte("another text"))
 	if again, _ := follower.deletedAfter(honoured); !slices.Equal(again, deleted[:1]) {
 		t.Errorf("of %v the seat meets %v again", deleted, again)
+	}
+}
+
+// Releases up to 0.8.1 take a trace for the erasure of its user. A tombstone of a lost record is damage to them.
+func TestATraceHasTheUserOfNoRecord(t *testing.T) {
+	user := tombstone(2).Under(stampOf(3)).Name().User
+	if lost := user == ""; lost || chain.CheckName("user name", user) == nil {
+		t.Errorf("a trace has the user %q", user)
 	}
 }
