@@ -35,7 +35,7 @@ func (s *Store) EraseInFormerSeat(ctx context.Context, number uint32, cutoff cha
 		return err
 	})
 	if err == nil {
-		err = shard.eraseCovered(ctx, step, apply.ErasuresOutside)
+		err = shard.eraseCovered(ctx, step, cutoff, apply.ErasuresOutside)
 	}
 	if err == nil {
 		err = shard.eraseExpired(step, cutoff)
@@ -53,8 +53,8 @@ func (s *Store) EraseInFormerSeat(ctx context.Context, number uint32, cutoff cha
 type stepper func(fill func(*pebble.Batch) error) error
 
 // eraseCovered goes from where the last pass ended to the end of the set. unmet picks the erasures that may have missed
-// some posts of a copy in an epoch.
-func (s *Shard) eraseCovered(ctx context.Context, step stepper, unmet func(epoch uint32, all []apply.Tombstone) []apply.Tombstone) error {
+// some posts of a copy in an epoch. A trace counts unless the cutoff takes its message anyway.
+func (s *Shard) eraseCovered(ctx context.Context, step stepper, cutoff chain.Stamp, unmet func(epoch uint32, all []apply.Tombstone) []apply.Tombstone) error {
 	purged, err := s.cursor(purgedCursor)
 	honoured, honouredErr := s.cursor(honouredCursor)
 	epoch, _, epochErr := s.store.Holds(s.number)
@@ -66,7 +66,8 @@ func (s *Shard) eraseCovered(ctx context.Context, step stepper, unmet func(epoch
 		if err != nil || through == (Place{}) {
 			return err
 		}
-		if err := s.AddErased(ctx, unmet(epoch, page)); err != nil {
+		traces := slices.DeleteFunc(slices.Clone(page), func(t apply.Tombstone) bool { return !t.IsTrace() || t.Stamp() < cutoff })
+		if err := s.AddErased(ctx, append(traces, unmet(epoch, page)...)); err != nil {
 			return err
 		}
 		err = step(func(batch *pebble.Batch) error {

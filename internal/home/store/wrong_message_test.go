@@ -109,3 +109,15 @@ func (c *onlyCopy) purgeAside(deleted chain.Record) {
 	ok(Deletions{c.Shard}.Add(apply.NewTombstone("club", deleted, nil)))
 	ok(c.store.AsidePurge().Run(c.t.Context(), network, noCutoff))
 }
+
+func TestATraceErasesOnlyItsMessageInAFormerSeat(t *testing.T) {
+	t.Parallel()
+	former := open(t, vfs.NewMem(), "/data")
+	deleted := former.save("club", "deleted", []byte("text"))
+	former.save("club", "kept", []byte("text"))
+	ok(Deletions{former.Shard}.Add(apply.NewTombstone("club", must(former.Page("club", 0, 1)).Record(1), nil).Under(deleted.Stamp() + 1)))
+	ok(former.store.EraseInFormerSeat(t.Context(), former.number, 0, unhindered))
+	if posts := must(former.Page("club", 0, 2)); !posts.Record(1).Erased() || posts.Record(2).Erased() {
+		t.Errorf("the seat has %q and %q", posts.Record(1), posts.Record(2))
+	}
+}
