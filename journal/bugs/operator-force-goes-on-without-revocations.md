@@ -11,6 +11,6 @@ A model-run tester restored every host, and forced from a folder without the iss
 
 **Cost.** A damaged note holds a restore up until the operator has repaired it.
 
-**Weighed and left.** Giving the revocations at every check would also serve a folder whose check comes second. It would cost a bridge a synced write for each of them, every time.
+**Weighed and left,** until [it proved necessary](restore-change-keeps-check-from-revoking.md). Giving the revocations at every check would also serve a folder whose check comes second. It would cost a bridge a synced write for each of them, every time.
 
 **Tests.** `TestAForceDoesNotBeginWithoutAllThatItsFolderHasNoted` failed while the force went on. `TestACheckGivesItsRevocationsAfterAForceFromAnotherFolder` covers the check.

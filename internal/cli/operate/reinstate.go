@@ -36,17 +36,17 @@ func (n *Network) reinstateBefore(ctx context.Context, draft *netmap.Map) error 
 }
 
 // ReinstateAfter gives the notes to the leaders, in case a force was run from another folder. Each revocation costs a
-// bridge a write, so those are given only until a check has recorded the force.
+// bridge a write, so once the map has recorded the forces, one leader gets those and passes them on.
 func (n *Network) ReinstateAfter(ctx context.Context, survey Survey) error {
-	var leaders, newlyForced []string
+	var leaders, revokers []string
 	_, noKey := n.networkKey()
 	for number, shard := range n.Map.Shards {
 		leaders = append(leaders, survey.Leader(n.Map, uint32(number)))
-		if shard.Epoch > 0 && !shard.Begun() && noKey == nil {
-			newlyForced = append(newlyForced, leaders[number])
+		if shard.Epoch > 0 && noKey == nil && leaders[number] != "" && (!shard.Begun() || len(revokers) == 0) {
+			revokers = append(revokers, leaders[number])
 		}
 	}
-	return errors.Join(n.checkRevocations(), n.reinstate(ctx, n.Map, leaders, newlyForced))
+	return errors.Join(n.checkRevocations(), n.reinstate(ctx, n.Map, leaders, revokers))
 }
 
 // reinstate takes a bridge or "" for each shard's erasures, and any bridges for the revocations.

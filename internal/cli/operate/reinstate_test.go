@@ -76,15 +76,23 @@ func TestAForceDoesNotBeginWithoutAllThatItsFolderHasNoted(t *testing.T) {
 
 func TestACheckGivesItsRevocationsAfterAForceFromAnotherFolder(t *testing.T) {
 	t.Parallel()
-	running, stored := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 3}), banfile.File{}
-	running.Restart(t, 0, func(config *bridge.Config) { stored = banfile.In(vfs.Default, config.Dir) })
-	n, other, survivors := folderOf(t, running), folderOf(t, running), []string{"bridge-0"}
-	check(t, n.revocations().Add(banOf("eve")))
-	choice := Choice{Accepted: surveyInStep(t, other), Edit: Force([]uint32{0}, survivors), Survivors: survivors}
-	check(t, other.ForceBest(testnet.Context(t), choice, func(string) {}))
-	testnet.Eventually(t, "the bridge has the revocation", func() bool {
-		given := n.ReinstateAfter(t.Context(), surveyInStep(t, n))
-		kept, _ := stored.Read()
-		return given == nil && slices.ContainsFunc(kept, func(ban *wire.Ban) bool { return ban.User == "eve" })
-	})
+	for name, recorded := range map[string]bool{"at once": false, "after another change": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			running, stored := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 3}), banfile.File{}
+			running.Restart(t, 0, func(config *bridge.Config) { stored = banfile.In(vfs.Default, config.Dir) })
+			n, other, survivors := folderOf(t, running), folderOf(t, running), []string{"bridge-0"}
+			check(t, n.revocations().Add(banOf("eve")))
+			choice := Choice{Accepted: surveyInStep(t, other), Edit: Force([]uint32{0}, survivors), Survivors: survivors}
+			check(t, other.ForceBest(testnet.Context(t), choice, func(string) {}))
+			testnet.Eventually(t, "the force is recorded, as by any change of the map", func() bool {
+				return !recorded || other.Settle(t.Context(), surveyInStep(t, other), func(string) {}) == nil && other.Map.Shards[0].Begun()
+			})
+			testnet.Eventually(t, "the bridge has the revocation", func() bool {
+				given := n.ReinstateAfter(t.Context(), surveyInStep(t, n))
+				kept, _ := stored.Read()
+				return given == nil && slices.ContainsFunc(kept, func(ban *wire.Ban) bool { return ban.User == "eve" })
+			})
+		})
+	}
 }
