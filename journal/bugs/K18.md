@@ -36,3 +36,5 @@ A flood that fills the network link or the kernel's queues cannot be stopped by 
 The path can still read everything, forge an error, or reorder a sender's posts. Only `wss://` prevents that.
 
 **Test.** `sdk/js/test/forged.test.ts` tries four forgeries against real bridges. All four succeeded before.
+
+**A second reader,** a model, agreed about floods. Errors and `behind` could be signed too, so only reading needs `wss://`. A receipt's signature leaves out its `ends`.

@@ -16,3 +16,5 @@ A lease was considered. It needs a clock, and a holder that is paused past it st
 **What is left.** A clone with the same host name and ID leaves the same lock as this machine did before a restart, and nothing answers at either. Holding both would lock every app on a FUSE or network file system out after a power cut. A client of an earlier release still removes the locks that it does not recognise.
 
 **Test.** `shared-folder.test.ts`, where the clone's case is expected to fail.
+
+**A second reader,** a model, found that what is left is a trade, and no impossibility. Holding both locks would mend clones, at a cost in availability.

@@ -15,3 +15,5 @@ A bridge that started during the stall has heard none. The peer then asks for 15
 One case is still a guess: no bridge that the peer asks has ever heard from the home, and the home goes on without an election.
 
 **Tests.** `TestAStalledChannelGetsAPostThatWasLoggedLongBeforeTheCall`, `TestAGuessedStartGoesBackPastWhatTheLastTermMayNotHaveCommitted`.
+
+**A second reader,** a model, found no proof that the last case cannot be mended. The home could note a long delay of a commit as it does a gap. That is untried, and three runs did not reproduce the case.

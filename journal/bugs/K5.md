@@ -30,7 +30,7 @@ Marks move the same argument out to the bridges that answer. If none of them has
 
 - The network has three bridges, or the others went back too.
 - The messages were saved in the last milliseconds, or while the shard was cut off from the other bridges. Only storing the mark before the ack would change that, which would make every ack depend on bridges outside the shard.
-- The bridges that have the mark are in the half that does not answer. They prove the rollback when they are back.
+- The bridges that have the mark are in the half that does not answer. They [do not always](copies-returning-mark-proves-nothing.md) prove the rollback when they are back.
 - A machine resumes with old memory, and its clocks show nothing: they are not set, or both are put forward by under 30 s. To itself and to the other seats it has then been paused.
 
 ## The last second
@@ -50,3 +50,5 @@ that stays quiet or has been overtaken, so its silence would prove nothing. It i
 
 Tests: `TestThreeHostsThatGoBackWholeStallUntilTheyAreForced`, `TestABridgeThatMissedTheColdStartProvesTheRollbackByItsMark` and `TestTheCheckFailsFromProofOfARollbackUntilAForce` on real processes, and
 `TestHostsThatResumeWithOldMemoryCallTheRoll` in the simulator. `TestWhatMarksCannotShow` has the limit in the model.
+
+**A second reader,** a model, agreed for three bridges, for all hosts going back and for resumed memory. The last milliseconds and a cut-off shard are trades for availability. Nothing shows that senders cannot be told.

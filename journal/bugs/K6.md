@@ -29,3 +29,5 @@ An index of all stamps would need no search, at one more key for each message, w
 
 **Tests.** `TestALostIDIsNeverTrustedInAShardOfManyChannels`, `TestAnIDThatNoChannelHasIsResetThoughTheClocksHavePassedItAgain`, `TestARollbackResetsEveryChannelOfAReaderAfterOneShardsID`, `TestAResetKeepsWhatAQuietChannelHasFromEarlierEpochs`.
 `TestThreeHostsThatGoBackWholeStallUntilTheyAreForced` has the marks, and `TestAPlaceThatNamesNoLostMessageOfTheShardIsNotReset` the limit.
+
+**A second reader,** a model, agreed for a time, and for an ID that its home still has. Beside a silent shard, the bridge knows of the doubt and could answer `unavailable`.

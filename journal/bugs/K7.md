@@ -18,3 +18,5 @@ in three of the simulator's tests at 300 ms, where it took up to 6.1 s. Those me
 The peer sees a sealed message from just before its join, exactly as at any failover, and no bridge knows better at that moment.
 
 **Tests.** `TestOnlyTheBridgeBringsWhatIsFromBeforeItStarted`, `TestAYoungBridgeSaysWhenItStarted`, `TestThreeHostsThatGoBackWholeStallUntilTheyAreForced`. `TestARelayBringsWhatWasInFlightAtAJoin` has the other side of the limit.
+
+**A second reader,** a model, found a failed attempt here, but no proof. Refusing older messages only after a home's cold start has not been weighed.

@@ -29,3 +29,5 @@ An end is a time, so it assumes one history for each epoch. By reading, a backup
 
 **Tests.** `TestAResetKeepsWhatAQuietChannelHasFromEarlierEpochs`, `TestAnIDThatManyForcesHaveKeptIsNotReset`, `TestATailFromAnEpochThatTheShardNeverHadKeepsWhatBothShare`.
 For channels, `TestAReaderInAnEpochThatTheShardNeverHadKeepsWhatBothShare` covers Go and HTTP, and `ends.test.ts` TypeScript. `TestAReaderFromAnEpochThatTheShardSkippedKeepsWhatItsEndsVouchFor` has replaced the test that was expected to fail.
+
+**A second reader,** a model, agreed for bare IDs and unrecorded ends. Four forces are a chosen bound, and [the last case is real](watches-K8-restore-after-rollback-resets-too-little.md).

@@ -16,3 +16,5 @@ The peer gets the same frames in two histories: posts 6 to 9 followed its head, 
 **Cost.** One read for each head or marker in doubt.
 
 **Tests.** `TestARunningWatchIsResetByARollbackThatNewPostsHaveOvertaken`, `TestAGapPutsOnlyWhatItMayHaveLostInDoubt` and `trail.test.ts`.
+
+**A second reader,** a model, found that what is left can probably be mended: heads could carry the end of the home's last gap. That is untried.

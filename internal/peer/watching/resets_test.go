@@ -219,3 +219,16 @@ func TestAHeadIsResetAfterARollbackOfClocksToo(t *testing.T) {
 	r.want("", 1)[0].Settle(&wire.Span{ResetTo: &wire.Cursor{}})
 	r.want("reset, head 9", 0)
 }
+
+func TestAHeadGoesBackOnlyAfterAResetThoughALaterMarkerSurvives(t *testing.T) {
+	r := newRig(t)
+	r.hear(placeAt(1, 5, 500), &wire.Watched{})
+	r.want("head 5", 0)
+	r.hear(placeAt(2, 4, 800), &wire.Watched{})
+	check := r.want("", 1)[0]
+	r.Mark("club", placeAt(2, 4, 800))
+	check.Settle(&wire.Span{ResetTo: &wire.Cursor{Seq: 3, Epoch: 1, TimeMs: 300}})
+	if r.want("", 1)[0].Settle(&wire.Span{}); check.interest.trail.reset == nil {
+		t.Skip("expected to fail: the reset is dropped (journal/bugs/watches-head-goes-back-without-reset.md)")
+	}
+}

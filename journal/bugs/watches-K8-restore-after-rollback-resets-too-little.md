@@ -1,0 +1,11 @@
+# Restoring what an unnoticed rollback lost resets readers too little
+
+**State:** open
+
+**Found** by a model-run tester. Three hosts went back and lost posts 3 to 5. Others took those numbers, and the operator then forced the shard from copies with the first ones. A subscriber and a watch were reset to 5, and kept the wrong three. [K8](K8.md) had this only by reading.
+
+**Cause.** A home takes each message of the cursor's epoch that is older than the cursor for shared.
+
+**Not tried yet.** A cursor could carry its home's last gaps, as it does its ends. A bare ID cannot tell the histories apart.
+
+**Test.** `TestARestoreOfWhatARollbackLostResetsAReaderToTheFork` is expected to fail.
