@@ -1,13 +1,29 @@
 package group
 
 import (
+	"context"
+	"net"
 	"os"
+	"slices"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
+
+// beforeEachDial lets a test hold up or fail a node's new connections, from its next start.
+func (n *node) beforeEachDial(before func(address string) error) {
+	n.endpoint = must(link.NewEndpoint(n.key, func(ctx context.Context, address string) (net.Conn, error) {
+		if err := before(address); err != nil {
+			return nil, err
+		}
+		return new(net.Dialer).DialContext(ctx, "tcp", address)
+	}))
+}
 
 func TestAnEmptyNewcomerEndsNoDoubt(t *testing.T) {
 	t.Parallel()
@@ -18,6 +34,13 @@ func TestAnEmptyNewcomerEndsNoDoubt(t *testing.T) {
 	c.stop(c.nodes...)
 	for _, n := range short {
 		n.spoil("quiet")
+		// The port of a stopped bridge refuses. A starved leader rightly takes minutes to give up on one that is only silent.
+		n.beforeEachDial(func(address string) error {
+			if address == best.listener.Addr().String() && best.host.Load() == nil {
+				return syscall.ECONNREFUSED
+			}
+			return nil
+		})
 	}
 	c.start(c.nodes...)
 	c.awaitOperator(short...)
@@ -28,6 +51,9 @@ func TestAnEmptyNewcomerEndsNoDoubt(t *testing.T) {
 		return holding.Names[2]
 	}
 	c.await("the seat to be vacated", func() bool { return third() != best.name })
+	c.await("the newcomer to ask for the seat", func() bool {
+		return slices.ContainsFunc(newcomer.host.Load().Status(), func(s Status) bool { return strings.Contains(s.Waiting, "to seat it") })
+	})
 	if time.Sleep(2 * mendRest); third() != "" {
 		t.Fatalf("%s has the seat of the bridge that caused the doubt", third())
 	}

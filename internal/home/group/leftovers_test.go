@@ -79,7 +79,9 @@ func TestAFormerSeatsDamagedTableHoldsUpNoPurge(t *testing.T) {
 	}
 	c.send(deletionOf(post))
 	c.history(former, "club")
-	if time.Sleep(4 * spaceInterval); former.hasSetAside() {
+	time.Sleep(4 * spaceInterval)
+	// A folder of damaged data would not show this, since the table alone is cut out after a while.
+	if _, held, err := h.store.Holds(lost); !must(held, err) {
 		t.Fatal("the copy was given up while nobody served its shard")
 	}
 	c.served.Store(true)

@@ -33,6 +33,7 @@ func (h *Host) keepMending(ctx context.Context, s *store.Store, mended chan stru
 	lastFree := time.Now()
 	for pause := mendInterval; rest(ctx, pause); {
 		rots, err := s.Rots()
+		inHand := 0
 		for _, rot := range rots {
 			if rot.HasTombstones() {
 				err = errors.Join(err, s.DropTombstones(ctx, rot))
@@ -41,15 +42,17 @@ func (h *Host) keepMending(ctx context.Context, s *store.Store, mended chan stru
 			} else if seat := h.seat(rot.Shard); seat == nil {
 				// The data of a former seat waits until the seat is given back, or the data is discarded.
 				err = errors.Join(err, s.DropDiscarded(ctx, rot))
-			} else if seat.check.Load() != nil {
-				continue
+			} else if check := seat.check.Load(); check != nil {
+				if check.salvaging.Load() {
+					inHand++
+				}
 			} else if failure := seat.mend(rot); failure != nil {
 				err = errors.Join(err, failure)
 			} else {
 				signal(mended)
 			}
 		}
-		if !s.HoldsUpCompactions() {
+		if !s.HoldsUpCompactions() || inHand == len(rots) {
 			lastFree = time.Now()
 		} else if time.Since(lastFree) > cutAfter {
 			err = errors.Join(err, h.cutOut(ctx, s))

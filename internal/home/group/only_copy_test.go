@@ -2,11 +2,13 @@ package group
 
 import (
 	"bytes"
+	"context"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/shardline/shardline/internal/home/replica"
 )
@@ -87,4 +89,21 @@ func TestATableThatNobodyMendsIsCutOutAndMendedLater(t *testing.T) {
 	c.wantAll(c.nodes...)
 	c.served.Store(true)
 	c.await("the table's copy to go", func() bool { return !c.survivor.host.Load().folder.HoldsDamaged() })
+}
+
+func TestATableIsNotCutOutWhileTheSurvivorSalvagesIt(t *testing.T) {
+	t.Parallel()
+	c := startStalled(t)
+	c.spoil(c.ids["bees"][4], true)
+	c.force(c.survivor, false)
+	slow, hurry := context.WithCancel(t.Context())
+	defer hurry()
+	c.survivor.beforeEachDial(func(string) error { <-slow.Done(); return nil })
+	c.start(c.nodes...)
+	disk := c.survivor.host.Load().seat(0).store
+	c.await("the damage to be found", func() bool { return len(must(disk.Rots())) > 0 })
+	time.Sleep(cutAfter + mendRest)
+	c.wantNothingSetAside(c.survivor)
+	hurry()
+	c.wantAll(c.nodes...)
 }

@@ -30,6 +30,10 @@ type check struct {
 	// queued and recovers belong to the loop.
 	queued, recovers bool
 	recoveryFailed   atomic.Bool
+	// salvaging is set while damaged tables are about to be replaced, so that cutting them out would only do the work twice.
+	salvaging atomic.Bool
+	// tried belongs to salvage.
+	tried bool
 }
 
 // followForce belongs to the loop. It holds the core back from the moment that it knows of a force.
@@ -97,6 +101,9 @@ func (c *check) run() error {
 
 // salvage replaces damaged tables. Those of records come first, since their audit expects the send keys.
 func (c *check) salvage(rots []store.Rot) error {
+	// Compactions cannot wait for a search of damaged data, which may be large, or for a second try.
+	c.salvaging.Store(!c.tried && !c.host.folder.HoldsDamaged())
+	defer func() { c.tried = true; c.salvaging.Store(false) }()
 	holes, err := c.disk.Holes(c.ctx, rots)
 	if err == nil {
 		holes, err = c.disk.FillFromAsides(c.ctx, c.host.netmap.Load(), holes)
@@ -105,11 +112,14 @@ func (c *check) salvage(rots []store.Rot) error {
 		holes, err = c.disk.FillFromLogs(c.ctx, c.host.netmap.Load(), holes)
 	}
 	for pause := mendInterval; err == nil && len(holes) > 0; pause = min(2*pause, mendRest) {
-		if holes, err = c.fill(holes); err == nil && len(holes) > 0 && !rest(c.ctx, pause) {
-			return c.ctx.Err()
+		if holes, err = c.fill(holes); err == nil && len(holes) > 0 {
+			if c.salvaging.Store(false); !rest(c.ctx, pause) {
+				return c.ctx.Err()
+			}
 		}
 	}
 	for err == nil && len(rots) > 0 {
+		c.salvaging.Store(!c.tried)
 		if err = c.disk.Rewrite(c.ctx, rots[max(slices.IndexFunc(rots, store.Rot.HasRecords), 0)]); err == nil {
 			c.host.metrics.mended.Inc()
 			c.logger.Warn("rewrote a damaged table of the survivor's copy")
