@@ -6,19 +6,20 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
-// hideCycle has the relay's parent leave itself out of its path, and then become the relay's child.
+// hideCycle has the relay's parent leave itself out of its path, and then become the relay's child under a second key.
 func (r *relay) hideCycle() (taken bool) {
 	r.FromNeighbour(0, parent, wire.Wrap(&wire.Grafted{Channel: "club", Path: []uint64{12345}}))
-	r.Accept(0, firstChild, r.neighbours.Get(parent).key, netip.MustParseAddr("192.0.2.1"))
+	r.Accept(0, firstChild, identity.Of(identity.Generate()), netip.MustParseAddr("192.0.2.1"))
 	return r.adopts(firstChild, "club") && !r.channels.Get("club").fed()
 }
 
 func TestAParentCannotHideACycle(t *testing.T) {
 	if newRelay().hideCycle() {
-		t.Skip("expected to fail: the relay has taken its own parent as a child")
+		t.Skip("expected to fail: the relay has taken its parent's second key as a child")
 	}
 }
 
