@@ -32,8 +32,8 @@ type Inspection struct {
 	AwaitedMap uint64 `json:"awaited_map,omitempty"`
 	// MapDigest tells the bridge's map from another of its version. An answer to an order has none.
 	MapDigest uint64 `json:"map_digest,omitempty"`
-	// NotesHang is set while its notes wait for the map. Without its data folder it would vouch for their older one.
-	NotesHang bool `json:"notes_hang,omitempty"`
+	// NotesBehind is set while its notes lack the map. Without its data folder it would vouch for their older one.
+	NotesBehind bool `json:"notes_behind,omitempty"`
 }
 
 // inspect reserves first, so that the status is of a map that no other command is replacing.
@@ -55,7 +55,7 @@ func (b *Bridge) inspect(l *link.Link, mandated bool, request *wire.Inspect) Ins
 	defer cancel()
 	answer.Busiest, answer.InDoubt = b.host.Busiest(ctx), b.host.Doubts()
 	answer.PastTerms, answer.MapDigest = b.marksBesides(answer.Marks), b.signed.Load().Digest
-	answer.NotesHang = b.notes.copies.overdue(b.notes.outsidePath(mapsNote))
+	answer.NotesBehind = b.notes.staysBehind(mapsNote)
 	return answer
 }
 

@@ -109,10 +109,12 @@ func (b *Bridge) replaceGivenMap(m *netmap.Map) {
 	if b.config.SaveMap == nil {
 		return
 	}
-	b.notes.copies.write("the given map", func() {
-		if err := b.config.SaveMap(m); err != nil {
+	b.notes.copies.write("the given map", func() error {
+		err := b.config.SaveMap(m)
+		if err != nil {
 			b.config.Logger.Info("the given map stays as it is, and the newer one is in the data folder", "error", err)
 		}
+		return err
 	})
 }
 

@@ -36,7 +36,7 @@ type notebook struct {
 
 func openNotebook(config Config) notebook {
 	n := notebook{disk: cmp.Or(config.FS, vfs.Default), dir: config.Dir, outside: config.Notes, logger: config.Logger}
-	n.copies = &secondCopies{logger: config.Logger, byName: map[string]*copyWriter{}}
+	n.copies = &secondCopies{logger: config.Logger, byName: map[string]*copyWriter{}, failed: map[string]func() error{}}
 	if n.outside != "" {
 		probe, err := os.CreateTemp(filepath.Dir(n.outside), ".probe")
 		if n.unwritable = err != nil; err == nil {
@@ -99,19 +99,29 @@ func (n notebook) readFile(disk vfs.FS, path string) (text []byte) {
 // write needs the data folder's lock. It fails unless the copy there is durable, since only that one is known to last.
 func (n notebook) write(name string, text []byte) error {
 	if path := n.outsidePath(name); path != "" {
-		n.copies.write(path, func() {
-			if bytes.Equal(n.readFile(vfs.Default, path), text) {
-				return
+		var err error
+		n.copies.write(path, func() error {
+			// After a failure the text may be there without being durable.
+			if err == nil && bytes.Equal(n.readFile(vfs.Default, path), text) {
+				return nil
 			}
-			if err := durable.WriteFile(path, text, 0o644); err != nil {
+			if err = durable.WriteFile(path, text, 0o644); err != nil {
 				n.logger.Error("a note is kept only in the data folder", "error", err)
 			}
+			return err
 		})
 	}
 	if bytes.Equal(n.readFile(n.disk, n.insidePath(name)), text) {
 		return nil
 	}
 	return replaceFile(n.disk, n.insidePath(name), text)
+}
+
+// staysBehind repeats a failed write of a note outside the data folder, and reports whether that copy still hangs or fails.
+func (n notebook) staysBehind(name string) bool {
+	path := n.outsidePath(name)
+	n.copies.retry(path)
+	return n.copies.behind(path)
 }
 
 func replaceFile(disk vfs.FS, path string, text []byte) error {

@@ -91,7 +91,7 @@ func (n *Network) announce(ctx context.Context, meant intent, before Survey, dra
 	if err := cmp.Or(n.Learn(signed), n.learnFrom(after)); err != nil || meant == listing {
 		return err
 	}
-	if before.checkQuorum(old, func(name string) bool { return after.hasTaken(signed, name) && !after.Of(name).notesHang }) != nil {
+	if before.checkQuorum(old, func(name string) bool { return after.hasTaken(signed, name) && !after.Of(name).notesBehind }) != nil {
 		return errors.New("too few bridges have taken the change, so it is in effect only where it has reached, and one lost disk could undo it: " +
 			"run `shardline network publish` once the others answer")
 	}
@@ -104,8 +104,8 @@ func (s Survey) hasTaken(m *netmap.Map, name string) bool {
 
 // Unkept says why a bridge does not hold a map in a way that outlasts its data folder, or returns "".
 func (s Survey) Unkept(m *netmap.Map, name string) string {
-	if s.Of(name).notesHang {
-		return name + " cannot put the map in its notes, since their volume hangs"
+	if s.Of(name).notesBehind {
+		return name + " cannot put the map in its notes, since their volume hangs or fails"
 	}
 	return s.Absent(m, name)
 }
@@ -117,7 +117,7 @@ func (s Survey) tellHolders(m *netmap.Map, say func(string)) (holders int) {
 		if taken {
 			holders++
 		}
-		if !taken || s.Of(bridge.Name).notesHang {
+		if !taken || s.Of(bridge.Name).notesBehind {
 			say(s.Unkept(m, bridge.Name))
 		}
 	}

@@ -32,13 +32,13 @@ type Report struct {
 	held   *netmap.Map
 	digest uint64
 	// The rest are as in bridge.Inspection.
-	refusal    string
-	pastTerms  map[uint32][]marks.Mark
-	inDoubt    []uint32
-	awaitedMap uint64
-	heard      map[uint32]replica.Record
-	emptied    bool
-	notesHang  bool
+	refusal     string
+	pastTerms   map[uint32][]marks.Mark
+	inDoubt     []uint32
+	awaitedMap  uint64
+	heard       map[uint32]replica.Record
+	emptied     bool
+	notesBehind bool
 }
 
 // Seat returns the bridge's seat in a shard, or nil if it reports none.
@@ -176,7 +176,7 @@ func (v visit) read(text []byte, report *Report) error {
 	}
 	report.refusal, report.pastTerms, report.inDoubt, report.digest = answer.Refusal, answer.PastTerms, answer.InDoubt, answer.MapDigest
 	report.awaitedMap, report.emptied, report.heard = answer.AwaitedMap, answer.Emptied, map[uint32]replica.Record{}
-	report.notesHang = answer.NotesHang
+	report.notesBehind = answer.NotesBehind
 	for shard, record := range answer.Heard {
 		report.heard[shard], _ = replica.ParseRecord(record)
 	}
