@@ -108,6 +108,16 @@ func (s *session) shutOut(hello *wire.Hello, rejected []*wire.Rejected) *wire.Pr
 	return rejected[len(rejected)-1].Problem
 }
 
+// putOut is the answer to a Hello whose grants have all been withdrawn. The issuer of a pending ban may have been dropped,
+// so a bridge whose map may be old leaves the denial to the others.
+func (s *session) putOut(hello *wire.Hello, shown access.Rights, bans []*wire.Ban, first *wire.Rejected) *wire.Problem {
+	left, _ := shown.Under(slices.DeleteFunc(slices.Clone(bans), access.Pending))
+	if first.Revoked && left.Until() != 0 && s.mayBeOld(s.heard.Load(), hello.MapVersion) {
+		return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%s has an unconfirmed revocation of the grant, but its map may be old", s.name).WithRetry(startingWait)
+	}
+	return first.Problem
+}
+
 // mayBeOld reports whether a peer has a newer map than m, or no home could have passed one on.
 func (b *Bridge) mayBeOld(m *netmap.Map, peersVersion uint64) bool {
 	now := b.hub.LockBehind()

@@ -17,7 +17,7 @@ func (b *Bridge) answerBans(query *wire.BanQuery) *wire.BanAnswer {
 	answer := &wire.BanAnswer{Id: query.Id, Whole: b.storeBans(query.Bans)}
 	if m := b.heard.Load(); answer.Whole && len(query.Bans) == 1 && access.Pending(query.Bans[0]) {
 		if answer.Whole = access.Counts(query.Bans[0], m.Issuers); answer.Whole {
-			answer.Receipt = access.SignReceipt(m.Network, b.name, b.config.Key, query.Bans[0])
+			answer.Receipt = b.signReceipt(m, query.Bans[0])
 		}
 	}
 	var seatings access.Seatings
@@ -34,6 +34,16 @@ func (b *Bridge) answerBans(query *wire.BanQuery) *wire.BanAnswer {
 	networkMs := b.feeds.NetworkMs(now)
 	answer.AheadMs = max(b.roster.Clocks.AheadMs(networkMs), b.roster.Bans.NotedAheadMs(networkMs))
 	return answer
+}
+
+func (b *Bridge) signReceipt(m *netmap.Map, pending *wire.Ban) *wire.BanReceipt {
+	now := b.hub.LockBehind()
+	cutOff := len(b.feeds.Stale(now)) > 0
+	b.hub.Unlock()
+	if cutOff {
+		return access.SignBoundReceipt(m, b.name, b.config.Key, pending)
+	}
+	return access.SignReceipt(m.Network, b.name, b.config.Key, pending)
 }
 
 // revoke hands a revocation to every bridge, or only to this one. Its answer has a problem unless a quorum

@@ -40,19 +40,7 @@ func TestADroppedIssuerRevokesNobodyThoughMostBridgesHaveMissedTheDrop(t *testin
 		restartWithAnotherIssuer(t, n, 2)
 		issued, endpoint := time.Now(), must(link.NewEndpoint(identity.Generate(), n.Cables.Dial("thief")))(t)
 		token := must(access.Revoke(dropped, "ada", nil, issued, 0))(t)
-		var receipts []*wire.BanReceipt
-		for _, name := range slices.Concat(stale, stale) {
-			to := old.Named(name)
-			l := must(endpoint.Dial(t.Context(), to.Address, to.Key))(t)
-			l.Send(&wire.Hello{Version: wire.Version, Network: old.Network[:], Role: wire.Role_ROLE_GUEST})
-			l.Send(&wire.Revoke{Token: token, OnlyHere: true, Receipts: receipts})
-			var answer *wire.Revoked
-			for answer == nil {
-				answer = must(l.ReadWithin(testnet.Patience))(t).GetRevoked()
-			}
-			receipts = append(receipts, answer.Receipts...)
-			l.Close()
-		}
+		receipts := carryRevocation(t, endpoint, old, token, slices.Concat(stale, stale))
 		if len(receipts) != 8 {
 			t.Fatalf("two rounds of %v gave %d receipts", stale, len(receipts))
 		}
@@ -63,6 +51,25 @@ func TestADroppedIssuerRevokesNobodyThoughMostBridgesHaveMissedTheDrop(t *testin
 		}
 		post(t, n.Peer(t, func(o *shardline.Options) { o.Grant = grant }), "room", 1, 1)
 	})
+}
+
+// carryRevocation takes a revocation to some bridges in turn, each time with the receipts so far.
+func carryRevocation(t *testing.T, endpoint *link.Endpoint, m *netmap.Map, token string, names []string) []*wire.BanReceipt {
+	t.Helper()
+	var receipts []*wire.BanReceipt
+	for _, name := range names {
+		to := m.Named(name)
+		l := must(endpoint.Dial(t.Context(), to.Address, to.Key))(t)
+		l.Send(&wire.Hello{Version: wire.Version, Network: m.Network[:], Role: wire.Role_ROLE_GUEST})
+		l.Send(&wire.Revoke{Token: token, OnlyHere: true, Receipts: receipts})
+		var answer *wire.Revoked
+		for answer == nil {
+			answer = must(l.ReadWithin(testnet.Patience))(t).GetRevoked()
+		}
+		receipts = append(receipts, answer.Receipts...)
+		l.Close()
+	}
+	return receipts
 }
 
 // To the stranded bridge this looks just like a revocation by a rightful issuer, which must hold wherever it has reached.

@@ -37,19 +37,34 @@ func SignReceipt(network identity.Key, name string, key ed25519.PrivateKey, pend
 	return &wire.BanReceipt{Bridge: name, Signature: ed25519.Sign(key, receiptText(network, pending))}
 }
 
+// SignBoundReceipt is for a bridge that is out of touch with a shard. Its receipt counts only where the map lists the same bridges,
+// since a bridge that knows of fewer would overlook some that may be running the shard.
+func SignBoundReceipt(m *netmap.Map, name string, key ed25519.PrivateKey, pending *wire.Ban) *wire.BanReceipt {
+	return &wire.BanReceipt{Bridge: name, Signature: ed25519.Sign(key, boundText(m, pending))}
+}
+
+func boundText(m *netmap.Map, ban *wire.Ban) []byte {
+	names := make([]string, len(m.Bridges))
+	for i, bridge := range m.Bridges {
+		names[i] = bridge.Name
+	}
+	slices.Sort(names)
+	return fmt.Appendf(receiptText(m.Network, ban), " %x", names)
+}
+
 func receiptText(network identity.Key, ban *wire.Ban) []byte {
 	return fmt.Appendf(nil, "shardline ban receipt\x00%s %x %x %x %d %d", network, ban.Issuer, ban.User, ban.Channel, ban.ThroughMs, ban.UntilMs)
 }
 
 // MayFinalize reports whether the network's key, or two holders of every shard, have signed for a pending ban.
 func (s Seatings) MayFinalize(m *netmap.Map, pending *wire.Ban, receipts []*wire.BanReceipt) bool {
-	text, signed := receiptText(m.Network, pending), Bridges{}
+	text, bound, signed := receiptText(m.Network, pending), boundText(m, pending), Bridges{}
 	for _, receipt := range receipts {
 		if _, checked := signed[receipt.Bridge]; checked {
 			continue
 		}
 		if bridge := m.Named(receipt.Bridge); bridge != nil {
-			signed[bridge.Name] = bridge.Key.Verify(text, receipt.Signature)
+			signed[bridge.Name] = bridge.Key.Verify(text, receipt.Signature) || bridge.Key.Verify(bound, receipt.Signature)
 		} else if receipt.Bridge == "" {
 			signed[""] = m.Network.Verify(text, receipt.Signature)
 		}
