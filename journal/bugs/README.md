@@ -12,16 +12,22 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [K32](K32.md) | A force over long round trips delays delivery past 5 s |
 | [K33](K33.md) | Deliveries are late when four bridges split two and two |
 | [K34](K34.md) | A catch-up can take far longer than seconds |
-| [channels-compare-bursts-memory](channels-compare-bursts-memory.md) | With many channels, one restart takes all three bridges over their memory at once |
+| [copies-larger-network-skips-added-bridge](copies-larger-network-skips-added-bridge.md) | A network of over three bridges does not wait for one that was added since its snapshots |
+| [copies-returning-mark-proves-nothing](copies-returning-mark-proves-nothing.md) | A bridge that missed a cold start came back, and its mark proved nothing |
+| [dropped-issuer-revokes-at-bridge-without-map](dropped-issuer-revokes-at-bridge-without-map.md) | A bridge that has missed a drop honours that issuer's revocations |
 | [flaky-typescript-reads](flaky-typescript-reads.md) | The TypeScript test of reads through one fault failed beside other tests |
+| [force-cannot-know](force-cannot-know.md) | What a force cannot know from the disks that are left |
+| [force-returned-post-escapes-deletion](force-returned-post-escapes-deletion.md) | A post that is saved again after a force cannot be deleted by the ID of its ack |
 | [jammed-trunks-delay-peers](jammed-trunks-delay-peers.md) | Deliveries are late when a queue grows on the way from the other bridges to one |
-| [leads-healing-deletes-copy-from-before-force](leads-healing-deletes-copy-from-before-force.md) | Healing deletes the only copy of what a force lost |
-| [operator-N2-cut-off-bridges-ack-lost-posts](operator-N2-cut-off-bridges-ack-lost-posts.md) | Bridges that a force unseated go on acknowledging posts, which are then lost without a choice |
-| [operator-restored-copy-acks-unwritten-posts](operator-restored-copy-acks-unwritten-posts.md) | A restored copy that is ahead of its shard acknowledges posts that it never writes |
-| [relays-make-a-peer-rest](relays-make-a-peer-rest.md) | Two parents that lie about their clocks can make a peer rest |
+| [lead-status-disarms-old-folder-guard](lead-status-disarms-old-folder-guard.md) | After `status`, an old list of issuers drops a colleague's without `--yes` |
+| [relay-lies-about-its-path](relay-lies-about-its-path.md) | A relay that lies about its path hides depth and cycles |
+| [restore-trace-misses-first-copy-of-retry](restore-trace-misses-first-copy-of-retry.md) | An expired deletion does not cover the first copy of a retried post |
+| [slow-bridge-takes-expired-operator-grant](slow-bridge-takes-expired-operator-grant.md) | A slow bridge without a quorum takes an operator's expired grant |
+| [stranded-posts-return-out-of-order](stranded-posts-return-out-of-order.md) | A post that is saved again after a force can follow its sender's later one |
 | [surges-flooders-doubts-are-late](surges-flooders-doubts-are-late.md) | A flooder's sends that a fault puts in doubt are late, or end unknown |
-| [suspected-wrong-answers](suspected-wrong-answers.md) | A watch has no reset, and the chat page can count deletions as unread |
-| [verdicts-that-span-a-force](verdicts-that-span-a-force.md) | Two more sends can be reported as failed across a force, and still take effect |
+| [two-stolen-keys-misdirect-a-shard](two-stolen-keys-misdirect-a-shard.md) | Two stolen bridge keys can misdirect a shard |
+| [watches-K8-restore-after-rollback-resets-too-little](watches-K8-restore-after-rollback-resets-too-little.md) | Restoring what an unnoticed rollback lost resets readers too little |
+| [watches-head-goes-back-without-reset](watches-head-goes-back-without-reset.md) | A watched head goes back without a reset if a later marker comes first |
 | [write-waits-when-near-peers-vanish](write-waits-when-near-peers-vanish.md) | A write waits 1.5 s when all of a bridge's near peers vanish |
 
 ## Partly fixed
@@ -35,6 +41,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [K27](K27.md) | A crowd that returns at once makes deliveries late |
 | [K28](K28.md) | Peers on a host that is short of packets or processor time fall far behind |
 | [K35](K35.md) | Several tests had been loosened, or could not fail for what they name |
+| [K4](K4.md) | A sender's posts were saved out of order across its restart |
 | [apps-tail-of-many-shards-late](apps-tail-of-many-shards-late.md) | A live tail of many shards is late over long round trips |
 | [delivery-catch-up-delays-live](delivery-catch-up-delays-live.md) | On a slow link a catch-up makes other channels' live messages 12 s late |
 | [store-full-disk-behind-log-stops-reads](store-full-disk-behind-log-stops-reads.md) | Beside a full disk that was behind the log, the loss of a second bridge stopped reads |
@@ -58,12 +65,13 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [K3](K3.md) | A channel that was stalled at subscription missed a post that was logged long before and committed afterwards |
 | [K30](K30.md) | The repeat of a send that ended unknown just as its cut healed is late |
 | [K37](K37.md) | Earlier releases' documented examples, and the suite on two cores, had never been run |
-| [K4](K4.md) | A sender's posts were saved out of order across its restart |
 | [K5](K5.md) | Saved messages are lost, and their numbers used again, when every record of them goes back |
 | [K6](K6.md) | After a rollback, a reader that resumed after another shard's ID got no `reset` |
 | [K7](K7.md) | After a rollback, a relay handed a peer a lost message from just before that peer joined |
 | [K8](K8.md) | After a second force, resets went back to the start, and all that had survived came again |
 | [K9](K9.md) | Wrong clocks expired messages early, and two that are wrong alike give messages wrong times |
+| [N7](N7.md) | A change of the map succeeded though only one bridge had taken it |
+| [aborted-read-is-unhandled](aborted-read-is-unhandled.md) | A read that the browser aborted left an unhandled rejection in the page |
 | [access-backup-link-bursts-memory](access-backup-link-bursts-memory.md) | A client that may tail made a bridge keep 57 bytes for each that it sent, without bound |
 | [access-bad-query-cuts-bridge-links](access-bad-query-cuts-bridge-links.md) | One malformed 2 KB read ended the links between bridges, and other users' history with them |
 | [access-claim-names-ignore-case](access-claim-names-ignore-case.md) | An app's own `"Operator": true` claim gave operator rights |
@@ -74,12 +82,22 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [access-huge-limit-refuses-all](access-huge-limit-refuses-all.md) | A huge `--channel-byte-rate` refused every post, also after the default was put back |
 | [access-inspector-blocks-map-changes](access-inspector-blocks-map-changes.md) | A grant that may only inspect could block every change of the map |
 | [access-leaked-issuer-blocks-own-drop](access-leaked-issuer-blocks-own-drop.md) | A leaked issuer could prevent its own drop by revoking the user "operator" |
+| [access-old-folder-cannot-replace](access-old-folder-cannot-replace.md) | `network replace` from an old folder said that the successor did not exist |
+| [access-old-folder-drop-does-nothing](access-old-folder-drop-does-nothing.md) | Dropping an issuer from an old folder was reported done, and dropped nothing |
+| [access-old-folder-relists-dropped-issuer](access-old-folder-relists-dropped-issuer.md) | Adding an issuer from an old folder brought a dropped one back |
+| [access-read-only-folder-cannot-retire](access-read-only-folder-cannot-retire.md) | From a read-only folder, `network replace` and `network add` failed |
 | [access-restarted-shard-admits-revoked](access-restarted-shard-admits-revoked.md) | Bridges of a shard that was down during a revocation admitted the user when they restarted |
+| [access-retired-key-keeps-reading-from-relay](access-retired-key-keeps-reading-from-relay.md) | A relay went on serving a ticket that a retired key had signed |
+| [access-revoked-backup-keeps-deleted-text](access-revoked-backup-keeps-deleted-text.md) | A backup's link outlasted its right, and kept deleted text on the disk |
 | [access-scope-covers-too-much](access-scope-covers-too-much.md) | A `null` among a grant's prefixes opened every channel, and `members` matched part of a name |
 | [access-slow-read-outlives-deletion](access-slow-read-outlives-deletion.md) | A history read in progress got a payload 10 s after its deletion, and pages of a channel in which it had been revoked |
 | [access-stranger-map-bursts-memory](access-stranger-map-bursts-memory.md) | A stranger's malformed fact took a bridge far past its memory |
+| [access-swept-ban-lets-user-back](access-swept-ban-lets-user-back.md) | Clocks that were ahead made all bridges forget revocations |
 | [access-thawed-bridge-serves-revoked](access-thawed-bridge-serves-revoked.md) | A bridge that was frozen or cut off during a revocation gave the user later messages, and saved its posts |
+| [access-thawed-bridge-shows-heads-after-drop](access-thawed-bridge-shows-heads-after-drop.md) | A thawed bridge showed later heads to a dropped issuer's user |
 | [answer-passes-rejection](answer-passes-rejection.md) | On a busy bridge, a read's denial could come ahead of the rejection that explains it |
+| [apps-behind-overtakes-denial-in-flight](apps-behind-overtakes-denial-in-flight.md) | A Go send with `Behind` overtook a denied send that was still in flight |
+| [apps-cut-history-hides-gap](apps-cut-history-hides-gap.md) | A history that was cut short never told of the gap at its start |
 | [apps-denied-after-add-grant](apps-denied-after-add-grant.md) | A locked-out peer denied every call after `AddGrant` had taken a good grant |
 | [apps-descending-history-crawls](apps-descending-history-crawls.md) | A newest-first read from a far home took a round trip for every one or two messages |
 | [apps-renewals-push-out-added-grant](apps-renewals-push-out-added-grant.md) | A peer's renewals pushed its added grants off the link |
@@ -96,36 +114,58 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [bans-deletions-starve-reads](bans-deletions-starve-reads.md) | A few deletions a second in a channel stopped all its history reads and catch-ups |
 | [bans-failed-revoke-spares-fast-backend](bans-failed-revoke-spares-fast-backend.md) | While one shard was silent, `shardline revoke` spared a fast backend's grants in every shard |
 | [bans-file-never-trimmed](bans-file-never-trimmed.md) | The files of revocations only grew |
+| [bans-hung-notes-confirm-a-drop](bans-hung-notes-confirm-a-drop.md) | A drop was confirmed by a bridge whose notes hung, and one lost disk undid it |
 | [bans-lost-bans-count-as-most](bans-lost-bans-count-as-most.md) | A bridge that had lost its bans counted towards the "most" that a starting bridge must hear |
 | [bans-opened-backup-counts-as-whole](bans-opened-backup-counts-as-whole.md) | A restored bridge that was started twice vouched for its backup's revocations |
 | [bans-rejecting-firewall-excuses-shard](bans-rejecting-firewall-excuses-shard.md) | `revoke` succeeded while a running shard behind a rejecting firewall went on serving the user |
+| [bans-revoke-skips-needed-bridges](bans-revoke-skips-needed-bridges.md) | A revocation failed though its caller could reach every bridge |
 | [bans-shared-file-loses-lines](bans-shared-file-loses-lines.md) | A bridge and `shardline revoke` that shared a file of revocations lost each other's lines |
 | [bans-wide-catch-up-crawls](bans-wide-catch-up-crawls.md) | After its first 2 s, a catch-up of many small channels brought one channel per quorum round |
+| [behind-ignores-closed-peer](behind-ignores-closed-peer.md) | `Behind` ignored a send that a closed peer had turned away |
 | [behind-overtakes-denied-send](behind-overtakes-denied-send.md) | A Go send with `Behind` could overtake the retry of one that was denied |
+| [channels-compare-bursts-memory](channels-compare-bursts-memory.md) | With many channels, one restart takes all three bridges over their memory at once |
 | [ci-example-misses-interrupt](ci-example-misses-interrupt.md) | The manual's first TypeScript example could die of an interrupt |
 | [ci-post-crosses-goodbye](ci-post-crosses-goodbye.md) | A post that crossed a bridge's goodbye ended unknown, not denied |
+| [clients-behind-misses-refusal-across-channels](clients-behind-misses-refusal-across-channels.md) | `Behind` missed a refusal in a pipeline that posts to two channels |
 | [clients-browser-cancelled-post-published](clients-browser-cancelled-post-published.md) | A browser that lost a cancel's write published the cancelled post, and reported nothing |
 | [clients-cancel-after-restart-no-wait](clients-cancel-after-restart-no-wait.md) | A TypeScript post that was cancelled after a restart could be saved behind later ones |
+| [clients-channel-ban-makes-drop-cost-posts](clients-channel-ban-makes-drop-cost-posts.md) | After a revocation in another channel, a dropped issuer cost a client its stored posts |
 | [clients-cleared-site-data-strands-later-posts](clients-cleared-site-data-strands-later-posts.md) | After a site's data was cleared under an open tab, later posts were stored and never sent |
+| [clients-denied-delete-holds-channel](clients-denied-delete-holds-channel.md) | While the backend was down, a denied deletion held up a TypeScript client's posts |
 | [clients-denied-event-zero-cursor](clients-denied-event-zero-cursor.md) | `EventDenied` gave the channel's start as the cursor to store, so a reader got everything again |
 | [clients-grant-before-first-frame-denies](clients-grant-before-first-frame-denies.md) | A Go peer that woke at its grant's end denied tails, reads and posts, with a good grant in hand |
 | [clients-history-command-gives-up-on-busy-link](clients-history-command-gives-up-on-busy-link.md) | `shardline history` called a healthy peer silent when downloads shared its link |
+| [clients-key-reused-yet-saved](clients-key-reused-yet-saved.md) | A post that failed with `key_reused` was saved afterwards, behind later posts |
 | [clients-lapse-in-hitch-drops-stored-posts](clients-lapse-in-hitch-drops-stored-posts.md) | A hitch at a grant's end made the TypeScript client give up stored posts |
 | [clients-late-grant-file-denies-unread](clients-late-grant-file-denies-unread.md) | A peer whose grant file was replaced late denied requests without reading it |
 | [clients-lone-picture-expires-on-slow-uplink](clients-lone-picture-expires-on-slow-uplink.md) | A Go peer's lone picture on a slow uplink was sent up to six times, and `shardline send` failed |
+| [clients-mixed-up-renewal-drops-good-grants](clients-mixed-up-renewal-drops-good-grants.md) | A renewal with another user's and device's grant made a peer discard its good grants |
 | [clients-old-goodbye-makes-outage-403](clients-old-goodbye-makes-outage-403.md) | In an outage, a Go peer with a good grant answered reads with "the grant has expired" |
 | [clients-page-blank-after-restore](clients-page-blank-after-restore.md) | After a restore, the chat page showed a channel as empty although 30 of its messages had survived |
 | [clients-page-hides-post-behind-waiting](clients-page-hides-post-behind-waiting.md) | On the chat page, a post typed while an earlier one was waiting vanished, and was published later |
 | [clients-page-old-post-stays-last](clients-page-old-post-stays-last.md) | The chat page kept an old post of one's own below all newer messages |
+| [clients-receipt-gives-false-reset](clients-receipt-gives-false-reset.md) | TypeScript's `history` after another channel's receipt gave a false reset |
 | [clients-regrant-after-revoke-drops-posts](clients-regrant-after-revoke-drops-posts.md) | After a revocation, clients dropped posts although the backend granted at every call |
 | [clients-rejected-renewal-replaces-good-grant](clients-rejected-renewal-replaces-good-grant.md) | A renewal that bridges turned down replaced a good grant |
+| [clients-retention-resets-to-start](clients-retention-resets-to-start.md) | After a rollback, retention turned a reader's reset into one to the channel's start |
+| [clients-stream-on-stale-peer-never-told](clients-stream-on-stale-peer-never-told.md) | A subscription that opened on a stale peer was never told so |
 | [clients-tail-bursts-go-in-single-file](clients-tail-bursts-go-in-single-file.md) | One picture in each shard made a live tail 8 s late |
 | [clients-tail-denied-after-32s](clients-tail-denied-after-32s.md) | With its backend down, a Go peer's tail and posts were denied 32 s after the grant's end |
 | [clients-tail-resumed-held-back](clients-tail-resumed-held-back.md) | `GET /v1/tail` held `resumed` back until the next keep-alive |
+| [clients-typescript-cursors-lack-ends](clients-typescript-cursors-lack-ends.md) | After a receipt, a restore reset a TypeScript reader to the channel's start |
+| [clients-typescript-forgets-good-grant](clients-typescript-forgets-good-grant.md) | A renewal that was turned down on a new link locked a TypeScript client out |
+| [clients-user-change-saves-post-twice](clients-user-change-saves-post-twice.md) | After a renewal named another user, a failover saved one post under both names |
+| [clients-watched-head-cursor-lacks-ends](clients-watched-head-cursor-lacks-ends.md) | A watched head's cursor lacked its shard's ends |
+| [clients-woken-peer-cannot-repeat-deleted-post](clients-woken-peer-cannot-repeat-deleted-post.md) | A Go peer that posted as it woke from a pause could not repeat that post once it was deleted |
 | [clocks-N1-force-drops-post-behind-expired](clocks-N1-force-drops-post-behind-expired.md) | A force from a damaged-N folder dropped a sound post behind an expired one |
 | [clocks-cut-manifest-missed-tables-deleted](clocks-cut-manifest-missed-tables-deleted.md) | About one start in ten missed a cut manifest, and deleted the sound tables |
+| [clocks-device-step-hides-stalled-posts](clocks-device-step-hides-stalled-posts.md) | A step of a device's clock made a TypeScript subscription to a stalled channel miss posts |
 | [clocks-fast-device-drops-added-grant](clocks-fast-device-drops-added-grant.md) | A Go peer whose clock was ahead dropped a grant that was added before it connected |
+| [clocks-flipped-bit-keeps-deleted-text](clocks-flipped-bit-keeps-deleted-text.md) | One flipped bit in a logged post kept its deleted text in a `damaged-N` folder |
+| [clocks-force-invents-deletions-of-expired](clocks-force-invents-deletions-of-expired.md) | A force from a `damaged-N` folder saved deletions for posts that had only expired |
+| [clocks-history-since-goes-by-device](clocks-history-since-goes-by-device.md) | `history --since 10m` went by the device's clock |
 | [clocks-new-leader-expires-early](clocks-new-leader-expires-early.md) | A new leader could expire messages early while the clocks were behind |
+| [clocks-one-clock-sets-time-beside-vacant-seat](clocks-one-clock-sets-time-beside-vacant-seat.md) | Beside a vacant seat, one bridge's wrong clock dated all posts and judged grants |
 | [clocks-read-error-deletes-spare](clocks-read-error-deletes-spare.md) | One passing read error made a bridge delete its spare, the last copy |
 | [clocks-sleep-is-not-counted](clocks-sleep-is-not-counted.md) | After their hosts had slept, bridges admitted ended grants and stamped posts with the time before the sleep |
 | [clocks-spare-without-heads-empties-shard](clocks-spare-without-heads-empties-shard.md) | A force from a spare that lacked one file emptied the shard |
@@ -137,6 +177,8 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [connectors-send-saved-without-key](connectors-send-saved-without-key.md) | `shardline send` said "connection refused", without the key, of a message that was saved |
 | [connectors-tail-all-stops-without-cursor](connectors-tail-all-stops-without-cursor.md) | `tail --all` into a slower reader ended with status 0, half a line and no cursor |
 | [connectors-tail-from-start-silent-expiry](connectors-tail-from-start-silent-expiry.md) | A tail that began at `start` and was resumed skipped expired messages with no event |
+| [copies-damaged-erasure-keeps-others-back](copies-damaged-erasure-keeps-others-back.md) | One damaged erasure let a restore bring back every erased user |
+| [copies-restart-forgets-proven-rollback](copies-restart-forgets-proven-rollback.md) | A restart made the network forget a rollback that an added bridge had shown |
 | [core-K9-two-fast-clocks-at-start](core-K9-two-fast-clocks-at-start.md) | Two clocks that were ahead for a moment at a restart left messages' times ahead for a day |
 | [core-leader-clock-under-a-second](core-leader-clock-under-a-second.md) | A leader's clock that was wrong by under a second disturbed queries by time |
 | [core-posts-after-sleep-expire-early](core-posts-after-sleep-expire-early.md) | Posts that were saved just after the hosts woke were deleted after half the retention |
@@ -145,6 +187,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [core-woken-bridge-admits-ended-grants](core-woken-bridge-admits-ended-grants.md) | A bridge whose host had slept admitted ended grants for 10 s |
 | [cursors-export-blames-retention-after-stall](cursors-export-blames-retention-after-stall.md) | `export` fails, and blames retention, if a shard is 5 s late at its start |
 | [damaged-map-file-stops-bridge](damaged-map-file-stops-bridge.md) | A bridge with a damaged network.map would not start, though it had sound copies |
+| [dead-bridge-stays-a-keeper](dead-bridge-stays-a-keeper.md) | A dead bridge stayed a keeper of a shard's deletions |
 | [delivery-asof-silent-gap](delivery-asof-silent-gap.md) | `Now().AsOf(t)` passed over expired messages with no event |
 | [delivery-descending-large-history-fails](delivery-descending-large-history-fails.md) | A descending `History` of large messages fails from a far home |
 | [delivery-down-shards-hold-up-tails](delivery-down-shards-hold-up-tails.md) | Shards that are down hold up the sound ones in a tail |
@@ -152,9 +195,13 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [delivery-reads-fail-behind-pages](delivery-reads-fail-behind-pages.md) | Coming back online over a slow link, most screenfuls fail |
 | [delivery-slow-link-catch-up-never-ends](delivery-slow-link-catch-up-never-ends.md) | On a slow link a Go peer's catch-up never yields a message |
 | [delivery-wide-send-kills-own-link](delivery-wide-send-kills-own-link.md) | Large posts to many shards make a peer close its own link over and over |
+| [devices-catch-up-empties-stored](devices-catch-up-empties-stored.md) | The first page of a long catch-up deleted a channel's stored messages |
 | [devices-history-after-message-false-reset](devices-history-after-message-false-reset.md) | A history after another channel's message reported a false reset |
+| [devices-repeated-post-cancelled-yet-saved](devices-repeated-post-cancelled-yet-saved.md) | After a `maybe-saved`, cancelling the post's repeat answered "cancelled" |
+| [devices-tail-gets-erased-text](devices-tail-gets-erased-text.md) | After a successful `erase`, a resumed tail got the user's text |
 | [disks-N11-invalid-deletion-removes-retry](disks-N11-invalid-deletion-removes-retry.md) | A deletion that was answered as invalid later removed a saved message |
 | [disks-N15-upgrade-counts-differ](disks-N15-upgrade-counts-differ.md) | Damage on one bridge at the upgrade gave it wrong counts of posts for good |
+| [disks-damaged-folder-keeps-retried-text](disks-damaged-folder-keeps-retried-text.md) | A deleted post's text stayed in a `damaged-N` folder if a force had lost the post and it was sent again |
 | [disks-expired-message-shown-without-key](disks-expired-message-shown-without-key.md) | Between the cutoff and the sweep, history showed a message that had lost its key and could not be deleted |
 | [disks-failed-first-start-stalls-network](disks-failed-first-start-stalls-network.md) | One bridge's failed first start stalled every shard of a new network |
 | [disks-lead-handed-to-lagging-seat](disks-lead-handed-to-lagging-seat.md) | A leader hands the lead to a seat that is far behind in applying, and the shard stalls |
@@ -167,6 +214,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [disks-unstored-map-keeps-expiring](disks-unstored-map-keeps-expiring.md) | A bridge that could not store a new map went on by the old one |
 | [dropped-issuer-revokes-through-healed-holders](dropped-issuer-revokes-through-healed-holders.md) | A dropped issuer could revoke a user through holders that healing had replaced |
 | [dropped-issuer-revokes-through-stale-bridge](dropped-issuer-revokes-through-stale-bridge.md) | A dropped issuer can revoke a user through a bridge that has missed the new map |
+| [empty-disk-ends-doubt](empty-disk-ends-doubt.md) | A seat that came back empty ended the doubt that it had caused |
 | [erase-takes-invalid-for-expiry](erase-takes-invalid-for-expiry.md) | `erase` took any invalid deletion for a message that had expired |
 | [fact-passed-off-as-old-map](fact-passed-off-as-old-map.md) | A signed fact can be passed off as a map of an earlier format |
 | [false-queue-refuses-others](false-queue-refuses-others.md) | One user, or a home's clock, could make a queue seem to stand |
@@ -177,26 +225,34 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [flaky-grant-added-by-hand](flaky-grant-added-by-hand.md) | A grant that came during a dial could wait out the old grant's back-off |
 | [flaky-mesh-test](flaky-mesh-test.md) | The deep mesh's test failed on a busy machine |
 | [flaky-mixed-seeds](flaky-mixed-seeds.md) | The simulator's check for leftover traffic failed on seats that were evening out |
+| [flaky-rollback-of-two-hosts](flaky-rollback-of-two-hosts.md) | The test of a rollback of two hosts stalled once on an overloaded machine |
 | [flaky-set-ups](flaky-set-ups.md) | Tests failed now and then because of their set-up |
 | [folder-keeps-only-deletion](folder-keeps-only-deletion.md) | A deletion that existed only in a `damaged-N` folder could be lost |
 | [force-back-after-split-undoes-deletion](force-back-after-split-undoes-deletion.md) | A force back to the other side of a split undid a deletion that a seat had |
 | [force-bad-log-block-crash-loop](force-bad-log-block-crash-loop.md) | One bad block in the log's table made a bridge exit at every start |
+| [force-drops-post-under-later-grant](force-drops-post-under-later-grant.md) | An acknowledged post under a later grant was not saved again after a force |
+| [force-follower-keeps-back-last-posts](force-follower-keeps-back-last-posts.md) | A follower that returned alone after a force kept back the last acknowledged posts |
 | [force-gives-up-sound-messages](force-gives-up-sound-messages.md) | A force gave up messages of which a sound copy was at hand |
 | [force-hides-rollback-from-other-shards](force-hides-rollback-from-other-shards.md) | A later force hid a rollback from readers after that shard's ID |
 | [force-late-erasure-misses-unapplied](force-late-erasure-misses-unapplied.md) | An erasure that came back after a force missed the posts that the force had saved |
 | [force-lost-deleted-post-frees-key](force-lost-deleted-post-frees-key.md) | A restore that lost a post and its deletion freed its send key, so a retry brought the text back |
+| [force-remove-cuts-hand-in-short](force-remove-cuts-hand-in-short.md) | Retiring a bridge that had returned after a force lost the posts that it was handing in |
 | [force-reports-no-loss](force-reports-no-loss.md) | A force said that nothing was lost when it could not know, or when a bridge knew better |
 | [force-return-skips-logged-deletions](force-return-skips-logged-deletions.md) | An unseated bridge did not return the deletions that it had only in its log |
 | [force-rival-epochs-reset-too-little](force-rival-epochs-reset-too-little.md) | After rival forces or a second restore, a reader kept lost messages and skipped saved ones |
 | [force-second-force-asks-wrong-bridges](force-second-force-asks-wrong-bridges.md) | A second force asked the first one's dead bridges, and not those that it unseated |
+| [force-skips-the-folders-revocations](force-skips-the-folders-revocations.md) | A force did not always repeat the folder's revocations |
 | [format3-damaged-folder-crashes-start](format3-damaged-folder-crashes-start.md) | A bridge with a `damaged-N` folder panicked at every start |
 | [format3-erased-text-served-during-slow-repeat](format3-erased-text-served-during-slow-repeat.md) | After a restore, erased text was served for as long as one pass for each erased user took |
 | [format3-erasure-not-noted-by-older-leader](format3-erasure-not-noted-by-older-leader.md) | An `erase` during a rolling upgrade was not repeated after a restore |
 | [former-holders-confirm-revocation](former-holders-confirm-revocation.md) | Bridges without a seat could confirm a revocation |
+| [half-deleted-spare-stalls-backup](half-deleted-spare-stalls-backup.md) | A spare that 0.8.0 had half deleted stalled a following backup after its upgrade |
 | [higher-version-taken-for-newer-map](higher-version-taken-for-newer-map.md) | A map with a higher version is taken to have every earlier change |
+| [hosts-file-drops-options](hosts-file-drops-options.md) | `network add` dropped a known bridge's URL and zone |
 | [joins-over-budget-block-link](joins-over-budget-block-link.md) | A join that waits for its user's budget holds up the sends on its link |
 | [keep-purge-outgrows-ample-disk](keep-purge-outgrows-ample-disk.md) | A purge needed a whole period's room, and without it filled the disk every 12 s |
 | [keep-second-give-up-frees-held-key](keep-second-give-up-frees-held-key.md) | A second force that gave up damage freed the key that the first one held |
+| [key-reused-after-force-hides-doubt](key-reused-after-force-hides-doubt.md) | A TypeScript post that got `key_reused` after a force failed without `maybeSaved` |
 | [lab-clock-before-the-send](lab-clock-before-the-send.md) | The lab timed a slow delivery from before its post was sent, and its report could panic |
 | [last-go-void-grants-end-stream-late](last-go-void-grants-end-stream-late.md) | A Go subscription reported a revocation after up to 10 s, if each new grant was different and still void |
 | [last-ts-repeated-revoke-drops-posts](last-ts-repeated-revoke-drops-posts.md) | Three revocations a second apart cost a TypeScript client its posts, though the backend grants at every call |
@@ -215,16 +271,26 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [leads-K2-old-and-new-client-share-folder](leads-K2-old-and-new-client-share-folder.md) | Today's client opened a folder that a 0.1.0 client held, and returned posts were lost |
 | [leads-K5-replacement-trusts-rolled-back-host](leads-K5-replacement-trusts-rolled-back-host.md) | `network replace` trusted a rolled-back host, and saved messages vanished with no force |
 | [leads-K5-two-data-folders-go-back](leads-K5-two-data-folders-go-back.md) | Two data folders that went back by under 5 s lost saved messages, with the witnesses in place |
+| [leads-backup-lag-overstates-revocations](leads-backup-lag-overstates-revocations.md) | A following backup lacked a revocation that its lag covered |
+| [leads-backup-without-mark](leads-backup-without-mark.md) | A backup that had lost its mark passed for a data folder |
+| [leads-dropped-issuer-outlasts-hung-notes](leads-dropped-issuer-outlasts-hung-notes.md) | A dropped issuer's user went on while the leader's notes hung |
 | [leads-eight-strangers-block-large-hellos](leads-eight-strangers-block-large-hellos.md) | Eight silent connections without a grant kept out large Hellos and map changes |
+| [leads-emptied-disks-lose-erasures](leads-emptied-disks-lose-erasures.md) | Three disks that were emptied in turn lost a shard's erasures |
 | [leads-empty-bodies-taken](leads-empty-bodies-taken.md) | `/v1/heads` took `{}` and `null`, and `/v1/events` took an empty cursor for the channel's start |
 | [leads-empty-spare-ends-doubt](leads-empty-spare-ends-doubt.md) | An empty bridge ended two seats' doubt, and the only copy was deleted |
 | [leads-false-proof-of-rollback](leads-false-proof-of-rollback.md) | A slow path and a freeze gave false proof of a rollback |
+| [leads-force-all-passes-its-guard](leads-force-all-passes-its-guard.md) | `force all` forced running shards if the folder's map was ahead |
 | [leads-force-brings-back-deleted-text](leads-force-brings-back-deleted-text.md) | A force brought deleted messages back, although the survivor's log had their deletions |
+| [leads-force-from-deleted-backup-stops-shard](leads-force-from-deleted-backup-stops-shard.md) | A restored backup was deleted, and a force from it then stopped a running shard |
 | [leads-force-prefers-seats-in-doubt](leads-force-prefers-seats-in-doubt.md) | A force took a seat in doubt, and discarded the only copy of saved posts |
+| [leads-healing-deletes-copy-from-before-force](leads-healing-deletes-copy-from-before-force.md) | Idle copies were deleted or overwritten without a comparison |
 | [leads-old-backup-escapes-empty-guard](leads-old-backup-escapes-empty-guard.md) | On a new host, a backup from before another bridge held the seat needed no `--empty` |
 | [leads-one-user-fills-catch-up-places](leads-one-user-fills-catch-up-places.md) | One reader could hold all of a bridge's catch-up places, and lock out everyone's long reads |
 | [leads-paused-machine-vouches-for-old-head](leads-paused-machine-vouches-for-old-head.md) | A seat whose machine had paused vouched for an old head |
+| [leads-recovery-gives-up-what-it-has](leads-recovery-gives-up-what-it-has.md) | A force from a damaged only copy gave up, or misreported, more than it had to |
 | [leads-removed-channel-lingers](leads-removed-channel-lingers.md) | A channel that was removed from a Go subscription could linger |
+| [leads-replace-leaves-text-unannounced](leads-replace-leaves-text-unannounced.md) | `network replace` did not say to wipe a bridge that still had messages |
+| [leads-returning-watcher-keeps-lost-id](leads-returning-watcher-keeps-lost-id.md) | A watcher that was away during a force kept an ID that no longer existed |
 | [leads-revoked-grants-use-up-places](leads-revoked-grants-use-up-places.md) | Revoked added grants kept their places among the 60, so a later grant was refused |
 | [ledger-force-after-election-no-reset](ledger-force-after-election-no-reset.md) | After a force whose survivor had died just after an election, a reader after another shard's ID got no `reset` |
 | [ledger-second-lapse-denies-renewed-peer](ledger-second-lapse-denies-renewed-peer.md) | A Go peer whose grant lapsed twice within 30 s lost its subscriptions |
@@ -233,6 +299,8 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [links-picture-blocks-users-other-devices](links-picture-blocks-users-other-devices.md) | A slow picture held up the first text of its user's next device for 7 to 12 s |
 | [links-ready-but-join-waits](links-ready-but-join-waits.md) | A stream was `ready` at once, and got nothing for 18 s while its join waited |
 | [links-websockets-leak](links-websockets-leak.md) | Each WebSocket that ended without a close frame leaked, and unread pongs had no bound |
+| [manual-grant-on-full-disk-succeeds](manual-grant-on-full-disk-succeeds.md) | Commands exited 0 when their output could not be written |
+| [manual-low-disks-refuse-erase](manual-low-disks-refuse-erase.md) | Once a flood had made the disks low, nothing could be deleted |
 | [manual-removed-limits-fill-the-map](manual-removed-limits-fill-the-map.md) | Removed channel limits filled the map, until no shard could be forced |
 | [map-held-by-one-holder-is-lost](map-held-by-one-holder-is-lost.md) | One lost disk could undo a change that a vacated bridge had helped to allow |
 | [map-names-no-holder](map-names-no-holder.md) | A shard was out of reach for good once the map named none of its holders |
@@ -244,20 +312,28 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [network-made-again-with-old-key](network-made-again-with-old-key.md) | A network that is made again with its old key takes over the old one's retention |
 | [notes-read-only-are-not-read](notes-read-only-are-not-read.md) | Notes that had become read-only were not read |
 | [open-send-saved-as-the-next-user](open-send-saved-as-the-next-user.md) | An open send was saved as the next user's |
+| [operator-N2-cut-off-bridges-ack-lost-posts](operator-N2-cut-off-bridges-ack-lost-posts.md) | Bridges that a force unseated went on acknowledging posts, which were then lost without a choice |
 | [operator-N3-upgrade-takes-old-retention](operator-N3-upgrade-takes-old-retention.md) | Bridges that lost their map files at an upgrade deleted messages by an old retention |
 | [operator-N37-backup-panics-bridge](operator-N37-backup-panics-bridge.md) | A disk that failed during a backup ended the bridge with a panic |
 | [operator-aborted-upgrade-wrecks-stores](operator-aborted-upgrade-wrecks-stores.md) | Going back after an upgrade was cut short made bridges set their databases aside |
 | [operator-backup-success-but-empty](operator-backup-success-but-empty.md) | `backup` printed success for a folder that the bridge then emptied |
 | [operator-check-passes-full-newcomer](operator-check-passes-full-newcomer.md) | `network check` passed with an added bridge's disk full, and `replace` retired a sound bridge for it |
 | [operator-check-passes-shards-cut](operator-check-passes-shards-cut.md) | `network check` passed while no message could cross between two shards |
+| [operator-cut-force-with-move-cannot-repeat](operator-cut-force-with-move-cannot-repeat.md) | A force with `--move` could not be repeated once it was cut short |
 | [operator-damaged-backup-restores-short](operator-damaged-backup-restores-short.md) | A backup with one bad bit in its manifest restored short, and nothing said so |
+| [operator-damaged-revocation-lets-user-back](operator-damaged-revocation-lets-user-back.md) | A flipped bit in the folder's revocations let a banned user back after a restore |
 | [operator-empty-seat-keeps-damaged-data](operator-empty-seat-keeps-damaged-data.md) | A bridge that had started afresh with a map from before a force never deleted damaged data |
 | [operator-erase-crawls-in-limited-channel](operator-erase-crawls-in-limited-channel.md) | `erase` went at the pace of a channel's own limit, and used it up |
 | [operator-erase-held-to-user-limit](operator-erase-held-to-user-limit.md) | `erase` was held to one user's limit of posts, and to a flooded channel's bytes |
 | [operator-expiring-deletions-stall-shard](operator-expiring-deletions-stall-shard.md) | Under retention, moving seats multiplied an expired tombstone until the shard stalled |
+| [operator-follow-leaves-out-half-copied-shard](operator-follow-leaves-out-half-copied-shard.md) | `backup --follow` let you leave out a half-copied shard |
+| [operator-force-chooses-between-histories](operator-force-chooses-between-histories.md) | Beside doubts, a force chose between two histories |
+| [operator-force-goes-on-without-revocations](operator-force-goes-on-without-revocations.md) | A force that could not give the folder's revocations or erasures went on |
 | [operator-fork-trusts-retired-key](operator-fork-trusts-retired-key.md) | Bridges that knew of a fork went on trusting a key that the other side had retired |
+| [operator-healing-overrides-replace](operator-healing-overrides-replace.md) | Healing overrode `network replace`, which then failed |
 | [operator-interrupted-change-stays-pending](operator-interrupted-change-stays-pending.md) | An interrupted change of the map stayed pending unseen, and `rebalance` then reported success |
 | [operator-move-beside-full-disk-stalls](operator-move-beside-full-disk-stalls.md) | With one bridge's disk full, `rebalance` moved a sound seat and stalled the shard |
+| [operator-old-backup-changes-counts](operator-old-backup-changes-counts.md) | Restoring a backup from before the upgrade gave the same `seq` another count of posts |
 | [operator-old-tool-hides-dropped-issuer](operator-old-tool-hides-dropped-issuer.md) | A fork trusted a dropped issuer again if 0.3.0's tool had signed one of the maps |
 | [operator-older-leader-excuses-failed-erasure](operator-older-leader-excuses-failed-erasure.md) | During an upgrade, `network check` passed though a repeat of an erasure had failed |
 | [operator-pending-force-goes-out-with-minority](operator-pending-force-goes-out-with-minority.md) | A force that had reached no bridge went out with `add`, `publish` or another force while most bridges were down |
@@ -269,9 +345,11 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [operator-replace-keeps-old-copy](operator-replace-keeps-old-copy.md) | A running bridge that was replaced never deleted its copy of the messages |
 | [operator-restart-on-narrow-link-never-catches-up](operator-restart-on-narrow-link-never-catches-up.md) | A bridge on a narrow link never caught up after a plain restart |
 | [operator-restore-expires-by-undone-retention](operator-restore-expires-by-undone-retention.md) | A restored backup expired by a retention that had been undone |
+| [operator-restore-expires-given-erasure](operator-restore-expires-given-erasure.md) | A restore that undid a retention brought deleted and erased messages back |
 | [operator-restore-takes-older-backup](operator-restore-takes-older-backup.md) | A restore from two backups began from the older, and erased the newer |
 | [operator-restore-undoes-revocations](operator-restore-undoes-revocations.md) | A restore let revoked users back in, without a word |
 | [operator-restore-wipes-sound-shards](operator-restore-wipes-sound-shards.md) | The documented restore of one shard rolled every other shard back too |
+| [operator-restored-copy-acks-unwritten-posts](operator-restored-copy-acks-unwritten-posts.md) | A restored copy that was ahead of its shard acknowledged posts that it never wrote |
 | [operator-revoke-prefix-bans-nothing](operator-revoke-prefix-bans-nothing.md) | `revoke --channel 'club/*'` succeeded and left the user in every club |
 | [operator-revoke-skips-running-shard](operator-revoke-skips-running-shard.md) | `revoke` succeeded while a running shard had not saved it, and the user went on posting there |
 | [operator-seatless-backup-succeeds](operator-seatless-backup-succeeds.md) | `backup` of a bridge without seats said "backed up" |
@@ -281,19 +359,24 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [ops-unmarked-files-lock-out-sound-shard](ops-unmarked-files-lock-out-sound-shard.md) | One bridge that was down at the first start after 0.4.0 locked every peer out |
 | [overload-large-sidebar-escapes-audience](overload-large-sidebar-escapes-audience.md) | A user's 65th channel counted toward no audience |
 | [page-counts-and-blank-channel](page-counts-and-blank-channel.md) | The chat page took deletion records for messages |
+| [page-counts-scrolling-and-deleted-text](page-counts-scrolling-and-deleted-text.md) | The chat page showed deleted text and wrong counts, and stopped scrolling at deletions |
 | [page-double-click-deletes-two](page-double-click-deletes-two.md) | On the chat page, a double click on Delete also deleted the message above |
 | [page-marker-never-learns-count](page-marker-never-learns-count.md) | The chat page counted deletions as unread |
 | [page-name-and-double-click](page-name-and-double-click.md) | The chat page forgot a chosen name, and a double click passed its question |
+| [page-uncounted-marker-counts-deletions](page-uncounted-marker-counts-deletions.md) | The chat page counted deletions as unread behind a marker that had no count (N16) |
 | [peers-frozen-bridge-delays-tail-denial](peers-frozen-bridge-delays-tail-denial.md) | With its primary frozen, a lapsed Go peer's tail was denied after 11 to 13 s |
 | [peers-pause-in-appeal-denies](peers-pause-in-appeal-denies.md) | A Go peer that was suspended for 5 to 10 s just after its grant's end was denied 3 s after it woke |
 | [peers-tail-burst-delays-live](peers-tail-burst-delays-live.md) | A burst in many shards made a tailing peer's live messages 9 to 12 s late at 2 Mbit/s |
 | [peers-ts-pause-triples-picture](peers-ts-pause-triples-picture.md) | On a slow uplink with a large buffer, TypeScript sends an album's first picture three times |
 | [phones-K4-order-across-restart](phones-K4-order-across-restart.md) | A TypeScript client's post was saved behind one of its next run |
+| [phones-cancel-in-listener-publishes](phones-cancel-in-listener-publishes.md) | A post that was cancelled from the `post` listener was published, and the next one was never sent |
+| [phones-cancel-keeps-slow-mode-wait](phones-cancel-keeps-slow-mode-wait.md) | What was behind a cancelled post sat out that post's whole wait |
 | [phones-cancel-then-close](phones-cancel-then-close.md) | `cancel` followed at once by `close` was rejected as `closed`, yet removed the post |
 | [phones-chdir-loses-posts](phones-chdir-loses-posts.md) | A FileStorage opened by a relative path lost posts after `chdir`, and overwrote another storage |
 | [phones-damaged-map-costs-outbox](phones-damaged-map-costs-outbox.md) | One flipped bit in FileStorage's cached map cost the device's key and its unsent posts |
 | [phones-dropped-issuer-drops-outbox](phones-dropped-issuer-drops-outbox.md) | Dropping an issuer made the TypeScript client give up stored posts |
 | [phones-false-bound-kills-process](phones-false-bound-kills-process.md) | `history` with `before: false` threw where no app could catch it |
+| [phones-full-disk-cancel-lands-behind](phones-full-disk-cancel-lands-behind.md) | A post that was cancelled on a full disk was published by the next start, behind later posts |
 | [phones-full-disk-repeats-events](phones-full-disk-repeats-events.md) | After a moment of full disk, subscribing again repeated messages |
 | [phones-history-before-lost-message](phones-history-before-lost-message.md) | After a restore, `history({ before: message })` returned messages that were saved after that message |
 | [phones-resubscribe-in-handler-hangs](phones-resubscribe-in-handler-hangs.md) | A handler that closed its subscription, subscribed again and awaited `ready` hung its channel |
@@ -302,6 +385,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [phones-silent-name-server](phones-silent-name-server.md) | With the first of two name servers silent, the client under Node never connected |
 | [phones-stale-denial-ends-subscription](phones-stale-denial-ends-subscription.md) | An old join's denial ended a new subscription that a fresh grant allowed |
 | [phones-standby-without-pass](phones-standby-without-pass.md) | A TypeScript client whose first welcome was slow lost its place in a full shard at its first failover |
+| [phones-watch-silent-on-deaf-bridge](phones-watch-silent-on-deaf-bridge.md) | A channel that was added on a deaf bridge got no event for 35 s |
 | [purge-costs-other-messages](purge-costs-other-messages.md) | Purging a `damaged-N` folder cost messages that nobody had deleted |
 | [purged-salt-lets-failed-send-pass](purged-salt-lets-failed-send-pass.md) | A send that had failed could pass in the replay of a purged folder |
 | [quiet-bridge-stalls-behind-vanished-callers](quiet-bridge-stalls-behind-vanished-callers.md) | A quiet bridge holds all writes and handshakes behind peers that acknowledge nothing |
@@ -318,34 +402,54 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [readers-tails-evict-each-other](readers-tails-evict-each-other.md) | Eight tails that catch up through one bridge get a twentieth of what four get |
 | [readers-wide-stream-id-too-long](readers-wide-stream-id-too-long.md) | A wide stream begins behind the documented nginx recipe, but cannot resume there |
 | [reads-queued-read-fails-at-first-fault](reads-queued-read-fails-at-first-fault.md) | A Go read that has queued for 12 s fails at its first setback |
+| [receipts-are-checked-one-by-one](receipts-are-checked-one-by-one.md) | A burst of signed receipts held up the frames behind it |
 | [record-K19-down-and-restart-stalls](record-K19-down-and-restart-stalls.md) | One bridge down while a second restarts stalls the shard, with two sound disks up (K19) |
 | [record-K24-flooder-gets-others-refused](record-K24-flooder-gets-others-refused.md) | One user who floods many channels gets light users refused (K24) |
 | [record-K4-order-across-restart](record-K4-order-across-restart.md) | A Go peer's post was saved behind one of its next run |
+| [record-bad-renewal-in-hello-ends-watches](record-bad-renewal-in-hello-ends-watches.md) | A bad renewal that was first shown in a Hello ended every watch |
+| [record-busy-locked-out-peer-refuses](record-busy-locked-out-peer-refuses.md) | A locked-out peer that posted often refused its posts after 12 s |
 | [record-erase-across-force-keeps-text](record-erase-across-force-keeps-text.md) | An `erase` that a force overtook succeeded, and left the user's text for good |
 | [record-erase-misses-queued-posts](record-erase-misses-queued-posts.md) | In an overloaded shard, `erase` succeeded and left some of the user's posts |
 | [record-far-bridge-cut-late](record-far-bridge-cut-late.md) | Over 280 ms round trips, a bridge that was cut off from the others made delivery take 5 to 8 s |
 | [record-force-breaks-complete-until](record-force-breaks-complete-until.md) | After a force, a message could appear before a `complete_until`, and a reader by time missed it |
 | [record-force-of-running-shard-loses-acks](record-force-of-running-shard-loses-acks.md) | A force of a running shard lost acknowledged posts that its other survivors had |
+| [record-grant-added-twice-never-denied](record-grant-added-twice-never-denied.md) | A revoked user was never denied if the callback's grant had also been added |
+| [record-reconnect-pushes-out-added-grants](record-reconnect-pushes-out-added-grants.md) | After a reconnection, renewals pushed added grants off the link |
+| [record-restore-backdates-erasure](record-restore-backdates-erasure.md) | A restore saved an erasure's deletions in the past |
 | [record-restore-brings-back-expired](record-restore-brings-back-expired.md) | A restore served expired messages again, for as long as the backup was old |
+| [record-restore-tails-deleted-text](record-restore-tails-deleted-text.md) | After a restore under retention, a tail got the text of a deleted post |
 | [record-retention-hides-reset](record-retention-hides-reset.md) | Under retention, a reader of a message that a force had lost got no `reset` |
 | [record-retention-resets-to-start](record-retention-resets-to-start.md) | Under retention, one force reset an absent reader to the channel's start |
 | [record-ts-cancelled-post-overtaken](record-ts-cancelled-post-overtaken.md) | A repeated key lifted a cancelled post's barrier, so a TypeScript client's posts were saved out of order |
 | [record-ts-denied-delete-holds-posts](record-ts-denied-delete-holds-posts.md) | A deletion that was denied during a bridge's fault held up or gave up the channel's posts |
 | [record-ts-repeats-stall-posts](record-ts-repeats-stall-posts.md) | Every repeated key in a TypeScript outbox stopped the posts behind it for a round |
+| [record-ts-second-ban-never-denied](record-ts-second-ban-never-denied.md) | A TypeScript user who was revoked in two channels was denied in only one |
+| [record-two-bad-renewals-lose-good-grant](record-two-bad-renewals-lose-good-grant.md) | Two bad renewals with no link cost a Go peer its good grant |
+| [record-unbanned-post-denied-unasked](record-unbanned-post-denied-unasked.md) | A revoked user whom the backend had let back in had a post denied |
 | [recovery-fork-drops-added-issuer](recovery-fork-drops-added-issuer.md) | A fork of the map locks out the users of an issuer that an older release had added |
 | [recovery-older-map-wrong-port](recovery-older-map-wrong-port.md) | A bridge that is given an older map listens at that map's port |
 | [recovery-stale-force-goes-out-unasked](recovery-stale-force-goes-out-unasked.md) | A force that had reached no bridge went out later, unnamed, and lost messages that were saved since |
 | [refounded-epoch-reuses-term](refounded-epoch-reuses-term.md) | An epoch that was begun again could use a term twice |
+| [relays-make-a-peer-rest](relays-make-a-peer-rest.md) | Two parents that lie about their clocks can make a peer rest |
+| [relays-miss-a-late-ban](relays-miss-a-late-ban.md) | Relays were not told of a late ban, or forgot a ban before its user's tickets ended |
+| [repeated-force-loses-last-posts](repeated-force-loses-last-posts.md) | A repeated force gave up the last posts of a running shard, and a preview called some lost that were not |
 | [replace-waits-for-a-purges-rest](replace-waits-for-a-purges-rest.md) | A purge that had waited for its disk put the next off by up to two minutes |
+| [reports-expired-posts-stay-unread](reports-expired-posts-stay-unread.md) | The chat page could not clear the count of posts that had expired |
+| [reports-idle-hung-disk-passes-safe-to-stop](reports-idle-hung-disk-passes-safe-to-stop.md) | `/safe-to-stop` said 200 beside a hung disk in a quiet shard |
 | [reports-scratch-map-undoes-changes](reports-scratch-map-undoes-changes.md) | Bridges whose map's folder did not last went back to an old map |
 | [restart-beside-vacancy-takes-slow-clock](restart-beside-vacancy-takes-slow-clock.md) | One slow clock could set a shard's time after a restart beside a vacant seat |
+| [restore-change-keeps-check-from-revoking](restore-change-keeps-check-from-revoking.md) | A change of the map kept the first check from giving its folder's revocations |
 | [restore-repeated-force-resets-too-far](restore-repeated-force-resets-too-far.md) | After a restore's force was cut short and repeated, a reader is reset to its channel's start |
+| [restore-trace-damages-older-seat](restore-trace-damages-older-seat.md) | A trace made a seat of an earlier release set its sound database aside |
+| [restore-trace-leaves-text-in-former-seat](restore-trace-leaves-text-in-former-seat.md) | A former seat kept deleted text of which it had only the trace |
 | [review-drain-ignores-sigint](review-drain-ignores-sigint.md) | A draining bridge ignored SIGINT, if a script had started it in the background |
 | [review-failed-sync-in-copy-hangs-bridge](review-failed-sync-in-copy-hangs-bridge.md) | A sync that failed during a copy hung the bridge for good |
 | [review-lost-syn-ack-freezes-bridge](review-lost-syn-ack-freezes-bridge.md) | One caller's lost SYN-ACK later stopped all of a bridge's writes |
 | [review-upgrade-with-spare-exits](review-upgrade-with-spare-exits.md) | A bridge with a spare exited at its first start after the upgrade |
 | [seats-power-cut-in-restart-voids-sound-store](seats-power-cut-in-restart-voids-sound-store.md) | A power cut during a restart made a sound database pass for damaged |
 | [seats-remove-newcomer-crashes-bridges](seats-remove-newcomer-crashes-bridges.md) | Retiring a spare that healing was copying to crashed the other bridges |
+| [seats-rollback-skips-bridge-added-since](seats-rollback-skips-bridge-added-since.md) | Hosts that went back to before a bridge was added ignored its mark |
+| [seats-status-forgets-healed-holders](seats-status-forgets-healed-holders.md) | With a healed shard's holders down, `status` named the wrong bridges |
 | [second-force-accepts-vacated-copy](second-force-accepts-vacated-copy.md) | After a force was cut short, the next accepted a vacated bridge's old copy |
 | [senders-delete-key-collides](senders-delete-key-collides.md) | A post under the key `delete ID` kept its user from deleting that message |
 | [senders-failed-owner-write-strands-posts](senders-failed-owner-write-strands-posts.md) | One failed write at a device's first start stranded its later posts, and left the storage to any user |
@@ -353,7 +457,10 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [senders-new-runs-starve-slow-device](senders-new-runs-starve-slow-device.md) | A user's short-lived clients kept that user's far or slow device from ever posting |
 | [senders-offline-post-repeat-key-deleted](senders-offline-post-repeat-key-deleted.md) | A device could not repeat its own deleted post if that had waited over 45 s |
 | [senders-repeated-deletion-names-message](senders-repeated-deletion-names-message.md) | After a 0.3.0 client's deletion, the same user's repeat was acknowledged with the message's own ID |
+| [sends-reused-key-hangs-in-quiet-shard](sends-reused-key-hangs-in-quiet-shard.md) | A reused key held up its channel for as long as the shard was quiet |
+| [sends-watch-appeal-panics](sends-watch-appeal-panics.md) | A Go peer panicked when it asked again for several denied channels of a watch |
 | [shard-goes-on-after-two-emptied-disks](shard-goes-on-after-two-emptied-disks.md) | A shard went on after two of its disks were emptied |
+| [slow-newcomer-replaces-sound-holder](slow-newcomer-replaces-sound-holder.md) | A newcomer that was too slow for the load replaced a sound holder |
 | [spare-drain-finds-no-heir](spare-drain-finds-no-heir.md) | A drain found no heir beside a sound first seat |
 | [spare-fills-disk-refill-never-ends](spare-fills-disk-refill-never-ends.md) | A spare took the room that the refill needed, so a forced shard stayed stalled |
 | [spare-given-up-before-spare-is-back](spare-given-up-before-spare-is-back.md) | A second force with `--empty` gave up messages that both spares held |
@@ -391,6 +498,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [surges-restarted-leader-knows-no-habits](surges-restarted-leader-knows-no-habits.md) | A bridge that restarts in a surge and then leads refuses light users |
 | [survivor-export-fails-after-giving-up](survivor-export-fails-after-giving-up.md) | Once a force had given up a bad block, no `export` finished |
 | [survivor-one-bad-seat-stalls-forced-shard](survivor-one-bad-seat-stalls-forced-shard.md) | After a force, one dead or slow bridge stalled the shard beside two sound ones |
+| [suspected-wrong-answers](suspected-wrong-answers.md) | A watch had no reset, and the chat page could count deletions as unread |
 | [tombstone-deletes-another-message](tombstone-deletes-another-message.md) | A tombstone could delete a message that nobody had deleted |
 | [tools-check-passes-unready-newcomer](tools-check-passes-unready-newcomer.md) | `network check` passed with an added bridge cut off from the others, and `replace` retired a sound bridge for it |
 | [tools-erase-skips-unswept](tools-erase-skips-unswept.md) | `erase` exited 0 while history still returned the user's text |
@@ -425,11 +533,20 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [typescript-upgraded-indexeddb-never-opens](typescript-upgraded-indexeddb-never-opens.md) | A browser's 0.1.0 storage opened once after the upgrade and never again |
 | [typescript-wrapped-objects](typescript-wrapped-objects.md) | In a Vue app, `cancel` did nothing, and the cancelled post was published |
 | [upgrade-two-at-once-beside-empty-stalls](upgrade-two-at-once-beside-empty-stalls.md) | Two bridges that were upgraded from 0.3.0 at once stalled beside an empty one of that release |
+| [verdicts-that-span-a-force](verdicts-that-span-a-force.md) | Two more sends can be reported as failed across a force, and still take effect |
+| [vouching-is-slow-over-long-round-trips](vouching-is-slow-over-long-round-trips.md) | A former holder kept its copies for long over long round trips |
 | [waiting-push-keeps-deleted-text](waiting-push-keeps-deleted-text.md) | A push that waited for its round still had the text of a deleted message |
+| [watch-N10-rollback-hides-unread-posts](watch-N10-rollback-hides-unread-posts.md) | A watch overlooked a rollback that new posts had made up for |
 | [watch-N13-banned-typescript-watch-never-ends](watch-N13-banned-typescript-watch-never-ends.md) | A banned TypeScript user's watch never ended |
 | [watch-N8-head-goes-back](watch-N8-head-goes-back.md) | After a bridge froze, a watched head went back, or a first head was old |
+| [watch-N9-force-hides-unread-posts](watch-N9-force-hides-unread-posts.md) | After a force, a watch counted unread posts as none |
 | [watch-expired-preview-returns](watch-expired-preview-returns.md) | A longer retention brought an expired post's preview back |
+| [watch-go-busy-channel-starves-others](watch-go-busy-channel-starves-others.md) | A slow Go watcher heard only of its busiest channel |
 | [watch-go-denied-while-backend-grants](watch-go-denied-while-backend-grants.md) | A Go watch was denied a channel that the backend went on granting |
+| [watch-go-events-ignore-cancel](watch-go-events-ignore-cancel.md) | A Go watch's loop outlived its context |
+| [watch-new-streams-silence-running-watch](watch-new-streams-silence-running-watch.md) | New watches silenced a running watch of the same channels |
 | [watch-preview-outlives-late-cutoff](watch-preview-outlives-late-cutoff.md) | A post that expired just as the retention grew kept its preview |
 | [watch-quiet-phone-late-head](watch-quiet-phone-late-head.md) | Any frame prolonged a quiet phone's wait for a beat |
 | [watch-repeated-add-starves-heads](watch-repeated-add-starves-heads.md) | Adding a watched channel again kept its heads away |
+| [watches-many-markers-stall-sidebar](watches-many-markers-stall-sidebar.md) | A Go or HTTP watch checked each stored marker with a read of its own |
+| [watches-slow-reader-misses-reset](watches-slow-reader-misses-reset.md) | A slow watcher got no reset for a marker that was lost after its check |

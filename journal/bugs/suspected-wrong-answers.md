@@ -1,10 +1,5 @@
-# A watch has no reset, and the chat page can count deletions as unread
+# A watch had no reset, and the chat page could count deletions as unread
 
-**State:** open
+**State:** fixed
 
-Model-run testers found these by reading, and have since reproduced them. Neither has a test on main.
-
-- A watch has no `reset`. After a force or a rollback, the unread count is too low if new posts have made up for the lost ones.
-- The chat page counts deletions as unread if its read marker has no count and the channel has already moved on. Opening the channel ends that.
-
-[The unreleased work](../unreleased-work.md) has mends for both.
+Model-run testers found these by reading, and later reproduced them. They have entries of their own: [after a force](watch-N9-force-hides-unread-posts.md), [after a rollback](watch-N10-rollback-hides-unread-posts.md), and [on the page](page-counts-scrolling-and-deleted-text.md).
