@@ -69,11 +69,13 @@ func (p *Peer) denialEndsSend(now time.Duration, ack *wire.Ack) bool {
 	if channel == "" {
 		return true
 	}
-	if !p.revokedIn(channel, ack.Problem) {
-		return p.denialEnds(now, (*access.Grant).MayPost, channel)
+	revoked := p.revokedIn(channel, ack.Problem)
+	final := revoked && p.banned(now) || p.denialEnds(now, (*access.Grant).MayPost, channel)
+	if own := p.grants.renewed; !revoked && (own == nil || !own.rejected) {
+		return final
 	}
 	// What the backend said before the send was made does not count: it may have let the user back in since.
-	return (p.banned(now) || p.denialEnds(now, (*access.Grant).MayPost, channel)) && p.renewal.Consult(now, p.renewal.PastMoment(addedAt))
+	return final && p.renewal.Consult(now, p.renewal.PastMoment(addedAt))
 }
 
 // revokedIn reports whether a bridge has said, before a denial or in it, that the callback's grant is revoked in a channel.

@@ -131,3 +131,18 @@ func TestBadRenewalsThatNoBridgeHasSeenCostNoGoodGrant(t *testing.T) {
 		})
 	}
 }
+
+func TestABadRenewalDoesNotKeepARevokedPeerFromAskingItsBackend(t *testing.T) {
+	t.Parallel()
+	withPhone(t, func(t *testing.T, p *phone) {
+		hourly := p.network.Grant("ada", access.Everything(), time.Hour)
+		p.renewWith(hourly)
+		p.beRevoked(t, new("club"))
+		time.Sleep(2 * time.Second)
+		p.renewWith(backendAhead(p.network.Issuer, time.Hour))
+		p.expectDeniedPost(t)
+		p.setBackend(hourly)
+		time.Sleep(time.Millisecond)
+		post(t, p.Peer, "club", 1, 1)
+	})
+}

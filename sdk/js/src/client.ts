@@ -350,9 +350,9 @@ export class Client {
     if (this.status.state === "connecting") this.connect();
   };
 
-  /** Another user's grant reaches no bridge, and ends the client. */
+  /** Another user's grant reaches no bridge, and ends the client if it is for this device. */
   private screen(token: string): string {
-    const refusal = this.closing ? undefined : this.owner.admitGrant(token);
+    const refusal = this.closing ? undefined : this.owner.admitGrant(token, this.identity);
     if (this.owner.confirmed) this.cleared.resolve();
     if (!refusal) return token;
     this.refusal = refusal;

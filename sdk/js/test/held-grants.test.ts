@@ -2,7 +2,9 @@ import { readFile } from "node:fs/promises";
 import { join } from "node:path";
 import { importPKCS8, SignJWT } from "jose";
 import { afterAll, expect, test } from "vitest";
+import { MemoryStorage } from "../src/index.js";
 import { Network } from "./support/network.js";
+import { sleep } from "./support/one-fault.js";
 import { say } from "./support/talk.js";
 
 const network = await Network.start();
@@ -52,4 +54,45 @@ test("a denied deletion holds up no post while the backend is down", async () =>
   const deletion = await dan.client.delete("club", id);
   await say(dan.client, "club", ["dan's"]);
   await expect(deletion.saved).rejects.toMatchObject({ code: "denied" });
+});
+
+test.each([
+  ["eve", "nobody", { sub: undefined }],
+  ["fay", "another user's device", { sub: "bob", identity: network.key }],
+])("%s keeps her grant through a renewal for %s", async (user, _whom, claims) => {
+  const { backend, client } = await member(user);
+  client.disconnect();
+  backend.answer = (key) => grant(user, key, claims);
+  await client.refreshGrant().catch(() => {});
+  backend.answer = down;
+  client.connect();
+  await say(client, user, ["the first grant still holds"]);
+});
+
+test("another device's grant does not make a new storage its user's", async () => {
+  let calls = 0;
+  const answer = (key: string) => (calls++ === 0 ? grant("bob", network.key) : grant("gus", key));
+  const client = await network.client("gus", { storage: new MemoryStorage(), grant: answer });
+  await say(client, "gus", ["mine"]);
+});
+
+test("a renewal that bridges turn down denies nothing by leaving a channel out", async () => {
+  const narrow = { post: { channels: ["lobby"] } };
+  const answers = [narrow, { ...narrow, aud: "another network" }];
+  const client = await network.client("hal", { grant: (key) => grant("hal", key, answers.shift()) });
+  await say(client, "hal", ["the third grant allows it"]);
+});
+
+test("a call that failed before the news of a second revocation is no answer to it", async () => {
+  const { backend, client } = await member("ivy");
+  backend.answer = down;
+  await network.command("revoke", "ivy", "--channel=one");
+  await expect(say(client, "one", ["no"])).rejects.toMatchObject({ code: "denied" });
+  client.disconnect();
+  const post = await client.send("two", "kept");
+  await expect(client.refreshGrant()).rejects.toThrow("down");
+  await network.command("revoke", "ivy", "--channel=two");
+  backend.answer = (key) => sleep(2000).then(() => grant("ivy", key));
+  client.connect();
+  await expect(post.saved).resolves.toMatchObject({ channel: "two" });
 });

@@ -62,8 +62,8 @@ export class Appeal {
     const { channel, rights } = this.need;
     const revoked = grants.isRevoked(grant, channel, denial.ban);
     const named = rights.some((right) => gives(grant.claims, right, channel));
-    // The grant had ended or lost its issuer, which says nothing of the user's rights.
-    if (named && !revoked && !byHome) return false;
+    // The grant was bad, had ended or had lost its issuer, which says nothing of the user's rights.
+    if ((named || grant.verdict === "void") && !revoked && !byHome) return false;
     if (answer.call > afterCall && !grants.premature(answer)) return true;
     if (revoked) return grant.token === grants.ban?.token && this.banStands();
     // A deletion of another user's message holds up its channel's posts, so it waits out no outage of the backend.

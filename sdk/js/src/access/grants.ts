@@ -26,7 +26,7 @@ export interface Ban {
   /** It holds in all channels. */
   readonly whole: boolean;
   readonly detail: string;
-  /** The calls of the backend that had begun when a bridge told of it. */
+  /** The calls of the backend that had begun when a bridge last told of a new revocation. */
   readonly afterCall: number;
 }
 
@@ -205,6 +205,7 @@ export class Grants {
     if (known) return known;
     const revocation = { throughMs, exact, channel, untilMs, afterCall: this.calls };
     this.revocations = [revocation, ...this.revocations].slice(0, REMEMBERED_REVOCATIONS);
+    if (this.ban) this.ban = { ...this.ban, afterCall: this.calls };
     return revocation;
   }
 

@@ -10,7 +10,7 @@ export class StandIns {
 
   replace(last: Grant | undefined, next: Grant): void {
     const kept = [...this.earlier, ...(last ? [last] : [])].filter(
-      ({ verdict, token, claims }) => verdict !== "void" && token !== next.token && claims.sub === next.claims.sub,
+      ({ verdict, token }) => verdict !== "void" && token !== next.token,
     );
     if (kept.length > MOST) kept.splice(kept.slice(1).some(({ verdict }) => verdict === "accepted") ? 0 : 1, 1);
     this.earlier = kept;

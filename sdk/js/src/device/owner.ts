@@ -46,10 +46,14 @@ export class Owner {
     return undefined;
   }
 
-  /** No bridge takes a grant that names nobody, so such a one is let through to be told why. */
-  admitGrant(token: string): ShardlineError | undefined {
-    const { sub: user, read } = ifSound(() => decodeJwt(token.trim())) ?? {};
+  /**
+   * No bridge takes a grant that names nobody, so such a one is let through to be told why.
+   * Another device's does not say who uses this one, so it throws unless it names the owner.
+   */
+  admitGrant(token: string, device: string): ShardlineError | undefined {
+    const { sub: user, identity = device, read } = ifSound(() => decodeJwt(token.trim())) ?? {};
     if (!user || typeof user !== "string") return undefined;
+    if (user !== this.user && identity !== device) throw new Error(`bad grant: its identity is not ${device}`);
     const refusal = this.admit(user);
     if (!refusal) this.unclaimed.reveal(user, read ?? {});
     return refusal;
