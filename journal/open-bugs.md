@@ -22,6 +22,7 @@ Only those with a linked entry can have a test that is expected to fail, and the
 - [force-cannot-know](bugs/force-cannot-know.md), what a force cannot know from the disks that are left.
 - [watches-K8-restore-after-rollback-resets-too-little](bugs/watches-K8-restore-after-rollback-resets-too-little.md), restoring what an unnoticed rollback lost resets readers too little.
 - [watches-head-goes-back-without-reset](bugs/watches-head-goes-back-without-reset.md), a watched head goes back without a reset if a later marker comes first.
+- [grants-unbanned-read-denied-unasked](bugs/grants-unbanned-read-denied-unasked.md), a Go or HTTP peer denies history to a user whom the backend has let back in.
 - The posts that are saved again can include [a failed one](bugs/force-follower-keeps-back-last-posts.md), or [a revoked user's](bugs/force-drops-post-under-later-grant.md).
 - What is left of [K2](bugs/K2.md), [K3](bugs/K3.md), [K4](bugs/K4.md), [K6](bugs/K6.md), [K7](bugs/K7.md) and [N10](bugs/watch-N10-rollback-hides-unread-posts.md). A second reader named a fix to try for each.
 - A TypeScript client forgets a `maybe-saved` when it restarts, so cancelling that post's repeat answers `cancelled`.

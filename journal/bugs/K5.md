@@ -52,3 +52,6 @@ Tests: `TestThreeHostsThatGoBackWholeStallUntilTheyAreForced`, `TestABridgeThatM
 `TestHostsThatResumeWithOldMemoryCallTheRoll` in the simulator. `TestWhatMarksCannotShow` has the limit in the model.
 
 **A second reader,** a model, agreed for three bridges, for all hosts going back and for resumed memory. The last milliseconds and a cut-off shard are trades for availability. Nothing shows that senders cannot be told.
+
+**Cost of 0.8.2's fixes together,** against 0.8.0, in three runs each in turn. `BenchmarkSaveFlatOut` saved 40,800 to 42,400 posts a second, against 36,200 to 42,700. In `BenchmarkSaveAt3000` the 99th percentile of acks was 5.2 to 7.7 ms, against 5.9 to 6.0.
+Those benchmarks run seats without bridges, so they leave out the sending of early marks, and signed receipts.

@@ -18,6 +18,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [flaky-typescript-reads](flaky-typescript-reads.md) | The TypeScript test of reads through one fault failed beside other tests |
 | [force-cannot-know](force-cannot-know.md) | What a force cannot know from the disks that are left |
 | [force-returned-post-escapes-deletion](force-returned-post-escapes-deletion.md) | A post that is saved again after a force cannot be deleted by the ID of its ack |
+| [grants-unbanned-read-denied-unasked](grants-unbanned-read-denied-unasked.md) | A Go or HTTP peer denies history to a user whom the backend has let back into a channel |
 | [jammed-trunks-delay-peers](jammed-trunks-delay-peers.md) | Deliveries are late when a queue grows on the way from the other bridges to one |
 | [lead-status-disarms-old-folder-guard](lead-status-disarms-old-folder-guard.md) | After `status`, an old list of issuers drops a colleague's without `--yes` |
 | [relay-lies-about-its-path](relay-lies-about-its-path.md) | A relay that lies about its path hides depth and cycles |
@@ -246,6 +247,11 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [format3-erased-text-served-during-slow-repeat](format3-erased-text-served-during-slow-repeat.md) | After a restore, erased text was served for as long as one pass for each erased user took |
 | [format3-erasure-not-noted-by-older-leader](format3-erasure-not-noted-by-older-leader.md) | An `erase` during a rolling upgrade was not repeated after a restore |
 | [former-holders-confirm-revocation](former-holders-confirm-revocation.md) | Bridges without a seat could confirm a revocation |
+| [grants-bad-renewal-costs-posts](grants-bad-renewal-costs-posts.md) | A renewal that bridges had turned down cost a TypeScript client its stored posts |
+| [grants-bad-renewal-denies-unasked](grants-bad-renewal-denies-unasked.md) | After a revocation and a bad renewal, a Go peer denied posts without asking its backend |
+| [grants-mixed-up-grant-takes-storage](grants-mixed-up-grant-takes-storage.md) | Another device's grant closed a TypeScript client, or took its new storage for good |
+| [grants-nameless-renewal-drops-good-grant](grants-nameless-renewal-drops-good-grant.md) | A renewal that named no user cost a TypeScript client its good grant |
+| [grants-second-ban-drops-post-unasked](grants-second-ban-drops-post-unasked.md) | A second revocation cost a TypeScript client a stored post while its backend was granting |
 | [half-deleted-spare-stalls-backup](half-deleted-spare-stalls-backup.md) | A spare that 0.8.0 had half deleted stalled a following backup after its upgrade |
 | [higher-version-taken-for-newer-map](higher-version-taken-for-newer-map.md) | A map with a higher version is taken to have every earlier change |
 | [hosts-file-drops-options](hosts-file-drops-options.md) | `network add` dropped a known bridge's URL and zone |

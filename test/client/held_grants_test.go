@@ -146,3 +146,21 @@ func TestABadRenewalDoesNotKeepARevokedPeerFromAskingItsBackend(t *testing.T) {
 		post(t, p.Peer, "club", 1, 1)
 	})
 }
+
+func TestARevokedPeerAsksItsBackendBeforeItDeniesARead(t *testing.T) {
+	t.Parallel()
+	withPhone(t, func(t *testing.T, p *phone) {
+		hourly := p.network.Grant("ada", access.Everything(), time.Hour)
+		p.renewWith(hourly)
+		p.beRevoked(t, new("club"))
+		time.Sleep(50 * time.Second)
+		if _, err := p.Heads(t.Context(), []string{"club"}); err == nil {
+			t.Error("a revoked user has read the channel")
+		}
+		p.setBackend(hourly)
+		time.Sleep(time.Millisecond)
+		if _, err := p.Heads(t.Context(), []string{"club"}); err != nil {
+			t.Skipf("expected to fail: %v (journal/bugs/grants-unbanned-read-denied-unasked.md)", err)
+		}
+	})
+}
