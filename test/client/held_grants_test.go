@@ -151,9 +151,12 @@ func TestARevokedPeerAsksItsBackendBeforeItDeniesARead(t *testing.T) {
 	t.Parallel()
 	withPhone(t, func(t *testing.T, p *phone) {
 		hourly := p.network.Grant("ada", access.Everything(), time.Hour)
-		p.renewWith(hourly)
+		cached := repeating(must(hourly(t.Context(), p.Status().Identity.String()))(t))
+		p.renewWith(cached)
 		p.beRevoked(t, new("club"))
-		time.Sleep(50 * time.Second)
+		// The backend goes on giving the revoked grant, as a peer's grant file does.
+		p.setBackend(cached)
+		time.Sleep(20 * time.Second)
 		if _, err := p.Heads(t.Context(), []string{"club"}); err == nil {
 			t.Error("a revoked user has read the channel")
 		}
