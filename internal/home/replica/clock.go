@@ -111,7 +111,7 @@ func (c *clock) disputed() bool { return !c.running && c.trusted != 0 }
 
 // unsure reports whether a leader must date nothing yet. The first envelopes after a sleep may be from before it.
 func (c *clock) unsure() bool {
-	return c.disputed() || c.woken() && c.elapsed-c.wokeAt < sampleAge
+	return c.disputed() || c.mayHavePaused() || c.woken() && c.elapsed-c.wokeAt < sampleAge
 }
 
 // consider takes a wall time that two seats vouch for.
@@ -152,7 +152,9 @@ func (c *clock) followWalls(step chain.Stamp) {
 		slept := c.missedUntil(agreed)
 		c.trusted, c.missed = c.trusted+slept, c.missed-slept
 		c.now = max(c.now, min(c.now+slept, c.trusted))
-		c.consider(agreed)
+		if c.consider(agreed); c.split && agreed > c.trusted {
+			c.outvotedUntil = c.elapsed + sampleAge
+		}
 	} else {
 		agreed = c.trusted
 	}

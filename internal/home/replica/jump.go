@@ -28,7 +28,7 @@ func (r *Replica) restartAfterJump(elapsed time.Duration, wall chain.Stamp) {
 	// A snapshot that is resumed twice must not draw the same boot twice.
 	r.config.Rand = rand.New(rand.NewPCG(r.config.Rand.Uint64(), uint64(wall)))
 	r.clock.advance(elapsed, wall, false)
-	r.clock.outsiders, r.clock.pollAt = nil, 0
+	r.clock.forgetOutsiders()
 	if !r.members.dormant {
 		r.drain()
 		r.vote.noteLoss(ClockJumped)

@@ -25,6 +25,25 @@ type outsideClocks struct {
 	unpolled, questioned bool
 	// pollAt is the tick of the next poll.
 	pollAt int
+	// split is set while only two seats are in touch, and their clocks differ. The leader may then have been paused.
+	split bool
+	// awaitedUntil ends the wait for a poll after a leap, and outvotedUntil that for the times to follow the median.
+	awaitedUntil, outvotedUntil time.Duration
+}
+
+func (o *outsideClocks) forgetOutsiders() { o.outsiders, o.pollAt = nil, 0 }
+
+// awaitFreshOutsiders drops samples that may have stood still with this seat's clocks. A poll that is under way will do.
+func (c *clock) awaitFreshOutsiders() {
+	if len(c.outsiders) > 0 {
+		c.forgetOutsiders()
+	}
+	c.awaitedUntil = c.elapsed + sampleAge
+}
+
+// mayHavePaused reports whether the leader of two seats has yet to learn, or to make up, how much time it has lost.
+func (c *clock) mayHavePaused() bool {
+	return c.split && (len(c.outsiders) == 0 && c.elapsed < c.awaitedUntil || c.elapsed < c.outvotedUntil)
 }
 
 func (c *clock) sampleOutsider(bridge identity.Key, wall chain.Stamp) {
@@ -37,9 +56,10 @@ func (c *clock) sampleOutsider(bridge identity.Key, wall chain.Stamp) {
 // overrule takes the seats' wall clocks and what they agree on, if anything. It returns the median of all bridges' if that differs.
 func (c *clock) overrule(walls []chain.Stamp, agreed chain.Stamp, vouched bool) (chain.Stamp, bool) {
 	disputed := c.running && !vouched && len(walls) > 1
+	c.split = disputed && len(walls) == 2
 	c.questioned = !c.running || disputed || vouched && !agree(agreed, c.trusted)
 	if !c.questioned {
-		c.outsiders, c.pollAt = nil, 0
+		c.forgetOutsiders()
 		return agreed, vouched
 	}
 	all := slices.Clone(walls)
@@ -80,7 +100,9 @@ func (c *clock) awaitsOutsiders() bool {
 }
 
 // withholdsReads reports whether this leader must confirm no read yet, since grants are judged by the time in the answer.
-func (r *Replica) withholdsReads() bool { return r.clock.awaitsOutsiders() && r.Leads() }
+func (r *Replica) withholdsReads() bool {
+	return (r.clock.awaitsOutsiders() || r.clock.mayHavePaused()) && r.Leads()
+}
 
 func (r *Replica) pollClocks() {
 	c := &r.clock

@@ -75,7 +75,7 @@ func (r *Replica) hear(from int, e *savepb.Envelope) {
 	p := &r.peers.of[from]
 	p.heardAt, p.last, p.refusedUntil = r.pace.ticks, e, 0
 	r.backing.noteWord()
-	if r.clock.sample(from, e); r.clock.woken() {
+	if r.clock.sample(from, e); r.clock.woken() || r.clock.elapsed < r.clock.awaitedUntil {
 		// This envelope may confirm a read, whose answer must have the new time.
 		r.Now()
 	}

@@ -34,11 +34,19 @@ func (c *clock) sample(seat int, e *savepb.Envelope) {
 // noticePause counts it as a sleep if both of another seat's clocks have leapt ahead. A paused virtual machine has no other sign of that.
 func (c *clock) noticePause(last sample, e *savepb.Envelope) {
 	expected, wall, theirs := last.wall+span(c.elapsed-last.at), chain.Stamp(e.Wall), chain.Stamp(e.Trusted)
-	if !c.running || last.wall == 0 || wall <= expected || theirs <= c.trusted+span(agreement/2) {
+	if !c.running || last.wall == 0 || wall <= expected {
 		return
 	}
-	if missed := min(c.missed+wall-expected, theirs-c.trusted); missed > c.missed {
-		c.missed, c.wokeAt = missed, c.elapsed
+	leapt := !agree(wall, expected)
+	if theirs > c.trusted+span(agreement/2) {
+		// Its trusted time is no measure of the pause, since a leader's first envelopes can set that back.
+		if missed := min(c.missed+wall-expected, max(theirs, wall)-c.trusted); missed > c.missed {
+			c.missed, c.wokeAt = missed, c.elapsed
+			leapt = leapt || c.woken()
+		}
+	}
+	if leapt {
+		c.awaitFreshOutsiders()
 	}
 }
 

@@ -139,3 +139,28 @@ func TestALeaderWhoseMachinePausedBesideAVacantSeatTakesNoTimeBack(t *testing.T)
 		}
 	})
 }
+
+func TestNoPauseOfALeaderBesideAVacantSeatMisdatesAMessage(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		script(t, fair, func(w *world, a, b, c *bridge) {
+			c.kill()
+			for _, pause := range []time.Duration{6 * time.Second, 20 * time.Second, 4 * time.Second} {
+				w.run(3 * time.Second)
+				a.process.frozen = true
+				if w.run(pause / 2); restarts {
+					b.crash()
+					b.start()
+				}
+				w.run(pause / 2)
+				a.skew, a.unnoticed = a.skew-pause, a.unnoticed+pause
+				a.thaw()
+				if w.confirm(b); w.trueTime().Sub(b.process.Core.Trusted().Time()).Abs() > time.Second {
+					broken("after %v, grants are judged by the time %v at %v", pause, b.process.Core.Trusted().Time(), w.trueTime())
+				}
+				if wrong := w.save().id.Time().Sub(w.trueTime()); wrong.Abs() > time.Second {
+					broken("after %v, a message's time is off by %v", pause, wrong)
+				}
+			}
+		})
+	}
+}
