@@ -25,6 +25,7 @@ Only those with a linked entry can have a test that is expected to fail, and the
 - [grants-unbanned-read-denied-unasked](bugs/grants-unbanned-read-denied-unasked.md), a Go or HTTP peer denies history to a user whom the backend has let back in.
 - The posts that are saved again can include [a failed one](bugs/force-follower-keeps-back-last-posts.md), or [a revoked user's](bugs/force-drops-post-under-later-grant.md).
 - What is left of [K2](bugs/K2.md), [K3](bugs/K3.md), [K4](bugs/K4.md), [K6](bugs/K6.md), [K7](bugs/K7.md) and [N10](bugs/watch-N10-rollback-hides-unread-posts.md). A second reader named a fix to try for each.
+- With only two bridges running, [a paused leader misdates posts](bugs/clocks-paused-leader-still-misdates.md).
 - A TypeScript client forgets a `maybe-saved` when it restarts, so cancelling that post's repeat answers `cancelled`.
 - Go denies the channel of an expired added grant without asking the backend. TypeScript gives no `stalled` while its grant has lapsed and its backend is down.
 
@@ -36,10 +37,12 @@ Only those with a linked entry can have a test that is expected to fail, and the
 - [relay-lies-about-its-path](bugs/relay-lies-about-its-path.md), a relay that lies about its path hides depth and cycles.
 - [lead-status-disarms-old-folder-guard](bugs/lead-status-disarms-old-folder-guard.md), after `status`, an old list of issuers drops a colleague's without `--yes`.
 - [restore-trace-misses-first-copy-of-retry](bugs/restore-trace-misses-first-copy-of-retry.md), an expired deletion does not cover the first copy of a retried post.
+- A bridge with an old map [denies a link that is open](bugs/bans-stale-bridge-denies-an-open-link.md), a dropped issuer's ban can [last through a forgetful holder](bugs/bans-dropped-issuer-lasts-through-forgetful-holder.md), and [read-only notes confirm a drop](bugs/bans-read-only-notes-confirm-a-drop.md).
 - What is left of [K13](bugs/K13.md) on a bridge that runs: behind a backup's copy to another disk, on a full or refilling bridge, in a very large `damaged-N` folder, and in a spare's damaged table.
 
 ## Stalls
 
+- `network replace` [waits for five minutes beside a holder of 0.8.1](bugs/bans-replace-waits-beside-old-holders.md).
 - `access-namesake-gets-running-bridges-seats`: After a clash of names, any change gives a running bridge's seats to its namesake, and one fault then stalls the shard.
   Cause: internal/cli/operate/holders.go:38. Bridges report their holders by name, under their own map. The folder's merged map has already given those names to the earlier additions. So `InForce` takes the namesakes for the holders, and `Preview` signs their keys into `seats/N`. Feeds and sends go by those seats.
 - `apps-stuck-scout-holds-other-channels`: One channel's unusable cursor keeps its shard's other channels stalled after the shard is back.
@@ -128,3 +131,4 @@ None of these has a script.
 - `erase` and `revoke` take any refused permission for a read-only folder, and only warn.
 - In a 34-minute run of commands, healing, erasures and retention, one bridge's memory grew from 177 to 211 MB in the last 14 minutes. Nothing panicked.
 - The simulator's `mixed` with seed 3, 160 peers and 2 ms is late by a sender that was away (6.8 s).
+- Seen once: erasing 265,000 posts of 100 bytes took 134 MiB of disk, and posts were still refused 40 s later. A TypeScript deletion may wait behind a post that a low disk refuses.

@@ -135,7 +135,7 @@ func (a *asker) save(shard uint32, send *wire.Send) {
 		}
 		a.Send(answer)
 	}
-	if problem := cmp.Or(admit.CheckLevel(feature.Level, send.Content), a.checkWarrant(send)); problem != nil {
+	if problem := cmp.Or(admit.CheckLevel(feature.Level, send.Content), a.checkWarrant(send, a.tickedMs.Load())); problem != nil {
 		done(&wire.Ack{Problem: problem})
 		return
 	}

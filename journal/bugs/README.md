@@ -12,6 +12,10 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [K32](K32.md) | A force over long round trips delays delivery past 5 s |
 | [K33](K33.md) | Deliveries are late when four bridges split two and two |
 | [K34](K34.md) | A catch-up can take far longer than seconds |
+| [bans-dropped-issuer-lasts-through-forgetful-holder](bans-dropped-issuer-lasts-through-forgetful-holder.md) | A dropped issuer's revocation lasts if two former holders both go by a map from before the network grew |
+| [bans-read-only-notes-confirm-a-drop](bans-read-only-notes-confirm-a-drop.md) | A change is confirmed by a bridge whose read-only notes keep an older map |
+| [bans-replace-waits-beside-old-holders](bans-replace-waits-beside-old-holders.md) | `network replace` waits without a reason while a holder runs 0.8.1 |
+| [bans-stale-bridge-denies-an-open-link](bans-stale-bridge-denies-an-open-link.md) | A stranded bridge denies an open link by a pending ban |
 | [copies-larger-network-skips-added-bridge](copies-larger-network-skips-added-bridge.md) | A network of over three bridges does not wait for one that was added since its snapshots |
 | [copies-returning-mark-proves-nothing](copies-returning-mark-proves-nothing.md) | A bridge that missed a cold start came back, and its mark proved nothing |
 | [dropped-issuer-revokes-at-bridge-without-map](dropped-issuer-revokes-at-bridge-without-map.md) | A bridge that has missed a drop honours that issuer's revocations |
@@ -72,6 +76,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [K8](K8.md) | After a second force, resets went back to the start, and all that had survived came again |
 | [K9](K9.md) | Wrong clocks expired messages early, and two that are wrong alike give messages wrong times |
 | [N7](N7.md) | A change of the map succeeded though only one bridge had taken it |
+| [a-table-is-cut-out-during-its-salvage](a-table-is-cut-out-during-its-salvage.md) | A table was cut out while a force's survivor was salvaging it |
 | [aborted-read-is-unhandled](aborted-read-is-unhandled.md) | A read that the browser aborted left an unhandled rejection in the page |
 | [access-backup-link-bursts-memory](access-backup-link-bursts-memory.md) | A client that may tail made a bridge keep 57 bytes for each that it sent, without bound |
 | [access-bad-query-cuts-bridge-links](access-bad-query-cuts-bridge-links.md) | One malformed 2 KB read ended the links between bridges, and other users' history with them |
@@ -113,10 +118,12 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [backup-revoked-reads-tombstones](backup-revoked-reads-tombstones.md) | A revoked backup could go on reading tombstones |
 | [bans-clock-lead-only-in-memory](bans-clock-lead-only-in-memory.md) | After a restart of the bridges, `revoke` spared the grants of a backend whose clock was ahead |
 | [bans-deletions-starve-reads](bans-deletions-starve-reads.md) | A few deletions a second in a channel stopped all its history reads and catch-ups |
+| [bans-dropped-issuer-lasts-after-growth](bans-dropped-issuer-lasts-after-growth.md) | A dropped issuer's revocation lasted if the network had grown while a holder was cut off |
 | [bans-failed-revoke-spares-fast-backend](bans-failed-revoke-spares-fast-backend.md) | While one shard was silent, `shardline revoke` spared a fast backend's grants in every shard |
 | [bans-file-never-trimmed](bans-file-never-trimmed.md) | The files of revocations only grew |
-| [bans-hung-notes-confirm-a-drop](bans-hung-notes-confirm-a-drop.md) | A drop was confirmed by a bridge whose notes hung, and one lost disk undid it |
+| [bans-hung-notes-confirm-a-drop](bans-hung-notes-confirm-a-drop.md) | A drop was confirmed by a bridge whose notes hung or failed, and one lost disk undid it |
 | [bans-lost-bans-count-as-most](bans-lost-bans-count-as-most.md) | A bridge that had lost its bans counted towards the "most" that a starting bridge must hear |
+| [bans-one-stale-bridge-denies-for-all](bans-one-stale-bridge-denies-for-all.md) | One stranded bridge's word ended a peer that the others would have admitted |
 | [bans-opened-backup-counts-as-whole](bans-opened-backup-counts-as-whole.md) | A restored bridge that was started twice vouched for its backup's revocations |
 | [bans-rejecting-firewall-excuses-shard](bans-rejecting-firewall-excuses-shard.md) | `revoke` succeeded while a running shard behind a rejecting firewall went on serving the user |
 | [bans-revoke-skips-needed-bridges](bans-revoke-skips-needed-bridges.md) | A revocation failed though its caller could reach every bridge |
@@ -167,7 +174,9 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [clocks-history-since-goes-by-device](clocks-history-since-goes-by-device.md) | `history --since 10m` went by the device's clock |
 | [clocks-new-leader-expires-early](clocks-new-leader-expires-early.md) | A new leader could expire messages early while the clocks were behind |
 | [clocks-one-clock-sets-time-beside-vacant-seat](clocks-one-clock-sets-time-beside-vacant-seat.md) | Beside a vacant seat, one bridge's wrong clock dated all posts and judged grants |
+| [clocks-paused-leader-still-misdates](clocks-paused-leader-still-misdates.md) | A leader that had been paused beside a vacant seat still dated posts early |
 | [clocks-read-error-deletes-spare](clocks-read-error-deletes-spare.md) | One passing read error made a bridge delete its spare, the last copy |
+| [clocks-resumed-bridge-takes-expired-grant](clocks-resumed-bridge-takes-expired-grant.md) | A bridge whose virtual machine resumed had posts saved under expired grants |
 | [clocks-sleep-is-not-counted](clocks-sleep-is-not-counted.md) | After their hosts had slept, bridges admitted ended grants and stamped posts with the time before the sleep |
 | [clocks-spare-without-heads-empties-shard](clocks-spare-without-heads-empties-shard.md) | A force from a spare that lacked one file emptied the shard |
 | [clocks-woken-peer-counts-its-sleep-twice](clocks-woken-peer-counts-its-sleep-twice.md) | A peer that had slept dated its attempts ahead by the length of the sleep |

@@ -135,11 +135,16 @@ func (r Rights) IssuedMs() (issuedMs int64) {
 
 // Warrant names the latest current grant that allows a post, or a moderator's deletion. It is nil without one.
 func (r Rights) Warrant(channel string, moderates bool, nowMs int64) (warrant *wire.Warrant) {
+	allows := func(g *Grant) bool {
+		return (moderates && g.MayModerate(channel) || !moderates && g.MayPost(channel)) && !r.voids(g, channel)
+	}
 	for _, g := range r.grants {
-		allows := (moderates && g.MayModerate(channel) || !moderates && g.MayPost(channel)) && !r.voids(g, channel)
-		if issuedMs := g.IssuedAt.UnixMilli(); allows && g.ExpiresAt.UnixMilli() > nowMs && issuedMs >= warrant.GetIssuedMs() {
+		if issuedMs := g.IssuedAt.UnixMilli(); allows(g) && g.ExpiresAt.UnixMilli() > nowMs && issuedMs >= warrant.GetIssuedMs() {
 			warrant = &wire.Warrant{IssuedMs: issuedMs, Issuer: g.signer.Signer()}
 		}
+	}
+	if warrant != nil {
+		warrant.UntilMs = r.until(allows)
 	}
 	return warrant
 }
