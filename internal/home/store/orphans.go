@@ -38,6 +38,21 @@ func (s *Store) orphansAmong(names []string) ([]string, error) {
 	return slices.DeleteFunc(onlyTables(slices.Clone(names)), func(name string) bool { return named[name] }), err
 }
 
+// checkNumbering notices a manifest that names its tables, but has lost the number of the last write. Pebble would hide
+// all that they hold, and use their numbers again.
+func (s *Store) checkNumbering() error {
+	now := s.db.NewSnapshot()
+	defer now.Close()
+	next := s.db.Metrics().Snapshots.EarliestSeqNum
+	levels, err := s.db.SSTables()
+	for _, table := range slices.Concat(levels...) {
+		if table.LargestSeqNum >= next {
+			return damaged("the manifest has lost its end, and with it the number of the last write")
+		}
+	}
+	return err
+}
+
 func (s *Store) checkOrphans(names []string) error {
 	for _, name := range names {
 		if err := s.readFile(s.folder.fs.PathJoin(s.folder.dir, databaseName, name), s.checkOrphanedWrite); err != nil {

@@ -107,8 +107,11 @@ func (f *Folder) Open(m *netmap.Map, logger *slog.Logger) (*Store, error) {
 	s := &Store{folder: f, db: db, events: events, disk: disk, tables: options, parts: make([]part, len(m.Shards))}
 	s.uncounted = uncountedNote{f.UncountedFile, m.Network}
 	orphans, err := s.orphansAmong(names)
-	events.compactions.allow()
-	if err = cmp.Or(err, s.prepare(m, orphans, restored)); err == nil {
+	err = cmp.Or(err, s.checkNumbering())
+	if events.compactions.allow(); err == nil {
+		err = s.prepare(m, orphans, restored)
+	}
+	if err == nil {
 		disk.keeping.Store(false)
 		_ = s.RetryRemovals() // The purge tries again, and reports.
 		return s, nil
