@@ -78,6 +78,7 @@ Only those with a linked entry can have a test that is expected to fail, and the
 
 ## Other promises
 
+- [A reused key with a lost attempt](bugs/reused-key-holds-later-posts.md) holds a TypeScript sender's later posts for 15 s.
 - `access-cut-certificate-is-served`: A renewal that is cut inside a BEGIN line replaces the good certificate, and clients cannot connect.
   Cause: internal/cli/netcli/certificate.go:70 finds a cut by counting whole BEGIN lines, so it misses one that is itself cut.
 - `aged-retention-misses-five-minutes`: Turning retention on leaves expired text on the disks for over 5 minutes.

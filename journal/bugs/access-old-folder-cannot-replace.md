@@ -11,3 +11,5 @@
 **Test.** `TestAnOldFolderThatCannotBeWrittenReplacesABridge`, seen failing.
 
 **Cost.** None.
+
+**What failed.** At first, the loser of two such commands no longer always said that another had changed the map, which failed one run of CI. `TestAReplaceThatComesSecondSaysThatTheMapHasChanged` shows it.

@@ -58,13 +58,18 @@ func (n *Network) amend(ctx context.Context, meant intent, edit Edit, say func(s
 		moves = requestsIn(held, draft)
 		err = n.checkChange(ctx, meant, before, draft, moves)
 	}
-	if err != nil && n.Map != opened {
-		err = fmt.Errorf("%w\nanother command has changed the map: see `shardline network show`, and decide again", err)
-	}
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, n.withNewsSince(opened, err)
 	}
 	return before, moves, n.announce(ctx, meant, before, draft, say)
+}
+
+// withNewsSince adds to a refusal that the operator went by an older map, if that is so.
+func (n *Network) withNewsSince(opened *netmap.Map, refusal error) error {
+	if n.Map == opened {
+		return refusal
+	}
+	return fmt.Errorf("%w\nanother command has changed the map: see `shardline network show`, and decide again", refusal)
 }
 
 // announce signs a draft and hands it out. The folder keeps it only once a bridge has, so that a command which fails

@@ -113,3 +113,13 @@ func TestAHealedShardsHoldersAreKnownWhileAllAreDown(t *testing.T) {
 		t.Errorf("removing a holder gave %v", err)
 	}
 }
+
+func TestAReplaceThatComesSecondSaysThatTheMapHasChanged(t *testing.T) {
+	t.Parallel()
+	running, first := startWhole(t, 5)
+	check(t, first.Change(t.Context(), Remove("bridge-3"), quietly))
+	err := folderOf(t, running).ReplaceBridge(t.Context(), "bridge-3", "bridge-4", quietly)
+	if err == nil || !strings.Contains(err.Error(), "another command has changed the map") {
+		t.Errorf("it gave %v", err)
+	}
+}

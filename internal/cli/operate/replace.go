@@ -16,6 +16,7 @@ const purgeTime = 5 * time.Minute
 // ReplaceBridge gives all of a bridge's seats to another, and retires its key. A retired bridge cannot
 // run, so one that answers first gets the time to delete its copy of the messages.
 func (n *Network) ReplaceBridge(ctx context.Context, old, successor string, say func(string)) error {
+	opened := n.Map
 	survey, err := n.Survey(ctx, "")
 	if err != nil {
 		return err
@@ -24,7 +25,7 @@ func (n *Network) ReplaceBridge(ctx context.Context, old, successor string, say 
 		if len(n.Map.ShardsOf(successor)) > 0 {
 			err = fmt.Errorf("%w\nif an earlier replace has retired it, its seats go on moving: `shardline network check --wait 5m` says when they have", err)
 		}
-		return err
+		return n.withNewsSince(opened, err)
 	}
 	deleted := false
 	if survey.Of(old).Status == nil {
