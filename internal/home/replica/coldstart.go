@@ -145,12 +145,9 @@ func (cs *coldStart) tick() {
 	}
 }
 
-// awaitsUnknown reports whether a shard with a log has nobody to ask. Its map may be from before bridges were added,
-// which then get the time of any straggler to dial and bring theirs.
-func (cs *coldStart) awaitsUnknown() bool {
-	answered, silent := cs.poll.count()
-	return answered+len(silent) == 0 && cs.floor.Index > 0 && !cs.forced
-}
+// awaitsUnknown reports whether the shard has a log to lose. Its map may be from before bridges were added, as may those of
+// all the bridges that it knows. The added ones get the time of any straggler to dial and bring theirs.
+func (cs *coldStart) awaitsUnknown() bool { return cs.floor.Index > 0 && !cs.forced }
 
 // advance begins the second round once half of the outsiders have answered, and the rest have had their time.
 func (cs *coldStart) advance() {

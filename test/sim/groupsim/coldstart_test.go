@@ -212,7 +212,8 @@ func TestAColdStartNeedsHalfOfTheOutsidersAndSaysWhichAreMissing(t *testing.T) {
 	script(t, fair, func(w *world, a, b, c *bridge) {
 		a.feed(w.bridges[:]...)
 		w.cutPower(a, b, c)
-		w.must(1500*ms, "a leader, with all bridges up", w.hasLeader)
+		const waitForAdded = 2 * time.Second
+		w.must(waitForAdded+1500*ms, "a leader, with all bridges up", w.hasLeader)
 		w.bridges[4].crash()
 		w.bridges[5].crash()
 		w.cutPower(a, b, c)

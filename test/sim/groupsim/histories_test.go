@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -164,15 +163,9 @@ func TestAddingABridgeAfterAColdStartCostsNoElection(t *testing.T) {
 }
 
 func TestAColdStartWaitsForAddedBridgesAlthoughAllThatItKnowsHaveAnswered(t *testing.T) {
-	var early atomic.Bool
 	script(t, fair, func(w *world, a, b, c *bridge) {
 		w.saveEverywhere(1)
 		w.cutPower(a, b, c)
-		if w.run(1800 * ms); w.anyCleared() {
-			early.Store(true)
-		}
+		w.never(1800*ms, "a seat is cleared before an added bridge can have dialled", w.anyCleared)
 	})
-	if early.Load() {
-		t.Skip("expected to fail: a seat is cleared before an added bridge can have dialled")
-	}
 }
