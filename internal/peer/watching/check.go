@@ -69,6 +69,7 @@ func (c Check) Settle(span *wire.Span) {
 		return
 	}
 	t.checkStall = nil
+	t.headIsLost = t.headIsLost || span.ResetTo != nil && t.base.ID == c.Place.ID && c.interest.hasHead
 	// A marker is forgotten after its check, so the head stands in for it, even if the reader is too slow to be told that one.
 	if t.base.ID == c.Place.ID || !t.doubtsBase(c.head.ID) {
 		t.base = c.head
@@ -78,12 +79,11 @@ func (c Check) Settle(span *wire.Span) {
 	}
 	switch {
 	case span.ResetTo == nil:
-		// A marker that has survived needs no reset, whatever has become of the heads after it.
 		if c.ofMarker && t.reset != nil && c.Place.ID.Seq() > t.reset.ID.Seq() {
-			t.reset = nil
+			t.spareMarker(c.Place)
 		}
 	case t.reset == nil || span.ResetTo.Seq <= t.reset.ID.Seq():
-		t.reset = new(survivorOf(c.Place, span))
+		t.reset, t.resetIsMarker = new(survivorOf(c.Place, span)), false
 		// A later marker is checked before the reset is told, since the reader may have read on past the loss.
 		if marked := t.marked.ID; marked.Epoch() > c.Place.ID.Epoch() || marked.Stamp() > c.Place.ID.Stamp() {
 			t.marker = t.marked

@@ -146,7 +146,7 @@ func TestAReaderWhoHasReadOnPastALossIsNotSetBack(t *testing.T) {
 			check.Settle(&wire.Span{ResetTo: &wire.Cursor{Seq: 3, Epoch: 1, TimeMs: 300}})
 			markAt("after the check")
 			r.want("", 1)[0].Settle(&wire.Span{})
-			r.want("head 4", 0)
+			r.want("reset 4, head 4", 0)
 		})
 	}
 }
@@ -228,7 +228,22 @@ func TestAHeadGoesBackOnlyAfterAResetThoughALaterMarkerSurvives(t *testing.T) {
 	check := r.want("", 1)[0]
 	r.Mark("club", placeAt(2, 4, 800))
 	check.Settle(&wire.Span{ResetTo: &wire.Cursor{Seq: 3, Epoch: 1, TimeMs: 300}})
-	if r.want("", 1)[0].Settle(&wire.Span{}); check.interest.trail.reset == nil {
-		t.Skip("expected to fail: the reset is dropped (journal/bugs/watches-head-goes-back-without-reset.md)")
-	}
+	r.want("", 1)[0].Settle(&wire.Span{})
+	r.want("reset 4, head 4", 0)
+}
+
+func TestAResetKeepsUpWithAReaderWhoMarksEachPost(t *testing.T) {
+	r := newRig(t)
+	r.hear(placeAt(1, 10, 500), &wire.Watched{})
+	r.want("head 10", 0)
+	r.hear(placeAt(2, 3, 800), &wire.Watched{})
+	check := r.want("", 1)[0]
+	r.Mark("club", placeAt(2, 3, 800))
+	check.Settle(&wire.Span{ResetTo: &wire.Cursor{Seq: 2, Epoch: 1, TimeMs: 300}})
+	check = r.want("", 1)[0]
+	r.Mark("club", placeAt(2, 4, 900))
+	check.Settle(&wire.Span{})
+	r.hear(placeAt(2, 5, 950), &wire.Watched{})
+	r.Mark("club", placeAt(2, 5, 950))
+	r.want("reset 5, head 5", 0)
 }

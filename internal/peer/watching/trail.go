@@ -27,6 +27,8 @@ type trail struct {
 	checkStall *wire.Problem
 	// reset is the last place that has survived, until the reader is told.
 	reset *Head
+	// headIsLost is set if the reset is for a head that the reader was told, and resetIsMarker once it has moved up to a marker.
+	headIsLost, resetIsMarker bool
 }
 
 // mayLead reports whether nothing in two IDs shows that the second does not descend from the first.
@@ -81,14 +83,32 @@ func (c *channel) passGap(head chain.ID, lastIsLost bool) {
 	}
 }
 
+// spareMarker keeps the reset from setting back a marker that has survived. Only a reader with a lost head still needs one.
+func (t *trail) spareMarker(marker Head) {
+	if t.reset = nil; t.headIsLost {
+		t.reset, t.resetIsMarker = &marker, true
+		t.followMarker()
+	}
+}
+
+// followMarker needs no check, or a reader who marks each post of a busy channel would never be told.
+func (t *trail) followMarker() {
+	if t.resetIsMarker && mayLead(t.reset.ID, t.marked.ID) {
+		*t.reset = t.marked
+	}
+}
+
 // endReset follows its telling. Another device may yet hand the reader the lost marker again.
-func (t *trail) endReset() { t.reset, t.marked = nil, Head{} }
+func (t *trail) endReset() {
+	t.reset, t.marked, t.headIsLost, t.resetIsMarker = nil, Head{}, false, false
+}
 
 // Mark notes how far the reader has read a channel. It skips one that the watch does not have.
 func (w *Watch) Mark(name string, marker Head) {
 	if in := w.interests.Get(name); in != nil && in.trail.marked.ID != marker.ID {
 		t := &in.trail
 		t.marker, t.marked, t.markerIsOld = marker, marker, !in.hasHead || marker.ID.Stamp() < t.unbrokenFrom
+		t.followMarker()
 		in.notify()
 	}
 }

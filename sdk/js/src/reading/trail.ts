@@ -46,6 +46,11 @@ export class Trail {
   private base = START;
   /** The last place that has survived, until the reader is told. */
   private reset?: Marker;
+  /** The reset is for a head that the reader was told. */
+  private headIsLost = false;
+  /** It has moved up to a marker. */
+  private resetIsMarker = false;
+  private hasHead = false;
   private marker = START;
   /** It outlasts the marker's check, so that the same one is not checked again. */
   private marked = START;
@@ -65,6 +70,7 @@ export class Trail {
     if (samePlace(marker, this.marked) && marker.posts === this.marked.posts) return;
     [this.marker, this.marked] = [marker, marker];
     this.markerIsOld = isOld || (marker.time ?? Infinity) < (this.unbrokenFrom ?? 0);
+    this.followMarker();
   }
 
   /** Comes before a head that follows a change of the home's term, which may have been a rollback. */
@@ -79,7 +85,7 @@ export class Trail {
   /** Another device or tab may yet hand the reader the lost marker again. */
   takeReset(): Marker | undefined {
     const { reset } = this;
-    if (reset) [this.reset, this.marked] = [undefined, START];
+    if (reset) [this.reset, this.marked, this.headIsLost, this.resetIsMarker] = [undefined, START, false, false];
     return reset;
   }
 
@@ -87,6 +93,7 @@ export class Trail {
   advance(head: Marker): void {
     [this.base, this.markerIsOld, this.outrun] = [head, !this.markerFits(head), false];
     this.unbrokenFrom ??= head.time ?? 0;
+    this.hasHead = true;
   }
 
   /** A place that may not be on a head's chain. */
@@ -113,16 +120,27 @@ export class Trail {
     if (isMarker) this.marker = START;
     this.outrun = !isBase && !isMarker && !span.resetTo;
     if (!span.resetTo) {
-      // A marker that has survived needs no reset, whatever has become of the heads after it.
-      if ((isMarker || this.outrun) && this.reset && place.seq > this.reset.seq) this.reset = undefined;
+      if ((isMarker || this.outrun) && this.reset && place.seq > this.reset.seq) this.spareMarker(place);
       return;
     }
+    this.headIsLost ||= isBase && this.hasHead;
     const survivor = survivorOf(place, span);
     if (survivor.seq > (this.reset?.seq ?? Infinity)) return;
-    this.reset = survivor;
+    [this.reset, this.resetIsMarker] = [survivor, false];
     // A later marker is checked before the reset is told, since the reader may have read on past the loss.
     const { marked } = this;
     if (marked.epoch > place.epoch || (marked.time ?? 0) > (place.time ?? 0)) this.marker = marked;
+  }
+
+  /** No reset may set back a marker that has survived. Only a reader with a lost head still needs one. */
+  private spareMarker(marker: Marker): void {
+    [this.reset, this.resetIsMarker] = [this.headIsLost ? marker : undefined, this.headIsLost];
+    this.followMarker();
+  }
+
+  /** It needs no check, or a reader who marks each post of a busy channel would never be told. */
+  private followMarker(): void {
+    if (this.reset && this.resetIsMarker && mayLead(this.reset, this.marked)) this.reset = this.marked;
   }
 
   private doubtsBase(head: Marker): boolean {
