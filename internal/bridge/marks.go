@@ -9,12 +9,18 @@ import (
 	"github.com/shardline/shardline/internal/bridge/feed"
 	"github.com/shardline/shardline/internal/bridge/markbook"
 	"github.com/shardline/shardline/internal/home/marks"
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/follow"
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
-const marksNote = "marks.1"
+const (
+	marksNote = "marks.1"
+	// sameHistoryTime after a home's word, its hosts cannot have gone back and saved again, since a cold start waits that long.
+	sameHistoryTime = 2 * time.Second
+)
 
 func (n notebook) openMarks(m *netmap.Map) *markbook.Book {
 	inside := markbook.Place{FS: n.disk, Path: n.insidePath(marksNote)}
@@ -34,15 +40,32 @@ func (b *Bridge) rolledBack(shard uint32) bool {
 // noteUndone keeps a seat's proof. The seat stops the shard, so no feed will give that proof to the bridge with the mark.
 func (b *Bridge) noteUndone(shard uint32, lost marks.Mark) {
 	if m := b.netmap.Load(); lost.Epoch == m.Shards[shard].Epoch {
-		b.soon(func(time.Duration) { b.hub.Go(func() { b.rollbacks.byMarks(m, shard, lost) }) })
+		b.soon(func(time.Duration) { b.proveByMark(m, shard, lost) })
 	}
 }
 
 // noteMark needs the hub's lock. It believes only the seat that feeds this bridge, since a false mark would stall the shard.
 func (b *Bridge) noteMark(now time.Duration, from string, fresh *wire.Fresh) {
-	if m := b.netmap.Load(); isOfEpoch(m, fresh) && from == b.feeds.Source(fresh.Shard) {
+	if m := b.netmap.Load(); isOfEpoch(m, fresh.Shard, fresh.Epoch) && from == b.feeds.Source(fresh.Shard) {
 		b.takeMark(now, m, fresh, feed.CheckedAfter(fresh))
+		b.takeTime(now, m, fresh, feed.CheckedAfter(fresh))
 	}
+}
+
+// noteGaps needs the hub's lock. A time that the shard had reached, and that now lies in a gap, shows a rollback
+// however far the log's terms and indices have come since. Any holder counts, since the gaps precede the word that makes it the source.
+func (b *Bridge) noteGaps(from string, news *wire.Summaries) {
+	m := b.netmap.Load()
+	if !isOfEpoch(m, news.Shard, news.Epoch) || !m.HasSeat(from, news.Shard) {
+		return
+	}
+	if reached := b.marks.TimeOf(news.Shard); reached.Epoch == news.Epoch && follow.Gaps(news.Gaps).Hold(reached.Stamp) {
+		b.proveByMark(m, news.Shard, b.marks.Of(news.Shard))
+	}
+}
+
+func (b *Bridge) proveByMark(m *netmap.Map, shard uint32, lost marks.Mark) {
+	b.hub.Go(func() { b.rollbacks.byMarks(m, shard, lost) })
 }
 
 func (b *Bridge) tellEarlyMark(shard uint32, mark marks.Mark) {
@@ -56,13 +79,17 @@ func (b *Bridge) tellEarlyMark(shard uint32, mark marks.Mark) {
 func (b *Bridge) hearEarlyMark(from identity.Key, fresh *wire.Fresh) {
 	now, m := b.hub.Lock(), b.netmap.Load()
 	defer b.hub.Unlock()
-	if holder := m.WithKey(from); holder != nil && isOfEpoch(m, fresh) && m.HasSeat(holder.Name, fresh.Shard) {
+	if holder := m.WithKey(from); holder != nil && isOfEpoch(m, fresh.Shard, fresh.Epoch) && m.HasSeat(holder.Name, fresh.Shard) {
 		b.takeMark(now, m, fresh, 0)
+		// No gaps come with it either, so it may not replace a time that has yet to be held against them.
+		if b.feeds.Committed(fresh.Shard) != 0 && b.feeds.Lag(now, fresh.Shard) < sameHistoryTime {
+			b.takeTime(now, m, fresh, 0)
+		}
 	}
 }
 
-func isOfEpoch(m *netmap.Map, fresh *wire.Fresh) bool {
-	return fresh.Shard < uint32(len(m.Shards)) && fresh.Epoch == m.Shards[fresh.Shard].Epoch
+func isOfEpoch(m *netmap.Map, shard, epoch uint32) bool {
+	return shard < uint32(len(m.Shards)) && epoch == m.Shards[shard].Epoch
 }
 
 // takeMark needs the hub's lock. The mark covers a quorum check that began after checked.
@@ -76,9 +103,25 @@ func (b *Bridge) takeMark(now time.Duration, m *netmap.Map, fresh *wire.Fresh, c
 	if mark.Compare(before) > 0 {
 		b.markedAt[shard] = now
 	}
-	// A quorum check covers all that was committed before it began. This shows a rollback that has used a term again.
-	wentBack := mark.Epoch == before.Epoch && mark.Compare(before) < 0 && b.markedAt[shard] < checked && checked <= now
+	// This shows a rollback that has used a term again.
+	wentBack := mark.Epoch == before.Epoch && mark.Compare(before) < 0 && b.coversMark(now, shard, checked)
 	if wentBack || before.Contradicts(mark) {
-		b.hub.Go(func() { b.rollbacks.byMarks(m, shard, before) })
+		b.proveByMark(m, shard, before)
 	}
+}
+
+// takeTime is takeMark for the group time, which shows a rollback until the shard stamps again and so ends its gap.
+func (b *Bridge) takeTime(now time.Duration, m *netmap.Map, fresh *wire.Fresh, checked time.Duration) {
+	shard, reached := fresh.Shard, markbook.Time{Epoch: fresh.Epoch, Stamp: chain.Stamp(fresh.Committed)}
+	before := b.marks.NoteTime(shard, reached)
+	if reached.After(before) {
+		b.markedAt[shard] = now
+	} else if reached.Epoch == before.Epoch && reached.Stamp.UnixMilli() < before.Stamp.UnixMilli() && b.coversMark(now, shard, checked) {
+		b.proveByMark(m, shard, b.marks.Of(shard))
+	}
+}
+
+// coversMark reports whether a quorum check began after the mark last rose. It covers all that was committed by then.
+func (b *Bridge) coversMark(now time.Duration, shard uint32, checked time.Duration) bool {
+	return b.markedAt[shard] < checked && checked <= now
 }

@@ -140,6 +140,7 @@ func (s seat) Confirm(check *feed.Check) {
 		word.Term, word.Index, word.TermStart = c.Mark.Term, c.Mark.Index, c.Mark.TermStart
 		end := func(now time.Duration, source *feed.Source) {
 			source.Expire(chain.Stamp(c.Cutoff))
+			check.Gaps = c.Gaps.Ended()
 			source.Confirmed(now, check, word, problem)
 		}
 		if problem != nil {

@@ -101,6 +101,7 @@ func (b *Bridge) hearTrunk(t *feed.Trunk, frame *wire.Frame) (err error) {
 		b.feeds.Run(now, t.To, kind.Run, run)
 	case *wire.Frame_Summaries:
 		b.feeds.Summaries(now, t.To, kind.Summaries)
+		b.noteGaps(t.To, kind.Summaries)
 	case *wire.Frame_Beat:
 		t.Echoed(now)
 	case *wire.Frame_Fresh:

@@ -1,14 +1,21 @@
 # A bridge that missed a cold start came back, and its mark proved nothing
 
-**State:** open
+**State:** fixed, but for a rollback that takes the clocks back too
 
 A model-run tester rolled four of five hosts back while the fifth was cut off, and saved 60 posts. When the fifth returned, `network check` passed, though 20 saved posts were gone.
 
-**Cause.** A returning bridge compares its mark only with the shard's latest. Once the log has passed the mark's index, that shows a rollback only if the present term is later and began no further than that index.
+**Cause.** A returning bridge compared its mark only with the shard's latest. Once the log has passed the mark's index, that shows a rollback only if the present term is later and began no further than that index.
 
-**Fix.** Two marks that give one term different starts now contradict each other. That costs nothing.
+**Fix.** Hosts that go back use terms and indices again, but not times. So a bridge also keeps the latest group time that each shard has committed, which a feed's word already had.
+A seat sends its gaps ahead of its first word, and after each election. A kept time inside a gap proves the rollback, by the rule that the seats use among themselves (`Gaps.Hold`). So does a quorum's word with an earlier time, while the gap has not ended.
 
-**Left.** Both histories may begin the same term at the same index, as when the hosts were off for their snapshots. A further election also hides the rollback.
-The seats' gaps would show both cases, if a mark had its entry's group time and the bridge asked a seat about it. That changes `marks.1` and the wire, and has not been tried.
+A leader's early mark comes without gaps, so it replaces the time only within 2 s of a feed's word. A seat now also asks an added bridge four more times for its proof, since that bridge's feed may find it only after the first answer.
 
-**Test.** `TestOnlyMarksThatNoLogHasBothContradict`. `TestALostMarkStillContradictsTheLogAfterAnotherElection` is expected to fail.
+**What failed.** Letting two marks contradict each other if they give one term different starts was not enough. Both histories may begin a term at the same index, and a further election hides the difference.
+
+**Left.** If the hosts' clocks went back with their disks and have passed the kept time again, it lies in no gap, and only the numbers can show the rollback. A mark that 0.8.2 stored has no time.
+
+**Cost.** 16 more bytes for each shard at the end of `marks.1`, where 0.8.2 does not look. One frame of 16 bytes a gap, and at most 4 KiB, for each feed and election.
+
+**Tests.** `TestAReturningMarkProvesTheRollbackAfterMorePostsAndAnotherElection` runs real processes. It has replaced the test that was expected to fail, which wanted a verdict from two marks' numbers alone, though one sound log can have both.
+The parts have `TestAFollowerThatWatchesNothingGetsEachNewGapAheadOfTheWord`, `TestTimesOutlastARestartAndTheWritesOfAReleaseThatKnowsNone` and `TestAnAddedBridgeThatFindsItsProofAfterItsAnswerStillStopsTheShard`.

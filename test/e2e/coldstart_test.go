@@ -122,6 +122,27 @@ func TestAColdStartWaitsForHalfOfTheOtherBridgesAndSaysSo(t *testing.T) {
 	}
 }
 
+// By its numbers, the log then has the marked entry: it is longer, and its present term began past that entry.
+func TestAReturningMarkProvesTheRollbackAfterMorePostsAndAnotherElection(t *testing.T) {
+	t.Parallel()
+	r := newRollback(t)
+	keeper := r.outsiders[0]
+	r.forgetful = r.outsiders[1:]
+	r.post("kept", func(string) int { return keptPosts })
+	r.snapshot(len(r.seats))
+	r.post("lost", func(string) int { return lostPosts })
+	awaitMarks(t, r.Cluster, 0)
+	keeper.Terminate()
+	r.outsiders = r.forgetful
+	r.restore(len(r.seats))
+	r.post("new", func(string) int { return 3 * lostPosts })
+	eachNode(r.seats, (*cluster.Node).Kill)
+	eachNode(r.seats, (*cluster.Node).Launch)
+	r.post("later", func(string) int { return 1 })
+	keeper.Launch()
+	awaitFault(t, r.Cluster, "has proof that shard 0 was rolled back")
+}
+
 // Nobody subscribes, so the bridges that were away have nothing but their marks.
 func TestABridgeThatMissedTheColdStartProvesTheRollbackByItsMark(t *testing.T) {
 	t.Parallel()

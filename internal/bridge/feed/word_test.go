@@ -1,9 +1,12 @@
 package feed
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/follow"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -39,6 +42,26 @@ func TestTheAnswerToAProbeFromBeforeAMoveProvesNoRollback(t *testing.T) {
 type lastWord struct{ *wire.Fresh }
 
 func (w *lastWord) Send(message wire.Message) { w.Fresh = wire.Wrap(message).GetFresh() }
+
+// gapsAndWords is a follower that notes the end of the gaps that it gets, and 0 for each word.
+type gapsAndWords struct{ got []chain.Stamp }
+
+func (g *gapsAndWords) Send(message wire.Message) {
+	g.got = append(g.got, follow.Gaps(wire.Wrap(message).GetSummaries().GetGaps()).End())
+}
+
+func TestAFollowerThatWatchesNothingGetsEachNewGapAheadOfTheWord(t *testing.T) {
+	r, follower := newRig(t, 0), &gapsAndWords{}
+	s := NewSource(r)
+	for _, gaps := range []follow.Gaps{{0, 5}, {0, 5}, {0, 5, 7, 9}} {
+		s.Probe(0, follower, &wire.Probe{Prompt: true})
+		r.check.Gaps = gaps
+		s.Confirmed(0, r.check, &wire.Fresh{}, nil)
+	}
+	if !slices.Equal(follower.got, []chain.Stamp{5, 0, 0, 9, 0}) {
+		t.Errorf("it got %v", follower.got)
+	}
+}
 
 func TestASeatWhoseClockStoodStillDatesNoOldCheckAnew(t *testing.T) {
 	const pause = 800 * time.Millisecond

@@ -22,18 +22,21 @@ type Book struct {
 
 	mu      sync.Mutex
 	byShard []marks.Mark
+	times   []Time
 }
 
 // Open reads both files, and writes neither.
 func Open(main, spare Place, network identity.Key, shards int, logger *slog.Logger) *Book {
 	b := &Book{
 		network: network, main: &file{Place: main, synced: true, logger: logger}, spare: &file{Place: spare, logger: logger},
-		changed: make(chan struct{}, 1), byShard: make([]marks.Mark, shards),
+		changed: make(chan struct{}, 1), byShard: make([]marks.Mark, shards), times: make([]Time, shards),
 	}
 	inMain, inSpare := b.main.read(), b.spare.read()
 	for shard := range uint32(shards) {
 		b.byShard[shard] = decode(inMain, network, shard)
 		b.Note(shard, decode(inSpare, network, shard))
+		b.times[shard] = b.decodeTime(inMain, shard)
+		b.NoteTime(shard, b.decodeTime(inSpare, shard))
 	}
 	return b
 }
@@ -45,12 +48,16 @@ func (b *Book) Note(shard uint32, mark marks.Mark) (before marks.Mark) {
 	before = b.byShard[shard]
 	if mark.Compare(before) > 0 {
 		b.byShard[shard] = mark
-		select {
-		case b.changed <- struct{}{}:
-		default:
-		}
+		b.noteChange()
 	}
 	return before
+}
+
+func (b *Book) noteChange() {
+	select {
+	case b.changed <- struct{}{}:
+	default:
+	}
 }
 
 // Of returns a shard's mark, or none for a shard that the network lacks.
@@ -91,7 +98,7 @@ func (b *Book) Keep(ctx context.Context, pause func() time.Duration) {
 }
 
 func (b *Book) store() {
-	content := encode(b.All(), b.network)
+	content := b.appendTimes(encode(b.All(), b.network))
 	b.spare.write(content)
 	b.main.write(content)
 }

@@ -90,6 +90,27 @@ func TestMarksOutlastAPowerCutAndTheLossOfEitherFile(t *testing.T) {
 	})
 }
 
+func TestTimesOutlastARestartAndTheWritesOfAReleaseThatKnowsNone(t *testing.T) {
+	disk, reached := vfs.NewMem(), Time{Epoch: 1, Stamp: 500}
+	b := open(disk, vfs.NewMem())
+	b.Note(127, at(5))
+	b.main.write(encode(b.All(), network))
+	if b = open(disk, vfs.NewMem()); b.Of(127) != at(5) || b.TimeOf(127) != (Time{}) {
+		t.Fatalf("a file without times gives %v and %v", b.Of(127), b.TimeOf(127))
+	}
+	for _, heard := range []Time{reached, {Epoch: 1, Stamp: 400}, {Stamp: 900}} {
+		b.NoteTime(127, heard)
+	}
+	b.store()
+	b.Note(127, at(6))
+	b.main.write(encode(b.All(), network))
+	for _, b := range []*Book{open(disk, vfs.NewMem()), open(vfs.NewMem(), disk)} {
+		if b.Of(127) != at(6) || b.TimeOf(127) != reached {
+			t.Errorf("it has %v and %v", b.Of(127), b.TimeOf(127))
+		}
+	}
+}
+
 func TestAFailedWriteIsMadeUpByTheNext(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		disk, failure := vfs.NewMem(), &errorfs.Toggle{Injector: errorfs.ErrInjected}

@@ -38,10 +38,19 @@ func encode(byShard []marks.Mark, network identity.Key) []byte {
 	return content
 }
 
+// intact returns the bytes at an offset if their checksum follows them, or else nil.
+func intact(content []byte, offset, size int, network identity.Key, shard uint32) []byte {
+	record := content[min(offset, len(content)):]
+	if len(record) < size+crc32.Size || binary.BigEndian.Uint32(record[size:]) != checksum(record[:size], network, shard) {
+		return nil
+	}
+	return record[:size]
+}
+
 // decode returns no mark unless the shard's record is intact.
 func decode(content []byte, network identity.Key, shard uint32) marks.Mark {
-	record := content[min(int(shard)*recordBytes, len(content)):]
-	if len(record) < recordBytes || binary.BigEndian.Uint32(record[markBytes:]) != checksum(record[:markBytes], network, shard) {
+	record := intact(content, int(shard)*recordBytes, markBytes, network, shard)
+	if record == nil {
 		return marks.Mark{}
 	}
 	number := binary.BigEndian.Uint64

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/follow"
 )
 
 // maxGaps bounds Gaps. The newer half always stays, and of the older the longest do, since an
@@ -46,6 +47,16 @@ func (g Gaps) With(steps []Step) Gaps {
 
 // Open reports whether the present term has yet to stamp anything.
 func (g Gaps) Open() bool { return len(g) > 0 && g[len(g)-1].Until == unended }
+
+// Ended returns those that have an end and a length, as a home tells them to others.
+func (g Gaps) Ended() (ended follow.Gaps) {
+	for _, gap := range g {
+		if gap.After < gap.Until && gap.Until != unended {
+			ended = append(ended, uint64(gap.After), uint64(gap.Until))
+		}
+	}
+	return ended
+}
 
 func (g Gaps) withRoom() Gaps {
 	if len(g) < maxGaps {

@@ -96,6 +96,8 @@ type Confirmation struct {
 	Mark marks.Mark
 	// Cutoff is the stamp before which that much of the log keeps no message.
 	Cutoff uint64
+	// Gaps are those of at least that much of the log.
+	Gaps apply.Gaps
 
 	// groupMs is an estimate of group time, which differs only after a step of the clocks.
 	groupMs int64

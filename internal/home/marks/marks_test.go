@@ -21,11 +21,3 @@ func TestOnlyMarksThatNoLogHasBothContradict(t *testing.T) {
 		}
 	}
 }
-
-func TestALostMarkStillContradictsTheLogAfterAnotherElection(t *testing.T) {
-	// The hosts went back to entry 10, began term 3 there, and have since begun term 4.
-	lost, present := Mark{Term: 2, Index: 30, TermStart: 5}, Mark{Term: 4, Index: 80, TermStart: 71}
-	if !lost.Contradicts(present) {
-		t.Skip("expected to fail: a mark has no time (journal/bugs/copies-returning-mark-proves-nothing.md)")
-	}
-}

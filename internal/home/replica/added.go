@@ -12,6 +12,9 @@ import (
 // addedTicks is for how long a bridge that is new in the map is asked, and its mark held against the log.
 const addedTicks = 300
 
+// proofTicks are the times within that at which it is asked again, since its feed may show it the rollback only after its answer.
+var proofTicks = []int{10, 30, 100, 250}
+
 const keptTerms = 16
 
 // addedBridges makes up for a cold start whose map had gone back too, and so lacked some of the bridges with marks.
@@ -76,6 +79,9 @@ func (ab *addedBridges) tick() {
 	}
 	for _, key := range ab.keys {
 		ab.poll.ask(key)
+		if slices.Contains(proofTicks, ab.pace.ticks-(ab.until-addedTicks)) {
+			ab.poll.askForProof(key)
+		}
 		mark := ab.cold.told[key]
 		if ab.raft.node == nil || mark.Epoch != ab.members.layout.Epoch || ab.name(key) == "" {
 			continue

@@ -1,9 +1,6 @@
 package replica
 
 import (
-	"slices"
-
-	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/home/marks"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
@@ -56,9 +53,7 @@ func (h *history) excludes(encoded *savepb.Point) bool {
 		return false
 	}
 	return own.Contradicts(theirs.Mark) || own.overtakes(theirs) || theirs.overtakes(own) ||
-		theirs.stamp < own.stamp && slices.ContainsFunc(h.config.Gaps(), func(gap apply.Gap) bool {
-			return gap.After.UnixMilli() < theirs.stamp.UnixMilli() && theirs.stamp.UnixMilli() < gap.Until.UnixMilli()
-		})
+		theirs.stamp < own.stamp && h.config.Gaps().Ended().Hold(theirs.stamp)
 }
 
 // differs reports whether an answer is from a seat with another history.

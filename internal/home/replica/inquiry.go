@@ -21,6 +21,8 @@ const (
 type Inquiry struct {
 	To    identity.Key
 	round int
+	// forProof is set if the bridge has given its mark already. A later one could be past what the holders have said.
+	forProof bool
 }
 
 // poll asks all outsiders, the bridges that hold none of the shard's seats. Only answers to the latest round count.
@@ -62,7 +64,13 @@ func (p *poll) askTheRest() {
 func (p *poll) ask(bridge identity.Key) {
 	if q := p.asked[bridge]; !q.answered && !q.underWay && p.pace.ticks >= q.retryAt {
 		q.underWay = true
-		p.asked[bridge], p.out.Inquiries = q, append(p.out.Inquiries, Inquiry{bridge, p.round})
+		p.asked[bridge], p.out.Inquiries = q, append(p.out.Inquiries, Inquiry{To: bridge, round: p.round})
+	}
+}
+
+func (p *poll) askForProof(bridge identity.Key) {
+	if p.asked[bridge].answered {
+		p.out.Inquiries = append(p.out.Inquiries, Inquiry{To: bridge, round: p.round, forProof: true})
 	}
 }
 
@@ -103,6 +111,12 @@ func (r *Replica) InquiryEnded(inquiry Inquiry, answer *savepb.Recollection) {
 	if inquiry.round != r.poll.round || r.members.dormant {
 		return
 	}
+	if answer.GetRolledBack() {
+		r.added.noteRollback(inquiry.To, marks.Decode(answer.Mark))
+	}
+	if inquiry.forProof {
+		return
+	}
 	record, _ := DecodeRecord(answer.GetSeatRecord())
 	// A bridge with a newer record may hold a seat, and then has more to tell than a mark.
 	ahead := record.Epoch == r.members.record.Epoch && record.Entry.compare(r.members.record.Entry) > 0
@@ -112,9 +126,6 @@ func (r *Replica) InquiryEnded(inquiry Inquiry, answer *savepb.Recollection) {
 	}
 	r.clock.sampleOutsider(inquiry.To, chain.Stamp(answer.Wall))
 	r.cold.noteMark(inquiry.To, marks.Decode(answer.Mark))
-	if answer.RolledBack {
-		r.added.noteRollback(inquiry.To, marks.Decode(answer.Mark))
-	}
 	if ahead {
 		r.cold.noteMark(inquiry.To, marks.Mark{Epoch: record.Epoch, Term: record.Entry.Term, Index: record.Entry.Index})
 		r.compareRecords(inquiry.To, &savepb.Envelope{SeatRecord: answer.SeatRecord})

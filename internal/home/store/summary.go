@@ -45,14 +45,5 @@ func (s *Shard) Breaks() (breaks follow.Breaks, err error) {
 	}
 	defer v.Close()
 	gaps, err := s.readGaps(v.moment)
-	if gaps.Open() {
-		gaps = gaps[:len(gaps)-1]
-	}
-	for _, gap := range gaps {
-		if gap.After < gap.Until {
-			breaks.Gaps = append(breaks.Gaps, uint64(gap.After), uint64(gap.Until))
-		}
-	}
-	breaks.Ends = chain.FormatEnds(v.ends())
-	return breaks, err
+	return follow.Breaks{Gaps: gaps.Ended(), Ends: chain.FormatEnds(v.ends())}, err
 }

@@ -14,6 +14,17 @@ func (g Gaps) End() chain.Stamp {
 	return chain.Stamp(g[len(g)-1])
 }
 
+// Hold reports whether a stamp lies inside one, so that the home's log never reached it. Only whole milliseconds
+// count, since a seat that has lost a send key stamps an entry differently within its own.
+func (g Gaps) Hold(stamp chain.Stamp) bool {
+	for i := 1; i < len(g); i += 2 {
+		if ms := stamp.UnixMilli(); chain.Stamp(g[i-1]).UnixMilli() < ms && ms < chain.Stamp(g[i]).UnixMilli() {
+			return true
+		}
+	}
+	return false
+}
+
 // Between reports whether a gap has ended between two heads, and whether the first lies in one.
 func (g Gaps) Between(last, next chain.Stamp) (past, lost bool) {
 	for i := len(g) - 1; i > 0 && chain.Stamp(g[i]) >= last; i -= 2 {

@@ -129,6 +129,17 @@ func TestABridgeThatIsHeardOfAfterTheColdStartStillStopsTheShard(t *testing.T) {
 	}
 }
 
+func TestAnAddedBridgeThatFindsItsProofAfterItsAnswerStillStopsTheShard(t *testing.T) {
+	afterRollback(t, func(f forked) {
+		f.saveEverywhere(60)
+		f.addFourth(f.a, f.b, f.c)
+		f.run(2 * time.Second)
+		f.d.sawRollback = true
+		f.run(5 * time.Second)
+		f.never(time.Minute, "the shard goes on", f.hasLeader)
+	})
+}
+
 func TestNoNumberIsUsedAgainWhileAnAddedBridgeIsOutOfReach(t *testing.T) {
 	wentOn := false
 	afterRollback(t, func(f forked) { wentOn = f.runUntil(time.Minute, f.hasLeader) || wentOn })
