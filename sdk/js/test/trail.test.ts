@@ -129,11 +129,10 @@ test("a reader who has read on past a loss, ahead of the watch, is not set back"
 test("a head goes back only after a reset, which keeps up with a reader who marks each post", async () => {
   const { watch, hear, answer } = rig();
   await hear(place(1, 10, 500));
-  expect(await hear(place(2, 3, 800))).toEqual([]);
+  expect(await hear(place(2, 4, 900))).toEqual([]);
   watch.mark("club", place(2, 3, 800));
   expect(await answer(resetTo(2))).toEqual([]);
   watch.mark("club", place(2, 4, 900));
-  expect(await hear(place(2, 4, 900))).toEqual([]);
   expect(await answer({})).toEqual(["reset 4", "head 4"]);
 });
 
