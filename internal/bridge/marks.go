@@ -16,11 +16,7 @@ import (
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
-const (
-	marksNote = "marks.1"
-	// sameHistoryTime after a home's word, its hosts cannot have gone back and saved again, since a cold start waits that long.
-	sameHistoryTime = 2 * time.Second
-)
+const marksNote = "marks.1"
 
 func (n notebook) openMarks(m *netmap.Map) *markbook.Book {
 	inside := markbook.Place{FS: n.disk, Path: n.insidePath(marksNote)}
@@ -81,10 +77,6 @@ func (b *Bridge) hearEarlyMark(from identity.Key, fresh *wire.Fresh) {
 	defer b.hub.Unlock()
 	if holder := m.WithKey(from); holder != nil && isOfEpoch(m, fresh.Shard, fresh.Epoch) && m.HasSeat(holder.Name, fresh.Shard) {
 		b.takeMark(now, m, fresh, 0)
-		// No gaps come with it either, so it may not replace a time that has yet to be held against them.
-		if b.feeds.Committed(fresh.Shard) != 0 && b.feeds.Lag(now, fresh.Shard) < sameHistoryTime {
-			b.takeTime(now, m, fresh, 0)
-		}
 	}
 }
 

@@ -9,11 +9,11 @@ A model-run tester rolled four of five hosts back while the fifth was cut off, a
 **Fix.** Hosts that go back use terms and indices again, but not times. So a bridge also keeps the latest group time that each shard has committed, which a feed's word already had.
 A seat sends its gaps ahead of its first word, and after each election. A kept time inside a gap proves the rollback, by the rule that the seats use among themselves (`Gaps.Hold`). So does a quorum's word with an earlier time, while the gap has not ended.
 
-A leader's early mark comes without gaps, so it replaces the time only within 2 s of a feed's word. A seat now also asks an added bridge four more times for its proof, since that bridge's feed may find it only after the first answer.
+A seat now also asks an added bridge four more times for its proof, since that bridge's feed may find it only after the first answer.
 
 **What failed.** Letting two marks contradict each other if they give one term different starts was not enough. Both histories may begin a term at the same index, and a further election hides the difference.
 
-**Left.** If the hosts' clocks went back with their disks and have passed the kept time again, it lies in no gap, and only the numbers can show the rollback. A mark that 0.8.2 stored has no time.
+**Left.** If the hosts' clocks went back with their disks and have passed the kept time again, it lies in no gap, and only the numbers can show the rollback. A mark that 0.8.2 stored has no time, and neither has a leader's early mark, which is all that a bridge has of the last tick.
 
 **Cost.** 16 more bytes for each shard at the end of `marks.1`, where 0.8.2 does not look. One frame of 16 bytes a gap, and at most 4 KiB, for each feed and election.
 
