@@ -22,7 +22,10 @@ import (
 // certificatePoll is how often the files are read. That also notices a link which is swapped, as in a mounted Secret.
 const certificatePoll = time.Second
 
-const maxCertificateFileBytes = 1 << 20
+const (
+	maxCertificateFileBytes = 1 << 20
+	beginLine               = "-----BEGIN CERTIFICATE-----"
+)
 
 // certificateFiles serves the latest usable certificate that two files have held.
 type certificateFiles struct {
@@ -33,8 +36,9 @@ type certificateFiles struct {
 // certificate is a chain, with the time in which all of it is valid.
 type certificate struct {
 	tls.Certificate
+	issuers      []*x509.Certificate
 	begins, ends time.Time
-	// incomplete is whether the parser has passed over a part of the chain that it could not read.
+	// incomplete is whether a part of the chain is missing, or could not be read.
 	incomplete bool
 }
 
@@ -46,6 +50,13 @@ func (c *certificate) check() error {
 		return fmt.Errorf("the certificate is valid only from %s to %s", c.begins.Format(time.RFC3339), c.ends.Format(time.RFC3339))
 	}
 	return nil
+}
+
+// lacksIntermediateOf finds a file that ends exactly after its leaf, which only the chain before it can show.
+func (c *certificate) lacksIntermediateOf(earlier *certificate) bool {
+	return len(c.issuers) == 0 && slices.ContainsFunc(earlier.issuers, func(issuer *x509.Certificate) bool {
+		return bytes.Equal(issuer.RawSubject, c.Leaf.RawIssuer) && !bytes.Equal(issuer.RawSubject, issuer.RawIssuer)
+	})
 }
 
 // openCertificate accepts one that has expired or is incomplete, since the bridge's shards need it to start all the same.
@@ -67,9 +78,12 @@ func (f *certificateFiles) read() (*certificate, error) {
 	if err != nil {
 		return nil, fmt.Errorf("--web-cert: %w", err)
 	}
+	text = strings.TrimSpace(text)
+	lastLine := text[strings.LastIndexByte(text, '\n')+1:]
 	return &certificate{
 		Certificate: pair,
-		incomplete:  len(chain) < strings.Count(text, "-----BEGIN CERTIFICATE-----"),
+		issuers:     chain[1:],
+		incomplete:  len(chain) < strings.Count(text, beginLine) || strings.HasPrefix(beginLine, lastLine),
 		begins:      slices.MaxFunc(chain, func(a, b *x509.Certificate) int { return a.NotBefore.Compare(b.NotBefore) }).NotBefore,
 		ends:        slices.MinFunc(chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter,
 	}, nil
@@ -106,6 +120,7 @@ func (f *certificateFiles) reload(logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
+	next.incomplete = next.incomplete || next.lacksIntermediateOf(f.served.Load())
 	// Some authorities' bundles end in a root that has expired, which browsers pass over. That must not hold up a renewal.
 	now, invalid := time.Now(), next.check()
 	if invalid != nil && (f.served.Load().check() == nil || now.Before(next.Leaf.NotBefore) || now.After(next.Leaf.NotAfter)) {

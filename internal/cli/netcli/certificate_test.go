@@ -16,10 +16,12 @@ import (
 )
 
 // issue returns a certificate that is valid between two days from now, and its key.
-func issue(t *testing.T, firstDay, lastDay int) (text, keyText string) {
+func issue(t *testing.T, firstDay, lastDay int, signedBy ...string) (text, keyText string) {
 	key := identity.Generate()
 	template := &x509.Certificate{NotBefore: time.Now().AddDate(0, 0, firstDay), NotAfter: time.Now().AddDate(0, 0, lastDay)}
-	signed, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	signer := &x509.Certificate{}
+	signer.Subject.Organization = signedBy
+	signed, err := x509.CreateCertificate(rand.Reader, template, signer, key.Public(), key)
 	encodedKey, keyErr := x509.MarshalPKCS8PrivateKey(key)
 	if err := errors.Join(err, keyErr); err != nil {
 		t.Fatal(err)
@@ -32,6 +34,7 @@ func TestCertificatesAreReloadedAsPeopleReplaceThem(t *testing.T) {
 	fresh, freshKey := issue(t, -1, 90)
 	early, earlyKey := issue(t, 1, 90)
 	issuer, _ := issue(t, -900, 900)
+	intermediate, _ := issue(t, -900, 900, "intermediate")
 	retiredRoot, _ := issue(t, -900, -30)
 	fromNotepad := func(text string) string { return "\ufeff" + strings.ReplaceAll(text, "\n", "\r\n") }
 	for _, c := range []struct {
@@ -45,6 +48,9 @@ func TestCertificatesAreReloadedAsPeopleReplaceThem(t *testing.T) {
 		{"a chain that gains an expired issuer", old + issuer, fresh + retiredRoot, freshKey, false},
 		{"the certificate before its key", old + issuer, fresh + issuer, oldKey, false},
 		{"a chain that is half written", old + issuer, fresh + issuer[:len(issuer)/2], freshKey, false},
+		{"a chain that is cut inside a BEGIN line", old + issuer, fresh + issuer[:20], freshKey, false},
+		{"a chain that is cut before its intermediate", old + intermediate, fresh, freshKey, false},
+		{"a chain that leaves out its root", old + issuer, fresh, freshKey, true},
 		{"issuers joined without a line break", old + issuer, fresh + strings.TrimSpace(issuer) + issuer, freshKey, false},
 		{"one that begins tomorrow", old + issuer + retiredRoot, early + issuer, earlyKey, false},
 	} {
