@@ -4,7 +4,9 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"iter"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/shardline/shardline"
@@ -24,9 +26,17 @@ type export struct {
 	reported time.Time
 	written  uint64
 	lost     uint64
-	// stalls end the export unless their shards resume.
-	stalls map[int]*time.Timer
+	// stalls, oldest first, end the export unless their shards resume.
+	stalls []stall
+	// waited leaves out the time spent on the output, in which no word of a shard's return is taken.
+	waited time.Duration
 	fail   context.CancelCauseFunc
+}
+
+type stall struct {
+	shardline.TailEvent
+	// since is what the export had waited before it.
+	since time.Duration
 }
 
 // Export prints the messages of all channels, or with a user only that one's, and then an end line. It has all that
@@ -37,17 +47,17 @@ func Export(ctx context.Context, peer *shardline.Peer, user string) error {
 		return err
 	}
 	defer tail.Close()
-	e := &export{out: newPrinter(true), reported: time.Now(), stalls: map[int]*time.Timer{}}
+	e := &export{out: newPrinter(true), reported: time.Now()}
 	ctx, e.fail = context.WithCancelCause(ctx)
 	defer e.fail(nil)
-	return unlessStuck(ctx, outputGrace, func() error { return e.run(ctx, tail, user) })
+	return unlessStuck(ctx, outputGrace, func() error { return e.run(tail.Events(ctx), user) })
 }
 
-func (e *export) run(ctx context.Context, tail *shardline.Tail, user string) error {
+func (e *export) run(events iter.Seq2[shardline.TailEvent, error], user string) error {
 	defer e.out.Flush()
 	defer e.bar.hide()
 	var line []byte
-	for event, err := range tail.Events(ctx) {
+	for event, err := range e.patiently(events) {
 		if event.Message.Lost {
 			e.lost++
 		}
@@ -75,6 +85,34 @@ func (e *export) run(ctx context.Context, tail *shardline.Tail, user string) err
 	return nil
 }
 
+// patiently times the waits for events.
+func (e *export) patiently(events iter.Seq2[shardline.TailEvent, error]) iter.Seq2[shardline.TailEvent, error] {
+	return func(yield func(shardline.TailEvent, error) bool) {
+		endWait := e.beginWait()
+		for event, err := range events {
+			if endWait(); !yield(event, err) {
+				return
+			}
+			endWait = e.beginWait()
+		}
+		endWait()
+	}
+}
+
+func (e *export) beginWait() (end func()) {
+	if len(e.stalls) == 0 {
+		return func() {}
+	}
+	began, oldest := time.Now(), e.stalls[0]
+	timer := time.AfterFunc(oldest.since+exportPatience-e.waited, func() {
+		e.fail(fmt.Errorf("the export is cut short, since shard %d gives no answer: %w", oldest.Shard, oldest.Err))
+	})
+	return func() {
+		timer.Stop()
+		e.waited += time.Since(began)
+	}
+}
+
 func (e *export) notice(event shardline.TailEvent) {
 	switch event.Kind {
 	case shardline.EventProgress:
@@ -95,11 +133,9 @@ func (e *export) notice(event shardline.TailEvent) {
 			event.Shard, event.Through.Time().Format(time.RFC3339)))
 	case shardline.EventStalled:
 		e.note("waiting for shard %d: %v", event.Shard, event.Err)
-		e.stalls[event.Shard] = time.AfterFunc(exportPatience, func() {
-			e.fail(fmt.Errorf("the export is cut short, since shard %d gives no answer: %w", event.Shard, event.Err))
-		})
+		e.stalls = append(e.stalls, stall{event, e.waited})
 	case shardline.EventResumed:
-		e.stalls[event.Shard].Stop()
+		e.stalls = slices.DeleteFunc(e.stalls, func(s stall) bool { return s.Shard == event.Shard })
 	}
 }
 
