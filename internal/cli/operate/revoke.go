@@ -26,10 +26,9 @@ const revocationsALink = 100
 func (n *Network) Revoke(ctx context.Context, user string, channel *string, lifetime time.Duration) (_ *wire.Revoked, through time.Time, _ error) {
 	began := time.Now()
 	for through = began; ; {
-		// Only the grants from before the call count, or the clocks would outrun every attempt.
-		spent := time.Since(began)
 		revoked, err := n.revokeThrough(ctx, user, channel, through, lifetime, func(issuedMs int64) bool {
-			return time.UnixMilli(issuedMs).Add(-spent).Unix() > through.Unix()
+			// Only the grants from before the call count, or the clocks would outrun every attempt.
+			return time.UnixMilli(issuedMs).Add(-time.Since(began)).Unix() > through.Unix()
 		})
 		if !errors.Is(err, peer.ErrOutdated) {
 			return revoked, through.Truncate(time.Second), err

@@ -1,6 +1,7 @@
 package operate
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"slices"
@@ -41,5 +42,24 @@ func TestAFoldersRevocationsAreRepeatedWithoutItsIssuerAndByAnyClock(t *testing.
 				t.Errorf("the bridge has stored %v: %v", kept, err)
 			}
 		})
+	}
+}
+
+func TestARevocationBesideAStalledShardVoidsNoLaterGrant(t *testing.T) {
+	t.Parallel()
+	running := testnet.Start(t, testnet.Config{Shards: 2, Bridges: 6})
+	n := folderOf(t, running)
+	for i, holder := range running.Map.Bridges {
+		if slices.Contains(running.Map.Shards[1].Seats[:2], holder.Name) {
+			check(t, running.Bridges[i].Close())
+		}
+	}
+	const patience = 6 * time.Second
+	began := time.Now()
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	revoked, through, err := n.Revoke(ctx, "eve", nil, 0)
+	if err == nil || len(revoked.GetSavedBy()) == 0 || through.After(began) {
+		t.Errorf("%v saved it, through %v after the call: %v", revoked.GetSavedBy(), through.Sub(began), err)
 	}
 }
