@@ -61,3 +61,16 @@ func TestAPingIsAnswered(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAProxyMayAddAConnectionLineOfItsOwn(t *testing.T) {
+	conn, err := net.Dial("tcp", serveWebSockets(t).Listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	_, _ = io.WriteString(conn, "GET / HTTP/1.1\r\nHost: bridge\r\nUpgrade: websocket\r\nConnection: keep-alive\r\nConnection: Upgrade\r\n"+
+		"Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\n\r\n")
+	if status, err := bufio.NewReader(conn).ReadString('\n'); status != "HTTP/1.1 101 Switching Protocols\r\n" {
+		t.Errorf("the answer is %q: %v", status, err)
+	}
+}
