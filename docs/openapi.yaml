@@ -94,6 +94,7 @@ paths:
         - { name: last, in: query, description: Start with this many of each channel's newest messages., schema: { type: integer, minimum: 0 } }
         - { name: newest, in: query, description: "Catch up on only this many, after a gap event.", schema: { type: integer, minimum: 1 } }
         - $ref: "#/components/parameters/lastEventID"
+        - $ref: "#/components/parameters/lastEventIDInQuery"
       responses:
         "200": { $ref: "#/components/responses/Events" }
         "400": { $ref: "#/components/responses/Invalid" }
@@ -106,6 +107,7 @@ paths:
       summary: Follow many channels, each from its own place
       parameters:
         - $ref: "#/components/parameters/lastEventID"
+        - $ref: "#/components/parameters/lastEventIDInQuery"
       requestBody:
         required: true
         content:
@@ -131,6 +133,7 @@ paths:
       parameters:
         - { name: after, in: query, description: "`start`, or an event's id.", schema: { type: string } }
         - $ref: "#/components/parameters/lastEventID"
+        - $ref: "#/components/parameters/lastEventIDInQuery"
       responses:
         "200": { $ref: "#/components/responses/Events" }
         "400": { $ref: "#/components/responses/Invalid" }
@@ -276,6 +279,11 @@ components:
       in: query
       description: Only messages after this ID.
       schema: { $ref: "#/components/schemas/After" }
+    lastEventIDInQuery:
+      name: lastEventId
+      in: query
+      description: For a client that cannot set Last-Event-ID. The header wins if both are given.
+      schema: { type: string }
     lastEventID:
       name: Last-Event-ID
       in: header

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -140,6 +141,54 @@ func TestAnEventSourceWhoseAccessHasLapsedIsToldToComeBack(t *testing.T) {
 		must(err)
 		if must(answer.Body.Close()); answer.StatusCode != want {
 			t.Errorf("with Last-Event-ID %q the status is %d", lastID, answer.StatusCode)
+		}
+	}
+}
+
+func TestAStreamResumesFromAnIDInItsURL(t *testing.T) {
+	t.Parallel()
+	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1})
+	peer, ledger := c.Peers[0], cluster.NewLedger(t)
+	texts := []string{ledger.Post(peer, "talk").Text(), ledger.Post(peer, "talk").Text(), ledger.Post(peer, "talk").Text()}
+	for _, stream := range []struct{ method, url, body string }{
+		{http.MethodGet, "/v1/events?channel=talk&after=start&", ""},
+		{http.MethodPost, "/v1/events?", `{"channels":[{"channel":"talk","after":"start"}]}`},
+		{http.MethodGet, "/v1/tail?after=start&", ""},
+	} {
+		expectFirst := func(text, inURL, inHeader string) (id string) {
+			target := peer.API + stream.url + "lastEventId=" + url.QueryEscape(inURL)
+			request := cluster.Must(http.NewRequestWithContext(patient(t), stream.method, target, strings.NewReader(stream.body)))
+			request.Header = http.Header{"Authorization": {"Bearer " + peer.Token}, "Last-Event-Id": {inHeader}}
+			answer, err := http.DefaultClient.Do(request)
+			must(err)
+			defer func() { must(answer.Body.Close()) }()
+			for events := apiclient.ReadEvents(answer.Body); ; {
+				event, err := events.Next()
+				if err != nil {
+					t.Fatalf("%s %s: %s, %v", stream.method, target, answer.Status, err)
+				} else if bytes.Contains(event.Data, []byte(text)) {
+					return event.ID
+				} else if bytes.Contains(event.Data, []byte(`"text"`)) {
+					t.Fatalf("%s %s began with %s, and not %s", stream.method, target, event.Data, text)
+				}
+			}
+		}
+		first := expectFirst(texts[0], "", "")
+		expectFirst(texts[2], first, expectFirst(texts[1], first, ""))
+	}
+}
+
+func TestOnlyTheProxysOwnPagesCanPostForAStream(t *testing.T) {
+	t.Parallel()
+	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1})
+	proxy := behindNginx(t, c.Peers[0])
+	for origin, want := range map[string]int{proxy: http.StatusOK, "http://other.example": http.StatusForbidden, "null": http.StatusForbidden} {
+		request := cluster.Must(http.NewRequestWithContext(patient(t), http.MethodPost, proxy+"/v1/events", strings.NewReader(`{"channels":[{"channel":"talk"}]}`)))
+		request.Header.Set("Origin", origin)
+		answer, err := http.DefaultClient.Do(request)
+		must(err)
+		if must(answer.Body.Close()); answer.StatusCode != want {
+			t.Errorf("from %s the status is %d", origin, answer.StatusCode)
 		}
 	}
 }

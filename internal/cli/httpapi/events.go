@@ -9,7 +9,7 @@ import (
 )
 
 func (s *Server) eventsByQuery(w http.ResponseWriter, r *http.Request) error {
-	p := parseParams(r.URL.RawQuery, "channel", "after", "last", "newest")
+	p := parseStreamParams(r, "channel", "after", "last", "newest")
 	var from From
 	if p.Has("after") {
 		from.After = new(p.one("after"))
@@ -31,6 +31,9 @@ func (s *Server) eventsByQuery(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (s *Server) eventsByBody(w http.ResponseWriter, r *http.Request) error {
+	if p := parseStreamParams(r); p.err != nil {
+		return p.err
+	}
 	var request EventsRequest
 	if err := readJSON(w, r, &request); err != nil {
 		return err
@@ -108,8 +111,8 @@ func (s *Server) startingPlaces(request EventsRequest, lastEventID string) (map[
 }
 
 func (s *Server) events(w http.ResponseWriter, r *http.Request, request EventsRequest) error {
-	lastEventID := r.Header.Get("Last-Event-ID")
-	positions, mark, err := s.startingPlaces(request, lastEventID)
+	resumeAt := lastEventID(r)
+	positions, mark, err := s.startingPlaces(request, resumeAt)
 	if err != nil {
 		return err
 	}
@@ -121,7 +124,7 @@ func (s *Server) events(w http.ResponseWriter, r *http.Request, request EventsRe
 		return err
 	}
 	defer subscription.Close()
-	if id, shared := request.sharedAfter(); shared && lastEventID == "" && len(positions) > fewChannels {
+	if id, shared := request.sharedAfter(); shared && resumeAt == "" && len(positions) > fewChannels {
 		mark.startAfter(id, s.peer.Home, subscription.Ends)
 	}
 	mark.begin(positions, subscription.Positions())

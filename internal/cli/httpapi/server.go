@@ -25,7 +25,7 @@ type handler func(*Server, http.ResponseWriter, *http.Request) error
 
 var routes = map[string]map[string]handler{
 	"/v1/messages":    {http.MethodPost: (*Server).send, http.MethodGet: (*Server).history, http.MethodDelete: (*Server).delete},
-	"/v1/events":      {http.MethodGet: (*Server).eventsByQuery, http.MethodPost: withoutParams((*Server).eventsByBody)},
+	"/v1/events":      {http.MethodGet: (*Server).eventsByQuery, http.MethodPost: (*Server).eventsByBody},
 	"/v1/tail":        {http.MethodGet: (*Server).tail},
 	"/v1/heads":       {http.MethodPost: withoutParams((*Server).heads)},
 	"/v1/watch":       {http.MethodPost: withoutParams((*Server).watch)},

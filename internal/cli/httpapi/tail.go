@@ -10,7 +10,7 @@ import (
 
 // tail lets Last-Event-ID win, since a client that reconnects repeats its first request.
 func (s *Server) tail(w http.ResponseWriter, r *http.Request) error {
-	p := parseParams(r.URL.RawQuery, "after")
+	p := parseStreamParams(r, "after")
 	after := p.one("after")
 	if p.err != nil {
 		return p.err
@@ -18,7 +18,7 @@ func (s *Server) tail(w http.ResponseWriter, r *http.Request) error {
 	if p.Has("after") && after == "" {
 		return problemf(CodeInvalid, "after is empty")
 	}
-	tail, err := s.peer.Tail(r.Context(), shardline.TailCursor(cmp.Or(r.Header.Get("Last-Event-ID"), after)))
+	tail, err := s.peer.Tail(r.Context(), shardline.TailCursor(cmp.Or(lastEventID(r), after)))
 	if err != nil {
 		return err
 	}
