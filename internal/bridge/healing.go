@@ -132,17 +132,27 @@ func (b *Bridge) heal() {
 	ticker, began := time.NewTicker(healer.TickInterval), time.Now()
 	defer ticker.Stop()
 	sizes, weighedAt := map[uint32]uint64{}, began
+	weigh := func(shard uint32) uint64 {
+		if _, weighed := sizes[shard]; !weighed {
+			sizes[shard] = b.host.ShardBytes(shard)
+		}
+		return sizes[shard]
+	}
 	for b.hub.Context().Err() == nil {
 		own := b.host.Condition()
+		own.PeerLinks = b.peerLinks
 		own.Closed = own.Closed || b.config.Held || b.departure.stopping.Load() || !b.bans.inStep.Load()
 		if time.Since(weighedAt) >= weighEvery {
 			sizes, weighedAt = map[uint32]uint64{}, time.Now()
 		}
 		for i, seat := range own.Seats {
-			if _, weighed := sizes[seat.Shard]; seat.Leads && !weighed {
-				sizes[seat.Shard] = b.host.ShardBytes(seat.Shard)
+			if seat.Leads {
+				weigh(seat.Shard)
 			}
 			own.Seats[i].Bytes = sizes[seat.Shard]
+		}
+		for shard := range own.IdleBytes {
+			own.IdleBytes[shard] = weigh(shard)
 		}
 		b.healing.mu.Lock()
 		out := b.healing.core.Tick(time.Since(began), own)

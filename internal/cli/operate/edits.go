@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/shardline/shardline/internal/home/placement"
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
@@ -53,6 +54,7 @@ func Remove(name string) Edit {
 			return err
 		}
 		m.Retired = append(m.Retired, m.Named(name).Key)
+		m.SetLeaving(m.Named(name).Key, false)
 		m.Bridges = slices.DeleteFunc(m.Bridges, func(b netmap.Bridge) bool { return b.Name == name })
 		return nil
 	}
@@ -77,12 +79,8 @@ func (move Move) Apply(m *netmap.Map) error {
 	case slices.Contains(seats[:], move.To):
 		return fmt.Errorf("%q already has a seat in shard %d", move.To, move.Shard)
 	}
-	seats[seat] = move.To
-	for i, name := range m.Shards[move.Shard].Left {
-		if i == seat || name == move.To {
-			m.Shards[move.Shard].Left[i] = ""
-		}
-	}
+	seats[seat], m.Shards[move.Shard].Left[seat] = move.To, ""
+	m.SetLeaving(m.Named(move.To).Key, false)
 	return nil
 }
 
@@ -96,14 +94,19 @@ func (move Move) ByHand(m *netmap.Map) error {
 	return nil
 }
 
+// moveAll empties a bridge, and keeps healing from giving it seats again.
 func moveAll(from, to string) Edit {
 	return func(m *netmap.Map) error {
+		if err := checkNamed(m, from, to); err != nil {
+			return err
+		}
 		for _, shard := range m.ShardsOf(from) {
 			if err := (Move{Shard: shard, From: from, To: to}).Apply(m); err != nil {
 				return err
 			}
 		}
-		return checkNamed(m, to, from)
+		m.SetLeaving(m.Named(from).Key, true)
+		return nil
 	}
 }
 
@@ -155,7 +158,16 @@ func Weaknesses(m *netmap.Map) (notes []string) {
 		notes = append(notes, fmt.Sprintf("with over %d peers in each shard, some have no standby and fail over more slowly: "+
 			"raise --bridge-links, lower --shard-peers, or give each bridge fewer seats", roomy))
 	}
+	for _, bridge := range m.Bridges {
+		if m.IsLeaving(bridge.Key) {
+			notes = append(notes, bridge.Name+" is being replaced, so healing gives it no seat: finish with `shardline network replace`, or take it back with `shardline network rebalance`")
+		}
+	}
+	fleet := placement.FleetOf(m)
 	for shard := range uint32(len(m.Shards)) {
+		if fleet.StrandsBrowsers(int(shard)) {
+			notes = append(notes, fmt.Sprintf("shard %d has only one bridge with a web URL, and serves no browsers while that is down", shard))
+		}
 		if zoneClashes(m.Seated(shard)) > 0 {
 			notes = append(notes, fmt.Sprintf("shard %d has two seats in one zone, and stalls if that zone fails", shard))
 		}

@@ -16,8 +16,10 @@ func healAfterAMove(t *testing.T, bridges int) (*testnet.Network, *Network) {
 	_, err := running.Peer(t).Send(t.Context(), "club", nil)
 	check(t, err)
 	check(t, running.Bridges[2].Close())
-	check(t, n.Change(t.Context(), Replace("bridge-2", "bridge-3"), say))
-	check(t, n.Change(t.Context(), func(m *netmap.Map) error { m.Limits.HealAfterSeconds = 1; return nil }, say))
+	check(t, n.Change(t.Context(), func(m *netmap.Map) error {
+		m.Limits.HealAfterSeconds = 1
+		return Replace("bridge-2", "bridge-3")(m)
+	}, say))
 	check(t, running.Bridges[3].Close())
 	testnet.Eventually(t, "the shard has healed", func() bool {
 		seats := running.Bridges[4].Status("").Shards

@@ -154,6 +154,10 @@ func (n *Network) awaitMove(ctx context.Context, move Move, say func(string)) er
 		if !n.Map.HasSeat(move.To, move.Shard) {
 			return unfinished(errors.New("another command has changed the map"))
 		}
+		if held := survey.InForce(n.Map); !held.HasSeat(move.To, move.Shard) {
+			return fmt.Errorf("shard %d has dropped the request for %s, since healing had to mend it first: its bridges are %q, and `shardline network move` asks again",
+				move.Shard, move.To, held.Shards[move.Shard].Seats)
+		}
 		var reason string
 		for _, bridge := range seated {
 			reason = cmp.Or(reason, survey.Unready(n.Map, bridge.Name, move.Shard))

@@ -11,7 +11,8 @@ import (
 // Rebalance moves seats one at a time: off bridges that are down, out of a zone that has two of a shard's, and from the busiest bridges.
 func (n *Network) Rebalance(ctx context.Context, say func(string)) error {
 	err := n.FinishMoves(ctx, say)
-	if err == nil && slices.ContainsFunc(n.Map.Shards, func(s netmap.Shard) bool { return s.Left != [netmap.Seats]string{} }) {
+	pinned := slices.ContainsFunc(n.Map.Shards, func(s netmap.Shard) bool { return s.Left != [netmap.Seats]string{} })
+	if err == nil && (pinned || len(n.Map.Leaving) > 0) {
 		err = n.Change(ctx, forgetChoices, say)
 	}
 	for err == nil {
@@ -28,8 +29,9 @@ func (n *Network) Rebalance(ctx context.Context, say func(string)) error {
 	return err
 }
 
-// forgetChoices lets healing even out the seats that were moved by hand.
+// forgetChoices lets healing even out the seats that were moved by hand, and use a bridge whose replacement was not finished.
 func forgetChoices(m *netmap.Map) error {
+	m.Leaving = nil
 	for number := range m.Shards {
 		clear(m.Shards[number].Left[:])
 	}

@@ -1,17 +1,21 @@
 package operate
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/bridge"
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
 // purgeTime is the longest that a bridge takes to get deleted text off its disk.
 const purgeTime = 5 * time.Minute
+
+var errReseated = errors.New("it has been given a seat again")
 
 // ReplaceBridge gives all of a bridge's seats to another, and retires its key. A retired bridge cannot
 // run, so one that answers first gets the time to delete its copy of the messages.
@@ -31,7 +35,7 @@ func (n *Network) ReplaceBridge(ctx context.Context, old, successor string, say 
 	if survey.Of(old).Status == nil {
 		err = n.Change(ctx, Replace(old, successor), say)
 	} else {
-		deleted, err = n.replaceRunning(ctx, survey.InForce(n.Map), old, successor, say)
+		deleted, err = n.replaceRunning(ctx, survey, *n.Map.Named(old), successor, say)
 	}
 	if err == nil && !deleted {
 		say(fmt.Sprintf("%s may still have messages in its data folder: wipe that before you give up its disk", old))
@@ -39,35 +43,51 @@ func (n *Network) ReplaceBridge(ctx context.Context, old, successor string, say 
 	return err
 }
 
-func (n *Network) replaceRunning(ctx context.Context, held *netmap.Map, old, successor string, say func(string)) (deleted bool, err error) {
-	if len(held.ShardsOf(old)) > 0 {
+func (n *Network) replaceRunning(ctx context.Context, survey Survey, old netmap.Bridge, successor string, say func(string)) (deleted bool, err error) {
+	seated := len(survey.InForce(n.Map).ShardsOf(old.Name)) > 0
+	if err = checkNamed(n.Map, successor); err == nil && (seated || !n.Map.IsLeaving(old.Key)) {
 		err = n.Change(ctx, func(m *netmap.Map) error {
-			if len(m.ShardsOf(old)) == 0 {
-				return fmt.Errorf("nothing was changed: %q has just lost its seats", old)
+			if seated && len(m.ShardsOf(old.Name)) == 0 {
+				return fmt.Errorf("nothing was changed: %q has just lost its seats", old.Name)
 			}
-			return moveAll(old, successor)(m)
+			return cmp.Or(checkSameBridge(m, old), moveAll(old.Name, successor)(m))
 		}, say)
-	} else if err = checkNamed(n.Map, successor); err == nil {
+	}
+	if err == nil && !seated {
 		err = n.FinishMoves(ctx, say)
 	}
 	if err != nil {
 		return false, err
 	}
-	survey, err := n.Survey(ctx, "")
-	if err == nil {
+	if survey, err = n.Survey(ctx, ""); err == nil {
 		err = n.Settle(ctx, survey, say)
 	}
 	// The key may have been retired meanwhile, by an operator who cannot wait.
-	if err == nil && n.Map.Named(old) != nil {
-		say(fmt.Sprintf("waiting for %s to delete its copy", old))
-		if deleted, err = n.awaitDeletion(ctx, *n.Map.Named(old)); err == nil && n.Map.Named(old) != nil {
-			err = n.Change(ctx, Remove(old), say)
+	if err == nil && n.Map.WithKey(old.Key) != nil {
+		say(fmt.Sprintf("waiting for %s to delete its copy", old.Name))
+		if deleted, err = n.awaitDeletion(ctx, old); err == nil && n.Map.WithKey(old.Key) != nil {
+			err = n.Change(ctx, func(m *netmap.Map) error { return cmp.Or(checkSameBridge(m, old), Remove(old.Name)(m)) }, say)
+		}
+	}
+	if errors.Is(err, errReseated) && n.Map.IsLeaving(old.Key) {
+		// A leader that lacked the map has done that, or one of an earlier release.
+		say(fmt.Sprintf("healing has given %s a seat again", old.Name))
+		if survey, err = n.Survey(ctx, ""); err == nil {
+			return n.replaceRunning(ctx, survey, old, successor, say)
 		}
 	}
 	if err != nil {
-		return false, fmt.Errorf("the seats have moved, and %s is not yet retired, so repeat the command: %w", old, err)
+		return false, fmt.Errorf("the seats have moved, and %s is not yet retired, so repeat the command: %w", old.Name, err)
 	}
 	return deleted, nil
+}
+
+// checkSameBridge fails if a merge has given a bridge's name to another since the command began.
+func checkSameBridge(m *netmap.Map, meant netmap.Bridge) error {
+	if named := m.Named(meant.Name); named != nil && named.Key != meant.Key {
+		return fmt.Errorf("nothing was changed: %q is now the name of another bridge", meant.Name)
+	}
+	return nil
 }
 
 // awaitDeletion waits for as long as a bridge without seats has text that it is going to delete, or posts to hand in.
@@ -78,6 +98,9 @@ func (n *Network) awaitDeletion(ctx context.Context, old netmap.Bridge) (deleted
 			return false, errors.Join(err, n.learnFrom(survey))
 		}
 		status := survey[0].Status
+		if slices.ContainsFunc(status.Shards, func(seat bridge.ShardStatus) bool { return seat.Cleared && !seat.Leaving }) {
+			return false, cmp.Or(n.learnFrom(survey), errReseated)
+		}
 		busy := status.Purging || len(survey.owedShards(n.Map, old)) > 0
 		for shard, held := range status.Copies {
 			stays := held.Restored || slices.Contains(status.Kept, shard)

@@ -125,6 +125,7 @@ func (n *Network) visitAll(ctx context.Context, bridges []netmap.Bridge, v visit
 			if err != nil {
 				survey[i].Error, survey[i].Status = err.Error(), nil
 			}
+			survey[i].useNamesOf(v.own)
 		})
 	}
 	visits.Wait()

@@ -11,10 +11,14 @@ import (
 // Reseated signals that Condition has news of a seat.
 func (h *Host) Reseated() <-chan struct{} { return h.reseated }
 
-// Condition describes the bridge's disk and seats for its healer.
+// Condition describes the bridge's disk and seats for its healer. The caller fills in the sizes, with ShardBytes.
 func (h *Host) Condition() healer.Condition {
 	c := healer.Condition{RoomBytes: h.folder.Room(), Full: h.folder.Space() != savepb.Space_SPACE_AMPLE}
 	c.Closed, c.Kept = h.draining.Load(), h.Kept()
+	c.IdleBytes = map[uint32]uint64{}
+	for shard := range *h.leftovers.Load() {
+		c.IdleBytes[shard] = 0
+	}
 	seats := *h.seats.Load()
 	for _, shard := range slices.Sorted(maps.Keys(seats)) {
 		status := seats[shard].status()

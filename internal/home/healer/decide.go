@@ -24,6 +24,9 @@ type care struct {
 	awayFor  time.Duration
 	// leaving and newcomer are the two bridges of the move that is under way.
 	leaving, newcomer string
+	// asked is the serial of the operator's last request, which was heard of, or whose successor last copied, at requestHopefulAt.
+	asked            uint64
+	requestHopefulAt time.Duration
 
 	// The rest counts only while this bridge leads. tried is the newcomer that was last seen copying, or chosen, at triedAt.
 	tried       string
@@ -74,7 +77,7 @@ func (h *Healer) decide(passed time.Duration, own Condition) (orders []Order) {
 			}
 		case seat.Leads && planned >= 0:
 			step := h.plan.Steps[planned]
-			from, to := h.netmap.Seated(seat.Shard)[step.Seat], &h.netmap.Bridges[step.To]
+			from, to := &h.netmap.Bridges[h.fleet.Shards[step.Shard].Members[step.Seat]], &h.netmap.Bridges[step.To]
 			if stalled := c.try(h.now, to.Name, false); !stalled {
 				orders = append(orders, Order{Shard: seat.Shard, From: from.Key, To: to.Key, Why: string(step.Reason)})
 			}
@@ -97,6 +100,8 @@ func (h *Healer) review(seat Seat, underWay []placement.Step) string {
 		return "healing has been turned off"
 	case !newcomer.open(h.now, m):
 		return "the newcomer is down, full or stopping"
+	case m.IsLeaving(seat.Move.To):
+		return "the newcomer is being replaced"
 	case stalled:
 		return "the newcomer does not copy"
 	case seat.Vacancy() != replica.Nobody && seat.Vacancy() != seat.Move.Seat:

@@ -24,6 +24,8 @@ type fellow struct {
 	key              identity.Key
 	heardAt, upSince time.Duration
 	roomBytes        uint64
+	idleBytes        map[uint32]uint64
+	peerLinks        int
 	full, closed     bool
 	seats            []seatReport
 	// kept is as in wire.Vitals.
@@ -60,6 +62,10 @@ func (fs fellows) hear(now time.Duration, m *netmap.Map, from *netmap.Bridge, vi
 	}
 	f.heardAt, f.roomBytes, f.full, f.closed = now, vitals.RoomBytes, vitals.Full, vitals.Closed
 	f.seats, f.distrusts, f.kept = readSeats(m, vitals.Seats), listedNames(m, vitals.OnProbation), slices.Clone(vitals.Kept)
+	f.peerLinks, f.idleBytes = int(vitals.PeerLinks), make(map[uint32]uint64, len(vitals.Idle))
+	for _, idle := range vitals.Idle {
+		f.idleBytes[idle.Shard] = idle.Bytes
+	}
 	return f
 }
 

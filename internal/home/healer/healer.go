@@ -21,6 +21,9 @@ const TickInterval = time.Second
 // Condition is how the healer's own bridge is.
 type Condition struct {
 	RoomBytes uint64
+	// IdleBytes and PeerLinks are as in placement.Bridge.
+	IdleBytes map[uint32]uint64
+	PeerLinks int
 	// Full is set while its disk is low, and Closed while it wants no more seats for another reason.
 	Full, Closed bool
 	Seats        []Seat

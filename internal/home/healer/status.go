@@ -55,7 +55,7 @@ func (h *Healer) Status() Status {
 	return s
 }
 
-const noRoom = "no other bridge can take a seat, for lack of disk or of links, or because it keeps failing or keeps an old copy of the shard: add a bridge"
+const noRoom = "no other bridge can take a seat, for lack of disk or of links, or because it is being replaced, keeps failing or keeps an old copy of the shard: add a bridge"
 
 func (h *Healer) whyVacant(shard int) string {
 	wait := h.netmap.Limits.HealAfter()

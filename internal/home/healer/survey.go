@@ -13,6 +13,7 @@ import (
 func (h *Healer) survey(passed time.Duration) (underWay []placement.Step) {
 	h.fleet = placement.FleetOf(h.Map())
 	h.surveyBridges()
+	h.heedOperator()
 	for number := range h.fleet.Shards {
 		h.timeVacancy(uint32(number), passed)
 		if step, moving := h.surveyShard(uint32(number)); moving {
@@ -24,14 +25,10 @@ func (h *Healer) survey(passed time.Duration) (underWay []placement.Step) {
 
 func (h *Healer) surveyBridges() {
 	m, loads := h.netmap, make([]int, len(h.fleet.Bridges))
-	// A bridge that an operator has taken a seat from may be on its way out.
 	distrusted := map[string]bool{}
-	for number, shard := range h.fleet.Shards {
-		for seat, member := range shard.Members {
+	for _, shard := range h.fleet.Shards {
+		for _, member := range shard.Members {
 			loads[member]++
-			if left := m.Shards[number].Left[seat]; left != "" {
-				distrusted[left] = true
-			}
 		}
 	}
 	up := 0
@@ -60,6 +57,7 @@ func (h *Healer) surveyBridges() {
 		}
 		f.noteLoad(h.now, m, loads[i])
 		bridge.Standing, bridge.RoomBytes = f.standing(h.now, m), f.roomBytes
+		bridge.IdleBytes, bridge.PeerLinks = f.idleBytes, f.peerLinks
 		bridge.Full = f.full && f.up(h.now, m) && h.now-f.fullSince >= m.Limits.HealAfter()
 		if distrusted[name] {
 			bridge.Standing = min(bridge.Standing, placement.Fit)
@@ -124,11 +122,12 @@ func (h *Healer) surveyShard(number uint32) (step placement.Step, moving bool) {
 			shard.Barred = append(shard.Barred, placeOf(m, barred))
 		}
 	}
+	h.surveyRequest(number)
 	if c.newcomer == "" || m.HasSeat(c.newcomer, number) {
 		c.newcomer = ""
 		return step, false
 	}
-	step = placement.Step{Shard: int(number), Seat: slices.Index(names[:], c.leaving), To: placeOf(m, c.newcomer)}
+	step = placement.Step{Shard: int(number), Seat: slices.Index(shard.Members[:], placeOf(m, c.leaving)), To: placeOf(m, c.newcomer)}
 	if c.leaving == "" {
 		step.Seat = h.missingSeat(number)
 	}

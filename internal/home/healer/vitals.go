@@ -3,6 +3,7 @@ package healer
 import (
 	"bytes"
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -72,6 +73,10 @@ func nameOf(bridge *netmap.Bridge) string {
 
 func (h *Healer) describe(own Condition) *wire.Vitals {
 	vitals := &wire.Vitals{Current: true, RoomBytes: own.RoomBytes, Full: own.Full, Closed: own.Closed, Kept: own.Kept, OnProbation: h.fellows.onProbation(h.now, h.netmap)}
+	vitals.PeerLinks = uint32(own.PeerLinks)
+	for _, shard := range slices.Sorted(maps.Keys(own.IdleBytes)) {
+		vitals.Idle = append(vitals.Idle, &wire.IdleCopy{Shard: shard, Bytes: own.IdleBytes[shard]})
+	}
 	for _, seat := range own.Seats {
 		v := &wire.SeatVitals{Shard: seat.Shard, Record: savepb.Encode(seat.Encode()), Cleared: seat.Cleared, Leads: seat.Leads, Copying: seat.Copying, Bytes: seat.Bytes}
 		if seat.Move.UnderWay() {

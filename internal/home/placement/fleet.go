@@ -36,6 +36,12 @@ type Bridge struct {
 	Zone      string
 	Standing  Standing
 	RoomBytes uint64
+	// IdleBytes is what it has of each shard in which it runs no seat.
+	IdleBytes map[uint32]uint64
+	// PeerLinks is how many peers its host can hold, or 0 if that is unknown.
+	PeerLinks int
+	// Web is set if browsers can reach it.
+	Web bool
 	// Full is set if it must give up a seat.
 	Full bool
 }
@@ -64,7 +70,7 @@ func FleetOf(m *netmap.Map) Fleet {
 	f := Fleet{Bridges: make([]Bridge, len(m.Bridges)), Shards: make([]Shard, len(m.Shards)), Limits: m.Limits}
 	places := make(map[string]int, len(m.Bridges))
 	for i, bridge := range m.Bridges {
-		f.Bridges[i].Zone, places[bridge.Name] = bridge.Zone, i
+		f.Bridges[i], places[bridge.Name] = Bridge{Zone: bridge.Zone, Web: bridge.Web != ""}, i
 	}
 	for i, shard := range m.Shards {
 		f.Shards[i] = Shard{Lost: Nobody, Leader: Nobody}

@@ -20,6 +20,7 @@ const (
 	Vacant     Reason = "it has been vacant for too long"
 	DiskFull   Reason = "its holder's disk is full"
 	SharedZone Reason = "another of the shard's seats is in its zone"
+	OneURL     Reason = "browsers can reach only one of the shard's bridges"
 	Uneven     Reason = "its holder has more seats than others"
 )
 
@@ -50,8 +51,8 @@ type planner struct {
 	together []int
 }
 
-// Plan adds to the steps that are under way. It tidies, which is to part zones and even the loads, only if told to.
-// Every tidying step lessens the pairs of seats in one zone, or keeps those and lessens the sum of the loads' squares, so tidying ends.
+// Plan adds to the steps that are under way. It tidies, which is to part zones, serve browsers and even the loads, only if told to.
+// Every tidying step lessens the pairs of seats in one zone, or else the URLs that shards lack, or else the sum of the loads' squares, so tidying ends.
 func (f Fleet) Plan(underWay []Step, tidy bool) Plan {
 	f.Shards = slices.Clone(f.Shards)
 	p := planner{Fleet: f, seats: f.seatsOf(), moving: map[int]bool{}}
@@ -139,7 +140,7 @@ func (p *planner) relieve(bridge int) {
 	}
 }
 
-// tidiest returns the step that parts a zone, or else the one that closes the widest gap between two loads.
+// tidiest returns the step that parts a zone, or else one that gives browsers a second bridge, or else the one that closes the widest gap between two loads.
 func (p *planner) tidiest() (best Step, found bool) {
 	lightest := math.MaxInt32
 	for number, bridge := range p.Bridges {
@@ -147,26 +148,41 @@ func (p *planner) tidiest() (best Step, found bool) {
 			lightest = min(lightest, len(p.seats[number]))
 		}
 	}
-	mostParted, widest := 0, 1
+	// A gain is in zones parted, in URLs, and the gap between the two loads.
+	most := [3]int{0, 0, 1}
 	for number, shard := range p.Shards {
 		for seat, from := range shard.Members {
 			clashes, load := p.clashes(number, seat, from), len(p.seats[from])
-			if !shard.whole() || cmp.Or(clashes-mostParted, load-lightest-widest) <= 0 || p.chosen(number, seat) || !p.canSend(number, seat) {
+			possible := [3]int{clashes, oneIf(p.StrandsBrowsers(number)), load - lightest}
+			if !shard.whole() || slices.Compare(possible[:], most[:]) <= 0 || p.chosen(number, seat) || !p.canSend(number, seat) {
 				continue
 			}
 			to := p.best(number, seat, Steady)
 			if to == Nobody || p.taking[to] {
 				continue
 			}
-			if parted, gap := clashes-p.clashes(number, seat, to), load-len(p.seats[to]); cmp.Or(parted-mostParted, gap-widest) > 0 {
-				best, found, mostParted, widest = Step{number, seat, to, Uneven}, true, parted, gap
+			gain := [3]int{clashes - p.clashes(number, seat, to), p.webGain(number, seat, to), load - len(p.seats[to])}
+			if onlyEvens := gain[0] == 0 && gain[1] == 0; onlyEvens && p.crowdsPeers(number, seat, to) {
+				continue
+			}
+			if slices.Compare(gain[:], most[:]) > 0 {
+				best, found, most = Step{number, seat, to, Uneven}, true, gain
 			}
 		}
 	}
-	if mostParted > 0 {
+	if most[0] > 0 {
 		best.Reason = SharedZone
+	} else if most[1] > 0 {
+		best.Reason = OneURL
 	}
 	return best, found
+}
+
+func oneIf(is bool) int {
+	if is {
+		return 1
+	}
+	return 0
 }
 
 // chosen reports whether an operator has put a seat where it is, or another of the shard's into its zone.
@@ -183,26 +199,25 @@ func (p *planner) chosen(number, seat int) bool {
 
 // best returns the bridge that should get a seat, or Nobody. It may be busy, since a good zone is worth the wait.
 func (p *planner) best(shard, seat int, least Standing) int {
-	best, lowest := Nobody, [6]int{math.MaxInt}
+	best, lowest := Nobody, [8]int{math.MaxInt}
 	for number := range p.Bridges {
 		bridge := &p.Bridges[number]
 		if bridge.Standing < least || slices.Contains(p.Shards[shard].Members[:], number) || slices.Contains(p.Shards[shard].Barred, number) {
 			continue
 		}
-		busy := 0
-		if p.taking[number] {
-			busy = 1
+		cost := [8]int{
+			p.clashes(shard, seat, number), -p.webGain(shard, seat, number), oneIf(p.crowdsPeers(shard, seat, number)),
+			-int(bridge.Standing), oneIf(p.taking[number]), len(p.seats[number]),
 		}
-		cost := [6]int{p.clashes(shard, seat, number), -int(bridge.Standing), busy, len(p.seats[number])}
 		if least == Steady {
 			// A lost seat takes a free bridge. Tidying waits for the lightest, or the seat would have to move again.
-			cost[2], cost[3] = cost[3], cost[2]
+			cost[4], cost[5] = cost[5], cost[4]
 		}
 		if slices.Compare(cost[:], lowest[:]) > 0 {
 			continue
 		}
 		shared := p.mostShared(shard, seat, number)
-		cost[4], cost[5] = shared, affinity(shard, number)
+		cost[6], cost[7] = shared, affinity(shard, number)
 		if slices.Compare(cost[:], lowest[:]) < 0 && p.hasRoom(shard, number, shared, least) {
 			best, lowest = number, cost
 		}
@@ -215,13 +230,15 @@ func affinity(shard, bridge int) int {
 	return int(rand.NewPCG(uint64(shard), uint64(bridge)).Uint64() >> 33)
 }
 
-// hasRoom leaves the shard a quarter more to grow into. Tidying leaves far more, so that it never fills a disk.
+// crowdsPeers reports whether a bridge's host could not hold the peers of its shards with a seat more, and would have
+// fewer links for each seat than the present holder. It is still better than no holder.
+func (p *planner) crowdsPeers(shard, seat, bridge int) bool {
+	from, seats := p.Shards[shard].Members[seat], len(p.seats[bridge])+1
+	return p.Limits.PeersBesideFault(seats, 1) > p.links(bridge) && p.links(bridge)*len(p.seats[from]) < p.links(from)*seats
+}
+
 func (p *planner) hasRoom(shard, bridge, shared int, least Standing) bool {
-	needed := p.Shards[shard].Bytes / 4 * 5
-	if least == Steady {
-		needed = p.Shards[shard].Bytes * 3
-	}
-	return p.Bridges[bridge].RoomBytes > needed && p.Limits.PeersBesideFault(len(p.seats[bridge])+1, shared) <= p.Limits.BridgeLinks
+	return p.hasDisk(shard, bridge, least) && p.Limits.PeersBesideFault(len(p.seats[bridge])+1, shared) <= p.Limits.BridgeLinks
 }
 
 // mostShared returns the most shards that a bridge would share with any one other, were it to hold a seat.

@@ -90,6 +90,9 @@ func (b *builder) take(subject string, standing []claim) error {
 	case kind == issuerKind:
 		b.Issuers = append(b.Issuers, identity.Key{})
 		return b.Issuers[len(b.Issuers)-1].UnmarshalText([]byte(name))
+	case kind == leavingKind:
+		b.Leaving = append(b.Leaving, identity.Key{})
+		return b.Leaving[len(b.Leaving)-1].UnmarshalText([]byte(name))
 	case kind == nameKind:
 		return only.decode(&b.Name)
 	case kind == rangesKind:
@@ -168,6 +171,9 @@ func (b *builder) takeShard(number int) error {
 			return err
 		}
 		shard.Seats[seat] = b.names[signer]
+		if left := seats.LeftSigners[seat]; left != 0 {
+			shard.Left[seat] = cmp.Or(b.names[left], fmt.Sprintf("retired-%08x", left))
+		}
 	}
 	if len(forces) > 1 {
 		// An epoch that no order can begin stops both histories, and keeps every copy of each.

@@ -46,6 +46,36 @@ func TestMapsOfEveryFormatOpen(t *testing.T) {
 	}
 }
 
+// Format 3 has gained these since its own fixture was written. A release that does not know them passes them on.
+func TestTheOptionalPartsOfFormat3Open(t *testing.T) {
+	writeFixture(t, "format-3-optional.map", []byte(change(firstMap(t, false), 20, func(m *netmap.Map) {
+		force(0)(m)
+		m.Shards[0].Unheard, m.Shards[0].ForcedMs = netmap.Unheard{}.With(m.Bridges[1].Key, 20), 77
+		m.Shards[0].Left[2] = m.Bridges[4].Name
+		m.SetLeaving(m.Bridges[3].Key, true)
+	}).Signed))
+	m := must(netmap.ParseSelfSigned(string(must(os.ReadFile("testdata/format-3-optional.map")))))
+	shard := m.Shards[0]
+	if !shard.Unheard.Has(m.Bridges[1].Key) || shard.Unheard.Has(m.Bridges[2].Key) || shard.Unheard.Since != 20 || shard.ForcedMs != 77 ||
+		shard.Left != [...]string{2: "b4"} || !slices.Equal(m.Leaving, []identity.Key{m.Bridges[3].Key}) {
+		t.Errorf("it gives %+v", m)
+	}
+}
+
+func TestASeatThatWasTakenByHandIsNotHeldAgainstANamesake(t *testing.T) {
+	added := change(firstMap(t, false), 10, func(m *netmap.Map) {
+		m.Bridges = append(m.Bridges, netmap.Bridge{Name: "host", Key: identity.Key{0xf1}, Address: "h:91"})
+		m.Shards[0].Left[0] = "host"
+	})
+	again := change(added, 20, func(m *netmap.Map) { m.Retired, m.Bridges = []identity.Key{{0xf1}}, m.Bridges[:len(m.Bridges)-1] })
+	again = change(again, 30, func(m *netmap.Map) {
+		m.Bridges = append(m.Bridges, netmap.Bridge{Name: "host", Key: identity.Key{0xf2}, Address: "h:92"})
+	})
+	if !added.Relieved()["host"] || again.Relieved()["host"] || again.Shards[0].Left[0] == "" {
+		t.Errorf("the seats were left by %q, and then by %q", added.Shards[0].Left, again.Shards[0].Left)
+	}
+}
+
 // The TypeScript client must come to the same text, or it would exchange maps with its bridge on every link.
 func TestTheMergesThatClientsCheckStillHold(t *testing.T) {
 	type merge struct {

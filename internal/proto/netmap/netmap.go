@@ -26,6 +26,8 @@ type Map struct {
 	Bridges []Bridge `json:"bridges"`
 	// Retired are the keys of bridges that have left the map for good.
 	Retired []identity.Key `json:"retired,omitempty"`
+	// Leaving are the keys of bridges that an operator has begun to replace. Healing gives them no seat. A reader may ignore it.
+	Leaving []identity.Key `json:"leaving,omitempty"`
 	// Shards never change in number, since that would move channels.
 	Shards []Shard `json:"shards"`
 	// Issuers are the keys that may sign grants. Two changes that cross can leave none.

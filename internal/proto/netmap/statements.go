@@ -15,6 +15,7 @@ const (
 	sizeKind    = "shards"
 	nameKind    = "name"
 	bridgeKind  = "bridge"
+	leavingKind = "leaving"
 	seatsKind   = "seats"
 	epochKind   = "epoch"
 	issuerKind  = "issuer"
@@ -74,7 +75,9 @@ type seating struct {
 	Since   [Seats]uint64 `json:"since,omitzero"`
 	Before  [Seats]uint64 `json:"before,omitzero"`
 	Left    [Seats]string `json:"left,omitzero"`
-	Seen    uint64        `json:"seen,omitempty"`
+	// LeftSigners says which bridges Left means. Where it has 0, the name counts.
+	LeftSigners [Seats]uint32 `json:"left_signers,omitzero"`
+	Seen        uint64        `json:"seen,omitempty"`
 }
 
 // seatsRank keeps a folder that has missed a force, or the news that an epoch has begun, from undoing it.
@@ -103,6 +106,9 @@ func (m *Map) statements(earlier claims) statements {
 	for _, key := range m.Issuers {
 		s.put(subjectOf(issuerKind, key), 0, true)
 	}
+	for _, key := range m.Leaving {
+		s.put(subjectOf(leavingKind, key), 0, true)
+	}
 	var limits map[string]json.RawMessage
 	_ = json.Unmarshal(encode(m.Limits), &limits)
 	for name, value := range limits {
@@ -115,7 +121,7 @@ func (m *Map) statements(earlier claims) statements {
 		}
 		s.put(subjectOf(kind, url.QueryEscape(own.Name)), 0, own)
 	}
-	s.putShards(m.Shards, s.putBridges(m, earlier))
+	s.putShards(m.Shards, s.putBridges(m, earlier), earlier)
 	return s
 }
 
@@ -143,11 +149,17 @@ func (s statements) putBridges(m *Map, earlier claims) (signers map[string]uint3
 	return signers
 }
 
-func (s statements) putShards(shards []Shard, signers map[string]uint32) {
+func (s statements) putShards(shards []Shard, signers map[string]uint32, earlier claims) {
 	for number, shard := range shards {
 		seats := seating{Since: shard.Since, Before: shard.Before, Left: shard.Left, Seen: shard.Seen}
 		for seat, name := range shard.Seats {
-			seats.Signers[seat] = signers[name]
+			seats.Signers[seat], seats.LeftSigners[seat] = signers[name], signers[shard.Left[seat]]
+			if before := earlier[subjectOf(seatsKind, number)]; shard.Left[seat] != "" && seats.LeftSigners[seat] == 0 && len(before) > 0 {
+				// That bridge has been retired, and its name may come to be another's.
+				var known seating
+				_ = before[0].decode(&known) // A map has been built from it.
+				seats.LeftSigners[seat] = known.LeftSigners[seat]
+			}
 		}
 		s.put(subjectOf(seatsKind, number), seatsRank(shard), seats)
 		if shard.Epoch > 0 {

@@ -43,6 +43,9 @@ type bridge struct {
 	memory *wire.Vitals
 	// diskBytes is what it can hold before it is full.
 	diskBytes uint64
+	// idleBytes is what it has of shards in which it runs no seat.
+	idleBytes map[uint32]uint64
+	peerLinks int
 	// refilling has it copy the shards that it holds or is away from, and get no seat back meanwhile.
 	refilling bool
 }
@@ -153,7 +156,7 @@ func (w *world) publish(change func(*netmap.Map)) {
 }
 
 func (w *world) tick(b *bridge, elapsed time.Duration) {
-	own := healer.Condition{Kept: b.kept}
+	own := healer.Condition{Kept: b.kept, IdleBytes: b.idleBytes, PeerLinks: b.peerLinks}
 	var used uint64
 	for _, s := range w.shards {
 		if holds := s.record.SeatOf(b.Key) != replica.Nobody; holds || s.move.To == b.Key || b.refilling && s.record.Away == b.Key {
@@ -162,6 +165,8 @@ func (w *world) tick(b *bridge, elapsed time.Duration) {
 				Shard: s.number, Seating: replica.Seating{Record: s.record, Move: s.move}, Bytes: s.bytes,
 				Cleared: holds, Leads: s.leader == b, Copying: b.refilling || !holds && s.copying(),
 			})
+		} else {
+			used += b.idleBytes[s.number]
 		}
 	}
 	own.Full, own.RoomBytes = used > b.diskBytes, b.diskBytes-min(used, b.diskBytes)
