@@ -109,3 +109,24 @@ func TestAHolderKeepsItsSeatWhenItsNamesakeKeepsTheName(t *testing.T) {
 		t.Errorf("the holders are %v", holders)
 	}
 }
+
+func TestAMoveRepairsAMapThatSeatsABridgeWhichNobodyAskedFor(t *testing.T) {
+	t.Parallel()
+	running := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 5})
+	n := folderOf(t, running)
+	check(t, n.Change(t.Context(), Move{From: "bridge-2", To: "bridge-3"}.Apply, quietly))
+	check(t, running.Bridges[4].Close())
+	draft := cloneOf(n.Map)
+	draft.Shards[0].Seats[2] = "bridge-4"
+	spoilt, err := n.signed(draft)
+	check(t, err)
+	check(t, n.Learn(spoilt))
+	_, err = n.Publish(t.Context())
+	check(t, err)
+	_, err = running.Peer(t).Send(t.Context(), "club", nil)
+	check(t, err)
+	check(t, n.Change(t.Context(), Move{From: "bridge-4", To: "bridge-3"}.Apply, quietly))
+	if !n.Map.HasSeat("bridge-3", 0) {
+		t.Errorf("the seats are %v", n.Map.Shards[0].Seats)
+	}
+}

@@ -45,6 +45,10 @@ func (h *Host) ShardBytes(shard uint32) uint64 {
 // Obey passes the healer's order to its seat.
 func (h *Host) Obey(order healer.Order) {
 	if s := h.seat(order.Shard); s != nil {
-		s.do(func() { order.Give(s.core) })
+		s.do(func() {
+			if order.Asked == s.netmap.Shards[order.Shard].Asked() {
+				order.Give(s.core)
+			}
+		})
 	}
 }

@@ -95,7 +95,7 @@ func TestHealingOverwritesACopyFromBeforeAForceOnlyIfTheForceLostNothingOfIt(t *
 			c.served.Store(true)
 			c.start(former)
 			heals := func() bool {
-				c.awaitLeader().host.Load().Obey(healer.Order{From: identity.Of(c.nodes[4].key), To: identity.Of(former.key)})
+				c.awaitLeader().host.Load().Obey(healer.Order{From: identity.Of(c.nodes[4].key), To: identity.Of(former.key), Asked: c.netmap.Shards[0].Asked()})
 				epoch, _ := former.copyOfShard()
 				return epoch > 0
 			}

@@ -73,13 +73,13 @@ func (h *Healer) decide(passed time.Duration, own Condition) (orders []Order) {
 		switch {
 		case seat.Leads && seat.Move.UnderWay():
 			if why := h.review(seat, underWay); why != "" {
-				orders = append(orders, Order{Shard: seat.Shard, Why: why})
+				orders = append(orders, Order{Shard: seat.Shard, Asked: c.asked, Why: why})
 			}
 		case seat.Leads && planned >= 0:
 			step := h.plan.Steps[planned]
 			from, to := &h.netmap.Bridges[h.fleet.Shards[step.Shard].Members[step.Seat]], &h.netmap.Bridges[step.To]
 			if stalled := c.try(h.now, to.Name, false); !stalled {
-				orders = append(orders, Order{Shard: seat.Shard, From: from.Key, To: to.Key, Why: string(step.Reason)})
+				orders = append(orders, Order{Shard: seat.Shard, From: from.Key, To: to.Key, Asked: c.asked, Why: string(step.Reason)})
 			}
 		default:
 			c.tried = ""

@@ -43,6 +43,8 @@ type Seat struct {
 type Order struct {
 	Shard    uint32
 	From, To identity.Key
+	// Asked is the serial of the operator's last request that the healer knew of. A later one voids the order.
+	Asked uint64
 	// Why completes "because".
 	Why string
 }

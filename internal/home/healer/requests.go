@@ -39,7 +39,8 @@ func (h *Healer) surveyRequest(number uint32) {
 	if successor.seat(h.now, m, number).copying {
 		c.requestHopefulAt = h.now
 	}
-	hopeful := successor.up(h.now, m) && h.now-c.requestHopefulAt < stallTime
+	idle := h.now - c.requestHopefulAt
+	hopeful := idle < missedReports*reportInterval(m) || idle < stallTime && successor.up(h.now, m)
 	if hopeful && shard.Lost == seat {
 		shard.Lost = placement.Nobody
 	}
