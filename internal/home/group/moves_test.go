@@ -25,5 +25,7 @@ func TestAnOrderThatWasPlannedBeforeARequestIsVoid(t *testing.T) {
 			t.Fatalf("%s obeys it", n.name)
 		}
 	}
-	c.await("a current order to be obeyed", func() bool { return begins(c.nodes[0], asked) || begins(c.nodes[1], asked) || begins(c.nodes[2], asked) })
+	c.await("a current order to be obeyed", func() bool {
+		return begins(c.nodes[0], asked) || begins(c.nodes[1], asked) || begins(c.nodes[2], asked)
+	})
 }
