@@ -11,4 +11,4 @@ Never moving a seat to a bridge without a URL was considered, but the added brid
 
 **Test.** `TestEveningOutLeavesEachShardTwoSeatsForBrowsers`, `TestAShardWithOneSeatForBrowsersGetsASecond` and `TestAVacantSeatGoesWhereBrowsersNeedIt`, all seen failing. In the tester's script all 30 clients get the post.
 
-**Cost.** A network with both kinds of bridge is less even.
+**Cost.** A network with both kinds of bridge is less even, after `network rebalance` too. So `TestSeatsMoveToAddedBridgesUnderLoad` now has no bridge with a URL.

@@ -65,6 +65,10 @@ func TestSeatsMoveToAddedBridgesUnderLoad(t *testing.T) {
 	founders := c.Bridges
 	for i := range 3 {
 		c.AddBridge(fmt.Sprint("added-", i))
+		// The added bridges have no URL, and each shard would keep two seats on founders that have one.
+		hosts := c.Dir + "/founder.hosts"
+		cluster.WriteFile(hosts, fmt.Sprintln(founders[i].Name, founders[i].Address, c.Map().Named(founders[i].Name).Key, "web="))
+		c.Operate("network", "add", hosts)
 	}
 	c.Operate("network", "rebalance")
 	for _, bridge := range c.Bridges {
