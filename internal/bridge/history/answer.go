@@ -50,6 +50,7 @@ func (a *answer) flush(ctx context.Context, end *wire.ReadEnd) *wire.Problem {
 			return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "a grant has ended")
 		}
 		a.eraseHeard(pages)
+		a.correctCharge(bytes, pages)
 		for _, view := range views {
 			a.begun[view.Channel] = true
 		}
@@ -79,6 +80,15 @@ func (a *answer) flush(ctx context.Context, end *wire.ReadEnd) *wire.Problem {
 		}
 		return cmp.Or(cancelled, problem)
 	})
+}
+
+// correctCharge allows for what has been erased in some pages since they were charged. A reader gives credit only
+// for the bytes that it gets, so any others would be lost to its window for good.
+func (a *answer) correctCharge(charged int, pages []*gathered) {
+	for _, page := range pages {
+		charged -= page.run.Bytes()
+	}
+	a.Credit.bytes.Add(int64(charged))
 }
 
 // sendPiece sends a piece as one page, or as several if its payloads are large.
