@@ -88,7 +88,7 @@ func (p *Peer) startRead(ctx context.Context, request *wire.Read, paged, standby
 	}
 }
 
-// takePlace waits for a place until a deadline. It puts that off by the time in which the places' reads got pages.
+// takePlace waits for a place until a deadline. It puts that off by the time in which the places' reads got answers.
 func (p *Peer) takePlace(ctx context.Context, deadline *time.Time) error {
 	for {
 		select {
@@ -115,6 +115,7 @@ func (p *Peer) takePlace(ctx context.Context, deadline *time.Time) error {
 func (p *Peer) readToShelve() (chosen *read, busy bool) {
 	now := p.hub.Lock()
 	defer p.hub.Unlock()
+	busy = now < p.answeringUntil
 	for _, r := range p.reads {
 		busy = busy || now < p.core.Uplink.BusyUntil(r.link)
 		if (len(r.pages) > 0 || r.credit.flowing) &&
@@ -149,7 +150,7 @@ func (p *Peer) newRead(via wire.LinkID) *read {
 	return r
 }
 
-func (p *Peer) answerRead(from wire.LinkID, frame *wire.Frame) {
+func (p *Peer) answerRead(now time.Duration, from wire.LinkID, frame *wire.Frame) {
 	r := p.reads[frame.AnswerTo()]
 	if r == nil || r.link != from {
 		return
@@ -157,6 +158,9 @@ func (p *Peer) answerRead(from wire.LinkID, frame *wire.Frame) {
 	switch kind := frame.Kind.(type) {
 	case *wire.Frame_Spans:
 		r.spans = kind.Spans.Spans
+		if slices.ContainsFunc(r.spans, func(span *wire.Span) bool { return span.Problem == nil }) {
+			p.answeringUntil = now + uplink.SpansTime
+		}
 	case *wire.Frame_Page:
 		g := &page{Page: reading.Page{Query: int(kind.Page.Query)}, bytes: len(kind.Page.Run.GetRecords()), checked: make(chan struct{})}
 		r.pages = append(r.pages, g)

@@ -10,23 +10,31 @@ import (
 
 // Stall places channels whose homes gave no answer, as those come back. Every channel that is asked for counts against
 // the user's reads, so one scout asks for each home until that is back. A channel that is denied cannot be the scout.
+// A scout that others wait for asks only for its head, since its own position may fail where theirs would not.
 type Stall struct {
 	subscription *Subscription
 	channels     []*channel
 	// interrupt ends the present request, since other channels have become worth asking for.
 	interrupt func()
-	back      map[uint32]bool
-	appealed  map[*channel]bool
+	// back has the homes whose channels ask for themselves. It lasts until a request ends by itself, or two homes'
+	// scouts could interrupt each other without end.
+	back        map[uint32]bool
+	interrupted bool
+	appealed    map[*channel]bool
 }
 
 // Request returns the next download to run, whose outcome goes to End. Its callbacks reach the subscription through enter.
 func (t *Stall) Request(live Live, interrupt func(), enter func(func(Live))) Request {
-	t.interrupt = interrupt
+	t.interrupt, t.interrupted = interrupt, false
 	asked, scouting := t.pick(live)
 	request := Request{
 		Span: func(query int, span *wire.Span) error {
 			enter(func(live Live) {
-				t.resume(live, asked[query], span)
+				if c := asked[query]; span.Problem != nil {
+					t.subscription.refuse(live, c, span.Problem)
+				} else if !scouting[c] {
+					t.subscription.place(live, c, span, false)
+				}
 				t.relieve(live, asked[query], scouting)
 			})
 			return nil
@@ -39,7 +47,11 @@ func (t *Stall) Request(live Live, interrupt func(), enter func(func(Live))) Req
 		},
 	}
 	for _, c := range asked {
-		request.Queries = append(request.Queries, c.from.Query(c.name))
+		from := c.from
+		if scouting[c] {
+			from = Position{From: FromHead}
+		}
+		request.Queries = append(request.Queries, from.Query(c.name))
 	}
 	return request
 }
@@ -60,7 +72,6 @@ func (t *Stall) pick(live Live) (asked []*channel, scouting map[*channel]bool) {
 			scouting[scouts[home]] = true
 		}
 	}
-	clear(t.back)
 	return asked, scouting
 }
 
@@ -68,21 +79,16 @@ func (t *Stall) pick(live Live) (asked []*channel, scouting map[*channel]bool) {
 func (t *Stall) relieve(live Live, c *channel, scouting map[*channel]bool) {
 	if scouting[c] {
 		home, _ := live.Home(c.name)
-		t.back[home] = true
+		t.back[home], t.interrupted = true, true
 		t.interrupt()
-	}
-}
-
-func (t *Stall) resume(live Live, c *channel, span *wire.Span) {
-	if span.Problem != nil {
-		t.subscription.refuse(live, c, span.Problem)
-	} else {
-		t.subscription.place(live, c, span, false)
 	}
 }
 
 // End takes a download's outcome. It reports whether another is needed, and after what wait.
 func (t *Stall) End(live Live, err error) (wait time.Duration, again bool) {
+	if !t.interrupted {
+		clear(t.back)
+	}
 	problem, _ := errors.AsType[*wire.Problem](err)
 	for _, c := range t.channels {
 		if problem.Permanent() && !c.placed {
