@@ -2,7 +2,7 @@ import { create } from "@bufbuild/protobuf";
 import { expect, onTestFinished, test, vi } from "vitest";
 import { Link, type LinkOwner, type SocketClass } from "../src/connection/link.js";
 import { AckSchema, type Send } from "../src/gen/wire_pb.js";
-import { decodeFrames } from "../src/protocol/frames.js";
+import { FrameReader } from "../src/protocol/frames.js";
 import type { Identity } from "../src/protocol/identity.js";
 import type { Draft } from "../src/protocol/statements.js";
 import { sendOf } from "../src/sending/attempt.js";
@@ -25,11 +25,12 @@ async function postPictures(homes: number, silent: number, bytesPerMs: number, r
   const began = performance.now();
   const socket = new ModelSocket(new Way(rttMs / 2, () => false), new Way(rttMs / 2, () => false));
   socket.up.bytesPerMs = bytesPerMs;
+  const reader = new FrameReader();
   socket.send = (data: Bytes) => {
     const sentAt = performance.now();
     socket.up.carry(() => {
       tally.longestQueueMs = Math.max(tally.longestQueueMs, performance.now() - sentAt);
-      for (const frame of decodeFrames(data)) {
+      for (const frame of reader.take(data)) {
         if (frame.case === "ping") socket.give({ case: "beat", value: { echo: frame.value.stamp } });
         if (frame.case === "send") save(frame.value);
       }

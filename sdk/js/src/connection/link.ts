@@ -5,11 +5,14 @@ import type { Identity } from "../protocol/identity.js";
 import type { PublicKey } from "../protocol/public-key.js";
 import { proofStatement } from "../protocol/statements.js";
 import { type Bytes, equal, view } from "../util/bytes.js";
+import { Download, type WaitStart } from "./download.js";
 import { Receipts } from "./receipts.js";
 import { Upload } from "./upload.js";
 
 /** A device that cannot check frames as fast as they come drops the link, and reads by credit instead. */
 const MAX_UNREAD_BYTES = 32 << 20;
+/** The size of a bridge's own messages. A gateway may refuse a larger one. */
+const MESSAGE_BYTES = 8 << 10;
 /** The usual time between two beats. */
 export const BEAT_MS = 1600;
 /** More than all the slack that a beat may have. */
@@ -58,10 +61,6 @@ export class Link {
   /** How rare its pings ask beats with no news to be, or 0, and how long after the last frame the next beat is due. */
   quietMs = 0;
   beatMs = BEAT_MS;
-  /** When a page came, or part of a large frame last crossed either way. A ping or its answer may be queued behind the rest. */
-  flowedAt = -Infinity;
-  /** When the oldest ping that has no answer yet was sent. */
-  askedAt?: number;
   /** The least round trip of a ping, or a guess until one is answered. */
   rttMs = 0;
   /** The bridge has answered the dial with its challenge. */
@@ -76,6 +75,7 @@ export class Link {
   /** The newest grant that has provably reached the bridge. */
   grant?: Grant;
   readonly upload = new Upload();
+  readonly download = new Download();
 
   private readonly socket: Socket;
   private readonly reader = new FrameReader();
@@ -85,6 +85,11 @@ export class Link {
   private unreadBytes = 0;
   private leastMs = Infinity;
   private beats = false;
+  private asked?: WaitStart;
+  /** An upload's further pings wait from the last answer. */
+  private answered = this.download.waitFrom(this.dialledAt);
+  /** When the bridge last said that a frame is slow to reach it. */
+  private progressAt = -Infinity;
   /** The ping whose answer will show that the bridge has outlived a silence. */
   private proofPingedAt?: number;
 
@@ -99,7 +104,10 @@ export class Link {
     this.socket.binaryType = "arraybuffer";
     this.socket.addEventListener("message", ({ data }) => this.arrive(new Uint8Array(data as ArrayBuffer)));
     // A goodbye that came just before the end is still handled first.
-    const end = () => this.enqueue(() => this.close(new ShardlineError("unavailable", `no link to ${target.url}`)));
+    const end = (event?: { message?: string }) => {
+      const cause = event?.message ? `: ${event.message}` : "";
+      this.enqueue(() => this.close(new ShardlineError("unavailable", `no link to ${target.url}${cause}`)));
+    };
     this.socket.addEventListener("close", end);
     this.socket.addEventListener("error", end);
   }
@@ -107,6 +115,21 @@ export class Link {
   /** What comes may have been held up by a cut, and its bridge may have died since. */
   get backlogged(): boolean {
     return this.proofPingedAt !== undefined;
+  }
+
+  /** When the oldest ping that has no answer yet was sent. */
+  get askedAt(): number | undefined {
+    return this.asked?.at;
+  }
+
+  /** Until when that ping or its answer may only have been queued. */
+  get flowedAt(): number {
+    return this.excusedUntil(this.asked ?? this.answered);
+  }
+
+  /** Until when a wait for an answer is excused, if at all, by what has crossed either way. */
+  excusedUntil(start: WaitStart): number {
+    return Math.max(this.download.excusedUntil(start), this.progressAt);
   }
 
   /** From now on its bridge sends beats. */
@@ -119,13 +142,13 @@ export class Link {
   send(frame: Outgoing): void {
     if (this.closed) return;
     const encoded = encodeFrame(this.receipts?.ask(frame) ?? frame);
-    this.socket.send(encoded);
-    if (this.upload.wrote(encoded.length) && this.welcomed) this.ping();
+    for (let at = 0; at < encoded.length; at += MESSAGE_BYTES) this.socket.send(encoded.slice(at, at + MESSAGE_BYTES));
+    if (this.upload.wrote(encoded.length)) this.ping();
   }
 
   ping(): void {
     this.pingedAt = performance.now();
-    this.askedAt ??= this.pingedAt;
+    this.asked ??= this.download.waitFrom(this.pingedAt);
     const stamp = Math.ceil(this.pingedAt);
     this.upload.pinged(stamp);
     this.speak(stamp);
@@ -170,16 +193,19 @@ export class Link {
 
   private arrive(message: Uint8Array): void {
     const arrivedAt = performance.now();
-    if (this.beats && arrivedAt - this.heardAt > this.beatMs + OLD_NEWS_MS) this.askForProof();
+    const gapMs = arrivedAt - this.heardAt;
+    if (this.beats && gapMs > this.beatMs + OLD_NEWS_MS) this.askForProof();
     // Other frames do not prolong a rest from beats, since news of watched channels waits for a beat.
-    this.beatMs = Math.max(this.beatMs - (arrivedAt - this.heardAt), BEAT_MS);
+    this.beatMs = Math.max(this.beatMs - gapMs, BEAT_MS);
     this.heardAt = arrivedAt;
     this.unreadBytes += message.length;
     if (this.unreadBytes > MAX_UNREAD_BYTES) this.close(new Error("frames come faster than they can be checked"));
     const frames = this.decode(message);
     const progress = frames.filter((frame) => frame.case === "progress").at(-1);
     if (progress) this.upload.progressed(progress.value.bytesPerSecond, arrivedAt);
-    if (progress || this.reader.midFrame || frames.some((frame) => frame.case === "page")) this.flowedAt = arrivedAt;
+    if (progress) this.progressAt = arrivedAt;
+    this.download.arrived(arrivedAt, gapMs, message.length, this.reader.midFrame);
+    if (frames.some((frame) => frame.case === "page")) this.download.pageArrived(arrivedAt);
     for (const frame of this.closed ? [] : frames) this.owner.arrived(frame);
     // Checked one at a time, a burst of receipts would hold up every frame behind it.
     const admissions = frames.map((frame) => (frame.case === "ack" ? this.receipts?.admit(frame.value) : undefined));
@@ -206,7 +232,7 @@ export class Link {
   private async handle(frame: Incoming, arrivedAt: number): Promise<void> {
     if (frame.case === "beat" && frame.value.echo === 0n) this.beatMs = Math.max(frame.value.quietMs, BEAT_MS);
     if (frame.case === "beat" && frame.value.echo > 0n) {
-      this.askedAt = undefined;
+      [this.asked, this.answered] = [undefined, this.download.waitFrom(arrivedAt)];
       this.upload.answered(Number(frame.value.echo), arrivedAt);
       this.leastMs = Math.min(this.leastMs, Math.max(arrivedAt - Number(frame.value.echo), 1));
       this.rttMs = this.leastMs;

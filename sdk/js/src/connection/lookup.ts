@@ -1,18 +1,23 @@
-import type { LookupAddress } from "node:dns";
+import { ADDRCONFIG, type LookupAddress } from "node:dns";
 import { lookup } from "node:dns/promises";
-import type { LookupFunction } from "node:net";
 import { setTimeout } from "node:timers/promises";
 
 /** How long a dial waits for a fresh answer, if it has an earlier one. As in the Go peer. */
 const HEAD_START_MS = 250;
+/** Those of Node's own connections. */
+const HINTS = process.platform === "win32" ? 0 : ADDRCONFIG;
 
 const pending = new Map<string, Promise<LookupAddress[]>>();
 const known = new Map<string, LookupAddress[]>();
 
-function addressesOf(host: string, hints?: number): Promise<LookupAddress[]> {
+/**
+ * Node cannot cancel a lookup, and runs only two at a time. So dials share one for each name, and its answer
+ * outlives those that have been given up.
+ */
+export function addressesOf(host: string): Promise<LookupAddress[]> {
   const fresh =
     pending.get(host) ??
-    lookup(host, { all: true, hints })
+    lookup(host, { all: true, hints: HINTS })
       .then((addresses) => {
         known.set(host, addresses);
         return addresses;
@@ -22,14 +27,3 @@ function addressesOf(host: string, hints?: number): Promise<LookupAddress[]> {
   const last = known.get(host);
   return last ? Promise.race([fresh.catch(() => last), setTimeout(HEAD_START_MS, last, { ref: false })]) : fresh;
 }
-
-/**
- * Node cannot cancel a lookup, and runs only two at a time. So dials share one for each name, and its answer
- * outlives those that have been given up.
- */
-export const sharedLookup: LookupFunction = (host, { all, hints }, answer) => {
-  addressesOf(host, hints).then(
-    (addresses) => answer(null, all ? addresses : (addresses[0]?.address ?? ""), addresses[0]?.family),
-    (error) => answer(error, []),
-  );
-};

@@ -22,6 +22,8 @@ const HANDOVER_MS = 5000;
 const FAILOVER_MS = 5000;
 /** The wait after a refusal that no retry can change. */
 const REFUSED_MS = 3000;
+/** How long a guest waits for more facts after it has sent its own. A bridge that has none says nothing. */
+const MAP_ANSWER_MS = 4000;
 
 /** How long a warning is shown. */
 const WARNING_MS = 60_000;
@@ -57,6 +59,8 @@ export class Uplink implements LinkOwner {
   readonly grants: Grants;
 
   private readonly links = new Set<Link>();
+  /** Those on which the last word in an exchange of maps was the client's. */
+  private readonly comparingMaps = new WeakSet<Link>();
   private warned?: { text: string; at: number };
   /** The primary's request that the client move to a lighter seat. */
   private handover?: { to: string; until: number };
@@ -129,6 +133,7 @@ export class Uplink implements LinkOwner {
     for (const link of this.links) {
       const resting = link === this.standby && link.welcomed;
       if (this.watchdog.dead(link, resting, now) || this.dialler.stuck(link, now)) this.giveUp(link, now);
+      else if (link.welcomed && !link.target.key) this.endVisit(link, now);
     }
     const { primary, standby } = this;
     if (primary?.welcomed && !standby && this.watchdog.shouldAskFirst(primary, now)) {
@@ -293,7 +298,10 @@ export class Uplink implements LinkOwner {
     const { map, reply } = (await held?.receive(text)) ?? { map: await NetworkMap.parse(text, this.settings.network) };
     // Another link may have brought facts meanwhile.
     if (this.map !== held) return this.takeMap(from, text);
-    if (reply) from.send({ case: "map", value: reply });
+    if (reply) {
+      from.send({ case: "map", value: reply });
+      this.comparingMaps.add(from);
+    } else this.comparingMaps.delete(from);
     if (map === held) return;
     this.map = map;
     this.profile.saveMap(map);
@@ -314,15 +322,18 @@ export class Uplink implements LinkOwner {
     }
   }
 
+  /** Closes a guest's link, once its bridge has no more facts to give. */
+  private endVisit(guest: Link, now: number): void {
+    if (this.comparingMaps.has(guest) && now - guest.heardAt < MAP_ANSWER_MS) return;
+    const seatless = this.dialler.shard === undefined;
+    const reason = seatless ? "the map gives no bridge a WebSocket URL" : "no bridge of the shard has answered";
+    guest.close(new ShardlineError(seatless ? "incompatible" : "unavailable", reason));
+  }
+
   private takeWelcome(link: Link, welcome: Welcome): void {
     this.setClock(welcome.timeMs);
     link.welcomed = true;
-    if (!link.target.key) {
-      const seatless = this.dialler.shard === undefined;
-      const reason = seatless ? "the map gives no bridge a WebSocket URL" : "no bridge of the shard has answered";
-      link.close(new ShardlineError(seatless ? "incompatible" : "unavailable", reason));
-      return;
-    }
+    if (!link.target.key) return void this.endVisit(link, performance.now());
     this.dialler.welcomed(performance.now(), link === this.primary);
     if (link === this.primary) this.dropWaitingDials();
     this.grants.forgetFailures();

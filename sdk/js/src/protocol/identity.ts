@@ -13,7 +13,7 @@ export class Identity {
   ) {}
 
   static async fromSeed(seed: Uint8Array): Promise<Identity> {
-    const { publicKey, sign } = await chooseSignatures().keyPair(seed);
+    const { publicKey, sign } = await (await chooseSignatures()).keyPair(seed);
     return new Identity(new PublicKey(base64url.encode(publicKey)), sign, new Salts(seed));
   }
 }

@@ -34,6 +34,7 @@ const webCrypto: Signatures = {
   },
 };
 
+const SEED_BYTES = 32;
 const SIGNATURE_BYTES = 64;
 
 const noble: Signatures = {
@@ -50,16 +51,32 @@ const noble: Signatures = {
   },
 };
 
-export function chooseSignatures(): Signatures {
-  if (crypto.subtle) return webCrypto;
+/** A polyfill or an older browser may have a `crypto.subtle` without Ed25519, which only a trial shows. */
+async function works(signatures: Signatures): Promise<boolean> {
+  const sample = new Uint8Array(SEED_BYTES).fill(1);
+  const { publicKey, sign } = await signatures.keyPair(sample);
+  return (await signatures.verifier(concat(publicKey)))(sample, await sign(sample));
+}
+
+async function trySignatures(): Promise<Signatures> {
+  if (await works(webCrypto).catch(() => false)) return webCrypto;
   ed25519.hashes.sha512 ??= (bytes) => concat(sha512(bytes));
   return noble;
 }
 
-/** WebAssembly, because a chain is many small hashes in sequence and WebCrypto charges a task for each. */
+let chosen: Promise<Signatures> | undefined;
+
+export function chooseSignatures(): Promise<Signatures> {
+  chosen ??= trySignatures();
+  return chosen;
+}
+
+/**
+ * WebAssembly, because a chain is many small hashes in sequence and WebCrypto charges a task for each.
+ * A page can have it and yet be forbidden to compile any.
+ */
 export async function chooseHash(): Promise<Hash> {
-  if (!globalThis.WebAssembly)
-    return (parts) => parts.reduce((hash, part) => hash.update(part), sha256.create()).digest();
-  const hasher = await createSHA256();
+  const hasher = await createSHA256().catch(() => undefined);
+  if (!hasher) return (parts) => parts.reduce((hash, part) => hash.update(part), sha256.create()).digest();
   return (parts) => parts.reduce((hash, part) => hash.update(part), hasher.init()).digest("binary");
 }

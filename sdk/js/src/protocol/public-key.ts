@@ -22,7 +22,7 @@ export class PublicKey {
   }
 
   async verify(statement: Bytes, signature: Uint8Array): Promise<boolean> {
-    this.verifier ??= chooseSignatures().verifier(this.bytes);
+    this.verifier ??= chooseSignatures().then((signatures) => signatures.verifier(this.bytes));
     return (await this.verifier)(statement, signature);
   }
 }

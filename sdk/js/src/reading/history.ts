@@ -1,4 +1,5 @@
 import type { Appeal, Review } from "../access/appeal.js";
+import type { WaitStart } from "../connection/download.js";
 import type { Link } from "../connection/link.js";
 import type { Uplink } from "../connection/uplink.js";
 import { asError, ShardlineError } from "../errors.js";
@@ -110,6 +111,7 @@ class Request implements Reader {
   private electingMs = 0;
   /** The last sign that it may only be queued. That says nothing of its homes, so it is late all the same. */
   private flowedAt = -Infinity;
+  private queued?: { on: Link; since: WaitStart };
 
   constructor(
     private readonly gatherings: Gathering[],
@@ -118,7 +120,11 @@ class Request implements Reader {
   ) {}
 
   get deadline(): number {
-    return Math.max(this.progressAt, this.flowedAt) + PATIENCE_MS;
+    return this.idleSince + PATIENCE_MS;
+  }
+
+  private get idleSince(): number {
+    return Math.max(this.progressAt, this.flowedAt);
   }
 
   get unsettled(): Gathering[] {
@@ -140,11 +146,13 @@ class Request implements Reader {
   noteFlow(primary?: Link): void {
     const queuedOn = this.state === "reading" ? this.link : this.reads.hasRoom(true) ? undefined : primary;
     if (!queuedOn || this.unsettled.every(({ problem }) => problem)) return;
-    this.flowedAt = Math.max(this.flowedAt, queuedOn.flowedAt);
+    if (this.state === "waiting") this.flowedAt = Math.max(this.flowedAt, this.reads.locatedAt);
+    if (this.queued?.on !== queuedOn) this.queued = { on: queuedOn, since: queuedOn.download.waitFrom(this.idleSince) };
+    this.flowedAt = Math.max(this.flowedAt, queuedOn.excusedUntil(this.queued.since));
   }
 
   start(link: Link): void {
-    this.link = link;
+    [this.link, this.queued] = [link, undefined];
     this.state = "reading";
     this.asked = this.unsettled;
     this.reviews = this.asked.map(({ channel }) => this.appeals.get(channel)?.attempt());

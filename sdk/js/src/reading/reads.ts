@@ -1,4 +1,5 @@
 import type { MessageInitShape } from "@bufbuild/protobuf";
+import type { WaitStart } from "../connection/download.js";
 import type { Link } from "../connection/link.js";
 import { ShardlineError } from "../errors.js";
 import type { Page, QuerySchema, ReadEnd, Span, Spans } from "../gen/wire_pb.js";
@@ -35,10 +36,14 @@ interface Open extends Waiting {
   window: CreditWindow;
   /** Pages that the reader has not finished with. */
   unconsumed: number;
+  /** Its wait since it was last active. */
+  wait?: WaitStart;
 }
 
 /** The reads in progress, and their credit. */
 export class Reads {
+  /** When a read last got a range. That may have no pages, and yet the wait for a place moves on. */
+  locatedAt = -Infinity;
   private readonly open = new Map<bigint, Open>();
   private lastId = 0n;
   private unhinderedAt = 0;
@@ -84,7 +89,8 @@ export class Reads {
       const { reader, link, window } = read;
       if (read.unconsumed > 0) this.touch(read, now);
       pingIfLate(read, link, now);
-      const stalled = link.closed || now - Math.max(read.activeAt, link.flowedAt) > STALL_MS;
+      read.wait ??= link.download.waitFrom(read.activeAt);
+      const stalled = link.closed || now - Math.max(read.activeAt, link.excusedUntil(read.wait)) > STALL_MS;
       if (stalled) this.cancel(reader, new ShardlineError("unavailable", "a read stalled"));
       else if (!yielding || reader.urgent) this.credit(id, link, window.grant(now, link.rttMs));
     }
@@ -95,6 +101,7 @@ export class Reads {
     if (!read) return;
     if (spans.length !== read.reader.queries.length) throw new Error("the spans do not match the queries");
     this.touch(read, performance.now());
+    if (spans.some(({ problem }) => !problem)) this.locatedAt = read.activeAt;
     read.reader.spans(spans);
   }
 
@@ -126,6 +133,7 @@ export class Reads {
   private touch(read: Open, now: number): void {
     read.activeAt = now;
     read.pings = 0;
+    read.wait = undefined;
   }
 
   private credit(id: bigint, link: Link, bytes: number): void {

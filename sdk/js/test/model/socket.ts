@@ -1,8 +1,9 @@
 import type { Socket } from "../../src/index.js";
-import { decodeFrames, encodeFrame, type Incoming, type Outgoing } from "../../src/protocol/frames.js";
+import { encodeFrame, FrameReader, type Incoming, type Outgoing } from "../../src/protocol/frames.js";
 import type { Bytes } from "../../src/util/bytes.js";
 
-/** On a slow link, a large frame comes in parts. */
+/** A large frame comes in parts, and on a slow link in smaller ones. */
+const MESSAGE_BYTES = 8192;
 const PART_BYTES = 4096;
 /** How often a bridge tells of a frame that is slow to arrive. */
 const PROGRESS_MS = 150;
@@ -43,6 +44,9 @@ export interface FarEnd {
 export class ModelSocket implements Socket {
   binaryType = "";
   far?: FarEnd;
+  private readonly reader = new FrameReader();
+  /** The bytes of the present frame since the bridge last told of its progress. */
+  private untold = 0;
   private readonly listeners = new Map<string, (event: { data: unknown }) => void>();
 
   constructor(
@@ -57,11 +61,17 @@ export class ModelSocket implements Socket {
   send(data: Bytes): void {
     const { bytesPerMs } = this.up;
     let left = data.length;
-    for (; left > PROGRESS_MS * bytesPerMs; left -= PROGRESS_MS * bytesPerMs) {
+    while (this.untold + left > PROGRESS_MS * bytesPerMs) {
+      const part = PROGRESS_MS * bytesPerMs - this.untold;
       const tell = () => this.far && this.give({ case: "progress", value: { bytesPerSecond: 1000 * bytesPerMs } });
-      this.up.carry(tell, PROGRESS_MS * bytesPerMs);
+      this.up.carry(tell, part);
+      [left, this.untold] = [left - part, 0];
     }
-    for (const frame of decodeFrames(data)) this.up.carry(() => this.far?.take(frame), left);
+    const frames = this.reader.take(data);
+    this.untold = this.reader.midFrame ? this.untold + left : 0;
+    this.up.carry(() => {
+      for (const frame of frames) this.far?.take(frame);
+    }, left);
   }
 
   close(): void {
@@ -70,7 +80,7 @@ export class ModelSocket implements Socket {
 
   give(frame: Outgoing): void {
     const { buffer } = encodeFrame(frame);
-    const most = this.down.bytesPerMs === Infinity ? buffer.byteLength : PART_BYTES;
+    const most = this.down.bytesPerMs === Infinity ? MESSAGE_BYTES : PART_BYTES;
     for (let at = 0; at < buffer.byteLength; at += most) {
       const data = buffer.slice(at, at + most);
       this.down.carry(() => this.listeners.get("message")?.({ data }), data.byteLength);

@@ -15,6 +15,9 @@ const RECONNECT_PAUSES_MS = [10, 100, 1000];
 
 /** Resolves to the function that releases the lock. */
 async function lock(database: string): Promise<() => void> {
+  if (!navigator.locks) {
+    throw new ShardlineError("invalid", "there are no Web Locks here: the page must come from https:// or localhost");
+  }
   const [name, waiting] = [`shardline ${database}`, new AbortController()];
   const [granted, released] = [new Deferred<() => void>(), new Deferred<void>()];
   navigator.locks
