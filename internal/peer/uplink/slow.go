@@ -22,11 +22,37 @@ type slowFrames struct {
 	upBytesPerSecond   uint32
 }
 
+// queueAhead is how much of a ping's wait a link has spent on slow frames. Those excuse only their own time, since a
+// bridge that hears nothing still pushes live messages.
+type queueAhead struct {
+	// until is the start of the wait, plus that time.
+	until time.Duration
+	// lead is the silence before a slow frame's first sign. All of it counts until the next sign shows the link's pace.
+	lead     time.Duration
+	midFrame bool
+}
+
+// heard takes a whole frame, or a sign of a slow one, that has come after a gap.
+func (q *queueAhead) heard(gap time.Duration, midFrame bool) {
+	if q.midFrame {
+		// The first sign needs the frame's first bytes, and then more.
+		q.until, q.lead = q.until+gap+min(q.lead, 2*max(gap, wire.ProgressEvery)), 0
+	} else if midFrame {
+		q.lead = gap
+	}
+	q.midFrame = midFrame
+}
+
+func (q *queueAhead) excusedUntil() time.Duration { return q.until + q.lead }
+
+// noteServed takes a frame that shows that the bridge hears the peer, and so begins a ping's wait anew.
+func (c *conn) noteServed(now time.Duration) { c.flowed, c.queue.until = now, now }
+
 func (u *Uplink) noteSlowFrame(now time.Duration, c *conn, upload *wire.Progress) {
-	c.flowed = now
 	if upload == nil {
-		u.slow.downUntil = now + flowGap
+		c.flowed, u.slow.downUntil = now, now+flowGap
 	} else {
+		c.noteServed(now)
 		u.slow.upUntil, u.slow.upBytesPerSecond = now+flowGap, upload.BytesPerSecond
 	}
 }
