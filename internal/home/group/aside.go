@@ -14,12 +14,18 @@ import (
 
 // A database that has been set aside takes room, and has to be read again for each purge. But it can be the only good copy of
 // any shard that the bridge has ever held. So it stays until every shard has shown that it is whole, in the
-// epoch that it was in then.
+// epoch that it was in then, and the holders have vouched for its messages. A short disk may not let the seats refill
+// beside it, so there the tables that all other holders have vouched for go first.
 
-const asideInterval = 2 * time.Second
+const (
+	asideInterval = 2 * time.Second
+	// A proof reads a whole folder, so the next waits shrinkRest, and several times as long as it took.
+	shrinkRest, restsPerReading = 5 * time.Second, 2
+)
 
 func (h *Host) keepErasing(ctx context.Context, s *store.Store) {
 	var warned []string
+	var shrinkAt, eraseAt time.Time
 	for pause := time.Duration(0); rest(ctx, pause); {
 		m := h.netmap.Load()
 		if err := h.noteContents(s, m); err != nil {
@@ -29,14 +35,57 @@ func (h *Host) keepErasing(ctx context.Context, s *store.Store) {
 		if slices.Sort(doubtful); len(doubtful) > 0 && !slices.Equal(doubtful, warned) {
 			h.config.Logger.Warn("keeping damaged data that may have what a force has lost, or a rollback: delete it once you need nothing of it", "folders", doubtful)
 		}
-		if pause, warned = asideInterval, doubtful; len(current) == 0 || !h.looksWhole(m) {
+		if pause, warned = asideInterval, doubtful; len(current) == 0 {
 			continue
 		}
-		if err := h.eraseAsides(ctx, s, m, current); err != nil && ctx.Err() == nil {
-			h.config.Logger.Warn("damaged data stays on the disk for now", "error", err)
-			pause = leastPurgeRest
+		if began := time.Now(); h.DiskLow() && began.After(shrinkAt) {
+			if err := h.shrinkAsides(ctx, s, m, current); err != nil && ctx.Err() == nil {
+				h.config.Logger.Warn("damaged data stays on a short disk, until the other holders vouch for it", "folders", current, "error", err)
+			}
+			shrinkAt = time.Now().Add(max(shrinkRest, restsPerReading*time.Since(began)))
+		}
+		if began := time.Now(); h.looksWhole(m) && began.After(eraseAt) {
+			if err := h.eraseAsides(ctx, s, m, current); err != nil && ctx.Err() == nil {
+				h.config.Logger.Warn("damaged data stays on the disk for now", "error", err)
+				eraseAt = time.Now().Add(max(leastPurgeRest, restsPerReading*time.Since(began)))
+			}
 		}
 	}
+}
+
+// checkMended fails while the store has a damaged table, which the other holders may not be able to read either.
+func checkMended(s *store.Store) error {
+	if rots, err := s.Rots(); err != nil || len(rots) > 0 {
+		return errors.Join(err, store.ErrRotten)
+	}
+	return nil
+}
+
+// judgeAside is proveAside, and notes for good a folder that has what the holders lack.
+func (h *Host) judgeAside(ctx context.Context, s *store.Store, m *netmap.Map, name string) (asideProof, error) {
+	proof, err := h.proveAside(ctx, s, m, name)
+	if failure := proof.failure(); errors.Is(failure, errUnique) {
+		return asideProof{}, errors.Join(fmt.Errorf("%s: %w", name, failure), h.folder.KeepAside(name, m))
+	}
+	return proof, err
+}
+
+// shrinkAsides frees the room of the tables whose messages at least two other bridges have.
+func (h *Host) shrinkAsides(ctx context.Context, s *store.Store, m *netmap.Map, names []string) (failures error) {
+	if err := checkMended(s); err != nil {
+		return err
+	}
+	for _, name := range names {
+		proof, err := h.judgeAside(ctx, s, m, name)
+		h.asideMu.Lock()
+		if tables := proof.provenTables(); err == nil && len(tables) > 0 && h.netmap.Load() == m {
+			h.config.Logger.Info("deleting damaged data that the other holders have, since the disk is short", "folder", name, "tables", len(tables))
+			err = h.folder.EraseAsideFiles(tables)
+		}
+		h.asideMu.Unlock()
+		failures = errors.Join(failures, err, proof.failure())
+	}
+	return failures
 }
 
 // noteContents says in advance whether the database could go, were it set aside. While a leftover is unjudged, the last note stands.
@@ -76,9 +125,16 @@ func (h *Host) eraseAsides(ctx context.Context, s *store.Store, m *netmap.Map, n
 			}
 		}
 	}
-	if rots, err := s.Rots(); err != nil || len(rots) > 0 {
-		return errors.Join(err, store.ErrRotten)
+	if err := checkMended(s); err != nil {
+		return err
 	}
+	var unproven error
+	names = slices.DeleteFunc(names, func(name string) bool {
+		proof, err := h.judgeAside(ctx, s, m, name)
+		err = errors.Join(err, proof.failure())
+		unproven = errors.Join(unproven, err)
+		return err != nil
+	})
 	h.asideMu.Lock()
 	defer h.asideMu.Unlock()
 	for _, name := range names {
@@ -93,7 +149,7 @@ func (h *Host) eraseAsides(ctx context.Context, s *store.Store, m *netmap.Map, n
 	if !h.folder.HoldsDamaged() {
 		h.eachSeat(func(s *seat) { s.core.ForgetDamage() })
 	}
-	return nil
+	return unproven
 }
 
 // proveWhole succeeds if all three seats are cleared and current, and have the same heads.

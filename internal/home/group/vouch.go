@@ -40,6 +40,11 @@ func (h *Host) gatherVouchers(ctx context.Context, s *store.Store, m *netmap.Map
 		// It may have been restored to undo a retention that was too short.
 		question.MayExpire = max(view.Progress.Cutoff, uint64(h.cutoffByMap(shard)))
 	}
+	return h.askHolders(ctx, m, shard, question, func() pages { return view.MarksAfter })
+}
+
+// askHolders shows each of a shard's other holders a copy's marks, and returns what gatherVouchers does.
+func (h *Host) askHolders(ctx context.Context, m *netmap.Map, shard uint32, question *savepb.Vouch, marks func() pages) (vouchers int, failures error) {
 	var asked sync.WaitGroup
 	var mu sync.Mutex
 	for _, holder := range m.Seated(shard) {
@@ -47,7 +52,7 @@ func (h *Host) gatherVouchers(ctx context.Context, s *store.Store, m *netmap.Map
 			continue
 		}
 		asked.Go(func() {
-			err := h.askToVouch(ctx, holder, shard, question, view.MarksAfter)
+			err := h.askToVouch(ctx, holder, shard, question, marks())
 			mu.Lock()
 			defer mu.Unlock()
 			if err != nil {

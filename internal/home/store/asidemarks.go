@@ -1,0 +1,77 @@
+package store
+
+import (
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/shardline/shardline/internal/home/apply"
+	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/internal/home/store/rawfile"
+	"github.com/shardline/shardline/internal/proto/netmap"
+)
+
+// AsideFile is what can still be read of the messages in one file of a damaged-N folder.
+type AsideFile struct {
+	// Marks has an entry for each shard with records, and in it each channel's last record. Those from before the map's
+	// epoch are left out: the folder's note says whether any of them is still needed.
+	Marks map[uint32][]*savepb.Mark
+	// OnlyRecords is set for a table that has nothing else, such as a log entry or a tombstone.
+	OnlyRecords bool
+}
+
+// FilesOfAside returns the paths of the tables and logs in one of the Asides. No purge of it may be running.
+func (f *Folder) FilesOfAside(m *netmap.Map, name string) []string {
+	dir := f.fs.PathJoin(f.dir, name)
+	return slices.DeleteFunc(f.asideFiles(m), func(path string) bool {
+		return f.fs.PathDir(path) != dir && f.fs.PathDir(f.fs.PathDir(path)) != dir
+	})
+}
+
+// ReadAside takes one of FilesOfAside.
+func (s *Store) ReadAside(m *netmap.Map, path string) (AsideFile, error) {
+	data, _, err := readPastBadSectors(s.folder.fs, path)
+	if err != nil {
+		return AsideFile{}, err
+	}
+	writes := rawfile.Table(data, s.tables.MakeReaderOptions())
+	number, isLog := logNumber(s.folder.fs.PathBase(path))
+	if isLog {
+		writes = rawfile.Log(data, number)
+	}
+	file, lasts := AsideFile{Marks: map[uint32][]*savepb.Mark{}, OnlyRecords: !isLog}, map[string]apply.Mark{}
+	for w := range writes {
+		if len(w.Key) == 0 || w.Key[0] != kindRecord {
+			file.OnlyRecords = false
+			continue
+		}
+		_, name, _, badKey := parseRecordKey(w.Key)
+		_, mark, badValue := decodeRecord(w.Value)
+		shard := mark.ID.Shard()
+		if w.Op != rawfile.Set || badKey != nil || badValue != nil || int(shard) >= len(m.Shards) {
+			continue
+		}
+		file.Marks[shard] = nil
+		if mark.ID.Epoch() >= m.Shards[shard].Epoch && mark.ID.Seq() > lasts[name].ID.Seq() {
+			lasts[name] = mark
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(lasts)) {
+		shard := lasts[name].ID.Shard()
+		file.Marks[shard] = append(file.Marks[shard], channel{head: lasts[name]}.mark(name))
+	}
+	return file, nil
+}
+
+// EraseAsideFiles deletes some of FilesOfAside.
+func (f *Folder) EraseAsideFiles(paths []string) (failures error) {
+	for _, path := range paths {
+		failures = errors.Join(failures, f.fs.Remove(path))
+	}
+	return failures
+}
+
+// KeepAside makes one of the Asides doubtful for good.
+func (f *Folder) KeepAside(name string, m *netmap.Map) error {
+	return f.NoteUnique(f.fs.PathJoin(f.dir, name), m)
+}
