@@ -19,10 +19,10 @@ const chromium: Browser = (unanswered, random) => (1000 + 4000 * random()) * 2 *
 const firefox: Browser = () => 0;
 
 /** Drives a dialler as the uplink does, until a seat answers. */
-function connect(seed: number, bridges: Bridges, browser?: Browser) {
+function connect(seed: number, bridges: Bridges, browser?: Browser, layout = map) {
   const random = seeded(seed);
   const dialler = new Dialler(["ws://a", "ws://b", "ws://c"], key, [], undefined, random);
-  dialler.useMap(map);
+  dialler.useMap(layout);
   let links: (Parameters<Dialler["stuck"]>[0] & { heldUntil: number; leftAt?: number })[] = [];
   let dials = 0;
   for (let now = 0; now < 600_000; now += TICK_MS) {
@@ -159,4 +159,14 @@ test("a client that finds no place stops naming its channel", () => {
     [1, undefined],
     [0, undefined],
   ]);
+});
+
+test("a client leaves a shard whose only bridge with a URL is down, once another bridge has answered", () => {
+  const seatsOf = (shard: number) => (shard < 2 ? seats.slice(0, 1) : seats);
+  const mixed = { placement: () => [0, 1, 2], seats: seatsOf, bridges: seats } as unknown as NetworkMap;
+  for (const seed of SEEDS) {
+    const { now, dialler } = connect(seed, (url) => (url === "ws://a" ? "refused" : 0), undefined, mixed);
+    expect(dialler.shard).toBe(2);
+    expect(now).toBeLessThan(5000);
+  }
 });

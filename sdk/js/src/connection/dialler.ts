@@ -44,6 +44,8 @@ export class Dialler {
   private seats: Target[] = [];
   private map?: NetworkMap;
   private streak = 0;
+  /** A bridge has just answered a guest, which was dialled since no seat did. */
+  private guestAnswered = false;
   private dialAt = 0;
   private standbyAt = 0;
   /** The primary's last beat has put off the dials that can wait. */
@@ -112,6 +114,9 @@ export class Dialler {
    */
   next(now: number, links: readonly Dial[], served: boolean, slackMs = 0): Target | undefined {
     if (now < this.pause.notBefore) return undefined;
+    // A link that is proved has already named its shard.
+    if (this.guestAnswered && !links.some((link) => link.proved)) this.leaveLoneSeat();
+    this.guestAnswered = false;
     if (served && (this.held || now < Math.max(this.standbyAt, this.spareAt))) return undefined;
     if (this.held && !this.budget.allowsDial(now, slackMs) && links.some((link) => link.welcomed)) return undefined;
     const busyMs = this.scattered ? (ROUND - 0.5) * STAGGER_MS : ANSWER_MS;
@@ -177,6 +182,7 @@ export class Dialler {
       this.scattered = this.throttled.has(dial) && now - dial.dialledAt >= LEAST_HOLD_MS && now <= this.answerDue(dial);
     }
     if (this.isAside(dial.target)) {
+      this.guestAnswered = dial.welcomed;
       this.asksMap = !this.asksMap;
       this.guestAt = now + (timedOut || dial.welcomed ? GUEST_GAP_MS : STAGGER_MS + this.random() * RETRY_MS);
       return;
@@ -238,6 +244,13 @@ export class Dialler {
 
   private spreadStandby(now: number): void {
     this.standbyAt = now + this.random() * Math.min(this.streak * STANDBY_SPREAD_MS, WIDEST_STANDBY_SPREAD_MS);
+  }
+
+  /** A shard with one URL has no other bridge to fail over to, and any shard can serve the client. */
+  private leaveLoneSeat(): void {
+    if (this.seats.length > 1) return;
+    const isOther = ({ url }: Target) => url !== this.seats[0]?.url;
+    this.join(this.shards.find((shard) => this.map?.seats(shard, this.hearsay).some(isOther)) ?? this.shard);
   }
 
   private join(shard: number | undefined): void {
