@@ -45,9 +45,17 @@ func (h *Host) Erase(ctx context.Context, by string, order *wire.Erase) *wire.Er
 	answer.Deleted, problem = s.saveDeletions(now, deletions)
 	answer.Problem = cmp.Or(problem, answer.Problem)
 	if answer.Problem == nil && answer.Next == nil {
-		answer.Problem = h.AddErasures(answer.Done)
+		answer.Problem = s.noteErasure(ctx, answer.Done)
 	}
 	return answer
+}
+
+// noteErasure first has the erasure's time logged. A restart goes on from the log's time, so later posts could otherwise lie below it.
+func (s *seat) noteErasure(ctx context.Context, erasure *wire.Erasure) *wire.Problem {
+	if _, problem := s.await(ctx, erasure.ThroughMs+1, confirmTime); problem != nil {
+		return problem
+	}
+	return s.host.AddErasures(erasure)
 }
 
 // AddErasures puts erasures in the bridge's sets of deletions, with a sync. They cover the posts that a force brings back.

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -99,5 +100,23 @@ func TestARepeatedDeletionGetsTheFirstAckWhateverItsKey(t *testing.T) {
 	first, again := c.send(deletionOf(id)), c.send(deletionOf(id))
 	if first.Problem != nil || chain.IDFromBytes(first.Id).Seq() != 2 || string(again.Id) != string(first.Id) {
 		t.Errorf("the deletion got %v, and its repeat %v", first, again)
+	}
+}
+
+func TestAnErasureUnderClocksThatWereAheadReachesNoLaterPost(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.save("club", "first", nil)
+	c.stepClocks(10 * time.Minute)
+	var answer *wire.Erased
+	c.await("an erasure by the wrong time", func() bool {
+		answer = c.awaitLeader().host.Load().Erase(t.Context(), "operator", &wire.Erase{User: "eve"})
+		return answer.Problem == nil && time.Until(time.UnixMilli(answer.Done.ThroughMs)) > time.Minute
+	})
+	c.stop(c.nodes...)
+	c.stepClocks(0)
+	c.start(c.nodes...)
+	if early := answer.Done.ThroughMs - c.save("club", "later", nil).Stamp().UnixMilli(); early >= 0 {
+		t.Errorf("a later post is dated %d ms before the erasure", early)
 	}
 }
