@@ -1,6 +1,6 @@
 # A watch overlooked a rollback that new posts had made up for
 
-**State:** fixed, but for a rollback that takes the clocks back too
+**State:** fixed
 
 **Found** by a model-run tester. All hosts went back to snapshots, and a watch gave two heads with one seq and count, and different IDs.
 
@@ -10,11 +10,12 @@
 
 **What failed.** A bridge compares a gap only with the last head that it sent, and a slow reader may still have an older one. The peer also doubts that head if it does not lead to the bridge's last.
 
-**What is left.** If the hosts' clocks went back with their disks, the lost head lies in no gap. A running watch misses that once new posts have passed it in both seq and time. The next watch that is given the marker finds it.
-The peer gets the same frames in two histories: posts 6 to 9 followed its head, or posts 3 to 9 replaced it. The home can tell them apart, but only if it is asked about every head, which would be one read for each watcher and change. That was not built. `TestAHeadIsResetAfterARollbackOfClocksToo` is expected to fail.
+**When the clocks went back too.** The lost head then lies in no gap. But the hosts began a term when they came back, so there is a gap before that head which was not there when it was told.
+A bridge now tells the end of the home's last gap with a head, whenever that has changed, and the peer hands it to its next bridge. A head is in doubt if another gap ended between that end and the head, or the home no longer has that end (`Gaps.Disown`).
+A bridge also kept the lost history's gaps if those ended later, and now takes the new ones. Asking the home about every head was the other way, at one read for each watcher and change.
 
-**Cost.** One read for each head or marker in doubt.
+**Cost.** One read for each head or marker in doubt, and 9 bytes for each watched channel when a peer changes its bridge.
 
 **Tests.** `TestARunningWatchIsResetByARollbackThatNewPostsHaveOvertaken`, `TestAGapPutsOnlyWhatItMayHaveLostInDoubt` and `trail.test.ts`.
-
-**A second reader,** a model, found that what is left can probably be mended: heads could carry the end of the home's last gap. That is untried.
+`TestAHeadIsInDoubtIfTheHomesGapsAreNotThoseThatItKnew` and `TestAHeadIsResetAfterARollbackOfClocksToo` have the clocks, in the cores only.
+The latter had wanted a check from frames that a sound history gives too. It now has the bridge's new ones.

@@ -112,7 +112,8 @@ func (r *Reader) Summaries(now time.Duration, from string, frame *wire.Summaries
 		return
 	}
 	h := &r.homes[frame.Shard]
-	if gaps := follow.Gaps(frame.Gaps); gaps.End() > h.breaks.Gaps.End() {
+	// A seat that lags has only some of the same. Those of another history may end earlier.
+	if gaps := follow.Gaps(frame.Gaps); len(gaps) > 0 && !h.breaks.Gaps.Include(gaps.End()) {
 		h.breaks.Gaps = gaps
 	}
 	if frame.Ends != "" {

@@ -55,6 +55,8 @@ type watch struct {
 	preview, stalled bool
 	// has is the stamp of the peer's last head. Without one it is the greatest.
 	has chain.Stamp
+	// gapEnd is that of the home's last gap when that head was told, or 0.
+	gapEnd chain.Stamp
 	// epoch is that of the last head that was told here.
 	epoch uint32
 }
@@ -69,6 +71,9 @@ func (w *watch) ready() bool {
 func (w *watch) appendTo(news *wire.Watched, number uint32) {
 	breaks, id := w.channel.Breaks(), w.channel.ID
 	past, lost := breaks.Gaps.Between(w.has, id.Stamp())
+	if breaks.Gaps.Disown(w.has, w.gapEnd) {
+		past, lost = true, true
+	}
 	if past {
 		news.PastGap = append(news.PastGap, number)
 	}
@@ -80,6 +85,14 @@ func (w *watch) appendTo(news *wire.Watched, number uint32) {
 			news.Ends = map[uint32]string{}
 		}
 		news.Ends[id.Shard()] = breaks.Ends
+	}
+	// An empty channel's head names no shard.
+	if id.Seq() > 0 && breaks.Gaps.End() != w.gapEnd {
+		if news.GapEnds == nil {
+			news.GapEnds = map[uint32]uint64{}
+		}
+		w.gapEnd = breaks.Gaps.End()
+		news.GapEnds[id.Shard()] = uint64(w.gapEnd)
 	}
 	w.has, w.epoch = id.Stamp(), id.Epoch()
 	w.channel.AppendTo(news, number, w.preview)
@@ -163,7 +176,7 @@ func checkWatch(peer *member, interest *wire.Interest, networkMs int64) (untilMs
 func (ws *watches) begin(now time.Duration, interest *wire.Interest) watch {
 	c := ws.Feeds.Watch(interest.Channel, interest.Preview)
 	w, has := watch{channel: c, preview: interest.Preview, stalled: interest.Stalled}, chain.Stamp(interest.GetHas())
-	if w.has = has; interest.Has == nil {
+	if w.has, w.gapEnd = has, chain.Stamp(interest.GapEnd); interest.Has == nil {
 		w.has = cmp.Or(chain.Stamp(interest.Had), math.MaxUint64)
 	}
 	switch {

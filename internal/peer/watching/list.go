@@ -57,6 +57,8 @@ type channel struct {
 	serial uint64
 	asking bool
 	head   Head
+	// gapEnd came with the head, and lets the next bridge tell whether that is of its home's history.
+	gapEnd uint64
 	// stall is why the head may be old, or nil.
 	stall     *wire.Problem
 	denials   int
@@ -100,7 +102,7 @@ func (l *List) ask(channels []*channel) {
 	l.serial++
 	request := &wire.Watch{Serial: l.serial}
 	for _, c := range channels {
-		want := &wire.Interest{Channel: c.name, Number: c.number}
+		want := &wire.Interest{Channel: c.name, Number: c.number, GapEnd: c.gapEnd}
 		c.serial, c.asking = l.serial, false
 		l.appealed.Delete(c)
 		for _, in := range c.interests {

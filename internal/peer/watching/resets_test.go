@@ -207,15 +207,18 @@ func TestANewLinkIsToldTheHeadsEpoch(t *testing.T) {
 	}
 }
 
-// Hosts whose clocks went back with their disks leave no gap at the lost head, so the bridge reports none.
+// Hosts whose clocks went back with their disks leave no gap at the lost head, but a new one before it.
 func TestAHeadIsResetAfterARollbackOfClocksToo(t *testing.T) {
-	r := newRig(t)
+	r, sent := newRig(t), new(lastRequest)
+	r.hear(placeAt(1, 4, 400), &wire.Watched{GapEnds: map[uint32]uint64{0: 100}})
 	r.hear(placeAt(1, 5, 500), &wire.Watched{})
 	r.want("head 5", 0)
-	r.hear(placeAt(1, 9, 900), &wire.Watched{})
-	if r.Pending() {
-		t.Skipf("expected to fail: a head that has overtaken the lost one in seq and time is told without a check")
+	r.list.sender = sent
+	r.list.SetBridge(2)
+	if in := sent.Interests[0]; !(follow.Gaps{0, 100, 200, 300}).Disown(chain.Stamp(in.GetHas()), chain.Stamp(in.GapEnd)) {
+		t.Fatalf("the next bridge cannot tell from %v that the head is lost", in)
 	}
+	r.hear(placeAt(1, 9, 900), &wire.Watched{PastGap: []uint32{0}, Lost: []uint32{0}})
 	r.want("", 1)[0].Settle(&wire.Span{ResetTo: &wire.Cursor{}})
 	r.want("reset, head 9", 0)
 }

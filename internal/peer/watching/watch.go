@@ -223,6 +223,9 @@ func (c *channel) take(summary follow.Summary, news *wire.Watched) {
 	if ends, given := news.Ends[summary.ID.Shard()]; given || summary.ID.Epoch() != c.head.ID.Epoch() {
 		c.head.Ends = strings.Clone(ends)
 	}
+	if end, given := news.GapEnds[summary.ID.Shard()]; given && summary.ID.Seq() > 0 {
+		c.gapEnd = end
+	}
 	c.head.Summary = summary
 	c.setStall(nil)
 }

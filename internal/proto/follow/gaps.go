@@ -1,6 +1,10 @@
 package follow
 
-import "github.com/shardline/shardline/internal/proto/chain"
+import (
+	"slices"
+
+	"github.com/shardline/shardline/internal/proto/chain"
+)
 
 // Gaps has two stamps for each time between a home's terms, oldest first. The home has no record that is later than
 // the first and no later than the second, so a head from such a time was lost in a rollback.
@@ -33,6 +37,23 @@ func (g Gaps) Between(last, next chain.Stamp) (past, lost bool) {
 		}
 	}
 	return past, lost
+}
+
+// Include reports whether one of them has this end.
+func (g Gaps) Include(end chain.Stamp) bool { return slices.Contains(g, uint64(end)) }
+
+// Disown reports whether a head may be of another history, since the last gap had another end when it was told. Hosts
+// whose clocks go back with their disks leave no gap at a lost head, but one before it that the head did not know of.
+func (g Gaps) Disown(head, knownEnd chain.Stamp) bool {
+	if head == 0 || knownEnd == 0 || len(g) == 0 || knownEnd == g.End() {
+		return false
+	}
+	for i := 1; i < len(g); i += 2 {
+		if end := chain.Stamp(g[i]); knownEnd < end && end < head {
+			return true
+		}
+	}
+	return !g.Include(knownEnd)
 }
 
 // Breaks are the places at which a home may have lost records: its gaps and, as in a span, the ends of its epochs.

@@ -1,6 +1,6 @@
 // One watched channel, whose bridge and home the test plays.
 import { create, type MessageInitShape } from "@bufbuild/protobuf";
-import { expect, test } from "vitest";
+import { expect, test, vi } from "vitest";
 import type { Uplink } from "../src/connection/uplink.js";
 import { SpanSchema, WatchedSchema } from "../src/gen/wire_pb.js";
 import type { WatchEvent } from "../src/index.js";
@@ -18,7 +18,8 @@ function describe(event: WatchEvent): string {
 
 function rig() {
   const [events, readers] = [[] as string[], [] as Reader[]];
-  const uplink = { primary: { welcomed: true, send: () => undefined }, grants: {} } as unknown as Uplink;
+  const send = vi.fn();
+  const uplink = { primary: { welcomed: true, send }, grants: {} } as unknown as Uplink;
   const reads = { hasRoom: () => true, start: (_: unknown, reader: Reader) => readers.push(reader) };
   const watches = new Watches(uplink, reads as unknown as Reads, () => undefined);
   const watch = watches.start("club", (event) => events.push(describe(event)), {});
@@ -51,7 +52,7 @@ function rig() {
     reader.end();
     return pass();
   };
-  return { watch, watches, pass, hear, answer };
+  return { watch, watches, pass, hear, answer, send };
 }
 
 test.each([
@@ -79,6 +80,15 @@ test("a head that lay in a gap is reset, although new posts have overtaken it, w
   await hear({ ...place(1, 5, 500), posts: 4 });
   expect(await hear(place(1, 9, 900), { pastGap: [0], lost: [0] })).toEqual([]);
   expect(await answer({ ...resetTo(3), resetPosts: 3n })).toEqual(["reset 3", "head 9"]);
+});
+
+test("the next bridge is told the last gap that a head knew of", async () => {
+  const { watches, pass, hear, send } = rig();
+  await hear(place(1, 4, 400), { gapEnds: { 0: 100n } });
+  await hear(place(1, 5, 500));
+  watches.attached();
+  await pass();
+  expect(send.mock.lastCall).toMatchObject([{ value: { interests: [{ gapEnd: 100n }] } }]);
 });
 
 test("a slow handler is reset if its marker is lost after its check", () => {

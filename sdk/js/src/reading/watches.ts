@@ -27,6 +27,8 @@ interface Channel extends Watched {
   review?: Review;
   /** The head's. */
   stamp: bigint;
+  /** It came with the head, and lets the next bridge tell whether that is of its home's history. */
+  gapEnd?: bigint;
   home?: number;
 }
 
@@ -172,6 +174,7 @@ export class Watches implements Watchlist {
       const head = headOf(channel.name, id, Number(posts[i]), previewsByNumber.get(number));
       const ends = news.ends[shardAt(view(id), 0)] ?? (last?.epoch === head.epoch ? last.ends : undefined);
       [channel.head, channel.stamp] = [withEnds(head, ends), view(id).getBigUint64(0)];
+      if (head.seq > 0) channel.gapEnd = news.gapEnds[shardAt(view(id), 0)] ?? channel.gapEnd;
       if (channel.serial <= news.serial) this.noteAnswer(channel);
       this.tell(channel, undefined);
       if (!last || !pastGap.has(number)) continue;
@@ -209,7 +212,7 @@ export class Watches implements Watchlist {
     Object.assign(channel, { serial, review: channel.appeal.attempt() });
     this.appealed.delete(channel);
     const preview = interests.some(({ watcher }) => watcher.preview);
-    const request = { channel: channel.name, number: channel.number, preview };
+    const request = { channel: channel.name, number: channel.number, preview, gapEnd: channel.gapEnd };
     // An empty channel's head counts too, and 0 would mean none.
     if (channel.asking) return { ...request, had: channel.head ? channel.stamp || 1n : 0n };
     return { ...request, has: channel.stamp, hasEpoch: channel.head?.epoch, stalled: channel.stall !== undefined };
