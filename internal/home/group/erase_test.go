@@ -116,7 +116,13 @@ func TestAnErasureUnderClocksThatWereAheadReachesNoLaterPost(t *testing.T) {
 	c.stop(c.nodes...)
 	c.stepClocks(0)
 	c.start(c.nodes...)
-	if early := answer.Done.ThroughMs - c.save("club", "later", nil).Stamp().UnixMilli(); early >= 0 {
-		t.Errorf("a later post is dated %d ms before the erasure", early)
+	later := newSend("club", "later", nil)
+	ack := c.send(later)
+	if ack.Problem.GetCode() == wire.Code_CODE_EXPIRED {
+		later.Content.ExpiresMs = ack.TimeMs + 20_000
+		ack = c.send(later)
+	}
+	if early := answer.Done.ThroughMs - chain.IDFromBytes(ack.Id).Stamp().UnixMilli(); early >= 0 {
+		t.Errorf("a later post is dated %d ms before the erasure: %v", early, ack)
 	}
 }
