@@ -123,3 +123,14 @@ func TestAReplaceThatComesSecondSaysThatTheMapHasChanged(t *testing.T) {
 		t.Errorf("it gave %v", err)
 	}
 }
+
+func TestAReplaceDoesNotTakeAnothersMovesForItsOwn(t *testing.T) {
+	t.Parallel()
+	running, first := startWhole(t, 5)
+	check(t, first.Change(t.Context(), moveAll("bridge-2", "bridge-3"), quietly))
+	err := folderOf(t, running).ReplaceBridge(t.Context(), "bridge-2", "bridge-4", quietly)
+	if err == nil || !strings.Contains(err.Error(), "another command has changed the map") {
+		t.Fatalf("it gave %v", err)
+	}
+	check(t, folderOf(t, running).ReplaceBridge(t.Context(), "bridge-2", "bridge-3", quietly))
+}

@@ -31,6 +31,9 @@ func (n *Network) ReplaceBridge(ctx context.Context, old, successor string, say 
 		}
 		return n.withNewsSince(opened, err)
 	}
+	if n.givenToAnother(opened, *n.Map.Named(old), successor) {
+		return n.withNewsSince(opened, fmt.Errorf("nothing was changed: %q is already being replaced, and not by %q", old, successor))
+	}
 	deleted := false
 	if survey.Of(old).Status == nil {
 		err = n.Change(ctx, Replace(old, successor), say)
@@ -41,6 +44,14 @@ func (n *Network) ReplaceBridge(ctx context.Context, old, successor string, say 
 		say(fmt.Sprintf("%s may still have messages in its data folder: wipe that before you give up its disk", old))
 	}
 	return err
+}
+
+// givenToAnother reports whether a replace that the folder had not seen has taken a bridge's seats, and given the successor none of them.
+func (n *Network) givenToAnother(opened *netmap.Map, old netmap.Bridge, successor string) bool {
+	had := opened.ShardsOf(old.Name)
+	// Healing may have given it seats of which the folder knows nothing.
+	inherited := func(shard uint32) bool { return len(had) == 0 || slices.Contains(had, shard) }
+	return n.Map.IsLeaving(old.Key) && !opened.IsLeaving(old.Key) && !slices.ContainsFunc(n.Map.ShardsOf(successor), inherited)
 }
 
 func (n *Network) replaceRunning(ctx context.Context, survey Survey, old netmap.Bridge, successor string, say func(string)) (deleted bool, err error) {
