@@ -67,6 +67,12 @@ func (p *pastTerms) add(shard uint32, more ...marks.Mark) {
 
 func sameTerm(a, b marks.Mark) bool { return a.Epoch == b.Epoch && a.Term == b.Term }
 
+func (p *pastTerms) of(shard uint32) []marks.Mark {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.byShard[shard]
+}
+
 func (p *pastTerms) all() map[uint32][]marks.Mark {
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -11,34 +11,43 @@ import (
 // A later copy that the operator is shown, and passes over, is not among them: that is how a shard is set back on purpose.
 func (s Survey) unheardBy(draft, before *netmap.Map, number uint32) (unheard netmap.Unheard) {
 	was, holders := before.Shards[number], s.Holders(before, number)
+	forced := draft.Shards[number]
 	unseated := slices.DeleteFunc(slices.Clone(draft.Bridges), func(b netmap.Bridge) bool { return draft.HasSeat(b.Name, number) })
 	for _, b := range unseated {
 		held, _ := s.copyAt(b.Name, number)
 		silentHolder := s.Of(b.Name).Status == nil && (before.HasSeat(b.Name, number) || slices.Contains(holders[:], b.Name))
 		if was.Contested && (silentHolder || held.Index > 0) {
-			unheard = unheard.With(b.Key, was.Forced)
+			unheard = unheard.With(b.Key, was.Forced).Spanning(0, forced.Epoch)
 		} else if silentHolder {
-			unheard = unheard.With(b.Key, draft.Version)
+			unheard = unheard.With(b.Key, draft.Version).Spanning(was.Epoch-min(forced.Unbegun, was.Epoch), forced.Epoch)
 		}
 	}
-	// Those that an earlier force has missed may not have handed everything in yet.
-	for _, b := range unseated {
-		if held, _ := s.copyAt(b.Name, number); was.Unheard.Has(b.Key) && (s.Of(b.Name).Status == nil || held.Index > 0) {
-			unheard = unheard.With(b.Key, was.Unheard.Since)
+	// Those that an earlier force has missed may not have handed everything in yet, even if this one seats them.
+	for _, b := range draft.Bridges {
+		held, _ := s.copyAt(b.Name, number)
+		keepsCopy := held.Index > 0 && !draft.HasSeat(b.Name, number)
+		if was.Unheard.Has(b.Key) && (s.Of(b.Name).Status == nil || keepsCopy || s.owes(before, b, number)) {
+			unheard = unheard.With(b.Key, was.Unheard.Since).Spanning(was.Unheard.From, was.Unheard.Until)
 		}
 	}
 	return unheard
 }
 
-// owedShards lists those to which a bridge that answers may still have posts to hand in.
+// owes reports whether a bridge that answers may still have posts to hand in to a shard.
+func (s Survey) owes(m *netmap.Map, b netmap.Bridge, number uint32) bool {
+	status, shard := s.Of(b.Name).Status, &m.Shards[number]
+	if status == nil || !shard.Unheard.Has(b.Key) {
+		return false
+	} else if epoch, told := status.HandedIn[number]; told {
+		return epoch != shard.Epoch
+	}
+	held, known := s.copyAt(b.Name, number)
+	return !known || held.Index > 0 && held.Epoch < shard.Epoch
+}
+
 func (s Survey) owedShards(m *netmap.Map, b netmap.Bridge) (owed []uint32) {
-	status := s.Of(b.Name).Status
 	for number := range uint32(len(m.Shards)) {
-		shard := &m.Shards[number]
-		if status == nil || !shard.Unheard.Has(b.Key) || status.HandedIn[number] == shard.Epoch {
-			continue
-		}
-		if held, known := s.copyAt(b.Name, number); !known || held.Index > 0 && held.Epoch < shard.Epoch {
+		if s.owes(m, b, number) {
 			owed = append(owed, number)
 		}
 	}

@@ -31,6 +31,7 @@ func TestABridgeIsNotRetiredWhileItHasPostsToHandIn(t *testing.T) {
 	}{
 		"under way":                 {&bridge.Status{Copies: stranded}, retired, true},
 		"done for an earlier epoch": {&bridge.Status{Copies: stranded, HandedIn: map[uint32]uint32{0: 1}}, retired, true},
+		"from a damaged-N folder":   {&bridge.Status{Copies: map[uint32]replica.Copy{}, HandedIn: map[uint32]uint32{0: 0}}, retired, true},
 		"with its store closed":     {&bridge.Status{}, retired, true},
 		"done":                      {&bridge.Status{Copies: stranded, HandedIn: map[uint32]uint32{0: 2}}, retired, false},
 		"without a copy":            {&bridge.Status{Copies: map[uint32]replica.Copy{}}, retired, false},
@@ -39,6 +40,19 @@ func TestABridgeIsNotRetiredWhileItHasPostsToHandIn(t *testing.T) {
 	} {
 		if err := (Survey{{Name: old.Name, Status: c.status}}).checkHandedIn(m, c.draft); (err != nil) != c.refused {
 			t.Errorf("%s: the error is %v", name, err)
+		}
+	}
+}
+
+func TestAForceThatSeatsABridgeLetsItHandInWhatAnEarlierOneMissed(t *testing.T) {
+	old := netmap.Bridge{Name: "old", Key: identity.Key{1}}
+	missed := netmap.Unheard{}.With(old.Key, 5).Spanning(1, 2)
+	before := &netmap.Map{Bridges: []netmap.Bridge{old}, Shards: []netmap.Shard{{Epoch: 2, Unheard: missed}}}
+	draft := &netmap.Map{Bridges: before.Bridges, Shards: []netmap.Shard{{Epoch: 3, Seats: [3]string{"old"}}}}
+	for handedIn, want := range map[uint32]netmap.Unheard{0: missed, 2: {}} {
+		survey := Survey{{Name: old.Name, Status: &bridge.Status{HandedIn: map[uint32]uint32{0: handedIn}}}}
+		if got := survey.unheardBy(draft, before, 0); got != want {
+			t.Errorf("after a hand-in to epoch %d, the force names %+v", handedIn, got)
 		}
 	}
 }

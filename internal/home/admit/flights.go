@@ -72,16 +72,7 @@ func (d *Desk) take(t *ticket, judge apply.Judge) (*flight, error) {
 		d.answer(t, apply.Outcome{Problem: late.Problem, TimeMs: late.TimeMs}, nil)
 		return nil, nil
 	}
-	outcome, err := judge.Repeat(send)
-	if err == nil && !outcome.Decided() {
-		outcome, err = judge.HeldKey(name)
-	}
-	// A deleted message may have been this very send, so nothing shows that its other attempts were not saved.
-	if outcome.Problem.GetCode() == wire.Code_CODE_KEY_REUSED && len(outcome.Problem.Deleted) == 0 {
-		outcome.TimeMs = d.unsavedThroughMs()
-		// The sender may ask until that time has passed a lost attempt's, and in a quiet shard nothing else moves it.
-		d.log.WantTime(judge.Now.UnixMilli() - vouchLag.Milliseconds())
-	}
+	outcome, err := d.judgeKey(send, judge)
 	var target apply.Name
 	if err == nil && !outcome.Decided() && send.Deletes() {
 		outcome, target, err = d.judgeDeletion(send, judge)
@@ -116,6 +107,27 @@ func (d *Desk) take(t *ticket, judge apply.Judge) (*flight, error) {
 		return nil, nil
 	}
 	return d.launch(t, target, judge.Now), nil
+}
+
+// judgeKey decides an attempt whose send key is in use.
+func (d *Desk) judgeKey(send *wire.Content, judge apply.Judge) (apply.Outcome, error) {
+	// A deletion is a repeat only if it names the same ID as the record does.
+	if send.Deletes() {
+		if err := judge.FollowAliases(send, d.log.Progress().Ends); err != nil {
+			return apply.Outcome{}, err
+		}
+	}
+	outcome, err := judge.Repeat(send)
+	if err == nil && !outcome.Decided() {
+		outcome, err = judge.HeldKey(apply.NameOf(send))
+	}
+	// A deleted message may have been this very send, so nothing shows that its other attempts were not saved.
+	if outcome.Problem.GetCode() == wire.Code_CODE_KEY_REUSED && len(outcome.Problem.Deleted) == 0 {
+		outcome.TimeMs = d.unsavedThroughMs()
+		// The sender may ask until that time has passed a lost attempt's, and in a quiet shard nothing else moves it.
+		d.log.WantTime(judge.Now.UnixMilli() - vouchLag.Milliseconds())
+	}
+	return outcome, err
 }
 
 func (d *Desk) join(f *flight, t *ticket) {

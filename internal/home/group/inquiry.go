@@ -3,6 +3,7 @@ package group
 import (
 	"context"
 
+	"github.com/shardline/shardline/internal/home/marks"
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/link"
@@ -39,7 +40,11 @@ func (h *Host) answerInquiry(l *link.Link, shard uint32) {
 	defer context.AfterFunc(h.ctx, l.Close)()
 	answer := &savepb.Recollection{Mark: h.config.Mark(shard).Encode(), SeatRecord: h.recordOf(shard), Wall: uint64(chain.StampAt(h.config.Clock()))}
 	answer.RolledBack = h.config.RolledBack != nil && h.config.RolledBack(shard)
-	answer.TakesStranded = h.inviteStranded(l.Remote, shard)
+	if answer.TakesStranded = h.inviteStranded(l.Remote, shard); answer.TakesStranded != nil {
+		for _, term := range h.termsOf(shard) {
+			answer.Terms = append(answer.Terms, term.Encode())
+		}
+	}
 	l.Send(wire.Group(savepb.Encode(&savepb.Packet{Shard: shard, Kind: &savepb.Packet_Recollection{Recollection: answer}})))
 	if answer.TakesStranded != nil {
 		h.takeStranded(l, shard)
@@ -47,6 +52,13 @@ func (h *Host) answerInquiry(l *link.Link, shard uint32) {
 	}
 	// The asker closes the link, once it has that.
 	_, _ = readPacket(l, deadTime)
+}
+
+func (h *Host) termsOf(shard uint32) []marks.Mark {
+	if h.config.Terms == nil {
+		return nil
+	}
+	return h.config.Terms(shard)
 }
 
 // recordOf returns the newest seat record that this bridge has of a shard, or nil.

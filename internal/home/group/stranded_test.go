@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/home/store"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/identity"
@@ -27,7 +28,7 @@ func strand(t *testing.T, saveMore func(*cluster)) (c *cluster, away []*node) {
 	c.forceOnto(c.nodes[0], c.nodes[3], c.nodes[4])
 	c.publish(func(m *netmap.Map) {
 		for _, n := range away {
-			m.Shards[0].Unheard = m.Shards[0].Unheard.With(identity.Of(n.key), 1000)
+			m.Shards[0].Unheard = m.Shards[0].Unheard.With(identity.Of(n.key), 1000).Spanning(0, 1)
 		}
 	})
 	return c, away
@@ -96,34 +97,88 @@ func TestNoStrandedPostReturnsThatWasDeletedOrErased(t *testing.T) {
 	}
 }
 
-// See journal/bugs/force-returned-post-escapes-deletion.md.
+func (c *cluster) tryDeleting(id chain.ID, user string) *wire.Ack {
+	send := deletionOf(id)
+	send.Epoch, send.Content.User, send.Content.Moderates = c.netmap.EpochOf("club"), user, user == "moderator"
+	return c.send(send)
+}
+
+func (c *cluster) awaitTexts(want ...string) {
+	c.t.Helper()
+	c.await(fmt.Sprintf("the channel to have %q", want), func() bool { return slices.Equal(c.texts(), want) })
+}
+
 func TestAStrandedPostIsDeletedByTheIDOfItsAck(t *testing.T) {
 	t.Parallel()
-	var early, late chain.ID
-	c, away := strand(t, func(c *cluster) { early, late = c.saveAs("ada", "early"), c.saveAs("ada", "late") })
-	tryDeleting := func(id chain.ID) {
-		send := deletionOf(id)
-		send.Epoch = c.netmap.EpochOf("club")
-		c.send(send)
-	}
-	tryDeleting(early)
+	var one, other chain.ID
+	c, away := strand(t, func(c *cluster) { one, other = c.saveAs("ada", "one"), c.saveAs("ada", "other") })
+	c.saveAs("bob", "in their place")
 	c.start(away...)
-	c.await("the posts", func() bool { return slices.Contains(c.texts(), "late") })
-	tryDeleting(late)
-	left := c.texts()
-	for _, record := range c.history(c.nodes[3], "club")[1:] {
-		if record.Kind() == wire.Kind_KIND_POST {
-			c.delete(record.ID())
-		}
+	c.wantAfterHandIn(away, "shared", "in their place", "one", "other")
+	if ack := c.tryDeleting(one, "bob"); ack.Problem.GetCode() != wire.Code_CODE_DENIED {
+		t.Errorf("another user's deletion got %v", ack)
 	}
+	if first, repeat := c.tryDeleting(one, "ada"), c.tryDeleting(one, "ada"); first.Problem != nil || !slices.Equal(first.Id, repeat.Id) {
+		t.Errorf("the author's deletion got %v, and its repeat %v", first, repeat)
+	}
+	// Aliases outlast the leader that has made them, and another force.
+	for _, n := range []*node{c.nodes[0], c.nodes[3], c.nodes[4]} {
+		c.await("the aliases", func() bool {
+			return len(slices.DeleteFunc(n.tombstones(), func(t apply.Tombstone) bool { return !t.IsTrace() })) >= 2
+		})
+	}
+	leader := c.awaitLeader()
+	survivors := slices.DeleteFunc([]*node{c.nodes[0], c.nodes[3], c.nodes[4]}, func(n *node) bool { return n == leader })
+	c.stop(c.nodes...)
+	leader.dir = t.TempDir()
+	c.forceOnto(append(survivors, leader)...)
+	if ack := c.tryDeleting(other, "moderator"); ack.Problem != nil {
+		t.Errorf("the moderator's deletion got %v", ack)
+	}
+	c.awaitTexts("shared", "in their place")
+}
+
+// See journal/bugs/force-returned-post-escapes-deletion.md.
+func TestAStrandedPostCanBeDeletedBeforeItReturns(t *testing.T) {
+	t.Parallel()
+	var id chain.ID
+	c, away := strand(t, func(c *cluster) { id = c.saveAs("ada", "early") })
+	if ack := c.tryDeleting(id, "moderator"); ack.Problem.GetCode() == wire.Code_CODE_INVALID {
+		t.Skipf("expected to fail: %v", ack.Problem)
+	}
+	c.start(away...)
 	c.wantAfterHandIn(away, "shared")
-	if len(left) > 1 {
-		t.Skipf("expected to fail: only their new IDs delete %q", left[1:])
+}
+
+func TestStrandedPostsOutlastTheCopyThatHadThem(t *testing.T) {
+	t.Parallel()
+	seat := func(c *cluster, n *node, forces uint32) {
+		c.publish(func(m *netmap.Map) {
+			m.Shards[0].Seats[2], m.Shards[0].Since[2] = n.name, m.Version
+			m.Shards[0].Epoch += forces
+		})
+	}
+	for name, loseCopy := range map[string]func(*cluster, *node){
+		"damage":              func(_ *cluster, n *node) { n.wreck() },
+		"a seat that moves":   func(c *cluster, n *node) { seat(c, n, 0) },
+		"a seat from a force": func(c *cluster, n *node) { seat(c, n, 1) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, away := strand(t, func(c *cluster) {
+				c.saveAs("ada", "first")
+				c.delete(c.saveAs("ada", "deleted"))
+				c.saveAs("ada", "second")
+			})
+			loseCopy(c, away[0])
+			c.start(away[0])
+			c.wantAfterHandIn(away[:1], "shared", "first", "second")
+		})
 	}
 }
 
-// See journal/bugs/stranded-posts-return-out-of-order.md.
-func TestAStrandedPostComesBeforeItsSendersLaterOne(t *testing.T) {
+// No node in reach has the first post when the second is saved. See journal/bugs/stranded-posts-return-out-of-order.md.
+func TestAStrandedPostComesBeforeALaterOneOfASenderThatHasForgottenIt(t *testing.T) {
 	t.Parallel()
 	c, away := strand(t, func(c *cluster) { c.saveAs("ada", "first") })
 	c.saveAs("ada", "second")

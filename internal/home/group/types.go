@@ -61,6 +61,8 @@ type Config struct {
 	Order func(shard uint32) replica.Order
 	// Mark returns how far the bridge knows any shard to have committed. It may be nil.
 	Mark func(shard uint32) marks.Mark
+	// Terms returns a mark of each of a shard's latest terms. It may be nil.
+	Terms func(shard uint32) []marks.Mark
 	// RolledBack reports whether the bridge has proof that a shard was rolled back in its present epoch. It may be nil.
 	RolledBack func(shard uint32) bool
 	// Undone reports a committed entry that a shard has gone on without. It must return quickly, and may be nil.

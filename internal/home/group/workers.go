@@ -130,6 +130,9 @@ func (s *seat) run(job stateJob) error {
 		return nil
 	}
 	if job.rebuild != nil {
+		if !s.keepStranded(job.rebuild) {
+			return nil
+		}
 		progress, err := s.disk.Rebuild(job.rebuild)
 		if err == nil {
 			err = s.dropSpare(job.rebuild)

@@ -51,6 +51,12 @@ func (m Mark) Contradicts(other Mark) bool {
 	return m.Index >= other.TermStart
 }
 
+// Replaces reports whether a later term had begun by the place of an entry that a seat has logged. A mark that contradicts
+// what that seat has applied shows nothing, since it is of a history that a rollback has lost.
+func (m Mark) Replaces(term, index uint64, applied Mark) bool {
+	return m.Epoch == applied.Epoch && !m.Contradicts(applied) && m.Term > term && m.TermStart != 0 && m.TermStart <= index
+}
+
 func (m Mark) String() string { return fmt.Sprintf("entry %d of term %d", m.Index, m.Term) }
 
 // Encode is the mark as bridges tell it to each other.

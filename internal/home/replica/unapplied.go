@@ -49,12 +49,11 @@ func (rc *rollCall) knowsCommitted(entry *raftpb.Entry) bool {
 		covers(marks.Mark{Epoch: witnessed.Epoch, Term: witnessed.Term, Index: witnessed.Index})
 }
 
-// knowsReplaced reports whether a later term had begun by an entry's place. It passes over a mark that contradicts what
-// this seat has applied, which is of a history that a rollback has lost.
+// knowsReplaced reports whether a later term had begun by an entry's place.
 func (rc *rollCall) knowsReplaced(entry *raftpb.Entry) bool {
 	applied := marks.Of(rc.disk.hard.Epoch, rc.disk.progress)
 	return slices.ContainsFunc(rc.order.Marks, func(m marks.Mark) bool {
-		return m.Epoch == applied.Epoch && !m.Contradicts(applied) && m.Term > entry.GetTerm() && m.TermStart != 0 && m.TermStart <= entry.GetIndex()
+		return m.Replaces(entry.GetTerm(), entry.GetIndex(), applied)
 	})
 }
 

@@ -127,7 +127,20 @@ func (s *Shard) harvestFrom(ctx context.Context, m *netmap.Map, paths []string, 
 	found, err := s.remainsIn(ctx, paths)
 	if err != nil {
 		return err
-	} else if s.store.folder.spaceAfter(2*found.bytes) != savepb.Space_SPACE_AMPLE {
+	}
+	return s.withRemains(ctx, m, found, func(scratch *Shard) error {
+		return scratch.EachTombstone(func(t apply.Tombstone) error {
+			if !wanted[t.Message.ID()] {
+				return nil
+			}
+			return Deletions{s}.Add(t)
+		})
+	})
+}
+
+// withRemains puts a copy together in a scratch database, with its send keys and the deletions in its log.
+func (s *Shard) withRemains(ctx context.Context, m *netmap.Map, found *remains, use func(scratch *Shard) error) error {
+	if s.store.folder.spaceAfter(2*found.bytes) != savepb.Space_SPACE_AMPLE {
 		return errNoRoom
 	}
 	return s.inScratch(m, func(scratch *Shard) error {
@@ -137,11 +150,6 @@ func (s *Shard) harvestFrom(ctx context.Context, m *netmap.Map, paths []string, 
 		if err := cmp.Or(scratch.Prove(ctx), Deletions{scratch}.AddLogged(math.MaxUint32)); err != nil {
 			return err
 		}
-		return scratch.EachTombstone(func(t apply.Tombstone) error {
-			if !wanted[t.Message.ID()] {
-				return nil
-			}
-			return Deletions{s}.Add(t)
-		})
+		return use(scratch)
 	})
 }

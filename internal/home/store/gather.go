@@ -76,7 +76,16 @@ func (s *Shard) gathers(key []byte) bool {
 }
 
 // bestRemains returns those with the latest copy of the shard, or nil.
-func (s *Shard) bestRemains(ctx context.Context, m *netmap.Map) (best *remains, err error) {
+func (s *Shard) bestRemains(ctx context.Context, m *netmap.Map) (*remains, error) {
+	all, err := s.allRemains(ctx, m)
+	if len(all) == 0 {
+		return nil, err
+	}
+	return slices.MaxFunc(all, func(a, b *remains) int { return cmp.Or(cmp.Compare(a.whole, b.whole), cmp.Compare(a.newest, b.newest)) }), nil
+}
+
+// allRemains returns those of each folder that has something of the shard.
+func (s *Shard) allRemains(ctx context.Context, m *netmap.Map) (all []*remains, _ error) {
 	files, byFolder := s.store.folder.fs, map[string][]string{}
 	for _, path := range s.store.folder.asideFiles(m) {
 		byFolder[files.PathDir(path)] = append(byFolder[files.PathDir(path)], path)
@@ -89,11 +98,11 @@ func (s *Shard) bestRemains(ctx context.Context, m *netmap.Map) (best *remains, 
 		if names, _ := files.List(dir); slices.ContainsFunc(names, func(name string) bool { return name != epochsName && !strings.HasSuffix(name, ".sst") }) {
 			r.whole = 1
 		}
-		if r.newest > 0 && (best == nil || cmp.Or(cmp.Compare(r.whole, best.whole), cmp.Compare(r.newest, best.newest)) > 0) {
-			best = r
+		if r.newest > 0 {
+			all = append(all, r)
 		}
 	}
-	return best, nil
+	return all, nil
 }
 
 func (s *Shard) remainsIn(ctx context.Context, paths []string) (*remains, error) {

@@ -1,15 +1,19 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/shardline/shardline/internal/home/apply"
+	"github.com/shardline/shardline/internal/home/marks"
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
 // A leader saves a page's posts one after another, and must answer before its link counts as stalled.
@@ -20,78 +24,160 @@ const (
 
 var errPageFull = errors.New("the page is full")
 
-// Stranded reads the posts of a former seat's data that a later epoch may lack, each channel's in their order.
-// It holds nothing open between pages.
+// Stranded reads the posts of a shard's old copies that a later epoch may lack, each channel's in their order.
 type Stranded struct {
-	shard   *Shard
-	mayLack func(chain.ID) bool
-	// next is the key of the first record that has yet to be read, or nil.
-	next []byte
-	// logged are those that the seat has only in its log.
-	logged []*savepb.StrandedPost
+	// Witnessed is the last entry that the bridge's seat is known to have applied.
+	Witnessed replica.Witnessed
+	// Terms are what bridges remember of the shard's commits.
+	Terms   []marks.Mark
+	MayLack func(chain.ID) bool
+	// Take gets each page, while nothing of the store is held open.
+	Take func([]*savepb.StrandedPost) error
 }
 
-// Stranded begins such a reading. witnessed is the last entry that the seat is known to have applied.
-func (s *Store) Stranded(number uint32, witnessed replica.Witnessed, mayLack func(chain.ID) bool) (*Stranded, error) {
-	r := &Stranded{shard: s.shard(number), mayLack: mayLack}
-	r.next, _ = r.shard.bounds(kindRecord)
-	runs, err := r.shard.mayHaveSaved(witnessed)
-	for _, added := range runs {
-		for seq := added.Run.After() + 1; err == nil && seq <= added.Run.Through(); seq++ {
-			r.logged, err = r.appendIfStranded(r.logged, added.Channel, added.Run.Record(seq))
+// InCopy reads a former seat's data. It fails if that has a damaged table, or has been set aside for one meanwhile.
+func (r Stranded) InCopy(ctx context.Context, s *Store, number uint32) error {
+	shard := s.shard(number)
+	began, err := s.Copy(number)
+	if err != nil {
+		return err
+	}
+	whole := func() error {
+		rots, rotsErr := shard.Rots()
+		held, err := s.Copy(number)
+		if held.Index == 0 || held != began || slices.ContainsFunc(rots, Rot.HasRecords) {
+			return ErrRotten
+		}
+		return cmp.Or(err, rotsErr)
+	}
+	take := r.Take
+	r.Take = func(page []*savepb.StrandedPost) error {
+		if err := whole(); err != nil {
+			return err
+		}
+		return take(page)
+	}
+	return cmp.Or(r.read(ctx, shard, shard.Tombstones), whole())
+}
+
+// InAsides reads what is sound in each folder of damaged data, the earliest copy first.
+func (r Stranded) InAsides(ctx context.Context, s *Store, m *netmap.Map, number uint32) error {
+	live, mayLack := s.shard(number), r.MayLack
+	// A folder can be from before an earlier force, which gave its posts up on purpose.
+	r.MayLack = func(id chain.ID) bool { return id.Epoch() >= m.Shards[number].Unheard.From && mayLack(id) }
+	all, err := live.allRemains(ctx, m)
+	if err != nil {
+		return err
+	}
+	slices.SortFunc(all, func(a, b *remains) int { return cmp.Compare(a.newest, b.newest) })
+	for _, found := range all {
+		if found.whole == 0 && found.newest == 1 {
+			continue // Another shard's log shared a table with this one's.
+		}
+		err := live.withRemains(ctx, m, found, func(scratch *Shard) error {
+			return r.read(ctx, scratch, func(name apply.Name) ([]apply.Tombstone, error) {
+				then, thenErr := scratch.Tombstones(name)
+				now, err := live.Tombstones(name)
+				return append(then, now...), cmp.Or(err, thenErr)
+			})
+		})
+		if err != nil {
+			return err
 		}
 	}
-	return r, err
+	return nil
+}
+
+func (r Stranded) read(ctx context.Context, from *Shard, tombstones func(apply.Name) ([]apply.Tombstone, error)) error {
+	logged, err := from.mayHaveSaved(r.Witnessed, r.Terms)
+	if err = cmp.Or(err, Deletions{from}.AddLogged(math.MaxUint32)); err != nil {
+		return err
+	}
+	page := strandedPage{Stranded: r, judge: apply.Judge{Tombstones: tombstones}}
+	for next, _ := from.bounds(kindRecord); next != nil && err == nil; {
+		first := next
+		next = nil
+		err = from.eachRecordFrom(ctx, first, func(channel string, record chain.Record) error {
+			if page.isFull() {
+				next = from.keyOf(channel, record.ID())
+				return errPageFull
+			}
+			return page.offer(channel, record)
+		})
+		if err == nil || errors.Is(err, errPageFull) {
+			err = page.flush()
+		}
+	}
+	for _, added := range logged {
+		for seq := added.Run.After() + 1; err == nil && seq <= added.Run.Through(); seq++ {
+			if err = page.offer(added.Channel, added.Run.Record(seq)); err == nil && page.isFull() {
+				err = page.flush()
+			}
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return page.flush()
 }
 
 // mayHaveSaved returns what the rest of the log saves. A follower hears of a commit after the ack, and a power cut
-// sets the witness back, so only the entries that the witness shows to have been replaced are left out.
-func (s *Shard) mayHaveSaved(witnessed replica.Witnessed) ([]apply.ChannelRun, error) {
+// sets the witness back, so only the entries that the witness or a mark shows to have been replaced are left out.
+func (s *Shard) mayHaveSaved(witnessed replica.Witnessed, terms []marks.Mark) ([]apply.ChannelRun, error) {
 	s.changing.Lock()
 	defer s.changing.Unlock()
-	epoch, _, epochErr := s.store.Holds(s.number)
-	entry, err := s.store.get(s.store.db, s.logKey(witnessed.Index))
-	if err = errors.Join(err, epochErr); err != nil {
+	applied, rest, err := s.restOfLog()
+	if err != nil {
 		return nil, err
 	}
-	if epoch == witnessed.Epoch && len(entry) >= 8 && binary.BigEndian.Uint64(entry) < witnessed.Term {
-		return s.unappliedBelow(epoch+1, witnessed.Index)
+	for _, entry := range rest {
+		otherWitnessed := applied.Epoch == witnessed.Epoch && entry.Index == witnessed.Index && entry.Term < witnessed.Term
+		if otherWitnessed || slices.ContainsFunc(terms, func(m marks.Mark) bool { return m.Replaces(entry.Term, entry.Index, applied) }) {
+			return s.unappliedBelow(applied.Epoch+1, entry.Index)
+		}
 	}
-	return s.unapplied(epoch + 1)
+	return s.unapplied(applied.Epoch + 1)
 }
 
-func (r *Stranded) appendIfStranded(posts []*savepb.StrandedPost, channel string, record chain.Record) ([]*savepb.StrandedPost, error) {
-	if !r.mayLack(record.ID()) {
-		return posts, nil
+// restOfLog returns how far the copy is applied, and the places of the entries that follow. The state must stand still.
+func (s *Shard) restOfLog() (applied marks.Mark, rest []replica.Position, err error) {
+	var progress savepb.Progress
+	epoch, _, err := s.store.Holds(s.number)
+	if err = cmp.Or(err, s.read(s.store.db, kindProgress, &progress)); err != nil {
+		return applied, nil, err
 	}
-	if send, err := (apply.Judge{Tombstones: r.shard.Tombstones}).SendAgain(channel, record); send == nil {
-		return posts, err
-	}
-	return append(posts, &savepb.StrandedPost{Channel: channel, Record: slices.Clone(record)}), nil
+	err = s.store.scan(s.store.db, s.logKey(progress.Index+1), s.logKey(math.MaxUint64), func(key, value []byte) (bool, error) {
+		rest = append(rest, replica.Position{Term: binary.BigEndian.Uint64(value), Index: binary.BigEndian.Uint64(key[prefixBytes:])})
+		return true, nil
+	})
+	return marks.Of(epoch, &progress), rest, err
 }
 
-// Next returns no posts only at the end.
-func (r *Stranded) Next(ctx context.Context) (page []*savepb.StrandedPost, err error) {
-	if from := r.next; from != nil {
-		r.next = nil
-		err = r.shard.eachRecordFrom(ctx, from, func(channel string, record chain.Record) (err error) {
-			if isFull(page) {
-				r.next = r.shard.keyOf(channel, record.ID())
-				return errPageFull
-			}
-			page, err = r.appendIfStranded(page, channel, record)
-			return err
-		})
-	}
-	if err != nil && !errors.Is(err, errPageFull) {
-		return nil, err
-	}
-	for ; len(r.logged) > 0 && !isFull(page); r.logged = r.logged[1:] {
-		page = append(page, r.logged[0])
-	}
-	return page, nil
+type strandedPage struct {
+	Stranded
+	judge apply.Judge
+	posts []*savepb.StrandedPost
 }
 
-func isFull(page []*savepb.StrandedPost) bool {
-	return len(page) == strandedPagePosts || (&savepb.StrandedPosts{All: page}).SizeVT() >= strandedPageBytes
+func (p *strandedPage) offer(channel string, record chain.Record) error {
+	if !p.MayLack(record.ID()) {
+		return nil
+	}
+	send, err := p.judge.SendAgain(channel, record)
+	if send != nil {
+		p.posts = append(p.posts, &savepb.StrandedPost{Channel: channel, Record: slices.Clone(record)})
+	}
+	return err
+}
+
+func (p *strandedPage) isFull() bool {
+	return len(p.posts) == strandedPagePosts || (&savepb.StrandedPosts{All: p.posts}).SizeVT() >= strandedPageBytes
+}
+
+func (p *strandedPage) flush() error {
+	posts := p.posts
+	if p.posts = nil; len(posts) == 0 {
+		return nil
+	}
+	return p.Take(posts)
 }

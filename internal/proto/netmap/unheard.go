@@ -13,6 +13,21 @@ type Unheard struct {
 	Signers [2 * Seats]uint32 `json:"signers"`
 	// Since is the map version of the first force that any of them has missed.
 	Since uint64 `json:"since"`
+	// Their posts are of the epochs from From up to, but without, Until. Forces of releases before 0.8.3 have neither.
+	From  uint32 `json:"from,omitempty"`
+	Until uint32 `json:"until,omitempty"`
+}
+
+// Spans reports whether they may have posts that were acknowledged in an epoch.
+func (u Unheard) Spans(epoch uint32) bool { return u.From <= epoch && epoch < u.Until }
+
+// Spanning widens the epochs to take in some more.
+func (u Unheard) Spanning(from, until uint32) Unheard {
+	if u.Until > 0 {
+		from = min(from, u.From)
+	}
+	u.From, u.Until = from, max(until, u.Until)
+	return u
 }
 
 // Has reports whether a bridge is one of them.

@@ -408,6 +408,8 @@ var tales = []tale{
 	{"a rollback that reaches nobody", check.Evidence, func(s *story) { s.window(record.Forced, 50, 60).SameEpoch = true }},
 	{"a repeated force that keeps what the first had acknowledged", "", func(s *story) { s.forceTwice(5) }},
 	{"a repeated force that loses what the first had acknowledged", check.Survives, func(s *story) { s.forceTwice(4, 3) }},
+	{"a force that loses the last post", "", func(s *story) { s.fork(3); s.window(record.Forced, 3.5, 9) }},
+	{"a post that its bridges have not handed in", check.Survives, func(s *story) { s.fork(3); s.window(record.Forced, 3.5, 9).Returned = true }},
 	{"a restore that lacks what the backup had", check.Survives, func(s *story) { s.fork(3); s.window(record.Forced, 6, 9) }},
 }
 

@@ -25,6 +25,7 @@ func (c *checker) checkChannel(ch *channel) {
 	for _, m := range ch.byID {
 		c.checkOrigin(m)
 	}
+	c.checkHandedIn(ch)
 	head, calm := ch.final().ackedBefore(never), c.lastOutage(ch.name)
 	if head > 0 && !slices.ContainsFunc(c.Queries, func(q *record.Query) bool {
 		unbounded := q.After == "" && q.Before == "" && q.Since == 0 && q.Until == 0 && q.Limit == 0
@@ -32,6 +33,23 @@ func (c *checker) checkChannel(ch *channel) {
 		return q.Channel == ch.name && q.Outcome == record.OK && unbounded && reaches && q.Began >= calm
 	}) {
 		c.breach(Survives, "%s was not read whole after the last outage up to #%d, which was acknowledged", ch.name, head)
+	}
+}
+
+// checkHandedIn wants every acknowledged post in the end, if the bridges that each force gave up have come back.
+func (c *checker) checkHandedIn(ch *channel) {
+	forces := c.windows(record.Forced, ch.name)
+	if len(forces) == 0 || slices.ContainsFunc(forces, func(w *record.Window) bool { return !w.Returned }) {
+		return
+	}
+	kept := map[*record.Post]bool{}
+	for _, m := range ch.final().messages {
+		kept[m.post] = true
+	}
+	for _, m := range ch.byID {
+		if m.acked != never && !kept[m.post] {
+			c.breach(Survives, "%s #%d was acknowledged at %v, and was not saved again when its bridges returned", ch.name, m.Seq, m.acked)
+		}
 	}
 }
 

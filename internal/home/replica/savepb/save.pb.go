@@ -1359,8 +1359,10 @@ func (x *Vouch) GetMayExpire() uint64 {
 type Recollection struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Set by the shard's leader, for a bridge that the last force has not heard.
-	TakesStranded *Progress  `protobuf:"bytes,80,opt,name=takes_stranded,json=takesStranded,proto3" json:"takes_stranded,omitempty"`
-	Mark          *ShardMark `protobuf:"bytes,1,opt,name=mark,proto3" json:"mark,omitempty"`
+	TakesStranded *Progress `protobuf:"bytes,80,opt,name=takes_stranded,json=takesStranded,proto3" json:"takes_stranded,omitempty"`
+	// With that: a mark of each of the shard's latest terms.
+	Terms []*ShardMark `protobuf:"bytes,81,rep,name=terms,proto3" json:"terms,omitempty"`
+	Mark  *ShardMark   `protobuf:"bytes,1,opt,name=mark,proto3" json:"mark,omitempty"`
 	// The newest that it has, if it runs a seat or a learner.
 	SeatRecord *SeatRecord `protobuf:"bytes,2,opt,name=seat_record,json=seatRecord,proto3" json:"seat_record,omitempty"`
 	// Its wall clock.
@@ -1404,6 +1406,13 @@ func (*Recollection) Descriptor() ([]byte, []int) {
 func (x *Recollection) GetTakesStranded() *Progress {
 	if x != nil {
 		return x.TakesStranded
+	}
+	return nil
+}
+
+func (x *Recollection) GetTerms() []*ShardMark {
+	if x != nil {
+		return x.Terms
 	}
 	return nil
 }
@@ -2940,9 +2949,10 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\x05Vouch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x1d\n" +
 	"\n" +
-	"may_expire\x18\x02 \x01(\x06R\tmayExpire\"\xf9\x01\n" +
+	"may_expire\x18\x02 \x01(\x06R\tmayExpire\"\xad\x02\n" +
 	"\fRecollection\x12B\n" +
-	"\x0etakes_stranded\x18P \x01(\v2\x1b.shardline.save.v1.ProgressR\rtakesStranded\x120\n" +
+	"\x0etakes_stranded\x18P \x01(\v2\x1b.shardline.save.v1.ProgressR\rtakesStranded\x122\n" +
+	"\x05terms\x18Q \x03(\v2\x1c.shardline.save.v1.ShardMarkR\x05terms\x120\n" +
 	"\x04mark\x18\x01 \x01(\v2\x1c.shardline.save.v1.ShardMarkR\x04mark\x12>\n" +
 	"\vseat_record\x18\x02 \x01(\v2\x1d.shardline.save.v1.SeatRecordR\n" +
 	"seatRecord\x12\x12\n" +
@@ -3146,32 +3156,33 @@ var file_home_replica_savepb_save_proto_depIdxs = []int32{
 	18, // 14: shardline.save.v1.Packet.stranded:type_name -> shardline.save.v1.StrandedPosts
 	13, // 15: shardline.save.v1.Packet.vouch:type_name -> shardline.save.v1.Vouch
 	3,  // 16: shardline.save.v1.Recollection.takes_stranded:type_name -> shardline.save.v1.Progress
-	15, // 17: shardline.save.v1.Recollection.mark:type_name -> shardline.save.v1.ShardMark
-	6,  // 18: shardline.save.v1.Recollection.seat_record:type_name -> shardline.save.v1.SeatRecord
-	11, // 19: shardline.save.v1.Merge.tombstones:type_name -> shardline.save.v1.Tombstones
-	19, // 20: shardline.save.v1.StrandedPosts.all:type_name -> shardline.save.v1.StrandedPost
-	0,  // 21: shardline.save.v1.Envelope.fitness:type_name -> shardline.save.v1.Fitness
-	1,  // 22: shardline.save.v1.Envelope.space:type_name -> shardline.save.v1.Space
-	6,  // 23: shardline.save.v1.Envelope.seat_record:type_name -> shardline.save.v1.SeatRecord
-	7,  // 24: shardline.save.v1.Envelope.move:type_name -> shardline.save.v1.Move
-	24, // 25: shardline.save.v1.Envelope.call:type_name -> shardline.save.v1.Call
-	25, // 26: shardline.save.v1.Envelope.answer:type_name -> shardline.save.v1.Answer
-	22, // 27: shardline.save.v1.Envelope.application:type_name -> shardline.save.v1.Application
-	23, // 28: shardline.save.v1.Application.point:type_name -> shardline.save.v1.Point
-	15, // 29: shardline.save.v1.Point.mark:type_name -> shardline.save.v1.ShardMark
-	23, // 30: shardline.save.v1.Call.point:type_name -> shardline.save.v1.Point
-	15, // 31: shardline.save.v1.Answer.mark:type_name -> shardline.save.v1.ShardMark
-	23, // 32: shardline.save.v1.Answer.point:type_name -> shardline.save.v1.Point
-	26, // 33: shardline.save.v1.Answer.copy:type_name -> shardline.save.v1.Copy
-	27, // 34: shardline.save.v1.Marks.marks:type_name -> shardline.save.v1.Mark
-	3,  // 35: shardline.save.v1.Marks.as_of:type_name -> shardline.save.v1.Progress
-	3,  // 36: shardline.save.v1.Manifest.progress:type_name -> shardline.save.v1.Progress
-	27, // 37: shardline.save.v1.Manifest.marks:type_name -> shardline.save.v1.Mark
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	15, // 17: shardline.save.v1.Recollection.terms:type_name -> shardline.save.v1.ShardMark
+	15, // 18: shardline.save.v1.Recollection.mark:type_name -> shardline.save.v1.ShardMark
+	6,  // 19: shardline.save.v1.Recollection.seat_record:type_name -> shardline.save.v1.SeatRecord
+	11, // 20: shardline.save.v1.Merge.tombstones:type_name -> shardline.save.v1.Tombstones
+	19, // 21: shardline.save.v1.StrandedPosts.all:type_name -> shardline.save.v1.StrandedPost
+	0,  // 22: shardline.save.v1.Envelope.fitness:type_name -> shardline.save.v1.Fitness
+	1,  // 23: shardline.save.v1.Envelope.space:type_name -> shardline.save.v1.Space
+	6,  // 24: shardline.save.v1.Envelope.seat_record:type_name -> shardline.save.v1.SeatRecord
+	7,  // 25: shardline.save.v1.Envelope.move:type_name -> shardline.save.v1.Move
+	24, // 26: shardline.save.v1.Envelope.call:type_name -> shardline.save.v1.Call
+	25, // 27: shardline.save.v1.Envelope.answer:type_name -> shardline.save.v1.Answer
+	22, // 28: shardline.save.v1.Envelope.application:type_name -> shardline.save.v1.Application
+	23, // 29: shardline.save.v1.Application.point:type_name -> shardline.save.v1.Point
+	15, // 30: shardline.save.v1.Point.mark:type_name -> shardline.save.v1.ShardMark
+	23, // 31: shardline.save.v1.Call.point:type_name -> shardline.save.v1.Point
+	15, // 32: shardline.save.v1.Answer.mark:type_name -> shardline.save.v1.ShardMark
+	23, // 33: shardline.save.v1.Answer.point:type_name -> shardline.save.v1.Point
+	26, // 34: shardline.save.v1.Answer.copy:type_name -> shardline.save.v1.Copy
+	27, // 35: shardline.save.v1.Marks.marks:type_name -> shardline.save.v1.Mark
+	3,  // 36: shardline.save.v1.Marks.as_of:type_name -> shardline.save.v1.Progress
+	3,  // 37: shardline.save.v1.Manifest.progress:type_name -> shardline.save.v1.Progress
+	27, // 38: shardline.save.v1.Manifest.marks:type_name -> shardline.save.v1.Mark
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_home_replica_savepb_save_proto_init() }
