@@ -11,12 +11,16 @@ import (
 
 // forceWithoutAPost forces a shard from a survivor that lacks a post, while the two bridges that have it are stopped.
 func forceWithoutAPost(t *testing.T) (c *cluster.Cluster, unseated, seats []*cluster.Node) {
+	return forceWithout(t, func(c *cluster.Cluster) { postOnce(t, c, "on the far side") })
+}
+
+func forceWithout(t *testing.T, post func(*cluster.Cluster)) (c *cluster.Cluster, unseated, seats []*cluster.Node) {
 	c = cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1})
 	c.Peers[0].Kill()
 	unseated, seats = c.Bridges[1:3], []*cluster.Node{c.Bridges[0], c.AddBridge("one"), c.AddBridge("other")}
 	c.AwaitHealthy()
 	eachNode(seats, (*cluster.Node).Kill)
-	postOnce(t, c, "on the far side")
+	post(c)
 	eachNode(unseated, (*cluster.Node).Kill)
 	eachNode(seats, (*cluster.Node).StartHeld)
 	c.Operate("network", "force", "0", "--survivor", "bridge-0", "--replace", "bridge-1=one,bridge-2=other", "--yes")
@@ -49,6 +53,42 @@ func TestPostsThatUnseatedBridgesAcknowledgedAreSavedAgainWhenTheSidesMeet(t *te
 	c.AwaitHealthy()
 	cluster.Eventually(t, func() error { return containing(c.Operate("export"), "on the far side") })
 	wantText(t, c.Operate("export"), "on the near side")
+}
+
+func TestStrandedPostsComeBeforeTheirSendersLaterOnes(t *testing.T) {
+	t.Parallel()
+	var peer *shardline.Peer
+	send := func(text string) (ack shardline.Ack) {
+		cluster.Eventually(t, func() (err error) {
+			ack, err = peer.Send(patient(t), "aside", []byte(text), shardline.WithKey(text))
+			return err
+		})
+		return ack
+	}
+	var regretted shardline.Ack
+	c, unseated, _ := forceWithout(t, func(c *cluster.Cluster) {
+		peer = c.Open(c.Options("ada"))
+		send("first")
+		regretted = send("regretted")
+		send("second")
+		postOnce(t, c, "of a sender that has gone")
+	})
+	cluster.Eventually(t, func() error {
+		_, err := peer.Delete(patient(t), "aside", regretted.ID)
+		return err
+	})
+	send("third")
+	eachNode(unseated, (*cluster.Node).Launch)
+	cluster.Eventually(t, func() error { return containing(c.Operate("export"), "of a sender that has gone") })
+	var texts []string
+	for message, err := range peer.History(patient(t), "aside", shardline.Query{}) {
+		if must(err); len(message.Payload) > 0 {
+			texts = append(texts, string(message.Payload))
+		}
+	}
+	if got := strings.Join(texts, ", "); got != "first, second, third, of a sender that has gone" {
+		t.Errorf("the history has %s", got)
+	}
 }
 
 // See journal/bugs/force-drops-post-under-later-grant.md.

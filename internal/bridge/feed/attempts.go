@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/base/ordered"
+	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -21,7 +22,10 @@ const (
 // AttemptOf returns a peer's send as it goes to the home. It takes over the content, and names the sender in it.
 func AttemptOf(send *wire.Send, user string, sender []byte, route wire.LinkID) *wire.Send {
 	send.Content.User, send.Content.Sender = user, sender
-	return &wire.Send{Attempt: send.Attempt, Content: send.Content, Epoch: send.Epoch, Term: send.Term, InDoubt: send.InDoubt, DueMs: send.DueMs, Route: uint64(route)}
+	return &wire.Send{
+		Attempt: send.Attempt, Content: send.Content, Epoch: send.Epoch, Term: send.Term, InDoubt: send.InDoubt, DueMs: send.DueMs,
+		FormerId: send.FormerId[:min(len(send.FormerId), len(chain.ID{}))], Route: uint64(route),
+	}
 }
 
 // Attempts are those that a bridge has passed over one link, until they are answered. Answering the

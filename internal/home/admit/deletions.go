@@ -14,6 +14,9 @@ func (d *Desk) judgeDeletion(send *wire.Content, judge apply.Judge) (outcome app
 		return outcome, target, nil
 	}
 	message, err := judge.Retarget(send, d.log.Progress().Ends)
+	if message == nil && chain.IDFromBytes(send.Payload).Epoch() < d.epoch && send.Behind != nil && send.Behind.LapsesMs == 0 {
+		return apply.Outcome{Problem: wire.Problemf(wire.Code_CODE_OUT_OF_ORDER, "a send before this deletion may save its message again")}, target, err
+	}
 	if err == nil {
 		outcome, err = judge.Deletion(send)
 	}

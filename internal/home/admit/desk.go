@@ -34,6 +34,8 @@ type Request struct {
 	Done    func(*wire.Ack)
 	// Paid is set for a post that an earlier epoch has admitted. No rate holds it back, and it uses up none.
 	Paid bool
+	// Logged is set by the Desk, once it has proposed this very attempt.
+	Logged bool
 	// Fence makes it no attempt. It is called, and must not block, once all earlier attempts have their answers.
 	Fence func()
 }
@@ -73,6 +75,7 @@ type Desk struct {
 	log    Log
 	ledger apply.Ledger
 	names  [netmap.Seats]string
+	mapped netmap.Shard
 
 	users    accounts[user]
 	channels accounts[channel]
@@ -120,6 +123,9 @@ func NewDesk(log Log, ledger apply.Ledger, audience Audience) *Desk {
 func (d *Desk) SetMap(names [netmap.Seats]string, limits netmap.Limits) {
 	d.names, d.rates.Limits = names, limits.Filled()
 }
+
+// SetShard gives what the map says of the shard's forces.
+func (d *Desk) SetShard(mapped netmap.Shard) { d.mapped = mapped }
 
 // SetOwnLimits gives the limits of single channels and prefixes.
 func (d *Desk) SetOwnLimits(own netmap.OwnLimits) { d.rates.own, d.rates.maps = own, d.rates.maps+1 }
@@ -317,7 +323,7 @@ func (d *Desk) fail(t *ticket, code wire.Code, detail string) {
 func (d *Desk) answer(t *ticket, outcome apply.Outcome, holders []string) {
 	ack := &wire.Ack{Problem: outcome.Problem, TimeMs: outcome.TimeMs, Term: d.term, Window: d.window(t.user)}
 	if outcome.Problem == nil {
-		ack.Id, ack.SavedBy = outcome.ID[:], holders
+		ack.Id, ack.SavedBy, ack.ByAnother = outcome.ID[:], holders, outcome.ByAnother
 		if outcome.ID.Epoch() > 0 {
 			ack.Ends = chain.FormatEnds(apply.EndsOf(d.log.Progress()))
 		}

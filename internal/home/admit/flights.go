@@ -90,6 +90,9 @@ func (d *Desk) take(t *ticket, judge apply.Judge) (*flight, error) {
 		earlier := apply.Name{Channel: send.Channel, User: send.User, Key: send.Behind.GetKey()}
 		outcome, err = judge.Obstacle(send, d.inFlight(earlier, send.Behind.GetSalt()) != nil)
 	}
+	if err == nil && !outcome.Decided() && len(t.Send.FormerId) > 0 {
+		outcome, err = judge.Return(send, chain.IDFromBytes(t.Send.FormerId), d.log.Progress(), d.mapped)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -142,7 +145,7 @@ func (d *Desk) join(f *flight, t *ticket) {
 func (d *Desk) launch(t *ticket, target apply.Name, now chain.Stamp) *flight {
 	send, name := t.Send.Content, apply.NameOf(t.Send.Content)
 	f := &flight{Content: send, tickets: []*ticket{t}, inReserve: d.logBytes >= d.budgetFor(t.user), target: target}
-	if !target.ID.IsZero() {
+	if t.Logged = true; !target.ID.IsZero() {
 		d.deleting[target] = f
 	}
 	if boot, young := apply.BootOf(send, now); young {

@@ -21,6 +21,8 @@ type Outcome struct {
 	Problem *wire.Problem
 	// TimeMs is the group time at which it was found expired or left the log, or up to which a refused send is unsaved.
 	TimeMs int64
+	// ByAnother is set if the attempt repeats a message that another device has sent.
+	ByAnother bool
 }
 
 // Decided reports whether the Outcome is set.
@@ -43,7 +45,8 @@ func (j Judge) Repeat(send *wire.Content) (Outcome, error) {
 	case record == nil:
 		return Outcome{}, err
 	case repeats(send, record):
-		return Outcome{ID: record.ID()}, nil
+		sender := record.Sender()
+		return Outcome{ID: record.ID(), ByAnother: !bytes.Equal(sender[:], send.Sender)}, nil
 	case record.Erased():
 		return keyOfDeleted(record.ID()), nil
 	}

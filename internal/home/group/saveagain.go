@@ -97,6 +97,17 @@ func (s *seat) saveAgain(page *savepb.StrandedPosts) error {
 	return nil
 }
 
+// noteResent comes before the answer to an attempt, so that a sender whose post has been saved again can delete it at once.
+func (s *seat) noteResent(reply admit.Reply) {
+	if len(reply.Send.FormerId) == 0 || !reply.Logged || len(reply.Ack.Id) == 0 {
+		return
+	}
+	post := reply.Send.Content
+	if err := s.addAlias(post.Channel, post.User, chain.IDFromBytes(reply.Send.FormerId), chain.IDFromBytes(reply.Ack.Id)); err != nil {
+		s.logger.Warn("until it is handed in, a post that was saved again can be deleted only by its new ID", "channel", post.Channel, "error", err)
+	}
+}
+
 func (s *seat) addAlias(channel, claimant string, former, now chain.ID) error {
 	if former == now {
 		return nil

@@ -182,6 +182,7 @@ func (s *seat) setMap(m *netmap.Map) {
 	s.nameHolders(s.seating.Load().Record)
 	s.reportRefusals()
 	s.desk.SetOwnLimits(m.OwnLimits)
+	s.desk.SetShard(m.Shards[s.shard])
 	s.retention.Store(int64(s.layout.Retention))
 }
 
@@ -319,6 +320,7 @@ func (s *seat) reply(now time.Duration) {
 				if !reply.Ack.Held {
 					s.host.metrics.answered(reply.Ack, now-reply.Arrived)
 				}
+				s.noteResent(reply)
 				reply.Done(reply.Ack)
 			}
 		})

@@ -72,7 +72,8 @@ func (h *Host) keepHandingIn(ctx context.Context, s *store.Store) {
 // handIn reads the damaged-N folders first, since what they have is older than the store's copy.
 func (h *Host) handIn(ctx context.Context, s *store.Store, m *netmap.Map, shard uint32) error {
 	mapped := m.Shards[shard]
-	hasCopy, err := h.hasStrandedCopy(s, shard, mapped.Epoch)
+	held, err := h.strandedCopy(s, shard, mapped.Epoch)
+	hasCopy := held.Index > 0
 	if err != nil || !hasCopy && !h.folder.HoldsDamaged() {
 		return err
 	}
@@ -94,7 +95,7 @@ func (h *Host) handIn(ctx context.Context, s *store.Store, m *netmap.Map, shard 
 		err := reading.InAsides(ctx, s, m, shard)
 		h.asideMu.Unlock()
 		if err == nil && hasCopy {
-			if err = reading.InCopy(ctx, s, shard); h.seat(shard) != nil {
+			if err = reading.InCopy(ctx, s, shard, held); h.seat(shard) != nil {
 				return errSeatHasCopy
 			}
 		}
@@ -114,18 +115,18 @@ func (h *Host) termsWith(leaders *savepb.Recollection, shard, rivalled uint32) [
 	return slices.DeleteFunc(terms, func(m marks.Mark) bool { return m.Epoch > 0 && m.Epoch <= rivalled })
 }
 
-// hasStrandedCopy reports whether the store has a copy from before an epoch. It fails while that cannot be read.
-func (h *Host) hasStrandedCopy(s *store.Store, shard, before uint32) (bool, error) {
+// strandedCopy returns the store's copy from before an epoch, or zero. It fails while that cannot be read.
+func (h *Host) strandedCopy(s *store.Store, shard, before uint32) (replica.Copy, error) {
 	held, err := s.Copy(shard)
 	if err != nil || held.Index == 0 || held.Epoch >= before {
-		return false, err
+		return replica.Copy{}, err
 	} else if h.seat(shard) != nil {
-		return false, errSeatHasCopy
+		return held, errSeatHasCopy
 	}
 	if epoch, _, err := s.Holds(shard); err != nil || epoch != held.Epoch {
-		return false, cmp.Or(err, errors.New("the copy is still in its spare"))
+		return held, cmp.Or(err, errors.New("the copy is still in its spare"))
 	}
-	return true, nil
+	return held, nil
 }
 
 // savePage returns once the leader has saved some posts.

@@ -124,7 +124,8 @@ func TestAStrandedPostIsDeletedByTheIDOfItsAck(t *testing.T) {
 	// Aliases outlast the leader that has made them, and another force.
 	for _, n := range []*node{c.nodes[0], c.nodes[3], c.nodes[4]} {
 		c.await("the aliases", func() bool {
-			return len(slices.DeleteFunc(n.tombstones(), func(t apply.Tombstone) bool { return !t.IsTrace() })) >= 2
+			set, _, err := n.host.Load().store.Deletions(0).After(store.Place{})
+			return len(slices.DeleteFunc(must(set, err), func(t apply.Tombstone) bool { return !t.IsTrace() })) >= 2
 		})
 	}
 	leader := c.awaitLeader()
@@ -148,6 +149,35 @@ func TestAStrandedPostCanBeDeletedBeforeItReturns(t *testing.T) {
 	}
 	c.start(away...)
 	c.wantAfterHandIn(away, "shared")
+}
+
+// resend repeats a post as its sender does after a force.
+func (c *cluster) resend(user, text string, former chain.ID) *wire.Ack {
+	send := newSend("club", text, []byte(text))
+	send.Content.User, send.Epoch, send.FormerId = user, c.netmap.EpochOf("club"), former[:]
+	return c.send(send)
+}
+
+func TestAPostThatItsSenderRepeatsObeysTheRulesOfOneThatIsHandedIn(t *testing.T) {
+	t.Parallel()
+	var first, erased, others chain.ID
+	c, away := strand(t, func(c *cluster) {
+		first, erased, others = c.saveAs("ada", "first"), c.saveAs("eve", "erased"), c.saveAs("bob", "another's")
+	})
+	c.erase("eve")
+	if ack := c.resend("eve", "erased", erased); ack.Problem.GetCode() != wire.Code_CODE_INVALID {
+		t.Errorf("the repeat of an erased post got %v", ack)
+	}
+	c.resend("ada", "first", first)
+	c.resend("ada", "decoy", others)
+	if ack := c.tryDeleting(others, "moderator"); ack.Problem == nil {
+		t.Error("a moderator's deletion has followed a sender's false claim")
+	}
+	if ack := c.tryDeleting(first, "ada"); ack.Problem != nil {
+		t.Errorf("the author's deletion got %v", ack)
+	}
+	c.start(away...)
+	c.wantAfterHandIn(away, "shared", "decoy", "another's")
 }
 
 func TestStrandedPostsOutlastTheCopyThatHadThem(t *testing.T) {

@@ -110,7 +110,7 @@ func handedIn(t *testing.T, witnessed replica.Witnessed, end chain.Stamp, terms 
 		}
 		return nil
 	}
-	ok(reading.InCopy(t.Context(), s.store, s.number))
+	ok(reading.InCopy(t.Context(), s.store, s.number, must(s.store.Copy(s.number))))
 	return keys
 }
 

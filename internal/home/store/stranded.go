@@ -35,17 +35,13 @@ type Stranded struct {
 	Take func([]*savepb.StrandedPost) error
 }
 
-// InCopy reads a former seat's data. It fails if that has a damaged table, or has been set aside for one meanwhile.
-func (r Stranded) InCopy(ctx context.Context, s *Store, number uint32) error {
+// InCopy reads a former seat's data. It fails if that has a damaged table, or is no longer the given copy.
+func (r Stranded) InCopy(ctx context.Context, s *Store, number uint32, began replica.Copy) error {
 	shard := s.shard(number)
-	began, err := s.Copy(number)
-	if err != nil {
-		return err
-	}
 	whole := func() error {
 		rots, rotsErr := shard.Rots()
 		held, err := s.Copy(number)
-		if held.Index == 0 || held != began || slices.ContainsFunc(rots, Rot.HasRecords) {
+		if held != began || slices.ContainsFunc(rots, Rot.HasRecords) {
 			return ErrRotten
 		}
 		return cmp.Or(err, rotsErr)

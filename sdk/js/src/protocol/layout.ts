@@ -17,7 +17,12 @@ export interface ListedBridge extends Listing {
 /** What a client needs of a map. A seat that a retired bridge still has is left out. */
 export interface Layout {
   bridges: ListedBridge[];
-  shards: { seats: string[]; epoch: number }[];
+  shards: { seats: string[]; epoch: number; unheard?: Unheard }[];
+}
+
+interface Unheard {
+  from?: number;
+  until?: number;
 }
 
 /** What one fact, or a map of an earlier format, says on a subject. The highest precedence counts. */
@@ -40,7 +45,7 @@ class Claims {
   private readonly listings = new Map<string, Claim<Listing | null>>();
   private readonly signers = new Map<number, Claim<number[]>>();
   /** The forces that no other has replaced, by shard and ID. */
-  private readonly forces = new Map<string, { shard: number; epoch: number }>();
+  private readonly forces = new Map<string, { shard: number; epoch: number; unheard?: Unheard }>();
 
   constructor({ all }: Facts) {
     const sides = all.flatMap(({ legacy }) => legacy ?? []);
@@ -53,7 +58,7 @@ class Claims {
       if (kind === "seats") claim(this.signers, Number(name), [rank, 1, serial], JSON.parse(value).signers);
       if (kind === "epoch") {
         for (const id of ids) this.forces.delete(`${name} ${id}`);
-        this.forces.set(`${name} ${ids[0]}`, { shard: Number(name), epoch: rank });
+        this.forces.set(`${name} ${ids[0]}`, { shard: Number(name), epoch: rank, unheard: JSON.parse(value)?.unheard });
       }
     }
   }
@@ -82,13 +87,14 @@ class Claims {
     for (const { key, name } of bridges) names.set(signerOf(key), [name]);
     const shards: Layout["shards"] = [];
     for (let number = 0; number < this.size; number++) {
-      const epochs = [...this.forces.values()].filter(({ shard }) => shard === number).map(({ epoch }) => epoch);
-      const epoch = Math.max(0, ...epochs);
+      const forces = [...this.forces.values()].filter(({ shard }) => shard === number);
+      const epoch = Math.max(0, ...forces.map((force) => force.epoch));
       const seated = this.signers.get(number);
       if (!seated?.value.every((signer) => names.has(signer)) || (seated.precedence[0] ?? 0) >> 1 !== epoch) return;
       const seats = seated.value.flatMap((signer) => names.get(signer) ?? []);
       // Rival forces stop their shard in an epoch that nobody can begin.
-      shards.push({ seats, epoch: epochs.length > 1 ? Math.min(epoch + 1, MAX_EPOCH) : epoch });
+      if (forces.length > 1) shards.push({ seats, epoch: Math.min(epoch + 1, MAX_EPOCH) });
+      else shards.push({ seats, epoch, unheard: forces[0]?.unheard });
     }
     return shards.length > 0 ? { bridges, shards } : undefined;
   }

@@ -18,6 +18,7 @@ import type { Decisions, Moment, Terms } from "./decisions.js";
 import { decodeDraft, draftKey, draftNumber, draftsIn, encodeDraft } from "./drafts.js";
 import { Failures } from "./failures.js";
 import { type Cancellation, Entry, entryBehind, isSamePost, nameOf, type Post, type PostState } from "./post.js";
+import { Recent } from "./recent.js";
 import { Sender } from "./sender.js";
 
 const MAX_POSTS = 10_000;
@@ -31,7 +32,12 @@ const deletionKey = (id: Uint8Array) => base64url.encode(sha256(utf8("shardline 
 /** Posts that are not yet saved. Each is on disk before its first attempt, and keeps its send key across restarts. */
 export class Outbox implements Decisions<Entry, Link> {
   private readonly entries = new Map<string, Entry>();
-  private readonly sender = new Sender(this, (channel) => this.homeOf(channel));
+  private readonly sender = new Sender(
+    this,
+    (channel) => this.homeOf(channel),
+    (channel) => this.repeatsIn(channel),
+  );
+  private readonly recent = new Recent();
   private readonly failures = new Failures({
     erase: (entry) => this.erase([entry.storedAs, ...entry.copies], true),
     removed: (entry, error) => {
@@ -204,7 +210,10 @@ export class Outbox implements Decisions<Entry, Link> {
       review(problem, byHome) === problem ? problem : { ...problem, code: Code.OUT_OF_ORDER, retryMs: APPEAL_MS };
   }
 
-  saved(entry: Entry, { id, savedBy, ends }: Ack): void {
+  saved(entry: Entry, { id, savedBy, ends, byAnother }: Ack): void {
+    // Another device's post keeps its place in that device's order.
+    if (!byAnother) this.recent.note(entry, id, this.homeOf(entry.channel).epoch);
+    if (entry.formerId) return;
     // If this write is lost the post is sent again, and its key gets the same answer.
     this.forget(entry);
     void this.erase([entry.storedAs, ...entry.copies], false);
@@ -219,6 +228,10 @@ export class Outbox implements Decisions<Entry, Link> {
   }
 
   failed(entry: Entry, error: ShardlineError, maybeSaved: boolean): void {
+    if (entry.formerId) {
+      void Promise.resolve().then(() => this.drive((now) => this.sender.removed(entry, now)));
+      return;
+    }
     this.forget(entry);
     this.failures.add(entry, error, maybeSaved);
   }
@@ -245,10 +258,10 @@ export class Outbox implements Decisions<Entry, Link> {
   /** A salt that has waited is renewed, or the post could not be repeated once its message is deleted. */
   private transmit(entry: Entry, terms: Terms, link: Link): void {
     const { identity, network } = this.signer;
-    const renewed = identity.salts.renew(entry, Number(terms.madeMs));
+    const renewed = !entry.formerId && identity.salts.renew(entry, Number(terms.madeMs));
     if (renewed) [entry.salt, entry.signsAnew] = [renewed, true];
-    const { salt, payload, signature } = entry;
-    const unsigned = sendOf(entry, terms);
+    const { salt, payload, signature, formerId } = entry;
+    const unsigned = { ...sendOf(entry, terms), formerId };
     const send = (signature?: Uint8Array) => link.send({ case: "send", value: { ...unsigned, signature } });
     if (!entry.signsAnew && !this.signing) {
       send(signature);
@@ -307,12 +320,22 @@ export class Outbox implements Decisions<Entry, Link> {
   }
 
   private update(entry: Entry, state: PostState, error?: ShardlineError): void {
-    this.news.push({ entry, state, error });
+    if (!entry.formerId) this.news.push({ entry, state, error });
   }
 
   private homeOf(channel: string): { shard: number; epoch: number } {
     const { map } = this.uplink;
     return { shard: map?.home(channel) ?? 0, epoch: map?.epochOf(channel) ?? 0 };
+  }
+
+  private repeatsIn(channel: string): Entry[] {
+    const stranded = this.uplink.map?.strandedEpochs(channel);
+    if (!stranded?.until) return [];
+    const due = this.recent.take(channel, ({ epoch }) => stranded.from <= epoch && epoch < stranded.until);
+    return due.map(({ entry, id }) => {
+      const { storedAs, signature, signsAnew } = entry;
+      return Object.assign(this.newEntry(storedAs, entry), { signature, signsAnew, formerId: id });
+    });
   }
 
   private newEntry(storedAs: string, draft: Draft): Entry {

@@ -63,6 +63,8 @@ export class Entry implements Post, Draft {
   /** Where else the storage has the same post. */
   readonly copies: string[] = [];
   signature?: Uint8Array;
+  /** Set if it repeats a post that an earlier epoch has acknowledged. The app and the storage know nothing of it. */
+  formerId?: Uint8Array;
   /** Set while the signature is for an earlier salt. */
   signsAnew = false;
   /** Resolves when the entry is on disk and with the sender. */

@@ -1,0 +1,89 @@
+package outbox
+
+import (
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// strand begins an epoch whose force has not heard the holders of the epochs from one on.
+func (r *rig) strand(from, epoch uint32) {
+	r.sent = nil
+	r.SetHomes(r.now, func(string) Home { return Home{Epoch: epoch, Unheard: netmap.Unheard{From: from, Until: epoch}} })
+}
+
+func (r *rig) add(key string) {
+	r.Add(r.now, &Send{Content: &wire.Content{Channel: "c", Key: key}, Done: func(ack *wire.Ack) { r.outcomes = append(r.outcomes, ack) }})
+}
+
+// saveAll acknowledges every attempt, and returns their keys. A repeat's has a star.
+func (r *rig) saveAll() string {
+	var keys []string
+	for ; len(r.sent) > 0; r.sent = r.sent[1:] {
+		made := r.sent[0]
+		keys = append(keys, made.Content.Key+strings.Repeat("*", min(len(made.FormerId), 1)))
+		r.Ack(r.now, &wire.Ack{Attempt: made.Attempt, Id: []byte("ID of " + made.Content.Key)})
+	}
+	return strings.Join(keys, " ")
+}
+
+func TestAcknowledgedPostsThatAForceMayHaveStrandedGoBeforeTheNext(t *testing.T) {
+	answerRepeat := func(code wire.Code) func(*rig) {
+		return func(r *rig) {
+			r.saveAll()
+			r.strand(0, 1)
+			r.add("behind")
+			r.Ack(0, &wire.Ack{Attempt: r.sent[0].Attempt, Id: []byte("new")})
+			r.Ack(0, &wire.Ack{Attempt: r.sent[1].Attempt, Problem: &wire.Problem{Code: code}})
+			r.saveAll()
+		}
+	}
+	for name, c := range map[string]struct {
+		play func(*rig)
+		want string
+	}{
+		"all were saved":              {func(r *rig) { r.saveAll(); r.strand(0, 1) }, "0* 1* 2* next"},
+		"the force heard everyone":    {func(r *rig) { r.saveAll(); r.force() }, "next"},
+		"a restore had given them up": {func(r *rig) { r.saveAll(); r.force(); r.strand(1, 2) }, "next"},
+		"they have been repeated":     {func(r *rig) { r.saveAll(); r.strand(0, 1); r.add("3"); r.saveAll() }, "next"},
+		"a second force":              {func(r *rig) { r.saveAll(); r.strand(0, 1); r.add("3"); r.strand(0, 2) }, "0* 1* 2* 3 next"},
+		"a repeat was refused":        {answerRepeat(wire.Code_CODE_OVERLOADED), "1* 2* next"},
+		"a repeat was denied":         {answerRepeat(wire.Code_CODE_DENIED), "1* 2* next"},
+		"a repeat stays out":          {answerRepeat(wire.Code_CODE_INVALID), "next"},
+		"only the middle ack came": {func(r *rig) {
+			r.Ack(0, &wire.Ack{Attempt: r.sent[1].Attempt, Id: []byte("ID")})
+			r.strand(0, 1)
+		}, "0 1* 2 next"},
+		"another device had sent one": {func(r *rig) {
+			r.Ack(0, &wire.Ack{Attempt: r.sent[0].Attempt, Id: []byte("ID"), ByAnother: true})
+			r.saveAll()
+			r.strand(0, 1)
+		}, "1* 2* next"},
+		"one was deleted": {func(r *rig) {
+			r.Add(0, &Send{Content: &wire.Content{Kind: wire.Kind_KIND_DELETION, Channel: "c", Payload: []byte("ID of 1")}, Done: func(*wire.Ack) {}})
+			r.saveAll()
+			r.strand(0, 1)
+		}, "0* 2* next"},
+	} {
+		r := newRig(3, true)
+		c.play(r)
+		r.add("next")
+		if got := r.saveAll(); got != c.want || r.Sending() || r.bytes != 0 {
+			t.Errorf("%s: %q were sent, want %q, and %d bytes are unsettled", name, got, c.want, r.bytes)
+		}
+	}
+}
+
+func TestOnlyTheLatestAcknowledgedPostsAreKept(t *testing.T) {
+	kept := maxRecentBytes / new(wire.Content).HeldBytes()
+	r := newRig(kept+5, true)
+	r.saveAll()
+	r.strand(0, 1)
+	r.add("next")
+	if keys := strings.Fields(r.saveAll()); len(keys) != kept+1 || keys[0] != "5*" || keys[kept-1] != strconv.Itoa(kept+4)+"*" {
+		t.Errorf("%d were sent, beginning with %q", len(keys), keys[0])
+	}
+}
