@@ -81,7 +81,7 @@ func TestStrandedPostsComeBeforeTheirSendersLaterOnes(t *testing.T) {
 	eachNode(unseated, (*cluster.Node).Launch)
 	cluster.Eventually(t, func() error { return containing(c.Operate("export"), "of a sender that has gone") })
 	var texts []string
-	for message, err := range peer.History(patient(t), "aside", shardline.Query{}) {
+	for message, err := range peer.History(patient(t), shardline.Query{Channel: "aside"}).Messages() {
 		if must(err); len(message.Payload) > 0 {
 			texts = append(texts, string(message.Payload))
 		}
