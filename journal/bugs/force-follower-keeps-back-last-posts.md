@@ -13,7 +13,9 @@ The second rule keeps failed sends out: a sender is told that an attempt has fai
 
 **Cost.** A send that ended unknown, and that only the old leader had logged, is now saved too, [behind later ones](stranded-posts-return-out-of-order.md).
 
-**Still open.** The survivor need not have been one of those two seats: it may be an older backup, have lost its seat to healing, or belong to a rival force. Then a deposed leader that never heard of its successor hands in a post that had failed.
-Its disk is the same as that of a leader which acknowledged the post and then lost power, so the post is kept. Comparing the logs of all the bridges that return would settle some of these cases, and has not been tried.
+**A failed post that came back.** The survivor need not have been one of those two seats: it may be an older backup, have lost its seat to healing, or belong to a rival force. Then a deposed leader that never heard of its successor hands in a post that had failed.
+The bridge now also leaves out the entries that its own or the leader's marks of past terms show to have been replaced, by the rule that a survivor uses (`Mark.Replaces`).
 
-**Tests.** `TestStrandedPostsIncludeTheLoggedOnesThatAreNotKnownToBeReplaced` replaces a test that required the loss. `TestADeposedLeadersFailedPostsStayOutOfAShardThatIsForcedFromAnOlderCopy` is expected to fail.
+**Still open.** If neither remembers the successor's term, the disk is the same as that of a leader which acknowledged the post and then lost power, so the post is kept. Asking all the other bridges that return would settle some more cases, and has not been tried.
+
+**Tests.** `TestStrandedPostsIncludeTheLoggedOnesThatAreNotKnownToBeReplaced` replaces a test that required the loss. `TestADeposedLeadersFailedPostsStayOutOfAShardThatIsForcedFromAnOlderCopy` has the marks. `TestADeposedLeadersFailedPostsStayOutIfNoBridgeRemembersItsSuccessor` is expected to fail.

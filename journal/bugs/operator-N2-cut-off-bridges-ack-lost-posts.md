@@ -17,7 +17,11 @@ The keys make a repeat harmless, so no state is stored. Posts that were deleted,
 
 **Cost.** The posts get new IDs and times, and [can follow their sender's later ones](stranded-posts-return-out-of-order.md). They are saved one commit at a time. A named bridge reads its copy once after each start. A force's fact grows by up to about 110 bytes.
 
-**What still is not saved again.** A post whose key has since been used for another payload, which the leader logs. The posts of a bridge that is removed before it returns, that is given a seat before it has handed them in, or whose copy is in a `damaged-N` folder.
+**Damaged and reseated bridges.** At first a bridge handed nothing in once it had a seat again or its copy lay in a `damaged-N` folder. Now it puts each such folder's copy together in a scratch database, and hands that in too.
+A seat that is about to discard posts which it owes first links their tables into such a folder, and a further force goes on naming a bridge that it seats. Delaying the seat was passed over, since a force's epoch cannot begin without it.
+The folder stays until the operator deletes it, and is read again at each start. A damaged table of a former seat is no longer skipped in silence.
+
+**What still is not saved again.** A post whose key has since been used for another payload, which the leader logs. The posts of a bridge that is removed before it returns, and those in a damaged block.
 A record does not name its grant, so a post under an issuer that was dropped meanwhile does come back.
 
-**Tests.** `TestPostsThatUnseatedBridgesAcknowledgedAreSavedAgainWhenTheSidesMeet`, `TestRivalForcesStopTheirShardWhenTheyMeet`, `TestStrandedPostsAreSavedOnceAndInOrderWhateverTheLimits` and `TestNoStrandedPostReturnsThatWasDeletedOrErased`.
+**Tests.** `TestStrandedPostsOutlastTheCopyThatHadThem`, `TestPostsThatUnseatedBridgesAcknowledgedAreSavedAgainWhenTheSidesMeet`, `TestRivalForcesStopTheirShardWhenTheyMeet`, `TestStrandedPostsAreSavedOnceAndInOrderWhateverTheLimits` and `TestNoStrandedPostReturnsThatWasDeletedOrErased`.
