@@ -58,7 +58,7 @@ func span(d time.Duration) chain.Stamp {
 // tell gives an envelope this seat's times.
 func (c *clock) tell(seat int, e *savepb.Envelope) {
 	e.Wall, e.Stamp, e.Trusted = uint64(c.wall), uint64(c.now), uint64(c.trusted)
-	if c.disputed() {
+	if c.aging.tell(e); c.disputed() {
 		e.Stamp = 0
 	}
 	if s := c.samples[seat]; s.wall != 0 {
@@ -77,6 +77,7 @@ func (c *clock) passed(progress *savepb.Progress) {
 
 // told takes in the leader's times. The leader has done the doubting, and this seat may have slept.
 func (c *clock) told(e *savepb.Envelope) {
+	c.aging.told(e)
 	stamp, trusted := cmp.Or(chain.Stamp(e.Stamp), c.now), chain.Stamp(e.Trusted)
 	if trusted == 0 {
 		c.now = stamp

@@ -273,3 +273,20 @@ func TestAFollowerWhoseClockIsAheadGoesBackWithItsLeader(t *testing.T) {
 		t.Errorf("it trusts %v, and group time is %v", follower.trusted.Time(), follower.now.Time())
 	}
 }
+
+func TestASeatThatAppliesAnEntryLateDoesNotSetRetentionBack(t *testing.T) {
+	k := &keeper{t: t, retention: time.Hour, progress: new(savepb.Progress)}
+	for range 20 {
+		k.run(time.Minute, time.Second)
+		const quiet = 25 * time.Second
+		k.real += quiet
+		k.samples[1] = sample{wall: chain.StampAt(dawn.Add(k.real)), at: k.elapsed + quiet}
+		k.advance(k.elapsed+quiet, k.samples[1].wall, true)
+		leader := *k
+		k.clock = clock{}
+		k.follow(&leader)
+	}
+	if k.run(2*time.Hour, time.Second); k.late > 2*time.Second || k.early > 0 {
+		t.Errorf("messages expired up to %v late and %v early", k.late, k.early)
+	}
+}

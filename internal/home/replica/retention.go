@@ -47,11 +47,26 @@ type aging struct {
 	lag, lagSince chain.Stamp
 	// dating is set on a leader that has dated an entry, and so is ahead of the log.
 	dating bool
+	// heard is what aged was in the leader's last envelope.
+	heard chain.Stamp
+}
+
+func (a *aging) tell(e *savepb.Envelope) {
+	if a.dating {
+		e.Aged, e.Lag, e.LagSince = uint64(a.aged), uint64(a.lag), uint64(a.lagSince)
+	}
+}
+
+// told takes the leader's word, since the last entry may be half a minute old when it is applied.
+func (a *aging) told(e *savepb.Envelope) {
+	if a.heard = chain.Stamp(e.Aged); a.heard != 0 {
+		a.aged, a.lag, a.lagSince = a.heard, chain.Stamp(e.Lag), chain.Stamp(e.LagSince)
+	}
 }
 
 // passed also puts aged back, since the leader's may have run more slowly than this seat's.
 func (a *aging) passed(progress *savepb.Progress) {
-	if a.dating {
+	if a.dating || chain.Stamp(progress.Aged) < a.heard {
 		return
 	}
 	if logged := chain.Stamp(progress.Aged); logged != a.logged {

@@ -1846,6 +1846,10 @@ type Envelope struct {
 	Trusted uint64 `protobuf:"fixed64,25,opt,name=trusted,proto3" json:"trusted,omitempty"`
 	// The sender's wall clock when it last heard the receiver, less the wall in that envelope.
 	WallLead *int64 `protobuf:"zigzag64,26,opt,name=wall_lead,json=wallLead,proto3,oneof" json:"wall_lead,omitempty"`
+	// From a leader under retention: what it would put in a Batch now.
+	Aged     uint64 `protobuf:"fixed64,70,opt,name=aged,proto3" json:"aged,omitempty"`
+	Lag      uint64 `protobuf:"fixed64,71,opt,name=lag,proto3" json:"lag,omitempty"`
+	LagSince uint64 `protobuf:"fixed64,72,opt,name=lag_since,json=lagSince,proto3" json:"lag_since,omitempty"`
 	// The retention in the sender's map, or -1 if that keeps messages for ever.
 	RetentionSeconds int64   `protobuf:"zigzag64,27,opt,name=retention_seconds,json=retentionSeconds,proto3" json:"retention_seconds,omitempty"`
 	Cleared          bool    `protobuf:"varint,7,opt,name=cleared,proto3" json:"cleared,omitempty"`
@@ -1957,6 +1961,27 @@ func (x *Envelope) GetTrusted() uint64 {
 func (x *Envelope) GetWallLead() int64 {
 	if x != nil && x.WallLead != nil {
 		return *x.WallLead
+	}
+	return 0
+}
+
+func (x *Envelope) GetAged() uint64 {
+	if x != nil {
+		return x.Aged
+	}
+	return 0
+}
+
+func (x *Envelope) GetLag() uint64 {
+	if x != nil {
+		return x.Lag
+	}
+	return 0
+}
+
+func (x *Envelope) GetLagSince() uint64 {
+	if x != nil {
+		return x.LagSince
 	}
 	return 0
 }
@@ -2987,7 +3012,7 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\x06record\x18\x02 \x01(\fR\x06record\"3\n" +
 	"\x05Pairs\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
-	"\x06values\x18\x02 \x03(\fR\x06values\"\x80\b\n" +
+	"\x06values\x18\x02 \x03(\fR\x06values\"\xc3\b\n" +
 	"\bEnvelope\x12\x1e\n" +
 	"\n" +
 	"assignment\x18\x01 \x01(\x06R\n" +
@@ -2997,7 +3022,10 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\x04wall\x18\x05 \x01(\x06R\x04wall\x12\x14\n" +
 	"\x05stamp\x18\x06 \x01(\x06R\x05stamp\x12\x18\n" +
 	"\atrusted\x18\x19 \x01(\x06R\atrusted\x12 \n" +
-	"\twall_lead\x18\x1a \x01(\x12H\x01R\bwallLead\x88\x01\x01\x12+\n" +
+	"\twall_lead\x18\x1a \x01(\x12H\x01R\bwallLead\x88\x01\x01\x12\x12\n" +
+	"\x04aged\x18F \x01(\x06R\x04aged\x12\x10\n" +
+	"\x03lag\x18G \x01(\x06R\x03lag\x12\x1b\n" +
+	"\tlag_since\x18H \x01(\x06R\blagSince\x12+\n" +
 	"\x11retention_seconds\x18\x1b \x01(\x12R\x10retentionSeconds\x12\x18\n" +
 	"\acleared\x18\a \x01(\bR\acleared\x124\n" +
 	"\afitness\x18\b \x01(\x0e2\x1a.shardline.save.v1.FitnessR\afitness\x12.\n" +

@@ -1591,6 +1591,30 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.LagSince != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LagSince))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc1
+	}
+	if m.Lag != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Lag))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb9
+	}
+	if m.Aged != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Aged))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb1
+	}
 	if m.SuspectsLeader {
 		i--
 		if m.SuspectsLeader {
@@ -3221,6 +3245,15 @@ func (m *Envelope) SizeVT() (n int) {
 	}
 	if m.SuspectsLeader {
 		n += 3
+	}
+	if m.Aged != 0 {
+		n += 10
+	}
+	if m.Lag != 0 {
+		n += 10
+	}
+	if m.LagSince != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7647,6 +7680,36 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.SuspectsLeader = bool(v != 0)
+		case 70:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Aged", wireType)
+			}
+			m.Aged = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Aged = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 71:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lag", wireType)
+			}
+			m.Lag = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Lag = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 72:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LagSince", wireType)
+			}
+			m.LagSince = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LagSince = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
