@@ -14,6 +14,6 @@ An answer has no time if it names a deleted message, comes from an older leader,
 
 **Not taken.** The home could withhold the error while the key's message is about to expire. It cannot know that an operator will shorten the retention.
 
-**Cost.** Beside a lost attempt, the error and the posts behind it wait about 3 s in Go and HTTP, and 15 s in TypeScript. A sender knows only its own run's attempts, so a new send's error says nothing of a dead run's.
+**Cost.** Beside a lost attempt, the error and the posts behind it wait about 3 s in Go and HTTP, and 15 s in TypeScript, [unless the key is going to last](reused-key-holds-later-posts.md). A sender knows only its own run's attempts, so a new send's error says nothing of a dead run's.
 
 **Tests.** The transcripts `reused-key*.txt`, `TestARepeatIsNotFailedForItsKeyWhileTheFirstSendIsOpen`, and `TestAReusedKeySettlesOnceTheOpenAttemptsHaveLapsed`. The last replaces a test that demanded the early answer.

@@ -15,9 +15,11 @@ import (
 // applies, and only the leader judges, so the seats need not agree.
 type boots struct {
 	latest accounts[runs]
-	// knownFromMs is the time before which boots may have been missed, and index the last entry that was seen.
+	// knownFromMs is the time before which boots may have been missed, or keys were said to last that have not.
 	knownFromMs int64
-	index       uint64
+	keeping     keeping
+	// index is the last entry that was seen.
+	index uint64
 }
 
 // runs is what is known of a user's boots in a channel.
@@ -68,7 +70,10 @@ func (b *boots) learn(changes *apply.Changes) {
 	if steps := changes.Steps; len(steps) > 0 {
 		if changes.Progress.Index-uint64(len(steps)) != b.index {
 			// The seat has restarted, or taken a snapshot.
-			b.knownFromMs = steps[0].From.UnixMilli()
+			b.knownFromMs, b.keeping = steps[0].From.UnixMilli(), 0
+		}
+		if b.keeping.leaps(changes.Progress) {
+			b.knownFromMs = max(b.knownFromMs, chain.Stamp(changes.Progress.Stamp).UnixMilli())
 		}
 		b.index = changes.Progress.Index
 	}

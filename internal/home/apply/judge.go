@@ -15,6 +15,10 @@ import (
 // MaxLifetime is how far ahead of group time an attempt may expire.
 const MaxLifetime = 30 * time.Second
 
+// CutoffLeap is how much the cutoff may gain on group time. Any more turns away all attempts from before, so a key
+// that is far from expiring lasts for them, and their sender need not wait for them to lapse.
+const CutoffLeap = time.Second
+
 // Outcome is what became of an attempt: an ID or a Problem.
 type Outcome struct {
 	ID      chain.ID
@@ -50,7 +54,9 @@ func (j Judge) Repeat(send *wire.Content) (Outcome, error) {
 	case record.Erased():
 		return keyOfDeleted(record.ID()), nil
 	}
-	return Outcome{Problem: wire.Problemf(wire.Code_CODE_KEY_REUSED, "the send key already names another payload")}, nil
+	problem := wire.Problemf(wire.Code_CODE_KEY_REUSED, "the send key already names another payload")
+	problem.KeyLasts = record.ID().Time().Sub(j.Cutoff.Time()) > MaxLifetime+CutoffLeap
+	return Outcome{Problem: problem}, nil
 }
 
 // repeats reports whether a send provably is the one that made a record.

@@ -15,7 +15,12 @@ const keyRecheck = 500 * time.Millisecond
 // if no attempt can still be saved. Otherwise the send goes on, or ends unknown.
 func (h *home) fail(now time.Duration, made *attempt, ack *wire.Ack) bool {
 	send, code := made.send, ack.Problem.Code
-	if code == wire.Code_CODE_KEY_REUSED && !h.keyOutlasts(send, cmp.Or(ack.TimeMs, h.groupMs(made.at))) {
+	takenMs := cmp.Or(ack.TimeMs, h.groupMs(made.at))
+	if ack.Problem.KeyLasts && ack.TimeMs != 0 {
+		// An attempt that lapses by then was made before the answer's time.
+		takenMs += lifetime.Milliseconds()
+	}
+	if code == wire.Code_CODE_KEY_REUSED && !h.keyOutlasts(send, takenMs) {
 		return false
 	}
 	switch certain := len(send.open) == 0 || h.befallsAll(send, ack); {

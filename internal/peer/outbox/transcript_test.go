@@ -85,7 +85,7 @@ func (p *player) do(words []string) {
 	case "overdue":
 		p.Ack(p.now, &wire.Ack{Attempt: uint64(number(1)), Window: 1, TimeMs: int64(number(2)), Problem: &wire.Problem{Code: wire.Code_CODE_EXPIRED, RetryMs: 1000}})
 	case "reused":
-		p.Ack(p.now, &wire.Ack{Attempt: uint64(number(1)), Term: 1, TimeMs: int64(number(2)), Problem: &wire.Problem{Code: wire.Code_CODE_KEY_REUSED}})
+		p.Ack(p.now, &wire.Ack{Attempt: uint64(number(1)), Term: 1, TimeMs: int64(number(2)), Problem: &wire.Problem{Code: wire.Code_CODE_KEY_REUSED, KeyLasts: number(3) == 1}})
 	case "links":
 		p.links = [2]wire.LinkID{wire.LinkID(number(1)), wire.LinkID(number(2))}
 		p.CheckLinks(p.now)

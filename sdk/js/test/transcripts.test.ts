@@ -20,7 +20,8 @@ function follow(s: Sending, [command = "", ...words]: string[]): void {
     const problem = { code: Code.EXPIRED, retryMs: 1000 };
     s.ack({ attempt: attempt(), window: 1, timeMs: BigInt(s.offsetMs + second), problem });
   } else if (command === "reused") {
-    s.ack({ attempt: attempt(), term: 1n, timeMs: BigInt(s.offsetMs + second), problem: { code: Code.KEY_REUSED } });
+    const problem = { code: Code.KEY_REUSED, keyLasts: third === 1 };
+    s.ack({ attempt: attempt(), term: 1n, timeMs: BigInt(s.offsetMs + second), problem });
   } else if (command === "links") {
     s.links = [first || undefined, second || undefined];
   } else if (command === "rtt") {

@@ -190,7 +190,10 @@ export class Home<T extends Draft, L> {
     if (!problem || problem.code === Code.EXPIRED) this.clock.correct(Number(ack.timeMs), made.at, moment);
     if (!leaderless(problem?.code) && (ack.term > 0n || !problem || overdue(problem))) this.hear(made, ack, moment);
     if (ack.held || slot.ack) return;
-    if (!problem || conclude(this.sender, slot, problem, Number(ack.timeMs) || this.clock.at(made.at, moment))) {
+    // A key that lasts holds for every attempt that was made before the answer's time.
+    const lastsMs = problem?.keyLasts && ack.timeMs ? ATTEMPT_LIFE_MS : 0;
+    const holdsMs = (Number(ack.timeMs) || this.clock.at(made.at, moment)) + lastsMs;
+    if (!problem || conclude(this.sender, slot, problem, holdsMs)) {
       [slot.ack, slot.error] = problem ? [undefined, fromProblem(problem)] : [ack, undefined];
       this.land(slot);
       // Were each reused key to wait until it is first, each would cost the posts behind it a round trip.
