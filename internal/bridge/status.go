@@ -65,8 +65,6 @@ type ShardStatus struct {
 	roster.Fullness
 }
 
-func (s ShardStatus) keepsUp() bool { return s.Cleared && !s.OutOfTouch }
-
 // FeedStatus is the bridge's feed from one home.
 type FeedStatus struct {
 	Shard  uint32 `json:"shard"`
@@ -132,7 +130,7 @@ func (b *Bridge) Status(channel string) Status {
 	for _, seat := range seats {
 		members, _ := b.roster.Members(now, seat.Shard)
 		status.Shards = append(status.Shards, ShardStatus{seat, members, b.roster.Fullness(now, seat.Shard)})
-		status.Ready = status.Ready && seat.Cleared && !seat.OutOfTouch
+		status.Ready = status.Ready && seat.KeepsUp()
 	}
 	stale := b.feeds.Stale(now)
 	for shard := range uint32(len(m.Shards)) {

@@ -80,7 +80,7 @@ func whyAbsent(own ShardStatus, name string, holder *Status) string {
 		return name + " is stopping"
 	}
 	i := slices.IndexFunc(holder.Shards, func(seat ShardStatus) bool { return seat.Shard == own.Shard && seat.Epoch == own.Epoch })
-	if i < 0 || !holder.Shards[i].keepsUp() {
+	if i < 0 || !holder.Shards[i].KeepsUp() {
 		return name + " has not caught up"
 	}
 	return ""

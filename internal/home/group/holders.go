@@ -128,7 +128,7 @@ func (s *seat) showHolders(status *Status) {
 	status.ShowRecord(s.netmap, s.shard, seating.Record)
 	status.Holders, status.Newcomer = s.names, nameOf(s.netmap, seating.Move.To)
 	status.Leaving = !slices.Contains(seating.Wanted[:], s.host.self)
-	status.Copying = s.incoming.Load() != nil
+	status.Copying = s.copying()
 	if seating.Vacating != replica.Nobody {
 		status.Vacating = s.names[seating.Vacating]
 	}

@@ -227,7 +227,11 @@ func (t transfer) accept(epoch uint32, offer *savepb.Envelope) error {
 				return err
 			}
 		}
-		return t.stage(epoch, packet.GetRun())
+		if err := t.stage(epoch, packet.GetRun()); err != nil {
+			return err
+		}
+		t.noteCopied()
+		return nil
 	})
 	if err == nil && epoch > 0 {
 		// The records do not show the keys of deleted posts that a force has lost.

@@ -8,6 +8,9 @@ import (
 // WaitingForSeat is Status.Waiting while the record gives the bridge no seat.
 const WaitingForSeat = "the shard's leader to seat it, once it has a copy"
 
+// hungTicks is well below deadTicks, so a holder that is vacated for its disk knows of that by then.
+const hungTicks = deadTicks / 3
+
 // learner is a bridge's part in a shard while it holds no seat there. It asks for one if it is eligible, and takes
 // copies from the leader. It neither votes nor acknowledges, so nothing rests on what it has.
 type learner struct {
@@ -25,6 +28,10 @@ type learner struct {
 // apply goes to every holder, since any may be the leader, and a newcomer must be able to call them all.
 func (l *learner) apply() {
 	if l.members.seated() || !l.members.eligible(l.members.self) {
+		return
+	}
+	if l.disk.writeTakes(hungTicks) || l.disk.applyTakes(hungTicks) {
+		// It would be given a seat in which it could sync nothing.
 		return
 	}
 	application := &savepb.Application{Point: l.roll.history.end().encode()}

@@ -15,6 +15,9 @@ type peer struct {
 
 	heardAt int
 	last    *savepb.Envelope
+	// repliedAt is the tick of its last reply to a heartbeat or an append, which shows that it hears this seat. One that
+	// is not cleared may not run Raft yet, so any word from it counts.
+	repliedAt int
 	// refusedUntil is the tick at which the last report of Refused since then grows old.
 	refusedUntil int
 	// steady counts the ticks for which it has been in touch and willing to lead.

@@ -231,6 +231,7 @@ func (r *Replica) Tick() {
 	r.tickMove()
 	r.learner.apply()
 	r.enquire()
+	r.reseat.takeAttendance()
 	r.reseat.act()
 	if r.raft.node != nil {
 		r.vote.tick()

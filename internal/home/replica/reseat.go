@@ -10,8 +10,6 @@ import (
 )
 
 const (
-	// deadTicks of silence make a leader take a holder for dead.
-	deadTicks = 300
 	// A learner is nearly level for levelTicks after a copy has ended. After a failure, the next begins in recopyTicks.
 	levelTicks  = 30
 	recopyTicks = 10
@@ -37,6 +35,7 @@ type reseater struct {
 	// since is the tick from which this seat has led under this record. Followers do not hear each other.
 	since      int
 	applicants map[identity.Key]*applicant
+	attendance map[identity.Key]attendance
 	// Until the tick seatedBy, a learner that is being seated needs the log after the index copied.
 	copied   uint64
 	seatedBy int
@@ -129,7 +128,7 @@ func (rs *reseater) review(seat int) {
 		// Two clocks could not settle that.
 		return
 	}
-	if !vacant && (rs.pace.ticks < p.refusedUntil || rs.pace.ticks-max(p.heardAt, rs.since) >= deadTicks) {
+	if !vacant && (rs.pace.ticks < p.refusedUntil || rs.attendance[record.Holders[seat]].failed()) {
 		rs.vacate(seat, record.Holders[seat])
 		return
 	}

@@ -74,6 +74,9 @@ func (r *Replica) hear(from int, e *savepb.Envelope) {
 	}
 	p := &r.peers.of[from]
 	p.heardAt, p.last, p.refusedUntil = r.pace.ticks, e, 0
+	if !e.Cleared {
+		p.repliedAt = r.pace.ticks
+	}
 	r.backing.noteWord()
 	if r.clock.sample(from, e); r.clock.woken() || r.clock.elapsed < r.clock.awaitedUntil {
 		// This envelope may confirm a read, whose answer must have the new time.
@@ -102,6 +105,9 @@ func (r *Replica) open(from int, e *savepb.Envelope) *raftpb.Message {
 }
 
 func (r *Replica) step(from int, e *savepb.Envelope, m *raftpb.Message) {
+	if m.GetType() == raftpb.MsgHeartbeatResp || m.GetType() == raftpb.MsgAppResp {
+		r.peers.of[from].repliedAt = r.pace.ticks
+	}
 	// A seat that applies more slowly than it logs must not grow without end. The leader sends again.
 	swamped := len(m.Entries) > 0 && m.GetType() == raftpb.MsgApp && len(r.disk.applying) > 0 &&
 		r.disk.log.bytes > r.disk.mostBytes

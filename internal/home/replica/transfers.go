@@ -74,6 +74,7 @@ func (ts *transfers) end(id uint64) {
 	}
 	if seat := ts.members.record.SeatOf(ts.running[i].To); seat != Nobody && ts.raft.leads() {
 		ts.raft.node.ReportSnapshot(raftID(seat), raft.SnapshotFailure)
+		ts.reseat.noteSnapshotEnded(ts.running[i].To)
 	}
 	ts.running = slices.Delete(ts.running, i, i+1)
 }
