@@ -23,7 +23,7 @@ func (h *Host) Condition() healer.Condition {
 	for _, shard := range slices.Sorted(maps.Keys(seats)) {
 		status := seats[shard].status()
 		c.Seats = append(c.Seats, healer.Seat{
-			Shard: shard, Seating: *seats[shard].seating.Load(), Cleared: status.Cleared, Leads: status.leads, Copying: status.Copying,
+			Shard: shard, Seating: *seats[shard].seating.Load(), Cleared: status.KeepsUp(), Leads: status.leads, Copying: status.Copying,
 		})
 	}
 	return c

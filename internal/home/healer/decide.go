@@ -88,6 +88,16 @@ func (h *Healer) decide(passed time.Duration, own Condition) (orders []Order) {
 	return orders
 }
 
+// stayersKeepUp reports whether the two holders that a move leaves in place could carry it out.
+func (h *Healer) stayersKeepUp(seat Seat) bool {
+	for place, holder := range seat.Holders {
+		if place != seat.Move.Seat && !h.fellows[nameOf(h.netmap.WithKey(holder))].seat(h.now, h.netmap, seat.Shard).cleared {
+			return false
+		}
+	}
+	return true
+}
+
 // review returns why a leader should give its move up, or "". A holder that returns is no reason: if it keeps doing that,
 // no copy would ever end.
 func (h *Healer) review(seat Seat, underWay []placement.Step) string {
@@ -102,6 +112,10 @@ func (h *Healer) review(seat Seat, underWay []placement.Step) string {
 		return "the newcomer is down, full or stopping"
 	case m.IsLeaving(seat.Move.To):
 		return "the newcomer is being replaced"
+	case stalled && !h.stayersKeepUp(seat):
+		// The leader offers no copy meanwhile, so the newcomer is not at fault.
+		delete(h.shards[seat.Shard].barredUntil, name)
+		return "a holder that would stay does not keep up"
 	case stalled:
 		return "the newcomer does not copy"
 	case seat.Vacancy() != replica.Nobody && seat.Vacancy() != seat.Move.Seat:

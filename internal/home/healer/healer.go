@@ -35,6 +35,7 @@ type Condition struct {
 type Seat struct {
 	Shard uint32
 	replica.Seating
+	// Cleared is set only while the seat also keeps up, since no other seat can change hands unless it does.
 	Cleared, Leads, Copying bool
 	Bytes                   uint64
 }

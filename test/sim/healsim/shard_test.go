@@ -25,6 +25,11 @@ type shard struct {
 }
 
 func (s *shard) copying() bool {
+	for seat, key := range s.record.Holders {
+		if holder := s.withKey(key); seat != s.move.Seat && holder.up() && holder.behind {
+			return false
+		}
+	}
 	to := s.withKey(s.move.To)
 	return s.leader != nil && to.up() && (s.apart == nil || !s.apart(s.leader, to))
 }

@@ -48,6 +48,8 @@ type bridge struct {
 	peerLinks int
 	// refilling has it copy the shards that it holds or is away from, and get no seat back meanwhile.
 	refilling bool
+	// behind has it keep up in none of its shards.
+	behind bool
 }
 
 // newWorld seats the shards on the first few of its bridges, which take turns among three zones.
@@ -163,7 +165,7 @@ func (w *world) tick(b *bridge, elapsed time.Duration) {
 			used += s.bytes
 			own.Seats = append(own.Seats, healer.Seat{
 				Shard: s.number, Seating: replica.Seating{Record: s.record, Move: s.move}, Bytes: s.bytes,
-				Cleared: holds, Leads: s.leader == b, Copying: b.refilling || !holds && s.copying(),
+				Cleared: holds && !b.behind, Leads: s.leader == b, Copying: b.refilling || !holds && s.copying(),
 			})
 		} else {
 			used += b.idleBytes[s.number]
