@@ -32,6 +32,8 @@ type care struct {
 	tried       string
 	triedAt     time.Duration
 	barredUntil map[string]time.Duration
+	// excused is set if a holder that would stay has been behind since triedAt. The leader offers no copy meanwhile.
+	excused bool
 }
 
 func (c *care) lost(m *netmap.Map) bool {
@@ -43,15 +45,18 @@ func (c *care) barredNames() []string { return slices.Sorted(maps.Keys(c.barredU
 // try notes that a move to a bridge is being tried, and reports whether that has come to nothing for too long.
 func (c *care) try(now time.Duration, newcomer string, copying bool) (stalled bool) {
 	if c.tried != newcomer || copying {
-		c.tried, c.triedAt = newcomer, now
+		c.tried, c.triedAt, c.excused = newcomer, now, false
 	}
 	if now-c.triedAt < stallTime {
 		return false
 	}
+	if c.tried = ""; c.excused {
+		return true
+	}
 	if c.barredUntil == nil {
 		c.barredUntil = map[string]time.Duration{}
 	}
-	c.tried, c.barredUntil[newcomer] = "", now+barTime
+	c.barredUntil[newcomer] = now + barTime
 	return true
 }
 
@@ -104,7 +109,9 @@ func (h *Healer) review(seat Seat, underWay []placement.Step) string {
 	m := h.netmap
 	name := nameOf(m.WithKey(seat.Move.To))
 	newcomer, place := h.fellows[name], placeOf(m, name)
-	stalled := h.shards[seat.Shard].try(h.now, name, newcomer.seat(h.now, m, seat.Shard).copying)
+	c := &h.shards[seat.Shard]
+	c.excused = c.excused || !h.stayersKeepUp(seat)
+	stalled := c.try(h.now, name, newcomer.seat(h.now, m, seat.Shard).copying)
 	switch {
 	case m.Limits.HealAfter() == 0:
 		return "healing has been turned off"
@@ -112,9 +119,7 @@ func (h *Healer) review(seat Seat, underWay []placement.Step) string {
 		return "the newcomer is down, full or stopping"
 	case m.IsLeaving(seat.Move.To):
 		return "the newcomer is being replaced"
-	case stalled && !h.stayersKeepUp(seat):
-		// The leader offers no copy meanwhile, so the newcomer is not at fault.
-		delete(h.shards[seat.Shard].barredUntil, name)
+	case stalled && c.excused:
 		return "a holder that would stay does not keep up"
 	case stalled:
 		return "the newcomer does not copy"

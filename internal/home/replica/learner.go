@@ -30,7 +30,7 @@ func (l *learner) apply() {
 	if l.members.seated() || !l.members.eligible(l.members.self) {
 		return
 	}
-	if l.disk.writeTakes(hungTicks) || l.disk.applyTakes(hungTicks) {
+	if l.disk.writeTakes(hungTicks) {
 		// It would be given a seat in which it could sync nothing.
 		return
 	}
