@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -55,8 +56,10 @@ func (b *bridge) locate(from *end, request *wire.Locate) {
 		found := &wire.Spans{Id: request.Id}
 		for _, query := range request.Queries {
 			span := &wire.Span{Problem: errUnavailable}
-			if query.After.Epoch <= word.Epoch {
-				span = b.world.channels[query.Channel].span(query.After, word.Epoch, must(b.disk(request.Shard).Head(query.Channel)).ID)
+			if query.After.GetEpoch() <= word.Epoch {
+				// A stall's scout has no cursor, and asks only for the head.
+				head := must(b.disk(request.Shard).Head(query.Channel)).ID
+				span = b.world.channels[query.Channel].span(cmp.Or(query.After, chain.CursorAt(head)), word.Epoch, head)
 			}
 			found.Spans = append(found.Spans, span)
 		}
