@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -17,7 +18,7 @@ const backupWait = 10 * time.Second
 // all that the bridge's shards had acknowledged before the call, and what each of extras adds to its
 // draft. If ctx ends first, there is none.
 func (h *Host) Backup(ctx context.Context, dir string, extras ...func(draft string) error) error {
-	before := h.Status()
+	before := h.heldSeats()
 	if len(before) == 0 {
 		return errors.New("it has no seat, so no shard could be restored from the copy")
 	}
@@ -33,11 +34,19 @@ func (h *Host) Backup(ctx context.Context, dir string, extras ...func(draft stri
 	}
 	return h.store.Backup(ctx, dir, append(slices.Clip(extras), func(string) error {
 		// A force, a move or damage can empty a seat.
-		if !slices.EqualFunc(before, h.Status(), func(a, b Status) bool { return a.Shard == b.Shard && a.Epoch == b.Epoch && b.Cleared }) {
+		if !slices.EqualFunc(before, h.heldSeats(), func(a, b Status) bool { return a.Shard == b.Shard && a.Epoch == b.Epoch && b.Cleared }) {
 			return errors.New("the bridge's seats changed during the copy: try again")
 		}
 		return ctx.Err()
 	})...)
+}
+
+// heldSeats leaves out the shards that this bridge is only copying, for a seat that it has yet to get.
+func (h *Host) heldSeats() []Status {
+	name := nameOf(h.netmap.Load(), h.self)
+	return slices.DeleteFunc(h.Status(), func(seat Status) bool {
+		return seat.Holders != [netmap.Seats]string{} && !slices.Contains(seat.Holders[:], name) && seat.Away != name
+	})
 }
 
 // awaitCurrent waits until a cleared seat has applied all that its group has committed by now.
