@@ -36,6 +36,7 @@ The checker now also reports, as `survives`, any acknowledged post that is missi
 | After | 14 | 0 |
 
 **What is left.** In each of those 14, the later post was saved by another device of the user than the earlier one. The audit moves a post to any device after a refusal, and still wants its order, which the promises do not give. So the scenario still fails.
+`force` now fails in the same way (2 reports with seed 1), since senders bring back posts that it used to lose for good.
 A post also comes behind later ones if its sender has restarted, is of an earlier release, or has since had over 4 MiB acknowledged (512 KiB in TypeScript). So can a send that ended unknown and was never repeated.
 In all these cases A may be only on nodes that are out of reach, so the first argument holds: nothing but a second `reset` could put it before B.
 

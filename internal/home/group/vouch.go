@@ -7,6 +7,7 @@ import (
 	"math"
 	"sync"
 
+	"github.com/shardline/shardline/internal/home/marks"
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/home/store"
@@ -40,7 +41,28 @@ func (h *Host) gatherVouchers(ctx context.Context, s *store.Store, m *netmap.Map
 		// It may have been restored to undo a retention that was too short.
 		question.MayExpire = max(view.Progress.Cutoff, uint64(h.cutoffByMap(shard)))
 	}
-	return h.askHolders(ctx, m, shard, question, func() pages { return view.MarksAfter })
+	witnessed := h.witness.Of(shard)
+	commits := []marks.Mark{h.config.Mark(shard), {Epoch: witnessed.Epoch, Term: witnessed.Term, Index: witnessed.Index}}
+	logged, err := s.LoggedHeads(shard, append(commits, h.termsOf(shard)...))
+	if err != nil {
+		return 0, err
+	}
+	return h.askHolders(ctx, m, shard, question, func() pages { return pages(view.MarksAfter).followedBy(logged) })
+}
+
+// followedBy returns pages that can be gone through once.
+func (next pages) followedBy(more []*savepb.Mark) pages {
+	ended := false
+	return func(after string) ([]*savepb.Mark, error) {
+		if !ended {
+			if page, err := next(after); err != nil || len(page) > 0 {
+				return page, err
+			}
+		}
+		page := more[:min(len(more), store.MarksPerPage)]
+		ended, more = true, more[len(page):]
+		return page, nil
+	}
 }
 
 // askHolders shows each of a shard's other holders a copy's marks, and returns what gatherVouchers does.

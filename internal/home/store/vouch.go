@@ -1,7 +1,10 @@
 package store
 
 import (
+	"slices"
+
 	"github.com/shardline/shardline/internal/home/apply"
+	"github.com/shardline/shardline/internal/home/marks"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
 )
@@ -9,15 +12,40 @@ import (
 // ViewOf holds still the data of a shard whose seat does not run.
 func (s *Store) ViewOf(number uint32) (*View, error) { return s.shard(number).View() }
 
+// LoggedHeads returns the heads that a former seat's copy would have after the rest of its log, as far as some marks
+// show that to have been committed. A bridge can stop between a commit and its applying.
+func (s *Store) LoggedHeads(number uint32, commits []marks.Mark) (heads []*savepb.Mark, _ error) {
+	shard := s.shard(number)
+	shard.changing.Lock()
+	defer shard.changing.Unlock()
+	applied, rest, err := shard.restOfLog()
+	through := uint64(0)
+	for _, entry := range rest {
+		if slices.ContainsFunc(commits, func(m marks.Mark) bool {
+			return m.Epoch == applied.Epoch && m.Term == entry.Term && m.Index >= entry.Index
+		}) {
+			through = entry.Index
+		}
+	}
+	if err != nil || through == 0 {
+		return nil, err
+	}
+	runs, err := shard.unappliedBelow(applied.Epoch+1, through+1)
+	for _, added := range runs {
+		heads = append(heads, channel{head: lastOf(added.Run)}.mark(added.Channel))
+	}
+	return heads, err
+}
+
 // Lacks takes the marks of another copy, and names a channel in which that has a message that this seat has not, or returns "".
 // A record's hash covers all before it, so the last one proves the rest. What has expired before mayExpire does not count.
-func (s *Shard) Lacks(marks []*savepb.Mark, mayExpire chain.Stamp) (string, error) {
+func (s *Shard) Lacks(heads []*savepb.Mark, mayExpire chain.Stamp) (string, error) {
 	var progress savepb.Progress
 	if err := s.read(s.store.db, kindProgress, &progress); err != nil {
 		return "", err
 	}
 	cutoff := chain.Stamp(progress.Cutoff)
-	for _, mark := range marks {
+	for _, mark := range heads {
 		theirs, err := parseMark(mark)
 		if err != nil {
 			return "", err

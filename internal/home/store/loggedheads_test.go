@@ -1,0 +1,27 @@
+package store
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/shardline/shardline/internal/home/marks"
+	"github.com/shardline/shardline/internal/home/replica"
+)
+
+func TestHoldersMustHaveWhatAFormerSeatHasCommittedAndNotApplied(t *testing.T) {
+	t.Parallel()
+	former, holder := open(t, vfs.NewMem(), "/data"), open(t, vfs.NewMem(), "/data")
+	former.save("club", "a", nil)
+	holder.save("club", "a", nil)
+	ok(former.Write([]*replica.Write{{Entries: []*raftpb.Entry{former.entry(1, 2, "club", "b", nil), former.entry(1, 3, "club", "replaced", nil)}}}))
+	heads := must(former.store.LoggedHeads(former.number, []marks.Mark{{Term: 1, Index: 2}, {Term: 2, Index: 9, TermStart: 3}}))
+	if lacks := must(holder.Lacks(heads, 0)); lacks != "club" {
+		t.Errorf("a holder that has gone back lacks %q", lacks)
+	}
+	holder.save("club", "b", nil)
+	if lacks := must(holder.Lacks(heads, 0)); lacks != "" {
+		t.Errorf("a holder with all that was committed lacks %q", lacks)
+	}
+}
