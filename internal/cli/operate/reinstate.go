@@ -35,14 +35,14 @@ func (n *Network) reinstateBefore(ctx context.Context, draft *netmap.Map) error 
 	return nil
 }
 
-// ReinstateAfter gives the notes to the leaders, in case a force was run from another folder. Each revocation costs a
-// bridge a write, so once the map has recorded the forces, one leader gets those and passes them on.
+// ReinstateAfter gives the notes to the leaders, in case a force was run from another folder or the hosts have gone back.
+// Each revocation costs a bridge a write, so once the map has recorded the forces, one leader gets those and passes them on.
 func (n *Network) ReinstateAfter(ctx context.Context, survey Survey) error {
 	var leaders, revokers []string
 	_, noKey := n.networkKey()
 	for number, shard := range n.Map.Shards {
 		leaders = append(leaders, survey.Leader(n.Map, uint32(number)))
-		if shard.Epoch > 0 && noKey == nil && leaders[number] != "" && (!shard.Begun() || len(revokers) == 0) {
+		if noKey == nil && leaders[number] != "" && (shard.Epoch > 0 && !shard.Begun() || len(revokers) == 0) {
 			revokers = append(revokers, leaders[number])
 		}
 	}
