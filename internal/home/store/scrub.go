@@ -68,10 +68,19 @@ func (s *Store) scrubTable(table pebble.SSTableInfo, wait pace) error {
 	switch {
 	case pebble.IsCorruptionError(err):
 		return s.events.noteTable(fileOf(table), table.Smallest.UserKey, table.Largest.UserKey, err)
-	case !errors.Is(err, fs.ErrNotExist): // A compaction has replaced it.
-		return err
+	case errors.Is(err, fs.ErrNotExist):
+		return s.checkReplaced(fileOf(table))
 	}
-	return nil
+	return err
+}
+
+// checkReplaced tells a file that a compaction has deleted from one that the database still needs.
+func (s *Store) checkReplaced(name string) error {
+	tables, err := s.listTables()
+	if slices.ContainsFunc(tables, func(table pebble.SSTableInfo) bool { return fileOf(table) == name }) {
+		return s.events.check(damaged("table %s is missing", name))
+	}
+	return err
 }
 
 // checkTable goes past Pebble's cache, which would hide damage and lose its content.
