@@ -172,7 +172,7 @@ func (t transfer) supply(mend *savepb.Mend) error {
 		return err
 	}
 	defer view.Close()
-	if err = t.sendRange(view, mend); err == nil {
+	if err = view.Range(mend.Lower, mend.Upper, t.pairSender()); err == nil {
 		err = t.endAnswer(view.MarksAfter, view.Progress)
 	}
 	if err != nil {
@@ -182,11 +182,11 @@ func (t transfer) supply(mend *savepb.Mend) error {
 	return nil
 }
 
-func (t transfer) sendRange(view *store.View, mend *savepb.Mend) error {
+func (t transfer) pairSender() func(*savepb.Pairs) error {
 	var paced window
-	return view.Range(mend.Lower, mend.Upper, func(pairs *savepb.Pairs) error {
+	return func(pairs *savepb.Pairs) error {
 		return t.sendPaced(&paced, &savepb.Packet{Kind: &savepb.Packet_Pairs{Pairs: pairs}})
-	})
+	}
 }
 
 func (t transfer) endAnswer(marks pages, progress *savepb.Progress) error {

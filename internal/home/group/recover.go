@@ -22,8 +22,14 @@ func (s *seat) followRecovery() {
 
 // waitingFor belongs to the loop. It does not call for an operator while a recovery may yet succeed.
 func (s *seat) waitingFor(reason string) string {
-	if c := s.check.Load(); reason == replica.WaitingForRecovery && c != nil && c.recovers && !c.recoveryFailed.Load() {
+	c := s.check.Load()
+	if reason != replica.WaitingForRecovery || c == nil || !c.recovers {
+		return reason
+	}
+	if err := c.recoveryError.Load(); err == nil || *err == nil {
 		return recovering
+	} else if errors.Is(*err, errUnanswered) {
+		return waitingForCopies
 	}
 	return reason
 }
@@ -31,8 +37,8 @@ func (s *seat) waitingFor(reason string) string {
 func (c *check) recoverCopy() {
 	for pause := mendRest; ; pause = min(2*pause, mostPurgeRest) {
 		c.logger.Warn("recovering the shard from damaged data")
-		losses, err := c.disk.Recover(c.ctx, c.host.netmap.Load())
-		c.recoveryFailed.Store(err != nil)
+		losses, err := c.disk.Recover(c.ctx, c.host.netmap.Load(), c.lenders()...)
+		c.recoveryError.Store(&err)
 		switch {
 		case err == nil:
 			c.logger.Warn("recovered the shard from damaged data", "lost_log_entries", losses.Entries)

@@ -29,7 +29,8 @@ type check struct {
 	cancel context.CancelFunc
 	// queued and recovers belong to the loop.
 	queued, recovers bool
-	recoveryFailed   atomic.Bool
+	// recoveryError is that of the last try.
+	recoveryError atomic.Pointer[error]
 	// salvaging is set while damaged tables are about to be replaced, so that cutting them out would only do the work twice.
 	salvaging atomic.Bool
 	// tried belongs to salvage.
@@ -132,9 +133,9 @@ func (c *check) salvage(rots []store.Rot) error {
 // fill asks both other seats. What neither has goes only by the operator's word, and only if nothing else holds the epoch up.
 func (c *check) fill(holes []store.Hole) ([]store.Hole, error) {
 	var failures error
-	for _, other := range c.others() {
+	for _, lender := range c.lenders() {
 		var err error
-		holes, err = c.disk.Fill(holes, c.fetchFrom(other))
+		holes, err = c.disk.Fill(holes, lender)
 		failures = errors.Join(failures, err)
 	}
 	if len(holes) == 0 {
@@ -159,26 +160,43 @@ func (c *check) fill(holes []store.Hole) ([]store.Hole, error) {
 	} else if !slices.Contains([]string{waitingForCheck, waitingForCopies, reason}, c.status().Waiting) {
 		return holes, nil
 	}
+	gleaned, err := c.disk.Glean(c.ctx, m, holes, c.lenders()...)
+	if err != nil {
+		return nil, err
+	}
 	aside, err := c.store.SetShardAside(m, c.shard)
 	if err != nil {
 		return nil, err
 	}
 	c.logger.Warn("keeping the damaged copy", "in", aside)
-	c.logLost(holes)
-	return nil, c.disk.GiveUp(c.ctx, holes)
+	c.logLost(gleaned.Lacks(holes))
+	return nil, c.disk.GiveUp(c.ctx, holes, gleaned)
+}
+
+var errUnanswered = errors.New("another seat has yet to say what it has")
+
+func (c *check) lenders() (all []store.Fetch) {
+	for _, other := range c.others() {
+		all = append(all, c.fetchFrom(other))
+	}
+	return all
 }
 
 func (c *check) fetchFrom(other *netmap.Bridge) store.Fetch {
 	return func(_ uint32, span store.Rot, take func(*savepb.Pairs) error) ([]*savepb.Mark, error) {
-		return nil, c.consult(other, func(t transfer) error {
+		err := c.consult(other, func(t transfer) error {
 			defer context.AfterFunc(c.ctx, t.link.Close)()
 			_, err := t.request(&savepb.Mend{Epoch: c.epoch, Lower: span.Lower, Upper: span.Upper, AnyCopy: true}, take)
 			return err
 		})
+		if err != nil {
+			err = fmt.Errorf("%w: %s: %w", errUnanswered, other.Name, err)
+		}
+		return nil, err
 	}
 }
 
-// lendCopy sends what this seat can read of a range, of whatever epoch. The asker checks it against its own chains.
+// lendCopy sends what this disk can read of a range, of whatever epoch. The asker checks it against its own chains.
 func (t transfer) lendCopy(mend *savepb.Mend) error {
 	if _, ok := t.enter(); !ok {
 		return nil
@@ -190,9 +208,9 @@ func (t transfer) lendCopy(mend *savepb.Mend) error {
 	}
 	// The seat knows of a discard before the disk does, so this comes after the view.
 	if err = t.speakForCopy(mend.Epoch); err == nil {
-		err = t.sendRange(view, mend)
+		err = view.Lend(t.ctx, t.host.netmap.Load(), mend.Lower, mend.Upper, t.pairSender())
 	}
-	if view.Close(); err != nil && !errors.Is(err, store.ErrRotten) {
+	if view.Close(); err != nil {
 		return err
 	}
 	return t.endAnswer(nil, view.Progress)

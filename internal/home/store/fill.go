@@ -7,35 +7,31 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/shardline/shardline/internal/home/apply"
-	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
 )
 
 // Fill takes what another copy has of some holes, and returns what is left of them.
 func (s *Shard) Fill(holes []Hole, fetch Fetch) ([]Hole, error) {
-	return s.fill(holes, func(h Hole) (map[string][]byte, error) {
-		theirs := map[string][]byte{}
-		span := Rot{s.number, s.recordKey(h.period, h.name, h.first), s.recordKey(h.period, h.name, h.through+1)}
-		_, err := fetch(0, span, func(pairs *savepb.Pairs) error {
-			for i, key := range pairs.GetKeys()[:min(len(pairs.GetKeys()), len(pairs.GetValues()))] {
-				theirs[string(key)] = slices.Clone(pairs.Values[i])
-			}
-			return nil
-		})
-		return theirs, err
+	return s.fill(holes, func(h Hole) (*offers, error) {
+		theirs := s.newOffers(h)
+		return theirs, theirs.borrow(fetch, s.spanOf(h))
 	})
+}
+
+func (s *Shard) spanOf(h Hole) Rot {
+	return Rot{s.number, s.recordKey(h.period, h.name, h.first), s.recordKey(h.period, h.name, h.through+1)}
 }
 
 // fill shortens holes from both ends, and returns what is left. What it writes hides the damaged table from a read of that key.
 // Each pass goes in the direction in which one record vouches for the next.
-func (s *Shard) fill(holes []Hole, recordsFor func(Hole) (map[string][]byte, error)) ([]Hole, error) {
+func (s *Shard) fill(holes []Hole, recordsFor func(Hole) (*offers, error)) ([]Hole, error) {
 	holes = slices.Clone(holes)
 	var failure error
-	for _, take := range []func(*pebble.Batch, *Hole, map[string][]byte) error{s.fillEnd, s.fillStart} {
+	for _, take := range []func(*pebble.Batch, *Hole, *offers) error{s.fillEnd, s.fillStart} {
 		slices.Reverse(holes)
 		for i := 0; i < len(holes) && failure == nil; i++ {
-			var theirs map[string][]byte
-			if theirs, failure = recordsFor(holes[i]); failure == nil && len(theirs) > 0 {
+			var theirs *offers
+			if theirs, failure = recordsFor(holes[i]); failure == nil && len(theirs.values) > 0 {
 				failure = s.repair(func(batch *pebble.Batch) error { return take(batch, &holes[i], theirs) })
 			}
 		}
@@ -45,40 +41,43 @@ func (s *Shard) fill(holes []Hole, recordsFor func(Hole) (map[string][]byte, err
 }
 
 // fillStart is for a copy that ends or forks within the hole.
-func (s *Shard) fillStart(batch *pebble.Batch, h *Hole, theirs map[string][]byte) error {
-	end, err := s.sharedEnd(*h, theirs)
+func (s *Shard) fillStart(batch *pebble.Batch, h *Hole, theirs *offers) error {
+	shared, err := s.sharedStart(*h, theirs)
 	if err != nil && !errors.Is(err, ErrRotten) {
 		return err
 	}
-	if end > h.through {
+	if h.first+uint64(len(shared)) > h.through {
 		// If what follows the hole can be read, then fillEnd has found that the copy differs in spite of its IDs.
 		if _, _, err := s.following(*h); !errors.Is(err, ErrRotten) {
 			return err
 		}
 	}
-	for ; h.first < end; h.first++ {
-		key := s.recordKey(h.period, h.name, h.first)
-		_ = batch.Set(key, theirs[string(key)], nil)
+	for _, mark := range shared {
+		record, _ := theirs.find(slot{h.name, h.first}, func(_ chain.Record, other apply.Mark) bool { return other == mark })
+		put(batch, s.keyOf(h.name, mark.ID), mark.Hash[:], record)
+		h.first++
 	}
 	return nil
 }
 
-// sharedEnd returns the first seq whose record does not follow from the one before it, or has an ID that this copy lacks under its send key.
-func (s *Shard) sharedEnd(h Hole, theirs map[string][]byte) (seq uint64, err error) {
+// sharedStart returns marks up to the first record that does not follow from the one before it, or has an ID that this copy lacks under its send key.
+func (s *Shard) sharedStart(h Hole, theirs *offers) (shared []apply.Mark, err error) {
 	last, err := s.markAt(h.name, h.first-1)
-	for seq = h.first; err == nil && seq <= h.through; seq++ {
-		record, mark, missing := decodeRecord(theirs[string(s.recordKey(h.period, h.name, seq))])
-		if missing != nil || record.Extend(last.Hash) != mark.Hash || !s.reaches(mark.ID) {
+	for seq := h.first; err == nil && seq <= h.through; seq++ {
+		record, mark := theirs.find(slot{h.name, seq}, func(record chain.Record, mark apply.Mark) bool {
+			if err != nil || record.Extend(last.Hash) != mark.Hash || !s.reaches(mark.ID) {
+				return false
+			}
+			var ids []byte
+			ids, err = s.store.get(s.store.db, s.nameKey(apply.NameOfRecord(h.name, record)))
+			return hasID(ids, func(id chain.ID) bool { return id == mark.ID })
+		})
+		if record == nil {
 			break
 		}
-		var ids []byte
-		ids, err = s.store.get(s.store.db, s.nameKey(apply.NameOfRecord(h.name, record)))
-		if !hasID(ids, func(id chain.ID) bool { return id == mark.ID }) {
-			break
-		}
-		last = mark
+		shared, last = append(shared, mark), mark
 	}
-	return seq, err
+	return shared, err
 }
 
 // following returns the record after a hole, or else nil and the head.
@@ -91,18 +90,17 @@ func (s *Shard) following(h Hole) (chain.Record, apply.Mark, error) {
 }
 
 // fillEnd takes each record that the hash of the one after it vouches for.
-func (s *Shard) fillEnd(batch *pebble.Batch, h *Hole, theirs map[string][]byte) error {
+func (s *Shard) fillEnd(batch *pebble.Batch, h *Hole, theirs *offers) error {
 	next, nextMark, err := s.following(*h)
 	if errors.Is(err, ErrRotten) {
 		return nil
 	}
 	for ; err == nil && h.through >= h.first; h.through-- {
-		key := s.recordKey(h.period, h.name, h.through)
-		record, mark, missing := decodeRecord(theirs[string(key)])
-		if missing != nil || !leadsTo(mark, next, nextMark) {
+		record, mark := theirs.find(slot{h.name, h.through}, func(_ chain.Record, mark apply.Mark) bool { return leadsTo(mark, next, nextMark) })
+		if record == nil {
 			break
 		}
-		_ = batch.Set(key, theirs[string(key)], nil)
+		put(batch, s.keyOf(h.name, mark.ID), mark.Hash[:], record)
 		next, nextMark = record, mark
 	}
 	return err

@@ -68,7 +68,7 @@ func sampleSeatsAndDamage(t *testing.T, store *Store, number uint32) {
 	s.save("damaged", "b", []byte("kept"))
 	var hole Hole
 	hole.name, hole.first, hole.through, hole.period = "damaged", 1, 1, periodOf(stampOf(1))
-	ok(s.GiveUp(t.Context(), []Hole{hole}))
+	ok(s.GiveUp(t.Context(), []Hole{hole}, nil))
 	postponed := s.entry(1, 4, "damaged", "c", []byte("postponed"))
 	postponed.Index = new(s.last + 1)
 	force := &replica.Rebuild{Found: true, Unbegun: 1, Logged: uint64(stampOf(3)), Tail: []*raftpb.Entry{postponed}, LoggedStamps: []chain.Stamp{stampOf(3)}}

@@ -24,8 +24,8 @@ func (h Hole) Channel() string { return h.name }
 // Seqs returns the first and the last that the hole lacks.
 func (h Hole) Seqs() (first, last uint64) { return h.first, h.through }
 
-// GiveUp fills holes with lost records, in one step. It takes them in their order.
-func (s *Shard) GiveUp(ctx context.Context, holes []Hole) error {
+// GiveUp fills holes with what has been gleaned and with lost records, in one step. It takes them in their order.
+func (s *Shard) GiveUp(ctx context.Context, holes []Hole, gleaned Gleaned) error {
 	// The rest of the log may delete some of these, and has yet to learn their send keys.
 	if err := (Deletions{s}).AddLogged(math.MaxUint32); err != nil {
 		return err
@@ -38,16 +38,22 @@ func (s *Shard) GiveUp(ctx context.Context, holes []Hole) error {
 	if err != nil {
 		return err
 	}
-	return s.rechain(ctx, holes, map[string]uint64{})
+	return rechaining{s, gleaned}.run(ctx, holes, map[string]uint64{})
 }
 
-// rechain fills holes with lost records, and hashes each channel again from its first hole, or from its seq in from.
-func (s *Shard) rechain(ctx context.Context, holes []Hole, from map[string]uint64) error {
+// rechaining reads a shard as if it had what has been gleaned.
+type rechaining struct {
+	*Shard
+	gleaned Gleaned
+}
+
+// run fills holes, and hashes each channel again from its first hole, or from its seq in from.
+func (s rechaining) run(ctx context.Context, holes []Hole, from map[string]uint64) error {
 	s.store.mending.Lock()
 	defer s.store.mending.Unlock()
 	s.changing.Lock()
 	defer s.changing.Unlock()
-	lost, err := s.nameLost(ctx, holes)
+	lost, err := s.nameLost(ctx, s.gleaned.Lacks(holes))
 	if err != nil {
 		return err
 	}
@@ -70,7 +76,7 @@ func (s *Shard) rechain(ctx context.Context, holes []Hole, from map[string]uint6
 }
 
 // writeChains returns the new hash of each head.
-func (s *Shard) writeChains(ctx context.Context, tables *tableSet, from map[string]uint64, lost map[slot]chain.ID) (map[string]chain.Hash, error) {
+func (s rechaining) writeChains(ctx context.Context, tables *tableSet, from map[string]uint64, lost map[slot]chain.ID) (map[string]chain.Hash, error) {
 	hashes := map[string]chain.Hash{}
 	for name, seq := range from {
 		before, err := s.markAt(name, seq-1)
@@ -103,9 +109,11 @@ type slot struct {
 	seq     uint64
 }
 
-func (s *Shard) recordOrLost(l leg, seq uint64, lost map[slot]chain.ID) (chain.Record, error) {
+func (s rechaining) recordOrLost(l leg, seq uint64, lost map[slot]chain.ID) (chain.Record, error) {
 	if id, isLost := lost[slot{l.name, seq}]; isLost {
 		return chain.AppendRecord(nil, chain.Fields{Kind: wire.Kind_KIND_LOST, ID: id}), nil
+	} else if record := s.gleaned[slot{l.name, seq}]; record != nil {
+		return record, nil
 	}
 	value, err := s.store.get(s.store.db, s.recordKey(l.period, l.name, seq))
 	if err != nil {
@@ -113,6 +121,14 @@ func (s *Shard) recordOrLost(l leg, seq uint64, lost map[slot]chain.ID) (chain.R
 	}
 	record, _, err := decodeRecord(value)
 	return record, err
+}
+
+func (s rechaining) idAt(name string, seq uint64) (chain.ID, error) {
+	if record := s.gleaned[slot{name, seq}]; record != nil {
+		return record.ID(), nil
+	}
+	mark, err := s.markAt(name, seq)
+	return mark.ID, err
 }
 
 // markAt needs a seq from the last that is gone to the head.
@@ -138,7 +154,7 @@ type vacancy struct {
 }
 
 // nameLost returns the ID for each place in some holes.
-func (s *Shard) nameLost(ctx context.Context, holes []Hole) (map[slot]chain.ID, error) {
+func (s rechaining) nameLost(ctx context.Context, holes []Hole) (map[slot]chain.ID, error) {
 	lost := map[slot]chain.ID{}
 	for _, h := range holes {
 		for seq := h.first; seq <= h.through; seq++ {
@@ -169,7 +185,7 @@ func (s *Shard) nameLost(ctx context.Context, holes []Hole) (map[slot]chain.ID, 
 }
 
 // vacanciesOf leaves out the heads, whose IDs it puts in lost.
-func (s *Shard) vacanciesOf(holes []Hole, lost map[slot]chain.ID) (all []vacancy, err error) {
+func (s rechaining) vacanciesOf(holes []Hole, lost map[slot]chain.ID) (all []vacancy, err error) {
 	for _, h := range holes {
 		if last := len(all) - 1; last >= 0 && all[last].leg == (leg{h.name, h.period, all[last].first, h.first - 1}) {
 			h.first, all = all[last].first, all[:last]
@@ -190,18 +206,18 @@ func (s *Shard) vacanciesOf(holes []Hole, lost map[slot]chain.ID) (all []vacancy
 		for isLost(later) {
 			later++
 		}
-		before, beforeErr := s.markAt(h.name, earlier)
-		next, nextErr := s.markAt(h.name, later)
+		before, beforeErr := s.idAt(h.name, earlier)
+		next, nextErr := s.idAt(h.name, later)
 		if err := errors.Join(err, beforeErr, nextErr); err != nil {
 			return nil, err
 		}
-		all = append(all, vacancy{h.leg, max(before.ID.Stamp(), h.period.start()-1), min(next.ID.Stamp(), (h.period + 1).start()), next.ID.Epoch()})
+		all = append(all, vacancy{h.leg, max(before.Stamp(), h.period.start()-1), min(next.Stamp(), (h.period + 1).start()), next.Epoch()})
 	}
 	return all, nil
 }
 
 // stampsNear returns those that records have, of the last 16 ms and more of each vacancy.
-func (s *Shard) stampsNear(ctx context.Context, vacancies []vacancy, lost map[slot]chain.ID) (map[chain.Stamp]bool, error) {
+func (s rechaining) stampsNear(ctx context.Context, vacancies []vacancy, lost map[slot]chain.ID) (map[chain.Stamp]bool, error) {
 	const nearBits = 20
 	near, periods, taken := map[chain.Stamp]bool{}, map[period]bool{}, map[chain.Stamp]bool{}
 	for _, v := range vacancies {

@@ -143,7 +143,7 @@ func (c *onlyCopy) force() {
 		shard, saved, err := c.store.Load(c.number)
 		c.seat = &seat{Shard: must(shard, err), saved: saved}
 	}
-	ok(c.GiveUp(ctx, must(c.FillFromAsides(ctx, forced(), must(c.Holes(ctx, must(c.Rots())))))))
+	ok(c.GiveUp(ctx, must(c.FillFromAsides(ctx, forced(), must(c.Holes(ctx, must(c.Rots()))))), nil))
 	for rots := must(c.Rots()); len(rots) > 0; rots = must(c.Rots()) {
 		ok(c.Rewrite(ctx, rots[0]))
 	}
@@ -236,7 +236,7 @@ func TestAGiveUpThatIsCutShortGoesOnAfterARestart(t *testing.T) {
 		c.spoilRecord("ants", 5)
 		c.restart()
 		if rots := must(c.Rots()); rechained {
-			ok(c.GiveUp(t.Context(), must(c.Holes(t.Context(), rots))))
+			ok(c.GiveUp(t.Context(), must(c.Holes(t.Context(), rots)), nil))
 		} else {
 			ok(c.cut(t.Context(), rots[0]))
 		}

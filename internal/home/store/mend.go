@@ -95,23 +95,42 @@ func (s *Store) widen(ctx context.Context, rot Rot) (Rot, error) {
 
 // Range passes send the content of another seat's Rot, in pieces.
 func (v *View) Range(lower, upper []byte, send func(*savepb.Pairs) error) error {
+	if err := v.checkRange(lower, upper); err != nil {
+		return err
+	}
+	out := pieces{send: send}
+	if err := v.shard.store.scan(v.moment, lower, upper, func(key, value []byte) (bool, error) { return true, out.add(key, value) }); err != nil {
+		return err
+	}
+	return out.flush()
+}
+
+func (v *View) checkRange(lower, upper []byte) error {
 	if !mendable(lower, upper) || shardOf(lower) != v.shard.number || bytes.Compare(lower, upper) >= 0 {
 		return errors.New("that range cannot be mended")
 	}
-	pairs, size := new(savepb.Pairs), 0
-	err := v.shard.store.scan(v.moment, lower, upper, func(key, value []byte) (bool, error) {
-		pairs.Keys, pairs.Values = append(pairs.Keys, slices.Clone(key)), append(pairs.Values, slices.Clone(value))
-		if size += len(key) + len(value); size < chain.RunBytes {
-			return true, nil
-		}
-		full := pairs
-		pairs, size = new(savepb.Pairs), 0
-		return true, send(full)
-	})
-	if err != nil {
-		return err
+	return nil
+}
+
+// pieces sends pairs about a run's worth at a time.
+type pieces struct {
+	send         func(*savepb.Pairs) error
+	keys, values [][]byte
+	bytes        int
+}
+
+func (p *pieces) add(key, value []byte) error {
+	p.keys, p.values = append(p.keys, slices.Clone(key)), append(p.values, slices.Clone(value))
+	if p.bytes += len(key) + len(value); p.bytes < chain.RunBytes {
+		return nil
 	}
-	return send(pairs)
+	return p.flush()
+}
+
+func (p *pieces) flush() error {
+	full := &savepb.Pairs{Keys: p.keys, Values: p.values}
+	*p = pieces{send: p.send}
+	return p.send(full)
 }
 
 // Fetch passes take what another seat has in a range, and returns that seat's marks of the same moment.

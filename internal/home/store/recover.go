@@ -35,15 +35,17 @@ type Losses struct {
 
 func (s *Store) recoveryPath() string { return s.folder.fs.PathJoin(s.folder.dir, "recovery") }
 
-// Recover writes a spare from the folders of damaged data, which it leaves as they are. The seat must hold nothing.
-func (s *Shard) Recover(ctx context.Context, m *netmap.Map) (Losses, error) {
+// Recover writes a spare from the folders of damaged data, which it leaves as they are, and from what some other seats
+// have of their holes. The seat must hold nothing.
+func (s *Shard) Recover(ctx context.Context, m *netmap.Map, lenders ...Fetch) (Losses, error) {
 	found, err := s.bestRemains(ctx, m)
 	if err != nil || found == nil {
 		return Losses{}, cmp.Or(err, ErrNoRemains)
 	}
 	var losses Losses
 	err = s.inScratch(m, func(scratch *Shard) (err error) {
-		if losses, err = scratch.assemble(ctx, found, s, m.Shards[s.number].Epoch); err != nil {
+		from := sources{s.store.folder.asideFiles(m), lenders}
+		if losses, err = scratch.assembleFrom(ctx, found, from, s, m.Shards[s.number].Epoch); err != nil {
 			return err
 		}
 		return s.takeAsSpare(ctx, scratch)
@@ -83,16 +85,16 @@ func (s *Shard) inScratch(m *netmap.Map, work func(scratch *Shard) error) error 
 // assemble fills a scratch shard with a consistent copy from before an epoch. That has no send keys yet.
 // The remains have been purged by the live shard's set.
 func (s *Shard) assemble(ctx context.Context, found *remains, live *Shard, before uint32) (Losses, error) {
+	return s.assembleFrom(ctx, found, sources{paths: found.paths}, live, before)
+}
+
+func (s *Shard) assembleFrom(ctx context.Context, found *remains, from sources, live *Shard, before uint32) (Losses, error) {
 	if err := s.gather(ctx, found); err != nil {
 		return Losses{}, err
 	}
 	r, err := s.reconcile(ctx, apply.Blanked{})
-	if err != nil {
-		return Losses{}, err
-	}
-	unhidden, err := s.unhide(ctx, found, r.holes)
-	if err == nil && unhidden {
-		r, err = s.reconcile(ctx, r.blanked)
+	if err == nil {
+		r, err = s.recoverHoles(ctx, r, found, from)
 	}
 	if err != nil {
 		return Losses{}, err
@@ -101,7 +103,7 @@ func (s *Shard) assemble(ctx context.Context, found *remains, live *Shard, befor
 	if losses.Entries, err = s.recoverLog(r.newest, r.blanked, live, before); err != nil {
 		return Losses{}, err
 	}
-	return losses, s.rechain(ctx, r.holes, r.rehash)
+	return losses, rechaining{Shard: s}.run(ctx, r.holes, r.rehash)
 }
 
 func (s *Shard) takeAsSpare(ctx context.Context, scratch *Shard) error {

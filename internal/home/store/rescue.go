@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io/fs"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -32,6 +31,11 @@ func (set holeSet) has(shard uint32, key []byte) bool {
 	p, name, seq, err := parseRecordKey(key)
 	return err == nil && key[0] == kindRecord && shardOf(key) == shard &&
 		slices.ContainsFunc(set[name], func(h Hole) bool { return h.period == p && h.first <= seq && seq <= h.through })
+}
+
+// lacks is has for a place, in whichever period.
+func (set holeSet) lacks(at slot) bool {
+	return slices.ContainsFunc(set[at.channel], func(h Hole) bool { return h.first <= at.seq && at.seq <= h.through })
 }
 
 // deletedRanges are writes that delete a range.
@@ -105,8 +109,8 @@ func (s *Shard) writesIn(ctx context.Context, rot Rot, holes holeSet) (newest ma
 	newest = map[string]rawfile.Write{}
 	tables, err := s.store.tablesIn(rot.Lower, rot.Upper)
 	for _, table := range tables {
-		f, own := s.store.folder, rangeOf(table)
-		err = cmp.Or(err, ctx.Err(), s.store.readFile(f.fs.PathJoin(f.dir, databaseName, fileOf(table)), func(w rawfile.Write) error {
+		own := rangeOf(table)
+		err = cmp.Or(err, ctx.Err(), s.store.readFile(s.store.pathOf(table), func(w rawfile.Write) error {
 			// A table that was taken in has its number only in the manifest, and one that was cut hides the rest of its file.
 			w.Number = max(w.Number, uint64(table.SmallestSeqNum))
 			if w.Op == rawfile.DeleteRange {
@@ -123,20 +127,22 @@ func (s *Shard) writesIn(ctx context.Context, rot Rot, holes holeSet) (newest ma
 
 // FillFromAsides is Fill from the folders of damaged data. A table that could not be read when it was cut out may be readable now.
 func (s *Shard) FillFromAsides(ctx context.Context, m *netmap.Map, holes []Hole) ([]Hole, error) {
-	wanted, theirs := setOf(holes), map[string][]byte{}
-	for _, path := range s.store.folder.asideFiles(m) {
-		if len(holes) == 0 || ctx.Err() != nil {
-			return nil, ctx.Err()
-		}
-		err := s.store.readFile(path, func(w rawfile.Write) error {
-			if record, _, err := decodeRecord(w.Value); err == nil && w.Op == rawfile.Set && wanted.has(s.number, w.Key) && !blanked(record) {
-				theirs[string(w.Key)] = slices.Clone(w.Value)
-			}
-			return nil
-		})
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return nil, err
-		}
+	if len(holes) == 0 {
+		return nil, nil
 	}
-	return s.fill(holes, func(Hole) (map[string][]byte, error) { return theirs, nil })
+	theirs, err := s.offersInAsides(ctx, m, holes)
+	if err != nil {
+		return nil, err
+	}
+	return s.fill(holes, func(Hole) (*offers, error) { return theirs, nil })
+}
+
+func (s *Shard) offersInAsides(ctx context.Context, m *netmap.Map, holes []Hole) (*offers, error) {
+	theirs := s.newOffers(holes...)
+	return theirs, s.store.readAsides(ctx, s.store.folder.asideFiles(m), func(w rawfile.Write) error {
+		if w.Op == rawfile.Set && isIntact(w.Value) {
+			theirs.add(w.Key, w.Value)
+		}
+		return nil
+	})
 }

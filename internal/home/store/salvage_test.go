@@ -143,7 +143,7 @@ func TestADeletedMessageThatIsGivenUpKeepsItsSendKey(t *testing.T) {
 		s.save("club", key, []byte("text"))
 	}
 	s.commit(deletion(5, "ada", false, secret))
-	ok(s.GiveUp(context.Background(), []Hole{{leg{"club", periodOf(secret.Stamp()), 1, 4}}}))
+	ok(s.GiveUp(context.Background(), []Hole{{leg{"club", periodOf(secret.Stamp()), 1, 4}}}, nil))
 	ok(s.Prove(t.Context()))
 	retry := s.entry(1, 6, "club", "secret", []byte("text"))
 	must(s.Rebuild(&replica.Write{
@@ -163,7 +163,7 @@ func (s *seat) forceWithout(bad chain.ID, tail ...*raftpb.Entry) {
 	for _, l := range must(s.legsIn(Rot{Upper: append(s.keyOf("club", bad), 0)})) {
 		holes = append(holes, Hole{l})
 	}
-	ok(s.GiveUp(context.Background(), holes))
+	ok(s.GiveUp(context.Background(), holes, nil))
 	ok(s.Prove(context.Background()))
 	must(s.Rebuild(&replica.Write{
 		Hard: &savepb.Hard{Epoch: s.epoch + 1, BaseTerm: 1, BaseIndex: s.last + 1}, Rebuild: &replica.Rebuild{Found: true, Tail: tail},
@@ -217,7 +217,7 @@ func TestADeletedMessageKeepsItsSendKeyBetweenBadBlocksOrByAnotherSeatsWord(t *t
 	told, bad, between := s.save("club", "told", nil), s.save("club", "bad", nil), s.save("club", "between", nil)
 	worse, word := s.save("club", "worse", nil), apply.NewTombstone("club", must(s.Page("club", 0, 1)).Record(1), nil)
 	s.commit(deletion(5, "ada", false, between))
-	ok(s.GiveUp(context.Background(), []Hole{{leg{"club", periodOf(bad.Stamp()), bad.Seq(), worse.Seq() + 1}}}))
+	ok(s.GiveUp(context.Background(), []Hole{{leg{"club", periodOf(bad.Stamp()), bad.Seq(), worse.Seq() + 1}}}, nil))
 	ok(Deletions{s.Shard}.Add(word))
 	s.found(1)
 	s.wantKeyHeld(t, "told", told)
@@ -243,7 +243,7 @@ func TestASalvageTakesTheStartOfAHoleFromACopyThatEndsWithinIt(t *testing.T) {
 	// Its fifth is of another history.
 	older.post(1, "chess")
 	older.post(1, "club")
-	ok(c.GiveUp(t.Context(), must(c.Fill(holes, (&pair{helper: older.seat}).fetch))))
+	ok(c.GiveUp(t.Context(), must(c.Fill(holes, (&pair{helper: older.seat}).fetch)), nil))
 	ok(c.Prove(t.Context()))
 	if c.found(1); !slices.Equal(c.lostOf(), []string{label("club", 5)}) {
 		t.Errorf("another seat had all but the fifth, and %v are lost", c.lostOf())

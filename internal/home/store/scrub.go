@@ -52,6 +52,10 @@ func (s *Store) listTables() ([]pebble.SSTableInfo, error) {
 
 func fileOf(table pebble.SSTableInfo) string { return table.BackingSSTNum.String() + ".sst" }
 
+func (s *Store) pathOf(table pebble.SSTableInfo) string {
+	return s.folder.fs.PathJoin(s.folder.dir, databaseName, fileOf(table))
+}
+
 // scrubNow checks the table in one file.
 func (s *Store) scrubNow(name string) {
 	tables, _ := s.listTables()
@@ -64,7 +68,7 @@ func (s *Store) scrubNow(name string) {
 
 // scrubTable reports and returns damage as any read would.
 func (s *Store) scrubTable(table pebble.SSTableInfo, wait pace) error {
-	err := s.checkTable(s.folder.fs.PathJoin(s.folder.dir, databaseName, fileOf(table)), wait)
+	err := s.checkTable(s.pathOf(table), wait)
 	switch {
 	case pebble.IsCorruptionError(err):
 		return s.events.noteTable(fileOf(table), table.Smallest.UserKey, table.Largest.UserKey, err)

@@ -225,9 +225,13 @@ func (p *sparePurge) eraseEntry(value []byte, cutoff chain.Stamp, left *stampRan
 	return slices.Concat(value[:8], erased), err
 }
 
-// scanTable fails at any damage, so that no rewriting hides it.
 func (p *sparePurge) scanTable(name string, lower, upper []byte, visit func(key, value []byte) error) error {
-	file, err := p.store.folder.fs.Open(p.store.sparePath(p.number, name))
+	return p.store.scanTable(p.store.sparePath(p.number, name), lower, upper, visit)
+}
+
+// scanTable fails at any damage, so that no rewriting hides it.
+func (s *Store) scanTable(path string, lower, upper []byte, visit func(key, value []byte) error) error {
+	file, err := s.folder.fs.Open(path)
 	if err != nil {
 		return err
 	}
@@ -235,7 +239,7 @@ func (p *sparePurge) scanTable(name string, lower, upper []byte, visit func(key,
 	if err != nil {
 		return errors.Join(err, file.Close())
 	}
-	table, err := sstable.NewReader(context.Background(), readable, p.store.tables.MakeReaderOptions())
+	table, err := sstable.NewReader(context.Background(), readable, s.tables.MakeReaderOptions())
 	if err != nil {
 		return errors.Join(err, readable.Close())
 	}

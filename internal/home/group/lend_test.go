@@ -1,0 +1,59 @@
+package group
+
+import (
+	"os"
+	"testing"
+)
+
+func (c stalled) on(n *node) stalled { return stalled{c.cluster, n, c.ids} }
+
+func (c stalled) spoilBees(seqs ...int) {
+	c.spoil(c.ids["bees"][seqs[0]-1], true)
+	for _, seq := range seqs[1:] {
+		c.flip(c.ids["bees"][seq-1], true)
+	}
+}
+
+func (c stalled) setAside() { must(0, os.Rename(c.survivor.dir+"/db", c.survivor.dir+"/damaged-1")) }
+
+func TestAForceGivesUpNothingThatADamagedSeatCanRead(t *testing.T) {
+	t.Parallel()
+	for name, damage := range map[string]func(survivor, lender stalled){
+		"beside its bad block":      func(_, lender stalled) { lender.spoilBees(8) },
+		"between its bad blocks":    func(_, lender stalled) { lender.spoilBees(2, 8) },
+		"in its damaged data":       func(_, lender stalled) { lender.setAside() },
+		"when both have gone aside": func(survivor, lender stalled) { survivor.setAside(); lender.spoilBees(8); lender.setAside() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startStalled(t)
+			c.spoilBees(5)
+			damage(c, c.on(c.nodes[1]))
+			c.nodes[2].dir += "-new"
+			c.force(c.survivor, true)
+			c.start(c.nodes...)
+			for _, record := range c.history(c.survivor, "bees") {
+				if record.Lost() {
+					t.Fatalf("seq %d was given up", record.ID().Seq())
+				}
+			}
+			c.wantAll(c.survivor)
+		})
+	}
+}
+
+// No hash that the survivor has leads to these messages.
+func TestAForceKeepsWhatASeatHasBetweenTwoPartsThatAllHaveLost(t *testing.T) {
+	t.Parallel()
+	c := startStalled(t)
+	c.spoilBees(2, 5, 8)
+	c.on(c.nodes[1]).spoilBees(2, 8)
+	c.nodes[2].dir += "-new"
+	c.force(c.survivor, true)
+	c.start(c.nodes...)
+	for _, n := range c.nodes {
+		if got := c.history(n, "bees"); !got[1].Lost() || got[4].Lost() || got[4].ID() != c.ids["bees"][4] || !got[7].Lost() {
+			t.Errorf("at %s, seqs 2, 5 and 8 are lost: %v, %v, %v", n.name, got[1].Lost(), got[4].Lost(), got[7].Lost())
+		}
+	}
+}

@@ -1,0 +1,58 @@
+package store
+
+import (
+	"slices"
+	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/shardline/shardline/internal/home/replica"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// recoverWithoutRecords loses every table of them.
+func (c *onlyCopy) recoverWithoutRecords() {
+	ok(c.store.db.Flush())
+	tables := must(c.store.tablesIn(c.bounds(kindRecord)))
+	c.setAsideWithout("")
+	for _, table := range tables {
+		ok(c.files.Remove("/data/damaged-1/" + fileOf(table)))
+	}
+	c.force()
+}
+
+func TestARecoveryCostsNoMessageThatTheLogStillHas(t *testing.T) {
+	t.Parallel()
+	for name, unlogged := range map[string][]int{"a whole log": nil, "its end": {1, 2}, "its middle": {1, 5, 10}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newOnlyCopy(t)
+			c.post(10, "ants")
+			var want []string
+			for _, seq := range unlogged {
+				ok(c.store.db.Delete(c.logKey(uint64(seq)), nil))
+				want = append(want, label("ants", seq))
+			}
+			c.recoverWithoutRecords()
+			if lost := c.lostOf(); !slices.Equal(lost, want) {
+				t.Errorf("it has cost %v, and not %v", lost, want)
+			}
+		})
+	}
+}
+
+func TestAFailedAttemptDoesNotStandInForALostMessage(t *testing.T) {
+	t.Parallel()
+	c := newOnlyCopy(t)
+	c.post(1, "ants")
+	failed := []*raftpb.Entry{changeSends(c.logged("ants"), func(_ int, send *wire.Content) { send.Payload, send.ExpiresMs = []byte("failed"), 1 })}
+	ok(c.Write([]*replica.Write{{Entries: failed}}))
+	must(c.Apply(replica.Apply{Entries: failed}))
+	c.post(2, "ants")
+	ok(c.store.db.Delete(c.logKey(1), nil))
+	ok(c.store.db.Delete(c.logKey(3), nil))
+	c.recoverWithoutRecords()
+	if lost := c.lostOf(); !slices.Equal(lost, []string{label("ants", 1), label("ants", 2)}) {
+		t.Errorf("it has cost %v", lost)
+	}
+}

@@ -1,0 +1,120 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/shardline/shardline/internal/home/store/rawfile"
+	"github.com/shardline/shardline/internal/proto/chain"
+)
+
+// A recovery begins from one folder, and looks for what that lacks in all the others, in the logs and at the other seats.
+// Even its own folder can have more: the writes of a table that a mending took in have their number only in the manifest,
+// so an older deletion of their range seems to hide them.
+
+// sources are where a recovery looks.
+type sources struct {
+	paths   []string
+	lenders []Fetch
+}
+
+// recoverHoles takes into a reconciled shard what some sources have of its holes, and reconciles it again.
+func (s *Shard) recoverHoles(ctx context.Context, r *reconciliation, found *remains, from sources) (*reconciliation, error) {
+	if len(r.holes) == 0 {
+		return r, nil
+	}
+	offered, err := s.offersOf(ctx, from, r.holes)
+	for i := 0; err == nil && i < len(r.holes); i++ {
+		err = s.repair(func(batch *pebble.Batch) error { return s.fillEnd(batch, &r.holes[i], offered) })
+	}
+	if err == nil {
+		r, err = s.reconcile(ctx, r.blanked)
+	}
+	if err != nil || len(r.holes) == 0 {
+		return r, err
+	}
+	ids, err := s.sendKeysIn(ctx, found, r.holes)
+	g := s.newGleaning(r.holes, func(nameKey []byte) ([]byte, error) { return ids[string(nameKey)], nil })
+	if err = cmp.Or(err, s.store.readAsides(ctx, from.paths, g.takeIfLogged)); err != nil {
+		return nil, err
+	}
+	gleaned, err := g.finish(r.holes, offered)
+	if err = cmp.Or(err, s.putUnhashed(gleaned)); err != nil {
+		return nil, err
+	}
+	return s.reconcile(ctx, r.blanked)
+}
+
+// putUnhashed leaves it to reconcile to find that the channels must be hashed again.
+func (s *Shard) putUnhashed(gleaned Gleaned) error {
+	return s.repair(func(batch *pebble.Batch) error {
+		for at, record := range gleaned {
+			put(batch, s.keyOf(at.channel, record.ID()), make([]byte, hashBytes), record)
+		}
+		return nil
+	})
+}
+
+// timeOf returns the stamps between which the messages of some holes lay. A hole's own period is only a guess in a recovery.
+func (s *Shard) timeOf(holes []Hole) (all stampRange, _ error) {
+	for i, h := range holes {
+		last, lastErr := s.markAt(h.name, h.first-1)
+		_, next, err := s.following(h)
+		if err = cmp.Or(lastErr, err); err != nil {
+			return all, err
+		} else if i == 0 {
+			all.first = last.ID.Stamp()
+		}
+		all.include(last.ID.Stamp(), next.ID.Stamp())
+	}
+	return all, nil
+}
+
+// offersOf asks each lender once, since it may have to read its folders through for every request.
+func (s *Shard) offersOf(ctx context.Context, from sources, holes []Hole) (*offers, error) {
+	offered := s.newOffers(holes...)
+	during, err := s.timeOf(holes)
+	span := Rot{s.number, s.periodKey(periodOf(during.first), 0), s.periodKey(periodOf(during.last)+1, 0)}
+	for i := 0; err == nil && i < len(from.lenders); i++ {
+		err = offered.borrow(from.lenders[i], span)
+	}
+	return offered, cmp.Or(err, s.store.readAsides(ctx, from.paths, func(w rawfile.Write) error {
+		if w.Op == rawfile.Set {
+			offered.add(w.Key, w.Value)
+		}
+		return nil
+	}))
+}
+
+// sendKeysIn returns the IDs from the time of some holes that the remains have under each send key.
+func (s *Shard) sendKeysIn(ctx context.Context, found *remains, holes []Hole) (map[string][]byte, error) {
+	seqs := map[uint64]bool{}
+	for _, h := range holes {
+		for seq := h.first; seq <= h.through; seq++ {
+			seqs[seq] = true
+		}
+	}
+	during, err := s.timeOf(holes)
+	wanted := func(id chain.ID) bool {
+		return seqs[id.Seq()] && during.first < id.Stamp() && id.Stamp() <= during.last
+	}
+	lower, upper := s.bounds(kindName)
+	var writes []rawfile.Write
+	err = cmp.Or(err, s.store.readAsides(ctx, found.paths, func(w rawfile.Write) error {
+		if w.Op == rawfile.DeleteRange && bytes.Compare(w.Key, upper) < 0 && bytes.Compare(lower, w.Value) < 0 {
+			found.deleted[kindName] = append(found.deleted[kindName], kept(w))
+		} else if w.Op == rawfile.Set && bytes.HasPrefix(w.Key, lower) && hasID(w.Value, wanted) {
+			writes = append(writes, kept(w))
+		}
+		return nil
+	}))
+	ids := map[string][]byte{}
+	for _, w := range slices.DeleteFunc(writes, found.hides) {
+		ids[string(w.Key)] = append(ids[string(w.Key)], w.Value...)
+	}
+	return ids, err
+}
