@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/shardline/shardline/internal/home/apply"
@@ -251,11 +252,7 @@ func (f *Follower) Tend(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var running sync.WaitGroup
-	running.Go(func() {
-		for pause := scrubDelay; rest(ctx, pause); pause = scrubRest {
-			_ = f.store.Scrub(ctx) // What it finds shows in Rots.
-		}
-	})
+	running.Go(func() { cancel(f.keepScrubbing(ctx)) })
 	running.Go(func() { cancel(f.keepPurging(ctx)) })
 	select {
 	case err := <-f.store.Damage():
@@ -263,8 +260,26 @@ func (f *Follower) Tend(ctx context.Context) error {
 	case <-ctx.Done():
 	}
 	running.Wait()
-	if err := context.Cause(ctx); errors.Is(err, store.ErrDamaged) {
+	if err := context.Cause(ctx); errors.Is(err, store.ErrDamaged) || errors.Is(err, errUnreadable) {
 		return err
+	}
+	return nil
+}
+
+var errUnreadable = errors.New("the backup cannot read its own tables")
+
+// keepScrubbing leaves most of what it finds to show in Rots. Only a shortage in the process says nothing about the disk.
+func (f *Follower) keepScrubbing(ctx context.Context) error {
+	for pause := scrubDelay; rest(ctx, pause); {
+		switch err := cmp.Or(f.store.Scrub(ctx), f.store.ScrubSpares(ctx)); {
+		case err == nil || ctx.Err() != nil:
+			pause = scrubRest
+		case errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM):
+			f.config.Logger.Warn("checking the tables failed", "error", err)
+			pause = scrubDelay
+		default:
+			return fmt.Errorf("%w: %w", errUnreadable, err)
+		}
 	}
 	return nil
 }

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -237,29 +236,4 @@ func (f *Folder) replaceFile(path string, data []byte, unread []int) error {
 		return errors.Join(err, f.fs.Remove(draft))
 	}
 	return errors.Join(f.fs.Rename(draft, path), syncDir(f.fs, f.fs.PathDir(path)))
-}
-
-// asideFiles lists the tables and logs of this network's folders, with those of their spares. It deletes any draft that a crash has left.
-func (f *Folder) asideFiles(m *netmap.Map) (paths []string) {
-	current, doubtful := f.Asides(m)
-	var dirs []string
-	for _, name := range slices.Concat(current, doubtful) {
-		if !f.isForeign(name, m) {
-			dirs = append(dirs, f.fs.PathJoin(f.dir, name))
-		}
-	}
-	for i := 0; i < len(dirs); i++ {
-		names, _ := f.fs.List(dirs[i])
-		for _, name := range names {
-			switch path := f.fs.PathJoin(dirs[i], name); {
-			case strings.HasPrefix(name, sparePrefix):
-				dirs = append(dirs, path)
-			case strings.HasSuffix(name, draftSuffix):
-				_ = f.fs.Remove(path)
-			case strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".log"):
-				paths = append(paths, path)
-			}
-		}
-	}
-	return paths
 }

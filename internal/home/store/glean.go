@@ -64,7 +64,8 @@ func (s *Shard) gleanLogs(ctx context.Context, m *netmap.Map, holes []Hole) (*gl
 	})
 	lower, upper := s.bounds(kindLog)
 	err := s.store.scan(s.store.db, lower, upper, func(_, value []byte) (bool, error) { return true, cmp.Or(g.takeEntry(value), ctx.Err()) })
-	return g, cmp.Or(err, s.store.readAsides(ctx, s.store.folder.asideFiles(m), g.takeIfLogged))
+	paths, _, listErr := s.store.folder.listAsides(m)
+	return g, cmp.Or(err, listErr, s.store.readAsides(ctx, paths, g.takeIfLogged))
 }
 
 // FillFromLogs fills each hole of which the logs have every record, and returns the others.

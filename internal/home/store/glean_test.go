@@ -1,12 +1,16 @@
 package store
 
 import (
+	"errors"
 	"slices"
+	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/shardline/shardline/internal/home/replica"
+	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -54,5 +58,38 @@ func TestAFailedAttemptDoesNotStandInForALostMessage(t *testing.T) {
 	c.recoverWithoutRecords()
 	if lost := c.lostOf(); !slices.Equal(lost, []string{label("ants", 1), label("ants", 2)}) {
 		t.Errorf("it has cost %v", lost)
+	}
+}
+
+func TestAMessageThatARecoveryTakesFromTheLogStaysDeleted(t *testing.T) {
+	t.Parallel()
+	c := newOnlyCopy(t)
+	c.commit(deletion(3, "ada", false, c.posts(2)[0]))
+	c.recoverWithoutRecords()
+	if page := must(c.Page("club", 0, 3)); !page.Record(1).Erased() || page.Record(2).Erased() || page.Record(2).Lost() {
+		t.Errorf("the deleted message is %q, and the next %q", page.Record(1), page.Record(2))
+	}
+}
+
+func TestAFolderThatCannotBeListedDoesNotPassForEmpty(t *testing.T) {
+	t.Parallel()
+	p := newPair(t)
+	p.table(kindRecord, "club")
+	p.restart(0, func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpList && op.Path == "/data/damaged-1" {
+			return syscall.EMFILE
+		}
+		return nil
+	})
+	ok(p.files.MkdirAll("/data/damaged-1", 0o700))
+	view := must(p.View())
+	defer view.Close()
+	lower, upper := p.bounds(kindRecord)
+	_, gleaning := p.Glean(t.Context(), forced(), nil)
+	_, recovery := p.Recover(t.Context(), forced())
+	for _, err := range []error{gleaning, recovery, view.Lend(t.Context(), forced(), lower, upper, func(*savepb.Pairs) error { return nil })} {
+		if !errors.Is(err, syscall.EMFILE) {
+			t.Errorf("it gave %v", err)
+		}
 	}
 }

@@ -24,9 +24,13 @@ func (v *View) Lend(ctx context.Context, m *netmap.Map, lower, upper []byte, sen
 		return err
 	}
 	s, span := v.shard.store, Rot{v.shard.number, lower, upper}
+	paths, _, err := s.folder.listAsides(m)
+	if err != nil {
+		return err
+	}
 	// The asker must see that a long search goes on.
 	signOfLife := rate.Sometimes{Interval: time.Second}
-	for _, path := range s.folder.asideFiles(m) {
+	for _, path := range paths {
 		err := s.lendFile(ctx, path, span, send)
 		signOfLife.Do(func() { err = cmp.Or(send(new(savepb.Pairs)), err) })
 		if err = cmp.Or(ctx.Err(), err); err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -74,15 +78,4 @@ func (s *Store) lendFile(ctx context.Context, path string, span Rot, send func(*
 func isIntact(value []byte) bool {
 	record, _, err := decodeRecord(value)
 	return err == nil && !blanked(record)
-}
-
-// readAsides is readFile for some files of damaged data. It passes over those that have been deleted since they were listed.
-func (s *Store) readAsides(ctx context.Context, paths []string, visit func(rawfile.Write) error) error {
-	for _, path := range paths {
-		err := s.readFile(path, func(w rawfile.Write) error { return cmp.Or(ctx.Err(), visit(w)) })
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-	}
-	return nil
 }

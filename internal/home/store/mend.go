@@ -206,14 +206,14 @@ func (s *Shard) replace(ctx context.Context, rot Rot, fetch Fetch) error {
 	return s.store.events.check(err)
 }
 
-// writePairs leaves out the records that are past their channel's tip here.
+// writePairs leaves out the records that are past their channel's tip here, and those that have been swept, since no sweep may follow.
 func writePairs(table *sstable.Writer, rot Rot, pairs *savepb.Pairs, channels map[string]channel) error {
 	for i, key := range pairs.GetKeys() {
 		if i >= len(pairs.Values) || bytes.Compare(key, rot.Lower) < 0 || bytes.Compare(key, rot.Upper) >= 0 {
 			return errors.New("the other seat sent what was not asked for")
 		}
 		if key[0] == kindRecord {
-			if _, name, seq, err := parseRecordKey(key); err != nil || seq > channels[name].tip().ID.Seq() {
+			if _, name, seq, err := parseRecordKey(key); err != nil || seq > channels[name].tip().ID.Seq() || seq <= channels[name].gone.ID.Seq() {
 				continue
 			}
 		}

@@ -38,13 +38,17 @@ func (s *Store) recoveryPath() string { return s.folder.fs.PathJoin(s.folder.dir
 // Recover writes a spare from the folders of damaged data, which it leaves as they are, and from what some other seats
 // have of their holes. The seat must hold nothing.
 func (s *Shard) Recover(ctx context.Context, m *netmap.Map, lenders ...Fetch) (Losses, error) {
+	paths, _, err := s.store.folder.listAsides(m)
+	if err != nil {
+		return Losses{}, err
+	}
 	found, err := s.bestRemains(ctx, m)
 	if err != nil || found == nil {
 		return Losses{}, cmp.Or(err, ErrNoRemains)
 	}
 	var losses Losses
 	err = s.inScratch(m, func(scratch *Shard) (err error) {
-		from := sources{s.store.folder.asideFiles(m), lenders}
+		from := sources{paths, lenders}
 		if losses, err = scratch.assembleFrom(ctx, found, from, s, m.Shards[s.number].Epoch); err != nil {
 			return err
 		}

@@ -107,7 +107,7 @@ func (s *Shard) sendKeysIn(ctx context.Context, found *remains, holes []Hole) (m
 	err = cmp.Or(err, s.store.readAsides(ctx, found.paths, func(w rawfile.Write) error {
 		if w.Op == rawfile.DeleteRange && bytes.Compare(w.Key, upper) < 0 && bytes.Compare(lower, w.Value) < 0 {
 			found.deleted[kindName] = append(found.deleted[kindName], kept(w))
-		} else if w.Op == rawfile.Set && bytes.HasPrefix(w.Key, lower) && hasID(w.Value, wanted) {
+		} else if bytes.HasPrefix(w.Key, lower) && hasID(w.Value, wanted) {
 			writes = append(writes, kept(w))
 		}
 		return nil

@@ -138,8 +138,12 @@ func (s *Shard) FillFromAsides(ctx context.Context, m *netmap.Map, holes []Hole)
 }
 
 func (s *Shard) offersInAsides(ctx context.Context, m *netmap.Map, holes []Hole) (*offers, error) {
+	paths, _, err := s.store.folder.listAsides(m)
+	if err != nil {
+		return nil, err
+	}
 	theirs := s.newOffers(holes...)
-	return theirs, s.store.readAsides(ctx, s.store.folder.asideFiles(m), func(w rawfile.Write) error {
+	return theirs, s.store.readAsides(ctx, paths, func(w rawfile.Write) error {
 		if w.Op == rawfile.Set && isIntact(w.Value) {
 			theirs.add(w.Key, w.Value)
 		}

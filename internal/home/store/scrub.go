@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"slices"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -29,21 +30,51 @@ func slowly(ctx context.Context) pace {
 }
 
 // Scrub reads every table once, so that damage is found and mended while the other seats' copies are
-// sound. The order is random, so that no table is left out by restarts.
+// sound. The order is random, so that no table is left out by restarts. It goes on past a table that it cannot check, and then fails.
 func (s *Store) Scrub(ctx context.Context) error {
 	tables, err := s.listTables()
 	rand.Shuffle(len(tables), func(i, j int) { tables[i], tables[j] = tables[j], tables[i] })
 	wait := slowly(ctx)
 	for _, table := range tables {
-		if err == nil || errors.Is(err, ErrRotten) {
-			err = s.scrubTable(table, wait)
+		if failure := s.scrubTable(table, wait); ctx.Err() != nil {
+			return ctx.Err()
+		} else if err == nil && !errors.Is(failure, ErrRotten) {
+			err = failure
 		}
-	}
-	if errors.Is(err, ErrRotten) {
-		return nil
 	}
 	return err
 }
+
+// ScrubSpares reads every table of every spare once. Nothing mends those, so it returns their damage.
+func (s *Store) ScrubSpares(ctx context.Context) error {
+	wait := slowly(ctx)
+	for number := range uint32(len(s.parts)) {
+		shard := s.shard(number)
+		if shard.checkSpare(wait) == nil {
+			continue
+		}
+		// The spare may have been dropped meanwhile, so only a look under its lock counts.
+		shard.sparing.Lock()
+		err := shard.checkSpare(untilDone(ctx))
+		shard.sparing.Unlock()
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Shard) checkSpare(wait pace) error {
+	_, names, err := s.inspectSpare()
+	for i := 0; err == nil && i < len(names); i++ {
+		if err = s.store.checkTable(s.store.sparePath(s.number, names[i]), wait); isBadTable(err) {
+			return damaged("table %s of the spare of shard %d: %v", names[i], s.number, err)
+		}
+	}
+	return err
+}
+
+func isBadTable(err error) bool { return pebble.IsCorruptionError(err) || errors.Is(err, syscall.EIO) }
 
 func (s *Store) listTables() ([]pebble.SSTableInfo, error) {
 	levels, err := s.db.SSTables()
@@ -70,7 +101,7 @@ func (s *Store) scrubNow(name string) {
 func (s *Store) scrubTable(table pebble.SSTableInfo, wait pace) error {
 	err := s.checkTable(s.pathOf(table), wait)
 	switch {
-	case pebble.IsCorruptionError(err):
+	case isBadTable(err):
 		return s.events.noteTable(fileOf(table), table.Smallest.UserKey, table.Largest.UserKey, err)
 	case errors.Is(err, fs.ErrNotExist):
 		return s.checkReplaced(fileOf(table))

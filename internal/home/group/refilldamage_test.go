@@ -1,0 +1,62 @@
+package group
+
+import (
+	"fmt"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/home/replica"
+	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/internal/home/store"
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// stage gives a stopped seat a new disk, on which a refill has got as far as a run.
+func (c stalled) stage(channel string, run chain.Run) {
+	c.survivor.dir += "-new"
+	folder := must(store.Lock(c.survivor.fs, c.survivor.dir))
+	defer folder.Close()
+	opened := must(folder.Open(c.netmap, slog.New(slog.DiscardHandler)))
+	defer opened.Close()
+	disk, _, err := opened.Load(0)
+	must(0, must(disk, err).Stage(0, channel, run))
+}
+
+func TestARefillThatMeetsDamageUnderRetentionCostsNoOtherData(t *testing.T) {
+	t.Parallel()
+	c := stalled{cluster: startOnDisk(t, 3)}
+	c.survivor = c.nodes[2]
+	old := c.save("ants", "old", nil)
+	c.publish(func(m *netmap.Map) { m.Limits.RetentionSeconds = 1 })
+	for _, n := range c.nodes {
+		c.await(n.name+" to let it expire", func() bool { return n.host.Load().seat(0).disk.Cutoff() > uint64(old.Stamp()) })
+		must(n.host.Load().seat(0).disk.Sweep(""))
+	}
+	c.publish(func(m *netmap.Map) { m.Limits.RetentionSeconds = 3600 })
+	for _, n := range c.nodes {
+		c.await(n.name+" to keep more", func() bool { return time.Duration(n.host.Load().seat(0).retention.Load()) == time.Hour })
+	}
+	var ids []chain.ID
+	for seq := 1; seq <= 12; seq++ {
+		ids = append(ids, c.save("bees", fmt.Sprint(seq), textOf("bees", seq)))
+	}
+	c.wantHistory("bees", ids, c.nodes...)
+	run := must(c.survivor.host.Load().seat(0).disk.Page("bees", 0, 12))
+	// Storing this makes the refill read the damaged message.
+	deletion := newSend("bees", "deletion", ids[4][:])
+	deletion.Content.Kind = wire.Kind_KIND_DELETION
+	ids = append(ids, chain.IDFromBytes(c.send(deletion).Id))
+	c.wantHistory("bees", ids, c.nodes...)
+	c.stop(c.survivor)
+	c.stage("bees", run)
+	// Opening turns the write-ahead log into tables.
+	c.write(func(replica.Saved) *replica.Write { return &replica.Write{Hard: new(savepb.Hard)} })
+	c.flip(ids[4], true)
+	c.start(c.survivor)
+	c.awaitCleared(c.nodes...)
+	c.wantHistory("bees", ids, c.nodes...)
+	c.wantNothingSetAside(c.survivor)
+}
