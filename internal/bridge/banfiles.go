@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"errors"
 	"time"
 
 	"github.com/shardline/shardline/internal/bridge/banfile"
@@ -36,7 +37,7 @@ func (b *Bridge) recallBans() (lacking [][]*wire.Ban) {
 		held[i].Add(stored, 0)
 		all = append(all, b.roster.RecallBans(0, stored)...)
 	}
-	all = append(all, b.roster.RecallBans(0, b.readOnlyBans())...)
+	all = append(all, b.roster.RecallBans(0, append(b.readOnlyBans(), b.bansIn(b.restoredBanFile())...))...)
 	b.bans.recovery = bans.NewRecovery(b.name, recalled)
 	b.bans.digest.Store(b.roster.Bans.Digest())
 	for i := range held {
@@ -50,7 +51,26 @@ func (b *Bridge) readOnlyBans() []*wire.Ban {
 	if !b.notes.unwritable {
 		return nil
 	}
-	stored, err := banfile.Beside(b.notes.outside).Read()
+	return b.bansIn(banfile.Beside(b.notes.outside))
+}
+
+func (b *Bridge) restoredBanFile() banfile.File {
+	return banfile.BackupsCopy(b.notes.disk, b.config.Dir)
+}
+
+// storeRecalledBans gives each file what it lacks, after which a restored backup's second copy has done its work.
+func (b *Bridge) storeRecalledBans(lacking [][]*wire.Ban) {
+	stored := true
+	for i, file := range b.bans.files {
+		stored = b.storeBansIn(file, lacking[i]) && stored
+	}
+	if restored := b.restoredBanFile(); stored && len(b.bansIn(restored)) > 0 {
+		_ = restored.FS.Remove(restored.Path) // The next start tries again.
+	}
+}
+
+func (b *Bridge) bansIn(file banfile.File) []*wire.Ban {
+	stored, err := file.Read()
 	if err != nil {
 		b.config.Logger.Warn("cannot read the revocations, and will fetch them", "error", err)
 	}
@@ -79,7 +99,8 @@ func (b *Bridge) storeBans(bans []*wire.Ban) (stored bool) {
 
 // backUpBans writes all that the bridge keeps into a backup's folder.
 func (b *Bridge) backUpBans(dir string) error {
-	return banfile.In(b.bans.files[0].FS, dir).Add(b.allBans())
+	disk, all := b.bans.files[0].FS, b.allBans()
+	return errors.Join(banfile.In(disk, dir).Add(all), banfile.BackupsCopy(disk, dir).Add(all))
 }
 
 func (b *Bridge) allBans() []*wire.Ban {

@@ -45,9 +45,7 @@ type revocations struct {
 
 // keepBans needs the data folder's lock.
 func (b *Bridge) keepBans(lacking [][]*wire.Ban) {
-	for i, file := range b.bans.files {
-		b.storeBansIn(file, lacking[i])
-	}
+	b.storeRecalledBans(lacking)
 	var busy sync.Map
 	trim := sync.OnceFunc(func() { b.hub.Go(b.trimBans) })
 	for turn := 0; b.hub.Context().Err() == nil; turn++ {

@@ -69,7 +69,7 @@ func Open(config Config) (b *Backup, err error) {
 	if err != nil {
 		return nil, errors.Join(withAdvice(err), b.folder.Close())
 	}
-	if err := b.checkNoneLeftOut(); err != nil {
+	if err := errors.Join(b.checkNoneLeftOut(), b.news.recallBans()); err != nil {
 		return nil, errors.Join(err, b.follower.Close(), b.folder.Close())
 	}
 	return b, nil

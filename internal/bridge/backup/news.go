@@ -21,8 +21,8 @@ import (
 
 // news is what the bridges send beside the shards: the map, the holders and the revocations. It is kept where a bridge keeps it.
 type news struct {
-	mapFile string
-	banFile banfile.File
+	mapFile  string
+	banFiles []banfile.File
 
 	mu      sync.Mutex
 	signed  *netmap.Map
@@ -31,7 +31,8 @@ type news struct {
 }
 
 func openNews(dir string, given *netmap.Map) (*news, error) {
-	n := &news{mapFile: filepath.Join(dir, bridge.MapFileName), banFile: banfile.In(vfs.Default, dir), signed: given, holders: netmap.Hearsay{}}
+	n := &news{mapFile: filepath.Join(dir, bridge.MapFileName), signed: given, holders: netmap.Hearsay{}}
+	n.banFiles = []banfile.File{banfile.In(vfs.Default, dir), banfile.BackupsCopy(vfs.Default, dir)}
 	kept, err := os.ReadFile(n.mapFile)
 	if errors.Is(err, fs.ErrNotExist) {
 		kept, err = []byte(given.Signed), nil
@@ -42,9 +43,26 @@ func openNews(dir string, given *netmap.Map) (*news, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the backup's own map, %s: %w", n.mapFile, err)
 	}
-	stored, err := n.banFile.Read()
-	n.bans.Add(stored, 0)
-	return n, err
+	return n, nil
+}
+
+// recallBans gives each file what only the other has. It needs the database's folder.
+func (n *news) recallBans() error {
+	held := make([]bans.Set, len(n.banFiles))
+	for i, file := range n.banFiles {
+		stored, err := file.Read()
+		if err != nil {
+			return err
+		}
+		held[i].Add(stored, 0)
+		n.bans.Add(stored, 0)
+	}
+	for i, file := range n.banFiles {
+		if err := file.Add(held[i].Add(n.bans.All(), 0)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // netmap returns the map with the holders that the bridges have told.
@@ -98,7 +116,10 @@ func (n *news) takeBans(all []*wire.Ban) error {
 	if len(added) == 0 {
 		return nil
 	}
-	err := n.banFile.Add(added)
+	var err error
+	for _, file := range n.banFiles {
+		err = errors.Join(err, file.Add(added))
+	}
 	if err != nil {
 		// The next link then brings them all again.
 		n.bans = bans.Set{}

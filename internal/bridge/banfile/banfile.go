@@ -38,6 +38,10 @@ func Beside(mapFile string) File { return File{vfs.Default, mapFile + "." + Name
 // In returns the file in a data folder.
 func In(disk vfs.FS, dir string) File { return File{FS: disk, Path: disk.PathJoin(dir, Name)} }
 
+// BackupsCopy returns the second file of a backup, which lies among those of its database. A backup without revocations
+// has no file, so nothing would show that its only one had been lost.
+func BackupsCopy(disk vfs.FS, dir string) File { return In(disk, disk.PathJoin(dir, "db")) }
+
 // Read returns the bans that are whole.
 func (f File) Read() ([]*wire.Ban, error) {
 	bans, _, err := f.Recall()

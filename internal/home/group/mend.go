@@ -101,12 +101,14 @@ func (s *seat) mend(rot store.Rot) (failures error) {
 		failures = errors.Join(failures, fmt.Errorf("%s: %w", other.Name, err))
 	}
 	err := s.disk.Renew(s.ctx, rot)
-	switch {
+	switch hopeless := s.stuck.Load() > 0 && behind >= netmap.Seats-1; {
 	case err == nil:
 		s.host.metrics.mended.Inc()
 		s.logger.Warn("replaced a damaged table whose damage no read needs")
 		return nil
-	case s.stuck.Load() > 0 && behind >= netmap.Seats-1:
+	case hopeless && s.disk.Refilling():
+		return s.refillAfresh()
+	case hopeless:
 		// Only a seat that is cleared and current answers, so there are two sound ones to refill from.
 		return fmt.Errorf("%w, and no other seat can supply it: %w", store.ErrDamaged, failures)
 	case errors.Is(err, store.ErrRotten) && rot.HasRecords():
@@ -117,6 +119,18 @@ func (s *seat) mend(rot store.Rot) (failures error) {
 		})
 	}
 	return errors.Join(failures, err)
+}
+
+// refillAfresh gives up what is staged, after which no read needs the damaged table.
+func (s *seat) refillAfresh() error {
+	// A transfer that is under way counts on what is staged.
+	if incoming := s.incoming.Swap(nil); incoming != nil {
+		incoming.Close()
+	}
+	s.receiving.Lock()
+	defer s.receiving.Unlock()
+	s.logger.Warn("beginning the refill again, since no other seat can supply a damaged table")
+	return s.disk.DropRefill()
 }
 
 func (s *seat) mendFrom(other *netmap.Bridge, rot store.Rot) error {

@@ -14,15 +14,17 @@ import (
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
-// stage gives a stopped seat a new disk, on which a refill has got as far as a run.
-func (c stalled) stage(channel string, run chain.Run) {
+// stage gives a stopped seat a new disk, on which a refill has got as far as some runs.
+func (c stalled) stage(runs map[string]chain.Run) {
 	c.survivor.dir += "-new"
 	folder := must(store.Lock(c.survivor.fs, c.survivor.dir))
 	defer folder.Close()
 	opened := must(folder.Open(c.netmap, slog.New(slog.DiscardHandler)))
 	defer opened.Close()
 	disk, _, err := opened.Load(0)
-	must(0, must(disk, err).Stage(0, channel, run))
+	for channel, run := range runs {
+		must(0, must(disk, err).Stage(0, channel, run))
+	}
 }
 
 func TestARefillThatMeetsDamageUnderRetentionCostsNoOtherData(t *testing.T) {
@@ -30,6 +32,8 @@ func TestARefillThatMeetsDamageUnderRetentionCostsNoOtherData(t *testing.T) {
 	c := stalled{cluster: startOnDisk(t, 3)}
 	c.survivor = c.nodes[2]
 	old := c.save("ants", "old", nil)
+	c.wantHistory("ants", []chain.ID{old}, c.nodes...)
+	runs := map[string]chain.Run{"ants": must(c.survivor.host.Load().seat(0).disk.Page("ants", 0, 1))}
 	c.publish(func(m *netmap.Map) { m.Limits.RetentionSeconds = 1 })
 	for _, n := range c.nodes {
 		c.await(n.name+" to let it expire", func() bool { return n.host.Load().seat(0).disk.Cutoff() > uint64(old.Stamp()) })
@@ -44,18 +48,20 @@ func TestARefillThatMeetsDamageUnderRetentionCostsNoOtherData(t *testing.T) {
 		ids = append(ids, c.save("bees", fmt.Sprint(seq), textOf("bees", seq)))
 	}
 	c.wantHistory("bees", ids, c.nodes...)
-	run := must(c.survivor.host.Load().seat(0).disk.Page("bees", 0, 12))
+	runs["bees"] = must(c.survivor.host.Load().seat(0).disk.Page("bees", 0, 12))
 	// Storing this makes the refill read the damaged message.
 	deletion := newSend("bees", "deletion", ids[4][:])
 	deletion.Content.Kind = wire.Kind_KIND_DELETION
 	ids = append(ids, chain.IDFromBytes(c.send(deletion).Id))
 	c.wantHistory("bees", ids, c.nodes...)
-	c.stop(c.survivor)
-	c.stage("bees", run)
+	c.stop(c.nodes...)
+	c.on(c.nodes[0]).dropLog()
+	c.on(c.nodes[1]).dropLog()
+	c.stage(runs)
 	// Opening turns the write-ahead log into tables.
 	c.write(func(replica.Saved) *replica.Write { return &replica.Write{Hard: new(savepb.Hard)} })
 	c.flip(ids[4], true)
-	c.start(c.survivor)
+	c.start(c.nodes...)
 	c.awaitCleared(c.nodes...)
 	c.wantHistory("bees", ids, c.nodes...)
 	c.wantNothingSetAside(c.survivor)

@@ -59,12 +59,16 @@ func (c stalled) wantAll(nodes ...*node) {
 // A record could be made again from the log, so that goes first.
 func (c stalled) spoil(id chain.ID, inRecords bool) {
 	if inRecords {
-		c.write(func(saved replica.Saved) *replica.Write {
-			saved.Hard.BaseIndex, saved.Hard.BaseTerm = saved.Progress.Index, saved.Progress.Term
-			return &replica.Write{Hard: saved.Hard, Sync: true}
-		})
+		c.dropLog()
 	}
 	c.flip(id, inRecords)
+}
+
+func (c stalled) dropLog() {
+	c.write(func(saved replica.Saved) *replica.Write {
+		saved.Hard.BaseIndex, saved.Hard.BaseTerm = saved.Progress.Index, saved.Progress.Term
+		return &replica.Write{Hard: saved.Hard, Sync: true}
+	})
 }
 
 func (c stalled) flip(id chain.ID, inRecords bool) {

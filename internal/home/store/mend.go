@@ -166,6 +166,24 @@ func (s *Store) DropDiscarded(ctx context.Context, rot Rot) error {
 	return s.shard(rot.Shard).Mend(ctx, rot, func(uint32, Rot, func(*savepb.Pairs) error) ([]*savepb.Mark, error) { return nil, nil })
 }
 
+// Refilling reports whether the shard has nothing but what is staged.
+func (s *Shard) Refilling() bool {
+	s.changing.Lock()
+	defer s.changing.Unlock()
+	return s.progress.Index == 0
+}
+
+// DropRefill has a shard that is Refilling begin from nothing.
+func (s *Shard) DropRefill() error {
+	return s.repair(func(batch *pebble.Batch) error {
+		if s.progress.Index == 0 {
+			clear(s.grown)
+			s.clearMessages(batch)
+		}
+		return nil
+	})
+}
+
 // replace keeps the shard's state still meanwhile.
 func (s *Shard) replace(ctx context.Context, rot Rot, fetch Fetch) error {
 	s.changing.Lock()
