@@ -265,9 +265,15 @@ func (t transfer) stage(epoch uint32, encoded []byte) error {
 	return t.inTime(func() error { return t.disk.Stage(epoch, channel, run) })
 }
 
-// inTime waits for a mending as long as the leader waits for this seat.
+// inTime waits for a mending as long as the leader waits for this seat, and no longer than the transfer is wanted.
 func (t transfer) inTime(change func() error) error {
 	ctx, cancel := context.WithTimeout(t.ctx, stallTime)
 	defer cancel()
-	return t.onceMended(ctx, change)
+	return t.onceMended(ctx, func() error {
+		err := change()
+		if t.incoming.Load() != t.link {
+			cancel()
+		}
+		return err
+	})
 }
