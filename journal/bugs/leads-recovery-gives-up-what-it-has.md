@@ -13,4 +13,4 @@
 
 **What failed.** The second test passed at first, since Pebble had not yet deleted the table that the mending replaced.
 
-**Cost.** A force with holes reads the logs and the folders once more. The log fills only a whole hole, and not in a database that was set aside, whose send keys are not gathered. [Other cases](force-cannot-know.md) stay open.
+**Cost.** A force with holes reads the logs and the folders once more. [A later fix](operator-cut-table-loses-posts-that-log-has.md) has the log fill part of a hole, and a database that was set aside. [Other cases](force-cannot-know.md) stay open.

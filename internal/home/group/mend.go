@@ -106,8 +106,11 @@ func (s *seat) mend(rot store.Rot) (failures error) {
 		s.host.metrics.mended.Inc()
 		s.logger.Warn("replaced a damaged table whose damage no read needs")
 		return nil
-	case hopeless && s.disk.Refilling():
-		return s.refillAfresh()
+	case hopeless && s.disk.Refilling() && s.stopReceiving():
+		// Without what is staged, no read needs the damaged table.
+		defer s.receiving.Unlock()
+		s.logger.Warn("beginning the refill again, since no other seat can supply a damaged table")
+		return s.disk.DropRefill()
 	case hopeless:
 		// Only a seat that is cleared and current answers, so there are two sound ones to refill from.
 		return fmt.Errorf("%w, and no other seat can supply it: %w", store.ErrDamaged, failures)
@@ -121,16 +124,19 @@ func (s *seat) mend(rot store.Rot) (failures error) {
 	return errors.Join(failures, err)
 }
 
-// refillAfresh gives up what is staged, after which no read needs the damaged table.
-func (s *seat) refillAfresh() error {
-	// A transfer that is under way counts on what is staged.
-	if incoming := s.incoming.Swap(nil); incoming != nil {
-		incoming.Close()
+// stopReceiving ends any transfer, and locks receiving. It fails for a snapshot that is stuck while it is being installed.
+func (s *seat) stopReceiving() bool {
+	ctx, cancel := context.WithTimeout(s.ctx, stallTime)
+	defer cancel()
+	for !s.receiving.TryLock() {
+		if incoming := s.incoming.Swap(nil); incoming != nil {
+			incoming.Close()
+		}
+		if !rest(ctx, mendInterval/20) {
+			return false
+		}
 	}
-	s.receiving.Lock()
-	defer s.receiving.Unlock()
-	s.logger.Warn("beginning the refill again, since no other seat can supply a damaged table")
-	return s.disk.DropRefill()
+	return true
 }
 
 func (s *seat) mendFrom(other *netmap.Bridge, rot store.Rot) error {

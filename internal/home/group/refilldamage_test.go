@@ -64,5 +64,7 @@ func TestARefillThatMeetsDamageUnderRetentionCostsNoOtherData(t *testing.T) {
 	c.start(c.nodes...)
 	c.awaitCleared(c.nodes...)
 	c.wantHistory("bees", ids, c.nodes...)
-	c.wantNothingSetAside(c.survivor)
+	if counted(c.survivor.host.Load().metrics.damage) > 0 {
+		t.Error("the bridge has set its whole database aside")
+	}
 }
