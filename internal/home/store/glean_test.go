@@ -16,9 +16,9 @@ import (
 
 // recoverWithoutRecords loses every table of them.
 func (c *onlyCopy) recoverWithoutRecords() {
-	ok(c.store.db.Flush())
+	ok(errors.Join(c.store.wipeLogs(), syncDir(c.files, "/data/db")))
 	tables := must(c.store.tablesIn(c.bounds(kindRecord)))
-	c.setAsideWithout("")
+	c.setAside()
 	for _, table := range tables {
 		ok(c.files.Remove("/data/damaged-1/" + fileOf(table)))
 	}

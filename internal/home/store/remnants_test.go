@@ -69,6 +69,8 @@ func TestFirstMessagesThatAreLostWithTheirHeadDoNotPassForExpired(t *testing.T) 
 
 // setAsideWithout does not wait for Pebble to delete a table that it has dropped, and the logs that it has flushed.
 func (c *onlyCopy) setAsideWithout(table string) {
+	// The records could be made again from the log.
+	ok(c.store.db.DeleteRange(c.logKey(0), c.logKey(c.progress.Index+1), nil))
 	ok(c.store.db.Flush())
 	c.setAside()
 	for _, name := range must(c.files.List("/data/damaged-1")) {
