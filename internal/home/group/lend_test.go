@@ -7,10 +7,12 @@ import (
 
 func (c stalled) on(n *node) stalled { return stalled{c.cluster, n, c.ids} }
 
+// spoilBees damages the blocks of some messages at their start, since each read that fails has Pebble search from there for the bit.
 func (c stalled) spoilBees(seqs ...int) {
-	c.spoil(c.ids["bees"][seqs[0]-1], true)
-	for _, seq := range seqs[1:] {
-		c.flip(c.ids["bees"][seq-1], true)
+	const perBlock = 3
+	c.dropLog()
+	for _, seq := range seqs {
+		c.flip(c.ids["bees"][(seq-1)/perBlock*perBlock], true)
 	}
 }
 

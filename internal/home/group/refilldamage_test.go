@@ -60,7 +60,7 @@ func TestARefillThatMeetsDamageUnderRetentionCostsNoOtherData(t *testing.T) {
 	c.stage(runs)
 	// Opening turns the write-ahead log into tables.
 	c.write(func(replica.Saved) *replica.Write { return &replica.Write{Hard: new(savepb.Hard)} })
-	c.flip(ids[4], true)
+	c.flip(ids[3], true) // The first of its block, as in spoilBees.
 	c.start(c.nodes...)
 	c.awaitCleared(c.nodes...)
 	c.wantHistory("bees", ids, c.nodes...)

@@ -69,12 +69,17 @@ func TestFirstMessagesThatAreLostWithTheirHeadDoNotPassForExpired(t *testing.T) 
 
 // setAsideWithout does not wait for Pebble to delete a table that it has dropped, and the logs that it has flushed.
 func (c *onlyCopy) setAsideWithout(table string) {
-	// The records could be made again from the log.
-	ok(c.store.db.DeleteRange(c.logKey(0), c.logKey(c.progress.Index+1), nil))
 	ok(c.store.db.Flush())
+	gone := []string{c.files.PathBase(table)}
+	// The records could be made again from the log.
+	for _, log := range must(c.store.listTables()) {
+		if log.Smallest.UserKey[0] == kindLog {
+			gone = append(gone, fileOf(log))
+		}
+	}
 	c.setAside()
 	for _, name := range must(c.files.List("/data/damaged-1")) {
-		if name == c.files.PathBase(table) || strings.HasSuffix(name, ".log") {
+		if slices.Contains(gone, name) || strings.HasSuffix(name, ".log") {
 			ok(c.files.Remove("/data/damaged-1/" + name))
 		}
 	}
