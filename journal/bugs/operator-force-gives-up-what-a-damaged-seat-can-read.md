@@ -13,3 +13,5 @@
 **Tests.** `TestAForceGivesUpNothingThatADamagedSeatCanRead`, `TestAForceKeepsWhatASeatHasBetweenTwoPartsThatAllHaveLost` and `TestAFolderThatCannotBeListedDoesNotPassForEmpty` failed first.
 
 **Cost.** A lender opens every file of its folders for each request. Giving up takes one more round of requests, and a recovery with holes waits for both seats. The number of messages that the force names beforehand can be more than it gives up. A seat of 0.8.2 still lends too little.
+
+**What failed.** The tests first flipped bits in the middle of blocks, and timed out with 45 of them on three cores under the race detector. Each read that fails has Pebble search the block for the bit. They now flip one near the start of the same blocks.
