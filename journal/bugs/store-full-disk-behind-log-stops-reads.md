@@ -9,6 +9,9 @@
 **Fix.** While the third seat is silent, the leader offers the full one a snapshot, every 5 s. A disk counts as full with 512 MiB or more to spare, and it takes the records for as long as 256 MiB are left.
 On the real programs, with 480 MiB free and 30 MB missed, reads were back after 1.4 s.
 
+**A seat that is heard but syncs nothing** stopped reads in the same way, for as long as its disk hung, since only silence counted. A model-run tester suspected that from the code, and the simulator showed it.
+Beside a full disk, a follower that has lacked an entry for 2 s and synced none now counts as absent, and sends are refused meanwhile (`TestAFullDiskLetsReadsOutliveASeatThatIsHeardButSyncsNothing`).
+
 **What is left.** A disk that has less than that beyond what it lacks is not refilled, and reads then wait for space or for the third bridge. A write that fails would end the bridge, with its reads of other shards.
 Nor can reads always do without the commit: the new leader cannot tell whether the end of its log was acknowledged, so it may neither serve that nor leave it out.
 

@@ -95,7 +95,7 @@ func (h *health) full(from savepb.Space) bool {
 		switch {
 		case h.peers.of[seat].last.GetSpace() >= from:
 			short = true
-		case h.pace.ticks-h.peers.of[seat].heardAt < quorumTicks:
+		case h.peers.helpsToCommit(seat):
 			roomy++
 		}
 	}

@@ -48,3 +48,9 @@ func (ps *peers) third(other int) int { return ps.others()[0] + ps.others()[1] -
 func (ps *peers) inTouch(seat int) bool {
 	return ps.of[seat].last != nil && ps.pace.ticks-ps.of[seat].heardAt <= touchTicks
 }
+
+// helpsToCommit reports whether a follower is heard. Beside a full disk every commit waits for it, so it must also sync.
+func (ps *peers) helpsToCommit(seat int) bool {
+	alone := ps.of[ps.third(seat)].last.GetSpace() == savepb.Space_SPACE_EXHAUSTED
+	return ps.pace.ticks-ps.of[seat].heardAt < quorumTicks && (!alone || ps.of[seat].chase.stillFor < stillTicks)
+}

@@ -165,7 +165,7 @@ func (r *Replica) connectParts() {
 		clock: &r.clock, pace: &r.pace, peers: &r.peers, raft: &r.raft, health: &r.health,
 		members: &r.members, sender: &r.sender, vote: &r.vote,
 	}
-	r.strain = strain{clock: &r.clock, pace: &r.pace, peers: &r.peers, raft: &r.raft}
+	r.strain = strain{clock: &r.clock, pace: &r.pace, disk: &r.disk, peers: &r.peers, raft: &r.raft}
 	r.reads = reads{disk: &r.disk, raft: &r.raft, roll: &r.roll}
 	r.backing = backing{clock: &r.clock, raft: &r.raft, reads: &r.reads}
 	r.roll = rollCall{

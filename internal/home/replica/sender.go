@@ -145,5 +145,5 @@ func (s *sender) offerSnapshot(to int) {
 // needsToCommit reports whether a seat must have the entries after an index although its disk is full. A term confirms no
 // read before it has a commit. No new send enters the log meanwhile, and one follower always has all that is committed.
 func (s *sender) needsToCommit(seat int, after uint64) bool {
-	return s.health.full(savepb.Space_SPACE_EXHAUSTED) && (after >= s.raft.committed() || s.pace.ticks-s.peers.of[s.peers.third(seat)].heardAt >= quorumTicks)
+	return s.health.full(savepb.Space_SPACE_EXHAUSTED) && (after >= s.raft.committed() || !s.peers.helpsToCommit(s.peers.third(seat)))
 }

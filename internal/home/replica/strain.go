@@ -20,6 +20,7 @@ const (
 type strain struct {
 	clock *clock
 	pace  *pace
+	disk  *disk
 	peers *peers
 	raft  *consensus
 
@@ -36,6 +37,8 @@ type chase struct {
 	// match is how far it has synced, since movedAt.
 	match   uint64
 	movedAt int
+	// stillFor counts the ticks for which it has lacked an entry, and synced none.
+	stillFor int
 }
 
 // SetBudget takes the leader's bound on the log, or 0 in calm. Followers keep it for its successor.
@@ -57,7 +60,9 @@ func (s *strain) tick() {
 	s.raft.eachFollower(func(seat int, progress tracker.Progress) {
 		c := &s.peers.of[seat].chase
 		if progress.Match != c.match {
-			c.match, c.movedAt = progress.Match, s.pace.ticks
+			c.match, c.movedAt, c.stillFor = progress.Match, s.pace.ticks, 0
+		} else if c.match < s.disk.log.last().Index {
+			c.stillFor++
 		}
 		switch {
 		case s.pace.ticks-s.peers.of[seat].heardAt >= quorumTicks || progress.State == tracker.StateSnapshot:

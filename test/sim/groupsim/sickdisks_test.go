@@ -103,3 +103,28 @@ func TestAFullDiskThatIsBehindTheLogLetsReadsOutliveTheLeader(t *testing.T) {
 		b.setSpace(savepb.Space_SPACE_AMPLE)
 	})
 }
+
+func TestAFullDiskLetsReadsOutliveASeatThatIsHeardButSyncsNothing(t *testing.T) {
+	for _, spaceOfHung := range []savepb.Space{savepb.Space_SPACE_AMPLE, savepb.Space_SPACE_EXHAUSTED} {
+		script(t, fair, func(w *world, a, b, c *bridge) {
+			b.setSpace(savepb.Space_SPACE_EXHAUSTED)
+			w.run(time.Second)
+			w.save()
+			w.confirm(c)
+			a.setSpace(spaceOfHung)
+			a.slowness = 20 * time.Second
+			a.do(a.process, a.process.Core.Drain)
+			w.must(5*time.Second, "b2 to be elected", c.process.Core.Leads)
+			began := w.now
+			if w.confirm(c); w.now-began > 3*time.Second {
+				broken("a read took %v", w.now-began)
+			}
+			if w.run(time.Second); !c.process.Core.Full(false) {
+				broken("the full disk takes sends")
+			}
+			a.slowness = 0
+			a.kill()
+			b.setSpace(savepb.Space_SPACE_AMPLE)
+		})
+	}
+}
