@@ -69,13 +69,10 @@ func (p *Peer) denialEndsSend(now time.Duration, ack *wire.Ack) bool {
 	if channel == "" {
 		return true
 	}
+	madeAt := p.renewal.PastMoment(addedAt)
 	revoked := p.revokedIn(channel, ack.Problem)
-	final := revoked && p.banned(now) || p.denialEnds(now, (*access.Grant).MayPost, channel)
-	if own := p.grants.renewed; !revoked && (own == nil || !own.rejected) {
-		return final
-	}
-	// What the backend said before the send was made does not count: it may have let the user back in since.
-	return final && p.renewal.Consult(now, p.renewal.PastMoment(addedAt))
+	final := revoked && p.banned(now) || p.denialEnds(now, madeAt, (*access.Grant).MayPost, channel)
+	return final && (!revoked || p.renewal.Consult(now, madeAt))
 }
 
 // revokedIn reports whether a bridge has said, before a denial or in it, that the callback's grant is revoked in a channel.
@@ -84,13 +81,15 @@ func (p *Peer) revokedIn(channel string, denial *wire.Problem) bool {
 	return p.renewal.RevokedIn(channel) || own != nil && denial.Ban != nil && access.Reaches(denial.Ban, own.Issued().UnixMilli())
 }
 
-func (p *Peer) denialEndsRead(now time.Duration, channel string) bool {
-	return p.denialEnds(now, (*access.Grant).MayRead, channel)
+func (p *Peer) denialEndsRead(now, firstDeniedAt time.Duration, channel string) bool {
+	return p.denialEnds(now, p.renewal.PastMoment(firstDeniedAt), (*access.Grant).MayRead, channel)
 }
 
 // denialEnds takes a bridge's denial of a request that needs a right in a channel, and reports whether it is final.
-func (p *Peer) denialEnds(now time.Duration, right func(*access.Grant, string) bool, channel string) bool {
-	return p.renewal.RequestDenied(now, p.grants.promise(right, channel, p.networkTime(now)))
+// Of a right that the peer has lost, only what the backend has said since a moment counts: it may have let the user back in.
+func (p *Peer) denialEnds(now time.Duration, since renewal.Moment, right func(*access.Grant, string) bool, channel string) bool {
+	final := p.renewal.RequestDenied(now, p.grants.promise(right, channel, p.networkTime(now)))
+	return final && (!p.grants.mayRegain(right, channel) || p.renewal.Consult(now, since))
 }
 
 // banned reports whether the backend has been asked to replace a revoked grant, and has failed. That is

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -43,6 +44,8 @@ type download struct {
 	wait     uplink.ReadWait
 	// setbacks counts the attempts in a row in which a home gave no range.
 	setbacks int
+	// firstDeniedAt is zero until a bridge denies a channel.
+	firstDeniedAt time.Duration
 }
 
 // Fetch runs a download to its end.
@@ -154,7 +157,7 @@ func (d *download) attempt(ctx context.Context, standby bool) error {
 	if err := d.peer.await(ctx, r, &d.wait, uplink.SpansTime, time.Until(d.deadline), func() bool { spans = r.spans; return spans != nil }); err != nil {
 		return err
 	}
-	setback, err := d.ranges.TakeSpans(spans, d.peer.denialIsFinal)
+	setback, err := d.ranges.TakeSpans(spans, d.denialIsFinal)
 	if d.setbacks++; setback == nil {
 		d.setbacks = 0
 	}
@@ -195,8 +198,9 @@ func (d *download) start(ctx context.Context, early *Early, standby bool) (r *re
 	return d.peer.startRead(ctx, d.ranges.Read(), d.Run != nil || early != nil, standby)
 }
 
-func (p *Peer) denialIsFinal(channel string) bool {
-	now := p.hub.Lock()
-	defer p.hub.Unlock()
-	return p.denialEndsRead(now, channel)
+func (d *download) denialIsFinal(channel string) bool {
+	now := d.peer.hub.Lock()
+	defer d.peer.hub.Unlock()
+	d.firstDeniedAt = cmp.Or(d.firstDeniedAt, now)
+	return d.peer.denialEndsRead(now, d.firstDeniedAt, channel)
 }

@@ -25,6 +25,8 @@ type grants struct {
 	// renewed is the callback's latest, or nil.
 	renewed *grant
 	added   []*grant
+	// ended are the latest added grants that have expired. They are never shown.
+	ended []*grant
 	// earlier are the callback's grants before that one, oldest first, which no bridge has turned down. They are
 	// shown too while standIn, which is from when a bridge refuses a renewal until one accepts a renewal.
 	earlier []*grant
@@ -81,6 +83,11 @@ func bytesOf(grants []*grant) (bytes int) {
 
 func (g *grants) dropVoid(at time.Time) {
 	useless := func(one *grant) bool { return one.ExpiresAt.Before(at) || g.checkUser(one) != nil }
+	for _, one := range g.added {
+		if one.ExpiresAt.Before(at) {
+			g.ended = append(g.ended[max(len(g.ended)+1-maxAdded, 0):], one)
+		}
+	}
 	g.added = slices.DeleteFunc(g.added, useless)
 	g.earlier = slices.DeleteFunc(g.earlier, func(one *grant) bool { return one.void || useless(one) })
 }
@@ -180,6 +187,11 @@ func allows(grants []*grant, right func(*access.Grant, string) bool, channel str
 func (g *grants) promise(right func(*access.Grant, string) bool, channel string, at time.Time) bool {
 	sound := slices.DeleteFunc(slices.Clone(g.added), func(added *grant) bool { return added.rejected })
 	return allows(g.withRenewed(sound), right, channel, at)
+}
+
+// mayRegain reports whether a right may be lacking only because a grant has been turned down, or an added one has ended.
+func (g *grants) mayRegain(right func(*access.Grant, string) bool, channel string) bool {
+	return g.renewed != nil && g.renewed.rejected || allows(slices.Concat(g.added, g.ended), right, channel, time.Time{})
 }
 
 func (g *grants) tokens() (tokens []string) {

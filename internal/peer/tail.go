@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -41,6 +42,7 @@ func (p *Peer) Tail(ctx context.Context, shard uint32, after *wire.TailPlace, ta
 	var wait uplink.ReadWait
 	began, atStart := time.Now(), after != nil && after.Stamp == 0 && !after.Begun
 	madeAt := p.moment()
+	var firstDeniedAt time.Duration
 	shards, caughtUp := max(p.Shards(), 1), after == nil
 	// cuts counts the answers in a row that left several messages. One is a burst, and more are a catch-up, which asks for ever more.
 	for cuts, tries := 0, (uplink.ReadTries{}); ; {
@@ -61,7 +63,7 @@ func (p *Peer) Tail(ctx context.Context, shard uint32, after *wire.TailPlace, ta
 		switch {
 		case ctx.Err() != nil:
 			return context.Cause(ctx)
-		case problem.Permanent() && (problem.Code != wire.Code_CODE_DENIED || p.denialEndsTail()):
+		case problem.Permanent() && (problem.Code != wire.Code_CODE_DENIED || p.denialEndsTail(&firstDeniedAt)):
 			return problem
 		case err != nil:
 			pause = problem.Retry() + rand.N(tries.Failed(false))
@@ -70,6 +72,7 @@ func (p *Peer) Tail(ctx context.Context, shard uint32, after *wire.TailPlace, ta
 			fallthrough
 		default:
 			after, wait, atStart, caughtUp = answer.Next, uplink.ReadWait{}, false, !answer.More
+			firstDeniedAt = 0
 			tries.Progressed()
 		}
 		take(answer, err)
@@ -80,11 +83,12 @@ func (p *Peer) Tail(ctx context.Context, shard uint32, after *wire.TailPlace, ta
 	}
 }
 
-func (p *Peer) denialEndsTail() bool {
+func (p *Peer) denialEndsTail(firstDeniedAt *time.Duration) bool {
 	now := p.hub.Lock()
 	defer p.hub.Unlock()
 	mayTail := func(g *access.Grant, _ string) bool { return g.Tail }
-	return p.lockedOut(now) != nil || p.denialEnds(now, mayTail, "")
+	*firstDeniedAt = cmp.Or(*firstDeniedAt, now)
+	return p.lockedOut(now) != nil || p.denialEnds(now, p.renewal.PastMoment(*firstDeniedAt), mayTail, "")
 }
 
 func (p *Peer) askTail(ctx context.Context, madeAt renewal.Moment, request *wire.Tail, wait *uplink.ReadWait, standby bool) (answer *wire.Tailed, err error) {

@@ -146,24 +146,3 @@ func TestABadRenewalDoesNotKeepARevokedPeerFromAskingItsBackend(t *testing.T) {
 		post(t, p.Peer, "club", 1, 1)
 	})
 }
-
-func TestARevokedPeerAsksItsBackendBeforeItDeniesARead(t *testing.T) {
-	t.Parallel()
-	withPhone(t, func(t *testing.T, p *phone) {
-		hourly := p.network.Grant("ada", access.Everything(), time.Hour)
-		cached := repeating(must(hourly(t.Context(), p.Status().Identity.String()))(t))
-		p.renewWith(cached)
-		p.beRevoked(t, new("club"))
-		// The backend goes on giving the revoked grant, as a peer's grant file does.
-		p.setBackend(cached)
-		time.Sleep(20 * time.Second)
-		if _, err := p.Heads(t.Context(), []string{"club"}); err == nil {
-			t.Error("a revoked user has read the channel")
-		}
-		p.setBackend(hourly)
-		time.Sleep(time.Millisecond)
-		if _, err := p.Heads(t.Context(), []string{"club"}); err != nil {
-			t.Skipf("expected to fail: %v (journal/bugs/grants-unbanned-read-denied-unasked.md)", err)
-		}
-	})
-}

@@ -21,6 +21,8 @@ const (
 type denial struct {
 	channel string
 	problem *wire.Problem
+	// putOffAt is zero unless it has been put off.
+	putOffAt Moment
 }
 
 // try is a channel's Join after the backend's say, under a grant that ends at expiresMs.
@@ -54,7 +56,7 @@ func (r *Renewal) appeal(now time.Duration) {
 
 // Denied takes a channel that a bridge has denied, and that the peer has left. Call Review next.
 func (r *Renewal) Denied(channel string, problem *wire.Problem) {
-	r.unseen = append(r.unseen, denial{channel, problem})
+	r.unseen = append(r.unseen, denial{channel: channel, problem: problem})
 }
 
 // Review settles the denials on which the backend has had its say, and appeals against the rest.
@@ -62,19 +64,34 @@ func (r *Renewal) Review(now time.Duration) {
 	if r.peer.Answering() {
 		r.clockMs = max(r.clockMs, r.peer.NetworkMs(0))
 	}
+	r.takeUpPutOff(now)
 	if r.appealed && r.endedSince(now, r.grantedAt, r.expiresMs) && len(r.unseen) > 0 {
 		r.appealAfresh(now)
 	}
+	var tried []string
 	for _, d := range r.unseen {
 		// Only a peer that has a bridge knows the time well enough to call its grant current.
 		leftOut := r.peer.Answering() && now < r.endAt() && !r.peer.MayRead(now, d.channel)
-		if leftOut || d.problem.GetCode() != wire.Code_CODE_DENIED || r.retriedWithin(now, d.channel, sayTime) {
+		switch {
+		case d.problem.GetCode() != wire.Code_CODE_DENIED || r.retriedWithin(now, d.channel, sayTime):
 			r.end(d)
-		} else if r.held.Put(d.channel, d); !r.checked[d.channel] || !r.peer.Answering() {
-			r.unchecked = append(r.unchecked, d.channel)
+		case d.putOffAt == Moment{} && (leftOut || r.appealIsDecided(now)) && r.peer.MayRegain(d.channel):
+			r.putOffDenial(now, d)
+		case leftOut:
+			r.end(d)
+		case d.putOffAt != Moment{} && !r.premature():
+			if r.lastTry(now, d) {
+				tried = append(tried, d.channel)
+			}
+		default:
+			if r.held.Put(d.channel, d); !r.checked[d.channel] || !r.peer.Answering() {
+				r.unchecked = append(r.unchecked, d.channel)
+			}
 		}
 	}
-	r.unseen, r.reviewedAt = nil, now
+	if r.unseen, r.reviewedAt = nil, now; len(tried) > 0 {
+		r.peer.Join(tried)
+	}
 	switch {
 	case r.held.Len() > 0 && r.backendHasSpoken(now):
 		r.settle(now)
@@ -154,7 +171,11 @@ func (r *Renewal) RequestDenied(now time.Duration, named bool) (final bool) {
 // Hopeless reports whether the latest grant is turned down, and the backend has answered an appeal
 // against that, or has had its time to.
 func (r *Renewal) Hopeless(now time.Duration) bool {
-	return r.rejected && (r.answered(now) || r.heardAt-r.appealedAt >= appealTime)
+	return r.rejected && r.appealIsDecided(now)
+}
+
+func (r *Renewal) appealIsDecided(now time.Duration) bool {
+	return r.answered(now) || r.heardAt-r.appealedAt >= appealTime
 }
 
 // Moment is when a request was made, and how many calls of the backend had begun by then.
@@ -193,7 +214,7 @@ func (r *Renewal) answered(now time.Duration) bool {
 
 // backendHasSpoken reports whether the backend has just answered, or has not although it could have.
 func (r *Renewal) backendHasSpoken(now time.Duration) bool {
-	return r.answered(now) || r.MissedLastCall(now) || r.heardAt-r.appealedAt >= appealTime
+	return r.appealIsDecided(now) || r.MissedLastCall(now)
 }
 
 // MissedLastCall reports whether the backend has let the grant run out, while the peer was in touch.
@@ -206,14 +227,20 @@ func (r *Renewal) MissedLastCall(now time.Duration) bool {
 // settle tries a channel once more if a grant names it, since the denial may be older than that grant.
 func (r *Renewal) settle(now time.Duration) {
 	for d := range r.held.All {
-		if r.retriedWithin(now, d.channel, appealTime) || !r.worthTrying(now, d.channel) {
-			r.end(d)
-		} else {
-			r.tries[d.channel] = try{now, r.expiresMs}
-		}
+		r.lastTry(now, d)
 	}
 	r.unchecked = nil
 	r.Rejoin(now)
+}
+
+// lastTry reports whether a channel is to be joined once more, and ends it otherwise.
+func (r *Renewal) lastTry(now time.Duration, d denial) bool {
+	if r.retriedWithin(now, d.channel, appealTime) || !r.worthTrying(now, d.channel) {
+		r.end(d)
+		return false
+	}
+	r.tries[d.channel] = try{now, r.expiresMs}
+	return true
 }
 
 // Rejoin follows the held channels that a grant names. Call it when one is added by hand.
@@ -234,14 +261,17 @@ func (r *Renewal) end(d denial) {
 }
 
 // Holds reports whether a channel waits for the backend.
-func (r *Renewal) Holds(channel string) bool { return r.held.Get(channel) != denial{} }
+func (r *Renewal) Holds(channel string) bool {
+	return r.held.Get(channel) != denial{} || r.putOff.Get(channel) != denial{}
+}
 
 // HoldsAny reports whether any channel does.
-func (r *Renewal) HoldsAny() bool { return r.held.Len() > 0 }
+func (r *Renewal) HoldsAny() bool { return r.held.Len()+r.putOff.Len() > 0 }
 
 // Forget drops a channel that nobody watches any more.
 func (r *Renewal) Forget(channel string) {
 	r.held.Delete(channel)
+	r.putOff.Delete(channel)
 	delete(r.tries, channel)
 	delete(r.checked, channel)
 }

@@ -36,6 +36,8 @@ type Peer interface {
 	MayRead(now time.Duration, channel string) bool
 	// MayReadByHand is MayRead for the grants that were not the backend's answer.
 	MayReadByHand(now time.Duration, channel string) bool
+	// MayRegain reports whether the peer has lost a channel without the backend's having left it out.
+	MayRegain(channel string) bool
 	// Ask begins a call of the backend, which ends in Granted or Failed.
 	Ask(limit time.Duration)
 	// Abandon cancels the call, whose end is then not reported.
@@ -88,6 +90,8 @@ type Renewal struct {
 	reviewedAt time.Duration
 	unseen     []denial
 	held       ordered.Map[string, denial]
+	// putOff are the denials that only an earlier word of the backend would settle. Each waits for a call of its own.
+	putOff ordered.Map[string, denial]
 	// unchecked are the held channels to try once a bridge answers, and checked those that have been.
 	unchecked []string
 	checked   map[string]bool
@@ -115,7 +119,9 @@ func (r *Renewal) renewAt() time.Duration {
 }
 
 // Deadline returns when Tick is next due.
-func (r *Renewal) Deadline() time.Duration { return min(r.callAt(), r.probeAt(), r.reviewAt()) }
+func (r *Renewal) Deadline() time.Duration {
+	return min(r.callAt(), r.probeAt(), r.reviewAt(), r.putOffUntil())
+}
 
 func (r *Renewal) callAt() time.Duration {
 	switch {

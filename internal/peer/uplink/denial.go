@@ -17,7 +17,7 @@ type denial struct {
 }
 
 func (u *Uplink) noteDenial(now time.Duration, c *conn, problem *wire.Problem) {
-	if problem.Code == wire.Code_CODE_DENIED && !c.grantFollowed && u.denial.problem == nil {
+	if problem.Code == wire.Code_CODE_DENIED && !u.mayHaveMissedGrant(now, c) && u.denial.problem == nil {
 		u.denial = denial{problem, now + denialTime}
 	}
 }

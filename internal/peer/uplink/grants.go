@@ -20,7 +20,7 @@ func (u *Uplink) SetGrants(grants []string) {
 		for _, c := range []*conn{&u.primary, &u.standby, &u.third} {
 			if c.link != 0 {
 				u.show(c, grant, grants)
-				c.grantFollowed = !c.welcomed
+				c.grantFollowed = true
 			} else if u.Refusal.Permanent() {
 				// Its failures were the old grant's.
 				c.dialAt, c.failures, u.leisure = 0, 0, 0
@@ -28,6 +28,15 @@ func (u *Uplink) SetGrants(grants []string) {
 		}
 	}
 	u.grants = grants
+}
+
+// mayHaveMissedGrant reports whether a link's goodbye may have left before a grant that still holds arrived.
+// Only the answer to a new Hello can then say whether bridges turn that grant down.
+func (u *Uplink) mayHaveMissedGrant(now time.Duration, c *conn) bool {
+	return c.grantFollowed && (!c.welcomed || slices.ContainsFunc(u.grants, func(token string) bool {
+		grant, err := access.Peek(token)
+		return err == nil && grant.ExpiresAt.UnixMilli() > u.NetworkMs(now)
+	}))
 }
 
 // show presents a grant on a link. First it repeats each wanted one that a full link would drop for it.

@@ -10,7 +10,7 @@ import (
 func TestChannelsThatAreDeniedTogetherAreAllAskedForAgain(t *testing.T) {
 	var last lastRequest
 	list := NewList(&last)
-	list.DenialIsFinal = func(time.Duration, string) bool { return false }
+	list.DenialIsFinal = func(time.Duration, time.Duration, string) bool { return false }
 	list.SetBridge(1)
 	if err := list.Open(false, func() {}).Add([]string{"a", "b", "c"}); err != nil {
 		t.Fatal(err)

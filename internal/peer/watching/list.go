@@ -27,7 +27,7 @@ type Sender interface {
 // List is all that a peer's watches have asked for. The bridge hears of each channel once.
 type List struct {
 	// DenialIsFinal, if set, says whether no new grant can be hoped for. Until then a denied channel is stalled.
-	DenialIsFinal func(now time.Duration, channel string) bool
+	DenialIsFinal func(now, firstDeniedAt time.Duration, channel string) bool
 	// Replacing, if set, says whether the backend goes on granting, so that a denial is no failure of its.
 	Replacing func() bool
 	// Await, if set, has the bridge tested while a request waits, and returns when to call it again.
@@ -60,9 +60,10 @@ type channel struct {
 	// gapEnd came with the head, and lets the next bridge tell whether that is of its home's history.
 	gapEnd uint64
 	// stall is why the head may be old, or nil.
-	stall     *wire.Problem
-	denials   int
-	interests []*interest
+	stall         *wire.Problem
+	denials       int
+	firstDeniedAt time.Duration
+	interests     []*interest
 }
 
 // NewList returns an empty list.
@@ -205,10 +206,13 @@ func (l *List) Receive(now time.Duration, news *wire.Watched) {
 }
 
 func (l *List) takeRefusal(now time.Duration, c *channel, problem *wire.Problem) {
+	if c.denials == 0 {
+		c.firstDeniedAt = now
+	}
 	if l.Replacing == nil || !l.Replacing() {
 		c.denials++
 	}
-	if problem.Code != wire.Code_CODE_DENIED || c.denials > mostDenials || l.DenialIsFinal == nil || l.DenialIsFinal(now, c.name) {
+	if problem.Code != wire.Code_CODE_DENIED || c.denials > mostDenials || l.DenialIsFinal == nil || l.DenialIsFinal(now, c.firstDeniedAt, c.name) {
 		c.end(problem)
 		l.forget(c)
 		return
