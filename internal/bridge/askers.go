@@ -135,11 +135,10 @@ func (a *asker) save(shard uint32, send *wire.Send) {
 		}
 		a.Send(answer)
 	}
-	if problem := cmp.Or(admit.CheckLevel(feature.Level, send.Content), a.checkWarrant(send, a.tickedMs.Load())); problem != nil {
+	if problem := cmp.Or(admit.CheckLevel(feature.Level, send.Content), a.checkWarrant(send)); problem != nil {
 		done(&wire.Ack{Problem: problem})
 		return
 	}
-	send.Warrant = nil
 	a.host.Save(shard, send, done)
 }
 

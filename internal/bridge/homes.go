@@ -53,6 +53,9 @@ func (h homes) locate(ctx context.Context, queries []*wire.Query) []history.Loca
 		}
 		b.feeds.Locate(now, shard, own, func(answer feed.Answer) {
 			answers <- func() {
+				if answer.Problem == nil {
+					answer.Problem = b.checkDate(shard, dateOf(answer.Spans))
+				}
 				answer.Problem = b.withElection(shard, answer.Problem)
 				for n, i := range indices {
 					spans[i] = b.spanOf(m, shard, own[n], answer, n)
@@ -70,6 +73,20 @@ func (h homes) locate(ctx context.Context, queries []*wire.Query) []history.Loca
 		}
 	}
 	return spans
+}
+
+// checkDate holds back a home's answer that is dated past the time by which this bridge would judge the reader's grant.
+func (b *Bridge) checkDate(shard uint32, dateMs int64) *wire.Problem {
+	now := b.hub.LockBehind()
+	defer b.hub.Unlock()
+	return b.feeds.CheckDate(now, shard, dateMs)
+}
+
+func dateOf(spans []*wire.Span) (dateMs int64) {
+	for _, span := range spans {
+		dateMs = max(dateMs, span.CompleteUntilMs)
+	}
+	return dateMs
 }
 
 // withElection returns a copy of a home's problem that tells the peer how long to hold up its other channels,

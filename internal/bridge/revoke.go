@@ -106,14 +106,10 @@ func (b *Bridge) handOut(m *netmap.Map, ban *wire.Ban, chosen func(i int) bool) 
 // checkWarrant stops a send whose bridge has missed a ban or a map. Those reach that bridge ahead of
 // the answer, so the sender's next attempt is judged by them there. If this bridge has missed a new issuer, the same exchange
 // brings it here. Versions cannot say which of the two is behind, since changes can cross.
-func (b *Bridge) checkWarrant(send *wire.Send, nowMs int64) *wire.Problem {
+func (b *Bridge) checkWarrant(send *wire.Send) *wire.Problem {
 	w := send.Warrant
 	if w == nil {
 		return nil
-	}
-	// The sender's bridge may have been paused with its clocks. The second covers the attempt's way here.
-	if w.UntilMs != 0 && nowMs > w.UntilMs+time.Second.Milliseconds() {
-		return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "the grant has ended, which its bridge had not noticed").WithRetry(0)
 	}
 	dropped := !slices.ContainsFunc(b.heard.Load().Issuers, func(key identity.Key) bool { return key.Signer() == w.Issuer })
 	if dropped || access.Voids(b.roster.Bans.Of(send.Content.User), send.Content.Channel, w.IssuedMs) {

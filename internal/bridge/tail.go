@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/shardline/shardline/internal/bridge/feed"
+	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -33,6 +34,9 @@ func (s *session) startTail(id wire.LinkID, request *wire.Tail) {
 				return &wire.Tail{Id: call, Shard: request.Shard, After: request.After, Bytes: s.tails.fit(request.Bytes)}
 			})
 		})
+		if problem == nil {
+			problem = s.checkDate(request.Shard, chain.Stamp(frame.GetTailed().GetCommitted()).UnixMilli())
+		}
 		if problem == nil {
 			// The right may have ended meanwhile.
 			problem = s.checkTail(id)

@@ -6,7 +6,7 @@
 
 **Cause.** Only the sender's own bridge judged a grant's end, by a clock that had stood still.
 
-**Fix.** The warrant names the right's end, and the home's bridge turns an attempt away from a second after that. Reads at such a bridge have not been tried.
+**Fix.** The warrant names the right's end, and the home's bridge turns an attempt away from a second after that. That left [reads](clocks-resumed-bridge-serves-expired-grant.md) and [a paused leader](clocks-paused-leader-saves-under-expired-grant.md).
 
 **Test.** `TestAHomeStopsASendWhoseBridgeHasMissedTheGrantsEnd`, seen failing.
 

@@ -65,8 +65,7 @@ type home struct {
 	// rtt includes a quorum check, and path does not.
 	rtt, path time.Duration
 	leader    string
-	// clock is the home's group time less the driver's, or 0.
-	clock time.Duration
+	homeTime
 	// committed is the group time that a seat had applied, by the latest word.
 	committed chain.Stamp
 	// load is the source's last word. peers changes only when all audiences are counted, since the source divides them by it.
@@ -112,8 +111,10 @@ func (r *Reader) Fresh(now time.Duration, from string, fresh *wire.Fresh) (rtt t
 			h.backlog.patience = 0
 		}
 	}
+	r.countWord(now, h, fresh)
 	covered := CheckedAfter(fresh)
 	switch {
+	case h.withheld:
 	case from == h.source && echo >= h.opener && covered >= h.since:
 		h.detoured, h.coveredAt = false, max(h.coveredAt, covered)
 		r.settleAhead(now, h)
@@ -130,10 +131,7 @@ func (r *Reader) Fresh(now time.Duration, from string, fresh *wire.Fresh) (rtt t
 			h.rtt, h.path = min(rtt, h.rtt+rtt/16, maxRTT), min(path, h.path+path/16)
 		}
 		if rtt < 2*lateBy+h.rtt || h.clock == 0 {
-			h.clock = time.Duration(fresh.TimeMs)*time.Millisecond + held - now
-		}
-		if r.clock == 0 {
-			r.clock = h.clock
+			r.takeTime(now, h, fresh)
 		}
 	case h.detoured && h.source != "" && checked > h.freshAt:
 		// The home has a quorum again, and the source gets the time that a move to this seat would take.

@@ -23,12 +23,25 @@ type network struct {
 	oneWay time.Duration
 	cut    func(from, to string) bool
 	heads  map[string]chain.Run
+	// clocks, if set, has the homes tell the time.
+	clocks []homeClocks
 
 	now    time.Duration
 	events agenda.Of[func()]
 	// writes counts the times at which one bridge sent another something, and checks the quorum checks.
 	writes, checks, locates int
 	delivered               func(to *node, channel string, run chain.Run, held bool)
+}
+
+// homeClocks is how far a home's two times are ahead of the model's.
+type homeClocks struct{ trusted, stamps time.Duration }
+
+func (n *network) stamp(shard uint32) chain.Stamp {
+	at := time.Unix(0, 0).Add(n.now)
+	if n.clocks != nil {
+		at = at.Add(n.clocks[shard].stamps)
+	}
+	return chain.StampAt(at)
 }
 
 func (n *network) after(wait time.Duration, run func()) { n.events.Add(n.now+wait, run) }
@@ -218,7 +231,11 @@ func (s modelSeat) Page(string, uint32, uint64, uint64) (chain.Run, *wire.Proble
 func (s modelSeat) Confirm(check *Check) {
 	s.checks++
 	s.after(4*s.oneWay, func() {
-		s.sources[s.shard].Confirmed(s.time(), check, &wire.Fresh{Shard: s.shard, TimeMs: 1 << 40}, nil)
+		word := &wire.Fresh{Shard: s.shard, TimeMs: 1 << 40}
+		if s.clocks != nil {
+			word.TimeMs, word.Committed = (s.now + s.clocks[s.shard].trusted).Milliseconds(), uint64(s.stamp(s.shard))
+		}
+		s.sources[s.shard].Confirmed(s.time(), check, word, nil)
 		s.arm()
 	})
 }
@@ -226,7 +243,7 @@ func (s modelSeat) Confirm(check *Check) {
 // post saves a message, whose ID has the network's time.
 func (n *network) post(channel string) {
 	head, shard := n.heads[channel], n.netmap.Home(channel)
-	id := chain.NewID(chain.StampAt(time.Unix(0, 0).Add(n.now)), 0, 0, head.Through()+1)
+	id := chain.NewID(n.stamp(shard), 0, 0, head.Through()+1)
 	n.heads[channel] = must(chain.NewRun(head.Through(), head.Hash(), chain.AppendRecord(nil, chain.Fields{ID: id})))
 	for _, seat := range n.netmap.Shards[shard].Seats {
 		b := n.nodes[seat]

@@ -45,6 +45,10 @@ func (ts *Trunks) Skew(shard uint32) time.Duration {
 }
 
 func (ts *Trunks) publishSkews(feeds *Reader) {
+	if feeds.recount.open {
+		// A home that is ahead may only be the first to be heard after a pause.
+		return
+	}
 	skews := map[uint32]time.Duration{}
 	for shard := range feeds.homes {
 		if skew := feeds.homes[shard].clock - feeds.clock; skew >= leastSkew {

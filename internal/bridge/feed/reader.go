@@ -4,7 +4,6 @@
 package feed
 
 import (
-	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/base/ordered"
@@ -69,7 +68,8 @@ type Reader struct {
 	// lateHomes counts those that were late at the last watch.
 	lateHomes int
 	// clock is network time less the driver's.
-	clock time.Duration
+	clock   time.Duration
+	recount recount
 
 	gauge   surge.Gauge
 	gaugeAt time.Duration
@@ -163,6 +163,9 @@ func (r *Reader) Run(now time.Duration, from string, frame *wire.Run, run chain.
 
 // take returns how many of the run's records were new.
 func (r *Reader) take(now time.Duration, c *cursor, run chain.Run, held bool) int {
+	if run.Len() > 0 && r.withhold(now, &r.homes[c.home], run.Record(run.Through()).ID().Stamp().UnixMilli()) {
+		return 0
+	}
 	ahead := &r.homes[c.home].ahead
 	if c.sent = follow.HeadOf(run); c.sent.Seq < c.head.Seq {
 		ahead.Put(c, c)
@@ -216,7 +219,7 @@ func (r *Reader) watchHomes(now time.Duration) {
 	if paused {
 		r.wokeAt = now
 	}
-	clocks, late := make([]time.Duration, 0, len(r.homes)), 0
+	late := 0
 	for shard := range r.homes {
 		h := &r.homes[shard]
 		if r.late(now, h) {
@@ -226,14 +229,10 @@ func (r *Reader) watchHomes(now time.Duration) {
 			r.reviewWatchlist(now, h)
 		}
 		r.watch(now, h, renew)
-		if r.endOverdue(now, h); h.clock != 0 {
-			clocks = append(clocks, h.clock)
-		}
+		r.endOverdue(now, h)
 	}
 	r.lateHomes = late
-	if slices.Sort(clocks); len(clocks) > 0 {
-		r.clock = clocks[len(clocks)/2]
-	}
+	r.reviewTime(now)
 }
 
 // Deadline returns when Tick is next due.
@@ -259,13 +258,6 @@ func (r *Reader) overdueHomes(now, by time.Duration) (shards []uint32) {
 func (r *Reader) Lag(now time.Duration, shard uint32) time.Duration {
 	return now - r.homes[shard].freshAt
 }
-
-// KnowsTime reports whether any home has answered yet.
-func (r *Reader) KnowsTime() bool { return r.clock != 0 }
-
-// NetworkMs returns the median of the homes' group times, so that one bridge's wrong clock
-// neither expires grants nor prolongs them.
-func (r *Reader) NetworkMs(now time.Duration) int64 { return (now + r.clock).Milliseconds() }
 
 // Source returns the seat from which a home is read, or "".
 func (r *Reader) Source(shard uint32) string { return r.homes[shard].source }

@@ -29,10 +29,10 @@ func (l *listener) Deliver(_ time.Duration, _ string, run chain.Run, _ bool) {
 	l.got += fmt.Sprintf("%d-%d ", run.After(), run.Through())
 }
 
-// answer has a seat answer a probe that was sent just now.
+// answer has a seat answer a probe that was sent just now. Its time is past its messages'.
 func (l *listener) answer(seat string) {
 	l.now += time.Millisecond
-	l.Fresh(l.now, seat, &wire.Fresh{Echo: uint64(l.now), Checked: int64(l.now)})
+	l.Fresh(l.now, seat, &wire.Fresh{Echo: uint64(l.now), Checked: int64(l.now), TimeMs: (24*time.Hour + l.now).Milliseconds()})
 }
 
 func TestAFeedTellsARollbackFromASeatThatIsBehind(t *testing.T) {

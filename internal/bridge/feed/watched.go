@@ -122,6 +122,8 @@ func (r *Reader) Summaries(now time.Duration, from string, frame *wire.Summaries
 	for _, summary := range frame.Summaries {
 		switch w := h.watched.Get(summary.Channel); {
 		case w == nil:
+		case r.withhold(now, h, chain.IDFromBytes(summary.Id).Stamp().UnixMilli()):
+			return
 		case w.Version > 0 && chain.IDFromBytes(summary.Id).Compare(w.ID) > 0:
 			r.takeSummary(now, w, summary)
 		default:

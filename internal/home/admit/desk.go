@@ -54,6 +54,7 @@ type Log interface {
 	Status() replica.Status
 	Leads() bool
 	Now() chain.Stamp
+	Trusted() chain.Stamp
 	Progress() *savepb.Progress
 	Committed() uint64
 	Holders(index uint64) []int

@@ -20,7 +20,7 @@ var zeros = make([]byte, chain.MaxPayloadBytes)
 // rig is a Desk before a log that applies only what a test tells it to, and keeps nothing.
 type rig struct {
 	*Desk
-	clock               time.Duration
+	clock, paused       time.Duration
 	follows, trailing   bool
 	audience, keys      int
 	entries             [][]*wire.Content
@@ -54,6 +54,7 @@ func (r *rig) Propose(sends []*wire.Content) (uint64, error) {
 
 func (r *rig) Leads() bool                                    { return !r.follows }
 func (r *rig) Now() chain.Stamp                               { return 0 }
+func (r *rig) Trusted() chain.Stamp                           { return chain.StampAt(time.Unix(0, 0).Add(r.clock + r.paused)) }
 func (r *rig) Progress() *savepb.Progress                     { return &savepb.Progress{} }
 func (r *rig) Committed() uint64                              { return 0 }
 func (r *rig) Holders(uint64) []int                           { return nil }

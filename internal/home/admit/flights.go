@@ -17,6 +17,8 @@ const (
 	maxCopies = 32
 	// diskHint is short, so that a post that was refused just before space was freed is still on time.
 	diskHint = 2 * time.Second
+	// grantGrace covers an attempt's way from the bridge that has judged its grant.
+	grantGrace = time.Second
 	// vouchLag is how far committed time may trail before a reused key costs an empty entry.
 	vouchLag = 250 * time.Millisecond
 )
@@ -57,10 +59,20 @@ func checkTerm(send *wire.Send, term uint64) *wire.Problem {
 	return problem(wire.Code_CODE_UNAVAILABLE, "the channel's shard has a later leader than this bridge")
 }
 
+// checkGrantEnd turns away an attempt whose bridge has missed the grant's end, as it does if it was paused with its clocks.
+// That may be this very bridge, so only the time at which the shard would log the attempt can tell.
+func (d *Desk) checkGrantEnd(send *wire.Send) *wire.Problem {
+	untilMs := send.Warrant.GetUntilMs()
+	if untilMs == 0 || d.log.Trusted().UnixMilli()-(d.skew+grantGrace).Milliseconds() <= untilMs {
+		return nil
+	}
+	return problem(wire.Code_CODE_UNAVAILABLE, "the grant has ended, which its bridge had not noticed")
+}
+
 // take answers a ticket whose turn has come, adds it to a flight, or returns a new flight for it.
 func (d *Desk) take(t *ticket, judge apply.Judge) (*flight, error) {
 	send, name := t.Send.Content, apply.NameOf(t.Send.Content)
-	if foreign := (apply.Outcome{Problem: cmp.Or(CheckEpoch(t.Send, d.epoch), checkTerm(t.Send, d.term))}); foreign.Decided() {
+	if foreign := (apply.Outcome{Problem: cmp.Or(CheckEpoch(t.Send, d.epoch), checkTerm(t.Send, d.term), d.checkGrantEnd(t.Send))}); foreign.Decided() {
 		d.answer(t, foreign, nil)
 		return nil, nil
 	}

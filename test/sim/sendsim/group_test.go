@@ -152,6 +152,7 @@ func (s *seat) Propose(sends []*wire.Content) (uint64, error) {
 
 func (s *seat) Leads() bool                { return s.leader == s.number }
 func (s *seat) Now() chain.Stamp           { return chain.StampAt(time.UnixMilli(zeroMs).Add(s.w.now)) }
+func (s *seat) Trusted() chain.Stamp       { return s.Now() }
 func (s *seat) Progress() *savepb.Progress { return s.progress }
 func (s *seat) Committed() uint64          { return s.progress.Index }
 func (s *seat) Holders(uint64) []int       { return []int{0, 1} }

@@ -52,6 +52,7 @@ type quickHome struct {
 func (*quickHome) Status() replica.Status                           { return replica.Status{Term: 1, Settled: true, Open: true} }
 func (*quickHome) Leads() bool                                      { return true }
 func (*quickHome) Now() chain.Stamp                                 { return 0 }
+func (*quickHome) Trusted() chain.Stamp                             { return 0 }
 func (*quickHome) Progress() *savepb.Progress                       { return &savepb.Progress{} }
 func (*quickHome) Committed() uint64                                { return 0 }
 func (*quickHome) Holders(uint64) []int                             { return nil }

@@ -1,0 +1,131 @@
+package feed
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+const (
+	// leapBy is how far a home's time may be past what the bridge expects of it, before the bridge doubts its own.
+	leapBy = time.Second
+	// recountTime is how long a recount waits for the other homes, once one has answered.
+	recountTime = time.Second
+)
+
+// recount asks all homes for the time again, since one has been seen to leap ahead. Either that home is wrong, or this
+// bridge's machine was paused with its clocks, and would honour grants that have ended. So one home's leap ends no
+// grant, but nothing that is dated so far ahead reaches a peer until the others have been heard.
+type recount struct {
+	open bool
+	// Only quorum checks after began count. endsAt is wire.Never until the first of them.
+	began, endsAt time.Duration
+}
+
+// homeTime is what a bridge knows of one home's time.
+type homeTime struct {
+	// clock is the home's trusted time less the driver's, or 0.
+	clock time.Duration
+	// lead is how far a recount has found its times to be ahead of the network's.
+	lead time.Duration
+	// leapt is the clock that has made it suspect in this recount, or 0.
+	leapt time.Duration
+	// recounted is whether it has answered this recount, and withheld whether its feed waits for the end.
+	recounted, withheld bool
+}
+
+// KnowsTime reports whether any home has answered yet.
+func (r *Reader) KnowsTime() bool { return r.clock != 0 }
+
+// NetworkMs returns the median of the homes' group times, so that one bridge's wrong clock
+// neither expires grants nor prolongs them.
+func (r *Reader) NetworkMs(now time.Duration) int64 { return (now + r.clock).Milliseconds() }
+
+// CheckDate takes the date of what a home has sent. It returns a problem if grants cannot be judged for that yet.
+func (r *Reader) CheckDate(now time.Duration, shard uint32, dateMs int64) *wire.Problem {
+	if !r.noteDate(now, &r.homes[shard], dateMs) {
+		return nil
+	}
+	return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%s is checking its clock, which is behind shard %d's", r.name, shard).WithRetry(stalledHint)
+}
+
+// noteDate reports whether a home's date is a leap, and begins a recount if so.
+func (r *Reader) noteDate(now time.Duration, h *home, dateMs int64) (leap bool) {
+	clock := time.Duration(dateMs)*time.Millisecond - now
+	if !r.KnowsTime() || clock <= r.clock+h.lead+leapBy {
+		return false
+	}
+	if h.leapt = max(h.leapt, clock); !r.recount.open {
+		r.recount = recount{open: true, began: now, endsAt: wire.Never}
+		for shard := range r.homes {
+			r.probeAll(now, &r.homes[shard])
+		}
+	}
+	return true
+}
+
+// withhold leaves a home's source if what that has sent is a leap. The next source sends it again, after the recount.
+func (r *Reader) withhold(now time.Duration, h *home, dateMs int64) bool {
+	if r.noteDate(now, h, dateMs) {
+		h.withheld = true
+		r.leaveSource(h)
+	}
+	return h.withheld
+}
+
+// countWord lets a recount hear any seat, since a home's source may be gone.
+func (r *Reader) countWord(now time.Duration, h *home, fresh *wire.Fresh) {
+	if r.recount.open && !h.recounted && CheckedAfter(fresh) >= r.recount.began {
+		h.recounted, r.recount.endsAt = true, min(r.recount.endsAt, now+recountTime)
+		r.takeTime(now, h, fresh)
+	}
+}
+
+func (r *Reader) takeTime(now time.Duration, h *home, fresh *wire.Fresh) {
+	dateMs := fresh.TimeMs + int64(fresh.HeldMs)
+	if h.clock = time.Duration(dateMs)*time.Millisecond - now; r.clock == 0 {
+		r.clock = h.clock
+	}
+	r.noteDate(now, h, dateMs)
+}
+
+// reviewTime sets the network's time, and ends a recount that has heard enough.
+func (r *Reader) reviewTime(now time.Duration) {
+	ends := r.recount.open
+	for shard := range r.homes {
+		ends = ends && (r.homes[shard].recounted || now >= r.recount.endsAt)
+	}
+	clocks := make([]time.Duration, 0, len(r.homes))
+	for shard := range r.homes {
+		// What is known of a silent home may have stood still with this bridge.
+		if h := &r.homes[shard]; h.clock != 0 && (h.recounted || !ends) {
+			clocks = append(clocks, h.clock)
+		}
+	}
+	if slices.Sort(clocks); len(clocks) > 0 {
+		r.clock = clocks[len(clocks)/2]
+	}
+	r.recount.open = r.recount.open && !ends
+	for shard := range r.homes {
+		h := &r.homes[shard]
+		if ends {
+			r.endRecount(now, h)
+		} else if max(h.clock, time.Duration(h.committed.UnixMilli())*time.Millisecond-now) <= r.clock && h.source != "" {
+			h.lead = 0
+		}
+	}
+}
+
+func (r *Reader) endRecount(now time.Duration, h *home) {
+	if h.clock != 0 && !h.recounted {
+		h.clock = r.clock
+	}
+	if h.leapt != 0 {
+		h.lead = max(h.leapt-r.clock, 0)
+	}
+	if h.withheld {
+		r.probeAll(now, h)
+	}
+	h.leapt, h.recounted, h.withheld = 0, false, false
+}
