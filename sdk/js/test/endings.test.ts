@@ -92,6 +92,35 @@ test("the repeat of a post that may be saved may be saved too", () =>
     expect(await client.cancel(await client.send("club", "another", { key: "k" }))).toBe("cancelled");
   }));
 
+test("a restart does not forget that a cancelled post may be saved", () =>
+  Model.play({}, async (model) => {
+    const storage = new MemoryStorage();
+    const before = await model.client("ada", { storage });
+    await say(before, "club", ["first"]);
+    model.hold({ down: true });
+    const post = await before.send("club", "twice", { key: "k" });
+    await sleep(200);
+    before.disconnect();
+    expect(await before.cancel(post)).toBe("maybe-saved");
+    await before.close();
+    const after = await model.client("ada", { storage });
+    after.disconnect();
+    expect(await after.cancel(await after.send("club", "twice", { key: "k" }))).toBe("maybe-saved");
+    expect(await after.cancel(await after.send("club", "another", { key: "k" }))).toBe("cancelled");
+  }));
+
+test("a post that may be saved can be cancelled on a disk that takes only removals", () =>
+  Model.play({}, async (model) => {
+    const { storage, client, regretted } = await queued(model);
+    await client.close();
+    const after = await model.client("ada", { storage });
+    after.disconnect();
+    const write = storage.write.bind(storage);
+    storage.write = (changes, sync) => (changes.some((change) => "put" in change) ? full() : write(changes, sync));
+    expect(await after.cancel(regretted)).toBe("maybe-saved");
+    expect(await storage.last(draftsIn(0), 9)).toHaveLength(1);
+  }));
+
 test("a post that is stored twice is cancelled with its copy", () =>
   Model.play({}, async (model) => {
     const { storage, client } = await queued(model);

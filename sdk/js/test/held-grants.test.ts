@@ -4,8 +4,8 @@ import { importPKCS8, SignJWT } from "jose";
 import { afterAll, expect, test } from "vitest";
 import { MemoryStorage } from "../src/index.js";
 import { Network } from "./support/network.js";
-import { sleep } from "./support/one-fault.js";
-import { say } from "./support/talk.js";
+import { sleep, until } from "./support/one-fault.js";
+import { listen, say } from "./support/talk.js";
 
 const network = await Network.start();
 afterAll(() => network.stop());
@@ -95,4 +95,28 @@ test("a call that failed before the news of a second revocation is no answer to 
   backend.answer = (key) => sleep(2000).then(() => grant("ivy", key));
   client.connect();
   await expect(post.saved).resolves.toMatchObject({ channel: "two" });
+});
+
+async function lapsing(user: string) {
+  const backend = { answer: (key: string) => grant(user, key, { exp: Math.floor(Date.now() / 1000) + 4 }) };
+  return { backend, client: await network.client(user, { grant: (key) => backend.answer(key) }) };
+}
+
+test("a watch is stalled while the grant has lapsed and the backend is down", async () => {
+  const [{ backend, client }, watched] = [await lapsing("lea"), [] as string[]];
+  client.watch("lea", ({ kind }) => void watched.push(kind));
+  await until(() => watched.at(-1) === "head");
+  backend.answer = down;
+  await expect.poll(() => watched.at(-1)).toBe("stalled");
+  backend.answer = (key) => grant("lea", key);
+  await client.refreshGrant();
+  await expect.poll(() => watched.at(-1)).toBe("head");
+});
+
+test.fails("a subscription is stalled while the grant has lapsed and the backend is down", async () => {
+  const { backend, client } = await lapsing("max");
+  const reader = listen(client, "max");
+  await reader.ready;
+  backend.answer = down;
+  await expect.poll(() => reader.others.map(({ kind }) => kind), { timeout: 12_000 }).toContain("stalled");
 });

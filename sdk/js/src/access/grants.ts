@@ -89,6 +89,12 @@ export class Grants {
     return this.usable ? undefined : this.error;
   }
 
+  /** `lack` as readers are told of it. They lose nothing by waiting, so it is no denial. */
+  get stall(): ShardlineError | undefined {
+    const { lack } = this;
+    return lack && new ShardlineError("unavailable", `${lack.message}; waiting for a new grant`);
+  }
+
   /** Starts a renewal if one is due. */
   tick(now: number): void {
     const free = !this.waiting || (this.hurried && now - this.waiting.since > HUNG_MS);

@@ -139,6 +139,8 @@ export class Watches implements Watchlist {
         if (denial) this.end(channel, denial);
       }
     }
+    const stall = primary?.welcomed ? undefined : grants.stall;
+    if (stall) for (const channel of this.channels.values()) if (!channel.stall) this.tell(channel, stall);
     if (!primary) return;
     this.checks.tick(now, primary);
     this.wait.tick(now, primary, (heard) => this.byNumber.some((channel) => channel?.asking && channel.serial > heard));

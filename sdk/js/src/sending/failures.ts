@@ -1,10 +1,9 @@
 import type { ShardlineError } from "../errors.js";
+import type { Doubts } from "./doubts.js";
 import type { Entry } from "./post.js";
 
 /** How often a removal that the storage has turned down is tried again. */
 const RETRY_MS = 1000;
-/** The oldest doubts are forgotten beyond this many. */
-const MAX_DOUBTS = 10_000;
 
 interface Failure {
   readonly error: ShardlineError;
@@ -23,23 +22,19 @@ interface Owner {
 /** Posts that have failed. One counts as such only once it is out of the storage, since a restart would send it again. */
 export class Failures {
   private readonly stored = new Map<Entry, Failure>();
-  /** The names of those that may have been saved. Their repeats are the same messages. */
-  private readonly doubts = new Set<string>();
 
-  constructor(private readonly owner: Owner) {}
+  constructor(
+    private readonly doubts: Doubts,
+    private readonly owner: Owner,
+  ) {}
 
   /** Those that the storage has failed to remove. */
   get stuck(): Entry[] {
     return [...this.stored].filter(([, { retryAt }]) => retryAt !== undefined).map(([entry]) => entry);
   }
 
-  doubt(name: string): void {
-    const [oldest = name] = this.doubts.add(name);
-    if (this.doubts.size > MAX_DOUBTS) this.doubts.delete(oldest);
-  }
-
   add(entry: Entry, error: ShardlineError, maybeSaved: boolean): void {
-    if (maybeSaved) this.doubt(entry.name);
+    if (maybeSaved) this.doubts.add(entry.name);
     else if (error.code === "key_reused" || error.code === "key_deleted") this.doubts.delete(entry.name);
     this.stored.set(entry, { error, maybeSaved: this.doubts.has(entry.name) });
     this.remove(entry).catch(() => {});

@@ -15,6 +15,7 @@ import { type Draft, sendStatement } from "../protocol/statements.js";
 import { randomBytes, utf8, view } from "../util/bytes.js";
 import { sendOf } from "./attempt.js";
 import type { Decisions, Moment, Terms } from "./decisions.js";
+import { Doubts } from "./doubts.js";
 import { decodeDraft, draftKey, draftNumber, draftsIn, encodeDraft } from "./drafts.js";
 import { Failures } from "./failures.js";
 import { type Cancellation, Entry, entryBehind, isSamePost, nameOf, type Post, type PostState } from "./post.js";
@@ -38,7 +39,8 @@ export class Outbox implements Decisions<Entry, Link> {
     (channel) => this.repeatsIn(channel),
   );
   private readonly recent = new Recent();
-  private readonly failures = new Failures({
+  private readonly doubts = new Doubts();
+  private readonly failures = new Failures(this.doubts, {
     erase: (entry) => this.erase([entry.storedAs, ...entry.copies], true),
     removed: (entry, error) => {
       entry.outcome.reject(error);
@@ -93,6 +95,10 @@ export class Outbox implements Decisions<Entry, Link> {
     return stuck.length > 0 ? all.sort((a, b) => draftNumber(a.storedAs) - draftNumber(b.storedAs)) : all;
   }
 
+  restoreDoubts(): Promise<void> {
+    return this.doubts.restore(this.writer.storage);
+  }
+
   /** Takes up the stored posts with these numbers. */
   async restore(after = 0, through?: number): Promise<void> {
     this.lastNumber = Math.max(this.lastNumber, after);
@@ -104,7 +110,7 @@ export class Outbox implements Decisions<Entry, Link> {
       const twin = this.entries.get(entry.name);
       if (twin) {
         twin.copies.push(storedAs);
-        this.failures.doubt(twin.name);
+        this.doubts.add(twin.name);
       } else {
         this.admit(entry, undefined);
       }
@@ -309,10 +315,8 @@ export class Outbox implements Decisions<Entry, Link> {
 
   private erase(storedAs: string[], sync: boolean): Promise<void> {
     const keys = [...this.leftovers.splice(0), ...storedAs];
-    const written = this.writer.write(
-      keys.map((remove) => ({ remove })),
-      sync,
-    );
+    const removals = keys.map((remove) => ({ remove }));
+    const written = this.doubts.storeWith((doubts) => this.writer.write([...removals, ...doubts], sync));
     written.catch(() => {
       this.leftovers = this.leftovers.concat(keys).slice(0, MAX_POSTS);
     });
