@@ -1,14 +1,19 @@
 # Restoring what an unnoticed rollback lost resets readers too little
 
-**State:** open
+**State:** partly fixed
 
 **Found** by a model-run tester. Three hosts went back and lost posts 3 to 5. Others took those numbers, and the operator then forced the shard from copies with the first ones. A subscriber and a watch were reset to 5, and kept the wrong three. [K8](K8.md) had this only by reading.
 
-**Cause.** A home takes each message of the cursor's epoch that is older than the cursor for shared.
+**Cause.** A home took each message of the cursor's epoch that is older than the cursor for shared.
 
-**Tried, and not merged yet.** The other holders tell the survivor their gaps in its roll call, and the epoch's end records the one in which its copy ends. On real processes a reader then went back to the fork.
-That needs a new store format, and a holder that still has the second history.
+**Fix.** The other holders tell the survivor their gaps in its roll call. If its copy ends inside one, that holder has a second history, which parted from it where the gap began. The epoch's end records that gap.
+A place from after the gap goes back to its start. That serves cursors, heads, bare IDs and tails alike, and no client changes.
 
-**Not tried yet.** A cursor could carry its home's last gaps, as it does its ends. A bare ID cannot tell the histories apart.
+**Left.** If the copies replace the data of all three holders before the force, or the other two run 0.8.2, no seat tells of the second history, and its readers are still reset too little.
+A cursor could carry its home's last gaps, as it does its ends. That was not built: a live message brings no gaps, so a reader that stayed connected would carry old ones, and a bare ID carries none.
+The bridges outside the shard now hear the gaps too, so the force could ask them. That is untried.
 
-**Test.** `TestARestoreOfWhatARollbackLostResetsAReaderToTheFork` is expected to fail.
+**Cost.** Store format 10, which rewrites nothing, but which older releases refuse. 20 bytes in the end of such an epoch, and up to 4 KiB in an answer to a force's roll call.
+
+**Tests.** `TestAForceBackToWhatARollbackLostResetsReadersToTheFork` runs real processes, and `TestARestoreOfWhatARollbackLostResetsAReaderToTheFork` has each kind of place.
+`TestARestoreResetsAReaderToTheForkThoughNoSeatHasItsHistory` is expected to fail.

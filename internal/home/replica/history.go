@@ -4,6 +4,7 @@ import (
 	"github.com/shardline/shardline/internal/home/marks"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/follow"
 )
 
 // A shard that went on after a rollback has two histories in one epoch, and a backup or a former seat can have the lost one.
@@ -59,6 +60,18 @@ func (h *history) excludes(encoded *savepb.Point) bool {
 // differs reports whether an answer is from a seat with another history.
 func (h *history) differs(answer *savepb.Answer) bool {
 	return answer.OtherHistory || h.excludes(answer.Point)
+}
+
+// findFork returns the gap in which another holder's history lost the end of a survivor's copy, or zeros.
+// That history is about to be given up, and its readers must go back to where the two parted.
+func (rc *rollCall) findFork() (forked, replaced chain.Stamp) {
+	for _, answer := range rc.answers {
+		after, until := follow.Gaps(answer.GetGaps()).Around(chain.Stamp(rc.disk.progress.Stamp))
+		if until != 0 && answer.GapsEpoch == rc.disk.hard.Epoch && (replaced == 0 || after < forked) {
+			forked, replaced = after, until
+		}
+	}
+	return forked, replaced
 }
 
 // standsApart reports whether the answers keep this seat from taking part. Of two histories, the one that is running goes on.

@@ -154,6 +154,9 @@ func (rc *rollCall) ownAnswer() *savepb.Answer {
 	if rc.disk.hard.Epoch != rc.members.layout.Epoch {
 		answer.Term = rc.disk.hard.LaterTerm
 		answer.Outdated, answer.Copy = rc.disk.tail.Index > 0, CopyOf(rc.disk.hard, rc.disk.tail).encode()
+		if answer.Outdated {
+			answer.Gaps, answer.GapsEpoch = rc.config.Gaps().Ended(), rc.disk.hard.Epoch
+		}
 		return rc.copies.withSpare(answer)
 	}
 	answer.Term, answer.LastTerm, answer.LastIndex = rc.disk.hard.Term, rc.disk.tail.Term, rc.disk.tail.Index

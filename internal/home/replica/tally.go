@@ -114,6 +114,7 @@ func (rc *rollCall) changeEpoch(t tally) *Rebuild {
 	// the new epoch's IDs, no cursor can mistake the one for the other.
 	rebuild := &Rebuild{Found: true, Unbegun: rc.members.layout.Unbegun, Logged: rc.endOfLog().Stamp}
 	rebuild.Now, _ = rc.clock.agreed(rc.clock.walls())
+	rebuild.Forked, rebuild.Replaced = rc.findFork()
 	rc.disk.hard.Term++
 	rc.enterEpoch(Position{rc.disk.hard.Term, rc.disk.tail.Index + 1})
 	return rebuild

@@ -12,7 +12,7 @@ import (
 
 // withEnd returns the ends of earlier epochs, and that of the epoch which stops at progress.
 func withEnd(progress, founded *savepb.Progress, epoch uint32, force *replica.Rebuild) []*savepb.End {
-	end := &savepb.End{Epoch: epoch, Stamp: progress.Stamp, Unbegun: force.Unbegun}
+	end := &savepb.End{Epoch: epoch, Stamp: progress.Stamp, Unbegun: force.Unbegun, Forked: uint64(force.Forked), Replaced: uint64(force.Replaced)}
 	if force.Logged > progress.Stamp {
 		end.Logged, end.Founded = force.Logged, founded.Stamp
 	}
@@ -47,6 +47,17 @@ func (v *View) endOf(epoch uint32) (end chain.Stamp, had bool) {
 	return 0, false
 }
 
+// forkBefore returns where a reader's history left the shard's within an epoch, if its place is of one that went on
+// after a rollback, and the shard was then forced back to what that had lost. Otherwise it returns the greatest stamp.
+func (v *View) forkBefore(epoch uint32, place chain.Stamp) chain.Stamp {
+	for _, cut := range v.Progress.Ends {
+		if cut.Epoch == epoch && cut.Replaced != 0 && uint64(place) >= cut.Replaced {
+			return chain.Stamp(cut.Forked)
+		}
+	}
+	return math.MaxUint64
+}
+
 func (v *View) ends() []chain.End { return apply.EndsOf(v.Progress) }
 
 // SetRivalled takes netmap.Shard.Rivalled.
@@ -77,7 +88,7 @@ func lastEndBefore(ends []chain.End, epoch uint32) (_ chain.End, found bool) {
 func (v *View) parting(theirs []chain.End) chain.End {
 	for _, end := range slices.Backward(theirs) {
 		if ours, had := v.endOf(end.Epoch); had && !v.mayBeRival(end.Epoch, theirs) {
-			return chain.End{Epoch: end.Epoch, Stamp: min(ours, end.Stamp)}
+			return chain.End{Epoch: end.Epoch, Stamp: min(ours, end.Stamp, v.forkBefore(end.Epoch, end.Stamp))}
 		}
 	}
 	return chain.End{}

@@ -31,8 +31,10 @@ func (f *finder) mayPrecede(cursor *wire.Cursor, id chain.ID) bool {
 // fork returns the last seq that the chain is known to share with a cursor that is off it. What has
 // replaced the cursor's messages is of a later epoch or, after a rollback, of a later time.
 func (f *finder) fork(cursor *wire.Cursor) uint64 {
+	_, last := chain.StampsIn(cursor.TimeMs)
+	forked := f.view.forkBefore(cursor.Epoch, last)
 	shared := f.count(func(id chain.ID) bool {
-		return id.Seq() <= cursor.Seq && id.Epoch() <= cursor.Epoch && (cursor.TimeMs == 0 || id.Stamp().UnixMilli() <= cursor.TimeMs)
+		return id.Seq() <= cursor.Seq && id.Epoch() <= cursor.Epoch && id.Stamp() <= forked && (cursor.TimeMs == 0 || id.Stamp().UnixMilli() <= cursor.TimeMs)
 	})
 	// Within an epoch, only a gap at the cursor's time shows that the clocks did not go back too.
 	timeTells := cursor.Epoch < f.epoch || cursor.TimeMs != 0 && f.gaps.Touch(chain.StampsIn(cursor.TimeMs))
@@ -116,7 +118,7 @@ func (f *finder) lost(id chain.ID, ends string, before uint64) (fork uint64, los
 func (f *finder) cutBefore(id chain.ID) (end chain.Stamp, skipped, cut bool) {
 	if id.Shard() == f.view.shard.number {
 		end, had := f.view.endOf(id.Epoch())
-		return end, false, had && id.Stamp() > end
+		return min(end, f.view.forkBefore(id.Epoch(), id.Stamp())), false, had && id.Stamp() > end
 	}
 	ends := f.view.Progress.Ends
 	for n, force := range ends {
@@ -132,7 +134,7 @@ func (f *finder) cutBefore(id chain.ID) (end chain.Stamp, skipped, cut bool) {
 			if n+1 < len(ends) {
 				next = ends[n+1].Epoch
 			}
-			return end, next > force.Epoch+force.Unbegun+1, true
+			return min(end, f.view.forkBefore(force.Epoch, id.Stamp())), next > force.Epoch+force.Unbegun+1, true
 		}
 	}
 	return 0, false, false

@@ -406,8 +406,11 @@ type End struct {
 	// So many of the epochs between this one and the shard's next never began.
 	Unbegun uint32 `protobuf:"varint,60,opt,name=unbegun,proto3" json:"unbegun,omitempty"`
 	// The rest of the survivor's log ended at the stamp `logged`. The next epoch saved it with stamps through `founded`. Both are 0 if unknown.
-	Logged        uint64 `protobuf:"fixed64,61,opt,name=logged,proto3" json:"logged,omitempty"`
-	Founded       uint64 `protobuf:"fixed64,62,opt,name=founded,proto3" json:"founded,omitempty"`
+	Logged  uint64 `protobuf:"fixed64,61,opt,name=logged,proto3" json:"logged,omitempty"`
+	Founded uint64 `protobuf:"fixed64,62,opt,name=founded,proto3" json:"founded,omitempty"`
+	// The epoch had a second history, which lost all after `forked` in a rollback and went on from `replaced`. Both are 0 if none is known.
+	Forked        uint64 `protobuf:"fixed64,70,opt,name=forked,proto3" json:"forked,omitempty"`
+	Replaced      uint64 `protobuf:"fixed64,71,opt,name=replaced,proto3" json:"replaced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -473,6 +476,20 @@ func (x *End) GetLogged() uint64 {
 func (x *End) GetFounded() uint64 {
 	if x != nil {
 		return x.Founded
+	}
+	return 0
+}
+
+func (x *End) GetForked() uint64 {
+	if x != nil {
+		return x.Forked
+	}
+	return 0
+}
+
+func (x *End) GetReplaced() uint64 {
+	if x != nil {
+		return x.Replaced
 	}
 	return 0
 }
@@ -2443,6 +2460,9 @@ type Answer struct {
 	Damaged bool `protobuf:"varint,11,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	// Where the log of that earlier epoch ends.
 	Copy *Copy `protobuf:"bytes,13,opt,name=copy,proto3" json:"copy,omitempty"`
+	// If it is outdated: two stamps for each gap of its state, and that state's epoch.
+	Gaps      []uint64 `protobuf:"fixed64,70,rep,packed,name=gaps,proto3" json:"gaps,omitempty"`
+	GapsEpoch uint32   `protobuf:"varint,71,opt,name=gaps_epoch,json=gapsEpoch,proto3" json:"gaps_epoch,omitempty"`
 	// The keys of the bridges that its log would seat, beyond its record.
 	Invited       [][]byte `protobuf:"bytes,30,rep,name=invited,proto3" json:"invited,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2589,6 +2609,20 @@ func (x *Answer) GetCopy() *Copy {
 		return x.Copy
 	}
 	return nil
+}
+
+func (x *Answer) GetGaps() []uint64 {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
+}
+
+func (x *Answer) GetGapsEpoch() uint32 {
+	if x != nil {
+		return x.GapsEpoch
+	}
+	return 0
 }
 
 func (x *Answer) GetInvited() [][]byte {
@@ -2897,13 +2931,15 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\x04ends\x18\a \x03(\v2\x16.shardline.save.v1.EndR\x04ends\x12\x1d\n" +
 	"\n" +
 	"term_start\x18( \x01(\x04R\ttermStart\x12\x14\n" +
-	"\x05level\x182 \x01(\rR\x05level\"}\n" +
+	"\x05level\x182 \x01(\rR\x05level\"\xb1\x01\n" +
 	"\x03End\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x06R\x05stamp\x12\x18\n" +
 	"\aunbegun\x18< \x01(\rR\aunbegun\x12\x16\n" +
 	"\x06logged\x18= \x01(\x06R\x06logged\x12\x18\n" +
-	"\afounded\x18> \x01(\x06R\afounded\"\xb7\x03\n" +
+	"\afounded\x18> \x01(\x06R\afounded\x12\x16\n" +
+	"\x06forked\x18F \x01(\x06R\x06forked\x12\x1a\n" +
+	"\breplaced\x18G \x01(\x06R\breplaced\"\xb7\x03\n" +
 	"\x04Hard\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -3068,7 +3104,7 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"last_index\x18\x02 \x01(\x04R\tlastIndex\x12\x12\n" +
 	"\x04echo\x18\x03 \x01(\x06R\x04echo\x12\x14\n" +
 	"\x05again\x18( \x01(\bR\x05again\x12.\n" +
-	"\x05point\x18) \x01(\v2\x18.shardline.save.v1.PointR\x05point\"\xac\x04\n" +
+	"\x05point\x18) \x01(\v2\x18.shardline.save.v1.PointR\x05point\"\xdf\x04\n" +
 	"\x06Answer\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12\x1d\n" +
@@ -3090,7 +3126,10 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\rother_history\x18, \x01(\bR\fotherHistory\x12\x1a\n" +
 	"\boutdated\x18\b \x01(\bR\boutdated\x12\x18\n" +
 	"\adamaged\x18\v \x01(\bR\adamaged\x12+\n" +
-	"\x04copy\x18\r \x01(\v2\x17.shardline.save.v1.CopyR\x04copy\x12\x18\n" +
+	"\x04copy\x18\r \x01(\v2\x17.shardline.save.v1.CopyR\x04copy\x12\x12\n" +
+	"\x04gaps\x18F \x03(\x06R\x04gaps\x12\x1d\n" +
+	"\n" +
+	"gaps_epoch\x18G \x01(\rR\tgapsEpoch\x12\x18\n" +
 	"\ainvited\x18\x1e \x03(\fR\ainvited\"b\n" +
 	"\x04Copy\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x12\n" +

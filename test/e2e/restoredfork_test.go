@@ -1,0 +1,48 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/shardline/shardline/test/e2e/cluster"
+)
+
+func TestAForceBackToWhatARollbackLostResetsReadersToTheFork(t *testing.T) {
+	t.Parallel()
+	r := newRollback(t)
+	r.channels = r.channels[:1]
+	channel, survivor, first := r.channels[0], r.seats[0], t.TempDir()
+	r.post("kept", func(string) int { return keptPosts })
+	r.snapshot(len(r.seats))
+	r.post("lost", func(string) int { return lostPosts })
+	awaitMarks(t, r.Cluster, 0)
+	eachNode(r.seats, (*cluster.Node).Kill)
+	must(os.CopyFS(first, os.DirFS(survivor.Dir)))
+	eachNode(r.seats, (*cluster.Node).Launch)
+	r.restore(len(r.seats))
+	r.post("new", func(string) int { return lostPosts + 1 })
+	reader := newCopy("reader")
+	r.subscribe(reader, r.open(1, nil))
+	r.await([]*localCopy{reader})
+
+	survivor.Kill()
+	survivor.Wipe()
+	must(os.CopyFS(survivor.Dir, os.DirFS(first)))
+	survivor.Launch()
+	survivor.AwaitAnswer()
+	r.Operate("network", "force", "0", "--survivor", survivor.Name, "--empty", "--yes")
+	var resets []uint64
+	cluster.Eventually(t, func() error {
+		reader.mu.Lock()
+		defer reader.mu.Unlock()
+		if resets = slices.Clone(reader.resets[channel]); len(resets) == 0 {
+			return fmt.Errorf("%s has had no reset", channel)
+		}
+		return nil
+	})
+	if resets[0] != keptPosts {
+		t.Errorf("the reader was reset to %v, though the histories share only %d posts", resets, keptPosts)
+	}
+}
