@@ -52,7 +52,7 @@ func (e effects) TrunkEnded(now time.Duration, t *feed.Trunk, cause error) {
 func (e effects) LeaderOf(shard uint32) string { return e.bridge.leaderOf(shard) }
 
 func (e effects) AnswerPeer(peer wire.LinkID, ack *wire.Ack) {
-	e.bridge.answerSend(peer, ack)
+	e.bridge.answerSend(peer, e.bridge.roster.Qualify(ack))
 	e.bridge.roster.Acked(peer)
 }
 

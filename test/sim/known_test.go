@@ -20,8 +20,7 @@ func TestKnownLateness(t *testing.T) {
 		{"K29", "mixed", far, 4, []int64{19, 20, 39}},
 		{"K32", "epoch-forced", far, 4, []int64{1}},
 		{"K33", "bridges-split", near, 4, []int64{3, 4, 6}},
-		{"jammed-follower", "follower-jammed", far, 4, []int64{1, 2, 4}},
-		{"jammed-leader", "leader-jammed", far, 4, []int64{2}},
+		{"jammed-leader", "leader-jammed", far, 4, []int64{2, 1, 4, 5, 12}},
 	} {
 		t.Run(known.bug, func(t *testing.T) {
 			t.Parallel()

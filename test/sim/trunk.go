@@ -27,7 +27,7 @@ func (b *bridge) LeaderOf(shard uint32) string {
 }
 
 func (b *bridge) AnswerPeer(peer wire.LinkID, ack *wire.Ack) {
-	b.Send(peer, ack)
+	b.Send(peer, b.roster.Qualify(ack))
 	b.roster.Acked(peer)
 }
 

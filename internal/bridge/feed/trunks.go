@@ -175,7 +175,8 @@ func (ts *Trunks) sendBack(ack *wire.Ack) {
 func (ts *Trunks) Watch(now time.Duration, feeds *Reader) {
 	for t := range ts.All {
 		silence := max(now-t.heardAt, t.passage.stuckFor(now))
-		ts.sendAllBack(t.Deposed(silence, ts.effects.LeaderOf))
+		// A leader behind a long queue is never silent, and hears of its end too late to answer for it.
+		ts.sendAllBack(t.Deposed(max(silence, t.passage.delay(now)-doubtTime), ts.effects.LeaderOf))
 		if t.open.Len() > 0 {
 			ts.timeOverdueAttempts(now, t)
 			t.Asked(t.heardAt + doubtTime)

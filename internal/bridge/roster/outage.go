@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 // A home that elects a leader is stale on every bridge at once. If each of its subscribers then looked for
@@ -91,7 +93,7 @@ func (out *outages) betterElsewhere(now time.Duration, shard, home uint32) bool 
 			better = better || other.doubtedAt.notAfter(home, other.at-clearTime)
 		}
 	}
-	return better || !heard && !congested
+	return better || !heard && !congested || out.strain.jammed
 }
 
 func (out *outages) fickle(home uint32) bool {
@@ -135,4 +137,14 @@ func (out *outages) review(now time.Duration) (ended []uint32) {
 	})
 	out.past = slices.DeleteFunc(out.past, func(o outage) bool { return now-o.began >= fickleTime })
 	return ended
+}
+
+// Qualify returns a word about a send as its peer is to get it. A jammed bridge that leads would say at once
+// that it holds the send, and the sender would then stop looking for the next leader.
+func (r *Roster) Qualify(ack *wire.Ack) *wire.Ack {
+	if !ack.Held || !r.strain.jammed {
+		return ack
+	}
+	problem := wire.Problemf(wire.Code_CODE_UNKNOWN, "%s hears the other bridges too late", r.Name).WithRetry(censusEvery)
+	return &wire.Ack{Attempt: ack.Attempt, Problem: problem}
 }

@@ -123,3 +123,23 @@ func TestAWayThatHasGrownLongerIsNoQueue(t *testing.T) {
 		}
 	}
 }
+
+// idleRoom is a bridge whose writes never wait.
+type idleRoom struct{}
+
+func (idleRoom) Spare() bool          { return true }
+func (idleRoom) Delay() time.Duration { return 0 }
+
+func TestALongerWayThatWaversIsNoQueueToABridgeWithRoom(t *testing.T) {
+	for room, queued := range map[Room]bool{idleRoom{}: false, crowdedDoor{}: true} {
+		s := calmSeat()
+		s.SetRoom(room)
+		for second := range time.Duration(25) {
+			longer := 270*time.Millisecond + second%2*30*time.Millisecond
+			s.run(time.Second, map[string]time.Duration{"b": longer, "c": longer})
+		}
+		if s.strain.slack > 0 != queued || s.strain.congested(s.now) != queued {
+			t.Errorf("with %T the slack is %v", room, s.strain.slack)
+		}
+	}
+}

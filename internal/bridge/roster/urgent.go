@@ -27,11 +27,12 @@ func (h *heartbeats) tellOutages(now time.Duration) {
 	} else if len(ended) > 0 {
 		h.fanout.pushLate(now, ended)
 	}
+	hasRoom := !h.strain.congested(now) || h.strain.jammed
 	for _, shard := range h.netmap.ShardsOf(h.Name) {
 		count := h.headcounts.of(shard)
 		told := without(before, count.everywhere)
 		count.everywhere = h.outages.staleEverywhere(now, shard, h.outages.stale)
-		if news := without(without(h.outages.stale, count.everywhere), told); len(news)+len(ended) > 0 && !h.strain.congested(now) {
+		if news := without(without(h.outages.stale, count.everywhere), told); len(news)+len(ended) > 0 && hasRoom {
 			h.beatFollowers(now, shard, news, ended)
 		}
 	}
