@@ -9,7 +9,7 @@ import (
 
 // These are expected to fail: each is an open bug of journal/bugs. Only their lateness is excused.
 func TestKnownLateness(t *testing.T) {
-	const near, far = 2 * time.Millisecond, 300 * time.Millisecond
+	const far = 300 * time.Millisecond
 	for _, known := range []struct {
 		bug, scenario string
 		roundTrip     time.Duration
@@ -19,7 +19,7 @@ func TestKnownLateness(t *testing.T) {
 	}{
 		{"K29", "mixed", far, 4, []int64{19, 20, 39}},
 		{"K32", "epoch-forced", far, 4, []int64{1}},
-		{"K33", "bridges-split", near, 4, []int64{3, 4, 6}},
+		{"K33", "bridges-split", far, 4, []int64{3, 4, 6}},
 		{"jammed-leader", "leader-jammed", far, 4, []int64{2, 1, 4, 5, 12}},
 	} {
 		t.Run(known.bug, func(t *testing.T) {

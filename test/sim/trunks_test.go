@@ -15,6 +15,7 @@ func TestFaultsBetweenBridgesDelayNobody(t *testing.T) {
 		roundTrip time.Duration
 		seeds     []int64
 	}{
+		{"bridges-split", near, []int64{3, 4, 6}},
 		{"follower-jammed", far, []int64{1, 2, 4}},
 		{"leader-jammed", near, []int64{1, 2}},
 	} {

@@ -119,7 +119,7 @@ func (rs *rights) sweepBans(now time.Duration) {
 }
 
 func (rs *rights) lacksBans(peer *member) bool {
-	return peer.primary && peer.Address.Port() != 0 && len(rs.recent) > 0 && peer.toldBans < rs.forgotten+len(rs.recent)
+	return (peer.primary || peer.borrows) && peer.Address.Port() != 0 && len(rs.recent) > 0 && peer.toldBans < rs.forgotten+len(rs.recent)
 }
 
 // refusedByRelays reports whether they would turn the peer's tickets down, though it has been let back in.

@@ -16,6 +16,8 @@ type member struct {
 	link wire.LinkID
 	Arrival
 	primary bool
+	// borrows is set on a standby from its first join.
+	borrows bool
 	heard   time.Duration
 	// silent is whether it is left out of its shard's count.
 	silent bool
@@ -56,6 +58,8 @@ type directory struct {
 	byLink   map[wire.LinkID]*member
 	byKey    map[identity.Key]*member
 	standbys ordered.Map[*member, *member]
+	// borrowers counts each user's standbys that have joined channels.
+	borrowers map[userInShard]int
 	// draining is set once they are all to leave.
 	draining bool
 }

@@ -55,7 +55,7 @@ func (a *admission) affords(peer *member, frame *wire.Frame) bool {
 // charge reports whether a peer's further joins and watches fit.
 func (ch *channels) charge(peer *member, wants []*wire.Want, interests []*wire.Interest) bool {
 	f := &ch.footprint
-	if f.mostBytes == 0 || !peer.primary || len(wants)+len(interests) == 0 {
+	if f.mostBytes == 0 || !peer.primary && !peer.Returning || len(wants)+len(interests) == 0 {
 		return true
 	}
 	bytes, joined, numbers := 0, peer.joined.Len(), f.numbers[peer]

@@ -1,6 +1,7 @@
 import { create } from "@bufbuild/protobuf";
 import { expect, test } from "vitest";
 import type { Link } from "../src/connection/link.js";
+import { Watchdog } from "../src/connection/watchdog.js";
 import { Archive } from "../src/device/archive.js";
 import { Writer } from "../src/device/writer.js";
 import { Code, type Read, SpansSchema } from "../src/gen/wire_pb.js";
@@ -21,6 +22,7 @@ test("a step of the device's clock does not put a stalled subscription's start a
     grants: {} as never,
     networkMs: () => trueMs + 3_600_000,
     steadyMs: () => trueMs,
+    watchdog: new Watchdog(),
   };
   const reads = new Reads();
   const archive = new Archive(new Writer(new MemoryStorage()), 10);

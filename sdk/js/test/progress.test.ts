@@ -1,6 +1,7 @@
 import { create } from "@bufbuild/protobuf";
 import { expect, test } from "vitest";
 import type { Link } from "../src/connection/link.js";
+import { Watchdog } from "../src/connection/watchdog.js";
 import { Archive } from "../src/device/archive.js";
 import { Writer } from "../src/device/writer.js";
 import { SpansSchema } from "../src/gen/wire_pb.js";
@@ -16,7 +17,13 @@ test.each(["retention", "a force"])("a catch-up's progress ends when %s takes th
   const send: Link["send"] = (frame) => {
     if (frame.case === "read") asked = frame.value.id;
   };
-  const uplink = { primary: { welcomed: true, send } as Link, map: mapOf(0), grants: {} as never, steadyMs: Date.now };
+  const uplink = {
+    primary: { welcomed: true, send } as Link,
+    map: mapOf(0),
+    grants: {} as never,
+    steadyMs: Date.now,
+    watchdog: new Watchdog(),
+  };
   const reads = new Reads();
   const subscriptions = new Subscriptions(uplink, reads, new Archive(new Writer(new MemoryStorage()), 10), {
     wake() {},

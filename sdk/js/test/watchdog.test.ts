@@ -8,7 +8,9 @@ test("a stale primary is left only for a fresher standby, and not twice in a row
   expect(watchdog.shouldSwitch(heardAt(0), [], 0)).toBe(false);
   watchdog.staleHomes = [2];
   expect(watchdog.shouldSwitch(heardAt(0), [2], 0)).toBe(false);
-  expect(watchdog.shouldSwitch(heardAt(0), [3], 0)).toBe(true);
+  watchdog.standbyReported([3]);
+  expect([watchdog.shouldSwitch(heardAt(0), [3], 0), watchdog.borrowedHomes]).toEqual([false, [2]]);
+  expect(watchdog.shouldSwitch(heardAt(0), [], 0)).toBe(true);
   watchdog.gaveUp(0);
   expect([1000, 6000].map((now) => watchdog.shouldSwitch(heardAt(now), [], now))).toEqual([false, true]);
 });

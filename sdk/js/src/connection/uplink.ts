@@ -403,6 +403,7 @@ export class Uplink implements LinkOwner {
   private compare(primary: Link, standby: Link, stale: number[], now: number): void {
     const followed = stale.filter((home) => this.client.followsHome(home));
     const askedTo = this.handover?.to === standby.target.name && now < this.handover.until;
+    this.watchdog.standbyReported(stale);
     if (this.watchdog.shouldSwitch(primary, stale, now)) {
       this.giveUp(primary, now);
     } else if (askedTo && stale.length === 0) {

@@ -30,6 +30,8 @@ const PROMPT_MS = 500;
 export class Watchdog {
   /** Homes of this client's channels of which the primary has had no news, if another seat may have one of them. */
   staleHomes: number[] = [];
+  /** Those whose channels come from the standby, until the primary has them again. */
+  borrowedHomes: number[] = [];
   /** The primary has had no news of such a home, whether or not another seat has. */
   newsless = false;
   /** Since when the primary has ignored the ping of a read or an upload. It may be heard and yet be deaf. */
@@ -125,9 +127,19 @@ export class Watchdog {
   /** The standby has answered a probe, with those of this client's homes that are stale there. */
   shouldSwitch(primary: Timings, standbyStale: number[], now: number): boolean {
     if (this.silent(primary, now - this.slownessMs) && now >= this.vouchedUntil) return true;
-    const fresher =
-      standbyStale.length < this.staleHomes.length || standbyStale.every((home) => !this.staleHomes.includes(home));
-    return this.staleHomes.length > 0 && fresher && now - this.switchedAt > STALE_SWITCH_GAP_MS;
+    const fresher = standbyStale.length < this.staleHomes.length && !this.split(standbyStale);
+    return fresher && now - this.switchedAt > STALE_SWITCH_GAP_MS;
+  }
+
+  /** Where each bridge lacks a home that the other has, no switch helps, so the client takes channels from both. */
+  standbyReported(standbyStale: number[]): void {
+    if (!this.split(standbyStale)) return;
+    const had = this.staleHomes.filter((home) => !standbyStale.includes(home));
+    this.borrowedHomes = [...new Set([...this.borrowedHomes, ...had])];
+  }
+
+  private split(standbyStale: number[]): boolean {
+    return standbyStale.some((home) => !this.staleHomes.includes(home));
   }
 
   /**
@@ -139,6 +151,7 @@ export class Watchdog {
     this.newsless = homes.length > 0;
     if (this.staleHomes.length === 0) this.staleSince = now;
     this.staleHomes = stale;
+    this.borrowedHomes = this.borrowedHomes.filter((home) => homes.includes(home));
   }
 
   /** An answer to a ping does not move the next beat, so it cannot take back what the last one has said. */
@@ -148,7 +161,7 @@ export class Watchdog {
 
   newPrimary(): void {
     [this.staleHomes, this.newsless, this.ignoredSince, this.slackMs] = [[], false, undefined, 0];
-    this.vouchedUntil = -Infinity;
+    [this.vouchedUntil, this.borrowedHomes] = [-Infinity, []];
   }
 
   gaveUp(now: number): void {

@@ -80,6 +80,11 @@ export class Follower {
     return !this.place && !this.anchor && this.start !== "beginning";
   }
 
+  /** Asks for pushes, from the place if that is trusted. */
+  want(resumes: boolean) {
+    return { channel: this.channel, eager: true, after: resumes && this.trusted ? BigInt(this.seq) : undefined };
+  }
+
   /** The answer will cover all that has been heard so far, but for what the home has lost. */
   query(): Query {
     const { channel, place, start, anchor } = this;

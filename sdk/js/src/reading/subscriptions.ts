@@ -12,6 +12,7 @@ import type { NetworkMap } from "../protocol/netmap.js";
 import { fromProblem } from "../protocol/problem.js";
 import { Backoff } from "../util/backoff.js";
 import { Follower } from "./follower.js";
+import { Loan } from "./loan.js";
 import type { Reader, Reads } from "./reads.js";
 import { Delivery, type Handler, type SubscribeOptions, type Subscription } from "./subscription.js";
 
@@ -62,6 +63,7 @@ export class Subscriptions {
   private readonly forgetting = new Map<string, Promise<void>>();
   /** Since when the primary has had no news of each home. */
   private newslessSince = new Map<number, number>();
+  private readonly loan = new Loan();
   private loading = 0;
   /** Since when a channel has needed a read, and found no place. */
   private shutOutAt?: number;
@@ -69,7 +71,7 @@ export class Subscriptions {
   private promoted = false;
 
   constructor(
-    private readonly uplink: Pick<Uplink, "primary" | "map" | "grants" | "steadyMs">,
+    private readonly uplink: Pick<Uplink, "primary" | "standby" | "watchdog" | "map" | "grants" | "steadyMs">,
     private readonly reads: Reads,
     private readonly archive: Archive,
     private readonly client: { wake(): void; progress(progress: Progress): void; leave?(): Promise<void> | undefined },
@@ -188,7 +190,23 @@ export class Subscriptions {
     if (unjoined.length > 0) this.join(primary, map, unjoined);
     const shutOut = behind.length > 0 && !this.reads.hasRoom(false);
     this.shutOutAt = shutOut ? (this.shutOutAt ?? now) : undefined;
-    if (behind.length > 0 && !shutOut) this.read(primary, behind);
+    this.borrow(map);
+    const sourceOf = ({ follower }: Channel) => this.loan.lenderOf(follower.channel) ?? primary;
+    for (const link of new Set(behind.map(sourceOf))) {
+      const own = behind.filter((channel) => sourceOf(channel) === link);
+      if (this.reads.hasRoom(false)) this.read(link, own);
+    }
+  }
+
+  private borrow(map: NetworkMap): void {
+    const { standby, watchdog } = this.uplink;
+    const lender = standby?.welcomed ? standby : undefined;
+    const homes = watchdog.borrowedHomes;
+    const needed = (name: string) => homes.includes(map.home(name)) && this.channels.has(name);
+    const borrowers = (lender && homes.length > 0 ? [...this.channels.values()] : [])
+      .filter(({ joined, follower }) => joined && needed(follower.channel))
+      .map(({ follower, review }) => ({ follower, join: review }));
+    this.loan.cover(lender, borrowers, needed);
   }
 
   /** Ends the reads that bring pages, so that their channels go on in one. Taking turns would resend pages without end. */
@@ -309,8 +327,7 @@ export class Subscriptions {
       channel.joined = true;
       channel.review = channel.appeal.attempt();
       channel.epoch = map.epochOf(follower.channel);
-      const resume = this.promoted && follower.trusted && follower.head === follower.seq;
-      return { channel: follower.channel, eager: true, after: resume ? BigInt(follower.seq) : undefined };
+      return follower.want(this.promoted && follower.head === follower.seq);
     });
     link.send({ case: "join", value: { wants } });
   }

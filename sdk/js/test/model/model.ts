@@ -63,6 +63,7 @@ export class Model implements Stage {
   private stalled = false;
   private election?: { home: number; at: number; ms: number };
   private apart?: { bridges: (string | undefined)[]; at: number };
+  private splitAt?: number;
   private tunnel = { up: false, down: false };
 
   private constructor(
@@ -155,6 +156,16 @@ export class Model implements Stage {
     this.apart = { bridges, at: performance.now() };
   }
 
+  /** Each channel, once for every link that has joined it. */
+  get joins(): string[] {
+    return this.sessions.flatMap(({ joined }) => [...joined.keys()]);
+  }
+
+  /** From now on the first two bridges do not reach the other two. */
+  split(): void {
+    this.splitAt = performance.now();
+  }
+
   /** Has a bridge ask its clients to move. */
   handOver(from: string | undefined, bridge: string): void {
     for (const socket of this.sockets)
@@ -174,6 +185,9 @@ export class Model implements Stage {
       return { sinceMs, leftMs: Math.max(this.election.ms - sinceMs, 0) };
     }
     if (this.apart?.bridges.includes(bridge)) return { sinceMs: performance.now() - this.apart.at, leftMs: Infinity };
+    const beyond = SEATS[home]?.filter((seat) => BRIDGES.indexOf(seat) < 2 !== BRIDGES.indexOf(bridge) < 2);
+    if (this.splitAt !== undefined && beyond?.length === 2)
+      return { sinceMs: performance.now() - this.splitAt, leftMs: Infinity };
     if (!this.failure) return { sinceMs: 0, leftMs: 0 };
     const { victim, fault, at } = this.failure;
     const sinceMs = performance.now() - at;

@@ -19,7 +19,7 @@ const ROLLED_BACK = { code: Code.UNAVAILABLE, detail: "the channel's home has be
 /** A bridge's end of one client's link. An attempt that meets an outage gets no answer. */
 export class Session implements FarEnd {
   /** How far each joined channel has been pushed. */
-  private readonly joined = new Map<string, number | undefined>();
+  readonly joined = new Map<string, number | undefined>();
   private readonly beats: ReturnType<typeof setInterval>;
   private role = Role.GUEST;
   private grantEndMs = 0;

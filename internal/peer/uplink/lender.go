@@ -1,0 +1,37 @@
+package uplink
+
+import (
+	"slices"
+
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// Where bridges have split, the primary and the standby can each lack a home that the other has. No move helps then,
+// so the peer keeps both, and the standby lends it those homes' channels (journal/bugs/K33.md).
+
+// Lender returns the standby and the homes whose channels are to come from there.
+func (u *Uplink) Lender() (wire.LinkID, []uint32) { return u.standby.link, u.standby.lends }
+
+// split reports whether the standby lacks a joined channel's home that the primary has.
+func (u *Uplink) split() bool {
+	return slices.ContainsFunc(u.standby.lacks, u.primary.has)
+}
+
+func (u *Uplink) bothLackAHome() bool {
+	return slices.ContainsFunc(u.standby.lacks, func(home uint32) bool { return !u.primary.has(home) })
+}
+
+func (c *conn) has(home uint32) bool { return !slices.Contains(c.lacks, home) }
+
+// reviewLoan follows a beat. Only the standby's own word begins a loan, which lasts until the primary has the home again.
+func (u *Uplink) reviewLoan(from *conn) {
+	standby := &u.standby
+	if from == standby && u.primary.staleForChannels && u.split() {
+		for _, home := range u.primary.lacks {
+			if standby.has(home) && !slices.Contains(standby.lends, home) {
+				standby.lends = append(standby.lends, home)
+			}
+		}
+	}
+	standby.lends = slices.DeleteFunc(standby.lends, u.primary.has)
+}

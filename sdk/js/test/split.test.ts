@@ -1,0 +1,42 @@
+// The bridges split two and two, so that none reaches every home.
+import { expect, test } from "vitest";
+import { Model } from "./model/model.js";
+import { sleep, until } from "./support/one-fault.js";
+import { listen, numbered } from "./support/talk.js";
+
+const channels = numbered("room", 12);
+
+test.each([0, 1, 2, 3, 4, 5])("a client borrows from its standby what its primary lacks (seed %i)", (seed) =>
+  Model.play({ seed }, async (model) => {
+    const client = await model.client("reader");
+    const heard = channels.map((channel) => listen(client, channel));
+    await Promise.all(heard.map(({ ready }) => ready));
+    await until(() => client.status.standby !== undefined);
+    model.split();
+    const dials: number[] = [];
+    for (const [round, withinMs] of [5000, 200, 200, 200].entries()) {
+      for (const channel of channels) model.post(channel, `${round}`);
+      await sleep(withinMs);
+      expect(heard.map(({ texts }) => texts.length)).toEqual(channels.map(() => round + 1));
+      dials.push(model.dials);
+      await sleep(7000);
+    }
+    expect(new Set(dials).size).toBe(1);
+  }),
+);
+
+test("a channel that is closed meanwhile is left at the standby too", () =>
+  Model.play({}, async (model) => {
+    const client = await model.client("reader");
+    const open = channels.map((channel) => client.subscribe(channel, () => undefined));
+    const closed = numbered("hall", 12).map((channel) => client.subscribe(channel, () => undefined));
+    await Promise.all([...open, ...closed].map(({ ready }) => ready));
+    await until(() => client.status.standby !== undefined);
+    model.split();
+    await sleep(8000);
+    const halls = () => model.joins.filter((channel) => channel.startsWith("hall"));
+    expect(halls().length).toBeGreaterThan(closed.length);
+    for (const subscription of closed) subscription.close();
+    await sleep(1000);
+    expect(halls()).toEqual([]);
+  }));
