@@ -111,21 +111,26 @@ func (s *session) addRead(read *wire.Read, r reading) *wire.Problem {
 	return nil
 }
 
-func (s *session) withRead(id uint64, use func(reading)) {
+// takeCredit takes one without bytes for the receipt of a slice, whose read may have ended.
+func (s *session) takeCredit(credit *wire.Credit) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if r, ok := s.reads[id]; ok {
-		use(r)
+	if credit.Bytes == 0 {
+		s.share.Receipt()
+	} else if r, ok := s.reads[credit.Id]; ok {
+		r.credit.Add(credit.Bytes)
 	}
 }
 
 func (s *session) endRead(id uint64) {
-	s.withRead(id, func(r reading) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if r, ok := s.reads[id]; ok {
 		r.cancel()
 		if delete(s.reads, id); len(s.reads) == 0 {
 			s.fitKernelQueue()
 		}
-	})
+	}
 }
 
 // fitKernelQueue needs s.mu. Between reads and tails' answers, a burst of live messages is better held by the kernel.

@@ -49,8 +49,10 @@ type read struct {
 	// headroom is atomic so that it is not allocated under the lock.
 	headroom atomic.Pointer[[headroomBytes]byte]
 
-	spans  []*wire.Span
-	pages  []*page
+	spans []*wire.Span
+	pages []*page
+	// sliced is the start of the next page.
+	sliced []byte
 	tailed *wire.Tailed
 	// ended is io.EOF after a whole answer.
 	ended error
@@ -136,7 +138,7 @@ func (p *Peer) sendRead(request *wire.Read, paged, preferStandby bool) (*read, <
 	r := p.newRead(via)
 	r.queries, r.placed = request.Queries, true
 	if request.Id = r.id; paged {
-		request.Window = uint32(r.credit.window)
+		request.Window, request.TakesSlices = uint32(r.credit.window), true
 	}
 	p.hub.Send(via, request)
 	return r, nil
@@ -151,6 +153,9 @@ func (p *Peer) newRead(via wire.LinkID) *read {
 }
 
 func (p *Peer) answerRead(now time.Duration, from wire.LinkID, frame *wire.Frame) {
+	if len(frame.GetPage().GetSlice()) > 0 {
+		p.hub.Send(from, &wire.Credit{})
+	}
 	r := p.reads[frame.AnswerTo()]
 	if r == nil || r.link != from {
 		return
@@ -162,9 +167,7 @@ func (p *Peer) answerRead(now time.Duration, from wire.LinkID, frame *wire.Frame
 			p.answeringUntil = now + uplink.SpansTime
 		}
 	case *wire.Frame_Page:
-		g := &page{Page: reading.Page{Query: int(kind.Page.Query)}, bytes: len(kind.Page.Run.GetRecords()), checked: make(chan struct{})}
-		r.pages = append(r.pages, g)
-		go g.check(p.checker, p.core.Map, kind.Page.Run)
+		p.takePage(r, kind.Page)
 	case *wire.Frame_Tailed:
 		r.tailed = kind.Tailed
 		p.endRead(r, io.EOF)
@@ -176,6 +179,21 @@ func (p *Peer) answerRead(now time.Duration, from wire.LinkID, frame *wire.Frame
 		}
 	}
 	r.notify()
+}
+
+func (p *Peer) takePage(r *read, frame *wire.Page) {
+	if frame.Run == nil {
+		if r.sliced = append(r.sliced, frame.Slice...); len(frame.Slice) == 0 || len(r.sliced) > wire.MaxFrameBytes {
+			p.endRead(r, reading.ErrBadPage)
+		}
+		return
+	}
+	if r.sliced != nil {
+		frame.Run.Records, r.sliced = append(r.sliced, frame.Run.Records...), nil
+	}
+	g := &page{Page: reading.Page{Query: int(frame.Query)}, bytes: len(frame.Run.Records), checked: make(chan struct{})}
+	r.pages = append(r.pages, g)
+	go g.check(p.checker, p.core.Map, frame.Run)
 }
 
 func (r *read) notify() {

@@ -39,47 +39,72 @@ type answer struct {
 	priority crowd.Priority
 }
 
-// flush sends the frames that have gathered, and the end if there is one. After a problem it has sent nothing.
+// flush sends the frames that have gathered, and the end if there is one. After a problem it has not sent the end.
 func (a *answer) flush(ctx context.Context, end *wire.ReadEnd) *wire.Problem {
-	frames, pages, views, bytes := a.frames, a.pages, a.views, a.bytes
-	defer a.holds.release(a.held...)
-	a.held = nil
-	write := func() *wire.Problem {
-		if slices.ContainsFunc(views, func(view View) bool { return a.Allowed(view.Channel) != nil }) {
-			// The peer asks again, and then hears which of its channels it was.
-			return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "a grant has ended")
-		}
-		a.eraseHeard(pages)
-		a.correctCharge(bytes, pages)
-		for _, view := range views {
-			a.begun[view.Channel] = true
-		}
-		if end != nil {
-			a.Over()
-			frames = append(frames, end)
-		}
-		if len(frames) > 0 {
-			a.To.Send(frames...)
-		}
-		return nil
+	defer func() {
+		a.holds.release(a.held...)
+		a.frames, a.pages, a.views, a.held, a.bytes = nil, nil, nil, nil, 0
+	}()
+	if len(a.frames) == 0 {
+		return a.write(end)
 	}
-	if a.frames, a.pages, a.views, a.bytes = nil, nil, nil, 0; len(frames) == 0 {
-		return write()
-	}
-	return a.inTurn(ctx, a.priority, func() (problem *wire.Problem) {
-		doubted := false
-		cancelled := a.admit(ctx, a.To, bytes, a.priority, func() {
-			if doubted = slices.ContainsFunc(views, a.doubts); !doubted {
-				problem = write()
-			}
-		})
-		if doubted {
-			if problem = a.confirm(ctx, views, pages); problem == nil {
-				problem = write()
-			}
+	for len(a.frames) > 0 {
+		if problem := a.inTurn(ctx, a.priority, func() *wire.Problem { return a.writeWhenAdmitted(ctx, end) }); problem != nil {
+			return problem
 		}
-		return cmp.Or(cancelled, problem)
+	}
+	return nil
+}
+
+func (a *answer) writeWhenAdmitted(ctx context.Context, end *wire.ReadEnd) (problem *wire.Problem) {
+	doubted := false
+	cancelled := a.admit(ctx, a.To, min(a.bytes, a.room()), a.priority, func() {
+		if doubted = len(a.pages) > 0 && slices.ContainsFunc(a.views, a.doubts); !doubted {
+			problem = a.write(end)
+		}
 	})
+	if doubted {
+		if problem = a.confirm(ctx, a.views, a.pages); problem == nil {
+			problem = a.write(end)
+		}
+	}
+	return cmp.Or(cancelled, problem)
+}
+
+// room returns the bytes of pages that the next write may have.
+func (a *answer) room() int {
+	if a.TakesSlices {
+		return a.Share.slicer.room()
+	}
+	return wire.MaxFrameBytes
+}
+
+// write sends as many of the frames as there is room for. The rest then count as on their way, and no deletion
+// stops them, or steady deletions would let no page cross a slow link.
+func (a *answer) write(end *wire.ReadEnd) *wire.Problem {
+	if slices.ContainsFunc(a.views, func(view View) bool { return a.Allowed(view.Channel) != nil }) {
+		// The peer asks again, and then hears which of its channels it was.
+		return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "a grant has ended")
+	}
+	if a.eraseHeard(a.pages); len(a.pages) > 0 {
+		a.correctCharge(a.bytes, a.pages)
+	}
+	for _, view := range a.views {
+		a.begun[view.Channel] = true
+	}
+	frames, rest, bytes := a.frames, []wire.Message(nil), a.bytes
+	if a.TakesSlices {
+		frames, rest, bytes = a.Share.slicer.cut(frames)
+	}
+	a.frames, a.pages, a.bytes = rest, nil, max(a.bytes-bytes, 1)
+	if end != nil && len(rest) == 0 {
+		a.Over()
+		frames = append(frames, end)
+	}
+	if len(frames) > 0 {
+		a.To.Send(frames...)
+	}
+	return nil
 }
 
 // correctCharge allows for what has been erased in some pages since they were charged. A reader gives credit only

@@ -3,7 +3,7 @@ import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
 import { WebSocket } from "ws";
 import { Network } from "./support/network.js";
 import { Shaper } from "./support/shaper.js";
-import { listen } from "./support/talk.js";
+import { incompressible, listen, say } from "./support/talk.js";
 
 const LARGEST = randomBytes(64 << 10).toString("hex");
 /** Time for one copy at 256 kbit/s, and not for a start on another bridge as well. */
@@ -48,4 +48,21 @@ test("the largest message goes up a slow link without a change of bridge", async
   await client.send("up", LARGEST);
   await expect.poll(() => heard.texts.length, ONE_COPY).toBe(1);
   expect([heard.texts[0] === LARGEST, dials()]).toEqual([true, 0]);
+});
+
+// The shaper buffers without limit, as a proxy may.
+test("live messages pass a catch-up of pictures and of text that is compressed", async () => {
+  const writer = await network.client("painter");
+  const pictures = incompressible(2, 100_000);
+  await Promise.all([say(writer, "album", pictures.payloads), say(writer, "novel", [LARGEST])]);
+  const { client, dials } = await phone("viewer");
+  const live = listen(client, "live");
+  await live.ready;
+  const [album, novel] = ["album", "novel"].map((channel) => listen(client, channel, { start: "beginning" }));
+  for (let count = 1; !novel?.texts.length || album?.texts.length !== 2; count++) {
+    await writer.send("live", "hello");
+    await expect.poll(() => live.texts.length, { timeout: 5000 }).toBe(count);
+  }
+  expect([...album.texts, ...novel.texts].join() === [...pictures.texts, LARGEST].join()).toBe(true);
+  expect(dials()).toBe(0);
 });

@@ -206,7 +206,11 @@ export class Link {
     if (progress) this.progressAt = arrivedAt;
     this.download.arrived(arrivedAt, gapMs, message.length, this.reader.midFrame);
     if (frames.some((frame) => frame.case === "page")) this.download.pageArrived(arrivedAt);
-    for (const frame of this.closed ? [] : frames) this.owner.arrived(frame);
+    for (const frame of this.closed ? [] : frames) {
+      // The bridge paces its pages by these receipts, so they wait for no check.
+      if (frame.case === "page" && frame.value.slice.length > 0) this.send({ case: "credit", value: {} });
+      this.owner.arrived(frame);
+    }
     // Checked one at a time, a burst of receipts would hold up every frame behind it.
     const admissions = frames.map((frame) => (frame.case === "ack" ? this.receipts?.admit(frame.value) : undefined));
     for (const admission of admissions) admission?.catch(() => {});

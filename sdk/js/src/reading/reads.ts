@@ -3,10 +3,12 @@ import type { WaitStart } from "../connection/download.js";
 import type { Link } from "../connection/link.js";
 import { ShardlineError } from "../errors.js";
 import type { Page, QuerySchema, ReadEnd, Span, Spans } from "../gen/wire_pb.js";
+import { MAX_FRAME_BYTES } from "../limits.js";
 import type { Run } from "../protocol/chain.js";
 import { inflate } from "../protocol/inflate.js";
 import type { NetworkMap } from "../protocol/netmap.js";
 import { fromProblem } from "../protocol/problem.js";
+import { concat } from "../util/bytes.js";
 import { pingIfLate, type Waiting } from "./request-wait.js";
 import { CreditWindow } from "./window.js";
 
@@ -36,6 +38,8 @@ interface Open extends Waiting {
   window: CreditWindow;
   /** Pages that the reader has not finished with. */
   unconsumed: number;
+  /** The start of the next page. */
+  slices: Uint8Array[];
   /** Its wait since it was last active. */
   wait?: WaitStart;
 }
@@ -66,8 +70,9 @@ export class Reads {
   start(link: Link, reader: Reader): void {
     const id = ++this.lastId;
     const window = new CreditWindow(reader.urgent ? URGENT_WINDOW_BYTES : undefined);
-    this.open.set(id, { reader, link, window, unconsumed: 0, activeAt: performance.now(), pings: 0 });
-    link.send({ case: "read", value: { id, queries: reader.queries, window: window.initial, inflates: true } });
+    this.open.set(id, { reader, link, window, unconsumed: 0, slices: [], activeAt: performance.now(), pings: 0 });
+    const { queries } = reader;
+    link.send({ case: "read", value: { id, queries, window: window.initial, inflates: true, takesSlices: true } });
   }
 
   cancel(reader: Reader, error: ShardlineError): void {
@@ -105,11 +110,13 @@ export class Reads {
     read.reader.spans(spans);
   }
 
-  async takePage({ id, query, run: frame, deflated, recordBytes }: Page, map: NetworkMap): Promise<void> {
+  async takePage({ id, query, run: frame, deflated, recordBytes, slice }: Page, map: NetworkMap): Promise<void> {
     const read = this.open.get(id);
     if (!read) return;
+    if (slice.length > 0) return this.takeSlice(read, slice);
     if (!frame || frame.channel !== read.reader.queries[query]?.channel) throw new Error("a page fits no query");
-    if (deflated.length > 0) frame.records = inflate(deflated, recordBytes);
+    const whole = (end: Uint8Array) => (read.slices.length > 0 ? concat(...read.slices.splice(0), end) : end);
+    frame.records = deflated.length > 0 ? inflate(whole(deflated), recordBytes) : whole(frame.records);
     const run = await map.check(frame);
     if (!this.open.has(id)) return;
     if (frame.seal?.epoch !== map.epochOf(run.channel)) {
@@ -128,6 +135,14 @@ export class Reads {
 
   takeEnd({ id, problem }: ReadEnd): void {
     this.finish(id, problem && fromProblem(problem));
+  }
+
+  private takeSlice(read: Open, slice: Uint8Array): void {
+    read.slices.push(slice);
+    const bytes = read.slices.reduce((sum, { length }) => sum + length, 0);
+    if (bytes > MAX_FRAME_BYTES) throw new Error("a page's slices are over the limit of a frame");
+    this.touch(read, performance.now());
+    this.pagedAt = read.activeAt;
   }
 
   private touch(read: Open, now: number): void {
