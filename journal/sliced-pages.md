@@ -6,13 +6,13 @@ One such message alone takes that link 6 s, so no page of whole messages is smal
 **Decision.** A bridge may cut a page anywhere, and send its start ahead as a slice. The peer sends a receipt for each slice. The bridge cuts once in each step of bytes, keeps two steps on their way,
 and sizes a step to what the link has carried in 0.75 s. The page keeps its one seal and its compression, so the cache is as before.
 
-These are real bridges and peers on virtual time. The link carries 128 kbit/s and buffers 64 KiB, and the catch-up is 600 KB, for which the link needs 38 s.
+The figures here were measured in [the unreleased work](unreleased-work.md), where this was first built. These are real bridges and peers on virtual time. The link carries 128 kbit/s and buffers 64 KiB, and the catch-up is 600 KB, for which the link needs 38 s.
 
 | design | slowest live message |
 | --- | --- |
 | Whole pages | 18 s |
 | Smaller pages, each with a seal | Not built. A picture alone is over 5 s, and each reader would cost signatures and compression of its own. |
-| Slices, each written once the socket has drained ([patch](sliced-pages-drained.patch)) | 5.5 to 6.4 s |
+| Slices, each written once the socket has drained | 5.5 to 6.4 s |
 | Slices with receipts | 3.1 to 3.2 s. The catch-up took 38 s with pictures, and 40 s with messages of 2 KB. |
 
 The wrong guess was that the socket would do, since it needs no packet from the peer. But a socket drains into whatever buffer lies behind it, and a proxy or a phone's carrier can hold many seconds.
@@ -25,4 +25,4 @@ The cost in a returning crowd was not measured, since the lab's phones do not as
 
 **Limits.** The first 64 KiB go unmeasured, so a link of under about 110 kbit/s can still make a live message late at the start of a catch-up.
 Once a write of up to 256 KiB of pages has begun, its rest counts as on its way, and a deletion no longer takes a text out of it. The reader could have had all of it at once.
-A live picture, the messages that answer a join, and a tail's answers are not sliced. Clients of 0.8.0 get whole pages.
+A live picture, the messages that answer a join, and a tail's answers are not sliced. Clients of 0.8.2 and earlier get whole pages.

@@ -1,16 +1,36 @@
 # Deliveries are late when four bridges split two and two
 
-**State:** open
+**State:** partly fixed
 
-It was found by reading: slack keeps a large shard's peers from their third seat for some seconds ([strain](../strain.md#what-still-fails)). It had never been run.
+It was found by reading, and the simulator showed it. With 160 peers, seven of twelve seeds were late over 2 ms round trips. Nothing was lost, repeated or misordered.
 
-The simulator shows it, and it is wider than was thought. With 3,000 peers one run took 6.4 s. With only 160, five of eight seeds were late, by up to 10.4 s over 2 ms round trips.
-Nothing was lost, repeated or misordered.
+**Cause.** Each half has the quorum of one home, so no bridge reaches both. A peer got all its channels from one primary, and found that and its standby each stale for a different home.
+A Go peer stayed, and half its channels waited for the heal. The TypeScript client's rule changed its primary again and again.
 
-**Cause,** the same in the three slowest seeds that were traced, and it is not slack. Each half has the quorum of one home, so no bridge reaches both. A peer gets all its channels from one primary, and finds that and its standby each stale for a different home.
-Neither is better, so it stays, and half its channels wait for the heal.
+**Fix.** A peer that finds each of its bridges without a home that the other has keeps both. It joins the missing homes' channels at its standby, until the primary has them again.
+The standby only pushes them. The first thought was that this needs a second mesh and second beats, but a channel that a bridge pushes needs neither. Bans still go ahead of the pushes.
+Only a peer with a pass may borrow, so nobody gets round a shard's cap. A bridge of 0.8.2 or earlier ignores the join.
 
-**Why it was not fixed.** No choice of primary can help, and no bridge has a way round the split. A peer would have to follow some channels at its standby, with a second mesh and second beats, in Go, TypeScript and the bridge. That is a new design.
-Changing primaries every two seconds would instead cost each peer a dial and a join of all its channels that often.
+A model-run tester then found two gaps. A pass never ends, so one user could gather many and be pushed to on any number of standbys. A seat now lends to only as many of a user's devices as could fail over to it.
+And a Go peer ignored its lender's word that a channel had ended there, after a rollback or a late grant, so that channel waited for the heal. It now asks again.
 
-Test, expected to fail: `TestKnownLateness/K33` in `test/sim`. To trace it: `shardline-lab simulate --scenario bridges-split --seed 6 --peers 160 --shards 2 --bridges 4 --warmup 15s --duration 40s --watch peer-101`.
+| round trip | slowest delivery before | after |
+| --- | --- | --- |
+| 2 ms, 12 seeds | 3.0 to 10.4 s | 2.2 to 2.7 s |
+| 300 ms, 12 seeds before and 18 after | 5.8 to 14.7 s, with a mean of 9.6 s | **5.4 to 14.1 s,** with a mean of 6.5 s. Sixteen are within 6.3 s. |
+
+Those figures, and the dropped tries below, are from [the unreleased work](../unreleased-work.md). Brought over to 0.8.3, twelve seeds gave 2.2 to 2.5 s over 2 ms, and 5.5 to 10.4 s over 300 ms.
+A standby's joins count against the bridge's memory as a primary's do.
+
+**Cost.** During a split, a bridge pushes to each borrower itself.
+
+**What is left.** Over 300 ms, a peer whose two bridges are on one side waits for the election, then dials the third seat, and then joins there. Those steps alone take over 5 s.
+In the slowest seed the primary also had a short queue, and so told its peers that no seat was better. Watched channels are not borrowed, and are reported as stalled.
+
+| tried over 300 ms, and dropped | mean |
+| --- | --- |
+| The third seat's dial goes on when one beat says that no seat is better | 6.7 s, against 6.8 on the same nine seeds |
+| It also begins three round trips sooner | 8.7 s. Probably it then replaces a useful standby during the election, and must rest before it tries again. |
+| A bridge with a short queue and spare room counts a silent seat as better | 6.2 s, against 6.5 on 18 seeds, which was too little for a change to a rule that calms crowds |
+
+**Tests.** `TestFaultsBetweenBridgesDelayNobody` in `test/sim`, `TestPeersGetEveryChannelInTimeWhileTheBridgesAreSplitTwoAndTwo` with real bridges, and `split.test.ts` with modelled ones. `TestKnownLateness/K33` has the long round trips, and is expected to fail.

@@ -21,6 +21,6 @@ And a bridge takes a delay for the way itself once 75 counts in a row, 15 s, are
 A level of 5 s was tried first, and took the even queue of `TestAQueueLowersWhatASeatSendsAndAllows` for a way.
 
 **Cost.** Far peers leave overloaded bridges up to 1.3 s sooner, and TypeScript clients 1.5 s. A real queue that stood level for 15 s would be forgiven; that was not tried on overloaded machines.
-A longer way with over 10 ms of jitter still passes for a queue for minutes, and then only the first fix helps. A Go peer whose own way has just grown keeps its old patience for as long.
+A longer way with over 10 ms of jitter passed for a queue for minutes, which is [a bug of its own](regress-far-cut-late-with-jitter.md). A Go peer whose own way has just grown keeps its old patience for as long.
 
 **Tests.** `TestAFarPeerLeavesAStaleBridgeInTimeForItsMove`, `TestAWayThatHasGrownLongerIsNoQueue`, and "a far client leaves a primary that keeps turning stale in time for its move". The TypeScript client was not run over a long way.

@@ -10,7 +10,7 @@ import (
 // fullBridges holds in calm, and leaves two of three bridges next to nothing to spare.
 var fullBridges = Load{PeersPerMachine: 100, Peers: 0.3, Bridges: 0.65, PacketsOnly: true}
 
-// openBugs are scenarios that break a promise, and their controls. Run plays them, and known_test.go expects the former to fail.
+// openBugs are scenarios that break a promise in some settings, and their controls. Run plays them, and known_test.go has those settings.
 var openBugs = []Scenario{
 	{Name: "full-bridges", target: promise, load: fullBridges, script: func(*world) {}},
 	{Name: "full-bridge-killed", target: promise, load: fullBridges, script: single("", promise, killBridge).script},
