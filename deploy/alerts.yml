@@ -29,7 +29,10 @@ groups:
         labels: { severity: page }
         annotations: { summary: "Over 5% of the peers of {{ $labels.instance }} get messages more than 5 s late. shardline status names the busiest channels." }
       - alert: ShardlineShardRolledBack
-        expr: increase(shardline_rollback_signs_total{by=~"feed|mark"}[1h]) > 0
+        # A bridge can find a sign before its first scrape, and then nothing increases.
+        expr: >
+          increase(shardline_rollback_signs_total{by=~"feed|mark"}[1h]) > 0
+          or (shardline_rollback_signs_total{by=~"feed|mark"} > 0 unless last_over_time(shardline_rollback_signs_total[1d] offset 1h))
         labels: { severity: page }
         annotations: { summary: "Shard {{ $labels.shard }} has lost saved messages that it fed {{ $labels.instance }}." }
       - alert: ShardlinePeersClaimARollback
@@ -63,7 +66,7 @@ groups:
         labels: { severity: page }
         annotations: { summary: "The certificate of {{ $labels.instance }} has ended or ends within 3 days, which shuts browsers and phones out." }
       - alert: ShardlineBackupLags
-        expr: shardline_backup_lag_seconds > 60 or up{job="shardline-backup"} == 0
+        expr: count by (instance) (shardline_backup_lag_seconds > 60 or up{job="shardline-backup"} == 0)
         for: 10m
         labels: { severity: ticket }
         annotations: { summary: "The following backup at {{ $labels.instance }} is down or behind. Its log says why." }

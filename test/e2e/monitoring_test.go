@@ -3,6 +3,7 @@ package e2e
 import (
 	"errors"
 	"os"
+	"os/exec"
 	"regexp"
 	"testing"
 	"time"
@@ -49,4 +50,15 @@ func TestASendThatEndsUnknownIsCountedAtABridge(t *testing.T) {
 		}
 		return containing(metrics, "shardline_sends_unknown_total 1\n")
 	})
+}
+
+func TestTheAlertsFireForAProcessThatRestarts(t *testing.T) {
+	t.Parallel()
+	promtool, err := exec.LookPath("promtool")
+	if err != nil {
+		t.Skip("promtool is not installed")
+	}
+	if report, err := exec.CommandContext(t.Context(), promtool, "test", "rules", "testdata/alerts_test.yml").CombinedOutput(); err != nil {
+		t.Errorf("%v: %s", err, report)
+	}
 }

@@ -1,0 +1,25 @@
+rule_files: [../../../deploy/alerts.yml]
+tests:
+  - name: a bridge finds a rollback before its first scrape
+    interval: 1m
+    input_series:
+      - { series: 'shardline_rollback_signs_total{by="mark", shard="0", instance="b1"}', values: "_x5 1x90" }
+    alert_rule_test:
+      - alertname: ShardlineShardRolledBack
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: { severity: page, by: mark, shard: "0", instance: b1 }
+            exp_annotations: { summary: Shard 0 has lost saved messages that it fed b1. }
+      - { alertname: ShardlineShardRolledBack, eval_time: 80m }
+  - name: a backup restarts again and again
+    interval: 1m
+    input_series:
+      - { series: 'up{job="shardline-backup", instance="keep"}', values: "1 1 0 1 1 0 1 1 0 1 1 0 1 1" }
+      - series: 'shardline_backup_lag_seconds{job="shardline-backup", instance="keep", shard="0"}'
+        values: "Inf Inf stale Inf Inf stale Inf Inf stale Inf Inf stale Inf Inf"
+    alert_rule_test:
+      - alertname: ShardlineBackupLags
+        eval_time: 13m
+        exp_alerts:
+          - exp_labels: { severity: ticket, instance: keep }
+            exp_annotations: { summary: The following backup at keep is down or behind. Its log says why. }
