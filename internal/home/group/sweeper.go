@@ -8,6 +8,9 @@ import (
 	"github.com/shardline/shardline/internal/home/store"
 )
 
+// staleKeysTurn is how long a backlog's send keys are deleted after each sweep. The next sweep must not wait for a year's.
+const staleKeysTurn = 10 * time.Second
+
 // sweep deletes expired messages whenever the cutoff has moved, beside the applies.
 func (s *seat) sweep() {
 	for swept := uint64(0); rest(s.ctx, replica.SweepInterval(time.Duration(s.retention.Load()))); {
@@ -15,13 +18,9 @@ func (s *seat) sweep() {
 		if cutoff == swept {
 			continue
 		}
-		next, err := s.disk.Sweep("")
-		for next != "" && s.ctx.Err() == nil {
-			next, err = s.disk.Sweep(next)
-		}
-		if err == nil {
+		if done, err := s.disk.Expire(s.ctx, staleKeysTurn); done {
 			swept = cutoff
-		} else if !errors.Is(err, store.ErrRotten) {
+		} else if err != nil && !errors.Is(err, store.ErrRotten) {
 			s.host.fail(err)
 			return
 		}

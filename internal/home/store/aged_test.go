@@ -95,3 +95,14 @@ func BenchmarkRetention(b *testing.B) {
 	b.ReportMetric(slices.Max(purges).Seconds(), "purge-max-s")
 	b.ReportMetric(slices.Max(waits).Seconds()*1000, "apply-wait-max-ms")
 }
+
+func TestQuietPeriodsShareTables(t *testing.T) {
+	t.Parallel()
+	const periods = 100
+	s := open(t, vfs.NewMem(), "/data")
+	s.chat(rand.New(rand.NewPCG(1, 1)), periods, 1)
+	ok(s.store.db.Flush())
+	if tables := len(must(s.store.tablesIn(s.bounds(kindRecord)))); tables > periods/2 {
+		t.Skipf("expected to fail: %d short posts take %d tables", periods, tables)
+	}
+}

@@ -35,6 +35,8 @@ type part struct {
 	batons [writers]uint64
 	// lastPlace is that of the latest tombstone, or zero until one is added.
 	lastPlace Place
+	// clearings counts the times that all its messages have been deleted.
+	clearings atomic.Uint64
 	// cuts are the ranges that have been cut out and not mended. The list is replaced, never changed.
 	cuts atomic.Pointer[[]Rot]
 	// swap is closed once the latest mending has put its range in place. It is nil before the first.

@@ -271,9 +271,7 @@ func (s *Shard) dropTombstones(ctx context.Context, rot Rot) error {
 	if err := cmp.Or(s.forgetMerges(), s.store.db.Flush()); err != nil {
 		return err
 	}
-	s.store.events.excising.Store(&rot)
-	defer s.store.events.excising.Store(nil)
-	return s.store.events.check(s.store.db.Excise(ctx, pebble.KeyRange{Start: rot.Lower, End: rot.Upper}))
+	return s.store.excise(ctx, rot)
 }
 
 // forgetMerges has the other bridges tell their whole sets again, after this one has lost some of its own.

@@ -24,6 +24,26 @@ func (c *channel) raiseGone(to apply.Mark, gaps apply.Gaps) {
 	}
 }
 
+// forkPointsBefore returns those that raiseGone would keep on its way to a stored message, oldest first.
+func (f *finder) forkPointsBefore(id chain.ID) (points []chain.ID) {
+	for gapEnds := 0; f.err == nil; {
+		forks := func(earlier chain.ID) bool {
+			return earlier.Seq() < id.Seq() && (earlier.Epoch() != id.Epoch() || gapEnds < keptGapEnds && gapBetween(f.gaps, earlier, id))
+		}
+		seq := f.count(forks)
+		if seq == 0 || seq < f.gone.ID.Seq() {
+			break
+		}
+		point := f.idAt(seq)
+		if point.Epoch() == id.Epoch() {
+			gapEnds++
+		}
+		points, id = append(points, point), point
+	}
+	slices.Reverse(points)
+	return points
+}
+
 func gapBetween(gaps apply.Gaps, earlier, later chain.ID) bool {
 	return slices.ContainsFunc(gaps, func(gap apply.Gap) bool { return earlier.Stamp() <= gap.After && gap.After < later.Stamp() })
 }

@@ -144,6 +144,7 @@ func (s *Shard) clear(batch *pebble.Batch, kinds ...byte) {
 }
 
 func (s *Shard) clearMessages(batch *pebble.Batch) {
+	s.clearings.Add(1)
 	s.clear(batch, kindChannel, kindStretch, kindName, kindRecord)
 	s.clearCopyCursors(batch)
 	s.putUnproven(batch, false)

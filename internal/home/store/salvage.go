@@ -168,11 +168,11 @@ func joined(rots []Rot) (ranges []Rot) {
 
 // recordAt reads one record without an iterator, which would also open the blocks beside it.
 func (s *Shard) recordAt(name string, seq uint64) (chain.Record, apply.Mark, error) {
-	stretches, err := s.stretchesFrom(s.store.db, name, seq)
-	if err != nil {
+	var p period
+	if err := s.eachStretchFrom(s.store.db, name, seq, func(st stretch, _ uint64) bool { p = st.period; return false }); err != nil {
 		return nil, apply.Mark{}, err
 	}
-	value, err := s.store.get(s.store.db, s.recordKey(stretches[0].period, name, seq))
+	value, err := s.store.get(s.store.db, s.recordKey(p, name, seq))
 	if err != nil {
 		return nil, apply.Mark{}, err
 	}

@@ -1,9 +1,10 @@
 package store
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
-	"slices"
+	"sort"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -20,27 +21,73 @@ func (s *Shard) putStretch(batch *pebble.Batch, name string, st stretch) {
 	_ = batch.Set(s.stretchKey(name, st.period), binary.BigEndian.AppendUint64(nil, st.first), nil)
 }
 
-// stretchesFrom returns the stretch of a stored record, and all later ones. It looks from the newest
-// back, which is where most reads are.
-func (s *Shard) stretchesFrom(from reader, name string, seq uint64) (found []stretch, err error) {
-	iterator, err := from.NewIter(&pebble.IterOptions{LowerBound: s.stretchKey(name, 0), UpperBound: s.stretchKey(name, everyPeriod)})
+// recentStretches are looked at one by one, since most reads are of those.
+const recentStretches = 8
+
+// stretchIndex moves among one channel's stretches. After an error it finds none.
+type stretchIndex struct {
+	iterator *pebble.Iterator
+	key      func(period) []byte
+	at       stretch
+	err      error
+}
+
+// moved takes the result of a move of the iterator, whose error the next seek would forget.
+func (x *stretchIndex) moved(valid bool) bool {
+	if x.err = cmp.Or(x.err, x.iterator.Error()); x.err != nil || !valid {
+		return false
+	}
+	key, value := x.iterator.Key(), x.iterator.Value()
+	if len(value) != 8 {
+		x.err = damaged("a stretch has %d bytes", len(value))
+		return false
+	}
+	x.at = stretch{period(binary.BigEndian.Uint32(key[len(key)-periodBytes:])), binary.BigEndian.Uint64(value)}
+	return true
+}
+
+// seek moves to the last stretch that begins at or before a seq, and reports whether there is one.
+func (x *stretchIndex) seek(seq uint64) bool {
+	found := x.moved(x.iterator.Last())
+	for steps := 0; found && x.at.first > seq && steps < recentStretches; steps++ {
+		found = x.moved(x.iterator.Prev())
+	}
+	if !found || x.at.first <= seq {
+		return found
+	}
+	later := sort.Search(int(x.at.period), func(p int) bool {
+		return !x.moved(x.iterator.SeekGE(x.key(period(p)))) || x.at.first > seq
+	})
+	return x.moved(x.iterator.SeekLT(x.key(period(later))))
+}
+
+// eachStretchFrom visits the stretch of a stored record and the later ones, each with the seq before which it ends, until visit returns false.
+func (s *Shard) eachStretchFrom(from reader, name string, seq uint64, visit func(st stretch, end uint64) bool) error {
+	key := func(p period) []byte { return s.stretchKey(name, p) }
+	iterator, err := from.NewIter(&pebble.IterOptions{LowerBound: key(0), UpperBound: key(everyPeriod)})
 	if err != nil {
-		return nil, err
+		return err
 	}
-	reached := false
-	for more := iterator.Last(); more; more = !reached && iterator.Prev() {
-		key, value := iterator.Key(), iterator.Value()
-		if len(value) != 8 {
-			break
+	defer iterator.Close()
+	index := stretchIndex{iterator: iterator, key: key}
+	more := index.seek(seq)
+	if !more && index.err == nil {
+		index.err = damaged("channel %q lacks seq %d", name, seq)
+	}
+	for more {
+		st, end := index.at, uint64(pastLastSeq)
+		if more = index.moved(iterator.Next()); more {
+			end = index.at.first
 		}
-		st := stretch{period(binary.BigEndian.Uint32(key[len(key)-periodBytes:])), binary.BigEndian.Uint64(value)}
-		found, reached = append(found, st), st.first <= seq
+		more = index.err == nil && visit(st, end) && more
 	}
-	if err = iterator.Close(); err == nil && !reached {
-		err = damaged("channel %q lacks seq %d", name, seq)
-	}
-	slices.Reverse(found)
-	return found, s.store.events.check(err)
+	return s.store.events.check(index.err)
+}
+
+// stretchesFrom returns the stretch of a stored record, and all later ones.
+func (s *Shard) stretchesFrom(from reader, name string, seq uint64) (found []stretch, err error) {
+	err = s.eachStretchFrom(from, name, seq, func(st stretch, _ uint64) bool { found = append(found, st); return true })
+	return found, err
 }
 
 // scanRecords visits the stored values from seq first to through, until visit returns false or an error.
@@ -48,23 +95,18 @@ func (s *Shard) scanRecords(from reader, name string, first, through uint64, vis
 	if first > through {
 		return nil
 	}
-	stretches, err := s.stretchesFrom(from, name, first)
+	var failure error
 	more := true
-	for i, st := range stretches {
-		if err != nil || !more || st.first > through {
-			break
-		}
+	err := s.eachStretchFrom(from, name, first, func(st stretch, end uint64) bool {
 		// An end that is exact keeps the scan out of the next block, and so out of the next table.
-		end := through + 1
-		if i+1 < len(stretches) {
-			end = min(end, stretches[i+1].first)
-		}
-		err = s.store.scan(from, s.recordKey(st.period, name, first), s.recordKey(st.period, name, end), func(_, value []byte) (_ bool, err error) {
+		lower, upper := s.recordKey(st.period, name, first), s.recordKey(st.period, name, min(end, through+1))
+		failure = s.store.scan(from, lower, upper, func(_, value []byte) (_ bool, err error) {
 			more, err = visit(value)
 			return more, err
 		})
-	}
-	return err
+		return failure == nil && more && end <= through
+	})
+	return cmp.Or(failure, err)
 }
 
 // dropStaged deletes what snapshots have brought past the heads. A new epoch gives those numbers to other messages.

@@ -122,10 +122,14 @@ func (s *Shard) deleteExpired(v *View, expired []expiry, endsPass bool) error {
 // forgetName leaves a send key alone if it has been used again since.
 func (s *Shard) forgetName(batch *pebble.Batch, key []byte, cutoff chain.Stamp) error {
 	ids, err := s.store.get(s.store.db, key)
-	if err != nil || hasID(ids, func(id chain.ID) bool { return id.Stamp() >= cutoff }) {
+	if err != nil || !allExpired(ids, cutoff) {
 		return err
 	}
 	return batch.Delete(key, nil)
+}
+
+func allExpired(ids []byte, cutoff chain.Stamp) bool {
+	return !hasID(ids, func(id chain.ID) bool { return id.Stamp() >= cutoff })
 }
 
 // Cutoff returns the stamp before which messages are no longer kept.
