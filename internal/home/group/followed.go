@@ -73,6 +73,7 @@ func (h *Host) serveFollower(l *link.Link, shard uint32, mayRead func() *wire.Pr
 	if err != nil {
 		return err
 	}
+	defer refill.Close()
 	refill.ToOutsider()
 	for took := closeTime; ; {
 		if err := t.sendDeletions(mayRead); err != nil {

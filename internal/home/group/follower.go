@@ -306,17 +306,15 @@ func (f *Follower) sweep(ctx context.Context, swept []uint64) error {
 		if cutoff == swept[shard] {
 			continue
 		}
-		next, err := c.disk.Sweep("")
-		for next != "" && ctx.Err() == nil {
-			next, err = c.disk.Sweep(next)
-		}
+		done, err := c.disk.Expire(ctx, staleKeysTurn/time.Duration(len(f.copies)))
 		for more := true; more && err == nil; {
 			more, err = f.store.Deletions(uint32(shard)).Expire(chain.Stamp(cutoff))
 		}
 		if err != nil {
 			return err
+		} else if done {
+			swept[shard] = cutoff
 		}
-		swept[shard] = cutoff
 	}
 	return nil
 }

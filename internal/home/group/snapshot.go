@@ -1,6 +1,7 @@
 package group
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -113,6 +114,7 @@ func (t transfer) offer(epoch uint32, offer replica.Transfer) error {
 	var paced window
 	refill, err := t.beginRefill(func(channel string, run chain.Run) error { return t.sendRun(&paced, channel, run) })
 	if err == nil {
+		defer refill.Close()
 		err = approach(refill)
 	}
 	if err == nil {
@@ -126,11 +128,18 @@ func (t transfer) offer(epoch uint32, offer replica.Transfer) error {
 
 // beginRefill reads the receiver's marks.
 func (t transfer) beginRefill(send func(channel string, run chain.Run) error) (*store.Refill, error) {
-	theirs, err := t.readTurn(nil)
-	if err != nil {
+	refill := t.disk.BeginRefill(send)
+	var refused error
+	_, err := t.readTurnInPages(nil, func(marks []*savepb.Mark) {
+		if refused == nil {
+			refused = refill.Learn(marks)
+		}
+	})
+	if err = cmp.Or(err, refused); err != nil {
+		refill.Close()
 		return nil, err
 	}
-	return t.disk.Refill(theirs.Marks, send)
+	return refill, nil
 }
 
 func (t transfer) sendRun(paced *window, channel string, run chain.Run) error {
@@ -161,11 +170,10 @@ func (t transfer) finish(epoch uint32, refill *store.Refill, mayFinish func() bo
 	if !mayFinish() {
 		return errors.New("the leader or the seats have changed")
 	}
-	marks, err := refill.Finish(view)
-	if err != nil {
+	if err := refill.Conclude(view, t.sendPage); err != nil {
 		return err
 	}
-	return t.endTurn(marks, view.Progress)
+	return t.endTurn(nil, view.Progress)
 }
 
 func (t transfer) ask(question func(from identity.Key) bool) bool {

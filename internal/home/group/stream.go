@@ -40,10 +40,14 @@ func (st stream) send(packet *savepb.Packet) error {
 	return st.link.Drained(ctx)
 }
 
+func (st stream) sendPage(marks []*savepb.Mark) error {
+	return st.send(&savepb.Packet{Kind: &savepb.Packet_Marks{Marks: &savepb.Marks{Marks: marks}}})
+}
+
 // endTurn sends marks and then the end.
 func (st stream) endTurn(marks []*savepb.Mark, progress *savepb.Progress) error {
 	for some := range slices.Chunk(marks, marksPerPacket) {
-		if err := st.send(&savepb.Packet{Kind: &savepb.Packet_Marks{Marks: &savepb.Marks{Marks: some}}}); err != nil {
+		if err := st.sendPage(some); err != nil {
 			return err
 		}
 	}
@@ -103,11 +107,20 @@ func (st stream) sendPaced(w *window, packet *savepb.Packet) error {
 
 // readTurn reads up to the other side's end. It passes runs and pairs to take, unless that is nil.
 func (st stream) readTurn(take func(*savepb.Packet) error) (*savepb.Manifest, error) {
-	manifest := new(savepb.Manifest)
+	var marks []*savepb.Mark
+	end, err := st.readTurnInPages(take, func(page []*savepb.Mark) { marks = append(marks, page...) })
+	if err != nil {
+		return nil, err
+	}
+	return &savepb.Manifest{Marks: marks, Progress: end}, nil
+}
+
+// readTurnInPages is readTurn for marks that are too many to hold at once.
+func (st stream) readTurnInPages(take func(*savepb.Packet) error, takeMarks func([]*savepb.Mark)) (end *savepb.Progress, _ error) {
 	if take != nil {
 		st.link.WatchSlowFrames(func() {})
 	}
-	for held := 0; manifest.Progress == nil; {
+	for held := 0; end == nil; {
 		packet, err := st.receive()
 		if err == nil && take != nil && (packet.GetRun() != nil || packet.GetPairs() != nil) {
 			if err = take(packet); err == nil {
@@ -123,9 +136,10 @@ func (st stream) readTurn(take func(*savepb.Packet) error) (*savepb.Manifest, er
 				return nil, errors.New("the backup names far more channels than the shard has")
 			}
 		}
-		manifest.Marks, manifest.Progress = append(manifest.Marks, packet.GetMarks().GetMarks()...), packet.GetEnd()
+		takeMarks(packet.GetMarks().GetMarks())
+		end = packet.GetEnd()
 	}
-	return manifest, nil
+	return end, nil
 }
 
 func (st stream) acknowledge(packet *savepb.Packet) error {

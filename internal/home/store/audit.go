@@ -50,7 +50,7 @@ func (a *audit) run(lower, upper []byte) error {
 	if err != nil {
 		return err
 	}
-	legs, err := (&Refill{shard: a.Shard, tips: map[string]uint64{}}).plan(now)
+	legs, err := a.allLegs(now)
 	if now.close(); err != nil {
 		return err
 	}

@@ -115,20 +115,6 @@ func TestAComparisonInPagesFindsAMissingChannelOnEitherSide(t *testing.T) {
 	}
 }
 
-func TestARefillHoldsOnlyAPageOfMarks(t *testing.T) {
-	t.Parallel()
-	leader := open(t, vfs.NewMem(), "/data")
-	for i := range uint64(2 * MarksPerPage) {
-		leader.commit(slowEntry(i+1, fmt.Sprint("dm/", i), 0))
-	}
-	view := must(leader.View())
-	defer view.Close()
-	refill := must(leader.Refill(nil, func(string, chain.Run) error { return nil }))
-	if held := len(must(refill.Finish(view))); held > MarksPerPage {
-		t.Skipf("expected to fail: a refill holds %d marks at once", held)
-	}
-}
-
 // forked returns a sound seat, and one that lost the channel "club" after two entries and went on.
 func forked(t *testing.T, entries uint64) (sound, wrong *seat) {
 	sound, wrong = open(t, vfs.NewMem(), "/data"), open(t, vfs.NewMem(), "/data")

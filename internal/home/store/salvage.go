@@ -63,7 +63,7 @@ func (s *Shard) legsIn(rot Rot) (legs []leg, err error) {
 		return nil, err
 	}
 	defer now.close()
-	all, err := (&Refill{shard: s, tips: map[string]uint64{}}).plan(now)
+	all, err := s.allLegs(now)
 	staged, stagedErr := s.stagedLegs(now)
 	all, err = append(all, staged...), cmp.Or(err, stagedErr)
 	slices.SortStableFunc(all, compareLegs)
