@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/internal/home/store"
 	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -28,7 +29,7 @@ func TestAFollowingBackupCannotMakeASeatHoldWithoutBound(t *testing.T) {
 	c := startCluster(t, 1)
 	c.save("club", "key", nil)
 	h := c.awaitLeader().host.Load()
-	for marks, refusal := range map[int]string{marksPerPacket: "more channels", 100_000: "parts"} {
+	for marks, refusal := range map[int]string{store.MarksPerPage: "more channels", 100_000: "parts"} {
 		st, some := must(openFollowing(t, h, "hostile")), new(savepb.Marks)
 		for range marks {
 			some.Marks = append(some.Marks, new(savepb.Mark))

@@ -25,8 +25,7 @@ import (
 //	follower: end, once it has installed them
 const (
 	// stallTime without progress ends a transfer.
-	stallTime      = 15 * time.Second
-	marksPerPacket = store.MarksPerPage
+	stallTime = 15 * time.Second
 	// syncBytes of staged records are synced at a time, so that no log write has much to wait for.
 	syncBytes = 2 << 20
 	// The leader holds its state still once it has caught up in closeTime, or has tried maxApproaches times.
@@ -173,7 +172,7 @@ func (t transfer) finish(epoch uint32, refill *store.Refill, mayFinish func() bo
 	if err := refill.Conclude(view, t.sendPage); err != nil {
 		return err
 	}
-	return t.endTurn(nil, view.Progress)
+	return t.endTurn(view.Progress)
 }
 
 func (t transfer) ask(question func(from identity.Key) bool) bool {
@@ -259,7 +258,7 @@ func (t transfer) accept(epoch uint32, offer *savepb.Envelope) error {
 	}
 	select {
 	case <-installed:
-		return t.endTurn(nil, manifest.Progress)
+		return t.endTurn(manifest.Progress)
 	case <-t.ctx.Done():
 		return t.ctx.Err()
 	}

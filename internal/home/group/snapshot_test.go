@@ -42,7 +42,7 @@ func sendNarrowly(t *testing.T, untilCut int) (pieces int, err error) {
 		l := must(must(link.NewEndpoint(key, nil)).Accept(ctx, &narrow{far, ctx, untilCut}))
 		defer l.Close()
 		if _, err := s.over(l).readTurn(func(*savepb.Packet) error { pieces++; return nil }); err == nil {
-			_ = s.over(l).endTurn(nil, &savepb.Progress{})
+			_ = s.over(l).endTurn(&savepb.Progress{})
 		}
 	}()
 	dial := func(context.Context, string) (net.Conn, error) { return near, nil }
@@ -51,7 +51,7 @@ func sendNarrowly(t *testing.T, untilCut int) (pieces int, err error) {
 		err = sender.sendPaced(paced, &savepb.Packet{Kind: &savepb.Packet_Run{Run: make([]byte, 256<<10)}})
 	}
 	if err == nil {
-		err = sender.endTurn(nil, &savepb.Progress{})
+		err = sender.endTurn(&savepb.Progress{})
 		_, unread := sender.readTurn(nil)
 		err = errors.Join(err, unread)
 	}

@@ -3,7 +3,6 @@ package group
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/home/replica/savepb"
@@ -44,13 +43,7 @@ func (st stream) sendPage(marks []*savepb.Mark) error {
 	return st.send(&savepb.Packet{Kind: &savepb.Packet_Marks{Marks: &savepb.Marks{Marks: marks}}})
 }
 
-// endTurn sends marks and then the end.
-func (st stream) endTurn(marks []*savepb.Mark, progress *savepb.Progress) error {
-	for some := range slices.Chunk(marks, marksPerPacket) {
-		if err := st.sendPage(some); err != nil {
-			return err
-		}
-	}
+func (st stream) endTurn(progress *savepb.Progress) error {
 	return st.send(&savepb.Packet{Kind: &savepb.Packet_End{End: progress}})
 }
 
@@ -71,7 +64,7 @@ func (next pages) each(take func([]*savepb.Mark) error) error {
 	return nil
 }
 
-// endTurnInPages is endTurn for marks that are too many to hold at once.
+// endTurnInPages sends marks and then the end.
 func (st stream) endTurnInPages(marks pages, progress *savepb.Progress) error {
 	err := marks.each(func(page []*savepb.Mark) error {
 		return st.send(&savepb.Packet{Kind: &savepb.Packet_Marks{Marks: &savepb.Marks{Marks: page, AsOf: progress}}})
@@ -79,7 +72,7 @@ func (st stream) endTurnInPages(marks pages, progress *savepb.Progress) error {
 	if err != nil {
 		return err
 	}
-	return st.endTurn(nil, progress)
+	return st.endTurn(progress)
 }
 
 // sendPaced sends a run or pairs, and waits until the window has room for more.

@@ -25,7 +25,7 @@ type Refill struct {
 func (s *Shard) BeginRefill(send func(channel string, run chain.Run) error) *Refill {
 	// Each group of channels makes the receiver write a table for every period, so a group is as large as the memory allows.
 	const channelBytes = 256
-	return s.refillInGroups(max(int(s.store.folder.Memory.MemTable())/channelBytes, MarksPerPage), send)
+	return s.refillInGroups(max(s.store.folder.Memory.MemTable()/channelBytes, MarksPerPage), send)
 }
 
 func (s *Shard) refillInGroups(atOnce int, send func(channel string, run chain.Run) error) *Refill {
