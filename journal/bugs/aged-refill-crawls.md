@@ -6,7 +6,7 @@
 
 **Cause.** Each page found its period by stepping back from its channel's newest, and a refill reads at least one page for each channel and period. The audit, a force's check and every read of old history took the same path.
 
-**Fix.** `eachStretchFrom` looks at the newest few stretches, and then bisects the periods. It goes forward only as far as its caller reads. The same refill then took 15.6 s, in one run on busy cores.
+**Fix.** `eachStretchFrom` looks at the newest few stretches, and then bisects the periods. It goes forward only as far as its caller reads. The same refill then took 15.6 and 20.8 s, on busy cores.
 
 **Cost.** None is known. Letting a refill name the period that it already knows would have left the other readers slow.
 
