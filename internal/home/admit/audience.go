@@ -88,7 +88,10 @@ func (r *rates) admitAudience(now time.Duration, send *wire.Send, u *user, c *ch
 	}
 	if c.limits.ByteRate == 0 {
 		solvent := counted.spent <= burst && alone.spent <= deliveryBurstTime.Seconds()
-		if wait > 0 && (u.floods(now) || !r.takeTurn(now, send.Content, wait, solvent)) {
+		if wait > 0 && !u.floods(now) {
+			wait = r.takeTurn(now, send.Content, &c.line, wait, repayment(alone, counted), solvent)
+		}
+		if wait > 0 {
 			return overloaded(over, wait)
 		}
 		if alone.spent, all.spent = alone.spent+alone.cost, all.spent+all.cost; !floods && !u.floods(now) {

@@ -68,3 +68,30 @@ func TestACrowdThatFollowsItsHintsIsHeldLikeAnyOther(t *testing.T) {
 		t.Errorf("%.1f posts a second were saved, and %.1f of a crowd that repeats none", saved/60, allowed)
 	}
 }
+
+// Those who wait are by themselves far more than the channel may carry, and each posts again as soon as it has been saved.
+func TestInACrowdThatFollowsItsHintsNobodyWaitsMuchLongerThanAllNeed(t *testing.T) {
+	const users, span = 1000, 10 * time.Minute
+	r, saved, longest := surgeRig(), 0, time.Duration(0)
+	began, next := make([]time.Duration, users), make([]time.Duration, users)
+	for user := range next {
+		began[user], next[user] = r.clock, r.clock+time.Duration(user)*maxHint/users
+	}
+	for end := r.clock + span; r.clock < end; r.clock += 10 * time.Millisecond {
+		for user := range next {
+			if r.clock < next[user] {
+				continue
+			}
+			longest = max(longest, r.clock-began[user])
+			if o := r.post(fmt.Sprint("user", user), "square", 1024, false); o.saved() {
+				began[user], next[user], saved = r.clock+time.Second, r.clock+time.Second, saved+1
+			} else {
+				next[user] = r.clock + o.Problem.Retry()
+			}
+		}
+	}
+	round := span * users / time.Duration(saved)
+	if t.Logf("%d were saved, one of each user in %v, and the longest wait was %v", saved, round, longest); longest > round+3*maxHint {
+		t.Error("some posts were passed over")
+	}
+}

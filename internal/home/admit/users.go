@@ -67,6 +67,7 @@ type channel struct {
 	withFloods bucket
 	// repeater is the last who asked twice with nobody between.
 	lastAsker, repeater *user
+	line                turnLine
 }
 
 // accounts holds those that were last seen.
