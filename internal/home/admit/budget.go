@@ -28,7 +28,10 @@ type budget struct {
 	quickest, quickestAt time.Duration
 	// lateUntil is set by an entry that has waited too long.
 	lateUntil time.Duration
+	others    Backlog
 }
+
+func (b *budget) least() int { return b.others.share(leastBudget) }
 
 func (b *budget) full(now time.Duration) bool { return now < b.fullUntil }
 
@@ -38,7 +41,8 @@ func (b *budget) at(now time.Duration, saved float64) int {
 	if b.full(now) {
 		return b.bytes
 	}
-	return max(wire.MaxWindow-int(min(saved, wire.MaxWindow)), leastBudget)
+	burst := min(wire.MaxWindow-int(min(saved, wire.MaxWindow)), b.others.left(bridgeBurst, b.others.LogBytes))
+	return max(burst, b.least())
 }
 
 func (b *budget) noteFull(now time.Duration, bytes int) { b.bytes, b.fullUntil = bytes, now+calmTime }
@@ -52,7 +56,7 @@ func (b *budget) applied(now, waited time.Duration, bytes, ahead int) {
 	if waited <= allowed {
 		b.bytes = max(b.bytes, min(b.bytes+bytes/2, fitting, wire.MaxWindow))
 	} else {
-		b.bytes, b.lateUntil = max(min(b.bytes, fitting), leastBudget), now+calmTime
+		b.bytes, b.lateUntil = max(min(b.bytes, fitting), b.least()), now+calmTime
 		if b.full(now) {
 			b.noteFull(now, b.bytes)
 		}

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// queueBytes bounds the queue, and as much again is its reserve. One user may have two windows in it.
+	// queueBytes bounds a bridge's queues, and as much again is their reserve. One user may have two windows in each.
 	queueBytes = 16 << 20
 	lineBytes  = 2 * wire.MaxWindow
 )
@@ -41,6 +41,7 @@ type queue struct {
 	level
 	waiting users
 	bytes   int
+	others  Backlog
 }
 
 type users []*user
@@ -71,7 +72,8 @@ func (q *queue) put(now time.Duration, t *ticket) bool {
 	if t.Send.PastRefusing() {
 		size /= 2
 	}
-	if u.queuedBytes >= lineBytes || q.bytes >= queueBytes && float64(q.bytes) >= queueBytes*(1+q.favour(u.use.value(now)+float64(u.queuedBytes+size))) {
+	room := q.others.left(queueBytes, q.others.QueueBytes)
+	if u.queuedBytes >= lineBytes || q.bytes >= room && float64(q.bytes) >= float64(room)*(1+q.favour(u.use.value(now)+float64(u.queuedBytes+size))) {
 		return false
 	}
 	if t.queued, u.tickets = true, append(u.tickets, t); len(u.tickets) == 1 {

@@ -33,6 +33,7 @@ type Host struct {
 	witness    *store.Witness
 	witnessing sync.WaitGroup
 	draining   atomic.Bool
+	backlogs   backlogs
 
 	netmap atomic.Pointer[netmap.Map]
 	diskID atomic.Pointer[string]

@@ -42,6 +42,7 @@ func (s *seat) serve(now time.Duration) error {
 	if paths := s.host.config.Paths; paths != nil {
 		s.desk.SetSkew(paths.Skew(s.shard))
 	}
+	s.shareBacklog()
 	if s.offer(now); s.doubt.Load() != "" {
 		s.desk.TurnAway(unavailable("this bridge's seat in shard %d is waiting for %s", s.shard, s.doubt.Load()))
 	}

@@ -40,6 +40,7 @@ type seat struct {
 	// These belong to the loop.
 	core      *replica.Replica
 	desk      *admit.Desk
+	backlog   admit.Backlog
 	netmap    *netmap.Map
 	layout    replica.Layout
 	names     [netmap.Seats]string
@@ -314,6 +315,7 @@ func (s *seat) show() {
 }
 
 func (s *seat) reply(now time.Duration) {
+	defer s.shareBacklog()
 	if replies := s.desk.Replies(); len(replies) > 0 {
 		s.answers.put(func() {
 			for _, reply := range replies {
