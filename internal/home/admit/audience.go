@@ -83,7 +83,7 @@ func (r *rates) admitAudience(now time.Duration, send *wire.Send, u *user, c *ch
 	post, talks := r.talk.charge(now, &r.weather, c.audience, send.HeldBytes()), u.occasional(now)
 	if surgeWait := counted.wait(now); r.weather.Pressure == 0 || talks && post.spent+post.cost <= post.burst {
 		counted.promised = 0
-	} else if surgeWait > wait {
+	} else if surgeWait > wait && (wait > 0 || !r.succession.excuse(now, send)) {
 		wait, over = surgeWait, together.over
 	}
 	if c.limits.ByteRate == 0 {

@@ -2,12 +2,10 @@ package admit
 
 import (
 	"cmp"
-	"fmt"
 	"math"
 	"strconv"
 	"time"
 
-	"github.com/shardline/shardline/internal/proto/feature"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/surge"
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -62,8 +60,10 @@ type rates struct {
 	posts surge.Habit
 	// maps counts the maps, so that a channel's account can keep its own limits until the next.
 	maps int
-	// posters has when each user may post again in a channel that is in slow mode.
-	posters accounts[time.Duration]
+	// posters has when each user last posted in a channel that is in slow mode.
+	posters    accounts[time.Duration]
+	past       past
+	succession succession
 	// askers has how much of a channel's bursts each user has asked for while those were half spent.
 	askers accounts[fading]
 	turns  accounts[turn]
@@ -76,23 +76,13 @@ func (r *rates) limitsOf(name string, c *channel) netmap.ChannelLimits {
 	return c.limits
 }
 
-// poster returns when a user may next post in a slow channel.
-func (r *rates) poster(user, channel string) *time.Duration {
-	return r.posters.open(userIn(user, channel))
-}
-
 func userIn(user, channel string) string { return strconv.Itoa(len(user)) + " " + user + channel }
 
 // admit charges a send to its user and channel, or refuses it with a hint and charges nothing.
 func (r *rates) admit(now time.Duration, send *wire.Send, u *user, c *channel, favour float64) *wire.Problem {
-	own, mayPostAt := r.limitsOf(send.Content.Channel, c), new(time.Duration)
-	slow := time.Duration(own.SlowSeconds) * time.Second
-	if slow > 0 && feature.Of(send.Content.Kind).Cost == feature.RatesAndSlowMode {
-		mayPostAt = r.poster(send.Content.User, send.Content.Channel)
-	}
-	// The mode may have been eased since the last post.
-	if *mayPostAt = min(*mayPostAt, now+slow); now < *mayPostAt {
-		return overloaded(fmt.Sprintf("the channel is in slow mode: each user may post once in %v", slow), *mayPostAt-now)
+	gap := r.slowGap(send.Content.Channel, c, send.Content.Kind)
+	if refusal := r.checkGap(now, send.Content, gap); refusal != nil {
+		return refusal
 	}
 	share := 1 - channelReserve*(1-min(favour, r.favourIn(now, send.Content, c)))
 	charges := r.charges(send, u, c, share)
@@ -107,7 +97,9 @@ func (r *rates) admit(now time.Duration, send *wire.Send, u *user, c *channel, f
 	for _, charge := range charges {
 		charge.spent += charge.cost
 	}
-	*mayPostAt = now + slow
+	if gap > 0 {
+		r.notePost(now, send.Content.User, send.Content.Channel)
+	}
 	return nil
 }
 
@@ -158,9 +150,10 @@ func (r *rates) learnPost(now time.Duration, user, channel string, bytes int, u 
 	}
 	r.posts.Add(now, &r.weather, 1)
 	c.habit.Add(now, &r.weather, c.habit.Cost(now, bytes, r.Tick()))
-	if slow := r.limitsOf(channel, c).SlowSeconds; slow > 0 && feature.Of(kind).Cost == feature.RatesAndSlowMode {
-		*r.poster(user, channel) = now + time.Duration(slow)*time.Second
+	if r.slowGap(channel, c, kind) > 0 {
+		r.notePost(now, user, channel)
 	}
+	r.succession.follow(now)
 }
 
 func overloaded(reason string, wait time.Duration) *wire.Problem {

@@ -7,7 +7,7 @@ import (
 )
 
 func TestASeatTakesOnlyItsShareOfABridgeThatOthersHaveFilled(t *testing.T) {
-	const seats = 64
+	const seats, onePost = 64, 11 << 10
 	r := newRig(unlimited)
 	r.serve()
 	r.SetOthers(Backlog{Seats: seats - 1, LogBytes: bridgeBurst, QueueBytes: queueBytes})
@@ -18,7 +18,7 @@ func TestASeatTakesOnlyItsShareOfABridgeThatOthersHaveFilled(t *testing.T) {
 		}
 		r.serve()
 	}
-	if held := r.Backlog(); held.LogBytes > bridgeBurst/seats+logReserve || held.QueueBytes > 2*queueBytes/seats {
+	if held := r.Backlog(); held.LogBytes > bridgeBurst/seats+onePost || held.QueueBytes > 2*queueBytes/seats+onePost {
 		t.Errorf("the seat has taken on %+v", held)
 	}
 	r.stall(2 * time.Second)

@@ -51,11 +51,13 @@ func (s *seat) serve(now time.Duration) error {
 		// Only the one send has failed, and it has been told.
 		more, err = true, nil
 	}
-	if more {
+	if s.desk.ReadOn(now) || more {
 		signal(s.requests.ready)
 	}
 	return err
 }
+
+func (s *seat) recall() { s.desk.Recall(time.Since(s.host.started), s.disk.PageFrom) }
 
 func (s *seat) offer(now time.Duration) {
 	bytes := 0

@@ -122,6 +122,7 @@ func startSeat(h *Host, m *netmap.Map, shard uint32) (*seat, error) {
 		s.core.Drain()
 	}
 	s.desk = admit.NewDesk(s.core, disk, s.audience)
+	s.recall()
 	if err := s.showDoubt(waitingToCompare); err != nil {
 		s.cancel()
 		return nil, err

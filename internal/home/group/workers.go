@@ -146,7 +146,10 @@ func (s *seat) run(job stateJob) error {
 		s.doubting.Lock()
 		defer s.doubting.Unlock()
 		err = s.showDoubt("")
-		s.do(func() { s.core.Written(progress) })
+		s.do(func() {
+			s.core.Written(progress)
+			s.recall()
+		})
 		close(job.rebuilt)
 		return err
 	}

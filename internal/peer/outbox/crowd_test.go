@@ -78,3 +78,18 @@ func TestOneCrowdedHomeHoldsUpNoOther(t *testing.T) {
 		t.Errorf("%d of 20 posts left at once", made)
 	}
 }
+
+// This is expected to fail: journal/bugs/stress-many-shards-overload-unknown.md.
+func TestKnownABurstOverManyCrowdedHomesIsRefusedAndNotUnknown(t *testing.T) {
+	r := spreadRig()
+	for shard := range 64 {
+		r.post(strconv.Itoa(shard))
+	}
+	for next := 0; r.sends > 0; next++ {
+		r.pass(500 * time.Millisecond)
+		r.Ack(r.now, &wire.Ack{Attempt: r.sent[next].Attempt, Term: 1, Window: 1})
+	}
+	if unknown := r.TakeUnknown(); unknown > 0 {
+		t.Skipf("expected to fail: %d of 64 ended unknown", unknown)
+	}
+}

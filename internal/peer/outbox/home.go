@@ -20,7 +20,7 @@ const (
 	reviewEvery = 100 * time.Millisecond
 )
 
-// home sends to one shard in one epoch, and shares nothing with the others but the links.
+// home sends to one shard in one epoch, and shares only the room and the crowd with the others.
 //
 // While it flows, the lanes take turns at its window. A leader answers each attempt quickly, if only
 // to say that it holds it, so silence means loss and not a queue. Then the home stalls: only its

@@ -1,0 +1,31 @@
+# With 128 shards on three bridges, an overload ends many sends unknown
+
+**State:** partly fixed
+
+**Found** by a model-run tester. 900 users each sent ten posts a second, a third of them pictures, to three bridges with one core each. A quarter of the sends ended unknown, and none did with one shard.
+
+**Cause.** Every bound was for one shard, at both ends. Each of a bridge's logs took a whole burst, and each queue 16 MiB. And a sender's pace held back only what followed its first flight to a home, while with 128 homes nearly every send is a first flight.
+The bridges were then so starved that they took each other for dead, which put all that was on their links in doubt.
+
+**Fix.** A bridge's seats share one burst of 4 MiB, one least budget and one bound on their queues. A Go sender that finds two homes in a row crowded has one first flight at a time, and refuses what has waited a second.
+While four homes in a row are silent, it tries one more each second, and repeats nothing that is on both links already.
+
+These are runs of the tester's script on three cores, which the bridges shared with the senders. It asks for four.
+
+| design | saved | refused | unknown | the light user's 40: saved; unknown |
+| --- | --- | --- | --- | --- |
+| Before, with one shard | 135,603 | 61,486 | 0 | 40; 0 |
+| Before, in two runs | 4,300; 10,976 | 111,735; 114,930 | 65,773; 56,664 | 1; 33 and 10; 21 |
+| Shared bounds, and a sender that stops at four silent homes | 9,517 | 150,552 | 30,554 | 1; 17 |
+| Shared bounds, and a sender that goes only by answers | 17,249 | 155,471 | 21,697 | 2; 5 |
+| Shared bounds, answers, and one more home a second in silence (chosen) | 15,706 | 165,378 | 15,345 | 3; 10 |
+
+**What failed.** The first guess was that the logs were the queue. A send waited only about a second at its leader, and far longer on the way there. A full stop at four silent homes let stalled shards shut out sound ones. Answers alone come too late for the first seconds.
+
+**Cost.** A burst of over 4 MiB to one bridge's shards meets windows sooner. After four silent homes in a row, a send to a sound one can wait a second for each home that is ahead of it.
+
+**Test.** `TestSendsThatAreSpreadOverCrowdedHomesAreRefusedAndNotUnknown` in `internal/peer/outbox`, and `TestASeatTakesOnlyItsShareOfABridgeThatOthersHaveFilled` in `internal/home/admit`.
+
+**What is left.** The first flights of a whole crowd still starve a bridge, as in [K26](K26.md). The readers of its links to other bridges then wait for the hub's lock, and those links are ended as silent. The light user is still not served.
+The TypeScript sender lacks the new rule. The log's reserve for light users, and the accounts of users' use, are still each shard's own.
+Test, expected to fail: `TestKnownABurstOverManyCrowdedHomesIsRefusedAndNotUnknown`.
