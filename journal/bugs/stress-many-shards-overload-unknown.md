@@ -18,7 +18,7 @@ These are runs of the tester's script on three cores, which the bridges shared w
 | Before, in two runs | 4,300; 10,976 | 111,735; 114,930 | 65,773; 56,664 | 1; 33 and 10; 21 |
 | Shared bounds, and a sender that stops at four silent homes | 9,517 | 150,552 | 30,554 | 1; 17 |
 | Shared bounds, and a sender that goes only by answers | 17,249 | 155,471 | 21,697 | 2; 5 |
-| Shared bounds, answers, and one more home a second in silence (chosen) | 15,706 | 165,378 | 15,345 | 3; 10 |
+| Shared bounds, answers, and one more home a second in silence (chosen), in two runs | 15,706; 17,429 | 165,378; 174,308 | 15,345; 7,675 | 3; 10 and 2; 5 |
 
 **What failed.** The first guess was that the logs were the queue. A send waited only about a second at its leader, and far longer on the way there. A full stop at four silent homes let stalled shards shut out sound ones. Answers alone come too late for the first seconds.
 
