@@ -22,13 +22,15 @@ const (
 type attendance struct {
 	// absent is the ticks of its absences, less those for which it has been back. silent is the length of the present silence.
 	absent, silent int
+	// unanswered is the ticks since its last reply. These do not add up: on a narrow link, each large append holds the heartbeats up.
+	unanswered int
 	// match is how far it has synced. It has owed more for stuck ticks, in which so many snapshots have ended.
 	match            uint64
 	stuck, snapshots int
 }
 
 func (a attendance) failed() bool {
-	return a.silent >= absenceTicks && a.absent+a.silent >= deadTicks || a.stuck >= deadTicks
+	return a.silent >= absenceTicks && a.absent+a.silent >= deadTicks || max(a.unanswered, a.stuck) >= deadTicks
 }
 
 func (a *attendance) noteSilence(ticks int) {
@@ -62,8 +64,13 @@ func (rs *reseater) takeAttendance() {
 	rs.raft.eachFollower(func(seat int, progress tracker.Progress) {
 		member := record.Members()[seat]
 		a, held := rs.attendance[member], seat != record.Vacancy()
-		if held {
-			a.noteSilence(rs.pace.ticks - max(rs.peers.of[seat].repliedAt, rs.since))
+		p := &rs.peers.of[seat]
+		if a.unanswered = 0; held {
+			a.unanswered = rs.pace.ticks - max(p.repliedAt, rs.since)
+		}
+		// Only a cleared seat speaks, by asking for votes, while nothing reaches it.
+		if held && p.last.GetCleared() {
+			a.noteSilence(rs.pace.ticks - max(p.heardAt, rs.since))
 		} else if a.silent > 0 {
 			a.noteSilence(0)
 		}

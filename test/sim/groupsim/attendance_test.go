@@ -63,3 +63,29 @@ func TestAFullDiskIsNotVacatedForWhatItWasNotSent(t *testing.T) {
 		c.setSpace(savepb.Space_SPACE_AMPLE)
 	})
 }
+
+// On a narrow link, heartbeats wait for seconds behind each large append.
+func TestAHolderThatHearsItsLeaderInBurstsKeepsItsSeat(t *testing.T) {
+	script(t, fair, func(w *world, a, _, c *bridge) {
+		for range 20 {
+			w.block(a, c, true)
+			w.never(4*time.Second, "c's seat was vacated", func() bool { return !w.holds(c) })
+			w.reconnect()
+			w.run(200 * ms)
+		}
+	})
+}
+
+func TestAReturningHolderHasTimeForItsFirstAppend(t *testing.T) {
+	script(t, fair, func(w *world, _, _, c *bridge) {
+		w.isolate(c)
+		w.must(31*time.Second, "c's seat to be vacated", func() bool { return !w.holds(c) })
+		w.run(time.Second)
+		w.reconnect()
+		w.must(5*time.Second, "c to be seated", func() bool { return w.holds(c) })
+		// Until it is cleared, it says nothing while it waits.
+		w.isolate(c)
+		w.never(29*time.Second, "c's seat was vacated early", func() bool { return !w.holds(c) })
+		w.must(2*time.Second, "c's seat to be vacated", func() bool { return !w.holds(c) })
+	})
+}
