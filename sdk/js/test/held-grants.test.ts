@@ -113,10 +113,14 @@ test("a watch is stalled while the grant has lapsed and the backend is down", as
   await expect.poll(() => watched.at(-1)).toBe("head");
 });
 
-test.fails("a subscription is stalled while the grant has lapsed and the backend is down", async () => {
+test("a subscription is stalled while the grant has lapsed and the backend is down", async () => {
   const { backend, client } = await lapsing("max");
   const reader = listen(client, "max");
   await reader.ready;
   backend.answer = down;
   await expect.poll(() => reader.others.map(({ kind }) => kind), { timeout: 12_000 }).toContain("stalled");
+  backend.answer = (key) => grant("max", key);
+  await client.refreshGrant();
+  await expect.poll(() => reader.others.map(({ kind }) => kind)).toContain("resumed");
+  expect(reader.others.filter(({ kind }) => kind === "stalled")).toHaveLength(1);
 });

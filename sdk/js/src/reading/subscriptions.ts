@@ -173,6 +173,11 @@ export class Subscriptions {
 
   tick(now: number): void {
     const { primary, map } = this.uplink;
+    const stall = primary?.welcomed ? undefined : this.uplink.grants.stall;
+    for (const { follower, delivery } of stall ? this.channels.values() : []) {
+      // A stall would fix a floating start, for which the time may not be known.
+      if (stall && !follower.floats) delivery.answered(stall);
+    }
     // Channels that were added together wait for each other, to share one request.
     if (!primary || !map || this.loading > 0) return;
     // A screenful that left with the Hello gets a round trip's start, or pages would come between its own.
