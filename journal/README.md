@@ -68,7 +68,7 @@ its day, so later ones can overrule it. [The manual](../README.md#documentation)
 | --- | --- |
 | [The browser client](browser-client.md), [its storage](client-storage.md) | Filling a phone's link while checking everything; files, users and denials |
 | [What a phone costs a bridge](phone-costs.md), [quiet phones](quiet-phones.md) | The WebSocket path; letting a radio sleep |
-| [Watching](watching.md), [compressed pages](compressed-pages.md) | Unread counts without messages; smaller catch-ups |
+| [Watching](watching.md), [compressed pages](compressed-pages.md), [pages in slices](sliced-pages.md) | Unread counts without messages; smaller catch-ups, which live messages can pass |
 | [The subscription core](subscription-core.md) | The product and the simulator run one subscription |
 | [Transcripts for reconnecting](reconnect-transcripts.md) | Go and TypeScript replay the same scenes |
 | [The peer's process](peer-process.md) | Its size and threads |

@@ -13,8 +13,7 @@ The names are those of its own `journal/bugs`.
 | on main | bugs |
 | --- | --- |
 | Mended | answer-passes-rejection, invalid-deletion-takes-effect, relays-make-a-peer-rest, disk-failure-in-backup-panics, K21, open-send-saved-as-the-next-user, read-fails-in-two-elections, replace-waits-for-a-purges-rest, upgrade-beside-damage-miscounts-posts, waiting-push-keeps-deleted-text, watch-banned-user-never-ends, watch-head-goes-back, watch-preview-outlives-late-cutoff, page-uncounted-marker-counts-deletions, and [the watch's reset](bugs/watch-N9-force-hides-unread-posts.md) (watch-force-hides-unread-posts, watch-overlooks-overtaken-rollback and the two watch-reset entries) |
-| Not brought over yet | aged-retention-misses-five-minutes, jammed-trunks-delay-peers, delivery-catch-up-delays-live, store-full-disk-behind-log-stops-reads, K23, K33 |
-| Not checked against 0.8.0 | refill-damage-costs-the-store |
+| Brought over, with what is left in their entries | aged-retention-misses-five-minutes, jammed-trunks-delay-peers, delivery-catch-up-delays-live, store-full-disk-behind-log-stops-reads, K23, K33, refill-damage-costs-the-store |
 
 ## Its seven suspicions
 

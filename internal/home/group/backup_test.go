@@ -30,9 +30,10 @@ func TestABridgeThatAwaitsASeatBacksUpItsOtherShards(t *testing.T) {
 	newcomer := c.nodes[3]
 	c.stop(c.nodes[1:3]...)
 	c.publish(func(m *netmap.Map) { m.Shards[0].Seats[2] = newcomer.name })
-	c.await("the move to begin", func() bool {
+	// Until a holder has told it otherwise, it cannot tell itself from a holder whose disk is empty.
+	c.await("it to hear who holds the seat", func() bool {
 		s := newcomer.host.Load().seat(0)
-		return s != nil && s.status().Holders[0] != ""
+		return s != nil && s.status().Holders[2] == c.nodes[2].name
 	})
 	if err := newcomer.host.Load().Backup(t.Context(), filepath.Join(t.TempDir(), "backup")); err != nil {
 		t.Error(err)
