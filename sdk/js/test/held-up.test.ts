@@ -51,6 +51,17 @@ test.each([10_000, 100_000])("an answer that queues behind live messages of %d b
   }),
 );
 
+test("an answer that queues behind large and small live messages is waited for", () =>
+  Model.play({}, async (model) => {
+    model.bytesPerMs = 50;
+    const phone = await follower(model);
+    const { bridge } = phone.status;
+    for (let i = 0; i < 100; i++, await sleep(25)) model.post("square", "x".repeat(i % 5 ? 3000 : 12_000));
+    const { outcome, ms } = await timed(phone.history("club"));
+    expect(outcome).toMatchObject({ messages: [{ seq: 1 }] });
+    expect([ms > 6000, phone.status.bridge]).toEqual([true, bridge]);
+  }));
+
 test("calls that wait for a place behind answers without pages are answered", () =>
   Model.play({ rttMs: 300 }, async (model) => {
     const phone = await model.client("phone");

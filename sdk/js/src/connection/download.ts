@@ -16,13 +16,17 @@ interface Burst {
 /**
  * Tells how much of a wait for an answer the link has spent on bringing other things. A page begins the wait anew,
  * since it shows that the bridge serves reads. Any other large frame excuses only the time that it took to cross,
- * since a bridge that hears nothing still pushes live messages. It does no IO.
+ * since a bridge that hears nothing still pushes live messages. But the answer may queue for as long as the last of
+ * those has, behind small frames and hitches too. It does no IO.
  */
 export class Download {
   private busyMs = 0;
   private burst?: Burst;
   private busyAt = -Infinity;
   private paged: WaitStart = { at: -Infinity, busyMs: 0 };
+  /** The least by which this device's time has exceeded a beat's. */
+  private transitMs = Infinity;
+  private queuedMs = 0;
 
   /** Takes a message that has come `gapMs` after the one before it. */
   arrived(now: number, gapMs: number, bytes: number, midFrame: boolean): void {
@@ -43,6 +47,14 @@ export class Download {
     this.paged = this.waitFrom(now);
   }
 
+  beatArrived(now: number, networkMs: number): void {
+    this.transitMs = Math.min(this.transitMs, now - networkMs);
+  }
+
+  liveArrived(now: number, savedMs: number): void {
+    this.queuedMs = now - savedMs - this.transitMs;
+  }
+
   waitFrom(at: number): WaitStart {
     return { at, busyMs: this.busyMs };
   }
@@ -50,7 +62,7 @@ export class Download {
   /** Until when a wait is excused, if at all. All the gap before a burst counts, until its end shows its pace. */
   excusedUntil(start: WaitStart): number {
     const { at, busyMs } = this.paged.at > start.at ? this.paged : start;
-    const excusedMs = this.busyMs - busyMs + (this.burst?.gapMs ?? 0);
+    const excusedMs = Math.max(this.busyMs - busyMs + (this.burst?.gapMs ?? 0), this.queuedMs);
     return Math.max(Math.min(at + excusedMs, this.busyAt), this.paged.at);
   }
 }

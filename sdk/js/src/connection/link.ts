@@ -234,6 +234,7 @@ export class Link {
   }
 
   private async handle(frame: Incoming, arrivedAt: number): Promise<void> {
+    if (frame.case === "beat") this.download.beatArrived(arrivedAt, Number(frame.value.timeMs));
     if (frame.case === "beat" && frame.value.echo === 0n) this.beatMs = Math.max(frame.value.quietMs, BEAT_MS);
     if (frame.case === "beat" && frame.value.echo > 0n) {
       [this.asked, this.answered] = [undefined, this.download.waitFrom(arrivedAt)];

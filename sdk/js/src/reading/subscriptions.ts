@@ -227,8 +227,10 @@ export class Subscriptions {
     if (!channel?.joined) return;
     const run = await map.check(frame);
     if (!channel.joined || frame.seal?.epoch !== channel.epoch) return;
-    if (run.firstTime !== undefined)
+    if (run.firstTime !== undefined) {
       this.uplink.primary?.noteLag(this.uplink.steadyMs(performance.now()) - run.firstTime);
+      this.uplink.primary?.download.liveArrived(performance.now(), run.firstTime);
+    }
     channel.follower.takeLive(run);
   }
 
