@@ -72,8 +72,10 @@ func (b *boots) learn(changes *apply.Changes) {
 			// The seat has restarted, or taken a snapshot.
 			b.knownFromMs, b.keeping = steps[0].From.UnixMilli(), 0
 		}
-		if b.keeping.leaps(changes.Progress) {
-			b.knownFromMs = max(b.knownFromMs, chain.Stamp(changes.Progress.Stamp).UnixMilli())
+		for _, step := range steps {
+			if b.keeping.leaps(step) {
+				b.knownFromMs = max(b.knownFromMs, step.To.UnixMilli())
+			}
 		}
 		b.index = changes.Progress.Index
 	}

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/shardline/shardline/internal/home/apply"
+	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -75,5 +76,27 @@ func TestAClockThatWasAheadLetsNoDeadRunsAttemptPass(t *testing.T) {
 	// The dead run made this one at 400, by a clock that was 500 ahead.
 	if b.try(1, 900, 900, 1000) {
 		t.Skipf("expected to fail: the leader goes by the sender's clock (journal/bugs/K4.md)")
+	}
+}
+
+func TestASeatThatCatchesUpNoticesALeapWithinOneBatch(t *testing.T) {
+	b := boots{latest: newAccounts[runs]()}
+	entry := func(nowMs, cutoffMs int64) apply.Step {
+		now, _ := chain.StampsIn(startMs + nowMs)
+		cutoff, _ := chain.StampsIn(startMs + cutoffMs)
+		return apply.Step{To: now, Cutoff: cutoff}
+	}
+	learn := func(steps ...apply.Step) {
+		last := steps[len(steps)-1]
+		progress := &savepb.Progress{Index: b.index + uint64(len(steps)), Stamp: uint64(last.To), Cutoff: uint64(last.Cutoff)}
+		b.learn(&apply.Changes{Steps: steps, Progress: progress})
+	}
+	learn(entry(40_000, 0))
+	learn(entry(60_000, 0), entry(65_000, 25_000))
+	if b.try(1, 0, 59_000, 70_000) {
+		t.Error("an attempt from before the leap passed")
+	}
+	if !b.try(1, 0, 70_000, 70_000) {
+		t.Error("its repeat was turned away")
 	}
 }

@@ -21,6 +21,8 @@ type Step struct {
 	BeginsTerm bool
 	// Saves is whether it stamped messages, which follow To even if the leader's clock was behind From.
 	Saves bool
+	// Cutoff is retention's, once the entry has been applied.
+	Cutoff chain.Stamp
 }
 
 // Gap is the time from the last stamp before a change of term to the first after it. The shard has

@@ -139,7 +139,7 @@ func (o *overlay) redelete(survivor Survivor) error {
 		if err != nil {
 			return err
 		}
-		step := Step{From: o.stamp, To: max(o.stamp+1, d.stamp) - 1, Saves: true}
+		step := Step{From: o.stamp, To: max(o.stamp+1, d.stamp) - 1, Saves: true, Cutoff: o.cutoff}
 		o.stamp, o.steps = step.To, append(o.steps, step)
 		_, err = o.save(d.Content, false)
 	}
