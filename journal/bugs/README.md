@@ -10,30 +10,23 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [K29](K29.md) | Two events at once can delay a delivery past 5 s |
 | [K31](K31.md) | Phones are late in the audit's `phones`, `phones-flooded` and `throttled` |
 | [K32](K32.md) | A force over long round trips delays delivery past 5 s |
-| [K33](K33.md) | Deliveries are late when four bridges split two and two |
 | [K34](K34.md) | A catch-up can take far longer than seconds |
+| [aged-force-stalls-for-whole-refill](aged-force-stalls-for-whole-refill.md) | After a force, a shard stays down until all of its history has been copied |
+| [aged-many-shards-start-slowly](aged-many-shards-start-slowly.md) | 128 shards on three bridges make 79,000 files a month, and a replaced bridge then starts and stops slowly |
 | [bans-dropped-issuer-lasts-through-forgetful-holder](bans-dropped-issuer-lasts-through-forgetful-holder.md) | A dropped issuer's revocation lasts if two former holders both go by a map from before the network grew |
 | [bans-read-only-notes-confirm-a-drop](bans-read-only-notes-confirm-a-drop.md) | A change is confirmed by a bridge whose read-only notes keep an older map |
 | [bans-replace-waits-beside-old-holders](bans-replace-waits-beside-old-holders.md) | `network replace` waits without a reason while a holder runs 0.8.1 |
 | [bans-stale-bridge-denies-an-open-link](bans-stale-bridge-denies-an-open-link.md) | A stranded bridge denies an open link by a pending ban |
-| [copies-larger-network-skips-added-bridge](copies-larger-network-skips-added-bridge.md) | A network of over three bridges does not wait for one that was added since its snapshots |
-| [copies-returning-mark-proves-nothing](copies-returning-mark-proves-nothing.md) | A bridge that missed a cold start came back, and its mark proved nothing |
 | [dropped-issuer-revokes-at-bridge-without-map](dropped-issuer-revokes-at-bridge-without-map.md) | A bridge that has missed a drop honours that issuer's revocations |
 | [flaky-typescript-reads](flaky-typescript-reads.md) | The TypeScript test of reads through one fault failed beside other tests |
 | [force-cannot-know](force-cannot-know.md) | What a force cannot know from the disks that are left |
-| [force-returned-post-escapes-deletion](force-returned-post-escapes-deletion.md) | A post that is saved again after a force cannot be deleted by the ID of its ack |
-| [grants-unbanned-read-denied-unasked](grants-unbanned-read-denied-unasked.md) | A Go or HTTP peer denies history to a user whom the backend has let back into a channel |
-| [jammed-trunks-delay-peers](jammed-trunks-delay-peers.md) | Deliveries are late when a queue grows on the way from the other bridges to one |
 | [lead-status-disarms-old-folder-guard](lead-status-disarms-old-folder-guard.md) | After `status`, an old list of issuers drops a colleague's without `--yes` |
 | [relay-lies-about-its-path](relay-lies-about-its-path.md) | A relay that lies about its path hides depth and cycles |
 | [restore-trace-misses-first-copy-of-retry](restore-trace-misses-first-copy-of-retry.md) | An expired deletion does not cover the first copy of a retried post |
-| [reused-key-holds-later-posts](reused-key-holds-later-posts.md) | A reused key with a lost attempt holds a TypeScript sender's later posts for 15 s |
+| [seats-death-during-a-move-stalls-shard](seats-death-during-a-move-stalls-shard.md) | One death stalls a shard while another seat changes hands |
+| [second-hand-move-forgets-first-bridge](second-hand-move-forgets-first-bridge.md) | Moving a seat by hand twice lets healing give its first holder seats again |
 | [slow-bridge-takes-expired-operator-grant](slow-bridge-takes-expired-operator-grant.md) | A slow bridge without a quorum takes an operator's expired grant |
-| [stranded-posts-return-out-of-order](stranded-posts-return-out-of-order.md) | A post that is saved again after a force can follow its sender's later one |
-| [surges-flooders-doubts-are-late](surges-flooders-doubts-are-late.md) | A flooder's sends that a fault puts in doubt are late, or end unknown |
 | [two-stolen-keys-misdirect-a-shard](two-stolen-keys-misdirect-a-shard.md) | Two stolen bridge keys can misdirect a shard |
-| [watches-K8-restore-after-rollback-resets-too-little](watches-K8-restore-after-rollback-resets-too-little.md) | Restoring what an unnoticed rollback lost resets readers too little |
-| [watches-head-goes-back-without-reset](watches-head-goes-back-without-reset.md) | A watched head goes back without a reset if a later marker comes first |
 | [write-waits-when-near-peers-vanish](write-waits-when-near-peers-vanish.md) | A write waits 1.5 s when all of a bridge's near peers vanish |
 
 ## Partly fixed
@@ -46,11 +39,20 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [K26](K26.md) | Overload is accepted and delivered late, where it should be refused |
 | [K27](K27.md) | A crowd that returns at once makes deliveries late |
 | [K28](K28.md) | Peers on a host that is short of packets or processor time fall far behind |
+| [K33](K33.md) | Deliveries are late when four bridges split two and two |
 | [K35](K35.md) | Several tests had been loosened, or could not fail for what they name |
 | [K4](K4.md) | A sender's posts were saved out of order across its restart |
 | [apps-tail-of-many-shards-late](apps-tail-of-many-shards-late.md) | A live tail of many shards is late over long round trips |
-| [delivery-catch-up-delays-live](delivery-catch-up-delays-live.md) | On a slow link a catch-up makes other channels' live messages 12 s late |
+| [channels-compare-bursts-memory](channels-compare-bursts-memory.md) | With many channels, one restart takes all three bridges over their memory at once |
+| [force-returned-post-escapes-deletion](force-returned-post-escapes-deletion.md) | A post that is saved again after a force cannot be deleted by the ID of its ack |
+| [former-seats-log-deleted-uncompared](former-seats-log-deleted-uncompared.md) | A former seat's data was deleted although its log had posts that the holders lacked |
+| [jammed-trunks-delay-peers](jammed-trunks-delay-peers.md) | Deliveries are late when a queue grows on the way from the other bridges to one |
+| [operator-cut-table-loses-posts-that-log-has](operator-cut-table-loses-posts-that-log-has.md) | A restore with a table cut short gave up posts that its log had |
 | [store-full-disk-behind-log-stops-reads](store-full-disk-behind-log-stops-reads.md) | Beside a full disk that was behind the log, the loss of a second bridge stopped reads |
+| [stranded-posts-return-out-of-order](stranded-posts-return-out-of-order.md) | A post that is saved again after a force can follow its sender's later one |
+| [stress-many-shards-overload-unknown](stress-many-shards-overload-unknown.md) | With 128 shards on three bridges, an overload ends many sends unknown |
+| [surges-flooders-doubts-are-late](surges-flooders-doubts-are-late.md) | A flooder's sends that a fault puts in doubt are late, or end unknown |
+| [watches-K8-restore-after-rollback-resets-too-little](watches-K8-restore-after-rollback-resets-too-little.md) | Restoring what an unnoticed rollback lost resets readers too little |
 
 ## Fixed
 
@@ -82,6 +84,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [access-backup-link-bursts-memory](access-backup-link-bursts-memory.md) | A client that may tail made a bridge keep 57 bytes for each that it sent, without bound |
 | [access-bad-query-cuts-bridge-links](access-bad-query-cuts-bridge-links.md) | One malformed 2 KB read ended the links between bridges, and other users' history with them |
 | [access-claim-names-ignore-case](access-claim-names-ignore-case.md) | An app's own `"Operator": true` claim gave operator rights |
+| [access-cut-certificate-is-served](access-cut-certificate-is-served.md) | A renewal that was cut inside a BEGIN line replaced the good certificate |
 | [access-dropped-issuer-stays](access-dropped-issuer-stays.md) | A grant that was being checked while its issuer was dropped stayed valid until its own end |
 | [access-force-overrides-lost-map](access-force-overrides-lost-map.md) | A force ignored that its survivor had lost its map, and an old retention deleted the restored messages |
 | [access-guest-link-outlives-revocation](access-guest-link-outlives-revocation.md) | A revoked operator, or one whose issuer was dropped, could erase users for up to 30 s |
@@ -89,6 +92,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [access-huge-limit-refuses-all](access-huge-limit-refuses-all.md) | A huge `--channel-byte-rate` refused every post, also after the default was put back |
 | [access-inspector-blocks-map-changes](access-inspector-blocks-map-changes.md) | A grant that may only inspect could block every change of the map |
 | [access-leaked-issuer-blocks-own-drop](access-leaked-issuer-blocks-own-drop.md) | A leaked issuer could prevent its own drop by revoking the user "operator" |
+| [access-namesake-gets-running-bridges-seats](access-namesake-gets-running-bridges-seats.md) | After a clash of names, any change gave a running bridge's seats to its namesake |
 | [access-old-folder-cannot-replace](access-old-folder-cannot-replace.md) | `network replace` from an old folder said that the successor did not exist |
 | [access-old-folder-drop-does-nothing](access-old-folder-drop-does-nothing.md) | Dropping an issuer from an old folder was reported done, and dropped nothing |
 | [access-old-folder-relists-dropped-issuer](access-old-folder-relists-dropped-issuer.md) | Adding an issuer from an old folder brought a dropped one back |
@@ -102,6 +106,8 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [access-swept-ban-lets-user-back](access-swept-ban-lets-user-back.md) | Clocks that were ahead made all bridges forget revocations |
 | [access-thawed-bridge-serves-revoked](access-thawed-bridge-serves-revoked.md) | A bridge that was frozen or cut off during a revocation gave the user later messages, and saved its posts |
 | [access-thawed-bridge-shows-heads-after-drop](access-thawed-bridge-shows-heads-after-drop.md) | A thawed bridge showed later heads to a dropped issuer's user |
+| [aged-refill-crawls](aged-refill-crawls.md) | A refill's time grew with the square of a store's age |
+| [aged-retention-misses-five-minutes](aged-retention-misses-five-minutes.md) | Turning retention on left expired text on the disks for over 5 minutes |
 | [answer-passes-rejection](answer-passes-rejection.md) | On a busy bridge, a read's denial could come ahead of the rejection that explains it |
 | [apps-behind-overtakes-denial-in-flight](apps-behind-overtakes-denial-in-flight.md) | A Go send with `Behind` overtook a denied send that was still in flight |
 | [apps-cut-history-hides-gap](apps-cut-history-hides-gap.md) | A history that was cut short never told of the gap at its start |
@@ -111,12 +117,14 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [apps-slow-uplink-sends-collapse](apps-slow-uplink-sends-collapse.md) | On a slow uplink, pictures to many shards jam a Go peer's sends for as long as it repeats them |
 | [apps-stale-denial-after-add](apps-stale-denial-after-add.md) | A subscription reported a channel as denied after `Add` had joined it |
 | [apps-stalled-channel-denial-withheld](apps-stalled-channel-denial-withheld.md) | A stalled channel that lost its grant got no `denied` until its shard was back |
+| [apps-stuck-scout-holds-other-channels](apps-stuck-scout-holds-other-channels.md) | One channel's unusable cursor kept its shard's other channels stalled |
 | [apps-tail-catch-up-delays-live](apps-tail-catch-up-delays-live.md) | A tail's catch-up made the same peer's live messages 13 s late at 2 Mbit/s |
 | [apps-ts-slow-uplink-jams-outbox](apps-ts-slow-uplink-jams-outbox.md) | On a slow uplink, pictures to many shards jam a TypeScript client's outbox |
 | [audit-late-envelope-sets-time-back](audit-late-envelope-sets-time-back.md) | A bridge that was paused, and then led, dated messages and judged grants by the time of its pause |
 | [backup-follows-lossy-force](backup-follows-lossy-force.md) | A following backup gave up the only copy of what a force had lost |
 | [backup-held-copy-keeps-deleted-text](backup-held-copy-keeps-deleted-text.md) | A following backup that could not advance kept deleted text |
 | [backup-revoked-reads-tombstones](backup-revoked-reads-tombstones.md) | A revoked backup could go on reading tombstones |
+| [backup-without-revocations-lets-user-back](backup-without-revocations-lets-user-back.md) | A backup that had lost `revocations.1` let a revoked user back |
 | [bans-clock-lead-only-in-memory](bans-clock-lead-only-in-memory.md) | After a restart of the bridges, `revoke` spared the grants of a backend whose clock was ahead |
 | [bans-deletions-starve-reads](bans-deletions-starve-reads.md) | A few deletions a second in a channel stopped all its history reads and catch-ups |
 | [bans-dropped-issuer-lasts-after-growth](bans-dropped-issuer-lasts-after-growth.md) | A dropped issuer's revocation lasted if the network had grown while a holder was cut off |
@@ -132,7 +140,6 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [bans-wide-catch-up-crawls](bans-wide-catch-up-crawls.md) | After its first 2 s, a catch-up of many small channels brought one channel per quorum round |
 | [behind-ignores-closed-peer](behind-ignores-closed-peer.md) | `Behind` ignored a send that a closed peer had turned away |
 | [behind-overtakes-denied-send](behind-overtakes-denied-send.md) | A Go send with `Behind` could overtake the retry of one that was denied |
-| [channels-compare-bursts-memory](channels-compare-bursts-memory.md) | With many channels, one restart takes all three bridges over their memory at once |
 | [ci-example-misses-interrupt](ci-example-misses-interrupt.md) | The manual's first TypeScript example could die of an interrupt |
 | [ci-post-crosses-goodbye](ci-post-crosses-goodbye.md) | A post that crossed a bridge's goodbye ended unknown, not denied |
 | [clients-behind-misses-refusal-across-channels](clients-behind-misses-refusal-across-channels.md) | `Behind` missed a refusal in a pipeline that posts to two channels |
@@ -142,6 +149,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [clients-cleared-site-data-strands-later-posts](clients-cleared-site-data-strands-later-posts.md) | After a site's data was cleared under an open tab, later posts were stored and never sent |
 | [clients-denied-delete-holds-channel](clients-denied-delete-holds-channel.md) | While the backend was down, a denied deletion held up a TypeScript client's posts |
 | [clients-denied-event-zero-cursor](clients-denied-event-zero-cursor.md) | `EventDenied` gave the channel's start as the cursor to store, so a reader got everything again |
+| [clients-export-blames-resumed-shard](clients-export-blames-resumed-shard.md) | An export into a pager failed, and blamed a shard that had long been back |
 | [clients-grant-before-first-frame-denies](clients-grant-before-first-frame-denies.md) | A Go peer that woke at its grant's end denied tails, reads and posts, with a good grant in hand |
 | [clients-history-command-gives-up-on-busy-link](clients-history-command-gives-up-on-busy-link.md) | `shardline history` called a healthy peer silent when downloads shared its link |
 | [clients-key-reused-yet-saved](clients-key-reused-yet-saved.md) | A post that failed with `key_reused` was saved afterwards, behind later posts |
@@ -175,12 +183,15 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [clocks-history-since-goes-by-device](clocks-history-since-goes-by-device.md) | `history --since 10m` went by the device's clock |
 | [clocks-new-leader-expires-early](clocks-new-leader-expires-early.md) | A new leader could expire messages early while the clocks were behind |
 | [clocks-one-clock-sets-time-beside-vacant-seat](clocks-one-clock-sets-time-beside-vacant-seat.md) | Beside a vacant seat, one bridge's wrong clock dated all posts and judged grants |
+| [clocks-paused-leader-saves-under-expired-grant](clocks-paused-leader-saves-under-expired-grant.md) | Beside a vacant seat, a leader that had been paused saved posts under expired grants |
 | [clocks-paused-leader-still-misdates](clocks-paused-leader-still-misdates.md) | A leader that had been paused beside a vacant seat still dated posts early |
 | [clocks-read-error-deletes-spare](clocks-read-error-deletes-spare.md) | One passing read error made a bridge delete its spare, the last copy |
+| [clocks-resumed-bridge-serves-expired-grant](clocks-resumed-bridge-serves-expired-grant.md) | A bridge whose virtual machine resumed gave new messages to expired grants |
 | [clocks-resumed-bridge-takes-expired-grant](clocks-resumed-bridge-takes-expired-grant.md) | A bridge whose virtual machine resumed had posts saved under expired grants |
 | [clocks-sleep-is-not-counted](clocks-sleep-is-not-counted.md) | After their hosts had slept, bridges admitted ended grants and stamped posts with the time before the sleep |
 | [clocks-spare-without-heads-empties-shard](clocks-spare-without-heads-empties-shard.md) | A force from a spare that lacked one file emptied the shard |
 | [clocks-woken-peer-counts-its-sleep-twice](clocks-woken-peer-counts-its-sleep-twice.md) | A peer that had slept dated its attempts ahead by the length of the sleep |
+| [closed-peer-tail-waits](closed-peer-tail-waits.md) | `Tail` on a closed peer that never had a map waited 12 s |
 | [connectors-export-never-ends](connectors-export-never-ends.md) | `export` never ended if its output was slower than the network's posts |
 | [connectors-failed-deletes-use-up-limit](connectors-failed-deletes-use-up-limit.md) | Deletions that failed were sent again and again, and used up the user's limit |
 | [connectors-key-of-deleted-message-swallows-post](connectors-key-of-deleted-message-swallows-post.md) | New text under a deleted message's key was acknowledged and dropped |
@@ -189,7 +200,9 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [connectors-tail-all-stops-without-cursor](connectors-tail-all-stops-without-cursor.md) | `tail --all` into a slower reader ended with status 0, half a line and no cursor |
 | [connectors-tail-from-start-silent-expiry](connectors-tail-from-start-silent-expiry.md) | A tail that began at `start` and was resumed skipped expired messages with no event |
 | [copies-damaged-erasure-keeps-others-back](copies-damaged-erasure-keeps-others-back.md) | One damaged erasure let a restore bring back every erased user |
+| [copies-larger-network-skips-added-bridge](copies-larger-network-skips-added-bridge.md) | A network of over three bridges does not wait for one that was added since its snapshots |
 | [copies-restart-forgets-proven-rollback](copies-restart-forgets-proven-rollback.md) | A restart made the network forget a rollback that an added bridge had shown |
+| [copies-returning-mark-proves-nothing](copies-returning-mark-proves-nothing.md) | A bridge that missed a cold start came back, and its mark proved nothing |
 | [core-K9-two-fast-clocks-at-start](core-K9-two-fast-clocks-at-start.md) | Two clocks that were ahead for a moment at a restart left messages' times ahead for a day |
 | [core-leader-clock-under-a-second](core-leader-clock-under-a-second.md) | A leader's clock that was wrong by under a second disturbed queries by time |
 | [core-posts-after-sleep-expire-early](core-posts-after-sleep-expire-early.md) | Posts that were saved just after the hosts woke were deleted after half the retention |
@@ -198,9 +211,11 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [core-woken-bridge-admits-ended-grants](core-woken-bridge-admits-ended-grants.md) | A bridge whose host had slept admitted ended grants for 10 s |
 | [cursors-export-blames-retention-after-stall](cursors-export-blames-retention-after-stall.md) | `export` fails, and blames retention, if a shard is 5 s late at its start |
 | [cut-manifest-hides-all-tables](cut-manifest-hides-all-tables.md) | A manifest that was cut after an idle start hid all the data, and the bridge later panicked |
+| [damaged-folder-deleted-uncompared](damaged-folder-deleted-uncompared.md) | A `damaged-N` folder was deleted although it had the only copy of a message |
 | [damaged-map-file-stops-bridge](damaged-map-file-stops-bridge.md) | A bridge with a damaged network.map would not start, though it had sound copies |
 | [dead-bridge-stays-a-keeper](dead-bridge-stays-a-keeper.md) | A dead bridge stayed a keeper of a shard's deletions |
 | [delivery-asof-silent-gap](delivery-asof-silent-gap.md) | `Now().AsOf(t)` passed over expired messages with no event |
+| [delivery-catch-up-delays-live](delivery-catch-up-delays-live.md) | On a slow link a catch-up makes other channels' live messages 12 s late |
 | [delivery-descending-large-history-fails](delivery-descending-large-history-fails.md) | A descending `History` of large messages fails from a far home |
 | [delivery-down-shards-hold-up-tails](delivery-down-shards-hold-up-tails.md) | Shards that are down hold up the sound ones in a tail |
 | [delivery-downloads-lock-out-reads](delivery-downloads-lock-out-reads.md) | 24 downloads lock every other read and `Subscribe` out of a peer |
@@ -213,6 +228,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [devices-tail-gets-erased-text](devices-tail-gets-erased-text.md) | After a successful `erase`, a resumed tail got the user's text |
 | [disks-N11-invalid-deletion-removes-retry](disks-N11-invalid-deletion-removes-retry.md) | A deletion that was answered as invalid later removed a saved message |
 | [disks-N15-upgrade-counts-differ](disks-N15-upgrade-counts-differ.md) | Damage on one bridge at the upgrade gave it wrong counts of posts for good |
+| [disks-damaged-folder-blocks-own-refill](disks-damaged-folder-blocks-own-refill.md) | A bridge whose messages took half of its disk never refilled after damage |
 | [disks-damaged-folder-keeps-retried-text](disks-damaged-folder-keeps-retried-text.md) | A deleted post's text stayed in a `damaged-N` folder if a force had lost the post and it was sent again |
 | [disks-expired-message-shown-without-key](disks-expired-message-shown-without-key.md) | Between the cutoff and the sweep, history showed a message that had lost its key and could not be deleted |
 | [disks-failed-first-start-stalls-network](disks-failed-first-start-stalls-network.md) | One bridge's failed first start stalled every shard of a new network |
@@ -240,6 +256,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [flaky-rollback-of-two-hosts](flaky-rollback-of-two-hosts.md) | The test of a rollback of two hosts stalled once on an overloaded machine |
 | [flaky-set-ups](flaky-set-ups.md) | Tests failed now and then because of their set-up |
 | [folder-keeps-only-deletion](folder-keeps-only-deletion.md) | A deletion that existed only in a `damaged-N` folder could be lost |
+| [follow-runs-on-with-damaged-spare](follow-runs-on-with-damaged-spare.md) | A following backup ran on with a damaged spare |
 | [force-back-after-split-undoes-deletion](force-back-after-split-undoes-deletion.md) | A force back to the other side of a split undid a deletion that a seat had |
 | [force-bad-log-block-crash-loop](force-bad-log-block-crash-loop.md) | One bad block in the log's table made a bridge exit at every start |
 | [force-drops-post-under-later-grant](force-drops-post-under-later-grant.md) | An acknowledged post under a later grant was not saved again after a force |
@@ -260,10 +277,14 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [former-holders-confirm-revocation](former-holders-confirm-revocation.md) | Bridges without a seat could confirm a revocation |
 | [grants-bad-renewal-costs-posts](grants-bad-renewal-costs-posts.md) | A renewal that bridges had turned down cost a TypeScript client its stored posts |
 | [grants-bad-renewal-denies-unasked](grants-bad-renewal-denies-unasked.md) | After a revocation and a bad renewal, a Go peer denied posts without asking its backend |
+| [grants-ended-added-grant-denied-unasked](grants-ended-added-grant-denied-unasked.md) | A Go or HTTP peer denied the channel of an expired added grant without asking its backend |
 | [grants-mixed-up-grant-takes-storage](grants-mixed-up-grant-takes-storage.md) | Another device's grant closed a TypeScript client, or took its new storage for good |
 | [grants-nameless-renewal-drops-good-grant](grants-nameless-renewal-drops-good-grant.md) | A renewal that named no user cost a TypeScript client its good grant |
 | [grants-second-ban-drops-post-unasked](grants-second-ban-drops-post-unasked.md) | A second revocation cost a TypeScript client a stored post while its backend was granting |
+| [grants-typescript-lapse-is-silent](grants-typescript-lapse-is-silent.md) | TypeScript readers got no `stalled` while the grant had lapsed and the backend was down |
+| [grants-unbanned-read-denied-unasked](grants-unbanned-read-denied-unasked.md) | A Go or HTTP peer denied history to a user whom the backend had let back into a channel |
 | [half-deleted-spare-stalls-backup](half-deleted-spare-stalls-backup.md) | A spare that 0.8.0 had half deleted stalled a following backup after its upgrade |
+| [healing-misjudges-leaving-and-small-bridges](healing-misjudges-leaving-and-small-bridges.md) | Healing overlooked a holder that was leaving, and a host that was too small |
 | [higher-version-taken-for-newer-map](higher-version-taken-for-newer-map.md) | A map with a higher version is taken to have every earlier change |
 | [hosts-file-drops-options](hosts-file-drops-options.md) | `network add` dropped a known bridge's URL and zone |
 | [joins-over-budget-block-link](joins-over-budget-block-link.md) | A join that waits for its user's budget holds up the sends on its link |
@@ -274,12 +295,15 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [last-go-void-grants-end-stream-late](last-go-void-grants-end-stream-late.md) | A Go subscription reported a revocation after up to 10 s, if each new grant was different and still void |
 | [last-ts-repeated-revoke-drops-posts](last-ts-repeated-revoke-drops-posts.md) | Three revocations a second apart cost a TypeScript client its posts, though the backend grants at every call |
 | [last-ts-void-grants-never-denied](last-ts-void-grants-never-denied.md) | TypeScript never denied a revoked user's posts if each new grant was different and still void |
+| [lasting-key-saved-after-pause](lasting-key-saved-after-pause.md) | A post that had failed as `key_reused` was saved by a leader that had been paused |
 | [late-album-to-one-shard-jams-slow-uplink](late-album-to-one-shard-jams-slow-uplink.md) | On a slow uplink, pictures to one shard jammed a Go peer's sends |
 | [late-force-bad-block-takes-whole-shard](late-force-bad-block-takes-whole-shard.md) | One bad block on a force's survivor stalled the whole shard, and left its messages only in `damaged-N` |
 | [late-tail-quiet-shards-delay-live](late-tail-quiet-shards-delay-live.md) | A tail's catch-up made live messages 10 s late if some shards were quiet |
 | [late-ts-album-blocks-texts](late-ts-album-blocks-texts.md) | In TypeScript, pictures to one shard over a slow uplink were sent two or three times, and held texts up for a minute |
+| [lead-alerts-miss-restarts](lead-alerts-miss-restarts.md) | Two alerts never fired for a process that restarts |
 | [lead-closed-subscription-forgets-places](lead-closed-subscription-forgets-places.md) | After `Close`, a Go subscription's `Positions` and `Cursors` were empty |
 | [lead-ready-without-a-start](lead-ready-without-a-start.md) | In TypeScript, `ready` resolved with no start fixed, for a subscription made in the handler of a stalled one |
+| [lead-two-connection-lines-refused](lead-two-connection-lines-refused.md) | A WebSocket upgrade with two `Connection` lines got 400 |
 | [leaders-double-upgrade-beside-lagging](leaders-double-upgrade-beside-lagging.md) | Two bridges that were upgraded from 0.3.0 at once stalled beside a third that needed a refill |
 | [leaders-drain-hands-to-deposed](leaders-drain-hands-to-deposed.md) | A drain gave the shard to a bridge that had just been replaced for its narrow link |
 | [leaders-narrow-first-seat-flaps](leaders-narrow-first-seat-flaps.md) | A first seat behind a narrow link got the lead back every 6 to 14 s |
@@ -307,6 +331,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [leads-recovery-gives-up-what-it-has](leads-recovery-gives-up-what-it-has.md) | A force from a damaged only copy gave up, or misreported, more than it had to |
 | [leads-removed-channel-lingers](leads-removed-channel-lingers.md) | A channel that was removed from a Go subscription could linger |
 | [leads-replace-leaves-text-unannounced](leads-replace-leaves-text-unannounced.md) | `network replace` did not say to wipe a bridge that still had messages |
+| [leads-requested-move-blocks-backups](leads-requested-move-blocks-backups.md) | A bridge that was copying a shard for `network move` refused to back up its other shards |
 | [leads-returning-watcher-keeps-lost-id](leads-returning-watcher-keeps-lost-id.md) | A watcher that was away during a force kept an ID that no longer existed |
 | [leads-revoked-grants-use-up-places](leads-revoked-grants-use-up-places.md) | Revoked added grants kept their places among the 60, so a later grant was refused |
 | [ledger-force-after-election-no-reset](ledger-force-after-election-no-reset.md) | After a force whose survivor had died just after an election, a reader after another shard's ID got no `reset` |
@@ -319,12 +344,15 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [manual-grant-on-full-disk-succeeds](manual-grant-on-full-disk-succeeds.md) | Commands exited 0 when their output could not be written |
 | [manual-low-disks-refuse-erase](manual-low-disks-refuse-erase.md) | Once a flood had made the disks low, nothing could be deleted |
 | [manual-removed-limits-fill-the-map](manual-removed-limits-fill-the-map.md) | Removed channel limits filled the map, until no shard could be forced |
+| [manual-restart-ends-slow-mode](manual-restart-ends-slow-mode.md) | Restarting one bridge ended every user's wait in slow mode |
+| [manual-revoke-chases-its-own-clock](manual-revoke-chases-its-own-clock.md) | Beside a stalled shard, `shardline revoke` took 30 s, and voided grants issued after it began |
 | [map-held-by-one-holder-is-lost](map-held-by-one-holder-is-lost.md) | One lost disk could undo a change that a vacated bridge had helped to allow |
 | [map-names-no-holder](map-names-no-holder.md) | A shard was out of reach for good once the map named none of its holders |
 | [maps-erase-misses-force-of-finished-shard](maps-erase-misses-force-of-finished-shard.md) | `erase` succeeded though a shard that it had finished was forced meanwhile |
 | [maps-midrefill-force-drops-deletion](maps-midrefill-force-drops-deletion.md) | After a force from a seat in mid-refill, a deletion could never be delivered |
 | [maps-reused-epoch-skips-erasure](maps-reused-epoch-skips-erasure.md) | A force that was given up took its erasures with it |
 | [maps-thawed-leader-outlives-erasure](maps-thawed-leader-outlives-erasure.md) | A force from a thawed leader saved posts that a user made after being revoked and erased |
+| [mending-brings-back-swept-records](mending-brings-back-swept-records.md) | A mending brought expired records back to the disk |
 | [move-and-rollback-lose-message](move-and-rollback-lose-message.md) | A move and one host that went back lost an acknowledged message |
 | [network-made-again-with-old-key](network-made-again-with-old-key.md) | A network that is made again with its old key takes over the old one's retention |
 | [notes-read-only-are-not-read](notes-read-only-are-not-read.md) | Notes that had become read-only were not read |
@@ -342,12 +370,16 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [operator-empty-seat-keeps-damaged-data](operator-empty-seat-keeps-damaged-data.md) | A bridge that had started afresh with a map from before a force never deleted damaged data |
 | [operator-erase-crawls-in-limited-channel](operator-erase-crawls-in-limited-channel.md) | `erase` went at the pace of a channel's own limit, and used it up |
 | [operator-erase-held-to-user-limit](operator-erase-held-to-user-limit.md) | `erase` was held to one user's limit of posts, and to a flooded channel's bytes |
+| [operator-erasure-dated-ahead-deletes-later-posts](operator-erasure-dated-ahead-deletes-later-posts.md) | An `erase` under clocks that were ahead made a later force delete the user's new posts |
 | [operator-expiring-deletions-stall-shard](operator-expiring-deletions-stall-shard.md) | Under retention, moving seats multiplied an expired tombstone until the shard stalled |
 | [operator-follow-leaves-out-half-copied-shard](operator-follow-leaves-out-half-copied-shard.md) | `backup --follow` let you leave out a half-copied shard |
+| [operator-follow-ready-with-missing-table](operator-follow-ready-with-missing-table.md) | A following backup that had lost a table's file stayed ready |
 | [operator-force-chooses-between-histories](operator-force-chooses-between-histories.md) | Beside doubts, a force chose between two histories |
+| [operator-force-gives-up-what-a-damaged-seat-can-read](operator-force-gives-up-what-a-damaged-seat-can-read.md) | A force gave up messages that another damaged seat could read |
 | [operator-force-goes-on-without-revocations](operator-force-goes-on-without-revocations.md) | A force that could not give the folder's revocations or erasures went on |
 | [operator-fork-trusts-retired-key](operator-fork-trusts-retired-key.md) | Bridges that knew of a fork went on trusting a key that the other side had retired |
 | [operator-healing-overrides-replace](operator-healing-overrides-replace.md) | Healing overrode `network replace`, which then failed |
+| [operator-healing-reseats-bridge-being-replaced](operator-healing-reseats-bridge-being-replaced.md) | Healing gave seats back to a bridge that `network replace` was about to retire |
 | [operator-interrupted-change-stays-pending](operator-interrupted-change-stays-pending.md) | An interrupted change of the map stayed pending unseen, and `rebalance` then reported success |
 | [operator-move-beside-full-disk-stalls](operator-move-beside-full-disk-stalls.md) | With one bridge's disk full, `rebalance` moved a sound seat and stalled the shard |
 | [operator-old-backup-changes-counts](operator-old-backup-changes-counts.md) | Restoring a backup from before the upgrade gave the same `seq` another count of posts |
@@ -369,7 +401,9 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [operator-restored-copy-acks-unwritten-posts](operator-restored-copy-acks-unwritten-posts.md) | A restored copy that was ahead of its shard acknowledged posts that it never wrote |
 | [operator-revoke-prefix-bans-nothing](operator-revoke-prefix-bans-nothing.md) | `revoke --channel 'club/*'` succeeded and left the user in every club |
 | [operator-revoke-skips-running-shard](operator-revoke-skips-running-shard.md) | `revoke` succeeded while a running shard had not saved it, and the user went on posting there |
+| [operator-rollback-undoes-noted-erasure](operator-rollback-undoes-noted-erasure.md) | After an unseen rollback, an erased user's text was back, and `network check` passed |
 | [operator-seatless-backup-succeeds](operator-seatless-backup-succeeds.md) | `backup` of a bridge without seats said "backed up" |
+| [operator-second-replace-succeeds-for-wrong-bridge](operator-second-replace-succeeds-for-wrong-bridge.md) | The loser of two `network replace` commands exited 0, though its bridge got no seat |
 | [operator-stop-waits-for-backup](operator-stop-waits-for-backup.md) | A bridge that was stopped during a backup stayed until the copy ended |
 | [ops-check-skips-erasures-beside-a-fault](ops-check-skips-erasures-beside-a-fault.md) | `network check` repeated no erasures while anything else was at fault |
 | [ops-erasure-note-blocks-upgrade](ops-erasure-note-blocks-upgrade.md) | After `erase` and a force on bridges of 0.4.0, `network check` blocked the upgrade |
@@ -386,6 +420,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [peers-tail-burst-delays-live](peers-tail-burst-delays-live.md) | A burst in many shards made a tailing peer's live messages 9 to 12 s late at 2 Mbit/s |
 | [peers-ts-pause-triples-picture](peers-ts-pause-triples-picture.md) | On a slow uplink with a large buffer, TypeScript sends an album's first picture three times |
 | [phones-K4-order-across-restart](phones-K4-order-across-restart.md) | A TypeScript client's post was saved behind one of its next run |
+| [phones-busy-channel-hides-deaf-bridge](phones-busy-channel-hides-deaf-bridge.md) | Live messages of over 8 KiB hid a deaf bridge |
 | [phones-cancel-in-listener-publishes](phones-cancel-in-listener-publishes.md) | A post that was cancelled from the `post` listener was published, and the next one was never sent |
 | [phones-cancel-keeps-slow-mode-wait](phones-cancel-keeps-slow-mode-wait.md) | What was behind a cancelled post sat out that post's whole wait |
 | [phones-cancel-then-close](phones-cancel-then-close.md) | `cancel` followed at once by `close` was rejected as `closed`, yet removed the post |
@@ -396,6 +431,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [phones-full-disk-cancel-lands-behind](phones-full-disk-cancel-lands-behind.md) | A post that was cancelled on a full disk was published by the next start, behind later posts |
 | [phones-full-disk-repeats-events](phones-full-disk-repeats-events.md) | After a moment of full disk, subscribing again repeated messages |
 | [phones-history-before-lost-message](phones-history-before-lost-message.md) | After a restore, `history({ before: message })` returned messages that were saved after that message |
+| [phones-many-subscriptions-hold-picture](phones-many-subscriptions-hold-picture.md) | With 2,000 subscriptions, a post of 10 KB waited 9 s after each connection |
 | [phones-resubscribe-in-handler-hangs](phones-resubscribe-in-handler-hangs.md) | A handler that closed its subscription, subscribed again and awaited `ready` hung its channel |
 | [phones-rollback-delivers-lost-messages](phones-rollback-delivers-lost-messages.md) | After a rollback's `reset`, the TypeScript client delivered lost messages in place of the real ones |
 | [phones-rollback-stale-head](phones-rollback-stale-head.md) | After a rollback, a running TypeScript client stored no messages and read in an endless loop |
@@ -405,6 +441,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [phones-watch-silent-on-deaf-bridge](phones-watch-silent-on-deaf-bridge.md) | A channel that was added on a deaf bridge got no event for 35 s |
 | [purge-costs-other-messages](purge-costs-other-messages.md) | Purging a `damaged-N` folder cost messages that nobody had deleted |
 | [purged-salt-lets-failed-send-pass](purged-salt-lets-failed-send-pass.md) | A send that had failed could pass in the replay of a purged folder |
+| [queued-reads-fail-behind-empty-answers](queued-reads-fail-behind-empty-answers.md) | Reads that waited for a place failed while others were being answered |
 | [quiet-bridge-stalls-behind-vanished-callers](quiet-bridge-stalls-behind-vanished-callers.md) | A quiet bridge holds all writes and handshakes behind peers that acknowledge nothing |
 | [read-fails-in-two-elections](read-fails-in-two-elections.md) | A read of several shards failed for one that elected twice |
 | [read-waits-for-a-cut-off-bridges-beat](read-waits-for-a-cut-off-bridges-beat.md) | A read took over 2.5 s on a bridge that was cut off from the others |
@@ -431,6 +468,8 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [record-force-breaks-complete-until](record-force-breaks-complete-until.md) | After a force, a message could appear before a `complete_until`, and a reader by time missed it |
 | [record-force-of-running-shard-loses-acks](record-force-of-running-shard-loses-acks.md) | A force of a running shard lost acknowledged posts that its other survivors had |
 | [record-grant-added-twice-never-denied](record-grant-added-twice-never-denied.md) | A revoked user was never denied if the callback's grant had also been added |
+| [record-late-goodbye-denies-renewed-peer](record-late-goodbye-denies-renewed-peer.md) | A goodbye for an old grant ended the subscriptions of a peer that had renewed |
+| [record-pauses-set-retention-back](record-pauses-set-retention-back.md) | Each short pause of a bridge set a quiet shard's retention back |
 | [record-reconnect-pushes-out-added-grants](record-reconnect-pushes-out-added-grants.md) | After a reconnection, renewals pushed added grants off the link |
 | [record-restore-backdates-erasure](record-restore-backdates-erasure.md) | A restore saved an erasure's deletions in the past |
 | [record-restore-brings-back-expired](record-restore-brings-back-expired.md) | A restore served expired messages again, for as long as the backup was old |
@@ -446,27 +485,44 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [recovery-fork-drops-added-issuer](recovery-fork-drops-added-issuer.md) | A fork of the map locks out the users of an issuer that an older release had added |
 | [recovery-older-map-wrong-port](recovery-older-map-wrong-port.md) | A bridge that is given an older map listens at that map's port |
 | [recovery-stale-force-goes-out-unasked](recovery-stale-force-goes-out-unasked.md) | A force that had reached no bridge went out later, unnamed, and lost messages that were saved since |
+| [refill-damage-costs-the-store](refill-damage-costs-the-store.md) | Under retention, damage in a refill cost the bridge all its data |
 | [refounded-epoch-reuses-term](refounded-epoch-reuses-term.md) | An epoch that was begun again could use a term twice |
+| [regress-far-cut-late-with-jitter](regress-far-cut-late-with-jitter.md) | After a route grew longer, cutting one bridge off made deliveries late |
 | [relays-make-a-peer-rest](relays-make-a-peer-rest.md) | Two parents that lie about their clocks can make a peer rest |
 | [relays-miss-a-late-ban](relays-miss-a-late-ban.md) | Relays were not told of a late ban, or forgot a ban before its user's tickets ended |
 | [repeated-force-loses-last-posts](repeated-force-loses-last-posts.md) | A repeated force gave up the last posts of a running shard, and a preview called some lost that were not |
 | [replace-waits-for-a-purges-rest](replace-waits-for-a-purges-rest.md) | A purge that had waited for its disk put the next off by up to two minutes |
 | [reports-expired-posts-stay-unread](reports-expired-posts-stay-unread.md) | The chat page could not clear the count of posts that had expired |
+| [reports-gateway-frame-limit-jams-client](reports-gateway-frame-limit-jams-client.md) | Behind a gateway with a frame limit, one large post jammed a TypeScript client |
+| [reports-healing-strands-browsers](reports-healing-strands-browsers.md) | Healing left a shard one bridge that browsers could reach |
 | [reports-idle-hung-disk-passes-safe-to-stop](reports-idle-hung-disk-passes-safe-to-stop.md) | `/safe-to-stop` said 200 beside a hung disk in a quiet shard |
+| [reports-next-server-never-connects](reports-next-server-never-connects.md) | In a Next.js 15 production build, the client never connected from the server |
+| [reports-nginx-recipe-refuses-post](reports-nginx-recipe-refuses-post.md) | Behind the documented nginx recipe, a page's `POST /v1/events` was refused as foreign |
+| [reports-node-far-dual-stack-never-connects](reports-node-far-dual-stack-never-connects.md) | Under Node, a far client with only IPv4 never reached bridges that have both families |
+| [reports-partial-webcrypto-cannot-open](reports-partial-webcrypto-cannot-open.md) | With a `crypto.subtle` that lacks Ed25519, the client could not open |
+| [reports-polyfill-cannot-resume](reports-polyfill-cannot-resume.md) | With `event-source-polyfill`, a stream ended for good at its first reconnection |
 | [reports-scratch-map-undoes-changes](reports-scratch-map-undoes-changes.md) | Bridges whose map's folder did not last went back to an old map |
 | [restart-beside-vacancy-takes-slow-clock](restart-beside-vacancy-takes-slow-clock.md) | One slow clock could set a shard's time after a restart beside a vacant seat |
 | [restore-change-keeps-check-from-revoking](restore-change-keeps-check-from-revoking.md) | A change of the map kept the first check from giving its folder's revocations |
 | [restore-repeated-force-resets-too-far](restore-repeated-force-resets-too-far.md) | After a restore's force was cut short and repeated, a reader is reset to its channel's start |
 | [restore-trace-damages-older-seat](restore-trace-damages-older-seat.md) | A trace made a seat of an earlier release set its sound database aside |
 | [restore-trace-leaves-text-in-former-seat](restore-trace-leaves-text-in-former-seat.md) | A former seat kept deleted text of which it had only the trace |
+| [reused-key-holds-later-posts](reused-key-holds-later-posts.md) | A reused key with a lost attempt held a TypeScript sender's later posts for 15 s |
 | [review-drain-ignores-sigint](review-drain-ignores-sigint.md) | A draining bridge ignored SIGINT, if a script had started it in the background |
 | [review-failed-sync-in-copy-hangs-bridge](review-failed-sync-in-copy-hangs-bridge.md) | A sync that failed during a copy hung the bridge for good |
 | [review-lost-syn-ack-freezes-bridge](review-lost-syn-ack-freezes-bridge.md) | One caller's lost SYN-ACK later stopped all of a bridge's writes |
 | [review-upgrade-with-spare-exits](review-upgrade-with-spare-exits.md) | A bridge with a spare exited at its first start after the upgrade |
+| [seats-half-copy-counts-against-spare](seats-half-copy-counts-against-spare.md) | A spare that restarted in mid-copy was never chosen again |
+| [seats-healing-picks-unmovable-seat](seats-healing-picks-unmovable-seat.md) | Beside a full disk, healing picked a seat that could not move |
+| [seats-healing-undoes-hand-move](seats-healing-undoes-hand-move.md) | Healing moved a seat that the operator had placed by hand |
+| [seats-mostly-frozen-holder-keeps-seat](seats-mostly-frozen-holder-keeps-seat.md) | A holder that was frozen nearly all the time kept its seat |
 | [seats-power-cut-in-restart-voids-sound-store](seats-power-cut-in-restart-voids-sound-store.md) | A power cut during a restart made a sound database pass for damaged |
 | [seats-remove-newcomer-crashes-bridges](seats-remove-newcomer-crashes-bridges.md) | Retiring a spare that healing was copying to crashed the other bridges |
 | [seats-rollback-skips-bridge-added-since](seats-rollback-skips-bridge-added-since.md) | Hosts that went back to before a bridge was added ignored its mark |
+| [seats-slow-follower-vacated-for-ever](seats-slow-follower-vacated-for-ever.md) | A follower behind a narrow link lost its seat every 2 s, and never caught up |
 | [seats-status-forgets-healed-holders](seats-status-forgets-healed-holders.md) | With a healed shard's holders down, `status` named the wrong bridges |
+| [seats-stuck-copy-blocks-healing](seats-stuck-copy-blocks-healing.md) | Healing never gave up a newcomer whose copy was stuck |
+| [seats-unreachable-holder-never-vacated](seats-unreachable-holder-never-vacated.md) | A holder with a shut port or a hung disk kept its seat |
 | [second-force-accepts-vacated-copy](second-force-accepts-vacated-copy.md) | After a force was cut short, the next accepted a vacated bridge's old copy |
 | [senders-delete-key-collides](senders-delete-key-collides.md) | A post under the key `delete ID` kept its user from deleting that message |
 | [senders-failed-owner-write-strands-posts](senders-failed-owner-write-strands-posts.md) | One failed write at a device's first start stranded its later posts, and left the storage to any user |
@@ -477,6 +533,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [sends-reused-key-hangs-in-quiet-shard](sends-reused-key-hangs-in-quiet-shard.md) | A reused key held up its channel for as long as the shard was quiet |
 | [sends-watch-appeal-panics](sends-watch-appeal-panics.md) | A Go peer panicked when it asked again for several denied channels of a watch |
 | [shard-goes-on-after-two-emptied-disks](shard-goes-on-after-two-emptied-disks.md) | A shard went on after two of its disks were emptied |
+| [slow-link-fails-over](slow-link-fails-over.md) | Behind a burst of live messages, a TypeScript client on a slow link left a sound bridge |
 | [slow-newcomer-replaces-sound-holder](slow-newcomer-replaces-sound-holder.md) | A newcomer that was too slow for the load replaced a sound holder |
 | [spare-drain-finds-no-heir](spare-drain-finds-no-heir.md) | A drain found no heir beside a sound first seat |
 | [spare-fills-disk-refill-never-ends](spare-fills-disk-refill-never-ends.md) | A spare took the room that the refill needed, so a forced shard stayed stalled |
@@ -539,11 +596,13 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [typescript-false-locked](typescript-false-locked.md) | `IndexedDbStorage.open` said "open in another tab" when the page was only busy for 2 s |
 | [typescript-forget-keeps-disk](typescript-forget-keeps-disk.md) | After `forget`, a `FileStorage` took 91 times what it held |
 | [typescript-full-disk-never-frees](typescript-full-disk-never-frees.md) | A `FileStorage` that had filled its own disk never recovered |
+| [typescript-guest-leaves-before-map](typescript-guest-leaves-before-map.md) | A TypeScript guest hung up before the answer to its map |
 | [typescript-history-fails-on-slow-link](typescript-history-fails-on-slow-link.md) | On a slow link, `history` failed with "no answer" while the answer was arriving |
 | [typescript-indexeddb-cut-off-request](typescript-indexeddb-cut-off-request.md) | A read or write failed if the browser closed its connection meanwhile |
 | [typescript-indexeddb-half-commit](typescript-indexeddb-half-commit.md) | A failed IndexedDB write could commit its first changes |
 | [typescript-reads-fail-behind-pages](typescript-reads-fail-behind-pages.md) | In TypeScript, screenfuls that queue on a slow link fail while pages arrive |
 | [typescript-rejected-send-is-published](typescript-rejected-send-is-published.md) | A post that `send` had rejected for a full disk was published at the next start |
+| [typescript-restart-forgets-maybe-saved](typescript-restart-forgets-maybe-saved.md) | After a restart, cancelling the repeat of a post that may be saved answered `cancelled` |
 | [typescript-silent-subscription](typescript-silent-subscription.md) | A subscription that had caught up never got `stalled` |
 | [typescript-slow-handler-holds-others](typescript-slow-handler-holds-others.md) | One channel's slow handler held back other channels for as long as its own catch-up took |
 | [typescript-stored-then-subscribe-skips](typescript-stored-then-subscribe-skips.md) | `stored` and then `subscribe` skipped a message if the channel had just been closed while its handler ran |
@@ -557,6 +616,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [watch-N13-banned-typescript-watch-never-ends](watch-N13-banned-typescript-watch-never-ends.md) | A banned TypeScript user's watch never ended |
 | [watch-N8-head-goes-back](watch-N8-head-goes-back.md) | After a bridge froze, a watched head went back, or a first head was old |
 | [watch-N9-force-hides-unread-posts](watch-N9-force-hides-unread-posts.md) | After a force, a watch counted unread posts as none |
+| [watch-deletion-stalls-reads](watch-deletion-stalls-reads.md) | Deletions during a read stopped a catch-up for 30 s |
 | [watch-expired-preview-returns](watch-expired-preview-returns.md) | A longer retention brought an expired post's preview back |
 | [watch-go-busy-channel-starves-others](watch-go-busy-channel-starves-others.md) | A slow Go watcher heard only of its busiest channel |
 | [watch-go-denied-while-backend-grants](watch-go-denied-while-backend-grants.md) | A Go watch was denied a channel that the backend went on granting |
@@ -565,5 +625,6 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [watch-preview-outlives-late-cutoff](watch-preview-outlives-late-cutoff.md) | A post that expired just as the retention grew kept its preview |
 | [watch-quiet-phone-late-head](watch-quiet-phone-late-head.md) | Any frame prolonged a quiet phone's wait for a beat |
 | [watch-repeated-add-starves-heads](watch-repeated-add-starves-heads.md) | Adding a watched channel again kept its heads away |
+| [watches-head-goes-back-without-reset](watches-head-goes-back-without-reset.md) | A watched head goes back without a reset if a later marker comes first |
 | [watches-many-markers-stall-sidebar](watches-many-markers-stall-sidebar.md) | A Go or HTTP watch checked each stored marker with a read of its own |
 | [watches-slow-reader-misses-reset](watches-slow-reader-misses-reset.md) | A slow watcher got no reset for a marker that was lost after its check |
