@@ -23,6 +23,7 @@ Only those with a linked entry can have a test that is expected to fail, and the
 - [watches-K8-restore-after-rollback-resets-too-little](bugs/watches-K8-restore-after-rollback-resets-too-little.md), restoring what an unnoticed rollback lost resets readers too little, if it is restored on all three holders.
 - The posts that are saved again can include [a failed one](bugs/force-follower-keeps-back-last-posts.md), or [a revoked user's](bugs/force-drops-post-under-later-grant.md).
 - What is left of [K2](bugs/K2.md), [K3](bugs/K3.md), [K4](bugs/K4.md), [K6](bugs/K6.md) and [K7](bugs/K7.md). A second reader named a fix to try for each.
+- A repeated `network replace` can [succeed for another successor](bugs/operator-second-replace-succeeds-for-wrong-bridge.md) that has seats of its own.
 - With only two bridges running, [a paused leader misdates posts](bugs/clocks-paused-leader-still-misdates.md).
 
 ## Access and deleted text

@@ -102,7 +102,7 @@ func moveAll(from, to string) Edit {
 		}
 		for _, shard := range m.ShardsOf(from) {
 			if err := (Move{Shard: shard, From: from, To: to}).Apply(m); err != nil {
-				return err
+				return fmt.Errorf("%w: first give %s's seat there to another bridge with `shardline network move`", err, from)
 			}
 		}
 		m.SetLeaving(m.Named(from).Key, true)

@@ -132,5 +132,10 @@ func TestAReplaceDoesNotTakeAnothersMovesForItsOwn(t *testing.T) {
 	if err == nil || !strings.Contains(err.Error(), "another command has changed the map") {
 		t.Fatalf("it gave %v", err)
 	}
+	for _, names := range [][2]string{{"bridge-2", "bridge-4"}, {"bridge-4", "bridge-4"}} {
+		if first.ReplaceBridge(t.Context(), names[0], names[1], quietly) == nil {
+			t.Fatalf("%s was retired, and %s has none of its seats", names[0], names[1])
+		}
+	}
 	check(t, folderOf(t, running).ReplaceBridge(t.Context(), "bridge-2", "bridge-3", quietly))
 }

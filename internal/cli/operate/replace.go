@@ -20,6 +20,9 @@ var errReseated = errors.New("it has been given a seat again")
 // ReplaceBridge gives all of a bridge's seats to another, and retires its key. A retired bridge cannot
 // run, so one that answers first gets the time to delete its copy of the messages.
 func (n *Network) ReplaceBridge(ctx context.Context, old, successor string, say func(string)) error {
+	if old == successor {
+		return fmt.Errorf("%q cannot replace itself", old)
+	}
 	opened := n.Map
 	survey, err := n.Survey(ctx, "")
 	if err != nil {
@@ -32,7 +35,7 @@ func (n *Network) ReplaceBridge(ctx context.Context, old, successor string, say 
 		return n.withNewsSince(opened, err)
 	}
 	if n.givenToAnother(opened, *n.Map.Named(old), successor) {
-		return n.withNewsSince(opened, fmt.Errorf("nothing was changed: %q is already being replaced, and not by %q", old, successor))
+		return n.withNewsSince(opened, fmt.Errorf("nothing was changed: %q is already being replaced, and not by %q: finish that with its successor, or with `network remove`", old, successor))
 	}
 	deleted := false
 	if survey.Of(old).Status == nil {
@@ -46,12 +49,12 @@ func (n *Network) ReplaceBridge(ctx context.Context, old, successor string, say 
 	return err
 }
 
-// givenToAnother reports whether a replace that the folder had not seen has taken a bridge's seats, and given the successor none of them.
+// givenToAnother reports whether an earlier replace has taken a bridge's seats, and given the successor none of them.
 func (n *Network) givenToAnother(opened *netmap.Map, old netmap.Bridge, successor string) bool {
 	had := opened.ShardsOf(old.Name)
 	// Healing may have given it seats of which the folder knows nothing.
 	inherited := func(shard uint32) bool { return len(had) == 0 || slices.Contains(had, shard) }
-	return n.Map.IsLeaving(old.Key) && !opened.IsLeaving(old.Key) && !slices.ContainsFunc(n.Map.ShardsOf(successor), inherited)
+	return n.Map.IsLeaving(old.Key) && !slices.ContainsFunc(n.Map.ShardsOf(successor), inherited)
 }
 
 func (n *Network) replaceRunning(ctx context.Context, survey Survey, old netmap.Bridge, successor string, say func(string)) (deleted bool, err error) {
