@@ -35,6 +35,7 @@ Only those with a linked entry can have a test that is expected to fail, and the
 - [lead-status-disarms-old-folder-guard](bugs/lead-status-disarms-old-folder-guard.md), after `status`, an old list of issuers drops a colleague's without `--yes`.
 - [restore-trace-misses-first-copy-of-retry](bugs/restore-trace-misses-first-copy-of-retry.md), an expired deletion does not cover the first copy of a retried post.
 - A bridge with an old map [denies a link that is open](bugs/bans-stale-bridge-denies-an-open-link.md), a dropped issuer's ban can [last through a forgetful holder](bugs/bans-dropped-issuer-lasts-through-forgetful-holder.md), and [read-only notes confirm a drop](bugs/bans-read-only-notes-confirm-a-drop.md).
+- An unseen rollback [undoes an erasure](bugs/operator-rollback-undoes-noted-erasure.md) that the folder has noted.
 - What is left of [K13](bugs/K13.md) on a bridge that runs: behind a backup's copy to another disk, on a full or refilling bridge, in a very large `damaged-N` folder, and in a spare's damaged table.
 
 ## Stalls

@@ -21,7 +21,7 @@ func (b *Bridge) erase(l *link.Link, mandated bool, rights access.Rights, order 
 	case !vouched && !b.inForce(rights).MayErase(now.UnixMilli()):
 		return wire.Problemf(wire.Code_CODE_DENIED, "erasing a user needs an operator's grant that moderates every channel")
 	case len(order.Known) > 0:
-		l.Send(&wire.Erased{Problem: b.host.RepeatErasures(order.Known...)})
+		l.Send(&wire.Erased{Problem: b.host.AddErasures(order.Known...)})
 	default:
 		l.Send(b.host.Erase(b.hub.Context(), rights.User, order))
 	}

@@ -1,15 +1,15 @@
-# After an unseen rollback, an erased user's text was back, and `network check` passed
+# After an unseen rollback, an erased user's text is back, and `network check` passes
 
-**State:** fixed
+**State:** partly fixed
 
 **Found** by a model-run tester, who started three hosts from snapshots older than an `erase`.
 
 **Cause.** The check repeated the folder's erasures and revocations only after a force.
 
-**Fix.** It always repeats them. A leader that lacks an erasure of its own epoch carries it out again. The text is served until that check, since no bridge can know of the rollback.
+**Fix.** It now always repeats the revocations. That costs one leader a write for each.
 
-**Not taken.** Seats could carry out every erasure of their own epoch. One that an earlier release had [dated ahead](operator-erasure-dated-ahead-deletes-later-posts.md) would then delete later posts with no force at all.
+**What failed** (fc323002). A leader that lacked an erasure of its own epoch carried it out again. A second model-run tester showed that this deletes the user's new posts, if the clocks went back with the snapshots or were ahead at the erasure. That loss is worse, so it was undone.
 
-**Cost.** Each check costs the leaders a write for the erasures, and one of them a write for each of the folder's revocations.
+**Left.** The erased text stays until the operator runs `erase` again, or forces the shard. The folder could note the IDs that the erasure deleted, in place of a time. That is untried.
 
-**Test.** `TestACheckRepeatsTheNotesThatAnUnseenRollbackHasUndone`, which failed first.
+**Tests.** `TestACheckRepeatsARevocationThatAnUnseenRollbackHasUndone`. `TestACheckRepeatsAnErasureThatAnUnseenRollbackHasUndone` is expected to fail.

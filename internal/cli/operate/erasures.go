@@ -49,9 +49,9 @@ func (e erasure) replaces(other erasure) bool {
 		e.ThroughMs >= other.ThroughMs && (e.Epoch >= other.Epoch || e.Undone || other.Undone)
 }
 
-// due reports whether the shard may have the messages back, by a force or a rollback.
+// due reports whether the shard may have the messages back.
 func (e erasure) due(m *netmap.Map) bool {
-	return int(e.Shard) < len(m.Shards) && (e.Undone || e.Epoch <= m.Shards[e.Shard].Epoch)
+	return int(e.Shard) < len(m.Shards) && (e.Undone || e.Epoch < m.Shards[e.Shard].Epoch)
 }
 
 // encode gives one of an epoch that was given up an epoch that no shard has, so that it counts in every other.

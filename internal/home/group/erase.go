@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/home/admit"
@@ -56,48 +55,18 @@ func (s *seat) noteErasure(ctx context.Context, erasure *wire.Erasure) *wire.Pro
 	if _, problem := s.await(ctx, erasure.ThroughMs+1, confirmTime); problem != nil {
 		return problem
 	}
-	return s.host.addErasures(erasure)
+	return s.host.AddErasures(erasure)
 }
 
-// RepeatErasures takes erasures that were done before.
-func (h *Host) RepeatErasures(erasures ...*wire.Erasure) *wire.Problem {
-	all := slices.Clone(erasures)
-	for _, e := range erasures {
-		if s := h.seat(e.Shard); s != nil && s.hasLost(e) {
-			// A seat carries out only the erasures of other epochs.
-			all = append(all, &wire.Erasure{User: e.User, Shard: e.Shard, Epoch: min(e.Epoch+1, chain.MaxEpoch), ThroughMs: e.ThroughMs})
-		}
-	}
-	return h.addErasures(all...)
-}
-
-// hasLost reports whether this seat leads an erasure's own epoch without knowing of it, as after a rollback.
-func (s *seat) hasLost(e *wire.Erasure) bool {
-	if status := s.status(); !status.leads || status.Epoch != e.Epoch || chain.CheckName("user name", e.User) != nil {
-		return false
-	}
-	var known []apply.Tombstone
-	given := tombstoneOf(e)
-	problem := s.read(e.Epoch, func() (err error) {
-		known, err = s.disk.Tombstones(given.Name())
-		return err
-	})
-	return problem == nil && !slices.ContainsFunc(known, func(t apply.Tombstone) bool { return t.Reaches(given.Message.ID()) })
-}
-
-func tombstoneOf(e *wire.Erasure) apply.Tombstone {
-	_, through := chain.StampsIn(e.ThroughMs)
-	return apply.NewErasure(e.User, chain.NewID(through, e.Shard, e.Epoch, 0))
-}
-
-// addErasures puts erasures in the bridge's sets of deletions, with a sync. They cover the posts that a force brings back.
-func (h *Host) addErasures(erasures ...*wire.Erasure) *wire.Problem {
+// AddErasures puts erasures in the bridge's sets of deletions, with a sync. They cover the posts that a force brings back.
+func (h *Host) AddErasures(erasures ...*wire.Erasure) *wire.Problem {
 	byShard := map[uint32][]apply.Tombstone{}
 	for _, e := range erasures {
 		if int(e.Shard) >= len(h.netmap.Load().Shards) || e.Epoch > chain.MaxEpoch || e.ThroughMs < 0 || chain.CheckName("user name", e.User) != nil {
 			return wire.Problemf(wire.Code_CODE_INVALID, "an erasure names no user, time or shard of this network")
 		}
-		byShard[e.Shard] = append(byShard[e.Shard], tombstoneOf(e))
+		_, through := chain.StampsIn(e.ThroughMs)
+		byShard[e.Shard] = append(byShard[e.Shard], apply.NewErasure(e.User, chain.NewID(through, e.Shard, e.Epoch, 0)))
 	}
 	err := h.withOpenStore(func(s *store.Store) (err error) {
 		for shard, tombstones := range byShard {
