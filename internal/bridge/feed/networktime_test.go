@@ -82,3 +82,26 @@ func TestOneHomeThatLeapsEndsNoGrantAndIsStillRead(t *testing.T) {
 		}
 	}
 }
+
+func TestStampsThatAreAheadHideNoPause(t *testing.T) {
+	n, b := timedNetwork()
+	home := n.netmap.Home("club")
+	clocks := &n.clocks[home]
+	withheld := func() bool {
+		defer b.arm()
+		return b.CheckDate(b.time(), home, n.stamp(home).UnixMilli()) != nil
+	}
+	clocks.stamps += time.Hour
+	withheld()
+	for range 60 {
+		// They run at half speed while they are ahead.
+		clocks.stamps -= time.Second / 2
+		if n.run(time.Second); withheld() {
+			t.Fatal("a lead that is known begins another recount")
+		}
+	}
+	n.leap(12 * time.Second)
+	if clocks.stamps -= 6 * time.Second; !withheld() {
+		t.Errorf("grants are judged by a time that is %v behind", b.behindBy(home))
+	}
+}

@@ -70,6 +70,8 @@ type Reader struct {
 	// clock is network time less the driver's.
 	clock   time.Duration
 	recount recount
+	// reviewedAt is when the homes' times were last compared.
+	reviewedAt time.Duration
 
 	gauge   surge.Gauge
 	gaugeAt time.Duration
