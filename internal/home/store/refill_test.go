@@ -124,3 +124,43 @@ func TestARefillsReceiverHoldsOnlyAPageOfMarks(t *testing.T) {
 		t.Skipf("expected to fail: one batch holds all %d marks", len(marks))
 	}
 }
+
+func TestARefillsSenderWritesNothingToAFullDisk(t *testing.T) {
+	t.Parallel()
+	leader, refilled := open(t, diskWithoutRoom{vfs.NewMem()}, "/data"), open(t, vfs.NewMem(), "/data")
+	for i := range uint64(100) {
+		leader.commit(slowEntry(i+1, fmt.Sprint("dm/", i), 0))
+	}
+	refill := leader.refillInGroups(8, func(name string, run chain.Run) error { return refilled.Stage(0, name, run) })
+	defer refill.Close()
+	view := must(leader.View())
+	defer view.Close()
+	ok(refilled.Advance(&savepb.Manifest{Progress: view.Progress, Marks: must(refill.Finish(view))}, &savepb.Hard{BaseIndex: view.Progress.Index}))
+	if refilled.wantSameMessages(t, leader); refill.theirs.file != nil {
+		t.Error("the sender began a scratch file on a full disk")
+	}
+}
+
+func TestARefillsSenderEndsAGroupBeforeItPlansTheNext(t *testing.T) {
+	t.Parallel()
+	const atOnce = 2
+	leader, names := open(t, vfs.NewMem(), "/data"), strings.Fields("a b c d e f g")
+	first := periodOf(stampOf(0)) + 1
+	leader.applySends(first.start(), names...)
+	leader.applySends((first + 1).start(), names...)
+	// A group goes period by period, so all its channels are begun before one ends.
+	begun, most := 0, 0
+	refill := leader.refillInGroups(atOnce, func(_ string, run chain.Run) error {
+		if run.After() == 0 {
+			begun++
+		} else {
+			begun--
+		}
+		most = max(most, begun)
+		return nil
+	})
+	defer refill.Close()
+	if ok(refill.Approach()); most != atOnce {
+		t.Errorf("%d channels were under way at once, in groups of %d", most, atOnce)
+	}
+}

@@ -59,16 +59,23 @@ func readStanding(from *bufio.Reader) (standing, error) {
 	return st, err
 }
 
-// standings is a list that is written once and then read in order. Beyond mostBytes it goes to a file without a name.
+// standings is a list that is written once and then read in order. Beyond mostBytes it goes to a file without a name, if the disk has room.
 type standings struct {
 	folder    *Folder
 	mostBytes int
 	file      vfs.File
 	unwritten []byte
+	// unspilt is how much of that found no room on the disk.
+	unspilt int
 }
 
 func (l *standings) add(st standing) (err error) {
-	if l.unwritten = st.appendTo(l.unwritten); len(l.unwritten) < l.mostBytes {
+	if l.unwritten = st.appendTo(l.unwritten); len(l.unwritten) < l.unspilt+l.mostBytes {
+		return nil
+	}
+	// A full disk is when its shards most need another copy, and its last room is for the log.
+	if freeBytes(l.folder.fs, l.folder.dir) < leastReserve {
+		l.unspilt = len(l.unwritten)
 		return nil
 	}
 	if l.file == nil {
@@ -80,7 +87,7 @@ func (l *standings) add(st standing) (err error) {
 	if err == nil {
 		_, err = l.file.Write(l.unwritten)
 	}
-	l.unwritten = l.unwritten[:0]
+	l.unwritten, l.unspilt = l.unwritten[:0], 0
 	return err
 }
 
