@@ -9,11 +9,15 @@
 **Fix.** The other holders tell the survivor their gaps in its roll call. If its copy ends inside one, that holder has a second history, which parted from it where the gap began. The epoch's end records that gap.
 A place from after the gap goes back to its start. That serves cursors, heads, bare IDs and tails alike, and no client changes.
 
-**Left.** If the copies replace the data of all three holders before the force, or the other two run 0.8.2, no seat tells of the second history, and its readers are still reset too little.
+A model-run tester then forced the second history before restoring the first, as `network check` advises. Readers were reset to 5 again, since only gaps of the copy's own epoch counted. Those of later epochs now count too.
+
+**Left.** Readers are still reset too little if the clocks went back too, so that the copy ends in no gap, or if a second rollback has lost their history. The tester showed both on real processes.
+If the copies replace the data of all three holders before the force, or the other two run 0.8.2, no seat tells of the second history, and its readers are still reset too little.
 A cursor could carry its home's last gaps, as it does its ends. That was not built: a live message brings no gaps, so a reader that stayed connected would carry old ones, and a bare ID carries none.
 The bridges outside the shard now hear the gaps too, so the force could ask them. That is untried.
 
 **Cost.** Store format 10, which rewrites nothing, but which older releases refuse. 20 bytes in the end of such an epoch, and up to 4 KiB in an answer to a force's roll call.
 
 **Tests.** `TestAForceBackToWhatARollbackLostResetsReadersToTheFork` runs real processes, and `TestARestoreOfWhatARollbackLostResetsAReaderToTheFork` has each kind of place.
+`TestASurvivorFindsTheForkThoughTheOtherHistoryHasBeenForcedSince` has the force in between.
 `TestARestoreResetsAReaderToTheForkThoughNoSeatHasItsHistory` is expected to fail.

@@ -63,11 +63,11 @@ func (h *history) differs(answer *savepb.Answer) bool {
 }
 
 // findFork returns the gap in which another holder's history lost the end of a survivor's copy, or zeros.
-// That history is about to be given up, and its readers must go back to where the two parted.
+// That history is about to be given up, and its readers must go back to where the two parted. Its gaps outlast its forces.
 func (rc *rollCall) findFork() (forked, replaced chain.Stamp) {
 	for _, answer := range rc.answers {
 		after, until := follow.Gaps(answer.GetGaps()).Around(chain.Stamp(rc.disk.progress.Stamp))
-		if until != 0 && answer.GapsEpoch == rc.disk.hard.Epoch && (replaced == 0 || after < forked) {
+		if until != 0 && answer.GapsEpoch >= rc.disk.hard.Epoch && (replaced == 0 || after < forked) {
 			forked, replaced = after, until
 		}
 	}
