@@ -9,13 +9,19 @@ import (
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
-// addedTicks is for how long a bridge that is new in the map is asked, and its mark held against the log.
+// addedTicks is for how long a bridge that is new in the map is heeded after its first answer.
 const addedTicks = 300
 
 // proofTicks are the times within that at which it is asked again, since its feed may show it the rollback only after its answer.
 var proofTicks = []int{10, 30, 100, 250}
 
 const keptTerms = 16
+
+type addedBridge struct {
+	key identity.Key
+	// ticks have passed since its first answer.
+	ticks int
+}
 
 // addedBridges makes up for a cold start whose map had gone back too, and so lacked some of the bridges with marks.
 // It asks each bridge that a later map adds. One that shows a rollback stops the seat, even if that has been cleared meanwhile.
@@ -30,9 +36,7 @@ type addedBridges struct {
 	roll    *rollCall
 	out     *Output
 
-	// keys are heeded until the tick until.
-	keys  []identity.Key
-	until int
+	heeded []addedBridge
 	// prover has shown that the epoch provenIn was rolled back.
 	prover   identity.Key
 	provenIn uint32
@@ -45,13 +49,13 @@ func (ab *addedBridges) noteMap(before []netmap.Bridge) {
 	if ab.cold.phase == warm {
 		return
 	}
-	known := len(ab.keys)
+	known := len(ab.heeded)
 	for _, bridge := range ab.members.layout.Bridges {
 		if !slices.ContainsFunc(before, func(listed netmap.Bridge) bool { return listed.Key == bridge.Key }) {
-			ab.keys, ab.until = append(ab.keys, bridge.Key), ab.pace.ticks+addedTicks
+			ab.heeded = append(ab.heeded, addedBridge{key: bridge.Key})
 		}
 	}
-	if len(ab.keys) > known && ab.roll.calling {
+	if len(ab.heeded) > known && ab.roll.calling {
 		ab.roll.forgetAnswers()
 		ab.cold.beginPoll()
 	}
@@ -59,7 +63,7 @@ func (ab *addedBridges) noteMap(before []netmap.Bridge) {
 
 // noteRollback takes a bridge's word that the epoch of its mark was rolled back.
 func (ab *addedBridges) noteRollback(from identity.Key, mark marks.Mark) {
-	if slices.Contains(ab.keys, from) {
+	if slices.ContainsFunc(ab.heeded, func(b addedBridge) bool { return b.key == from }) {
 		ab.prover, ab.provenIn = from, mark.Epoch
 	}
 }
@@ -74,16 +78,17 @@ func (ab *addedBridges) noteTerm() {
 
 func (ab *addedBridges) tick() {
 	ab.noteTerm()
-	if ab.pace.ticks > ab.until {
-		ab.keys = nil
-	}
-	for _, key := range ab.keys {
-		ab.poll.ask(key)
-		if slices.Contains(proofTicks, ab.pace.ticks-(ab.until-addedTicks)) {
+	ab.heeded = slices.DeleteFunc(ab.heeded, func(b addedBridge) bool { return b.ticks > addedTicks || ab.name(b.key) == "" })
+	for i, bridge := range ab.heeded {
+		key := bridge.key
+		if ab.poll.ask(key); bridge.ticks > 0 || ab.poll.asked[key].answered {
+			ab.heeded[i].ticks++
+		}
+		if slices.Contains(proofTicks, bridge.ticks) {
 			ab.poll.askForProof(key)
 		}
 		mark := ab.cold.told[key]
-		if ab.raft.node == nil || mark.Epoch != ab.members.layout.Epoch || ab.name(key) == "" {
+		if ab.raft.node == nil || mark.Epoch != ab.members.layout.Epoch {
 			continue
 		}
 		if ab.obstacle() == "" && (mark.Contradicts(ab.history.end().Mark) || slices.ContainsFunc(ab.terms, mark.Contradicts)) {

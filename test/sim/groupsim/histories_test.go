@@ -140,6 +140,20 @@ func TestAnAddedBridgeThatFindsItsProofAfterItsAnswerStillStopsTheShard(t *testi
 	})
 }
 
+func TestAnAddedBridgeStopsTheShardHoweverLongAfterItsMapItAnswers(t *testing.T) {
+	afterRollback(t, func(f forked) {
+		f.saveEverywhere(60)
+		f.d.crash()
+		f.addFourth(f.a, f.b, f.c)
+		f.run(time.Minute)
+		f.d.start()
+		f.run(5 * time.Second)
+		f.d.sawRollback = true
+		f.run(10 * time.Second)
+		f.never(time.Minute, "the shard goes on", f.hasLeader)
+	})
+}
+
 func TestNoNumberIsUsedAgainWhileAnAddedBridgeIsOutOfReach(t *testing.T) {
 	wentOn := false
 	afterRollback(t, func(f forked) { wentOn = f.runUntil(time.Minute, f.hasLeader) || wentOn })
