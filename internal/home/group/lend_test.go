@@ -1,7 +1,9 @@
 package group
 
 import (
+	"bytes"
 	"os"
+	"path/filepath"
 	"testing"
 )
 
@@ -18,13 +20,25 @@ func (c stalled) spoilBees(seqs ...int) {
 
 func (c stalled) setAside() { must(0, os.Rename(c.survivor.dir+"/db", c.survivor.dir+"/damaged-1")) }
 
+// setAsideWithoutLog deletes the files that still have dropped entries, from which a recovery could make the records again.
+func (c stalled) setAsideWithoutLog() {
+	c.setAside()
+	for _, name := range must(filepath.Glob(c.survivor.dir + "/damaged-1/0*")) {
+		data := must(os.ReadFile(name))
+		ofRecords := filepath.Ext(name) == ".sst" && bytes.Contains(data, c.ids["bees"][4][:])
+		if bytes.Contains(data, []byte("<bees 5>")) && !ofRecords {
+			must(0, os.Remove(name))
+		}
+	}
+}
+
 func TestAForceGivesUpNothingThatADamagedSeatCanRead(t *testing.T) {
 	t.Parallel()
 	for name, damage := range map[string]func(survivor, lender stalled){
 		"beside its bad block":      func(_, lender stalled) { lender.spoilBees(8) },
 		"between its bad blocks":    func(_, lender stalled) { lender.spoilBees(2, 8) },
 		"in its damaged data":       func(_, lender stalled) { lender.setAside() },
-		"when both have gone aside": func(survivor, lender stalled) { survivor.setAside(); lender.spoilBees(8); lender.setAside() },
+		"when both have gone aside": func(survivor, lender stalled) { survivor.setAsideWithoutLog(); lender.spoilBees(8); lender.setAside() },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
