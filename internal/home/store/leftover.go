@@ -40,19 +40,27 @@ func (s *Store) SetShardAside(m *netmap.Map, number uint32) (string, error) {
 }
 
 func (s *Store) linkAside(m *netmap.Map, number uint32, link func(dir string) error) (string, error) {
+	return s.fillNewAside(func(dir string) error {
+		epoch, _, err := s.Holds(number)
+		if err == nil {
+			err = link(dir)
+		}
+		if err != nil || epoch != m.Shards[number].Epoch {
+			return err
+		}
+		return s.folder.writeNote(dir, epochsName, epochsNote(m))
+	})
+}
+
+// fillNewAside flushes the database first, and leaves no folder if it fails.
+func (s *Store) fillNewAside(fill func(dir string) error) (string, error) {
 	s.linking.Lock()
 	defer s.linking.Unlock()
 	f := s.folder
 	aside := f.nextAside()
-	epoch, _, err := s.Holds(number)
+	err := errors.Join(s.db.Flush(), makeDurableDir(f.fs, aside))
 	if err == nil {
-		err = errors.Join(s.db.Flush(), makeDurableDir(f.fs, aside))
-	}
-	if err == nil {
-		err = link(aside)
-	}
-	if err == nil && epoch == m.Shards[number].Epoch {
-		err = f.writeNote(aside, epochsName, epochsNote(m))
+		err = fill(aside)
 	}
 	if err != nil {
 		return "", errors.Join(err, f.fs.RemoveAll(aside))

@@ -23,12 +23,7 @@ type Hole struct{ leg }
 
 // CheckTables reads at full speed every table that the shard needs, and returns those of its own that are damaged.
 func (s *Shard) CheckTables(ctx context.Context) ([]Rot, error) {
-	// Staged records are no part of the next epoch, and a salvage does not keep them.
-	s.changing.Lock()
-	s.chosen = true
-	err := s.dropStaged()
-	s.changing.Unlock()
-	if err = errors.Join(err, s.store.db.Flush()); err != nil {
+	if err := errors.Join(s.endRefill(), s.store.db.Flush()); err != nil {
 		return nil, err
 	}
 	tables, err := s.store.listTables()
