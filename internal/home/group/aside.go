@@ -70,7 +70,7 @@ func (h *Host) judgeAside(ctx context.Context, s *store.Store, m *netmap.Map, na
 	return proof, err
 }
 
-// shrinkAsides frees the room of the tables whose messages at least two other bridges have.
+// shrinkAsides makes room for a refill out of the tables whose messages at least two other bridges have.
 func (h *Host) shrinkAsides(ctx context.Context, s *store.Store, m *netmap.Map, names []string) (failures error) {
 	if err := checkMended(s); err != nil {
 		return err
@@ -79,8 +79,9 @@ func (h *Host) shrinkAsides(ctx context.Context, s *store.Store, m *netmap.Map, 
 		proof, err := h.judgeAside(ctx, s, m, name)
 		h.asideMu.Lock()
 		if tables := proof.provenTables(); err == nil && len(tables) > 0 && h.netmap.Load() == m {
-			h.config.Logger.Info("deleting damaged data that the other holders have, since the disk is short", "folder", name, "tables", len(tables))
-			err = h.folder.EraseAsideFiles(tables)
+			var deleted int
+			deleted, err = h.folder.Shed(tables)
+			h.config.Logger.Info("deleting damaged data that the other holders have, since the disk is short", "folder", name, "tables", deleted)
 		}
 		h.asideMu.Unlock()
 		failures = errors.Join(failures, err, proof.failure())

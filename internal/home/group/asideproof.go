@@ -18,7 +18,7 @@ const mostUnasked = 32 * store.MarksPerPage
 // asideProof is what the other holders have said of the messages in a damaged-N folder.
 type asideProof struct {
 	// tables are the files that have nothing but records of one shard.
-	tables map[uint32][]string
+	tables map[uint32][]store.AsideTable
 	// unproven says why, for each shard of which not every other holder has vouched for all.
 	unproven map[uint32]error
 	// unread is the failure of a file that could not be compared.
@@ -35,13 +35,13 @@ func (p asideProof) failure() error {
 }
 
 // provenTables can go while the rest of the folder stays.
-func (p asideProof) provenTables() (paths []string) {
+func (p asideProof) provenTables() (proven []store.AsideTable) {
 	for shard, tables := range p.tables {
 		if p.unproven[shard] == nil {
-			paths = append(paths, tables...)
+			proven = append(proven, tables...)
 		}
 	}
-	return paths
+	return proven
 }
 
 // proveAside reads a whole folder, and asks the holders to vouch for it as they do for a leftover.
@@ -49,7 +49,7 @@ func (h *Host) proveAside(ctx context.Context, s *store.Store, m *netmap.Map, na
 	h.asideMu.Lock()
 	paths := h.folder.FilesOfAside(m, name)
 	h.asideMu.Unlock()
-	proof := asideProof{tables: map[uint32][]string{}, unproven: map[uint32]error{}}
+	proof := asideProof{tables: map[uint32][]store.AsideTable{}, unproven: map[uint32]error{}}
 	unasked, count := map[uint32][]*savepb.Mark{}, 0
 	for i := 0; i < len(paths) && ctx.Err() == nil; i++ {
 		file, err := s.ReadAside(m, paths[i])
@@ -57,7 +57,7 @@ func (h *Host) proveAside(ctx context.Context, s *store.Store, m *netmap.Map, na
 		for shard, marks := range file.Marks {
 			unasked[shard], count = append(unasked[shard], marks...), count+len(marks)
 			if file.OnlyRecords && len(file.Marks) == 1 {
-				proof.tables[shard] = append(proof.tables[shard], paths[i])
+				proof.tables[shard] = append(proof.tables[shard], file.AsideTable)
 			}
 		}
 		if count < mostUnasked && i < len(paths)-1 {

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"errors"
 	"maps"
 	"slices"
 
@@ -13,6 +12,7 @@ import (
 
 // AsideFile is what can still be read of the messages in one file of a damaged-N folder.
 type AsideFile struct {
+	AsideTable
 	// Marks has an entry for each shard with records, and in it each channel's last record. Those from before the map's
 	// epoch are left out: the folder's note says whether any of them is still needed.
 	Marks map[uint32][]*savepb.Mark
@@ -40,6 +40,7 @@ func (s *Store) ReadAside(m *netmap.Map, path string) (AsideFile, error) {
 		writes = rawfile.Log(data, number)
 	}
 	file, lasts := AsideFile{Marks: map[uint32][]*savepb.Mark{}, OnlyRecords: !isLog}, map[string]apply.Mark{}
+	file.path, file.bytes = path, uint64(len(data))
 	for w := range writes {
 		if len(w.Key) == 0 || w.Key[0] != kindRecord {
 			file.OnlyRecords = false
@@ -51,7 +52,9 @@ func (s *Store) ReadAside(m *netmap.Map, path string) (AsideFile, error) {
 		if w.Op != rawfile.Set || badKey != nil || badValue != nil || int(shard) >= len(m.Shards) {
 			continue
 		}
-		file.Marks[shard] = nil
+		if file.Marks[shard] = nil; file.firstKey == nil {
+			file.firstKey = slices.Clone(w.Key)
+		}
 		if mark.ID.Epoch() >= m.Shards[shard].Epoch && mark.ID.Seq() > lasts[name].ID.Seq() {
 			lasts[name] = mark
 		}
@@ -59,16 +62,11 @@ func (s *Store) ReadAside(m *netmap.Map, path string) (AsideFile, error) {
 	for _, name := range slices.Sorted(maps.Keys(lasts)) {
 		shard := lasts[name].ID.Shard()
 		file.Marks[shard] = append(file.Marks[shard], channel{head: lasts[name]}.mark(name))
+		if c, err := s.shard(shard).channel(s.db, name); err != nil || c.tip().ID.Seq() < lasts[name].ID.Seq() {
+			file.unrefilled++
+		}
 	}
 	return file, nil
-}
-
-// EraseAsideFiles deletes some of FilesOfAside.
-func (f *Folder) EraseAsideFiles(paths []string) (failures error) {
-	for _, path := range paths {
-		failures = errors.Join(failures, f.fs.Remove(path))
-	}
-	return failures
 }
 
 // KeepAside makes one of the Asides doubtful for good.

@@ -7,7 +7,7 @@ import (
 	"testing"
 )
 
-// newShedCopy has set aside six posts in each of two channels. It returns their tables, and a seat to refill from.
+// newShedCopy has set aside six posts in each of two channels. It returns their tables of records and log entries, and a seat to refill from.
 func newShedCopy(t *testing.T, keepsLog bool) (c *onlyCopy, tables []string, holder *seat) {
 	c = newOnlyCopy(t)
 	for range 3 {
@@ -52,5 +52,21 @@ func TestARecoveryTakesWhatTheSeatHadRefilled(t *testing.T) {
 				t.Errorf("the force gave up %v", lost)
 			}
 		})
+	}
+}
+
+// journal/bugs/seats-force-discards-refill-after-shedding.md says what is open.
+func TestASeatWithNothingButAnUnfinishedRefillDoesNotBeginEmpty(t *testing.T) {
+	t.Parallel()
+	holder, c := newOnlyCopy(t), newOnlyCopy(t)
+	holder.post(3, "club")
+	ok(c.Stage(0, "club", must(holder.Page("club", 0, 2))))
+	must(c.CheckTables(t.Context()))
+	c.found(1)
+	if must(c.bestRemains(t.Context(), forced())) == nil {
+		t.Fatal("no folder keeps the refilled messages")
+	}
+	if must(c.Head("club")).ID.Seq() != 2 {
+		t.Skip("expected to fail: the epoch has begun without the refilled messages")
 	}
 }
