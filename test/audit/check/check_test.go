@@ -344,6 +344,21 @@ var tales = []tale{
 		repeat.Call, s.Posts[4].Attempts[0].Peer = call(12, record.OK), "q"
 		s.Posts[4].Attempts = append(s.Posts[4].Attempts, repeat)
 	}},
+	{"a stranded post behind another device's later one", "", func(s *story) { s.strand("q") }},
+	{"a stranded post behind its own device's later one", check.SenderOrder, func(s *story) { s.strand("p") }},
+	{"the same, though another device was refused the later one", check.SenderOrder, func(s *story) {
+		s.strand("p")
+		s.alsoTry(4, "q", call(8, record.Refused))
+	}},
+	{"the same, though another device repeats the later one", check.SenderOrder, func(s *story) {
+		s.strand("p")
+		s.alsoTry(4, "q", call(12, record.OK))
+	}},
+	{"the same, with another device's post between them", check.SenderOrder, func(s *story) { s.strand("p", "q") }},
+	{"a post that was not stranded, behind another device's later one", check.SenderOrder, func(s *story) {
+		s.strand("q")
+		s.Posts[1].N, s.Posts[2].N, s.Posts[1].Attempts[0].Peer = 2, 1, "q"
+	}},
 	{"a rollback, and its reset", "", func(s *story) { s.rollBack(3) }},
 	{"a rollback with no reset", check.Reset, func(s *story) { s.rollBack() }},
 	{"a lost message again after its reset", check.Reset, func(s *story) {

@@ -2,6 +2,7 @@ package check
 
 import (
 	"slices"
+	"sort"
 
 	"github.com/shardline/shardline/test/audit/record"
 )
@@ -54,7 +55,8 @@ func (c *checker) checkHandedIn(ch *channel) {
 }
 
 func (c *checker) checkOrder(l *log) {
-	lastOf, places := map[string]*saved{}, map[*record.Post]*saved{}
+	// Each lane's messages so far are in the order in which they were sent.
+	lanes, places := map[string][]*saved{}, map[*record.Post]*saved{}
 	for i, m := range l.messages {
 		if i > 0 {
 			if before := l.messages[i-1]; before.ID >= m.ID || before.Time > m.Time {
@@ -67,11 +69,35 @@ func (c *checker) checkOrder(l *log) {
 		if first := places[m.post]; first != nil && !c.mayBeGone(first, m.Time) {
 			c.breach(OneMessage, "%s was saved as both #%d and #%d of %s", m.Key, first.Seq, m.Seq, m.Channel)
 		}
-		if last := lastOf[m.post.Lane]; last != nil && last.post.N > m.post.N && !c.sentAgainElsewhere(m, last) {
-			c.breach(SenderOrder, "%s is #%d of %s, after the later %s at #%d", m.Key, m.Seq, m.Channel, last.Key, last.Seq)
+		lane := lanes[m.post.Lane]
+		at := sort.Search(len(lane), func(i int) bool { return lane[i].post.N > m.post.N })
+		for _, later := range lane[at:] {
+			if !c.sentAgainElsewhere(m, later) && !c.returnedBehindAnother(m, later) {
+				c.breach(SenderOrder, "%s is #%d of %s, after the later %s at #%d", m.Key, m.Seq, m.Channel, later.Key, later.Seq)
+				break
+			}
 		}
-		places[m.post], lastOf[m.post.Lane] = m, m
+		places[m.post], lanes[m.post.Lane] = m, slices.Insert(lane, at, m)
 	}
+}
+
+// returnedBehindAnother reports whether a force left a post behind, and the later one may be from a device that had
+// no ack for it, and so could not repeat it first. Order is not kept across devices.
+func (c *checker) returnedBehindAnother(m, later *saved) bool {
+	ch, acked := c.channel(m.Channel), map[string]bool{}
+	for _, a := range m.post.Attempts {
+		if a.Outcome == record.OK && ch.byID[a.ID].epoch < m.epoch {
+			acked[a.Peer] = true
+		}
+	}
+	known := later.known()
+	for _, a := range later.post.Attempts {
+		if a.Outcome == record.OK {
+			known = min(known, ch.byID[a.ID].known())
+		}
+	}
+	return len(acked) > 0 && slices.ContainsFunc(c.windows(record.Forced, m.Channel), func(w *record.Window) bool { return w.Unheard }) &&
+		slices.ContainsFunc(later.post.Attempts, func(a record.Attempt) bool { return !acked[a.Peer] && a.MayHaveSaved() && a.Began < known })
 }
 
 // sentAgainElsewhere reports whether a force undid a post that one device still had unsettled, while another

@@ -271,6 +271,27 @@ func (s *story) stray() {
 	s.window(record.Stall, 4, 9)
 }
 
+// strand has a force miss the fourth post, which returns behind a later one from each of some devices.
+func (s *story) strand(peers ...string) {
+	s.events = append(s.events, &record.Event{Kind: record.EventReset, At: at(9), Channel: "c", Seq: 3})
+	s.window(record.Forced, 3.5, 9).Unheard = true
+	s.window(record.Stall, 4, 9)
+	for i, peer := range peers {
+		s.save(message(uint64(4+i), 1, 10+float64(i)/2, fmt.Sprint("k", 5+i)))
+		s.Posts[4+i].Attempts[0].Peer = peer
+	}
+	s.save(message(uint64(4+len(peers)), 1, 11, "k4"))
+	s.Posts = s.Posts[:4+len(peers)]
+}
+
+// alsoTry adds a device's attempt at a post.
+func (s *story) alsoTry(post int, peer string, made record.Call) {
+	attempt := s.Posts[post].Attempts[0]
+	attempt.Call = made
+	attempt.Peer, attempt.Hint = peer, time.Second
+	s.Posts[post].Attempts = append(s.Posts[post].Attempts, attempt)
+}
+
 // leaveWith has a device try the fourth post first, and lose the answer.
 func (s *story) leaveWith(peer string) {
 	held := record.Attempt{Call: call(3.9, record.Dropped)}

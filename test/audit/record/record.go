@@ -273,6 +273,8 @@ type Window struct {
 	SameEpoch bool `json:"same_epoch,omitempty"`
 	// Repeat marks a force that follows one which was cut short, and so starts from whatever that one had begun.
 	Repeat bool `json:"repeat,omitempty"`
+	// Unheard marks a force that some holders did not answer, so that their posts may be saved again.
+	Unheard bool `json:"unheard,omitempty"`
 	// Returned marks a force whose lost bridges came back, so that every acknowledged post must outlast it.
 	Returned bool `json:"returned,omitempty"`
 	// Back, if set, is how soon after an Away its peers must be connected again.

@@ -151,7 +151,7 @@ func (r *rig) force(loss syscall.Signal) {
 	channels, command := r.sharedBy(lost...), r.forceShardsOf(lost...)
 	defer r.label("%s and %s lost, and their shards forced", lost[0].Name, lost[1].Name)()
 	// A follower may be a moment behind even before it is frozen.
-	forced := r.note(record.Window{Kind: record.Forced, Channels: channels, From: record.Now().Add(-time.Second), Returned: loss == syscall.SIGSTOP})
+	forced := r.note(record.Window{Kind: record.Forced, Channels: channels, From: record.Now().Add(-time.Second), Unheard: true, Returned: loss == syscall.SIGSTOP})
 	// With both survivors frozen, the forced shards go on saving on the two that will be lost.
 	stalled := r.note(record.Window{Kind: record.Stall})
 	signalAll(syscall.SIGSTOP)(bridges[2:]...)
