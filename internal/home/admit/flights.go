@@ -102,8 +102,12 @@ func (d *Desk) take(t *ticket, judge apply.Judge) (*flight, error) {
 		earlier := apply.Name{Channel: send.Channel, User: send.User, Key: send.Behind.GetKey()}
 		outcome, err = judge.Obstacle(send, d.inFlight(earlier, send.Behind.GetSalt()) != nil)
 	}
-	if err == nil && !outcome.Decided() && len(t.Send.FormerId) > 0 {
-		outcome, err = judge.Return(send, chain.IDFromBytes(t.Send.FormerId), d.log.Progress(), d.mapped)
+	// A repeat that must stay out does not wait for the one before it, or a run of them would cost their sender a rest each.
+	if err == nil && len(t.Send.FormerId) > 0 && (!outcome.Decided() || outcome.Problem.GetCode() == wire.Code_CODE_OUT_OF_ORDER) {
+		var barred apply.Outcome
+		if barred, err = judge.Return(send, chain.IDFromBytes(t.Send.FormerId), d.log.Progress(), d.mapped); barred.Decided() {
+			outcome = barred
+		}
 	}
 	if err != nil {
 		return nil, err

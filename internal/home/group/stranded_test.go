@@ -218,3 +218,20 @@ func TestAStrandedPostComesBeforeALaterOneOfASenderThatHasForgottenIt(t *testing
 		t.Skipf("expected to fail: the channel has %q", got)
 	}
 }
+
+// See journal/bugs/repeats-that-stay-out-hold-up-sends.md.
+func TestARepeatThatMustStayOutIsToldSoBehindAnother(t *testing.T) {
+	t.Parallel()
+	var second chain.ID
+	c, _ := strand(t, func(c *cluster) {
+		c.saveAs("eve", "first")
+		second = c.saveAs("eve", "second")
+	})
+	c.erase("eve")
+	send := newSend("club", "second", []byte("second"))
+	send.Content.User, send.Epoch, send.FormerId = "eve", c.netmap.EpochOf("club"), second[:]
+	send.Content.Behind = &wire.Behind{Key: "first", Salt: send.Content.Salt}
+	if ack := c.send(send); ack.Problem.GetCode() != wire.Code_CODE_INVALID {
+		t.Errorf("the repeat got %v", ack)
+	}
+}
