@@ -42,6 +42,8 @@ type Status struct {
 	Kept []uint32 `json:"kept,omitempty"`
 	// HandedIn has, by shard, the epoch to which it has handed in all the posts that a force had left behind.
 	HandedIn map[uint32]uint32 `json:"handed_in,omitempty"`
+	// JudgesRepeats is set from 0.8.3 on. An older bridge takes a sender's repeat of an erased or expired post for a new one.
+	JudgesRepeats bool `json:"judges_repeats,omitempty"`
 	// Marks says how far it knows each shard of the network to have committed.
 	Marks []marks.Mark `json:"marks"`
 	// Healing is of the whole network.
@@ -113,7 +115,7 @@ type Counters struct {
 // Status reports on the bridge, and on a channel if one is named.
 func (b *Bridge) Status(channel string) Status {
 	m, seats := b.netmap.Load(), b.host.Status()
-	status := Status{Name: b.name, Process: b.process, MapVersion: m.Version, Shards: []ShardStatus{}, Unlinked: b.host.Unlinked()}
+	status := Status{Name: b.name, Process: b.process, MapVersion: m.Version, Shards: []ShardStatus{}, Unlinked: b.host.Unlinked(), JudgesRepeats: true}
 	status.DiskLow, status.RolledBack, status.Kept = b.host.DiskLow(), b.rollbacks.provenIn(m), b.host.Kept()
 	status.LostMap, status.NotesWeakness = b.lostMap(), b.notesWeakness()
 	status.Marks, status.Disk = b.marks.All(), b.host.DiskID()

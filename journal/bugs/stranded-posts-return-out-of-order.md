@@ -48,7 +48,7 @@ In all these cases A may be only on nodes that are out of reach, so the first ar
 - Repeating as soon as the map arrives would narrow the race between devices and not close it. It would also have every sender of the shard upload at once, just after a force.
 
 **Cost.** A sender holds that much text in memory. Its first send to a channel after such a force waits for the repeats, and those that are saved count against its limits and slow mode. `Send` and `Ack` each have one more field, which 0.8.2 ignores.
-So a bridge or leader of 0.8.2 takes a repeat for a plain retry, and would save one that has expired or been erased. Only a force by the commands of 0.8.3 makes clients repeat.
+So a bridge or leader of 0.8.2 takes a repeat for a plain retry, and would save one that has expired or been erased. Only a force by the commands of 0.8.3 makes clients repeat, and [only if no such bridge answers it](old-bridge-saves-erased-repeat.md).
 
 **Tests.** `TestStrandedPostsComeBeforeTheirSendersLaterOnes`, `TestAcknowledgedPostsThatAForceMayHaveStrandedGoBeforeTheNext`, `TestAPostThatItsSenderRepeatsObeysTheRulesOfOneThatIsHandedIn` and `stranded.test.ts`.
 `TestAStrandedPostComesBeforeALaterOneOfASenderThatHasForgottenIt` is expected to fail.

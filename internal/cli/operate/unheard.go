@@ -30,6 +30,12 @@ func (s Survey) unheardBy(draft, before *netmap.Map, number uint32) (unheard net
 			unheard = unheard.With(b.Key, was.Unheard.Since).Spanning(was.Unheard.From, was.Unheard.Until)
 		}
 	}
+	for _, answer := range s {
+		if answer.Status != nil && !answer.Status.JudgesRepeats {
+			// Senders then repeat nothing, and only the bridges hand posts in.
+			unheard.Until = unheard.From
+		}
+	}
 	return unheard
 }
 

@@ -50,9 +50,22 @@ func TestAForceThatSeatsABridgeLetsItHandInWhatAnEarlierOneMissed(t *testing.T) 
 	before := &netmap.Map{Bridges: []netmap.Bridge{old}, Shards: []netmap.Shard{{Epoch: 2, Unheard: missed}}}
 	draft := &netmap.Map{Bridges: before.Bridges, Shards: []netmap.Shard{{Epoch: 3, Seats: [3]string{"old"}}}}
 	for handedIn, want := range map[uint32]netmap.Unheard{0: missed, 2: {}} {
-		survey := Survey{{Name: old.Name, Status: &bridge.Status{HandedIn: map[uint32]uint32{0: handedIn}}}}
+		survey := Survey{{Name: old.Name, Status: &bridge.Status{HandedIn: map[uint32]uint32{0: handedIn}, JudgesRepeats: true}}}
 		if got := survey.unheardBy(draft, before, 0); got != want {
 			t.Errorf("after a hand-in to epoch %d, the force names %+v", handedIn, got)
+		}
+	}
+}
+
+// See journal/bugs/old-bridge-saves-erased-repeat.md.
+func TestSendersRepeatNothingWhileABridgeCannotJudgeRepeats(t *testing.T) {
+	silent := netmap.Bridge{Name: "silent", Key: identity.Key{1}}
+	before := &netmap.Map{Bridges: []netmap.Bridge{silent}, Shards: []netmap.Shard{{Epoch: 1, Seats: [3]string{silent.Name}}}}
+	draft := &netmap.Map{Version: 5, Bridges: before.Bridges, Shards: []netmap.Shard{{Epoch: 2}}}
+	for _, judges := range []bool{false, true} {
+		survey := Survey{{Name: silent.Name}, {Name: "other", Status: &bridge.Status{JudgesRepeats: judges}}}
+		if got := survey.unheardBy(draft, before, 0); !got.Has(silent.Key) || got.From != 1 || got.Spans(1) != judges {
+			t.Errorf("with JudgesRepeats %v, the force names %+v", judges, got)
 		}
 	}
 }
