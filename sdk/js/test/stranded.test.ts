@@ -1,24 +1,27 @@
 import { expect, onTestFinished, test } from "vitest";
 import { Network } from "./support/network.js";
-import { say } from "./support/talk.js";
+import { say, textOf } from "./support/talk.js";
+
+const near = ["bridge-0", "bridge-3", "bridge-4"];
+const far = ["bridge-1", "bridge-2"];
+
+async function forceFromNear(network: Network): Promise<void> {
+  for (const name of near) network.launch(name, "--hold");
+  for (const name of near) await network.until(name, "status");
+  const replacements = "--replace=bridge-1=bridge-3,bridge-2=bridge-4";
+  await network.command("network", "force", "0", "--survivor=bridge-0", replacements, "--yes");
+}
 
 test("posts that a force has stranded come before their sender's later ones", async () => {
   const network = await Network.start({ shards: 1, bridges: 5 });
   onTestFinished(() => network.stop());
-  const [near, far] = [
-    ["bridge-0", "bridge-3", "bridge-4"],
-    ["bridge-1", "bridge-2"],
-  ];
   const client = await network.client("ada");
   for (const name of near) await network.kill(name);
   const [, regretted] = await say(client, "idle", ["first", "regretted", "second"]);
   await say(client, "busy", ["first", "second"]);
   for (const name of far) await network.kill(name);
   const waiting = await client.send("busy", "third");
-  for (const name of near) network.launch(name, "--hold");
-  for (const name of near) await network.until(name, "status");
-  const replacements = "--replace=bridge-1=bridge-3,bridge-2=bridge-4";
-  await network.command("network", "force", "0", "--survivor=bridge-0", replacements, "--yes");
+  await forceFromNear(network);
   await waiting.saved;
   const deletion = await client.delete("idle", regretted?.id ?? "");
   expect(client.outbox).toHaveLength(1);
@@ -28,4 +31,24 @@ test("posts that a force has stranded come before their sender's later ones", as
     const texts = messages.map(({ payload }) => new TextDecoder().decode(payload)).filter(Boolean);
     expect(texts).toEqual(["first", "second", "third"]);
   }
+});
+
+test("a repeat that was denied goes first again under the next grant", async () => {
+  const network = await Network.start({ shards: 1, bridges: 5 });
+  onTestFinished(() => network.stop());
+  let prefix = "";
+  const client = await network.client("ada", { grant: (id) => network.grant("ada", id, { seconds: 5, prefix }) });
+  const mayPost = () => say(client, "probe", ["probe"]).then(Boolean, () => false);
+  for (const name of near) await network.kill(name);
+  await say(client, "club", ["first", "second"]);
+  prefix = "elsewhere";
+  for (const name of far) await network.kill(name);
+  await forceFromNear(network);
+  await expect.poll(mayPost, { timeout: 30_000 }).toBe(false);
+  await expect(say(client, "club", ["denied"])).rejects.toMatchObject({ code: "denied" });
+  prefix = "";
+  await expect.poll(mayPost, { timeout: 30_000 }).toBe(true);
+  await say(client, "club", ["third"]);
+  const { messages } = await client.history("club");
+  expect(messages.map(textOf)).toEqual(["first", "second", "third"]);
 });

@@ -235,6 +235,8 @@ export class Outbox implements Decisions<Entry, Link> {
 
   failed(entry: Entry, error: ShardlineError, maybeSaved: boolean): void {
     if (entry.formerId) {
+      // It is due again under the next grant.
+      if (error.code === "denied") this.recent.note(entry, entry.formerId, entry.formerEpoch);
       void Promise.resolve().then(() => this.drive((now) => this.sender.removed(entry, now)));
       return;
     }
@@ -336,9 +338,9 @@ export class Outbox implements Decisions<Entry, Link> {
     const stranded = this.uplink.map?.strandedEpochs(channel);
     if (!stranded?.until) return [];
     const due = this.recent.take(channel, ({ epoch }) => stranded.from <= epoch && epoch < stranded.until);
-    return due.map(({ entry, id }) => {
+    return due.map(({ entry, id, epoch }) => {
       const { storedAs, signature, signsAnew } = entry;
-      return Object.assign(this.newEntry(storedAs, entry), { signature, signsAnew, formerId: id });
+      return Object.assign(this.newEntry(storedAs, entry), { signature, signsAnew, formerId: id, formerEpoch: epoch });
     });
   }
 

@@ -65,6 +65,8 @@ export class Entry implements Post, Draft {
   signature?: Uint8Array;
   /** Set if it repeats a post that an earlier epoch has acknowledged. The app and the storage know nothing of it. */
   formerId?: Uint8Array;
+  /** The last epoch that is known to have had the post which it repeats. */
+  formerEpoch = 0;
   /** Set while the signature is for an earlier salt. */
   signsAnew = false;
   /** Resolves when the entry is on disk and with the sender. */
