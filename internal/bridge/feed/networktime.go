@@ -120,10 +120,11 @@ func (r *Reader) reviewTime(now time.Duration) {
 
 // shrinkLead follows stamps that are ahead, which run at half speed. A lead that is too long would hide a pause of this bridge.
 func (r *Reader) shrinkLead(now time.Duration, h *home) {
-	if max(h.clock, time.Duration(h.committed.UnixMilli())*time.Millisecond-now) <= r.clock && h.source != "" {
+	seen := max(h.clock, time.Duration(h.committed.UnixMilli())*time.Millisecond-now) - r.clock
+	if seen <= 0 && h.source != "" {
 		h.lead = 0
 	}
-	h.lead = min(h.lead, max(h.lead-(now-r.reviewedAt)/2, h.clock-r.clock, 0))
+	h.lead = min(h.lead, max(h.lead-(now-r.reviewedAt)/2, seen, 0))
 }
 
 func (r *Reader) endRecount(now time.Duration, h *home) {
