@@ -33,6 +33,8 @@ type homeTime struct {
 	leapt time.Duration
 	// recounted is whether it has answered this recount, and withheld whether its feed waits for the end.
 	recounted, withheld bool
+	// silent is set from a recount that it has not answered until it next tells the time. It has no vote meanwhile.
+	silent bool
 }
 
 // KnowsTime reports whether any home has answered yet.
@@ -84,6 +86,7 @@ func (r *Reader) countWord(now time.Duration, h *home, fresh *wire.Fresh) {
 
 func (r *Reader) takeTime(now time.Duration, h *home, fresh *wire.Fresh) {
 	dateMs := fresh.TimeMs + int64(fresh.HeldMs)
+	h.silent = false
 	if h.clock = time.Duration(dateMs)*time.Millisecond - now; r.clock == 0 {
 		r.clock = h.clock
 	}
@@ -98,8 +101,9 @@ func (r *Reader) reviewTime(now time.Duration) {
 	}
 	clocks := make([]time.Duration, 0, len(r.homes))
 	for shard := range r.homes {
+		h := &r.homes[shard]
 		// What is known of a silent home may have stood still with this bridge.
-		if h := &r.homes[shard]; h.clock != 0 && (h.recounted || !ends) {
+		if h.silent = h.silent || ends && !h.recounted; h.clock != 0 && !h.silent {
 			clocks = append(clocks, h.clock)
 		}
 	}
@@ -109,6 +113,9 @@ func (r *Reader) reviewTime(now time.Duration) {
 	r.recount.open = r.recount.open && !ends
 	for shard := range r.homes {
 		h := &r.homes[shard]
+		if h.clock != 0 && h.silent {
+			h.clock = r.clock
+		}
 		if ends {
 			r.endRecount(now, h)
 		} else {
@@ -128,9 +135,6 @@ func (r *Reader) shrinkLead(now time.Duration, h *home) {
 }
 
 func (r *Reader) endRecount(now time.Duration, h *home) {
-	if h.clock != 0 && !h.recounted {
-		h.clock = r.clock
-	}
 	if h.leapt != 0 {
 		h.lead = max(h.leapt-r.clock, 0)
 	}

@@ -105,3 +105,15 @@ func TestStampsThatAreAheadHideNoPause(t *testing.T) {
 		t.Errorf("grants are judged by a time that is %v behind", b.behindBy(home))
 	}
 }
+
+func TestAHomeThatIsDownKeepsNoWrongTimeAlive(t *testing.T) {
+	n, b := timedNetwork()
+	home := n.netmap.Home("club")
+	n.cut = func(from, _ string) bool { return from != b.name && !n.netmap.HasSeat(from, home) }
+	for _, step := range []time.Duration{time.Hour, -time.Hour} {
+		n.leap(step)
+		if n.run(5 * time.Second); b.behindBy(home).Abs() > time.Second {
+			t.Errorf("after a step of %v, grants are judged by a time that is %v behind", step, b.behindBy(home))
+		}
+	}
+}
