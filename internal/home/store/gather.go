@@ -55,11 +55,16 @@ type remains struct {
 	whole int
 	// newest is the stamp of the last record, or 1 if there is only a log.
 	newest chain.Stamp
+	// newestHead is later than that if the last records are lost.
+	newestHead chain.Stamp
 	// deleted has the ranges that reach into each kind of key.
 	deleted map[byte]deletedRanges
 	// fromSpare is the newest write of fromSpareCursor, if there is any.
 	fromSpare *rawfile.Write
 }
+
+// reach is how far a recovery can get, since it looks elsewhere for the records below a head.
+func (r *remains) reach() chain.Stamp { return max(r.newest, r.newestHead) }
 
 // hides reports whether a range has deleted a write. A spare's tables have their number only in the manifest,
 // and came after the ranges that made room for them.
@@ -81,7 +86,9 @@ func (s *Shard) bestRemains(ctx context.Context, m *netmap.Map) (*remains, error
 	if len(all) == 0 {
 		return nil, err
 	}
-	return slices.MaxFunc(all, func(a, b *remains) int { return cmp.Or(cmp.Compare(a.whole, b.whole), cmp.Compare(a.newest, b.newest)) }), nil
+	return slices.MaxFunc(all, func(a, b *remains) int {
+		return cmp.Or(cmp.Compare(a.whole, b.whole), cmp.Compare(a.reach(), b.reach()), cmp.Compare(a.newest, b.newest))
+	}), nil
 }
 
 // allRemains returns those of each folder that has something of the shard.
@@ -98,7 +105,7 @@ func (s *Shard) allRemains(ctx context.Context, m *netmap.Map) (all []*remains, 
 		if names, _ := files.List(dir); slices.ContainsFunc(names, func(name string) bool { return name != epochsName && !strings.HasSuffix(name, ".sst") }) {
 			r.whole = 1
 		}
-		if r.newest > 0 {
+		if r.reach() > 0 {
 			all = append(all, r)
 		}
 	}
@@ -133,6 +140,9 @@ func (s *Shard) survey(r *remains, w rawfile.Write) {
 	case w.Op != rawfile.Set || !s.gathers(w.Key):
 	case w.Key[0] == kindLog:
 		r.newest = max(r.newest, 1)
+	case w.Key[0] == kindChannel:
+		c, _ := decodeChannel(w.Value)
+		r.newestHead = max(r.newestHead, c.head.ID.Stamp())
 	case w.Key[0] == kindRecord:
 		_, mark, _ := decodeRecord(w.Value)
 		r.newest = max(r.newest, mark.ID.Stamp())

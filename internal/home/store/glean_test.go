@@ -6,6 +6,8 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -14,14 +16,18 @@ import (
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
-// recoverWithoutRecords loses every table of them.
-func (c *onlyCopy) recoverWithoutRecords() {
+// setAsideWithoutRecords loses every table of them.
+func (c *onlyCopy) setAsideWithoutRecords() {
 	ok(errors.Join(c.store.wipeLogs(), syncDir(c.files, "/data/db")))
 	tables := must(c.store.tablesIn(c.bounds(kindRecord)))
 	c.setAside()
 	for _, table := range tables {
 		ok(c.files.Remove("/data/damaged-1/" + fileOf(table)))
 	}
+}
+
+func (c *onlyCopy) recoverWithoutRecords() {
+	c.setAsideWithoutRecords()
 	c.force()
 }
 
@@ -102,5 +108,37 @@ func TestARecoveryWithoutSendKeysCostsNoMessageThatTheLogStillHas(t *testing.T) 
 	ok(c.store.db.DeleteRange(lower, upper, nil))
 	if c.recoverWithoutRecords(); len(c.lostOf()) > 0 {
 		t.Skip("expected to fail: nothing says which IDs the logged sends had")
+	}
+}
+
+func TestARecoveryBeginsFromTheLatestCopyEvenIfAnOlderOneHasLaterRecordsLeft(t *testing.T) {
+	t.Parallel()
+	c := newOnlyCopy(t)
+	c.post(3, "ants")
+	ok(c.store.db.Checkpoint("/data/older", pebble.WithFlushedWAL()))
+	c.post(3, "ants")
+	c.setAsideWithoutRecords()
+	ok(c.files.Rename("/data/damaged-1", "/data/damaged-2"))
+	ok(c.files.Rename("/data/older", "/data/damaged-1"))
+	c.force()
+	if head := must(c.Head("ants")).ID; head != c.ids["ants"][5] {
+		t.Fatalf("the channel ends at seq %d of 6", head.Seq())
+	}
+	if lost := c.lostOf(); len(lost) > 0 {
+		t.Errorf("it has cost %v", lost)
+	}
+}
+
+func TestARecoveryBeginsFromACopyOfWhichOnlyTheHeadsAreLeft(t *testing.T) {
+	t.Parallel()
+	c := newOnlyCopy(t)
+	c.post(3, "ants")
+	lender := open(t, vfs.NewMem(), "/data")
+	lender.refillFrom(c.seat, 1000)
+	lower, upper := c.bounds(kindLog)
+	ok(c.store.db.DeleteRange(lower, upper, nil))
+	c.setAsideWithoutRecords()
+	if losses, err := c.Recover(t.Context(), forced(), (&pair{helper: lender}).fetch); err != nil || len(losses.Holes) > 0 {
+		t.Errorf("it has cost %v: %v", losses.Holes, err)
 	}
 }

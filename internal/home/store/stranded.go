@@ -67,8 +67,8 @@ func (r Stranded) InAsides(ctx context.Context, s *Store, m *netmap.Map, number 
 	}
 	slices.SortFunc(all, func(a, b *remains) int { return cmp.Compare(a.newest, b.newest) })
 	for _, found := range all {
-		if found.whole == 0 && found.newest == 1 {
-			continue // Another shard's log shared a table with this one's.
+		if found.newest == 0 || found.whole == 0 && found.newest == 1 {
+			continue // It has only heads, or another shard's log shared a table with this one's.
 		}
 		err := live.withRemains(ctx, m, found, func(scratch *Shard) error {
 			return r.read(ctx, scratch, func(name apply.Name) ([]apply.Tombstone, error) {
