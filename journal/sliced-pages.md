@@ -24,5 +24,5 @@ A fast link loses nothing that shows. In three runs each, in turn on three cores
 The cost in a returning crowd was not measured, since the lab's phones do not ask for slices.
 
 **Limits.** The first 64 KiB go unmeasured, so a link of under about 110 kbit/s can still make a live message late at the start of a catch-up.
-Once a write of up to 256 KiB of pages has begun, its rest counts as on its way, and a deletion no longer takes a text out of it. The reader could have had all of it at once.
+A deletion [reaches the rest of a page that has begun](bugs/slices-serve-deleted-text.md), or ends the read.
 A live picture, the messages that answer a join, and a tail's answers are not sliced. Clients of 0.8.2 and earlier get whole pages.

@@ -79,16 +79,16 @@ func (a *answer) room() int {
 	return wire.MaxFrameBytes
 }
 
-// write sends as many of the frames as there is room for. The rest then count as on their way, and no deletion
-// stops them, or steady deletions would let no page cross a slow link.
+// write sends as many of the frames as there is room for.
 func (a *answer) write(end *wire.ReadEnd) *wire.Problem {
 	if slices.ContainsFunc(a.views, func(view View) bool { return a.Allowed(view.Channel) != nil }) {
 		// The peer asks again, and then hears which of its channels it was.
 		return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "a grant has ended")
 	}
-	if a.eraseHeard(a.pages); len(a.pages) > 0 {
-		a.correctCharge(a.bytes, a.pages)
+	if a.eraseHeard(a.pages); len(a.pages) > 0 && a.pages[0].spoilt {
+		return errDeleted
 	}
+	a.correctCharge()
 	for _, view := range a.views {
 		a.begun[view.Channel] = true
 	}
@@ -96,7 +96,8 @@ func (a *answer) write(end *wire.ReadEnd) *wire.Problem {
 	if a.TakesSlices {
 		frames, rest, bytes = a.Share.slicer.cut(frames)
 	}
-	a.frames, a.pages, a.bytes = rest, nil, max(a.bytes-bytes, 1)
+	a.frames, a.bytes = rest, max(a.bytes-bytes, 1)
+	a.dropSentPages()
 	if end != nil && len(rest) == 0 {
 		a.Over()
 		frames = append(frames, end)
@@ -107,13 +108,23 @@ func (a *answer) write(end *wire.ReadEnd) *wire.Problem {
 	return nil
 }
 
-// correctCharge allows for what has been erased in some pages since they were charged. A reader gives credit only
-// for the bytes that it gets, so any others would be lost to its window for good.
-func (a *answer) correctCharge(charged int, pages []*gathered) {
-	for _, page := range pages {
-		charged -= page.run.Bytes()
+// dropSentPages follows a write. If frames are left, the first is the rest of a page.
+func (a *answer) dropSentPages() {
+	for ; len(a.pages) > 0; a.pages = a.pages[1:] {
+		if page := a.pages[0]; len(a.frames) > 0 && a.frames[0] == page.frame {
+			page.begun = true
+			return
+		}
 	}
-	a.Credit.bytes.Add(int64(charged))
+}
+
+// correctCharge allows for what has been erased in the pages since they were charged. A reader gives credit only
+// for the bytes that it gets, so any others would be lost to its window for good.
+func (a *answer) correctCharge() {
+	for _, page := range a.pages {
+		a.Credit.bytes.Add(int64(page.charged - page.run.Bytes()))
+		page.charged = page.run.Bytes()
+	}
 }
 
 // sendPiece sends a piece as one page, or as several if its payloads are large.
@@ -195,7 +206,7 @@ func (a *answer) sendPage(ctx context.Context, of step, run excerpt, priority cr
 	if a.Inflates && !of.recent {
 		a.cache.deflate(of.View, run.Run, frame)
 	}
-	a.frames, a.pages = append(a.frames, frame), append(a.pages, &gathered{of.View, run.Run, frame})
+	a.frames, a.pages = append(a.frames, frame), append(a.pages, &gathered{View: of.View, run: run.Run, frame: frame, charged: run.Bytes()})
 	a.held = append(a.held, a.holds.add(run.of, a.To, a.shed))
 	if !slices.Contains(a.views, of.View) {
 		a.views = append(a.views, of.View)

@@ -14,6 +14,8 @@ import (
 // That is for deletions of which the bridge does not hear, as it neither follows the channel nor is its seat.
 const viewTime = 2 * time.Second
 
+var errDeleted = wire.Problemf(wire.Code_CODE_UNAVAILABLE, "a message may have been deleted since the read began")
+
 // word is a home's latest on a view: what had become of it by then.
 type word struct {
 	cameAt time.Time
@@ -53,7 +55,8 @@ func (a *answer) askAgain(ctx context.Context, views []View) {
 }
 
 // confirm sees whether the views of some pages still hold. If one does not, the read ends, and the peer goes on from
-// its cursor. A channel's first pages are brought up to date instead, or steady deletions could end every attempt.
+// its cursor. A channel's first pages, and the rest of a sliced write, are brought up to date instead,
+// or steady deletions could end every attempt.
 func (a *answer) confirm(ctx context.Context, views []View, pages []*gathered) *wire.Problem {
 	if slices.ContainsFunc(views, a.lapsed) {
 		a.askAgain(ctx, views)
@@ -61,8 +64,8 @@ func (a *answer) confirm(ctx context.Context, views []View, pages []*gathered) *
 	for _, was := range views {
 		switch w, answered := a.words[was]; {
 		case w.now == was:
-		case !answered || w.now.Epoch != was.Epoch || w.now.Via != was.Via || a.begun[was.Channel]:
-			return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "a message may have been deleted since the read began")
+		case !answered || w.now.Epoch != was.Epoch || w.now.Via != was.Via || a.begun[was.Channel] && !pages[0].begun:
+			return errDeleted
 		default:
 			if problem := a.refresh(ctx, pages, was, w.now); problem != nil {
 				return problem
