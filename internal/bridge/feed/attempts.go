@@ -85,7 +85,7 @@ func (a *Attempts) Refusal(send *wire.Send) *wire.Ack {
 	const steps = 64
 	hint := time.Second + 4*time.Second*time.Duration((send.Route*37+send.Attempt)%steps)/steps
 	problem := wire.Problemf(wire.Code_CODE_OVERLOADED, "%s has more sends on their way to %s than that can take", a.From, a.To)
-	return &wire.Ack{Attempt: send.Attempt, Route: send.Route, Via: send.Via, Channel: send.Content.Channel, Problem: problem.WithRetry(hint), Window: 1}
+	return &wire.Ack{Attempt: send.Attempt, Route: send.Route, Via: send.Via, Channel: send.Content.Channel, Problem: problem.WithRetry(hint)}
 }
 
 func (a *Attempts) close(name attemptName) {

@@ -2,8 +2,8 @@ package admit
 
 import "github.com/shardline/shardline/internal/proto/wire"
 
-// bridgeBurst is what all of a bridge's logs take in calm. It is as much as a peer has in flight to all its homes.
-const bridgeBurst = 2 * wire.MaxWindow
+// bridgeBurst is what all of a bridge's logs take in calm. It holds target load while the disks stall for a few seconds.
+const bridgeBurst = 8 * wire.MaxWindow
 
 // Backlog is what some of a bridge's seats have taken on, and have yet to answer.
 type Backlog struct {

@@ -38,3 +38,19 @@ func TestABurstFitsBesideSeatsThatHoldLittle(t *testing.T) {
 		t.Errorf("%d were saved", count(burst, (*outcome).saved))
 	}
 }
+
+// Each of 32 shards has its part of 3,000 posts a second, and one bridge leads them all.
+func TestAShortStallOfTheDisksAtTargetLoadRefusesNothing(t *testing.T) {
+	const seats, postEvery = 32, time.Second * 32 / 3000
+	r := newRig(unlimited)
+	r.serve()
+	var posts []*outcome
+	for end := r.clock + 3*time.Second; r.clock < end; r.clock += postEvery {
+		r.SetOthers(Backlog{Seats: seats - 1, LogBytes: (seats - 1) * r.Backlog().LogBytes})
+		posts = append(posts, r.offer(fmt.Sprint(len(posts)%3), "club", 1024, false))
+		r.serve()
+	}
+	if r.commit(); count(posts, (*outcome).saved) != len(posts) {
+		t.Errorf("%d of %d were saved", count(posts, (*outcome).saved), len(posts))
+	}
+}

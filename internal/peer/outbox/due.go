@@ -30,10 +30,9 @@ func (h *home) dueMs(now time.Duration, send *Send) int64 {
 	return h.groupMs(h.dueAt(now, send))
 }
 
-// stillQueued returns a send's attempt that waits in a queue of which a window has told, or the silence of many
-// homes on both links. A repeat would only lengthen that.
+// stillQueued returns a send's attempt that waits in a queue of which a window has told. A repeat would only lengthen that.
 func (h *home) stillQueued(now time.Duration, send *Send) *attempt {
-	if now >= h.grantedUntil && !h.crowded(now) && (len(send.open) < 2 || !h.jammedAt(now)) {
+	if now >= h.grantedUntil {
 		return nil
 	}
 	primary, _ := h.uplink.Links()

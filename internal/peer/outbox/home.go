@@ -20,7 +20,7 @@ const (
 	reviewEvery = 100 * time.Millisecond
 )
 
-// home sends to one shard in one epoch, and shares only the room and the crowd with the others.
+// home sends to one shard in one epoch, and shares nothing with the others but the links.
 //
 // While it flows, the lanes take turns at its window. A leader answers each attempt quickly, if only
 // to say that it holds it, so silence means loss and not a queue. Then the home stalls: only its
@@ -35,9 +35,6 @@ type home struct {
 	stall *stall
 	// inLine is set while it waits for the room that all homes share.
 	inLine bool
-	phase  phase
-	// busySince is when it last got a send while it had none. Its first flight has followed at firstFlightAt.
-	busySince, firstFlightAt time.Duration
 
 	lanes ordered.Map[string, *lane]
 	// lanesMade numbers the lanes.
@@ -62,7 +59,6 @@ type home struct {
 func (h *home) addLane(now time.Duration, channel string) *lane {
 	if h.lanes.Len() == 0 {
 		h.link, h.stall, h.reviewAt = 0, nil, now+reviewEvery
-		h.phase, h.busySince = unopened, now
 		h.busy.Put(h.Shard, h)
 	}
 	h.lanesMade++
@@ -164,7 +160,6 @@ func (h *home) attempt(now time.Duration, l *lane, link wire.LinkID, inDoubt boo
 	if h.lastAttempt++; h.lastAttempt == 1 {
 		h.beganAt = now
 	}
-	h.noteOpening(now)
 	send, life := l.queue[l.sent], lifetime+2*h.uplink.RTT()+h.uplink.UploadTime(now, h.taken())
 	// Nothing tells of a slow link before the first large frame has crossed it. Within the send's own time, that delays no other.
 	life = max(life, min(time.Duration(send.bytes())*time.Second/slowestLink, send.addedAt+Patience-now))

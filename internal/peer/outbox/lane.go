@@ -91,9 +91,6 @@ func (h *home) review(now time.Duration, l *lane) {
 // window holds it back it may wait twice as long. The wait for a fault to pass or the flight to widen counts only
 // at a home that is known to be crowded, where the attempt has a queue still to come.
 func (h *home) firstLate(now time.Duration, l *lane) *Send {
-	if h.opensTooLate(now, l.queue[0]) {
-		return l.queue[0]
-	}
 	madeBy := now - lineTime
 	if now >= h.grantedUntil || h.granted > h.limit {
 		if madeBy -= lineTime + h.pathTime(now, h.allFlying); now >= max(h.limitedUntil, h.grantedUntil) && (!l.inTurn || max(h.flowsSince, h.widenedAt) >= madeBy) {

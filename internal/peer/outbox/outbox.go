@@ -114,7 +114,6 @@ type Outbox struct {
 	// sends and bytes count what is unsettled.
 	sends, bytes int
 	room
-	crowd
 	recent recent
 	added  uint64
 	seen   linkState
@@ -241,7 +240,6 @@ func (o *Outbox) Ack(now time.Duration, ack *wire.Ack) {
 	}
 	// Were an old epoch's answer to settle the send, a new attempt could still save it, behind later sends.
 	if made.epoch == h.Epoch {
-		h.noteOpened(now, made, ack)
 		h.take(now, made, ack)
 		h.fill(now)
 		o.callLine(now)

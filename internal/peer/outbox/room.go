@@ -85,7 +85,6 @@ func (h *home) fits(now time.Duration, alone bool) bool {
 // takeRoom reports whether a send may go now. If not, the home is in line.
 func (h *home) takeRoom(now time.Duration, send *Send) bool {
 	switch {
-	case !h.mayOpen(now):
 	case h.flying+send.bytes() <= leastFlightBytes || len(h.line) == 0 && h.fits(now, true):
 		return true
 	case h.called == h:
@@ -99,7 +98,6 @@ func (h *home) takeRoom(now time.Duration, send *Send) bool {
 
 // callLine gives out the room that is free. It is due after anything that can free some, or put a home in line.
 func (o *Outbox) callLine(now time.Duration) {
-	o.openWaiting(now)
 	for i := 0; i < len(o.line); {
 		h := o.line[i]
 		if !h.fits(now, len(o.line) == 1) {
