@@ -7,6 +7,7 @@ Only those with a linked entry can have a test that is expected to fail, and the
 
 - What is left of [N2](bugs/operator-N2-cut-off-bridges-ack-lost-posts.md), of [K5](bugs/K5.md), and of [the added bridge](bugs/seats-rollback-skips-bridge-added-since.md).
 - [A post whose record and send key are both damaged](bugs/operator-cut-table-loses-posts-that-log-has.md) is given up, although the log has it.
+- A survivor with [only an unfinished refill](bugs/seats-force-discards-refill-after-shedding.md) begins empty.
 - Log entries with no proof of their commit are [deleted uncompared](bugs/former-seats-log-deleted-uncompared.md), in former seats and in `damaged-N` folders.
 - [A returning mark](bugs/copies-returning-mark-proves-nothing.md) can prove nothing if the clocks went back too, or if 0.8.2 stored it.
 
@@ -23,6 +24,8 @@ Only those with a linked entry can have a test that is expected to fail, and the
 - [watches-K8-restore-after-rollback-resets-too-little](bugs/watches-K8-restore-after-rollback-resets-too-little.md), restoring what an unnoticed rollback lost resets readers too little, if it is restored on all three holders.
 - The posts that are saved again can include [a failed one](bugs/force-follower-keeps-back-last-posts.md), or [a revoked user's](bugs/force-drops-post-under-later-grant.md).
 - What is left of [K2](bugs/K2.md), [K3](bugs/K3.md), [K4](bugs/K4.md), [K6](bugs/K6.md) and [K7](bugs/K7.md). A second reader named a fix to try for each.
+- A sender's repeat can [publish a deleted post again](bugs/repeat-republishes-deleted-post.md), or [an erased one through a bridge of 0.8.2](bugs/old-bridge-saves-erased-repeat.md).
+- With one shard down, [another whose clocks leap](bugs/clocks-one-shard-ahead-beside-one-down.md) has current grants denied.
 - A repeated `network replace` can [succeed for another successor](bugs/operator-second-replace-succeeds-for-wrong-bridge.md) that has seats of its own.
 - With only two bridges running, [a paused leader misdates posts](bugs/clocks-paused-leader-still-misdates.md).
 
@@ -43,11 +46,13 @@ Only those with a linked entry can have a test that is expected to fail, and the
 - `network replace` [waits for five minutes beside a holder of 0.8.1](bugs/bans-replace-waits-beside-old-holders.md).
 - One death stalls a shard [while another seat changes hands](bugs/seats-death-during-a-move-stalls-shard.md).
 - [Two moves by hand](bugs/second-hand-move-forgets-first-bridge.md) let healing give the first bridge seats again.
+- A sender's repeats [pay its limits again](bugs/repeats-pay-limits-again.md), and hold up its next send.
 - Reads stop beside a dead bridge and [a full disk that is behind the log](bugs/store-full-disk-behind-log-stops-reads.md).
 - A dead bridge counts in majorities until it is removed, and a holder that has lost all its files waits for two bridges that know of the healing. Neither has had an attempt.
 
 ## Other promises
 
+- With a hanging backend, a Go peer denies history 12 s after its grant has ended, where 5 are promised.
 - On a link that live messages keep half full, a Go read behind a deaf bridge can take 3.5 s.
 - With 128 shards on three bridges, [an overload ends many sends unknown](bugs/stress-many-shards-overload-unknown.md).
 
@@ -84,3 +89,7 @@ None of these has a script.
 - In a 34-minute run of commands, healing, erasures and retention, one bridge's memory grew from 177 to 211 MB in the last 14 minutes. Nothing panicked.
 - The simulator's `mixed` with seed 3, 160 peers and 2 ms is late by a sender that was away (6.8 s).
 - Seen once: erasing 265,000 posts of 100 bytes took 134 MiB of disk, and posts were still refused 40 s later. A TypeScript deletion may wait behind a post that a low disk refuses.
+- With seed 3, the audit's `force` and `force-alive` each reported `sender-order` once. The records were not kept, and three more runs passed.
+- Vouching compares only each channel's last record in a file, so a damaged folder could shed a table although the other holders' copies have rotted.
+- Below about 270 kbit/s, a follower that is catching up may still lose its seat again and again.
+- No test fails if these are taken out: `Bridge.checkDate`, a send's warrant on its way to the desk, the withholding of watch summaries in a recount, the guard in `publishSkews`, a tail's call to its backend, the guards of `Judge.Return`, the epoch filter for stranded posts in `damaged-N` folders, and the calls of `termsWith` and `LoggedHeads`.

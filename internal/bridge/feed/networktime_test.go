@@ -117,3 +117,14 @@ func TestAHomeThatIsDownKeepsNoWrongTimeAlive(t *testing.T) {
 		}
 	}
 }
+
+func TestOneHomeThatLeapsBesideSilentOnesEndsNoGrant(t *testing.T) {
+	n, b := timedNetwork()
+	home := n.netmap.Home("club")
+	n.cut = func(from, _ string) bool { return from != b.name && !n.netmap.HasSeat(from, home) }
+	n.clocks[home].trusted += time.Hour
+	n.clocks[home].stamps += time.Hour
+	if n.run(5 * time.Second); b.behindBy((home+1)%5).Abs() > time.Second {
+		t.Skip("expected to fail: the bridge has taken that home's time (journal/bugs/clocks-one-shard-ahead-beside-one-down.md)")
+	}
+}

@@ -235,3 +235,14 @@ func TestARepeatThatMustStayOutIsToldSoBehindAnother(t *testing.T) {
 		t.Errorf("the repeat got %v", ack)
 	}
 }
+
+func TestASendersRepeatsDoNotWaitOutSlowMode(t *testing.T) {
+	t.Parallel()
+	var first, second chain.ID
+	c, _ := strand(t, func(c *cluster) { first, second = c.saveAs("ada", "first"), c.saveAs("ada", "second") })
+	c.publish(func(m *netmap.Map) { m.OwnLimits = netmap.OwnLimits{{Name: "club", SlowSeconds: 3600}} })
+	c.resend("ada", "first", first)
+	if ack := c.resend("ada", "second", second); ack.Problem != nil {
+		t.Skipf("expected to fail: %v (journal/bugs/repeats-pay-limits-again.md)", ack.Problem)
+	}
+}

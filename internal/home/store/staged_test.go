@@ -48,7 +48,7 @@ func TestARecoveryTakesWhatTheSeatHadRefilled(t *testing.T) {
 			c.crash()
 			c.restart()
 			if c.force(); !keepsLog && must(c.Head("bees")).ID.Seq() == 4 {
-				t.Skip("expected to fail: the recovery has passed over the folder that has only the heads")
+				t.Fatal("the recovery has passed over the folder that has only the heads")
 			}
 			if lost := c.lostOf(); !slices.Equal(lost, []string{label("bees", 5), label("bees", 6)}) {
 				t.Errorf("the force gave up %v", lost)
