@@ -13,7 +13,6 @@ A force with `--empty` kept 0 of 3,000 posts, though the bridge had refilled 93 
 - A folder sheds until the disk is no longer low, with room for a quarter of its remaining tables besides. Refilled tables go first. Without that quarter, a large folder would be read once for every few hundred MB of refill.
 
 **Test.** `TestARecoveryTakesWhatTheSeatHadRefilled`, seen failing in both cases, and `TestDamagedDataShedsWhatHasBeenRefilledFirstAndStopsOnceThereIsRoom`. With the first change alone, the tester's script holds, and keeps 588 posts.
-The case without a log also needs `allRemains` to count a folder that has only heads, and is expected to fail without that.
 
 **Cost.** The new folder holds on to the shard's tables until the operator deletes it. A refill on a short disk can pause between two steps, and the disk is low again before each.
 
