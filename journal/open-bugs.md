@@ -7,6 +7,8 @@ Only those with a linked entry can have a test that is expected to fail, and the
 
 - What is left of [N2](bugs/operator-N2-cut-off-bridges-ack-lost-posts.md), of [K5](bugs/K5.md), and of [the added bridge](bugs/seats-rollback-skips-bridge-added-since.md).
 - [A post whose record and send key are both damaged](bugs/operator-cut-table-loses-posts-that-log-has.md) is given up, although the log has it.
+- A force gives up [what another seat's log has](bugs/force-gives-up-what-a-lenders-log-has.md). That entry has two more losses from random runs.
+- A second recovery [takes the older folder](bugs/second-recovery-takes-older-folder.md) if the newer has lost its heads too.
 - A survivor with [only an unfinished refill](bugs/seats-force-discards-refill-after-shedding.md) begins empty.
 - Log entries with no proof of their commit are [deleted uncompared](bugs/former-seats-log-deleted-uncompared.md), in former seats and in `damaged-N` folders.
 - [A returning mark](bugs/copies-returning-mark-proves-nothing.md) can prove nothing if the clocks went back too, or if 0.8.2 stored it.
@@ -47,6 +49,7 @@ Only those with a linked entry can have a test that is expected to fail, and the
 - One death stalls a shard [while another seat changes hands](bugs/seats-death-during-a-move-stalls-shard.md).
 - [Two moves by hand](bugs/second-hand-move-forgets-first-bridge.md) let healing give the first bridge seats again.
 - A sender's repeats [pay its limits again](bugs/repeats-pay-limits-again.md), and hold up its next send.
+- In a [split](bugs/K33.md), a peer whose two bridges are on one side cannot post to or read a home that it does not follow.
 - Reads stop beside a dead bridge and [a full disk that is behind the log](bugs/store-full-disk-behind-log-stops-reads.md).
 - A dead bridge counts in majorities until it is removed, and a holder that has lost all its files waits for two bridges that know of the healing. Neither has had an attempt.
 
@@ -93,3 +96,6 @@ None of these has a script.
 - Vouching compares only each channel's last record in a file, so a damaged folder could shed a table although the other holders' copies have rotted.
 - Below about 270 kbit/s, a follower that is catching up may still lose its seat again and again.
 - No test fails if these are taken out: `Bridge.checkDate`, a send's warrant on its way to the desk, the withholding of watch summaries in a recount, the guard in `publishSkews`, a tail's call to its backend, the guards of `Judge.Return`, the epoch filter for stranded posts in `damaged-N` folders, and the calls of `termsWith` and `LoggedHeads`.
+- Turning retention on with 12 MiB free and 30,000 channels has ended bridges for lack of space. Damage in the expired messages of an only copy blocks a refill.
+- An idle following backup of 66,000 channels made its sender write 53 MB in 15 s.
+- A watch may adopt a lost marker if the clocks went back. A returning bridge may narrowly lose its proof of a rollback, since a confirmation reads the committed time after the gaps.

@@ -17,15 +17,20 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [bans-read-only-notes-confirm-a-drop](bans-read-only-notes-confirm-a-drop.md) | A change is confirmed by a bridge whose read-only notes keep an older map |
 | [bans-replace-waits-beside-old-holders](bans-replace-waits-beside-old-holders.md) | `network replace` waits without a reason while a holder runs 0.8.1 |
 | [bans-stale-bridge-denies-an-open-link](bans-stale-bridge-denies-an-open-link.md) | A stranded bridge denies an open link by a pending ban |
+| [clocks-one-shard-ahead-beside-one-down](clocks-one-shard-ahead-beside-one-down.md) | With one shard down, another whose time leaps ahead ends current grants |
 | [dropped-issuer-revokes-at-bridge-without-map](dropped-issuer-revokes-at-bridge-without-map.md) | A bridge that has missed a drop honours that issuer's revocations |
 | [flaky-typescript-reads](flaky-typescript-reads.md) | The TypeScript test of reads through one fault failed beside other tests |
 | [force-cannot-know](force-cannot-know.md) | What a force cannot know from the disks that are left |
+| [force-gives-up-what-a-lenders-log-has](force-gives-up-what-a-lenders-log-has.md) | A force gives up messages that another seat's log has |
 | [lead-status-disarms-old-folder-guard](lead-status-disarms-old-folder-guard.md) | After `status`, an old list of issuers drops a colleague's without `--yes` |
 | [relay-lies-about-its-path](relay-lies-about-its-path.md) | A relay that lies about its path hides depth and cycles |
+| [repeat-republishes-deleted-post](repeat-republishes-deleted-post.md) | A sender's repeat can publish a deleted post again |
+| [repeats-pay-limits-again](repeats-pay-limits-again.md) | After a force, a sender's repeats pay slow mode and its rate a second time |
 | [restore-trace-misses-first-copy-of-retry](restore-trace-misses-first-copy-of-retry.md) | An expired deletion does not cover the first copy of a retried post |
 | [seats-death-during-a-move-stalls-shard](seats-death-during-a-move-stalls-shard.md) | One death stalls a shard while another seat changes hands |
 | [second-hand-move-forgets-first-bridge](second-hand-move-forgets-first-bridge.md) | Moving a seat by hand twice lets healing give its first holder seats again |
 | [slow-bridge-takes-expired-operator-grant](slow-bridge-takes-expired-operator-grant.md) | A slow bridge without a quorum takes an operator's expired grant |
+| [stress-many-shards-overload-unknown](stress-many-shards-overload-unknown.md) | With 128 shards on three bridges, an overload ends many sends unknown |
 | [two-stolen-keys-misdirect-a-shard](two-stolen-keys-misdirect-a-shard.md) | Two stolen bridge keys can misdirect a shard |
 | [write-waits-when-near-peers-vanish](write-waits-when-near-peers-vanish.md) | A write waits 1.5 s when all of a bridge's near peers vanish |
 
@@ -47,10 +52,14 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [force-returned-post-escapes-deletion](force-returned-post-escapes-deletion.md) | A post that is saved again after a force cannot be deleted by the ID of its ack |
 | [former-seats-log-deleted-uncompared](former-seats-log-deleted-uncompared.md) | A former seat's data was deleted although its log had posts that the holders lacked |
 | [jammed-trunks-delay-peers](jammed-trunks-delay-peers.md) | Deliveries are late when a queue grows on the way from the other bridges to one |
+| [old-bridge-saves-erased-repeat](old-bridge-saves-erased-repeat.md) | A force during an upgrade brought erased and expired posts back |
 | [operator-cut-table-loses-posts-that-log-has](operator-cut-table-loses-posts-that-log-has.md) | A restore with a table cut short gave up posts that its log had |
+| [operator-rollback-undoes-noted-erasure](operator-rollback-undoes-noted-erasure.md) | After an unseen rollback, an erased user's text is back, and `network check` passes |
+| [operator-second-replace-succeeds-for-wrong-bridge](operator-second-replace-succeeds-for-wrong-bridge.md) | The loser of two `network replace` commands exited 0, though its bridge got no seat |
+| [seats-force-discards-refill-after-shedding](seats-force-discards-refill-after-shedding.md) | A force deleted what its survivor had refilled, although that was the last copy |
+| [second-recovery-takes-older-folder](second-recovery-takes-older-folder.md) | A second recovery began from the first one's folder |
 | [store-full-disk-behind-log-stops-reads](store-full-disk-behind-log-stops-reads.md) | Beside a full disk that was behind the log, the loss of a second bridge stopped reads |
 | [stranded-posts-return-out-of-order](stranded-posts-return-out-of-order.md) | A post that is saved again after a force can follow its sender's later one |
-| [stress-many-shards-overload-unknown](stress-many-shards-overload-unknown.md) | With 128 shards on three bridges, an overload ends many sends unknown |
 | [surges-flooders-doubts-are-late](surges-flooders-doubts-are-late.md) | A flooder's sends that a fault puts in doubt are late, or end unknown |
 | [watches-K8-restore-after-rollback-resets-too-little](watches-K8-restore-after-rollback-resets-too-little.md) | Restoring what an unnoticed rollback lost resets readers too little |
 
@@ -106,6 +115,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [access-swept-ban-lets-user-back](access-swept-ban-lets-user-back.md) | Clocks that were ahead made all bridges forget revocations |
 | [access-thawed-bridge-serves-revoked](access-thawed-bridge-serves-revoked.md) | A bridge that was frozen or cut off during a revocation gave the user later messages, and saved its posts |
 | [access-thawed-bridge-shows-heads-after-drop](access-thawed-bridge-shows-heads-after-drop.md) | A thawed bridge showed later heads to a dropped issuer's user |
+| [aged-full-disk-stops-backup-and-refill](aged-full-disk-stops-backup-and-refill.md) | A bridge with a full disk could feed no backup and refill no seat |
 | [aged-refill-crawls](aged-refill-crawls.md) | A refill's time grew with the square of a store's age |
 | [aged-retention-misses-five-minutes](aged-retention-misses-five-minutes.md) | Turning retention on left expired text on the disks for over 5 minutes |
 | [answer-passes-rejection](answer-passes-rejection.md) | On a busy bridge, a read's denial could come ahead of the rejection that explains it |
@@ -177,6 +187,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [clocks-N1-force-drops-post-behind-expired](clocks-N1-force-drops-post-behind-expired.md) | A force from a damaged-N folder dropped a sound post behind an expired one |
 | [clocks-cut-manifest-missed-tables-deleted](clocks-cut-manifest-missed-tables-deleted.md) | About one start in ten missed a cut manifest, and deleted the sound tables |
 | [clocks-device-step-hides-stalled-posts](clocks-device-step-hides-stalled-posts.md) | A step of a device's clock made a TypeScript subscription to a stalled channel miss posts |
+| [clocks-down-shard-keeps-wrong-time](clocks-down-shard-keeps-wrong-time.md) | A shard that was down kept network time ahead after the clocks had been corrected |
 | [clocks-fast-device-drops-added-grant](clocks-fast-device-drops-added-grant.md) | A Go peer whose clock was ahead dropped a grant that was added before it connected |
 | [clocks-flipped-bit-keeps-deleted-text](clocks-flipped-bit-keeps-deleted-text.md) | One flipped bit in a logged post kept its deleted text in a `damaged-N` folder |
 | [clocks-force-invents-deletions-of-expired](clocks-force-invents-deletions-of-expired.md) | A force from a `damaged-N` folder saved deletions for posts that had only expired |
@@ -190,6 +201,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [clocks-resumed-bridge-takes-expired-grant](clocks-resumed-bridge-takes-expired-grant.md) | A bridge whose virtual machine resumed had posts saved under expired grants |
 | [clocks-sleep-is-not-counted](clocks-sleep-is-not-counted.md) | After their hosts had slept, bridges admitted ended grants and stamped posts with the time before the sleep |
 | [clocks-spare-without-heads-empties-shard](clocks-spare-without-heads-empties-shard.md) | A force from a spare that lacked one file emptied the shard |
+| [clocks-stamps-ahead-hide-pause](clocks-stamps-ahead-hide-pause.md) | After clocks that were ahead had been corrected, a resumed bridge again served expired grants |
 | [clocks-woken-peer-counts-its-sleep-twice](clocks-woken-peer-counts-its-sleep-twice.md) | A peer that had slept dated its attempts ahead by the length of the sleep |
 | [closed-peer-tail-waits](closed-peer-tail-waits.md) | `Tail` on a closed peer that never had a map waited 12 s |
 | [connectors-export-never-ends](connectors-export-never-ends.md) | `export` never ended if its output was slower than the network's posts |
@@ -352,6 +364,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [maps-midrefill-force-drops-deletion](maps-midrefill-force-drops-deletion.md) | After a force from a seat in mid-refill, a deletion could never be delivered |
 | [maps-reused-epoch-skips-erasure](maps-reused-epoch-skips-erasure.md) | A force that was given up took its erasures with it |
 | [maps-thawed-leader-outlives-erasure](maps-thawed-leader-outlives-erasure.md) | A force from a thawed leader saved posts that a user made after being revoked and erased |
+| [marks-late-added-bridge-stops-nothing](marks-late-added-bridge-stops-nothing.md) | An added bridge that answered late did not stop a shard that was rolled back |
 | [mending-brings-back-swept-records](mending-brings-back-swept-records.md) | A mending brought expired records back to the disk |
 | [move-and-rollback-lose-message](move-and-rollback-lose-message.md) | A move and one host that went back lost an acknowledged message |
 | [network-made-again-with-old-key](network-made-again-with-old-key.md) | A network that is made again with its old key takes over the old one's retention |
@@ -401,9 +414,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [operator-restored-copy-acks-unwritten-posts](operator-restored-copy-acks-unwritten-posts.md) | A restored copy that was ahead of its shard acknowledged posts that it never wrote |
 | [operator-revoke-prefix-bans-nothing](operator-revoke-prefix-bans-nothing.md) | `revoke --channel 'club/*'` succeeded and left the user in every club |
 | [operator-revoke-skips-running-shard](operator-revoke-skips-running-shard.md) | `revoke` succeeded while a running shard had not saved it, and the user went on posting there |
-| [operator-rollback-undoes-noted-erasure](operator-rollback-undoes-noted-erasure.md) | After an unseen rollback, an erased user's text was back, and `network check` passed |
 | [operator-seatless-backup-succeeds](operator-seatless-backup-succeeds.md) | `backup` of a bridge without seats said "backed up" |
-| [operator-second-replace-succeeds-for-wrong-bridge](operator-second-replace-succeeds-for-wrong-bridge.md) | The loser of two `network replace` commands exited 0, though its bridge got no seat |
 | [operator-stop-waits-for-backup](operator-stop-waits-for-backup.md) | A bridge that was stopped during a backup stayed until the copy ended |
 | [ops-check-skips-erasures-beside-a-fault](ops-check-skips-erasures-beside-a-fault.md) | `network check` repeated no erasures while anything else was at fault |
 | [ops-erasure-note-blocks-upgrade](ops-erasure-note-blocks-upgrade.md) | After `erase` and a force on bridges of 0.4.0, `network check` blocked the upgrade |
@@ -491,6 +502,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [relays-make-a-peer-rest](relays-make-a-peer-rest.md) | Two parents that lie about their clocks can make a peer rest |
 | [relays-miss-a-late-ban](relays-miss-a-late-ban.md) | Relays were not told of a late ban, or forgot a ban before its user's tickets ended |
 | [repeated-force-loses-last-posts](repeated-force-loses-last-posts.md) | A repeated force gave up the last posts of a running shard, and a preview called some lost that were not |
+| [repeats-that-stay-out-hold-up-sends](repeats-that-stay-out-hold-up-sends.md) | Expired and erased posts held up their sender's next one after a force |
 | [replace-waits-for-a-purges-rest](replace-waits-for-a-purges-rest.md) | A purge that had waited for its disk put the next off by up to two minutes |
 | [reports-expired-posts-stay-unread](reports-expired-posts-stay-unread.md) | The chat page could not clear the count of posts that had expired |
 | [reports-gateway-frame-limit-jams-client](reports-gateway-frame-limit-jams-client.md) | Behind a gateway with a frame limit, one large post jammed a TypeScript client |
@@ -533,6 +545,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [sends-reused-key-hangs-in-quiet-shard](sends-reused-key-hangs-in-quiet-shard.md) | A reused key held up its channel for as long as the shard was quiet |
 | [sends-watch-appeal-panics](sends-watch-appeal-panics.md) | A Go peer panicked when it asked again for several denied channels of a watch |
 | [shard-goes-on-after-two-emptied-disks](shard-goes-on-after-two-emptied-disks.md) | A shard went on after two of its disks were emptied |
+| [slices-serve-deleted-text](slices-serve-deleted-text.md) | The rest of a sliced page had a text that was deleted meanwhile |
 | [slow-link-fails-over](slow-link-fails-over.md) | Behind a burst of live messages, a TypeScript client on a slow link left a sound bridge |
 | [slow-newcomer-replaces-sound-holder](slow-newcomer-replaces-sound-holder.md) | A newcomer that was too slow for the load replaced a sound holder |
 | [spare-drain-finds-no-heir](spare-drain-finds-no-heir.md) | A drain found no heir beside a sound first seat |
@@ -595,6 +608,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [typescript-deleted-text-stays](typescript-deleted-text-stays.md) | Deleted text stayed in the storage of the very client that deleted it |
 | [typescript-false-locked](typescript-false-locked.md) | `IndexedDbStorage.open` said "open in another tab" when the page was only busy for 2 s |
 | [typescript-forget-keeps-disk](typescript-forget-keeps-disk.md) | After `forget`, a `FileStorage` took 91 times what it held |
+| [typescript-forgets-denied-repeats](typescript-forgets-denied-repeats.md) | The TypeScript client forgot its stranded posts when a send was denied |
 | [typescript-full-disk-never-frees](typescript-full-disk-never-frees.md) | A `FileStorage` that had filled its own disk never recovered |
 | [typescript-guest-leaves-before-map](typescript-guest-leaves-before-map.md) | A TypeScript guest hung up before the answer to its map |
 | [typescript-history-fails-on-slow-link](typescript-history-fails-on-slow-link.md) | On a slow link, `history` failed with "no answer" while the answer was arriving |

@@ -73,3 +73,16 @@ func TestAForceKeepsWhatASeatHasBetweenTwoPartsThatAllHaveLost(t *testing.T) {
 		}
 	}
 }
+
+func TestAForceGivesUpNothingThatAnotherSeatsLogHas(t *testing.T) {
+	t.Parallel()
+	c := startStalled(t)
+	c.spoilBees(5)
+	c.on(c.nodes[1]).flip(c.ids["bees"][3], true)
+	c.nodes[2].dir += "-new"
+	c.force(c.survivor, true)
+	c.start(c.nodes...)
+	if c.history(c.survivor, "bees")[4].Lost() {
+		t.Skip("expected to fail: seq 5 was given up (journal/bugs/force-gives-up-what-a-lenders-log-has.md)")
+	}
+}
