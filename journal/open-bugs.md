@@ -50,6 +50,7 @@ Only those with a linked entry can have a test that is expected to fail, and the
 - [Two moves by hand](bugs/second-hand-move-forgets-first-bridge.md) let healing give the first bridge seats again.
 - A sender's repeats [pay its limits again](bugs/repeats-pay-limits-again.md), and hold up its next send.
 - In a [split](bugs/K33.md), a peer whose two bridges are on one side cannot post to or read a home that it does not follow.
+- On a slow link, each deletion inside a compressed page starts that page again. One of 12 s took 64 s, with a deletion every 3 s.
 - Reads stop beside a dead bridge and [a full disk that is behind the log](bugs/store-full-disk-behind-log-stops-reads.md).
 - A dead bridge counts in majorities until it is removed, and a holder that has lost all its files waits for two bridges that know of the healing. Neither has had an attempt.
 
@@ -99,3 +100,5 @@ None of these has a script.
 - Turning retention on with 12 MiB free and 30,000 channels has ended bridges for lack of space. Damage in the expired messages of an only copy blocks a refill.
 - An idle following backup of 66,000 channels made its sender write 53 MB in 15 s.
 - A watch may adopt a lost marker if the clocks went back. A returning bridge may narrowly lose its proof of a rollback, since a confirmation reads the committed time after the gaps.
+- Seen once, on busy cores: with the trunks into one bridge held to 250 kbit/s, 143 of 13,366 deliveries were late (7.8 s), and 39 reads failed.
+- No related test fails without `Qualify`, the delay of `Deposed`, the bans that go to borrowers, or the guard for splits in `shouldSwitch`.
