@@ -45,7 +45,10 @@ func grantCommand() *cobra.Command {
 		if err := errors.Join(addToScope(&grant.Read, *read), addToScope(&grant.Post, *post), addToScope(&grant.Moderate, *moderate)); err != nil {
 			return err
 		}
-		grant.Read.Members, grant.Post.Members = *members, *members
+		for _, prefix := range *members {
+			grant.Read.Members = append(grant.Read.Members, strings.TrimSuffix(prefix, "*"))
+		}
+		grant.Post.Members = grant.Read.Members
 		if len(*members) > 0 && strings.Contains(args[0], access.Separator) {
 			fmt.Fprintln(os.Stderr, "warning: --member covers no channel for a user whose name holds", access.Separator)
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -33,6 +34,9 @@ func limitCommand() *cobra.Command {
 	return withNetwork(cmd, func(network *operate.Network, args []string) error {
 		if *slow%time.Second != 0 || *slow > 24*time.Hour {
 			return errors.New("--slow must be whole seconds, and 24h at most")
+		}
+		if strings.HasSuffix(args[0], "*") && !*remove {
+			return errors.New("nothing was changed: to limit each channel under a prefix, leave out the final * and give --prefix")
 		}
 		given.Name, given.SlowSeconds = args[0], int(slow.Seconds())
 		if empty := given == (netmap.ChannelLimits{Name: given.Name, Prefix: given.Prefix}); empty != *remove {

@@ -12,6 +12,14 @@ import (
 // lastSecond ends the year 9999. A later date stands for it, and one before 1970 for that.
 const lastSecond = 253402300799
 
+// sharedClaims are those of every token that an issuer signs.
+type sharedClaims struct {
+	jwt.RegisteredClaims
+	// These hide the library's fields, which must be strings. Nothing reads them.
+	Issuer any `json:"iss,omitempty"`
+	ID     any `json:"jti,omitempty"`
+}
+
 // claimRules is how a token's JSON is read. Names are compared exactly and may not repeat, as they
 // may in encoding/json, where an app's own "Operator" claim would pass for ours.
 var claimRules = json.JoinOptions(

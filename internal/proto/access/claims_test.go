@@ -41,7 +41,7 @@ func TestAnAppsOwnClaimsChangeNothingInAGrant(t *testing.T) {
 	for _, claims := range []string{
 		`"Operator":true,"TAIL":true`, `"Read":{"prefixes":[""]}`, `"read":{"Prefixes":[""],"CHANNELS":["club"]}`,
 		`"poſt":{"prefixes":[""]}`, `"moderate":{"prefixeſ":[""]}`, `"Sub":"root","ſub":"root"`, `"EXP":9000,"Iat":1100,"NBF":9000,"Aud":"shop"`,
-		`"Identity":"a passport"`, `"nickname":"cut in mid-emoji \ud83d"`,
+		`"Identity":"a passport"`, `"jti":4711`, `"iss":7`, `"nickname":"cut in mid-emoji \ud83d"`,
 	} {
 		g, err := access.ParseGrant(b.sign(plainHeader, claims), b.netmap, b.device, b.now)
 		if err != nil {
@@ -58,7 +58,7 @@ func TestAnAppsOwnClaimsChangeNothingInARevocation(t *testing.T) {
 	if ban, err := access.ParseRevocation(b.sign(plainHeader, `"Revoke":true`), b.netmap, b.now); err == nil {
 		t.Errorf("a grant passed for the revocation %v", ban)
 	}
-	if ban, err := access.ParseRevocation(b.sign(plainHeader, `"revoke":true,"Channel":"web"`), b.netmap, b.now); err != nil || ban.Channel != "" {
+	if ban, err := access.ParseRevocation(b.sign(plainHeader, `"revoke":true,"Channel":"web","jti":4711,"iss":7`), b.netmap, b.now); err != nil || ban.Channel != "" {
 		t.Errorf("a revocation in every channel gave %v, %v", ban, err)
 	}
 }

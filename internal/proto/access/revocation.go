@@ -20,7 +20,7 @@ import (
 // revocation is the claims of a JWT that voids the subject's grants whose iat is not later than its own.
 // Its exp, if any, is when the last of them ends.
 type revocation struct {
-	jwt.RegisteredClaims
+	sharedClaims
 	Revoke bool `json:"revoke"`
 	// Channel, if present, is the only one in which they are void.
 	Channel *string `json:"channel,omitempty"`
@@ -45,7 +45,8 @@ func RevokeByAnyClock(issuer ed25519.PrivateKey, user string, channel *string, n
 }
 
 func newRevocation(user string, channel *string, now time.Time, lifetime time.Duration) revocation {
-	claims := revocation{RegisteredClaims: jwt.RegisteredClaims{Subject: user, IssuedAt: jwt.NewNumericDate(now)}, Channel: channel}
+	claims := revocation{Channel: channel}
+	claims.Subject, claims.IssuedAt = user, jwt.NewNumericDate(now)
 	if lifetime != 0 {
 		claims.ExpiresAt = jwt.NewNumericDate(now.Add(lifetime + time.Second))
 	}
@@ -54,7 +55,7 @@ func newRevocation(user string, channel *string, now time.Time, lifetime time.Du
 
 // SignBan signs the revocation that a ban was made from.
 func SignBan(issuer ed25519.PrivateKey, ban *wire.Ban) (string, error) {
-	claims := revocation{RegisteredClaims: jwt.RegisteredClaims{Subject: ban.User, IssuedAt: jwt.NewNumericDate(time.UnixMilli(ban.ThroughMs))}}
+	claims := newRevocation(ban.User, nil, time.UnixMilli(ban.ThroughMs), 0)
 	if ban.Channel != "" {
 		claims.Channel = &ban.Channel
 	}
