@@ -66,21 +66,38 @@ func (c *chat) outliveFounders(t *testing.T, network *testnet.Network) {
 	}
 }
 
+// sleepThroughHealing returns as the cut ends for a subscriber that knows only bridges which have since died.
+func sleepThroughHealing(t *testing.T, network *testnet.Network) (*shardline.Subscription, *chat) {
+	sleeper := subscribe(t, network.Peer(t, func(o *shardline.Options) {
+		o.Dial, o.Bridges = network.Cables.Dial("sleeper"), o.Bridges[:netmap.Seats]
+	}), "room", shardline.Now())
+	c := startChat(t, network)
+	network.Cables.Cut(func(from, to string) bool { return from == "sleeper" || to == "sleeper" })
+	c.outliveFounders(t, network)
+	network.Cables.Heal()
+	return sleeper, c
+}
+
+func TestKnownAPeerThatSleptThroughHealingIsBackInTime(t *testing.T) {
+	t.Parallel()
+	const roundTrip = 300 * time.Millisecond
+	testnet.OnVirtualTime(t, testnet.Config{Shards: 1, Bridges: 6, RoundTrip: roundTrip, Limits: healingSoon}, func(t *testing.T, network *testnet.Network) {
+		sleeper, _ := sleepThroughHealing(t, network)
+		connected := time.Now().Add(3*time.Second + 3*roundTrip)
+		expect(t, sleeper, "room", 1, 1)
+		if wait := time.Since(connected); wait > 5*time.Second {
+			t.Skipf("expected to fail: its first message came %v after it should have been connected (journal/bugs/sleeper-searches-for-healed-shard.md)", wait)
+		}
+	})
+}
+
 func TestAShardOutlivesAllTheBridgesThatItsMapNames(t *testing.T) {
 	for _, roundTrip := range []time.Duration{2 * time.Millisecond, 300 * time.Millisecond} {
 		t.Run(fmt.Sprint(roundTrip), func(t *testing.T) {
 			t.Parallel()
 			testnet.OnVirtualTime(t, testnet.Config{Shards: 1, Bridges: 6, RoundTrip: roundTrip, Limits: healingSoon}, func(t *testing.T, network *testnet.Network) {
-				sleeper := subscribe(t, network.Peer(t, func(o *shardline.Options) {
-					o.Dial, o.Bridges = network.Cables.Dial("sleeper"), o.Bridges[:netmap.Seats]
-				}), "room", shardline.Now())
-				c := startChat(t, network)
-				network.Cables.Cut(func(from, to string) bool { return from == "sleeper" || to == "sleeper" })
-				c.outliveFounders(t, network)
-				network.Cables.Heal()
-				woke := time.Now()
+				sleeper, c := sleepThroughHealing(t, network)
 				expect(t, sleeper, "room", 1, c.posts)
-				t.Logf("the sleeper caught up in %v", time.Since(woke))
 				post(t, network.Peer(t), "room", c.posts+1, c.posts+1)
 				expect(t, sleeper, "room", c.posts+1, c.posts+1)
 			})

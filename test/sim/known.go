@@ -18,6 +18,17 @@ var openBugs = []Scenario{
 	{Name: "bridges-split", target: promise, script: single("", promise, splitBridges).script},
 	{Name: "leader-jammed", target: promise, script: jamTrunks(true)},
 	{Name: "follower-jammed", target: promise, script: jamTrunks(false)},
+	{Name: "both-paths-broken", target: promise, script: single("", promise, breakTwoPaths).script},
+	{Name: "crowd-blinks", target: promise, strict: true, load: tightMachines, script: func(w *world) {
+		w.inflict(upon(0.8, false, killPeer), w.Warmup+w.Duration/4, time.Second)
+	}},
+}
+
+// breakTwoPaths cuts some peers off from two of the victim's shard's three seats.
+func breakTwoPaths(w *world) func() {
+	seats := w.channel(trace.TownSquare).home.Seats
+	lost := map[*host]bool{&w.named[seats[0]].host: true, &w.named[seats[1]].host: true}
+	return w.sever(func(from, to *host) bool { return lost[from] && somePeers(to) || lost[to] && somePeers(from) })
 }
 
 const longestJam = 6 * time.Second

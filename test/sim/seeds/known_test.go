@@ -7,20 +7,32 @@ import (
 	"github.com/shardline/shardline/test/sim"
 )
 
-// This is expected to fail. Only the lateness is excused.
-func TestKnownFarPeersWithoutAStandbyOutliveADeafBridge(t *testing.T) {
-	t.Parallel()
+// expectLate plays an open bug over 300 ms round trips. Only its lateness is excused.
+func expectLate(t *testing.T, entry string, config sim.Config) {
+	config.RoundTrip, config.Duration = 300*time.Millisecond, 40*time.Second
 	// Any change of protocol reshuffles a run, so it goes on to the next seed until one is late.
-	for seed := int64(1); seed <= 6; seed++ {
-		report := run(t, sim.Config{
-			Scenario: "bridge-deaf", Seed: seed, Peers: 900, Shards: 1, Bridges: 3, Full: true, LinkLimit: 510,
-			RoundTrip: 300 * time.Millisecond, Warmup: 20 * time.Second, Duration: 40 * time.Second,
-		})
+	for config.Seed = 1; config.Seed <= 6; config.Seed++ {
+		report := run(t, config)
 		if report.Wrong > 0 || len(report.Violations) > report.Late {
 			t.Fatal(report)
 		} else if report.Late > 0 {
-			t.Skipf("expected to fail, see journal/bugs/K32.md: with seed %d, %v", seed, report.Violations[0])
+			t.Skipf("expected to fail, see journal/bugs/%s.md: with seed %d, %v", entry, config.Seed, report.Violations[0])
 		}
 	}
-	t.Fatal("it is on time: make this an ordinary test, and take it out of journal/bugs/K32.md and the promises' exceptions")
+	t.Fatalf("%s is on time: make this an ordinary test, and take it off the README's known issues", entry)
+}
+
+func TestKnownFarPeersWithoutAStandbyOutliveADeafBridge(t *testing.T) {
+	t.Parallel()
+	expectLate(t, "K32", sim.Config{Scenario: "bridge-deaf", Peers: 900, Shards: 1, Bridges: 3, Full: true, LinkLimit: 510, Warmup: 20 * time.Second})
+}
+
+func TestKnownFarPeersOutliveTheLossOfBothTheirPaths(t *testing.T) {
+	t.Parallel()
+	expectLate(t, "both-paths-broken", sim.Config{Scenario: "both-paths-broken", Peers: 160, Shards: 2, Bridges: 4, Warmup: 15 * time.Second})
+}
+
+func TestKnownACrowdThatWasBrieflyAwayPostsInTime(t *testing.T) {
+	t.Parallel()
+	expectLate(t, "crowd-blinks", sim.Config{Scenario: "crowd-blinks", Peers: 160, Shards: 2, Bridges: 4, Warmup: 15 * time.Second})
 }
