@@ -75,9 +75,15 @@ func TestAStatusDoesNotLetAnOldListDropAnIssuer(t *testing.T) {
 	c.AwaitHealthy()
 	own, old := c.Map().Issuers[0], copyOfFolder(t, c)
 	addingOne := func() string { return fmt.Sprintf("--issuer=%s,%s", own, identity.Of(identity.Generate())) }
-	c.Operate("network", "set", addingOne())
+	c.Operate("network", "set", addingOne(), "--dial-range=127.0.0.0/8,198.51.100.0/24")
+	colleagues := c.Map().Issuers
 	cluster.Run(t, "status", "--dir", old)
-	if strings.Contains(networkIn(t, old, "set", addingOne()).Stdout, "dropped the issuer") {
-		t.Skip("expected to fail: the folder has seen the issuer, and the operator has not (journal/bugs/lead-status-disarms-old-folder-guard.md)")
+	cluster.Run(t, "network", "set", "--tick-ms=300", "--dir", old)
+	for range 2 {
+		wantFailure(t, networkIn(t, old, "set", addingOne()), "this would drop it")
 	}
+	// A list that names the colleague's issuer shows that the operator knows of it, and says nothing of the ranges.
+	cluster.Run(t, "network", "set", fmt.Sprintf("--issuer=%s,%s", colleagues[0], colleagues[1]), "--dir", old)
+	wantText(t, cluster.Run(t, "network", "set", "--issuer="+own.String(), "--dir", old), "dropped the issuer")
+	wantFailure(t, networkIn(t, old, "set", "--dial-range=127.0.0.0/8"), "198.51.100.0/24")
 }

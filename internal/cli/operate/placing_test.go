@@ -2,6 +2,7 @@ package operate
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -132,12 +133,25 @@ func TestAMoveRepairsAMapThatSeatsABridgeWhichNobodyAskedFor(t *testing.T) {
 }
 
 func TestABridgeStaysRelievedWhenItsFormerSeatMovesAgain(t *testing.T) {
-	m := &netmap.Map{Shards: []netmap.Shard{{Seats: [...]string{"b0", "b1", "b2"}}}, Bridges: []netmap.Bridge{{Name: "b0"}, {Name: "b3"}, {Name: "b4"}}}
-	check(t, Move{From: "b0", To: "b3"}.ByHand(m))
-	check(t, Move{From: "b3", To: "b4"}.ByHand(m))
-	if relieved := m.Relieved(); !relieved["b3"] {
-		t.Errorf("only %v are relieved", relieved)
-	} else if !relieved["b0"] {
-		t.Skip("expected to fail: the second move lets healing give b0 seats again")
+	h := newHistory(t, 1)
+	once := h.after(h.first, Move{From: "b0", To: "b3"}.ByHand)
+	twice := h.after(once, Move{From: "b3", To: "b4"}.ByHand)
+	heal := func(m *netmap.Map) error {
+		m.Shards[0] = withMembers(m, m.Shards[0], []string{"b4", "b1", "b2"})
+		return nil
+	}
+	for after, c := range map[string]struct {
+		m    *netmap.Map
+		want []string
+	}{
+		"a second move": {twice, []string{"b0", "b3"}},
+		"a replace":     {h.after(once, Replace("b3", "b4")), []string{"b0"}},
+		"a healing":     {h.after(once, heal), []string{"b0"}},
+		"a move back":   {h.after(h.after(twice, moveAll("b4", "b0")), Move{From: "b0", To: "b4"}.Apply), []string{"b3"}},
+		"a rebalance":   {h.after(twice, forgetChoices), nil},
+	} {
+		if got := slices.Sorted(maps.Keys(c.m.Relieved())); !slices.Equal(got, c.want) {
+			t.Errorf("after %s, %v are relieved, want %v", after, got, c.want)
+		}
 	}
 }
