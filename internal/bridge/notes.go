@@ -7,12 +7,12 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
-	"os"
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardline/shardline/internal/base/durable"
+	"github.com/shardline/shardline/internal/base/files"
 )
 
 // The names of the notes. Outside the data folder they follow Config.Notes and a dot.
@@ -37,12 +37,7 @@ type notebook struct {
 func openNotebook(config Config) notebook {
 	n := notebook{disk: cmp.Or(config.FS, vfs.Default), dir: config.Dir, outside: config.Notes, logger: config.Logger}
 	n.copies = &secondCopies{logger: config.Logger, byName: map[string]*copyWriter{}, failed: map[string]func() error{}}
-	if n.outside != "" {
-		probe, err := os.CreateTemp(filepath.Dir(n.outside), ".probe")
-		if n.unwritable = err != nil; err == nil {
-			_, _ = probe.Close(), os.Remove(probe.Name())
-		}
-	}
+	n.unwritable = n.outside != "" && files.CheckWritable(filepath.Dir(n.outside)) != nil
 	return n
 }
 

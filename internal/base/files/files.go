@@ -1,4 +1,4 @@
-// Package files says how many files the process may have open.
+// Package files says how many files the process may have open, and where it may make one.
 package files
 
 // StoreShare returns how many of a limit are kept for the store.

@@ -18,24 +18,31 @@ func setCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "set", Short: "Change limits, retention, healing, dial ranges or grant issuers", Args: cli.Arguments(0, 0)}
 	settings := settingFlags(cmd, netmap.Limits{})
 	issuers := cmd.Flags().StringSlice("issuer", nil, "the public `key` of every grant issuer, the folder's own among them")
-	yes := cmd.Flags().Bool("yes", false, "accept a shorter retention, a dropped issuer's return, or undoing a change that this folder had not seen")
+	yes := cmd.Flags().Bool("yes", false, "accept a shorter retention, a dropped issuer's return, or undoing a change that was made from another folder")
 	return withNetwork(cmd, func(network *operate.Network, _ []string) error {
 		given := false
 		cmd.Flags().Visit(func(flag *pflag.Flag) { given = given || flag.Name != "dir" && flag.Name != "yes" })
 		if !given {
 			return errors.New("name a setting to change (see `shardline network set --help`)")
 		}
-		seen, current := network.Map, network.Map
+		seen, current := network.KnownLists(), network.Map
+		var accepted *netmap.Map
 		err := network.Change(cmd.Context(), func(draft *netmap.Map) (err error) {
 			current = network.Map
 			if cmd.Flags().Changed("issuer") {
 				draft.Issuers, err = parseEach("issuer", *issuers, identity.Parse)
 			}
-			if err = errors.Join(err, settings(draft)); err != nil || *yes {
-				return err
+			if err = errors.Join(err, settings(draft)); err == nil && !*yes {
+				err = checkUnsurprising(seen, current, draft)
 			}
-			return checkUnsurprising(seen, current, draft)
+			if err == nil {
+				accepted = draft
+			}
+			return err
 		}, say)
+		if accepted != nil {
+			noteGivenLists(cmd.Flags(), network, seen, accepted)
+		}
 		if err != nil {
 			return err
 		}
@@ -49,8 +56,30 @@ func setCommand() *cobra.Command {
 	})
 }
 
-// checkUnsurprising refuses what the operator may not have meant. They wrote the command by the map that the folder had seen.
-func checkUnsurprising(seen, current, draft *netmap.Map) error {
+// noteGivenLists records each list that the operator gave and the map now has, as it may after a command that failed.
+func noteGivenLists(flags *pflag.FlagSet, network *operate.Network, known operate.Lists, given *netmap.Map) {
+	issuers := flags.Changed("issuer") && sameItems(given.Issuers, network.Map.Issuers)
+	ranges := flags.Changed("dial-range") && sameItems(given.DialRanges, network.Map.DialRanges)
+	if !issuers && !ranges {
+		return
+	}
+	if issuers {
+		known.Issuers = network.Map.Issuers
+	}
+	if ranges {
+		known.DialRanges = network.Map.DialRanges
+	}
+	if err := network.NoteLists(known); err != nil {
+		say(fmt.Sprint("warning: this folder cannot note the list, so taking this change back will need --yes: ", err))
+	}
+}
+
+func sameItems[T comparable](a, b []T) bool {
+	return len(without(a, b)) == 0 && len(without(b, a)) == 0
+}
+
+// checkUnsurprising refuses what the operator may not have meant. They wrote the command by the lists that they had seen.
+func checkUnsurprising(seen operate.Lists, current, draft *netmap.Map) error {
 	var surprises []error
 	if draft.Limits.KeepsLess(current.Limits) {
 		surprises = append(surprises, fmt.Errorf("retention is %s, and this would delete every message older than %s from all bridges, for good",

@@ -79,7 +79,8 @@ func (move Move) Apply(m *netmap.Map) error {
 	case slices.Contains(seats[:], move.To):
 		return fmt.Errorf("%q already has a seat in shard %d", move.To, move.Shard)
 	}
-	seats[seat], m.Shards[move.Shard].Left[seat] = move.To, ""
+	m.Shards[move.Shard].Reseat(m, seat, move.To)
+	m.Shards[move.Shard].LeftEarlier.Remove(m.Named(move.To).Key)
 	m.SetLeaving(m.Named(move.To).Key, false)
 	return nil
 }
@@ -100,12 +101,15 @@ func moveAll(from, to string) Edit {
 		if err := checkNamed(m, from, to); err != nil {
 			return err
 		}
+		if err := checkSuccessor(m, *m.Named(from), to); err != nil {
+			return err
+		}
 		for _, shard := range m.ShardsOf(from) {
 			if err := (Move{Shard: shard, From: from, To: to}).Apply(m); err != nil {
 				return fmt.Errorf("%w: first give %s's seat there to another bridge with `shardline network move`", err, from)
 			}
 		}
-		m.SetLeaving(m.Named(from).Key, true)
+		m.SetSuccessor(m.Named(from).Key, m.Named(to).Key)
 		return nil
 	}
 }

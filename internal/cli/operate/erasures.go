@@ -98,7 +98,10 @@ func (n *Network) noteErasures(done []erasure) error {
 	if len(done) == 0 {
 		return nil
 	}
-	return n.rewriteErasures(done)
+	if err := n.rewriteErasures(done); err != nil {
+		return fmt.Errorf("bridges have the erasure, but this folder cannot keep it: %w", err)
+	}
+	return nil
 }
 
 // rewriteErasures adds entries and drops those that they replace. A damaged one stays, so that it is still reported.

@@ -52,7 +52,7 @@ func withMembers(m *netmap.Map, shard netmap.Shard, members []string) netmap.Sha
 	for _, member := range members {
 		seat := slices.IndexFunc(shard.Seats[:], func(name string) bool { return !slices.Contains(members, name) })
 		if seat >= 0 && m.Named(member) != nil && !slices.Contains(shard.Seats[:], member) {
-			shard.Seats[seat], shard.Left[seat] = member, ""
+			shard.Reseat(m, seat, member)
 		}
 	}
 	return shard

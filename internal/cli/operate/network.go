@@ -16,6 +16,7 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"github.com/shardline/shardline/internal/base/files"
 	"github.com/shardline/shardline/internal/base/keyfile"
 	"github.com/shardline/shardline/internal/proto/access"
 	"github.com/shardline/shardline/internal/proto/identity"
@@ -42,9 +43,11 @@ type Network struct {
 	DiscardsCopies bool
 }
 
-// unlessReadOnly takes the error of writing a note. A folder that is meant to be read-only fails no command.
+// unlessReadOnly takes the error of writing a note. A folder that is meant to be read-only fails no command,
+// but one that refuses only the note's file does.
 func (n *Network) unlessReadOnly(err error) error {
-	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) {
+	refused := func(err error) bool { return errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) }
+	if refused(err) && refused(files.CheckWritable(n.Dir)) {
 		n.Unnoted, err = err, nil
 	}
 	return err
@@ -73,7 +76,7 @@ func Create(dir string, draft netmap.Map) (*Network, error) {
 		return nil, err
 	}
 	n := &Network{Dir: dir}
-	return n, n.store(m)
+	return n, cmp.Or(n.store(m), n.NoteLists(listsOf(m)))
 }
 
 // checkNoKey is for a folder without a map.
@@ -105,6 +108,9 @@ func (n *Network) store(m *netmap.Map) (err error) {
 	if stored, unreadable := ReadMap(path); unreadable == nil {
 		if m, err = m.Merge(stored); err != nil {
 			return fmt.Errorf("%s: %w", path, err)
+		}
+		if err := n.noteFirstLists(stored); err != nil {
+			return err
 		}
 	}
 	n.Map = m

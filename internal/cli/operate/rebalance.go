@@ -11,7 +11,7 @@ import (
 // Rebalance moves seats one at a time: off bridges that are down, out of a zone that has two of a shard's, and from the busiest bridges.
 func (n *Network) Rebalance(ctx context.Context, say func(string)) error {
 	err := n.FinishMoves(ctx, say)
-	pinned := slices.ContainsFunc(n.Map.Shards, func(s netmap.Shard) bool { return s.Left != [netmap.Seats]string{} })
+	pinned := slices.ContainsFunc(n.Map.Shards, netmap.Shard.MovedByHand)
 	if err == nil && (pinned || len(n.Map.Leaving) > 0) {
 		err = n.Change(ctx, forgetChoices, say)
 	}
@@ -34,6 +34,7 @@ func forgetChoices(m *netmap.Map) error {
 	m.Leaving = nil
 	for number := range m.Shards {
 		clear(m.Shards[number].Left[:])
+		m.Shards[number].LeftEarlier = ""
 	}
 	return nil
 }

@@ -34,7 +34,11 @@ func (n *Network) ReplaceBridge(ctx context.Context, old, successor string, say 
 		}
 		return n.withNewsSince(opened, err)
 	}
-	if n.givenToAnother(opened, *n.Map.Named(old), successor) {
+	held := survey.InForce(n.Map)
+	if err := checkSuccessor(held, *held.Named(old), successor); err != nil {
+		return n.withNewsSince(opened, err)
+	}
+	if len(held.ShardsOf(old)) == 0 && n.givenToAnother(opened, *n.Map.Named(old), successor) {
 		return n.withNewsSince(opened, fmt.Errorf("nothing was changed: %q is already being replaced, and not by %q: finish that with its successor, or with `network remove`", old, successor))
 	}
 	deleted := false
@@ -49,7 +53,21 @@ func (n *Network) ReplaceBridge(ctx context.Context, old, successor string, say 
 	return err
 }
 
-// givenToAnother reports whether an earlier replace has taken a bridge's seats, and given the successor none of them.
+// checkSuccessor fails if the map says that all of a bridge's seats have been given to another successor.
+func checkSuccessor(m *netmap.Map, old netmap.Bridge, successor string) error {
+	key, named := m.Successors[old.Key]
+	switch first := m.WithKey(key); {
+	case !named || len(m.ShardsOf(old.Name)) > 0:
+	case first == nil:
+		return fmt.Errorf("nothing was changed: the seats of %q went to a bridge that has since been retired: finish with `network remove %[1]s`", old.Name)
+	case first.Name != successor:
+		return fmt.Errorf("nothing was changed: %q is already being replaced by %q: finish that, or run `network remove %[1]s`", old.Name, first.Name)
+	}
+	return nil
+}
+
+// givenToAnother reports whether an earlier replace has taken a bridge's seats, and the successor has none of them.
+// That replace may have named no successor, or healing may have chosen another.
 func (n *Network) givenToAnother(opened *netmap.Map, old netmap.Bridge, successor string) bool {
 	had := opened.ShardsOf(old.Name)
 	// Healing may have given it seats of which the folder knows nothing.

@@ -91,8 +91,7 @@ func (b *builder) take(subject string, standing []claim) error {
 		b.Issuers = append(b.Issuers, identity.Key{})
 		return b.Issuers[len(b.Issuers)-1].UnmarshalText([]byte(name))
 	case kind == leavingKind:
-		b.Leaving = append(b.Leaving, identity.Key{})
-		return b.Leaving[len(b.Leaving)-1].UnmarshalText([]byte(name))
+		return b.takeLeaving(name, only)
 	case kind == nameKind:
 		return only.decode(&b.Name)
 	case kind == rangesKind:
@@ -116,6 +115,19 @@ func (b *builder) takeSize(text string) error {
 		return fmt.Errorf("the number of shards is fixed, and one map has %d where the other has %d", len(b.Shards), shards)
 	}
 	b.Shards = make([]Shard, shards)
+	return nil
+}
+
+func (b *builder) takeLeaving(keyText string, c claim) error {
+	var key, successor identity.Key
+	if err := key.UnmarshalText([]byte(keyText)); err != nil {
+		return err
+	}
+	if c.decode(&successor) == nil {
+		b.SetSuccessor(key, successor)
+	} else {
+		b.SetLeaving(key, true)
+	}
 	return nil
 }
 
@@ -165,7 +177,7 @@ func (b *builder) takeShard(number int) error {
 	if err := seated[0].decode(&seats); err != nil {
 		return err
 	}
-	shard.Since, shard.Before, shard.Left, shard.Seen = seats.Since, seats.Before, seats.Left, seats.Seen
+	shard.Since, shard.Before, shard.Left, shard.LeftEarlier, shard.Seen = seats.Since, seats.Before, seats.Left, seats.LeftEarlier, seats.Seen
 	for seat, signer := range seats.Signers {
 		if err := b.listIfRetired(signer); err != nil {
 			return err

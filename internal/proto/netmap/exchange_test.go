@@ -79,7 +79,8 @@ func TestFactsCarryEveryFieldOfAMap(t *testing.T) {
 	full := draft(t, 2, 5)
 	full.Format, full.Name, full.Retired = netmap.Format, "a \"name\"\nof two lines", []identity.Key{{8}}
 	full.OwnLimits = netmap.OwnLimits{{Name: "a b/ü\n", SlowSeconds: 3}, {Name: "a b/ü\n", Prefix: true, MessageRate: 1}}
-	full.SetLeaving(full.Bridges[0].Key, true)
+	full.SetSuccessor(full.Bridges[0].Key, full.Bridges[3].Key)
+	full.Shards[0].LeftEarlier = "01020304 0a0b0c0d"
 	full.Shards[0].Left[1], full.Shards[0].Since[1], full.Shards[0].Before[1], full.Shards[0].Seen = "b4", 3, 2, 1
 	m := must(netmap.Sign(full, networkKey))
 	m = must(netmap.Parse(strings.ReplaceAll(m.Signed, "\n", "\r\n"), m.Network))

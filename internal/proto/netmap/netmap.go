@@ -28,6 +28,8 @@ type Map struct {
 	Retired []identity.Key `json:"retired,omitempty"`
 	// Leaving are the keys of bridges that an operator has begun to replace. Healing gives them no seat. A reader may ignore it.
 	Leaving []identity.Key `json:"leaving,omitempty"`
+	// Successors says which bridge was given the seats of each of those. Commands before 0.8.4 named none.
+	Successors map[identity.Key]identity.Key `json:"successors,omitempty"`
 	// Shards never change in number, since that would move channels.
 	Shards []Shard `json:"shards"`
 	// Issuers are the keys that may sign grants. Two changes that cross can leave none.
@@ -90,6 +92,8 @@ type Shard struct {
 	Before [Seats]uint64 `json:"before,omitzero"`
 	// Left names the bridge from which the operator has moved each seat by hand. Healing does not undo that.
 	Left [Seats]string `json:"left,omitzero"`
+	// LeftEarlier has the bridges that Left named until their seats changed hands again. A reader may ignore it.
+	LeftEarlier Signers `json:"left_earlier,omitempty"`
 	// Seen is a map version under which the operator saw all three seats cleared in this epoch, or 0.
 	Seen uint64 `json:"seen,omitempty"`
 

@@ -77,6 +77,7 @@ type seating struct {
 	Left    [Seats]string `json:"left,omitzero"`
 	// LeftSigners says which bridges Left means. Where it has 0, the name counts.
 	LeftSigners [Seats]uint32 `json:"left_signers,omitzero"`
+	LeftEarlier Signers       `json:"left_earlier,omitempty"`
 	Seen        uint64        `json:"seen,omitempty"`
 }
 
@@ -108,6 +109,9 @@ func (m *Map) statements(earlier claims) statements {
 	}
 	for _, key := range m.Leaving {
 		s.put(subjectOf(leavingKind, key), 0, true)
+		if successor, named := m.Successors[key]; named {
+			s.put(subjectOf(leavingKind, key), 0, successor)
+		}
 	}
 	var limits map[string]json.RawMessage
 	_ = json.Unmarshal(encode(m.Limits), &limits)
@@ -151,7 +155,7 @@ func (s statements) putBridges(m *Map, earlier claims) (signers map[string]uint3
 
 func (s statements) putShards(shards []Shard, signers map[string]uint32, earlier claims) {
 	for number, shard := range shards {
-		seats := seating{Since: shard.Since, Before: shard.Before, Left: shard.Left, Seen: shard.Seen}
+		seats := seating{Since: shard.Since, Before: shard.Before, Left: shard.Left, LeftEarlier: shard.LeftEarlier, Seen: shard.Seen}
 		for seat, name := range shard.Seats {
 			seats.Signers[seat], seats.LeftSigners[seat] = signers[name], signers[shard.Left[seat]]
 			if before := earlier[subjectOf(seatsKind, number)]; shard.Left[seat] != "" && seats.LeftSigners[seat] == 0 && len(before) > 0 {
@@ -163,7 +167,7 @@ func (s statements) putShards(shards []Shard, signers map[string]uint32, earlier
 		}
 		s.put(subjectOf(seatsKind, number), seatsRank(shard), seats)
 		if shard.Epoch > 0 {
-			shard.Seats, shard.Left = [Seats]string{}, [Seats]string{}
+			shard.Seats, shard.Left, shard.LeftEarlier = [Seats]string{}, [Seats]string{}, ""
 			shard.Since, shard.Before, shard.Seen = [Seats]uint64{}, [Seats]uint64{}, 0
 			s.put(subjectOf(epochKind, number), uint64(shard.Epoch), shard)
 		}
