@@ -97,7 +97,7 @@ func (a *asker) receive(id wire.LinkID, frame *wire.Frame) error {
 	case *wire.Frame_Fresh:
 		a.hearEarlyMark(a.link.Remote, kind.Fresh)
 	case *wire.Frame_Ping:
-		a.Send(&wire.Beat{})
+		a.Send(feed.AnswerPing(kind.Ping, a.config.Clock()))
 	case *wire.Frame_Map:
 		return a.receiveMap(a, kind.Map)
 	}

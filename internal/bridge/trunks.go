@@ -103,7 +103,7 @@ func (b *Bridge) hearTrunk(t *feed.Trunk, frame *wire.Frame) (err error) {
 		b.feeds.Summaries(now, t.To, kind.Summaries)
 		b.noteGaps(t.To, kind.Summaries)
 	case *wire.Frame_Beat:
-		t.Echoed(now)
+		b.feeds.Beat(now, t, kind.Beat)
 	case *wire.Frame_Fresh:
 		b.feeds.Fresh(now, t.To, kind.Fresh)
 		b.noteMark(now, t.To, kind.Fresh)

@@ -236,7 +236,7 @@ func (b *bridge) serveAsker(from *end, message wire.Message) {
 	case *wire.Census:
 		b.roster.Census(b.clock(), from.far.host.name, m)
 	case *wire.Ping:
-		from.Send(&wire.Beat{})
+		from.Send(feed.AnswerPing(m, time.UnixMilli(zeroMs).Add(b.region.now)))
 	}
 }
 

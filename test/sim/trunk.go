@@ -51,7 +51,7 @@ func (b *bridge) hearTrunk(from *end, message wire.Message) {
 			b.region.count().FeedMoves++
 		}
 	case *wire.Beat:
-		b.trunks.Over(from.id).Echoed(now)
+		b.feeds.Beat(now, b.trunks.Over(from.id), m)
 	case *wire.Spans:
 		b.feeds.Located(m.Id, feed.Answer{Spans: m.Spans})
 	case *wire.ReadEnd:

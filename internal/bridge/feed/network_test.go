@@ -34,7 +34,11 @@ type network struct {
 }
 
 // homeClocks is how far a home's two times are ahead of the model's.
-type homeClocks struct{ trusted, stamps time.Duration }
+type homeClocks struct {
+	trusted, stamps time.Duration
+	// down takes the home's quorum away, though its bridges answer.
+	down bool
+}
 
 func (n *network) stamp(shard uint32) chain.Stamp {
 	at := time.Unix(0, 0).Add(n.now)
@@ -65,6 +69,8 @@ type node struct {
 	sources       map[uint32]*Source
 	members       map[string]int
 	ways          map[way]*path
+	// wall is how far its wall clock is ahead of the model's time.
+	wall time.Duration
 }
 
 type way struct {
@@ -185,6 +191,10 @@ func (b *node) receive(from string, message wire.Message) {
 		b.Located(m.Id, Answer{Spans: m.Spans})
 	case *wire.Fresh:
 		b.Fresh(b.time(), from, m)
+	case *wire.Ping:
+		back.Send(AnswerPing(m, time.Unix(0, 0).Add(b.now+b.wall)))
+	case *wire.Beat:
+		b.Beat(b.time(), &Trunk{Attempts: Attempts{To: from}}, m)
 	case *wire.Run:
 		b.Run(b.time(), from, m, must(chain.ParseRun(m)))
 	}
@@ -229,7 +239,9 @@ func (s modelSeat) Page(string, uint32, uint64, uint64) (chain.Run, *wire.Proble
 }
 
 func (s modelSeat) Confirm(check *Check) {
-	s.checks++
+	if s.checks++; s.clocks != nil && s.clocks[s.shard].down {
+		return
+	}
 	s.after(4*s.oneWay, func() {
 		word := &wire.Fresh{Shard: s.shard, TimeMs: 1 << 40}
 		if s.clocks != nil {

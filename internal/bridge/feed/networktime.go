@@ -21,6 +21,8 @@ type recount struct {
 	open bool
 	// Only quorum checks after began count. endsAt is wire.Never until the first of them.
 	began, endsAt time.Duration
+	// leapt is the clock about which the witnesses were last called.
+	leapt time.Duration
 }
 
 // homeTime is what a bridge knows of one home's time.
@@ -36,6 +38,8 @@ type homeTime struct {
 	// silent is set from a recount that it has not answered until it next tells the time. It has no vote meanwhile.
 	silent bool
 }
+
+func (h *homeTime) votes() bool { return h.clock != 0 && !h.silent }
 
 // KnowsTime reports whether any home has answered yet.
 func (r *Reader) KnowsTime() bool { return r.clock != 0 }
@@ -63,6 +67,10 @@ func (r *Reader) noteDate(now time.Duration, h *home, dateMs int64) (leap bool) 
 		for shard := range r.homes {
 			r.probeAll(now, &r.homes[shard])
 		}
+	}
+	if r.recount.leapt == 0 || clock > r.recount.leapt+leapBy {
+		r.recount.leapt = clock
+		r.callWitnesses(now)
 	}
 	return true
 }
@@ -103,12 +111,14 @@ func (r *Reader) reviewTime(now time.Duration) {
 	for shard := range r.homes {
 		h := &r.homes[shard]
 		// What is known of a silent home may have stood still with this bridge.
-		if h.silent = h.silent || ends && !h.recounted; h.clock != 0 && !h.silent {
+		if h.silent = h.silent || ends && !h.recounted; h.votes() {
 			clocks = append(clocks, h.clock)
 		}
 	}
-	if slices.Sort(clocks); len(clocks) > 0 {
-		r.clock = clocks[len(clocks)/2]
+	if clock, settled := r.elect(now, clocks); settled {
+		r.clock = clock
+	} else {
+		ends = false
 	}
 	r.recount.open = r.recount.open && !ends
 	for shard := range r.homes {
@@ -123,6 +133,24 @@ func (r *Reader) reviewTime(now time.Duration) {
 		}
 	}
 	r.reviewedAt = now
+}
+
+// elect returns the median of the homes' clocks. That is in dispute if it is ahead of another home or of the time so far,
+// unless most of the network's homes, and at least two, have reached it.
+func (r *Reader) elect(now time.Duration, clocks []time.Duration) (clock time.Duration, settled bool) {
+	if len(clocks) == 0 {
+		return r.clock, true
+	}
+	slices.Sort(clocks)
+	early, median := r.clock, clocks[len(clocks)/2]
+	behind, _ := slices.BinarySearch(clocks, median-leapBy)
+	if behind > 0 {
+		early = clocks[behind-1]
+	}
+	if early >= median-leapBy || len(clocks)-behind > max(len(r.homes)/2, 1) {
+		return median, true
+	}
+	return r.settleDispute(now, early, median)
 }
 
 // shrinkLead follows stamps that are ahead, which run at half speed. A lead that is too long would hide a pause of this bridge.

@@ -8,19 +8,29 @@ import (
 	"github.com/shardline/shardline/internal/proto/chain"
 )
 
+const trueClock = time.Duration(1<<40) * time.Millisecond
+
 // timedNetwork has five homes that tell the time, and a bridge that follows "club".
-func timedNetwork() (*network, *node) {
-	n := newNetwork(15, 5, 20*time.Millisecond)
-	n.clocks = make([]homeClocks, 5)
-	n.leap(time.Duration(1<<40) * time.Millisecond)
+func timedNetwork() (*network, *node) { return timedNetworkOf(15, 5) }
+
+func timedNetworkOf(bridges, shards int) (*network, *node) {
+	n := newNetwork(bridges, shards, 20*time.Millisecond)
+	n.clocks = make([]homeClocks, shards)
+	n.leap(trueClock)
 	b := n.nodes["b0"]
+	b.wall = trueClock
 	b.join("club", 1)
 	n.run(5 * time.Second)
 	return n, b
 }
 
-// leap is what a bridge sees when it has been paused with its clocks.
+// leap is what b0 sees when it has been paused with its clocks.
 func (n *network) leap(by time.Duration) {
+	for name, other := range n.nodes {
+		if name != "b0" {
+			other.wall += by
+		}
+	}
 	for shard := range n.clocks {
 		n.clocks[shard].trusted += by
 		n.clocks[shard].stamps += by
@@ -118,13 +128,88 @@ func TestAHomeThatIsDownKeepsNoWrongTimeAlive(t *testing.T) {
 	}
 }
 
+// leapHome has all clocks of a home's seats leap.
+func (n *network) leapHome(shard uint32, by time.Duration) {
+	n.clocks[shard].trusted += by
+	n.clocks[shard].stamps += by
+	for _, seat := range n.netmap.Shards[shard].Seats {
+		n.nodes[seat].wall += by
+	}
+}
+
+// tiedNetwork has a home on other bridges than b, and so many of the others down.
+func tiedNetwork(bridges, shards, down int) (n *network, b *node, far uint32) {
+	n, b = timedNetworkOf(bridges, shards)
+	for i := 1; n.netmap.HasSeat(b.name, far); i++ {
+		b = n.nodes[fmt.Sprint("b", i)]
+	}
+	for shard := range down {
+		n.clocks[1+shard].down = true
+	}
+	return n, b, far
+}
+
+var ties = []struct{ bridges, shards, down int }{{9, 3, 1}, {15, 5, 4}, {15, 5, 3}, {9, 2, 0}, {9, 1, 0}}
+
 func TestOneHomeThatLeapsBesideSilentOnesEndsNoGrant(t *testing.T) {
-	n, b := timedNetwork()
-	home := n.netmap.Home("club")
-	n.cut = func(from, _ string) bool { return from != b.name && !n.netmap.HasSeat(from, home) }
-	n.clocks[home].trusted += time.Hour
-	n.clocks[home].stamps += time.Hour
-	if n.run(5 * time.Second); b.behindBy((home+1)%5).Abs() > time.Second {
+	for _, tie := range ties {
+		n, b, far := tiedNetwork(tie.bridges, tie.shards, tie.down)
+		n.leapHome(far, time.Hour)
+		for range 600 {
+			if n.run(50 * time.Millisecond); (b.behindBy(far) - time.Hour).Abs() > time.Second {
+				t.Fatalf("with %+v the bridge is %v behind a home that is an hour ahead", tie, b.behindBy(far))
+			}
+		}
+		if problem := b.CheckDate(b.time(), far, n.stamp(far).UnixMilli()); problem != nil {
+			t.Errorf("with %+v that home cannot be read: %v", tie, problem)
+		}
+	}
+}
+
+// wantNoDateUntilItKnows fails unless a home's dates pass within 4 s, and only once the bridge has the right clock.
+func (b *node) wantNoDateUntilItKnows(t *testing.T, shard uint32, right time.Duration) {
+	t.Helper()
+	for end := b.now + 4*time.Second; b.CheckDate(b.time(), shard, b.stamp(shard).UnixMilli()) != nil; b.run(10 * time.Millisecond) {
+		if b.arm(); b.now > end {
+			t.Fatal("the home's messages are still withheld")
+		}
+	}
+	if off := b.now + right - time.Duration(b.NetworkMs(b.time()))*time.Millisecond; off.Abs() > time.Second {
+		t.Errorf("grants are judged by a time that is %v behind", off)
+	}
+}
+
+func TestWitnessesFromBeforeAPauseProlongNoGrant(t *testing.T) {
+	const pause = 12 * time.Second
+	for _, tie := range ties {
+		for _, after := range []time.Duration{700 * time.Millisecond, 3 * time.Second} {
+			n, b, far := tiedNetwork(tie.bridges, tie.shards, tie.down)
+			n.leapHome(far, time.Hour)
+			n.run(after)
+			n.leap(pause)
+			n.nodes["b0"].wall += pause
+			b.wall -= pause
+			b.wantNoDateUntilItKnows(t, far, trueClock+pause)
+		}
+	}
+}
+
+// The clocks that seem to leap are the only ones that ran.
+func TestBridgesThatWerePausedTogetherNeedAMajorityToKeepTheirTime(t *testing.T) {
+	const pause = 12 * time.Second
+	for _, hearsOneSeat := range []bool{false, true} {
+		n, b, far := tiedNetwork(6, 2, 0)
+		source := b.Source(far)
+		n.cut = func(from, _ string) bool { return hearsOneSeat && from != source && n.netmap.HasSeat(from, far) }
+		n.leapHome(far, pause)
+		b.wantNoDateUntilItKnows(t, far, trueClock+pause)
+	}
+}
+
+func TestAHomeThatLeapsWithHalfOfAllClocksEndsNoGrant(t *testing.T) {
+	n, b, far := tiedNetwork(6, 2, 0)
+	n.leapHome(far, time.Hour)
+	if n.run(5 * time.Second); b.behindBy(far) < time.Minute {
 		t.Skip("expected to fail: the bridge has taken that home's time (journal/bugs/clocks-one-shard-ahead-beside-one-down.md)")
 	}
 }

@@ -68,8 +68,9 @@ type Reader struct {
 	// lateHomes counts those that were late at the last watch.
 	lateHomes int
 	// clock is network time less the driver's.
-	clock   time.Duration
-	recount recount
+	clock     time.Duration
+	recount   recount
+	witnesses witnesses
 	// reviewedAt is when the homes' times were last compared.
 	reviewedAt time.Duration
 
