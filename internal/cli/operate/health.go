@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/bridge"
+	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
@@ -38,6 +39,9 @@ func (s Survey) Uncleared(m *netmap.Map, name string, shard uint32) string {
 // Unready is Uncleared, and also says if the seat does not keep up with its shard.
 func (s Survey) Unready(m *netmap.Map, name string, shard uint32) string {
 	reason := s.Uncleared(m, name, shard)
+	if reason == "" && s.Of(name).Seat(shard).Waiting == replica.WaitingForClocks {
+		return fmt.Sprintf("%s does not know the time in shard %d: it waits for %s", name, shard, replica.WaitingForClocks)
+	}
 	if reason == "" && s.Of(name).Seat(shard).OutOfTouch {
 		return fmt.Sprintf("%s is out of touch with the quorum of shard %d", name, shard)
 	}

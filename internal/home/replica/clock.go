@@ -49,6 +49,7 @@ type clock struct {
 
 	aging
 	outsideClocks
+	pauses
 }
 
 func span(d time.Duration) chain.Stamp {
@@ -58,6 +59,7 @@ func span(d time.Duration) chain.Stamp {
 // tell gives an envelope this seat's times.
 func (c *clock) tell(seat int, e *savepb.Envelope) {
 	e.Wall, e.Stamp, e.Trusted = uint64(c.wall), uint64(c.now), uint64(c.trusted)
+	e.AwakeMs, e.TimeTied = uint64(c.awake.Milliseconds()), c.unexplained
 	if c.aging.tell(e); c.disputed() {
 		e.Stamp = 0
 	}
@@ -83,11 +85,12 @@ func (c *clock) told(e *savepb.Envelope) {
 		c.now = stamp
 		return
 	}
-	c.missed -= c.missedUntil(trusted)
+	c.forgetMissed(c.missedUntil(trusted))
 	// The envelope may have waited out a pause of this process. What its delay explains is no step back.
 	delay := min(max(c.trusted, trusted)-trusted, c.roundTrip(e))
 	c.trusted, c.doubting, c.running = trusted+delay, false, c.running || e.Stamp != 0
 	c.now = max(stamp, min(stamp+delay, c.now, c.trusted))
+	c.unexplained, c.tied, c.proven = e.TimeTied, e.TimeTied, 0
 }
 
 // wake takes in a sleep of this host. It moves no time by itself, since it is measured by one hardware clock.
@@ -127,6 +130,9 @@ func (c *clock) consider(wall chain.Stamp) {
 
 func (c *clock) advance(elapsed time.Duration, wall chain.Stamp, leading bool) {
 	step := span(elapsed) - span(c.elapsed)
+	if passed := elapsed - c.elapsed; passed < agreement {
+		c.awake += passed
+	}
 	c.elapsed, c.wall = elapsed, wall
 	for _, t := range [...]*chain.Stamp{&c.trusted, &c.now, &c.aged, &c.kept} {
 		if *t != 0 {
@@ -150,15 +156,15 @@ func (c *clock) followWalls(step chain.Stamp) {
 	agreed, ok := c.agreed(walls)
 	agreed, ok = c.overrule(walls, agreed, ok)
 	if ok {
-		slept := c.missedUntil(agreed)
-		c.trusted, c.missed = c.trusted+slept, c.missed-slept
-		c.now = max(c.now, min(c.now+slept, c.trusted))
+		c.makeUp(c.missedUntil(agreed))
 		if c.consider(agreed); c.split && agreed > c.trusted {
 			c.outvotedUntil = c.elapsed + sampleAge
 		}
 	} else {
+		c.makeUp(c.proven)
 		agreed = c.trusted
 	}
+	c.reviewTie(ok, len(walls))
 	if c.trusted == 0 || c.awaitsOutsiders() || !c.running && c.awaitsSlowest(walls[0]) {
 		c.slowSince = 0
 		return

@@ -43,7 +43,7 @@ func (c *clock) awaitFreshOutsiders() {
 
 // mayHavePaused reports whether the leader of two seats has yet to learn, or to make up, how much time it has lost.
 func (c *clock) mayHavePaused() bool {
-	return c.split && (len(c.outsiders) == 0 && c.elapsed < c.awaitedUntil || c.elapsed < c.outvotedUntil)
+	return c.tied || c.split && (len(c.outsiders) == 0 && c.elapsed < c.awaitedUntil || c.elapsed < c.outvotedUntil)
 }
 
 func (c *clock) sampleOutsider(bridge identity.Key, wall chain.Stamp) {

@@ -91,7 +91,7 @@ type Status struct {
 	// Holders are the bridges in the seats. A vacant seat has the zero key.
 	Holders [netmap.Seats]identity.Key
 	Cleared bool
-	// Waiting says what keeps the seat from being cleared.
+	// Waiting says what keeps the seat from being cleared, or a leader from knowing the time.
 	Waiting string
 	Space   savepb.Space
 	// Settled is set on a leader that has applied all that earlier leaders committed.
@@ -272,6 +272,9 @@ func (r *Replica) Status() Status {
 		status.Term, status.Leader = raftStatus.GetTerm(), seatOf(raftStatus.Lead)
 		status.Settled = status.Leader == r.peers.self && r.disk.progress.Term == status.Term
 		status.Untimed = status.Leader == r.peers.self && r.clock.unsure()
+		if status.Untimed && r.clock.tied && status.Cleared {
+			status.Waiting = WaitingForClocks
+		}
 		status.Open = status.Settled && !status.Untimed && raftStatus.LeadTransferee == raft.None && r.health.doubt == ""
 		status.Unbacked = status.Leader == r.peers.self && r.backing.unbacked()
 	}

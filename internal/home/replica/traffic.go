@@ -78,7 +78,7 @@ func (r *Replica) hear(from int, e *savepb.Envelope) {
 		p.repliedAt = r.pace.ticks
 	}
 	r.backing.noteWord()
-	if r.clock.sample(from, e); r.clock.woken() || r.clock.elapsed < r.clock.awaitedUntil {
+	if r.clock.sample(from, e); r.clock.woken() || r.clock.unexplained || r.clock.elapsed < r.clock.awaitedUntil {
 		// This envelope may confirm a read, whose answer must have the new time.
 		r.Now()
 	}

@@ -20,33 +20,15 @@ type sample struct {
 	wall, roundTrip chain.Stamp
 	at              time.Duration
 	// lead is how far this seat's clock was ahead of wall.
-	lead int64
+	lead  int64
+	awake time.Duration
 }
 
 func (c *clock) sample(seat int, e *savepb.Envelope) {
 	c.noticePause(c.samples[seat], e)
-	c.samples[seat] = sample{wall: chain.Stamp(e.Wall), roundTrip: c.roundTrip(e), at: c.elapsed, lead: c.leadOver(e)}
+	c.samples[seat] = sample{wall: chain.Stamp(e.Wall), roundTrip: c.roundTrip(e), at: c.elapsed, lead: c.leadOver(e), awake: awakeOf(e)}
 	if c.trusted == 0 {
 		c.kept = max(c.kept, chain.Stamp(min(e.Stamp, e.Trusted)))
-	}
-}
-
-// noticePause counts it as a sleep if both of another seat's clocks have leapt ahead. A paused virtual machine has no other sign of that.
-func (c *clock) noticePause(last sample, e *savepb.Envelope) {
-	expected, wall, theirs := last.wall+span(c.elapsed-last.at), chain.Stamp(e.Wall), chain.Stamp(e.Trusted)
-	if !c.running || last.wall == 0 || wall <= expected {
-		return
-	}
-	leapt := !agree(wall, expected)
-	if theirs > c.trusted+span(agreement/2) {
-		// Its trusted time is no measure of the pause, since a leader's first envelopes can set that back.
-		if missed := min(c.missed+wall-expected, max(theirs, wall)-c.trusted); missed > c.missed {
-			c.missed, c.wokeAt = missed, c.elapsed
-			leapt = leapt || c.woken()
-		}
-	}
-	if leapt {
-		c.awaitFreshOutsiders()
 	}
 }
 

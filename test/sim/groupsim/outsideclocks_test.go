@@ -164,3 +164,84 @@ func TestNoPauseOfALeaderBesideAVacantSeatMisdatesAMessage(t *testing.T) {
 		})
 	}
 }
+
+// pauseMachine stops a bridge with both its clocks, for as long as meanwhile takes.
+func (w *world) pauseMachine(b *bridge, meanwhile func()) {
+	began := w.now
+	b.process.frozen = true
+	meanwhile()
+	b.skew, b.unnoticed = b.skew-(w.now-began), b.unnoticed+(w.now-began)
+	b.thaw()
+}
+
+func (w *world) wantTimeOn(seats ...*bridge) {
+	if wrong := w.save().id.Time().Sub(w.trueTime()); wrong.Abs() > time.Second {
+		broken("a message's time is off by %v", wrong)
+	}
+	for _, b := range seats {
+		if w.confirm(b); w.trueTime().Sub(b.process.Core.Trusted().Time()).Abs() > time.Second {
+			broken("%v judges grants by the time %v at %v", b, b.process.Core.Trusted().Time(), w.trueTime())
+		}
+	}
+}
+
+func TestNoPauseOfOneOfTheLastTwoBridgesMisdatesAMessage(t *testing.T) {
+	scriptOnThreeBridges(t, func(w *world, a, b, c *bridge) {
+		w.vacate(c)
+		for i, pause := range []time.Duration{6 * time.Second, 20 * time.Second, 1500 * ms, 40 * time.Second, 4 * time.Second} {
+			w.run(3 * time.Second)
+			w.pauseMachine([]*bridge{a, a, a, b, a}[i], func() { w.run(pause) })
+			w.wantTimeOn(a, b)
+		}
+	})
+}
+
+// Neither can tell whether a was paused or b's clocks have leapt.
+func TestTheLastTwoBridgesWaitIfNeitherSawTheMissingTimePass(t *testing.T) {
+	const missing = 20 * time.Second
+	faults := []func(w *world, a, b *bridge){
+		func(w *world, a, b *bridge) {
+			w.pauseMachine(a, func() { b.crash(); w.run(missing); b.start() })
+		},
+		func(w *world, a, b *bridge) {
+			w.pauseMachine(a, func() { b.process.frozen = true; w.run(missing); b.thaw() })
+		},
+		func(_ *world, _, b *bridge) { b.skew, b.unnoticed = missing, -missing },
+		func(_ *world, _, b *bridge) { b.crash(); b.skew = missing; b.start() },
+	}
+	for _, fault := range faults {
+		for _, thirdReturns := range []bool{false, true} {
+			scriptOnThreeBridges(t, func(w *world, a, b, c *bridge) {
+				w.vacate(c)
+				w.run(3 * time.Second)
+				fault(w, a, b)
+				open := func() bool { return a.status().Open || b.status().Open }
+				w.run(time.Second)
+				for range 150 {
+					if w.run(100 * ms); open() {
+						broken("the shard has guessed the time")
+					}
+				}
+				if thirdReturns {
+					c.start()
+				} else {
+					a.skew, b.skew = 0, 0
+				}
+				w.must(25*time.Second, "the shard to go on", open)
+				w.wantTimeOn(a, b)
+			})
+		}
+	}
+}
+
+func TestAStepOfOneWallClockStallsNeitherOfTheLastTwoBridges(t *testing.T) {
+	scriptOnThreeBridges(t, func(w *world, a, b, c *bridge) {
+		w.vacate(c)
+		for _, wrong := range []*bridge{a, b} {
+			for _, wrong.skew = range []time.Duration{-time.Hour, 0, 1500 * ms, 0, time.Hour, 0} {
+				w.run(5 * time.Second)
+				w.wantTimeOn(a, b)
+			}
+		}
+	})
+}

@@ -1863,6 +1863,10 @@ type Envelope struct {
 	Trusted uint64 `protobuf:"fixed64,25,opt,name=trusted,proto3" json:"trusted,omitempty"`
 	// The sender's wall clock when it last heard the receiver, less the wall in that envelope.
 	WallLead *int64 `protobuf:"zigzag64,26,opt,name=wall_lead,json=wallLead,proto3,oneof" json:"wall_lead,omitempty"`
+	// How long the sender's process has been running, without the times for which it was held up or its clock leapt.
+	AwakeMs uint64 `protobuf:"varint,90,opt,name=awake_ms,json=awakeMs,proto3" json:"awake_ms,omitempty"`
+	// Time is missing between two seats' clocks, and nothing has yet shown which is right.
+	TimeTied bool `protobuf:"varint,91,opt,name=time_tied,json=timeTied,proto3" json:"time_tied,omitempty"`
 	// From a leader under retention: what it would put in a Batch now.
 	Aged     uint64 `protobuf:"fixed64,70,opt,name=aged,proto3" json:"aged,omitempty"`
 	Lag      uint64 `protobuf:"fixed64,71,opt,name=lag,proto3" json:"lag,omitempty"`
@@ -1980,6 +1984,20 @@ func (x *Envelope) GetWallLead() int64 {
 		return *x.WallLead
 	}
 	return 0
+}
+
+func (x *Envelope) GetAwakeMs() uint64 {
+	if x != nil {
+		return x.AwakeMs
+	}
+	return 0
+}
+
+func (x *Envelope) GetTimeTied() bool {
+	if x != nil {
+		return x.TimeTied
+	}
+	return false
 }
 
 func (x *Envelope) GetAged() uint64 {
@@ -3048,7 +3066,7 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\x06record\x18\x02 \x01(\fR\x06record\"3\n" +
 	"\x05Pairs\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
-	"\x06values\x18\x02 \x03(\fR\x06values\"\xc3\b\n" +
+	"\x06values\x18\x02 \x03(\fR\x06values\"\xfb\b\n" +
 	"\bEnvelope\x12\x1e\n" +
 	"\n" +
 	"assignment\x18\x01 \x01(\x06R\n" +
@@ -3058,7 +3076,9 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\x04wall\x18\x05 \x01(\x06R\x04wall\x12\x14\n" +
 	"\x05stamp\x18\x06 \x01(\x06R\x05stamp\x12\x18\n" +
 	"\atrusted\x18\x19 \x01(\x06R\atrusted\x12 \n" +
-	"\twall_lead\x18\x1a \x01(\x12H\x01R\bwallLead\x88\x01\x01\x12\x12\n" +
+	"\twall_lead\x18\x1a \x01(\x12H\x01R\bwallLead\x88\x01\x01\x12\x19\n" +
+	"\bawake_ms\x18Z \x01(\x04R\aawakeMs\x12\x1b\n" +
+	"\ttime_tied\x18[ \x01(\bR\btimeTied\x12\x12\n" +
 	"\x04aged\x18F \x01(\x06R\x04aged\x12\x10\n" +
 	"\x03lag\x18G \x01(\x06R\x03lag\x12\x1b\n" +
 	"\tlag_since\x18H \x01(\x06R\blagSince\x12+\n" +
