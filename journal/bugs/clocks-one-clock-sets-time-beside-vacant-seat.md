@@ -8,7 +8,7 @@
 
 **Fix.** The leader also polls the other bridges during such a dispute, and takes the median if a second clock agrees with it.
 That alone was not enough: the right time was doubted for 10 s like any step, and the expired grant still posted. So a seat that sees both of another's clocks leap ahead counts that as a sleep of its own, which is made up as soon as a time is vouched for.
-With only two bridges running there is no third clock, and the leader's time stands.
+With only two bridges running there is no third clock, which needed [another fix](clocks-paused-leader-still-misdates.md).
 
 **Test.** `TestTheOtherBridgesSettleADisputeBetweenTwoSeats` and `TestALeaderWhoseMachinePausedBesideAVacantSeatTakesNoTimeBack`, both seen failing.
 

@@ -10,8 +10,25 @@ The other bridges' clocks from a poll before the pause had stood still with the 
 
 **Fix.** The pause is measured by the other seat's wall clock, and a leap of that clock starts a new poll. While only two seats are in touch and their clocks differ,
 the leader dates nothing and confirms no read until that poll has an answer, or while the median is ahead of its trusted time.
-Looking only for a single leap failed, since the envelopes that had waited out the pause each showed 0.1 s of it. With only two bridges running, the leader's time still stands.
+Looking only for a single leap failed, since the envelopes that had waited out the pause each showed 0.1 s of it.
 
 **Test.** `TestNoPauseOfALeaderBesideAVacantSeatMisdatesAMessage`, seen failing.
 
 **Cost.** If the other seat restarted during the pause, the shard stalls for 12 s more. Beside a vacant seat, a forward step of the follower's clock stalls it for up to 2 s if no other bridge answers.
+
+## With only two bridges running
+
+There is no third clock then, and the leader's time used to stand. On real processes, a pause of 12 s left 40 of 60 posts that much early.
+
+**Fix.** Each envelope says how long its sender has been awake, counting only steps of under a second. A clock that leaps adds nothing to that, and a seat that runs through its partner's pause adds all of it.
+So the leader makes up what the other seat was awake for (`replica/pauses.go`).
+
+If the other seat was frozen or restarted meanwhile, nobody saw the time pass, and its clock may as well have leapt. The shard then dates nothing and confirms no read until the two clocks agree or a third bridge answers, and `status` says so.
+The seats tell each other of such a tie, since either may lead next.
+
+**What failed.** A pause is noticed only once it shows half a second. Those halves added up, to 1.3 s after three pauses, so the leader now takes the rest from the other seat's trusted time.
+Always taking the later clock was not chosen, since group time cannot go back after a wrong leap.
+
+**Cost.** Up to 8 bytes in an envelope. With only two bridges running, a shard also waits for its clocks if one of them restarts with a clock that has moved ahead by over a second, or if the partner of a paused leader runs 0.8.3.
+
+**Tests.** `TestNoPauseOfOneOfTheLastTwoBridgesMisdatesAMessage` and `TestTheLastTwoBridgesWaitIfNeitherSawTheMissingTimePass`, both seen failing. `TestAStepOfOneWallClockStallsNeitherOfTheLastTwoBridges` has the other side.

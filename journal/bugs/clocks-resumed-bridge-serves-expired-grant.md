@@ -12,6 +12,6 @@ For the moment until the first such date arrives, an expired grant can still rea
 
 **Not chosen.** To judge an answer by its own date would lock everybody out of a shard whose stamps are ahead, which can last for days.
 
-**Cost.** After such a leap, reads are retried after 0.3 s, and pushes wait for the recount: two round trips and up to 0.1 s, or a second more if a home is down. If a home leaps while no other answers, its time counts until they do.
+**Cost.** After such a leap, reads are retried after 0.3 s, and pushes wait for the recount: two round trips and up to 0.1 s, or a second more if a home is down. If a home leaps while no other answers, [the bridges' clocks decide](clocks-one-shard-ahead-beside-one-down.md).
 
 **Tests.** `TestAResumedBridgeHandsOnNothingNewUntilItKnowsTheTime` and `TestOneHomeThatLeapsEndsNoGrantAndIsStillRead`.

@@ -74,5 +74,8 @@ func (c *clock) reviewTie(vouched bool, seats int) {
 	if vouched && c.running && followed || seats == netmap.Seats && !c.tied {
 		c.unexplained = false
 	}
-	c.tied = c.unexplained
+	if c.tied = c.unexplained; c.elapsed-c.wokeAt >= sampleAge {
+		// Whatever is left was not missing after all.
+		c.proven = 0
+	}
 }
