@@ -23,10 +23,35 @@ import (
 var mention = regexp.MustCompile(`@([\pL\pN_-]+)`)
 
 type entry struct {
-	Notify  []string             `json:"notify,omitempty"`
-	Channel string               `json:"channel,omitempty"`
-	Message shardline.ID         `json:"message,omitzero"`
+	Notify  []string     `json:"notify,omitempty"`
+	Channel string       `json:"channel,omitempty"`
+	Message shardline.ID `json:"message,omitzero"`
+	// Reset withdraws the shard's notifications for later messages. One that is saved again is queued again.
+	Reset *boundary `json:"reset,omitempty"`
+	// Expired says that retention has taken earlier messages of the shard unread.
+	Expired *boundary            `json:"expired,omitempty"`
 	Cursor  shardline.TailCursor `json:"cursor"`
+}
+
+type boundary struct {
+	Shard   int          `json:"shard"`
+	Through shardline.ID `json:"through"`
+}
+
+func entryFor(event shardline.TailEvent) (next entry, due bool) {
+	switch event.Kind {
+	case shardline.EventReset:
+		return entry{Reset: &boundary{event.Shard, event.Through}}, true
+	case shardline.EventExpired:
+		return entry{Expired: &boundary{event.Shard, event.Through}}, true
+	default:
+		next = entry{Channel: event.Message.Channel, Message: event.Message.ID}
+		for _, match := range mention.FindAllSubmatch(event.Message.Payload, -1) {
+			// A real app first checks that the user may read the channel.
+			next.Notify = append(next.Notify, string(match[1]))
+		}
+		return next, len(next.Notify) > 0
+	}
 }
 
 // openQueue drops a line that a crash has left half written, and returns the last cursor.
@@ -68,12 +93,7 @@ func run(ctx context.Context, options shardline.Options) error {
 		return err
 	}
 	for event, err := range tail.Events(ctx) {
-		next := entry{Channel: event.Message.Channel, Message: event.Message.ID}
-		for _, match := range mention.FindAllSubmatch(event.Message.Payload, -1) {
-			// A real app first checks that the user may read the channel.
-			next.Notify = append(next.Notify, string(match[1]))
-		}
-		if len(next.Notify) > 0 {
+		if next, due := entryFor(event); due {
 			next.Cursor = tail.Cursor()
 			err = queue.Encode(next)
 		}
