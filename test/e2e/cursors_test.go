@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/url"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -67,5 +68,37 @@ func catchUpInLegs(t *testing.T, c *cluster.Cluster, query url.Values, total int
 	t.Logf("an event has %d bytes of id and %d of data", idBytes/got, dataBytes/got)
 	if idBytes > dataBytes {
 		t.Error("the ids are most of the stream")
+	}
+}
+
+func TestAWideStreamThatBeganAheadOfItsHomesResumesExactly(t *testing.T) {
+	t.Parallel()
+	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1})
+	peer, query := c.Peers[0], url.Values{"after": {chain.FirstIDAt(time.Now().Add(time.Hour)).String()}}
+	for i := range 40 {
+		query.Add("channel", fmt.Sprint("club-", i))
+	}
+	sendSurely(t, peer, "club-0", "old", "old")
+	events := cluster.Must(peer.Client.Events(patient(t), query, ""))
+	ready := cluster.Must(events.Next())
+	must(events.Close())
+	for _, channel := range []string{"club-0", "club-1"} {
+		sendSurely(t, peer, channel, "missed", "missed")
+	}
+	events = cluster.Must(peer.Client.Events(patient(t), query, ready.ID))
+	defer events.Close()
+	var got []string
+	for caughtUp := 0; caughtUp < len(query["channel"]); {
+		switch event := cluster.Must(events.Next()); event.Kind {
+		case httpapi.EventCaughtUp:
+			caughtUp++
+		case httpapi.EventMessage:
+			var message httpapi.Message
+			must(json.Unmarshal(event.Data, &message))
+			got = append(got, fmt.Sprint(message.Channel, " #", message.Seq))
+		}
+	}
+	if slices.Sort(got); !slices.Equal(got, []string{"club-0 #2", "club-1 #1"}) {
+		t.Errorf("it resumed with %q", got)
 	}
 }

@@ -119,13 +119,20 @@ func (s *Server) events(w http.ResponseWriter, r *http.Request, request EventsRe
 	for _, from := range request.Channels {
 		positions[from.Channel] = positions[from.Channel].Newest(from.Newest)
 	}
+	after, levelled := request.sharedAfter()
+	var earlier []shardline.Head
+	if levelled = levelled && resumeAt == "" && len(positions) > fewChannels; levelled {
+		// A channel that fails has no head, and keeps its cursor.
+		earlier, _ = s.peer.Heads(r.Context(), mark.channels)
+	}
 	subscription, err := s.peer.Subscribe(r.Context(), positions)
 	if err != nil {
 		return err
 	}
 	defer subscription.Close()
-	if id, shared := request.sharedAfter(); shared && resumeAt == "" && len(positions) > fewChannels {
-		mark.startAfter(id, s.peer.Home, subscription.Ends)
+	if levelled {
+		mark.startAfter(after, s.peer.Home, subscription.Ends)
+		mark.lowerStart(after, earlier, subscription.Cursors(), s.peer.Home)
 	}
 	mark.begin(positions, subscription.Positions())
 	out := openStream(w, mark.appendText, s.OnFullBatch)

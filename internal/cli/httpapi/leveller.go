@@ -48,16 +48,10 @@ func (s *stream) keepLevel(ctx context.Context, peer *shardline.Peer, catchingUp
 // raise makes a level of each home's newest earlier head. A channel is at it once its cursor is at its
 // head, unless that has passed the level.
 func (b *bookmark) raise(earlier, heads []shardline.Head) {
-	ids, ends := map[int]shardline.ID{}, map[int]string{}
-	for _, head := range earlier {
-		if home := int(head.ID.Shard()); head.ID.Compare(ids[home]) > 0 {
-			ids[home], ends[home] = head.ID, head.Cursor().Ends
-		}
-	}
-	b.newest, b.repeated = newLevel(ids, ends), 0
+	b.newest, b.repeated = levelOfNewest(earlier), 0
 	clear(b.goals)
 	for i, head := range heads {
-		if id := ids[int(head.ID.Shard())]; head.Seq > 0 && head.ID.Compare(id) <= 0 && head.ID.Epoch() == id.Epoch() {
+		if id := b.newest.ids[int(head.ID.Shard())]; head.Seq > 0 && head.ID.Compare(id) <= 0 && head.ID.Epoch() == id.Epoch() {
 			if b.goals[i] = shardline.CursorAt(head.ID); b.atGoal(i) {
 				b.levels[i] = b.newest
 			}
@@ -65,10 +59,21 @@ func (b *bookmark) raise(earlier, heads []shardline.Head) {
 	}
 }
 
-func (b *bookmark) atGoal(i int) bool {
-	cursor := b.cursors[i]
+func levelOfNewest(heads []shardline.Head) *level {
+	ids, ends := map[int]shardline.ID{}, map[int]string{}
+	for _, head := range heads {
+		if home := int(head.ID.Shard()); head.ID.Compare(ids[home]) > 0 {
+			ids[home], ends[home] = head.ID, head.Cursor().Ends
+		}
+	}
+	return newLevel(ids, ends)
+}
+
+func (b *bookmark) atGoal(i int) bool { return isAt(b.cursors[i], b.goals[i]) }
+
+func isAt(cursor, goal shardline.Cursor) bool {
 	cursor.Ends = ""
-	return cursor == b.goals[i] && cursor.Seq > 0
+	return cursor == goal && cursor.Seq > 0
 }
 
 // startAfter puts the channels that begin after one ID at a level.
@@ -84,6 +89,23 @@ func (b *bookmark) startAfter(id shardline.ID, homeOf func(channel string) int, 
 	at := newLevel(ids, ends)
 	for i := range b.levels {
 		b.levels[i] = at
+	}
+}
+
+// lowerStart follows startAfter, with heads from before the channels were placed. A home that has no head from id on
+// may yet save a message before it, so the level of its placed channels is its newest head.
+func (b *bookmark) lowerStart(id shardline.ID, earlier []shardline.Head, placed map[string]shardline.Cursor, homeOf func(channel string) int) {
+	lower := levelOfNewest(earlier)
+	for i, channel := range b.channels {
+		cursor, isPlaced := placed[channel]
+		newest := lower.ids[homeOf(channel)]
+		if !isPlaced || newest.Compare(id) >= 0 {
+			continue
+		}
+		b.levels[i] = nil
+		if i < len(earlier) && isAt(cursor, shardline.CursorAt(earlier[i].ID)) && cursor.Epoch == newest.Epoch() {
+			b.levels[i] = lower
+		}
 	}
 }
 

@@ -1,0 +1,13 @@
+# A wide HTTP stream that began after a future ID skipped messages when it resumed
+
+**State:** fixed
+
+**Found** by a model-run tester. With 33 channels and an `after` that was 20 s ahead, two of three posts never came, and no event said so.
+
+**Cause.** The stream's IDs stood for all its channels by the request's ID. That holds only if the home saves nothing more before that ID.
+
+**Fix.** The peer first reads the channels' heads. Where a home has none from that ID on, its newest head stands for the channels instead.
+
+**Cost.** One read of heads before such a stream is ready, which waits for a stalled home as the subscription then does. A channel that is stalled or denied at the start still resumes after the ID that was asked for.
+
+**Test.** `TestAWideStreamThatBeganAheadOfItsHomesResumesExactly`, which failed first.
