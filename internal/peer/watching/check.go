@@ -70,12 +70,16 @@ func (c Check) Settle(span *wire.Span) {
 	}
 	t.checkStall = nil
 	t.headIsLost = t.headIsLost || span.ResetTo != nil && t.base.ID == c.Place.ID && c.interest.hasHead
-	// A marker is forgotten after its check, so the head stands in for it, even if the reader is too slow to be told that one.
+	// A marker is forgotten after its check, unless it is ahead of the head. So the head stands in for it, even if the
+	// reader is too slow to be told that one.
 	if t.base.ID == c.Place.ID || !t.doubtsBase(c.head.ID) {
 		t.base = c.head
 	}
 	if t.outrun = c.ofMarker && span.ResetTo == nil; t.marker.ID == c.Place.ID {
-		t.marker, t.outrun, c.ofMarker = Head{}, false, true
+		t.markerIsOld, t.outrun, c.ofMarker = false, false, true
+		if span.ResetTo != nil || c.head.ID == c.Place.ID || !mayLead(c.head.ID, c.Place.ID) {
+			t.marker = Head{}
+		}
 	}
 	switch {
 	case span.ResetTo == nil:

@@ -250,3 +250,14 @@ func TestAResetKeepsUpWithAReaderWhoMarksEachPost(t *testing.T) {
 	r.Mark("club", placeAt(2, 5, 950))
 	r.want("reset 5, head 5", 0)
 }
+
+func TestAMarkerThatWasConfirmedAheadOfItsHeadIsResetOnceItIsLost(t *testing.T) {
+	r := newRig(t)
+	r.Mark("club", placeAt(1, 3, 300))
+	r.hear(placeAt(1, 2, 200), &wire.Watched{})
+	r.want("", 1)[0].Settle(&wire.Span{})
+	r.want("head 2", 0)
+	r.hear(placeAt(1, 3, 900), &wire.Watched{PastGap: []uint32{0}})
+	r.want("", 1)[0].Settle(&wire.Span{ResetTo: &wire.Cursor{Seq: 2, Epoch: 1, TimeMs: 200}})
+	r.want("reset 2, head 3", 0)
+}

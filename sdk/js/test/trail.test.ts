@@ -176,3 +176,12 @@ test("each head of an epoch has the ends that came with its first", async () => 
   await hear(place(1, 5, 500), { serial: 2n });
   expect(ends).toEqual(["AAABovks-TC8-Q"]);
 });
+
+test("a marker that was confirmed ahead of its head is reset once it is lost", async () => {
+  const { watch, hear, answer } = rig();
+  watch.mark("club", place(1, 3, 300));
+  expect(await hear(place(1, 2, 200))).toEqual([]);
+  expect(await answer({})).toEqual(["head 2"]);
+  expect(await hear(place(1, 3, 900), { pastGap: [0] })).toEqual([]);
+  expect(await answer(resetTo(2))).toEqual(["reset 2", "head 3"]);
+});

@@ -115,9 +115,11 @@ export class Trail {
   /** Takes the span after a place that a head has put in doubt. */
   settle(place: Marker, head: Marker, span: Span): void {
     const [isBase, isMarker] = [samePlace(this.base, place), samePlace(this.marker, place)];
-    // A marker is forgotten after its check, so the head stands in for it, even if the reader is too slow to be told it.
+    // A marker is forgotten after its check, unless it is ahead of the head.
+    // So the head stands in for it, even if the reader is too slow to be told it.
     if (isBase || !this.doubtsBase(head)) this.base = head;
-    if (isMarker) this.marker = START;
+    if (isMarker) this.markerIsOld = false;
+    if (isMarker && (span.resetTo || samePlace(head, place) || !mayLead(head, place))) this.marker = START;
     this.outrun = !isBase && !isMarker && !span.resetTo;
     if (!span.resetTo) {
       if ((isMarker || this.outrun) && this.reset && place.seq > this.reset.seq) this.spareMarker(place);
