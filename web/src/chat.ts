@@ -188,8 +188,12 @@ export class Chat {
 
   private takeWatched(event: WatchEvent): void {
     const { channel } = event;
-    if (event.kind === "head") this.rooms.get(channel)?.marker.takeHead(event.head);
-    if (event.kind === "reset") this.rooms.get(channel)?.marker.resetTo(event.marker, event.marker.posts);
+    const room = this.rooms.get(channel);
+    if (event.kind === "head") room?.marker.takeHead(event.head);
+    if (event.kind === "reset") {
+      room?.marker.resetTo(event.marker, event.marker.posts);
+      room?.sweep.forget();
+    }
     if (event.kind === "ended") setTimeout(() => this.watchRoom(this.rooms.get(channel)), REWATCH_MS);
     if ("error" in event) this.heldUp.set(channel, event.error);
     else this.heldUp.delete(channel);

@@ -1,4 +1,4 @@
-import type { ChannelEvent, Client, HistoryPage, Message, Post, Subscription } from "@shardline/client";
+import type { ChannelEvent, Client, Cursor, HistoryPage, Message, Post, Subscription } from "@shardline/client";
 import type { ReadMarker } from "./marker.js";
 import { Sweep } from "./sweep.js";
 
@@ -28,8 +28,8 @@ export class Room {
   /** How many posts its subscriptions have brought. */
   deliveredPosts = 0;
   readonly sweep: Sweep;
-  /** The last seq that the client has stored. The newest screenful can be shown ahead of that. */
-  private storedThrough = 0;
+  /** The last place that the client has stored. The newest screenful can be shown ahead of that. */
+  private storedThrough?: Cursor;
   /** The IDs of the messages whose deletion it has seen. A page that was already on its way may still have them. */
   private readonly deleted = new Set<string>();
   /** The seqs of the saved posts that are still shown as posts. */
@@ -109,7 +109,7 @@ export class Room {
   }
 
   takeStored(messages: readonly Message[]): void {
-    this.storedThrough = messages.at(-1)?.seq ?? 0;
+    this.storedThrough = messages.at(-1);
     this.merge(messages);
   }
 
@@ -143,10 +143,10 @@ export class Room {
     if (event.kind === "messages") {
       this.merge(event.messages, { first: this.nextLive });
       this.deliveredPosts += event.messages.filter(({ deletes }) => !deletes).length;
-      this.storedThrough = event.messages.at(-1)?.seq ?? 0;
-      this.nextLive = this.storedThrough + 1;
+      this.storedThrough = event.messages.at(-1);
+      this.nextLive = (this.storedThrough?.seq ?? 0) + 1;
     }
-    if ("cursor" in event) [this.nextLive, this.storedThrough] = [undefined, event.cursor.seq];
+    if ("cursor" in event) [this.nextLive, this.storedThrough] = [undefined, event.cursor];
     if (event.kind === "gap") this.messages = this.messages.filter(({ seq }) => seq > event.cursor.seq);
     if (event.kind === "expired") this.expire(event.cursor.seq);
     if (event.kind === "reset") {

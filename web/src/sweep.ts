@@ -1,13 +1,17 @@
-import type { ChannelEvent, Head, Subscription } from "@shardline/client";
+import type { ChannelEvent, Cursor, Head, Subscription } from "@shardline/client";
 
 const RETRY_MS = 10_000;
 
 const deletionsUpTo = ({ seq, posts }: Head) => seq - posts;
 
+/** After a force or a rollback, a new record can have a seq that the device has stored. */
+const isWithin = (head: Head, stored: Cursor) =>
+  head.seq <= stored.seq && head.epoch <= stored.epoch && (head.time ?? 0) <= (stored.time ?? 0);
+
 /** Catches a closed room up whenever its channel has had a deletion, since only that takes the text off the device. */
 export class Sweep {
-  /** How many deletions the channel had had when the device was last known to have them all. */
-  private deletions = 0;
+  /** The channel's head when the device was last known to have all its deletions. */
+  private swept?: Head;
   private subscription?: Subscription;
   private retry?: ReturnType<typeof setTimeout>;
 
@@ -20,10 +24,11 @@ export class Sweep {
     return this.subscription !== undefined;
   }
 
-  /** Takes the channel's head, and the last seq that the device has stored. */
-  runIfDue(head: Head, storedThrough: number): void {
-    if (head.seq <= storedThrough) this.deletions = deletionsUpTo(head);
-    if (this.running || this.deletions === deletionsUpTo(head)) return;
+  /** Takes the channel's head, and the last place that the device has stored. */
+  runIfDue(head: Head, stored: Cursor | undefined): void {
+    if (stored && isWithin(head, stored)) this.swept = head;
+    const known = this.swept?.epoch === head.epoch ? deletionsUpTo(this.swept) : 0;
+    if (this.running || known === deletionsUpTo(head)) return;
     const finish = () => {
       this.stop();
       this.changed();
@@ -31,9 +36,15 @@ export class Sweep {
     this.subscription = this.subscribe(({ kind }) => {
       if (kind === "ended") this.retry = setTimeout(finish, RETRY_MS);
       if (kind !== "caught-up") return;
-      this.deletions = deletionsUpTo(head);
+      this.swept = head;
       finish();
     });
+  }
+
+  /** Follows a reset, which may have lost deletions that were counted. */
+  forget(): void {
+    this.stop();
+    this.swept = undefined;
   }
 
   stop(): void {
