@@ -67,3 +67,23 @@ test.each(Object.entries(forgeries))("over ws:// a receipt that is %s saves no p
   await post.saved;
   expect(await network.texts(channel)).toEqual(["earlier", "swallowed"]);
 });
+
+// journal/bugs/ws-path-shortens-answers.md
+test.fails("over ws:// a changed span hides no message", async () => {
+  class ShorteningSocket extends WebSocket {
+    private readonly frames = new FrameReader();
+
+    override emit(event: string | symbol, ...data: unknown[]): boolean {
+      if (event !== "message") return super.emit(event, ...data);
+      for (const frame of this.frames.take(new Uint8Array(data[0] as ArrayBuffer))) {
+        if (frame.case === "spans") for (const span of frame.value.spans) span.through = 0n;
+        super.emit(event, encodeFrame(frame).buffer, true);
+      }
+      return true;
+    }
+  }
+  const client = await network.client("shortened", { WebSocket: ShorteningSocket });
+  await (await client.send("shortened", "hidden")).saved;
+  const answer = await client.history("shortened", {}).catch(() => undefined);
+  expect(answer?.messages).not.toEqual([]);
+});

@@ -124,3 +124,14 @@ test("a subscription is stalled while the grant has lapsed and the backend is do
   await expect.poll(() => reader.others.map(({ kind }) => kind)).toContain("resumed");
   expect(reader.others.filter(({ kind }) => kind === "stalled")).toHaveLength(1);
 });
+
+// journal/bugs/new-subscription-silent-in-lapse.md
+test.fails("a subscription that begins while the grant has lapsed is stalled", async () => {
+  const { backend, client } = await lapsing("ned");
+  const first = listen(client, "ned-first");
+  await first.ready;
+  backend.answer = down;
+  await expect.poll(() => first.others.map(({ kind }) => kind), { timeout: 12_000 }).toContain("stalled");
+  const reader = listen(client, "ned");
+  await expect.poll(() => reader.others.map(({ kind }) => kind), { timeout: 6000 }).toContain("stalled");
+});
