@@ -73,3 +73,20 @@ func TestTheCheckMeetsWhatABrowserDoesAndARenewalNeedsNoRestart(t *testing.T) {
 	must(passed.Err)
 	wantText(t, passed.Stdout, "the certificate of bridge-0")
 }
+
+func TestABridgeWhoseKeyDoesNotMatchStartsAndIsNotReady(t *testing.T) {
+	t.Parallel()
+	c, dir := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1}), t.TempDir()
+	bridge, end := c.Bridges[0], time.Now().Add(time.Hour)
+	issueCertificate(dir, "127.0.0.1", end)
+	restartWithCertificate(bridge, dir)
+	cluster.WriteFile(filepath.Join(dir, "cert.pem"), issueCertificate(t.TempDir(), "127.0.0.1", end))
+	bridge.Kill()
+	bridge.Launch()
+	cluster.Eventually(t, func() error {
+		answer, err := bridge.Get("/readyz")
+		return containing(fmt.Sprint(answer, err), "no certificate with its key")
+	})
+	issueCertificate(dir, "127.0.0.1", end)
+	bridge.AwaitReady()
+}

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -27,7 +28,9 @@ const (
 	beginLine               = "-----BEGIN CERTIFICATE-----"
 )
 
-// certificateFiles serves the latest usable certificate that two files have held.
+var errNoPair = errors.New("--web-cert and --web-key hold no certificate with its key")
+
+// certificateFiles serves the latest usable certificate that two files have held. Until the first, it has an empty one.
 type certificateFiles struct {
 	chainFile, keyFile string
 	served             atomic.Pointer[certificate]
@@ -59,10 +62,13 @@ func (c *certificate) lacksIntermediateOf(earlier *certificate) bool {
 	})
 }
 
-// openCertificate accepts one that has expired or is incomplete, since the bridge's shards need it to start all the same.
+// openCertificate accepts whatever a failed renewal can leave in the files, since the bridge's shards need it to start all the same.
 func openCertificate(chainFile, keyFile string) (*certificateFiles, error) {
 	f := &certificateFiles{chainFile: chainFile, keyFile: keyFile}
 	first, err := f.read()
+	if errors.Is(err, errNoPair) {
+		first, err = new(certificate), nil
+	}
 	f.served.Store(first)
 	return f, err
 }
@@ -70,9 +76,12 @@ func openCertificate(chainFile, keyFile string) (*certificateFiles, error) {
 func (f *certificateFiles) read() (*certificate, error) {
 	text, chainErr := keyfile.ReadText(f.chainFile, maxCertificateFileBytes)
 	key, keyErr := keyfile.ReadText(f.keyFile, maxCertificateFileBytes)
-	pair, err := tls.X509KeyPair([]byte(text), []byte(key))
-	if err = cmp.Or(chainErr, keyErr, err); err != nil {
+	if err := cmp.Or(chainErr, keyErr); err != nil {
 		return nil, fmt.Errorf("--web-cert and --web-key: %w", err)
+	}
+	pair, err := tls.X509KeyPair([]byte(text), []byte(key))
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errNoPair, err)
 	}
 	chain, err := x509.ParseCertificates(slices.Concat(pair.Certificate...))
 	if err != nil {
@@ -90,7 +99,25 @@ func (f *certificateFiles) read() (*certificate, error) {
 }
 
 func (f *certificateFiles) config() *tls.Config {
-	return &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &f.served.Load().Certificate, nil }}
+	return &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return f.current() }}
+}
+
+func (f *certificateFiles) current() (*tls.Certificate, error) {
+	if served := f.served.Load(); served.Leaf != nil {
+		return &served.Certificate, nil
+	}
+	return nil, errNoPair
+}
+
+// guardReadiness stops a rolling restart at the first bridge that can serve no browser.
+func (f *certificateFiles) guardReadiness(ready http.Handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if _, err := f.current(); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		ready.ServeHTTP(w, r)
+	}
 }
 
 func (f *certificateFiles) metric() prometheus.Collector {

@@ -168,6 +168,9 @@ func Weaknesses(m *netmap.Map) (notes []string) {
 		}
 	}
 	fleet := placement.FleetOf(m)
+	if fleet.ShutsBrowsersOut() {
+		notes = append(notes, "no bridge with a web URL has a seat, so no browser can join")
+	}
 	for shard := range uint32(len(m.Shards)) {
 		if fleet.StrandsBrowsers(int(shard)) {
 			notes = append(notes, fmt.Sprintf("shard %d has only one bridge with a web URL, and serves no browsers while that is down", shard))

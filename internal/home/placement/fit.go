@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
@@ -22,10 +23,10 @@ func (f Fleet) webLack(shard, seat, bridge int) int {
 }
 
 // webGain is 1 if a move gives a shard its second seat with a URL, and -1 if it takes its second or its only one.
-// A first one is no gain, since browsers do not join a shard that has none.
+// A first one is a gain only if no shard has any, since browsers do not join a shard that has none.
 func (f Fleet) webGain(shard, seat, bridge int) int {
 	lack := f.webLack(shard, seat, f.Shards[shard].Members[seat])
-	if lack == webSeats {
+	if lack == webSeats && (!f.Bridges[bridge].Web || !f.ShutsBrowsersOut()) {
 		return 0
 	}
 	return lack - f.webLack(shard, seat, bridge)
@@ -34,6 +35,16 @@ func (f Fleet) webGain(shard, seat, bridge int) int {
 // StrandsBrowsers reports whether browsers can join a shard, and reach it at one bridge only.
 func (f Fleet) StrandsBrowsers(shard int) bool {
 	return f.webLack(shard, 0, f.Shards[shard].Members[0]) == webSeats-1
+}
+
+// ShutsBrowsersOut reports whether some bridges have a URL, and none of them holds a seat.
+func (f Fleet) ShutsBrowsersOut() bool {
+	for number, shard := range f.Shards {
+		if f.webLack(number, 0, shard.Members[0]) < webSeats {
+			return false
+		}
+	}
+	return slices.ContainsFunc(f.Bridges, func(b Bridge) bool { return b.Web })
 }
 
 // links returns how many peers a bridge can hold.

@@ -149,11 +149,11 @@ func (p *planner) tidiest() (best Step, found bool) {
 		}
 	}
 	// A gain is in zones parted, in URLs, and the gap between the two loads.
-	most := [3]int{0, 0, 1}
+	most, shutOut := [3]int{0, 0, 1}, p.ShutsBrowsersOut()
 	for number, shard := range p.Shards {
 		for seat, from := range shard.Members {
 			clashes, load := p.clashes(number, seat, from), len(p.seats[from])
-			possible := [3]int{clashes, oneIf(p.StrandsBrowsers(number)), load - lightest}
+			possible := [3]int{clashes, oneIf(shutOut || p.StrandsBrowsers(number)), load - lightest}
 			if !shard.whole() || slices.Compare(possible[:], most[:]) <= 0 || p.chosen(number, seat) || !p.canSend(number, seat) {
 				continue
 			}

@@ -57,6 +57,16 @@ func TestAShardWithOneSeatForBrowsersGetsASecond(t *testing.T) {
 	w.wantTwoSeatsForBrowsers()
 }
 
+func TestANetworkThatBrowsersCannotReachGetsSeatsForThem(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 6, 3, 1)
+	w.serveBrowsers(3, 4, 5)
+	w.settle()
+	w.checkWhole()
+	w.wantTwoSeatsForBrowsers()
+	w.wantMoves(2)
+}
+
 func TestAVacantSeatGoesWhereBrowsersNeedIt(t *testing.T) {
 	t.Parallel()
 	for _, spare := range []int{3, 6} {
