@@ -2,6 +2,7 @@ package bridge
 
 import (
 	"github.com/shardline/shardline/internal/bridge/history"
+	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -19,3 +20,6 @@ func (b *Bridge) MoveFeed(shard uint32, to string) {
 	b.feeds.Fresh(now, to, &wire.Fresh{Shard: shard, Echo: uint64(now), Checked: int64(now)})
 	b.reviewStay(shard)
 }
+
+// TimeOf is the latest time that the bridge knows a shard to have committed.
+func (b *Bridge) TimeOf(shard uint32) chain.Stamp { return b.marks.TimeOf(shard).Stamp }

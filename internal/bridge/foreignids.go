@@ -19,7 +19,7 @@ import (
 
 const probePause = 100 * time.Millisecond
 
-// lostIDs says, of the IDs that lie in another home's gap, whether their own has lost them.
+// lostIDs says, of the IDs that lie in another home's gap, whether their own has lost them. It leaves out those whose home is silent.
 func (h homes) lostIDs(ctx context.Context, queries []*wire.Query, spans []history.Located) map[chain.ID]bool {
 	m, lost := h.bridge.netmap.Load(), map[chain.ID]bool{}
 	note := func(queries []*wire.Query, spans []history.Located) {
@@ -32,11 +32,15 @@ func (h homes) lostIDs(ctx context.Context, queries []*wire.Query, spans []histo
 	}
 	note(queries, spans)
 	var probes []*wire.Query
+	asked := map[chain.ID]bool{}
 	names := probeNames{m: m, byHome: map[uint32]string{}}
 	for i, query := range queries {
 		id := chain.IDFromBytes(query.AfterId)
-		if _, asked := lost[id]; spans[i].AfterIdInGap && !asked && int(id.Shard()) < len(m.Shards) {
-			lost[id], probes = false, append(probes, &wire.Query{Channel: names.in(id.Shard()), AfterId: query.AfterId})
+		if int(id.Shard()) >= len(m.Shards) {
+			lost[id] = false
+		}
+		if _, known := lost[id]; spans[i].AfterIdInGap && !known && !asked[id] {
+			asked[id], probes = true, append(probes, &wire.Query{Channel: names.in(id.Shard()), AfterId: query.AfterId})
 		}
 	}
 	for len(probes) > 0 && ctx.Err() == nil {
@@ -62,13 +66,19 @@ func (h homes) worthRepeating(m *netmap.Map, probes []*wire.Query, answers []his
 	return again
 }
 
-// askAsOwn replaces the spans that have such an ID in a gap.
+// askAsOwn replaces the spans that have such an ID in a gap. One whose ID may yet be lost is unavailable, since it could hide a reset.
 func (h homes) askAsOwn(ctx context.Context, queries []*wire.Query, spans []history.Located, lost map[chain.ID]bool) {
 	m := h.bridge.netmap.Load()
 	var again []*wire.Query
 	var indices []int
 	for i, query := range queries {
-		if id := chain.IDFromBytes(query.AfterId); spans[i].AfterIdInGap && lost[id] {
+		id := chain.IDFromBytes(query.AfterId)
+		switch isLost, known := lost[id]; {
+		case !spans[i].AfterIdInGap:
+		case !known:
+			problem := wire.Problemf(wire.Code_CODE_UNAVAILABLE, "shard %d has yet to say whether it still has the message to resume after", id.Shard())
+			spans[i] = history.Located{Span: &wire.Span{Problem: problem.WithRetry(time.Second)}}
+		case isLost:
 			own, rehomed := proto.CloneOf(query), chain.NewID(id.Stamp(), m.Home(query.Channel), spans[i].Epoch, id.Seq())
 			// The first answer has judged the ends, which may be of an earlier epoch than this ID now claims.
 			own.AfterId, own.AfterIdEnds = rehomed[:], ""

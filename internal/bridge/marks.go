@@ -60,13 +60,19 @@ func (b *Bridge) noteGaps(from string, news *wire.Summaries) {
 	}
 }
 
+func (b *Bridge) heardGaps(shard uint32) (follow.Gaps, uint32) {
+	b.hub.LockBehind()
+	defer b.hub.Unlock()
+	return b.feeds.Gaps(shard)
+}
+
 func (b *Bridge) proveByMark(m *netmap.Map, shard uint32, lost marks.Mark) {
 	b.hub.Go(func() { b.rollbacks.byMarks(m, shard, lost) })
 }
 
-func (b *Bridge) tellEarlyMark(shard uint32, mark marks.Mark) {
+func (b *Bridge) tellEarlyMark(shard uint32, mark marks.Mark, reached chain.Stamp) {
 	if m := b.netmap.Load(); len(m.Bridges) > netmap.Seats {
-		word := &wire.Fresh{Shard: shard, Epoch: mark.Epoch, Term: mark.Term, Index: mark.Index, TermStart: mark.TermStart}
+		word := &wire.Fresh{Shard: shard, Epoch: mark.Epoch, Term: mark.Term, Index: mark.Index, TermStart: mark.TermStart, Committed: uint64(reached)}
 		b.soon(func(now time.Duration) { b.trunks.TellMark(now, m, word) })
 	}
 }
@@ -77,6 +83,7 @@ func (b *Bridge) hearEarlyMark(from identity.Key, fresh *wire.Fresh) {
 	defer b.hub.Unlock()
 	if holder := m.WithKey(from); holder != nil && isOfEpoch(m, fresh.Shard, fresh.Epoch) && m.HasSeat(holder.Name, fresh.Shard) {
 		b.takeMark(now, m, fresh, 0)
+		b.takeTime(now, m, fresh, 0)
 	}
 }
 

@@ -17,11 +17,15 @@ func TestABridgeOutsideTheShardHasAPostsMarkAsSoonAsItsSenderHasTheAck(t *testin
 		for i := range 5 {
 			time.Sleep(2070 * time.Millisecond)
 			before := outsider.Status("").Marks[0]
-			if _, err := peer.Send(testnet.Context(t), "club", nil); err != nil {
+			ack, err := peer.Send(testnet.Context(t), "club", nil)
+			if err != nil {
 				t.Fatal(err)
 			}
 			if time.Sleep(roundTrip); outsider.Status("").Marks[0] == before {
 				t.Errorf("after post %d the mark is still %v", i, before)
+			}
+			if outsider.TimeOf(0) < ack.ID.Stamp() {
+				t.Errorf("the mark of post %d has come without its time", i)
 			}
 		}
 	})

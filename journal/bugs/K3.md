@@ -1,6 +1,6 @@
 # A channel that was stalled at subscription missed a post that was logged long before and committed afterwards
 
-**State:** fixed
+**State:** partly fixed
 
 It was a documented exception, and a model-run tester of clients' records reproduced it (`record-K3-stalled-subscription-misses`).
 
@@ -12,8 +12,13 @@ A bridge that started during the stall has heard none. The peer then asks for 15
 **What failed.** The gaps alone are not enough: seats that are frozen together can go on in the same term. Starting from the channel's first message when nothing is known would replay a whole history to a reader who asked for none.
 
 **Cost.** 9 bytes in each `Fresh`. The start can be early, so a reader may get the last tick's messages from before the stall, or more if only its own bridge was cut off.
-One case is still a guess: no bridge that the peer asks has ever heard from the home, and the home goes on without an election.
 
 **Tests.** `TestAStalledChannelGetsAPostThatWasLoggedLongBeforeTheCall`, `TestAGuessedStartGoesBackPastWhatTheLastTermMayNotHaveCommitted`.
 
-**A second reader,** a model, found no proof that the last case cannot be mended. The home could note a long delay of a commit as it does a gap. That is untried, and three runs did not reproduce the case.
+**Without an election.** The guess was still wrong if no bridge that the peer asks had ever heard from the home, and the home went on in the same term.
+A seat now notes the last message of the term that it applied over 15 s after its stamp, and moves a guess back past that stall too (`group/latecommit.go`).
+It keeps that in memory, since a stored gap that only some seats have would pass for another history. A seat that has merely caught up notes one too, so a guessed start can then bring the shard's last 15 s of posts.
+`TestAGuessedStartGoesBackPastALateCommitWithoutAnElection` fails without the fix. It tells a real seat of the delay, since three runs on real processes had not reproduced the case.
+
+**Left.** If all three machines were paused with their clocks, the commit was prompt by the seats' time, while the peer's guess goes by the other homes'. The seat could also note the later leap of its time, which was not built.
+A seat that got the message in a snapshot has no note either. `TestAGuessedStartGoesBackPastAPauseOfAllThreeMachines` is expected to fail.

@@ -14,11 +14,17 @@ Holding a new run's first sends until the old attempts have lapsed would have br
 
 **The first version** dated a run by the home's time alone. Senders go by the network's, so at a home with slow clocks the old attempt still looked new. A run is dated by the later of the two.
 
-**What is left.** The old attempt passes only if its sender's time was ahead of both the home's and the next run's, by more than the restart took. Senders, bridges and leaders of release 0.3.0 do not take part.
+**What is left.** The old attempt passes only if its sender's time was ahead of both the home's and the next run's, by more than the restart took, and the leader has not seen that in the last minute. Senders, bridges and leaders of release 0.3.0 do not take part.
 
 **A second fix was tried and undone** (fa80687a). Each attempt named the latest time that its sender had had from the home, and passed only if that was not from before another run's beginning. That needs no sender's clock.
 But a new run has heard no time, so its first attempt was turned away, and a model-run tester showed that the repeat uploads the payload again. After a plain restart, 120 KB at 140 kbit/s ended unknown, where it had been saved in 7.2 s.
 That is worse than the bug, which takes a wrong clock. The fix also missed a leader that had restarted, and a run that had been sending for over 30 s before its first post to the channel.
 Fetching the home's time with a small attempt before a large one is untried.
 
-**Tests.** `TestAClockThatWasAheadLetsNoDeadRunsAttemptPass` is expected to fail. The others are `TestAnEarlierRunsAttemptIsNotSavedBehindTheNextRunsSend`, `TestEveryLeaderTurnsAwayAnEarlierRunsAttempt`, `TestAHomeWhoseClocksAreBehindTurnsAwayAnEarlierRunsAttempt`, and `keys.test.ts`.
+**A third fix** needs no change of the senders. An attempt that arrives before its own date shows the leader how far that run is ahead. For a minute, the leader dates the run's later attempts by that arrival
+and by how far the sender's clocks have gone since (`admit/fastboots.go`). So it turns away only what it would with right clocks, and no first attempt is uploaded twice.
+A leap of the home's own time would make a live run's repeats look old, so a sighting ends 3 s after it has turned an attempt away.
+
+For a run that the leader has not seen, no rule of the leader's alone can work. An attempt dated 900 that arrives at 1,000 may be a live device's first, or a dead run's from 400 by a clock that was 500 ahead. Only asking the sender again tells them apart, and that was the second fix.
+
+**Tests.** `TestARunThatWasSeenToBeAheadIsJudgedByTheHomesTime` fails without the third fix. `TestAClockThatWasAheadLetsNoDeadRunsAttemptPass` is expected to fail. The others are `TestAnEarlierRunsAttemptIsNotSavedBehindTheNextRunsSend`, `TestEveryLeaderTurnsAwayAnEarlierRunsAttempt`, `TestAHomeWhoseClocksAreBehindTurnsAwayAnEarlierRunsAttempt`, and `keys.test.ts`.

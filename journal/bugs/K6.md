@@ -14,10 +14,7 @@ So the reader's bridge [first hears the ID's own home](typescript-K6-history-aft
 **Marks.** Hosts that go back now [stall their shard](../marks.md) until it is forced, so these readers get the force's `reset`.
 
 **The limit.** If no bridge that answers has a later mark ([K5](K5.md)), a rollback is a power cut to every node, and a gap is what any election leaves. Resetting at every gap would give false resets on sound networks, which
-`TestNoIDIsTakenForALostOneAfterElectionsAndAPowerCut` forbids. So these get no `reset` after a rollback that is not followed by a force:
-
-- A reader after a time, or after an ID that its own home still has. A time names no message, so it gets none after a force either.
-- A reader after another shard's ID, while that shard gives no answer.
+`TestNoIDIsTakenForALostOneAfterElectionsAndAPowerCut` forbids. So a reader after a time, or after an ID that its own home still has, gets no `reset` after a rollback that is not followed by a force. A time names no message, so it gets none after a force either.
 
 **When the clocks went back too.** Once they have passed a lost ID again, it lies in no gap and looks like another channel's. That had been listed as a limit, but the home can tell: none of its channels has the ID.
 It now searches them (`internal/home/store/idsearch.go`), and resets the reader to the channel's start if none has. It tries the request's own channels first, and remembers the IDs that it has found, so most requests need no search.
@@ -30,4 +27,8 @@ An index of all stamps would need no search, at one more key for each message, w
 **Tests.** `TestALostIDIsNeverTrustedInAShardOfManyChannels`, `TestAnIDThatNoChannelHasIsResetThoughTheClocksHavePassedItAgain`, `TestARollbackResetsEveryChannelOfAReaderAfterOneShardsID`, `TestAResetKeepsWhatAQuietChannelHasFromEarlierEpochs`.
 `TestThreeHostsThatGoBackWholeStallUntilTheyAreForced` has the marks, and `TestAPlaceThatNamesNoLostMessageOfTheShardIsNotReset` the limit.
 
-**A second reader,** a model, agreed for a time, and for an ID that its home still has. Beside a silent shard, the bridge knows of the doubt and could answer `unavailable`.
+**A second reader,** a model, agreed for a time, and for an ID that its home still has.
+
+**Beside a silent shard.** A reader after another shard's ID also got no `reset` while that shard gave no answer. If the ID lies in a gap of the channel's home, the bridge now answers `unavailable` until the ID's own home has spoken.
+The cost is that a stalled shard holds up such readers of a sound one. That takes an election or a start of the sound shard, with nothing stamped between that and the ID's time.
+`TestAReadWaitsForTheSilentHomeThatAloneCanTellWhetherItsIDWasLost` fails without that.

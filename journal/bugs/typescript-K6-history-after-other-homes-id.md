@@ -11,8 +11,7 @@ It is the TypeScript side of [K6](K6.md), found by reading when that was fixed i
 At first each client did that itself, which worked only if the call had a channel of the ID's home. The peer's bridge now does it for all clients (`internal/bridge/foreignids.go`), and both copies are gone.
 A home marks a span whose ID is another's and lies in one of its gaps. Only then does the bridge ask the ID's own home, under any channel name that belongs there.
 
-**Cost.** One more call between bridges for an ID that lies in a gap, and two after a rollback. If the ID's home is silent for 2.5 s, the read goes on without its word.
-Waiting would let a stalled shard hold up the readers of sound ones after any election. What [K6](K6.md) says of times holds here too.
+**Cost.** One more call between bridges for an ID that lies in a gap, and two after a rollback. If the ID's home is silent for 2.5 s, the channel is unavailable until it answers. What [K6](K6.md) says of times holds here too.
 
 **Tests.** "a history call after another home's ID is reset" in `rollback.test.ts`, on real bridges, has replaced the model's test. `TestARollbackResetsEveryChannelOfAReaderAfterOneShardsID` has the same for Go.
 

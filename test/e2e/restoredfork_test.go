@@ -3,6 +3,7 @@ package e2e
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -11,15 +12,25 @@ import (
 
 func TestAForceBackToWhatARollbackLostResetsReadersToTheFork(t *testing.T) {
 	t.Parallel()
+	restoreWhatARollbackLost(t, 1)
+}
+
+func TestTheOtherBridgesShowTheForkOnceAllHoldersAreRestored(t *testing.T) {
+	t.Parallel()
+	restoreWhatARollbackLost(t, 3)
+}
+
+func restoreWhatARollbackLost(t *testing.T, holders int) {
 	r := newRollback(t)
 	r.channels = r.channels[:1]
+	restored := r.seats[:holders]
 	channel, survivor, first := r.channels[0], r.seats[0], t.TempDir()
 	r.post("kept", func(string) int { return keptPosts })
 	r.snapshot(len(r.seats))
 	r.post("lost", func(string) int { return lostPosts })
 	awaitMarks(t, r.Cluster, 0)
 	eachNode(r.seats, (*cluster.Node).Kill)
-	must(os.CopyFS(first, os.DirFS(survivor.Dir)))
+	eachNode(restored, func(n *cluster.Node) { must(os.CopyFS(filepath.Join(first, n.Name), os.DirFS(n.Dir))) })
 	eachNode(r.seats, (*cluster.Node).Launch)
 	r.restore(len(r.seats))
 	r.post("new", func(string) int { return lostPosts + 1 })
@@ -27,11 +38,12 @@ func TestAForceBackToWhatARollbackLostResetsReadersToTheFork(t *testing.T) {
 	r.subscribe(reader, r.open(1, nil))
 	r.await([]*localCopy{reader})
 
-	survivor.Kill()
-	survivor.Wipe()
-	must(os.CopyFS(survivor.Dir, os.DirFS(first)))
-	survivor.Launch()
-	survivor.AwaitAnswer()
+	awaitMarks(t, r.Cluster, 0)
+	eachNode(restored, (*cluster.Node).Kill)
+	eachNode(restored, (*cluster.Node).Wipe)
+	eachNode(restored, func(n *cluster.Node) { must(os.CopyFS(n.Dir, os.DirFS(filepath.Join(first, n.Name)))) })
+	eachNode(restored, (*cluster.Node).Launch)
+	eachNode(restored, (*cluster.Node).AwaitAnswer)
 	r.Operate("network", "force", "0", "--survivor", survivor.Name, "--empty", "--yes")
 	var resets []uint64
 	cluster.Eventually(t, func() error {

@@ -68,6 +68,7 @@ type home struct {
 	homeTime
 	// committed is the group time that a seat had applied, by the latest word.
 	committed chain.Stamp
+	gaps      heardGaps
 	// load is the source's last word. peers changes only when all audiences are counted, since the source divides them by it.
 	load   surge.Prices
 	loadAt time.Duration

@@ -108,10 +108,13 @@ func (r *Reader) wantWord(h *home) {
 
 // Summaries takes those that a bridge has sent.
 func (r *Reader) Summaries(now time.Duration, from string, frame *wire.Summaries) {
-	if !r.netmap.HasSeat(from, frame.Shard) || from != r.homes[frame.Shard].source || frame.Epoch != r.netmap.Shards[frame.Shard].Epoch {
+	if !r.netmap.HasSeat(from, frame.Shard) || frame.Epoch != r.netmap.Shards[frame.Shard].Epoch {
 		return
 	}
 	h := &r.homes[frame.Shard]
+	if h.gaps.hear(frame); from != h.source {
+		return
+	}
 	// A seat that lags has only some of the same. Those of another history may end earlier.
 	if gaps := follow.Gaps(frame.Gaps); len(gaps) > 0 && !h.breaks.Gaps.Include(gaps.End()) {
 		h.breaks.Gaps = gaps

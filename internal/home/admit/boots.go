@@ -15,6 +15,7 @@ import (
 // applies, and only the leader judges, so the seats need not agree.
 type boots struct {
 	latest accounts[runs]
+	fast   fastBoots
 	// knownFromMs is the time before which boots may have been missed, or keys were said to last that have not.
 	knownFromMs int64
 	keeping     keeping
@@ -45,8 +46,8 @@ const (
 )
 
 type boot struct {
-	id      uint64
-	beganMs int64
+	id                   uint64
+	beganMs, homeBeganMs int64
 }
 
 func (b *boots) note(seen apply.Boot) {
@@ -59,7 +60,7 @@ func (b *boots) note(seen apply.Boot) {
 		replaced = &latest[0]
 	}
 	if seen.BeganMs > replaced.beganMs {
-		*replaced = boot{seen.ID, seen.BeganMs}
+		*replaced = boot{seen.ID, seen.BeganMs, seen.HomeBeganMs}
 	}
 	if latest[1].beganMs > latest[0].beganMs {
 		latest[0], latest[1] = latest[1], latest[0]
@@ -94,15 +95,16 @@ func (b *boots) overtaken(send *wire.Content, now chain.Stamp) apply.Outcome {
 		known = new(runs)
 	}
 	nowMs, sinceMs := now.UnixMilli(), b.knownFromMs
+	var homeSinceMs int64
 	for _, other := range known.last {
 		if other.id != send.Boot {
-			sinceMs = max(sinceMs, other.beganMs)
+			sinceMs, homeSinceMs = max(sinceMs, other.beganMs), max(homeSinceMs, other.homeBeganMs)
 		}
 	}
 	known.forget(func(due repeat) bool { return nowMs >= due.untilMs })
 	detail := "the attempt may be older than the user's latest sends"
 	switch {
-	case send.MadeMs < sinceMs:
+	case b.fast.madeBefore(send, homeSinceMs, nowMs) || send.MadeMs < sinceMs:
 		known.await(send, nowMs, max(nowMs, sinceMs))
 	case known.wouldOvertake(send, now):
 		detail = "another of the user's devices goes first"

@@ -70,6 +70,39 @@ func TestASlowUploadHoldsUpNoLaterRunForLong(t *testing.T) {
 	}
 }
 
+func TestARunThatWasSeenToBeAheadIsJudgedByTheHomesTime(t *testing.T) {
+	const aheadMs, beganMs = 2000, -60_000
+	b := &boots{latest: newAccounts[runs]()}
+	if !b.try(1, beganMs, aheadMs, 10) || !b.try(2, 500, 500, 510) {
+		t.Fatal("want both runs' first sends saved")
+	}
+	for _, nowMs := range []int64{1000, 3000} {
+		if b.try(1, beganMs, aheadMs+400, nowMs) {
+			t.Errorf("at %d, an attempt from before the second run passed", nowMs)
+		}
+	}
+	for name, sleptMs := range map[string]int64{"is still ahead": 0, "has slept": 2900} {
+		if !b.try(1, beganMs+sleptMs, aheadMs+3010, 3030) {
+			t.Errorf("the repeat of a run that lives and %s was turned away", name)
+		}
+	}
+	if !b.try(3, 3100, 3100, 3110) || !b.try(1, beganMs-aheadMs, 3200, 3210) {
+		t.Error("the repeat of a run whose time has been corrected was turned away")
+	}
+}
+
+func TestALeapOfTheHomesTimeKeepsNoLiveRunOutForLong(t *testing.T) {
+	const behindMs = 20_000
+	b := &boots{latest: newAccounts[runs]()}
+	b.try(1, behindMs, behindMs, 10)
+	b.try(2, behindMs+500, behindMs+500, behindMs+510)
+	for nowMs := int64(behindMs + 600); !b.try(1, behindMs, nowMs, nowMs); nowMs += 100 {
+		if nowMs > behindMs+4000 {
+			t.Fatal("its repeats are still turned away")
+		}
+	}
+}
+
 func TestAClockThatWasAheadLetsNoDeadRunsAttemptPass(t *testing.T) {
 	b := &boots{latest: newAccounts[runs]()}
 	b.try(2, 500, 500, 500)

@@ -75,3 +75,14 @@ func (g Gaps) Cover(first, last chain.Stamp) bool {
 
 // Touch reports whether a gap holds any of them.
 func (g Gaps) Touch(first, last chain.Stamp) bool { return g.Cover(last, first) }
+
+// SurelyCommitted moves a guess at the committed time back past each gap that it may lie in.
+func (g Gaps) SurelyCommitted(guess chain.Stamp) chain.Stamp {
+	reach, _ := chain.StampsIn(follow.CommitReach.Milliseconds())
+	for _, gap := range slices.Backward(g) {
+		if guess <= gap.Until {
+			guess = min(guess, gap.After-min(reach, gap.After))
+		}
+	}
+	return guess
+}

@@ -12,6 +12,7 @@ import (
 	"github.com/shardline/shardline/internal/home/store"
 	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/follow"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -29,12 +30,15 @@ type merger struct {
 	link  *link.Link
 	// onlyTakes is set if this end gives nothing of its own.
 	onlyTakes bool
+	// hearGaps, if set, gets the last gaps that the other end has had from the shard.
+	hearGaps func(gaps follow.Gaps, epoch uint32)
 }
 
 // merge is for the end that has dialled. It returns the place through which the other then has this bridge's set.
 func (m merger) merge(shard uint32) (store.Place, error) {
 	ours, err := m.opening(shard, 0)
-	for err == nil {
+	for first := true; err == nil; first = false {
+		ours.WantsGaps = first && m.hearGaps != nil
 		m.send(shard, ours)
 		var packet *savepb.Packet
 		if packet, err = readPacket(m.link, stallTime); err != nil {
@@ -43,6 +47,9 @@ func (m merger) merge(shard uint32) (store.Place, error) {
 		theirs := packet.GetMerge()
 		if theirs == nil || packet.Shard != shard {
 			return store.Place{}, errors.New("its answer is of another kind")
+		}
+		if ours.WantsGaps {
+			m.hearGaps(theirs.Gaps, theirs.GapsEpoch)
 		}
 		ours, err = m.answer(shard, theirs)
 		if err == nil && len(theirs.Through)+len(ours.Through) == 0 {
@@ -112,10 +119,16 @@ func (h *Host) serveMerge(l *link.Link, packet *savepb.Packet) error {
 	if m := h.netmap.Load(); packet.GetMerge() == nil || int(packet.Shard) >= len(m.Shards) || m.WithKey(l.Remote) == nil {
 		return errors.New("that is no merge of this network")
 	}
+	var gaps follow.Gaps
+	var gapsEpoch uint32
+	if packet.GetMerge().WantsGaps && h.config.HeardGaps != nil {
+		gaps, gapsEpoch = h.config.HeardGaps(packet.Shard)
+	}
 	return h.withOpenStore(func(s *store.Store) error {
 		m := merger{host: h, store: s, link: l}
 		ours, err := m.answer(packet.Shard, packet.GetMerge())
 		if err == nil {
+			ours.Gaps, ours.GapsEpoch = gaps, gapsEpoch
 			m.send(packet.Shard, ours)
 		}
 		return err
@@ -165,7 +178,8 @@ func (s *seat) takeDeletions(from *netmap.Bridge) error {
 		return errors.New("the map no longer has that bridge")
 	}
 	return s.consult(from, func(t transfer) error {
-		_, err := merger{host: s.host, store: s.store, link: t.link, onlyTakes: true}.merge(s.shard)
+		hearGaps := func(gaps follow.Gaps, epoch uint32) { s.do(func() { s.core.HearGaps(from.Key, gaps, epoch) }) }
+		_, err := merger{host: s.host, store: s.store, link: t.link, onlyTakes: true, hearGaps: hearGaps}.merge(s.shard)
 		return err
 	})
 }

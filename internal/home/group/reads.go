@@ -162,7 +162,7 @@ func (h *Host) Resolve(ctx context.Context, shard uint32, confirmation Confirmat
 			return err
 		}
 		defer view.Close()
-		spans, err = view.Spans(queries)
+		spans, err = view.Spans(s.lateCommit.correctGuesses(queries))
 		return err
 	})
 	if problem != nil {

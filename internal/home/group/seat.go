@@ -62,7 +62,8 @@ type seat struct {
 	finished  atomic.Bool
 	retention atomic.Int64
 	// committed is the stamp of the applied progress.
-	committed atomic.Uint64
+	committed  atomic.Uint64
+	lateCommit lateCommit
 	// logBytes is what the log took at the last tick.
 	logBytes atomic.Int64
 	// confirmedMs is group time at the last confirmation.

@@ -15,6 +15,8 @@ import (
 	"github.com/shardline/shardline/internal/home/marks"
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/link"
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/follow"
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -44,7 +46,7 @@ type Config struct {
 	// and Page can read them. It must return quickly.
 	Applied func(shard, epoch uint32, runs []ChannelRun)
 	// Committed follows Applied on a leader, ahead of the acks. It may be nil.
-	Committed func(shard uint32, mark marks.Mark)
+	Committed func(shard uint32, mark marks.Mark, reached chain.Stamp)
 	// Rebuilt takes the place of Applied after a snapshot or a change of epoch.
 	Rebuilt func(shard uint32)
 	// Audience is asked for every send, in the seat's loop. It may be nil.
@@ -65,6 +67,8 @@ type Config struct {
 	Terms func(shard uint32) []marks.Mark
 	// RolledBack reports whether the bridge has proof that a shard was rolled back in its present epoch. It may be nil.
 	RolledBack func(shard uint32) bool
+	// HeardGaps returns the last gaps that the bridge's feed has had from a shard, and their epoch. It may be nil.
+	HeardGaps func(shard uint32) (follow.Gaps, uint32)
 	// Undone reports a committed entry that a shard has gone on without. It must return quickly, and may be nil.
 	Undone func(shard uint32, lost marks.Mark)
 	// Fatal reports an error for which the Host has closed itself.

@@ -10,6 +10,7 @@ import (
 	"github.com/shardline/shardline/internal/home/marks"
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/store"
+	"github.com/shardline/shardline/internal/proto/chain"
 )
 
 // settleTime after the last apply, the state is synced. If this seat then has to begin a new
@@ -161,11 +162,12 @@ func (s *seat) run(job stateJob) error {
 	if len(changes.Runs) > 0 {
 		s.host.config.Applied(s.shard, job.apply.Epoch, changes.Runs)
 		if tell := s.host.config.Committed; tell != nil && s.status().leads {
-			tell(s.shard, marks.Of(job.apply.Epoch, changes.Progress))
+			tell(s.shard, marks.Of(job.apply.Epoch, changes.Progress), chain.Stamp(changes.Progress.Stamp))
 		}
 	}
 	s.do(func() {
 		s.core.Applied(changes.Progress)
+		s.lateCommit.note(changes.Steps, s.core.Now())
 		s.desk.Applied(time.Since(s.host.started), changes)
 	})
 	return nil

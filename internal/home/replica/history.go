@@ -1,6 +1,9 @@
 package replica
 
 import (
+	"maps"
+	"slices"
+
 	"github.com/shardline/shardline/internal/home/marks"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
@@ -65,9 +68,9 @@ func (h *history) differs(answer *savepb.Answer) bool {
 // findFork returns the gap in which another holder's history lost the end of a survivor's copy, or zeros.
 // That history is about to be given up, and its readers must go back to where the two parted. Its gaps outlast its forces.
 func (rc *rollCall) findFork() (forked, replaced chain.Stamp) {
-	for _, answer := range rc.answers {
+	for _, answer := range slices.AppendSeq(slices.Clone(rc.answers[:]), maps.Values(rc.hearsay.gaps)) {
 		after, until := follow.Gaps(answer.GetGaps()).Around(chain.Stamp(rc.disk.progress.Stamp))
-		if until != 0 && answer.GapsEpoch >= rc.disk.hard.Epoch && (replaced == 0 || after < forked) {
+		if until != 0 && answer.GapsEpoch >= rc.disk.hard.Epoch && (replaced == 0 || after < forked || after == forked && until < replaced) {
 			forked, replaced = after, until
 		}
 	}

@@ -8,6 +8,8 @@ import (
 
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/follow"
+	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
@@ -21,6 +23,18 @@ const WaitingForDeletions = "the other bridges to tell their deletions"
 type hearsay struct {
 	// asksDeletions is set until hasDeletions is.
 	asksDeletions, hasDeletions bool
+	// gaps are those that other bridges have last heard from the shard.
+	gaps map[identity.Key]*savepb.Answer
+}
+
+// HearGaps takes the last gaps that a bridge has had from the shard. They come with its deletions, and may be all
+// that is left of a history whose holders have been restored.
+func (r *Replica) HearGaps(from identity.Key, gaps follow.Gaps, epoch uint32) {
+	heard := &r.roll.hearsay
+	if heard.gaps == nil {
+		heard.gaps = map[identity.Key]*savepb.Answer{}
+	}
+	heard.gaps[from] = &savepb.Answer{Gaps: gaps, GapsEpoch: epoch}
 }
 
 // awaitedBeforeFounding says what a seat that could begin the epoch must hear first, or "".

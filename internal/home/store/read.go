@@ -9,7 +9,6 @@ import (
 
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/proto/chain"
-	"github.com/shardline/shardline/internal/proto/follow"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -164,7 +163,7 @@ func (f *finder) span(query *wire.Query, lastGone chain.ID) *wire.Span {
 	if len(query.BeforeId) > 0 {
 		bound := chain.IDFromBytes(query.BeforeId)
 		if query.BeforeIsGuess {
-			bound = chain.NewID(surelyCommitted(f.gaps, bound.Stamp()), 0, 0, 0)
+			bound = chain.NewID(f.gaps.SurelyCommitted(bound.Stamp()), 0, 0, 0)
 		}
 		end := f.upTo(bound, false)
 		if query.Limit == nil || query.GetLimit() > 0 {
@@ -204,17 +203,6 @@ func (f *finder) withLost(end uint64, bound chain.ID) uint64 {
 		end++
 	}
 	return end
-}
-
-// surelyCommitted moves a guess at the committed time back past each change of term that it may lie in.
-func surelyCommitted(gaps apply.Gaps, guess chain.Stamp) chain.Stamp {
-	reach, _ := chain.StampsIn(follow.CommitReach.Milliseconds())
-	for _, gap := range slices.Backward(gaps) {
-		if guess <= gap.Until {
-			guess = min(guess, gap.After-min(reach, gap.After))
-		}
-	}
-	return guess
 }
 
 // upTo counts the messages before an ID, with or without its own. Most bounds are the ID of one

@@ -1620,8 +1620,12 @@ type Merge struct {
 	// The place in the receiver's set through which the sender has it all.
 	Have []byte `protobuf:"bytes,3,opt,name=have,proto3" json:"have,omitempty"`
 	// The next of the sender's set, and the place that they reach. Without a place there are no more.
-	Tombstones    *Tombstones `protobuf:"bytes,4,opt,name=tombstones,proto3" json:"tombstones,omitempty"`
-	Through       []byte      `protobuf:"bytes,5,opt,name=through,proto3" json:"through,omitempty"`
+	Tombstones *Tombstones `protobuf:"bytes,4,opt,name=tombstones,proto3" json:"tombstones,omitempty"`
+	Through    []byte      `protobuf:"bytes,5,opt,name=through,proto3" json:"through,omitempty"`
+	// A force's survivor asks for the last gaps that the receiver has heard from the shard. The answer has those, and their epoch.
+	WantsGaps     bool     `protobuf:"varint,90,opt,name=wants_gaps,json=wantsGaps,proto3" json:"wants_gaps,omitempty"`
+	Gaps          []uint64 `protobuf:"fixed64,91,rep,packed,name=gaps,proto3" json:"gaps,omitempty"`
+	GapsEpoch     uint32   `protobuf:"varint,92,opt,name=gaps_epoch,json=gapsEpoch,proto3" json:"gaps_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1689,6 +1693,27 @@ func (x *Merge) GetThrough() []byte {
 		return x.Through
 	}
 	return nil
+}
+
+func (x *Merge) GetWantsGaps() bool {
+	if x != nil {
+		return x.WantsGaps
+	}
+	return false
+}
+
+func (x *Merge) GetGaps() []uint64 {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
+}
+
+func (x *Merge) GetGapsEpoch() uint32 {
+	if x != nil {
+		return x.GapsEpoch
+	}
+	return 0
 }
 
 // Posts of a history that a force has left behind, each channel's in their order.
@@ -3049,7 +3074,7 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\x05lower\x18\x02 \x01(\fR\x05lower\x12\x14\n" +
 	"\x05upper\x18\x03 \x01(\fR\x05upper\x12\x19\n" +
 	"\bheads_at\x18\x04 \x01(\x06R\aheadsAt\x12\x19\n" +
-	"\bany_copy\x18\x05 \x01(\bR\aanyCopy\"\xa2\x01\n" +
+	"\bany_copy\x18\x05 \x01(\bR\aanyCopy\"\xf4\x01\n" +
 	"\x05Merge\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x16\n" +
 	"\x06cutoff\x18\x02 \x01(\x06R\x06cutoff\x12\x12\n" +
@@ -3057,7 +3082,12 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\n" +
 	"tombstones\x18\x04 \x01(\v2\x1d.shardline.save.v1.TombstonesR\n" +
 	"tombstones\x12\x18\n" +
-	"\athrough\x18\x05 \x01(\fR\athrough\"X\n" +
+	"\athrough\x18\x05 \x01(\fR\athrough\x12\x1d\n" +
+	"\n" +
+	"wants_gaps\x18Z \x01(\bR\twantsGaps\x12\x12\n" +
+	"\x04gaps\x18[ \x03(\x06R\x04gaps\x12\x1d\n" +
+	"\n" +
+	"gaps_epoch\x18\\ \x01(\rR\tgapsEpoch\"X\n" +
 	"\rStrandedPosts\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x121\n" +
 	"\x03all\x18\x02 \x03(\v2\x1f.shardline.save.v1.StrandedPostR\x03all\"@\n" +
