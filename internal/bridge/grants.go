@@ -108,21 +108,26 @@ func (s *session) shutOut(hello *wire.Hello, rejected []*wire.Rejected) *wire.Pr
 	return rejected[len(rejected)-1].Problem
 }
 
-// putOut is the answer to a Hello whose grants have all been withdrawn. The issuer of a pending ban may have been dropped,
-// so a bridge whose map may be old leaves the denial to the others.
-func (s *session) putOut(hello *wire.Hello, shown access.Rights, bans []*wire.Ban, first *wire.Rejected) *wire.Problem {
-	left, _ := shown.Under(slices.DeleteFunc(slices.Clone(bans), access.Pending))
-	if first.Revoked && left.Until() != 0 && s.mayBeOld(s.heard.Load(), hello.MapVersion) {
-		return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%s has an unconfirmed revocation of the grant, but its map may be old", s.name).WithRetry(startingWait)
+// putOut is the answer to a Hello of which grants have been withdrawn, or nil if it is let in with what is left. It needs the lock.
+func (s *session) putOut(now time.Duration, hello *wire.Hello, shown, left access.Rights, withdrawn []*wire.Rejected) *wire.Problem {
+	switch {
+	case len(withdrawn) == 0:
+		return nil
+	case withdrawn[0].Revoked && s.roster.CannotJudge(now, shown):
+		return s.roster.Unconfirmed()
+	case left.Until() != 0:
+		return nil
+	case withdrawn[0].Revoked && hello.MapVersion > s.heard.Load().Version && shown.LosesToPending(s.roster.Bans.Of(shown.User)):
+		return s.roster.Unconfirmed()
 	}
-	return first.Problem
+	return withdrawn[0].Problem
 }
 
 // mayBeOld reports whether a peer has a newer map than m, or no home could have passed one on.
 func (b *Bridge) mayBeOld(m *netmap.Map, peersVersion uint64) bool {
 	now := b.hub.LockBehind()
 	defer b.hub.Unlock()
-	return peersVersion > m.Version || len(b.feeds.Stale(now)) == len(m.Shards)
+	return peersVersion > m.Version || b.roster.Stranded(now)
 }
 
 // takeGrant leaves the link as it is if the grant is bad, since the earlier ones still hold.

@@ -34,6 +34,8 @@ type Inspection struct {
 	MapDigest uint64 `json:"map_digest,omitempty"`
 	// NotesBehind is set while its notes lack the map. Without its data folder it would vouch for their older one.
 	NotesBehind bool `json:"notes_behind,omitempty"`
+	// NotesFrozen is set if its notes are read-only and have a map. It would vouch for that one if they became writable as it lost its data folder.
+	NotesFrozen bool `json:"notes_frozen,omitempty"`
 }
 
 // inspect reserves first, so that the status is of a map that no other command is replacing.
@@ -55,7 +57,7 @@ func (b *Bridge) inspect(l *link.Link, mandated bool, request *wire.Inspect) Ins
 	defer cancel()
 	answer.Busiest, answer.InDoubt = b.host.Busiest(ctx), b.host.Doubts()
 	answer.PastTerms, answer.MapDigest = b.marksBesides(answer.Marks), b.signed.Load().Digest
-	answer.NotesBehind = b.notes.staysBehind(mapsNote)
+	answer.NotesBehind, answer.NotesFrozen = b.notes.staysBehind(mapsNote), b.notes.unwritable && b.recalled.outside
 	return answer
 }
 

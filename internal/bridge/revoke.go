@@ -36,11 +36,15 @@ func (b *Bridge) answerBans(query *wire.BanQuery) *wire.BanAnswer {
 	return answer
 }
 
+// signReceipt returns nil if the bridge may have lost a map that lists more bridges, and cannot have got it back.
 func (b *Bridge) signReceipt(m *netmap.Map, pending *wire.Ban) *wire.BanReceipt {
 	now := b.hub.LockBehind()
-	cutOff := len(b.feeds.Stale(now)) > 0
+	cutOff, blank := len(b.feeds.Stale(now)) > 0, !b.bans.recovery.Vouched(b.name)
 	b.hub.Unlock()
-	if cutOff {
+	switch {
+	case cutOff && blank:
+		return nil
+	case cutOff:
 		return access.SignBoundReceipt(m, b.name, b.config.Key, pending)
 	}
 	return access.SignReceipt(m.Network, b.name, b.config.Key, pending)

@@ -12,6 +12,6 @@ The names are in the signature because the caller could strip an added field. Br
 
 **Cost.** A bridge of 0.8.1, or one with another list of bridges, cannot count such a receipt. While a shard is stalled or cut off, a revocation can therefore stay unconfirmed until the bridges agree or the cut ends. It still holds wherever it has reached.
 
-**What is left.** A former holder can [forget the new bridges](bans-dropped-issuer-lasts-through-forgetful-holder.md). A ban that has already become final names no issuer and cannot be told from a rightful one, so its user needs a later grant.
+**What is left.** A former holder that [forgets the new bridges](bans-dropped-issuer-lasts-through-forgetful-holder.md) has an entry of its own. A ban that has already become final names no issuer and cannot be told from a rightful one, so its user needs a later grant.
 
 **Test.** `TestADroppedIssuerRevokesNobodyThroughAHolderThatMissedNewBridges`, which fails without the fix.

@@ -11,6 +11,6 @@ That bridge then lost its data folder, and came back in reach of only the two th
 
 **Cost.** A command fails if it needs such a bridge for its majority, though the change is in effect wherever it has reached. The answer to an inspection has a new field, which older commands ignore.
 
-**What is left.** A bridge whose notes were [read-only at its start](bans-read-only-notes-confirm-a-drop.md) still counts.
+Notes that were [read-only at the start](bans-read-only-notes-confirm-a-drop.md) needed a fix of their own.
 
 **Test.** `TestABridgeWhoseNotesHangDoesNotCountAsHoldingAChange` and `TestABridgeWhoseNotesFailDoesNotCountAsHoldingAChange`, which both failed first.

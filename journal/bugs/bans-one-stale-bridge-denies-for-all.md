@@ -10,6 +10,6 @@
 
 **Cost.** A user whose rightful revocation is unconfirmed goes on trying until a bridge that is in touch denies them.
 
-**What is left.** [Links that are already open, and bans in one channel](bans-stale-bridge-denies-an-open-link.md).
+[Links that are already open, and bans in one channel](bans-stale-bridge-denies-an-open-link.md), were mended later.
 
 **Test.** `TestAStrandedBridgeDeniesAHelloOnlyByAFinalBan`, which failed first.

@@ -1,12 +1,16 @@
 # A change is confirmed by a bridge whose read-only notes keep an older map
 
-**State:** open
+**State:** fixed
 
 **Found** by reading, while [failing notes](bans-hung-notes-confirm-a-drop.md) were mended. A bridge whose notes cannot be written at its start warns of that and never writes them, but still reads them.
-A test shows that it does not report them as behind. By reading, it would vouch for their older map after losing its data folder.
+A command counted it toward a change all the same. By reading, it does not vouch for the older map while its notes stay read-only. It does if it loses its data folder and they are writable again at its next start.
 
 **Cause.** Only a write that was tried can hang or fail.
 
-**Why it is open.** No fix has been tried, for lack of time. The bridge could be left out of the count, as the test expects, though that could fail every change where all notes are read-only. Or it could stop vouching by those notes.
+**Fix.** A bridge tells a command if its read-only notes have a map. The command then needs its quorum without that bridge, for each such bridge in turn, since a change must outlast one lost disk. Otherwise it fails and names the bridge. The change is in effect wherever it has reached.
 
-**Test.** `TestReadOnlyNotesWithAnOlderMapCountAsBehind` is expected to fail.
+**Options.** The first test wanted such notes to count as behind. That would have failed every change, and `network publish`, in a network whose notes are all read-only.
+
+**Cost.** With one of three bridges down and such notes at another, a change takes effect but its command fails. The answer to an inspection has a new field, which older commands ignore.
+
+**Test.** `TestAChangeDoesNotRestOnABridgeWhoseReadOnlyNotesKeepAnOlderMap`, which failed first.

@@ -14,6 +14,6 @@ The confirmation of a revocation already allowed for a healing that nobody in re
 
 **Cost.** While no seat of some shard is in touch with a quorum, a revocation is not confirmed if two bridges are out of reach. It still holds wherever it has reached.
 
-**What is left.** This rule overlooked bridges that were added after the judge's map, which needed [a fix of its own](bans-dropped-issuer-lasts-after-growth.md). [One case](bans-dropped-issuer-lasts-through-forgetful-holder.md) of that is open. A bridge that has missed the drop also [honours the pending ban](dropped-issuer-revokes-at-bridge-without-map.md) until it gets the map.
+**What is left.** This rule overlooked bridges that were added after the judge's map, which needed [a fix of its own](bans-dropped-issuer-lasts-after-growth.md). [One case](bans-dropped-issuer-lasts-through-forgetful-holder.md) of that needed another. A bridge that has missed the drop also [honours the pending ban](dropped-issuer-revokes-at-bridge-without-map.md) until it gets the map.
 
 **Test.** `TestADroppedIssuerRevokesNobodyThroughHoldersThatWereHealedAway` and `TestADroppedIssuerRevokesNobodyThoughMostBridgesHaveMissedTheDrop`, which both failed first.

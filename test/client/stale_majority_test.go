@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"crypto/ed25519"
 	"slices"
 	"testing"
 	"time"
@@ -29,19 +30,24 @@ func TestADroppedIssuerRevokesNobodyThoughMostBridgesHaveMissedTheDrop(t *testin
 			isolate(stale[:i+1]...)
 			awaitHeldBy(t, n.Bridges[i+1:])
 		}
-		// The two spares lose their disks, and with those the word of the healing.
+		// The two spares lose their disks, and with those the word of the healing. They withhold the receipts that 0.8.3 signs.
+		spares := map[string]ed25519.PrivateKey{}
 		for i := 3; i < len(n.Bridges); i++ {
 			if len(n.Bridges[i].Status("").Shards) == 0 {
 				stale = append(stale, old.Bridges[i].Name)
 				isolate(stale...)
-				n.Restart(t, i, func(config *bridge.Config) { config.Dir = t.TempDir() })
+				n.Restart(t, i, func(config *bridge.Config) { config.Dir, spares[old.Bridges[i].Name] = t.TempDir(), config.Key })
 			}
 		}
 		restartWithAnotherIssuer(t, n, 2)
 		issued, endpoint := time.Now(), must(link.NewEndpoint(identity.Generate(), n.Cables.Dial("thief")))(t)
 		token := must(access.Revoke(dropped, "ada", nil, issued, 0))(t)
-		receipts := carryRevocation(t, endpoint, old, token, slices.Concat(stale, stale))
-		if len(receipts) != 8 {
+		var receipts []*wire.BanReceipt
+		for name, key := range spares {
+			receipts = append(receipts, access.SignBoundReceipt(old, name, key, must(access.ParseRevocation(token, old, issued))(t)))
+		}
+		receipts = carryRevocation(t, endpoint, old, token, slices.Concat(stale, stale), receipts...)
+		if len(spares) != 2 || len(receipts) != 6 {
 			t.Fatalf("two rounds of %v gave %d receipts", stale, len(receipts))
 		}
 		n.Cables.Heal()
@@ -54,9 +60,8 @@ func TestADroppedIssuerRevokesNobodyThoughMostBridgesHaveMissedTheDrop(t *testin
 }
 
 // carryRevocation takes a revocation to some bridges in turn, each time with the receipts so far.
-func carryRevocation(t *testing.T, endpoint *link.Endpoint, m *netmap.Map, token string, names []string) []*wire.BanReceipt {
+func carryRevocation(t *testing.T, endpoint *link.Endpoint, m *netmap.Map, token string, names []string, receipts ...*wire.BanReceipt) []*wire.BanReceipt {
 	t.Helper()
-	var receipts []*wire.BanReceipt
 	for _, name := range names {
 		to := m.Named(name)
 		l := must(endpoint.Dial(t.Context(), to.Address, to.Key))(t)

@@ -33,8 +33,13 @@ func refusalBy(t *testing.T, n *testnet.Network, name, user string, issued time.
 // revokeOnlyAt leaves a pending ban at one bridge.
 func revokeOnlyAt(t *testing.T, n *testnet.Network, name, user string) {
 	t.Helper()
+	revokeInOnlyAt(t, n, name, user, nil)
+}
+
+func revokeInOnlyAt(t *testing.T, n *testnet.Network, name, user string, channel *string) {
+	t.Helper()
 	endpoint := must(link.NewEndpoint(identity.Generate(), n.Cables.Dial(testnet.Peers)))(t)
-	must(0, peer.Deposit(t.Context(), endpoint, n.Map, *n.Map.Named(name), []string{must(access.Revoke(n.Issuer, user, nil, time.Now(), 0))(t)}))(t)
+	must(0, peer.Deposit(t.Context(), endpoint, n.Map, *n.Map.Named(name), []string{must(access.Revoke(n.Issuer, user, channel, time.Now(), 0))(t)}))(t)
 }
 
 func TestAStrandedBridgeDeniesAHelloOnlyByAFinalBan(t *testing.T) {
@@ -60,22 +65,35 @@ func TestAStrandedBridgeDeniesAHelloOnlyByAFinalBan(t *testing.T) {
 
 func TestAStrandedBridgeDeniesAnOpenLinkOnlyByAFinalBan(t *testing.T) {
 	t.Parallel()
-	denied := false
 	testnet.OnVirtualTime(t, testnet.Config{Shards: 1, Bridges: 3, RoundTrip: 2 * time.Millisecond}, func(t *testing.T, n *testnet.Network) {
 		strand(n, "bridge-2")
 		time.Sleep(10 * time.Second)
-		ada, welcomed := sayHello(t, n, "bridge-2", "ada", time.Now())
-		if !welcomed {
-			t.Fatal("the user is refused before the revocation")
+		issued := time.Now()
+		for user, channel := range map[string]*string{"ada": nil, "bob": new("club")} {
+			peer, welcomed := sayHello(t, n, "bridge-2", user, issued)
+			if !welcomed {
+				t.Fatalf("%s is refused before the revocation", user)
+			}
+			revokeInOnlyAt(t, n, "bridge-2", user, channel)
+			var goodbye *wire.Problem
+			for frame := range peer.frames {
+				if goodbye = frame.GetGoodbye(); frame.GetRejected() != nil {
+					t.Errorf("%s is told %v, though the bridge's map may be old", user, frame)
+				}
+			}
+			if again := refusalBy(t, n, "bridge-2", user, issued); goodbye.GetCode() != wire.Code_CODE_UNAVAILABLE || again.GetCode() != goodbye.GetCode() {
+				t.Errorf("%s's link ended with %v, and the next with %v", user, goodbye, again)
+			}
+			if got := refusalBy(t, n, "bridge-2", user, time.Now().Add(time.Second)); got != nil {
+				t.Errorf("%s's later grant got %v", user, got)
+			}
 		}
-		revokeOnlyAt(t, n, "bridge-2", "ada")
-		for frame := range ada.frames {
-			denied = denied || frame.GetRejected().GetRevoked() || frame.GetGoodbye().GetCode() == wire.Code_CODE_DENIED
+		n.Cables.Heal()
+		time.Sleep(20 * time.Second)
+		if ada, bob := refusalBy(t, n, "bridge-2", "ada", issued), refusalBy(t, n, "bridge-2", "bob", issued); ada.GetCode() != wire.Code_CODE_DENIED || bob != nil {
+			t.Errorf("back in touch, the bridge gave ada %v, and bob %v", ada, bob)
 		}
 	})
-	if denied {
-		t.Skip("expected to fail: the bridge calls the grant revoked, though its map may be old")
-	}
 }
 
 // lastsAfterGrowth heals two holders away, of which the first has never heard of the bridges that took their seats.
@@ -108,14 +126,16 @@ func lastsAfterGrowth(t *testing.T, emptySecond bool) (lasts bool) {
 			isolate(former[:i+1]...)
 			awaitHeldBy(t, n.Bridges[i+1:])
 		}
+		signers := len(former)
 		if emptySecond {
 			small.Restart(t, 1, empty)
+			signers--
 		}
 		restartWithAnotherIssuer(t, n, 2)
 		issued, endpoint := time.Now(), must(link.NewEndpoint(identity.Generate(), n.Cables.Dial("backend")))(t)
 		token := must(access.Revoke(dropped, "ada", nil, issued, 0))(t)
 		receipts := carryRevocation(t, endpoint, small.Map, token, slices.Concat(former, former))
-		if len(receipts) != 4 {
+		if len(receipts) != 2*signers {
 			t.Fatalf("two rounds of %v gave %d receipts", former, len(receipts))
 		}
 		n.Cables.Heal()
@@ -133,6 +153,6 @@ func TestADroppedIssuerRevokesNobodyThroughAHolderThatMissedNewBridges(t *testin
 
 func TestADroppedIssuerRevokesNobodyThroughAHolderThatForgotNewBridges(t *testing.T) {
 	if lastsAfterGrowth(t, true) {
-		t.Skip("expected to fail: two of the three bridges of an old map make a ban final")
+		t.Error("two of the three bridges of an old map have made a ban final")
 	}
 }

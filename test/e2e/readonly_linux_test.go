@@ -10,6 +10,7 @@ import (
 	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/internal/bridge/banfile"
 	"github.com/shardline/shardline/internal/cli/operate"
+	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/test/e2e/cluster"
 )
 
@@ -72,4 +73,25 @@ func TestNotesThatHaveBecomeReadOnlyStillShowARollbackAndKeepARevocation(t *test
 			wantText(t, fmt.Sprint(err), "the grant has been revoked")
 		})
 	}
+}
+
+func TestAChangeDoesNotRestOnABridgeWhoseReadOnlyNotesKeepAnOlderMap(t *testing.T) {
+	t.Parallel()
+	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1})
+	c.AwaitHealthy()
+	eachNode(c.Bridges, (*cluster.Node).Interrupt)
+	makeNotesReadOnly(t, c)
+	eachNode(c.Bridges, (*cluster.Node).Launch)
+	c.AwaitHealthy()
+	own := "--issuer=" + c.Map().Issuers[0].String()
+	c.Operate("network", "set", own, "--issuer="+identity.Of(identity.Generate()).String())
+
+	c.Bridges[2].Kill()
+	wantFailure(t, networkIn(t, c.Dir, "set", own), "read-only notes")
+	if issuers := c.Map().Issuers; len(issuers) != 1 {
+		t.Errorf("the drop is not in effect where it has reached: %v", issuers)
+	}
+	c.Bridges[2].Launch()
+	c.AwaitHealthy()
+	c.Operate("network", "publish")
 }

@@ -73,14 +73,22 @@ func (rs *rights) ban(now time.Duration, bans []*wire.Ban, noteForRelays func(ti
 		}
 	}
 	var early []*wire.Ban
+	var unjudged []*member
 	for peer := range rs.wheel.all {
 		if !peer.untold && rs.lacksBans(peer) {
 			peer.untold, rs.untold = true, append(rs.untold, peer)
 		}
-		if users[peer.Rights.User] {
+		switch {
+		case !users[peer.Rights.User]:
+		case rs.CannotJudge(now, peer.Rights):
+			unjudged = append(unjudged, peer)
+		default:
 			rs.narrow(peer, networkMs)
 			early = append(early, rs.Bans.ForEarlyGrants(peer.user, peer.Rights.DatesMs(), networkMs)...)
 		}
+	}
+	for _, peer := range unjudged {
+		rs.dismiss(peer, rs.Unconfirmed())
 	}
 	rs.tellEach = max(rs.tellEach, len(rs.untold)/banTurns+1)
 	return append(added, rs.ban(now, early, noteForRelays)...)

@@ -18,6 +18,8 @@ type rights struct {
 	wheel     *wheel
 	channels  *channels
 	watches   *watches
+	// dismiss ends a peer's stay.
+	dismiss func(*member, *wire.Problem)
 
 	// dropped are those that were once among the issuers.
 	issuers, dropped []identity.Key
@@ -37,6 +39,10 @@ func (rs *rights) grant(now time.Duration, link wire.LinkID, grant *access.Grant
 	}
 	rights, err := peer.Rights.With(grant, rs.Feeds.NetworkMs(now))
 	rs.Clocks.Note(rights.IssuedMs(), rs.Feeds.NetworkMs(now))
+	if rs.CannotJudge(now, rights) {
+		rs.dismiss(peer, rs.Unconfirmed())
+		return nil
+	}
 	rights, rejected := rs.inForce(rights)
 	peer.Rights = rights
 	if i := slices.IndexFunc(rejected, func(one *wire.Rejected) bool { return one.Grant == grant.Tag() }); i >= 0 {

@@ -96,9 +96,21 @@ func (n *Network) announce(ctx context.Context, meant intent, before Survey, dra
 	if err := cmp.Or(n.Learn(signed), n.learnFrom(after)); err != nil || meant == listing {
 		return err
 	}
-	if before.checkQuorum(old, func(name string) bool { return after.hasTaken(signed, name) && !after.Of(name).notesBehind }) != nil {
-		return errors.New("too few bridges have taken the change, so it is in effect only where it has reached, and one lost disk could undo it: " +
-			"run `shardline network publish` once the others answer")
+	return checkLasting(before, after, old, signed)
+}
+
+// checkLasting fails if one lost disk could undo a change. Any one bridge with frozen notes is left out of the count.
+// Leaving them all out would fail every change where all notes are read-only.
+func checkLasting(before, after Survey, old, signed *netmap.Map) error {
+	const advice = "so it is in effect only where it has reached, and one lost disk could undo it: run `shardline network publish` once the others answer"
+	keeps := func(name string) bool { return after.hasTaken(signed, name) && !after.Of(name).notesBehind }
+	if before.checkQuorum(old, keeps) != nil {
+		return errors.New("too few bridges have taken the change, " + advice)
+	}
+	for _, report := range after {
+		if report.notesFrozen && before.checkQuorum(old, func(name string) bool { return name != report.Name && keeps(name) }) != nil {
+			return fmt.Errorf("the change rests on %s, whose read-only notes keep an older map, %s", report.Name, advice)
+		}
 	}
 	return nil
 }

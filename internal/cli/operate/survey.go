@@ -39,6 +39,7 @@ type Report struct {
 	heard       map[uint32]replica.Record
 	emptied     bool
 	notesBehind bool
+	notesFrozen bool
 }
 
 // Seat returns the bridge's seat in a shard, or nil if it reports none.
@@ -177,7 +178,7 @@ func (v visit) read(text []byte, report *Report) error {
 	}
 	report.refusal, report.pastTerms, report.inDoubt, report.digest = answer.Refusal, answer.PastTerms, answer.InDoubt, answer.MapDigest
 	report.awaitedMap, report.emptied, report.heard = answer.AwaitedMap, answer.Emptied, map[uint32]replica.Record{}
-	report.notesBehind = answer.NotesBehind
+	report.notesBehind, report.notesFrozen = answer.NotesBehind, answer.NotesFrozen
 	for shard, record := range answer.Heard {
 		report.heard[shard], _ = replica.ParseRecord(record)
 	}

@@ -25,6 +25,18 @@ func Counts(ban *wire.Ban, trusted []identity.Key) bool {
 	return !Pending(ban) || slices.ContainsFunc(trusted, func(key identity.Key) bool { return bytes.Equal(key[:], ban.Issuer) })
 }
 
+// LosesToPending reports whether a pending ban takes something from the rights that no final one does, and no later grant has come since.
+func (r Rights) LosesToPending(bans []*wire.Ban) bool {
+	if !slices.ContainsFunc(bans, Pending) {
+		return false
+	}
+	left, _ := r.Under(slices.DeleteFunc(slices.Clone(bans), Pending))
+	return slices.ContainsFunc(bans, func(ban *wire.Ban) bool {
+		takesFrom := func(g *Grant) bool { return furthestBan([]*wire.Ban{ban}, g) != nil && !left.voids(g, ban.Channel) }
+		return Pending(ban) && Reaches(ban, left.IssuedMs()) && slices.ContainsFunc(left.grants, takesFrom)
+	})
+}
+
 // Final returns the ban that outlasts a pending one's issuer.
 func Final(pending *wire.Ban) *wire.Ban {
 	final := proto.CloneOf(pending)
