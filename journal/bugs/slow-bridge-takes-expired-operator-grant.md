@@ -9,4 +9,7 @@ Refusing both would keep an operator who has only a grant from looking at a stal
 
 An erasure could be judged by that clock too, if the bridge had its revocations before it had the time. That now waits for the network's time.
 
+**What failed.** We built a bridge that judges guests by the later of its own clock and the group time that its seats have stored. In three runs of three, it refused the test's grant if a post had been saved, and still took it in the test itself, which posts nothing.
+It cannot catch a grant that ends after the last stored time. It also refuses a grant that is current by the machine's clock, so it would shut out a rightful operator once clocks that ran fast have been put right and the network is stalled. It was not kept.
+
 **Test.** `TestASlowBridgeWithoutAQuorumRefusesAnOperatorsExpiredGrant` is expected to fail.
