@@ -90,8 +90,10 @@ func TestAStrandedBridgeDeniesAnOpenLinkOnlyByAFinalBan(t *testing.T) {
 		}
 		n.Cables.Heal()
 		time.Sleep(20 * time.Second)
-		if ada, bob := refusalBy(t, n, "bridge-2", "ada", issued), refusalBy(t, n, "bridge-2", "bob", issued); ada.GetCode() != wire.Code_CODE_DENIED || bob != nil {
-			t.Errorf("back in touch, the bridge gave ada %v, and bob %v", ada, bob)
+		for _, name := range []string{"bridge-0", "bridge-2"} {
+			if ada, bob := refusalBy(t, n, name, "ada", issued), refusalBy(t, n, name, "bob", issued); ada.GetCode() != wire.Code_CODE_DENIED || bob != nil {
+				t.Errorf("after the cut, %s gave ada %v, and bob %v", name, ada, bob)
+			}
 		}
 	})
 }
