@@ -40,6 +40,8 @@ type Status struct {
 	Purging bool                    `json:"purging,omitempty"`
 	// Kept lists the shards in which it has no seat, and a copy that may have messages which the holders lack.
 	Kept []uint32 `json:"kept,omitempty"`
+	// Damaged is set while it has a damaged-N folder.
+	Damaged bool `json:"damaged,omitempty"`
 	// HandedIn has, by shard, the epoch to which it has handed in all the posts that a force had left behind.
 	HandedIn map[uint32]uint32 `json:"handed_in,omitempty"`
 	// JudgesRepeats is set from 0.8.3 on. An older bridge takes a sender's repeat of an erased or expired post for a new one.
@@ -118,7 +120,7 @@ func (b *Bridge) Status(channel string) Status {
 	status := Status{Name: b.name, Process: b.process, MapVersion: m.Version, Shards: []ShardStatus{}, Unlinked: b.host.Unlinked(), JudgesRepeats: true}
 	status.DiskLow, status.RolledBack, status.Kept = b.host.DiskLow(), b.rollbacks.provenIn(m), b.host.Kept()
 	status.LostMap, status.NotesWeakness = b.lostMap(), b.notesWeakness()
-	status.Marks, status.Disk = b.marks.All(), b.host.DiskID()
+	status.Marks, status.Disk, status.Damaged = b.marks.All(), b.host.DiskID(), b.host.HoldsDamaged()
 	status.Healing, status.HandedIn = b.healing.status(), b.host.HandedIn()
 	if channel != "" {
 		head, _, _ := b.host.Head(channel)

@@ -162,6 +162,9 @@ func describeLoss(m *netmap.Map, survey operate.Survey, shard uint32, next netma
 		say("  If that disk holds nothing of the shard, it begins with what can be recovered from a damaged-N there, or else with no messages.")
 		say("  If it has damaged messages that no other seat has, those are marked as lost.")
 	}
+	if names := survey.DamagedSources(m, shard, next); len(names) > 0 {
+		say("  Later posts in any damaged-N folder of " + strings.Join(names, ", ") + " are saved again, with new IDs.")
+	}
 	if keep := m.Limits.RetentionSeconds; keep > 0 {
 		say(fmt.Sprintf("  By this machine's clock, messages from before %s have expired. They are deleted if the bridges' clocks agree.",
 			time.Unix(max(next.ForcedMs/1000-keep, 0), 0).UTC().Format(time.RFC3339)))

@@ -37,6 +37,7 @@ func (n *Network) Force(ctx context.Context, accepted Survey, edit Edit, say fun
 	}
 	for _, number := range forcedBy(draft) {
 		draft.Shards[number].Unheard = accepted.unheardBy(draft, n.Map, number)
+		accepted.addDamagedSources(draft, n.Map, number)
 	}
 	return n.stopAndOrder(ctx, accepted, draft, say)
 }

@@ -83,6 +83,7 @@ func TestAForceGivesUpNothingThatAnotherSeatsLogHas(t *testing.T) {
 	c.force(c.survivor, true)
 	c.start(c.nodes...)
 	if c.history(c.survivor, "bees")[4].Lost() {
-		t.Skip("expected to fail: seq 5 was given up (journal/bugs/force-gives-up-what-a-lenders-log-has.md)")
+		t.Fatal("seq 5 was given up")
 	}
+	c.wantAll(c.nodes...)
 }

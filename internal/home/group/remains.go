@@ -9,3 +9,6 @@ func (h *Host) Emptied() bool {
 	defer h.storeMu.RUnlock()
 	return h.store != nil && !h.store.MayHoldMessages()
 }
+
+// HoldsDamaged reports whether the bridge has a damaged-N folder.
+func (h *Host) HoldsDamaged() bool { return h.folder.HoldsDamaged() }

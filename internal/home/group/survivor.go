@@ -33,8 +33,8 @@ type check struct {
 	recoveryError atomic.Pointer[error]
 	// salvaging is set while damaged tables are about to be replaced, so that cutting them out would only do the work twice.
 	salvaging atomic.Bool
-	// tried belongs to salvage.
-	tried bool
+	// tried and hasLogs belong to salvage.
+	tried, hasLogs bool
 }
 
 // followForce belongs to the loop. It holds the core back from the moment that it knows of a force.
@@ -104,7 +104,7 @@ func (c *check) run() error {
 func (c *check) salvage(rots []store.Rot) error {
 	// Compactions cannot wait for a search of damaged data, which may be large, or for a second try.
 	c.salvaging.Store(!c.tried && !c.host.folder.HoldsDamaged())
-	defer func() { c.tried = true; c.salvaging.Store(false) }()
+	defer func() { c.tried, c.hasLogs = true, false; c.salvaging.Store(false) }()
 	holes, err := c.disk.Holes(c.ctx, rots)
 	if err == nil {
 		holes, err = c.disk.FillFromAsides(c.ctx, c.host.netmap.Load(), holes)
@@ -137,6 +137,13 @@ func (c *check) fill(holes []store.Hole) ([]store.Hole, error) {
 		var err error
 		holes, err = c.disk.Fill(holes, lender)
 		failures = errors.Join(failures, err)
+	}
+	// Whole logs are too much to ask for in every round of a wait for the operator.
+	if failures == nil && !c.hasLogs {
+		var left []store.Hole
+		if left, failures = c.disk.FillFromLogs(c.ctx, c.host.netmap.Load(), holes, c.lenders()...); failures == nil {
+			holes, c.hasLogs = left, true
+		}
 	}
 	if len(holes) == 0 {
 		return nil, nil

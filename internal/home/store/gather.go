@@ -57,6 +57,8 @@ type remains struct {
 	newest chain.Stamp
 	// newestHead is later than that if the last records are lost.
 	newestHead chain.Stamp
+	// hasProgress is enough to begin from, since other sources may have all the rest.
+	hasProgress bool
 	// deleted has the ranges that reach into each kind of key.
 	deleted map[byte]deletedRanges
 	// fromSpare is the newest write of fromSpareCursor, if there is any.
@@ -87,17 +89,15 @@ func (s *Shard) bestRemains(ctx context.Context, m *netmap.Map) (*remains, error
 		return nil, err
 	}
 	return slices.MaxFunc(all, func(a, b *remains) int {
-		return cmp.Or(cmp.Compare(a.whole, b.whole), cmp.Compare(a.reach(), b.reach()), cmp.Compare(a.newest, b.newest))
+		return cmp.Or(cmp.Compare(min(a.reach(), 1), min(b.reach(), 1)), cmp.Compare(a.whole, b.whole),
+			cmp.Compare(a.reach(), b.reach()), cmp.Compare(a.newest, b.newest))
 	}), nil
 }
 
 // allRemains returns those of each folder that has something of the shard.
 func (s *Shard) allRemains(ctx context.Context, m *netmap.Map) (all []*remains, _ error) {
-	files, byFolder := s.store.folder.fs, map[string][]string{}
-	for _, path := range s.store.folder.asideFiles(m) {
-		byFolder[files.PathDir(path)] = append(byFolder[files.PathDir(path)], path)
-	}
-	for dir, paths := range byFolder {
+	files := s.store.folder.fs
+	for dir, paths := range s.store.folder.byFolder(s.store.folder.asideFiles(m)) {
 		r, err := s.remainsIn(ctx, paths)
 		if err != nil {
 			return nil, err
@@ -105,11 +105,19 @@ func (s *Shard) allRemains(ctx context.Context, m *netmap.Map) (all []*remains, 
 		if names, _ := files.List(dir); slices.ContainsFunc(names, func(name string) bool { return name != epochsName && !strings.HasSuffix(name, ".sst") }) {
 			r.whole = 1
 		}
-		if r.reach() > 0 {
+		if r.reach() > 0 || r.hasProgress {
 			all = append(all, r)
 		}
 	}
 	return all, nil
+}
+
+func (f *Folder) byFolder(paths []string) map[string][]string {
+	grouped := map[string][]string{}
+	for _, path := range paths {
+		grouped[f.fs.PathDir(path)] = append(grouped[f.fs.PathDir(path)], path)
+	}
+	return grouped
 }
 
 func (s *Shard) remainsIn(ctx context.Context, paths []string) (*remains, error) {
@@ -140,6 +148,8 @@ func (s *Shard) survey(r *remains, w rawfile.Write) {
 	case w.Op != rawfile.Set || !s.gathers(w.Key):
 	case w.Key[0] == kindLog:
 		r.newest = max(r.newest, 1)
+	case w.Key[0] == kindProgress:
+		r.hasProgress = true
 	case w.Key[0] == kindChannel:
 		c, _ := decodeChannel(w.Value)
 		r.newestHead = max(r.newestHead, c.head.ID.Stamp())

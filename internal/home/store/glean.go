@@ -5,13 +5,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"iter"
+	"maps"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
-	"github.com/shardline/shardline/internal/home/store/rawfile"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
@@ -47,33 +48,72 @@ type gleaning struct {
 	found  Gleaned
 	// sure has those that are not a failed attempt under the same send key.
 	sure map[slot]bool
+	log  logOrder
 }
 
 func (s *Shard) newGleaning(holes []Hole, idsOf func(nameKey []byte) ([]byte, error)) *gleaning {
-	return &gleaning{s, setOf(holes), idsOf, Gleaned{}, map[slot]bool{}}
+	return &gleaning{s, setOf(holes), idsOf, Gleaned{}, map[slot]bool{}, logOrder{entries: map[logPlace][]loggedSend{}}}
 }
 
-// gleanLogs reads the entries that the database or a folder of damaged data still has.
-func (s *Shard) gleanLogs(ctx context.Context, m *netmap.Map, holes []Hole) (*gleaning, error) {
+// gleanLogs reads the entries that the database, a folder of damaged data or some other seats still have.
+func (s *Shard) gleanLogs(ctx context.Context, m *netmap.Map, holes []Hole, lenders []Fetch) (*gleaning, error) {
+	paths, _, listErr := s.store.folder.listAsides(m)
+	rots, err := s.Rots()
+	from, lent := append([]Fetch{s.lenderOf(ctx, paths)}, lenders...), sendKeys{}
+	if err = cmp.Or(listErr, err); err == nil && slices.ContainsFunc(rots, func(rot Rot) bool { return rot.Lower[0] == kindName }) {
+		seqs := seqsOf(holes)
+		lent, err = s.borrowSendKeys(from, func(id chain.ID) bool { return seqs[id.Seq()] && s.reaches(id) })
+	}
+	if err != nil {
+		return nil, err
+	}
 	g := s.newGleaning(holes, func(nameKey []byte) ([]byte, error) {
-		ids, err := s.store.get(s.store.db, nameKey)
-		if errors.Is(err, ErrRotten) {
-			return nil, nil
+		if ids, err := s.store.get(s.store.db, nameKey); (ids != nil || err != nil) && !errors.Is(err, ErrRotten) {
+			return ids, err
 		}
-		return ids, err
+		return lent.idsOf(nameKey)
 	})
 	lower, upper := s.bounds(kindLog)
-	err := s.store.scan(s.store.db, lower, upper, func(_, value []byte) (bool, error) { return true, cmp.Or(g.takeEntry(value), ctx.Err()) })
-	paths, _, listErr := s.store.folder.listAsides(m)
-	return g, cmp.Or(err, listErr, s.store.readAsides(ctx, paths, g.takeIfLogged))
+	err = s.store.scan(s.store.db, lower, upper, func(key, value []byte) (bool, error) { return true, cmp.Or(g.takeEntry(key, value), ctx.Err()) })
+	return g, cmp.Or(err, g.borrowLogs(from))
+}
+
+// sendKeys has IDs, end to end, by the key under which a database keeps them.
+type sendKeys map[string][]byte
+
+func (k sendKeys) idsOf(nameKey []byte) ([]byte, error) { return k[string(nameKey)], nil }
+
+func (s *Shard) borrowSendKeys(from []Fetch, wanted func(chain.ID) bool) (keys sendKeys, err error) {
+	keys = sendKeys{}
+	for i := 0; err == nil && i < len(from); i++ {
+		err = s.borrowKind(from[i], kindName, func(key, ids []byte) error {
+			for raw := range slices.Chunk(ids, idBytes) {
+				if len(raw) == idBytes && wanted(chain.IDFromBytes(raw)) && !bytes.Contains(keys[string(key)], raw) {
+					keys[string(key)] = append(keys[string(key)], raw...)
+				}
+			}
+			return nil
+		})
+	}
+	return keys, err
+}
+
+func seqsOf(holes []Hole) map[uint64]bool {
+	seqs := map[uint64]bool{}
+	for _, h := range holes {
+		for seq := h.first; seq <= h.through; seq++ {
+			seqs[seq] = true
+		}
+	}
+	return seqs
 }
 
 // FillFromLogs fills each hole of which the logs have every record, and returns the others.
-func (s *Shard) FillFromLogs(ctx context.Context, m *netmap.Map, holes []Hole) (left []Hole, _ error) {
+func (s *Shard) FillFromLogs(ctx context.Context, m *netmap.Map, holes []Hole, lenders ...Fetch) (left []Hole, _ error) {
 	if len(holes) == 0 {
 		return nil, nil
 	}
-	g, err := s.gleanLogs(ctx, m, holes)
+	g, err := s.gleanLogs(ctx, m, holes, lenders)
 	if err != nil {
 		return nil, err
 	}
@@ -99,7 +139,7 @@ func (s *Shard) FillFromLogs(ctx context.Context, m *netmap.Map, holes []Hole) (
 
 // Glean collects what the logs, the folders of damaged data and some other seats have of holes that cannot be filled.
 func (s *Shard) Glean(ctx context.Context, m *netmap.Map, holes []Hole, lenders ...Fetch) (Gleaned, error) {
-	g, logErr := s.gleanLogs(ctx, m, holes)
+	g, logErr := s.gleanLogs(ctx, m, holes, lenders)
 	offered, err := s.offersInAsides(ctx, m, holes)
 	err = cmp.Or(logErr, err)
 	for _, lender := range lenders {
@@ -113,21 +153,28 @@ func (s *Shard) Glean(ctx context.Context, m *netmap.Map, holes []Hole, lenders 
 	return g.finish(holes, offered)
 }
 
-func (g *gleaning) takeIfLogged(w rawfile.Write) error {
-	if w.Op != rawfile.Set || !g.gathers(w.Key) || w.Key[0] != kindLog {
-		return nil
+func (g *gleaning) borrowLogs(from []Fetch) (err error) {
+	for i := 0; err == nil && i < len(from); i++ {
+		err = g.borrowKind(from[i], kindLog, g.takeEntry)
 	}
-	return g.takeEntry(w.Value)
+	return err
+}
+
+// sendsOfEntry returns an entry's stamp, and its sends as records without IDs. One that is garbled has none.
+func sendsOfEntry(value []byte) (chain.Stamp, iter.Seq2[string, chain.Record]) {
+	data := value[min(len(value), 8):]
+	var batch savepb.Batch
+	_ = batch.UnmarshalVTUnsafe(data)
+	return chain.Stamp(batch.Stamp), apply.LoggedRecords(data)
 }
 
 // takeEntry gives each send the IDs that its send key has. The attempt that was saved is the one that was logged just before
 // the ID's time. Without one, as when a force has postponed the message, the first attempt is the best guess.
-func (g *gleaning) takeEntry(value []byte) error {
+func (g *gleaning) takeEntry(key, value []byte) error {
 	const millisecond = 1 << 16
-	data := value[min(len(value), 8):]
-	var batch savepb.Batch
-	_ = batch.UnmarshalVTUnsafe(data) // One that is garbled has no records.
-	for channel, record := range apply.LoggedRecords(data) {
+	logged, sends := sendsOfEntry(slices.Clone(value))
+	g.log.add(logPlace{logged, string(key)}, sends, g.wanted)
+	for channel, record := range sends {
 		if g.wanted[channel] == nil || blanked(record) {
 			continue
 		}
@@ -136,7 +183,7 @@ func (g *gleaning) takeEntry(value []byte) error {
 			return err
 		}
 		for raw := range slices.Chunk(ids, idBytes) {
-			id, logged := chain.IDFromBytes(raw), chain.Stamp(batch.Stamp)
+			id := chain.IDFromBytes(raw)
 			at, timely := slot{channel, id.Seq()}, logged < id.Stamp() && id.Stamp() <= logged+millisecond
 			switch sure, hasRival := g.sure[at]; {
 			case !g.wanted.lacks(at):
@@ -198,7 +245,7 @@ func (g *gleaning) weed(h Hole) error {
 }
 
 // hashWhole returns the hashes of a hole's records, and whether they lead to what follows it.
-// It returns none if it lacks a record, or cannot read a neighbour.
+// It returns none if it lacks a record, or cannot read a neighbour. Where the send keys fail, it tries the log's order.
 func (g *gleaning) hashWhole(h Hole) (hashes []chain.Hash, fits bool, _ error) {
 	last, lastErr := g.markAt(h.name, h.first-1)
 	next, nextMark, nextErr := g.following(h)
@@ -210,13 +257,27 @@ func (g *gleaning) hashWhole(h Hole) (hashes []chain.Hash, fits bool, _ error) {
 	if errors.Is(cmp.Or(lastErr, nextErr), ErrRotten) {
 		return nil, false, nil
 	}
+	hashes, end := g.found.hash(h, last)
+	if hashes != nil && leadsTo(end, next, nextMark) {
+		return hashes, true, nil
+	}
+	guessed := g.log.guess(h, last.ID, nextMark.ID)
+	if hashes, end := guessed.hash(h, last); hashes != nil && leadsTo(end, next, nextMark) {
+		maps.Copy(g.found, guessed)
+		return hashes, true, nil
+	}
+	return hashes, false, nil
+}
+
+// hash goes through a hole from the mark before it. It returns no hashes if it lacks a record.
+func (g Gleaned) hash(h Hole, last apply.Mark) (hashes []chain.Hash, end apply.Mark) {
 	for seq := h.first; seq <= h.through; seq++ {
-		record := g.found[slot{h.name, seq}]
+		record := g[slot{h.name, seq}]
 		if record == nil {
-			return nil, false, nil
+			return nil, end
 		}
 		last = apply.Mark{ID: record.ID(), Hash: record.Extend(last.Hash)}
 		hashes = append(hashes, last.Hash)
 	}
-	return hashes, leadsTo(last, next, nextMark), nil
+	return hashes, last
 }

@@ -107,7 +107,7 @@ func TestARecoveryWithoutSendKeysCostsNoMessageThatTheLogStillHas(t *testing.T) 
 	lower, upper := c.bounds(kindName)
 	ok(c.store.db.DeleteRange(lower, upper, nil))
 	if c.recoverWithoutRecords(); len(c.lostOf()) > 0 {
-		t.Skip("expected to fail: nothing says which IDs the logged sends had")
+		t.Errorf("it has cost %v", c.lostOf())
 	}
 }
 

@@ -39,9 +39,9 @@ func TestLostFirstMessagesDoNotPassForExpiredUnderRetention(t *testing.T) {
 	c.commit(slowEntry(1, "other", slowStamp(0)))
 	ok(c.store.db.Delete(c.keyOf("club", c.posts(2)[0]), nil))
 	ok(c.store.db.Delete(c.channelKey("club"), nil))
-	c.setAsideWithout("")
-	if c.force(); c.span(&wire.Query{Channel: "club"}).ExpiredThrough > 0 {
-		t.Skipf("expected to fail: a message from after the cutoff is said to have expired")
+	c.setAsideWithoutKinds("l")
+	if c.force(); c.span(&wire.Query{Channel: "club"}).ExpiredThrough > 0 || !must(c.Page("club", 0, 1)).Record(1).Lost() {
+		t.Error("a message from after the cutoff is said to have expired")
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/home/apply"
-	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
 )
 
@@ -41,13 +40,10 @@ func (o *offers) add(key, value []byte) {
 
 // borrow adds what another seat has in a range.
 func (o *offers) borrow(from Fetch, span Rot) error {
-	_, err := from(0, span, func(pairs *savepb.Pairs) error {
-		for i, key := range pairs.GetKeys()[:min(len(pairs.GetKeys()), len(pairs.GetValues()))] {
-			o.add(key, pairs.Values[i])
-		}
+	return borrowPairs(from, span, func(key, value []byte) error {
+		o.add(key, value)
 		return nil
 	})
-	return err
 }
 
 // find returns the first record for a place that fits, or nil.

@@ -27,6 +27,9 @@ type reconciliation struct {
 	keepsAll bool
 	// deletions has, by channel, the IDs of those that the tombstones remember.
 	deletions map[string][]chain.ID
+	// extended is set once other sources have added something. earlier has the first that they put before each headless channel.
+	extended bool
+	earlier  map[string]chain.ID
 }
 
 // reconciled is a channel as it was found, and how far its records have been followed.
@@ -36,6 +39,8 @@ type reconciled struct {
 	period period
 	// seen is the tally of the records that have been followed.
 	seen tally
+	// headless is set if only records were found of it.
+	headless bool
 }
 
 func (s *Shard) reconcile(ctx context.Context, blanked apply.Blanked) (*reconciliation, error) {
@@ -43,10 +48,11 @@ func (s *Shard) reconcile(ctx context.Context, blanked apply.Blanked) (*reconcil
 	if err := s.read(s.store.db, kindProgress, &progress); err != nil {
 		return nil, err
 	}
-	r := &reconciliation{Shard: s, channels: map[string]*reconciled{}, rehash: map[string]uint64{}, blanked: blanked}
+	r := &reconciliation{Shard: s, channels: map[string]*reconciled{}, rehash: map[string]uint64{}, blanked: blanked, earlier: map[string]chain.ID{}}
 	r.keepsAll = progress.Index > 0 && progress.Cutoff == 0
 	return r, s.repair(func(batch *pebble.Batch) error {
 		r.batch = batch
+		s.clear(batch, kindStretch)
 		err := s.eachChannel(s.store.db, func(name string, c channel) error {
 			r.channels[name] = &reconciled{channel: c, last: c.gone}
 			return nil
@@ -101,13 +107,18 @@ func (r *reconciliation) take(key, value []byte) {
 // Otherwise that is a hole like any other.
 func (r *reconciliation) channelOf(name string, first chain.ID) *reconciled {
 	if r.channels[name] == nil {
-		c := new(reconciled)
-		if first.Seq() > 1 && !r.keepsAll {
-			c.gone.ID = chain.NewID(first.Stamp()-1, r.number, first.Epoch(), first.Seq()-1)
-		}
+		c := &reconciled{headless: true}
+		c.gone = r.guessGone(first)
 		c.last, r.channels[name] = c.gone, c
 	}
 	return r.channels[name]
+}
+
+func (r *reconciliation) guessGone(first chain.ID) (gone apply.Mark) {
+	if first.Seq() > 1 && !r.keepsAll {
+		gone.ID = chain.NewID(first.Stamp()-1, r.number, first.Epoch(), first.Seq()-1)
+	}
+	return gone
 }
 
 // advance moves a channel to a mark. It lacks any records that it has not had, through a seq.

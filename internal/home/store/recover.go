@@ -48,7 +48,7 @@ func (s *Shard) Recover(ctx context.Context, m *netmap.Map, lenders ...Fetch) (L
 	}
 	var losses Losses
 	err = s.inScratch(m, func(scratch *Shard) (err error) {
-		from := sources{paths, lenders}
+		from := sources{paths: paths, lenders: lenders}
 		if losses, err = scratch.assembleFrom(ctx, found, from, s, m.Shards[s.number].Epoch); err != nil {
 			return err
 		}
@@ -98,10 +98,12 @@ func (s *Shard) assembleFrom(ctx context.Context, found *remains, from sources, 
 	}
 	r, err := s.reconcile(ctx, apply.Blanked{})
 	if err == nil {
-		r, err = s.recoverHoles(ctx, r, found, from)
+		r, err = s.recoverFromAll(ctx, r, found, from)
 	}
 	if err != nil {
 		return Losses{}, err
+	} else if found.reach() == 0 && r.newest.IsZero() {
+		return Losses{}, ErrNoRemains
 	}
 	losses := Losses{Holes: r.holes}
 	if losses.Entries, err = s.recoverLog(r.newest, r.blanked, live, before); err != nil {

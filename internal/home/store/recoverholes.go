@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -20,6 +21,9 @@ import (
 type sources struct {
 	paths   []string
 	lenders []Fetch
+	// kin are the folders and lenders that show no sign of another history than lineage.
+	kin     []Fetch
+	lineage lineage
 }
 
 // recoverHoles takes into a reconciled shard what some sources have of its holes, and reconciles it again.
@@ -37,9 +41,13 @@ func (s *Shard) recoverHoles(ctx context.Context, r *reconciliation, found *rema
 	if err != nil || len(r.holes) == 0 {
 		return r, err
 	}
-	ids, err := s.sendKeysIn(ctx, found, r.holes)
-	g := s.newGleaning(r.holes, func(nameKey []byte) ([]byte, error) { return ids[string(nameKey)], nil })
-	if err = cmp.Or(err, s.store.readAsides(ctx, from.paths, g.takeIfLogged)); err != nil {
+	seqs := seqsOf(r.holes)
+	during, timeErr := s.timeOf(r.holes)
+	keys, err := s.recoverSendKeys(ctx, found, from, func(id chain.ID) bool {
+		return seqs[id.Seq()] && during.first < id.Stamp() && id.Stamp() <= during.last
+	})
+	g := s.newGleaning(r.holes, keys.idsOf)
+	if err = cmp.Or(timeErr, err, g.borrowLogs(append([]Fetch{s.lenderOf(ctx, from.paths)}, from.lenders...))); err != nil {
 		return nil, err
 	}
 	gleaned, err := g.finish(r.holes, offered)
@@ -74,13 +82,16 @@ func (s *Shard) timeOf(holes []Hole) (all stampRange, _ error) {
 	return all, nil
 }
 
+func (s *Shard) spanDuring(during stampRange) Rot {
+	return Rot{s.number, s.periodKey(periodOf(during.first), 0), s.periodKey(periodOf(during.last)+1, 0)}
+}
+
 // offersOf asks each lender once, since it may have to read its folders through for every request.
 func (s *Shard) offersOf(ctx context.Context, from sources, holes []Hole) (*offers, error) {
 	offered := s.newOffers(holes...)
 	during, err := s.timeOf(holes)
-	span := Rot{s.number, s.periodKey(periodOf(during.first), 0), s.periodKey(periodOf(during.last)+1, 0)}
 	for i := 0; err == nil && i < len(from.lenders); i++ {
-		err = offered.borrow(from.lenders[i], span)
+		err = offered.borrow(from.lenders[i], s.spanDuring(during))
 	}
 	return offered, cmp.Or(err, s.store.readAsides(ctx, from.paths, func(w rawfile.Write) error {
 		if w.Op == rawfile.Set {
@@ -90,29 +101,27 @@ func (s *Shard) offersOf(ctx context.Context, from sources, holes []Hole) (*offe
 	}))
 }
 
-// sendKeysIn returns the IDs from the time of some holes that the remains have under each send key.
-func (s *Shard) sendKeysIn(ctx context.Context, found *remains, holes []Hole) (map[string][]byte, error) {
-	seqs := map[uint64]bool{}
-	for _, h := range holes {
-		for seq := h.first; seq <= h.through; seq++ {
-			seqs[seq] = true
-		}
-	}
-	during, err := s.timeOf(holes)
-	wanted := func(id chain.ID) bool {
-		return seqs[id.Seq()] && during.first < id.Stamp() && id.Stamp() <= during.last
-	}
+// recoverSendKeys takes from other sources the keys that the remains lack.
+func (s *Shard) recoverSendKeys(ctx context.Context, found *remains, from sources, wanted func(chain.ID) bool) (sendKeys, error) {
+	own, ownErr := s.sendKeysIn(ctx, found, wanted)
+	keys, err := s.borrowSendKeys(from.kin, func(id chain.ID) bool { return wanted(id) && from.lineage.has(id) })
+	maps.Copy(keys, own)
+	return keys, cmp.Or(ownErr, err)
+}
+
+// sendKeysIn returns those of the remains that have a wanted ID.
+func (s *Shard) sendKeysIn(ctx context.Context, found *remains, wanted func(chain.ID) bool) (sendKeys, error) {
 	lower, upper := s.bounds(kindName)
 	var writes []rawfile.Write
-	err = cmp.Or(err, s.store.readAsides(ctx, found.paths, func(w rawfile.Write) error {
+	err := s.store.readAsides(ctx, found.paths, func(w rawfile.Write) error {
 		if w.Op == rawfile.DeleteRange && bytes.Compare(w.Key, upper) < 0 && bytes.Compare(lower, w.Value) < 0 {
 			found.deleted[kindName] = append(found.deleted[kindName], kept(w))
 		} else if bytes.HasPrefix(w.Key, lower) && hasID(w.Value, wanted) {
 			writes = append(writes, kept(w))
 		}
 		return nil
-	}))
-	ids := map[string][]byte{}
+	})
+	ids := sendKeys{}
 	for _, w := range slices.DeleteFunc(writes, found.hides) {
 		ids[string(w.Key)] = append(ids[string(w.Key)], w.Value...)
 	}

@@ -59,8 +59,7 @@ func (r Stranded) InCopy(ctx context.Context, s *Store, number uint32, began rep
 // InAsides reads what is sound in each folder of damaged data, the earliest copy first.
 func (r Stranded) InAsides(ctx context.Context, s *Store, m *netmap.Map, number uint32) error {
 	live, mayLack := s.shard(number), r.MayLack
-	// A folder can be from before an earlier force, which gave its posts up on purpose.
-	r.MayLack = func(id chain.ID) bool { return id.Epoch() >= m.Shards[number].Unheard.From && mayLack(id) }
+	r.MayLack = func(id chain.ID) bool { return id.Epoch() < m.Shards[number].Epoch && mayLack(id) }
 	all, err := live.allRemains(ctx, m)
 	if err != nil {
 		return err
@@ -71,6 +70,10 @@ func (r Stranded) InAsides(ctx context.Context, s *Store, m *netmap.Map, number 
 			continue // It has only heads, or another shard's log shared a table with this one's.
 		}
 		err := live.withRemains(ctx, m, found, func(scratch *Shard) error {
+			epoch, _, err := scratch.store.Holds(number)
+			if err != nil || epoch < m.Shards[number].Unheard.From {
+				return err // It is from before an earlier force, which gave its posts up on purpose.
+			}
 			return r.read(ctx, scratch, func(name apply.Name) ([]apply.Tombstone, error) {
 				then, thenErr := scratch.Tombstones(name)
 				now, err := live.Tombstones(name)
