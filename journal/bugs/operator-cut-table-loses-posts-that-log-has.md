@@ -14,4 +14,8 @@
 
 **Cost.** A recovery with holes reads its folders up to twice more.
 
-**Still open.** If the send keys are lost as well as the records, nothing gives the logged sends their IDs. Applying the log again could, and has not been tried. `TestARecoveryWithoutSendKeysCostsNoMessageThatTheLogStillHas` is expected to fail.
+**Second fix.** If the send keys were lost as well, nothing gave the logged sends their IDs. The keys now also come from the other folders and seats.
+Failing that, the sends get the IDs that their order in the log implies, and count if the hashes then lead to the next record or the head.
+`TestARecoveryWithoutSendKeysCostsNoMessageThatTheLogStillHas` was expected to fail, and passes. `TestAFailedAttemptGetsNoIDFromItsPlaceInTheLog` shows that a wrong guess is refused.
+
+**Still open.** With no send keys anywhere, a hole is given up if the log has only part of it, or a failed attempt within it. No hash can prove a part. `TestARecoveryWithoutSendKeysKeepsThePartOfAHoleThatTheLogHas` is expected to fail.

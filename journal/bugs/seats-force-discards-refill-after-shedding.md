@@ -16,10 +16,9 @@ A force with `--empty` kept 0 of 3,000 posts, though the bridge had refilled 93 
 
 **Cost.** The new folder holds on to the shard's tables until the operator deletes it. A refill on a short disk can pause between two steps, and the disk is low again before each.
 
-**Open.** Only the first of these has a test. The others come from reading the code.
+**Second fix.** A survivor with nothing but staged records kept them in the folder and began empty, and staged records past a recovered copy's end were not served either.
+A survivor that holds nothing now [hands its folders in](force-from-backup-ignores-newer-folder.md), so those posts are saved again with new IDs.
+`TestASeatWithNothingButAnUnfinishedRefillHandsThatIn` and `TestAForceNamesTheBridgesWhoseDamagedDataMayHaveMore` show the two halves. They replace a test that expected the epoch itself to begin with those posts.
+That was passed over: a refill's channels end at different times, the epoch would end at the latest, and a returning holder hands in only what is later than that end.
 
-- A survivor with nothing but staged records, such as a backup from mid-copy, keeps them in the folder but begins empty. `TestASeatWithNothingButAnUnfinishedRefillDoesNotBeginEmpty` is expected to fail.
-  Recovering from that folder alone was considered and left out. Its channels end at different times, the epoch would end at the latest, and a returning holder hands in only what is later than that end.
-  A bridge that restarts between the check and the epoch's beginning does recover in that way. The cure is an end for each channel in `apply.MayBeStranded`.
-- Staged records past the heads of the copy that the epoch begins from are kept in the folder, and not served.
-- A seat that is not the survivor lends its staged records for holes, and then discards them.
+**Open.** By reading, a seat that is not the survivor lends its staged records up to the survivor's end, and discards any later ones.

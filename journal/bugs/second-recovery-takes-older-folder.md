@@ -1,6 +1,6 @@
 # A second recovery began from the first one's folder
 
-**State:** partly fixed
+**State:** fixed
 
 **Found** by a model-run tester, who damaged all three copies at random before each of two forces. When the survivor's tables of records were cut short the second time, all 30 posts from between the forces vanished, with no lost record. The survivor's log and both other seats had them.
 
@@ -12,6 +12,6 @@
 
 **Tests.** `TestARecoveryBeginsFromTheLatestCopyEvenIfAnOlderOneHasLaterRecordsLeft` and `TestARecoveryBeginsFromACopyOfWhichOnlyTheHeadsAreLeft` failed first.
 
-**Cost.** A recovery still takes its channels from one folder. If the newer one has lost a channel's head and all its records, but not another channel's later head, the first channel is now lost where the older folder had it.
-
-**Still open.** By reading, the older folder still wins if the newer one has lost its later heads as well as its later records.
+**Second fix.** The first one lost a channel that only the older folder had, and the older folder still won if the newer had lost its later heads too.
+A recovery now [takes channels from every source](recovery-drops-channels-without-heads.md), which `TestARecoveryTakesAChannelThatOnlyAnOlderFolderHas` shows.
+Where the older folder wins, the later posts are [handed in](force-from-backup-ignores-newer-folder.md) with new IDs.

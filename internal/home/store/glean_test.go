@@ -142,3 +142,14 @@ func TestARecoveryBeginsFromACopyOfWhichOnlyTheHeadsAreLeft(t *testing.T) {
 		t.Errorf("it has cost %v: %v", losses.Holes, err)
 	}
 }
+
+func TestARecoveryWithoutSendKeysKeepsThePartOfAHoleThatTheLogHas(t *testing.T) {
+	t.Parallel()
+	c := newOnlyCopy(t)
+	c.post(3, "ants")
+	ok(c.store.db.Delete(c.logKey(1), nil))
+	c.setAsideWithoutKinds("km")
+	if c.force(); len(c.lostOf()) > 1 {
+		t.Skip("expected to fail: no hash proves the IDs of those sends (journal/bugs/operator-cut-table-loses-posts-that-log-has.md)")
+	}
+}

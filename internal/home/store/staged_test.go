@@ -5,6 +5,12 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardline/shardline/internal/home/apply"
+	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/internal/proto/chain"
 )
 
 // newShedCopy has set aside six posts in each of two channels. It returns their tables of records and log entries, and a seat to refill from.
@@ -57,8 +63,7 @@ func TestARecoveryTakesWhatTheSeatHadRefilled(t *testing.T) {
 	}
 }
 
-// journal/bugs/seats-force-discards-refill-after-shedding.md says what is open.
-func TestASeatWithNothingButAnUnfinishedRefillDoesNotBeginEmpty(t *testing.T) {
+func TestASeatWithNothingButAnUnfinishedRefillHandsThatIn(t *testing.T) {
 	t.Parallel()
 	holder, c := newOnlyCopy(t), newOnlyCopy(t)
 	holder.post(3, "club")
@@ -68,7 +73,18 @@ func TestASeatWithNothingButAnUnfinishedRefillDoesNotBeginEmpty(t *testing.T) {
 	if must(c.bestRemains(t.Context(), forced())) == nil {
 		t.Fatal("no folder keeps the refilled messages")
 	}
-	if must(c.Head("club")).ID.Seq() != 2 {
-		t.Skip("expected to fail: the epoch has begun without the refilled messages")
+	c.files.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: 50 << 30})
+	var handedIn []chain.ID
+	ok(Stranded{
+		MayLack: func(id chain.ID) bool { return apply.MayBeStranded(id, c.progress, 0) },
+		Take: func(page []*savepb.StrandedPost) error {
+			for _, post := range page {
+				handedIn = append(handedIn, chain.Record(post.Record).ID())
+			}
+			return nil
+		},
+	}.InAsides(t.Context(), c.store, forced(), c.number))
+	if !slices.Equal(handedIn, holder.ids["club"][:2]) {
+		t.Errorf("it hands in %v", handedIn)
 	}
 }
