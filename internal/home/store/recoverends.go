@@ -141,7 +141,7 @@ func (r *reconciliation) borrowHeads(from sources) (err error) {
 // gleanOutside makes the records again of which only a logged send and a send key are left.
 func (r *reconciliation) gleanOutside(ctx context.Context, found *remains, from sources) (err error) {
 	var whole []Hole
-	named, since := map[string]bool{}, chain.Stamp(math.MaxUint64)
+	named, loggedMs := map[string]bool{}, map[int64]bool{}
 	for i := 0; err == nil && i < len(from.kin); i++ {
 		err = r.borrowKind(from.kin[i], kindLog, func(_, value []byte) error {
 			logged, sends := sendsOfEntry(value)
@@ -149,7 +149,7 @@ func (r *reconciliation) gleanOutside(ctx context.Context, found *remains, from 
 				if c := r.channels[name]; logged >= from.lineage.through || c != nil && !c.headless && logged < c.head.ID.Stamp() {
 					continue
 				}
-				if since, name = min(since, logged), strings.Clone(name); !named[name] {
+				if loggedMs[logged.UnixMilli()], name = true, strings.Clone(name); !named[name] {
 					whole, named[name] = append(whole, Hole{leg{name, 0, 1, math.MaxUint64}}), true
 				}
 			}
@@ -159,7 +159,9 @@ func (r *reconciliation) gleanOutside(ctx context.Context, found *remains, from 
 	if err != nil || len(whole) == 0 {
 		return err
 	}
-	keys, err := r.recoverSendKeys(ctx, found, from, func(id chain.ID) bool { return id.Stamp() > since })
+	keys, err := r.recoverSendKeys(ctx, found, from, func(id chain.ID) bool {
+		return loggedMs[id.Stamp().UnixMilli()] || loggedMs[id.Stamp().UnixMilli()-1]
+	})
 	g := r.newGleaning(whole, keys.idsOf)
 	err = cmp.Or(err, g.borrowLogs(from.kin))
 	for at, record := range g.found {
