@@ -223,13 +223,14 @@ func (g *gleaning) weed(h Hole) error {
 	if fits || err != nil {
 		return err
 	}
-	disproved := hashes != nil
-	for seq := h.first; seq <= h.through; seq++ {
-		disproved = disproved && g.sure[slot{h.name, seq}]
-	}
 	// Either is zero if it lies in the next hole, and hashWhole has returned any other error.
 	last, _ := g.markAt(h.name, h.first-1)
 	next, end, _ := g.following(h)
+	// No hash leads to a post that a purge has blanked.
+	disproved := hashes != nil && (next == nil || !wasBlanked(next))
+	for seq := h.first; seq <= h.through; seq++ {
+		disproved = disproved && g.sure[slot{h.name, seq}]
+	}
 	for seq := h.first; seq <= h.through; seq++ {
 		at := slot{h.name, seq}
 		if g.sure[at] && !disproved {

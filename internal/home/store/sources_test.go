@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -188,5 +189,22 @@ func TestAMessagePastALostHeadStaysDeleted(t *testing.T) {
 		if page := must(c.Page("club", 0, 2)); !page.Record(1).Erased() || page.Record(2).Erased() || page.Record(2).Lost() {
 			t.Errorf("without %s, the deleted message is %q, and the next %q", lost, page.Record(1), page.Record(2))
 		}
+	}
+}
+
+func TestABlankedPostDoesNotDisproveTheMessagesBeforeIt(t *testing.T) {
+	t.Parallel()
+	c, lender := newOnlyCopy(t), newOnlyCopy(t)
+	c.post(4, "ants")
+	lender.post(2, "ants")
+	deleted := apply.NewTombstone("ants", must(c.Page("ants", 2, 3)).Record(3), nil)
+	ok(c.store.db.Delete(c.keyOf("ants", c.ids["ants"][1]), nil))
+	c.setAsideWithoutKinds("l")
+	ok(Deletions{c.Shard}.Add(deleted))
+	ok(c.store.AsidePurge().Run(t.Context(), network, noCutoff))
+	c.recoverFor(1, lender.lend)
+	c.force()
+	if page := must(c.Page("ants", 0, 4)); page.Record(2).Lost() || !page.Record(3).Erased() {
+		t.Errorf("the deleted message is %.80q, and the one before %.80q", page.Record(3), page.Record(2))
 	}
 }
