@@ -56,7 +56,7 @@ func (h *home) befallsAll(send *Send, ack *wire.Ack) bool {
 		return true
 	case ack.Problem.Code != wire.Code_CODE_DENIED:
 		// Another epoch had other messages, so it may have decided otherwise.
-		return !slices.ContainsFunc(send.open, func(a *attempt) bool { return a.epoch != h.Epoch })
+		return !h.openInOtherEpoch(send)
 	case send.Content.Deletes() && h.uplink.MayHaveModerated(channel):
 		return false
 	}
@@ -95,9 +95,9 @@ func (h *home) settle(send *Send, ack *wire.Ack) {
 	h.finish(send, ack)
 }
 
-// cutFrom takes a send out of its lane, and returns it with those behind it. They can only be saved
-// behind it, so if it has no attempt open, none of them ever will be.
-func (h *home) cutFrom(first *Send) []*Send {
+// endFrom ends a send and those behind it. They can only be saved behind it, so if it has no attempt open, none of them
+// ever will be. But a repeat is put before sends that an earlier epoch may have saved without it, and those end unknown.
+func (h *home) endFrom(first *Send, problemOf func(*Send) *wire.Problem) {
 	l := first.lane
 	from := slices.Index(l.queue, first)
 	ended := l.queue[from:]
@@ -107,25 +107,37 @@ func (h *home) cutFrom(first *Send) []*Send {
 	if l.queue, l.sent = slices.Clip(l.queue[:from]), min(l.sent, from); from == 0 {
 		h.dropLane(l)
 	}
-	return ended
+	behindRepeat := false
+	for _, send := range ended {
+		if behindRepeat && h.openInOtherEpoch(send) {
+			problemOf = unconfirmed
+		}
+		behindRepeat = behindRepeat || send.formerID != nil
+		h.finish(send, &wire.Ack{Problem: problemOf(send)})
+	}
+}
+
+func (h *home) openInOtherEpoch(send *Send) bool {
+	return slices.ContainsFunc(send.open, func(a *attempt) bool { return a.epoch != h.Epoch })
+}
+
+func unconfirmed(*Send) *wire.Problem {
+	return wire.Problemf(wire.Code_CODE_UNKNOWN, "no bridge confirmed the send").WithRetry(retryHint)
 }
 
 func (h *home) refuseFrom(first *Send, problem *wire.Problem) {
-	for _, send := range h.cutFrom(first) {
-		h.finish(send, &wire.Ack{Problem: problem})
-	}
+	h.endFrom(first, func(*Send) *wire.Problem { return problem })
 }
 
 // denyFrom ends a post and all behind it, which would overtake its repeat under a new grant.
 // A deletion is only refused, since it takes another right.
 func (h *home) denyFrom(first *Send, denial *wire.Problem) {
-	for _, send := range h.cutFrom(first) {
-		problem := denial
+	h.endFrom(first, func(send *Send) *wire.Problem {
 		if send.Content.Deletes() {
-			problem = wire.Problemf(wire.Code_CODE_UNAVAILABLE, "a post before this deletion was denied").WithRetry(retryHint)
+			return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "a post before this deletion was denied").WithRetry(retryHint)
 		}
-		h.finish(send, &wire.Ack{Problem: problem})
-	}
+		return denial
+	})
 }
 
 // giveUp ends all of a lane's sends, so that the caller can repeat them in order. They are refused
@@ -144,5 +156,5 @@ func (h *home) giveUp(now time.Duration, l *lane) {
 		return
 	}
 	h.ghosts.add(now, l)
-	h.refuseFrom(l.queue[0], wire.Problemf(wire.Code_CODE_UNKNOWN, "no bridge confirmed the send").WithRetry(retryHint))
+	h.endFrom(l.queue[0], unconfirmed)
 }
