@@ -269,3 +269,20 @@ test("a post of an earlier run whose key is taken may still be saved", () => {
   s.ack({ attempt: 1n, term: 1n, problem: { code: Code.KEY_REUSED } });
   expect(doubts).toEqual([true]);
 });
+
+test("a refused post is tried once more after a new map, which its leader may have lacked", () => {
+  const { s, pass } = noted();
+  const refuse = (attempt: bigint) =>
+    s.ack({ attempt, term: 1n, problem: { code: Code.OVERLOADED, retryMs: 600_000 } });
+  s.post("c", "refused");
+  s.tick();
+  refuse(1n);
+  s.sender.moveLanes();
+  pass(200);
+  refuse(2n);
+  pass(3000);
+  expect(s.sender.lastAttempt).toBe(3);
+  refuse(3n);
+  pass(60_000);
+  expect(s.sender.lastAttempt).toBe(3);
+});

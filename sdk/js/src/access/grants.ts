@@ -73,6 +73,8 @@ export class Grants {
   /** While the latest call is open. */
   private waiting?: { since: number; over: Deferred<void> };
   private hurried = false;
+  /** The end of the backend's latest grant, until that has come. A backend that caches it has no other before. */
+  private awaitedEndMs = Infinity;
   /** The last grant that a bridge has turned down on a link that stays open. */
   private rejected?: Grant;
   private readonly earlier = new StandIns();
@@ -97,6 +99,10 @@ export class Grants {
 
   /** Starts a renewal if one is due. */
   tick(now: number): void {
+    if (this.networkMs() >= this.awaitedEndMs) {
+      this.awaitedEndMs = Infinity;
+      this.backoff.reset();
+    }
     const free = !this.waiting || (this.hurried && now - this.waiting.since > HUNG_MS);
     if (this.due && free && now >= this.nextCallAt()) void this.fetch();
   }
@@ -265,6 +271,7 @@ export class Grants {
     const { issuedMs } = grant;
     const firstAt = this.answer?.issuedMs === issuedMs ? this.answer.firstAt : performance.now();
     this.answer = { call, issuedMs, firstAt, still: askedAt >= firstAt + DATE_STEP_MS };
+    this.awaitedEndMs = this.networkMs() < grant.expiresMs ? grant.expiresMs : Infinity;
     if (grant.token !== this.ban?.token) this.ban = undefined;
     if (grant.token !== last?.token) {
       this.earlier.replace(last, grant);

@@ -10,6 +10,9 @@ import { bytesOf, FARTHEST_MS, LEAST_FLIGHT_BYTES, MAX_WINDOW_BYTES } from "./pa
 /** Keeps the attempts to all homes inside a bridge's bound for a link. */
 const ALL_FLIGHT_BYTES = 2 * MAX_WINDOW_BYTES;
 
+/** A leader can get a map this much later than the client. */
+const MAP_SPREAD_MS = 2000;
+
 export type HomeOf = (channel: string) => { shard: number; epoch: number };
 
 function newSlot<T extends Draft>(post: T, lane: Lane<T>, addedAt: number, inheritsDoubt: boolean): Slot<T> {
@@ -40,6 +43,8 @@ export class Sender<T extends Draft, L> implements Traffic<T, L> {
   private crowded = false;
   /** The last large attempt of which there was word. Later ones may have been queued behind it. */
   private passed = { number: 0, at: 0 };
+  /** The lanes that the last map has woken. Their leader may have refused them again by the old one. */
+  private woken?: { lanes: Lane<T>[]; at?: number };
 
   constructor(
     readonly out: Decisions<T, L>,
@@ -68,6 +73,7 @@ export class Sender<T extends Draft, L> implements Traffic<T, L> {
   /** Follows a new map. A forced home may have lost what it had saved, so no answer from an earlier epoch settles anything. */
   moveLanes(): void {
     const lanes = [...this.homes.values()].flatMap((home) => [...home.lanes.values()].map((lane) => ({ home, lane })));
+    this.woken = { lanes: lanes.map(({ lane }) => lane).filter(({ refused }) => refused) };
     for (const { home, lane } of lanes) {
       const next = this.homeFor(lane.channel);
       home.retryRefused(lane);
@@ -78,7 +84,19 @@ export class Sender<T extends Draft, L> implements Traffic<T, L> {
     }
   }
 
+  private retryWoken(now: number): void {
+    if (!this.woken) return;
+    this.woken.at ??= now;
+    if (now - this.woken.at < MAP_SPREAD_MS) return;
+    for (const lane of this.woken.lanes) {
+      const home = this.homeFor(lane.channel);
+      if (home.lanes.get(lane.channel) === lane) home.retryRefused(lane);
+    }
+    this.woken = undefined;
+  }
+
   tick(moment: Moment<L>): void {
+    this.retryWoken(moment.now);
     const busy = [...this.homes.values()].filter((home) => home.lanes.size > 0);
     this.crowded = false;
     if (busy.length === 0 || moment.primary === undefined) this.distanceMs = FARTHEST_MS;
