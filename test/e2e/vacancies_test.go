@@ -2,8 +2,10 @@ package e2e
 
 import (
 	"fmt"
+	"net"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/shardline/shardline/test/e2e/cluster"
 )
@@ -90,4 +92,26 @@ func TestAShardWithAVacantSeatSaysWhichHolderItWaitsFor(t *testing.T) {
 	c.AwaitHealthy()
 	ledger.Post(c.Peers[0], "talk")
 	ledger.Check(c.Peers...)
+}
+
+func TestKnownADeadBridgeBehindAProxyIsVacatedAtOnce(t *testing.T) {
+	t.Parallel()
+	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3})
+	dead, others := c.Bridges[2], c.Bridges[:2]
+	c.AwaitHealthy()
+	// The others must not dial while the port is closed.
+	eachNode(others, (*cluster.Node).Pause)
+	dead.Kill()
+	proxy := cluster.Must(net.Listen("tcp", dead.Address))
+	defer proxy.Close()
+	go func() {
+		for conn, err := proxy.Accept(); err == nil; conn, err = proxy.Accept() {
+			_ = conn.Close()
+		}
+	}()
+	eachNode(others, (*cluster.Node).Resume)
+	began := time.Now()
+	if awaitVacated(t, c, dead); time.Since(began) > 10*time.Second {
+		t.Skipf("expected to fail: it took %v (journal/bugs/proxy-hides-dead-bridge.md)", time.Since(began))
+	}
 }

@@ -280,7 +280,7 @@ test("a refused post is tried once more after a new map, which its leader may ha
   s.sender.moveLanes();
   pass(200);
   refuse(2n);
-  pass(3000);
+  pass(2000);
   expect(s.sender.lastAttempt).toBe(3);
   refuse(3n);
   pass(60_000);
