@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/peer"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -34,6 +35,7 @@ type TailEvent struct {
 // Tail is every message of every channel, for one goroutine. Each shard's come in the order of their IDs,
 // and a shard that is down holds up no other.
 type Tail struct {
+	node    *peer.Peer
 	network identity.Key
 	ctx     context.Context
 	stop    context.CancelCauseFunc
@@ -82,7 +84,7 @@ func (p *Peer) Tail(ctx context.Context, from TailCursor) (*Tail, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &Tail{network: p.network, answers: make(chan tailAnswer), places: places, shards: make([]tailedShard, len(places))}
+	t := &Tail{node: p.node, network: p.network, answers: make(chan tailAnswer), places: places, shards: make([]tailedShard, len(places))}
 	t.ctx, t.stop = context.WithCancelCause(context.Background())
 	go func() {
 		select {
@@ -228,7 +230,7 @@ func (t *Tail) step() TailEvent {
 		channel, record, rest, _ := chain.NextNamed(answer.Messages)
 		answer.Messages = rest
 		t.done++
-		if record.Shown() {
+		if t.node.NoteRead(string(channel), record); record.Shown() {
 			event.Kind, event.Message = EventMessage, messageOf(string(channel), record, endsOf(answer.Next))
 		}
 		if len(rest) > 0 {

@@ -30,11 +30,14 @@ func (s Survey) unheardBy(draft, before *netmap.Map, number uint32) (unheard net
 			unheard = unheard.With(b.Key, was.Unheard.Since).Spanning(was.Unheard.From, was.Unheard.Until)
 		}
 	}
-	for _, answer := range s {
-		if answer.Status != nil && !answer.Status.JudgesRepeats {
-			// Senders then repeat nothing, and only the bridges hand posts in.
-			unheard.Until = unheard.From
-		}
+	unheard.Restored = was.Unheard.Restored
+	if held, known := s.copyAt(forced.Survivor, number); known && (held.Restored || held.Index == 0) {
+		unheard.Restored = forced.Epoch
+	}
+	cannotJudge := func(answer Report) bool { return answer.Status != nil && !answer.Status.JudgesRepeats }
+	if unheard.Restored == forced.Epoch || slices.ContainsFunc(s, cannotJudge) {
+		// Senders then repeat nothing, and only the bridges hand posts in.
+		unheard.Until = unheard.From
 	}
 	return unheard
 }

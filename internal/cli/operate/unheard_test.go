@@ -69,3 +69,18 @@ func TestSendersRepeatNothingWhileABridgeCannotJudgeRepeats(t *testing.T) {
 		}
 	}
 }
+
+// See journal/bugs/repeat-republishes-deleted-post.md.
+func TestSendersRepeatNothingFromBeforeARestore(t *testing.T) {
+	silent := netmap.Bridge{Name: "silent", Key: identity.Key{1}}
+	was := netmap.Shard{Epoch: 2, Seats: [3]string{silent.Name}, Unheard: netmap.Unheard{Restored: 1}}
+	before := &netmap.Map{Bridges: []netmap.Bridge{silent}, Shards: []netmap.Shard{was}}
+	draft := &netmap.Map{Version: 5, Bridges: before.Bridges, Shards: []netmap.Shard{{Epoch: 3, Survivor: "survivor"}}}
+	for held, restored := range map[replica.Copy]uint32{{Epoch: 2, Index: 9}: 1, {Epoch: 2, Index: 9, Restored: true}: 3, {}: 3} {
+		status := &bridge.Status{JudgesRepeats: true, Copies: map[uint32]replica.Copy{0: held}}
+		got := Survey{{Name: silent.Name}, {Name: "survivor", Status: status}}.unheardBy(draft, before, 0)
+		if !got.Has(silent.Key) || got.From != 2 || got.Restored != restored || got.Spans(2) != (restored == 1) {
+			t.Errorf("a force from %+v names %+v", held, got)
+		}
+	}
+}

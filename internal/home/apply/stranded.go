@@ -40,7 +40,7 @@ func (j Judge) SendAgain(channel string, post chain.Record) (*wire.Content, erro
 // Return decides a well-formed attempt that repeats a post of an earlier epoch under a key that is free, unless the shard
 // would also save that post if a bridge handed it in.
 func (j Judge) Return(send *wire.Content, former chain.ID, shard *savepb.Progress, forced netmap.Shard) (Outcome, error) {
-	if former.Epoch() < forced.Unheard.Until && MayBeStranded(former, shard, forced.Rivalled) {
+	if forced.Unheard.Restored <= former.Epoch() && former.Epoch() < forced.Unheard.Until && MayBeStranded(former, shard, forced.Rivalled) {
 		if again, err := j.SendAgain(send.Channel, chain.AppendRecord(nil, fieldsOf(send, former))); again != nil || err != nil {
 			return Outcome{}, err
 		}

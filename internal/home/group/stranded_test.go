@@ -243,6 +243,6 @@ func TestASendersRepeatsDoNotWaitOutSlowMode(t *testing.T) {
 	c.publish(func(m *netmap.Map) { m.OwnLimits = netmap.OwnLimits{{Name: "club", SlowSeconds: 3600}} })
 	c.resend("ada", "first", first)
 	if ack := c.resend("ada", "second", second); ack.Problem != nil {
-		t.Skipf("expected to fail: %v (journal/bugs/repeats-pay-limits-again.md)", ack.Problem)
+		t.Errorf("the second repeat got %v", ack.Problem)
 	}
 }

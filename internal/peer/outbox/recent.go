@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -31,9 +33,11 @@ type ackedChannel struct {
 type acked struct {
 	// content is nil once the post must not be repeated.
 	content *wire.Content
-	id      []byte
-	serial  uint64
-	bytes   int
+	// id is that of its last ack, and otherIDs are those that it has had in other epochs.
+	id       []byte
+	otherIDs []chain.ID
+	serial   uint64
+	bytes    int
 	// epoch is the last that is known to have had the post.
 	epoch          uint32
 	queued, denied bool
@@ -43,11 +47,7 @@ type acked struct {
 func (r *recent) note(send *Send, ack *wire.Ack) {
 	c := r.channels[send.Content.Channel]
 	if c != nil && send.Content.Deletes() {
-		for _, post := range c.posts {
-			if bytes.Equal(post.id, send.Content.Payload) {
-				post.content = nil
-			}
-		}
+		c.forget(send.Content.Payload)
 	}
 	if send.Content.Kind != wire.Kind_KIND_POST || ack.ByAnother {
 		return
@@ -61,6 +61,48 @@ func (r *recent) note(send *Send, ack *wire.Ack) {
 	r.all, c.posts = append(r.all, c), slices.Insert(c.posts, at, post)
 	for r.bytes += post.bytes; r.bytes > maxRecentBytes; {
 		r.dropOldest()
+	}
+}
+
+func (c *ackedChannel) forget(id []byte) {
+	for _, post := range c.posts {
+		if post.hasHad(id) {
+			post.content = nil
+		}
+	}
+}
+
+func (a *acked) hasHad(id []byte) bool {
+	return bytes.Equal(a.id, id) || slices.ContainsFunc(a.otherIDs, func(other chain.ID) bool { return bytes.Equal(other[:], id) })
+}
+
+// Concerns reports whether a record can say what has become of a device's posts.
+func Concerns(device identity.Key, record chain.Record) bool {
+	return !record.Deletes().IsZero() || record.Sender() == device && (record.Erased() || record.ID().Epoch() > 0)
+}
+
+// NoteRead takes a record that Concerns this device. A force can lose a deletion, so a deleted post must not be repeated.
+func (o *Outbox) NoteRead(channel string, record chain.Record) {
+	switch c, id, target := o.recent.channels[channel], record.ID(), record.Deletes(); {
+	case c == nil:
+	case !target.IsZero():
+		c.forget(target[:])
+	default:
+		if c.noteNewID(string(record.Key()), id); record.Erased() {
+			c.forget(id[:])
+		}
+	}
+}
+
+// noteNewID learns the ID that a post has got from a force or a hand-in, since its deletion would name that.
+func (c *ackedChannel) noteNewID(key string, id chain.ID) {
+	if id.Epoch() <= c.wholeIn {
+		return
+	}
+	for _, post := range c.posts {
+		if post.epoch < id.Epoch() && post.content.GetKey() == key && !post.hasHad(id[:]) {
+			post.otherIDs = append(post.otherIDs, id)
+		}
 	}
 }
 
@@ -97,6 +139,7 @@ func (r *recent) repeatsBefore(next *Send, at Home) (sends []*Send) {
 func (a *acked) settle(ack *wire.Ack, epoch uint32) {
 	switch a.queued, a.denied = false, ack.Problem.GetCode() == wire.Code_CODE_DENIED; {
 	case ack.Problem == nil:
+		a.otherIDs = append(a.otherIDs, chain.IDFromBytes(a.id))
 		a.id, a.epoch = slices.Clone(ack.Id), epoch
 	case ack.Problem.Permanent() && !a.denied:
 		a.content = nil

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -85,5 +87,39 @@ func TestOnlyTheLatestAcknowledgedPostsAreKept(t *testing.T) {
 	r.add("next")
 	if keys := strings.Fields(r.saveAll()); len(keys) != kept+1 || keys[0] != "5*" || keys[kept-1] != strconv.Itoa(kept+4)+"*" {
 		t.Errorf("%d were sent, beginning with %q", len(keys), keys[0])
+	}
+}
+
+func TestAPostIsForgottenOnceItsDeletionIsRead(t *testing.T) {
+	self, acked, handedIn := identity.Key{1}, chain.NewID(5, 0, 0, 1), chain.NewID(9, 0, 1, 1)
+	post := func(id chain.ID, sender identity.Key) chain.Record {
+		return chain.AppendRecord(nil, chain.Fields{ID: id, Sender: sender, Key: "0"})
+	}
+	deletion := func(id chain.ID) chain.Record {
+		return chain.AppendRecord(nil, chain.Fields{Kind: wire.Kind_KIND_DELETION, Payload: id[:]})
+	}
+	for name, c := range map[string]struct {
+		read []chain.Record
+		want string
+	}{
+		"the post":                       {[]chain.Record{post(acked, self), post(handedIn, self)}, "0* next"},
+		"its deletion":                   {[]chain.Record{deletion(acked)}, "next"},
+		"its erased record":              {[]chain.Record{chain.AppendErased(nil, post(acked, self))}, "next"},
+		"its deletion under a new ID":    {[]chain.Record{post(handedIn, self), deletion(handedIn)}, "next"},
+		"its erased record with that ID": {[]chain.Record{chain.AppendErased(nil, post(handedIn, self))}, "next"},
+		"another's under the same key":   {[]chain.Record{post(handedIn, identity.Key{2}), deletion(handedIn)}, "0* next"},
+	} {
+		r := newRig(1, true)
+		r.Ack(0, &wire.Ack{Attempt: r.sent[0].Attempt, Id: acked[:]})
+		for _, record := range c.read {
+			if Concerns(self, record) {
+				r.NoteRead("c", record)
+			}
+		}
+		r.strand(0, 2)
+		r.add("next")
+		if got := r.saveAll(); got != c.want {
+			t.Errorf("after reading %s, %q were sent, want %q", name, got, c.want)
+		}
 	}
 }

@@ -16,6 +16,9 @@ type Unheard struct {
 	// Their posts are of the epochs from From up to, but without, Until. Forces of releases before 0.8.3 have neither.
 	From  uint32 `json:"from,omitempty"`
 	Until uint32 `json:"until,omitempty"`
+	// Restored is the last epoch that began from a backup or from nothing. It may have lost deletions for good,
+	// so no sender may repeat a post from before it.
+	Restored uint32 `json:"restored,omitempty"`
 }
 
 // Spans reports whether they may have posts that were acknowledged in an epoch.

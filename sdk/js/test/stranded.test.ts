@@ -1,6 +1,6 @@
 import { expect, onTestFinished, test } from "vitest";
 import { Network } from "./support/network.js";
-import { say, textOf } from "./support/talk.js";
+import { listen, say, textOf } from "./support/talk.js";
 
 const near = ["bridge-0", "bridge-3", "bridge-4"];
 const far = ["bridge-1", "bridge-2"];
@@ -51,4 +51,26 @@ test("a repeat that was denied goes first again under the next grant", async () 
   await say(client, "club", ["third"]);
   const { messages } = await client.history("club");
   expect(messages.map(textOf)).toEqual(["first", "second", "third"]);
+});
+
+test("a client does not repeat a post whose deletion it has read", async () => {
+  const network = await Network.start({ shards: 1, bridges: 5 });
+  onTestFinished(() => network.stop());
+  const [client, other] = [await network.client("ada"), await network.client("ada")];
+  const channels = ["subscribed", "paged"];
+  for (const name of near) await network.kill(name);
+  const heard = listen(client, "subscribed", { start: "beginning" });
+  for (const channel of channels) {
+    const [, regretted] = await say(client, channel, ["first", "regretted"]);
+    await expect.poll(() => heard.texts, { timeout: 30_000 }).toContain("regretted");
+    await (await other.delete(channel, regretted?.id ?? "")).saved;
+  }
+  await expect.poll(() => heard.texts, { timeout: 30_000 }).toHaveLength(3);
+  await client.history("paged");
+  for (const name of far) await network.kill(name);
+  await forceFromNear(network);
+  for (const channel of channels) {
+    await say(client, channel, ["next"]);
+    expect.soft((await client.history(channel)).messages.map(textOf)).toEqual(["first", "next"]);
+  }
 });

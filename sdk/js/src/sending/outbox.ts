@@ -6,6 +6,7 @@ import type { Writer } from "../device/writer.js";
 import { closedError, maybeSavedError, ShardlineError } from "../errors.js";
 import { type Ack, Code, type Problem } from "../gen/wire_pb.js";
 import { checkKind, checkName, MAX_PAYLOAD_BYTES } from "../limits.js";
+import type { Message } from "../protocol/chain.js";
 import { withEnds } from "../protocol/cursor.js";
 import { epochAt, formatId, parseId, seqAt, timeAt } from "../protocol/id.js";
 import type { Identity } from "../protocol/identity.js";
@@ -194,6 +195,11 @@ export class Outbox implements Decisions<Entry, Link> {
 
   takeAck(ack: Ack): void {
     this.drive((now) => this.sender.takeAck(ack, this.moment(now)));
+  }
+
+  noteRead(messages: readonly Message[]): void {
+    const device = this.signer.identity.key.text;
+    for (const message of messages) this.recent.noteRead(device, message);
   }
 
   takeGoodbye(link: Link, { unpassedFrom }: Problem): void {
