@@ -1,6 +1,9 @@
 package e2e
 
 import (
+	"fmt"
+	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -130,4 +133,27 @@ func TestAPostUnderAGrantFromAfterARevocationIsSavedAgain(t *testing.T) {
 			t.Skipf("expected to fail: a record does not name its grant, so both are saved again")
 		}
 	})
+}
+
+// See journal/bugs/force-follower-keeps-back-last-posts.md.
+func TestAFailedPostStaysOutIfOnlyAnotherReturningBridgeKnowsThat(t *testing.T) {
+	t.Parallel()
+	c, deposed, others := strandAPost(t, 6)
+	postOnce(t, c, "under the successor")
+	fresh := slices.DeleteFunc(slices.Clone(c.Bridges), func(b *cluster.Node) bool { return b == deposed || slices.Contains(others, b) })
+	eachNode(fresh, (*cluster.Node).Kill)
+	eachNode(fresh, (*cluster.Node).Wipe)
+	loseNotes(c, fresh...)
+	eachNode(others, (*cluster.Node).Terminate)
+	eachNode(fresh, (*cluster.Node).StartHeld)
+	replace := fmt.Sprintf("%s=%s,%s=%s,%s=%s", deposed.Name, fresh[0].Name, others[0].Name, fresh[1].Name, others[1].Name, fresh[2].Name)
+	c.Operate("network", "force", "0", "--survivor", fresh[0].Name, "--replace", replace, "--empty", "--yes")
+	for _, old := range append(others, deposed) {
+		old.Launch()
+		cluster.Eventually(t, func() error { return containing(string(cluster.Must(os.ReadFile(old.Log))), "handed in all the posts") })
+	}
+	kept := c.Operate("export")
+	if wantText(t, kept, "under the successor"); strings.Contains(kept, "stranded") {
+		t.Errorf("a post that was never committed is back:\n%s", kept)
+	}
 }

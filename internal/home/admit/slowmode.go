@@ -25,7 +25,9 @@ type past struct {
 	archive   Archive
 	groupTime func() chain.Stamp
 	endedAt   time.Duration
-	recalls   accounts[recall]
+	// through is the stamp of the last of them.
+	through chain.Stamp
+	recalls accounts[recall]
 	// unfinished are the recalls that have more to read.
 	unfinished []*recall
 }
@@ -40,8 +42,8 @@ type recall struct {
 
 // Recall says that the archive has posts that the Desk has not seen applied. It is due at a start and after a refill.
 func (d *Desk) Recall(now time.Duration, archive Archive) {
-	if d.log.Progress().Stamp != 0 {
-		d.rates.past = past{archive: archive, groupTime: d.log.Now, endedAt: now, recalls: newAccounts[recall]()}
+	if through := chain.Stamp(d.log.Progress().Stamp); through != 0 {
+		d.rates.past = past{archive: archive, groupTime: d.log.Now, endedAt: now, through: through, recalls: newAccounts[recall]()}
 	}
 }
 
@@ -105,7 +107,7 @@ func (r *rates) readPage(now time.Duration, reading *recall) {
 	reading.after = page.Through()
 	nowMs := r.past.groupTime().UnixMilli()
 	for seq := page.After() + 1; seq <= page.Through(); seq++ {
-		if record := page.Record(seq); slowed(record.Kind()) {
+		if record := page.Record(seq); slowed(record.Kind()) && record.ID().Stamp() <= r.past.through {
 			age := time.Duration(max(nowMs-record.ID().Stamp().UnixMilli(), 0)) * time.Millisecond
 			r.notePost(now-age, string(record.User()), reading.channel)
 		}

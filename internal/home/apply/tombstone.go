@@ -52,7 +52,12 @@ func (t Tombstone) Under(cutoff chain.Stamp) Tombstone {
 	if !t.Expires() || t.Stamp() >= cutoff {
 		return t
 	}
-	return NewTombstone("", chain.AppendRecord(nil, chain.Fields{ID: t.Message.ID(), User: nobody, Key: fingerprint(t.Message)}), nil)
+	fields := chain.Fields{ID: t.Message.ID(), User: nobody, Key: fingerprint(t.Message)}
+	if fields.ID.Epoch() > 0 {
+		clue := ClueTo(t.Channel, t.Message)
+		copy(fields.Sender[clueOffset:], clue[:])
+	}
+	return NewTombstone("", chain.AppendRecord(nil, fields), nil)
 }
 
 // AllUnder is Under for each of some tombstones, in place.

@@ -40,10 +40,9 @@ func (h *Host) answerInquiry(l *link.Link, shard uint32) {
 	defer context.AfterFunc(h.ctx, l.Close)()
 	answer := &savepb.Recollection{Mark: h.config.Mark(shard).Encode(), SeatRecord: h.recordOf(shard), Wall: uint64(chain.StampAt(h.config.Clock()))}
 	answer.RolledBack = h.config.RolledBack != nil && h.config.RolledBack(shard)
-	if answer.TakesStranded = h.inviteStranded(l.Remote, shard); answer.TakesStranded != nil {
-		for _, term := range h.termsOf(shard) {
-			answer.Terms = append(answer.Terms, term.Encode())
-		}
+	answer.TakesStranded = h.inviteStranded(l.Remote, shard)
+	for _, term := range h.termsOf(shard) {
+		answer.Terms = append(answer.Terms, term.Encode())
 	}
 	l.Send(wire.Group(savepb.Encode(&savepb.Packet{Shard: shard, Kind: &savepb.Packet_Recollection{Recollection: answer}})))
 	if answer.TakesStranded != nil {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/shardline/shardline/internal/home/apply"
@@ -29,6 +30,9 @@ import (
 // Send keys make that safe to repeat, so nothing is stored about it, and each start of the bridge does it once more.
 
 const leastHandInRest, mostHandInRest = 250 * time.Millisecond, 10 * time.Second
+
+// termsTime is how long a silent bridge holds up a hand-in.
+const termsTime = 2 * time.Second
 
 var (
 	errNoLeader    = errors.New("no leader of the shard's epoch has answered")
@@ -77,11 +81,12 @@ func (h *Host) handIn(ctx context.Context, s *store.Store, m *netmap.Map, shard 
 	if err != nil || !hasCopy && !h.folder.HoldsDamaged() {
 		return err
 	}
+	elsewhere := h.termsElsewhere(ctx, m, shard)
 	return h.withLeader(ctx, m, shard, func(leaders *savepb.Recollection, save savePage) error {
 		count := 0
 		reading := store.Stranded{
 			Witnessed: h.witness.Of(shard),
-			Terms:     h.termsWith(leaders, shard, mapped.Rivalled),
+			Terms:     h.termsWith(slices.Concat(leaders.Terms, elsewhere), shard, mapped.Rivalled),
 			MayLack:   func(id chain.ID) bool { return apply.MayBeStranded(id, leaders.TakesStranded, mapped.Rivalled) },
 			Take: func(page []*savepb.StrandedPost) error {
 				if hasCopy && h.seat(shard) != nil {
@@ -106,10 +111,27 @@ func (h *Host) handIn(ctx context.Context, s *store.Store, m *netmap.Map, shard 
 	})
 }
 
-// termsWith adds what a leader remembers to this bridge's own. A mark of an epoch that had a rival may be of either history.
-func (h *Host) termsWith(leaders *savepb.Recollection, shard, rivalled uint32) []marks.Mark {
+// termsElsewhere asks every bridge, since only one that has also returned may know that this one's last entries were replaced.
+func (h *Host) termsElsewhere(ctx context.Context, m *netmap.Map, shard uint32) []*savepb.ShardMark {
+	ctx, cancel := context.WithTimeout(ctx, termsTime)
+	defer cancel()
+	terms := make([][]*savepb.ShardMark, len(m.Bridges))
+	var all sync.WaitGroup
+	for i, bridge := range m.Bridges {
+		if bridge.Key != h.self {
+			all.Go(func() {
+				h.withRecollection(ctx, bridge, shard, func(_ *link.Link, theirs *savepb.Recollection) { terms[i] = theirs.GetTerms() })
+			})
+		}
+	}
+	all.Wait()
+	return slices.Concat(terms...)
+}
+
+// termsWith adds what others remember to this bridge's own. A mark of an epoch that had a rival may be of either history.
+func (h *Host) termsWith(others []*savepb.ShardMark, shard, rivalled uint32) []marks.Mark {
 	terms := slices.Clone(h.termsOf(shard))
-	for _, term := range leaders.Terms {
+	for _, term := range others {
 		terms = append(terms, marks.Decode(term))
 	}
 	return slices.DeleteFunc(terms, func(m marks.Mark) bool { return m.Epoch > 0 && m.Epoch <= rivalled })
@@ -151,23 +173,32 @@ func (h *Host) withLeader(ctx context.Context, m *netmap.Map, shard uint32, give
 }
 
 func (h *Host) withLeaderAt(ctx context.Context, to netmap.Bridge, shard uint32, give func(*savepb.Recollection, savePage) error) error {
-	l, err := h.links.dial(ctx, to.Address, to.Key)
+	err := errNoLeader
+	h.withRecollection(ctx, to, shard, func(l *link.Link, leaders *savepb.Recollection) {
+		if leaders.GetTakesStranded() == nil {
+			return
+		}
+		err = give(leaders, func(page *savepb.StrandedPosts) error {
+			sendStranded(l, shard, page)
+			_, err := readPacket(l, stallTime)
+			return err
+		})
+	})
+	return err
+}
+
+// withRecollection makes an inquiry, and calls use if the bridge answers.
+func (h *Host) withRecollection(ctx context.Context, of netmap.Bridge, shard uint32, use func(*link.Link, *savepb.Recollection)) {
+	l, err := h.links.dial(ctx, of.Address, of.Key)
 	if err != nil {
-		return errNoLeader
+		return
 	}
 	defer l.Close()
 	defer context.AfterFunc(ctx, l.Close)()
 	l.Send(wire.Group(savepb.Encode(&savepb.Packet{Shard: shard, Kind: &savepb.Packet_Inquiry{Inquiry: true}})))
-	answer, err := readPacket(l, deadTime)
-	leaders := answer.GetRecollection()
-	if err != nil || leaders.GetTakesStranded() == nil {
-		return errNoLeader
+	if answer, err := readPacket(l, deadTime); err == nil {
+		use(l, answer.GetRecollection())
 	}
-	return give(leaders, func(page *savepb.StrandedPosts) error {
-		sendStranded(l, shard, page)
-		_, err := readPacket(l, stallTime)
-		return err
-	})
 }
 
 func sendStranded(l *link.Link, shard uint32, page *savepb.StrandedPosts) {

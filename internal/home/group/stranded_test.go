@@ -246,3 +246,16 @@ func TestASendersRepeatsDoNotWaitOutSlowMode(t *testing.T) {
 		t.Errorf("the second repeat got %v", ack.Problem)
 	}
 }
+
+func TestRepeatsDoNotUseUpTheNextPostsTurnInSlowMode(t *testing.T) {
+	t.Parallel()
+	var first chain.ID
+	c, _ := strand(t, func(c *cluster) { first = c.saveAs("bob", "first") })
+	c.publish(func(m *netmap.Map) { m.OwnLimits = netmap.OwnLimits{{Name: "club", SlowSeconds: 3600}} })
+	// A follower cannot tell a repeat from a new post, and any other leader would hand over to the first seat.
+	c.await("the first seat to lead", func() bool { return c.leader(0) == c.nodes[0] })
+	c.resend("bob", "first", first)
+	if c.saveAs("bob", "next").IsZero() || !c.saveAs("ada", "too soon after the shared one").IsZero() {
+		t.Errorf("the channel has %q", c.texts())
+	}
+}

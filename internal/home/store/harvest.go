@@ -156,7 +156,11 @@ func (s *Shard) AddErased(ctx context.Context, erasures []apply.Tombstone) error
 		return nil
 	}
 	byUser, byStamp := map[string][]apply.Tombstone{}, map[chain.Stamp][]apply.Tombstone{}
+	byClue := map[apply.Clue][]apply.Tombstone{}
 	for _, t := range erasures {
+		if clue := t.Clue(); clue != (apply.Clue{}) {
+			byClue[clue] = append(byClue[clue], t)
+		}
 		if t.IsTrace() {
 			byStamp[t.Stamp()] = append(byStamp[t.Stamp()], t)
 		} else {
@@ -170,12 +174,18 @@ func (s *Shard) AddErased(ctx context.Context, erasures []apply.Tombstone) error
 	s.changing.Unlock()
 	err = cmp.Or(err, readErr)
 	visit := func(channel string, record chain.Record) error {
+		if record.Erased() || !record.Deletes().IsZero() {
+			return nil
+		}
 		logged := asLogged(record.ID(), ends, postponed)
 		reaches := func(erasure apply.Tombstone) bool { return erasure.Reaches(logged) }
 		traces := func(trace apply.Tombstone) bool { return trace.Traces(record) }
 		deleted := slices.ContainsFunc(byUser[string(record.User())], reaches) ||
 			slices.ContainsFunc(byStamp[record.ID().Stamp()], traces) || slices.ContainsFunc(byStamp[logged.Stamp()], traces)
-		if record.Erased() || !record.Deletes().IsZero() || !deleted {
+		if !deleted && len(byClue) > 0 {
+			deleted = slices.ContainsFunc(byClue[apply.ClueTo(channel, record)], func(trace apply.Tombstone) bool { return trace.TracesRetryOf(record) })
+		}
+		if !deleted {
 			return nil
 		}
 		return Deletions{s}.Add(apply.NewTombstone(channel, record, nil))

@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
+	"iter"
 	"maps"
 
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -65,12 +66,20 @@ func (r Record) Held(salt, payload []byte) bool {
 	if len(salt) != SaltBytes {
 		return false
 	}
-	tried, saved := [SaltBytes]byte(salt), r.ID().Stamp().UnixMilli()/saltTickMs
-	for tick := saved + nearTicks; !r.HasSalt(tried[:]); tick-- {
-		if tick < saved-nearTicks {
-			return false
+	for tried := range Redated([SaltBytes]byte(salt), r.ID().Stamp()) {
+		if r.HasSalt(tried[:]) {
+			return sha256.Sum256(append(tried[:], payload...)) == [sha256.Size]byte(r[r.saltOffset():])
 		}
-		binary.BigEndian.PutUint32(tried[stemBytes:], uint32(tick))
 	}
-	return sha256.Sum256(append(tried[:], payload...)) == [sha256.Size]byte(r[r.saltOffset():])
+	return false
+}
+
+// Redated yields a salt, and then each with the same stem that a message with a stamp can have.
+func Redated(salt [SaltBytes]byte, stamp Stamp) iter.Seq[[SaltBytes]byte] {
+	return func(yield func([SaltBytes]byte) bool) {
+		tried, saved := salt, stamp.UnixMilli()/saltTickMs
+		for tick := saved + nearTicks; yield(tried) && tick >= saved-nearTicks; tick-- {
+			binary.BigEndian.PutUint32(tried[stemBytes:], uint32(tick))
+		}
+	}
 }
