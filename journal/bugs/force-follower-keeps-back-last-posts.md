@@ -14,8 +14,9 @@ The second rule keeps failed sends out: a sender is told that an attempt has fai
 **Cost.** A send that ended unknown, and that only the old leader had logged, is now saved too, [behind later ones](stranded-posts-return-out-of-order.md).
 
 **A failed post that came back.** The survivor need not have been one of those two seats: it may be an older backup, have lost its seat to healing, or belong to a rival force. Then a deposed leader that never heard of its successor hands in a post that had failed.
-The bridge now also leaves out the entries that its own or the leader's marks of past terms show to have been replaced, by the rule that a survivor uses (`Mark.Replaces`).
+The bridge now also leaves out the entries that marks of past terms show to have been replaced, by the rule that a survivor uses (`Mark.Replaces`).
+At first it had only its own marks and the leader's. It now asks every bridge, since one that has also returned may be the only one that knows. A silent bridge delays the hand-in by 2 s.
 
-**Still open.** If neither remembers the successor's term, the disk is the same as that of a leader which acknowledged the post and then lost power, so the post is kept. Asking all the other bridges that return would settle some more cases, and has not been tried.
+**Still open.** If no bridge that answers remembers the successor's term, the disk is the same as that of a leader which acknowledged the post and then lost power, so the post is kept. To wait for the other holders would lose it if they are dead.
 
-**Tests.** `TestStrandedPostsIncludeTheLoggedOnesThatAreNotKnownToBeReplaced` replaces a test that required the loss. `TestADeposedLeadersFailedPostsStayOutOfAShardThatIsForcedFromAnOlderCopy` has the marks. `TestADeposedLeadersFailedPostsStayOutIfNoBridgeRemembersItsSuccessor` is expected to fail.
+**Tests.** `TestStrandedPostsIncludeTheLoggedOnesThatAreNotKnownToBeReplaced` replaces a test that required the loss. `TestADeposedLeadersFailedPostsStayOutOfAShardThatIsForcedFromAnOlderCopy` has the marks, and `TestAFailedPostStaysOutIfOnlyAnotherReturningBridgeKnowsThat` the other bridges. `TestADeposedLeadersFailedPostsStayOutIfNoBridgeRemembersItsSuccessor` is expected to fail.

@@ -16,6 +16,16 @@ A sender can claim any old ID for a repeat, so that alias counts only for its ow
 **Still open.** A deletion before the post's return fails as invalid, and must be repeated afterwards. Only the post's own device is spared that, since it [repeats the post first](stranded-posts-return-out-of-order.md).
 To acknowledge it, the leader would have to vouch for a right that it cannot check, or for a post that its sender may have repeated under no old ID. That would be a false ack in place of a true error.
 
+**An attempt that was not kept.** The leader acknowledged a moderator's deletion of any ID that may be stranded, and added a bar for that ID to the set, which hand-ins and repeats obeyed. One run of each case on real processes gave this:
+
+| The post, at the time of the deletion | Without the change | With it |
+|---|---|---|
+| Only on the unheard bridges | An error, and the text returns | An ack, and the text stays out |
+| Repeated by its sender | An error, and the text is served | An ack, and the text is served |
+| Sent again under its key by a restarted sender | An error, and the text is served | An ack, and the text is served |
+
+A further kind of alias could mend the second row. In the third, no node in reach links the two IDs, so the ack is false until an unheard bridge returns, and for good if none does.
+
 **Options that were passed over.**
 
 - A table of old IDs in the leader's memory ends with its lead, so the answer would depend on elections.

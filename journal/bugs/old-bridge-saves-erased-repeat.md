@@ -11,6 +11,10 @@ A peer's next send saved again a post that `shardline erase` had covered, and in
 
 **Cost.** After such a force, posts return only when their bridges hand them in, as in 0.8.2.
 
-**Still open.** A bridge of 0.8.2 that was silent at the force, or one that is downgraded after it, can still pass a repeat on without its ID. That follows from the code, and was not tried.
+**Still open.** A bridge of 0.8.2 that was silent at the force can still pass a repeat on without its ID. That follows from the code, and has not been shown.
+A downgrade does not lead there by itself, since 0.8.2 refuses a later release's data folder.
+
+**An attempt that was not kept.** The Go client marked its repeats with feature level 1, which older bridges refuse. But 0.8.3 has the same level as 0.8.2.
+With seats of 0.8.3, the stranded post did not return, and the next send ended unknown after 13 s. Without the mark, both were saved within 2 s. Nothing that a bridge tells a client sets the two releases apart.
 
 **Test.** `TestSendersRepeatNothingWhileABridgeCannotJudgeRepeats`.
