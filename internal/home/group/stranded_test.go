@@ -31,7 +31,18 @@ func strand(t *testing.T, saveMore func(*cluster)) (c *cluster, away []*node) {
 			m.Shards[0].Unheard = m.Shards[0].Unheard.With(identity.Of(n.key), 1000).Spanning(0, 1)
 		}
 	})
+	c.awaitMapAtSeats()
 	return c, away
+}
+
+// awaitMapAtSeats waits for the loops of the forced shard's seats, which take a map later than their hosts do.
+func (c *cluster) awaitMapAtSeats() {
+	for _, n := range []*node{c.nodes[0], c.nodes[3], c.nodes[4]} {
+		c.await(n.name+"'s seat to take the map", func() bool {
+			s, version := n.host.Load().seat(0), make(chan uint64, 1)
+			return s != nil && s.do(func() { version <- s.netmap.Version }) && <-version == c.netmap.Version
+		})
+	}
 }
 
 func (c *cluster) saveAs(user, text string) chain.ID {
@@ -241,6 +252,7 @@ func TestASendersRepeatsDoNotWaitOutSlowMode(t *testing.T) {
 	var first, second chain.ID
 	c, _ := strand(t, func(c *cluster) { first, second = c.saveAs("ada", "first"), c.saveAs("ada", "second") })
 	c.publish(func(m *netmap.Map) { m.OwnLimits = netmap.OwnLimits{{Name: "club", SlowSeconds: 3600}} })
+	c.awaitMapAtSeats()
 	c.resend("ada", "first", first)
 	if ack := c.resend("ada", "second", second); ack.Problem != nil {
 		t.Errorf("the second repeat got %v", ack.Problem)
@@ -252,6 +264,7 @@ func TestRepeatsDoNotUseUpTheNextPostsTurnInSlowMode(t *testing.T) {
 	var first chain.ID
 	c, _ := strand(t, func(c *cluster) { first = c.saveAs("bob", "first") })
 	c.publish(func(m *netmap.Map) { m.OwnLimits = netmap.OwnLimits{{Name: "club", SlowSeconds: 3600}} })
+	c.awaitMapAtSeats()
 	// A follower cannot tell a repeat from a new post, and any other leader would hand over to the first seat.
 	c.await("the first seat to lead", func() bool { return c.leader(0) == c.nodes[0] })
 	c.resend("bob", "first", first)
