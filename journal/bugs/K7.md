@@ -1,6 +1,6 @@
 # After a rollback, a relay handed a peer a lost message from just before that peer joined
 
-**State:** fixed, but for a rollback that no bridge can tell from a power cut, which is a limit
+**State:** partly fixed
 
 It was a documented exception, and a model-run tester of the core reproduced it with an honest relay (`core-K7-relay-replays-lost-message`). The `reset` followed.
 
@@ -14,9 +14,13 @@ in three of the simulator's tests at 300 ms, where it took up to 6.1 s. Those me
 
 **Marks.** A bridge that kept running has the shard's [mark](../marks.md), so the shard now stalls until it is forced. A peer takes no run of an earlier epoch from a relay.
 
-**The limit.** If the rollback passes for a power cut ([K5](K5.md)), a peer that joins a bridge which kept running, within 5 s of the lost message, can still get it from a relay. Its `reset` follows within about 10 s.
-The peer sees a sealed message from just before its join, exactly as at any failover, and no bridge knows better at that moment.
+**A rollback that passes for a power cut** ([K5](K5.md)) was left. A peer that joined a bridge which had kept running, within 5 s of the lost message, could still get it from a relay.
+A second reader, a model, proposed to refuse older messages only after a home's cold start. The home's gaps are more exact, since no sound message lies in one.
+So a welcome now lists the gaps of the last 10 s, and the peer takes nothing of such a time from a relay. For a gap that has not ended, the bridge goes by the new term's first word, less a second.
+That costs about 20 bytes in a welcome for each shard that has just had an election. It was shown on the cores alone, and not on real processes.
 
-**Tests.** `TestOnlyTheBridgeBringsWhatIsFromBeforeItStarted`, `TestAYoungBridgeSaysWhenItStarted`, `TestThreeHostsThatGoBackWholeStallUntilTheyAreForced`. `TestARelayBringsWhatWasInFlightAtAJoin` has the other side of the limit.
+**Left.** If the hosts' clocks went back too, the lost message lies in no gap. `TestNoRelayBringsAMessageThatWasLostWithTheClocks` is expected to fail.
+A bridge can also welcome a peer in the second in which it has yet to miss the home. It then knows no more than it would if the hosts were only paused, and the message sound. The peer gets its `reset`, as one does that read the message just before the rollback.
 
-**A second reader,** a model, found a failed attempt here, but no proof. Refusing older messages only after a home's cold start has not been weighed.
+**Tests.** `TestOnlyTheBridgeBringsWhatIsFromBeforeItStarted`, `TestAYoungBridgeSaysWhenItStarted`, `TestThreeHostsThatGoBackWholeStallUntilTheyAreForced`. `TestARelayBringsWhatWasInFlightAtAJoin` has the other side.
+The gaps have `TestNoRelayBringsAMessageFromAGapOfItsHome`, `TestAWelcomeHasTheGapsThatThePeersJoinDoesNotShutOut` and `TestABridgeKnowsAHomesGapBeforeAndAfterItEnds`.

@@ -105,6 +105,7 @@ func (r *Reader) Fresh(now time.Duration, from string, fresh *wire.Fresh) (rtt t
 	if checked >= h.freshAt {
 		r.NoteLeader(fresh.Shard, fresh.Leader)
 		h.committed = chain.Stamp(fresh.Committed)
+		h.gaps.hearWord(fresh)
 	}
 	if from == h.source && h.backlog.advance(now, echo) {
 		// Probes that have waited behind the list date the source's checks too early.

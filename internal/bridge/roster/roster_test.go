@@ -52,6 +52,7 @@ func (r *rig) CallBack(wire.LinkID, string, identity.Key)    {}
 func (r *rig) Follow(channel string, _ bool)                 { r.followed[channel] = true }
 func (r *rig) Unfollow(channel string)                       { delete(r.followed, channel) }
 func (r *rig) NetworkMs(now time.Duration) int64             { return now.Milliseconds() }
+func (r *rig) GapsSince(int64) []*wire.Gap                   { return nil }
 func (r *rig) Doubtful(time.Duration) []uint32               { return nil }
 func (r *rig) Stale(time.Duration) []uint32                  { return nil }
 

@@ -1,9 +1,11 @@
 package mesh
 
 import (
+	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 // StartAfresh joins a channel again from nothing, for a reader that has found its window off the home's chain.
@@ -24,7 +26,16 @@ func (n *Node) startAfresh(now time.Duration, ch *channel) {
 // mayBeLost reports whether a run is too old to take from a neighbour. The seals on lost messages
 // still verify, and a neighbour may not have heard, or may have kept them back to replay.
 func (n *Node) mayBeLost(ch *channel, run chain.Run) bool {
-	return n.predates(run, ch.newsFrom) || endsBefore(run, n.bridgeStartedMs)
+	return n.predates(run, ch.newsFrom) || endsBefore(run, n.bridgeStartedMs) || n.endsInGap(run)
+}
+
+func (n *Node) endsInGap(run chain.Run) bool {
+	if len(n.gaps) == 0 || run.Len() == 0 {
+		return false
+	}
+	id := run.Record(run.Through()).ID()
+	ms := id.Stamp().UnixMilli()
+	return slices.ContainsFunc(n.gaps, func(gap *wire.Gap) bool { return gap.Shard == id.Shard() && gap.AfterMs < ms && ms < gap.UntilMs })
 }
 
 func (n *Node) predates(run chain.Run, moment time.Duration) bool {

@@ -78,6 +78,40 @@ func TestOnlyTheBridgeBringsWhatIsFromBeforeItStarted(t *testing.T) {
 	}
 }
 
+const savedMs = 57_000
+
+// takenDespite reports whether a peer takes a relay's run from savedMs, just before a welcome with that gap.
+func takenDespite(t *testing.T, gap *wire.Gap) bool {
+	const joined = time.Minute
+	r := newRig()
+	r.Checker = trusting{}
+	r.FromBridge(joined, wire.Wrap(&wire.Beat{}))
+	r.SetBridge(joined, r.bridge+100, r.shard)
+	r.FromBridge(joined, wire.Wrap(&wire.Welcome{Gaps: []*wire.Gap{gap}}))
+	window, _ := r.Window("club")
+	r.FromNeighbour(joined, parent, wire.Wrap(twoSavedAt(t, savedMs*time.Millisecond).Frame("club", nil)))
+	return window.Head.Seq == 2
+}
+
+func TestNoRelayBringsAMessageThatWasLostWithTheClocks(t *testing.T) {
+	if takenDespite(t, &wire.Gap{AfterMs: savedMs - 300, UntilMs: savedMs - 100}) {
+		t.Skip("expected to fail: the gap ends before the lost message (journal/bugs/K7.md)")
+	}
+}
+
+func TestNoRelayBringsAMessageFromAGapOfItsHome(t *testing.T) {
+	for gap, taken := range map[*wire.Gap]bool{
+		{AfterMs: savedMs - 1, UntilMs: savedMs + 1}:           false,
+		{AfterMs: savedMs, UntilMs: savedMs + 1000}:            true,
+		{AfterMs: savedMs - 1000, UntilMs: savedMs}:            true,
+		{Shard: 1, AfterMs: savedMs - 1, UntilMs: savedMs + 1}: true,
+	} {
+		if got := takenDespite(t, gap); got != taken {
+			t.Errorf("with the gap %v, the run was taken: %v", gap, got)
+		}
+	}
+}
+
 // Refusing it would make delivery late at every failover. See journal/bugs/K7.md for the price.
 func TestARelayBringsWhatWasInFlightAtAJoin(t *testing.T) {
 	const joined = time.Minute
