@@ -1,6 +1,6 @@
 # A force from an older backup gave up the posts in newer damaged folders
 
-**State:** fixed
+**State:** partly fixed
 
 **Found** by a model-run tester. Two seats had set their databases aside, and the third had a sound older backup. Only that seat could be the survivor, and the force lost 154 posts that the folders had.
 
@@ -17,4 +17,5 @@ A folder now counts by its own epoch, and not by that of each post, so it also s
 **Cost.** The posts get new IDs and times. One whose deletion no bridge and no folder knows any more comes back, as it would from a later backup.
 Each start of a named bridge reads its folders again until they are deleted. A named seat that also has an old copy keeps that in one more folder.
 
-**The limit.** Each folder is handed in by itself, so a post is missed if one folder has only its logged send and another only its send key.
+**Still open.** By reading, each folder is handed in by itself, so a post is missed if one folder has only its logged send and another only its send key.
+Of 28 random runs after the fix, one lost a post that a sound part of a folder had. It lay at the edge of damage in a write-ahead log, so it probably had [no send key left](operator-cut-table-loses-posts-that-log-has.md).
