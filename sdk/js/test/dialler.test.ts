@@ -170,3 +170,13 @@ test("a client leaves a shard whose only bridge with a URL is down, once another
     expect(now).toBeLessThan(5000);
   }
 });
+
+// journal/bugs/frozen-lone-url-holds-browsers.md
+test.fails("a client looks for another shard while its only bridge with a URL is frozen", () => {
+  const seatsOf = (shard: number) => (shard === 0 ? seats.slice(0, 1) : seats);
+  const dialler = new Dialler(["ws://a", "ws://b", "ws://c"], key, [], undefined, seeded(0));
+  dialler.useMap({ placement: () => [0, 1], seats: seatsOf, bridges: seats } as unknown as NetworkMap);
+  const frozen = { target: { name: "a", key, url: "ws://a" }, dialledAt: 0, proved: true, welcomed: true };
+  const dialled = Array.from({ length: 5000 / TICK_MS }, (_, tick) => dialler.next(tick * TICK_MS, [frozen], false));
+  expect(dialled.some((target) => target && target.url !== "ws://a")).toBe(true);
+});
