@@ -132,6 +132,11 @@ func (s *seat) sendsOf(page *savepb.StrandedPosts) (sends []strandedSend, _ erro
 		if err = cmp.Or(err, chain.CheckChannel(post.Channel)); err != nil {
 			return nil, err
 		}
+		if kept, err := s.disk.Keeps(post.Channel, record.ID()); err != nil {
+			return nil, err
+		} else if kept {
+			continue
+		}
 		if send, err := judge.SendAgain(post.Channel, record); err != nil {
 			return nil, err
 		} else if send != nil {

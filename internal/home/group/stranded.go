@@ -88,6 +88,8 @@ func (h *Host) handIn(ctx context.Context, s *store.Store, m *netmap.Map, shard 
 			Witnessed: h.witness.Of(shard),
 			Terms:     h.termsWith(slices.Concat(leaders.Terms, elsewhere), shard, mapped.Rivalled),
 			MayLack:   func(id chain.ID) bool { return apply.MayBeStranded(id, leaders.TakesStranded, mapped.Rivalled) },
+			Epoch:     mapped.Epoch,
+			Lacking:   func(heads []*savepb.Mark) ([]string, error) { return h.lackingOf(ctx, m, shard, heads) },
 			Take: func(page []*savepb.StrandedPost) error {
 				if hasCopy && h.seat(shard) != nil {
 					return errSeatHasCopy

@@ -89,6 +89,18 @@ func (h *Host) askHolders(ctx context.Context, m *netmap.Map, shard uint32, ques
 }
 
 func (h *Host) askToVouch(ctx context.Context, holder *netmap.Bridge, shard uint32, question *savepb.Vouch, marks pages) error {
+	return h.withVoucher(ctx, holder, shard, question, func(st stream) error {
+		return marks.each(func(page []*savepb.Mark) error {
+			channel, err := st.askVerdict(marksPacket(page))
+			if channel != "" {
+				return fmt.Errorf("%w, as in channel %.80q", errUnique, channel)
+			}
+			return err
+		})
+	})
+}
+
+func (h *Host) withVoucher(ctx context.Context, holder *netmap.Bridge, shard uint32, question *savepb.Vouch, ask func(stream) error) error {
 	l, err := h.links.dial(ctx, holder.Address, holder.Key)
 	if err != nil {
 		return err
@@ -96,27 +108,28 @@ func (h *Host) askToVouch(ctx context.Context, holder *netmap.Bridge, shard uint
 	defer l.Close()
 	defer context.AfterFunc(ctx, l.Close)()
 	st := stream{link: l, of: shard, until: ctx}
-	if err := st.askVerdict(&savepb.Packet{Kind: &savepb.Packet_Vouch{Vouch: question}}); err != nil {
+	if _, err := st.askVerdict(&savepb.Packet{Kind: &savepb.Packet_Vouch{Vouch: question}}); err != nil {
 		return err
 	}
-	return marks.each(func(page []*savepb.Mark) error {
-		return st.askVerdict(&savepb.Packet{Kind: &savepb.Packet_Marks{Marks: &savepb.Marks{Marks: page}}})
-	})
+	return ask(st)
 }
 
-func (st stream) askVerdict(question *savepb.Packet) error {
+func marksPacket(marks []*savepb.Mark) *savepb.Packet {
+	return &savepb.Packet{Kind: &savepb.Packet_Marks{Marks: &savepb.Marks{Marks: marks}}}
+}
+
+// askVerdict returns a channel of which the holder lacks something, or "".
+func (st stream) askVerdict(question *savepb.Packet) (string, error) {
 	if err := st.send(question); err != nil {
-		return err
+		return "", err
 	}
 	answer, err := st.receive()
 	if err != nil {
-		return err
+		return "", err
 	} else if _, isVerdict := answer.Kind.(*savepb.Packet_Verdict); !isVerdict {
-		return errors.New("the answer is no verdict")
-	} else if channel := answer.GetVerdict(); channel != "" {
-		return fmt.Errorf("%w, as in channel %.80q", errUnique, channel)
+		return "", errors.New("the answer is no verdict")
 	}
-	return nil
+	return answer.GetVerdict(), nil
 }
 
 // vouch is the holder's end. Whatever fails only closes the link, which proves nothing.

@@ -29,8 +29,12 @@ type Stranded struct {
 	// Witnessed is the last entry that the bridge's seat is known to have applied.
 	Witnessed replica.Witnessed
 	// Terms are what bridges remember of the shard's commits.
-	Terms   []marks.Mark
+	Terms []marks.Mark
+	// MayLack goes by the ends of the epochs before Epoch.
 	MayLack func(chain.ID) bool
+	Epoch   uint32
+	// Lacking returns the channels in which that epoch lacks a message up to some marks.
+	Lacking func([]*savepb.Mark) ([]string, error)
 	// Take gets each page, while nothing of the store is held open.
 	Take func([]*savepb.StrandedPost) error
 }
@@ -92,7 +96,8 @@ func (r Stranded) read(ctx context.Context, from *Shard, tombstones func(apply.N
 	if err = cmp.Or(err, Deletions{from}.AddLogged(math.MaxUint32)); err != nil {
 		return err
 	}
-	page := strandedPage{Stranded: r, judge: apply.Judge{Tombstones: tombstones}}
+	holed, err := r.holed(ctx, from)
+	page := strandedPage{Stranded: r, judge: apply.Judge{Tombstones: tombstones}, holed: holed}
 	for next, _ := from.bounds(kindRecord); next != nil && err == nil; {
 		first := next
 		next = nil
@@ -155,11 +160,13 @@ func (s *Shard) restOfLog() (applied marks.Mark, rest []replica.Position, err er
 type strandedPage struct {
 	Stranded
 	judge apply.Judge
+	// holed are the channels whose posts are all offered. The leader passes over those that it has.
+	holed map[string]bool
 	posts []*savepb.StrandedPost
 }
 
 func (p *strandedPage) offer(channel string, record chain.Record) error {
-	if !p.MayLack(record.ID()) {
+	if id := record.ID(); !p.MayLack(id) && (!p.holed[channel] || id.Epoch() >= p.Epoch) {
 		return nil
 	}
 	send, err := p.judge.SendAgain(channel, record)

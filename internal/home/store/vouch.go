@@ -63,10 +63,16 @@ func (s *Shard) Lacks(heads []*savepb.Mark, mayExpire chain.Stamp) (string, erro
 }
 
 func (s *Shard) hasRecord(name string, wanted apply.Mark) (bool, error) {
-	value, err := s.store.get(s.store.db, s.keyOf(name, wanted.ID))
+	record, mark, err := s.recordInPlaceOf(name, wanted.ID)
+	return record != nil && mark == wanted, err
+}
+
+// recordInPlaceOf returns the one that is stored where the ID would be, or nil.
+func (s *Shard) recordInPlaceOf(name string, id chain.ID) (chain.Record, apply.Mark, error) {
+	value, err := s.store.get(s.store.db, s.keyOf(name, id))
 	if value == nil {
-		return false, err
+		return nil, apply.Mark{}, err
 	}
-	_, mark, err := decodeRecord(value)
-	return mark == wanted, s.store.events.check(err)
+	record, mark, err := decodeRecord(value)
+	return record, mark, s.store.events.check(err)
 }
