@@ -70,6 +70,11 @@ groups:
         for: 10m
         labels: { severity: ticket }
         annotations: { summary: "The following backup at {{ $labels.instance }} is down or behind. Its log says why." }
+      - alert: ShardlineBackupRestarts
+        # A damaged backup can catch up before each exit, and then never lags for long.
+        expr: changes(process_start_time_seconds{job="shardline-backup"}[1h]) > 3
+        labels: { severity: ticket }
+        annotations: { summary: "The following backup at {{ $labels.instance }} keeps restarting, as a damaged one does. Its log says why." }
       - alert: ShardlineNetworkNearlyFull
         expr: avg(max by (shard) (shardline_shard_places)) / max(shardline_shard_places_limit) > 0.9
         for: 10m

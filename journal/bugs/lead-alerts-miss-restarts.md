@@ -1,6 +1,6 @@
 # Two alerts never fired for a process that restarts
 
-**State:** fixed
+**State:** partly fixed
 
 **Found** by a model-run tester who read the rules, and reproduced with `promtool`.
 
@@ -11,3 +11,7 @@
 **Cost.** Operators must load the new `deploy/alerts.yml`. The backup's alert no longer names a shard.
 
 **Test.** `TestTheAlertsFireForAProcessThatRestarts`, whose two cases failed first.
+
+**A backup that catches up between its exits** still raised no alert. A model-run tester flipped one bit in its folder, and a real Prometheus stayed silent through 171 restarts in 700 s.
+The backup now exports its process's metrics, and `ShardlineBackupRestarts` fires at the fourth restart in an hour. The same test has that case, which failed first.
+A large backup that takes over 15 minutes to come to its damage again still raises none.

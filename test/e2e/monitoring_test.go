@@ -19,6 +19,9 @@ func TestEveryMetricOfTheAlertsAndTheDashboardExists(t *testing.T) {
 	restartWithCertificate(c.Bridges[0], dir)
 	follower := newFollower(t, c, "--tail")
 	follower.Start()
+	if err := containing(cluster.Must(follower.Get("/metrics")), "process_start_time_seconds"); err != nil {
+		t.Error(err)
+	}
 	metrics := cluster.Must(c.Bridges[0].Get("/metrics")) + cluster.Must(follower.Get("/metrics"))
 	for _, file := range []string{"alerts.yml", "dashboard.json"} {
 		used := regexp.MustCompile(`\b(shardline|process)_\w+`).FindAllString(string(cluster.Must(os.ReadFile("../../deploy/"+file))), -1)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 )
 
@@ -31,6 +32,7 @@ func (p *progress) lagSeconds(shard uint32) float64 {
 // Handler serves /livez, /readyz and /metrics.
 func (b *Backup) Handler() http.Handler {
 	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	for _, shard := range b.config.Shards {
 		registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "shardline_backup_lag_seconds", ConstLabels: prometheus.Labels{"shard": strconv.Itoa(int(shard))},

@@ -23,3 +23,14 @@ tests:
         exp_alerts:
           - exp_labels: { severity: ticket, instance: keep }
             exp_annotations: { summary: The following backup at keep is down or behind. Its log says why. }
+  - name: a damaged backup catches up between its exits, and a sound one restarts once
+    interval: 1m
+    input_series:
+      - { series: 'process_start_time_seconds{job="shardline-backup", instance="keep"}', values: "0+60x13" }
+      - { series: 'process_start_time_seconds{job="shardline-backup", instance="sound"}', values: "0x5 360x7" }
+    alert_rule_test:
+      - alertname: ShardlineBackupRestarts
+        eval_time: 13m
+        exp_alerts:
+          - exp_labels: { severity: ticket, job: shardline-backup, instance: keep }
+            exp_annotations: { summary: "The following backup at keep keeps restarting, as a damaged one does. Its log says why." }
