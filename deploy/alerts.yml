@@ -32,7 +32,8 @@ groups:
         # A bridge can find a sign before its first scrape, and then nothing increases.
         expr: >
           increase(shardline_rollback_signs_total{by=~"feed|mark"}[1h]) > 0
-          or (shardline_rollback_signs_total{by=~"feed|mark"} > 0 unless last_over_time(shardline_rollback_signs_total[1d] offset 1h))
+          or (shardline_rollback_signs_total{by=~"feed|mark"} > 0
+          unless shardline_rollback_signs_total == last_over_time(shardline_rollback_signs_total[1d] offset 1h))
         labels: { severity: page }
         annotations: { summary: "Shard {{ $labels.shard }} has lost saved messages that it fed {{ $labels.instance }}." }
       - alert: ShardlinePeersClaimARollback

@@ -34,3 +34,14 @@ tests:
         exp_alerts:
           - exp_labels: { severity: ticket, job: shardline-backup, instance: keep }
             exp_annotations: { summary: "The following backup at keep keeps restarting, as a damaged one does. Its log says why." }
+  - name: a bridge returns after two hours with proof of a rollback
+    interval: 1m
+    input_series:
+      - { series: 'shardline_rollback_signs_total{by="mark", shard="0", instance="b1"}', values: "0x5 _x120 1x90" }
+    alert_rule_test:
+      - alertname: ShardlineShardRolledBack
+        eval_time: 130m
+        exp_alerts:
+          - exp_labels: { severity: page, by: mark, shard: "0", instance: b1 }
+            exp_annotations: { summary: Shard 0 has lost saved messages that it fed b1. }
+      - { alertname: ShardlineShardRolledBack, eval_time: 200m }
