@@ -8,6 +8,8 @@
 
 **Fix.** The peer first reads the channels' heads. Where a home has none from that ID on, its newest head stands for the channels instead.
 
-**Cost.** One read of heads before such a stream is ready, which waits for a stalled home as the subscription then does. A channel that is stalled or denied at the start still resumes after the ID that was asked for.
+**Cost.** One read of heads before such a stream is ready, for up to a second. Without an answer by then, the stream's first IDs are as long as those of one from now. A channel that is stalled or denied at the start still resumes after the ID that was asked for.
+
+**What failed.** At first that read had no limit of its own, and the tester found that a stalled shard's 503 then took 24 s. `TestAWideStreamOfAStalledShardIsAnsweredInTime` covers that.
 
 **Test.** `TestAWideStreamThatBeganAheadOfItsHomesResumesExactly`, which failed first.

@@ -74,10 +74,7 @@ func catchUpInLegs(t *testing.T, c *cluster.Cluster, query url.Values, total int
 func TestAWideStreamThatBeganAheadOfItsHomesResumesExactly(t *testing.T) {
 	t.Parallel()
 	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1})
-	peer, query := c.Peers[0], url.Values{"after": {chain.FirstIDAt(time.Now().Add(time.Hour)).String()}}
-	for i := range 40 {
-		query.Add("channel", fmt.Sprint("club-", i))
-	}
+	peer, query := c.Peers[0], wideQuery(time.Now().Add(time.Hour))
 	sendSurely(t, peer, "club-0", "old", "old")
 	events := cluster.Must(peer.Client.Events(patient(t), query, ""))
 	ready := cluster.Must(events.Next())
@@ -101,4 +98,22 @@ func TestAWideStreamThatBeganAheadOfItsHomesResumesExactly(t *testing.T) {
 	if slices.Sort(got); !slices.Equal(got, []string{"club-0 #2", "club-1 #1"}) {
 		t.Errorf("it resumed with %q", got)
 	}
+}
+
+func TestAWideStreamOfAStalledShardIsAnsweredInTime(t *testing.T) {
+	t.Parallel()
+	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1})
+	eachNode(c.Bridges, (*cluster.Node).Kill)
+	began := time.Now()
+	if _, err := c.Peers[0].Client.Events(patient(t), wideQuery(began), ""); err == nil || time.Since(began) > 15*time.Second {
+		t.Errorf("it gave %v after %v", err, time.Since(began))
+	}
+}
+
+func wideQuery(after time.Time) url.Values {
+	query := url.Values{"after": {chain.FirstIDAt(after).String()}}
+	for i := range 40 {
+		query.Add("channel", fmt.Sprint("club-", i))
+	}
+	return query
 }

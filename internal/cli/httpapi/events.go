@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"context"
 	"maps"
 	"net/http"
 	"slices"
@@ -123,7 +124,9 @@ func (s *Server) events(w http.ResponseWriter, r *http.Request, request EventsRe
 	var earlier []shardline.Head
 	if levelled = levelled && resumeAt == "" && len(positions) > fewChannels; levelled {
 		// A channel that fails has no head, and keeps its cursor.
-		earlier, _ = s.peer.Heads(r.Context(), mark.channels)
+		ctx, cancel := context.WithTimeout(r.Context(), startLevelWait)
+		earlier, _ = s.peer.Heads(ctx, mark.channels)
+		cancel()
 	}
 	subscription, err := s.peer.Subscribe(r.Context(), positions)
 	if err != nil {

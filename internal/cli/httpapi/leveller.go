@@ -14,6 +14,8 @@ const (
 	nextLevelAfter  = 200
 	// levelWait is how long a catch-up pauses for the look, which would otherwise queue behind it.
 	levelWait = 300 * time.Millisecond
+	// startLevelWait leaves a new stream's subscription its own time, within that of a request.
+	startLevelWait = time.Second
 )
 
 // keepLevel keeps the ids of a stream of many channels short. Call it after each event.

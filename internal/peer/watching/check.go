@@ -69,7 +69,10 @@ func (c Check) Settle(span *wire.Span) {
 		return
 	}
 	t.checkStall = nil
-	t.headIsLost = t.headIsLost || span.ResetTo != nil && t.base.ID == c.Place.ID && c.interest.hasHead
+	if span.ResetTo != nil {
+		t.headIsLost = t.headIsLost || t.base.ID == c.Place.ID && c.interest.hasHead
+		t.lostThrough = max(t.lostThrough, c.Place.ID.Stamp())
+	}
 	// A marker is forgotten after its check, unless it is ahead of the head. So the head stands in for it, even if the
 	// reader is too slow to be told that one.
 	if t.base.ID == c.Place.ID || !t.doubtsBase(c.head.ID) {

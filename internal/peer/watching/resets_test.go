@@ -261,3 +261,16 @@ func TestAMarkerThatWasConfirmedAheadOfItsHeadIsResetOnceItIsLost(t *testing.T) 
 	r.want("", 1)[0].Settle(&wire.Span{ResetTo: &wire.Cursor{Seq: 2, Epoch: 1, TimeMs: 200}})
 	r.want("reset 2, head 3", 0)
 }
+
+func TestALostMarkerIsCheckedAlthoughTheClocksWentBack(t *testing.T) {
+	r := newRig(t)
+	r.hear(placeAt(1, 7, 700), &wire.Watched{})
+	r.want("head 7", 0)
+	r.hear(placeAt(1, 3, 250), &wire.Watched{PastGap: []uint32{0}})
+	lost := &wire.Span{ResetTo: &wire.Cursor{Seq: 2, Epoch: 1, TimeMs: 200}}
+	r.want("", 1)[0].Settle(lost)
+	r.want("reset 2, head 3", 0)
+	r.Mark("club", placeAt(1, 7, 700))
+	r.want("", 1)[0].Settle(lost)
+	r.want("reset 2, head 3", 0)
+}

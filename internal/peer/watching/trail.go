@@ -17,6 +17,8 @@ type trail struct {
 	// unbrokenFrom is the stamp of the first head, or of the last that followed a gap of the home's. lostBefore is that
 	// of the last head whose forerunner lay in a gap.
 	unbrokenFrom, lostBefore chain.Stamp
+	// lostThrough is the latest stamp of a lost place. It is after unbrokenFrom if the clocks went back too.
+	lostThrough chain.Stamp
 	// markerIsOld is set if the marker is from before unbrokenFrom, so that anything may have happened since.
 	markerIsOld bool
 	// outrun is set if the reader gave a new marker while the home was confirming the last. One head may then pass, or
@@ -107,7 +109,7 @@ func (t *trail) endReset() {
 func (w *Watch) Mark(name string, marker Head) {
 	if in := w.interests.Get(name); in != nil && in.trail.marked.ID != marker.ID {
 		t := &in.trail
-		t.marker, t.marked, t.markerIsOld = marker, marker, !in.hasHead || marker.ID.Stamp() < t.unbrokenFrom
+		t.marker, t.marked, t.markerIsOld = marker, marker, !in.hasHead || marker.ID.Stamp() < max(t.unbrokenFrom, t.lostThrough+1)
 		t.followMarker()
 		in.notify()
 	}

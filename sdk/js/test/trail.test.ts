@@ -185,3 +185,13 @@ test("a marker that was confirmed ahead of its head is reset once it is lost", a
   expect(await hear(place(1, 3, 900), { pastGap: [0] })).toEqual([]);
   expect(await answer(resetTo(2))).toEqual(["reset 2", "head 3"]);
 });
+
+test("a lost marker is checked although the clocks went back", async () => {
+  const { watch, pass, hear, answer } = rig();
+  await hear(place(1, 7, 700));
+  await hear(place(1, 3, 250), { pastGap: [0] });
+  expect(await answer(resetTo(2))).toEqual(["reset 2", "head 3"]);
+  watch.mark("club", place(1, 7, 700));
+  await pass();
+  expect(await answer(resetTo(2))).toEqual(["reset 2", "head 3"]);
+});

@@ -58,6 +58,8 @@ export class Trail {
   private unbrokenFrom?: number;
   /** That of the last head whose forerunner lay in a gap. */
   private lostBefore = 0;
+  /** The latest time of a lost place. It is after `unbrokenFrom` if the clocks went back too. */
+  private lostThrough = 0;
   /** The marker is from before `unbrokenFrom`, so anything may have happened since. */
   private markerIsOld = false;
   /**
@@ -69,7 +71,7 @@ export class Trail {
   mark(marker: Marker, isOld: boolean): void {
     if (samePlace(marker, this.marked) && marker.posts === this.marked.posts) return;
     [this.marker, this.marked] = [marker, marker];
-    this.markerIsOld = isOld || (marker.time ?? Infinity) < (this.unbrokenFrom ?? 0);
+    this.markerIsOld = isOld || (marker.time ?? Infinity) < Math.max(this.unbrokenFrom ?? 0, this.lostThrough + 1);
     this.followMarker();
   }
 
@@ -125,6 +127,7 @@ export class Trail {
       if ((isMarker || this.outrun) && this.reset && place.seq > this.reset.seq) this.spareMarker(place);
       return;
     }
+    this.lostThrough = Math.max(this.lostThrough, place.time ?? 0);
     this.headIsLost ||= isBase && this.hasHead;
     const survivor = survivorOf(place, span);
     if (survivor.seq > (this.reset?.seq ?? Infinity)) return;
