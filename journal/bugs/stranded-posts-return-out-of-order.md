@@ -27,7 +27,7 @@ The checker did not report the missing posts. The scenario discards the old brid
 
 **Fix.** One party in reach does have A when B is sent: their sender. Both clients now keep their latest acknowledged posts in memory. A force's fact says of which epochs it has missed a holder.
 A client repeats a channel's posts of those epochs, under their keys and salts, ahead of its next send there. Each repeat names its old ID, so the leader holds it to the rules of a hand-in, and nothing erased or expired returns.
-A post that the survivor has is an ordinary repeat. When the old pair returns, its copies are repeats too. An ack says if the message is another device's, since repeating that could put it ahead of that device's earlier posts.
+A post that the survivor has is an ordinary repeat. When the old pair returns, its copies are repeats too.
 The checker now also reports, as `survives`, any acknowledged post that is missing once the bridges have returned. Its check of order is unchanged.
 
 | `force-alive`, seed 1 | Reports of `sender-order` | Missing posts |
@@ -38,7 +38,7 @@ The checker now also reports, as `survives`, any acknowledged post that is missi
 **What is left.** In each of those 14, the later post was saved by another device of the user than the earlier one. The audit moves a post to any device after a refusal, and still wants its order, which the promises do not give.
 `force` could fail in the same way (2 reports with seed 1), since senders bring back posts that it used to lose for good.
 A model-run tester who had not written the fix judged the checker wrong. It now lets a stranded post follow one that may be from a device which had no ack for it, and it compares all pairs in place of neighbours. Both scenarios then held with seeds 1 and 2.
-With seed 3, each reported `sender-order` once. The tester deleted those records by mistake, and three more runs held, so it is open whether the product or the checker was wrong there.
+With seed 3, each reported `sender-order` once. That was [a bug of its own](retried-post-left-out-of-repeats.md).
 In one pair of that tester's run, both acks had gone to one device, but another's attempt had saved the first post. The checker has always allowed that.
 A post also comes behind later ones if its sender has restarted, is of an earlier release, or has since had over 4 MiB acknowledged (512 KiB in TypeScript). So can a send that ended unknown and was never repeated.
 In all these cases A may be only on nodes that are out of reach, so the first argument holds: nothing but a second `reset` could put it before B.

@@ -25,6 +25,11 @@ func NewAlias(channel, claimant string, former, now chain.ID) Tombstone {
 	return NewTombstone("", chain.AppendRecord(nil, fields), nil)
 }
 
+// NewAliasReceipt notes that a message has an alias from an epoch. No deletion follows it, since it is nobody's.
+func NewAliasReceipt(channel string, formerEpoch uint32, now chain.ID) Tombstone {
+	return NewAlias(channel, nobody, inEpoch(now, formerEpoch), now)
+}
+
 // aliasKey is longer than any fingerprint.
 func aliasKey(channel, claimant string, former chain.ID) string {
 	sum := sha256.Sum256(slices.Concat(former[:], []byte{byte(len(channel))}, []byte(channel), []byte(claimant)))

@@ -99,11 +99,15 @@ func (s *seat) saveAgain(page *savepb.StrandedPosts) error {
 
 // noteResent comes before the answer to an attempt, so that a sender whose post has been saved again can delete it at once.
 func (s *seat) noteResent(reply admit.Reply) {
-	if len(reply.Send.FormerId) == 0 || !reply.Logged || len(reply.Ack.Id) == 0 {
+	post, former := reply.Send.Content, chain.IDFromBytes(reply.Send.FormerId)
+	if former.IsZero() || former.Epoch() >= reply.Send.Epoch || len(reply.Ack.Id) == 0 || post.Kind != wire.Kind_KIND_POST {
 		return
 	}
-	post := reply.Send.Content
-	if err := s.addAlias(post.Channel, post.User, chain.IDFromBytes(reply.Send.FormerId), chain.IDFromBytes(reply.Ack.Id)); err != nil {
+	add := s.addAlias
+	if !reply.Logged {
+		add = s.addFirstAlias
+	}
+	if err := add(post.Channel, post.User, former, chain.IDFromBytes(reply.Ack.Id)); err != nil {
 		s.logger.Warn("until it is handed in, a post that was saved again can be deleted only by its new ID", "channel", post.Channel, "error", err)
 	}
 }
@@ -116,6 +120,22 @@ func (s *seat) addAlias(channel, claimant string, former, now chain.ID) error {
 	}
 	defer s.users.Done()
 	return s.store.Deletions(s.shard).Add(apply.NewAlias(channel, claimant, former, now))
+}
+
+// addFirstAlias is for a repeat that found its post saved, as by an earlier leader. No limit holds those back,
+// so a message gets only one such alias from each epoch.
+func (s *seat) addFirstAlias(channel, claimant string, former, now chain.ID) error {
+	if former == now {
+		return nil
+	} else if _, ok := s.enter(); !ok {
+		return notSeated(s.shard)
+	}
+	defer s.users.Done()
+	receipt := apply.NewAliasReceipt(channel, former.Epoch(), now)
+	if known, err := s.disk.Tombstones(receipt.Name()); len(known) > 0 || err != nil {
+		return err
+	}
+	return s.store.Deletions(s.shard).Add(apply.NewAlias(channel, claimant, former, now), receipt)
 }
 
 // strandedSend is the send that made a post, and the ID that it had.

@@ -272,3 +272,27 @@ func TestRepeatsDoNotUseUpTheNextPostsTurnInSlowMode(t *testing.T) {
 		t.Errorf("the channel has %q", c.texts())
 	}
 }
+
+// The key is taken as it is when an earlier leader has logged the repeat.
+func TestARepeatThatFindsItsPostSavedStillGetsOneAlias(t *testing.T) {
+	t.Parallel()
+	var acked chain.ID
+	c, _ := strand(t, func(c *cluster) { acked = c.saveAs("ada", "secret") })
+	c.saveAs("ada", "secret")
+	c.resend("ada", "secret", acked)
+	for _, n := range []*node{c.nodes[0], c.nodes[3], c.nodes[4]} {
+		c.await("the alias and its receipt", func() bool {
+			set, _, err := n.host.Load().store.Deletions(0).After(store.Place{})
+			return len(must(set, err)) == 2
+		})
+	}
+	invented := chain.NewID(acked.Stamp()+1, 0, 0, 9)
+	c.resend("ada", "secret", invented)
+	if ack := c.tryDeleting(invented, "ada"); ack.Problem == nil {
+		t.Error("one post has got a second alias for free")
+	}
+	if ack := c.tryDeleting(acked, "ada"); ack.Problem != nil {
+		t.Errorf("the author's deletion got %v", ack)
+	}
+	c.awaitTexts("shared")
+}

@@ -43,7 +43,7 @@ type acked struct {
 	queued, denied bool
 }
 
-// note takes a send that its home has acknowledged. Another device's post keeps its place in that device's order.
+// note takes a send that its home has acknowledged.
 func (r *recent) note(send *Send, ack *wire.Ack) {
 	c := r.channels[send.Content.Channel]
 	if c != nil && send.Content.Deletes() {
@@ -78,17 +78,20 @@ func (a *acked) hasHad(id []byte) bool {
 
 // Concerns reports whether a record can say what has become of a device's posts.
 func Concerns(device identity.Key, record chain.Record) bool {
-	return !record.Deletes().IsZero() || record.Sender() == device && (record.Erased() || record.ID().Epoch() > 0)
+	return !record.Deletes().IsZero() || record.Erased() || record.ID().Epoch() > 0 && record.Sender() == device
 }
 
 // NoteRead takes a record that Concerns this device. A force can lose a deletion, so a deleted post must not be repeated.
-func (o *Outbox) NoteRead(channel string, record chain.Record) {
+func (o *Outbox) NoteRead(device identity.Key, channel string, record chain.Record) {
 	switch c, id, target := o.recent.channels[channel], record.ID(), record.Deletes(); {
 	case c == nil:
 	case !target.IsZero():
 		c.forget(target[:])
 	default:
-		if c.noteNewID(string(record.Key()), id); record.Erased() {
+		if record.Sender() == device {
+			c.noteNewID(string(record.Key()), id)
+		}
+		if record.Erased() {
 			c.forget(id[:])
 		}
 	}
