@@ -25,8 +25,8 @@ type Outcome struct {
 	Problem *wire.Problem
 	// TimeMs is the group time at which it was found expired or left the log, or up to which a refused send is unsaved.
 	TimeMs int64
-	// ByAnother is set if the attempt repeats a message that has been deleted, which its sender must not repeat after a force.
-	ByAnother bool
+	// NotToRepeat is set if the attempt repeats a message that has been deleted, which its sender must not repeat after a force.
+	NotToRepeat bool
 }
 
 // Decided reports whether the Outcome is set.
@@ -49,7 +49,7 @@ func (j Judge) Repeat(send *wire.Content) (Outcome, error) {
 	case record == nil:
 		return Outcome{}, err
 	case repeats(send, record):
-		return Outcome{ID: record.ID(), ByAnother: record.Erased()}, nil
+		return Outcome{ID: record.ID(), NotToRepeat: record.Erased()}, nil
 	case record.Erased():
 		return keyOfDeleted(record.ID()), nil
 	}

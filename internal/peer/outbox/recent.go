@@ -49,7 +49,7 @@ func (r *recent) note(send *Send, ack *wire.Ack) {
 	if c != nil && send.Content.Deletes() {
 		c.forget(send.Content.Payload)
 	}
-	if send.Content.Kind != wire.Kind_KIND_POST || ack.ByAnother {
+	if send.Content.Kind != wire.Kind_KIND_POST || ack.NotToRepeat {
 		return
 	}
 	if c == nil {

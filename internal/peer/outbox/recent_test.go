@@ -60,7 +60,7 @@ func TestAcknowledgedPostsThatAForceMayHaveStrandedGoBeforeTheNext(t *testing.T)
 			r.strand(0, 1)
 		}, "0 1* 2 next"},
 		"one had already been deleted": {func(r *rig) {
-			r.Ack(0, &wire.Ack{Attempt: r.sent[0].Attempt, Id: []byte("ID"), ByAnother: true})
+			r.Ack(0, &wire.Ack{Attempt: r.sent[0].Attempt, Id: []byte("ID"), NotToRepeat: true})
 			r.saveAll()
 			r.strand(0, 1)
 		}, "1* 2* next"},
