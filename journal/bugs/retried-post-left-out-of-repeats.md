@@ -10,6 +10,7 @@ The history was B, C, A. If the laptop never sent again, A stayed lost.
 **Fix.** The leader now says that only of a deleted message, so each device repeats all that it has an ack for. That mends clients of 0.8.3 too.
 
 **Cost, and what is still open.** If an earlier post of the laptop's is stranded too, and the phone sends first, A now comes before that post. Only the laptop and the unheard holders have it, so one of the two orders must break.
+The audit's `force-alive` therefore still fails with seed 3. One run reported `sender-order` three times, and each was this case. Its checker is unchanged.
 The phone's repeat has the phone's salt. So if only the unheard holders know that A was deleted, their tombstone does not cover it when they return, as with any retry from another device.
 
 **Tests.** `TestADeviceRepeatsAPostThatAnothersAttemptHadSaved`. `TestAStrandedPostOfTwoDevicesKeepsItsPlaceInTheOrderOfBoth` is expected to fail. It replaces a test of the same history that checked only the laptop's order.
