@@ -8,9 +8,9 @@ import (
 
 // NoteRead takes each record before the program gets it, so that the outbox never repeats a post that it knows to be deleted.
 func (p *Peer) NoteRead(channel string, record chain.Record) {
-	if device := identity.Of(p.config.Key); outbox.Concerns(device, record) {
+	if outbox.Concerns(identity.Of(p.config.Key), record) {
 		p.hub.Lock()
 		defer p.hub.Unlock()
-		p.core.Outbox.NoteRead(device, channel, record)
+		p.core.Outbox.NoteRead(channel, record)
 	}
 }

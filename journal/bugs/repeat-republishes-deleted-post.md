@@ -12,7 +12,7 @@ The same happens in a force if only the unheard holders had the post and its del
 - A force from a backup, or from a survivor that holds nothing, names no epochs to repeat. Clients and bridges of 0.8.3 obey that too.
 - A later force would have joined those epochs to its own. So each force's fact also names the last restore, and the leader turns away a repeat from before that.
 - Both clients forget a post when they read its deletion or its erased record, under any ID that they know it by. That holds for subscriptions, history and tails.
-- The ack for a retry of a deleted post has `not_to_repeat`, so that the sender does not keep it again.
+- The ack for a retry of a deleted post has `by_another`, so that the sender does not keep it again.
 
 **Cost.** After a restore, a post that the backup lacks returns only if a bridge hands it in, and can then follow its sender's later ones. A survivor that has yet to be cleared after an earlier force counts as a backup.
 

@@ -1,16 +1,15 @@
-# A device did not repeat a post that another device's attempt had saved
+# A device does not repeat a post that another device's attempt had saved
 
-**State:** partly fixed
+**State:** open
 
 **Found** by a model-run tester, who also showed that it is the audit's `sender-order` with seed 3. A laptop sent A. A phone retried A under its key, and then sent B. A force stranded both, and the phone sent C.
 The history was B, C, A. If the laptop never sent again, A stayed lost.
 
-**Cause.** The ack told the phone not to keep A, so that it could not [repeat](stranded-posts-return-out-of-order.md) A ahead of the laptop's earlier posts. That kept the laptop's order by always breaking the phone's.
+**Cause.** The ack tells the phone not to keep A, so that it cannot [repeat](stranded-posts-return-out-of-order.md) A ahead of the laptop's earlier posts. That keeps the laptop's order by breaking the phone's.
+The tester saw it in 7 of 15 runs of `force-alive` and 1 of 15 of `force`, with 12 reports in all.
 
-**Fix.** The leader now says that only of a deleted message, so each device repeats all that it has an ack for. That mends clients of 0.8.3 too.
+**A fix was built and undone** (d91a4042). Each device repeated all that it had an ack for, and the tester's script held. But if an earlier post of the laptop's was stranded too, A then came before that one.
+One run of `force-alive` reported that three times. Worse, the phone's repeat had the phone's salt, so a deletion that only the unheard holders knew never covered it.
+When the phone sends, only the laptop and those holders have the earlier post. So one of the two orders must break, unless the phone waits for nodes that may never return.
 
-**Cost, and what is still open.** If an earlier post of the laptop's is stranded too, and the phone sends first, A now comes before that post. Only the laptop and the unheard holders have it, so one of the two orders must break.
-The audit's `force-alive` therefore still fails with seed 3. One run reported `sender-order` three times, and each was this case. Its checker is unchanged.
-The phone's repeat has the phone's salt. So if only the unheard holders know that A was deleted, their tombstone does not cover it when they return, as with any retry from another device.
-
-**Tests.** `TestADeviceRepeatsAPostThatAnothersAttemptHadSaved`. `TestAStrandedPostOfTwoDevicesKeepsItsPlaceInTheOrderOfBoth` is expected to fail. It replaces a test of the same history that checked only the laptop's order.
+**Test.** `TestADeviceRepeatsAPostThatAnothersAttemptHadSaved` is expected to fail.

@@ -27,7 +27,7 @@ The checker did not report the missing posts. The scenario discards the old brid
 
 **Fix.** One party in reach does have A when B is sent: their sender. Both clients now keep their latest acknowledged posts in memory. A force's fact says of which epochs it has missed a holder.
 A client repeats a channel's posts of those epochs, under their keys and salts, ahead of its next send there. Each repeat names its old ID, so the leader holds it to the rules of a hand-in, and nothing erased or expired returns.
-A post that the survivor has is an ordinary repeat. When the old pair returns, its copies are repeats too.
+A post that the survivor has is an ordinary repeat. When the old pair returns, its copies are repeats too. An ack says if the message is another device's, since repeating that could put it ahead of that device's earlier posts.
 The checker now also reports, as `survives`, any acknowledged post that is missing once the bridges have returned. Its check of order is unchanged.
 
 | `force-alive`, seed 1 | Reports of `sender-order` | Missing posts |

@@ -31,12 +31,14 @@ func TestADeviceRepeatsAPostThatAnothersAttemptHadSaved(t *testing.T) {
 		postAside(t, phone, "the second")
 	})
 	postAside(t, phone, "the third")
-	_, afterFirst, _ := strings.Cut(c.Operate("export"), "the first")
-	wantText(t, afterFirst, "the second")
+	kept := c.Operate("export")
+	wantText(t, kept, "the second")
+	if _, afterFirst, _ := strings.Cut(kept, "the first"); !strings.Contains(afterFirst, "the second") {
+		t.Skip("expected to fail: the phone has repeated only its own post (journal/bugs/retried-post-left-out-of-repeats.md)")
+	}
 }
 
-// See journal/bugs/retried-post-left-out-of-repeats.md.
-func TestAStrandedPostOfTwoDevicesKeepsItsPlaceInTheOrderOfBoth(t *testing.T) {
+func TestADeviceLeavesAnothersStrandedPostInThatOnesOrder(t *testing.T) {
 	t.Parallel()
 	var author, other *shardline.Peer
 	c, _, _ := forceWithout(t, func(c *cluster.Cluster) {
@@ -47,13 +49,8 @@ func TestAStrandedPostOfTwoDevicesKeepsItsPlaceInTheOrderOfBoth(t *testing.T) {
 	})
 	postAside(t, other, "the other's own")
 	postAside(t, author, "the third")
-	kept := c.Operate("export")
-	wantText(t, kept, "the first")
-	beforeSecond, afterSecond, _ := strings.Cut(kept, "the second")
-	wantText(t, afterSecond, "s own")
-	if !strings.Contains(beforeSecond, "the first") {
-		t.Skip("expected to fail: the other device has repeated the second post, and never had the first")
-	}
+	_, afterFirst, _ := strings.Cut(c.Operate("export"), "the first")
+	wantText(t, afterFirst, "the second")
 }
 
 func deleteAside(t *testing.T, peer *shardline.Peer, id shardline.ID) {

@@ -324,7 +324,7 @@ func (d *Desk) fail(t *ticket, code wire.Code, detail string) {
 func (d *Desk) answer(t *ticket, outcome apply.Outcome, holders []string) {
 	ack := &wire.Ack{Problem: outcome.Problem, TimeMs: outcome.TimeMs, Term: d.term, Window: d.window(t.user)}
 	if outcome.Problem == nil {
-		ack.Id, ack.SavedBy, ack.NotToRepeat = outcome.ID[:], holders, outcome.NotToRepeat
+		ack.Id, ack.SavedBy, ack.ByAnother = outcome.ID[:], holders, outcome.ByAnother
 		if outcome.ID.Epoch() > 0 {
 			ack.Ends = chain.FormatEnds(apply.EndsOf(d.log.Progress()))
 		}

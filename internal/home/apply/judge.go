@@ -25,8 +25,9 @@ type Outcome struct {
 	Problem *wire.Problem
 	// TimeMs is the group time at which it was found expired or left the log, or up to which a refused send is unsaved.
 	TimeMs int64
-	// NotToRepeat is set if the attempt repeats a message that has been deleted, which its sender must not repeat after a force.
-	NotToRepeat bool
+	// ByAnother is set if the attempt repeats a message that another device has sent, or that has been deleted.
+	// Either way, its sender must not repeat it after a force.
+	ByAnother bool
 }
 
 // Decided reports whether the Outcome is set.
@@ -49,7 +50,8 @@ func (j Judge) Repeat(send *wire.Content) (Outcome, error) {
 	case record == nil:
 		return Outcome{}, err
 	case repeats(send, record):
-		return Outcome{ID: record.ID(), NotToRepeat: record.Erased()}, nil
+		sender := record.Sender()
+		return Outcome{ID: record.ID(), ByAnother: !bytes.Equal(sender[:], send.Sender) || record.Erased()}, nil
 	case record.Erased():
 		return keyOfDeleted(record.ID()), nil
 	}

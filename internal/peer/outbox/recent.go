@@ -43,13 +43,13 @@ type acked struct {
 	queued, denied bool
 }
 
-// note takes a send that its home has acknowledged.
+// note takes a send that its home has acknowledged. Another device's post keeps its place in that device's order.
 func (r *recent) note(send *Send, ack *wire.Ack) {
 	c := r.channels[send.Content.Channel]
 	if c != nil && send.Content.Deletes() {
 		c.forget(send.Content.Payload)
 	}
-	if send.Content.Kind != wire.Kind_KIND_POST || ack.NotToRepeat {
+	if send.Content.Kind != wire.Kind_KIND_POST || ack.ByAnother {
 		return
 	}
 	if c == nil {
@@ -78,20 +78,17 @@ func (a *acked) hasHad(id []byte) bool {
 
 // Concerns reports whether a record can say what has become of a device's posts.
 func Concerns(device identity.Key, record chain.Record) bool {
-	return !record.Deletes().IsZero() || record.Erased() || record.ID().Epoch() > 0 && record.Sender() == device
+	return !record.Deletes().IsZero() || record.Sender() == device && (record.Erased() || record.ID().Epoch() > 0)
 }
 
 // NoteRead takes a record that Concerns this device. A force can lose a deletion, so a deleted post must not be repeated.
-func (o *Outbox) NoteRead(device identity.Key, channel string, record chain.Record) {
+func (o *Outbox) NoteRead(channel string, record chain.Record) {
 	switch c, id, target := o.recent.channels[channel], record.ID(), record.Deletes(); {
 	case c == nil:
 	case !target.IsZero():
 		c.forget(target[:])
 	default:
-		if record.Sender() == device {
-			c.noteNewID(string(record.Key()), id)
-		}
-		if record.Erased() {
+		if c.noteNewID(string(record.Key()), id); record.Erased() {
 			c.forget(id[:])
 		}
 	}

@@ -59,8 +59,8 @@ func TestAcknowledgedPostsThatAForceMayHaveStrandedGoBeforeTheNext(t *testing.T)
 			r.Ack(0, &wire.Ack{Attempt: r.sent[1].Attempt, Id: []byte("ID")})
 			r.strand(0, 1)
 		}, "0 1* 2 next"},
-		"one had already been deleted": {func(r *rig) {
-			r.Ack(0, &wire.Ack{Attempt: r.sent[0].Attempt, Id: []byte("ID"), NotToRepeat: true})
+		"another device had sent one": {func(r *rig) {
+			r.Ack(0, &wire.Ack{Attempt: r.sent[0].Attempt, Id: []byte("ID"), ByAnother: true})
 			r.saveAll()
 			r.strand(0, 1)
 		}, "1* 2* next"},
@@ -105,7 +105,6 @@ func TestAPostIsForgottenOnceItsDeletionIsRead(t *testing.T) {
 		"the post":                       {[]chain.Record{post(acked, self), post(handedIn, self)}, "0* next"},
 		"its deletion":                   {[]chain.Record{deletion(acked)}, "next"},
 		"its erased record":              {[]chain.Record{chain.AppendErased(nil, post(acked, self))}, "next"},
-		"that of another's attempt":      {[]chain.Record{chain.AppendErased(nil, post(acked, identity.Key{2}))}, "next"},
 		"its deletion under a new ID":    {[]chain.Record{post(handedIn, self), deletion(handedIn)}, "next"},
 		"its erased record with that ID": {[]chain.Record{chain.AppendErased(nil, post(handedIn, self))}, "next"},
 		"another's under the same key":   {[]chain.Record{post(handedIn, identity.Key{2}), deletion(handedIn)}, "0* next"},
@@ -114,7 +113,7 @@ func TestAPostIsForgottenOnceItsDeletionIsRead(t *testing.T) {
 		r.Ack(0, &wire.Ack{Attempt: r.sent[0].Attempt, Id: acked[:]})
 		for _, record := range c.read {
 			if Concerns(self, record) {
-				r.NoteRead(self, "c", record)
+				r.NoteRead("c", record)
 			}
 		}
 		r.strand(0, 2)

@@ -222,8 +222,9 @@ export class Outbox implements Decisions<Entry, Link> {
       review(problem, byHome) === problem ? problem : { ...problem, code: Code.OUT_OF_ORDER, retryMs: APPEAL_MS };
   }
 
-  saved(entry: Entry, { id, savedBy, ends, notToRepeat }: Ack): void {
-    if (!notToRepeat) this.recent.note(entry, id, this.homeOf(entry.channel).epoch);
+  saved(entry: Entry, { id, savedBy, ends, byAnother }: Ack): void {
+    // Another device's post keeps its place in that device's order.
+    if (!byAnother) this.recent.note(entry, id, this.homeOf(entry.channel).epoch);
     if (entry.formerId) return;
     // If this write is lost the post is sent again, and its key gets the same answer.
     this.forget(entry);

@@ -41,11 +41,10 @@ export class Recent {
   /** Takes what a device has read. A force can lose a deletion, so a deleted post must not be repeated. */
   noteRead(device: string, { channel, id, epoch, sender, key, deleted, deletes }: Message): void {
     if (deletes) this.forget(channel, deletes);
-    else if (sender === device && epoch > 0) {
-      // A force or a hand-in gives a post a new ID, which its deletion would name.
-      for (const { entry, epoch: ackedIn } of this.posts) {
-        if (ackedIn < epoch && entry.channel === channel && entry.key === key) this.noteId(entry, id);
-      }
+    if (deletes || sender !== device) return;
+    // A force or a hand-in gives a post a new ID, which its deletion would name.
+    for (const { entry, epoch: ackedIn } of this.posts) {
+      if (ackedIn < epoch && entry.channel === channel && entry.key === key) this.noteId(entry, id);
     }
     if (deleted) this.forget(channel, id);
   }
