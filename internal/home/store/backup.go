@@ -1,11 +1,13 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -29,7 +31,7 @@ const (
 func (s *Store) Backup(ctx context.Context, dir string, finish ...func(draft string) error) error {
 	files := s.folder.fs
 	mark, draft := files.PathJoin(dir, backupMark), files.PathJoin(dir, draftName)
-	if err := checkVacant(files, dir); err != nil {
+	if err := cmp.Or(s.folder.checkNotOwn(dir), checkVacant(files, dir)); err != nil {
 		return err
 	}
 	s.backingUp.Lock()
@@ -52,6 +54,18 @@ func (s *Store) Backup(ctx context.Context, dir string, finish ...func(draft str
 		return errors.Join(err, files.RemoveAll(draft), files.Remove(mark))
 	}
 	return publishBackup(files, draft, dir)
+}
+
+// checkNotOwn refuses the parts of a data folder that its bridge clears by itself.
+func (f *Folder) checkNotOwn(dir string) error {
+	own, ownErr := filepath.Abs(f.dir)
+	given, err := filepath.Abs(dir)
+	within, inside := strings.CutPrefix(given, own+"/")
+	name, _, _ := strings.Cut(within, "/")
+	if inside && (slices.Contains([]string{databaseName, recoveryName, mendingName}, name) || strings.HasPrefix(name, asidePrefix)) {
+		return fmt.Errorf("the bridge uses %s in its data folder itself, and would delete a backup there", name)
+	}
+	return cmp.Or(ownErr, err)
 }
 
 // checkVacant allows what a backup that was killed has left.

@@ -204,3 +204,13 @@ func TestAPurgeDoesNotWaitForABackupThatHasAllItsFiles(t *testing.T) {
 		t.Errorf("the backup ends at seq %d", head.ID.Seq())
 	}
 }
+
+func TestNoBackupGoesWhereItsBridgeWouldDeleteIt(t *testing.T) {
+	s := open(t, vfs.NewMem(), "/data").store
+	for _, dir := range []string{"/data/recovery", "/data/mending/", "/data/damaged-1", "/data/db/monday", "/other/../data/recovery/monday"} {
+		if err := s.Backup(t.Context(), dir); err == nil || !strings.Contains(err.Error(), "would delete") {
+			t.Errorf("%s: %v", dir, err)
+		}
+	}
+	ok(s.Backup(t.Context(), "/other/recovery"))
+}

@@ -136,7 +136,7 @@ func (p *pieces) flush() error {
 // Fetch passes take what another seat has in a range, and returns that seat's marks of the same moment.
 type Fetch func(epoch uint32, span Rot, take func(*savepb.Pairs) error) ([]*savepb.Mark, error)
 
-func (s *Store) mendingPath() string { return s.folder.fs.PathJoin(s.folder.dir, "mending") }
+func (s *Store) mendingPath() string { return s.folder.fs.PathJoin(s.folder.dir, mendingName) }
 
 // Mend replaces a Rot and its damaged neighbours, and checks the records that it brings.
 func (s *Shard) Mend(ctx context.Context, rot Rot, fetch Fetch) error {

@@ -33,7 +33,7 @@ type Losses struct {
 	Entries int
 }
 
-func (s *Store) recoveryPath() string { return s.folder.fs.PathJoin(s.folder.dir, "recovery") }
+func (s *Store) recoveryPath() string { return s.folder.fs.PathJoin(s.folder.dir, recoveryName) }
 
 // Recover writes a spare from the folders of damaged data, which it leaves as they are, and from what some other seats
 // have of their holes. The seat must hold nothing.

@@ -22,6 +22,8 @@ import (
 
 const (
 	databaseName = "db"
+	recoveryName = "recovery"
+	mendingName  = "mending"
 	asidePrefix  = "damaged-"
 )
 
