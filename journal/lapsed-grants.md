@@ -49,7 +49,7 @@ delivers nothing and the peer is not `connected`. If a grant comes it goes on wi
 | It has been in touch since its renewal fell due, and got no new grant | Reports `denied` within 5 s of the grant's end. |
 | It has been away or asleep for over 5 s since then, or bridges reject a grant that has not expired | Cancels any call of `Options.Grant` that is under way, and calls again at once. It reports `denied` if it gets a grant that does not help, or none in 30 s with a bridge in reach. |
 
-A read or a send waits for the backend too, within its own 12 s. In those 30 s the first call gets 10 s, and a failed call is repeated within 4 s. Otherwise a call gets 30 s, and the gaps
+A read or a send waits for the backend too, within its own 12 s. In the third row it [waits 3 s](bugs/history-denied-late.md), unless it is a `Subscribe`. In those 30 s the first call gets 10 s, and a failed call is repeated within 4 s. Otherwise a call gets 30 s, and the gaps
 grow from 1 s to 30 s. The peer goes on asking after a `denied` event, so the app can subscribe again when access returns.
 
 A peer that starts offline, with `NoWait`, calls `Grant` again within 3 s and two round trips of a bridge coming in reach. If the

@@ -189,16 +189,13 @@ func (p *Peer) denialIf(now time.Duration, final bool) *wire.Problem {
 	return nil
 }
 
-// denialOfReads lets a read use its patience while a grant may yet come. A tail has no end to that.
-func (p *Peer) denialOfReads(madeAt renewal.Moment) *wire.Problem {
+// denialOfReads is lockedOut for a read or a tail. One that awaits a grant is denied only once none can come.
+func (p *Peer) denialOfReads(madeAt renewal.Moment, awaitsGrant bool) *wire.Problem {
 	now := p.hub.Lock()
 	defer p.hub.Unlock()
-	return p.onceConsulted(now, madeAt, p.denialIf(now, p.renewal.Hopeless(now)))
-}
-
-func (p *Peer) denialOfTails(madeAt renewal.Moment) *wire.Problem {
-	now := p.hub.Lock()
-	defer p.hub.Unlock()
+	if awaitsGrant && !p.renewal.Hopeless(now) {
+		return nil
+	}
 	return p.onceConsulted(now, madeAt, p.lockedOut(now))
 }
 

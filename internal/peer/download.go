@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/peer/reading"
+	"github.com/shardline/shardline/internal/peer/renewal"
 	"github.com/shardline/shardline/internal/peer/uplink"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -39,6 +40,7 @@ type download struct {
 	Download
 	ranges   *reading.Ranges
 	peer     *Peer
+	madeAt   renewal.Moment
 	deadline time.Time
 	progress func()
 	wait     uplink.ReadWait
@@ -53,7 +55,7 @@ func (p *Peer) Fetch(ctx context.Context, request Download) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(p.hub.Context(), func() { cancel(ErrClosed) })()
-	d := &download{Download: request, ranges: reading.NewRanges(request.Request), peer: p}
+	d := &download{Download: request, ranges: reading.NewRanges(request.Request), peer: p, madeAt: p.moment()}
 	patience, tries := request.Patience, uplink.ReadTries{}
 	if patience == 0 {
 		patience = wire.Never / 2
@@ -63,8 +65,8 @@ func (p *Peer) Fetch(ctx context.Context, request Download) error {
 		d.deadline, d.wait = time.Now().Add(patience), uplink.ReadWait{}
 		tries.Progressed()
 	}
-	for madeAt := p.moment(); len(d.Queries) > 0; {
-		if denial := p.denialOfReads(madeAt); denial != nil && !d.OutlastsDenial {
+	for len(d.Queries) > 0 {
+		if denial := d.denial(); denial != nil {
 			return denial
 		}
 		err := d.attempt(ctx, tries.Standby)
@@ -195,7 +197,41 @@ func (d *download) start(ctx context.Context, early *Early, standby bool) (r *re
 	}
 	ctx, cancel := context.WithDeadline(ctx, d.deadline)
 	defer cancel()
-	return d.peer.startRead(ctx, d.ranges.Read(), d.Run != nil || early != nil, standby)
+	if r, err = d.sendOnceLinked(ctx, d.Run != nil || early != nil, standby); err != nil {
+		<-d.peer.readSlots
+	}
+	return r, err
+}
+
+// sendOnceLinked waits for a link, and sends the request. A peer that is locked out gets no link, so it looks for that too.
+func (d *download) sendOnceLinked(ctx context.Context, paged, standby bool) (*read, error) {
+	var look <-chan time.Time
+	if !d.OutlastsDenial && !d.AwaitsGrant {
+		look = time.Tick(renewalWait)
+	}
+	for request := d.ranges.Read(); ; {
+		r, changed := d.peer.sendRead(request, paged, standby)
+		if r != nil {
+			return r, nil
+		}
+		select {
+		case <-changed:
+		case <-look:
+			if denial := d.denial(); denial != nil {
+				return nil, denial
+			}
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
+	}
+}
+
+// denial returns the bridges' denial of the whole peer, once that ends the download.
+func (d *download) denial() *wire.Problem {
+	if denial := d.peer.denialOfReads(d.madeAt, d.AwaitsGrant || d.OutlastsDenial); !d.OutlastsDenial {
+		return denial
+	}
+	return nil
 }
 
 func (d *download) denialIsFinal(channel string) bool {

@@ -74,22 +74,6 @@ func (g *page) check(checker access.Checker, m *netmap.Map, frame *wire.Run) {
 	}
 }
 
-// startRead takes over a place, waits for a link, and sends the request.
-func (p *Peer) startRead(ctx context.Context, request *wire.Read, paged, standby bool) (*read, error) {
-	for {
-		r, changed := p.sendRead(request, paged, standby)
-		if r != nil {
-			return r, nil
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			<-p.readSlots
-			return nil, context.Cause(ctx)
-		}
-	}
-}
-
 // takePlace waits for a place until a deadline. It puts that off by the time in which the places' reads got answers.
 func (p *Peer) takePlace(ctx context.Context, deadline *time.Time) error {
 	for {

@@ -92,7 +92,7 @@ func (p *Peer) denialEndsTail(firstDeniedAt *time.Duration) bool {
 }
 
 func (p *Peer) askTail(ctx context.Context, madeAt renewal.Moment, request *wire.Tail, wait *uplink.ReadWait, standby bool) (answer *wire.Tailed, err error) {
-	if denial := p.denialOfTails(madeAt); denial != nil {
+	if denial := p.denialOfReads(madeAt, false); denial != nil {
 		return nil, denial
 	}
 	// Quiet shards' answers say nothing of the link's rate, so the requests that catch up have a room within the room.

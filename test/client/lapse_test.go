@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -452,5 +453,56 @@ func TestATailAndAPostAreDeniedWithin5sOfTheirGrantsEnd(t *testing.T) {
 			}
 			expectDenial(t, p.Peer, "club")
 		})
+	}
+}
+
+func TestAReadIsDeniedWithin5sOfItsGrantsEnd(t *testing.T) {
+	reads := map[string]func(context.Context, *phone) error{
+		"Heads": func(ctx context.Context, p *phone) error {
+			_, err := p.Heads(ctx, []string{"club"})
+			return err
+		},
+		"History": func(ctx context.Context, p *phone) (last error) {
+			for _, err := range p.History(ctx, shardline.Query{Channel: "club"}).Messages() {
+				last = err
+			}
+			return last
+		},
+	}
+	for name, c := range map[string]struct {
+		backend func(*phone) grantFunc
+		denied  bool
+	}{
+		"fails":         {func(*phone) grantFunc { return failing }, true},
+		"hangs":         {func(*phone) grantFunc { return hanging }, true},
+		"renews in 2 s": {func(p *phone) grantFunc { return slow(2*time.Second, p.renew) }, false},
+	} {
+		for _, added := range []bool{false, true} {
+			t.Run(fmt.Sprintf("the backend %s/added grant %v", name, added), func(t *testing.T) {
+				t.Parallel()
+				withPhone(t, func(t *testing.T, p *phone) {
+					if added {
+						must(0, p.AddGrant(grantFor(t, p.network, p.Peer, "ada", "lobby")))(t)
+					}
+					p.setBackend(failing)
+					end := must(access.Peek(*p.first.Load()))(t).ExpiresAt.Time
+					time.Sleep(time.Until(end) - 100*time.Millisecond)
+					p.setBackend(c.backend(p))
+					var calls sync.WaitGroup
+					defer calls.Wait()
+					for _, after := range []time.Duration{200 * time.Millisecond, 1500 * time.Millisecond} {
+						time.Sleep(time.Until(end) + after)
+						for kind, read := range reads {
+							calls.Go(func() {
+								err := read(t.Context(), p)
+								if _, denied := errors.AsType[*shardline.DeniedError](err); denied != c.denied || !denied && err != nil || time.Since(end) > 5*time.Second {
+									t.Errorf("%s began %v after the grant's end, and at %v gave %v", kind, after, time.Since(end), err)
+								}
+							})
+						}
+					}
+				})
+			})
+		}
 	}
 }

@@ -20,7 +20,8 @@ type Search struct {
 	Spans  []*wire.Span
 	Failed []error
 
-	queries []*wire.Query
+	queries     []*wire.Query
+	awaitsGrant bool
 	// committed has, for a channel whose home gave no answer, the latest time that a bridge knew that to have committed.
 	committed []chain.Stamp
 }
@@ -45,7 +46,7 @@ func (s *Search) CountPosts() {
 // Request returns the download to run. Its callbacks touch only the search.
 func (s *Search) Request() Request {
 	return Request{
-		Queries: s.queries,
+		Queries: s.queries, AwaitsGrant: s.awaitsGrant,
 		Span: func(query int, span *wire.Span) error {
 			if span.Problem == nil {
 				s.Spans[query] = span
@@ -96,6 +97,7 @@ func (s *Subscription) Add(live Live, names []string, from map[string]Position) 
 	}
 	// One early read at a time, so that a reader that has stopped holds little.
 	a := &Adding{Search: NewSearch(names, from), Early: len(s.begun) == 0}
+	a.awaitsGrant = true
 	for _, name := range names {
 		s.channels[name] = &channel{name: name, from: from[name]}
 		// Early pages would bring all that the position names.

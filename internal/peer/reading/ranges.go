@@ -26,6 +26,8 @@ type Request struct {
 	Descending bool
 	// OutlastsDenial has a denied query tried again, as one whose home did not answer is.
 	OutlastsDenial bool
+	// AwaitsGrant has it wait beyond the 5 s after a grant's end, as the channel of a new subscription does.
+	AwaitsGrant bool
 	// Span gets each query's range, and what is left of it whenever the download resumes. A span with
 	// a problem ends its query.
 	Span func(query int, span *wire.Span) error

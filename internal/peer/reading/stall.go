@@ -28,6 +28,7 @@ func (t *Stall) Request(live Live, interrupt func(), enter func(func(Live))) Req
 	t.interrupt, t.interrupted = interrupt, false
 	asked, scouting := t.pick(live)
 	request := Request{
+		AwaitsGrant: true,
 		Span: func(query int, span *wire.Span) error {
 			enter(func(live Live) {
 				if c := asked[query]; span.Problem != nil {
