@@ -1,12 +1,18 @@
 package client_test
 
 import (
+	"context"
 	"crypto/rand"
 	"net"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/bridge"
+	"github.com/shardline/shardline/internal/home/replica"
+	"github.com/shardline/shardline/test/rig/shape"
 	"github.com/shardline/shardline/test/rig/testnet"
 )
 
@@ -54,5 +60,64 @@ func TestABridgeThatRestartsBehindANarrowLinkGetsWhatItMissedOnce(t *testing.T) 
 		if carried.Load() > posts*postBytes*3/2 {
 			t.Errorf("it had missed %d bytes, and was sent %d", posts*postBytes, carried.Load())
 		}
+	})
+}
+
+// queueMeter works out the longest wait at a narrow link whose queue has no limit.
+type queueMeter struct {
+	shape.Bottleneck
+	mu      sync.Mutex
+	freeAt  time.Time
+	longest time.Duration
+}
+
+type queuedConn struct {
+	net.Conn
+	meter *queueMeter
+}
+
+func (c queuedConn) Write(p []byte) (int, error) {
+	m := c.meter
+	m.mu.Lock()
+	wait := max(time.Until(m.freeAt), 0)
+	m.longest, m.freeAt = max(m.longest, wait), time.Now().Add(wait+time.Duration(len(p))*time.Second/time.Duration(m.BytesPerS))
+	m.mu.Unlock()
+	return c.Conn.Write(p)
+}
+
+// The link has 30 Mbit/s, and needs 7 s for the copy.
+func TestARefillLeavesANarrowLinksQueueShort(t *testing.T) {
+	t.Parallel()
+	const posts = 3 * replica.MostKeepBytes / shardline.MaxPayloadBytes
+	testnet.OnVirtualTime(t, testnet.Config{Shards: 1, Bridges: 3, RoundTrip: 2 * time.Millisecond, Limits: roomy}, func(t *testing.T, n *testnet.Network) {
+		ada, meter := n.Peer(t), &queueMeter{Bottleneck: shape.Bottleneck{BytesPerS: 30e6 / 8}}
+		stock(t, ada, "club", posts, shardline.MaxPayloadBytes)
+		must(0, ada.Close())(t)
+		for _, b := range n.Bridges {
+			must(0, b.Close())(t)
+		}
+		for i := range 2 {
+			n.Restart(t, i, func(config *bridge.Config) {
+				dial := config.Dial
+				config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+					conn, err := dial(ctx, address)
+					if err != nil || address != n.Map.Bridges[2].Address {
+						return conn, err
+					}
+					// A bottleneck holds its writer up, which would keep the queue short. The line before it never does.
+					narrow := shape.Outbound(conn, shape.Path{Narrow: &meter.Bottleneck})
+					return queuedConn{shape.Outbound(narrow, shape.Path{}), meter}, nil
+				}
+			})
+		}
+		n.Restart(t, 2, func(config *bridge.Config) { config.Dir = t.TempDir() })
+		began := time.Now()
+		n.AwaitReady(t)
+		meter.mu.Lock()
+		if t.Logf("the refill took %v, and live traffic would have waited %v", time.Since(began), meter.longest); meter.longest > time.Second || time.Since(began) > 15*time.Second {
+			t.Fail()
+		}
+		meter.mu.Unlock()
+		wantHistory(t, peerAt(t, n, "bridge-2"), shardline.Query{Channel: "club"}, posts)
 	})
 }

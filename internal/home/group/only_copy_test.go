@@ -30,7 +30,7 @@ func (c stalled) wantLostAround(channel string, seq uint64) {
 func TestABadBlockInAnOnlyCopyCostsNoMessageBeforeIt(t *testing.T) {
 	t.Parallel()
 	c := startStalled(t)
-	c.spoil(c.ids["bees"][8], true)
+	c.spoilBees(9)
 	c.loseOtherDisks()
 	c.force(c.survivor, true)
 	c.start(c.nodes...)
@@ -94,7 +94,7 @@ func TestATableThatNobodyMendsIsCutOutAndMendedLater(t *testing.T) {
 func TestATableIsNotCutOutWhileTheSurvivorSalvagesIt(t *testing.T) {
 	t.Parallel()
 	c := startStalled(t)
-	c.spoil(c.ids["bees"][4], true)
+	c.spoilBees(5)
 	c.force(c.survivor, false)
 	slow, hurry := context.WithCancel(t.Context())
 	defer hurry()

@@ -159,7 +159,7 @@ func TestASurvivorGivesUpNothingThatASpareHas(t *testing.T) {
 
 			c.stop(c.survivor)
 			c.survivor.dir = copied
-			c.spoil(c.ids["bees"][4], true)
+			c.spoilBees(5)
 			empty.setFree(50 << 30)
 			late := keeper.host.Swap(nil)
 			c.publish(func(m *netmap.Map) { m.Shards[0].Epoch += epochs })

@@ -124,7 +124,7 @@ func (c stalled) awaitWaiting(n *node, words string) {
 func TestASurvivorsBadBlockCostsNothingThatAnotherSeatHas(t *testing.T) {
 	t.Parallel()
 	c := startStalled(t)
-	c.spoil(c.ids["bees"][4], true)
+	c.spoilBees(5)
 	// The operator's word gives up only what nobody has.
 	c.force(c.survivor, true)
 	c.nodes[1].dir += "-new"
@@ -154,7 +154,7 @@ func TestALoneSurvivorRestoresItsSendKeysFromItsMessages(t *testing.T) {
 func TestALoneSurvivorGivesUpMessagesOnlyOnTheOperatorsWordAndReadersAreTold(t *testing.T) {
 	t.Parallel()
 	c := startStalled(t)
-	c.spoil(c.ids["bees"][4], true)
+	c.spoilBees(5)
 	c.loseOtherDisks()
 	c.force(c.survivor, false)
 	c.start(c.nodes...)
@@ -186,7 +186,7 @@ func TestASurvivorThatGoesBadAfterItsCheckKeepsItsDataForAnotherForce(t *testing
 	c.awaitWaiting(empty, replica.WaitingForLog)
 	c.awaitWaiting(keeper, replica.WaitingForLog)
 	c.stop(c.survivor)
-	c.spoil(c.ids["bees"][4], true)
+	c.spoilBees(5)
 	empty.setFree(50 << 30)
 	c.start(c.survivor)
 	c.awaitWaiting(c.survivor, "force the shard again")
@@ -199,7 +199,7 @@ func TestASurvivorThatGoesBadAfterItsCheckKeepsItsDataForAnotherForce(t *testing
 func TestAForceGetsPastAnEntryThatWaitsForAMending(t *testing.T) {
 	t.Parallel()
 	c := startStalled(t)
-	c.spoil(c.ids["bees"][4], true)
+	c.spoilBees(5)
 	c.start(c.survivor)
 	deletion := newSend("bees", "deletion", c.ids["bees"][4][:])
 	deletion.Content.Kind = wire.Kind_KIND_DELETION
