@@ -125,3 +125,14 @@ The far peer's test cannot come back without its rule. `TestKnownLateness/jammed
 
 `TestACrowdDelaysNobodyOnSmallBridges` was suspected of passing only by its choice of seeds. Its scenario was on time with each of the seeds 1 to 30. Its one failure, of 5.2 s, was not traced.
 The [two seeds of `mixed`](flaky-mixed-seeds.md) that had leftover traffic showed none with 160 peers and 40 s of posts. Nothing was done about its cause.
+
+## In 0.8.3
+
+A model-run reader who wrote none of these changes judged them. It ran the first three with a bug put in.
+
+| test | was the old form wrong? | is the new one as strict? |
+| --- | --- | --- |
+| `TestASeatTakesOnlyItsShareOfABridgeThatOthersHaveFilled` allows one post more in the queue | Yes. A queue takes a post while it is under its bound, so it ends 2,560 bytes over. | It is looser by that post, and its bound for the log is 501 KiB tighter. It fails if the queue's room grows by 5%. |
+| `TestABridgeThatAwaitsASeatBacksUpItsOtherShards` waits until the newcomer knows the holders | Yes. Until then the bridge may be a holder with an empty disk, and rightly refuses. | Yes. It fails with its bug put back. |
+| The sender in `TestAnErasureUnderClocksThatWereAheadReachesNoLaterPost` repeats an expired send | Yes. The shard's time stays ahead, and real senders go by that. | It no longer checked that two bridges had saved the post, and now does again. It fails with its bug put back. |
+| `TestSlowLiveMessagesHideNoDeafBridge` was new, and allowed 3.5 s | | It hid a broken promise. It now wants 2.5 s, and is [expected to fail](phones-busy-channel-hides-deaf-bridge.md). |

@@ -122,6 +122,9 @@ func TestAnErasureUnderClocksThatWereAheadReachesNoLaterPost(t *testing.T) {
 		later.Content.ExpiresMs = ack.TimeMs + 20_000
 		ack = c.send(later)
 	}
+	if ack.Problem != nil || len(ack.SavedBy) < 2 {
+		t.Fatalf("the later post got %v", ack)
+	}
 	if early := answer.Done.ThroughMs - chain.IDFromBytes(ack.Id).Stamp().UnixMilli(); early >= 0 {
 		t.Errorf("a later post is dated %d ms before the erasure: %v", early, ack)
 	}
