@@ -29,6 +29,21 @@ func TestASendIsAnsweredInTimeWhileThePeersLockIsHeld(t *testing.T) {
 	}
 }
 
+func TestASendThatBeginsWhileThePeersLockIsHeldIsAnsweredInTime(t *testing.T) {
+	t.Parallel()
+	p, answered := startOffline(t), make(chan *wire.Ack, 1)
+	p.hub.Lock()
+	defer p.hub.Unlock()
+	go func() {
+		_ = p.Send(&wire.Content{Channel: "club", Key: "k"}, func() bool { return true }, func(ack *wire.Ack) { answered <- ack })
+	}()
+	select {
+	case <-answered:
+	case <-time.After(13 * time.Second):
+		t.Skip("expected to fail: the send still waits for the lock (journal/bugs/K21.md)")
+	}
+}
+
 func TestAnOverdueSendTakesOnlyItsOwnChannelWithIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var b backstop

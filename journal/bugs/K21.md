@@ -1,6 +1,6 @@
 # A send can go unanswered for over 13 s on a starved peer
 
-**State:** fixed
+**State:** partly fixed
 
 Runs on real machines showed it: 12 sends in the million, and 19 and 38 with two weak hosts. The outbox gives up after 12 s on the peer's own timer, and in processes that had a 500th of a core
 that timer waited up to 19 s for the peer's lock ([surges](../surges.md#sends-with-no-answer-in-13-s)).
@@ -13,3 +13,4 @@ A single look would have been wrong after a pause of the process, when timers ru
 **Limits.** A process that does not run at all cannot answer. `SendAsync` itself still waits for the lock, so the 13 s count from its return.
 
 **Test.** `TestASendIsAnsweredInTimeWhileThePeersLockIsHeld` holds a real peer's lock for 13 s, and was expected to fail before. Starved processes were not run again.
+`TestASendThatBeginsWhileThePeersLockIsHeldIsAnsweredInTime` shows the wait for the lock, and is expected to fail.

@@ -12,6 +12,7 @@ In the simulator the attempts that reach the bridges rise from 46 a second to 26
 With [the scheduler](../scheduler.md) and [more patient peers](../slow-is-not-dead.md), none of the first 30 is late, and the rig's failover takes 3.1 to 4.2 s, where it took 26.
 
 **What is left.** On two of those 30 seeds, 3 and 16 sends were refused or ended unknown.
+In 0.8.3, one of the seeds 33 to 87 broke a promise: 126 sends were refused or ended unknown, and a delivery took 10.2 s. `TestKnownShortages/K22` plays it, and is expected to fail.
 
 **Why repeating less was not enough,** from seed 10. The survivor that leads both shards has a queue of 250 to 400 ms. That is enough for most sends to get a hedge and a "held", so each costs it over twice the frames, and the queue grows.
 A sender posts too seldom to have learnt of the queue from its own answers.

@@ -33,7 +33,8 @@ On real processes, thirty times the posts on three bridges with one core took 3.
 
 **Still open.**
 
-- Bridges that are starved as well. Beside two busy loops on their core, thirty times the posts took 8 to 18 s, against 23 s before. Peers then leave living bridges, and the sends that they had in flight cannot be refused. No test in CI shows this.
+- Bridges that are starved as well. Beside two busy loops on their core, thirty times the posts took 8 to 18 s, against 23 s before. Peers then leave living bridges, and the sends that they had in flight cannot be refused.
+  `TestAFloodOfAStarvedBridgeIsRefusedOrOnTime` is expected to fail: at 6 ms for each attempt, a post takes 11.3 s and 762 end unknown. Its model has the starved bridge, but no peers that leave it.
 - Receivers whose processors are full. The audit's `phones-flooded` on four cores, where it needs six, took 7.0 s at 0.4.0 and 9.8 s before the first fix.
 - Thirty times the posts has not been run again with 50,000 peers.
 

@@ -11,3 +11,4 @@ The crowd's dials and catch-ups use the packets and processor time that deliveri
 **What is left.** With phones, one seed of three took 5.3 s. Nothing has been run again on real machines.
 
 **Test.** `TestACrowdDelaysNobodyOnSmallBridges` in `test/sim`, which is `crowded-door` with 160 peers.
+Over 300 ms round trips, one of 28 seeds of that takes 5.5 s. `TestKnownShortages/K27` plays it, and is expected to fail. One machine cannot show the large networks.

@@ -6,4 +6,5 @@ Runs on real machines showed it: such peers were 20 to 56 s behind, and stayed t
 
 A peer now sees its own queue within a second, and [rests](../weak-hosts.md). The host recovers within about 6 s, but the posts of the first two seconds can still be late there. That entry has the figures, and what is left.
 
-Tests: `TestTheMachineThatIsStarvedKeepsItsOwnPeersOnTime` in `test/sim/seeds` failed before. The simulator has no TCP repeats, so only `shardline-lab rig weak-host` shows what is left.
+Tests: `TestTheMachineThatIsStarvedKeepsItsOwnPeersOnTime` in `test/sim/seeds` failed before. `TestKnownShortages/K28` is expected to fail. It plays the one seed of 85 that is late, with 5.05 s.
+The simulator has no TCP repeats, so only `shardline-lab rig weak-host` shows all that is left.

@@ -8,4 +8,4 @@
 
 **Not tried.** A seat could keep the records whose hashes lead to the survivor's heads. That needs a new stored step, which turns a copy into staged records and outlasts a crash. Spares and the recovery of damaged folders would have to understand it.
 
-**Test.** There is none yet.
+**Test.** `TestAForceFromEqualCopiesSavesPostsWithoutAWholeRefill` is expected to fail. It counts the bytes that are copied before the first post, so it needs no large store.

@@ -1,6 +1,6 @@
 # On a slow link a catch-up makes other channels' live messages 12 s late
 
-**State:** fixed
+**State:** partly fixed
 
 **Found** by a model-run tester of delivery, on the real programs.
 
@@ -12,3 +12,6 @@
 
 **Test.** `TestALinkWithAShortQueueHasNotDrainedWhileItsKernelHoldsMuch`. The find's slowest live message takes 2.8 s, where it took 11.7.
 In `TestACatchUpOnAVerySlowLinkMakesNoLiveMessageLate`, at 128 kbit/s, a live message takes 3.2 s, where it took 18.
+
+**What is left.** The first two slices have 32 KiB each, since the link's rate is not yet known. Under about 110 kbit/s they take over 5 s. Smaller ones would cost every fast reader round trips, and were not tried.
+`TestACatchUpAt64KbitMakesNoLiveMessageLate` is expected to fail, with 7.4 s.

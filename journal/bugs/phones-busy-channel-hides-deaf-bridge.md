@@ -1,6 +1,6 @@
 # Live messages of over 8 KiB hid a deaf bridge
 
-**State:** fixed
+**State:** partly fixed
 
 A model-run tester held up all that a phone sent to its bridge, while its channel got two posts of 10 KB a second. `history` took 34 s, although the standby was sound.
 
@@ -14,4 +14,9 @@ A model-run tester held up all that a phone sent to its bridge, while its channe
 
 **Cost.** The fuller live messages keep a link, the later its bridge is found to be deaf. On a link that they fill completely, deafness cannot be told from a queue.
 
-**Test.** `TestSlowLiveMessagesHideNoDeafBridge`, `TestAReadBehindABacklogOfLiveMessagesKeepsItsBridge`, and the first three tests in `sdk/js/test/held-up.test.ts`. The model now cuts large frames on fast links too, as a bridge does.
+**What is left.** On a link that they keep half full, a Go read takes 3.1 to 3.2 s, where promise 13 allows 2.5. `TestSlowLiveMessagesHideNoDeafBridge` is expected to fail for that, and fails outright over 3.5 s.
+
+**Tried, and not kept.** A read moved to the standby once that had answered a later ping than the primary, while the peer itself stayed. That test then kept the 2.5 s.
+But a download that began behind a real backlog moved too, and the standby's pages do not yield to the primary's live messages. Those took 13.4 s, where they take 3.2. `TestADownloadThatBeginsBehindLiveMessagesMakesNoneLate` now guards that case.
+
+**Other tests.** `TestAReadBehindABacklogOfLiveMessagesKeepsItsBridge` and the first three tests in `sdk/js/test/held-up.test.ts`. The model now cuts large frames on fast links too, as a bridge does.

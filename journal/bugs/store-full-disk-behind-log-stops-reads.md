@@ -20,4 +20,5 @@ Nor can reads always do without the commit: the new leader cannot tell whether t
 **Cost.** A full disk can get fuller, down to 256 MiB, while another bridge is away. Both seats must have this release.
 The purge that follows a refill takes more for a moment. It took the disk to 0 until it [went in pieces](keep-purge-outgrows-ample-disk.md). With 480 MiB free and 1,200 MB stored, the lowest is now 246 MiB (one run).
 
-**Test.** `TestAFullDiskThatIsBehindTheLogLetsReadsOutliveTheLeader`, which failed before, and `TestAFullDiskBehindTheLogIsRefilledFromItsReserveOnceReadsNeedIt`, which also shows the limit.
+**Test.** `TestAFullDiskThatIsBehindTheLogLetsReadsOutliveTheLeader`, which failed before, and `TestAFullDiskBehindTheLogIsRefilledFromItsReserveOnceReadsNeedIt`, which also checks that the last 256 MiB stay free.
+`TestReadsOutliveABridgeBesideADiskThatIsTooFullToRefill` shows what is left, and is expected to fail.

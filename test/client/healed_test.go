@@ -50,6 +50,28 @@ func TestBridgesWhoseSeatsWereHealedAwayHoldUpNoStart(t *testing.T) {
 	})
 }
 
+func TestABridgeWhoseSeatWasHealedAwayHoldsUpNoColdStart(t *testing.T) {
+	healingNetwork(t, 4, func(t *testing.T, n *testnet.Network) {
+		post(t, n.Peer(t), "room", 1, 3)
+		must(0, n.Bridges[0].Close())(t)
+		awaitHeldBy(t, n.Bridges[1:])
+		for _, b := range n.Bridges[1:] {
+			must(0, b.Close())(t)
+		}
+		for i := range netmap.Seats {
+			n.Restart(t, 1+i)
+		}
+		time.Sleep(time.Minute)
+		stalled := len(clearedHolders(n.Bridges[1:])) < netmap.Seats
+		n.Restart(t, 0)
+		n.AwaitReady(t)
+		expect(t, subscribe(t, n.Peer(t), "room", shardline.Start()), "room", 1, 3)
+		if stalled {
+			t.Skip("expected to fail: all three holders waited for the dead bridge (journal/bugs/dead-bridge-counts-in-cold-starts.md)")
+		}
+	})
+}
+
 func TestADroppedIssuerRevokesNobodyThroughHoldersThatWereHealedAway(t *testing.T) {
 	healingNetwork(t, 5, func(t *testing.T, n *testnet.Network) {
 		old, dropped, former := n.Map, n.Issuer, []string{"bridge-0", "bridge-1"}
@@ -106,18 +128,33 @@ func TestAFullBridgeThatHasRestartedGivesUpItsSeat(t *testing.T) {
 	})
 }
 
+// emptyAHolderBesideOneWitness leaves bridges 3 and 4, which have their seats by healing, and takes all of 3's files.
+func emptyAHolderBesideOneWitness(t *testing.T, n *testnet.Network) {
+	post(t, n.Peer(t), "room", 1, 3)
+	for dead := range 2 {
+		must(0, n.Bridges[dead].Close())(t)
+		awaitHeldBy(t, n.Bridges[dead+1:])
+	}
+	must(0, n.Bridges[2].Close())(t)
+	time.Sleep(5 * time.Second)
+	n.Restart(t, 3, func(config *bridge.Config) { config.Dir = t.TempDir() })
+	time.Sleep(10 * time.Second)
+}
+
+func TestAnEmptiedHolderWithOneWitnessReturnsByItself(t *testing.T) {
+	healingNetwork(t, 5, func(t *testing.T, n *testnet.Network) {
+		emptyAHolderBesideOneWitness(t, n)
+		if time.Sleep(time.Minute); !n.Bridges[3].Status("").Ready {
+			t.Skip("expected to fail: it waits for a second bridge that knows of the healing (journal/bugs/emptied-holder-waits-for-two-witnesses.md)")
+		}
+		expect(t, subscribe(t, n.Peer(t), "room", shardline.Start()), "room", 1, 3)
+	})
+}
+
 // With only its partner's word, an emptied bridge cannot tell a healed shard from a stolen key's claim.
 func TestAnEmptiedHolderWithOneWitnessReturnsOnceTheMapRecordsTheHolders(t *testing.T) {
 	healingNetwork(t, 5, func(t *testing.T, n *testnet.Network) {
-		post(t, n.Peer(t), "room", 1, 3)
-		for dead := range 2 {
-			must(0, n.Bridges[dead].Close())(t)
-			awaitHeldBy(t, n.Bridges[dead+1:])
-		}
-		must(0, n.Bridges[2].Close())(t)
-		time.Sleep(5 * time.Second)
-		n.Restart(t, 3, func(config *bridge.Config) { config.Dir = t.TempDir() })
-		time.Sleep(10 * time.Second)
+		emptyAHolderBesideOneWitness(t, n)
 		draft := n.Map.AsListed()
 		draft.Version, draft.Shards[0] = draft.Version+1, netmap.Shard{Seats: [...]string{"bridge-3", "bridge-4", "bridge-2"}}
 		n.Map = must(netmap.Sign(*draft, n.Key))(t)

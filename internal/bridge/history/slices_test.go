@@ -3,6 +3,8 @@ package history
 import (
 	"bytes"
 	"context"
+	"encoding/hex"
+	"math/rand/v2"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -91,6 +93,49 @@ func TestADeletionSpoilsACompressedPageThatHasBegun(t *testing.T) {
 	page := &gathered{run: run, frame: &wire.Page{Run: &wire.Run{}, Deflated: []byte("the rest")}, begun: true}
 	if page.erase([]chain.ID{run.Record(1).ID()}); !page.spoilt {
 		t.Error("its rest would still go")
+	}
+}
+
+// thinningHome has texts that compress to about half, and has deleted its first few.
+type thinningHome struct{ deletingHome }
+
+func (h *thinningHome) Fetch(_ View, after, through uint64) (chain.Run, *wire.Problem) {
+	var records []byte
+	var deleted []chain.ID
+	for seq := after + 1; seq <= through; seq++ {
+		id, noise := chain.NewID(1, 0, 0, seq), make([]byte, 1024)
+		_, _ = rand.NewChaCha8([32]byte{byte(seq)}).Read(noise)
+		if records = chain.AppendRecord(records, chain.Fields{ID: id, Payload: hex.AppendEncode(nil, noise)}); seq <= h.seq.Load() {
+			deleted = append(deleted, id)
+		}
+	}
+	run, _ := chain.NewRun(after, chain.Hash{}, records)
+	return run.Erase(deleted), nil
+}
+
+func TestASlicedPageArrivesWhileItsFirstMessagesAreDeleted(t *testing.T) {
+	for name, inflates := range map[string]bool{"plain": false, "compressed": true} {
+		t.Run(name, func(t *testing.T) {
+			const tries = 10
+			arrived := false
+			synctest.Test(t, func(t *testing.T) {
+				defer time.Sleep(time.Minute)
+				home := new(thinningHome)
+				s := NewServer(home)
+				for try := 0; try < tries && !arrived; try++ {
+					time.AfterFunc(time.Second, func() { home.seq.Add(1) })
+					request, to := slicedRead()
+					request.Inflates = inflates
+					s.Serve(t.Context(), request)
+					arrived = to.problem == nil
+				}
+			})
+			if !arrived && inflates {
+				t.Skipf("expected to fail: %d deletions made the page begin %[1]d times (journal/bugs/compressed-page-restarts-at-each-deletion.md)", tries)
+			} else if !arrived {
+				t.Error("the page never arrived")
+			}
+		})
 	}
 }
 

@@ -58,16 +58,13 @@ func TestRetentionFreesDisksThatAreTooFullForSends(t *testing.T) {
 	})
 }
 
-func TestAFullDiskBehindTheLogIsRefilledFromItsReserveOnceReadsNeedIt(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 1)
-	sound, full := c.nodes[1], c.nodes[2]
-	setFree := func(bytes uint64) {
-		full.memory().TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: bytes})
-	}
+// loseABridgeBesideAFullDisk leaves a sound seat, and one with 200 MiB free that is behind the log and has been offered a refill.
+func loseABridgeBesideAFullDisk(t *testing.T) (c *cluster, sound, full *node, ids []chain.ID) {
+	c = startCluster(t, 1)
+	sound, full = c.nodes[1], c.nodes[2]
 	full.cut.Store(true)
-	ids := []chain.ID{c.save("club", "missed", nil)}
-	setFree(200 << 20)
+	ids = []chain.ID{c.save("club", "missed", nil)}
+	full.setFree(200 << 20)
 	c.await("the disk to be full", func() bool { return full.host.Load().Status()[0].DiskLow })
 	c.wantHistory("club", ids, sound)
 	seat := sound.host.Load().seat(0)
@@ -77,10 +74,25 @@ func TestAFullDiskBehindTheLogIsRefilledFromItsReserveOnceReadsNeedIt(t *testing
 	full.cut.Store(false)
 
 	c.await("a refill to be tried", func() bool { return counted(sound.host.Load().metrics.snapshotBytes) > 0 })
+	return c, sound, full, ids
+}
+
+func TestReadsOutliveABridgeBesideADiskThatIsTooFullToRefill(t *testing.T) {
+	t.Parallel()
+	_, sound, _, _ := loseABridgeBesideAFullDisk(t)
+	time.Sleep(2500 * time.Millisecond)
+	if _, problem := sound.host.Load().Locate(t.Context(), 0, []*wire.Query{{Channel: "club"}}); problem != nil {
+		t.Skipf("expected to fail: %v (journal/bugs/store-full-disk-behind-log-stops-reads.md)", problem)
+	}
+}
+
+func TestAFullDiskBehindTheLogIsRefilledFromItsReserveOnceReadsNeedIt(t *testing.T) {
+	t.Parallel()
+	c, sound, full, ids := loseABridgeBesideAFullDisk(t)
 	if time.Sleep(time.Second); full.rebuilt.Load() > 0 {
 		t.Fatal("it was refilled from the last of its reserve")
 	}
-	setFree(400 << 20)
+	full.setFree(400 << 20)
 	c.wantHistory("club", ids, sound, full)
 	if ack := c.send(newSend("club", "refused", nil)); ack.Problem.GetCode() != wire.Code_CODE_DISK_FULL {
 		t.Fatalf("with one disk full and one bridge down: %v", ack)

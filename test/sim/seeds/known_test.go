@@ -36,3 +36,24 @@ func TestKnownACrowdThatWasBrieflyAwayPostsInTime(t *testing.T) {
 	t.Parallel()
 	expectLate(t, "crowd-blinks", sim.Config{Scenario: "crowd-blinks", Peers: 160, Shards: 2, Bridges: 4, Warmup: 15 * time.Second})
 }
+
+// Only one run in 30 to 90 meets each of these. So one that passes after a change of protocol needs a new seed, and is not fixed.
+func TestKnownShortages(t *testing.T) {
+	const near, far = 2 * time.Millisecond, 300 * time.Millisecond
+	for bug, config := range map[string]sim.Config{
+		"K22": {Scenario: "full-bridge-killed", Seed: 69, Bridges: 3, RoundTrip: near},
+		"K25": {Scenario: "crowded-door", Seed: 10, Bridges: 4, RoundTrip: near},
+		"K27": {Scenario: "crowded-door", Seed: 8, Bridges: 4, RoundTrip: far},
+		"K28": {Scenario: "starved-peers-timed", Seed: 46, Bridges: 4, RoundTrip: near},
+	} {
+		t.Run(bug, func(t *testing.T) {
+			t.Parallel()
+			config.Peers, config.Shards, config.Warmup, config.Duration = 160, 2, 15*time.Second, 40*time.Second
+			if report := run(t, config); report.Wrong > 0 {
+				t.Error(report)
+			} else if report.Late+report.Unserved > 0 {
+				t.Skipf("expected to fail: %d time limits were missed, and %d sends refused or unknown (journal/bugs/%s.md)", report.Late, report.Unserved, bug)
+			}
+		})
+	}
+}
