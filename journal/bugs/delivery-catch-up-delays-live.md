@@ -14,4 +14,4 @@
 In `TestACatchUpOnAVerySlowLinkMakesNoLiveMessageLate`, at 128 kbit/s, a live message takes 3.2 s, where it took 18.
 
 **What is left.** The first two slices have 32 KiB each, since the link's rate is not yet known. Under about 110 kbit/s they take over 5 s. Smaller ones would cost every fast reader round trips, and were not tried.
-`TestACatchUpAt64KbitMakesNoLiveMessageLate` is expected to fail, with 7.4 s.
+`TestACatchUpAt64KbitMakesNoLiveMessageLate` is expected to fail, mostly with 7.4 s. In 2 of 20 runs a message took 11.5 s, and in another a catch-up that needs 25 s had not ended in a minute. Those were not traced.
