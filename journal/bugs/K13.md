@@ -1,6 +1,6 @@
 # Deleted text outlasted its 5 minutes in data that a bridge had set aside, or whose seat it had lost
 
-**State:** fixed
+**State:** partly fixed
 
 **Found** in the design.
 
@@ -29,6 +29,8 @@ So the bridge now follows the structure of every sound block and batch. It searc
 
 **Behind a backup.** A purge waited for the whole of a backup, though it only must not empty a log that has yet to be copied. It now goes on once the backup has its files, and so beside the check of every table.
 On the bridge's own file system those files are links. `TestAPurgeDoesNotWaitForABackupThatHasAllItsFiles` failed first. A copy to another disk still holds the purge up, since it needs the old tables.
+
+**Still open.** On a bridge that runs, text also outlasts its 5 minutes while the bridge refills or is too full to take entries, and in [a spare's damaged table](spare-keeps-deleted-text.md). Only the last has a test that is expected to fail.
 
 **The limits.** No fix can reach a disk that is not running. Nor can a bridge tell that text is deleted if damage has taken the ID, user or send key that lay with it:
 those bytes are the same as those of a message that was not deleted, and may be its only copy.

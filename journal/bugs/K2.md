@@ -1,6 +1,6 @@
 # FileStorage's lock did not reach across machines
 
-**State:** fixed
+**State:** partly fixed
 
 **Found** in the design. Its other half is [the lock of release 0.1.0](leads-K2-old-and-new-client-share-folder.md). It was reproduced only with a stand-in for the file system and the machine's names, not on a real NFS mount.
 
@@ -11,10 +11,13 @@ A lease was considered. It needs a clock, and a holder that is paused past it st
 
 **The second fix.** Two machines with one host name still took each other for their own earlier boot, and a lock without marks counted as dead. A lock now also has a mark of `/etc/machine-id`. On a shared file system, every lock holds unless it is of this boot, or has both this host name and this ID.
 
-**The third fix.** A clone with the same host name and ID leaves the same lock as this machine did before a restart, and nothing answers at either. A second reader, a model, saw that as a trade against availability.
-On a shared file system, every lock now holds unless it is of this boot, and the other two marks are gone.
+**Cost.** After a client crashes on such a file system, one on another machine waits until somebody removes that file. So does the same machine after a restart, if it has no ID or the lock is an earlier release's.
 
-**Cost.** On a network or FUSE file system, a storage that was not closed stays locked after a restart of its machine, or on another machine, until somebody removes the file that the error names. Local disks are not affected.
-A client from before the first fix still removes the locks that it does not recognise.
+**What is left.** A clone with the same host name and ID leaves the same lock as this machine did before a restart, and nothing answers at either. Holding both would lock every app on a FUSE or network file system out after a power cut. A client of an earlier release still removes the locks that it does not recognise.
 
-**Test.** `shared-folder.test.ts`. The clone's case had been expected to fail. A case with the same input demanded that a restarted machine take its lock back, and now demands that on a local disk.
+**Test.** `shared-folder.test.ts`, where the clone's case is expected to fail.
+
+**A second reader,** a model, found that what is left is a trade, and no impossibility. Holding both locks would mend clones, at a cost in availability.
+
+**That fix was built and undone** (79e6327b). On a real FUSE mount, a model-run tester showed that one ordinary reboot then locks an app out of its stored posts, until somebody removes a file.
+The bug needs two running clones with one host name, one machine ID and one folder.

@@ -5,6 +5,7 @@ import { once } from "node:events";
 import { constants, existsSync } from "node:fs";
 import { open, readdir, readFile, rm, statfs } from "node:fs/promises";
 import { connect, createServer } from "node:net";
+import { hostname } from "node:os";
 import { join } from "node:path";
 import { ShardlineError } from "../../errors.js";
 
@@ -19,20 +20,23 @@ const SHARED_FILE_SYSTEMS = [
   0x6969, 0x517b, 0xff534d42, 0xfe534d42, 0x65735546, 0xc36400, 0x1021997, 0x1161970, 0x7461636f, 0xbd00bd0,
 ];
 
-/** A mark of this machine's present boot, which its containers share. */
-async function bootMark(): Promise<string> {
-  const boot = await readFile("/proc/sys/kernel/random/boot_id", "utf8").catch(() => "");
-  return createHash("sha256").update(boot).digest("hex").slice(0, 8);
-}
+const textOf = (path: string) => readFile(path, "utf8").catch(() => "");
 
 /**
- * A socket answers only on its own machine, so nothing tells whether another machine's holder still runs.
- * Nor does anything tell this machine's earlier boot from a clone of it.
+ * Three marks of this machine. Its containers share the first, and the other two outlast a restart.
+ * Without an ID, nothing tells its earlier boot from another machine with its name.
  */
-async function refuseOtherMachines(dir: string, boot: string): Promise<void> {
+async function machineMarks(): Promise<string[]> {
+  const boot = await textOf("/proc/sys/kernel/random/boot_id");
+  const names = [boot, hostname(), (await textOf("/etc/machine-id")).trim() || boot];
+  return names.map((name) => createHash("sha256").update(name).digest("hex").slice(0, 8));
+}
+
+/** A socket answers only on its own machine, so nothing tells whether another machine's holder still runs. */
+async function refuseOtherMachines(dir: string, [boot, host, id]: string[]): Promise<void> {
   if (!SHARED_FILE_SYSTEMS.includes((await statfs(dir)).type)) return;
   for (const name of await readdir(dir)) {
-    if (!name.startsWith(PREFIX) || name.includes(`_${boot}.`)) continue;
+    if (!name.startsWith(PREFIX) || name.includes(`_${boot}.`) || name.includes(`.${host}_${id}_`)) continue;
     const path = join(dir, name);
     throw new ShardlineError("locked", `another machine may hold ${path}: remove that if its client has ended`);
   }
@@ -83,12 +87,12 @@ async function clearRivals(dir: string, own?: string): Promise<boolean> {
  * With one shared name, two could each replace a dead holder.
  */
 async function lockBySocket(dir: string): Promise<Unlock> {
-  const boot = await bootMark();
+  const marks = await machineMarks();
   const folder = await open(dir);
   // A socket's path may have only 107 bytes.
   const shortDir = `/proc/self/fd/${folder.fd}`;
   // Release 0.1.0 removes a lock that names no running process.
-  const own = `${PREFIX}${process.pid}_${boot}.${randomUUID()}`;
+  const own = `${PREFIX}${process.pid}_${marks[0]}.${marks[1]}_${marks[2]}_${randomUUID()}`;
   const path = join(shortDir, own);
   const server = createServer((probe) => probe.destroy()).unref();
   const unlock = async () => {
@@ -97,7 +101,7 @@ async function lockBySocket(dir: string): Promise<Unlock> {
   };
   try {
     await once(server.listen({ path, exclusive: true, writableAll: true }), "listening");
-    await refuseOtherMachines(dir, boot);
+    await refuseOtherMachines(dir, marks);
     // A rival that came before this socket listened has taken it for a dead holder's.
     if (!(await clearRivals(shortDir, own)) || !existsSync(path)) throw lockedError(dir);
     return unlock;
