@@ -1,6 +1,6 @@
 # Saved messages are lost, and their numbers used again, when every record of them goes back
 
-**State:** fixed where any bridge can tell. The rest is a limit.
+**State:** partly fixed. The last milliseconds are open, and the rest is a limit.
 
 It was known from [the work on rollbacks](../rollbacks.md), and model-run testers reproduced two of its five cases.
 
@@ -41,7 +41,7 @@ On four real bridges on one machine, three hosts were stopped as soon as the onl
 It costs one small frame for each such mark, and the ack waits for nothing. That is also why it only narrows the case. The mark can be lost on its way, wait behind a busy bridge's other work, or reach a bridge that dies within a tick.
 The hosts that are left then hold the same bytes as if the post had never been made. Holding the ack until the mark is stored was not built: with one outsider, its failure would either stop all saving, or need a timeout that opens the same hole.
 
-`TestEarlyMarksGoToTheOutsidersThatAnswerInTurn` covers the choice of the bridge and the pace.
+`TestEarlyMarksGoToTheOutsidersThatAnswerInTurn` covers the choice of the bridge and the pace. `TestKnownTwoSeatsThatGoBackBeforeTheirMarkHasSpreadLoseNothingSilently` is expected to fail.
 
 ## The senders
 

@@ -1,6 +1,6 @@
 # A bridge that missed a cold start came back, and its mark proved nothing
 
-**State:** fixed, but for a rollback that takes the clocks back too
+**State:** partly fixed
 
 A model-run tester rolled four of five hosts back while the fifth was cut off, and saved 60 posts. When the fifth returned, `network check` passed, though 20 saved posts were gone.
 

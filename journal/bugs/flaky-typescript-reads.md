@@ -1,6 +1,6 @@
 # The TypeScript test of reads through one fault failed beside other tests
 
-**State:** open
+**State:** partly fixed
 
 **Found** by a model-run reviewer: `reads.test.ts` failed 2 of 8 runs beside other tests, with up to 3.5 s against its 2.5.
 

@@ -1,6 +1,6 @@
 # An acknowledged post under a later grant was not saved again after a force
 
-**State:** fixed
+**State:** partly fixed
 
 **Found** by a model-run tester. During a cut, a user was revoked on the forced side and got a new grant. The far side acknowledged a post under it. That post never came back, and nothing was logged.
 

@@ -1,6 +1,6 @@
 # A follower that returned alone after a force kept back the last acknowledged posts
 
-**State:** fixed
+**State:** partly fixed
 
 **Found** by a model-run tester. A follower synced some posts, answered, and stopped before it heard of their commit. The leader acknowledged them and was lost. After the force the follower logged that it had handed in all, and those posts stayed on its disk. That showed in 3 of 4 tries with pauses, and in none of 7 with plain kills.
 

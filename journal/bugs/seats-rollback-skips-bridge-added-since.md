@@ -1,6 +1,6 @@
 # Hosts that went back to before a bridge was added ignored its mark
 
-**State:** fixed if the added bridge reaches a seat within 2 s. Otherwise the shard stops when it does.
+**State:** partly fixed
 
 A model-run tester took snapshots of three hosts, added a fourth bridge, saved 20 posts, and put the snapshots back. In 7 of 21 starts the shard used their numbers again.
 

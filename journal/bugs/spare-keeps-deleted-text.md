@@ -1,6 +1,6 @@
 # Deleted text stayed in a spare while its seat was refilled
 
-**State:** fixed
+**State:** partly fixed
 
 **Found** by a model-run tester who read the code. It was first listed as a limit, though it was only costly to mend.
 
