@@ -39,7 +39,7 @@ func (b *Bridge) answerBans(query *wire.BanQuery) *wire.BanAnswer {
 // signReceipt returns nil if the bridge may have lost a map that lists more bridges, and cannot have got it back.
 func (b *Bridge) signReceipt(m *netmap.Map, pending *wire.Ban) *wire.BanReceipt {
 	now := b.hub.LockBehind()
-	cutOff, blank := len(b.feeds.Stale(now)) > 0, !b.bans.recovery.Vouched(b.name)
+	cutOff, blank := len(b.feeds.Stale(now)) > 0, !b.bans.recovery.Vouched(b.name) && !b.caughtUp.Load()
 	b.hub.Unlock()
 	switch {
 	case cutOff && blank:

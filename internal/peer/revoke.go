@@ -175,7 +175,8 @@ func (r *revocation) neededFor(shard uint32) (names []string) {
 
 func (r *revocation) shortfall(shard uint32) error {
 	if r.restsOnOthers(shard) {
-		return fmt.Errorf("%d of %d bridges have saved it, and while shard %d is stalled or cut off, all but one must", len(r.saved), len(r.netmap.Bridges), shard)
+		return fmt.Errorf("%d of %d bridges have saved it, and while shard %d is stalled or cut off, all but one must, "+
+			"not counting any that has lost its data and not caught up", len(r.saved), len(r.netmap.Bridges), shard)
 	}
 	return fmt.Errorf("%d bridges have saved it, but not two of shard %d, which may still serve the user", len(r.saved), shard)
 }

@@ -158,3 +158,23 @@ func TestADroppedIssuerRevokesNobodyThroughAHolderThatForgotNewBridges(t *testin
 		t.Error("two of the three bridges of an old map have made a ban final")
 	}
 }
+
+func TestAnEmptiedHolderConfirmsARevocationOnceEveryHolderHasAnsweredIt(t *testing.T) {
+	t.Parallel()
+	testnet.OnVirtualTime(t, testnet.Config{Shards: 1, Bridges: 3, RoundTrip: 2 * time.Millisecond}, func(t *testing.T, n *testnet.Network) {
+		post(t, n.Peer(t), "room", 1, 1)
+		n = changeMap(t, n, func(m *netmap.Map) { m.Shards = slices.Clone(m.Shards); m.Shards[0].Seen = 1 })
+		n.Cables.Cut(func(string, string) bool { return true })
+		for i := range 2 {
+			n.Restart(t, i, func(config *bridge.Config) { config.Dir = t.TempDir() })
+		}
+		n.Cables.Heal()
+		time.Sleep(10 * time.Second)
+		if n.Bridges[0].Status("").Ready {
+			t.Fatal("the shard has not stalled")
+		}
+		endpoint := must(link.NewEndpoint(identity.Generate(), n.Cables.Dial(testnet.Peers)))(t)
+		token := must(access.Revoke(n.Issuer, "ada", nil, time.Now(), 0))(t)
+		must(peer.Revoke(t.Context(), endpoint, n.Map, token, func(int64) bool { return false }))(t)
+	})
+}
