@@ -87,3 +87,15 @@ func TestAStatusDoesNotLetAnOldListDropAnIssuer(t *testing.T) {
 	wantText(t, cluster.Run(t, "network", "set", "--issuer="+own.String(), "--dir", old), "dropped the issuer")
 	wantFailure(t, networkIn(t, old, "set", "--dial-range=127.0.0.0/8"), "198.51.100.0/24")
 }
+
+func TestAnOldListDoesNotBringBackARangeThatItsFolderHadLearnt(t *testing.T) {
+	t.Parallel()
+	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1})
+	c.AwaitHealthy()
+	c.Operate("network", "set", "--dial-range=127.0.0.0/8")
+	old, wider := copyOfFolder(t, c), "--dial-range=127.0.0.0/8,198.51.100.0/24"
+	c.Operate("network", "set", wider)
+	cluster.Run(t, "status", "--dir", old)
+	c.Operate("network", "set", "--dial-range=127.0.0.0/8")
+	wantFailure(t, networkIn(t, old, "set", wider), "this would list it again")
+}

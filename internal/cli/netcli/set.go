@@ -25,7 +25,7 @@ func setCommand() *cobra.Command {
 		if !given {
 			return errors.New("name a setting to change (see `shardline network set --help`)")
 		}
-		seen, current := network.KnownLists(), network.Map
+		seen, opened, current := network.KnownLists(), network.Map, network.Map
 		var accepted *netmap.Map
 		err := network.Change(cmd.Context(), func(draft *netmap.Map) (err error) {
 			current = network.Map
@@ -33,7 +33,7 @@ func setCommand() *cobra.Command {
 				draft.Issuers, err = parseEach("issuer", *issuers, identity.Parse)
 			}
 			if err = errors.Join(err, settings(draft)); err == nil && !*yes {
-				err = checkUnsurprising(seen, current, draft)
+				err = checkUnsurprising(seen, opened, current, draft)
 			}
 			if err == nil {
 				accepted = draft
@@ -79,7 +79,9 @@ func sameItems[T comparable](a, b []T) bool {
 }
 
 // checkUnsurprising refuses what the operator may not have meant. They wrote the command by the lists that they had seen.
-func checkUnsurprising(seen operate.Lists, current, draft *netmap.Map) error {
+func checkUnsurprising(seen operate.Lists, opened, current, draft *netmap.Map) error {
+	// Only the folder's map remembers a range that others have listed and dropped again.
+	seen.DialRanges = slices.Concat(seen.DialRanges, without(opened.DialRanges, slices.Concat(seen.DialRanges, current.DialRanges)))
 	var surprises []error
 	if draft.Limits.KeepsLess(current.Limits) {
 		surprises = append(surprises, fmt.Errorf("retention is %s, and this would delete every message older than %s from all bridges, for good",
