@@ -85,7 +85,7 @@ func (f *certificateFiles) read() (*certificate, error) {
 	}
 	chain, err := x509.ParseCertificates(slices.Concat(pair.Certificate...))
 	if err != nil {
-		return nil, fmt.Errorf("--web-cert: %w", err)
+		return nil, fmt.Errorf("%w: an issuer is damaged: %w", errNoPair, err)
 	}
 	text = strings.TrimSpace(text)
 	lastLine := text[strings.LastIndexByte(text, '\n')+1:]

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -72,5 +73,22 @@ func TestCertificatesAreReloadedAsPeopleReplaceThem(t *testing.T) {
 		if taken := files.served.Load() != before; taken != c.taken || !taken && err == nil {
 			t.Errorf("%s: taken is %v, and the error %v", c.name, taken, err)
 		}
+	}
+}
+
+func TestADamagedIssuerDoesNotStopTheStart(t *testing.T) {
+	leaf, key := issue(t, -1, 90)
+	issuer, _ := issue(t, -900, 900)
+	file := filepath.Join(t.TempDir(), "both.pem")
+	damaged := strings.Join(slices.Delete(strings.SplitAfter(issuer, "\n"), 2, 3), "")
+	if err := os.WriteFile(file, []byte(key+leaf+damaged), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	files, err := openCertificate(file, file)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := files.current(); err == nil {
+		t.Error("the damaged chain is served")
 	}
 }
