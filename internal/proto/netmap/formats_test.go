@@ -62,6 +62,19 @@ func TestTheOptionalPartsOfFormat3Open(t *testing.T) {
 	}
 }
 
+func TestASuccessorAndEarlierMovesByHandOpen(t *testing.T) {
+	writeFixture(t, "format-3-successor.map", []byte(change(firstMap(t, false), 20, func(m *netmap.Map) {
+		m.Shards[0].Left[2] = m.Bridges[4].Name
+		m.Shards[0].Reseat(m, 2, m.Shards[0].Seats[2])
+		m.SetSuccessor(m.Bridges[3].Key, m.Bridges[1].Key)
+	}).Signed))
+	m := must(netmap.ParseSelfSigned(string(must(os.ReadFile("testdata/format-3-successor.map")))))
+	old := m.Bridges[3].Key
+	if !m.IsLeaving(old) || m.Successors[old] != m.Bridges[1].Key || m.Shards[0].Left[2] != "" || !m.Relieved()["b4"] {
+		t.Errorf("it gives %+v", m)
+	}
+}
+
 func TestASeatThatWasTakenByHandIsNotHeldAgainstANamesake(t *testing.T) {
 	added := change(firstMap(t, false), 10, func(m *netmap.Map) {
 		m.Bridges = append(m.Bridges, netmap.Bridge{Name: "host", Key: identity.Key{0xf1}, Address: "h:91"})
