@@ -1,6 +1,6 @@
 # A revocation failed beside two emptied holders, though every bridge had saved it
 
-**State:** partly fixed
+**State:** fixed, apart from a limit
 
 **Found** by a model-run tester of [the fix for forgetful holders](bans-dropped-issuer-lasts-through-forgetful-holder.md). Two of three hosts had lost their data and notes. All three ran, and each `shardline revoke` failed. Release 0.8.3 succeeded.
 

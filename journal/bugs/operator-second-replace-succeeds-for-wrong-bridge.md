@@ -7,7 +7,7 @@
 **Cause.** The command took any bridge without seats for its own interrupted run.
 
 **Fix.** The fact `leaving/KEY` names the successor. Once all of a bridge's seats have been given away, `checkSuccessor` refuses any other, and names the right one. It is checked again in the command's turn, so the loser of a race retires nothing either.
-A bridge that still has a seat, as after its successor died, may be given another successor. `network remove` always finishes the job.
+If the successor dies, replace it first, and then repeat the first command with its heir. A model-run tester found that refused at first; `TestAReplaceIsFinishedWithTheHeirOfItsRetiredSuccessor` failed before the mend. Only the weaker check below applies then.
 
 **What failed.** At first only a command that the folder had not seen counted. A second model-run tester got the same from one folder, after Ctrl-C, and retired a bridge by replacing it with itself.
 The next fix asked whether the successor had any of the seats, which passed every bridge with seats of its own.

@@ -53,14 +53,9 @@ func (n *Network) ReplaceBridge(ctx context.Context, old, successor string, say 
 	return err
 }
 
-// checkSuccessor fails if the map says that all of a bridge's seats have been given to another successor.
+// checkSuccessor fails if the map says that all of a bridge's seats have been given to another successor, which it still lists.
 func checkSuccessor(m *netmap.Map, old netmap.Bridge, successor string) error {
-	key, named := m.Successors[old.Key]
-	switch first := m.WithKey(key); {
-	case !named || len(m.ShardsOf(old.Name)) > 0:
-	case first == nil:
-		return fmt.Errorf("nothing was changed: the seats of %q went to a bridge that has since been retired: finish with `network remove %[1]s`", old.Name)
-	case first.Name != successor:
+	if first := m.WithKey(m.Successors[old.Key]); first != nil && first.Name != successor && len(m.ShardsOf(old.Name)) == 0 {
 		return fmt.Errorf("nothing was changed: %q is already being replaced by %q: finish that, or run `network remove %[1]s`", old.Name, first.Name)
 	}
 	return nil

@@ -35,3 +35,9 @@ func TestABridgeThatHasKeptASeatMayGetAnotherSuccessor(t *testing.T) {
 	}
 	check(t, Replace("b2", "b4")(cloneOf(m)))
 }
+
+func TestAReplaceIsFinishedWithTheHeirOfItsRetiredSuccessor(t *testing.T) {
+	h := newHistory(t, 2)
+	inherited := h.after(h.after(h.first, moveAll("b2", "b3")), Replace("b3", "b4"))
+	check(t, Replace("b2", "b4")(cloneOf(inherited)))
+}
