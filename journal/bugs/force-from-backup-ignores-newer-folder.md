@@ -17,5 +17,6 @@ A folder now counts by its own epoch, and not by that of each post, so it also s
 **Cost.** The posts get new IDs and times. One whose deletion no bridge and no folder knows any more comes back, as it would from a later backup.
 Each start of a named bridge reads its folders again until they are deleted. A named seat that also has an old copy keeps that in one more folder.
 
-**Still open.** By reading, each folder is handed in by itself, so a post is missed if one folder has only its logged send and another only its send key.
+**Still open.** Each folder is handed in by itself, so a post is missed if one folder has only its logged send and another only its send key.
+`TestAPostIsHandedInWhoseSendAndKeyLieInTwoFolders` is expected to fail: one folder hands in 3 of 3 posts, and the same tables in two folders none. All 3 come if the channel's head lies with the log. No fix has been tried.
 Of 28 random runs after the fix, one lost a post that a sound part of a folder had. It lay at the edge of damage in a write-ahead log, so it probably had [no send key left](operator-cut-table-loses-posts-that-log-has.md).

@@ -8,7 +8,14 @@
 
 **Fix.** The holders must also have the posts in the part of that log which the bridge's witness or marks show to have been committed.
 
-**Still open.** A follower that stopped before it heard of a commit has no such proof. Its entry looks like that of a deposed leader, which the holders rightly lack.
-Keeping every such copy was passed over: a leader that dies under load would then keep its data for good, and healing could not use that bridge for the shard again.
+**Second fix.** A follower that stopped before it heard of a commit has no such proof. If one of the bridge's marks contradicts what the seat had applied, there has been a rollback, so the holders must then have the posts of its whole log. No death alone leads to such a mark.
 
-**Test.** `TestHoldersMustHaveWhatAFormerSeatHasCommittedAndNotApplied`.
+**Still open.** No mark contradicts the copy if the holders went back to exactly what it had applied, or if the bridge has heard only of terms that began later. The copy is then deleted.
+
+**What failed.** Two wider rules were built, and taken out again.
+
+- The holders had to have every entry that no mark shows to have been replaced. That kept a copy beside a mark from two elections later, and beside none, so an ordinary dead leader would block healing. It also missed a rollback to just before the entry, since the next term then begins in its place.
+- The holders had to have every entry that the seat had got from its present term's leader. In a cluster within one process, that kept the follower's copy and let a dead leader's go. But the test needed no rollback for that. A leader syncs beside its followers, so a power cut of both leaves the same disks, with a post that nobody acknowledged. That bridge would get no seat in the shard until its operator moved its whole data folder away.
+
+**Tests.** `TestHoldersMustHaveWhatAFormerSeatHasCommittedAndNotApplied`, and `TestHoldersThatHaveGoneBackMustHaveAllOfAFormerSeatsLog`, which failed first. `TestAFormerLeadersDataGoesAlthoughItsLastPostReachedNobody` guards healing.
+`TestAFormerFollowersDataStaysIfTheHoldersLackAPostInItsLog` is expected to fail.

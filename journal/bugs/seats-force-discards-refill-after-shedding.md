@@ -21,4 +21,8 @@ A survivor that holds nothing now [hands its folders in](force-from-backup-ignor
 `TestASeatWithNothingButAnUnfinishedRefillHandsThatIn` and `TestAForceNamesTheBridgesWhoseDamagedDataMayHaveMore` show the two halves. They replace a test that expected the epoch itself to begin with those posts.
 That was passed over: a refill's channels end at different times, the epoch would end at the latest, and a returning holder hands in only what is later than that end.
 
-**Open.** By reading, a seat that is not the survivor lends its staged records up to the survivor's end, and discards any later ones.
+**Third fix.** A seat that was not the survivor discarded its staged records, even if the force had named it to hand its posts in. It now sets them aside as it does a whole copy, and its hand-in waits for that. The operator has one more folder to delete.
+The case "a force in mid-refill" of `TestStrandedPostsOutlastTheCopyThatHadThem` lost both its posts before.
+
+**Open.** A force names no seat that answers it and has no `damaged-N` folder, since a status does not tell of staged records. Such a seat lends them up to the survivor's end, and discards any later ones.
+`TestASeatThatTheForceHasNotNamedKeepsItsUnfinishedRefill` is expected to fail. No fix for that has been tried.

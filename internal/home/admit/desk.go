@@ -66,6 +66,13 @@ type Log interface {
 	SetBudget(bytes int)
 }
 
+// Ledger is what a Desk reads of the applied state.
+type Ledger interface {
+	apply.Ledger
+	// PostponedTo returns the stamp to which a force moved the message that its survivor had logged at a stamp, or 0.
+	PostponedTo(logged chain.Stamp, by *savepb.End) (chain.Stamp, error)
+}
+
 // Desk takes attempts to a log and gives each exactly one answer. An attempt that reached the log is
 // answered by its entry's outcome, or as unknown; any other problem means it never did. Before that,
 // an attempt with a route may get an ack that says only that it is held.
@@ -74,7 +81,7 @@ type Log interface {
 // ack has a window that keeps the rest with the senders.
 type Desk struct {
 	log    Log
-	ledger apply.Ledger
+	ledger Ledger
 	names  [netmap.Seats]string
 	mapped netmap.Shard
 
@@ -111,7 +118,7 @@ type Desk struct {
 }
 
 // NewDesk returns a Desk, which needs SetMap before its first request.
-func NewDesk(log Log, ledger apply.Ledger, audience Audience) *Desk {
+func NewDesk(log Log, ledger Ledger, audience Audience) *Desk {
 	return &Desk{
 		log: log, ledger: ledger, users: newAccounts[user](), channels: newAccounts[channel](),
 		rates:   rates{audience: audience, posters: newAccounts[time.Duration](), askers: newAccounts[fading](), turns: newAccounts[turn]()},
@@ -202,7 +209,10 @@ func (d *Desk) TurnAway(why *wire.Problem) {
 }
 
 func (d *Desk) fillEntry() (more bool, err error) {
-	judge := apply.Judge{Find: d.ledger.Find, Tombstones: d.ledger.Tombstones, Now: d.log.Now(), Cutoff: chain.Stamp(d.log.Progress().Cutoff), Epoch: d.epoch}
+	judge := apply.Judge{
+		Find: d.ledger.Find, Tombstones: d.ledger.Tombstones, PostponedTo: d.ledger.PostponedTo,
+		Now: d.log.Now(), Cutoff: chain.Stamp(d.log.Progress().Cutoff), Epoch: d.epoch,
+	}
 	var batch []*flight
 	defer func() { d.propose(batch) }()
 	for size := 0; size < replica.MaxBatchBytes; {

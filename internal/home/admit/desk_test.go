@@ -52,18 +52,20 @@ func (r *rig) Propose(sends []*wire.Content) (uint64, error) {
 	return uint64(len(r.entries)), nil
 }
 
-func (r *rig) Leads() bool                                    { return !r.follows }
-func (r *rig) Now() chain.Stamp                               { return 0 }
-func (r *rig) Trusted() chain.Stamp                           { return chain.StampAt(time.Unix(0, 0).Add(r.clock + r.paused)) }
-func (r *rig) Progress() *savepb.Progress                     { return &savepb.Progress{} }
-func (r *rig) Committed() uint64                              { return 0 }
-func (r *rig) Holders(uint64) []int                           { return nil }
-func (r *rig) WantTime(int64)                                 {}
-func (r *rig) Trailing() bool                                 { return r.trailing }
-func (r *rig) Full(bool) bool                                 { return false }
-func (r *rig) Budget() int                                    { return r.lastBudget }
-func (r *rig) SetBudget(bytes int)                            { r.lastBudget = bytes }
-func (r *rig) Head(string) (apply.Mark, error)                { return apply.Mark{}, nil }
+func (r *rig) Leads() bool                                             { return !r.follows }
+func (r *rig) Now() chain.Stamp                                        { return 0 }
+func (r *rig) Trusted() chain.Stamp                                    { return chain.StampAt(time.Unix(0, 0).Add(r.clock + r.paused)) }
+func (r *rig) Progress() *savepb.Progress                              { return &savepb.Progress{} }
+func (r *rig) Committed() uint64                                       { return 0 }
+func (r *rig) Holders(uint64) []int                                    { return nil }
+func (r *rig) WantTime(int64)                                          {}
+func (r *rig) Trailing() bool                                          { return r.trailing }
+func (r *rig) Full(bool) bool                                          { return false }
+func (r *rig) Budget() int                                             { return r.lastBudget }
+func (r *rig) SetBudget(bytes int)                                     { r.lastBudget = bytes }
+func (r *rig) Head(string) (apply.Mark, error)                         { return apply.Mark{}, nil }
+func (*rig) PostponedTo(chain.Stamp, *savepb.End) (chain.Stamp, error) { return 0, nil }
+
 func (*rig) Tombstones(apply.Name) ([]apply.Tombstone, error) { return nil, nil }
 
 func (r *rig) Find(apply.Name) (chain.Record, error) { return nil, nil }

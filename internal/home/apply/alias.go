@@ -44,12 +44,28 @@ func (j Judge) FollowAliases(deletion *wire.Content, ends []*savepb.End) error {
 			return nil
 		}
 		next, err := j.aliasOf(deletion, named, j.renamed(named, ends))
+		if next.IsZero() && err == nil {
+			next, err = j.postponedID(named, ends)
+		}
 		if next.IsZero() || err != nil {
 			return err
 		}
 		deletion.Payload = next[:]
 	}
 	return nil
+}
+
+// postponedID returns the ID that a force gave a message which it saved later than it was logged, or zero.
+func (j Judge) postponedID(id chain.ID, ends []*savepb.End) (chain.ID, error) {
+	end, next := j.forceOver(id, ends)
+	if end == nil || uint64(id.Stamp()) <= end.Stamp {
+		return chain.ID{}, nil
+	}
+	stamp, err := j.PostponedTo(id.Stamp(), end)
+	if stamp == 0 || err != nil {
+		return chain.ID{}, err
+	}
+	return chain.NewID(stamp, id.Shard(), next, id.Seq()), nil
 }
 
 // aliasOf returns the latest that a deletion's user may follow from any of some IDs, or zero.

@@ -37,8 +37,9 @@ func (o Outcome) Decided() bool { return o.Problem != nil || !o.ID.IsZero() }
 // consults them before the log, to turn away what cannot pass.
 type Judge struct {
 	Find func(Name) (chain.Record, error)
-	// Tombstones is not needed to apply an entry.
+	// Tombstones and PostponedTo are not needed to apply an entry.
 	Tombstones  func(Name) ([]Tombstone, error)
+	PostponedTo func(logged chain.Stamp, by *savepb.End) (chain.Stamp, error)
 	Now, Cutoff chain.Stamp
 	Epoch       uint32
 }
@@ -97,14 +98,22 @@ func (j Judge) Retarget(send *wire.Content, ends []*savepb.End) (chain.Record, e
 // renamed returns the ID that a force can have given a message, or else its own. Any other message in that place is a
 // later one, which has the same stamp only because the clocks went back.
 func (j Judge) renamed(id chain.ID, ends []*savepb.End) chain.ID {
-	next := j.Epoch
+	if end, next := j.forceOver(id, ends); end != nil {
+		return inEpoch(id, next)
+	}
+	return id
+}
+
+// forceOver returns the end of an ID's epoch and the epoch that followed, or nil if that force saved nothing so late.
+func (j Judge) forceOver(id chain.ID, ends []*savepb.End) (_ *savepb.End, next uint32) {
+	next = j.Epoch
 	for _, end := range slices.Backward(ends) {
 		if end.Epoch == id.Epoch() && uint64(id.Stamp()) <= end.Founded {
-			return inEpoch(id, next)
+			return end, next
 		}
 		next = end.Epoch
 	}
-	return id
+	return nil, 0
 }
 
 // Obstacle decides an attempt that cannot be saved now. With inLine, the send that it is behind

@@ -142,15 +142,27 @@ func (h *Host) termsWith(others []*savepb.ShardMark, shard, rivalled uint32) []m
 // strandedCopy returns the store's copy from before an epoch, or zero. It fails while that cannot be read.
 func (h *Host) strandedCopy(s *store.Store, shard, before uint32) (replica.Copy, error) {
 	held, err := s.Copy(shard)
-	if err != nil || held.Index == 0 || held.Epoch >= before {
+	if err != nil || held.Epoch >= before || holdsNoPost(s, shard) {
 		return replica.Copy{}, err
 	} else if h.seat(shard) != nil {
 		return held, errSeatHasCopy
+	} else if held.Index == 0 {
+		return replica.Copy{}, nil
 	}
 	if epoch, _, err := s.Holds(shard); err != nil || epoch != held.Epoch {
 		return held, cmp.Or(err, errors.New("the copy is still in its spare"))
 	}
 	return held, nil
+}
+
+// holdsNoPost reports whether the store surely has neither a copy of a shard, nor the records of an unfinished refill.
+func holdsNoPost(s *store.Store, shard uint32) bool {
+	held, err := s.Copy(shard)
+	if err != nil || held.Index > 0 {
+		return false
+	}
+	staged, err := s.HasRecords(shard)
+	return err == nil && !staged
 }
 
 // savePage returns once the leader has saved some posts.
@@ -216,7 +228,7 @@ func (s *seat) keepStranded(w *replica.Write) bool {
 		return true
 	}
 	for pause := time.Duration(0); rest(s.ctx, pause); pause = time.Second {
-		if held, err := s.store.Copy(s.shard); err == nil && held.Index == 0 {
+		if holdsNoPost(s.store, s.shard) {
 			return true
 		}
 		aside, err := s.store.SetShardAside(m, s.shard)

@@ -203,6 +203,10 @@ func TestStrandedPostsOutlastTheCopyThatHadThem(t *testing.T) {
 		"damage":              func(_ *cluster, n *node) { n.wreck() },
 		"a seat that moves":   func(c *cluster, n *node) { seat(c, n, 0) },
 		"a seat from a force": func(c *cluster, n *node) { seat(c, n, 1) },
+		"a force in mid-refill": func(c *cluster, n *node) {
+			c.unfinishRefill(n)
+			seat(c, n, 1)
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

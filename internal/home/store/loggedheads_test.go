@@ -25,3 +25,23 @@ func TestHoldersMustHaveWhatAFormerSeatHasCommittedAndNotApplied(t *testing.T) {
 		t.Errorf("a holder with all that was committed lacks %q", lacks)
 	}
 }
+
+func TestHoldersThatHaveGoneBackMustHaveAllOfAFormerSeatsLog(t *testing.T) {
+	t.Parallel()
+	former, holder := open(t, vfs.NewMem(), "/data"), open(t, vfs.NewMem(), "/data")
+	former.save("club", "a", nil)
+	holder.save("club", "a", nil)
+	ok(former.Write([]*replica.Write{{Entries: []*raftpb.Entry{former.entry(1, 2, "club", "b", nil)}}}))
+	for mark, want := range map[marks.Mark]string{
+		// Only this one contradicts what the seat has applied.
+		{Term: 2, Index: 9, TermStart: 1}:           "club",
+		{Term: 2, Index: 9, TermStart: 2}:           "",
+		{Term: 3, Index: 9, TermStart: 5}:           "",
+		{Epoch: 1, Term: 2, Index: 9, TermStart: 1}: "",
+		{}: "",
+	} {
+		if lacks := must(holder.Lacks(must(former.store.LoggedHeads(former.number, []marks.Mark{mark})), 0)); lacks != want {
+			t.Errorf("beside the mark %+v, the holder lacks %q", mark.Encode(), lacks)
+		}
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/shardline/shardline/internal/home/apply"
+	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
 )
 
@@ -28,6 +29,18 @@ func (all postponements) loggedAt(stamp chain.Stamp) chain.Stamp {
 		return all[i].Logged + stamp - all[i].After
 	}
 	return stamp
+}
+
+// PostponedTo implements admit.Ledger.
+func (s *Shard) PostponedTo(logged chain.Stamp, by *savepb.End) (chain.Stamp, error) {
+	all, err := s.readPostponements(s.store.db)
+	for _, p := range all {
+		ofThatForce := by.Stamp < uint64(p.Through) && uint64(p.Through) <= by.Founded
+		if ofThatForce && p.Logged < logged && logged-p.Logged <= p.Through-p.After {
+			return p.After + logged - p.Logged, nil
+		}
+	}
+	return 0, err
 }
 
 // postponedIn compares what a force has saved with the stamps that its entries had in the log.

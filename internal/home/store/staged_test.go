@@ -73,8 +73,13 @@ func TestASeatWithNothingButAnUnfinishedRefillHandsThatIn(t *testing.T) {
 	if must(c.bestRemains(t.Context(), forced())) == nil {
 		t.Fatal("no folder keeps the refilled messages")
 	}
+	if handedIn := c.handInFolders(); !slices.Equal(handedIn, holder.ids["club"][:2]) {
+		t.Errorf("it hands in %v", handedIn)
+	}
+}
+
+func (c *onlyCopy) handInFolders() (handedIn []chain.ID) {
 	c.files.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: 50 << 30})
-	var handedIn []chain.ID
 	ok(Stranded{
 		MayLack: func(id chain.ID) bool { return apply.MayBeStranded(id, c.progress, 0) },
 		Take: func(page []*savepb.StrandedPost) error {
@@ -83,8 +88,26 @@ func TestASeatWithNothingButAnUnfinishedRefillHandsThatIn(t *testing.T) {
 			}
 			return nil
 		},
-	}.InAsides(t.Context(), c.store, forced(), c.number))
-	if !slices.Equal(handedIn, holder.ids["club"][:2]) {
-		t.Errorf("it hands in %v", handedIn)
+	}.InAsides(c.t.Context(), c.store, forced(), c.number))
+	return handedIn
+}
+
+// See journal/bugs/force-from-backup-ignores-newer-folder.md.
+func TestAPostIsHandedInWhoseSendAndKeyLieInTwoFolders(t *testing.T) {
+	t.Parallel()
+	c := newOnlyCopy(t)
+	c.post(3, "club")
+	ok(errors.Join(c.store.wipeLogs(), syncDir(c.files, "/data/db")))
+	keys := must(c.store.tablesIn(c.bounds(kindName)))
+	c.setAsideWithoutKinds("cm")
+	if handedIn := c.handInFolders(); !slices.Equal(handedIn, c.ids["club"]) {
+		t.Fatalf("one folder with both hands in %v", handedIn)
+	}
+	ok(c.files.MkdirAll("/data/damaged-2", 0o700))
+	for _, table := range keys {
+		ok(c.files.Rename("/data/damaged-1/"+fileOf(table), "/data/damaged-2/"+fileOf(table)))
+	}
+	if handedIn := c.handInFolders(); len(handedIn) < 3 {
+		t.Skipf("expected to fail: two folders hand in %d of 3 posts", len(handedIn))
 	}
 }

@@ -14,6 +14,7 @@ func (s *Store) ViewOf(number uint32) (*View, error) { return s.shard(number).Vi
 
 // LoggedHeads returns the heads that a former seat's copy would have after the rest of its log, as far as some marks
 // show that to have been committed. A bridge can stop between a commit and its applying.
+// A mark that contradicts the copy proves a rollback, which may have lost any entry, so then the whole log counts.
 func (s *Store) LoggedHeads(number uint32, commits []marks.Mark) (heads []*savepb.Mark, _ error) {
 	shard := s.shard(number)
 	shard.changing.Lock()
@@ -22,7 +23,7 @@ func (s *Store) LoggedHeads(number uint32, commits []marks.Mark) (heads []*savep
 	through := uint64(0)
 	for _, entry := range rest {
 		if slices.ContainsFunc(commits, func(m marks.Mark) bool {
-			return m.Epoch == applied.Epoch && m.Term == entry.Term && m.Index >= entry.Index
+			return m.Epoch == applied.Epoch && m.Term == entry.Term && m.Index >= entry.Index || m.Contradicts(applied)
 		}) {
 			through = entry.Index
 		}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/shardline/shardline/internal/home/admit"
 	"github.com/shardline/shardline/internal/home/apply"
+	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -108,3 +109,6 @@ func (p *Process) Redelete() {
 		}
 	})
 }
+
+// PostponedTo knows of none, since a simulated disk keeps no postponements.
+func (*Disk) PostponedTo(chain.Stamp, *savepb.End) (chain.Stamp, error) { return 0, nil }

@@ -120,7 +120,9 @@ func (g *group) fail(freeze bool) {
 	w.at(electAt, func() { g.leader, g.term = next, g.term+1 })
 }
 
-func (g *group) Head(channel string) (apply.Mark, error)        { return g.heads[channel], nil }
+func (g *group) Head(channel string) (apply.Mark, error)                 { return g.heads[channel], nil }
+func (*group) PostponedTo(chain.Stamp, *savepb.End) (chain.Stamp, error) { return 0, nil }
+
 func (*group) Tombstones(apply.Name) ([]apply.Tombstone, error) { return nil, nil }
 
 func (g *group) Find(name apply.Name) (chain.Record, error) { return g.records[name], nil }

@@ -49,19 +49,21 @@ type quickHome struct {
 	index   uint64
 }
 
-func (*quickHome) Status() replica.Status                           { return replica.Status{Term: 1, Settled: true, Open: true} }
-func (*quickHome) Leads() bool                                      { return true }
-func (*quickHome) Now() chain.Stamp                                 { return 0 }
-func (*quickHome) Trusted() chain.Stamp                             { return 0 }
-func (*quickHome) Progress() *savepb.Progress                       { return &savepb.Progress{} }
-func (*quickHome) Committed() uint64                                { return 0 }
-func (*quickHome) Holders(uint64) []int                             { return nil }
-func (*quickHome) WantTime(int64)                                   {}
-func (*quickHome) Trailing() bool                                   { return false }
-func (*quickHome) Full(bool) bool                                   { return false }
-func (*quickHome) Budget() int                                      { return 0 }
-func (*quickHome) SetBudget(int)                                    {}
-func (*quickHome) Head(string) (apply.Mark, error)                  { return apply.Mark{}, nil }
+func (*quickHome) Status() replica.Status                                    { return replica.Status{Term: 1, Settled: true, Open: true} }
+func (*quickHome) Leads() bool                                               { return true }
+func (*quickHome) Now() chain.Stamp                                          { return 0 }
+func (*quickHome) Trusted() chain.Stamp                                      { return 0 }
+func (*quickHome) Progress() *savepb.Progress                                { return &savepb.Progress{} }
+func (*quickHome) Committed() uint64                                         { return 0 }
+func (*quickHome) Holders(uint64) []int                                      { return nil }
+func (*quickHome) WantTime(int64)                                            {}
+func (*quickHome) Trailing() bool                                            { return false }
+func (*quickHome) Full(bool) bool                                            { return false }
+func (*quickHome) Budget() int                                               { return 0 }
+func (*quickHome) SetBudget(int)                                             {}
+func (*quickHome) Head(string) (apply.Mark, error)                           { return apply.Mark{}, nil }
+func (*quickHome) PostponedTo(chain.Stamp, *savepb.End) (chain.Stamp, error) { return 0, nil }
+
 func (*quickHome) Tombstones(apply.Name) ([]apply.Tombstone, error) { return nil, nil }
 func (*quickHome) Find(apply.Name) (chain.Record, error)            { return nil, nil }
 
