@@ -25,6 +25,9 @@ func (s Survey) unheardBy(draft, before *netmap.Map, number uint32) (unheard net
 	// Those that an earlier force has missed may not have handed everything in yet, even if this one seats them.
 	for _, b := range draft.Bridges {
 		held, _ := s.copyAt(b.Name, number)
+		if held.Epoch == was.Epoch && !was.Contested && slices.Contains(s.LaterCopies(number, forced.Survivor), b.Name) {
+			continue // It would hand in the very copy that the operator gives up.
+		}
 		keepsCopy := held.Index > 0 && !draft.HasSeat(b.Name, number)
 		if was.Unheard.Has(b.Key) && (s.Of(b.Name).Status == nil || keepsCopy || s.owes(before, b, number)) {
 			unheard = unheard.With(b.Key, was.Unheard.Since).Spanning(was.Unheard.From, was.Unheard.Until)

@@ -84,3 +84,21 @@ func TestSendersRepeatNothingFromBeforeARestore(t *testing.T) {
 		}
 	}
 }
+
+// See journal/bugs/rollback-undone-by-named-bridge.md.
+func TestARollbackGivesUpTheLaterCopyOfABridgeThatAnEarlierForceNamed(t *testing.T) {
+	named := netmap.Bridge{Name: "named", Key: identity.Key{1}}
+	before := &netmap.Map{Bridges: []netmap.Bridge{named}, Shards: []netmap.Shard{{Epoch: 2, Unheard: netmap.Unheard{}.With(named.Key, 5)}}}
+	holding := func(held replica.Copy) *bridge.Status {
+		return &bridge.Status{Copies: map[uint32]replica.Copy{0: held}, HandedIn: map[uint32]uint32{0: 0}}
+	}
+	for _, seats := range [][3]string{{"survivor", named.Name}, {"survivor"}} {
+		draft := &netmap.Map{Bridges: before.Bridges, Shards: []netmap.Shard{{Epoch: 3, Seats: seats, Survivor: "survivor"}}}
+		for held, handsIn := range map[replica.Copy]bool{{Epoch: 2, Index: 9}: false, {Epoch: 2, Index: 5}: true, {Epoch: 1, Index: 9}: true} {
+			survey := Survey{{Name: named.Name, Status: holding(held)}, {Name: "survivor", Status: holding(replica.Copy{Epoch: 2, Index: 5})}}
+			if got := survey.unheardBy(draft, before, 0); got.Has(named.Key) != handsIn {
+				t.Errorf("with the seats %q and the copy %+v, the force names %+v", seats, held, got)
+			}
+		}
+	}
+}
