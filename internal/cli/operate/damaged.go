@@ -10,7 +10,7 @@ import (
 // It names none if the operator passes over a better copy, since that is how a shard is set back on purpose.
 func (s Survey) DamagedSources(before *netmap.Map, number uint32, forced netmap.Shard) (names []string) {
 	lost, holders := s.lossFrom(number, forced.Survivor), s.Holders(before, number)
-	if before.Shards[number].Contested || len(s.LaterCopies(number, forced.Survivor))+len(s.OtherHistories(number, forced.Survivor)) > 0 {
+	if before.Shards[number].Contested || s.setsBack(number, forced.Survivor) {
 		return nil
 	}
 	for _, report := range s {
@@ -25,6 +25,15 @@ func (s Survey) DamagedSources(before *netmap.Map, number uint32, forced netmap.
 		}
 	}
 	return names
+}
+
+// setsBack reports whether a force passes over a better copy. One from an earlier epoch is no better than a recovery.
+func (s Survey) setsBack(number uint32, survivor string) bool {
+	own, _ := s.copyAt(survivor, number)
+	return slices.ContainsFunc(slices.Concat(s.LaterCopies(number, survivor), s.OtherHistories(number, survivor)), func(name string) bool {
+		theirs, _ := s.copyAt(name, number)
+		return own.Index > 0 || theirs.Epoch == s.latestEpoch(number)
+	})
 }
 
 // addDamagedSources has them hand their posts in to a draft's forced shard. Senders repeat no more for that.

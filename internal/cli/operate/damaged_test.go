@@ -43,3 +43,18 @@ func TestAForceNamesTheBridgesWhoseDamagedDataMayHaveMore(t *testing.T) {
 		}
 	}
 }
+
+// See journal/bugs/stale-copy-stops-hand-in-of-folders.md.
+func TestAFormerHoldersOldCopyDoesNotMakeARecoveryARollback(t *testing.T) {
+	current := replica.Copy{Epoch: 1, Term: 2, Index: 9}
+	before := &netmap.Map{Shards: []netmap.Shard{{Epoch: 1, Seats: [3]string{"survivor"}}}}
+	for held, want := range map[replica.Copy][]string{{Term: 1, Index: 4}: {"survivor"}, current: nil} {
+		survey := Survey{
+			{Name: "survivor", Status: &bridge.Status{Damaged: true, Copies: map[uint32]replica.Copy{}, Marks: []marks.Mark{endOf(current)}}},
+			{Name: "former", Status: &bridge.Status{Copies: map[uint32]replica.Copy{0: held}}},
+		}
+		if got := survey.DamagedSources(before, 0, netmap.Shard{Epoch: 2, Survivor: "survivor"}); !slices.Equal(got, want) {
+			t.Errorf("beside %+v, the force names %q", held, got)
+		}
+	}
+}
