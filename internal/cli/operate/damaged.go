@@ -42,11 +42,11 @@ func (s Survey) addDamagedSources(draft, before *netmap.Map, number uint32) {
 	lastRun := min(s.latestEpoch(number), was-min(forced.Unbegun, was))
 	for _, name := range s.DamagedSources(before, number, *forced) {
 		b, unheard := draft.Named(name), forced.Unheard
-		if b == nil {
+		if b == nil || unheard.Has(b.Key) {
 			continue
 		} else if unheard.Since == 0 {
 			unheard.From, unheard.Until = lastRun, lastRun
 		}
-		forced.Unheard = unheard.With(b.Key, draft.Version)
+		forced.Unheard = unheard.With(b.Key, draft.Version).WithFloor(b.Key, lastRun)
 	}
 }

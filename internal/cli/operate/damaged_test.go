@@ -58,3 +58,23 @@ func TestAFormerHoldersOldCopyDoesNotMakeARecoveryARollback(t *testing.T) {
 		}
 	}
 }
+
+// See journal/bugs/dead-bridge-revives-abandoned-folder.md.
+func TestADeadBridgeOpensNoAbandonedFolderOfAnother(t *testing.T) {
+	bridges := []netmap.Bridge{{Name: "damaged", Key: identity.Key{1}}, {Name: "dead", Key: identity.Key{2}}}
+	damaged, dead := bridges[0].Key, bridges[1].Key
+	survey := Survey{{Name: "dead"}, {Name: "damaged", Status: &bridge.Status{
+		Damaged: true, Copies: map[uint32]replica.Copy{}, HandedIn: map[uint32]uint32{0: 0}, Marks: []marks.Mark{{Epoch: 2, Term: 1, Index: 9}},
+	}}}
+	before := &netmap.Map{Bridges: bridges, Shards: []netmap.Shard{{Epoch: 2, Unheard: netmap.Unheard{}.With(dead, 3)}}}
+	// The second force repeats one that was cut short.
+	for epoch := uint32(3); epoch <= 4; epoch++ {
+		draft := &netmap.Map{Version: 5, Bridges: bridges, Shards: []netmap.Shard{{Epoch: epoch, Seats: [3]string{"damaged"}, Survivor: "damaged"}}}
+		draft.Shards[0].Unheard = survey.unheardBy(draft, before, 0)
+		survey.addDamagedSources(draft, before, 0)
+		if got := draft.Shards[0].Unheard; got.FloorOf(damaged) != 2 || !got.Has(dead) || got.FloorOf(dead) != 0 {
+			t.Errorf("the force of epoch %d has %+v", epoch, got)
+		}
+		before = draft
+	}
+}

@@ -33,6 +33,11 @@ func (s Survey) unheardBy(draft, before *netmap.Map, number uint32) (unheard net
 			unheard = unheard.With(b.Key, was.Unheard.Since).Spanning(was.Unheard.From, was.Unheard.Until)
 		}
 	}
+	for _, b := range draft.Bridges {
+		if was.Unheard.Has(b.Key) && !was.Contested {
+			unheard = unheard.WithFloor(b.Key, was.Unheard.FloorOf(b.Key))
+		}
+	}
 	unheard.Restored = was.Unheard.Restored
 	if held, known := s.copyAt(forced.Survivor, number); known && (held.Restored || held.Index == 0) {
 		unheard.Restored = forced.Epoch

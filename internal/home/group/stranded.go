@@ -85,6 +85,7 @@ func (h *Host) handIn(ctx context.Context, s *store.Store, m *netmap.Map, shard 
 	return h.withLeader(ctx, m, shard, func(leaders *savepb.Recollection, save savePage) error {
 		count := 0
 		reading := store.Stranded{
+			Bridge:    h.self,
 			Witnessed: h.witness.Of(shard),
 			Terms:     h.termsWith(slices.Concat(leaders.Terms, elsewhere), shard, mapped.Rivalled),
 			MayLack:   func(id chain.ID) bool { return apply.MayBeStranded(id, leaders.TakesStranded, mapped.Rivalled) },

@@ -13,6 +13,7 @@ import (
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
@@ -26,6 +27,7 @@ var errPageFull = errors.New("the page is full")
 
 // Stranded reads the posts of a shard's old copies that a later epoch may lack, each channel's in their order.
 type Stranded struct {
+	Bridge identity.Key
 	// Witnessed is the last entry that the bridge's seat is known to have applied.
 	Witnessed replica.Witnessed
 	// Terms are what bridges remember of the shard's commits.
@@ -75,7 +77,7 @@ func (r Stranded) InAsides(ctx context.Context, s *Store, m *netmap.Map, number 
 		}
 		err := live.withRemains(ctx, m, found, func(scratch *Shard) error {
 			epoch, _, err := scratch.store.Holds(number)
-			if err != nil || epoch < m.Shards[number].Unheard.From {
+			if err != nil || epoch < m.Shards[number].Unheard.FloorOf(r.Bridge) {
 				return err // It is from before an earlier force, which gave its posts up on purpose.
 			}
 			return r.read(ctx, scratch, func(name apply.Name) ([]apply.Tombstone, error) {

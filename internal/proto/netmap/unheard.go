@@ -19,6 +19,24 @@ type Unheard struct {
 	// Restored is the last epoch that began from a backup or from nothing. It may have lost deletions for good,
 	// so no sender may repeat a post from before it.
 	Restored uint32 `json:"restored,omitempty"`
+	// Floors has, for each signer, the first epoch whose damaged data it hands in, if that is later than From.
+	Floors [2 * Seats]uint32 `json:"floors,omitzero"`
+}
+
+// FloorOf returns the first epoch whose damaged data a bridge hands in. An earlier force has given up the rest on purpose.
+func (u Unheard) FloorOf(bridge identity.Key) uint32 {
+	if at := slices.Index(u.Signers[:], bridge.Signer()); at >= 0 {
+		return max(u.From, u.Floors[at])
+	}
+	return u.From
+}
+
+// WithFloor sets that epoch for one of them.
+func (u Unheard) WithFloor(bridge identity.Key, epoch uint32) Unheard {
+	if at := slices.Index(u.Signers[:], bridge.Signer()); at >= 0 && epoch > u.From {
+		u.Floors[at] = epoch
+	}
+	return u
 }
 
 // Spans reports whether they may have posts that were acknowledged in an epoch.
