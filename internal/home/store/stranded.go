@@ -98,7 +98,7 @@ func (r Stranded) read(ctx context.Context, from *Shard, tombstones func(apply.N
 	if err = cmp.Or(err, Deletions{from}.AddLogged(math.MaxUint32)); err != nil {
 		return err
 	}
-	holed, err := r.holed(ctx, from)
+	holed, err := r.holed(ctx, from, logged)
 	page := strandedPage{Stranded: r, judge: apply.Judge{Tombstones: tombstones}, holed: holed}
 	for next, _ := from.bounds(kindRecord); next != nil && err == nil; {
 		first := next
