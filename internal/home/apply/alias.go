@@ -50,6 +50,11 @@ func (j Judge) FollowAliases(deletion *wire.Content, ends []*savepb.End) error {
 		if next.IsZero() || err != nil {
 			return err
 		}
+		// A restore can bring the message back under an ID that it had before.
+		here := &wire.Content{Channel: deletion.Channel, Payload: named[:]}
+		if message, err := j.Retarget(here, ends); message != nil || err != nil {
+			return err
+		}
 		deletion.Payload = next[:]
 	}
 	return nil

@@ -300,3 +300,26 @@ func TestARepeatThatFindsItsPostSavedStillGetsOneAlias(t *testing.T) {
 	}
 	c.awaitTexts("shared")
 }
+
+func TestARestoredPostIsDeletedByItsOwnIDWhateverItsAliases(t *testing.T) {
+	t.Parallel()
+	var one, other chain.ID
+	c, away := strand(t, func(c *cluster) { one, other = c.saveAs("ada", "one"), c.saveAs("ada", "other") })
+	c.resend("ada", "one", one)
+	repeated := chain.IDFromBytes(c.resend("ada", "other", other).Id)
+	c.await("the aliases", func() bool {
+		set, _, err := c.nodes[3].host.Load().store.Deletions(0).After(store.Place{})
+		return len(must(set, err)) >= 2
+	})
+	c.stop(c.nodes...)
+	c.forceOnto(away[0], c.nodes[3], c.nodes[4])
+	if ack := c.tryDeleting(one, "ada"); ack.Problem != nil {
+		t.Fatalf("the deletion by the ID that the post has again got %v", ack)
+	}
+	// The second repeat's alias leads back to the first ID.
+	c.resend("ada", "other", repeated)
+	if ack := c.tryDeleting(repeated, "ada"); ack.Problem != nil {
+		t.Fatalf("the deletion among aliases that form a ring got %v", ack)
+	}
+	c.awaitTexts("shared")
+}
