@@ -74,3 +74,16 @@ test("a client does not repeat a post whose deletion it has read", async () => {
     expect.soft((await client.history(channel)).messages.map(textOf)).toEqual(["first", "next"]);
   }
 });
+
+test("a client does not repeat a post that it has deleted after another device", async () => {
+  const network = await Network.start({ shards: 1, bridges: 5 });
+  onTestFinished(() => network.stop());
+  const [client, other] = [await network.client("ada"), await network.client("ada")];
+  for (const name of near) await network.kill(name);
+  const [, regretted] = await say(client, "club", ["first", "regretted"]);
+  for (const device of [other, client]) await (await device.delete("club", regretted?.id ?? "")).saved;
+  for (const name of far) await network.kill(name);
+  await forceFromNear(network);
+  await say(client, "club", ["next"]);
+  expect((await client.history("club")).messages.map(textOf)).toEqual(["first", "next"]);
+});

@@ -224,7 +224,7 @@ export class Outbox implements Decisions<Entry, Link> {
 
   saved(entry: Entry, { id, savedBy, ends, byAnother }: Ack): void {
     // Another device's post keeps its place in that device's order.
-    if (!byAnother) this.recent.note(entry, id, this.homeOf(entry.channel).epoch);
+    if (entry.deletion || !byAnother) this.recent.note(entry, id, this.homeOf(entry.channel).epoch);
     if (entry.formerId) return;
     // If this write is lost the post is sent again, and its key gets the same answer.
     this.forget(entry);
