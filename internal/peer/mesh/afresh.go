@@ -26,7 +26,12 @@ func (n *Node) startAfresh(now time.Duration, ch *channel) {
 // mayBeLost reports whether a run is too old to take from a neighbour. The seals on lost messages
 // still verify, and a neighbour may not have heard, or may have kept them back to replay.
 func (n *Node) mayBeLost(ch *channel, run chain.Run) bool {
-	return n.predates(run, ch.newsFrom) || endsBefore(run, n.bridgeStartedMs) || n.endsInGap(run)
+	return n.predates(run, ch.newsFrom) || n.lostByWelcome(run)
+}
+
+// lostByWelcome spares all that was saved after the welcome, whose times may be of clocks that were far ahead.
+func (n *Node) lostByWelcome(run chain.Run) bool {
+	return n.predates(run, n.welcomedAt) && (endsBefore(run, n.bridgeStartedMs) || n.endsInGap(run))
 }
 
 func (n *Node) endsInGap(run chain.Run) bool {

@@ -155,3 +155,20 @@ func TestAPeerThatHasJustStartedTakesTheRoundThatWasUnderWay(t *testing.T) {
 		t.Errorf("the window is at %+v", window.Head)
 	}
 }
+
+func TestAWelcomeFromClocksThatWereAheadShutsOutNothingLater(t *testing.T) {
+	const joined, wrongMs = time.Minute, 3_600_000
+	for _, welcome := range []*wire.Welcome{{Gaps: []*wire.Gap{{AfterMs: savedMs, UntilMs: wrongMs}}}, {StartedMs: wrongMs}} {
+		for savedAt, taken := range map[time.Duration]bool{joined - time.Second: false, joined + time.Second: true} {
+			r := newRig()
+			r.Checker = trusting{}
+			r.FromBridge(joined, wire.Wrap(&wire.Beat{}))
+			r.SetBridge(joined, r.bridge+100, r.shard)
+			r.FromBridge(joined, wire.Wrap(welcome))
+			window, _ := r.Window("club")
+			if r.FromNeighbour(joined+time.Second, parent, wire.Wrap(twoSavedAt(t, savedAt).Frame("club", nil))); (window.Head.Seq == 2) != taken {
+				t.Errorf("after a relay's run from %v after the welcome %v, the window is at %+v", savedAt-joined, welcome, window.Head)
+			}
+		}
+	}
+}
