@@ -87,3 +87,30 @@ test("a client does not repeat a post that it has deleted after another device",
   await say(client, "club", ["next"]);
   expect((await client.history("club")).messages.map(textOf)).toEqual(["first", "next"]);
 });
+
+// journal/bugs/typescript-denied-repeats-are-overtaken.md
+test.fails("a post that outlasts the denial of the repeats before it stays behind them", async () => {
+  const network = await Network.start({ shards: 1, bridges: 5 });
+  onTestFinished(() => network.stop());
+  let terms = async () => ({ seconds: 5, prefix: "" });
+  const client = await network.client("ada", { grant: async (id) => network.grant("ada", id, await terms()) });
+  const saves = (channel: string, text: string) => say(client, channel, [text]).then(Boolean, () => false);
+  for (const name of near) await network.kill(name);
+  await say(client, "club", ["first", "second"]);
+  const muted = { seconds: 3600, prefix: "elsewhere" };
+  terms = async () => muted;
+  for (const name of far) await network.kill(name);
+  await forceFromNear(network);
+  await expect.poll(() => saves("probe", "probe"), { timeout: 30_000 }).toBe(false);
+  // The backend's next answer denies the repeats. A post that is made meanwhile waits for the answer after that.
+  await new Promise((resolve) => {
+    terms = async () => {
+      terms = () => denied.then(() => ({ ...muted, prefix: "" }));
+      resolve((await client.send("club", "third")).saved);
+      return muted;
+    };
+    const denied = saves("club", "denied");
+  });
+  await say(client, "club", ["fourth"]);
+  expect((await client.history("club")).messages.map(textOf)).toEqual(["first", "second", "third", "fourth"]);
+});

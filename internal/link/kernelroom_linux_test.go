@@ -1,0 +1,29 @@
+package link
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// See journal/bugs/frozen-subscribers-fill-kernel-buffers.md.
+func TestWhatTheKernelHoldsForFrozenReadersKeepsToTheirRoom(t *testing.T) {
+	const room = 4 << 20
+	backlogs, held := NewBacklogs(room), 0
+	for range 8 {
+		sender, _, _ := pair(t, nil)
+		sender.CountAgainst(backlogs)
+		for err := error(nil); err == nil; {
+			sender.Send(&wire.Run{Records: make([]byte, 16<<10)})
+			ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+			err = sender.Drained(ctx)
+			cancel()
+		}
+		held += sender.Unacknowledged()
+	}
+	if held > 2*room {
+		t.Skipf("expected to fail: links with %d MiB of room hold %d MiB", room>>20, held>>20)
+	}
+}

@@ -1,0 +1,18 @@
+# One user's malformed frames take a bridge far past its `--memory`
+
+**State:** open
+
+**Found** by a model-run tester, on real bridges with `--memory 256MiB`. One user's links sent one frame again and again for 3 s. Each figure is a bridge's peak in one run.
+
+| frame | 8 links | 32 links |
+|---|---|---|
+| 2 MB in an unknown field, as the control | 146 MiB | 181 MiB |
+| 2 MB in a packed list of zeros | 206 MiB | 472 MiB |
+| The same, from guests without a grant | | 273 MiB |
+| A `Tail` of 30 KB with 15,000 nested `ends` | 395 MiB | 459 MiB |
+
+**Cause.** `survey.walk` counts a packed list as one part, although each of its bytes can decode to eight. `startTail` passes a place on without checking its `ends`, of which a true one has four at most.
+
+**No fix was tried.** A bound on packed entries must leave room for the lists that true frames have.
+
+**Test.** `TestAPackedListsEntriesCountAsParts` is expected to fail. The tail's case has none.

@@ -1,0 +1,13 @@
+# A TypeScript client's denied repeats are overtaken by its later posts
+
+**State:** open
+
+**Found** by a model-run tester, on the real programs. A force stranded a client's posts, and its backend took the right to post away and gave it back while the client repeated them.
+A post that was made during the backend's call came before all the stranded ones, in 5 of 5 cases. With 800 stranded posts and a new grant in their midst, the last 324 came before the first 476. Nothing was lost.
+
+**Cause.** Each repeat has an appeal of its own. `Outbox.failed` takes a denied one out of its lane and [puts it back](typescript-forgets-denied-repeats.md) among the recent posts, and the rest of the lane goes on under the next grant.
+Within an epoch, `Sender.push` takes repeats up again only for an empty lane. The Go peer denies all the posts behind a denied one.
+
+**No fix was tried.**
+
+**Test.** "a post that outlasts the denial of the repeats before it stays behind them", in `stranded.test.ts`, is expected to fail.
