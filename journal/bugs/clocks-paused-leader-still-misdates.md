@@ -1,6 +1,6 @@
 # A leader that had been paused beside a vacant seat still dated posts early
 
-**State:** fixed
+**State:** partly fixed
 
 **Found** by a model-run tester, in [the fix for such pauses](clocks-one-clock-sets-time-beside-vacant-seat.md). While a peer posted, a pause of 20 s left posts 3 s early for 10 s.
 They were 17 to 20 s early after a second pause, or if the other seat had restarted. Queries for their times missed them.
@@ -32,3 +32,6 @@ Always taking the later clock was not chosen, since group time cannot go back af
 **Cost.** Up to 8 bytes in an envelope. With only two bridges running, a shard also waits for its clocks if one of them restarts with a clock that has moved ahead by over a second, or if the partner of a paused leader runs 0.8.3.
 
 **Tests.** `TestNoPauseOfOneOfTheLastTwoBridgesMisdatesAMessage` and `TestTheLastTwoBridgesWaitIfNeitherSawTheMissingTimePass`, both seen failing. `TestAStepOfOneWallClockStallsNeitherOfTheLastTwoBridges` has the other side.
+
+**Still open.** A model-run tester found that pauses of under half a second add up: eight of 0.4 s left posts dated 3.2 s early. No further fix was tried.
+`TestKnownShortPausesOfOneOfTheLastTwoBridgesMisdateNoMessage` is expected to fail.
