@@ -3,6 +3,8 @@ package bridge
 import (
 	"context"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"github.com/shardline/shardline/internal/bridge/crowd"
 	"github.com/shardline/shardline/internal/bridge/history"
@@ -17,6 +19,20 @@ const maxQueryBytes = 256
 
 // maxRunning bounds a link's reads together with those that are cancelled and have yet to stop.
 const maxRunning = 2 * wire.MaxReads
+
+// assuredReads is how many a link may have on a bridge that is full of reads, so that slow readers keep nobody out.
+const assuredReads = 2
+
+// readRoom bounds the reads of all links together, since each takes memory while it waits.
+type readRoom struct {
+	most    int
+	running atomic.Int32
+}
+
+// admits reports whether a link that has so many reads may begin another.
+func (r *readRoom) admits(ofLink int) bool {
+	return ofLink < assuredReads || int(r.running.Load()) < r.most
+}
 
 type reading struct {
 	credit *history.Credit
@@ -70,9 +86,11 @@ func (s *session) startRead(id wire.LinkID, read *wire.Read) {
 	}}
 	request.Over = func() { s.endRead(read.Id) }
 	s.running.Add(1)
+	s.readRoom.running.Add(1)
 	joined := s.joins.passed()
 	go func() {
 		defer s.running.Add(-1)
+		defer s.readRoom.running.Add(-1)
 		// A subscription is ready once its read is answered, so that must not pass its join.
 		if joined != nil {
 			select {
@@ -102,6 +120,8 @@ func (s *session) addRead(read *wire.Read, r reading) *wire.Problem {
 		return wire.Problemf(wire.Code_CODE_INVALID, "a query can have %d bytes", maxQueryBytes)
 	case len(s.reads) >= wire.MaxReads || s.running.Load() >= maxRunning:
 		return wire.Problemf(wire.Code_CODE_OVERLOADED, "a link can have %d reads at once", wire.MaxReads).WithRetry(startingWait)
+	case !s.readRoom.admits(len(s.reads)):
+		return wire.Problemf(wire.Code_CODE_OVERLOADED, "the bridge has no memory left for more reads").WithRetry(time.Second)
 	case s.reads == nil:
 		s.reads, s.share = map[uint64]reading{}, history.NewShare()
 	}

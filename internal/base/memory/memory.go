@@ -16,6 +16,8 @@ const (
 
 	// linkBytes is a little over what a phone's link takes in calm, with the collector's slack.
 	linkBytes = 32 << 10
+	// readBytes is what a read takes besides its pages. Most of it is its goroutine's stack.
+	readBytes = 16 << 10
 	codeBytes = 48 << 20
 	// fixedBytes is about what the code and the queues take in a burst, whatever the budget.
 	fixedBytes = 160 << 20
@@ -54,6 +56,11 @@ func (b Budget) Channels() int { return int(min(cmp.Or(b, Ample)/6, math.MaxInt)
 func (b Budget) Backlogs() int {
 	b = cmp.Or(b, Ample)
 	return int(min(b/4, (max(b, Least)-fixedBytes)/3, math.MaxInt))
+}
+
+// Reads is how many reads of peers fit. It grows with the links.
+func (b Budget) Reads() int {
+	return int(min((max(cmp.Or(b, Ample), Least)-fixedBytes)/6/readBytes, math.MaxInt32))
 }
 
 // Keep has the collector hold the process to the budget.
