@@ -1,12 +1,28 @@
 # Slow readers still take a small bridge past its `--memory`
 
-**State:** open
+**State:** partly fixed
 
 **Found** by model-run testers, after the fixes for [slow readers](stress-slow-readers-burst-memory.md) and [frozen subscribers](stress-frozen-subscribers-burst-memory.md). Bridges with `--memory 256MiB` went up to 18% past it.
-The first tester's 600 readers of 4 KB posts last took one to 264 MiB. It can be much worse: 900 readers of 128 KiB posts took one to 321, 340 and 455 MiB in three runs, with all processes on three busy cores.
+The first tester's 600 readers of 4 KB posts last took one to 264 MiB. It could be much worse: 900 readers of 128 KiB posts took one to 321, 340 and 455 MiB in three runs, with all processes on three busy cores.
 
-**Cause.** It has not been traced. The caches and the waiting pages are bounded, but the whole is held only by the collector's limit, which is a soft one.
+**Cause.** The pages were counted, but the reads themselves were bounded only for each link. A read takes about 8 KiB for its goroutine's stack, which a heap profile does not show, and about 3 KiB of heap.
+At a peak of 318 MiB, a bridge had 12,614 goroutines with 106 MiB of stacks. In another run's heap profiles, pages from the store took 48 to 53 MiB, within their 64.
+Stacks and live heap together were over the collector's limit, so it ran about 15 times a second.
 
-**Not tried.** No further fix has been built.
+**Fix.** A bridge counts the reads of all its links. When it has as many as fit, 1,024 at 256 MiB and 41,984 at 4 GiB, a link that has two already is refused further ones with a hint of a second. The refusal comes before a goroutine starts.
 
-**Test.** The check of this name in `test/known` is expected to fail. It runs `TestSlowReadersKeepABridgeToItsMemoryBudget` with 900 readers. No test shows the frozen subscribers' case.
+| The fullest bridge of 256 MiB | before | after |
+|---|---|---|
+| 900 readers for 10 s | 265 MiB on six cores, and 321 to 455 on three | 209 and 216 MiB on three |
+| 900 readers for 40 s, one run | 318 MiB | 217 MiB |
+| In that run, posts read; reads of 18,000 that failed | 3,934; 16,955 | 4,316; 17,200 |
+| 600 readers of 4 KB posts, one run | 264 MiB | 225 MiB |
+| 3,600 readers for 10 s, one run | not run | **261 MiB** |
+
+**Cost.** On a bridge that is full of reads, a peer's two long downloads hold up its other reads, also those of its subscriptions. The clients ask again by themselves, and a read of history fails as overloaded after 12 s.
+
+**Still open.** Each link's first two reads are let in whatever the count, so that slow readers keep nobody out. Thousands of slow links therefore still pass the smallest budget; that run was not profiled. The frozen subscribers' case was not run again, and no test shows it.
+
+**Not measured.** No bridge was run under a cgroup's limit, which also counts the kernel's socket buffers. `prlimit --data` at 256 MiB is no stand-in: it counts memory that is only reserved, and a bridge died of it before any peer came.
+
+**Test.** `TestABridgeKeepsNoMoreReadsWaitingThanItsMemoryAllows` fails without the fix. The check of this name in `test/known` runs `TestSlowReadersKeepABridgeToItsMemoryBudget` with 900 readers, and now holds. With `-slow-readers 3600` that test is expected to fail.
