@@ -123,3 +123,17 @@ func TestAPostIsForgottenOnceItsDeletionIsRead(t *testing.T) {
 		}
 	}
 }
+
+// See journal/bugs/old-leader-takes-repeat-from-before-restore.md.
+func TestNoPostFromBeforeARestoreIsRepeated(t *testing.T) {
+	r := newRig(3, true)
+	r.saveAll()
+	r.strand(1, 1)
+	r.add("later")
+	r.saveAll()
+	r.SetHomes(r.now, func(string) Home { return Home{Epoch: 2, Unheard: netmap.Unheard{Until: 2, Restored: 1}} })
+	r.add("next")
+	if got := r.saveAll(); got != "later* next" {
+		t.Errorf("%q were sent", got)
+	}
+}

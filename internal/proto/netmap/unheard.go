@@ -39,8 +39,8 @@ func (u Unheard) WithFloor(bridge identity.Key, epoch uint32) Unheard {
 	return u
 }
 
-// Spans reports whether they may have posts that were acknowledged in an epoch.
-func (u Unheard) Spans(epoch uint32) bool { return u.From <= epoch && epoch < u.Until }
+// Spans reports whether they may have posts that were acknowledged in an epoch, and that their senders may repeat.
+func (u Unheard) Spans(epoch uint32) bool { return max(u.From, u.Restored) <= epoch && epoch < u.Until }
 
 // Spanning widens the epochs to take in some more.
 func (u Unheard) Spanning(from, until uint32) Unheard {

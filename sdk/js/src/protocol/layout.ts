@@ -23,6 +23,8 @@ export interface Layout {
 interface Unheard {
   from?: number;
   until?: number;
+  /** The last epoch that began from a backup or from nothing, and so may have lost deletions for good. */
+  restored?: number;
 }
 
 /** What one fact, or a map of an earlier format, says on a subject. The highest precedence counts. */

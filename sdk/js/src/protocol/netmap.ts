@@ -112,7 +112,8 @@ export class NetworkMap {
 
   /** The epochs whose last posts may now be only on bridges that a force has not heard. `until` is not among them. */
   strandedEpochs(channel: string): { from: number; until: number } {
-    return { from: 0, until: 0, ...this.claim.shards[this.home(channel)]?.unheard };
+    const { from = 0, until = 0, restored = 0 } = this.claim.shards[this.home(channel)]?.unheard ?? {};
+    return { from: Math.max(from, restored), until };
   }
 
   seats(shard: number, hearsay?: Hearsay): Seat[] {
