@@ -22,15 +22,20 @@ func (s Survey) unheardBy(draft, before *netmap.Map, number uint32) (unheard net
 			unheard = unheard.With(b.Key, draft.Version).Spanning(was.Epoch-min(forced.Unbegun, was.Epoch), forced.Epoch)
 		}
 	}
+	unheard.Restored = s.lastRestore(number, was)
 	// Those that an earlier force has missed may not have handed everything in yet, even if this one seats them.
 	for _, b := range draft.Bridges {
 		held, _ := s.copyAt(b.Name, number)
 		if held.Epoch == was.Epoch && !was.Contested && slices.Contains(s.LaterCopies(number, forced.Survivor), b.Name) {
 			continue // It would hand in the very copy that the operator gives up.
 		}
-		keepsCopy := held.Index > 0 && !draft.HasSeat(b.Name, number)
-		if was.Unheard.Has(b.Key) && (s.Of(b.Name).Status == nil || keepsCopy || s.owes(before, b, number)) {
-			unheard = unheard.With(b.Key, was.Unheard.Since).Spanning(was.Unheard.From, was.Unheard.Until)
+		mayKeepCopy := s.Of(b.Name).Status == nil || held.Index > 0 && !draft.HasSeat(b.Name, number)
+		if was.Unheard.Has(b.Key) && (mayKeepCopy || s.owes(before, b, number)) {
+			until := was.Unheard.Until
+			if mayKeepCopy && unheard.Restored < was.Unheard.Restored {
+				until = was.Epoch // The restore that emptied the span never began.
+			}
+			unheard = unheard.With(b.Key, was.Unheard.Since).Spanning(was.Unheard.From, until)
 		}
 	}
 	for _, b := range draft.Bridges {
@@ -38,7 +43,6 @@ func (s Survey) unheardBy(draft, before *netmap.Map, number uint32) (unheard net
 			unheard = unheard.WithFloor(b.Key, was.Unheard.FloorOf(b.Key))
 		}
 	}
-	unheard.Restored = was.Unheard.Restored
 	if held, known := s.copyAt(forced.Survivor, number); known && (held.Restored || held.Index == 0) {
 		unheard.Restored = forced.Epoch
 	}
@@ -48,6 +52,15 @@ func (s Survey) unheardBy(draft, before *netmap.Map, number uint32) (unheard net
 		unheard.Until = unheard.From
 	}
 	return unheard
+}
+
+// lastRestore returns the last epoch that may have begun from a backup or from nothing. A restore that was cut short
+// has taken the place of the one before it in the map, so the last epoch that ran stands in for that.
+func (s Survey) lastRestore(number uint32, shard netmap.Shard) uint32 {
+	if shard.Begun() || shard.Contested {
+		return shard.Unheard.Restored
+	}
+	return min(shard.Unheard.Restored, s.latestEpoch(number))
 }
 
 // owes reports whether a bridge that answers may still have posts to hand in to a shard.

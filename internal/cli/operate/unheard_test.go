@@ -102,3 +102,31 @@ func TestARollbackGivesUpTheLaterCopyOfABridgeThatAnEarlierForceNamed(t *testing
 		}
 	}
 }
+
+// See journal/bugs/unbegun-restore-stops-repeats.md.
+func TestARestoreThatNeverBeganStopsNoRepeats(t *testing.T) {
+	silent, lagging := netmap.Bridge{Name: "silent", Key: identity.Key{1}}, replica.Copy{Epoch: 1, Index: 9}
+	for name, c := range map[string]struct {
+		survivor, other replica.Copy
+		seen            uint64
+		restored        uint32
+	}{
+		"cut short":                   {survivor: lagging, restored: 1},
+		"cut short, from a backup":    {survivor: lagging, other: replica.Copy{Epoch: 1, Index: 5, Restored: true}, restored: 1},
+		"cut short, and made again":   {survivor: replica.Copy{Epoch: 1, Index: 5, Restored: true}, restored: 3},
+		"a bridge has a copy of it":   {survivor: lagging, other: replica.Copy{Epoch: 2, Index: 1}, restored: 2},
+		"the operator saw that begin": {survivor: lagging, seen: 4, restored: 2},
+	} {
+		was := netmap.Shard{Epoch: 2, Forced: 4, Seen: c.seen, Unheard: netmap.Unheard{Restored: 2}.With(silent.Key, 4)}
+		before := &netmap.Map{Bridges: []netmap.Bridge{silent}, Shards: []netmap.Shard{was}}
+		draft := &netmap.Map{Version: 5, Bridges: before.Bridges, Shards: []netmap.Shard{{Epoch: 3, Survivor: "survivor"}}}
+		holding := func(held replica.Copy) *bridge.Status {
+			return &bridge.Status{JudgesRepeats: true, Copies: map[uint32]replica.Copy{0: held}}
+		}
+		survey := Survey{{Name: silent.Name}, {Name: "survivor", Status: holding(c.survivor)}, {Name: "other", Status: holding(c.other)}}
+		// Epoch 1 may have been a restore too.
+		if got := survey.unheardBy(draft, before, 0); got.Restored != c.restored || got.Spans(1) != (c.restored == 1) || got.Spans(0) {
+			t.Errorf("%s: the next force names %+v", name, got)
+		}
+	}
+}
