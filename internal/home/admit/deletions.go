@@ -9,12 +9,14 @@ import (
 // judgeDeletion decides, before the log, a deletion that would fail or change nothing. One that may go on is
 // returned with the name of its message, under which others join its flight.
 func (d *Desk) judgeDeletion(send *wire.Content, judge apply.Judge) (outcome apply.Outcome, target apply.Name, err error) {
-	if chain.IDFromBytes(send.Payload).Stamp() > chain.Stamp(d.log.Progress().Stamp) {
+	named := chain.IDFromBytes(send.Payload)
+	mayFollowRepeat := named.Epoch() < d.epoch && send.Behind != nil && send.Behind.LapsesMs == 0
+	if !mayFollowRepeat && named.Stamp() > chain.Stamp(d.log.Progress().Stamp) {
 		// Another seat may have applied the message first, or have deposed this one. Only the log can tell.
 		return outcome, target, nil
 	}
 	message, err := judge.Retarget(send, d.log.Progress().Ends)
-	if message == nil && chain.IDFromBytes(send.Payload).Epoch() < d.epoch && send.Behind != nil && send.Behind.LapsesMs == 0 {
+	if message == nil && mayFollowRepeat {
 		return apply.Outcome{Problem: wire.Problemf(wire.Code_CODE_OUT_OF_ORDER, "a send before this deletion may save its message again")}, target, err
 	}
 	if err == nil {

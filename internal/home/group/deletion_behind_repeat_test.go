@@ -28,7 +28,7 @@ func TestADeletionBehindItsPostsRepeatFindsItInAQuietShard(t *testing.T) {
 	repeated, deleted := offer(repeat), offer(deletion)
 	<-repeated
 	if problem := (<-deleted).GetProblem(); problem.GetCode() == wire.Code_CODE_INVALID {
-		t.Skipf("expected to fail: the deletion got %q, and the channel has %q", problem.Detail, c.texts())
+		t.Fatalf("the deletion got %q, and the channel has %q", problem.Detail, c.texts())
 	}
 	c.resend("ada", "regretted", id)
 	if ack := c.tryDeleting(id, "ada"); ack.Problem != nil || !slices.Equal(c.texts(), []string{"shared"}) {
