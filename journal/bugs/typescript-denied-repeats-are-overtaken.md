@@ -1,13 +1,16 @@
 # A TypeScript client's denied repeats are overtaken by its later posts
 
-**State:** open
+**State:** fixed
 
 **Found** by a model-run tester, on the real programs. A force stranded a client's posts, and its backend took the right to post away and gave it back while the client repeated them.
 A post that was made during the backend's call came before all the stranded ones, in 5 of 5 cases. With 800 stranded posts and a new grant in their midst, the last 324 came before the first 476. Nothing was lost.
 
 **Cause.** Each repeat has an appeal of its own. `Outbox.failed` takes a denied one out of its lane and [puts it back](typescript-forgets-denied-repeats.md) among the recent posts, and the rest of the lane goes on under the next grant.
-Within an epoch, `Sender.push` takes repeats up again only for an empty lane. The Go peer denies all the posts behind a denied one.
+Within an epoch, `Sender.push` took repeats up again only for an empty lane. The Go peer denies all the posts behind a denied one.
 
-**No fix was tried.**
+**Fix.** The outbox notes the grant under which a channel's repeats were denied. Once another grant lets it post there, it puts them back before the channel's waiting posts (`Outbox.resumeDeniedRepeats`).
+They keep their appeals, since new ones would each ask the backend for yet another grant.
 
-**Test.** "a post that outlasts the denial of the repeats before it stays behind them", in `stranded.test.ts`, is expected to fail.
+**Cost.** The waiting posts are sent once more, behind the repeats.
+
+**Test.** "a post that outlasts the denial of the repeats before it stays behind them", in `stranded.test.ts`.

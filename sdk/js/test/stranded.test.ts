@@ -89,7 +89,7 @@ test("a client does not repeat a post that it has deleted after another device",
 });
 
 // journal/bugs/typescript-denied-repeats-are-overtaken.md
-test.fails("a post that outlasts the denial of the repeats before it stays behind them", async () => {
+test("a post that outlasts the denial of the repeats before it stays behind them", async () => {
   const network = await Network.start({ shards: 1, bridges: 5 });
   onTestFinished(() => network.stop());
   let terms = async () => ({ seconds: 5, prefix: "" });

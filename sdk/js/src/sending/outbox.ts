@@ -1,5 +1,7 @@
 import { base64url } from "jose";
 import { Appeal, type Review } from "../access/appeal.js";
+import type { Grant } from "../access/grant.js";
+import { gives } from "../access/scope.js";
 import type { Link } from "../connection/link.js";
 import type { Uplink } from "../connection/uplink.js";
 import type { Writer } from "../device/writer.js";
@@ -40,6 +42,8 @@ export class Outbox implements Decisions<Entry, Link> {
     (channel) => this.repeatsIn(channel),
   );
   private readonly recent = new Recent();
+  /** The channels whose repeats have been denied, with the grant that barred them. */
+  private readonly deniedRepeats = new Map<string, Grant | undefined>();
   private readonly doubts = new Doubts();
   private readonly failures = new Failures(this.doubts, {
     erase: (entry) => this.erase([entry.storedAs, ...entry.copies], true),
@@ -186,6 +190,7 @@ export class Outbox implements Decisions<Entry, Link> {
       }
     }
     this.failures.tick(now);
+    this.resumeDeniedRepeats();
     this.drive(() => this.sender.tick(this.moment(now)));
   }
 
@@ -215,6 +220,7 @@ export class Outbox implements Decisions<Entry, Link> {
 
   attempt(entry: Entry, terms: Terms, link: Link): Review {
     const review = entry.appeal.attempt();
+    entry.triedUnder = this.uplink.grants.current;
     if (entry.state !== "sending") this.update(entry, "sending");
     this.transmit(entry, terms, link);
     // With this code only its own channel waits for the backend.
@@ -242,7 +248,10 @@ export class Outbox implements Decisions<Entry, Link> {
   failed(entry: Entry, error: ShardlineError, maybeSaved: boolean): void {
     if (entry.formerId) {
       // It is due again under the next grant.
-      if (error.code === "denied") this.recent.note(entry, entry.formerId, entry.formerEpoch);
+      if (error.code === "denied") {
+        this.recent.note(entry, entry.formerId, entry.formerEpoch);
+        this.deniedRepeats.set(entry.channel, entry.triedUnder);
+      }
       void Promise.resolve().then(() => this.drive((now) => this.sender.removed(entry, now)));
       return;
     }
@@ -340,13 +349,25 @@ export class Outbox implements Decisions<Entry, Link> {
     return { shard: map?.home(channel) ?? 0, epoch: map?.epochOf(channel) ?? 0 };
   }
 
-  private repeatsIn(channel: string): Entry[] {
+  /** A post can outlast the denial of the repeats before it, and would overtake them under the next grant. */
+  private resumeDeniedRepeats(): void {
+    const { current } = this.uplink.grants;
+    for (const [channel, barredBy] of this.deniedRepeats) {
+      if (!current || current === barredBy || !gives(current.claims, "post", channel)) continue;
+      this.deniedRepeats.delete(channel);
+      // New appeals would each ask for another grant, which would bring the repeats back without end.
+      this.sender.repeatFirst(channel, () => this.repeatsIn(channel, { keepAppeals: true }));
+    }
+  }
+
+  private repeatsIn(channel: string, { keepAppeals = false } = {}): Entry[] {
     const stranded = this.uplink.map?.strandedEpochs(channel);
     if (!stranded?.until) return [];
     const due = this.recent.take(channel, ({ epoch }) => stranded.from <= epoch && epoch < stranded.until);
     return due.map(({ entry, id, epoch }) => {
       const { storedAs, signature, signsAnew } = entry;
-      return Object.assign(this.newEntry(storedAs, entry), { signature, signsAnew, formerId: id, formerEpoch: epoch });
+      const repeat = keepAppeals ? new Entry(storedAs, entry, entry.appeal) : this.newEntry(storedAs, entry);
+      return Object.assign(repeat, { signature, signsAnew, formerId: id, formerEpoch: epoch });
     });
   }
 

@@ -4,7 +4,7 @@ import type { Draft } from "../protocol/statements.js";
 import { randomBytes, view } from "../util/bytes.js";
 import type { Decisions, Moment } from "./decisions.js";
 import { Home, type Traffic } from "./home.js";
-import { type Attempt, Lane, type Slot } from "./lane.js";
+import { type Attempt, Lane, type Slot, settled } from "./lane.js";
 import { bytesOf, FARTHEST_MS, LEAST_FLIGHT_BYTES, MAX_WINDOW_BYTES } from "./pace.js";
 
 /** Keeps the attempts to all homes inside a bridge's bound for a link. */
@@ -60,6 +60,15 @@ export class Sender<T extends Draft, L> implements Traffic<T, L> {
     if (lane.slots.length === 0) this.putRepeatsFirst(lane, now);
     lane.slots.push(newSlot(post, lane, now, restored));
     home.adopt(lane);
+  }
+
+  /** Puts repeats before a channel's waiting posts, if it has any. */
+  repeatFirst(channel: string, repeats: () => T[]): void {
+    const home = this.homeFor(channel);
+    const waiting = home.lanes.get(channel)?.slots.find((slot) => !settled(slot));
+    if (!waiting) return;
+    const slots = repeats().map((post) => newSlot(post, waiting.lane, waiting.addedAt, true));
+    home.prepend(waiting.lane, slots);
   }
 
   withdraw(post: T, error: ShardlineError, now: number): void {
