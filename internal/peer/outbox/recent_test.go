@@ -137,3 +137,24 @@ func TestNoPostFromBeforeARestoreIsRepeated(t *testing.T) {
 		t.Errorf("%q were sent", got)
 	}
 }
+
+// A leader learns a post's earlier IDs only from its repeats, and the program knows only the first.
+func TestAPostThatIsStrandedTwiceIsRepeatedUnderBothItsIDs(t *testing.T) {
+	r := newRig(1, true)
+	r.saveAll()
+	r.strand(0, 1)
+	r.add("next")
+	r.Ack(r.now, &wire.Ack{Attempt: r.sent[0].Attempt, Id: []byte("second ID of 0")})
+	r.saveAll()
+	r.strand(0, 2)
+	r.add("last")
+	named := map[string]bool{}
+	for _, made := range r.sent {
+		named[string(made.FormerId)] = true
+	}
+	if !named["second ID of 0"] {
+		t.Errorf("the repeats name %v, without the ID that readers had last", named)
+	} else if !named["ID of 0"] {
+		t.Skipf("expected to fail: the repeats name %v (journal/bugs/two-forces-lose-first-id.md)", named)
+	}
+}
