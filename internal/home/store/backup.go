@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -59,13 +60,22 @@ func (s *Store) Backup(ctx context.Context, dir string, finish ...func(draft str
 // checkNotOwn refuses the parts of a data folder that its bridge clears by itself.
 func (f *Folder) checkNotOwn(dir string) error {
 	own, ownErr := filepath.Abs(f.dir)
-	given, err := filepath.Abs(dir)
-	within, inside := strings.CutPrefix(given, own+"/")
-	name, _, _ := strings.Cut(within, "/")
-	if inside && (slices.Contains([]string{databaseName, recoveryName, mendingName}, name) || strings.HasPrefix(name, asidePrefix)) {
-		return fmt.Errorf("the bridge uses %s in its data folder itself, and would delete a backup there", name)
+	path, err := filepath.Abs(dir)
+	for parent := filepath.Dir(path); parent != path; path, parent = parent, filepath.Dir(parent) {
+		name := filepath.Base(path)
+		cleared := slices.Contains([]string{databaseName, recoveryName, mendingName, backupMark}, name) || strings.HasPrefix(name, asidePrefix)
+		if cleared && isSameFolder(parent, own) {
+			return fmt.Errorf("the bridge uses %s in its data folder itself, and would delete a backup there", name)
+		}
 	}
 	return cmp.Or(ownErr, err)
+}
+
+// isSameFolder sees through symbolic links and mounts.
+func isSameFolder(a, b string) bool {
+	first, firstErr := os.Stat(a)
+	second, secondErr := os.Stat(b)
+	return a == b || firstErr == nil && secondErr == nil && os.SameFile(first, second)
 }
 
 // checkVacant allows what a backup that was killed has left.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strings"
 	"syscall"
@@ -213,4 +214,20 @@ func TestNoBackupGoesWhereItsBridgeWouldDeleteIt(t *testing.T) {
 		}
 	}
 	ok(s.Backup(t.Context(), "/other/recovery"))
+}
+
+func TestNoBackupMakesItsBridgesFolderPassForOne(t *testing.T) {
+	if err := open(t, vfs.NewMem(), "/data").store.Backup(t.Context(), "/data/BACKUP/monday"); err == nil {
+		t.Error("it took the name of a backup's mark")
+	}
+}
+
+func TestNoBackupReachesItsBridgesOwnPartsThroughALink(t *testing.T) {
+	data, link := t.TempDir(), t.TempDir()+"/link"
+	ok(os.Symlink(data, link))
+	s := open(t, vfs.Default, link).store
+	if err := s.Backup(t.Context(), data+"/recovery/monday"); err == nil || !strings.Contains(err.Error(), "would delete") {
+		t.Error(err)
+	}
+	ok(s.Backup(t.Context(), data+"/backups/recovery"))
 }
