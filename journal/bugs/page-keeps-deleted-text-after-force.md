@@ -8,4 +8,6 @@
 
 **Fix.** It also compares the epoch and the time, and forgets the count at a watch's `reset`. That costs one catch-up after a force, in each closed channel that has had a deletion.
 
+**What failed.** After a rollback that took the clocks back too, another tester found the new head within the stored place by all three. So after a `reset` the stored place counts for nothing until the next catch-up. That case of the test failed first.
+
 **Test.** `page-sweep.test.ts`. It needs the new arguments, so only the tester's script was seen to fail first.

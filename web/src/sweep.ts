@@ -12,6 +12,8 @@ const isWithin = (head: Head, stored: Cursor) =>
 export class Sweep {
   /** The channel's head when the device was last known to have all its deletions. */
   private swept?: Head;
+  /** Until the next catch-up the stored place may be lost, and later than the head if the clocks went back too. */
+  private wasReset = false;
   private subscription?: Subscription;
   private retry?: ReturnType<typeof setTimeout>;
 
@@ -26,7 +28,7 @@ export class Sweep {
 
   /** Takes the channel's head, and the last place that the device has stored. */
   runIfDue(head: Head, stored: Cursor | undefined): void {
-    if (stored && isWithin(head, stored)) this.swept = head;
+    if (stored && !this.wasReset && isWithin(head, stored)) this.swept = head;
     const known = this.swept?.epoch === head.epoch ? deletionsUpTo(this.swept) : 0;
     if (this.running || known === deletionsUpTo(head)) return;
     const finish = () => {
@@ -36,7 +38,7 @@ export class Sweep {
     this.subscription = this.subscribe(({ kind }) => {
       if (kind === "ended") this.retry = setTimeout(finish, RETRY_MS);
       if (kind !== "caught-up") return;
-      this.swept = head;
+      [this.swept, this.wasReset] = [head, false];
       finish();
     });
   }
@@ -44,7 +46,7 @@ export class Sweep {
   /** Follows a reset, which may have lost deletions that were counted. */
   forget(): void {
     this.stop();
-    this.swept = undefined;
+    [this.swept, this.wasReset] = [undefined, true];
   }
 
   stop(): void {

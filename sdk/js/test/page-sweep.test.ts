@@ -9,6 +9,7 @@ test.each([
   ["a rollback has done so", head(0, 4, 900, 2), false],
   ["a force has lost one deletion, and another has followed", head(1, 7, 900, 6), false],
   ["a rollback has done so, and the watch was reset", head(0, 7, 900, 6), true],
+  ["a rollback has taken the clocks back too", head(0, 4, 400, 2), true],
 ])("a closed room catches up once if %s", (_, next, reset) => {
   const runs: ((event: ChannelEvent) => void)[] = [];
   const sweep = new Sweep(
