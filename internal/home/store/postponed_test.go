@@ -15,7 +15,7 @@ func TestADeletionFindsEachPostponedPostByItsLoggedID(t *testing.T) {
 	s := forcedWithPostponedPosts(t, vfs.NewMem())
 	follow := func(id chain.ID) chain.ID {
 		send := &wire.Content{Channel: "club", Payload: id[:]}
-		ok(apply.Judge{Tombstones: s.Tombstones, PostponedTo: s.PostponedTo, Epoch: 2}.FollowAliases(send, s.progress.Ends))
+		ok(apply.Judge{Find: s.Find, Tombstones: s.Tombstones, PostponedTo: s.PostponedTo, Epoch: 2}.FollowAliases(send, s.progress.Ends))
 		return chain.IDFromBytes(send.Payload)
 	}
 	posts := must(s.Page("club", 0, 6))
