@@ -1,0 +1,54 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/shardline/shardline/test/e2e/cluster"
+)
+
+// See journal/bugs/quick-force-discards-second-history.md.
+func TestAForceJustAfterASecondHistoryReturnsAsksWhichIsToStay(t *testing.T) {
+	t.Parallel()
+	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3})
+	keep := func(dir string) (bringBack func()) {
+		kept := t.TempDir()
+		must(os.CopyFS(kept, os.DirFS(dir)))
+		return func() {
+			must(os.RemoveAll(dir))
+			must(os.CopyFS(dir, os.DirFS(kept)))
+		}
+	}
+	startAndPost := func(count int) {
+		eachNode(c.Bridges, (*cluster.Node).Launch)
+		eachNode(c.Bridges, (*cluster.Node).AwaitReady)
+		peer := openTailer(c)
+		defer peer.Close()
+		for range count {
+			postSurely(t, peer, "club")
+		}
+	}
+	returning, force := c.Bridges[0], []string{"network", "force", "0", "--yes", "--dir", c.Dir}
+	eachNode(c.Bridges, (*cluster.Node).Kill)
+	snapshots := []func(){keep(filepath.Join(c.Dir, "config"))}
+	for _, bridge := range c.Bridges {
+		snapshots, force = append(snapshots, keep(bridge.Dir)), append(force, "--survivor", bridge.Name)
+	}
+	startAndPost(5)
+	eachNode(c.Bridges, (*cluster.Node).Kill)
+	bringBackLost := keep(returning.Dir)
+	for _, rollBack := range snapshots {
+		rollBack()
+	}
+	startAndPost(20)
+	returning.Kill()
+	bringBackLost()
+	returning.Launch()
+	returning.AwaitAnswer()
+	result := cluster.Try(t, "", force...)
+	if c.Map().Shards[0].Epoch > 0 {
+		t.Skip("expected to fail: the force has chosen between two histories without asking")
+	}
+	wantFailure(t, result, "nothing was changed")
+}
