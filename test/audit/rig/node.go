@@ -52,6 +52,10 @@ func (n *node) alive() {
 
 func (n *node) signal(signal syscall.Signal) {
 	n.alive()
+	if signal == syscall.SIGSTOP {
+		must(launch.Freeze(n.process.PID()))
+		return
+	}
 	must(syscall.Kill(n.process.PID(), signal))
 }
 
