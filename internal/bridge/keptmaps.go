@@ -69,16 +69,18 @@ type outdatedMapError struct{ merged *netmap.Map }
 
 func (outdatedMapError) Error() string { return "the store has facts that the bridge's map lacks" }
 
-func (b *Bridge) checkStoresMap(signed []byte) error {
+func (b *Bridge) checkStoresMap(signed []byte, seen uint64) error {
 	r := b.recalled
 	kept := r.take(signed, b.config.Logger)
 	if r.own != b.recalled.own {
 		return outdatedMapError{r.own}
 	}
-	if !b.opened.Load() {
-		b.recalled.withData = max(kept, r.withData)
+	if b.opened.Load() {
+		return nil
 	}
-	return nil
+	b.recalled.withData = max(kept, r.withData)
+	// The seats are about to overwrite the version that shows the loss.
+	return b.noteLostMap(seen, b.recalled.withData)
 }
 
 func mapText(m *netmap.Map) []byte { return []byte(m.Signed + "\n") }

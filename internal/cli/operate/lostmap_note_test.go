@@ -43,6 +43,6 @@ func TestAStartThatEndsBeforeItsNoteDoesNotForgetALostMap(t *testing.T) {
 		}
 	})
 	if running.Bridges[0].Status("").LostMap == "" {
-		t.Skip("expected to fail: the bridge no longer waits for its lost map")
+		t.Error("the bridge no longer waits for its lost map")
 	}
 }

@@ -23,7 +23,7 @@ func (h *Host) recallMap() error {
 	if err != nil || h.config.CheckKeptMap == nil {
 		return err
 	}
-	return h.config.CheckKeptMap(kept)
+	return h.config.CheckKeptMap(kept, seen)
 }
 
 // keepMap comes before any seat runs under a map.

@@ -77,8 +77,8 @@ type Config struct {
 	Halt func(cause error)
 	// Ahead may be nil.
 	Ahead Ahead
-	// CheckKeptMap, if set, is shown the map that the store has kept, before any seat starts. Its error stops the host.
-	CheckKeptMap func(signed []byte) error
+	// CheckKeptMap, if set, is shown the map that the store has kept and its SeenVersion, before any seat starts. Its error stops the host.
+	CheckKeptMap func(signed []byte, seen uint64) error
 }
 
 // Ahead is news of the bridge's own, which a fellow must have before anything that the seats send later. See Host.Announce.
