@@ -1,7 +1,7 @@
 # The journal
 
 Each entry is one design decision: the problem, the options with their numbers, the choice, and what failed. An entry describes the code of
-its day, so later ones can overrule it. [The manual](../README.md#documentation) describes the present. [Bugs](bugs/README.md) have entries of their own.
+its day, so later ones can overrule it. [The manual](../README.md#documentation) describes the present. [Bugs](bugs/README.md) have entries of their own, and [the leads](leads.md) have their results.
 
 ## Saving and storage
 

@@ -13,51 +13,82 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [K34](K34.md) | A catch-up can take far longer than seconds |
 | [aged-force-stalls-for-whole-refill](aged-force-stalls-for-whole-refill.md) | After a force, a shard stays down until all of its history has been copied |
 | [aged-many-shards-start-slowly](aged-many-shards-start-slowly.md) | 128 shards on three bridges make 79,000 files a month, and a replaced bridge then starts and stops slowly |
-| [bans-dropped-issuer-lasts-through-forgetful-holder](bans-dropped-issuer-lasts-through-forgetful-holder.md) | A dropped issuer's revocation lasts if two former holders both go by a map from before the network grew |
-| [bans-read-only-notes-confirm-a-drop](bans-read-only-notes-confirm-a-drop.md) | A change is confirmed by a bridge whose read-only notes keep an older map |
 | [bans-replace-waits-beside-old-holders](bans-replace-waits-beside-old-holders.md) | `network replace` waits without a reason while a holder runs 0.8.1 |
-| [bans-stale-bridge-denies-an-open-link](bans-stale-bridge-denies-an-open-link.md) | A stranded bridge denies an open link by a pending ban |
-| [clocks-one-shard-ahead-beside-one-down](clocks-one-shard-ahead-beside-one-down.md) | With one shard down, another whose time leaps ahead ends current grants |
+| [both-paths-broken](both-paths-broken.md) | A far peer whose paths to both its bridges break is late |
+| [clock-step-beside-frozen-bridge-stalls](clock-step-beside-frozen-bridge-stalls.md) | A forward step of one clock stalls a shard whose other bridge has just frozen |
+| [compressed-page-restarts-at-each-deletion](compressed-page-restarts-at-each-deletion.md) | On a slow link, each deletion starts a compressed page again |
+| [crowd-blinks](crowd-blinks.md) | When most peers return after a moment away, their first posts are late |
+| [dead-bridge-counts-in-cold-starts](dead-bridge-counts-in-cold-starts.md) | A dead bridge holds up a cold start, although healing has replaced it |
 | [dropped-issuer-revokes-at-bridge-without-map](dropped-issuer-revokes-at-bridge-without-map.md) | A bridge that has missed a drop honours that issuer's revocations |
-| [flaky-typescript-reads](flaky-typescript-reads.md) | The TypeScript test of reads through one fault failed beside other tests |
-| [force-cannot-know](force-cannot-know.md) | What a force cannot know from the disks that are left |
-| [force-gives-up-what-a-lenders-log-has](force-gives-up-what-a-lenders-log-has.md) | A force gives up messages that another seat's log has |
-| [lead-status-disarms-old-folder-guard](lead-status-disarms-old-folder-guard.md) | After `status`, an old list of issuers drops a colleague's without `--yes` |
+| [emptied-holder-waits-for-two-witnesses](emptied-holder-waits-for-two-witnesses.md) | A holder that has lost all its files waits for two bridges that know of the healing |
+| [frozen-lone-url-holds-browsers](frozen-lone-url-holds-browsers.md) | When a shard's only bridge with a URL freezes, its browsers take up to 40 s to leave |
+| [frozen-subscribers-fill-kernel-buffers](frozen-subscribers-fill-kernel-buffers.md) | The kernel's buffers for frozen subscribers lie outside a bridge's `--memory` |
+| [inflating-frames-burst-memory](inflating-frames-burst-memory.md) | One user's malformed frames take a bridge far past its `--memory` |
+| [new-subscription-silent-in-lapse](new-subscription-silent-in-lapse.md) | A TypeScript subscription that begins while its backend is down is not told so |
+| [proxy-hides-dead-bridge](proxy-hides-dead-bridge.md) | Behind a TCP proxy, a dead bridge's seat is vacated only after 30 s |
+| [quick-force-discards-second-history](quick-force-discards-second-history.md) | A force just after a second history returns discards it, and reports no loss |
 | [relay-lies-about-its-path](relay-lies-about-its-path.md) | A relay that lies about its path hides depth and cycles |
-| [repeat-republishes-deleted-post](repeat-republishes-deleted-post.md) | A sender's repeat can publish a deleted post again |
-| [repeats-pay-limits-again](repeats-pay-limits-again.md) | After a force, a sender's repeats pay slow mode and its rate a second time |
-| [restore-trace-misses-first-copy-of-retry](restore-trace-misses-first-copy-of-retry.md) | An expired deletion does not cover the first copy of a retried post |
+| [resaved-post-cannot-prove-repeat](resaved-post-cannot-prove-repeat.md) | A device cannot prove its repeat of a deleted post that was saved again after a force |
+| [retried-post-left-out-of-repeats](retried-post-left-out-of-repeats.md) | A device does not repeat a post that another device's attempt had saved |
 | [seats-death-during-a-move-stalls-shard](seats-death-during-a-move-stalls-shard.md) | One death stalls a shard while another seat changes hands |
-| [second-hand-move-forgets-first-bridge](second-hand-move-forgets-first-bridge.md) | Moving a seat by hand twice lets healing give its first holder seats again |
+| [shedding-deletes-last-sound-copy](shedding-deletes-last-sound-copy.md) | A bridge that is short of disk can delete the last sound copy of a message |
+| [sleeper-searches-for-healed-shard](sleeper-searches-for-healed-shard.md) | A peer that was away while healing replaced all three of its bridges is slow to return |
 | [slow-bridge-takes-expired-operator-grant](slow-bridge-takes-expired-operator-grant.md) | A slow bridge without a quorum takes an operator's expired grant |
+| [split-stalls-watches](split-stalls-watches.md) | In a split, a watch of homes on both sides stalls for one side |
+| [split-unfollowed-home-unreached](split-unfollowed-home-unreached.md) | In a split, a peer cannot reach a home that it does not follow |
 | [stress-many-shards-overload-unknown](stress-many-shards-overload-unknown.md) | With 128 shards on three bridges, an overload ends many sends unknown |
+| [two-forces-lose-first-id](two-forces-lose-first-id.md) | A post that two forces strand loses its first ID |
 | [two-stolen-keys-misdirect-a-shard](two-stolen-keys-misdirect-a-shard.md) | Two stolen bridge keys can misdirect a shard |
 | [write-waits-when-near-peers-vanish](write-waits-when-near-peers-vanish.md) | A write waits 1.5 s when all of a bridge's near peers vanish |
+| [ws-path-shortens-answers](ws-path-shortens-answers.md) | Over `ws://`, whoever is on the path can cut messages out of an answer |
 
 ## Partly fixed
 
 | entry | what goes wrong |
 | --- | --- |
+| [K13](K13.md) | Deleted text outlasted its 5 minutes in data that a bridge had set aside, or whose seat it had lost |
+| [K2](K2.md) | FileStorage's lock did not reach across machines |
+| [K21](K21.md) | A send can go unanswered for over 13 s on a starved peer |
 | [K22](K22.md) | A kill while the bridges are short of packets collapses the shard |
 | [K23](K23.md) | A TypeScript post waits without bound while the network is over its budget |
 | [K25](K25.md) | Sends are refused at target load |
 | [K26](K26.md) | Overload is accepted and delivered late, where it should be refused |
 | [K27](K27.md) | A crowd that returns at once makes deliveries late |
 | [K28](K28.md) | Peers on a host that is short of packets or processor time fall far behind |
+| [K3](K3.md) | A channel that was stalled at subscription missed a post that was logged long before and committed afterwards |
 | [K33](K33.md) | Deliveries are late when four bridges split two and two |
 | [K35](K35.md) | Several tests had been loosened, or could not fail for what they name |
 | [K4](K4.md) | A sender's posts were saved out of order across its restart |
+| [K5](K5.md) | Saved messages are lost, and their numbers used again, when every record of them goes back |
+| [K7](K7.md) | After a rollback, a relay handed a peer a lost message from just before that peer joined |
 | [apps-tail-of-many-shards-late](apps-tail-of-many-shards-late.md) | A live tail of many shards is late over long round trips |
+| [bans-dropped-issuer-lasts-through-forgetful-holder](bans-dropped-issuer-lasts-through-forgetful-holder.md) | A dropped issuer's revocation lasts if two former holders both go by a map from before the network grew |
 | [channels-compare-bursts-memory](channels-compare-bursts-memory.md) | With many channels, one restart takes all three bridges over their memory at once |
+| [clocks-one-shard-ahead-beside-one-down](clocks-one-shard-ahead-beside-one-down.md) | With one shard down, another whose time leaps ahead ends current grants |
+| [clocks-paused-leader-still-misdates](clocks-paused-leader-still-misdates.md) | A leader that had been paused beside a vacant seat still dated posts early |
+| [copies-returning-mark-proves-nothing](copies-returning-mark-proves-nothing.md) | A bridge that missed a cold start came back, and its mark proved nothing |
+| [delivery-catch-up-delays-live](delivery-catch-up-delays-live.md) | On a slow link a catch-up makes other channels' live messages 12 s late |
+| [flaky-on-a-starved-machine](flaky-on-a-starved-machine.md) | Four tests failed once each on a starved machine |
+| [flaky-typescript-reads](flaky-typescript-reads.md) | The TypeScript test of reads through one fault failed beside other tests |
+| [force-cannot-know](force-cannot-know.md) | What a force cannot know from the disks that are left |
+| [force-drops-post-under-later-grant](force-drops-post-under-later-grant.md) | An acknowledged post under a later grant was not saved again after a force |
+| [force-follower-keeps-back-last-posts](force-follower-keeps-back-last-posts.md) | A follower that returned alone after a force kept back the last acknowledged posts |
+| [force-from-backup-ignores-newer-folder](force-from-backup-ignores-newer-folder.md) | A force from an older backup gave up the posts in newer damaged folders |
 | [force-returned-post-escapes-deletion](force-returned-post-escapes-deletion.md) | A post that is saved again after a force cannot be deleted by the ID of its ack |
 | [former-seats-log-deleted-uncompared](former-seats-log-deleted-uncompared.md) | A former seat's data was deleted although its log had posts that the holders lacked |
 | [jammed-trunks-delay-peers](jammed-trunks-delay-peers.md) | Deliveries are late when a queue grows on the way from the other bridges to one |
+| [lead-alerts-miss-restarts](lead-alerts-miss-restarts.md) | Two alerts never fired for a process that restarts |
 | [old-bridge-saves-erased-repeat](old-bridge-saves-erased-repeat.md) | A force during an upgrade brought erased and expired posts back |
+| [old-list-relists-dropped-range](old-list-relists-dropped-range.md) | An old list brought back a dial range that a colleague had dropped |
 | [operator-cut-table-loses-posts-that-log-has](operator-cut-table-loses-posts-that-log-has.md) | A restore with a table cut short gave up posts that its log had |
 | [operator-rollback-undoes-noted-erasure](operator-rollback-undoes-noted-erasure.md) | After an unseen rollback, an erased user's text is back, and `network check` passes |
-| [operator-second-replace-succeeds-for-wrong-bridge](operator-second-replace-succeeds-for-wrong-bridge.md) | The loser of two `network replace` commands exited 0, though its bridge got no seat |
+| [phones-busy-channel-hides-deaf-bridge](phones-busy-channel-hides-deaf-bridge.md) | Live messages of over 8 KiB hid a deaf bridge |
+| [repeat-republishes-deleted-post](repeat-republishes-deleted-post.md) | A sender's repeat can publish a deleted post again |
+| [restore-trace-misses-first-copy-of-retry](restore-trace-misses-first-copy-of-retry.md) | An expired deletion does not cover the first copy of a retried post |
 | [seats-force-discards-refill-after-shedding](seats-force-discards-refill-after-shedding.md) | A force deleted what its survivor had refilled, although that was the last copy |
-| [second-recovery-takes-older-folder](second-recovery-takes-older-folder.md) | A second recovery began from the first one's folder |
+| [seats-rollback-skips-bridge-added-since](seats-rollback-skips-bridge-added-since.md) | Hosts that went back to before a bridge was added ignored its mark |
+| [slow-readers-pass-memory](slow-readers-pass-memory.md) | Slow readers still take a small bridge past its `--memory` |
+| [spare-keeps-deleted-text](spare-keeps-deleted-text.md) | Deleted text stayed in a spare while its seat was refilled |
 | [store-full-disk-behind-log-stops-reads](store-full-disk-behind-log-stops-reads.md) | Beside a full disk that was behind the log, the loss of a second bridge stopped reads |
 | [stranded-posts-return-out-of-order](stranded-posts-return-out-of-order.md) | A post that is saved again after a force can follow its sender's later one |
 | [surges-flooders-doubts-are-late](surges-flooders-doubts-are-late.md) | A flooder's sends that a fault puts in doubt are late, or end unknown |
@@ -70,21 +101,15 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [K10](K10.md) | A browser loses unsent posts without a word |
 | [K11](K11.md) | After a cut, the TypeScript client said `connected` to a bridge that had died during it |
 | [K12](K12.md) | A force or restore from an older copy brought deleted text back, and could save a send that had failed for its key |
-| [K13](K13.md) | Deleted text outlasted its 5 minutes in data that a bridge had set aside, or whose seat it had lost |
 | [K14](K14.md) | Two copies of the operator's folder could fork the map while most bridges were down |
 | [K15](K15.md) | `shardline revoke` succeeded and the user stayed, if the backend's clock was ahead |
 | [K16](K16.md) | A relay served a dropped issuer's user for ten minutes, and likewise a user whose revocation it had not heard |
 | [K17](K17.md) | A banned user's post could end unknown or refused instead of denied |
 | [K18](K18.md) | Nothing withstood a flood of connections, and over `ws://` a receipt can be forged |
-| [K2](K2.md) | FileStorage's lock did not reach across machines |
 | [K20](K20.md) | A lab test once hung after two of three bridges were killed and restarted |
-| [K21](K21.md) | A send can go unanswered for over 13 s on a starved peer |
-| [K3](K3.md) | A channel that was stalled at subscription missed a post that was logged long before and committed afterwards |
 | [K30](K30.md) | The repeat of a send that ended unknown just as its cut healed is late |
 | [K37](K37.md) | Earlier releases' documented examples, and the suite on two cores, had never been run |
-| [K5](K5.md) | Saved messages are lost, and their numbers used again, when every record of them goes back |
 | [K6](K6.md) | After a rollback, a reader that resumed after another shard's ID got no `reset` |
-| [K7](K7.md) | After a rollback, a relay handed a peer a lost message from just before that peer joined |
 | [K8](K8.md) | After a second force, resets went back to the start, and all that had survived came again |
 | [K9](K9.md) | Wrong clocks expired messages early, and two that are wrong alike give messages wrong times |
 | [N7](N7.md) | A change of the map succeeded though only one bridge had taken it |
@@ -118,6 +143,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [aged-full-disk-stops-backup-and-refill](aged-full-disk-stops-backup-and-refill.md) | A bridge with a full disk could feed no backup and refill no seat |
 | [aged-refill-crawls](aged-refill-crawls.md) | A refill's time grew with the square of a store's age |
 | [aged-retention-misses-five-minutes](aged-retention-misses-five-minutes.md) | Turning retention on left expired text on the disks for over 5 minutes |
+| [alias-hides-restored-post](alias-hides-restored-post.md) | Nobody could delete a restored post that an earlier force had stranded |
 | [answer-passes-rejection](answer-passes-rejection.md) | On a busy bridge, a read's denial could come ahead of the rejection that explains it |
 | [apps-behind-overtakes-denial-in-flight](apps-behind-overtakes-denial-in-flight.md) | A Go send with `Behind` overtook a denied send that was still in flight |
 | [apps-cut-history-hides-gap](apps-cut-history-hides-gap.md) | A history that was cut short never told of the gap at its start |
@@ -130,9 +156,11 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [apps-stuck-scout-holds-other-channels](apps-stuck-scout-holds-other-channels.md) | One channel's unusable cursor kept its shard's other channels stalled |
 | [apps-tail-catch-up-delays-live](apps-tail-catch-up-delays-live.md) | A tail's catch-up made the same peer's live messages 13 s late at 2 Mbit/s |
 | [apps-ts-slow-uplink-jams-outbox](apps-ts-slow-uplink-jams-outbox.md) | On a slow uplink, pictures to many shards jam a TypeScript client's outbox |
+| [audit-freeze-is-not-instant](audit-freeze-is-not-instant.md) | The audit took a bridge for frozen before it had stopped |
 | [audit-late-envelope-sets-time-back](audit-late-envelope-sets-time-back.md) | A bridge that was paused, and then led, dated messages and judged grants by the time of its pause |
 | [backup-follows-lossy-force](backup-follows-lossy-force.md) | A following backup gave up the only copy of what a force had lost |
 | [backup-held-copy-keeps-deleted-text](backup-held-copy-keeps-deleted-text.md) | A following backup that could not advance kept deleted text |
+| [backup-into-own-folder-vanishes](backup-into-own-folder-vanishes.md) | A backup into one of the data folder's own parts was deleted at the next start |
 | [backup-revoked-reads-tombstones](backup-revoked-reads-tombstones.md) | A revoked backup could go on reading tombstones |
 | [backup-without-revocations-lets-user-back](backup-without-revocations-lets-user-back.md) | A backup that had lost `revocations.1` let a revoked user back |
 | [bans-clock-lead-only-in-memory](bans-clock-lead-only-in-memory.md) | After a restart of the bridges, `revoke` spared the grants of a backend whose clock was ahead |
@@ -144,14 +172,19 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [bans-lost-bans-count-as-most](bans-lost-bans-count-as-most.md) | A bridge that had lost its bans counted towards the "most" that a starting bridge must hear |
 | [bans-one-stale-bridge-denies-for-all](bans-one-stale-bridge-denies-for-all.md) | One stranded bridge's word ended a peer that the others would have admitted |
 | [bans-opened-backup-counts-as-whole](bans-opened-backup-counts-as-whole.md) | A restored bridge that was started twice vouched for its backup's revocations |
+| [bans-read-only-notes-confirm-a-drop](bans-read-only-notes-confirm-a-drop.md) | A change is confirmed by a bridge whose read-only notes keep an older map |
 | [bans-rejecting-firewall-excuses-shard](bans-rejecting-firewall-excuses-shard.md) | `revoke` succeeded while a running shard behind a rejecting firewall went on serving the user |
 | [bans-revoke-skips-needed-bridges](bans-revoke-skips-needed-bridges.md) | A revocation failed though its caller could reach every bridge |
 | [bans-shared-file-loses-lines](bans-shared-file-loses-lines.md) | A bridge and `shardline revoke` that shared a file of revocations lost each other's lines |
+| [bans-stale-bridge-denies-an-open-link](bans-stale-bridge-denies-an-open-link.md) | A stranded bridge denied an open link by a pending ban |
 | [bans-wide-catch-up-crawls](bans-wide-catch-up-crawls.md) | After its first 2 s, a catch-up of many small channels brought one channel per quorum round |
 | [behind-ignores-closed-peer](behind-ignores-closed-peer.md) | `Behind` ignored a send that a closed peer had turned away |
 | [behind-overtakes-denied-send](behind-overtakes-denied-send.md) | A Go send with `Behind` could overtake the retry of one that was denied |
+| [blanked-post-disproves-earlier-messages](blanked-post-disproves-earlier-messages.md) | A recovery gave up the messages before a deleted one |
+| [cached-grant-keeps-client-out](cached-grant-keeps-client-out.md) | A backend that caches grants kept a TypeScript client out for up to 18 s |
 | [ci-example-misses-interrupt](ci-example-misses-interrupt.md) | The manual's first TypeScript example could die of an interrupt |
 | [ci-post-crosses-goodbye](ci-post-crosses-goodbye.md) | A post that crossed a bridge's goodbye ended unknown, not denied |
+| [client-repeats-post-it-deleted-second](client-repeats-post-it-deleted-second.md) | The TypeScript client repeated a post that it had deleted after another device |
 | [clients-behind-misses-refusal-across-channels](clients-behind-misses-refusal-across-channels.md) | `Behind` missed a refusal in a pipeline that posts to two channels |
 | [clients-browser-cancelled-post-published](clients-browser-cancelled-post-published.md) | A browser that lost a cancel's write published the cancelled post, and reported nothing |
 | [clients-cancel-after-restart-no-wait](clients-cancel-after-restart-no-wait.md) | A TypeScript post that was cancelled after a restart could be saved behind later ones |
@@ -195,7 +228,6 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [clocks-new-leader-expires-early](clocks-new-leader-expires-early.md) | A new leader could expire messages early while the clocks were behind |
 | [clocks-one-clock-sets-time-beside-vacant-seat](clocks-one-clock-sets-time-beside-vacant-seat.md) | Beside a vacant seat, one bridge's wrong clock dated all posts and judged grants |
 | [clocks-paused-leader-saves-under-expired-grant](clocks-paused-leader-saves-under-expired-grant.md) | Beside a vacant seat, a leader that had been paused saved posts under expired grants |
-| [clocks-paused-leader-still-misdates](clocks-paused-leader-still-misdates.md) | A leader that had been paused beside a vacant seat still dated posts early |
 | [clocks-read-error-deletes-spare](clocks-read-error-deletes-spare.md) | One passing read error made a bridge delete its spare, the last copy |
 | [clocks-resumed-bridge-serves-expired-grant](clocks-resumed-bridge-serves-expired-grant.md) | A bridge whose virtual machine resumed gave new messages to expired grants |
 | [clocks-resumed-bridge-takes-expired-grant](clocks-resumed-bridge-takes-expired-grant.md) | A bridge whose virtual machine resumed had posts saved under expired grants |
@@ -214,20 +246,21 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [copies-damaged-erasure-keeps-others-back](copies-damaged-erasure-keeps-others-back.md) | One damaged erasure let a restore bring back every erased user |
 | [copies-larger-network-skips-added-bridge](copies-larger-network-skips-added-bridge.md) | A network of over three bridges does not wait for one that was added since its snapshots |
 | [copies-restart-forgets-proven-rollback](copies-restart-forgets-proven-rollback.md) | A restart made the network forget a rollback that an added bridge had shown |
-| [copies-returning-mark-proves-nothing](copies-returning-mark-proves-nothing.md) | A bridge that missed a cold start came back, and its mark proved nothing |
 | [core-K9-two-fast-clocks-at-start](core-K9-two-fast-clocks-at-start.md) | Two clocks that were ahead for a moment at a restart left messages' times ahead for a day |
 | [core-leader-clock-under-a-second](core-leader-clock-under-a-second.md) | A leader's clock that was wrong by under a second disturbed queries by time |
 | [core-posts-after-sleep-expire-early](core-posts-after-sleep-expire-early.md) | Posts that were saved just after the hosts woke were deleted after half the retention |
 | [core-restart-with-skew-stays-behind](core-restart-with-skew-stays-behind.md) | After an outage, clocks that were 1.2 s apart left a shard behind by the whole outage |
 | [core-wide-resume-after-force-misses](core-wide-resume-after-force-misses.md) | After a force, a reader after another channel's ID was reset too little, and kept a lost message in place of a saved one |
 | [core-woken-bridge-admits-ended-grants](core-woken-bridge-admits-ended-grants.md) | A bridge whose host had slept admitted ended grants for 10 s |
+| [crash-at-start-forgets-lost-map](crash-at-start-forgets-lost-map.md) | A crash just after an old store opens makes its bridge forget that its map was lost |
 | [cursors-export-blames-retention-after-stall](cursors-export-blames-retention-after-stall.md) | `export` fails, and blames retention, if a shard is 5 s late at its start |
 | [cut-manifest-hides-all-tables](cut-manifest-hides-all-tables.md) | A manifest that was cut after an idle start hid all the data, and the bridge later panicked |
 | [damaged-folder-deleted-uncompared](damaged-folder-deleted-uncompared.md) | A `damaged-N` folder was deleted although it had the only copy of a message |
+| [damaged-issuer-stops-bridge](damaged-issuer-stops-bridge.md) | A damaged issuer in the certificate chain ended the bridge at its next start |
 | [damaged-map-file-stops-bridge](damaged-map-file-stops-bridge.md) | A bridge with a damaged network.map would not start, though it had sound copies |
+| [dead-bridge-revives-abandoned-folder](dead-bridge-revives-abandoned-folder.md) | A dead bridge in the map let an abandoned folder be handed in |
 | [dead-bridge-stays-a-keeper](dead-bridge-stays-a-keeper.md) | A dead bridge stayed a keeper of a shard's deletions |
 | [delivery-asof-silent-gap](delivery-asof-silent-gap.md) | `Now().AsOf(t)` passed over expired messages with no event |
-| [delivery-catch-up-delays-live](delivery-catch-up-delays-live.md) | On a slow link a catch-up makes other channels' live messages 12 s late |
 | [delivery-descending-large-history-fails](delivery-descending-large-history-fails.md) | A descending `History` of large messages fails from a far home |
 | [delivery-down-shards-hold-up-tails](delivery-down-shards-hold-up-tails.md) | Shards that are down hold up the sound ones in a tail |
 | [delivery-downloads-lock-out-reads](delivery-downloads-lock-out-reads.md) | 24 downloads lock every other read and `Subscribe` out of a peer |
@@ -254,13 +287,16 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [disks-unstored-map-keeps-expiring](disks-unstored-map-keeps-expiring.md) | A bridge that could not store a new map went on by the old one |
 | [dropped-issuer-revokes-through-healed-holders](dropped-issuer-revokes-through-healed-holders.md) | A dropped issuer could revoke a user through holders that healing had replaced |
 | [dropped-issuer-revokes-through-stale-bridge](dropped-issuer-revokes-through-stale-bridge.md) | A dropped issuer can revoke a user through a bridge that has missed the new map |
+| [emptied-holders-fail-a-revocation](emptied-holders-fail-a-revocation.md) | A revocation failed beside two emptied holders, though every bridge had saved it |
 | [empty-disk-ends-doubt](empty-disk-ends-doubt.md) | A seat that came back empty ended the doubt that it had caused |
 | [erase-takes-invalid-for-expiry](erase-takes-invalid-for-expiry.md) | `erase` took any invalid deletion for a message that had expired |
 | [fact-passed-off-as-old-map](fact-passed-off-as-old-map.md) | A signed fact can be passed off as a map of an earlier format |
 | [false-queue-refuses-others](false-queue-refuses-others.md) | One user, or a home's clock, could make a queue seem to stand |
 | [final-drain-heir-hands-to-narrow](final-drain-heir-hands-to-narrow.md) | After a drain, the sound heir can hand the shard to a narrow first seat |
 | [final-reseated-copy-drops-deletions](final-reseated-copy-drops-deletions.md) | A second force that seated the first one's unseated bridges again discarded their deletions |
+| [final-star-matches-nothing](final-star-matches-nothing.md) | `network limit 'club/*'` and `grant --member 'dm/*'` succeeded, and matched nothing |
 | [final-unseated-spare-keeps-deletions](final-unseated-spare-keeps-deletions.md) | A bridge that is unseated in mid-refill never returned the deletions in its spare |
+| [first-deletion-after-force-republishes](first-deletion-after-force-republishes.md) | Deleting one's own stranded post can publish it again, and fail as invalid |
 | [flaky-crowd-test](flaky-crowd-test.md) | The test of a crowd at one bridge failed under the race detector |
 | [flaky-grant-added-by-hand](flaky-grant-added-by-hand.md) | A grant that came during a dial could wait out the old grant's back-off |
 | [flaky-mesh-test](flaky-mesh-test.md) | The deep mesh's test failed on a busy machine |
@@ -271,9 +307,8 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [follow-runs-on-with-damaged-spare](follow-runs-on-with-damaged-spare.md) | A following backup ran on with a damaged spare |
 | [force-back-after-split-undoes-deletion](force-back-after-split-undoes-deletion.md) | A force back to the other side of a split undid a deletion that a seat had |
 | [force-bad-log-block-crash-loop](force-bad-log-block-crash-loop.md) | One bad block in the log's table made a bridge exit at every start |
-| [force-drops-post-under-later-grant](force-drops-post-under-later-grant.md) | An acknowledged post under a later grant was not saved again after a force |
-| [force-follower-keeps-back-last-posts](force-follower-keeps-back-last-posts.md) | A follower that returned alone after a force kept back the last acknowledged posts |
 | [force-gives-up-sound-messages](force-gives-up-sound-messages.md) | A force gave up messages of which a sound copy was at hand |
+| [force-gives-up-what-a-lenders-log-has](force-gives-up-what-a-lenders-log-has.md) | A force gives up messages that another seat's log has |
 | [force-hides-rollback-from-other-shards](force-hides-rollback-from-other-shards.md) | A later force hid a rollback from readers after that shard's ID |
 | [force-late-erasure-misses-unapplied](force-late-erasure-misses-unapplied.md) | An erasure that came back after a force missed the posts that the force had saved |
 | [force-lost-deleted-post-frees-key](force-lost-deleted-post-frees-key.md) | A restore that lost a post and its deletion freed its send key, so a retry brought the text back |
@@ -297,7 +332,9 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [grants-unbanned-read-denied-unasked](grants-unbanned-read-denied-unasked.md) | A Go or HTTP peer denied history to a user whom the backend had let back into a channel |
 | [half-deleted-spare-stalls-backup](half-deleted-spare-stalls-backup.md) | A spare that 0.8.0 had half deleted stalled a following backup after its upgrade |
 | [healing-misjudges-leaving-and-small-bridges](healing-misjudges-leaving-and-small-bridges.md) | Healing overlooked a holder that was leaving, and a host that was too small |
+| [healing-takes-last-url](healing-takes-last-url.md) | Healing could leave browsers no bridge at all, for good |
 | [higher-version-taken-for-newer-map](higher-version-taken-for-newer-map.md) | A map with a higher version is taken to have every earlier change |
+| [history-denied-late](history-denied-late.md) | A Go peer's history was denied 12 s after its grant had ended |
 | [hosts-file-drops-options](hosts-file-drops-options.md) | `network add` dropped a known bridge's URL and zone |
 | [joins-over-budget-block-link](joins-over-budget-block-link.md) | A join that waits for its user's budget holds up the sends on its link |
 | [keep-purge-outgrows-ample-disk](keep-purge-outgrows-ample-disk.md) | A purge needed a whole period's room, and without it filled the disk every 12 s |
@@ -312,10 +349,11 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [late-force-bad-block-takes-whole-shard](late-force-bad-block-takes-whole-shard.md) | One bad block on a force's survivor stalled the whole shard, and left its messages only in `damaged-N` |
 | [late-tail-quiet-shards-delay-live](late-tail-quiet-shards-delay-live.md) | A tail's catch-up made live messages 10 s late if some shards were quiet |
 | [late-ts-album-blocks-texts](late-ts-album-blocks-texts.md) | In TypeScript, pictures to one shard over a slow uplink were sent two or three times, and held texts up for a minute |
-| [lead-alerts-miss-restarts](lead-alerts-miss-restarts.md) | Two alerts never fired for a process that restarts |
 | [lead-closed-subscription-forgets-places](lead-closed-subscription-forgets-places.md) | After `Close`, a Go subscription's `Positions` and `Cursors` were empty |
 | [lead-ready-without-a-start](lead-ready-without-a-start.md) | In TypeScript, `ready` resolved with no start fixed, for a subscription made in the handler of a stalled one |
+| [lead-status-disarms-old-folder-guard](lead-status-disarms-old-folder-guard.md) | After `status`, an old list of issuers drops a colleague's without `--yes` |
 | [lead-two-connection-lines-refused](lead-two-connection-lines-refused.md) | A WebSocket upgrade with two `Connection` lines got 400 |
+| [leader-change-loses-alias](leader-change-loses-alias.md) | A post that was repeated across a change of leader could not be deleted by the ID of its ack |
 | [leaders-double-upgrade-beside-lagging](leaders-double-upgrade-beside-lagging.md) | Two bridges that were upgraded from 0.3.0 at once stalled beside a third that needed a refill |
 | [leaders-drain-hands-to-deposed](leaders-drain-hands-to-deposed.md) | A drain gave the shard to a bridge that had just been replaced for its narrow link |
 | [leaders-narrow-first-seat-flaps](leaders-narrow-first-seat-flaps.md) | A first seat behind a narrow link got the lead back every 6 to 14 s |
@@ -349,10 +387,13 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [ledger-force-after-election-no-reset](ledger-force-after-election-no-reset.md) | After a force whose survivor had died just after an election, a reader after another shard's ID got no `reset` |
 | [ledger-second-lapse-denies-renewed-peer](ledger-second-lapse-denies-renewed-peer.md) | A Go peer whose grant lapsed twice within 30 s lost its subscriptions |
 | [ledger-second-restore-no-reset](ledger-second-restore-no-reset.md) | After a second restore from a later backup, a reader kept lost messages and never got saved ones |
+| [lifted-slow-mode-still-waits](lifted-slow-mode-still-waits.md) | After slow mode was lifted, some TypeScript posts sat out their whole wait |
 | [links-narrow-leader-keeps-shard](links-narrow-leader-keeps-shard.md) | A leader behind an overloaded link kept its shards, and their posts failed beside two sound bridges |
 | [links-picture-blocks-users-other-devices](links-picture-blocks-users-other-devices.md) | A slow picture held up the first text of its user's next device for 7 to 12 s |
 | [links-ready-but-join-waits](links-ready-but-join-waits.md) | A stream was `ready` at once, and got nothing for 18 s while its join waited |
 | [links-websockets-leak](links-websockets-leak.md) | Each WebSocket that ended without a close frame leaked, and unread pongs had no bound |
+| [logged-post-not-handed-in](logged-post-not-handed-in.md) | A returning holder kept back a lost post that it had only logged |
+| [lost-records-never-handed-in](lost-records-never-handed-in.md) | Returning holders did not hand in the posts that a force had given up for damage |
 | [manual-grant-on-full-disk-succeeds](manual-grant-on-full-disk-succeeds.md) | Commands exited 0 when their output could not be written |
 | [manual-low-disks-refuse-erase](manual-low-disks-refuse-erase.md) | Once a flood had made the disks low, nothing could be deleted |
 | [manual-removed-limits-fill-the-map](manual-removed-limits-fill-the-map.md) | Removed channel limits filled the map, until no shard could be forced |
@@ -366,9 +407,13 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [maps-thawed-leader-outlives-erasure](maps-thawed-leader-outlives-erasure.md) | A force from a thawed leader saved posts that a user made after being revoked and erased |
 | [marks-late-added-bridge-stops-nothing](marks-late-added-bridge-stops-nothing.md) | An added bridge that answered late did not stop a shard that was rolled back |
 | [mending-brings-back-swept-records](mending-brings-back-swept-records.md) | A mending brought expired records back to the disk |
+| [mismatched-certificate-stops-bridge](mismatched-certificate-stops-bridge.md) | A certificate that did not match its key ended the bridge at its next start |
 | [move-and-rollback-lose-message](move-and-rollback-lose-message.md) | A move and one host that went back lost an acknowledged message |
 | [network-made-again-with-old-key](network-made-again-with-old-key.md) | A network that is made again with its old key takes over the old one's retention |
 | [notes-read-only-are-not-read](notes-read-only-are-not-read.md) | Notes that had become read-only were not read |
+| [notifier-ignores-reset-and-expired](notifier-ignores-reset-and-expired.md) | The notifier example ignored `reset` and `expired` |
+| [numeric-jti-spoils-grant](numeric-jti-spoils-grant.md) | A grant or revocation with a numeric `jti` or `iss` was malformed |
+| [old-leader-takes-repeat-from-before-restore](old-leader-takes-repeat-from-before-restore.md) | A leader of 0.8.3 takes a repeat from before a restore |
 | [open-send-saved-as-the-next-user](open-send-saved-as-the-next-user.md) | An open send was saved as the next user's |
 | [operator-N2-cut-off-bridges-ack-lost-posts](operator-N2-cut-off-bridges-ack-lost-posts.md) | Bridges that a force unseated went on acknowledging posts, which were then lost without a choice |
 | [operator-N3-upgrade-takes-old-retention](operator-N3-upgrade-takes-old-retention.md) | Bridges that lost their map files at an upgrade deleted messages by an old retention |
@@ -415,6 +460,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [operator-revoke-prefix-bans-nothing](operator-revoke-prefix-bans-nothing.md) | `revoke --channel 'club/*'` succeeded and left the user in every club |
 | [operator-revoke-skips-running-shard](operator-revoke-skips-running-shard.md) | `revoke` succeeded while a running shard had not saved it, and the user went on posting there |
 | [operator-seatless-backup-succeeds](operator-seatless-backup-succeeds.md) | `backup` of a bridge without seats said "backed up" |
+| [operator-second-replace-succeeds-for-wrong-bridge](operator-second-replace-succeeds-for-wrong-bridge.md) | The loser of two `network replace` commands exited 0, though its bridge got no seat |
 | [operator-stop-waits-for-backup](operator-stop-waits-for-backup.md) | A bridge that was stopped during a backup stayed until the copy ended |
 | [ops-check-skips-erasures-beside-a-fault](ops-check-skips-erasures-beside-a-fault.md) | `network check` repeated no erasures while anything else was at fault |
 | [ops-erasure-note-blocks-upgrade](ops-erasure-note-blocks-upgrade.md) | After `erase` and a force on bridges of 0.4.0, `network check` blocked the upgrade |
@@ -423,6 +469,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [page-counts-and-blank-channel](page-counts-and-blank-channel.md) | The chat page took deletion records for messages |
 | [page-counts-scrolling-and-deleted-text](page-counts-scrolling-and-deleted-text.md) | The chat page showed deleted text and wrong counts, and stopped scrolling at deletions |
 | [page-double-click-deletes-two](page-double-click-deletes-two.md) | On the chat page, a double click on Delete also deleted the message above |
+| [page-keeps-deleted-text-after-force](page-keeps-deleted-text-after-force.md) | After a force, the chat page kept text that was deleted in a closed channel |
 | [page-marker-never-learns-count](page-marker-never-learns-count.md) | The chat page counted deletions as unread |
 | [page-name-and-double-click](page-name-and-double-click.md) | The chat page forgot a chosen name, and a double click passed its question |
 | [page-uncounted-marker-counts-deletions](page-uncounted-marker-counts-deletions.md) | The chat page counted deletions as unread behind a marker that had no count (N16) |
@@ -431,7 +478,6 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [peers-tail-burst-delays-live](peers-tail-burst-delays-live.md) | A burst in many shards made a tailing peer's live messages 9 to 12 s late at 2 Mbit/s |
 | [peers-ts-pause-triples-picture](peers-ts-pause-triples-picture.md) | On a slow uplink with a large buffer, TypeScript sends an album's first picture three times |
 | [phones-K4-order-across-restart](phones-K4-order-across-restart.md) | A TypeScript client's post was saved behind one of its next run |
-| [phones-busy-channel-hides-deaf-bridge](phones-busy-channel-hides-deaf-bridge.md) | Live messages of over 8 KiB hid a deaf bridge |
 | [phones-cancel-in-listener-publishes](phones-cancel-in-listener-publishes.md) | A post that was cancelled from the `post` listener was published, and the next one was never sent |
 | [phones-cancel-keeps-slow-mode-wait](phones-cancel-keeps-slow-mode-wait.md) | What was behind a cancelled post sat out that post's whole wait |
 | [phones-cancel-then-close](phones-cancel-then-close.md) | `cancel` followed at once by `close` was rejected as `closed`, yet removed the post |
@@ -450,6 +496,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [phones-stale-denial-ends-subscription](phones-stale-denial-ends-subscription.md) | An old join's denial ended a new subscription that a fresh grant allowed |
 | [phones-standby-without-pass](phones-standby-without-pass.md) | A TypeScript client whose first welcome was slow lost its place in a full shard at its first failover |
 | [phones-watch-silent-on-deaf-bridge](phones-watch-silent-on-deaf-bridge.md) | A channel that was added on a deaf bridge got no event for 35 s |
+| [postponed-post-has-no-alias](postponed-post-has-no-alias.md) | A post that a force had saved at the present time could not be deleted by the ID of its ack |
 | [purge-costs-other-messages](purge-costs-other-messages.md) | Purging a `damaged-N` folder cost messages that nobody had deleted |
 | [purged-salt-lets-failed-send-pass](purged-salt-lets-failed-send-pass.md) | A send that had failed could pass in the replay of a purged folder |
 | [queued-reads-fail-behind-empty-answers](queued-reads-fail-behind-empty-answers.md) | Reads that waited for a place failed while others were being answered |
@@ -493,15 +540,19 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [record-ts-second-ban-never-denied](record-ts-second-ban-never-denied.md) | A TypeScript user who was revoked in two channels was denied in only one |
 | [record-two-bad-renewals-lose-good-grant](record-two-bad-renewals-lose-good-grant.md) | Two bad renewals with no link cost a Go peer its good grant |
 | [record-unbanned-post-denied-unasked](record-unbanned-post-denied-unasked.md) | A revoked user whom the backend had let back in had a post denied |
+| [recovery-drops-channels-without-heads](recovery-drops-channels-without-heads.md) | A recovery dropped whole channels that other seats had |
 | [recovery-fork-drops-added-issuer](recovery-fork-drops-added-issuer.md) | A fork of the map locks out the users of an issuer that an older release had added |
 | [recovery-older-map-wrong-port](recovery-older-map-wrong-port.md) | A bridge that is given an older map listens at that map's port |
 | [recovery-stale-force-goes-out-unasked](recovery-stale-force-goes-out-unasked.md) | A force that had reached no bridge went out later, unnamed, and lost messages that were saved since |
 | [refill-damage-costs-the-store](refill-damage-costs-the-store.md) | Under retention, damage in a refill cost the bridge all its data |
 | [refounded-epoch-reuses-term](refounded-epoch-reuses-term.md) | An epoch that was begun again could use a term twice |
+| [refused-note-passes-for-read-only-folder](refused-note-passes-for-read-only-folder.md) | `erase` and `revoke` took any refused permission for a read-only folder |
+| [refused-post-saved-by-force](refused-post-saved-by-force.md) | A force saved a post that its sender had reported as refused |
 | [regress-far-cut-late-with-jitter](regress-far-cut-late-with-jitter.md) | After a route grew longer, cutting one bridge off made deliveries late |
 | [relays-make-a-peer-rest](relays-make-a-peer-rest.md) | Two parents that lie about their clocks can make a peer rest |
 | [relays-miss-a-late-ban](relays-miss-a-late-ban.md) | Relays were not told of a late ban, or forgot a ban before its user's tickets ended |
 | [repeated-force-loses-last-posts](repeated-force-loses-last-posts.md) | A repeated force gave up the last posts of a running shard, and a preview called some lost that were not |
+| [repeats-pay-limits-again](repeats-pay-limits-again.md) | After a force, a sender's repeats pay slow mode and its rate a second time |
 | [repeats-that-stay-out-hold-up-sends](repeats-that-stay-out-hold-up-sends.md) | Expired and erased posts held up their sender's next one after a force |
 | [replace-waits-for-a-purges-rest](replace-waits-for-a-purges-rest.md) | A purge that had waited for its disk put the next off by up to two minutes |
 | [reports-expired-posts-stay-unread](reports-expired-posts-stay-unread.md) | The chat page could not clear the count of posts that had expired |
@@ -524,18 +575,20 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [review-failed-sync-in-copy-hangs-bridge](review-failed-sync-in-copy-hangs-bridge.md) | A sync that failed during a copy hung the bridge for good |
 | [review-lost-syn-ack-freezes-bridge](review-lost-syn-ack-freezes-bridge.md) | One caller's lost SYN-ACK later stopped all of a bridge's writes |
 | [review-upgrade-with-spare-exits](review-upgrade-with-spare-exits.md) | A bridge with a spare exited at its first start after the upgrade |
+| [rollback-undone-by-named-bridge](rollback-undone-by-named-bridge.md) | A bridge that an earlier force had named undid a rollback |
 | [seats-half-copy-counts-against-spare](seats-half-copy-counts-against-spare.md) | A spare that restarted in mid-copy was never chosen again |
 | [seats-healing-picks-unmovable-seat](seats-healing-picks-unmovable-seat.md) | Beside a full disk, healing picked a seat that could not move |
 | [seats-healing-undoes-hand-move](seats-healing-undoes-hand-move.md) | Healing moved a seat that the operator had placed by hand |
 | [seats-mostly-frozen-holder-keeps-seat](seats-mostly-frozen-holder-keeps-seat.md) | A holder that was frozen nearly all the time kept its seat |
 | [seats-power-cut-in-restart-voids-sound-store](seats-power-cut-in-restart-voids-sound-store.md) | A power cut during a restart made a sound database pass for damaged |
 | [seats-remove-newcomer-crashes-bridges](seats-remove-newcomer-crashes-bridges.md) | Retiring a spare that healing was copying to crashed the other bridges |
-| [seats-rollback-skips-bridge-added-since](seats-rollback-skips-bridge-added-since.md) | Hosts that went back to before a bridge was added ignored its mark |
 | [seats-slow-follower-vacated-for-ever](seats-slow-follower-vacated-for-ever.md) | A follower behind a narrow link lost its seat every 2 s, and never caught up |
 | [seats-status-forgets-healed-holders](seats-status-forgets-healed-holders.md) | With a healed shard's holders down, `status` named the wrong bridges |
 | [seats-stuck-copy-blocks-healing](seats-stuck-copy-blocks-healing.md) | Healing never gave up a newcomer whose copy was stuck |
 | [seats-unreachable-holder-never-vacated](seats-unreachable-holder-never-vacated.md) | A holder with a shut port or a hung disk kept its seat |
 | [second-force-accepts-vacated-copy](second-force-accepts-vacated-copy.md) | After a force was cut short, the next accepted a vacated bridge's old copy |
+| [second-hand-move-forgets-first-bridge](second-hand-move-forgets-first-bridge.md) | Moving a seat by hand twice lets healing give its first holder seats again |
+| [second-recovery-takes-older-folder](second-recovery-takes-older-folder.md) | A second recovery began from the first one's folder |
 | [senders-delete-key-collides](senders-delete-key-collides.md) | A post under the key `delete ID` kept its user from deleting that message |
 | [senders-failed-owner-write-strands-posts](senders-failed-owner-write-strands-posts.md) | One failed write at a device's first start stranded its later posts, and left the storage to any user |
 | [senders-many-runs-take-turns](senders-many-runs-take-turns.md) | A dozen short-lived clients of one user made a send take over 5 s |
@@ -551,9 +604,9 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [spare-drain-finds-no-heir](spare-drain-finds-no-heir.md) | A drain found no heir beside a sound first seat |
 | [spare-fills-disk-refill-never-ends](spare-fills-disk-refill-never-ends.md) | A spare took the room that the refill needed, so a forced shard stayed stalled |
 | [spare-given-up-before-spare-is-back](spare-given-up-before-spare-is-back.md) | A second force with `--empty` gave up messages that both spares held |
-| [spare-keeps-deleted-text](spare-keeps-deleted-text.md) | Deleted text stayed in a spare while its seat was refilled |
 | [spare-refounding-undoes-deletions](spare-refounding-undoes-deletions.md) | An epoch that was begun a second time lacked the spares' deletions |
 | [spare-stays-after-going-back](spare-stays-after-going-back.md) | Going back to 0.5.0 during a refill left a spare with deleted text |
+| [stale-copy-stops-hand-in-of-folders](stale-copy-stops-hand-in-of-folders.md) | A former holder's old copy kept a recovery from taking later posts |
 | [store-bad-sector-crash-loop](store-bad-sector-crash-loop.md) | A table that gave read errors put its bridge in a crash loop |
 | [store-deleted-text-returns-after-pause](store-deleted-text-returns-after-pause.md) | After a pause of 4 s, a seat served deleted messages' text for good |
 | [store-erase-on-full-disks-blames-lead](store-erase-on-full-disks-blames-lead.md) | `erase` on full disks says that a bridge does not lead |
@@ -606,6 +659,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [typescript-chromium-slow-to-reconnect](typescript-chromium-slow-to-reconnect.md) | After an outage of a minute, Chromium delayed the client's return past the 3 s |
 | [typescript-clock-step-cancel-blocks-channel](typescript-clock-step-cancel-blocks-channel.md) | After a forward step of the device's clock, one cancel blocked the channel for the length of the step |
 | [typescript-deleted-text-stays](typescript-deleted-text-stays.md) | Deleted text stayed in the storage of the very client that deleted it |
+| [typescript-denied-repeats-are-overtaken](typescript-denied-repeats-are-overtaken.md) | A TypeScript client's denied repeats are overtaken by its later posts |
 | [typescript-false-locked](typescript-false-locked.md) | `IndexedDbStorage.open` said "open in another tab" when the page was only busy for 2 s |
 | [typescript-forget-keeps-disk](typescript-forget-keeps-disk.md) | After `forget`, a `FileStorage` took 91 times what it held |
 | [typescript-forgets-denied-repeats](typescript-forgets-denied-repeats.md) | The TypeScript client forgot its stranded posts when a send was denied |
@@ -622,6 +676,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [typescript-stored-then-subscribe-skips](typescript-stored-then-subscribe-skips.md) | `stored` and then `subscribe` skipped a message if the channel had just been closed while its handler ran |
 | [typescript-upgraded-indexeddb-never-opens](typescript-upgraded-indexeddb-never-opens.md) | A browser's 0.1.0 storage opened once after the upgrade and never again |
 | [typescript-wrapped-objects](typescript-wrapped-objects.md) | In a Vue app, `cancel` did nothing, and the cancelled post was published |
+| [unbegun-restore-stops-repeats](unbegun-restore-stops-repeats.md) | A restore that never began stops senders' repeats |
 | [upgrade-two-at-once-beside-empty-stalls](upgrade-two-at-once-beside-empty-stalls.md) | Two bridges that were upgraded from 0.3.0 at once stalled beside an empty one of that release |
 | [verdicts-that-span-a-force](verdicts-that-span-a-force.md) | Two more sends can be reported as failed across a force, and still take effect |
 | [vouching-is-slow-over-long-round-trips](vouching-is-slow-over-long-round-trips.md) | A former holder kept its copies for long over long round trips |
@@ -630,8 +685,10 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [watch-N13-banned-typescript-watch-never-ends](watch-N13-banned-typescript-watch-never-ends.md) | A banned TypeScript user's watch never ended |
 | [watch-N8-head-goes-back](watch-N8-head-goes-back.md) | After a bridge froze, a watched head went back, or a first head was old |
 | [watch-N9-force-hides-unread-posts](watch-N9-force-hides-unread-posts.md) | After a force, a watch counted unread posts as none |
+| [watch-adopts-lost-marker-clocks-back](watch-adopts-lost-marker-clocks-back.md) | After a rollback that took the clocks back too, a watch took a lost marker unchecked |
 | [watch-deletion-stalls-reads](watch-deletion-stalls-reads.md) | Deletions during a read stopped a catch-up for 30 s |
 | [watch-expired-preview-returns](watch-expired-preview-returns.md) | A longer retention brought an expired post's preview back |
+| [watch-forgets-marker-ahead](watch-forgets-marker-ahead.md) | A watch gave no `reset` for a lost marker that had been ahead of its head |
 | [watch-go-busy-channel-starves-others](watch-go-busy-channel-starves-others.md) | A slow Go watcher heard only of its busiest channel |
 | [watch-go-denied-while-backend-grants](watch-go-denied-while-backend-grants.md) | A Go watch was denied a channel that the backend went on granting |
 | [watch-go-events-ignore-cancel](watch-go-events-ignore-cancel.md) | A Go watch's loop outlived its context |
@@ -642,3 +699,5 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [watches-head-goes-back-without-reset](watches-head-goes-back-without-reset.md) | A watched head goes back without a reset if a later marker comes first |
 | [watches-many-markers-stall-sidebar](watches-many-markers-stall-sidebar.md) | A Go or HTTP watch checked each stored marker with a read of its own |
 | [watches-slow-reader-misses-reset](watches-slow-reader-misses-reset.md) | A slow watcher got no reset for a marker that was lost after its check |
+| [welcome-from-ahead-shuts-out-relays](welcome-from-ahead-shuts-out-relays.md) | A peer that was welcomed while the clocks were ahead took nothing from its relays |
+| [wide-stream-future-after-skips](wide-stream-future-after-skips.md) | A wide HTTP stream that began after a future ID skipped messages when it resumed |
