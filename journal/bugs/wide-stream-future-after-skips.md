@@ -1,6 +1,6 @@
 # A wide HTTP stream that began after a future ID skipped messages when it resumed
 
-**State:** fixed
+**State:** partly fixed
 
 **Found** by a model-run tester. With 33 channels and an `after` that was 20 s ahead, two of three posts never came, and no event said so.
 
@@ -13,3 +13,5 @@
 **What failed.** At first that read had no limit of its own, and the tester found that a stalled shard's 503 then took 24 s. `TestAWideStreamOfAStalledShardIsAnsweredInTime` covers that.
 
 **Test.** `TestAWideStreamThatBeganAheadOfItsHomesResumesExactly`, which failed first.
+
+**Still open.** Another model-run tester began such a stream while one of two shards was stalled. When it resumed it got 16 of 33 later posts, and one of 32 channels skipped as well. No fix was tried. `TestAStalledChannelThatBeganAfterAFutureIDResumesExactly` is expected to fail.
