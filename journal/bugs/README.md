@@ -92,7 +92,9 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [store-full-disk-behind-log-stops-reads](store-full-disk-behind-log-stops-reads.md) | Beside a full disk that was behind the log, the loss of a second bridge stopped reads |
 | [stranded-posts-return-out-of-order](stranded-posts-return-out-of-order.md) | A post that is saved again after a force can follow its sender's later one |
 | [surges-flooders-doubts-are-late](surges-flooders-doubts-are-late.md) | A flooder's sends that a fault puts in doubt are late, or end unknown |
+| [watch-adopts-lost-marker-clocks-back](watch-adopts-lost-marker-clocks-back.md) | After a rollback that took the clocks back too, a watch took a lost marker unchecked |
 | [watches-K8-restore-after-rollback-resets-too-little](watches-K8-restore-after-rollback-resets-too-little.md) | Restoring what an unnoticed rollback lost resets readers too little |
+| [wide-stream-future-after-skips](wide-stream-future-after-skips.md) | A wide HTTP stream that began after a future ID skipped messages when it resumed |
 
 ## Fixed
 
@@ -685,7 +687,6 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [watch-N13-banned-typescript-watch-never-ends](watch-N13-banned-typescript-watch-never-ends.md) | A banned TypeScript user's watch never ended |
 | [watch-N8-head-goes-back](watch-N8-head-goes-back.md) | After a bridge froze, a watched head went back, or a first head was old |
 | [watch-N9-force-hides-unread-posts](watch-N9-force-hides-unread-posts.md) | After a force, a watch counted unread posts as none |
-| [watch-adopts-lost-marker-clocks-back](watch-adopts-lost-marker-clocks-back.md) | After a rollback that took the clocks back too, a watch took a lost marker unchecked |
 | [watch-deletion-stalls-reads](watch-deletion-stalls-reads.md) | Deletions during a read stopped a catch-up for 30 s |
 | [watch-expired-preview-returns](watch-expired-preview-returns.md) | A longer retention brought an expired post's preview back |
 | [watch-forgets-marker-ahead](watch-forgets-marker-ahead.md) | A watch gave no `reset` for a lost marker that had been ahead of its head |
@@ -700,4 +701,3 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [watches-many-markers-stall-sidebar](watches-many-markers-stall-sidebar.md) | A Go or HTTP watch checked each stored marker with a read of its own |
 | [watches-slow-reader-misses-reset](watches-slow-reader-misses-reset.md) | A slow watcher got no reset for a marker that was lost after its check |
 | [welcome-from-ahead-shuts-out-relays](welcome-from-ahead-shuts-out-relays.md) | A peer that was welcomed while the clocks were ahead took nothing from its relays |
-| [wide-stream-future-after-skips](wide-stream-future-after-skips.md) | A wide HTTP stream that began after a future ID skipped messages when it resumed |
