@@ -132,3 +132,21 @@ func TestASeatThatTheForceHasNotNamedKeepsItsUnfinishedRefill(t *testing.T) {
 		t.Skip("expected to fail: the staged post has been discarded")
 	}
 }
+
+// See journal/bugs/kept-refill-blocks-refill.md.
+func TestANamedSeatKeepsNoUnfinishedRefillThatTheSurvivorHasAllOf(t *testing.T) {
+	t.Parallel()
+	c, away := strand(t, func(*cluster) {})
+	n := away[0]
+	c.unfinishRefill(n)
+	c.publish(func(m *netmap.Map) {
+		shard := &m.Shards[0]
+		shard.Seats[2], shard.Since[2] = n.name, m.Version
+		shard.Epoch++
+	})
+	c.start(n)
+	c.awaitCleared(n)
+	if n.hasSetAside() {
+		t.Skip("expected to fail: the staged post takes room beside the new copy")
+	}
+}
