@@ -1,6 +1,6 @@
 # A TypeScript client's denied repeats are overtaken by its later posts
 
-**State:** fixed
+**State:** partly fixed
 
 **Found** by a model-run tester, on the real programs. A force stranded a client's posts, and its backend took the right to post away and gave it back while the client repeated them.
 A post that was made during the backend's call came before all the stranded ones, in 5 of 5 cases. With 800 stranded posts and a new grant in their midst, the last 324 came before the first 476. Nothing was lost.
@@ -12,5 +12,7 @@ Within an epoch, `Sender.push` took repeats up again only for an empty lane. The
 They keep their appeals, since new ones would each ask the backend for yet another grant.
 
 **Cost.** The waiting posts are sent once more, behind the repeats.
+
+**Still open.** A post that [leaves just before the next grant](typescript-grant-passes-waiting-posts.md) can overtake them.
 
 **Test.** "a post that outlasts the denial of the repeats before it stays behind them", in `stranded.test.ts`.

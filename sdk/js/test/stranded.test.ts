@@ -1,4 +1,6 @@
-import { expect, onTestFinished, test } from "vitest";
+import { expect, onTestFinished, test, vi } from "vitest";
+import { WebSocket } from "ws";
+import { Outbox } from "../src/sending/outbox.js";
 import { Network } from "./support/network.js";
 import { listen, say, textOf } from "./support/talk.js";
 
@@ -113,4 +115,59 @@ test("a post that outlasts the denial of the repeats before it stays behind them
   });
   await say(client, "club", ["fourth"]);
   expect((await client.history("club")).messages.map(textOf)).toEqual(["first", "second", "third", "fourth"]);
+});
+
+// journal/bugs/typescript-grant-passes-waiting-posts.md
+test("a post that leaves just before the next grant stays behind its denied repeats", async ({ skip }) => {
+  const network = await Network.start({ shards: 1, bridges: 5 });
+  onTestFinished(() => network.stop());
+  let grant = async (id: string) => network.grant("ada", id, { seconds: 5, prefix: "" });
+  const client = await network.client("ada", { grant: (id) => grant(id) });
+  const saves = (channel: string, text: string) => say(client, channel, [text]).then(Boolean, () => false);
+  for (const name of near) await network.kill(name);
+  await say(client, "club", ["first", "second"]);
+  const muted = async (id: string) => network.grant("ada", id, { seconds: 3600, prefix: "elsewhere" });
+  grant = muted;
+  for (const name of far) await network.kill(name);
+  await forceFromNear(network);
+  await expect.poll(() => saves("probe", "probe"), { timeout: 30_000 }).toBe(false);
+  const { attempt } = Outbox.prototype;
+  let attempted = () => {};
+  const spy = vi.spyOn(Outbox.prototype, "attempt").mockImplementation(function (this: Outbox, ...terms) {
+    attempted();
+    return attempt.apply(this, terms);
+  });
+  // The path delivers frames in order, but in bunches.
+  const { send } = WebSocket.prototype;
+  const bunch: (() => void)[] = [];
+  const path = vi.spyOn(WebSocket.prototype, "send").mockImplementation(function (this: WebSocket, ...frame) {
+    if (bunch.push(() => send.apply(this, frame)) > 1) return;
+    setTimeout(() => {
+      for (const pass of bunch.splice(0)) pass();
+    }, 25);
+  });
+  onTestFinished(() => {
+    for (const mock of [spy, path]) mock.mockRestore();
+  });
+  const burst = Array.from({ length: 8 }, (_, i) => `later ${i}`);
+  await new Promise((resolve) => {
+    grant = async (id) => {
+      grant = async () => {
+        const token = await network.grant("ada", id, { seconds: 3600, prefix: "" });
+        await denied;
+        await new Promise<void>((go) => {
+          attempted = go;
+        });
+        return token;
+      };
+      const posts = await Promise.all(burst.map((text) => client.send("club", text)));
+      resolve(Promise.all(posts.map(({ saved }) => saved)));
+      return muted(id);
+    };
+    const denied = saves("club", "denied");
+  });
+  await say(client, "club", ["last"]);
+  const texts = (await client.history("club")).messages.map(textOf);
+  skip(texts.indexOf("first") > 0, "expected to fail: the post has overtaken the repeats");
+  expect(texts).toEqual(["first", "second", ...burst, "last"]);
 });
