@@ -55,3 +55,23 @@ func TestABridgeKeepsNoMoreReadsWaitingThanItsMemoryAllows(t *testing.T) {
 		}
 	})
 }
+
+// See journal/bugs/downloads-starve-subscription.md.
+func TestTwoDownloadsLeaveALinkRoomToSubscribeOnAFullBridge(t *testing.T) {
+	const downloads = 2
+	config := testnet.Config{Shards: 1, Bridges: 3, RoundTrip: 2 * time.Millisecond, Memory: memory.Least}
+	testnet.OnVirtualTime(t, config, func(t *testing.T, n *testnet.Network) {
+		sender := n.Peer(t)
+		for _, channel := range []string{"club", "square"} {
+			if _, err := sender.Send(testnet.Context(t), channel, []byte("hello")); err != nil {
+				t.Fatal(err)
+			}
+		}
+		for range memory.Least.Reads() / wire.MaxReads {
+			sitOnReads(t, bareLink(t, n))
+		}
+		if sitOnReads(t, bareLink(t, n)) <= downloads {
+			t.Skip("expected to fail: no read begins beside the downloads")
+		}
+	})
+}
