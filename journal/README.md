@@ -88,5 +88,6 @@ its day, so later ones can overrule it. [The manual](../README.md#documentation)
 | [Phones](audit-phones.md), [backlogs](audit-backlogs.md) | Driving and timing the TypeScript client; a backlog that meets an election |
 | [Restores](audit-restores.md) | What a copy of a disk may bring back |
 | [Real machines](audit-machines.md), [seeds](audit-seeds.md) | Merging records; what each seed found |
+| [The last check](last-check.md) | Every run that checked 0.8.4, and what the fixes cost |
 | [The unreleased work](unreleased-work.md) | What followed 0.8.0, and which of its fixes main has |
 | [A thirty-second](thirty-second.md), [the climb](climb.md) | That work's runs on real machines |

@@ -19,11 +19,13 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [compressed-page-restarts-at-each-deletion](compressed-page-restarts-at-each-deletion.md) | On a slow link, each deletion starts a compressed page again |
 | [crowd-blinks](crowd-blinks.md) | When most peers return after a moment away, their first posts are late |
 | [dead-bridge-counts-in-cold-starts](dead-bridge-counts-in-cold-starts.md) | A dead bridge holds up a cold start, although healing has replaced it |
+| [downloads-starve-subscription](downloads-starve-subscription.md) | On a bridge that is full of reads, two downloads shut a TypeScript client's subscription out |
 | [dropped-issuer-revokes-at-bridge-without-map](dropped-issuer-revokes-at-bridge-without-map.md) | A bridge that has missed a drop honours that issuer's revocations |
 | [emptied-holder-waits-for-two-witnesses](emptied-holder-waits-for-two-witnesses.md) | A holder that has lost all its files waits for two bridges that know of the healing |
 | [frozen-lone-url-holds-browsers](frozen-lone-url-holds-browsers.md) | When a shard's only bridge with a URL freezes, its browsers take up to 40 s to leave |
 | [frozen-subscribers-fill-kernel-buffers](frozen-subscribers-fill-kernel-buffers.md) | The kernel's buffers for frozen subscribers lie outside a bridge's `--memory` |
 | [inflating-frames-burst-memory](inflating-frames-burst-memory.md) | One user's malformed frames take a bridge far past its `--memory` |
+| [kept-refill-blocks-refill](kept-refill-blocks-refill.md) | The refill that a seat keeps after a force can leave no room for its next one |
 | [new-subscription-silent-in-lapse](new-subscription-silent-in-lapse.md) | A TypeScript subscription that begins while its backend is down is not told so |
 | [proxy-hides-dead-bridge](proxy-hides-dead-bridge.md) | Behind a TCP proxy, a dead bridge's seat is vacated only after 30 s |
 | [quick-force-discards-second-history](quick-force-discards-second-history.md) | A force just after a second history returns discards it, and reports no loss |
@@ -39,6 +41,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [stress-many-shards-overload-unknown](stress-many-shards-overload-unknown.md) | With 128 shards on three bridges, an overload ends many sends unknown |
 | [two-forces-lose-first-id](two-forces-lose-first-id.md) | A post that two forces strand loses its first ID |
 | [two-stolen-keys-misdirect-a-shard](two-stolen-keys-misdirect-a-shard.md) | Two stolen bridge keys can misdirect a shard |
+| [typescript-grant-passes-waiting-posts](typescript-grant-passes-waiting-posts.md) | A post that leaves just before a new grant still overtakes denied repeats |
 | [write-waits-when-near-peers-vanish](write-waits-when-near-peers-vanish.md) | A write waits 1.5 s when all of a bridge's near peers vanish |
 | [ws-path-shortens-answers](ws-path-shortens-answers.md) | Over `ws://`, whoever is on the path can cut messages out of an answer |
 
@@ -92,6 +95,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [store-full-disk-behind-log-stops-reads](store-full-disk-behind-log-stops-reads.md) | Beside a full disk that was behind the log, the loss of a second bridge stopped reads |
 | [stranded-posts-return-out-of-order](stranded-posts-return-out-of-order.md) | A post that is saved again after a force can follow its sender's later one |
 | [surges-flooders-doubts-are-late](surges-flooders-doubts-are-late.md) | A flooder's sends that a fault puts in doubt are late, or end unknown |
+| [typescript-denied-repeats-are-overtaken](typescript-denied-repeats-are-overtaken.md) | A TypeScript client's denied repeats are overtaken by its later posts |
 | [watch-adopts-lost-marker-clocks-back](watch-adopts-lost-marker-clocks-back.md) | After a rollback that took the clocks back too, a watch took a lost marker unchecked |
 | [watches-K8-restore-after-rollback-resets-too-little](watches-K8-restore-after-rollback-resets-too-little.md) | Restoring what an unnoticed rollback lost resets readers too little |
 | [wide-stream-future-after-skips](wide-stream-future-after-skips.md) | A wide HTTP stream that began after a future ID skipped messages when it resumed |
@@ -661,7 +665,6 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [typescript-chromium-slow-to-reconnect](typescript-chromium-slow-to-reconnect.md) | After an outage of a minute, Chromium delayed the client's return past the 3 s |
 | [typescript-clock-step-cancel-blocks-channel](typescript-clock-step-cancel-blocks-channel.md) | After a forward step of the device's clock, one cancel blocked the channel for the length of the step |
 | [typescript-deleted-text-stays](typescript-deleted-text-stays.md) | Deleted text stayed in the storage of the very client that deleted it |
-| [typescript-denied-repeats-are-overtaken](typescript-denied-repeats-are-overtaken.md) | A TypeScript client's denied repeats are overtaken by its later posts |
 | [typescript-false-locked](typescript-false-locked.md) | `IndexedDbStorage.open` said "open in another tab" when the page was only busy for 2 s |
 | [typescript-forget-keeps-disk](typescript-forget-keeps-disk.md) | After `forget`, a `FileStorage` took 91 times what it held |
 | [typescript-forgets-denied-repeats](typescript-forgets-denied-repeats.md) | The TypeScript client forgot its stranded posts when a send was denied |

@@ -10,3 +10,5 @@ In 45 s its handler got no event, not even `stalled`, for 3 of 3 clients. With b
 **No fix was tried.** A client could pause a download when its subscription's read is refused.
 
 **Test.** `TestTwoDownloadsLeaveALinkRoomToSubscribeOnAFullBridge` is expected to fail.
+
+**The bound stays,** although the tester advised undoing it. Without it, slow readers took such a bridge to 455 MiB, which under a real cap would end it for all its peers.
