@@ -9,18 +9,18 @@ A model-run tester who had written none of the code recorded Go, HTTP and TypeSc
 
 | run | result |
 | --- | --- |
-| Single faults | **Three of 112,866 deliveries took 5.01 to 5.07 s,** just after a kill. The cores were overloaded, which is the likely cause and is not proved. |
-| Overlapping faults | **A paused client died of SIGHUP,** in the second in which the tester's shell job ended. All else held. |
+| Single faults | **Three of 112,866 deliveries took 5.01 to 5.07 s,** just after a kill. The cores were overloaded, which is the likely cause and is not proved. On quieter cores the same seed took 1.8 s. |
+| Overlapping faults | **A paused client died of SIGHUP,** in the second in which the tester's shell job ended. All else held, and so did a second run. |
 | Forces | **The checker crashed** on an empty channel. The same record held once that was mended. |
-| Floods | **Eight of 32,245 heads seemed to be out of date, or early.** All involve one TypeScript recorder whose clock was about 5 ms ahead, and each misses by about that much. |
-| Calm; access; healing; rollbacks; retention; 280 ms round trips | Held |
-| Rolling upgrades from 0.8.0 and from 0.8.3, amid faults | Held |
+| Floods | **Eight of 32,245 heads seemed to be out of date, or early.** All involve one TypeScript recorder whose clock was about 5 ms ahead, and each misses by about that much. Also, 231 posts are dated up to 32 ms before their calls, which was not traced. |
+| Calm; access; healing, twice; forces with erasures; stranding forces; rollbacks; retention; 280 ms round trips | Held |
+| Rolling upgrades from 0.8.0 and from 0.8.3, amid faults, twice each | Held. A Go client of 0.8.0 got one `denied` for a channel that it had removed. |
 | 29 rounds of power cuts, with 10,967 acknowledged posts | Held |
 | A full disk, deleted text on the disks, and a restore from a following backup | Held. In a first run the backup's check was empty. |
 | Stores of 0.1.0, 0.4.0, 0.5.0, 0.6.0 and 0.7.0 | Held. Two first runs failed in the tester's script. |
 | A store of 0.2.0 | All messages were whole. **Six repeats of posts that 0.2.0 had deleted got `key_deleted`,** which is [a known cost](bugs/connectors-key-of-deleted-message-swallows-post.md). |
 
-These records had no lying relay, wrong clock, moderator, browser or TLS, and a load far under the target.
+The checker caught all 25 faults that were planted in a record. These records had no lying relay, wrong clock, moderator, browser or TLS, and a load far under the target.
 
 ## The audit
 
@@ -38,8 +38,9 @@ All 63 scenarios were played with seed 9401 at 200 posts a second, on three to f
 Of 256 scripts for bugs that testers had found in 0.8.0 or before, 245 held on one or two shared cores each.
 
 - Three show open bugs: [the overload of many shards](bugs/stress-many-shards-overload-unknown.md), [the force of an old store](bugs/aged-force-stalls-for-whole-refill.md) and [its slow start](bugs/aged-many-shards-start-slowly.md).
-- `regress-far-cut-late-with-jitter` took 5.2 s, and `stress-picture-crowd-stalls-shard` 15 s. Three others gave no verdict. The last four held on five cores.
-- The two for crafted payloads cannot run on today's store. One more now needs `--yes`, and a tester's copy with that held.
+- `regress-far-cut-late-with-jitter` took 5.2 s, which was not traced or run again.
+- `stress-picture-crowd-stalls-shard` took 15 s, and three others gave no verdict. Those four held on five cores.
+- The two for crafted payloads cannot run, since their set-up needs a write-ahead log that is reused. One more now needs `--yes`, and a tester's copy with that held.
 
 ## The README's commands
 
