@@ -13,7 +13,7 @@ export default defineConfig({
   test: {
     globalSetup: "test/support/program.ts",
     projects: [
-      { test: { ...limits, name: "all", exclude: [...defaultExclude, ...TIMED] } },
+      { test: { ...limits, name: "all", exclude: [...defaultExclude, ...TIMED, "test/frameworks/**"] } },
       { test: { ...limits, name: "timed", include: TIMED, sequence: { groupOrder: 1 } } },
     ],
   },

@@ -1,15 +1,17 @@
 import type { Client, Message, Preview, Status, Watch, WatchEvent } from "@shardline/client";
 import { CatchUpBar } from "./catch-up.js";
+import { ChannelList } from "./channel-list.js";
 import { formatChannels, type MarkedChannel, parseChannels } from "./channels.js";
 import { Composer } from "./composer.js";
 import { arrange, count, find, html, onSubmit } from "./dom.js";
 import { ReadMarker } from "./marker.js";
 import { recall, remember } from "./memory.js";
+import { withdrawUnsentNotice } from "./name.js";
 import { notify, withdraw } from "./notice.js";
+import { RoamingMarkers, unsent } from "./roaming-markers.js";
 import { Room, SCREENFUL } from "./room.js";
 import { Timeline } from "./timeline.js";
 
-const FIRST_CHANNELS = ["general", "garden-club", "book-swap", "bike-repair"];
 const NEAR_EDGE_PX = 120;
 const REWATCH_MS = 10_000;
 const MOST_LEFT = 100;
@@ -28,12 +30,17 @@ export class Chat {
   private readonly rooms = new Map<string, Room>();
   private readonly tabs = new Map<Room, HTMLElement>();
   private readonly timeline: Timeline;
+  private readonly list: ChannelList;
+  private readonly roaming: RoamingMarkers;
   private readonly composer: Composer;
   private readonly watch: Watch;
   /** Why each of these channels' counts may be old. */
   private readonly heldUp = new Map<string, Error>();
+  private readonly online = new Map<string, number>();
   private open?: Room;
   private frame = 0;
+  /** How many joined channels have no room yet. */
+  private loading = 0;
   private state?: Status["state"];
   /** The notice is about the connection, and goes with its cause. */
   private troubled = false;
@@ -49,25 +56,29 @@ export class Chat {
     /** The key in localStorage for the joined channels and how far each has been read. */
     private readonly memoryKey: string,
   ) {
-    this.timeline = new Timeline(user, client.identity, () => this.changed());
+    this.timeline = new Timeline(user, client, () => this.changed());
+    this.list = new ChannelList(memoryKey);
+    this.roaming = new RoamingMarkers(client, user, () => this.changed());
     this.left = recall(`left ${memoryKey}`, parseChannels) ?? [];
     this.composer = new Composer(client, user);
-    this.watch = client.watch([], (event) => this.takeWatched(event), { preview: true });
+    this.watch = client.watch([], (event) => this.takeWatched(event), { preview: true, online: true });
   }
 
   async start(): Promise<void> {
     const { client } = this;
-    const channels =
-      recall(this.memoryKey, parseChannels) ?? FIRST_CHANNELS.map((name) => ({ name, marker: new ReadMarker(0, 0) }));
+    const channels = this.list.load();
     client.on("status", (status) => this.showStatus(status));
     client.on("progress", (progress) => this.open && this.catchUp.show(progress, this.open));
     client.on("post", (post) => {
-      this.rooms.get(post.channel)?.track(post);
+      if (!post.writes) this.rooms.get(post.channel)?.track(post);
+      if (unsent(client) === 0) withdrawUnsentNotice();
       this.changed();
     });
     const stored = await Promise.all(channels.map(({ name }) => client.stored(name, SCREENFUL)));
     for (const [i, { name, marker }] of channels.entries()) this.join(name, marker, stored[i] ?? []);
     this.listen();
+    void this.roaming.follow();
+    this.list.onOtherTabsChange((joined) => this.followOtherTab(joined));
     for (const control of document.querySelectorAll(":disabled")) control.removeAttribute("disabled");
     this.showStatus(client.status);
     const first = channels[0]?.name ?? "general";
@@ -90,15 +101,34 @@ export class Chat {
     const { client } = this;
     const room = new Room(name, marker, client, () => this.changed());
     this.watchRoom(room);
-    for (const post of client.outbox) if (post.channel === name) room.posts.set(post.key, post);
+    for (const post of client.outbox) if (post.channel === name && !post.writes) room.posts.set(post.key, post);
     room.takeStored(stored);
     this.rooms.set(name, room);
     return room;
   }
 
+  private async load(name: string, marker: ReadMarker): Promise<Room> {
+    this.loading++;
+    const stored = await this.client.stored(name, SCREENFUL).finally(() => this.loading--);
+    this.changed();
+    return this.rooms.get(name) ?? this.join(name, marker, stored);
+  }
+
+  /** A channel that is open here stays joined. */
+  private followOtherTab(channels: MarkedChannel[]): void {
+    for (const room of this.rooms.values()) {
+      if (room !== this.open && !channels.some(({ name }) => name === room.name)) this.drop(room);
+    }
+    for (const { name, marker } of channels) {
+      const room = this.rooms.get(name);
+      if (room) room.marker.catchUpWith(marker);
+      else this.load(name, marker).catch(notify);
+    }
+    this.changed();
+  }
+
   private async enter(name: string): Promise<void> {
-    const room =
-      this.rooms.get(name) ?? this.join(name, this.lastMarker(name), await this.client.stored(name, SCREENFUL));
+    const room = this.rooms.get(name) ?? (await this.load(name, this.lastMarker(name)));
     withdraw(this.joinProblem);
     if (this.open !== room) {
       this.open?.unfollow();
@@ -123,11 +153,17 @@ export class Chat {
     marker.head = undefined;
     this.left = [...this.left.filter((channel) => channel.name !== name), { name, marker }].slice(-MOST_LEFT);
     remember(`left ${this.memoryKey}`, formatChannels(this.left));
+    this.drop(room);
+    await Promise.all([room.leave(), this.enter(next)]);
+  }
+
+  private drop(room: Room): void {
+    room.sweep.stop();
     this.rooms.delete(room.name);
     this.tabs.delete(room);
     this.heldUp.delete(room.name);
+    this.online.delete(room.name);
     this.watch.remove(room.name);
-    await Promise.all([room.leave(), this.enter(next)]);
   }
 
   private listen(): void {
@@ -196,6 +232,7 @@ export class Chat {
     }
     if (event.kind === "ended") setTimeout(() => this.watchRoom(this.rooms.get(channel)), REWATCH_MS);
     if ("error" in event) this.heldUp.set(channel, event.error);
+    else if (event.kind === "online") this.online.set(channel, event.count);
     else this.heldUp.delete(channel);
     this.changed();
   }
@@ -213,7 +250,8 @@ export class Chat {
     const reading = isScrolledUp() ? undefined : open;
     reading?.marker.pass(reading);
     const rooms = [...this.rooms.values()];
-    remember(this.memoryKey, formatChannels(rooms));
+    for (const { name, marker } of rooms) this.roaming.share(name, marker);
+    if (this.loading === 0) this.list.save(rooms);
     for (const room of rooms) {
       this.mark(room);
       if (room !== reading) void room.countUnread();
@@ -225,6 +263,8 @@ export class Chat {
     );
     find("#title").textContent = open.name;
     find("#summary").textContent = open.loaded ? summary(open) : "not loaded";
+    const online = this.state === "connected" && !this.heldUp.has(open.name) ? this.online.get(open.name) : undefined;
+    find("#online").textContent = online ? `${online.toLocaleString("en")} online` : "";
     find("#leave").hidden = rooms.length < 2;
     this.timeline.render(open);
     if (open.wantsEarlier) void open.loadEarlier();

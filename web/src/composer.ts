@@ -2,16 +2,20 @@ import type { Client } from "@shardline/client";
 import { find, onSubmit } from "./dom.js";
 import { recall, remember } from "./memory.js";
 import { notify } from "./notice.js";
+import { Typing } from "./typing.js";
 
 /** The text box. Each user and channel has its own draft, which lasts as long as the tab. */
 export class Composer {
   private readonly input = find<HTMLTextAreaElement>("#composer textarea");
+  private readonly typing: Typing;
   private channel?: string;
 
   constructor(
     private readonly client: Client,
     private readonly user: string,
   ) {
+    this.typing = new Typing(client, user);
+    this.input.addEventListener("input", () => this.typing.typed(this.input.value));
     onSubmit("#composer", () => this.send());
     this.input.addEventListener("input", () => this.channel && this.keepDraft(this.channel, this.input.value));
     this.input.addEventListener("keydown", (event) => {
@@ -24,6 +28,7 @@ export class Composer {
   open(channel: string): void {
     if (channel !== this.channel) this.input.value = this.draftOf(channel);
     this.channel = channel;
+    this.typing.open(channel);
     this.input.placeholder = `Message #${channel}`;
     this.input.focus();
   }
@@ -33,6 +38,7 @@ export class Composer {
     const text = input.value;
     if (!channel || text.trim() === "") return;
     this.setDraft(channel, "");
+    this.typing.stop();
     notify(undefined);
     find("#scroller").scrollTop = 0;
     this.client.send(channel, text).catch((error) => {

@@ -53,7 +53,13 @@ export function ignoreRepeatedPresses(): void {
   });
 }
 
-/** Some of the browser's errors have only a name. */
-export const describe = (error: Error) => error.message || error.name;
+/** The client states its limits in bytes, which mean nothing to a user. Some of the browser's errors have only a name. */
+export function describe({ code, message, name }: Error & { code?: unknown }): string {
+  if (code === "too_large") return "This message is too long. Shorten it, or send it in parts.";
+  if (code === "outbox_full") return "Too many of your messages are waiting to be sent. Try again when some have gone.";
+  const [, what, size] = /^the (.+) has (\d+) bytes/.exec(message) ?? [];
+  if (what) return size === "0" ? `Type a ${what} first.` : `That ${what} is too long.`;
+  return message || name;
+}
 
 export const count = (n: number, noun: string) => `${n.toLocaleString("en")} ${noun}${n === 1 ? "" : "s"}`;

@@ -99,6 +99,13 @@ export class ReadMarker {
     if (seq > this.seq) this.own = [...this.own.filter((post) => post.seq !== seq), { seq, epoch, time }];
   }
 
+  /** Takes the place that the user has reached in another tab or on another device. */
+  catchUpWith({ seq, posts, origin }: ReadMarker): void {
+    if (seq <= this.seq) return;
+    [this.seq, this.posts, this.origin, this.postsAtMost] = [seq, posts, origin, undefined];
+    this.own = this.own.filter((post) => post.seq > seq);
+  }
+
   resetTo(survivor: Cursor, posts?: number): void {
     if (survivor.seq < this.seq) [this.seq, this.posts, this.origin] = [survivor.seq, posts, survivor];
     this.own = this.own.filter(({ seq }) => seq <= survivor.seq);

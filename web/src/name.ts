@@ -22,9 +22,15 @@ export function chooseUser(): string {
   return user;
 }
 
+const WAIT_FOR_POSTS = "Change the name once all are saved.";
+
+export function withdrawUnsentNotice(): void {
+  if (find("#notice").textContent?.endsWith(WAIT_FOR_POSTS)) notify(undefined);
+}
+
 function obstacle(user: string, unsent: number): string | undefined {
   // They would stay behind in this name's storage.
-  if (unsent > 0) return `${user} has ${count(unsent, "unsent post")}. Change the name once all are saved.`;
+  if (unsent > 0) return `${user} has ${count(unsent, "unsent post")}. ${WAIT_FOR_POSTS}`;
   return navigator.onLine ? undefined : "The name can be changed only while the browser is online.";
 }
 

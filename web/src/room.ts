@@ -232,6 +232,16 @@ export class Room {
     await this.client.delete(this.name, id);
   }
 
+  /** Under its own key, so that it is saved once even if an earlier try got through. */
+  async retry({ key, payload }: Post): Promise<void> {
+    await this.client.send(this.name, payload, { key });
+  }
+
+  discard({ key }: Post): void {
+    this.posts.delete(key);
+    this.changed();
+  }
+
   private at(seq: number): Message | undefined {
     return this.messages.findLast((message) => message.seq === seq);
   }

@@ -2,10 +2,11 @@
 import type { Client } from "@shardline/client";
 import { count, find, html } from "./dom.js";
 import { recallAll, remember } from "./memory.js";
+import { unsent } from "./roaming-markers.js";
 
 export function trackUnsent(client: Client, network: string, user: string): void {
   const prefix = `unsent ${network} `;
-  const note = () => remember(prefix + user, String(client.outbox.length));
+  const note = () => remember(prefix + user, String(unsent(client)));
   note();
   client.on("post", note);
   const links = recallAll(prefix)

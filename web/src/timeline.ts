@@ -1,4 +1,6 @@
-import type { Message, Post } from "@shardline/client";
+import type { Client, Message, Post } from "@shardline/client";
+import { annotate } from "./annotation-view.js";
+import { Annotations } from "./annotations.js";
 import { arrange, count, describe, find, html } from "./dom.js";
 import { notify } from "./notice.js";
 import type { Room } from "./room.js";
@@ -54,6 +56,15 @@ function showDeletion(item: HTMLElement, deletion: Post | undefined): void {
     Object.assign(button, { textContent: label, disabled: !!deletion && !failed });
 }
 
+function offerRetry(item: HTMLElement, room: Room, post: Post): void {
+  if (item.querySelector(".retry")) return;
+  const retry = html("button", { type: "button", class: "retry" }, "Try again");
+  const discard = html("button", { type: "button", class: "discard" }, "Discard");
+  retry.addEventListener("click", () => room.retry(post).then(notify, notify));
+  discard.addEventListener("click", () => room.discard(post));
+  item.querySelector("header")?.append(retry, discard);
+}
+
 /** What there is above the first message that is shown. */
 function describeTop({ loaded, hasEarlier, earlierProblem, expiredThrough }: Room): string {
   if (!loaded) return "This channel has not loaded yet. Its messages will show when the network answers.";
@@ -65,29 +76,34 @@ function describeTop({ loaded, hasEarlier, earlierProblem, expiredThrough }: Roo
 /** The list of the open room's messages. */
 export class Timeline {
   private readonly rows = new WeakMap<Message | Post, HTMLElement>();
+  private annotations?: Annotations;
 
   constructor(
     private readonly user: string,
-    private readonly identity: string,
+    private readonly client: Client,
     private readonly changed: () => void,
   ) {}
 
   render(room: Room): void {
     const posts = [...room.posts.values()];
     const deletions = new Map(posts.map((post) => [post.deletes, post]));
+    const annotations = () => this.annotationsOf(room);
+    if (room.loaded) void annotations().cover(room.rows);
     const saved = room.rows.map((message) => {
       const item = this.rowOf(message, () => this.savedRow(room, message));
       if (message.deleted) return item;
       showDeletion(item, deletions.get(message.id));
+      annotate(item, message, message.user === this.user, annotations);
       const bridges = room.savedBy.get(message.key)?.join(", ");
-      return message.sender === this.identity ? mark(item, "saved", bridges && ` by ${bridges}`) : item;
+      return message.sender === this.client.identity ? mark(item, "saved", bridges && ` by ${bridges}`) : item;
     });
     const pending = posts
       .filter(({ deletes }) => !deletes)
       .map((post) => {
         const item = this.rowOf(post, () => row(this.user, body(post.payload)));
+        if (post.state === "failed") offerRetry(item, room, post);
         const doubt = post.maybeSaved ? ", unless an earlier try got through" : "";
-        return mark(item, post.state, post.error ? `${doubt}: ${post.error.message}` : "");
+        return mark(item, post.state, post.error ? `${doubt}: ${describe(post.error)}` : "");
       });
     arrange(find("#messages"), [...saved, ...pending]);
     const earlier = room.loadingEarlier ? "Loading…" : "Earlier messages";
@@ -96,6 +112,14 @@ export class Timeline {
     Object.assign(find("#beginning"), { hidden: !top, textContent: top });
     const stopped = room.stopped ? `New messages are held up: ${describe(room.stopped)}` : "";
     Object.assign(find("#stopped"), { hidden: !room.stopped, textContent: stopped });
+  }
+
+  /** Only the open room's are followed. */
+  private annotationsOf({ name }: Room): Annotations {
+    if (this.annotations?.channel === name) return this.annotations;
+    this.annotations?.close();
+    this.annotations = new Annotations(name, this.user, this.client, this.changed);
+    return this.annotations;
   }
 
   private savedRow(room: Room, { id, user, time, payload, deleted, lost }: Message): HTMLElement {
@@ -111,7 +135,7 @@ export class Timeline {
     // Rows move under the pointer as messages come and go, so one click may be meant for another.
     button.addEventListener("click", () => {
       const armed = button.ariaPressed === "true";
-      if (armed) room.delete(id).catch(notify);
+      if (armed) room.delete(id).then(notify, notify);
       else button.focus();
       arm(!armed);
     });

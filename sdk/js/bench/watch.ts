@@ -13,6 +13,9 @@ const MESSAGE_OVERHEAD = 6 + 22;
 const SEGMENT_OVERHEAD = 2 * 52;
 const SEGMENT_BYTES = 1448;
 
+const PREVIEW_BYTES: Record<string, number> = { previews: 160, "previews of 40 bytes": 40, "previews of 20 bytes": 20 };
+const WAYS = ["idle", "watched", "15 previews of 40 bytes", ...Object.keys(PREVIEW_BYTES), "subscribed"];
+
 const number = (usual: number) => ({ type: "string", default: String(usual) }) as const;
 const { values } = parseArgs({
   options: { channels: number(200), rate: number(30), busiest: number(16), seconds: number(60), seed: number(1) },
@@ -36,7 +39,7 @@ async function openPhone(network: Network, way: string) {
       super.send(data);
     }
   }
-  const client = await network.client(way, { WebSocket: Counted });
+  const client = await network.client(`phone-${WAYS.indexOf(way)}`, { WebSocket: Counted });
   const note = (channel: string, posts: number) => {
     const oldest = sentAt.get(channel)?.[phone.counts.get(channel) ?? 0];
     phone.slowestMs = Math.max(phone.slowestMs, performance.now() - (oldest ?? Infinity));
@@ -46,7 +49,8 @@ async function openPhone(network: Network, way: string) {
   const subscribe = (channel: string) =>
     client.subscribe(channel, (event) => event.kind === "messages" && note(channel, event.messages.at(-1)?.seq ?? 0));
   if (way === "subscribed") await Promise.all(channels.map((channel) => subscribe(channel).ready));
-  else if (way !== "idle") await client.watch(channels, noteHead, { preview: way === "previews" }).ready;
+  else if (way !== "idle") await client.watch(channels, noteHead, { previewBytes: PREVIEW_BYTES[way] }).ready;
+  if (way.startsWith("15")) await client.watch(channels.slice(0, 15), () => {}, { previewBytes: 40 }).ready;
   return phone;
 }
 
@@ -56,7 +60,7 @@ const network = await Network.start({ shards: 4, bridges: 4, peers: 0 });
 try {
   await network.liftLimits();
   const writer = await network.client("writer");
-  const phones = await Promise.all(["idle", "watched", "previews", "subscribed"].map((way) => openPhone(network, way)));
+  const phones = await Promise.all(WAYS.map((way) => openPhone(network, way)));
   await sleep(3000);
   for (const phone of phones) phone.bytes = 0;
   const [began, saved] = [performance.now(), []] as [number, Promise<unknown>[]];

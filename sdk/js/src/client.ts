@@ -6,20 +6,28 @@ import { Owner } from "./device/owner.js";
 import { Profile } from "./device/profile.js";
 import { Writer } from "./device/writer.js";
 import { closedError, ShardlineError } from "./errors.js";
-import { checkCount } from "./limits.js";
+import { checkCount, toBytes } from "./limits.js";
 import { type Options, type Settings, type Status, settle } from "./options.js";
 import { type Message, rehearse } from "./protocol/chain.js";
 import type { Incoming } from "./protocol/frames.js";
 import { loadSha256 } from "./protocol/sha256.js";
 import type { HistoryPage } from "./reading/gathering.js";
 import { History, type HistoryOptions, PartialHistoryError } from "./reading/history.js";
+import { Readers, readersOf } from "./reading/readers.js";
 import { Reads } from "./reading/reads.js";
 import type { Handler, SubscribeOptions, Subscription } from "./reading/subscription.js";
 import { type Progress, Subscriptions } from "./reading/subscriptions.js";
 import type { Watch, WatchHandler, WatchOptions } from "./reading/watch.js";
 import { Watches } from "./reading/watches.js";
 import { Outbox } from "./sending/outbox.js";
-import type { Cancellation, Post } from "./sending/post.js";
+import type { Cancellation, Post, SendOptions } from "./sending/post.js";
+import type { Listener, SignalHandler } from "./signals/listener.js";
+import { Listenings } from "./signals/listenings.js";
+import { watchOnline } from "./signals/online.js";
+import { Signaller, type SignalOptions } from "./signals/signaller.js";
+import type { ChannelState, StateQuery } from "./state/query.js";
+import { type FollowStateOptions, type StateFollower, type StateHandler, StateReader } from "./state/reader.js";
+import type { StateOptions } from "./state/write.js";
 import { Deferred } from "./util/deferred.js";
 import { handleFor, markOf } from "./util/handle.js";
 import { startTicker } from "./util/ticker.js";
@@ -39,7 +47,9 @@ export interface ClientEvents {
   progress: Progress;
 }
 
-type Listeners = { [Name in keyof ClientEvents]: Set<(value: ClientEvents[Name]) => void> };
+export const CLIENT_EVENTS = ["status", "post", "progress"] as const;
+
+type Listeners = { [Name in (typeof CLIENT_EVENTS)[number]]: Set<(value: ClientEvents[Name]) => void> };
 
 /** One device on a Shardline network. It keeps itself connected until it is closed. */
 export class Client {
@@ -49,13 +59,15 @@ export class Client {
   private readonly listeners: Listeners = { status: new Set(), post: new Set(), progress: new Set() };
   private readonly duty = new Duty();
   private readonly reads = new Reads();
-  private readonly requests = new History(
-    this.reads,
-    (channel) => new Appeal(this.uplink.grants, { channel, rights: ["read"] }),
-  );
+  private readonly appealToRead = (channel: string) => new Appeal(this.uplink.grants, { channel, rights: ["read"] });
+  private readonly requests = new History(this.reads, this.appealToRead);
+  private readonly states = new StateReader(this.appealToRead, () => this.wake());
   private readonly uplink: Uplink;
+  private readonly readers: Readers;
   private readonly subscriptions: Subscriptions;
   private readonly watches: Watches;
+  private readonly signaller: Signaller;
+  private readonly listenings: Listenings;
   private readonly posts: Outbox;
   private reported: Status = { state: "connecting" };
   /** Unset while the client has nothing to do. */
@@ -86,30 +98,41 @@ export class Client {
     const grant = async (key: string) => this.screen(await settings.grant(key));
     this.uplink = new Uplink({ ...settings, grant }, identity, profile, {
       attached: (promoted) => {
-        this.subscriptions.attached(promoted);
+        for (const each of this.readers.all) each.attached(promoted);
         this.watches.attached();
+        this.listenings.attached();
         if (promoted) this.requests.hasten();
       },
       detached: () => this.reads.cancelAll("the link was lost"),
       dismissed: (link, goodbye) => this.posts.takeGoodbye(link, goodbye),
       mapChanged: (map) => {
-        this.subscriptions.mapChanged(map);
+        for (const each of this.readers.all) each.mapChanged(map);
         this.posts.mapChanged();
       },
       received: (frame) => this.dispatch(frame),
-      followsHome: (shard) => this.subscriptions.followsHome(shard) || this.watches.followsHome(shard),
+      followsHome: (shard) => [...this.readers.all, this.watches].some((each) => each.followsHome(shard)),
       sending: () => this.posts.busy,
       awaitsHome: (shard) =>
         this.requests.lateChannels(performance.now()).some((name) => this.uplink.map?.home(name) === shard),
-      newsless: (homes) => this.subscriptions.noteNewsless(homes, performance.now()),
+      newsless: (homes) => {
+        for (const each of this.readers.all) each.noteNewsless(homes, performance.now());
+      },
       ignoredSince: (link) => this.reads.ignoredSince(link, this.watches.late),
       wake,
     });
     const leave = () => this.awaitLeave();
     const progress = (value: Progress) => this.emit("progress", value);
     const read = (messages: readonly Message[]) => this.posts.noteRead(messages);
-    this.subscriptions = new Subscriptions(this.uplink, this.reads, this.archive, { wake, progress, leave, read });
+    this.readers = new Readers(
+      archive,
+      (into, hooks) => new Subscriptions(this.uplink, this.reads, into, { ...hooks, wake, leave, read }),
+      progress,
+    );
+    this.subscriptions = this.readers.storing.subscriptions;
+    readersOf.set(markOf(this), this.readers);
     this.watches = new Watches(this.uplink, this.reads, wake);
+    this.signaller = new Signaller(this.uplink);
+    this.listenings = new Listenings(this.uplink, wake);
     const changed = (post: Post) => {
       if (post.deletes && post.state === "saved") void this.subscriptions.erase(post.channel, post.deletes);
       if (post.state === "saved") this.duty.renew(performance.now());
@@ -196,17 +219,50 @@ export class Client {
    * Resolves when the post is in the storage. From then on it is retried, across restarts, until it
    * is saved or turned down for good. A channel's posts are saved in call order.
    */
-  async send(channel: string, payload: Uint8Array | string, options: { key?: string } = {}): Promise<Post> {
+  async send(channel: string, payload: Uint8Array | string, options: SendOptions = {}): Promise<Post> {
     this.checkOpen();
     this.duty.renew(performance.now());
-    return this.posts.add(channel, payload, options.key);
+    return this.posts.add(channel, payload, options.key, options.as);
   }
 
   /** Deletes one of the user's messages or, as a moderator, anyone's. The deletion goes through the outbox as a post does. */
-  async delete(channel: string, id: string): Promise<Post> {
+  async delete(channel: string, id: string, options: Pick<SendOptions, "as"> = {}): Promise<Post> {
     this.checkOpen();
     this.duty.renew(performance.now());
-    return this.posts.addDeletion(channel, id);
+    return this.posts.addDeletion(channel, id, options.as);
+  }
+
+  /**
+   * Gives the user's entry of a channel's state a value, which may be empty. The write goes through the outbox as a
+   * post does, but takes no `seq` and delays no post. The last write to be saved wins.
+   */
+  async setState(channel: string, name: string, value: Uint8Array | string, options: StateOptions = {}): Promise<Post> {
+    this.checkOpen();
+    this.duty.renew(performance.now());
+    return this.posts.addWrite(channel, name, toBytes("the value", value), options);
+  }
+
+  /** Removes an entry, if there is one. It is a write, as `setState` is. */
+  async clearState(channel: string, name: string, options: StateOptions = {}): Promise<Post> {
+    this.checkOpen();
+    this.duty.renew(performance.now());
+    return this.posts.addWrite(channel, name, undefined, options);
+  }
+
+  /** Reads entries or their counts, with every write that was saved before the call. */
+  async state(channel: string, query: StateQuery = {}): Promise<ChannelState> {
+    this.checkOpen();
+    this.duty.renew(performance.now());
+    return this.states.read(channel, query);
+  }
+
+  /**
+   * Follows what changes after a cursor, about any message or none. The handler gets one event at a time, and
+   * changes merge while it runs: each entry and count comes as it is by then.
+   */
+  followState(channel: string, handler: StateHandler, options: FollowStateOptions): StateFollower {
+    this.checkOpen();
+    return this.states.follow(channel, options, handler);
   }
 
   /** Takes a post out of the outbox and the storage, also offline. It then fails as `cancelled`, and later posts go on. */
@@ -227,7 +283,24 @@ export class Client {
    */
   watch(channels: string | readonly string[], handler: WatchHandler, options: WatchOptions = {}): Watch {
     this.checkOpen();
-    return this.watches.start(channels, handler, options);
+    const start = (taker: WatchHandler) => this.watches.start(channels, taker, options);
+    return options.online ? watchOnline(this.listenings, channels, handler, start) : start(handler);
+  }
+
+  /**
+   * Tells a channel's listeners something that is not worth saving, such as that the user is typing. It replaces the
+   * user's last signal there, and an empty one withdraws that. It resolves once a bridge has it, and is never repeated.
+   */
+  async signal(channel: string, payload: Uint8Array | string, options: SignalOptions = {}): Promise<void> {
+    this.checkOpen();
+    this.wake();
+    return this.signaller.add(channel, toBytes("the payload", payload), options);
+  }
+
+  /** Hears a channel's signals, beginning with those that still last. A slow handler gets only each user's latest. */
+  listen(channel: string, handler: SignalHandler): Listener {
+    this.checkOpen();
+    return this.listenings.add(channel, handler);
   }
 
   /**
@@ -346,7 +419,9 @@ export class Client {
     this.cleared.resolve();
     this.requests.failAll(this.refusal ?? closedError());
     this.uplink.setEnabled(false);
-    const handled = Promise.all([this.subscriptions.closeAll(), this.watches.closeAll()]);
+    const handled = Promise.all(
+      [...this.readers.all, this.watches, this.states, this.signaller, this.listenings].map((each) => each.closeAll()),
+    );
     this.posts.close();
     await handled;
     await this.archive.finish();
@@ -416,10 +491,11 @@ export class Client {
     if (this.closing) return;
     const { duty, requests } = this;
     const posting = duty.background && this.posts.busy;
-    const linked = duty.wantsLinks(now, { reading: requests.busy, posting });
+    const reading = requests.busy || this.states.requests.busy;
+    const linked = duty.wantsLinks(now, { reading, posting });
     if (linked !== this.linked) this.uplink.setEnabled(linked);
     this.linked = linked;
-    if (linked || requests.busy) {
+    if (linked || reading) {
       this.stopTicker ??= startTicker(() => this.tick(), TICK_MS);
     } else {
       this.stopTicker?.();
@@ -434,10 +510,14 @@ export class Client {
     this.uplink.tick(now);
     this.posts.tick(now);
     this.requests.tick(now, this.uplink);
+    this.states.requests.tick(now, this.uplink, !this.duty.background);
+    this.signaller.tick(now, this.linked);
     if (!this.duty.background) {
       this.watches.tick(now);
-      this.subscriptions.tick(now);
+      for (const each of this.readers.all) each.tick(now);
+      this.listenings.tick(now);
     }
+    this.reads.slackMs = this.uplink.watchdog.slackMs;
     this.reads.tick(now);
     if (this.stopTicker) this.archive.purger.tick(now);
     else void this.archive.purger.finish();
@@ -453,18 +533,27 @@ export class Client {
     if (!map) return;
     switch (frame.case) {
       case "run":
-        return this.subscriptions.takeRun(frame.value, map);
+        for (const each of this.readers.all) await each.takeRun(frame.value, map);
+        return;
       case "joined":
-        return this.subscriptions.takeJoined(frame.value);
+        for (const each of this.readers.all) each.takeJoined(frame.value);
+        return;
       case "watched":
         return this.watches.take(frame.value);
+      case "signalled":
+        return this.signaller.take(frame.value);
+      case "heard":
+        return this.listenings.take(frame.value);
       case "ack":
         return this.posts.takeAck(frame.value);
       case "spans":
         return this.reads.takeSpans(frame.value);
       case "page":
         return this.reads.takePage(frame.value, map);
+      case "statePage":
+        return this.states.requests.takePage(frame.value);
       case "readEnd":
+        this.states.requests.takeEnd(frame.value);
         this.reads.takeEnd(frame.value);
     }
   }

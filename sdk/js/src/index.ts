@@ -11,7 +11,13 @@ export type { ChannelEvent, Handler, SubscribeOptions, Subscription } from "./re
 export type { Progress } from "./reading/subscriptions.js";
 export type { Marker } from "./reading/trail.js";
 export type { Head, Preview, Watch, WatchEvent, WatchHandler, WatchOptions } from "./reading/watch.js";
-export type { Cancellation, Post, PostState, Receipt } from "./sending/post.js";
+export type { Cancellation, Post, PostState, Receipt, SendOptions } from "./sending/post.js";
+export type { Listener, SignalEvent, SignalHandler } from "./signals/listener.js";
+export type { SignalOptions } from "./signals/signaller.js";
+export type { ChannelState, StateCount, StateEntry, StateFilter, StateQuery } from "./state/query.js";
+export type { FollowStateOptions, StateEvent, StateFollower, StateHandler } from "./state/reader.js";
+export type { StateOptions, StateWrite } from "./state/write.js";
 export { IndexedDbStorage } from "./storage/browser/indexeddb.js";
 export { MemoryStorage } from "./storage/memory.js";
 export type { Change, Entry, KeyRange, Storage } from "./storage/storage.js";
+export { openShared, type SharedOptions } from "./tabs/shared.js";

@@ -13,6 +13,13 @@ export function checkKind(what: string, fits: boolean, kind: string): void {
   if (!fits) throw new ShardlineError("invalid", `${what} must be ${kind}`);
 }
 
+/** Copies a payload or a value. */
+export function toBytes(what: string, content: Uint8Array | string): Uint8Array {
+  const isBytes = typeof content !== "string" && content?.[Symbol.toStringTag] === "Uint8Array";
+  checkKind(what, typeof content === "string" || isBytes, "a string or a Uint8Array");
+  return typeof content === "string" ? utf8(content) : new Uint8Array(content);
+}
+
 /** Checks a channel name or a send key; `what` says which. */
 export function checkName(what: string, name: string): void {
   checkKind(`the ${what}`, typeof name === "string", "a string");

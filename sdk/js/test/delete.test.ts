@@ -112,3 +112,15 @@ test("a deletion reaches connected and returning devices while a bridge dies, an
   await say(author, "club", ["the chain goes on"]);
   await until(() => heard[1]?.texts.at(-1) === "the chain goes on");
 });
+
+test("a moderator's deletion does not wait for that moderator's post in slow mode", async () => {
+  await network.command("network", "limit", "stage", "--slow=1h");
+  const spammer = await network.client("spammer");
+  const moderator = await network.client("mod", { grant: (key) => network.grant("mod", key, { moderates: true }) });
+  const [spam] = await say(spammer, "stage", ["spam"]);
+  await say(moderator, "stage", ["Stop that."]);
+  const warning = await moderator.send("stage", "Last warning.");
+  await expect.poll(() => warning.state).toBe("waiting");
+  const deletion = await moderator.delete("stage", spam?.id ?? "");
+  await expect.poll(() => [deletion.state, warning.state]).toEqual(["saved", "waiting"]);
+});

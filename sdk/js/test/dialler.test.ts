@@ -1,5 +1,6 @@
 import { expect, test } from "vitest";
-import { Dialler } from "../src/connection/dialler.js";
+import { Dialler, isOpenShortcut } from "../src/connection/dialler.js";
+import type { Target } from "../src/connection/link.js";
 import type { NetworkMap } from "../src/protocol/netmap.js";
 import type { PublicKey } from "../src/protocol/public-key.js";
 import { seeded } from "./support/talk.js";
@@ -18,18 +19,42 @@ type Browser = (unanswered: number, random: () => number) => number;
 const chromium: Browser = (unanswered, random) => (1000 + 4000 * random()) * 2 ** Math.min(unanswered - 16, 0);
 const firefox: Browser = () => 0;
 
+interface Kind {
+  patient?: boolean;
+  /** A client with a post dials that port too. A firewall may drop those dials, or refuse them. */
+  sendersPort?: "open" | "dropped" | "refused";
+}
+
 /** Drives a dialler as the uplink does, until a seat answers. */
-function connect(seed: number, bridges: Bridges, browser?: Browser, layout = map) {
+function connect(
+  seed: number,
+  bridges: Bridges,
+  { browser, patient = false, sendersPort, layout = map }: Kind & { browser?: Browser; layout?: typeof map } = {},
+) {
   const random = seeded(seed);
   const dialler = new Dialler(["ws://a", "ws://b", "ws://c"], key, [], undefined, random);
   dialler.useMap(layout);
+  dialler.patient = patient;
+  for (const { name } of seats) dialler.sendersPorts.set(name, 7400);
+  const shortcuts = { open: bridges, dropped: () => Infinity, refused: () => "refused" as const }[
+    sendersPort ?? "open"
+  ];
   let links: (Parameters<Dialler["stuck"]>[0] & { heldUntil: number; leftAt?: number })[] = [];
   let dials = 0;
+  const dial = (now: number, target?: Target) => {
+    if (!target) return;
+    const wait = browser ? { heldUntil: now + browser(dials, random) } : { heldUntil: now, leftAt: now };
+    const link = { target, dialledAt: now, proved: false, welcomed: false, ...wait };
+    dialler.dialled(link, links);
+    links = [...links, link];
+    dials++;
+  };
   for (let now = 0; now < 600_000; now += TICK_MS) {
     for (const link of links) {
       const locked = links.some(({ target, leftAt }) => target.url === link.target.url && leftAt !== undefined);
       if (now >= link.heldUntil && !locked) link.leftAt ??= now;
-      const fate = link.leftAt === undefined ? Infinity : bridges(link.target.url, link.leftAt);
+      const port = isOpenShortcut(link) ? shortcuts : bridges;
+      const fate = link.leftAt === undefined ? Infinity : port(link.target.url, link.leftAt);
       const answered = fate !== "refused" && fate <= now;
       if (answered && link.target.key) return { now, dials, dialler };
       if (answered || fate === "refused" || dialler.stuck(link, now) || now - link.dialledAt > 11_300) {
@@ -37,13 +62,8 @@ function connect(seed: number, bridges: Bridges, browser?: Browser, layout = map
         dialler.ended(Object.assign(link, { proved: answered, welcomed: answered }), now, 0);
       }
     }
-    const target = dialler.next(now, links, false);
-    if (!target) continue;
-    const wait = browser ? { heldUntil: now + browser(dials, random) } : { heldUntil: now, leftAt: now };
-    const link = { target, dialledAt: now, proved: false, welcomed: false, ...wait };
-    dialler.dialled(link, links);
-    links = [...links, link];
-    dials++;
+    dial(now, dialler.next(now, links, false));
+    if (sendersPort) dial(now, dialler.nextShortcut(now, links));
   }
   throw new Error(`seed ${seed} never connected`);
 }
@@ -55,29 +75,38 @@ const endOf = (seed: number) => 60_000 + seed * 1237;
 const throughCut = (dialledAt: number, end: number) =>
   [0, 1000, 3000, 7000].map((wait) => dialledAt + wait).find((at) => at >= end) ?? Infinity;
 
-test("after a long outage the client is back within 3 s, though one seat stays dead", () => {
+const CLIENTS = [
+  { client: "hurried", patient: false },
+  { client: "patient", patient: true },
+];
+
+test.each(CLIENTS)("after a long outage a $client client is back within 3 s, though one seat stays dead", (kind) => {
   for (const seed of SEEDS) {
     const end = endOf(seed);
-    const { now, dials } = connect(seed, (url, at) => (at < end || url === "ws://a" ? "refused" : at));
+    const { now, dials } = connect(seed, (url, at) => (at < end || url === "ws://a" ? "refused" : at), kind);
     expect(now - end).toBeLessThan(3000);
     expect(dials / (end / 1000)).toBeLessThan(2.2);
   }
 });
 
-test("after a long cut the client is back within 3 s, though one seat stays frozen", () => {
+test.each(CLIENTS)("after a long cut a $client client is back within 3 s, though one seat stays frozen", (kind) => {
   for (const seed of SEEDS) {
     const end = endOf(seed);
-    const { now, dials } = connect(seed, (url, at) => (url === "ws://a" ? Infinity : throughCut(at, end)));
+    const { now, dials } = connect(seed, (url, at) => (url === "ws://a" ? Infinity : throughCut(at, end)), kind);
     expect(now - end).toBeLessThan(3000);
     expect(dials / (end / 1000)).toBeLessThan(1.3);
   }
 });
 
 /** The share of 1,000 outages after which the client takes over 3 s to be back. */
-function shareLate(browser: Browser, fate: (at: number, end: number) => "refused" | number, dead = ""): number {
+function shareLate(
+  kind: Kind & { browser: Browser },
+  fate: (at: number, end: number) => "refused" | number,
+  dead = "",
+): number {
   const late = Array.from({ length: 1000 }).filter((_, seed) => {
     const end = 20_000 + seed * 41;
-    const { now } = connect(seed, (url, at) => fate(at, url === dead ? Infinity : end), browser);
+    const { now } = connect(seed, (url, at) => fate(at, url === dead ? Infinity : end), kind);
     return now - end > 3000;
   });
   return late.length / 1000;
@@ -90,9 +119,24 @@ test.each([
   { name: "Chromium", browser: chromium, outage: "loses", fate: throughCut, withSeatDead: 0 },
   { name: "Firefox", browser: firefox, outage: "loses", fate: throughCut, withSeatDead: 0 },
 ])("$name is back within 3 s of an outage that $outage its dials", ({ browser, fate, withSeatDead }) => {
-  expect(shareLate(browser, fate)).toBe(0);
-  // Chromium draws each delay anew, so all dials to the two other seats can miss the 3 s.
-  expect(shareLate(browser, fate, "ws://a")).toBeLessThanOrEqual(withSeatDead);
+  for (const { patient } of CLIENTS) {
+    expect(shareLate({ browser, patient }, fate)).toBe(0);
+    // Chromium draws each delay anew, so all dials to the two other seats can miss the 3 s.
+    expect(shareLate({ browser, patient }, fate, "ws://a")).toBeLessThanOrEqual(withSeatDead);
+  }
+});
+
+test.each([
+  { name: "Chromium", browser: chromium, sendersPort: "open", fate: refusedUntil },
+  { name: "Chromium", browser: chromium, sendersPort: "refused", fate: throughCut },
+  { name: "Firefox", browser: firefox, sendersPort: "dropped", fate: throughCut },
+] as const)("$name is back within 3 s with a post, if the senders' port is $sendersPort", ({ fate, ...kind }) => {
+  expect(shareLate(kind, fate)).toBe(0);
+});
+
+test("a patient client dials seldom while the bridges keep it waiting", () => {
+  const dialsUntil = (answeredAt: number) => connect(1, () => answeredAt, { patient: true }).dials;
+  expect([1000, 4000, 9000].map(dialsUntil)).toEqual([1, 3, 7]);
 });
 
 test("where every dial takes 6 s, one of the first round is kept", () => {
@@ -165,7 +209,7 @@ test("a client leaves a shard whose only bridge with a URL is down, once another
   const seatsOf = (shard: number) => (shard < 2 ? seats.slice(0, 1) : seats);
   const mixed = { placement: () => [0, 1, 2], seats: seatsOf, bridges: seats } as unknown as NetworkMap;
   for (const seed of SEEDS) {
-    const { now, dialler } = connect(seed, (url) => (url === "ws://a" ? "refused" : 0), undefined, mixed);
+    const { now, dialler } = connect(seed, (url) => (url === "ws://a" ? "refused" : 0), { layout: mixed });
     expect(dialler.shard).toBe(2);
     expect(now).toBeLessThan(5000);
   }

@@ -1,27 +1,14 @@
-import { cp, rm } from "node:fs/promises";
 import { expect, onTestFinished, test } from "vitest";
-import { ifSound } from "../src/errors.js";
 import { type Cursor, MemoryStorage } from "../src/index.js";
+import { copyFolders } from "./support/backup.js";
 import { Network } from "./support/network.js";
 import { listen, say } from "./support/talk.js";
-
-/** Copies all the bridges' data folders while they are stopped. */
-async function copyFolders(network: Network, fromSuffix: string, toSuffix: string): Promise<void> {
-  // After a kill, the last posts may be only in the log, and a force would give them new IDs.
-  for (const { name } of network.bridges) network.signal(name, "SIGTERM");
-  for (const { pid } of network.bridges) await expect.poll(() => ifSound(() => process.kill(pid, 0))).toBeUndefined();
-  for (const { dir } of network.bridges) {
-    await rm(dir + toSuffix, { recursive: true, force: true });
-    await cp(dir + fromSuffix, dir + toSuffix, { recursive: true });
-  }
-  for (const { name } of network.bridges) network.launch(name);
-  for (const { name } of network.bridges) await network.until(name, "status");
-}
 
 test("a reader in an epoch that a restored backup never had keeps what both share", async () => {
   const network = await Network.start({ shards: 1 });
   onTestFinished(() => network.stop());
-  const force = () => network.command("network", "force", "all", "--survivor=bridge-0", "--yes");
+  const survivors = network.bridges.map(({ name }) => `--survivor=${name}`);
+  const force = () => network.command("network", "force", "all", ...survivors, "--yes");
   const [storage, writer] = [new MemoryStorage(), await network.client("ada")];
   await say(writer, "talk", ["kept 1", "kept 2"]);
   for (const { name } of network.bridges) await expect.poll(() => network.head(name, "talk")).toBe(2);

@@ -151,6 +151,42 @@ test("a shard that is forced back resets the cursor to the last common message",
   ]);
 });
 
+test("a watch resets a read marker that a force has lost, also for a client that was away", async () => {
+  const [author, sleeper] = [await network.client("marked"), await network.client("sleeper")];
+  const follow = async (client: Client, marker?: Marker) => {
+    const seen = { told: [] as string[], last: marker };
+    const watch = client.watch("marks", (event) => {
+      if (event.kind !== "head" && event.kind !== "reset") return;
+      seen.last = event.kind === "head" ? event.head : event.marker;
+      seen.told.push(`${event.kind} ${seen.last.posts}`);
+    });
+    if (marker) watch.mark("marks", marker);
+    await watch.ready;
+    return seen;
+  };
+  await say(author, "marks", numbered("kept", 2));
+  const kept = (await follow(author)).last;
+  for (const { name } of network.bridges) await expect.poll(() => network.head(name, "marks")).toBe(2);
+  // This one's sync takes the two before it to the survivor's disk as applied. It may itself get another ID.
+  const [synced] = await say(author, "marks", ["synced"]);
+  const survivor = synced?.savedBy[0];
+  const others = network.bridges.map(({ name }) => name).filter((name) => name !== survivor);
+  await network.kill(survivor);
+  await say(author, "marks", numbered("lost", 2));
+  const asleep = await follow(sleeper);
+  const lost = asleep.last;
+  sleeper.background();
+  for (const name of others) await network.kill(name);
+  await force(survivor, others);
+  await say(author, "marks", numbered("new", 3));
+  const shared = (await author.history("marks")).messages[2]?.id === synced?.id ? 3 : 2;
+  sleeper.foreground();
+  await expect.poll(() => asleep.told).toEqual(["head 5", `reset ${shared}`, "head 6"]);
+  const restarted = await follow(await network.client("restarted"), lost);
+  await expect.poll(() => restarted.told).toEqual([`reset ${shared}`, "head 6"]);
+  expect((await follow(sleeper, kept)).told).toEqual(["head 6"]);
+});
+
 test("waiting posts go on after a force, and a stray attempt from before it is not saved", async () => {
   const attempts: Uint8Array[] = [];
   const sockets: WebSocket[] = [];
@@ -212,7 +248,7 @@ test("a link on which one page takes seconds still catches up", async () => {
   expect(heard.texts).toEqual(texts);
 });
 
-test("a bridge with a certificate serves wss://", async () => {
+test("a bridge with a certificate serves wss://, and to a client with a post also at its own port", async () => {
   const generator = join((await run("go", ["env", "GOROOT"])).stdout.trim(), "src/crypto/tls/generate_cert.go");
   await run("go", ["run", generator, "--host=127.0.0.1", "--ca", "--ecdsa-curve=P256"], { cwd: network.dir });
   await network.kill("bridge-0");
@@ -228,6 +264,21 @@ test("a bridge with a certificate serves wss://", async () => {
   await say(client, "secure", ["over TLS"]);
   expect(client.status.bridge).toBe("bridge-0");
   expect(await network.texts("secure")).toEqual(["over TLS"]);
+
+  const [usual, crowd] = [network.urls.map((url) => new URL(url).port), { waits: false }];
+  const Thronged = class extends WebSocket {
+    constructor(url: string) {
+      const stuck = crowd.waits && usual.includes(new URL(url).port) ? { finishRequest: () => {} } : {};
+      super(url.replace("ws:", "wss:"), { ca, ...{ ALPNProtocols: ["http/1.1"] }, ...stuck });
+    }
+  };
+  const sender = await network.client("pressed", { WebSocket: Thronged });
+  await say(sender, "secure", ["before the crowd"]);
+  sender.disconnect();
+  crowd.waits = true;
+  sender.connect();
+  await say(sender, "secure", ["by the senders' port"]);
+  expect(await network.texts("secure")).toEqual(["over TLS", "before the crowd", "by the senders' port"]);
 });
 
 test("a watch resets a read marker that a force has lost, also for a client that was away", async () => {

@@ -1,14 +1,16 @@
 import { mkdir, readdir, readFile, symlink, writeFile } from "node:fs/promises";
 import { dirname, join } from "node:path";
-import { afterAll, expect, test } from "vitest";
+import { build } from "esbuild";
+import { afterAll, beforeAll, expect, test } from "vitest";
 import { Network, run } from "./support/network.js";
 import { sdkDir } from "./support/program.js";
 
 const network = await Network.start();
 afterAll(() => network.stop());
 
-test("the manual's first example type-checks and runs against the packed package", async () => {
-  const app = join(network.dir, "app");
+const app = join(network.dir, "app");
+
+beforeAll(async () => {
   const installed = join(app, "node_modules/@shardline/client");
   await mkdir(installed, { recursive: true });
   await run("npm", ["pack", "--pack-destination", app], { cwd: sdkDir });
@@ -20,6 +22,9 @@ test("the manual's first example type-checks and runs against the packed package
     await mkdir(dirname(join(app, "node_modules", name)), { recursive: true });
     await symlink(join(sdkDir, "node_modules", name), join(app, "node_modules", name));
   }
+});
+
+test("the manual's first example type-checks and runs against the packed package", async () => {
   const manual = await readFile(join(sdkDir, "../../docs/javascript.md"), "utf8");
   await writeFile(join(app, "hello.mjs"), /```js\n(.*?)```/s.exec(manual)?.[1] ?? "");
   const typeCheck = [
@@ -49,4 +54,33 @@ test("the manual's first example type-checks and runs against the packed package
   const { stdout } = await running;
   expect(stdout).toMatch(/saved as 1 by bridge-\d/);
   expect(await network.texts("general")).toEqual(["Hello from Node"]);
+});
+
+test("a server's bundle posts, though its bundler has put an empty module in place of an optional one", async () => {
+  await writeFile(join(app, "empty.cjs"), "");
+  const contents = `${await readFile(join(sdkDir, "test/frameworks/echo.js"), "utf8")}
+    echo(JSON.parse(process.argv[2])).then(console.log);`;
+  const alias = { bufferutil: join(app, "empty.cjs") };
+  await build({
+    stdin: { contents, resolveDir: app },
+    absWorkingDir: app,
+    outfile: "server.cjs",
+    bundle: true,
+    minify: true,
+    platform: "node",
+    alias,
+  });
+  const task = { network: network.key, bridges: network.urls, grants: `${network.page}/grant`, channel: "bundled" };
+  const { stdout } = await run(process.execPath, ["server.cjs", JSON.stringify(task)], { cwd: app, timeout: 30_000 });
+  expect(stdout).toBe("hello, bundled\n");
+});
+
+test("the manifest for installing from git describes the same package", async () => {
+  const read = async (path: string) => JSON.parse(await readFile(join(sdkDir, path), "utf8"));
+  const [root, own] = [await read("../../package.json"), await read("package.json")];
+  const moved = JSON.parse(JSON.stringify(own).replaceAll("./dist/", "./sdk/js/dist/"));
+  for (const field of ["name", "version", "engines", "sideEffects", "react-native", "exports", "dependencies"]) {
+    expect(root[field], field).toEqual(moved[field]);
+  }
+  expect(own.devDependencies).toMatchObject(root.devDependencies);
 });

@@ -128,9 +128,20 @@ test("what users write stays text", async () => {
   expect(await page.locator("main img, #channels img, b").count()).toBe(0);
 });
 
-test("a second tab under one name is told why it cannot start", async () => {
-  await visit("twin");
-  await shown(await visit("twin", "starting"), "#notice").toEqual([expect.stringContaining("another tab")]);
+test("tabs under one name all read and post, and go on when the first is closed", async () => {
+  const [first, second, third] = [await visit("twin"), await visit("twin"), await visit("twin")];
+  await type(second, "from the second");
+  for (const tab of [first, second, third]) await shown(tab, '[data-state="saved"] .text').toEqual(["from the second"]);
+  await first.click("#toggle");
+  await type(first, "left behind");
+  await shown(third, '[data-state="queued"] .text').toEqual(["left behind"]);
+  await first.close();
+  await type(third, "from the third");
+  await shown(second, '#state, [data-state="queued"] .text').toEqual(["offline", "left behind", "from the third"]);
+  await second.click("#toggle");
+  const all = ["from the second", "left behind", "from the third"];
+  for (const tab of [second, third]) await shown(tab, '#notice:visible, [data-state="saved"] .text').toEqual(all);
+  expect(await network.texts("general")).toEqual(all);
 });
 
 test("a room whose storage fails says so, and goes on when there is room again", async () => {
@@ -264,11 +275,31 @@ test.each([
   await shown(page, '[data-state="saved"] .text').toEqual(["hello"]);
 });
 
+test("a stored read marker that the network has lost hides no unread post", async () => {
+  const neighbour = await network.client("neighbour");
+  await say(neighbour, "book-swap", numbered("kept", 2));
+  const page = await visit("returning");
+  await page.click('#channels button:has-text("book-swap")');
+  await shown(page).toEqual(numbered("kept", 2));
+  await expect.poll(() => page.evaluate(() => Object.values(localStorage).join())).toContain('"book-swap",2,2,0,');
+  await page.close();
+  await network.command("network", "force", "all", "--survivor=bridge-0", "--yes");
+  await say(neighbour, "book-swap", numbered("new", 3));
+  // As if the page had read two more posts, which the force has lost.
+  await browser.addInitScript(() => {
+    for (const [key, text] of Object.entries(localStorage)) {
+      localStorage.setItem(key, text.replace('"book-swap",2,2,', '"book-swap",4,4,'));
+    }
+  });
+  const tab = (await visit("returning")).locator('#channels li:has-text("book-swap")');
+  await expect.poll(() => tab.getAttribute("data-unread")).toBe("3");
+});
+
 test("an address with a bad channel name opens the first channel", async () => {
   const page = await visit("mistyped");
   await page.goto(`${page.url().replace(/&channel=.*/, "")}&channel=${"x".repeat(129)}`);
   await shown(page, '#channels [aria-current="true"]').toEqual(["general"]);
-  await shown(page, "#notice").toEqual([expect.stringContaining("129 bytes")]);
+  await shown(page, "#notice").toEqual(["That channel name is too long."]);
 });
 
 test("what retention has removed does not pass for the channel's beginning", async () => {
@@ -364,13 +395,78 @@ test("a browser that is offline calls no bridge down", async () => {
   await shown(page, "#bridges-up").toEqual(["3/3"]);
 });
 
-test("a second tab takes no input until the first is closed, and then takes over", async () => {
-  const [first, second] = [await visit("twin"), await visit("twin", "starting")];
-  await shown(second, "#notice").toEqual([expect.stringContaining("another tab")]);
-  await shown(second, ":is(button, textarea, #join input):enabled:visible").toEqual([]);
-  await first.close();
-  await type(second, "mine now");
-  await shown(second, '#notice:visible, [data-state="saved"] .text').toEqual(["mine now"]);
+test("tabs under one name share their channels, and what has been read", async () => {
+  const [first, second] = [await visit("twin"), await visit("twin")];
+  await say(await network.client("neighbour"), "book-swap", numbered("book", 3));
+  await shown(second, '[data-unread="3"]').toEqual(["book-swap"]);
+  await first.click("#channels >> text=book-swap");
+  await shown(second, "[data-unread]").toEqual([]);
+  await joinChannel(first, "club");
+  await shown(second, "#channels bdi").toContain("club");
+  await second.click("#channels >> text=book-swap");
+  await shown(second).toEqual(numbered("book", 3));
+  await second.click("#leave");
+  await shown(first, "#channels bdi").toEqual(["general", "garden-club", "bike-repair", "club"]);
+});
+
+test("the page shows who is typing in the open channel, and how many are online", async () => {
+  const [, reader, writer] = [await visit("ada"), await visit("ada"), await visit("<b>bob")];
+  await shown(reader, "#online").toEqual(["2 online"]);
+  await expect
+    .poll(async () => {
+      await writer.keyboard.type("h");
+      return reader.textContent("#typing");
+    })
+    .toBe("<b>bob is typing…");
+  await writer.keyboard.press("Enter");
+  await shown(reader, "#typing").toEqual([""]);
+  await writer.close();
+  await shown(reader, "#online").toEqual(["1 online"]);
+});
+
+test("a post that has failed can be tried again, or discarded", async () => {
+  let prefix = "book";
+  await browser.route("**/grant", async (route) => {
+    const grant = await network.grant("muted", route.request().postDataJSON().identity, { prefix });
+    await route.fulfill({ json: { grant } });
+  });
+  const page = await visit("muted");
+  await type(page, "let me in", "never mind");
+  await shown(page, '[data-state="failed"] .text').toEqual(["let me in", "never mind"]);
+  prefix = "";
+  await page.locator(".discard").last().click();
+  await shown(page).toEqual(["let me in"]);
+  await page.click(".retry");
+  await shown(page, '.retry, [data-state="saved"] .text').toEqual(["let me in"]);
+});
+
+test("an error is in plain words, and goes with the next success", async () => {
+  const page = await visit("verbose");
+  await joinChannel(page, "x".repeat(129));
+  await shown(page, "#notice:visible").toEqual(["That channel name is too long."]);
+  await joinChannel(page, "club");
+  await shown(page, "#title, #notice:visible").toEqual(["club"]);
+  await type(page, "word ".repeat(27_000));
+  await shown(page, "#notice:visible").toEqual([expect.stringContaining("message is too long")]);
+  await type(page, "short");
+  await shown(page, '#notice:visible, [data-state="saved"] .text').toEqual(["short"]);
+});
+
+test("deletions count as no caught-up messages, and scrolling back passes a run of them", async () => {
+  const [page, neighbour] = [await visit("regular"), await network.client("neighbour")];
+  await network.liftLimits();
+  await shown(page, "#summary").toEqual(["0 messages"]);
+  await page.click("#toggle");
+  await shown(page, "#state").toEqual(["offline"]);
+  const gone = await say(neighbour, "general", numbered("gone", 120));
+  await Promise.all(gone.map(async ({ id }) => (await neighbour.delete("general", id)).saved));
+  await say(neighbour, "general", numbered("new", 50));
+  await page.click("#toggle");
+  await shown(page, "#catch-up span").toEqual(["Caught up on 170 messages"]);
+  const latecomer = await visit("latecomer");
+  await shown(latecomer, "#summary").toEqual(["50+ messages"]);
+  await latecomer.locator("#scroller").evaluate((scroller) => scroller.scrollTo(0, -scroller.scrollHeight));
+  await shown(latecomer, "#summary").toEqual(["80+ messages"]);
 });
 
 test("clicks that land on a row which has moved under the pointer delete nothing", async () => {
@@ -476,6 +572,24 @@ test("the sidebar counts exactly without loading a channel, also after a reload"
   await page.click("#channels >> text=book-swap");
   await shown(page).toContain("new 69");
   await shown(page, "#channels [data-unread]").toEqual([]);
+});
+
+test("a marker without a count takes no deletion for unread, though its channel has moved on", async () => {
+  const [page, neighbour] = [await visit("regular"), await network.client("neighbour")];
+  const [said] = await Promise.all([
+    say(neighbour, "book-swap", numbered("book", 5)),
+    say(neighbour, "garden-club", numbered("seed", 300)),
+  ]);
+  for (const { id } of said.slice(0, 4)) await (await neighbour.delete("book-swap", id)).saved;
+  await page.addInitScript(() => {
+    const key = Object.keys(localStorage).find((name) => name.startsWith("commonhall")) ?? "";
+    localStorage.setItem(key, '[["general",0],["book-swap",3],["garden-club",1]]');
+  });
+  await page.reload();
+  await shown(page, '[data-unread="2"]').toEqual(["book-swap"]);
+  await shown(page, '[data-unread="200+"]').toEqual(["garden-club"]);
+  await say(neighbour, "book-swap", ["one more"]);
+  await shown(page, '[data-unread="3"]').toEqual(["book-swap"]);
 });
 
 test("a reader who has scrolled up keeps what is in view through a catch-up", async () => {

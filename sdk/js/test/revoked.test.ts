@@ -77,6 +77,32 @@ test.each([
   await Promise.all([client.watch("den", () => {}).ready, client.history("den")]);
 });
 
+test.each([
+  { user: "jo", backend: "fails" },
+  { user: "kit", backend: "repeats the revoked grant" },
+])("the watch of a user who is banned from all channels ends while the backend $backend", async ({ user, backend }) => {
+  let last = "";
+  let banned = false;
+  async function grant(key: string) {
+    if (!banned) last = await network.grant(user, key);
+    else if (backend === "fails") throw new Error("403");
+    return last;
+  }
+  const client = await network.client(user, { grant });
+  const told: string[] = [];
+  const watch = client.watch("nook", (event) => told.push(event.kind === "ended" ? event.error.code : event.kind));
+  await watch.ready;
+  await network.command("revoke", user);
+  await say(client, "hall", ["the backend still grants"]);
+  expect(told).not.toContain("denied");
+  banned = true;
+  await network.command("revoke", user);
+  await expect.poll(() => told.at(-1), { timeout: 13_000 }).toBe("denied");
+  banned = false;
+  watch.add("nook");
+  await expect.poll(() => told.at(-1)).toBe("head");
+});
+
 // The fast clocks come last, since the bridges remember them.
 test.each([
   { user: "gus", ahead: -2, flags: [] },

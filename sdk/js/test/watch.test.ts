@@ -69,6 +69,22 @@ test("a channel that is added while the bridge is deaf gets its head from the st
   await expect.poll(() => seen.told("added"), { timeout: 15_000 }).toEqual(["0 of 0"]);
 });
 
+test("each watch gets previews of its own size, with their posts' IDs", async () => {
+  const reader = await network.client("thrifty");
+  const previewIn = async (previewBytes: number) => {
+    const events: WatchEvent[] = [];
+    await reader.watch("short", (event) => events.push(event), { previewBytes }).ready;
+    const preview = events[0]?.kind === "head" ? events[0].head.preview : undefined;
+    return preview && [preview.id, fromUtf8(preview.payload), preview.truncated];
+  };
+  const [first, newest] = await say(author, "short", ["first", "aééé"]);
+  expect(await previewIn(4)).toEqual([newest?.id, "aé", true]);
+  await (await author.delete("short", first?.id ?? "")).saved;
+  expect(await previewIn(7)).toEqual([newest?.id, "aééé", false]);
+  expect(await previewIn(6)).toEqual([newest?.id, "aéé", true]);
+  await expect(previewIn(161)).rejects.toThrow("160");
+});
+
 test("the most channels cost no signature check, and an answer never goes to the wrong one", async () => {
   const reader = await network.client("wide");
   await say(author, "busy", ["hello"]);

@@ -15,7 +15,10 @@ const STAGGER_MS = 500;
 const GAP_SPREAD_MS = 700;
 const ROUND = 3;
 /** TCP repeats a lost SYN after 1 s and then ever more rarely, and in Firefox a stuck dial blocks its IP address. */
-const ANSWER_MS = 2000;
+export const ANSWER_MS = 2000;
+/** With these each seat still gets a SYN in every 3 s, since TCP repeats one after 1 s and after 3 s. */
+const PATIENT_STAGGER_MS = 1400;
+const PATIENT_ANSWER_MS = 4600;
 /** A link that lasted this long shows that the failures before it are over. */
 const SETTLED_MS = 5000;
 /** Each failure spreads a crowd's standbys over this much more time. */
@@ -25,14 +28,29 @@ const WIDEST_STANDBY_SPREAD_MS = 8000;
 const BEAT_MS = 4500;
 /** The wait after a guest that had no newer map, or no answer. */
 const GUEST_GAP_MS = 10_000;
+/** The time between two shortcuts. Each that fails brings Chromium's throttle nearer. */
+const SHORTCUT_GAP_MS = 3000;
+
+/** A firewall may block the senders' port, so until such a dial is answered it says nothing about its bridge. */
+export const isOpenShortcut = (dial: Dial) => dial.target.sendersPort !== undefined && !dial.proved;
 
 /**
  * Decides which shard to join, which bridge to dial and when, and which dial to give up. It does no IO.
  * The pace is the client's and not each bridge's, so an outage costs about one dial a second however long it lasts.
+ *
+ * A dial that waits at a crowded bridge looks like one that is lost, and a crowd that keeps dialling leaves the bridges
+ * no time to let it in. So only a client with something at stake hurries (journal/patient-phones.md).
+ * One that has a post also tries a shortcut: a dial at a bridge's senders' port, which goes ahead of a crowd.
  */
 export class Dialler {
   /** Pays for the dials beside a primary that holds them back. */
   readonly budget: Budget;
+  /** The client has no post to send, and has not just lost its bridge. */
+  patient = false;
+  /** A patient client waits this long for its last dial before it starts another beside it. */
+  private hedge?: { beside: Dial; at: number };
+  /** The first dial of a search. It gets no patience, since Firefox may be holding the next ones behind it. */
+  private foremost?: Dial;
   private readonly failures = new Map<string, { at: number; notBefore: number; urgentNotBefore: number }>();
   /** Holds back every dial, after a bridge has asked for that. */
   private readonly pause: Backoff;
@@ -65,6 +83,9 @@ export class Dialler {
   private throttled = new WeakSet<Dial>();
   /** The last of those failed by itself, and late. The browser then spreads the dials, and only more of them close the gaps. */
   private scattered = false;
+  /** The senders' port that each bridge last named, or 0. */
+  readonly sendersPorts = new Map<string, number>();
+  private shortcutAt = 0;
 
   constructor(
     addresses: readonly string[],
@@ -119,8 +140,9 @@ export class Dialler {
     this.guestAnswered = false;
     if (served && (this.held || now < Math.max(this.standbyAt, this.spareAt))) return undefined;
     if (this.held && !this.budget.allowsDial(now, slackMs) && links.some((link) => link.welcomed)) return undefined;
-    const busyMs = this.scattered ? (ROUND - 0.5) * STAGGER_MS : ANSWER_MS;
-    const busy = links.filter((link) => link.proved || now - link.dialledAt <= busyMs);
+    if (this.waitsInLine && this.hedge && now < this.hedge.at && links.includes(this.hedge.beside)) return undefined;
+    const busyMs = this.scattered ? (ROUND - 0.5) * STAGGER_MS : this.answerMs;
+    const busy = links.filter((link) => link.proved || (!isOpenShortcut(link) && now - link.dialledAt <= busyMs));
     const target = now >= this.dialAt ? this.pick(this.targets, busy, now, !served) : undefined;
     // When no seat answers, the map may be out of date, and the addresses in the options can give a newer one.
     const lost = this.streak >= ROUND && links.every((link) => !link.welcomed && link.target.key);
@@ -128,6 +150,16 @@ export class Dialler {
       target ??
       (lost && this.seats.length > 0 && now >= this.guestAt ? this.pick(this.informants, [], now, true) : undefined)
     );
+  }
+
+  /** The shortcut to dial now, if any. It prefers a seat with no dial, since Firefox would hold it behind that. */
+  nextShortcut(now: number, links: readonly Dial[]): Target | undefined {
+    if (now < Math.max(this.pause.notBefore, this.shortcutAt) || this.scattered) return undefined;
+    const shortcuts = this.seats
+      .map((seat) => ({ ...seat, sendersPort: this.sendersPorts.get(seat.name) }))
+      .filter(({ sendersPort }) => sendersPort);
+    const answered = links.filter((link) => link.proved);
+    return this.pick(shortcuts, links, now, true) ?? this.pick(shortcuts, answered, now, true);
   }
 
   /** Whether the standby has been put off to spare the bridges. */
@@ -144,16 +176,18 @@ export class Dialler {
   /** Puts the seat that the primary names first in line, once. If the client cannot reach it, it goes to the back as usual. */
   noteLighter(signer: number): void {
     const seat = signer === this.lighter ? undefined : this.seats.find((target) => signerOf(target) === signer);
-    if (seat)
-      this.failures.set(seat.name, { notBefore: 0, urgentNotBefore: 0, ...this.failures.get(seat.name), at: -2 });
+    if (seat) this.prefer(seat);
     this.lighter = signer;
   }
 
   dialled(dial: Dial, others: readonly Dial[]): void {
-    if (this.isAside(dial.target)) return;
+    if (isOpenShortcut(dial)) this.shortcutAt = dial.dialledAt + SHORTCUT_GAP_MS;
+    if (isOpenShortcut(dial) || this.isAside(dial.target)) return;
     this.dialAt =
       dial.dialledAt + STAGGER_MS + (this.streak < ROUND || this.scattered ? 0 : this.random() * GAP_SPREAD_MS);
-    const waiting = others.filter((link) => !link.proved).length;
+    this.hedge = { beside: dial, at: dial.dialledAt + PATIENT_STAGGER_MS };
+    const waiting = others.filter((link) => !link.proved && !isOpenShortcut(link)).length;
+    if (waiting === 0 && this.streak < ROUND) this.foremost = dial;
     if (this.held && others.some((link) => link.welcomed)) this.budget.payForDial(dial.dialledAt);
     if (this.throttle.holds(dial.dialledAt, waiting)) this.throttled.add(dial);
     if ((this.kept?.proved ?? true) && this.unanswered + waiting >= this.targets.length - 1) this.kept = dial;
@@ -161,23 +195,25 @@ export class Dialler {
 
   /** Whether to give up a dial that has had no answer. */
   stuck(dial: Dial, now: number): boolean {
-    return !dial.proved && dial !== this.kept && !this.isAside(dial.target) && now > this.answerDue(dial);
+    const spared = dial === this.kept || (this.isAside(dial.target) && !this.waitsInLine);
+    return !dial.proved && !spared && now > this.answerDue(dial);
   }
 
   welcomed(now: number, primary = false): void {
     [this.unanswered, this.throttled, this.scattered] = [0, new WeakSet(), false];
     this.throttle.note(true, now);
-    if (primary) this.spareAt = now + BEAT_MS;
+    if (primary) [this.spareAt, this.shortcutAt] = [now + BEAT_MS, 0];
     if (this.streak < ROUND) this.dialAt = 0;
     this.spreadStandby(now);
   }
 
   /** `urgentHintMs` binds instead while the primary is not well. */
   ended(dial: Dial, now: number, hintMs: number, urgentHintMs = hintMs): void {
+    if (!dial.proved) this.throttle.note(false, now);
+    if (isOpenShortcut(dial)) return;
     const timedOut = !dial.proved && now - dial.dialledAt > ANSWER_MS;
     this.failures.set(dial.target.name, { at: now, notBefore: now + hintMs, urgentNotBefore: now + urgentHintMs });
     if (dial === this.kept) this.kept = undefined;
-    if (!dial.proved) this.throttle.note(false, now);
     if (!dial.proved && !this.isAside(dial.target)) {
       this.scattered = this.throttled.has(dial) && now - dial.dialledAt >= LEAST_HOLD_MS && now <= this.answerDue(dial);
     }
@@ -197,6 +233,12 @@ export class Dialler {
     this.spreadStandby(now);
   }
 
+  /** Puts a seat first in line, until a link to it ends or another is preferred. */
+  prefer({ name }: Target): void {
+    for (const other of this.failures.values()) other.at = Math.max(other.at, -1 - this.random());
+    this.failures.set(name, { notBefore: 0, urgentNotBefore: 0, ...this.failures.get(name), at: -2 });
+  }
+
   /** The primary has asked for a move, so the standby that ended for it shows no crowd. */
   hastenStandby(): void {
     this.standbyAt = this.spareAt = 0;
@@ -208,11 +250,21 @@ export class Dialler {
 
   /** The map or the device's own network has changed, so earlier failures say nothing about the bridges. */
   forgetFailures(): void {
-    this.streak = this.dialAt = this.guestAt = 0;
+    this.streak = this.dialAt = this.guestAt = this.shortcutAt = 0;
+    this.hedge = undefined;
+  }
+
+  private get waitsInLine(): boolean {
+    return this.patient && !this.scattered;
+  }
+
+  private get answerMs(): number {
+    return this.waitsInLine ? PATIENT_ANSWER_MS : ANSWER_MS;
   }
 
   private answerDue(dial: Dial): number {
-    return dial.dialledAt + (this.throttled.has(dial) ? LONGEST_HOLD_MS : 0) + ANSWER_MS;
+    const heldMs = this.throttled.has(dial) ? LONGEST_HOLD_MS : 0;
+    return dial.dialledAt + heldMs + (dial === this.foremost ? ANSWER_MS : this.answerMs);
   }
 
   private get targets(): Target[] {

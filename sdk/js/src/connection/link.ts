@@ -22,7 +22,7 @@ const OLD_NEWS_MS = 1900;
 export interface Socket {
   binaryType: string;
   addEventListener(type: "message", listener: (event: { data: unknown }) => void): void;
-  addEventListener(type: "close" | "error", listener: () => void): void;
+  addEventListener(type: "close" | "error", listener: (event?: object) => void): void;
   send(data: Bytes): void;
   close(): void;
   /** Ends the connection without waiting for the other end, where the socket can. */
@@ -36,7 +36,13 @@ export interface Target {
   readonly name: string;
   readonly url: string;
   readonly key?: PublicKey;
+  /** Replaces the URL's port, for a shortcut past a crowd. */
+  readonly sendersPort?: number;
 }
+
+/** React Native's URL has no setters. */
+const urlOf = ({ url, sendersPort }: Target) =>
+  sendersPort ? url.replace(/^(wss?:\/\/[^/?]*?)(:\d*)?(?=[/?]|$)/, `$1:${sendersPort}`) : url;
 
 /** How frames name a bridge. */
 export const signerOf = (target?: Target) => target?.key && view(target.key.bytes).getUint32(0);
@@ -49,6 +55,12 @@ export interface LinkOwner {
   /** The next frame waits until this one is handled. An error closes the link. */
   received(link: Link, frame: Incoming): Promise<void>;
   closed(link: Link, reason: Error): void;
+}
+
+/** Browsers never say why. */
+function noLinkError({ url }: Target, { message, error }: { message?: string; error?: Error } = {}): ShardlineError {
+  const reason = new ShardlineError("unavailable", `no link to ${url}${message ? `: ${message}` : ""}`);
+  return Object.assign(reason, error && { cause: error });
 }
 
 /** One WebSocket to a bridge. */
@@ -66,6 +78,8 @@ export class Link {
   /** The bridge has answered the dial with its challenge. */
   proved = false;
   welcomed = false;
+  /** The one that the challenge named, or 0. */
+  sendersPort = 0;
   private lagMs = 0;
   /** Whether its Hello asked a bridge that is short of links to make room. */
   urgent = false;
@@ -100,14 +114,11 @@ export class Link {
     private readonly owner: LinkOwner,
   ) {
     if (!target.url.startsWith("wss:")) this.receipts = new Receipts(target);
-    this.socket = new WebSocket(target.url);
+    this.socket = new WebSocket(urlOf(target));
     this.socket.binaryType = "arraybuffer";
     this.socket.addEventListener("message", ({ data }) => this.arrive(new Uint8Array(data as ArrayBuffer)));
     // A goodbye that came just before the end is still handled first.
-    const end = (event?: { message?: string }) => {
-      const cause = event?.message ? `: ${event.message}` : "";
-      this.enqueue(() => this.close(new ShardlineError("unavailable", `no link to ${target.url}${cause}`)));
-    };
+    const end = (event?: object) => this.enqueue(() => this.close(noLinkError(target, event)));
     this.socket.addEventListener("close", end);
     this.socket.addEventListener("error", end);
   }
@@ -253,6 +264,7 @@ export class Link {
     this.leastMs = arrivedAt - this.dialledAt;
     this.rttMs = this.leastMs / 2;
     this.proved = true;
+    this.sendersPort = frame.value.sendersPort;
     const signature = await this.identity.sign(proofStatement(bridge, nonce));
     this.send({ case: "proof", value: { identity: this.identity.key.bytes, signature } });
     await this.owner.opened(this);

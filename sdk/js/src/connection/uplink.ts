@@ -8,15 +8,17 @@ import type { Incoming } from "../protocol/frames.js";
 import type { Identity } from "../protocol/identity.js";
 import { NetworkMap } from "../protocol/netmap.js";
 import { fromProblem } from "../protocol/problem.js";
-import { Dialler } from "./dialler.js";
+import { ANSWER_MS, Dialler, isOpenShortcut } from "./dialler.js";
 import { keepAlive } from "./keep-alive.js";
-import { BEAT_MS, Link, type LinkOwner, signerOf } from "./link.js";
+import { BEAT_MS, Link, type LinkOwner, signerOf, type Target } from "./link.js";
 import { Watchdog } from "./watchdog.js";
 
 /** The wait after an urgent standby found no room. It paces clients that displace each other, and also holds up a new primary. */
 const YIELD_MS = 1500;
 /** How long a mute standby is kept beside the third seat's dial. After a cut, a new link is quicker than an old one. */
 const MUTE_STANDBY_MS = 1000;
+/** A bridge has some word of a post by then, however full it is. */
+const POST_ANSWER_MS = 1000;
 const HANDOVER_MS = 5000;
 /** How long a member that has lost its bridge counts as failing over. */
 const FAILOVER_MS = 5000;
@@ -66,6 +68,8 @@ export class Uplink implements LinkOwner {
   private handover?: { to: string; until: number };
   /** When a primary that has since been lost was last heard. */
   private servedAt = -Infinity;
+  /** When no post was last unsettled. */
+  private postlessAt = -Infinity;
   private enabled = true;
   private clockOffsetMs = 0;
   private steadyOffsetMs = Date.now() - performance.now();
@@ -115,7 +119,15 @@ export class Uplink implements LinkOwner {
 
   setEnabled(enabled: boolean): void {
     this.enabled = enabled;
-    if (!enabled) this.dropAll(new ShardlineError("unavailable", "the client is offline"));
+    if (enabled) {
+      // They may have left by a network that the device no longer has.
+      this.dropWaitingDials(performance.now() - ANSWER_MS);
+    } else {
+      const working = this.served(performance.now()) ? this.primary : undefined;
+      this.dropAll(new ShardlineError("unavailable", "the client is offline"));
+      if (working) this.dialler.prefer(working.target);
+      this.servedAt = -Infinity;
+    }
     this.dialler.forgetFailures();
     this.grants.hurry();
   }
@@ -123,6 +135,7 @@ export class Uplink implements LinkOwner {
   tick(now: number): void {
     if (!this.enabled) return;
     this.grants.tick(now);
+    if (!this.client.sending()) this.postlessAt = now;
     // A returning crowd makes its bridges slow to answer, and dials of standbys would make them slower.
     const tested = this.standby || !this.dialler.inCrowd(now) ? this.primary : undefined;
     this.watchdog.ignoredSince = tested && (this.client.ignoredSince(tested) ?? tested.upload.stuckSince(now));
@@ -130,6 +143,7 @@ export class Uplink implements LinkOwner {
     if (this.primary && this.standby && this.watchdog.useless(this.primary, this.standby, now - MUTE_STANDBY_MS)) {
       this.giveUp(this.standby, now);
     }
+    this.dialler.patient = !this.primary?.welcomed && !this.pressed(now);
     for (const link of this.links) {
       const resting = link === this.standby && link.welcomed;
       if (this.watchdog.dead(link, resting, now) || this.dialler.stuck(link, now)) this.giveUp(link, now);
@@ -152,6 +166,7 @@ export class Uplink implements LinkOwner {
       ...this.mapHeld(),
     };
     if (!link.target.key) return link.send({ case: "hello", value: { ...hello, role: Role.GUEST } });
+    this.dialler.sendersPorts.set(link.target.name, link.sendersPort);
     link.grant = await this.grants.forLink();
     const grants = this.grants.forHello(link.grant);
     if (link.closed) return;
@@ -194,6 +209,7 @@ export class Uplink implements LinkOwner {
     const crowdedOut = link === this.standby && reason instanceof ShardlineError && reason.code === "overloaded";
     if (!crowdedOut) this.dialler.ended(link, performance.now(), hintMs);
     else this.dialler.ended(link, performance.now(), hintMs, link.urgent ? YIELD_MS : 0);
+    if (isOpenShortcut(link)) return;
     if (link === this.standby) this.standby = undefined;
     if (link === this.primary) {
       const { standby } = this;
@@ -235,22 +251,41 @@ export class Uplink implements LinkOwner {
 
   /** No other bridge would do better than the primary. */
   private served(now: number): boolean {
-    return this.primary?.welcomed === true && !this.watchdog.suspect(this.primary, now);
+    return (
+      this.primary?.welcomed === true &&
+      !this.watchdog.suspect(this.primary, now) &&
+      !this.ignoresPost(this.primary, now)
+    );
+  }
+
+  /** A post needs a standby to be hedged through. Senders are few, so they need not wait until a beat is missed. */
+  private ignoresPost({ heardAt, rttMs }: Link, now: number): boolean {
+    return !this.standby && now - Math.max(heardAt, this.postlessAt) > POST_ANSWER_MS + 3 * rttMs;
   }
 
   /** Whether the next link may ask a bridge that is short of links or places to make room. */
   private isUrgent(now: number, member: boolean): boolean {
     if (this.primary) return !this.served(now);
-    return member && (this.client.sending() || now - this.servedAt < FAILOVER_MS);
+    return member && this.pressed(now);
+  }
+
+  private pressed(now: number): boolean {
+    return this.client.sending() || now - this.servedAt < FAILOVER_MS;
   }
 
   private dial(now: number): void {
     const { lack } = this.grants;
     if (lack) this.noteError(lack);
     if (!this.lacksStandby(now) || (lack && this.map)) return;
+    const target = this.dialler.next(now, [...this.links], this.served(now), this.spokenSlackMs(now));
+    if (target) this.open(target, now);
+    const stranded = this.client.sending() && (!this.primary || this.ignoresPost(this.primary, now));
+    const shortcut = stranded && this.dialler.nextShortcut(now, [...this.links]);
+    if (shortcut) this.open(shortcut, now);
+  }
+
+  private open(target: Target, now: number): void {
     const others = [...this.links];
-    const target = this.dialler.next(now, others, this.served(now), this.spokenSlackMs(now));
-    if (!target) return;
     try {
       const link = new Link(this.settings.WebSocket, target, this.identity, this);
       this.links.add(link);
@@ -260,7 +295,7 @@ export class Uplink implements LinkOwner {
       const dial = { target, dialledAt: now, proved: false, welcomed: false };
       this.dialler.dialled(dial, others);
       this.dialler.ended(dial, now, 0);
-      this.noteError(asError(thrown));
+      if (!isOpenShortcut(dial)) this.noteError(asError(thrown));
     }
   }
 
@@ -276,10 +311,9 @@ export class Uplink implements LinkOwner {
     link.close(new ShardlineError("unavailable", `${link.target.name} is silent or has no news`));
   }
 
-  /** They wait in a crowd, where each would cost a handshake that nothing needs yet. */
-  private dropWaitingDials(): void {
+  private dropWaitingDials(before = Infinity): void {
     for (const link of this.links) {
-      if (!link.proved) link.close(new ShardlineError("unavailable", "another dial was answered first"));
+      if (!link.proved && link.dialledAt < before) this.giveUp(link, performance.now());
     }
   }
 
@@ -335,6 +369,7 @@ export class Uplink implements LinkOwner {
     link.welcomed = true;
     if (!link.target.key) return void this.endVisit(link, performance.now());
     this.dialler.welcomed(performance.now(), link === this.primary);
+    // They wait in a crowd, where each would cost a handshake that nothing needs yet.
     if (link === this.primary) this.dropWaitingDials();
     this.grants.forgetFailures();
     this.user = welcome.user;

@@ -170,8 +170,8 @@ export class Archive {
     return this.rewrite(channel, () => this.dropPayloads(channel, seqs, series));
   }
 
-  /** Drops the payload of a message that this client has deleted, wherever it has a copy. */
-  eraseOwn(channel: string, id: string): Promise<void> {
+  /** Drops the payload of a message whose deletion the storage has not reached, wherever it has a copy. */
+  eraseEarly(channel: string, id: string): Promise<void> {
     const seq = seqAt(view(parseId(id)), 0);
     // Another message may have had its number, or have taken it.
     const has = (records?: Records) => records?.messagesSince(seq - 1)[0]?.id === id;

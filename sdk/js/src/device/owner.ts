@@ -51,11 +51,12 @@ export class Owner {
    * Another device's does not say who uses this one, so it throws unless it names the owner.
    */
   admitGrant(token: string, device: string): ShardlineError | undefined {
-    const { sub: user, identity = device, read } = ifSound(() => decodeJwt(token.trim())) ?? {};
+    const claims = ifSound(() => decodeJwt(token.trim())) ?? {};
+    const { sub: user, identity = device } = claims;
     if (!user || typeof user !== "string") return undefined;
     if (user !== this.user && identity !== device) throw new Error(`bad grant: its identity is not ${device}`);
     const refusal = this.admit(user);
-    if (!refusal) this.unclaimed.reveal(user, read ?? {});
+    if (!refusal) this.unclaimed.reveal(claims);
     return refusal;
   }
 }

@@ -1,3 +1,5 @@
+import type { JWTPayload } from "jose";
+import { gives } from "../access/scope.js";
 import { damagedError, ifSound } from "../errors.js";
 import { draftNumber, draftsIn } from "../sending/drafts.js";
 import type { Change } from "../storage/storage.js";
@@ -5,21 +7,6 @@ import { fromUtf8, utf8 } from "../util/bytes.js";
 import type { Writer } from "./writer.js";
 
 const KEY = "unclaimed";
-
-/** A grant's `read` claim. */
-interface Scope {
-  channels?: string[];
-  prefixes?: string[];
-  members?: string[];
-}
-
-function covers({ channels, prefixes, members }: Scope, user: string, channel: string): boolean | undefined {
-  const isMember = (prefix: string) =>
-    channel.startsWith(prefix) && channel.slice(prefix.length).split("/").includes(user);
-  return (
-    channels?.includes(channel) || prefixes?.some((prefix) => channel.startsWith(prefix)) || members?.some(isMember)
-  );
-}
 
 /**
  * What a storage held before it knew its user, and which may be another's. The posts are not sent until they
@@ -62,8 +49,8 @@ export class Unclaimed {
     return { put: KEY, value: utf8(JSON.stringify({ through: this.through, channels: [...this.channels] })) };
   }
 
-  reveal(user: string, read: Scope): void {
-    const covered = [...this.channels].filter((channel) => ifSound(() => covers(read, user, channel)));
+  reveal(claims: JWTPayload): void {
+    const covered = [...this.channels].filter((channel) => gives(claims, "read", channel));
     for (const channel of covered) this.channels.delete(channel);
     if (covered.length > 0) void this.writer.write([this.record()]);
   }

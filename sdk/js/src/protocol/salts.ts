@@ -10,6 +10,9 @@ const FRESH_MS = 25_000;
 /** How long a salt is remembered past its tick, since network time can go back a little. */
 const KEPT_MS = 15_000;
 
+export const msSinceSalt = (salt: Uint8Array, networkMs: number): number =>
+  ((Math.floor(networkMs / TICK_MS) - view(salt).getUint32(STEM_BYTES)) | 0) * TICK_MS;
+
 /**
  * A salt is a stem, from the device's secret and the post, and then a tick of network time near the post's attempts.
  * By the stem a home can tell this device's retry of a deleted message, and the tick tells one post from another.
@@ -30,8 +33,7 @@ export class Salts {
 
   /** A new salt for an attempt at a time, if that is far from the post's tick. A salt without this device's stem stays. */
   renew(post: Draft, madeMs: number): Bytes | undefined {
-    const ticksOff = (view(post.salt).getUint32(STEM_BYTES) - Math.floor(madeMs / TICK_MS)) | 0;
-    if (post.deletion || Math.abs(ticksOff) * TICK_MS <= FRESH_MS) return undefined;
+    if (post.deletion || Math.abs(msSinceSalt(post.salt, madeMs)) <= FRESH_MS) return undefined;
     const stem = this.stemOf(post);
     return equal(stem, post.salt.subarray(0, STEM_BYTES)) ? this.unused(stem, madeMs) : undefined;
   }

@@ -1,5 +1,5 @@
 // What keys sign. Each statement begins with its own label, so that a signature serves one purpose.
-import type { Ack } from "../gen/wire_pb.js";
+import { type Ack, Kind } from "../gen/wire_pb.js";
 import { type Bytes, bigEndian, concat, utf8 } from "../util/bytes.js";
 import type { Run } from "./chain.js";
 import type { PublicKey } from "./public-key.js";
@@ -13,6 +13,10 @@ export interface Draft {
   readonly payload: Uint8Array;
   /** The payload is the ID of a message to delete. */
   readonly deletion?: boolean;
+  /** The key and the payload are those of a write to the channel's state. */
+  readonly keyed?: boolean;
+  /** The user that the sender acts for. */
+  readonly as?: string;
 }
 
 export function counted(name: string): Bytes {
@@ -42,9 +46,9 @@ export function provedStatement(network: PublicKey, statement: Bytes, proof: Uin
   return concat(utf8("shardline round\0"), network.bytes, counted(""), hash);
 }
 
-export function sendStatement(network: PublicKey, { channel, key, salt, payload, deletion }: Draft): Bytes {
-  const label = deletion ? "shardline delete\0" : "shardline send\0";
-  return concat(utf8(label), network.bytes, counted(channel), counted(key), sha256(salt, payload));
+export function sendStatement(network: PublicKey, { channel, key, salt, payload, deletion, keyed, as }: Draft): Bytes {
+  const label = deletion ? "shardline delete\0" : keyed ? `shardline kind ${Kind.STATE}\0` : "shardline send\0";
+  return concat(utf8(label), network.bytes, counted(channel), counted(key), sha256(salt, payload), utf8(as ?? ""));
 }
 
 export function receiptStatement(sendSignature: Uint8Array, epoch: number, { id, savedBy }: Ack): Bytes {

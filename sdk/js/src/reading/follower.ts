@@ -72,7 +72,12 @@ export class Follower {
   }
 
   get needsRead(): boolean {
-    return !this.sink.congested && (!this.confirmed || this.suspected || this.head > this.seq);
+    return !this.sink.congested && (!this.confirmed || !this.keepsUp);
+  }
+
+  /** Whether live runs alone bring all that it is known to lack. */
+  get keepsUp(): boolean {
+    return this.trusted && !this.suspected && this.head <= this.seq;
   }
 
   /** Whether the start still moves with time. */
@@ -80,9 +85,11 @@ export class Follower {
     return !this.place && !this.anchor && this.start !== "beginning";
   }
 
-  /** Asks for pushes, from the place if that is trusted. */
+  /** Asks for pushes. With the place's hash, the bridge sees a rollback that has left the channel at the same length. */
   want(resumes: boolean) {
-    return { channel: this.channel, eager: true, after: resumes && this.trusted ? BigInt(this.seq) : undefined };
+    const { channel, place } = this;
+    if (!resumes || !this.trusted) return { channel, eager: true };
+    return { channel, eager: true, after: BigInt(this.seq), hash: place?.hash && view(place.hash).getBigUint64(0) };
   }
 
   /** The answer will cover all that has been heard so far, but for what the home has lost. */

@@ -16,7 +16,7 @@ export class Loan {
     return this.joins.has(channel) ? this.lender : undefined;
   }
 
-  /** Has a link push some channels. Each stays until `needed` says no. */
+  /** Has a link push some channels. Each stays until `needed` says no, since another tab may read it too. */
   cover(lender: Link | undefined, borrowers: Borrower[], needed: (channel: string) => boolean): void {
     if (lender !== this.lender) this.joins.clear();
     this.lender = lender;

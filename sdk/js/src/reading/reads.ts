@@ -52,6 +52,8 @@ export class Reads {
   private lastId = 0n;
   private unhinderedAt = 0;
   private pagedAt = 0;
+  /** How late the primary says that it is. Pings would make it later. */
+  slackMs = 0;
 
   get urgent(): boolean {
     return this.count(true) > 0;
@@ -93,7 +95,7 @@ export class Reads {
     for (const [id, read] of this.open) {
       const { reader, link, window } = read;
       if (read.unconsumed > 0) this.touch(read, now);
-      pingIfLate(read, link, now);
+      pingIfLate(read, link, now - this.slackMs);
       read.wait ??= link.download.waitFrom(read.activeAt);
       const stalled = link.closed || now - Math.max(read.activeAt, link.excusedUntil(read.wait)) > STALL_MS;
       if (stalled) this.cancel(reader, new ShardlineError("unavailable", "a read stalled"));

@@ -28,6 +28,8 @@ const COMMIT_REACH_MS = 15_000;
 const NEWSLESS_MS = 1900;
 /** How long a channel waits for a place among the reads before the catch-ups must share one. */
 const PLACE_MS = 1000;
+/** A failover has passed by then. The reads that have waited for that are spread over three times as long. */
+const CONFIRM_MS = 5000;
 
 /** Messages of the present catch-up, over all channels. It is over when the two are equal. */
 export interface Progress {
@@ -45,6 +47,8 @@ interface Channel {
   /** The stored cursor has been looked up. */
   loaded: boolean;
   joined: boolean;
+  /** The latest for the read that confirms its place after a failover, if that can wait. */
+  confirmBy?: number;
   /** The home's epoch when the channel was joined. */
   epoch?: number;
   /** The network's time at the first answer that had a problem, and what the home had committed by those answers. */
@@ -54,6 +58,14 @@ interface Channel {
   /** The read whose credit its last page holds. */
   paged?: { reader?: Reader };
   progress?: { from: number; at: number; through: number };
+}
+
+interface Owner extends Pick<DeliveryOwner, "read"> {
+  wake(): void;
+  progress(progress: Progress): void;
+  leave?(): Promise<void> | undefined;
+  /** All that share the link, and so each channel's join. */
+  readonly siblings?: readonly Subscriptions[];
 }
 
 const isAt = (place: Cursor | undefined, { seq, epoch, time }: Cursor) =>
@@ -80,11 +92,7 @@ export class Subscriptions {
     private readonly uplink: Pick<Uplink, "primary" | "standby" | "watchdog" | "map" | "grants" | "steadyMs">,
     private readonly reads: Reads,
     private readonly archive: Archive,
-    private readonly client: Pick<DeliveryOwner, "read"> & {
-      wake(): void;
-      progress(progress: Progress): void;
-      leave?(): Promise<void> | undefined;
-    },
+    private readonly client: Owner,
   ) {}
 
   add(name: string, handler: Handler, { start = "now", after, newest }: SubscribeOptions): Subscription {
@@ -136,7 +144,7 @@ export class Subscriptions {
   /** Erases a message that this client has deleted, also if it is still on its way through a handler. */
   async erase(name: string, id: string): Promise<void> {
     const underWay = this.channels.get(name)?.delivery.settled ?? this.leaving.get(name);
-    const erase = () => this.archive.eraseOwn(name, id).finally(this.client.wake);
+    const erase = () => this.archive.eraseEarly(name, id).finally(this.client.wake);
     // A full disk is reported by the next post, and the channel's next subscription erases the message too.
     await Promise.allSettled([erase(), underWay?.then(erase)]);
   }
@@ -157,7 +165,10 @@ export class Subscriptions {
 
   attached(promoted: boolean): void {
     this.promoted = promoted;
+    const confirmBy = performance.now() + CONFIRM_MS * (1 + 3 * Math.random());
     for (const channel of this.channels.values()) {
+      channel.confirmBy =
+        promoted && !channel.delivery.congested && !channel.follower.needsRead ? confirmBy : undefined;
       channel.joined = false;
       channel.follower.doubt();
       channel.backoff.reset();
@@ -201,7 +212,7 @@ export class Subscriptions {
       if (channel.delivery.congested) this.cancelReads(channel);
       if (!channel.loaded || now < channel.backoff.notBefore) continue;
       if (!channel.joined) unjoined.push(channel);
-      if (!channel.read && channel.follower.needsRead) behind.push(channel);
+      if (!channel.read && channel.follower.needsRead && !this.sparesBridge(channel, now)) behind.push(channel);
     }
     if (unjoined.length > 0) this.join(primary, map, unjoined);
     const shutOut = behind.length > 0 && !this.reads.hasRoom(false);
@@ -214,11 +225,17 @@ export class Subscriptions {
     }
   }
 
+  /** After a failover the join brings what was missed. A read would bring it again, just when the bridge is fullest. */
+  private sparesBridge({ follower, confirmBy = -Infinity }: Channel, now: number): boolean {
+    return follower.keepsUp && this.uplink.watchdog.slackMs > 0 && now < confirmBy;
+  }
+
   private borrow(map: NetworkMap): void {
     const { standby, watchdog } = this.uplink;
     const lender = standby?.welcomed ? standby : undefined;
     const homes = watchdog.borrowedHomes;
-    const needed = (name: string) => homes.includes(map.home(name)) && this.channels.has(name);
+    const isRead = (name: string) => this.channels.has(name) || this.namesakes(name).length > 0;
+    const needed = (name: string) => homes.includes(map.home(name)) && isRead(name);
     const borrowers = (lender && homes.length > 0 ? [...this.channels.values()] : [])
       .filter(({ joined, follower }) => joined && needed(follower.channel))
       .map(({ follower, review }) => ({ follower, join: review }));
@@ -305,7 +322,8 @@ export class Subscriptions {
       );
     }
     // The refusal of an earlier join may have hidden that the last one holds.
-    if (channel.epoch !== undefined) this.uplink.primary?.send({ case: "leave", value: { channels: [name] } });
+    const leaves = channel.epoch !== undefined && this.namesakes(name).length === 0;
+    if (leaves) this.uplink.primary?.send({ case: "leave", value: { channels: [name] } });
     channel.joined = false;
     this.cancelReads(channel);
     if (channel.progress) this.reportProgress();
@@ -340,14 +358,23 @@ export class Subscriptions {
   }
 
   private join(link: Link, map: NetworkMap, channels: Channel[]): void {
-    const wants = channels.map((channel) => {
+    const wants = channels.flatMap((channel) => {
       const { follower } = channel;
+      // A second join would make the bridge forget what it still owes the first.
+      const shared = this.namesakes(follower.channel).some(({ joined }) => joined);
       channel.joined = true;
       channel.review = channel.appeal.attempt();
       channel.epoch = map.epochOf(follower.channel);
+      if (shared) return [];
       return follower.want(this.promoted && follower.head === follower.seq);
     });
-    link.send({ case: "join", value: { wants } });
+    if (wants.length > 0) link.send({ case: "join", value: { wants } });
+  }
+
+  /** The subscriptions to a channel that have joined it on this device. */
+  private namesakes(name: string): Channel[] {
+    const all = this.client.siblings?.flatMap(({ channels }) => channels.get(name) ?? []) ?? [];
+    return all.filter(({ epoch }) => epoch !== undefined);
   }
 
   private read(link: Link, channels: Channel[]): void {

@@ -4,6 +4,8 @@ import { checkCursor, copyCursor } from "../protocol/cursor.js";
 import { Deferred } from "../util/deferred.js";
 import { type Marker, Trail } from "./trail.js";
 
+export const MAX_PREVIEW_BYTES = 160;
+
 /** The start of a channel's newest post. */
 export interface Preview {
   readonly id: string;
@@ -31,6 +33,8 @@ export type WatchEvent =
   | { readonly kind: "head"; readonly channel: string; readonly head: Head }
   /** A force or a rollback has lost what followed this marker. It replaces one with a higher `seq`. A head follows. */
   | { readonly kind: "reset"; readonly channel: string; readonly marker: Marker }
+  /** How many users are online, if the watch has asked. */
+  | { readonly kind: "online"; readonly channel: string; readonly count: number }
   /** The channel's last head may be old. */
   | { readonly kind: "stalled"; readonly channel: string; readonly error: ShardlineError }
   /** That is over, and the channel's head follows. */
@@ -42,6 +46,10 @@ export type WatchHandler = (event: WatchEvent) => unknown;
 
 export interface WatchOptions {
   preview?: boolean;
+  /** Brings each channel's count of the connected users who watch it with this option. */
+  online?: boolean;
+  /** Asks for previews of at most this size, up to 160. */
+  previewBytes?: number;
 }
 
 export interface Watch {
@@ -95,6 +103,17 @@ function listOf(channels: string | readonly string[]): string[] {
   return [...new Set([channels].flat())];
 }
 
+/** Cuts text between characters, as a bridge does. */
+function withPreviewOf(head: Head, bytes: number): Head {
+  const { preview } = head;
+  if (preview && bytes === 0) return { ...head, preview: undefined };
+  if (!preview || preview.payload.length <= bytes) return head;
+  const continuesCharacter = (at: number) => ((preview.payload[at] ?? 0) & 0xc0) === 0x80;
+  let end = bytes;
+  while (end > Math.max(bytes - 3, 0) && continuesCharacter(end)) end--;
+  return { ...head, preview: { ...preview, payload: preview.payload.slice(0, end), truncated: true } };
+}
+
 const isSame = (a: Head, b: Head) => a.id === b.id && a.posts === b.posts && a.preview?.id === b.preview?.id;
 
 /** Runs one watch's handler. It keeps no events, only which channels have news, so a slow handler gets the latest. */
@@ -111,7 +130,7 @@ export class Watcher {
     private readonly list: Watchlist,
     channels: string | readonly string[],
     private readonly handler: WatchHandler,
-    readonly preview: boolean,
+    readonly previewBytes: number,
   ) {
     checkKind("the handler", typeof handler === "function", "a function");
     this.add(channels);
@@ -220,7 +239,7 @@ export class Watcher {
         interest.told = undefined;
         return { kind: "reset", channel, marker };
       }
-      const head = this.preview || !whole.preview ? whole : { ...whole, preview: undefined };
+      const head = withPreviewOf(whole, this.previewBytes);
       if (!interest.told || !isSame(head, interest.told)) {
         interest.told = head;
         trail.advance(head);

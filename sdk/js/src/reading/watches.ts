@@ -12,7 +12,7 @@ import type { Reads } from "./reads.js";
 import { RequestWait } from "./request-wait.js";
 import { TrailChecks } from "./trail-checks.js";
 import type { Head, Interest, Preview, Watch, Watched, WatchHandler, Watchlist, WatchOptions } from "./watch.js";
-import { Watcher } from "./watch.js";
+import { MAX_PREVIEW_BYTES, Watcher } from "./watch.js";
 
 interface Channel extends Watched {
   /** Its name on the link. */
@@ -32,7 +32,8 @@ interface Channel extends Watched {
   home?: number;
 }
 
-function previewOf({ id, user, payload, truncated }: PreviewFrame): Preview {
+function previewOf({ id: named, user, payload, truncated }: PreviewFrame, headId: Uint8Array): Preview {
+  const id = named.length > 0 ? named : headId;
   // The copy holds on to no frame.
   return { id: formatId(id), time: timeAt(view(id), 0), user, payload: new Uint8Array(payload), truncated };
 }
@@ -42,7 +43,7 @@ function headOf(channel: string, id: Uint8Array, posts: number, preview?: Previe
   const seq = seqAt(data, 0);
   if (seq === 0) return { channel, seq, epoch: 0, posts };
   const head = { channel, seq, epoch: epochAt(data, 0), time: timeAt(data, 0), id: formatId(id), posts };
-  return preview ? { ...head, preview: previewOf(preview) } : head;
+  return preview ? { ...head, preview: previewOf(preview, id) } : head;
 }
 
 /** Asks the primary for the channels of all of a client's watches, each once, and keeps their heads across links. */
@@ -69,8 +70,10 @@ export class Watches implements Watchlist {
     this.checks = new TrailChecks(reads);
   }
 
-  start(channels: string | readonly string[], handler: WatchHandler, { preview = false }: WatchOptions): Watch {
-    const watcher = new Watcher(this, channels, handler, Boolean(preview));
+  start(channels: string | readonly string[], handler: WatchHandler, options: WatchOptions): Watch {
+    const previewBytes = options.previewBytes || (options.preview ? MAX_PREVIEW_BYTES : 0);
+    checkCount("previewBytes", previewBytes, MAX_PREVIEW_BYTES);
+    const watcher = new Watcher(this, channels, handler, previewBytes);
     this.watchers.add(watcher);
     return {
       ready: watcher.ready.promise,
@@ -213,8 +216,8 @@ export class Watches implements Watchlist {
     channel.asking ||= waiting.length > 0;
     Object.assign(channel, { serial, review: channel.appeal.attempt() });
     this.appealed.delete(channel);
-    const preview = interests.some(({ watcher }) => watcher.preview);
-    const request = { channel: channel.name, number: channel.number, preview, gapEnd: channel.gapEnd };
+    const previewBytes = Math.max(0, ...interests.map(({ watcher }) => watcher.previewBytes));
+    const request = { channel: channel.name, number: channel.number, preview: previewBytes > 0, previewBytes, gapEnd: channel.gapEnd };
     // An empty channel's head counts too, and 0 would mean none.
     if (channel.asking) return { ...request, had: channel.head ? channel.stamp || 1n : 0n };
     return { ...request, has: channel.stamp, hasEpoch: channel.head?.epoch, stalled: channel.stall !== undefined };

@@ -26,7 +26,9 @@ export class CreditWindow {
   grant(now: number, rttMs: number): number {
     this.recent = this.recent.filter(({ at }) => now - at < 2 * rttMs + SLACK_MS);
     const target = this.recent.reduce((sum, { bytes }) => sum + bytes, FLOOR_BYTES);
-    const credit = Math.max(Math.min(target, CEILING_BYTES) - this.outstanding, 0);
+    const credit = Math.min(target, CEILING_BYTES) - this.outstanding;
+    // A short read, as after most returns, then costs its bridge no packets for credit.
+    if (credit < FLOOR_BYTES / 2) return 0;
     this.outstanding += credit;
     return credit;
   }

@@ -40,6 +40,8 @@ function mapOf(epoch: number): Promise<NetworkMap> {
 export class Model implements Stage {
   attempts = 0;
   pings = 0;
+  /** How late the bridges say that they are. */
+  slackMs = 0;
   /** How far the devices' clock is ahead of the network's. */
   clockErrorMs = 0;
   /** The grants up to this number let nobody read. */
@@ -126,6 +128,15 @@ export class Model implements Stage {
   rollBack(channel: string, seq: number): void {
     this.log(channel).cut(seq);
     for (const session of this.sessions) session.hangUp();
+  }
+
+  hangUp(bridge: string | undefined): void {
+    for (const session of this.sessions) if (session.bridge === bridge) session.hangUp();
+  }
+
+  /** Each channel, once for every link that has joined it. */
+  get joins(): string[] {
+    return this.sessions.flatMap(({ joined }) => [...joined.keys()]);
   }
 
   /** Every shard begins a new epoch, in which a channel ends at `seq`. */

@@ -1,6 +1,7 @@
 import { decodeJwt } from "jose";
 import { Code, type Read, Role, type Send } from "../../src/gen/wire_pb.js";
 import type { Incoming } from "../../src/protocol/frames.js";
+import { view } from "../../src/util/bytes.js";
 // biome-ignore lint/suspicious/noImportCycles: a session is a part of the model, and sees all of it.
 import type { Model } from "./model.js";
 import { SEATS } from "./outages.js";
@@ -30,7 +31,7 @@ export class Session implements FarEnd {
 
   constructor(
     private readonly model: Model,
-    private readonly bridge: string,
+    readonly bridge: string,
     private readonly socket: ModelSocket,
   ) {
     socket.far = this;
@@ -54,8 +55,9 @@ export class Session implements FarEnd {
     if (frame.case === "read") this.read(frame.value);
     if (frame.case === "leave") for (const channel of frame.value.channels) this.joined.delete(channel);
     if (frame.case === "join") {
-      for (const { channel, after } of frame.value.wants) {
+      for (const { channel, after, hash } of frame.value.wants) {
         this.joined.set(channel, after === undefined ? undefined : Number(after));
+        if (hash && this.refutes(channel, Number(after), hash)) this.drop(channel, ROLLED_BACK);
         this.push(channel);
       }
       this.dropUnallowed();
@@ -107,6 +109,11 @@ export class Session implements FarEnd {
       },
       waitMs + this.model.rttMs / 2,
     );
+  }
+
+  private refutes(channel: string, seq: number, hash: bigint): boolean {
+    const log = this.model.log(channel);
+    return seq <= log.head && view(log.since(seq).hashAt(seq)).getBigUint64(0) !== hash;
   }
 
   private drop(channel: string, problem: typeof REVOKED): void {
@@ -165,7 +172,10 @@ export class Session implements FarEnd {
     });
     const everywhere = stale.filter((home) => model.isMarked(home));
     if (echo > 0n) model.pings++;
-    this.socket.give({ case: "beat", value: { timeMs: BigInt(model.networkMs), stale, everywhere, echo } });
+    this.socket.give({
+      case: "beat",
+      value: { timeMs: BigInt(model.networkMs), stale, everywhere, echo, slackMs: model.slackMs },
+    });
   }
 
   private save({ attempt, content: send }: Send): void {

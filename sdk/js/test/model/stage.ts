@@ -13,6 +13,7 @@ import { ModelSocket, Way } from "./socket.js";
 
 const BEAT_MS = 1600;
 const TICK_MS = 100;
+const SENDERS_PORT = 7400;
 const SEATS = ["one", "two", "three"];
 
 const { publicKey, privateKey } = generateKeyPairSync("ed25519");
@@ -43,6 +44,8 @@ export class Stage {
   frameTimes: number[] = [];
   sending = false;
   hasMap = false;
+  /** A bridge that is "thronged" answers only at that port. */
+  sendersPort: "none" | "open" | "blocked" = "none";
   private uplink?: Uplink;
   private readonly letters: string[] = [];
   private readonly conducts = new Map<string, { is: string; hintMs: number }>();
@@ -78,6 +81,10 @@ export class Stage {
     });
     setInterval(() => this.tick(), TICK_MS);
     setTimeout(() => this.tick());
+  }
+
+  setOnline(online: boolean): void {
+    this.uplink?.setEnabled(online);
   }
 
   change(bridge: string, is: string, hintMs: number): void {
@@ -165,16 +172,22 @@ export class Stage {
 
   private dial(url: string): ModelSocket {
     this.showLinks();
-    const name = SEATS.find((seat) => urlOf(seat) === url) ?? "seed";
+    const shortcutTo = SEATS.find((seat) => `${urlOf(seat)}:${SENDERS_PORT}` === url);
+    const name = shortcutTo ?? SEATS.find((seat) => urlOf(seat) === url) ?? "seed";
     const socket = new ModelSocket(new Way(this.rttMs / 2, () => false), new Way(this.rttMs / 2, () => false));
     const link: StagedLink = { socket, bridge: this.letter(name) };
     const is = this.conducts.get(link.bridge)?.is ?? "well";
     this.links.push(link);
-    this.note(`dial ${link.bridge}`);
+    this.note(`${shortcutTo ? "shortcut" : "dial"} ${link.bridge}`);
     link.cut = ["dead", "frozen", "unreachable"].includes(is);
+    link.cut ||= shortcutTo ? this.sendersPort !== "open" : is === "thronged";
+    const sendersPort = this.sendersPort === "none" ? 0 : SENDERS_PORT;
     if (is === "dead") setTimeout(() => socket.hangUp(), this.rttMs / 2);
     socket.far = { take: (frame) => this.take(link, frame), end: () => Object.assign(link, { cut: true }) };
-    setTimeout(() => this.give(link, { case: "challenge", value: { bridge: keyOf(name) } }), 1.5 * this.rttMs);
+    setTimeout(
+      () => this.give(link, { case: "challenge", value: { bridge: keyOf(name), sendersPort } }),
+      1.5 * this.rttMs,
+    );
     return socket;
   }
 

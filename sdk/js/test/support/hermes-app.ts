@@ -1,6 +1,6 @@
 // biome-ignore assist/source/organizeImports: the host's globals must be there before the client is loaded.
 import { ask } from "./hermes-host.js";
-import { Client, type WatchEvent } from "../../src/index.js";
+import { Client, type WatchEvent } from "../../src/index-native.js";
 import { textOf } from "./talk.js";
 
 async function chat(): Promise<void> {

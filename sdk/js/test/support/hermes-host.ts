@@ -1,4 +1,4 @@
-// What React Native and its usual polyfills add to a bare Hermes, built on lines to and from the test.
+// What React Native adds to a bare Hermes, and `crypto.getRandomValues`, built on lines to and from the test.
 // The test calls `host` with each of its lines, and reads those that are printed after an "@".
 
 export type FromApp =
@@ -86,9 +86,6 @@ Object.assign(globalThis, {
     valuesOf(`${bitsOf(codesOf(text), 8)}0000`, /.{6}/g).reduce((all, at) => all + DIGITS[at], ""),
   TextEncoder: class {
     encode = (text: string) => new Uint8Array(codesOf(unescape(encodeURIComponent(text))));
-  },
-  TextDecoder: class {
-    decode = (bytes: Uint8Array) => decodeURIComponent(escape(textOf(bytes)));
   },
   host(line: ToApp): void {
     if ("told" in line) listeners.shift()?.(line.told);

@@ -32,6 +32,9 @@ export interface Rights {
   prefix?: string;
   /** The seconds by which the backend's clock is fast. */
   ahead?: number;
+  moderates?: boolean;
+  /** Any further claims. */
+  claims?: object;
 }
 
 /** A network from `shardline up`: real bridges and one Go peer, each its own process. */
@@ -86,10 +89,11 @@ export class Network implements Stage {
   async grant(
     user: string,
     identity: string,
-    { seconds = 3600, prefix = "", ahead = 0 }: Rights = {},
+    { seconds = 3600, prefix = "", ahead = 0, moderates, claims }: Rights = {},
   ): Promise<string> {
     const issuer = await importPKCS8(await readFile(join(this.dir, "issuer.pem"), "utf8"), "EdDSA");
-    return new SignJWT({ identity, read: { prefixes: [prefix] }, post: { prefixes: [prefix] } })
+    const scope = { prefixes: [prefix] };
+    return new SignJWT({ identity, read: scope, post: scope, moderate: moderates ? scope : undefined, ...claims })
       .setProtectedHeader({ alg: "EdDSA" })
       .setSubject(user)
       .setIssuedAt(Math.floor(Date.now() / 1000) + ahead)

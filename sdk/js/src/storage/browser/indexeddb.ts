@@ -3,6 +3,7 @@ import { damagedError, ShardlineError } from "../../errors.js";
 import { Deferred } from "../../util/deferred.js";
 import { handleFor } from "../../util/handle.js";
 import type { Change, Entry, KeyRange, Storage } from "../storage.js";
+import { checkFence, readFence, renewFence, takenError } from "./fence.js";
 import { bounds, isEmpty } from "./idb-range.js";
 import { amendRoll, dropRoll, missesRoll, resetRoll } from "./roll.js";
 import { extendTally, readTally, resetTally } from "./tally.js";
@@ -13,19 +14,29 @@ const STORE = "entries";
 const LOCK_WAIT_MS = 2000;
 const RECONNECT_PAUSES_MS = [10, 100, 1000];
 
-/** Resolves to the function that releases the lock. */
-async function lock(database: string): Promise<() => void> {
+export const storageLock = (database: string) => `shardline ${database}`;
+
+interface Hold {
+  stolen: boolean;
+  release(): void;
+}
+
+async function lock(database: string): Promise<Hold> {
   if (!navigator.locks) {
     throw new ShardlineError("invalid", "there are no Web Locks here: the page must come from https:// or localhost");
   }
-  const [name, waiting] = [`shardline ${database}`, new AbortController()];
-  const [granted, released] = [new Deferred<() => void>(), new Deferred<void>()];
+  const [name, waiting] = [storageLock(database), new AbortController()];
+  const [granted, released] = [new Deferred<Hold>(), new Deferred<void>()];
+  const hold = { stolen: false, release: released.resolve };
   navigator.locks
     .request(name, { signal: waiting.signal }, () => {
-      granted.resolve(released.resolve);
+      granted.resolve(hold);
       return released.promise;
     })
-    .catch(granted.reject);
+    .catch((error) => {
+      hold.stolen = true;
+      granted.reject(error);
+    });
   // The wait also runs out while this page is too busy to take a free lock, so only the browser's queue shows a rival.
   const timer = setTimeout(async () => {
     const { pending } = await navigator.locks.query();
@@ -42,36 +53,65 @@ interface Connection {
   readonly witness: Witness;
   /** The number of the last synced write. */
   count: number;
+  /** The fencing token, as it was when the storage was opened. */
+  fence?: string;
   readonly lostWrites: boolean;
   /** Nothing is left to show whether it has its newest writes. */
   readonly lostWitness: boolean;
 }
 
-async function connect(name: string): Promise<Connection> {
+/** Each request reports its own failure, so the transaction's must not also go uncaught. */
+function storeToRead(db: IDBPDatabase) {
+  const { store, done } = db.transaction(STORE);
+  done.catch(() => {});
+  return store;
+}
+
+async function openDatabase(name: string): Promise<Pick<Connection, "db" | "emptied">> {
   let emptied = false;
-  const opening = openDB(name, 1, {
+  const db = await openDB(name, 1, {
     upgrade(empty, _from, _to, _transaction, event) {
       emptied = "dataLoss" in event && event.dataLoss === "total";
       empty.createObjectStore(STORE);
     },
   });
-  const [db, witness] = await Promise.all([opening, Witness.open(name)]);
+  return { db, emptied };
+}
+
+/** Makes every later write fail in the page that now has the database open. */
+export async function fenceOff(name: string): Promise<void> {
+  const { db } = await openDatabase(name);
   try {
-    const store = reading(db);
-    const [{ count, hasGap }, lostPosts] = await Promise.all([readTally(store), missesRoll(store)]);
+    const { store, done } = db.transaction(STORE, "readwrite");
+    await Promise.all([done, renewFence(store)]);
+  } finally {
+    db.close();
+  }
+}
+
+async function connect(name: string): Promise<Connection> {
+  const [{ db, emptied }, witness] = await Promise.all([openDatabase(name), Witness.open(name)]);
+  try {
+    const store = storeToRead(db);
+    const [{ count, hasGap }, lostPosts, fence] = await Promise.all([
+      readTally(store),
+      missesRoll(store),
+      readFence(store),
+    ]);
     const lostWitness = await witness.begin(count);
-    return { db, emptied, witness, count, lostWitness, lostWrites: hasGap || lostPosts || count < witness.count };
+    return {
+      db,
+      emptied,
+      witness,
+      count,
+      fence,
+      lostWitness,
+      lostWrites: hasGap || lostPosts || count < witness.count,
+    };
   } catch (error) {
     db.close();
     throw error;
   }
-}
-
-/** An abort fails the read's own requests, so nobody needs to wait for its transaction. */
-function reading(db: IDBPDatabase) {
-  const { store, done } = db.transaction(STORE);
-  done.catch(() => {});
-  return store;
 }
 
 /** While a browser is closing a site's connections, it aborts new ones too. */
@@ -92,18 +132,21 @@ function disconnect({ db, witness }: Connection): Promise<void> {
 }
 
 const answers = ({ db }: Connection): Promise<boolean> =>
-  db.count(STORE, "").then(
-    () => true,
-    () => false,
-  );
+  Promise.resolve()
+    .then(() => storeToRead(db).count(""))
+    .then(
+      () => true,
+      () => false,
+    );
 
 type Store = IDBPObjectStore<unknown, [typeof STORE], typeof STORE, "readwrite">;
 
 /** A request that throws, unlike one that fails, does not abort its transaction: the earlier ones would commit. */
-async function atomically({ db }: Connection, sync: boolean, ...parts: ((store: Store) => Promise<unknown>)[]) {
+async function atomically({ db, fence }: Connection, sync: boolean, ...parts: ((store: Store) => Promise<unknown>)[]) {
   const transaction = db.transaction(STORE, "readwrite", { durability: sync ? "strict" : "relaxed" });
   try {
-    await Promise.all([transaction.done, ...parts.map(async (part) => part(transaction.store))]);
+    const steps = [(store: Store) => checkFence(store, fence), ...parts];
+    await Promise.all([transaction.done, ...steps.map(async (step) => step(transaction.store))]);
   } catch (error) {
     try {
       transaction.abort();
@@ -153,47 +196,47 @@ export class IndexedDbStorage implements Storage {
 
   private constructor(
     private connection: Connection,
-    private readonly unlock: () => void,
+    private readonly hold: Hold,
   ) {}
 
   /** Rejects with `damaged` if the browser has lost synced writes, or all that would show it. The next call goes on with what is left. */
   static async open(name: string): Promise<IndexedDbStorage> {
-    const unlock = await lock(name);
+    const hold = await lock(name);
     try {
       const connection = await connect(name);
       const { emptied, lostWrites, lostWitness } = connection;
-      if (!emptied && !lostWrites && !lostWitness) return handleFor(new IndexedDbStorage(connection, unlock));
+      if (!emptied && !lostWrites && !lostWitness) return handleFor(new IndexedDbStorage(connection, hold));
       // If this fails, the next call reports the loss again.
       if (lostWrites) await writeOff(connection).catch(() => {});
       await disconnect(connection);
       const loss = lostWrites ? "has lost writes" : "has lost its witness, and perhaps writes";
       throw emptied ? emptiedError() : damagedError(`the database ${JSON.stringify(name)}, which ${loss}`);
     } catch (error) {
-      unlock();
+      hold.release();
       throw error;
     }
   }
 
   /** Deletes a storage that is not open. Deleting only its database would look like damage. */
   static async delete(name: string): Promise<void> {
-    const unlock = await lock(name);
+    const hold = await lock(name);
     try {
       await Witness.delete(name);
       await deleteDB(name);
     } finally {
-      unlock();
+      hold.release();
     }
   }
 
   get(key: string): Promise<Uint8Array | undefined> {
-    return this.use(({ db }) => db.get(STORE, key));
+    return this.use(({ db }) => storeToRead(db).get(key));
   }
 
   last(range: KeyRange, limit: number): Promise<Entry[]> {
     return this.use(async ({ db }) => {
       const entries: Entry[] = [];
       if (isEmpty(range)) return entries;
-      let cursor = await reading(db).openCursor(bounds(range), "prev");
+      let cursor = await storeToRead(db).openCursor(bounds(range), "prev");
       for (; cursor && entries.length < limit; cursor = await cursor.continue()) {
         entries.push([cursor.key as string, cursor.value]);
       }
@@ -203,6 +246,7 @@ export class IndexedDbStorage implements Storage {
 
   write(changes: readonly Change[], sync: boolean): Promise<void> {
     return this.use(async (connection) => {
+      if (this.hold.stolen) throw takenError();
       // Writes that overlap share a number, so one that fails leaves no gap.
       const count = sync && !connection.lostWrites ? connection.count + 1 : undefined;
       try {
@@ -225,7 +269,7 @@ export class IndexedDbStorage implements Storage {
     this.closed = true;
     await this.reconnecting?.catch(() => {});
     await disconnect(this.connection);
-    this.unlock();
+    this.hold.release();
   }
 
   /**
@@ -255,6 +299,7 @@ export class IndexedDbStorage implements Storage {
       this.reconnecting = undefined;
       throw error;
     });
+    connection.fence = this.connection.fence;
     if (connection.emptied) {
       await disconnect(connection);
       // `reconnecting` keeps the error, since a second try would find the emptied database sound.
@@ -262,7 +307,7 @@ export class IndexedDbStorage implements Storage {
     }
     try {
       // A database that still has them may be too full for a write.
-      const found = await Promise.all(this.retained.map(({ put }) => connection.db.count(STORE, put)));
+      const found = await Promise.all(this.retained.map(async ({ put }) => storeToRead(connection.db).count(put)));
       if (found.includes(0)) await transact(connection, this.retained, true);
       this.connection = connection;
     } catch (error) {

@@ -1,0 +1,119 @@
+import type { Appeal } from "../access/appeal.js";
+import { closedError, ShardlineError } from "../errors.js";
+import { checkKind } from "../limits.js";
+import { epochAt, parseId } from "../protocol/id.js";
+import { view } from "../util/bytes.js";
+import { Deferred } from "../util/deferred.js";
+import { type ChannelState, frameOf, type QueryFrame, type StateFilter, type StateQuery, stateOf } from "./query.js";
+import { Asker, StateRequests } from "./requests.js";
+
+const PATIENCE_MS = 12_000;
+const MAX_FOLLOWERS = 200;
+
+export interface FollowStateOptions extends StateFilter {
+  /** The cursor of a read, or of earlier changes. */
+  after: string;
+}
+
+/** A "reset" or an "ended" is the last event. After a "reset", read the state again. */
+export type StateEvent =
+  | ({ readonly kind: "changes" } & ChannelState)
+  | { readonly kind: "reset" }
+  | { readonly kind: "ended"; readonly error: ShardlineError };
+
+export type StateHandler = (event: StateEvent) => unknown;
+
+export interface StateFollower {
+  /** Resolves once the handler has had its first event, or the follower is closed. */
+  readonly ready: Promise<void>;
+  close(): void;
+}
+
+/** Reads and follows channels' state. It stores nothing. */
+export class StateReader {
+  readonly requests = new StateRequests();
+  private readonly loops = new Set<Promise<void>>();
+  private readonly following = new Set<Asker>();
+  private closed = false;
+
+  constructor(
+    private readonly newAppeal: (channel: string) => Appeal,
+    private readonly wake: () => void,
+  ) {}
+
+  async read(channel: string, query: StateQuery): Promise<ChannelState> {
+    const frame = frameOf(channel, query);
+    // An empty screen has no entries, and needs only the cursor. No name has a NUL.
+    if (query.about?.length === 0) frame.prefix = "\0";
+    const asker = new Asker(this.newAppeal(channel), PATIENCE_MS);
+    let page = await this.ask(asker, frame);
+    const [whole, epoch] = [stateOf(page), epochAt(view(page.cursor), 0)];
+    while (page.more) {
+      page = await this.ask(asker, { ...frame, from: page.next });
+      if (epochAt(view(page.cursor), 0) !== epoch) {
+        throw new ShardlineError("unavailable", "the channel's shard was forced during the read");
+      }
+      const { entries, counts } = stateOf(page);
+      whole.entries.push(...entries);
+      whole.counts.push(...counts);
+    }
+    return whole;
+  }
+
+  follow(channel: string, options: FollowStateOptions, handler: StateHandler): StateFollower {
+    checkKind("`after`", /^[0-7][0-9A-HJKMNP-TV-Z]{25}$/.test(options?.after), "the cursor of a read of the state");
+    checkKind("the handler", typeof handler === "function", "a function");
+    const frame = { ...frameOf(channel, { ...options, about: [] }), after: parseId(options.after) };
+    if (this.following.size >= MAX_FOLLOWERS) {
+      throw new ShardlineError("invalid", `a client can follow state ${MAX_FOLLOWERS} times at once`);
+    }
+    const [asker, ready] = [new Asker(this.newAppeal(channel), Infinity), new Deferred<void>()];
+    const close = () => {
+      this.following.delete(asker);
+      this.requests.fail(asker, closedError());
+      ready.resolve();
+    };
+    const tell = async (event: StateEvent) => {
+      try {
+        if (this.following.has(asker)) await handler(event);
+      } catch (error) {
+        queueMicrotask(() => {
+          throw error;
+        });
+      }
+      ready.resolve();
+    };
+    this.following.add(asker);
+    const loop = this.keepAsking(asker, frame, tell)
+      .catch((error) => tell({ kind: "ended", error }))
+      .finally(() => {
+        close();
+        this.loops.delete(loop);
+      });
+    this.loops.add(loop);
+    return { ready: ready.promise, close };
+  }
+
+  /** Resolves once the running handlers have returned. */
+  async closeAll(): Promise<void> {
+    this.closed = true;
+    this.following.clear();
+    this.requests.failAll(closedError());
+    await Promise.all(this.loops);
+  }
+
+  private async keepAsking(asker: Asker, frame: QueryFrame, tell: (event: StateEvent) => Promise<void>): Promise<void> {
+    for (let first = true; this.following.has(asker); first = false) {
+      const page = await this.ask(asker, frame);
+      if (page.lost) return tell({ kind: "reset" });
+      if (first || page.entries.length + page.counts.length > 0) await tell({ kind: "changes", ...stateOf(page) });
+      frame.after = page.cursor;
+    }
+  }
+
+  private ask(asker: Asker, frame: QueryFrame) {
+    if (this.closed) throw closedError();
+    this.wake();
+    return this.requests.ask(asker, frame);
+  }
+}

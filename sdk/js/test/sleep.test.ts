@@ -1,0 +1,68 @@
+import { afterEach, beforeAll, beforeEach, expect, test, vi } from "vitest";
+import { Upload } from "../src/connection/upload.js";
+import { Writer } from "../src/device/writer.js";
+import { MemoryStorage } from "../src/index.js";
+import type { Outgoing } from "../src/protocol/frames.js";
+import { Salts } from "../src/protocol/salts.js";
+import { loadSha256 } from "../src/protocol/sha256.js";
+import { Outbox } from "../src/sending/outbox.js";
+
+const MONTH_MS = 30 * 86_400_000;
+
+beforeAll(loadSha256);
+beforeEach(() => void vi.useFakeTimers({ toFake: ["performance", "setTimeout"] }));
+afterEach(() => void vi.useRealTimers());
+
+/** An outbox whose link looks open and never answers. The device's clock has moved a month since the last beat. */
+class Device {
+  steadyOffsetMs = 0;
+  clockOffsetMs = MONTH_MS;
+  attempts = 0;
+  private readonly storage = new MemoryStorage();
+  outbox = this.open();
+
+  async restart(): Promise<void> {
+    this.outbox.close();
+    this.outbox = this.open();
+    await this.outbox.restore();
+  }
+
+  async pass(seconds: number): Promise<void> {
+    for (let tick = 0; tick < seconds * 10; tick++) {
+      this.outbox.tick(performance.now());
+      await vi.advanceTimersByTimeAsync(100);
+    }
+  }
+
+  private open(): Outbox {
+    const send = (frame: Outgoing) => {
+      if (frame.case === "send") this.attempts++;
+    };
+    const uplink = {
+      primary: { welcomed: true, upload: new Upload(), rttMs: 2, send },
+      steadyMs: (now: number) => now + this.steadyOffsetMs,
+      networkMs: () => performance.now() + this.clockOffsetMs,
+      grants: {},
+    };
+    const signer = {
+      identity: { sign: async () => new Uint8Array(), salts: new Salts(new Uint8Array(32)) },
+      network: { bytes: new Uint8Array(32) },
+    };
+    return new Outbox(uplink as never, new Writer(this.storage), signer as never, () => {});
+  }
+}
+
+test.for([
+  { cause: "a sleep", networkMs: MONTH_MS, restarts: true },
+  { cause: "a sleep", networkMs: MONTH_MS, restarts: false },
+  { cause: "a step of the clock", networkMs: 0, restarts: false },
+])("a write made just after $cause is sent once a beat has come (restart: $restarts)", async (history) => {
+  const device = new Device();
+  await device.outbox.addWrite("club", "mood", new Uint8Array(1), {});
+  await device.pass(1);
+  if (history.restarts) await device.restart();
+  [device.steadyOffsetMs, device.clockOffsetMs, device.attempts] = [history.networkMs, history.networkMs, 0];
+  await device.pass(10);
+  expect(device.attempts).toBeGreaterThan(0);
+  expect(device.outbox.posts).toHaveLength(1);
+});
