@@ -19,6 +19,10 @@ its day, so later ones can overrule it. [The manual](../README.md#documentation)
 | [Transfers](transfers.md) | Each has an ID, and is cancelled when its term or receiver changes |
 | [Rollbacks](rollbacks.md) | How readers notice a loss that the seats miss |
 | [Refills](refills.md) | Refills that survive damage and leave room for live traffic |
+| [The save path](save-path.md) | A busy leader gathers sends, and what a post still costs |
+| [Aged stores](aged-stores.md), [forced copies](forced-copies.md) | Work that grew with a store's age; a force sends only what differs |
+| [Many channels](many-channels.md), [background checks](background-checks.md) | Comparing seats by pages; a pass in a day |
+| [State](state.md), [its horizon](state-horizon.md) | It is a second channel with a derived index; forgetting old writes |
 | [Purge](purge.md) | Getting deleted text off the disks |
 | [Wrong clocks](wrong-clocks.md) | Group time when all the clocks are wrong |
 
@@ -30,6 +34,11 @@ its day, so later ones can overrule it. [The manual](../README.md#documentation)
 | [A send's age](send-age.md), [a leader's path](leaders-path.md) | Refusing what is really late; replacing a leader that sends cannot reach |
 | [The scheduler](scheduler.md) | A full bridge keeps its queue in the process |
 | [Slow is not dead](slow-is-not-dead.md), [cheap returns](cheap-returns.md) | When a peer leaves its bridge; what a return costs |
+| [A thirty-second on real machines](thirty-second.md), [the climb](climb.md) | Each question that needed them, and every run |
+| [Spread returns](spread-returns.md), [the senders' port](senders-port.md) | A crowd's senders go first, among native peers and among phones |
+| [Standbys](standbys.md), [full processors](full-processors.md) | Seats invite standbys; keeping the door open for a failover |
+| [Headroom](headroom.md) | Writing to each phone every other tick |
+| [Patient phones](patient-phones.md), [the lock's convoy](lock-convoy.md), [the senders' reserve](senders-reserve.md) | Why crowds of phones collapsed; a way past a shut door, which lost |
 | [Weak hosts](weak-hosts.md) | What peers do when their own machine is full |
 | [Surges](surges.md) | One budget for all channels, against feedback from peers' lag |
 | [Overload](overload.md), [a fault in overload](fault-in-overload.md), [capped disks](capped-disks.md) | The designs that it replaced, and their runs |
@@ -39,9 +48,12 @@ its day, so later ones can overrule it. [The manual](../README.md#documentation)
 | entry | decision |
 | --- | --- |
 | [Rounds](rounds.md) | Busy channels wait for a tick, under one signature |
+| [Calm](calm.md), [keyed tags](seal-tags.md) | What a calm network costs; checking a seal without its signature |
+| [Sliced pages](sliced-pages.md) | Live messages pass a catch-up on a slow link |
+| [Workers for phones](phone-workers.md) | Using all of a bridge's cores |
 | [Beats](beats.md) | How seldom a bridge can speak, and the hint of a silent seat |
 | [The mesh's cost](mesh-cost.md) | Wide trees, paced offers, and the rules that went |
-| [The million](million.md) | The largest runs |
+| [The million](million.md), [ten million](ten-million.md) | The largest runs; what grows faster than the peers |
 | [Strain](strain.md) | What a bridge that is short of packets, and its peers, leave undone |
 | [Two events at once](two-events.md) | Where the time goes when faults add up; a force |
 | [Feeds](feeds.md) | One write a tick between two bridges |
@@ -57,6 +69,7 @@ its day, so later ones can overrule it. [The manual](../README.md#documentation)
 | entry | decision |
 | --- | --- |
 | [Lapsed grants](lapsed-grants.md) | When a denial is final |
+| [Delegation](delegation.md) | Acting for a user, and shutting one out |
 | [Revocations](revocations.md) | How a ban spreads |
 | [The map's facts](map-facts.md), [map forks](map-forks.md) | Changes that merge, and the design that they replace |
 | [Healing](healing.md) | Seats move without an operator |
@@ -69,19 +82,24 @@ its day, so later ones can overrule it. [The manual](../README.md#documentation)
 | [The browser client](browser-client.md), [its storage](client-storage.md) | Filling a phone's link while checking everything; files, users and denials |
 | [What a phone costs a bridge](phone-costs.md), [quiet phones](quiet-phones.md) | The WebSocket path; letting a radio sleep |
 | [Watching](watching.md), [compressed pages](compressed-pages.md), [pages in slices](sliced-pages.md) | Unread counts without messages; smaller catch-ups, which live messages can pass |
+| [Tabs](tabs.md), [where clients run](where-clients-run.md) | One client for all of a user's tabs; frameworks and engines |
+| [Go's outbox](go-outbox.md), [lanes for deletions](deletion-lanes.md) | Unsent posts on disk; what waits for what |
+| [Signals](signals.md) | Typing and presence, unsaved |
 | [The subscription core](subscription-core.md) | The product and the simulator run one subscription |
 | [Transcripts for reconnecting](reconnect-transcripts.md) | Go and TypeScript replay the same scenes |
 | [The peer's process](peer-process.md) | Its size and threads |
 | [History's output](history-output.md), [event ids](event-ids.md) | History through HTTP and commands; a stream's cursor |
-| [The tail](tail.md) | It merges channels, and stores no index |
+| [The tail](tail.md), [asking ahead](tail-ahead.md) | It merges channels, and stores no index; its speed |
 
 ## Testing
 
 | entry | decision |
 | --- | --- |
-| [The first version](first-version.md) | What was measured before any tuning |
+| [The first version](first-version.md), [earlier figures](earlier-figures.md) | What was measured before any tuning, and in each release since |
 | [The lab](lab.md), [simulation](simulation.md), [baselines](baselines.md) | Checking every delivery; what to model; how to compare |
 | [Phones in the lab](lab-phones.md) | Phones, zones and one seat of the million, with their first figures |
+| [Returns that are cut short](cut-short-returns.md) | Which deliveries of a crowd count as late |
+| [A chat app's trial](chat-app-trial.md) | What a model-run tester built from the manual alone |
 | [The rig](rig.md) | Hosts that are short of packets or of processor time, on one machine |
 | [The audit](audit.md) | What counts as the truth, and how faults are made |
 | [Excuses](audit-excuses.md) | What a window may excuse |

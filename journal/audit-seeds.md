@@ -201,3 +201,26 @@ It left out `floods`, `overload`, `overload-faults`, `capped-disks`, `surges`, `
 | `wrong-backup` and `tails-restored`: heads between two restores. | [The checker's fault](audit-excuses.md#a-head-between-two-restores). | Both records hold under the mended checker. |
 | `healing` and `healing-full`: phones got the first posts after up to 8.3 s. Those were sent before any fault. | Probably the full processors, since both fleets started beside other scenarios and seven upgrades. | None. On less busy cores, with the same seed, the slowest deliveries took 0.4 and 0.8 s. |
 | In another recorded load, at 56be2be7 over 300 ms round trips, one of 2,832 reads failed under one fault. A leader was deaf for 1.9 s, and a TypeScript call for heads gave up on its shard after 7 s. | The shard had two elections in 3 s. By reading, the call's wait for its last channels allows for one. | **None.** This breaks promise 13, and was not tried on 0.7.0. |
+
+## The red runs of 0.8.0, traced
+
+| Run | Cause, from its record | Change |
+| --- | --- | --- |
+| `far`, seed 8211 | By the heads that it got, the watcher changed its bridge just before the heartbeat that would have told the head. Another bridge froze at that moment, and the new one told nothing of a channel until its home had a quorum again. | A watcher that comes from another bridge gets any later head as soon as a seat has sent it. `TestAWatcherThatChangesItsBridgeInAnElectionGetsTheHeadThatItWasOwed` failed first. |
+| `returns-far`, seed 8212 | The sender was coming back from a cut, and its post was stamped after 2.75 s. Subscribers had it 0.6 s later, and the head then waited a whole heartbeat. | **None.** The head came 2.25 s after the saving, as promised, so the audit's stricter 5 s from the send can still be missed. |
+| The read that failed | [One fault can cause two elections](bugs/read-fails-in-two-elections.md). | A bridge allows a distant home the time for both. |
+
+A watcher's bridge cannot see that a send was slow. Two designs were weighed for that, and not built. The send's age could travel through the log and the feeds, but then any sender could cost every watcher an extra write.
+Or heads could go twice in each heartbeat, but packets to phones are what full bridges lack, and doing it only on idle ones would mend the audit and no real network.
+
+`grants` held with seed 9301, on which it had failed before f4ec2067: 22,531 posts, and at most 2.7 s.
+After the changes, `far` and `returns-far` held with their old seeds, once each, at 60 posts a second on three cores. The second had missed by only 2 ms, so its pass proves little.
+
+## Seed 9411
+
+At f27b62e6, with 120 posts a second and two scenarios at once on ten cores, these all held: `force`, `force-alive`, `refills`, `retention`, `restore`, `wrong-backup`, `disks`, `old-disks`, `two-emptied`, `power`,
+`rollbacks`, `purges`, `tails-forced`, `phones`, `storm`, `returns`, `cuts`, `mixed`, `healing` and `overload`.
+
+## Seed 41977
+
+At a2cd9f9a, with 120 posts a second and four cores for each scenario, 62 of the 63 held. `phones-operated` broke no promise, but stopped because [a `replace` took over a minute](bugs/replace-waits-for-a-purges-rest.md).

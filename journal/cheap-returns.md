@@ -37,3 +37,5 @@ A return went from 35.6 segments and 2.5 handshakes with bridges to 31.4 and 2.0
 - **A failover cannot cost one handshake in all while every peer has a standby.** A seat's loss takes as many standbys as primaries, so two are dialled for each peer that moves. Only their time can be chosen.
   Without standbys there would be no hints, and [an idle phone](quiet-phones.md) could not rest.
 - **A return under load is still over 20 segments,** and over two handshakes with its meshes. About eight of the segments are the peer's reports on its new parents, one write for each channel.
+- **The count for a failover depends on how many standbys the lost seat held.** Chance differences in a cold start had sent half of all standbys to one seat, whose loss cost 2.8 handshakes for each peer that moved.
+  Standbys are now directed only to a seat with under half as many members, which gives 2.4 and 20 segments. A return stays at 32.

@@ -18,6 +18,16 @@ The price is a second copy of those rules, which must change when the TypeScript
 
 The phones of a process check each seal once between them. A phone in `commonhall` would make four or five checks a second, on the lab's processors and not on its own.
 
+## Cheaper phones
+
+A phone took 131 to 143 µs a second, more than twice what it cost its bridge. Each one copied, decoded and hashed every push for itself, and kept an HTTP client's and a WebSocket library's buffers.
+The phones of a process now look a push up by all its bytes, and share what the first has checked. One that differs anywhere is checked anew, and each phone still follows its own chain. They keep no buffer above TLS.
+The two changes were measured together, at 72 to 75 µs, or up to 107 when the machine was busiest. A phone holds about 110 KB. A fifth of what is left is reading TLS, a fifth the lab's own check of each delivery, and a sixth the collector.
+
+In two runs of the check below, these phones had the same frames and fields as the real client. One run failed on one count and the other on three: the segments sent in one phase, and the pings that fell into two others. That was not traced.
+
+`--join-rate` used to start phones in the order of their numbers, so the whole rate fell on one process at a time. At 1,000 a second that process fell behind, its dials timed out, and most phones never joined. The order is now mixed.
+
 ## Holding it against the real client
 
 `go run ./test/lab/phone/parity` takes 24 clients of each kind through the same phases on one shard. A relay in front of each bridge counts their frames, with the names of all fields that are set, and the kernel's segments.

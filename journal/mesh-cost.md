@@ -34,7 +34,7 @@ The last row has two changes. By a model of the traces, the second alone cuts a 
 and its steady writes by 2 to 6%. That was the cause of the slow first seconds: after a quiet start every channel spent its savings at once.
 
 Timing the offers was not what helped, as the second row shows. I kept it because it needs no guess of what the machines can take, and deletes the audience's estimate.
-An edge costs about 5 ms of the peers' machines, so a whole mesh is 11 s of their time however it is paced. What matters is the order.
+An edge costs about 5 ms of the peers' machines, so a whole mesh is 11 s of their time however it is paced. What matters is the order. It now goes [by each channel's rate](calm.md#which-edges-come-first).
 
 Three more changes came from the same counts:
 

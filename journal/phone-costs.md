@@ -8,7 +8,7 @@ Each run was encoded for each member, under the bridge's one lock. And a phone g
 
 ## How it was measured
 
-The lab's phones check every signature, so the full row needs more than four cores. On four, its 24,000 phones had not all joined after three minutes.
+The lab's phones were then too heavy for the full row to fit four cores. On four, its 24,000 phones had not all joined after three minutes.
 Unless a section says otherwise, the figures here are therefore from a light client, which is not kept in the repository. It speaks real `wss://` to both systems, and checks only for missing messages, gaps and repeats. It found none.
 One bridge had two cores of its own, 8,000 phones, 8,000 standbys and a seat of the shard. The traffic model gave each phone about 7 deliveries a second, and a run measured 8 s.
 
@@ -50,18 +50,42 @@ TLS is 40% of that, and the two signature checks are 10%. Leaving out the post-q
 
 ## The baselines' own rows
 
-These miss the targets. Each ran once with the lab's phones, side by side on an idle machine of 32 cores, and the servers shared their cores with their clients.
+These first missed by far more than the light client had: 1.31 at 8,000 phones, 1.73 at 16,000, a late run with default settings, and no figures for the sidebar. There were three causes, and only one was the bridge's.
 
-| row | µs a delivery; Centrifuge's | ratio | KB a link | slowest, s |
+| cause | how we knew | change | its gain alone |
+| --- | --- | --- | --- |
+| The clock started while phones were still dialling their standbys. Centrifuge's clients had all connected. | A bridge had 10,200 of its 16,000 links at the start, and made 368 handshakes a second while it was timed. | `--settle` waits for the standbys. | 12.3 to 8.0 µs a delivery. Handshakes had been 27% of the profile. |
+| The lab's phones filled the cores that they shared with the bridges. | They took 3.5 of six. | [Cheaper phones](lab-phones.md#cheaper-phones) | 131 to 143 µs a phone-second fell to 72 to 75. The run above had this change too. |
+| At the limit of open files, a phone was refused its standby only after a whole handshake, and came back every 30 s. | With half the files and half the phones, a bridge made 600 handshakes a second, and the run never finished. | A seat's count says when it is full. While both others are, beats put standbys off. | 10 handshakes a second, and none late. Phones had also become more patient by then. |
+
+Our first `--settle` stopped as soon as the links had not grown for 2 s. A busy moment puts standbys off for longer than that, so some runs timed handshakes again: one took 7.2 s for a delivery, and one never finished. It now waits for 99% of the links, or for 12 s without growth.
+
+| row | µs a delivery; Centrifuge's | ratio | KB a link; Centrifuge's | slowest, s |
 | --- | --- | --- | --- | --- |
-| `phones`, equal batching | 16.8; 12.8 | 1.31 | 37 | 4.7 |
-| `phones`, default settings | 17.0; 12.8 | 1.33 | 36 | 5.8, so the run failed |
-| `more-phones`, equal batching | 21.8; 12.6 | 1.73 | 44 | 2.0 |
-| `sidebar` | It failed after 133 s on eight cores, without figures | | | |
+| `phones`, equal batching | 7.9, 9.6, 8.6; 9.5, 9.2, 9.9 | 0.82, 1.05, 0.87 | 35.4, 30.6, 30.7; 37 | 0.76 |
+| `phones`, default settings | 8.9, 9.2, 8.5; the same | 0.93, 0.99, 0.86 | 30.6, 30.8, 32.4 | 0.72 |
+| `sidebar`, equal batching | 5.8, 7.1, 6.4; 11.4, 11.0, 10.4 | 0.51, 0.64, 0.62 | 28.9, 28.5, 29.4 | 0.54 |
+| `sidebar`, default settings | 7.2, 7.8, 7.6; the same | 0.63, 0.71, 0.73 | 28.4, 27.6, 28.8 | 0.50 |
+| `phones`, equal batching † | 14.6; 14.7 | 0.99 | 36.2; 39.7 | 3.5 |
+| `phones`, default settings † | 17.8; 14.7 | 1.21 | 38.1 | 7.2 |
+| `sidebar`, equal batching † | 11.0; 14.7 | 0.75 | 31.9 | 1.0 |
+| `more-phones`, equal batching † | 10.3; 13.2 | 0.78 | 37.5; 36.4 | 0.72 |
 
-The gap to the light client has not been traced. The 24,000 phones and their bridges had only ten cores, and in the default's run each bridge still made 143 handshakes a second while it was timed.
-With 16,000 phones a bridge has no files for standbys, so the phones probably keep dialling for them, which the light client never does.
-At a quarter of the scale, on four cores, the ratio was 1.60 with equal batching and 1.76 by default. The `capacity` row has run only with 640 phones, so the most that a bridge serves through a failover is not known.
+The rows with † ran side by side on an otherwise idle machine of 32 cores, with the first `--settle`. The others ran in turn on six cores of a busy one. The sidebar's first two runs had the same seed.
+
+This is where a bridge's time goes now, in percent.
+
+| | the kernel's writes | TLS | saving | queueing and flushing | rounds and beats | reading pings | the collector and Go's scheduler |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `phones` | 39 | 10 | 13 | 12 | 6 | 6 | 11 |
+| `sidebar` | 31 | 7 | 21 | 8 | 9 | 8 | 14 |
+
+The first three columns are the floor. They are about 60% of either, which is 0.55 of Centrifuge's time for `phones` and 0.35 to 0.45 for the sidebar. So the sidebar's 0.5 would need about half of all the rest to go.
+It still has 0.95 writes a phone-second against Centrifuge's 1.8, because the open channel is often a busy one, and news of the others is due every 1.6 s.
+
+A link holds 13 KB of heap and a 2 KB stack, and the collector's slack doubles that. Go's TLS has 6 KB of it, and 3.5 KB of those are two buffers that the ClientHello has grown and that nothing can free.
+`GOGC=70` took 7.5% off a bridge's memory, and added 3.7 points to the collector's share of its time. We left the default, since a bridge has memory to spare and its limit already tightens the collector when it has not.
+At 16,000 nearly every link is a primary with its channels, which is why each weighs more.
 
 ## One write a tick
 
@@ -86,13 +110,8 @@ One simulated failover over 300 ms round trips then took 6.4 s, which was not tr
 
 ## Every core
 
-The decisions about members stay in one roster, under one lock, so that the simulator runs the same code. What is split among workers is the links.
-Under the lock a round notes only a link's number and a shared frame. A worker for each core then finds its links and queues the frames, and the copying, encryption and writes follow on all cores.
-With that, and a cached end of each member's rights, the rounds and beats under the lock fell from 11% of the bridge's processor time to 6%.
-Pings and acknowledgments add about 2%, so by arithmetic the lock would fill at about twelve busy cores. A roster for each worker was not built.
-
-In calm, one core served 8,000 phones and 8,000 standbys with 0.46 of its time, and 16,000 phones with 0.73. The slowest delivery took 0.8 s.
-So the limit of 20,000 files comes before the limit of two cores, and anything said of larger bridges is extrapolated.
+At first only the links were split among workers. Under the lock a round noted a link's number and a shared frame, and the copying, encryption and writes followed on all cores.
+With that, and a cached end of each member's rights, the rounds and beats under the lock fell from 11% of the bridge's processor time to 6%. [The members were split later.](phone-workers.md)
 
 ## A relayed bridge
 

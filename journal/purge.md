@@ -28,6 +28,8 @@ Tables end where a period does, or a flush's table would span from the oldest pe
 
 The price is an index from `seq` to period, with one entry for each channel and period, and a migration that copies every record.
 
+Quiet periods have since come to share tables, and a backlog of expired ones is dropped unread. [Old stores](aged-stores.md) has both.
+
 ## Logs
 
 A purge drops the applied Raft log. A seat that was away then needs a snapshot, which sends only what it lacks.
@@ -48,6 +50,13 @@ Views are now iterators in place of snapshots. They pin files but do not change 
 
 A step of the sweep read 312 cold places and their send keys on the goroutine that applies, and held acks up for 110 to 260 ms on 20,000,000 messages. It now reads on
 a goroutine of its own, from one period, and takes the lock only to write. In the benchmark above, with a warm page cache, an apply waited 16 ms at most.
+
+## The rest between purges
+
+A purge rests for 100 times as long as it took, and at most for two minutes. On a busy machine a purge of a few kilobytes waited 0.8 s for its disk, and so put off the next by 83 s.
+That keeps the promise of five minutes, but a test that needs two purges within a minute failed in about 1 loaded run of 80.
+
+A longer wait in the test would have hidden real stalls. So the time now counts only up to what a rewrite of the whole store takes at 100 MB/s. Stores of over 120 MB rest as before.
 
 ## What went wrong
 

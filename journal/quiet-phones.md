@@ -18,3 +18,16 @@
 - The bridge grants the rest one beat at a time. It grants none while it has slack or misses another seat, or to a phone whose pushes follow each other closely.
 
 Native peers do not ask for it, since their beats name the heads that they get from relays.
+
+## Longer round trips
+
+These are the real client's bursts in an hour against scripted bridges, from 12 minutes of virtual time. A burst ends after 100 ms of silence, so from 150 ms on a ping's answer counts as one of its own.
+
+| round trip, ms | 20 | 40 | 60 | 80 | 100 | 150 | 200 | 300 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| bursts | 950 | 950 | 1,000 | 1,060 | 1,125 | 1,920 | 2,235 | 2,810 |
+| if an answer counts with its ping | 950 | 950 | 1,000 | 1,060 | 1,125 | 1,335 | 1,640 | 2,250 |
+
+So the aim is met up to 60 ms. It needs 3.6 s between beats, which leaves 1.4 s of the 5 for a beat's slack, the standby's silence and the way to the third seat.
+Dialling the third seat while the standby is being asked would, by arithmetic, carry that to about 110 ms. We did not build it, because every late beat would then cost a handshake, and dials are what turns a crowd into a collapse.
+Longer rests would break the 5 s for a phone whose paths fail, which comes before cost.

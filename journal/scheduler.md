@@ -95,4 +95,16 @@ The rest are single runs. The freeze on 0.45 of a core took 4.3 s.
 - **The cold start with phones** across regions is no better than the 11.8 and 12.8 s of 0.7.0, and in the runs above it was mostly worse. Those ran five rigs side by side. Alone it took 9.0 s.
 - **A bridge with only a few hundred packets a second** never fills the least window, and takes its own queue for its peers' delay. In the simulator's `full-bridge-killed` a queue of 0.6 s went unseen, and only the spacing of slow links acted.
 - **A link that is short of bytes** was tried with the link layer alone, for 16 s, with 100 peers that got pushes and readers that took pages of 128 KiB without end. At 100 Mbit/s with 200 readers, the slowest push took 0.9 and 1.1 s, and pages had 90% of the link. At 20 Mbit/s it took 2.2 and 2.3 s with 20 readers. With 200 it took 5.1 and 5.8 s, and whole pages had only 40% of the link. Smaller pages for such a host were not tried.
-- It has not run on real machines.
+- On real machines a crowd of phones collapsed it. [That entry](patient-phones.md) has the causes and the changes.
+
+## The choke, second by second
+
+A build that counted every frame showed where the time goes after a choke of seconds 10 to 14.
+
+- Until second 18 the inbound link is still full. Each peer has pinged both its bridges and dialled the third seat, and TCP repeats all three every second. The links between bridges lose a third of their packets, so no shard has a leader.
+  A peer cannot leave those out: to it, a choke looks like two frozen bridges or a cut, which it must get past in time.
+- The bridges then need about five seconds to answer all that, and to send what is owed. About 1,100 sends are refused, most of them as too old.
+- A bridge that is so far behind has lost its links to the other seats, and so told no standby to stay. It now does, for as long as it is behind.
+  In one run each, that took the needless moves from 713 to 413, the unknown sends from 8 to none, and the slowest delivery from 16.5 s to 14.0. Two runs of 0.8.0 took 13.8 and 14.5 s, so the time is within the noise.
+
+Posts are within 5 s again 5 s after the choke's end, and steady after 12 s. The target is 10.

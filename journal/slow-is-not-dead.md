@@ -84,6 +84,17 @@ Then, in one step: a crowd's turns for call backs, the skipped round under slack
 
 Kept: the longer wait before a hint about a large seat, and the later return of a peer with nothing to send. Their cases showed only on real machines, and could not be run again here.
 
+Three more were tried later, together. Four crowded scenarios of the simulator, on 78 seeds in all, failed on the same two seeds with them and without.
+On the rig, short of processor time, the cold start took 9.9 s against 9.7, and the storm 3.8 s against 3.4.
+
+- Deleted: a newcomer's longer wait for a bridge after a slow map. Without it, the cold start had 75 second dials in place of 28.
+- Kept: the longer wait beside a slow standby. Without it a choke moved 816 peers, against 413.
+- Kept: the brake on standbys that counts arrivals. Without it a simulated failover cost 2.6 handshakes, against 2.4.
+
+The aim of 24 rules is far off. No whole rule could go, since each of those here is the only answer to its case, and a crowd of phones needed another.
+
+A peer that has been offline for under 5 s now takes the senders' lane only if it has a post. The case of 7.4 s above was not run again by itself.
+
 ## The third seat
 
 A Go peer with no standby, whose primary froze together with the seat that it dialled next, waited 11 s for that dial. It now dials the third seat after a second without a word, and is served after 3 s.

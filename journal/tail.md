@@ -37,7 +37,7 @@ At the seat a message costs 11 to 14 µs (`BenchmarkTail` in `store`), of which 
 read of a channel. Reading ahead by what a channel has left, and from its first read on, took it from 14.4 to 11.5 µs.
 
 **What is missed.** One large channel exports at 113,000 a second, where `history` makes 543,000 (`BenchmarkExport`). A shard's pages go one
-at a time, since each request names where the last ended, while history's are pipelined. Shards do run side by side. `GOGC=1000` gave only 131,000.
+at a time, since each request names where the last ended, while history's are pipelined. Shards do run side by side. `GOGC=1000` gave only 131,000. [Asking ahead](tail-ahead.md) later closed part of that gap.
 
 **A wrong guess.** A survey first always answered with no messages, so that a slow one would survive its request. With more tails than
 parked walks, each could then evict another's before it was used. Now only a survey of over a second does that.

@@ -37,6 +37,17 @@ Heads have no seal. No relay carries them, so the link vouches for them, as it d
 The slowest count took 2.0 s. Previews miss the 3 MB: 14 posts a second fall in quiet channels, where nothing merges, and 160 bytes of each are 8 MB already. One preview for each channel in 10 s was proposed.
 By arithmetic it would save about a quarter here, and would break the 5 s, so we left it. An app can ask for previews of only the channels in view, with a second watch.
 
+A watch can now choose the size of its previews, and a preview leaves out its ID where that is the head's. These are three seeds of 40 s.
+
+| previews | MB an hour |
+| --- | --- |
+| 160 bytes, without the ID | 10.4 to 10.9 |
+| 40 bytes | 4.3 |
+| 20 bytes | 3.1 to 3.2 |
+| 40 bytes, for a fixed 15 of the channels | 1.7 |
+
+So previews of all 200 still miss. The 3 MB leave about 33 bytes for each one, and the user's name and the framing take half of that. We did not try compression: it would cost the bridge a call for each phone and beat, and gains nothing on encrypted posts.
+
 Under Hermes, 200 heads took 37 to 59 ms on an open link. In one pair of `commonhall` runs with 1,000 peers and 70 ms round trips, the bridges took 0.883 cores with 50 watched channels a phone, and 0.892 without any.
 Each made 839 writes a second, against 843. The slowest delivery was 4.1 s with watching and 2.9 s without. One pair cannot say whether that is chance.
 The 1.4 million heads were all exact, and took 1.2 s in the median and 4.8 s at most from the post's sending. A watcher is up to a beat behind a subscriber, so it has that much less room in a storm.
