@@ -16,7 +16,7 @@ func WriteFile(path string, data []byte, mode os.FileMode) error {
 	if err := renameio.WriteFile(path, data, mode); err != nil {
 		return err
 	}
-	return syncName(path)
+	return SyncName(path)
 }
 
 // CreateFile is WriteFile for a file that must not replace another. If the name is taken, even by
@@ -38,10 +38,11 @@ func CreateFile(path string, data []byte, mode os.FileMode) error {
 	if err != nil {
 		return err
 	}
-	return syncName(path)
+	return SyncName(path)
 }
 
-func syncName(path string) error {
+// SyncName makes the creation or removal of a name outlast a power cut.
+func SyncName(path string) error {
 	folder, err := os.Open(filepath.Dir(path))
 	if err != nil {
 		return err

@@ -33,3 +33,6 @@ func write(path string, data []byte, publish func(draft, path string) error) err
 	}
 	return publish(draft.Name(), path)
 }
+
+// SyncName has nothing to do here.
+func SyncName(string) error { return nil }

@@ -56,7 +56,7 @@ func (n *Names) UnmarshalJSON(text []byte) error {
 	*n = nil
 	for _, entry := range entries {
 		if entry == nil {
-			return errors.New("a list of channels, prefixes or members has a null in it")
+			return errors.New("a list of names has a null in it")
 		}
 		*n = append(*n, *entry)
 	}

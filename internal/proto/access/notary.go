@@ -2,12 +2,14 @@ package access
 
 import (
 	"crypto/ed25519"
+	"crypto/rand"
 	"crypto/sha256"
 
 	fast "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/tags"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -51,4 +53,10 @@ func (n Notary) sign(statement []byte) []byte { return fast.Sign(fast.PrivateKey
 func (n Notary) Ticket(channel string, shard uint32, holder identity.Key, expiresMs int64) *wire.Ticket {
 	signature := n.sign(chain.TicketStatement(n.Network, channel, shard, holder, expiresMs))
 	return &wire.Ticket{Signer: identity.Of(n.Key).Signer(), ExpiresMs: expiresMs, Signature: signature}
+}
+
+// NewTagKey draws a secret for the bridge to share with a peer.
+func (Notary) NewTagKey() (key tags.Key) {
+	_, _ = rand.Read(key[:]) // It never fails.
+	return key
 }

@@ -65,7 +65,11 @@ func boundText(m *netmap.Map, ban *wire.Ban) []byte {
 }
 
 func receiptText(network identity.Key, ban *wire.Ban) []byte {
-	return fmt.Appendf(nil, "shardline ban receipt\x00%s %x %x %x %d %d", network, ban.Issuer, ban.User, ban.Channel, ban.ThroughMs, ban.UntilMs)
+	text := fmt.Appendf(nil, "shardline ban receipt\x00%s %x %x %x %d %d", network, ban.Issuer, ban.User, ban.Channel, ban.ThroughMs, ban.UntilMs)
+	if ban.Prefix {
+		text = append(text, " prefix"...)
+	}
+	return text
 }
 
 // MayFinalize reports whether the network's key, or two holders of every shard, have signed for a pending ban.
@@ -82,4 +86,18 @@ func (s Seatings) MayFinalize(m *netmap.Map, pending *wire.Ban, receipts []*wire
 		}
 	}
 	return signed[""] || len(s.withoutQuorum(m, s.OrMap(m), signed)) == 0
+}
+
+// MisreadBy names the bridges whose receipts show that they have taken a ban's prefix for one channel's name.
+func MisreadBy(m *netmap.Map, pending *wire.Ban, receipts []*wire.BanReceipt) (names []string) {
+	if !pending.Prefix {
+		return nil
+	}
+	text := receiptText(m.Network, pending)
+	for _, receipt := range receipts {
+		if bridge := m.Named(receipt.Bridge); bridge != nil && !bridge.Key.Verify(text, receipt.Signature) {
+			names = append(names, bridge.Name)
+		}
+	}
+	return names
 }

@@ -17,13 +17,30 @@ import (
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
+// Extent is where a revocation holds: in one channel, in all that begin with a prefix or, with neither, everywhere.
+type Extent struct {
+	Channel *string `json:"channel,omitempty"`
+	Prefix  *string `json:"prefix,omitempty"`
+}
+
+func (e Extent) check() error {
+	switch {
+	case e.Channel != nil && e.Prefix != nil:
+		return errors.New("it has both a channel and a prefix: sign one revocation for each")
+	case e.Channel != nil:
+		return chain.CheckChannel(*e.Channel)
+	case e.Prefix != nil:
+		return chain.CheckName("prefix", *e.Prefix)
+	}
+	return nil
+}
+
 // revocation is the claims of a JWT that voids the subject's grants whose iat is not later than its own.
 // Its exp, if any, is when the last of them ends.
 type revocation struct {
 	sharedClaims
 	Revoke bool `json:"revoke"`
-	// Channel, if present, is the only one in which they are void.
-	Channel *string `json:"channel,omitempty"`
+	Extent
 	// AnyClock says that the grants may have been dated by other clocks than this, and that all until now are meant.
 	AnyClock bool `json:"any_clock,omitempty"`
 }
@@ -31,21 +48,21 @@ type revocation struct {
 // Revoke signs a revocation of a user's grants until now, in one channel or, with nil, in all. None of
 // them may last longer than lifetime, unless that is 0.
 func Revoke(issuer ed25519.PrivateKey, user string, channel *string, now time.Time, lifetime time.Duration) (string, error) {
-	return newRevocation(user, channel, now, lifetime).sign(issuer)
+	return newRevocation(user, Extent{Channel: channel}, now, lifetime).sign(issuer)
 }
 
 // RevokeByAnyClock is Revoke for a signer that is not the backend, and so has another clock than the grants'.
-func RevokeByAnyClock(issuer ed25519.PrivateKey, user string, channel *string, now time.Time, lifetime time.Duration) (string, error) {
+func RevokeByAnyClock(issuer ed25519.PrivateKey, user string, extent Extent, now time.Time, lifetime time.Duration) (string, error) {
 	if lifetime != 0 {
 		lifetime += IssuerSkew
 	}
-	claims := newRevocation(user, channel, now, lifetime)
+	claims := newRevocation(user, extent, now, lifetime)
 	claims.AnyClock = true
 	return claims.sign(issuer)
 }
 
-func newRevocation(user string, channel *string, now time.Time, lifetime time.Duration) revocation {
-	claims := revocation{Channel: channel}
+func newRevocation(user string, extent Extent, now time.Time, lifetime time.Duration) revocation {
+	claims := revocation{Extent: extent}
 	claims.Subject, claims.IssuedAt = user, jwt.NewNumericDate(now)
 	if lifetime != 0 {
 		claims.ExpiresAt = jwt.NewNumericDate(now.Add(lifetime + time.Second))
@@ -55,8 +72,10 @@ func newRevocation(user string, channel *string, now time.Time, lifetime time.Du
 
 // SignBan signs the revocation that a ban was made from.
 func SignBan(issuer ed25519.PrivateKey, ban *wire.Ban) (string, error) {
-	claims := newRevocation(ban.User, nil, time.UnixMilli(ban.ThroughMs), 0)
-	if ban.Channel != "" {
+	claims := newRevocation(ban.User, Extent{}, time.UnixMilli(ban.ThroughMs), 0)
+	if ban.Prefix {
+		claims.Prefix = &ban.Channel
+	} else if ban.Channel != "" {
 		claims.Channel = &ban.Channel
 	}
 	if ban.UntilMs != 0 {
@@ -113,9 +132,11 @@ func decodeRevocation(token string, m *netmap.Map) (_ *wire.Ban, claims revocati
 		ban.UntilMs = claims.ExpiresAt.UnixMilli()
 	}
 	if claims.Channel != nil {
-		ban.Channel, err = *claims.Channel, chain.CheckChannel(*claims.Channel)
+		ban.Channel = *claims.Channel
+	} else if claims.Prefix != nil {
+		ban.Channel, ban.Prefix = *claims.Prefix, true
 	}
-	return ban, claims, err
+	return ban, claims, claims.check()
 }
 
 // UserHash is the name of a user in bans for relays.
@@ -137,4 +158,13 @@ func IssuerDropped(m *netmap.Map, ticketUser uint64) bool {
 // Bearer is whom a channel's ticket is made out to: a device that acts as a user.
 func Bearer(device identity.Key, userHash uint64) identity.Key {
 	return sha256.Sum256(binary.BigEndian.AppendUint64(device[:], userHash))
+}
+
+// RevokeRequest returns the frame that hands a revocation to a bridge.
+func RevokeRequest(token string) *wire.Revoke {
+	var claims revocation
+	if err := decode(token, &struct{}{}, &claims); err == nil && claims.Prefix != nil {
+		return &wire.Revoke{PrefixToken: token}
+	}
+	return &wire.Revoke{Token: token}
 }

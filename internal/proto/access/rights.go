@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -69,7 +70,9 @@ func (r Rights) Under(bans []*wire.Ban) (_ Rights, rejected []*wire.Rejected) {
 			return false
 		}
 		problem := wire.Problemf(wire.Code_CODE_DENIED, "the grant has been revoked")
-		if ban.Channel != "" {
+		if ban.Prefix {
+			problem.Detail += fmt.Sprintf(" under %q", ban.Channel)
+		} else if ban.Channel != "" {
 			problem.Detail += fmt.Sprintf(" in %q", ban.Channel)
 		}
 		rejected = append(rejected, &wire.Rejected{Grant: g.tag, Revoked: true, Partly: ban.Channel != "", Ban: ban, Problem: problem})
@@ -87,11 +90,22 @@ func furthestBan(bans []*wire.Ban, g *Grant) *wire.Ban {
 			furthest = &part
 		}
 		later := Reaches(ban, g.IssuedAt.UnixMilli()) && ban.ThroughMs >= (*furthest).GetThroughMs()
-		if later && (ban.Channel == "" || g.Tail || g.MayRead(ban.Channel) || g.MayPost(ban.Channel) || g.MayModerate(ban.Channel)) {
+		if later && g.losesBy(ban) {
 			*furthest = ban
 		}
 	}
 	return cmp.Or(whole, part)
+}
+
+// losesBy reports whether a ban that reaches the grant may take something from it.
+func (g *Grant) losesBy(ban *wire.Ban) bool {
+	switch {
+	case ban.Channel == "" || g.Tail:
+		return true
+	case ban.Prefix:
+		return g.Read.mayReachUnder(ban.Channel) || g.Post.mayReachUnder(ban.Channel) || g.Moderate.mayReachUnder(ban.Channel)
+	}
+	return g.MayRead(ban.Channel) || g.MayPost(ban.Channel) || g.MayModerate(ban.Channel)
 }
 
 func (r Rights) voids(g *Grant, channel string) bool {
@@ -106,8 +120,18 @@ func (r Rights) voidsAnywhere(g *Grant) bool {
 // Voids reports whether a user's bans void a grant with that iat in a channel.
 func Voids(bans []*wire.Ban, channel string, issuedMs int64) bool {
 	return slices.ContainsFunc(bans, func(ban *wire.Ban) bool {
-		return (ban.Channel == "" || ban.Channel == channel) && Reaches(ban, issuedMs)
+		return HoldsIn(ban, channel) && Reaches(ban, issuedMs)
 	})
+}
+
+// HoldsIn reports whether a ban is for a channel. For "" it reports whether it is for all.
+func HoldsIn(ban *wire.Ban, channel string) bool {
+	return ban.Channel == "" || ban.Channel == channel || ban.Prefix && strings.HasPrefix(channel, ban.Channel)
+}
+
+// AsWide reports whether a ban holds in all the channels of another.
+func AsWide(ban, other *wire.Ban) bool {
+	return HoldsIn(ban, other.Channel) && (ban.Channel == "" || ban.Prefix || !other.Prefix)
 }
 
 // Reaches reports whether a ban is of the grants with that iat.

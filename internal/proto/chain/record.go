@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"unicode/utf8"
 
 	"github.com/shardline/shardline/internal/proto/identity"
@@ -74,7 +75,7 @@ type Fields struct {
 // AppendRecord appends the encoded record to dst.
 func AppendRecord(dst []byte, f Fields) []byte {
 	size := userOffset + 1 + len(f.User) + 1 + len(f.Key) + SaltBytes + len(f.Payload)
-	dst = binary.BigEndian.AppendUint32(dst, uint32(size-lengthBytes))
+	dst = binary.BigEndian.AppendUint32(slices.Grow(dst, size), uint32(size-lengthBytes))
 	dst = append(append(append(dst, kindByte(f.Kind)), f.ID[:]...), f.Sender[:]...)
 	dst = append(append(dst, byte(len(f.User))), f.User...)
 	dst = append(append(dst, byte(len(f.Key))), f.Key...)

@@ -46,7 +46,7 @@ func SendStatement(network identity.Key, send *wire.Content) []byte {
 	salted := sha256.New()
 	salted.Write(send.Salt)
 	salted.Write(send.Payload)
-	return salted.Sum(append(text, send.Key...))
+	return append(salted.Sum(append(text, send.Key...)), send.ActsFor()...)
 }
 
 // ReceiptStatement is what a bridge signs to say that an attempt for an epoch was saved.

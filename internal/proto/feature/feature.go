@@ -14,6 +14,8 @@ const (
 	MayPost Right = iota
 	// MayPostOrModerate also lets a moderator act on others' messages, within a rate limit of its own.
 	MayPostOrModerate
+	// MayPostUnlessShared needs the right to moderate instead, for an entry that is the channel's own.
+	MayPostUnlessShared
 	// Nobody is for records that only a shard itself makes.
 	Nobody
 )
@@ -26,6 +28,8 @@ const (
 	// Rates are the limits on messages and bytes, of the user and of the channel.
 	Rates Cost = iota
 	RatesAndSlowMode
+	// OwnRates are the same limits as Rates, counted apart from posts.
+	OwnRates
 )
 
 // Retention is how long a record keeps its payload.
@@ -36,6 +40,8 @@ const (
 	UntilExpired Retention = iota
 	// UntilExpiredOrDeleted lets a deletion name the record, as the erasure of its user does.
 	UntilExpiredOrDeleted
+	// UntilReplacedOrDeleted outlasts the retention. Only an erasure deletes such a record.
+	UntilReplacedOrDeleted
 )
 
 // Rules say how bridges treat one kind of record.
@@ -51,10 +57,14 @@ var kinds = map[wire.Kind]Rules{
 	wire.Kind_KIND_POST:     {Level: 0, Right: MayPost, Cost: RatesAndSlowMode, Retention: UntilExpiredOrDeleted},
 	wire.Kind_KIND_DELETION: {Level: 0, Right: MayPostOrModerate, Cost: Rates, Retention: UntilExpired},
 	wire.Kind_KIND_LOST:     {Level: 0, Right: Nobody, Retention: UntilExpired},
+	wire.Kind_KIND_STATE:    {Level: State, Right: MayPostUnlessShared, Cost: OwnRates, Retention: UntilReplacedOrDeleted},
 }
 
 // Level is the highest feature level that this release has.
-const Level = 0
+const Level = 2
+
+// State is the level from which bridges have a channel's state, sends on behalf of a user, exceptions in grants and bans by prefix.
+const State = 2
 
 // Of returns the rules of a kind that this release knows.
 func Of(kind wire.Kind) Rules { return kinds[kind] }

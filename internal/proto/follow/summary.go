@@ -52,11 +52,35 @@ func PreviewOf(record chain.Record) *wire.Preview {
 		return nil
 	}
 	id, payload := record.ID(), record.Payload()
-	end := min(len(payload), PreviewBytes)
-	for end < len(payload) && end > PreviewBytes-utf8.UTFMax+1 && !utf8.RuneStart(payload[end]) {
+	end := cutAt(payload, PreviewBytes)
+	return &wire.Preview{Id: id[:], User: string(record.User()), Payload: slices.Clone(payload[:end]), Truncated: end < len(payload)}
+}
+
+func cutAt(payload []byte, most int) (end int) {
+	end = min(len(payload), most)
+	for end < len(payload) && end > max(most-utf8.UTFMax+1, 0) && !utf8.RuneStart(payload[end]) {
 		end--
 	}
-	return &wire.Preview{Id: id[:], User: string(record.User()), Payload: slices.Clone(payload[:end]), Truncated: end < len(payload)}
+	return end
+}
+
+// WithPreviewOf returns the summary with a preview of at most so many bytes, or with none for 0.
+func (s Summary) WithPreviewOf(bytes int) Summary {
+	if p := s.Preview; bytes == 0 {
+		s.Preview = nil
+	} else if len(p.GetPayload()) > bytes {
+		s.Preview = &wire.Preview{Id: p.Id, User: p.User, Payload: p.Payload[:cutAt(p.Payload, bytes)], Truncated: true}
+	}
+	return s
+}
+
+// Brief is WithPreviewOf for a peer that can do without a preview's ID if that is the head's.
+func (s Summary) Brief(bytes int) Summary {
+	s = s.WithPreviewOf(bytes)
+	if p := s.Preview; p != nil && chain.IDFromBytes(p.Id) == s.ID {
+		s.Preview = &wire.Preview{User: p.User, Payload: p.Payload, Truncated: p.Truncated}
+	}
+	return s
 }
 
 // Frame returns the summary as a feed carries it.
@@ -90,6 +114,9 @@ func SummariesIn(news *wire.Watched) iter.Seq2[uint32, Summary] {
 			if previews < len(news.Previewed) && news.Previewed[previews] == number {
 				s.Preview = clonePreview(news.Previews[previews])
 				previews++
+			}
+			if s.Preview != nil && len(s.Preview.Id) == 0 {
+				s.Preview.Id = slices.Clone(s.ID[:])
 			}
 			if !yield(number, s) {
 				return

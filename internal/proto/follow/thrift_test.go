@@ -32,10 +32,8 @@ func TestOnlyCostlyChannelsWaitForARound(t *testing.T) {
 	}
 }
 
-func TestNoBridgeMayHoldAClubsTalkOrAPostAfterSilence(t *testing.T) {
-	var thrift Thrift
-	thrift.Prompt(0, 1, clubSize)
-	if thrift.Optional(time.Second, clubSize-1) || thrift.Optional(silence, clubSize) || !thrift.Optional(time.Second, clubSize) {
-		t.Error("only the further talk of a larger channel may wait")
+func TestNoBridgeMayHoldAClubsTalk(t *testing.T) {
+	if Optional(clubSize-1) || !Optional(clubSize) {
+		t.Error("only the talk of a larger channel may wait")
 	}
 }

@@ -80,6 +80,14 @@ func (w *Window) HoldsRecent(after uint64, since time.Duration) bool {
 	return w.Holds(after) && (len(rest) == 0 || rest[0].arrived >= since)
 }
 
+// NextArrivedAt returns when the records that directly follow a seq came, or else the oldest that it holds after it.
+func (w *Window) NextArrivedAt(after uint64) (at time.Duration, holds bool) {
+	for i := len(w.entries) - 1; i >= 0 && w.entries[i].Through() > after; i-- {
+		at, holds = w.entries[i].arrived, true
+	}
+	return at, holds
+}
+
 func (w *Window) from(after uint64) []entry {
 	if !w.Holds(after) {
 		return nil

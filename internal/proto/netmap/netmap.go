@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 // Format is the version of the map's layout. Formats 1 and 2 were one signed document, and are still read.
@@ -168,9 +169,9 @@ func DefaultLimits() Limits {
 	}
 }
 
-// Home returns the shard that orders and stores a channel: the range that its name's hash falls in.
+// Home returns the shard that orders and stores a channel, and its state log: the range that its name's hash falls in.
 func (m *Map) Home(channel string) uint32 {
-	sum := sha256.Sum256([]byte(channel))
+	sum := sha256.Sum256([]byte(wire.ChannelOf(channel)))
 	return uint32(uint64(binary.BigEndian.Uint32(sum[:])) * uint64(len(m.Shards)) >> 32)
 }
 

@@ -5,7 +5,7 @@ import "time"
 const (
 	// tolerated is how far the network may run ahead of its budget, in seconds of that, with no pressure. It
 	// covers the posts that waited for an election, or for their senders' return.
-	tolerated = 0.6
+	tolerated = 0.8
 	// fullRange further ahead, the pressure is 1.
 	fullRange = 1.0
 	// heededFall is how much of another gauge's pressure is forgotten in a second. That gauge can fall no faster.

@@ -3,6 +3,20 @@ package wire
 // Deletes reports whether the payload is the ID of a message to delete.
 func (c *Content) Deletes() bool { return c.Kind == Kind_KIND_DELETION }
 
+// actingLevel is the feature level from which bridges heed a sender's User. An earlier one would put the link's there.
+const actingLevel = 2
+
+// ActFor makes it a send on behalf of a user.
+func (c *Content) ActFor(user string) { c.User, c.Level = user, max(c.Level, actingLevel) }
+
+// ActsFor returns that user, or "". It is of use only until a bridge has set User.
+func (c *Content) ActsFor() string {
+	if c.Level < actingLevel {
+		return ""
+	}
+	return c.User
+}
+
 // Copy returns a content that shares this one's bytes. It goes by the schema, so it misses no field.
 func (c *Content) Copy() *Content {
 	copied := new(Content)

@@ -62,7 +62,8 @@ func (c Code) Label() string {
 
 // AnswerTo returns the id of the request that a frame answers, or 0.
 func (f *Frame) AnswerTo() uint64 {
-	return f.GetSpans().GetId() | f.GetPage().GetId() | f.GetReadEnd().GetId() | f.GetBanAnswer().GetId() | f.GetTailed().GetId()
+	return f.GetSpans().GetId() | f.GetPage().GetId() | f.GetReadEnd().GetId() | f.GetBanAnswer().GetId() | f.GetTailed().GetId() |
+		f.GetStatePage().GetId()
 }
 
 // Channels returns how many channels a Join, Leave, Pull, Have or Watch names. Each is worked on under a lock.
