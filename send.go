@@ -6,9 +6,11 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/keyed"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -28,17 +30,25 @@ type SendOption func(*Pending)
 // same key are one message, from any device and for as long as it is kept.
 func WithKey(key string) SendOption { return func(p *Pending) { p.key = key } }
 
+// As makes it another user's post, deletion or entry, which needs a grant with act_for. The send key, the order of
+// sends, the rate limits and the revocations that count are then that user's. It can delete only that user's messages.
+func As(user string) SendOption { return func(p *Pending) { p.user = &user } }
+
 // Behind makes the send fail if an earlier one to the same channel has been refused or denied, has ended unknown
 // or has found its peer closed: that one, or any that it is behind. Sends to other channels only link the chain.
+// So do those for another user, and a post before a write of state or a write before a post.
 // Without it, a send made after that failure could overtake the earlier one's retry.
 func Behind(earlier *Pending) SendOption { return func(p *Pending) { p.earlier.Store(earlier) } }
 
 // Pending is a send whose outcome may still be open.
 type Pending struct {
 	channel, key string
+	// user is nil for the peer's own.
+	user *string
 	// earlier outlasts the outcome for as long as the sends behind this one depend on it.
 	earlier atomic.Pointer[Pending]
 	kind    wire.Kind
+	write   *keyed.Write
 	done    chan struct{}
 	ack     Ack
 	err     error
@@ -76,15 +86,25 @@ func (p *Pending) settled() bool {
 }
 
 func (p *Pending) end(err error) {
-	p.blocks = err != nil && (errors.As(err, new(*UnknownError)) || errors.As(err, new(*RefusedError)) ||
-		errors.As(err, new(*DeniedError)) || errors.Is(err, ErrClosed))
+	p.blocks = asksForRepeat(err)
 	p.report(err)
+}
+
+func asksForRepeat(err error) bool {
+	return err != nil && (errors.As(err, new(*UnknownError)) || errors.As(err, new(*RefusedError)) ||
+		errors.As(err, new(*DeniedError)) || errors.Is(err, ErrClosed))
+}
+
+// sharesLane reports whether the outbox keeps two sends in order.
+func (p *Pending) sharesLane(other *Pending) bool {
+	sameUser := p.user == other.user || p.user != nil && other.user != nil && *p.user == *other.user
+	return p.channel == other.channel && sameUser && (p.kind == wire.Kind_KIND_STATE) == (other.kind == wire.Kind_KIND_STATE)
 }
 
 func (p *Pending) report(err error) {
 	p.err = err
 	// A send that blocks its channel speaks for those just before it there, which need not stay in memory.
-	for before := p.before(); p.blocks && before != nil && before.channel == p.channel; before = p.before() {
+	for before := p.before(); p.blocks && before != nil && before.sharesLane(p); before = p.before() {
 		p.earlier.Store(before.earlier.Load())
 	}
 	close(p.done)
@@ -118,7 +138,7 @@ func (p *Pending) settle(ack *wire.Ack) {
 // admit fails the send if the one that it is behind in its channel has failed. While that is open, the outbox ties the two.
 func (p *Pending) admit() bool {
 	earlier := p.before()
-	for earlier != nil && earlier.channel != p.channel {
+	for earlier != nil && !earlier.sharesLane(p) {
 		earlier = earlier.before()
 	}
 	if earlier == nil || !earlier.settled() {
@@ -143,33 +163,60 @@ func (p *Peer) Send(ctx context.Context, channel string, payload []byte, options
 
 // Delete deletes one of the user's messages or, with the right to moderate, anyone's. The deletion is saved
 // and delivered as a message is, and has the same outcomes. A repeat saves nothing, and gets the same [Ack].
-// If another user has deleted the message, the Ack may name the message itself.
-func (p *Peer) Delete(ctx context.Context, channel string, id ID) (Ack, error) {
+// If another user has deleted the message, the Ack may name the message itself. [WithKey] has no effect.
+func (p *Peer) Delete(ctx context.Context, channel string, id ID, options ...SendOption) (Ack, error) {
 	if id.Seq() == 0 {
 		return Ack{}, invalid(fmt.Errorf("no message has the ID %v", id))
 	}
-	return p.Send(ctx, channel, id[:], func(pending *Pending) { pending.kind, pending.key = wire.Kind_KIND_DELETION, chain.DeletionKey(id) })
+	asDeletion := func(pending *Pending) { pending.kind, pending.key = wire.Kind_KIND_DELETION, chain.DeletionKey(id) }
+	return p.Send(ctx, channel, id[:], append(slices.Clip(options), asDeletion)...)
 }
 
 // SendAsync posts a copy of the payload without waiting. A peer's sends to one channel are saved
 // in the order of the calls. When one is refused or ends unknown, so do all those queued behind
 // it, and the caller can repeat them in order.
 func (p *Peer) SendAsync(channel string, payload []byte, options ...SendOption) *Pending {
+	pending := newPending(channel, options)
+	p.startSend(pending, payload)
+	return pending
+}
+
+func (p *Peer) startSend(pending *Pending, payload []byte) {
+	content, err := pending.content(payload)
+	if err == nil {
+		err = p.node.Send(content, pending.admit, pending.settle)
+	}
+	if err != nil {
+		pending.end(err)
+	}
+}
+
+func newPending(channel string, options []SendOption) *Pending {
 	pending := &Pending{channel: channel, key: rand.Text(), done: make(chan struct{}), ack: Ack{Channel: channel}}
 	for _, option := range options {
 		option(pending)
 	}
-	if err := errors.Join(chain.CheckChannel(channel), chain.CheckName("send key", pending.key)); err != nil {
-		pending.end(invalid(err))
-		return pending
+	return pending
+}
+
+// content checks the send, and copies its payload.
+func (p *Pending) content(payload []byte) (*wire.Content, error) {
+	channel := p.ack.Channel
+	if err := errors.Join(chain.CheckChannel(channel), chain.CheckName("send key", p.key)); err != nil {
+		return nil, invalid(err)
 	}
 	if len(payload) > MaxPayloadBytes {
-		pending.end(ErrTooLarge)
-		return pending
+		return nil, ErrTooLarge
 	}
-	content := &wire.Content{Kind: pending.kind, Channel: channel, Key: pending.key, Payload: bytes.Clone(payload)}
-	if err := p.node.Send(content, pending.admit, pending.settle); err != nil {
-		pending.end(err)
+	content := &wire.Content{Kind: p.kind, Channel: channel, Key: p.key, Payload: bytes.Clone(payload)}
+	if p.write != nil {
+		content, p.write = p.write.Content(channel, p.key), nil
 	}
-	return pending
+	if p.user != nil {
+		if err := chain.CheckName("user name", *p.user); err != nil {
+			return nil, invalid(err)
+		}
+		content.ActFor(*p.user)
+	}
+	return content, nil
 }

@@ -14,6 +14,8 @@ import (
 	"net"
 	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"unicode"
 
 	"github.com/shardline/shardline/internal/base/logqueue"
@@ -43,7 +45,7 @@ type Options struct {
 	// ends. A call whose ctx has ended may overlap the next, or outlast Close.
 	Grant func(ctx context.Context, identity string) (string, error)
 
-	// Dir keeps the identity key, the map and the peer's place in its shard. It is locked while
+	// Dir keeps the identity key, the map, the peer's place in its shard and its [Outbox]. It is locked while
 	// the peer is open. Without one, nothing is kept.
 	Dir string
 	// Identity replaces the key in Dir. With neither, the peer makes a new key.
@@ -78,6 +80,14 @@ type Peer struct {
 	key     ed25519.PrivateKey
 	network identity.Key
 	log     logqueue.Handler
+	// followers counts the calls of FollowState that run.
+	followers atomic.Int32
+	writes    writeOrder
+
+	// keeping guards what follows it.
+	keeping sync.Mutex
+	outbox  *Outbox
+	closed  bool
 }
 
 // Open starts a peer and waits until a bridge has welcomed it. ctx bounds only that wait; from
@@ -179,6 +189,7 @@ func (p *Peer) AddGrant(token string) error {
 // Close drops the peer's connections. Unsettled sends end as unknown, and loops end with [ErrClosed].
 func (p *Peer) Close() error {
 	p.node.Close()
+	p.closeOutbox()
 	p.log.Flush()
 	return p.folder.Close()
 }

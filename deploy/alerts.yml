@@ -1,5 +1,5 @@
 # Example Prometheus rules. They expect the bridges' admin addresses in a job named "shardline",
-# and a following backup's in one named "shardline-backup".
+# and a following backup's in one named "shardline-backup". docs/runbooks.md says what to do about each alert.
 groups:
   - name: shardline
     rules:

@@ -16,6 +16,7 @@ paths:
       summary: Post a message, and wait until two bridges have saved it
       parameters:
         - $ref: "#/components/parameters/channel"
+        - $ref: "#/components/parameters/user"
         - name: Idempotency-Key
           in: header
           description: The send key. A repeat with the same key and payload gets the first id and seq.
@@ -43,6 +44,7 @@ paths:
       summary: Delete one of the user's messages or, as a moderator, anyone's
       parameters:
         - $ref: "#/components/parameters/channel"
+        - $ref: "#/components/parameters/user"
         - { name: id, in: query, required: true, schema: { $ref: "#/components/schemas/ID" } }
       responses:
         "204": { description: The deletion is saved. }
@@ -93,6 +95,7 @@ paths:
         - $ref: "#/components/parameters/after"
         - { name: last, in: query, description: Start with this many of each channel's newest messages., schema: { type: integer, minimum: 0 } }
         - { name: newest, in: query, description: "Catch up on only this many, after a gap event.", schema: { type: integer, minimum: 1 } }
+        - { name: signals, in: query, description: Also bring the channels' signals., schema: { type: boolean, default: false } }
         - $ref: "#/components/parameters/lastEventID"
         - $ref: "#/components/parameters/lastEventIDInQuery"
       responses:
@@ -118,6 +121,7 @@ paths:
               required: [channels]
               properties:
                 channels: { type: array, minItems: 1, maxItems: 2000, items: { $ref: "#/components/schemas/From" } }
+                signals: { type: boolean, default: false, description: Also bring the channels' signals. }
       responses:
         "200": { $ref: "#/components/responses/Events" }
         "400": { $ref: "#/components/responses/Invalid" }
@@ -139,6 +143,104 @@ paths:
         "400": { $ref: "#/components/responses/Invalid" }
         "401": { $ref: "#/components/responses/Unauthorized" }
         "403": { $ref: "#/components/responses/Forbidden" }
+        "503": { $ref: "#/components/responses/Unsettled" }
+  /v1/state:
+    put:
+      operationId: setState
+      summary: Give an entry of a channel's state a value, and wait until two bridges have saved it
+      parameters:
+        - $ref: "#/components/parameters/channel"
+        - $ref: "#/components/parameters/entryName"
+        - $ref: "#/components/parameters/entryAbout"
+        - $ref: "#/components/parameters/entryShared"
+        - $ref: "#/components/parameters/user"
+        - $ref: "#/components/parameters/entryKey"
+      requestBody:
+        description: The value, up to 4 KiB. It may be empty, and its content type is ignored.
+        content:
+          "*/*":
+            schema: { type: string, format: binary }
+      responses:
+        "204": { description: The write is saved. }
+        "400": { $ref: "#/components/responses/Invalid" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "413": { $ref: "#/components/responses/TooLarge" }
+        "422": { $ref: "#/components/responses/KeyReused" }
+        "429": { $ref: "#/components/responses/Refused" }
+        "503": { $ref: "#/components/responses/Unsettled" }
+    delete:
+      operationId: clearState
+      summary: Remove an entry of a channel's state, if there is one
+      parameters:
+        - $ref: "#/components/parameters/channel"
+        - $ref: "#/components/parameters/entryName"
+        - $ref: "#/components/parameters/entryAbout"
+        - $ref: "#/components/parameters/entryShared"
+        - $ref: "#/components/parameters/user"
+        - $ref: "#/components/parameters/entryKey"
+      responses:
+        "204": { description: The write is saved. }
+        "400": { $ref: "#/components/responses/Invalid" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "413": { $ref: "#/components/responses/TooLarge" }
+        "422": { $ref: "#/components/responses/KeyReused" }
+        "429": { $ref: "#/components/responses/Refused" }
+        "503": { $ref: "#/components/responses/Unsettled" }
+    get:
+      operationId: state
+      summary: Read a channel's entries, or their counts
+      parameters:
+        - $ref: "#/components/parameters/channel"
+        - $ref: "#/components/parameters/statePrefix"
+        - $ref: "#/components/parameters/stateUser"
+        - $ref: "#/components/parameters/stateShared"
+        - $ref: "#/components/parameters/stateCount"
+        - $ref: "#/components/parameters/stateExpand"
+        - $ref: "#/components/parameters/stateAuthor"
+        - name: about
+          in: query
+          description: Repeat it for each message. Without it the answer has the entries about no message.
+          schema: { type: array, maxItems: 200, items: { $ref: "#/components/schemas/ID" } }
+      responses:
+        "200":
+          description: JSON Lines, a StateEntry or a StateCount on each and then a StateEnd. Without the StateEnd it was cut short.
+          content:
+            application/x-ndjson:
+              schema: { type: string }
+        "400": { $ref: "#/components/responses/Invalid" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "429": { $ref: "#/components/responses/Refused" }
+        "503": { $ref: "#/components/responses/Unsettled" }
+  /v1/state/changes:
+    get:
+      operationId: stateChanges
+      summary: Follow the changes to a channel's state, about any message or none
+      parameters:
+        - $ref: "#/components/parameters/channel"
+        - $ref: "#/components/parameters/statePrefix"
+        - $ref: "#/components/parameters/stateUser"
+        - $ref: "#/components/parameters/stateShared"
+        - $ref: "#/components/parameters/stateCount"
+        - $ref: "#/components/parameters/stateExpand"
+        - $ref: "#/components/parameters/stateAuthor"
+        - { name: after, in: query, description: "A StateEnd's cursor, or an event's id. It is required unless Last-Event-ID is given.", schema: { type: string } }
+        - $ref: "#/components/parameters/lastEventID"
+        - $ref: "#/components/parameters/lastEventIDInQuery"
+      responses:
+        "200":
+          description: >
+            Server-sent events. `ready` comes first. Then `entry` has a StateEntry, and `count` a StateCount.
+            `reset` and `denied` have a Notice, and end the stream. After `reset`, read the state again.
+          content:
+            text/event-stream:
+              schema: { type: string }
+        "400": { $ref: "#/components/responses/Invalid" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "429": { $ref: "#/components/responses/Refused" }
         "503": { $ref: "#/components/responses/Unsettled" }
   /v1/heads:
     post:
@@ -186,6 +288,11 @@ paths:
               properties:
                 channels: { type: array, minItems: 1, maxItems: 2000, items: { $ref: "#/components/schemas/Channel" } }
                 preview: { type: boolean, default: false, description: Give each head the start of the channel's newest post. }
+                preview_bytes: { type: integer, minimum: 0, maximum: 160, description: Asks for previews of at most this size. }
+                online:
+                  type: boolean
+                  default: false
+                  description: Count this user as online in the channels, and bring `online` events, whose data is a ChannelCount.
                 read:
                   type: array
                   maxItems: 2000
@@ -201,6 +308,27 @@ paths:
           content:
             text/event-stream:
               schema: { type: string }
+        "400": { $ref: "#/components/responses/Invalid" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "413": { $ref: "#/components/responses/TooLarge" }
+        "429": { $ref: "#/components/responses/Refused" }
+        "503": { $ref: "#/components/responses/Unsettled" }
+  /v1/signals:
+    post:
+      operationId: signal
+      summary: Tell a channel's listeners something that is not saved
+      parameters:
+        - $ref: "#/components/parameters/channel"
+        - $ref: "#/components/parameters/user"
+        - { name: lifetime_ms, in: query, schema: { type: integer, minimum: 1, maximum: 60000, default: 10000 } }
+      requestBody:
+        description: The payload, of up to 256 bytes. It replaces the user's last signal in the channel, and an empty one withdraws that.
+        content:
+          "*/*":
+            schema: { type: string, format: binary }
+      responses:
+        "202": { description: A bridge has the signal. }
         "400": { $ref: "#/components/responses/Invalid" }
         "401": { $ref: "#/components/responses/Unauthorized" }
         "403": { $ref: "#/components/responses/Forbidden" }
@@ -274,11 +402,26 @@ components:
       in: query
       required: true
       schema: { $ref: "#/components/schemas/Channel" }
+    user:
+      name: user
+      in: query
+      description: The user to act for, in place of the peer's own. The peer's grant needs `act_for`.
+      schema: { type: string, minLength: 1, maxLength: 128 }
     after:
       name: after
       in: query
       description: Only messages after this ID.
       schema: { $ref: "#/components/schemas/After" }
+    entryName: { name: name, in: query, required: true, description: "1 to 128 bytes of UTF-8, without NUL.", schema: { type: string, minLength: 1, maxLength: 128 } }
+    entryAbout: { name: about, in: query, description: The message to which the entry belongs., schema: { $ref: "#/components/schemas/ID" } }
+    entryShared: { name: shared, in: query, description: "The channel's own entry, which needs the right to moderate.", schema: { type: boolean } }
+    entryKey: { name: Idempotency-Key, in: header, description: The send key. A repeat with it writes nothing., schema: { type: string, minLength: 1, maxLength: 128 } }
+    statePrefix: { name: prefix, in: query, description: Only the names that begin with this., schema: { type: string, maxLength: 128 } }
+    stateUser: { name: user, in: query, description: Only this user's entries. Counts are still of everyone's., schema: { type: string, minLength: 1, maxLength: 128 } }
+    stateShared: { name: shared, in: query, description: "In place of user, only the channel's own entries.", schema: { type: boolean } }
+    stateCount: { name: count, in: query, description: "A count for each name, in place of all entries but those that user and expand choose.", schema: { type: boolean } }
+    stateAuthor: { name: author, in: query, description: "In place of everyone's entries, only that of each message's author. With count, it applies to the names that expand chooses.", schema: { type: boolean } }
+    stateExpand: { name: expand, in: query, description: "With count, also the entries whose names begin with this.", schema: { type: string, maxLength: 128 } }
     lastEventIDInQuery:
       name: lastEventId
       in: query
@@ -299,7 +442,8 @@ components:
       description: >
         Server-sent events. `ready` comes first, and nothing acknowledged after it is missed. The data of a
         `message` or `deleted` event is a Message, and that of `ready`, `progress`, `caught_up`, `status`, `reset`,
-        `expired`, `gap`, `denied`, `stalled` and `resumed` is a Notice.
+        `expired`, `gap`, `denied`, `stalled` and `resumed` is a Notice. With `signals`, that of `signal` is a Signal,
+        that of `signal_count` a ChannelCount, and that of `signals_stalled` a Notice.
       content:
         text/event-stream:
           schema: { type: string }
@@ -315,7 +459,7 @@ components:
       description: "`denied`: no current grant allows it. `foreign_origin`: the request came from a web page."
       content: *problem
     TooLarge:
-      description: "`too_large`: a payload over 128 KiB, or another body over 2 MiB."
+      description: "`too_large`: a payload over 128 KiB, a signal over 256 bytes, or another body over 2 MiB."
       content: *problem
     KeyReused:
       description: "`key_reused`: the send key already names another payload. `key_deleted`: it names a message that has been deleted, and this peer cannot prove that it sent that one with this payload."
@@ -332,6 +476,23 @@ components:
       headers: *retry
       content: *problem
   schemas:
+    Signal:
+      type: object
+      additionalProperties: false
+      required: [channel, user, lifetime_ms]
+      properties:
+        channel: { $ref: "#/components/schemas/Channel" }
+        user: { type: string }
+        text: { type: string, description: "The payload, if it is UTF-8. An empty one withdraws the user's last signal." }
+        base64: { type: string, format: byte, description: Any other payload. }
+        lifetime_ms: { type: integer, minimum: 0, description: How much longer the signal lasts. }
+    ChannelCount:
+      type: object
+      additionalProperties: false
+      required: [channel, count]
+      properties:
+        channel: { $ref: "#/components/schemas/Channel" }
+        count: { type: integer, minimum: 0, description: "How many users have a signal, or are online." }
     Channel: { type: string, minLength: 1, maxLength: 128, description: "1 to 128 bytes of UTF-8, compared exactly." }
     ID: { type: string, pattern: "^[0-7][0-9A-HJKMNP-TV-Z]{25}$", description: A message ID. IDs sort by time as strings. }
     After: { type: string, pattern: "^(start|[0-7][0-9A-HJKMNP-TV-Z]{25})$", description: "A message ID, or `start`." }
@@ -401,7 +562,7 @@ components:
         preview:
           type: object
           additionalProperties: false
-          description: The first 160 bytes of the newest post. It is absent if that has been deleted or has expired.
+          description: The first 160 bytes of the newest post, or as many as were asked for. It is absent if that has been deleted or has expired.
           required: [id, time, user, truncated]
           properties:
             id: { $ref: "#/components/schemas/ID" }
@@ -410,6 +571,33 @@ components:
             text: { type: string, description: "The bytes, if they are UTF-8. Text is cut between characters." }
             base64: { type: string, format: byte, description: "The bytes, if they are not." }
             truncated: { type: boolean, description: The post is longer. }
+    StateEntry:
+      type: object
+      additionalProperties: false
+      required: [name, user]
+      properties:
+        name: { type: string }
+        user: { type: string, description: Empty in a shared entry. }
+        about: { $ref: "#/components/schemas/ID" }
+        shared: { type: boolean }
+        text: { type: string, description: "The value, if it is UTF-8." }
+        base64: { type: string, format: byte, description: Any other value. }
+        cleared: { type: boolean, description: "Among changes: the entry no longer has a value." }
+    StateCount:
+      type: object
+      additionalProperties: false
+      required: [name, count]
+      properties:
+        name: { type: string }
+        about: { $ref: "#/components/schemas/ID" }
+        count: { $ref: "#/components/schemas/Count" }
+    StateEnd:
+      type: object
+      additionalProperties: false
+      required: [end, cursor]
+      properties:
+        end: { type: boolean, enum: [true] }
+        cursor: { type: string, description: Where /v1/state/changes goes on. }
     Cursor:
       type: object
       additionalProperties: false

@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"time"
@@ -65,6 +66,9 @@ func runCommand() *cobra.Command {
 			}
 			return r.Write(recordsDir)
 		})
+		if shared && kept != nil {
+			fmt.Fprintln(cmd.OutOrStdout(), kept.Verdict())
+		}
 		if err != nil || shared {
 			return err
 		}
@@ -75,6 +79,7 @@ func runCommand() *cobra.Command {
 
 func addOptionFlags(flags *pflag.FlagSet, o *play.Options) {
 	flags.IntVar(&o.PeersPerProcess, "peers-per-process", 1, "pack up to `N` peers in each process")
+	flags.IntVar(&o.TickMs, "tick-ms", 0, "put `N` ms between a bridge's rounds (default: as in a new network)")
 	flags.IntVar(&o.ShardPeers, "shard-peers", 0, "cap a shard at `N` peers (default: 1.25 times the mean)")
 	flags.BoolVar(&o.Zones, "zones", false, "put bridge b in zone b mod 3, with a seat of every shard in each (default: if the trace names a zone)")
 	flags.StringVar(&o.PeerProgram, "peer-program", "", "run the peers from this `FILE`, a build of shardline-lab-peer")
@@ -83,8 +88,11 @@ func addOptionFlags(flags *pflag.FlagSet, o *play.Options) {
 	flags.Float64Var(&o.Withhold, "withhold", 0, "the `SHARE` of relays that stop serving their children a third into the run")
 	flags.BoolVar(&o.Unlimited, "unlimited", false, "lift the map's rate limits for users and channels")
 	flags.IntVar(&o.Screenful, "screenful", 0, "a returning peer also asks for the newest `N` messages of up to 20 channels")
+	flags.DurationVar(&o.MarkerGap, "markers", 0, "each peer writes a read marker about this often, and reads its markers when it returns")
+	flags.BoolVar(&o.Typing, "typing", false, "each peer signals twice before a post, and listens in one of its channels")
 	flags.IntVar(&o.JoinRate, "join-rate", 0, "start `N` peers a second (default: all at once)")
 	flags.DurationVar(&o.WarmUp, "warm-up", 3*time.Second, "without --start: the wait between the last join and the start")
+	flags.DurationVar(&o.Settle, "settle", 0, "before the warm-up, wait up to this long for the peers to dial their standbys")
 	flags.DurationVar(&o.Idle, "idle", 0, "measure the peers' idle CPU for this long before the start")
 	flags.DurationVar(&o.Patience, "patience", 90*time.Second, "how long to wait without progress for answers and catch-ups")
 	flags.StringVar(&o.Dir, "dir", "", "keep the nodes' data under `FOLDER` during the run (default: a temporary one)")

@@ -21,6 +21,8 @@ const maxPassing = trunkQueueBytes / chain.MaxPayloadBytes
 
 const followBatch = 32
 
+const maxPinning = 256
+
 // asker is another bridge's link to this one's seats.
 type asker struct {
 	*Bridge
@@ -28,6 +30,8 @@ type asker struct {
 	ctx  context.Context
 	// passing has a place for each attempt that waits to be passed on.
 	passing chan struct{}
+	// pinning has one for each frame of signals that waits for the lock.
+	pinning chan struct{}
 }
 
 // Send leaves the write to another goroutine, which gathers a batch's frames and keeps system
@@ -43,7 +47,7 @@ func (b *Bridge) serveAsker(l *link.Link, hello *wire.Hello) {
 	ctx, cancel := context.WithCancel(b.hub.Context())
 	defer cancel()
 	l.SetQueueLimit(trunkQueueBytes)
-	a := &asker{Bridge: b, link: l, ctx: ctx, passing: make(chan struct{}, maxPassing)}
+	a := &asker{Bridge: b, link: l, ctx: ctx, passing: make(chan struct{}, maxPassing), pinning: make(chan struct{}, maxPinning)}
 	b.hub.Lock()
 	id := b.hub.Add(l)
 	b.askers[id] = l.Remote
@@ -92,6 +96,8 @@ func (a *asker) receive(id wire.LinkID, frame *wire.Frame) error {
 			defer a.hub.Unlock()
 			a.roster.Census(now, from.Name, kind.Census)
 		}
+	case *wire.Frame_Pins:
+		a.takePins(id, kind.Pins)
 	case *wire.Frame_Vitals:
 		a.hearVitals(a.netmap.Load().WithKey(a.link.Remote), kind.Vitals)
 	case *wire.Frame_Fresh:
@@ -179,7 +185,9 @@ func (a *asker) locate(request *wire.Locate, word *wire.Fresh, problem *wire.Pro
 }
 
 func (a *asker) fetch(request *wire.Fetch) {
-	if run, problem := a.host.Page(request.Channel, request.Epoch, request.After, request.Through); problem != nil {
+	if request.State != nil {
+		a.fetchState(request)
+	} else if run, problem := a.host.Page(request.Channel, request.Epoch, request.After, request.Through); problem != nil {
 		a.link.Send(&wire.ReadEnd{Id: request.Id, Problem: problem})
 	} else {
 		a.link.Send(&wire.Page{Id: request.Id, Run: run.Frame(request.Channel, nil)})

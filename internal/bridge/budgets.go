@@ -20,7 +20,7 @@ const (
 
 // userBudget is what all of a user's devices may ask of this bridge. Each channel that is joined can
 // start a feed, and each that is read costs a lookup at its home.
-type userBudget struct{ joins, reads *rate.Limiter }
+type userBudget struct{ joins, reads, signals *rate.Limiter }
 
 // userBudgets outlast links, so that dialling again gains nothing.
 type userBudgets struct {
@@ -36,7 +36,7 @@ func newUserBudgets() userBudgets {
 func (b userBudgets) of(user string) userBudget {
 	budget, known := b.Get(user)
 	if !known {
-		budget = userBudget{rate.NewLimiter(1, joinBurst), rate.NewLimiter(1, readBurst)}
+		budget = userBudget{rate.NewLimiter(1, joinBurst), rate.NewLimiter(1, readBurst), rate.NewLimiter(signalRate, signalBurst)}
 		if earlier, raced, _ := b.PeekOrAdd(user, budget); raced {
 			return earlier
 		}
@@ -45,8 +45,13 @@ func (b userBudgets) of(user string) userBudget {
 }
 
 // payForJoins charges little for the channels that have a feed already, as most have when a peer fails over.
-// It returns how long a Join or a Watch must wait.
+// It returns how long a Join, a Watch or a Listen must wait.
 func (s *session) payForJoins(frame *wire.Frame) (time.Duration, *wire.Problem) {
+	if listenings := len(frame.GetListen().GetAdds()); listenings > 0 {
+		// They touch no disk.
+		const listeningsPerJoin = 16
+		return pay(s.budget.joins, s.netmap.Load().Limits.Filled().UserJoinRate, 1+listenings/listeningsPerJoin, longestJoinWait, "joins")
+	}
 	wants, interests := frame.GetJoin().GetWants(), frame.GetWatch().GetInterests()
 	if len(wants)+len(interests) == 0 {
 		return 0, nil
@@ -55,18 +60,18 @@ func (s *session) payForJoins(frame *wire.Frame) (time.Duration, *wire.Problem) 
 	const short, fedPerJoin = 64, 32
 	channels, fed := len(wants)+len(interests), 0
 	if channels > short || s.budget.joins.Tokens() < float64(wire.MaxChannels+channels) {
-		s.hub.LockBehind()
-		for _, want := range wants {
-			if s.feeds.Follows(want.Channel) {
-				fed++
+		s.hub.DoBehind(func(time.Duration) {
+			for _, want := range wants {
+				if s.feeds.Follows(want.Channel) {
+					fed++
+				}
 			}
-		}
-		for _, interest := range interests {
-			if s.feeds.Watches(interest.Channel) {
-				fed++
+			for _, interest := range interests {
+				if s.feeds.Watches(interest.Channel) {
+					fed++
+				}
 			}
-		}
-		s.hub.Unlock()
+		})
 	}
 	channels = max(channels-fed+fed/fedPerJoin, 1)
 	return pay(s.budget.joins, s.netmap.Load().Limits.Filled().UserJoinRate, channels, longestJoinWait, "joins")

@@ -2,6 +2,7 @@ package bridge
 
 import (
 	"context"
+	"time"
 
 	"github.com/shardline/shardline/internal/bridge/feed"
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -77,26 +78,25 @@ func (c *calls) endAll(over *feed.Trunk) {
 // call sends a request about a shard over a trunk, and waits for its one answer.
 func (b *Bridge) call(ctx context.Context, shard uint32, bridge string, role wire.Role, request func(id uint64) wire.Message) (*wire.Frame, *wire.Problem) {
 	answer := make(chan *wire.Frame, 1)
-	now := b.hub.LockBehind()
-	b.calls.last++
-	id := b.calls.last
-	if t := b.trunks.To(bridge, role); t == nil {
-		close(answer)
-	} else {
-		b.calls.open[id] = call{t, answer}
-		t.Asked(now)
-		b.hub.Send(t.Link, request(id))
-	}
-	b.hub.Unlock()
+	var id uint64
+	b.hub.DoBehind(func(now time.Duration) {
+		b.calls.last++
+		id = b.calls.last
+		if t := b.trunks.To(bridge, role); t == nil {
+			close(answer)
+		} else {
+			b.calls.open[id] = call{t, answer}
+			t.Asked(now)
+			b.hub.Send(t.Link, request(id))
+		}
+	})
 	select {
 	case frame := <-answer:
 		if frame != nil {
 			return frame, frame.GetReadEnd().GetProblem()
 		}
 	case <-ctx.Done():
-		b.hub.LockBehind()
-		delete(b.calls.open, id)
-		b.hub.Unlock()
+		b.hub.DoBehind(func(time.Duration) { delete(b.calls.open, id) })
 	}
 	return nil, wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%s has no answer from shard %d", b.name, shard)
 }

@@ -27,23 +27,31 @@ func (b *Bridge) soon(job func(now time.Duration)) { b.addErrand(&b.errands.wait
 func (b *Bridge) afterOthers(job func(now time.Duration)) { b.addErrand(&b.errands.intake, job) }
 
 func (b *Bridge) addErrand(line *[]func(now time.Duration), job func(now time.Duration)) {
-	e := &b.errands
+	if first := b.errands.add(line, job); first {
+		go b.runErrands()
+	}
+}
+
+// add reports whether the caller must see to the next turn.
+func (e *errands) add(line *[]func(now time.Duration), job func(now time.Duration)) (first bool) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	*line = append(*line, job)
-	if !e.due {
-		e.due = true
-		go b.runErrands()
-	}
+	first, e.due = !e.due, true
+	return first
 }
 
 // await is soon, and returns when the job is done.
 func (b *Bridge) await(job func(now time.Duration)) {
 	done := make(chan struct{})
-	b.soon(func(now time.Duration) {
+	first := b.errands.add(&b.errands.waiting, func(now time.Duration) {
 		job(now)
 		close(done)
 	})
+	if first {
+		// The caller has to wait anyway, and another goroutine would wake another thread.
+		b.runErrands()
+	}
 	<-done
 }
 

@@ -35,13 +35,15 @@ type firstAnswer struct {
 func (a *firstAnswer) begin(link corker) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.timer != nil {
+	if a.gathering.Load() {
 		return
 	}
 	link.Cork()
 	a.gathering.Store(true)
-	a.until = time.Now().Add(longestGather)
+	a.until, a.reading = time.Now().Add(longestGather), false
 	a.timer = time.AfterFunc(longestGather, func() {
+		a.mu.Lock()
+		defer a.mu.Unlock()
 		a.gathering.Store(false)
 		link.Uncork()
 	})

@@ -61,10 +61,9 @@ func (g *strangeGrants) parse(token string, m *netmap.Map, holder identity.Key, 
 }
 
 // networkTime returns the time that grants are judged by, once a home has told it.
-func (b *Bridge) networkTime() (time.Time, bool) {
-	now := b.hub.LockBehind()
-	defer b.hub.Unlock()
-	return time.UnixMilli(b.feeds.NetworkMs(now)), b.feeds.KnowsTime()
+func (b *Bridge) networkTime() (at time.Time, known bool) {
+	b.hub.DoBehind(func(now time.Duration) { at, known = time.UnixMilli(b.feeds.NetworkMs(now)), b.feeds.KnowsTime() })
+	return at, known
 }
 
 // rightsOf checks a Hello's grants. One good grant is enough, and without one the rights name no user.
@@ -134,15 +133,15 @@ func (b *Bridge) mayBeOld(m *netmap.Map, peersVersion uint64) bool {
 func (s *session) takeGrant(id wire.LinkID, token string) {
 	at, _ := s.networkTime()
 	grant, err := s.strange.parse(token, s.heard.Load(), s.link.Remote, at)
-	now := s.hub.LockBehind()
-	defer s.hub.Unlock()
-	if err == nil {
-		s.banEarlyGrants(now, grant.Subject, grant.IssuedAt.UnixMilli())
-		err = s.roster.Grant(now, id, grant)
-	}
-	if err != nil {
-		s.roster.Reject(id, rejection(token, err))
-	}
+	s.hub.DoBehind(func(now time.Duration) {
+		if err == nil {
+			s.banEarlyGrants(now, grant.Subject, grant.IssuedAt.UnixMilli())
+			err = s.roster.Grant(now, id, grant)
+		}
+		if err != nil {
+			s.roster.Reject(id, rejection(token, err))
+		}
+	})
 }
 
 // reviewGrants tries the strange grants again if a new map has come.

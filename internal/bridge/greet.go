@@ -20,7 +20,7 @@ const guestTime = 30 * time.Second
 // WebHandler takes browsers' WebSocket links.
 func (b *Bridge) WebHandler() http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if l, err := link.AcceptWebSocket(b.hub.Context(), w, r, identity.Of(b.config.Key)); err == nil {
+		if l, err := link.AcceptWebSocket(b.hub.Context(), w, r, identity.Of(b.config.Key), b.sendersPort()); err == nil {
 			defer context.AfterFunc(b.hub.Context(), l.Close)()
 			b.greet(l)
 		}
@@ -96,9 +96,7 @@ func (b *Bridge) guestClock() time.Time {
 
 // inForce returns what is left of a guest's rights at this moment.
 func (b *Bridge) inForce(rights access.Rights) access.Rights {
-	now := b.hub.LockBehind()
-	defer b.hub.Unlock()
-	rights, _ = b.rightsInForce(now, rights)
+	b.hub.DoBehind(func(now time.Duration) { rights, _ = b.rightsInForce(now, rights) })
 	return rights
 }
 

@@ -210,6 +210,6 @@ func (b *Bridge) followHolders() {
 		b.hub.Lock()
 		defer b.hub.Unlock()
 		b.feeds.SetMap(m)
-		b.roster.SetMap(m)
+		b.roster.SetHolders(m)
 	}
 }

@@ -3,6 +3,7 @@ package bridge
 import (
 	"context"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -41,29 +42,29 @@ func (h homes) locate(ctx context.Context, queries []*wire.Query) []history.Loca
 	}
 	spans := slices.Repeat([]history.Located{{Span: &wire.Span{Problem: errUnanswered}}}, len(queries))
 	answers := make(chan func(), len(byHome))
-	now := b.hub.LockBehind()
-	for shard, indices := range byHome {
-		own := make([]*wire.Query, len(indices))
-		for n, i := range indices {
-			own[n] = queries[i]
-		}
-		if !m.HasSeat(b.name, shard) {
-			// If pages are to follow, their link is dialled while the ranges are found.
-			b.trunks.To(b.feeds.Source(shard), wire.Role_ROLE_PAGES)
-		}
-		b.feeds.Locate(now, shard, own, func(answer feed.Answer) {
-			answers <- func() {
-				if answer.Problem == nil {
-					answer.Problem = b.checkDate(shard, dateOf(answer.Spans))
-				}
-				answer.Problem = b.withElection(shard, answer.Problem)
-				for n, i := range indices {
-					spans[i] = b.spanOf(m, shard, own[n], answer, n)
-				}
+	b.hub.DoBehind(func(now time.Duration) {
+		for shard, indices := range byHome {
+			own := make([]*wire.Query, len(indices))
+			for n, i := range indices {
+				own[n] = queries[i]
 			}
-		})
-	}
-	b.hub.Unlock()
+			if !m.HasSeat(b.name, shard) {
+				// If pages are to follow, their link is dialled while the ranges are found.
+				b.trunks.To(b.feeds.Source(shard), wire.Role_ROLE_PAGES)
+			}
+			b.feeds.Locate(now, shard, own, func(answer feed.Answer) {
+				answers <- func() {
+					if answer.Problem == nil {
+						answer.Problem = b.checkDate(shard, dateOf(answer.Spans))
+					}
+					answer.Problem = b.withElection(shard, answer.Problem)
+					for n, i := range indices {
+						spans[i] = b.spanOf(m, shard, own[n], answer, n)
+					}
+				}
+			})
+		}
+	})
 	for range byHome {
 		select {
 		case take := <-answers:
@@ -76,10 +77,9 @@ func (h homes) locate(ctx context.Context, queries []*wire.Query) []history.Loca
 }
 
 // checkDate holds back a home's answer that is dated past the time by which this bridge would judge the reader's grant.
-func (b *Bridge) checkDate(shard uint32, dateMs int64) *wire.Problem {
-	now := b.hub.LockBehind()
-	defer b.hub.Unlock()
-	return b.feeds.CheckDate(now, shard, dateMs)
+func (b *Bridge) checkDate(shard uint32, dateMs int64) (problem *wire.Problem) {
+	b.hub.DoBehind(func(now time.Duration) { problem = b.feeds.CheckDate(now, shard, dateMs) })
+	return problem
 }
 
 func dateOf(spans []*wire.Span) (dateMs int64) {
@@ -95,11 +95,11 @@ func (b *Bridge) withElection(shard uint32, problem *wire.Problem) *wire.Problem
 	if problem == nil {
 		return nil
 	}
-	now := b.hub.LockBehind()
-	defer b.hub.Unlock()
 	problem = proto.CloneOf(problem)
-	problem.ElectingMs = uint32(b.feeds.Electing(now, shard).Milliseconds())
-	problem.Committed = uint64(b.feeds.Committed(shard))
+	b.hub.DoBehind(func(now time.Duration) {
+		problem.ElectingMs = uint32(b.feeds.Electing(now, shard).Milliseconds())
+		problem.Committed = uint64(b.feeds.Committed(shard))
+	})
 	return problem
 }
 
@@ -119,10 +119,9 @@ func (b *Bridge) spanOf(m *netmap.Map, shard uint32, query *wire.Query, answer f
 	return located
 }
 
-func (h homes) Recall(view history.View, head chain.ID, after, through uint64) []chain.Run {
-	h.bridge.hub.LockBehind()
-	defer h.bridge.hub.Unlock()
-	return h.bridge.roster.Recall(view.Channel, view.Epoch, head, after, through)
+func (h homes) Recall(view history.View, head chain.ID, after, through uint64) (runs []chain.Run) {
+	h.bridge.hub.DoBehind(func(time.Duration) { runs = h.bridge.roster.Recall(view.Channel, view.Epoch, head, after, through) })
+	return runs
 }
 
 func (h homes) Fetch(view history.View, after, through uint64) (chain.Run, *wire.Problem) {
@@ -136,13 +135,13 @@ func (h homes) Fetch(view history.View, after, through uint64) (chain.Run, *wire
 }
 
 // locator names the bridge whose seat gave a span over a link, or is empty once that has ended.
-func (b *Bridge) locator(via wire.LinkID) string {
-	b.hub.LockBehind()
-	defer b.hub.Unlock()
-	if t := b.trunks.Over(via); t != nil {
-		return t.To
-	}
-	return ""
+func (b *Bridge) locator(via wire.LinkID) (name string) {
+	b.hub.DoBehind(func(time.Duration) {
+		if t := b.trunks.Over(via); t != nil {
+			name = t.To
+		}
+	})
+	return name
 }
 
 // confirm has a seat show on a quorum's word that it has applied all that was acknowledged before the call.

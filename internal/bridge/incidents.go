@@ -107,9 +107,11 @@ type UserStatus struct {
 	Revocations []Revocation `json:"revocations"`
 }
 
-// Revocation voids a user's grants up to a time, in one channel or in all.
+// Revocation voids a user's grants up to a time, in one channel, under a prefix or everywhere.
 type Revocation struct {
-	Channel     string    `json:"channel,omitempty"`
+	Channel string `json:"channel,omitempty"`
+	// Prefix says that Channel is one.
+	Prefix      bool      `json:"prefix,omitempty"`
 	IssuedUntil time.Time `json:"issued_until"`
 }
 
@@ -126,8 +128,10 @@ func (b *Bridge) userStatus(user string) *UserStatus {
 	bans := slices.DeleteFunc(slices.Clone(b.roster.Bans.Of(user)), (*wire.Ban).GetExact)
 	for _, ban := range bans {
 		// One command can make two, of which the later says all.
-		replaced := slices.ContainsFunc(bans, func(other *wire.Ban) bool { return other.Channel == ban.Channel && other.ThroughMs > ban.ThroughMs })
-		if one := (Revocation{ban.Channel, time.UnixMilli(ban.ThroughMs).UTC()}); !replaced && !slices.Contains(status.Revocations, one) {
+		replaced := slices.ContainsFunc(bans, func(other *wire.Ban) bool {
+			return other.Channel == ban.Channel && other.Prefix == ban.Prefix && other.ThroughMs > ban.ThroughMs
+		})
+		if one := (Revocation{ban.Channel, ban.Prefix, time.UnixMilli(ban.ThroughMs).UTC()}); !replaced && !slices.Contains(status.Revocations, one) {
 			status.Revocations = append(status.Revocations, one)
 		}
 	}

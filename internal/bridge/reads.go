@@ -34,6 +34,9 @@ func (r *readRoom) admits(ofLink int) bool {
 	return ofLink < assuredReads || int(r.running.Load()) < r.most
 }
 
+// checksPerTurn keeps a read of many channels from holding the bridge's lock for long.
+const checksPerTurn = 32
+
 type reading struct {
 	credit *history.Credit
 	cancel context.CancelFunc
@@ -42,23 +45,18 @@ type reading struct {
 // reader is a link as history sees it.
 type reader struct {
 	*link.Link
-	answer    *firstAnswer
-	scheduler *link.Scheduler
+	session *session
 }
 
+var pageClasses = [...]schedule.Class{crowd.Live: schedule.Due, crowd.Small: schedule.CatchUp, crowd.Large: schedule.History}
+
 func (r reader) AwaitRoom(ctx context.Context, priority crowd.Priority, bytes int) error {
-	if priority == crowd.Live {
-		return r.scheduler.AwaitPages(ctx, schedule.Due, bytes)
-	}
-	return r.scheduler.AwaitPages(ctx, schedule.History, bytes)
+	return r.session.scheduler.AwaitPages(ctx, pageClasses[priority], bytes)
 }
 
 func (r reader) Send(messages ...wire.Message) {
-	for _, message := range messages {
-		r.Queue(message)
-	}
-	r.Flush()
-	r.answer.complete()
+	r.session.reply(messages...)
+	r.session.answer.complete()
 }
 
 func (s *session) startRead(id wire.LinkID, read *wire.Read) {
@@ -66,24 +64,11 @@ func (s *session) startRead(id wire.LinkID, read *wire.Read) {
 	r := reading{history.NewCredit(read.Window), cancel}
 	if problem := s.addRead(read, r); problem != nil {
 		cancel()
-		s.link.Send(&wire.ReadEnd{Id: read.Id, Problem: problem})
+		s.reply(&wire.ReadEnd{Id: read.Id, Problem: problem})
 		return
 	}
-	request := history.Request{Read: read, User: s.user, To: reader{s.link, &s.answer, s.scheduler}, Share: s.share, Credit: r.credit, Allowed: func(channel string) (problem *wire.Problem) {
-		if err := chain.CheckChannel(channel); err != nil {
-			return wire.Problemf(wire.Code_CODE_INVALID, "%v", err)
-		}
-		defer func() { s.explainFirst(id, problem) }()
-		now := s.hub.LockBehind()
-		defer s.hub.Unlock()
-		rights, attached := s.roster.Rights(id)
-		if !attached {
-			return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "the link is closing")
-		}
-		problem = rights.CheckRead(channel, s.feeds.NetworkMs(now))
-		s.roster.Note(id, "read", channel, problem)
-		return problem
-	}}
+	request := history.Request{Read: read, User: s.user, To: reader{s.link, s}, Share: s.share, Credit: r.credit}
+	request.Allowed = func(channels ...string) []*wire.Problem { return s.checkChannels(id, channels) }
 	request.Over = func() { s.endRead(read.Id) }
 	s.running.Add(1)
 	s.readRoom.running.Add(1)
@@ -102,11 +87,35 @@ func (s *session) startRead(id wire.LinkID, read *wire.Read) {
 	}()
 }
 
-// explainFirst keeps a denial that is sent without the lock from passing the rejection of its grant. Call it without the lock.
-func (s *session) explainFirst(id wire.LinkID, problem *wire.Problem) {
-	if problem.GetCode() == wire.Code_CODE_DENIED {
-		s.hub.QueueEarlier(id)
+func (s *session) checkChannels(id wire.LinkID, channels []string) []*wire.Problem {
+	problems := make([]*wire.Problem, 0, len(channels))
+	for part := range slices.Chunk(channels, checksPerTurn) {
+		s.hub.DoBehind(func(now time.Duration) {
+			for _, channel := range part {
+				if err := chain.CheckChannel(channel); err != nil {
+					problems = append(problems, wire.Problemf(wire.Code_CODE_INVALID, "%v", err))
+				} else {
+					problems = append(problems, s.checkReadLocked(now, id, channel))
+				}
+			}
+		})
 	}
+	return problems
+}
+
+func (s *session) checkRead(id wire.LinkID, channel string) (problem *wire.Problem) {
+	s.hub.DoBehind(func(now time.Duration) { problem = s.checkReadLocked(now, id, channel) })
+	return problem
+}
+
+func (s *session) checkReadLocked(now time.Duration, id wire.LinkID, channel string) *wire.Problem {
+	rights, attached := s.roster.Rights(id)
+	if !attached {
+		return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "the link is closing")
+	}
+	problem := rights.CheckRead(channel, s.feeds.NetworkMs(now))
+	s.roster.Note(id, "read", channel, problem)
+	return problem
 }
 
 func (s *session) addRead(read *wire.Read, r reading) *wire.Problem {
@@ -122,12 +131,15 @@ func (s *session) addRead(read *wire.Read, r reading) *wire.Problem {
 		return wire.Problemf(wire.Code_CODE_OVERLOADED, "a link can have %d reads at once", wire.MaxReads).WithRetry(startingWait)
 	case !s.readRoom.admits(len(s.reads)):
 		return wire.Problemf(wire.Code_CODE_OVERLOADED, "the bridge has no memory left for more reads").WithRetry(time.Second)
-	case s.reads == nil:
-		s.reads, s.share = map[uint64]reading{}, history.NewShare()
+	case s.share == history.Share{}:
+		s.share = history.NewShare()
 	}
-	if s.reads[read.Id] = r; len(s.reads) == 1 {
-		s.fitKernelQueue()
+	if s.reads != nil {
+		s.reads[read.Id] = r
+		return nil
 	}
+	s.reads = map[uint64]reading{read.Id: r}
+	s.fitKernelQueue()
 	return nil
 }
 
@@ -148,6 +160,8 @@ func (s *session) endRead(id uint64) {
 	if r, ok := s.reads[id]; ok {
 		r.cancel()
 		if delete(s.reads, id); len(s.reads) == 0 {
+			// Most links read only as they begin.
+			s.reads = nil
 			s.fitKernelQueue()
 		}
 	}

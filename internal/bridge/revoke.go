@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -53,15 +54,21 @@ func (b *Bridge) signReceipt(m *netmap.Map, pending *wire.Ban) *wire.BanReceipt 
 // revoke hands a revocation to every bridge, or only to this one. Its answer has a problem unless a quorum
 // of every shard has saved its final ban. The caller then takes the receipts to the others itself.
 func (b *Bridge) revoke(request *wire.Revoke) *wire.Revoked {
+	revoked := b.passRevocationRound(request)
+	revoked.KnowsPrefixes = true
+	return revoked
+}
+
+func (b *Bridge) passRevocationRound(request *wire.Revoke) *wire.Revoked {
 	m, at := b.netmap.Load(), b.guestClock()
-	ban, err := access.ParseRevocation(request.Token, b.heard.Load(), at, request.Receipts...)
+	ban, err := access.ParseRevocation(cmp.Or(request.Token, request.PrefixToken), b.heard.Load(), at, request.Receipts...)
 	switch _, known := b.networkTime(); {
 	case !known && (err != nil || !request.OnlyHere):
 		return &wire.Revoked{Problem: wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%s has not reached a quorum yet", b.name)}
 	case err != nil:
 		return &wire.Revoked{Problem: wire.Problemf(wire.Code_CODE_DENIED, "%v", err)}
 	}
-	b.config.Logger.Info("revoking grants", "user", ban.User, "channel", ban.Channel, "issued_until", time.UnixMilli(ban.ThroughMs))
+	b.config.Logger.Info("revoking grants", "user", ban.User, "channel", ban.Channel, "prefix", ban.Prefix, "issued_until", time.UnixMilli(ban.ThroughMs))
 	answers := b.handOut(m, ban, func(int) bool { return !request.OnlyHere })
 	revoked, saved, seatings := &wire.Revoked{}, access.Bridges{}, access.SeatingsIn(m)
 	for _, answer := range answers {
@@ -84,7 +91,7 @@ func (b *Bridge) revoke(request *wire.Revoke) *wire.Revoked {
 			revoked.Missed = append(revoked.Missed, other.Name)
 		}
 	}
-	revoked.Seatings = seatings
+	revoked.Seatings, revoked.MisreadBy = seatings, access.MisreadBy(m, ban, revoked.Receipts)
 	if shards := seatings.Unreached(m, saved); len(shards) > 0 {
 		revoked.Problem = wire.Problemf(wire.Code_CODE_UNAVAILABLE, "two bridges of shard %d have not saved the revocation", shards[0])
 	}
@@ -116,7 +123,8 @@ func (b *Bridge) checkWarrant(send *wire.Send) *wire.Problem {
 		return nil
 	}
 	dropped := !slices.ContainsFunc(b.heard.Load().Issuers, func(key identity.Key) bool { return key.Signer() == w.Issuer })
-	if dropped || access.Voids(b.roster.Bans.Of(send.Content.User), send.Content.Channel, w.IssuedMs) {
+	agentBanned := w.Agent != "" && access.Voids(b.roster.Bans.Of(w.Agent), send.Content.Channel, w.AgentIssuedMs)
+	if dropped || agentBanned || access.Voids(b.roster.Bans.Of(send.Content.User), send.Content.Channel, w.IssuedMs) {
 		return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "the grant has been withdrawn, which its bridge had not heard").WithRetry(0)
 	}
 	return nil

@@ -1,12 +1,15 @@
 package bridge
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/shardline/shardline/internal/bridge/feed"
 	"github.com/shardline/shardline/internal/home/admit"
 	"github.com/shardline/shardline/internal/proto/access"
+	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/feature"
+	"github.com/shardline/shardline/internal/proto/keyed"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -76,10 +79,6 @@ func (s *session) passSends(now time.Duration, id wire.LinkID, turn []admit.Arri
 			s.answerSend(id, refusals[i])
 			continue
 		}
-		send.Moderates = feature.Of(send.Kind).Right == feature.MayPostOrModerate && rights.Moderates(send.Channel, s.feeds.NetworkMs(now))
-		if problem == nil && !send.Moderates {
-			problem = rights.CheckPost(send.Channel, s.feeds.NetworkMs(now))
-		}
 		if problem == nil {
 			problem = s.forward(now, id, turn[i], rights)
 		}
@@ -95,11 +94,37 @@ func (s *session) passSends(now time.Duration, id wire.LinkID, turn []admit.Arri
 	}
 }
 
+// authorize returns the grant that allows a send, and notes in the send whether it is a moderator's.
+// A sender that acts for a user has only an author's rights, so that it can pass on that user's requests as they come.
+func (s *session) authorize(send *wire.Content, rights access.Rights, nowMs int64) (*wire.Warrant, *wire.Problem) {
+	user, right := send.ActsFor(), feature.Of(send.Kind).Right
+	shares := right == feature.MayPostUnlessShared && keyed.SendsShared(send)
+	send.Moderates = user == "" && (shares || right == feature.MayPostOrModerate) && rights.Moderates(send.Channel, nowMs)
+	if shares && !send.Moderates {
+		return nil, wire.Problemf(wire.Code_CODE_DENIED, "only a moderator of %q, acting for nobody else, may write its shared entries", send.Channel)
+	}
+	if user != "" {
+		if err := chain.CheckName("user name", user); err != nil {
+			return nil, wire.Problemf(wire.Code_CODE_INVALID, "%v", err)
+		}
+		return rights.WarrantAs(user, s.roster.Bans.Of(user), send.Channel, nowMs)
+	}
+	if warrant := rights.Warrant(send.Channel, send.Moderates, nowMs); warrant != nil {
+		return warrant, nil
+	}
+	return nil, rights.CheckPost(send.Channel, nowMs)
+}
+
 // forward passes an attempt to the home's leader. The route comes back in the ack, and the peer
 // repeats what gets lost.
 func (s *session) forward(now time.Duration, id wire.LinkID, send admit.Arrival, rights access.Rights) *wire.Problem {
-	shard, attempt := s.netmap.Load().Home(send.Content.Channel), feed.AttemptOf(send.Send, rights.User, s.link.Remote[:], id)
-	attempt.Warrant = rights.Warrant(send.Content.Channel, send.Content.Moderates, s.feeds.NetworkMs(now))
+	warrant, problem := s.authorize(send.Content, rights, s.feeds.NetworkMs(now))
+	if problem != nil {
+		return problem
+	}
+	shard, user := s.netmap.Load().Home(send.Content.Channel), cmp.Or(send.Content.ActsFor(), rights.User)
+	attempt := feed.AttemptOf(send.Send, user, s.link.Remote[:], id)
+	attempt.Warrant = warrant
 	if send.WantsReceipt && s.link.WebSocket {
 		s.receipts.await(id, send.Send)
 	}

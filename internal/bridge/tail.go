@@ -23,7 +23,7 @@ func (s *session) startTail(id wire.LinkID, request *wire.Tail) {
 		problem = wire.Problemf(wire.Code_CODE_OVERLOADED, "the link has too many requests at once").WithRetry(startingWait)
 	}
 	if problem != nil {
-		s.link.Send(&wire.ReadEnd{Id: request.Id, Problem: problem})
+		s.reply(&wire.ReadEnd{Id: request.Id, Problem: problem})
 		return
 	}
 	s.tailing.Add(1)
@@ -50,20 +50,19 @@ func (s *session) startTail(id wire.LinkID, request *wire.Tail) {
 			problem = s.sendTailed(answer)
 		}
 		if problem != nil || answer == nil {
-			s.link.Send(&wire.ReadEnd{Id: request.Id, Problem: problem})
+			s.reply(&wire.ReadEnd{Id: request.Id, Problem: problem})
 		}
 	}()
 }
 
-func (s *session) checkTail(id wire.LinkID) (problem *wire.Problem) {
-	defer func() { s.explainFirst(id, problem) }()
+func (s *session) checkTail(id wire.LinkID) *wire.Problem {
 	now := s.hub.LockBehind()
 	defer s.hub.Unlock()
 	rights, attached := s.roster.Rights(id)
 	if !attached {
 		return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "the link is closing")
 	}
-	problem = rights.CheckTail(s.feeds.NetworkMs(now))
+	problem := rights.CheckTail(s.feeds.NetworkMs(now))
 	s.roster.Note(id, "tail", "", problem)
 	return problem
 }

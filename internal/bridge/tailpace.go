@@ -41,14 +41,14 @@ func (p *tailPace) note(bytes int64, took time.Duration) {
 func (s *session) sendTailed(answer *wire.Tailed) *wire.Problem {
 	pace, bytes := &s.tails, int64(len(answer.Messages))
 	if bytes == 0 {
-		s.link.Send(answer)
+		s.reply(answer)
 		return nil
 	}
 	defer pace.waiting.Add(-bytes)
 	if pace.waiting.Add(bytes) > link.DefaultQueueBytes {
 		return wire.Problemf(wire.Code_CODE_OVERLOADED, "the link has yet to take its earlier answers").WithRetry(answerTime)
 	}
-	held, release := s.history.Hold(s.ctx, reader{s.link, &s.answer, s.scheduler}, int(bytes))
+	held, release := s.history.Hold(s.ctx, reader{s.link, s}, int(bytes))
 	defer release()
 	readyAt := time.Now()
 	select {
@@ -64,7 +64,7 @@ func (s *session) sendTailed(answer *wire.Tailed) *wire.Problem {
 	s.setTailSending(true)
 	defer s.setTailSending(false)
 	began := time.Now()
-	if s.link.Send(answer); s.link.Drained(s.ctx) == nil {
+	if s.reply(answer); s.link.Drained(s.ctx) == nil {
 		pace.note(bytes, time.Since(began))
 	}
 	return nil

@@ -13,7 +13,11 @@ import (
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
-const trunkQueueBytes = 64 << 20
+const (
+	trunkQueueBytes = 64 << 20
+	// A trunk's reader goes on until unheardBytes wait for the lock. Each frame counts for at least leastFrameBytes.
+	unheardBytes, leastFrameBytes = 2 << 20, 8 << 10
+)
 
 // DialTrunk and the methods down to AnswerPeer complete feed.TrunkEffects.
 func (e effects) DialTrunk(t *feed.Trunk) wire.LinkID {
@@ -23,6 +27,7 @@ func (e effects) DialTrunk(t *feed.Trunk) wire.LinkID {
 	if to == nil {
 		return 0
 	}
+	reader := &trunkReader{bridge: b, trunk: t}
 	id := e.Dial(func(ctx context.Context) (l *link.Link, err error) {
 		if to.Name == b.name {
 			l = b.dialSelf()
@@ -31,7 +36,7 @@ func (e effects) DialTrunk(t *feed.Trunk) wire.LinkID {
 		}
 		l.SetQueueLimit(trunkQueueBytes)
 		return l, nil
-	}, func(_ wire.LinkID, frame *wire.Frame) error { return b.hearTrunk(t, frame) })
+	}, reader.hear)
 	e.Send(id, &wire.Hello{
 		Version: wire.BridgeVersion, Network: m.Network[:], Role: t.Role, MapVersion: m.Version, MapDigest: m.Digest,
 		Bans: &wire.BanQuery{Buckets: b.roster.Bans.Buckets()},
@@ -66,7 +71,17 @@ func (b *Bridge) leaderOf(shard uint32) string {
 	return cmp.Or(b.host.Leader(shard), b.feeds.Leader(shard))
 }
 
-func (b *Bridge) hearTrunk(t *feed.Trunk, frame *wire.Frame) (err error) {
+// trunkReader takes a trunk's frames. Those of a feed share their turns at the lock, since a burst brings hundreds,
+// and on a full machine each turn costs a wait for a processor.
+type trunkReader struct {
+	bridge *Bridge
+	trunk  *feed.Trunk
+	// unheard counts the bytes since it last waited for its turn.
+	unheard int
+}
+
+func (r *trunkReader) hear(_ wire.LinkID, frame *wire.Frame) (err error) {
+	b, t := r.bridge, r.trunk
 	var run chain.Run
 	switch kind := frame.Kind.(type) {
 	case *wire.Frame_Map:
@@ -91,14 +106,26 @@ func (b *Bridge) hearTrunk(t *feed.Trunk, frame *wire.Frame) (err error) {
 			return err
 		}
 	}
-	now := b.hub.Lock()
-	defer b.hub.Unlock()
+	take := func(now time.Duration) { b.takeFromTrunk(now, t, frame, run) }
+	r.unheard += max(frame.SizeVT(), leastFrameBytes)
+	if t.Role == wire.Role_ROLE_FEED && frame.GetBanAnswer() == nil && r.unheard < unheardBytes {
+		b.soon(take)
+	} else {
+		r.unheard = 0
+		b.await(take)
+	}
+	return nil
+}
+
+func (b *Bridge) takeFromTrunk(now time.Duration, t *feed.Trunk, frame *wire.Frame, run chain.Run) {
 	if t.Heard(now); t.Link == 0 {
-		return nil
+		return
 	}
 	switch kind := frame.Kind.(type) {
 	case *wire.Frame_Run:
 		b.feeds.Run(now, t.To, kind.Run, run)
+	case *wire.Frame_Boards:
+		b.courier.Take(b.feeds.NetworkMs(now), t.To, kind.Boards, b.roster.BoardChanged)
 	case *wire.Frame_Summaries:
 		b.feeds.Summaries(now, t.To, kind.Summaries)
 		b.noteGaps(t.To, kind.Summaries)
@@ -115,7 +142,6 @@ func (b *Bridge) hearTrunk(t *feed.Trunk, frame *wire.Frame) (err error) {
 			b.calls.answer(t, id, frame)
 		}
 	}
-	return nil
 }
 
 type trunkSender struct {

@@ -18,3 +18,11 @@ func delayFirstAcks(_, _ string, raw syscall.RawConn) error {
 }
 
 func delayAcksOf(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0) }
+
+func corkKernel(conn net.Conn, corked bool) {
+	value := 0
+	if corked {
+		value = 1
+	}
+	control(conn, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_CORK, value) })
+}

@@ -9,3 +9,4 @@ import (
 
 func delayAcks(net.Conn)                                   {}
 func delayFirstAcks(string, string, syscall.RawConn) error { return nil }
+func corkKernel(net.Conn, bool)                            {}

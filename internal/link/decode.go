@@ -3,6 +3,7 @@ package link
 import (
 	"fmt"
 	"slices"
+	"sync"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -44,7 +45,7 @@ func decode(body []byte) (*wire.Frame, error) {
 // unless that is padded with those or with fields that later ones overwrite. Whoever kept the frame would keep the padding too.
 func unmarshal(body []byte) (*wire.Frame, error) {
 	frame, found := new(wire.Frame), survey{}
-	if err := found.walk(body, frame.ProtoReflect().Descriptor()); err != nil {
+	if err := found.walk(body, *frameShape); err != nil {
 		return nil, err
 	}
 	if err := frame.UnmarshalVTUnsafe(body); err != nil {
@@ -80,8 +81,18 @@ func dropUnknown(message protoreflect.Message) {
 
 // CheckParts holds the encoding of a message that lies within a frame to the frame's own bound on parts.
 func CheckParts(encoded []byte, of protoreflect.ProtoMessage) error {
-	return new(survey).walk(encoded, of.ProtoReflect().Descriptor())
+	message := of.ProtoReflect().Descriptor()
+	cached, _ := partShapes.Load(message)
+	known, _ := cached.(*shape)
+	if known == nil {
+		known = shapeOf(message, map[protoreflect.FullName]*shape{})
+		partShapes.Store(message, known)
+	}
+	return new(survey).walk(encoded, *known)
 }
+
+// partShapes has the shape of each descriptor that CheckParts has met.
+var partShapes sync.Map
 
 // survey is what a frame holds, found without allocating.
 type survey struct {
@@ -89,23 +100,51 @@ type survey struct {
 	unknown bool
 }
 
-func (s *survey) walk(fields []byte, message protoreflect.MessageDescriptor) error {
-	for kinds := message.Fields(); len(fields) > 0; {
+// shape has a message's fields by their numbers. Asking its descriptor about each field took longer than decoding it.
+type shape []fieldShape
+
+type fieldShape struct {
+	known, isPart bool
+	// inner is set for a message.
+	inner *shape
+}
+
+var frameShape = shapeOf(new(wire.Frame).ProtoReflect().Descriptor(), map[protoreflect.FullName]*shape{})
+
+func shapeOf(message protoreflect.MessageDescriptor, begun map[protoreflect.FullName]*shape) *shape {
+	if s := begun[message.FullName()]; s != nil {
+		return s
+	}
+	s := new(shape)
+	begun[message.FullName()] = s
+	for i := range message.Fields().Len() {
+		kind := message.Fields().Get(i)
+		field := fieldShape{known: true, isPart: kind.IsList() || kind.Message() != nil}
+		if kind.Message() != nil {
+			field.inner = shapeOf(kind.Message(), begun)
+		}
+		*s = append(*s, make(shape, max(int(kind.Number())+1-len(*s), 0))...)
+		(*s)[kind.Number()] = field
+	}
+	return s
+}
+
+func (s *survey) walk(fields []byte, message shape) error {
+	for len(fields) > 0 {
 		number, form, size := protowire.ConsumeField(fields)
 		if size < 0 {
 			return protowire.ParseError(size)
 		}
-		kind := kinds.ByNumber(number)
-		if kind == nil {
+		if int(number) >= len(message) || !message[number].known {
 			s.unknown = true
-		} else if kind.IsList() || kind.Message() != nil {
+		} else if field := message[number]; field.isPart {
 			if s.parts++; s.parts > maxParts {
 				return fmt.Errorf("it has over %d parts", maxParts)
 			}
-			if kind.Message() != nil && form == protowire.BytesType {
+			if field.inner != nil && form == protowire.BytesType {
 				_, _, tag := protowire.ConsumeTag(fields)
 				inner, _ := protowire.ConsumeBytes(fields[tag:])
-				if err := s.walk(inner, kind.Message()); err != nil {
+				if err := s.walk(inner, *field.inner); err != nil {
 					return err
 				}
 			}

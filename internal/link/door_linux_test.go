@@ -21,6 +21,7 @@ type stuckDoor struct {
 	*Door
 	t       *testing.T
 	address string
+	server  *Endpoint
 	notices atomic.Int32
 }
 
@@ -36,10 +37,10 @@ func newStuckDoor(t *testing.T, connections int) *stuckDoor {
 		_ = scheduler.AwaitHandshake(t.Context(), schedule.Due)
 	}
 	d.Door = NewDoor(DoorLimits{Scheduler: scheduler, Connections: connections, ForBridges: 2})
-	server, _ := NewEndpoint(identity.Generate(), nil)
+	d.server, _ = NewEndpoint(identity.Generate(), nil)
 	go d.Serve(t.Context(), listener, func(conn net.Conn) {
 		go func() {
-			if l, err := server.Accept(t.Context(), conn); err == nil {
+			if l, err := d.server.Accept(t.Context(), conn); err == nil {
 				_ = l.Serve(func(*wire.Frame) error { return nil })
 			}
 		}()

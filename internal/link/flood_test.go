@@ -33,7 +33,7 @@ func TestStrangersThatTakeEveryConnectionAnewKeepNoPeerOut(t *testing.T) {
 			call := func(from string) (*caller, error) {
 				near, _ := net.Pipe()
 				c := door.arrive(connFrom{near, netip.MustParseAddr(from)})
-				return c, c.wait(t.Context(), LaneOrdinary, func() {})
+				return c, c.wait(t.Context(), LaneOrdinary, LaneOrdinary.Class(), func() {})
 			}
 			flood := func() {
 				for i := range 2 * places {
@@ -60,7 +60,7 @@ func TestACrowdBehindOneAddressGivesUpOnlyStrangersAndOnlyAtAFullDoor(t *testing
 		call := func(from string) (closed []int) {
 			near, _ := net.Pipe()
 			c := door.arrive(connFrom{near, netip.MustParseAddr(from)})
-			if err := c.wait(t.Context(), LaneOrdinary, func() {}); err == nil {
+			if err := c.wait(t.Context(), LaneOrdinary, LaneOrdinary.Class(), func() {}); err == nil {
 				inside = append(inside, c)
 			}
 			for i, c := range inside {
@@ -82,7 +82,7 @@ func TestACrowdBehindOneAddressGivesUpOnlyStrangersAndOnlyAtAFullDoor(t *testing
 
 func TestTheNewestWebCallerGoesFirstAndAPatientOneIsNotPassedForEver(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		door := NewDoor(DoorLimits{Scheduler: NewScheduler(schedule.Fixed(10, 1), func() {}), Connections: 1000})
+		door := NewDoor(DoorLimits{Scheduler: NewScheduler(schedule.Fixed(20, 2), func() {}), Connections: 1000})
 		waits := make([]time.Duration, 200)
 		var callers sync.WaitGroup
 		for i := range waits {

@@ -46,6 +46,7 @@ func (l *Link) ServeInBackground(handle func(*wire.Frame) error, ended func(erro
 }
 
 func (l *Link) serveBurst(handle func(*wire.Frame) error, ended func(error)) {
+	growStack(0)
 	for !l.idle() {
 		if err := l.serveOne(handle); err != nil {
 			ended(err)
@@ -56,4 +57,13 @@ func (l *Link) serveBurst(handle func(*wire.Frame) error, ended func(error)) {
 		l.socket.awaitBytes()
 		l.serveBurst(handle, ended)
 	}()
+}
+
+// growStack makes room for a burst in one step, while there are few frames to move. Deep inside TLS it takes
+// three steps, which cost as much as the read itself.
+//
+//go:noinline
+func growStack(index int) byte {
+	var room [8 << 10]byte
+	return room[index]
 }

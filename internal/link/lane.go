@@ -64,6 +64,8 @@ func ForHello(ctx context.Context, hello *wire.Hello, inLine func()) context.Con
 // LaneFor returns the lane that suits a Hello.
 func LaneFor(hello *wire.Hello) Lane {
 	switch {
+	case hello.GetIdle():
+		return LaneOrdinary
 	case hello.GetUrgent():
 		return LaneUrgent
 	case hello.GetRole() == wire.Role_ROLE_STANDBY:

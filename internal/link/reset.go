@@ -1,12 +1,5 @@
 package link
 
-import "net"
-
 // ResetOnClose has Close cost one packet, which TCP never repeats, and end the repeats of what was written before.
 // An orderly close costs four or more, just when a full host sheds its links.
-func (l *Link) ResetOnClose() {
-	if tcp, ok := l.socket.plain.(*net.TCPConn); ok {
-		// It fails only on a socket that has ended.
-		_ = tcp.SetLinger(0)
-	}
-}
+func (l *Link) ResetOnClose() { resetOnClose(l.socket.plain) }

@@ -45,6 +45,34 @@ func (s *Scheduler) Spare() bool { return !s.busy.Load() }
 // Delay returns how long live writes have lately waited.
 func (s *Scheduler) Delay() time.Duration { return time.Duration(s.delay.Load()) }
 
+// Shortages returns the times for which work has waited so far.
+func (s *Scheduler) Shortages() schedule.Shortages {
+	s.lock()
+	defer s.unlock()
+	return s.core.Shortages()
+}
+
+// SpareHandshakes returns how many more callers a second the door can take.
+func (s *Scheduler) SpareHandshakes() float64 {
+	s.lock()
+	defer s.unlock()
+	return s.core.SpareHandshakes()
+}
+
+// NoteQueue takes the word that a queue stands on the way to all other bridges.
+func (s *Scheduler) NoteQueue() {
+	s.lock()
+	defer s.unlock()
+	s.core.NoteQueue()
+}
+
+// NoteLostSeat takes the word that another seat's members are about to call. It goes by its own clock.
+func (s *Scheduler) NoteLostSeat(time.Duration) {
+	now := s.lock()
+	defer s.unlock()
+	s.core.NoteLostSeat(now)
+}
+
 // AwaitHandshake returns when there is room to dial, or ctx has ended.
 func (s *Scheduler) AwaitHandshake(ctx context.Context, class schedule.Class) error {
 	return s.await(ctx, schedule.Handshake(class, nil))

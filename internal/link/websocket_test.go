@@ -18,7 +18,7 @@ import (
 
 func serveWebSockets(t *testing.T) *httptest.Server {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if l, err := AcceptWebSocket(t.Context(), w, r, identity.Key{}); err == nil {
+		if l, err := AcceptWebSocket(t.Context(), w, r, identity.Key{}, 0); err == nil {
 			l.Close()
 		}
 	}))

@@ -59,7 +59,7 @@ func (b browser) say(messages ...wire.Message) {
 func serveSecurely(t *testing.T) func() (browser, *Link) {
 	accepted := make(chan *Link, 1)
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		l, _ := AcceptWebSocket(t.Context(), w, r, identity.Key{})
+		l, _ := AcceptWebSocket(t.Context(), w, r, identity.Key{}, 0)
 		accepted <- l
 	}))
 	server.Listener = WebListener(server.Listener)

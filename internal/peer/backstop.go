@@ -23,7 +23,7 @@ type backstop struct {
 }
 
 type awaited struct {
-	channel string
+	lane    outbox.LaneKey
 	madeAt  time.Time
 	overdue bool
 	// done is nil once it has been called.
@@ -32,7 +32,7 @@ type awaited struct {
 
 // guard returns what the outbox is to call in place of done.
 func (b *backstop) guard(content *wire.Content, done func(*wire.Ack)) func(*wire.Ack) {
-	send := &awaited{channel: content.Channel, madeAt: time.Now(), done: done}
+	send := &awaited{lane: outbox.LaneKeyOf(content), madeAt: time.Now(), done: done}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.open = append(b.open, send); !b.looking {
@@ -64,10 +64,10 @@ func (b *backstop) lookLater() {
 func (b *backstop) look() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	ended := map[string]bool{}
+	ended := map[outbox.LaneKey]bool{}
 	for _, send := range b.open {
-		if send.done != nil && (send.overdue || ended[send.channel]) {
-			ended[send.channel] = true
+		if send.done != nil && (send.overdue || ended[send.lane]) {
+			ended[send.lane] = true
 			send.answer(&wire.Ack{Problem: wire.Problemf(wire.Code_CODE_UNKNOWN, "the peer has had no time to settle the send").WithRetry(time.Second)})
 		}
 		send.overdue = time.Since(send.madeAt) >= outbox.Patience

@@ -44,7 +44,7 @@ func TestASendThatBeginsWhileThePeersLockIsHeldIsAnsweredInTime(t *testing.T) {
 	}
 }
 
-func TestAnOverdueSendTakesOnlyItsOwnChannelWithIt(t *testing.T) {
+func TestAnOverdueSendTakesOnlyItsOwnLaneWithIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var b backstop
 		var ended []string
@@ -54,6 +54,8 @@ func TestAnOverdueSendTakesOnlyItsOwnChannelWithIt(t *testing.T) {
 		send(&wire.Content{Channel: "club", Key: "overdue"})
 		time.Sleep(outbox.Patience - time.Second)
 		send(&wire.Content{Channel: "lobby", Key: "elsewhere"})
+		send(&wire.Content{Channel: "club", Key: "of state", Kind: wire.Kind_KIND_STATE})
+		send(&wire.Content{Channel: "club", Key: "for a user", User: "ada"})
 		send(&wire.Content{Channel: "club", Key: "behind it"})
 		time.Sleep(2 * time.Second)
 		b.mu.Lock()

@@ -7,6 +7,7 @@ import (
 	"github.com/shardline/shardline/internal/peer/outbox"
 	"github.com/shardline/shardline/internal/peer/renewal"
 	"github.com/shardline/shardline/internal/proto/access"
+	"github.com/shardline/shardline/internal/proto/keyed"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -65,20 +66,42 @@ func (p *Peer) screen(now time.Duration, frame *wire.Frame) {
 }
 
 func (p *Peer) denialEndsSend(now time.Duration, ack *wire.Ack) bool {
-	channel, addedAt := p.core.Outbox.SendOf(ack.Attempt)
-	if channel == "" {
+	send, addedAt := p.core.Outbox.SendOf(ack.Attempt)
+	if send == nil {
 		return true
 	}
 	madeAt := p.renewal.PastMoment(addedAt)
-	revoked := p.revokedIn(channel, ack.Problem)
-	final := revoked && p.banned(now) || p.denialEnds(now, madeAt, (*access.Grant).MayPost, channel)
+	revoked := p.revokedIn(send.Channel, ack.Problem)
+	final := revoked && p.banned(now) || p.denialEnds(now, madeAt, rightFor(send, ack.Problem), send.Channel)
 	return final && (!revoked || p.renewal.Consult(now, madeAt))
+}
+
+// rightFor returns what a grant must allow for a send that has met a denial.
+func rightFor(send *wire.Content, denial *wire.Problem) func(*access.Grant, string) bool {
+	user := send.ActsFor()
+	switch {
+	case keyed.SendsShared(send):
+		return (*access.Grant).MayModerate
+	case user == "":
+		return (*access.Grant).MayPost
+	}
+	return func(g *access.Grant, channel string) bool {
+		return g.MayPostAs(user, channel) && (denial.UserRevokedMs == 0 || g.IssuedMsFor(user) > denial.UserRevokedMs)
+	}
 }
 
 // revokedIn reports whether a bridge has said, before a denial or in it, that the callback's grant is revoked in a channel.
 func (p *Peer) revokedIn(channel string, denial *wire.Problem) bool {
 	own := p.grants.renewed
 	return p.renewal.RevokedIn(channel) || own != nil && denial.Ban != nil && access.Reaches(denial.Ban, own.Issued().UnixMilli())
+}
+
+// denialIsFinal is denialEndsRead for a caller without the lock. firstDeniedAt is zero before a read's first denial.
+func (p *Peer) denialIsFinal(firstDeniedAt *time.Duration, channel string) bool {
+	now := p.hub.Lock()
+	defer p.hub.Unlock()
+	*firstDeniedAt = cmp.Or(*firstDeniedAt, now)
+	return p.denialEndsRead(now, *firstDeniedAt, channel)
 }
 
 func (p *Peer) denialEndsRead(now, firstDeniedAt time.Duration, channel string) bool {
@@ -147,6 +170,7 @@ func (p *Peer) denyWaiting(now time.Duration) {
 	}
 	if denial := p.onceConsulted(now, p.requestedAt, p.lockedOut(now)); denial != nil {
 		p.core.Watches.EndAll(denial)
+		p.core.Listenings.EndAll(denial)
 	}
 }
 

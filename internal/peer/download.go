@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -235,8 +234,5 @@ func (d *download) denial() *wire.Problem {
 }
 
 func (d *download) denialIsFinal(channel string) bool {
-	now := d.peer.hub.Lock()
-	defer d.peer.hub.Unlock()
-	d.firstDeniedAt = cmp.Or(d.firstDeniedAt, now)
-	return d.peer.denialEndsRead(now, d.firstDeniedAt, channel)
+	return d.peer.denialIsFinal(&d.firstDeniedAt, channel)
 }

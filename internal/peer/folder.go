@@ -26,8 +26,8 @@ const (
 	networkFile  = "network.json"
 )
 
-// Folder is what a peer keeps between runs: its key, the map and its pass. An old or empty one
-// only costs time.
+// Folder is what a peer keeps between runs: its key, the map and its pass. Old or lost ones
+// only cost time.
 type Folder struct {
 	dir     string
 	lock    *flock.Flock
@@ -73,6 +73,9 @@ func (f *Folder) Close() error {
 func (f *Folder) Key() (ed25519.PrivateKey, error) {
 	return keyfile.ReadOrCreate(filepath.Join(f.dir, "identity.pem"))
 }
+
+// OutboxDir is where unsent posts are kept, if the program asks for that.
+func (f *Folder) OutboxDir() string { return filepath.Join(f.dir, "outbox") }
 
 func (f *Folder) path() string { return filepath.Join(f.dir, networkFile) }
 

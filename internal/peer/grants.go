@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -68,7 +69,7 @@ func (p *Peer) callBackend(limit time.Duration) {
 		now := p.hub.Lock()
 		defer p.hub.Unlock()
 		if p.grants.dropVoid(p.knownTime(now)); err == nil {
-			err = p.grants.checkSize(renewed, maxBytes)
+			err = cmp.Or(p.grants.checkKeptUser(renewed), p.grants.checkSize(renewed, maxBytes))
 		}
 		if err == nil && p.grants.changesUser(renewed) {
 			err = p.checkNextUser(now, renewed)
@@ -123,6 +124,9 @@ func (p *Peer) takeRenewal(now time.Duration, renewed *grant) {
 		p.core.Outbox.CheckLinks(now)
 		p.renewal.ForgetBan()
 	}
+	if p.lacksGrant(now) {
+		p.grants.lackedUntil = time.Now()
+	}
 	renewed = p.grants.record(now, renewed)
 	p.renewal.Granted(now, renewed.Issued(), renewed.ExpiresAt.Time, renewed != p.grants.renewed)
 	p.grants.renew(renewed)
@@ -134,6 +138,7 @@ func (p *Peer) takeRenewal(now time.Duration, renewed *grant) {
 		p.core.Uplink.SetGrants(p.grants.tokens())
 	}
 	p.review(now)
+	p.hurryToBridge(now)
 }
 
 func (p *Peer) fetchGrant(ctx context.Context, limit time.Duration) (*grant, error) {

@@ -31,6 +31,10 @@ type grants struct {
 	// shown too while standIn, which is from when a bridge refuses a renewal until one accepts a renewal.
 	earlier []*grant
 	standIn bool
+	// keptUser, if set, is the only one for whom the callback may return a grant.
+	keptUser string
+	// lackedUntil is when the callback last replaced a grant that had expired.
+	lackedUntil time.Time
 }
 
 // grant is a token, what it says unchecked, and what bridges have said of it.

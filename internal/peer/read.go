@@ -54,6 +54,7 @@ type read struct {
 	// sliced is the start of the next page.
 	sliced []byte
 	tailed *wire.Tailed
+	state  *wire.StatePage
 	// ended is io.EOF after a whole answer.
 	ended error
 }
@@ -154,6 +155,9 @@ func (p *Peer) answerRead(now time.Duration, from wire.LinkID, frame *wire.Frame
 		p.takePage(r, kind.Page)
 	case *wire.Frame_Tailed:
 		r.tailed = kind.Tailed
+		p.endRead(r, io.EOF)
+	case *wire.Frame_StatePage:
+		r.state = kind.StatePage
 		p.endRead(r, io.EOF)
 	case *wire.Frame_ReadEnd:
 		if problem := kind.ReadEnd.Problem; problem != nil {

@@ -57,6 +57,8 @@ func Revoke(ctx context.Context, endpoint *link.Endpoint, m *netmap.Map, token s
 	}
 	if problem, _ := errors.AsType[*wire.Problem](err); problem.Permanent() {
 		err = problem
+	} else if r.misreadBy != "" {
+		err = fmt.Errorf("%w: %s", ErrUnavailable, ignoresPrefixes(r.misreadBy).Detail)
 	} else if err != nil && !errors.Is(err, ErrOutdated) {
 		err = errors.Join(fmt.Errorf("%w: the revocation may not hold everywhere, so repeat it: %s", ErrUnavailable, err.Error()), ctx.Err())
 	}
@@ -81,10 +83,12 @@ type revocation struct {
 	// saved have the pending ban or the final one, and open are being asked for more.
 	saved, final, open access.Bridges
 	// first is the bridge that has passed it round, and may reach some that the caller does not.
-	first    string
-	receipts map[string]*wire.BanReceipt
-	seatings access.Seatings
-	issuedMs int64
+	first string
+	// misreadBy is some bridge that goes on serving the user under the revocation's prefix.
+	misreadBy string
+	receipts  map[string]*wire.BanReceipt
+	seatings  access.Seatings
+	issuedMs  int64
 }
 
 type revokeAnswer struct {
@@ -191,6 +195,9 @@ func (r *revocation) take(answer revokeAnswer) {
 	for _, receipt := range answer.Receipts {
 		r.receipts[receipt.Bridge] = receipt
 	}
+	if len(answer.MisreadBy) > 0 {
+		r.misreadBy = answer.MisreadBy[0]
+	}
 	if answer.onlyHere {
 		r.open[answer.from] = false
 	}
@@ -202,7 +209,8 @@ func (r *revocation) take(answer revokeAnswer) {
 
 func (r *revocation) ask(target netmap.Bridge, onlyHere bool) {
 	answer := revokeAnswer{from: target.Name, onlyHere: onlyHere, netmap: r.netmap}
-	request := &wire.Revoke{Token: r.token, OnlyHere: onlyHere, Receipts: slices.Collect(maps.Values(r.receipts))}
+	request := access.RevokeRequest(r.token)
+	request.OnlyHere, request.Receipts = onlyHere, slices.Collect(maps.Values(r.receipts))
 	go func() {
 		if err := askToRevoke(r.ctx, r.endpoint, target, &answer, request); err != nil {
 			answer.Revoked = &wire.Revoked{Problem: wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%s: %v", target.Name, err)}
@@ -221,7 +229,8 @@ func Deposit(ctx context.Context, endpoint *link.Endpoint, m *netmap.Map, target
 	defer cancel()
 	requests, answer := make([]*wire.Revoke, len(tokens)), &revokeAnswer{netmap: m}
 	for i, token := range tokens {
-		requests[i] = &wire.Revoke{Token: token, OnlyHere: true}
+		requests[i] = access.RevokeRequest(token)
+		requests[i].OnlyHere = true
 	}
 	for i := range receipts {
 		requests[i].Receipts = receipts[i : i+1]
@@ -230,6 +239,10 @@ func Deposit(ctx context.Context, endpoint *link.Endpoint, m *netmap.Map, target
 		return err
 	}
 	return answer.Problem
+}
+
+func ignoresPrefixes(bridge string) *wire.Problem {
+	return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%s cannot revoke under a prefix: upgrade all the bridges, and repeat the revocation", bridge)
 }
 
 // askToRevoke gives the last answer, or the first by which nobody has saved a revocation.
@@ -253,6 +266,9 @@ func askToRevoke(ctx context.Context, endpoint *link.Endpoint, target netmap.Bri
 		}
 		switch kind := frame.Kind.(type) {
 		case *wire.Frame_Revoked:
+			if requests[len(requests)-left].PrefixToken != "" && !kind.Revoked.KnowsPrefixes {
+				kind.Revoked = &wire.Revoked{Problem: ignoresPrefixes(target.Name), MisreadBy: []string{target.Name}}
+			}
 			answer.Revoked, left = kind.Revoked, left-1
 		case *wire.Frame_Goodbye:
 			answer.Revoked = &wire.Revoked{Problem: kind.Goodbye}

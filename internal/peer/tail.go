@@ -86,7 +86,7 @@ func (p *Peer) Tail(ctx context.Context, shard uint32, after *wire.TailPlace, ta
 func (p *Peer) denialEndsTail(firstDeniedAt *time.Duration) bool {
 	now := p.hub.Lock()
 	defer p.hub.Unlock()
-	mayTail := func(g *access.Grant, _ string) bool { return g.Tail }
+	mayTail := func(g *access.Grant, _ string) bool { return g.MayTail() }
 	*firstDeniedAt = cmp.Or(*firstDeniedAt, now)
 	return p.lockedOut(now) != nil || p.denialEnds(now, p.renewal.PastMoment(*firstDeniedAt), mayTail, "")
 }

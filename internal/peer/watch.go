@@ -90,7 +90,7 @@ func (l *Live) State() uplink.State { return l.peer.state }
 // Watches returns the channels of which the peer follows only the heads.
 func (l *Live) Watches() *watching.List { return l.peer.core.Watches }
 
-// NoteRequest must come with channels that are added to Watches, so that an old refusal does not end them.
+// NoteRequest must come with channels that are added to Watches or Listenings, so that an old refusal does not end them.
 func (l *Live) NoteRequest() { l.peer.noteRequest(l.now) }
 
 // Window returns a channel's live window and its home's epoch.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"runtime"
 	"slices"
 	"strconv"
@@ -13,10 +14,10 @@ import (
 	"github.com/shardline/shardline/test/lab/trace"
 )
 
-// mostPhones and their standbys fill three bridges, if each may open 20,000 files.
-const mostPhones = 24_000
+// If a bridge may open 20,000 files, three hold phonesWithStandbys and those standbys, and two hold mostPhones.
+const phonesWithStandbys, mostPhones, phoneStep = 24_000, 36_000, 6_000
 
-var capacityMeasures = []measure{{"phones in the shard", true}, {"slowest ms", false}, {"p99 ms", false}, {"busiest bridge's cores", false}}
+var capacityMeasures = []measure{{"phones in the shard", true}, {"slowest ms", false}, {"p99 ms", false}, {"a bridge's cores in its busiest second", false}}
 
 // onCores leaves out the sizes that this machine has too few cores for.
 func onCores(counts ...int) (systems []system) {
@@ -30,26 +31,45 @@ func onCores(counts ...int) (systems []system) {
 	return systems
 }
 
-// capacity lowers the number of phones by a fifth at a time, until none is late while one of three bridges is frozen.
-func capacity(ctx context.Context, b *bench, under system, seed int64) ([]float64, error) {
-	for phones := mostPhones; phones > mostPhones/16; phones -= phones / 5 {
-		spec := trace.Spec{Scenario: "bridge-frozen", Peers: phones, Phones: 1, Shards: 1, Bridges: netmap.Seats, Duration: 30 * time.Second, Seed: seed}
-		played, err := b.play(ctx, under, spec)
-		if err != nil {
+// capacity raises or lowers the number of phones by a step at a time, and returns the figures of the most that were
+// served on time while one of three bridges was frozen.
+func capacity(ctx context.Context, b *bench, under system, seed int64) (best []float64, err error) {
+	for phones, step := phonesWithStandbys, phoneStep; phones > 0 && phones <= mostPhones; phones += step {
+		figures, onTime, err := freezeAmong(ctx, b, under, seed, phones)
+		switch {
+		case err != nil:
 			return nil, err
-		}
-		busiest := 0.0
-		for _, bridge := range played.Bridges {
-			busiest = max(busiest, bridge.Cores)
-		}
-		figures := []float64{float64(len(played.script.Peers)), played.DeliveryMS.Max, played.DeliveryMS.P99, busiest}
-		if played.verdict == nil {
+		case onTime && step < 0:
 			return figures, nil
-		}
-		fmt.Fprintf(b.log, "  %.5g broke %v\n", figures, played.Broken)
-		if played.Broken["duplicated"]+played.Broken["misordered"] > 0 {
-			return nil, played.verdict
+		case onTime:
+			best = figures
+		case best != nil:
+			return best, nil
+		default:
+			step = -phoneStep
 		}
 	}
-	return nil, errors.New("no number of phones was served on time")
+	if best == nil {
+		return nil, errors.New("no number of phones was served on time")
+	}
+	return best, nil
+}
+
+func freezeAmong(ctx context.Context, b *bench, under system, seed int64, phones int) (figures []float64, onTime bool, err error) {
+	spec := trace.Spec{Scenario: "bridge-frozen", Peers: phones, Phones: 1, Shards: 1, Bridges: netmap.Seats, Duration: 18 * time.Second, Seed: seed}
+	played, err := b.play(ctx, under, spec)
+	if err != nil {
+		return nil, false, err
+	}
+	if played.Broken["duplicated"]+played.Broken["misordered"] > 0 {
+		return nil, false, played.verdict
+	}
+	busiest := 0.0
+	for _, step := range played.Timeline {
+		busiest = max(busiest, step.BridgeCores.Max)
+	}
+	figures = []float64{float64(len(played.script.Peers)), played.DeliveryMS.Max, played.DeliveryMS.P99, busiest}
+	maps.DeleteFunc(played.Broken, func(_ string, count int) bool { return count == 0 })
+	fmt.Fprintf(b.log, "  %s: %.5g, broken: %v\n", under.name, figures, played.Broken)
+	return figures, played.verdict == nil, nil
 }

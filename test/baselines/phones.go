@@ -14,13 +14,16 @@ import (
 // The first two of the phones row's measures.
 const cpuColumn, memoryColumn = 0, 1
 
+// pingCycle is the time in which each client of either system pings once.
+const pingCycle = 25 * time.Second
+
 var phoneMeasures = lower("server µs/delivery", "KB/link", "server bytes/delivery", "p50 ms", "p99 ms", "max ms")
 
 // phoneCost gives each server the same phones and posts. Centrifuge is one server and a shard has three, so Shardline
 // plays the trace with two silent copies of each phone.
 func phoneCost(phones int, changes ...func(*trace.Trace)) runFunc {
 	return func(ctx context.Context, b *bench, under system, seed int64) ([]float64, error) {
-		spec := trace.Spec{Peers: phones, Phones: 1, Shards: 1, Bridges: netmap.Seats, Duration: 40 * time.Second, Seed: seed}
+		spec := trace.Spec{Peers: phones, Phones: 1, Shards: 1, Bridges: netmap.Seats, Duration: pingCycle, Seed: seed}
 		// A post in a watched channel counts as a delivery, so that all systems divide by the same number.
 		var all []func(*trace.Trace)
 		pushedShare := 1.0
@@ -49,7 +52,7 @@ func copyPhones(script *trace.Trace) {
 	script.Network.Peers = len(script.Peers)
 }
 
-// holdEveryChannel has the bridges batch small channels as they do large ones. A first post after silence still goes at once.
+// holdEveryChannel has the bridges batch small channels as they do large ones.
 func holdEveryChannel(script *trace.Trace) {
 	const large = 1000
 	listed := map[string]bool{}

@@ -42,7 +42,7 @@ const (
 var (
 	shardline       = system{name: shardlineName, player: []string{"shardline-lab", "run", "--unlimited", "--peer-program", "./shardline-lab-peer"}, start: startShardline}
 	packed          = system{name: shardlineName, player: []string{"shardline-lab", "run", "--peers-per-process", "250", "--warm-up", "10s"}}
-	withPhones      = system{name: shardlineName, player: []string{"shardline-lab", "run", "--peers-per-process", "1000", "--join-rate", "500", "--warm-up", "5s", "--shard-peers", "100000"}}
+	withPhones      = system{name: shardlineName, player: []string{"shardline-lab", "run", "--peers-per-process", "2000", "--join-rate", "1000", "--settle", "90s", "--warm-up", "1s", "--shard-peers", "100000"}}
 	batchingAlike   = system{name: shardlineName + ", equal batching", player: withPhones.player}
 	centrifuge      = system{name: "Centrifuge", player: []string{"centrifuge", "run"}}
 	gossipByChannel = system{name: "GossipSub", player: []string{"gossipsub", "run"}}
@@ -50,6 +50,8 @@ var (
 	// Where most peers are behind NATs, the reachable ones prune them, which a wide mesh avoids at a price.
 	wideByChannel = system{name: "GossipSub, wide", player: []string{"gossipsub", "run", "--max-degree", "40"}}
 	wideByShard   = system{name: "GossipSub, shard topics, wide", player: []string{"gossipsub", "run", "--max-degree", "40", "--topic-per-shard"}}
+	// A bridge with many phones writes to each at every other tick, so Centrifuge may gather for as long.
+	everyOtherTick = system{name: centrifuge.name, player: []string{"centrifuge", "run", "--batch", "800ms"}}
 
 	oneStream   = jetStream("JetStream, 1 stream", 1, nil)
 	fourStreams = jetStream("JetStream, 4 streams", storeShards, nil)
@@ -76,11 +78,11 @@ var rows = []row{
 	{"idle", "the median idle peer in 5 channels", lower("resident MB", "CPU µs/s"), []system{shardline, gossipByChannel}, idle},
 	{"fan-out", "10,000 peers under the traffic model", serverMeasures, []system{packed, centrifuge}, serverCost()},
 	{"leaves", "the same, with no peer that can relay", serverMeasures, []system{packed, centrifuge}, serverCost(onlyLeaves)},
-	{phonesRow, "8,000 phones a server over wss://, under the traffic model", phoneMeasures, []system{withPhones, batchingAlike, centrifuge}, phoneCost(8_000)},
-	{"more-phones", "the same with 16,000", phoneMeasures, []system{withPhones, batchingAlike, centrifuge}, phoneCost(16_000)},
-	{"sidebar", "8,000 phones a server, of whose channels Shardline pushes one and watches the rest", phoneMeasures, []system{withPhones, centrifuge}, phoneCost(8_000, watchAllButOne)},
+	{phonesRow, "8,000 phones a server over wss://, under the traffic model", phoneMeasures, []system{withPhones, batchingAlike, everyOtherTick}, phoneCost(8_000)},
+	{"more-phones", "the same with 16,000", phoneMeasures, []system{withPhones, batchingAlike, everyOtherTick}, phoneCost(16_000)},
+	{"sidebar", "8,000 phones a server, of whose channels Shardline pushes one and watches the rest", phoneMeasures, []system{withPhones, batchingAlike, everyOtherTick}, phoneCost(8_000, watchAllButOne)},
 	{"capacity", "the most phones that three bridges serve on time while one is frozen", capacityMeasures, onCores(1, 2, 4, 8), capacity},
-	{"ack", "saving 3,000 posts/s", lower("p50 ms", "p99 ms", "max ms", "refusals"), []system{shardline, oneStream, fourStreams}, ack},
+	{"ack", "saving 3,000 posts/s", lower("p50 ms", "p99 ms", "max ms", "refusals", "server CPU µs/post"), []system{shardline, oneStream, fourStreams}, ack},
 	{"save", "saving with 4,096 posts in flight", []measure{{"posts/s", true}, {"server CPU µs/post", false}}, []system{shardline, oneStream, fourStreams}, saturate},
 	{"kill", "150 posts/s while the leader is killed", failoverMeasures, []system{shardline, oneStream}, failover(syscall.SIGKILL)},
 	{"freeze", "150 posts/s while the leader is frozen", failoverMeasures, []system{shardline, oneStream}, failover(syscall.SIGSTOP)},

@@ -59,7 +59,7 @@ func onCluster(spec trace.Spec, workload func(context.Context, store.Cluster, *t
 var ack = onCluster(trace.Spec{Scenario: "saving", Peers: 32, Duration: 10 * time.Second},
 	func(ctx context.Context, cluster store.Cluster, script *trace.Trace) ([]float64, error) {
 		acks, err := store.Save(ctx, cluster, script, 0)
-		return []float64{acks.WaitMS.P50, acks.WaitMS.P99, acks.WaitMS.Max, float64(acks.Refusals)}, err
+		return []float64{acks.WaitMS.P50, acks.WaitMS.P99, acks.WaitMS.Max, float64(acks.Refusals), 1000 * report.MS(acks.CPU)}, err
 	})
 
 var saturate = onCluster(trace.Spec{Scenario: "saving", Peers: 1, Duration: 8 * time.Second},

@@ -53,7 +53,7 @@ func TestALaterGrantUndoesADroppedIssuersRevocation(t *testing.T) {
 		restartWithAnotherIssuer(t, n, 0)
 		endpoint := must(link.NewEndpoint(identity.Generate(), n.Cables.Dial(testnet.Peers)))(t)
 		for _, ahead := range []time.Duration{access.IssuerSkew - time.Second, time.Hour} {
-			token := must(access.RevokeByAnyClock(dropped, "ada", nil, time.Now().Add(ahead), 0))(t)
+			token := must(access.RevokeByAnyClock(dropped, "ada", access.Extent{}, time.Now().Add(ahead), 0))(t)
 			err := peer.Deposit(t.Context(), endpoint, old, old.Bridges[2], []string{token})
 			t.Logf("a revocation dated %v ahead gave %v", ahead, err)
 		}

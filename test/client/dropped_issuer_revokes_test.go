@@ -54,7 +54,7 @@ func TestAUserThatADroppedIssuerPutOutOfAShardThatWasAwayComesBack(t *testing.T)
 		strand(n, old.Shards[1].Seats[:]...)
 		restartWithAnotherIssuer(t, n, slices.IndexFunc(old.Bridges, func(b netmap.Bridge) bool { return old.HasSeat(b.Name, 0) }))
 		endpoint := must(link.NewEndpoint(identity.Generate(), n.Cables.Dial("operator")))(t)
-		token := must(access.RevokeByAnyClock(dropped, user, nil, time.Now().Add(4*time.Minute), 0))(t)
+		token := must(access.RevokeByAnyClock(dropped, user, access.Extent{}, time.Now().Add(4*time.Minute), 0))(t)
 		for _, name := range old.Shards[1].Seats {
 			forged := access.SignReceipt(old.Network, "", dropped, must(access.ParseRevocation(token, old, time.Now()))(t))
 			must(0, peer.Deposit(t.Context(), endpoint, old, *old.Named(name), []string{token}, forged))(t)

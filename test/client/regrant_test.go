@@ -119,7 +119,7 @@ func TestARevocationByAnyClockCostsNothingIfAFastBackendGoesOnGranting(t *testin
 				heard := subscribe(t, laptop, "club", shardline.Position{})
 				time.Sleep(time.Duration(round) * 83 * time.Millisecond)
 				ahead.Store(int64(5 + 25*round))
-				must(operator.Revoke(t.Context(), must(access.RevokeByAnyClock(n.Issuer, user, channel, time.Now(), 0))(t)))(t)
+				must(operator.Revoke(t.Context(), must(access.RevokeByAnyClock(n.Issuer, user, access.Extent{Channel: channel}, time.Now(), 0))(t)))(t)
 				must(phone.Send(t.Context(), "club", nil))(t)
 				must(0, errors.Join(hear(t, heard, 1), phone.Close(), laptop.Close()))(t)
 			}

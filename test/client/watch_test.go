@@ -308,3 +308,25 @@ func TestAForceBringsNoDeletedPreviewBack(t *testing.T) {
 		s.want(channel, "1 of 2")
 	})
 }
+
+func TestEachWatchGetsPreviewsOfItsOwnSize(t *testing.T) {
+	t.Parallel()
+	testnet.OnVirtualTime(t, fourBridges, func(t *testing.T, n *testnet.Network) {
+		peer := n.Peer(t)
+		first, newest := post(t, peer, "club", 1, 1)[0], must(peer.Send(t.Context(), "club", []byte("aééé")))(t)
+		want := func(bytes int, row string) {
+			s := sidebar{must(peer.Watch([]string{"club"}, shardline.WatchOptions{PreviewBytes: bytes}))(t), t, map[string]shardline.WatchEvent{}}
+			s.wantFirst("club", row)
+			if got := s.rows["club"].Preview; got.ID != newest.ID || got.Truncated != (bytes < len("aééé")) {
+				t.Errorf("with %d bytes: %+v", bytes, got)
+			}
+		}
+		want(4, "2 of 2: aé")
+		must(peer.Delete(t.Context(), "club", first.ID))(t)
+		want(7, "2 of 3: aééé")
+		want(6, "2 of 3: aéé")
+		if _, err := peer.Watch(nil, shardline.WatchOptions{PreviewBytes: shardline.PreviewBytes + 1}); !errors.Is(err, shardline.ErrInvalid) {
+			t.Errorf("past the limit: %v", err)
+		}
+	})
+}

@@ -19,7 +19,7 @@ func awaitStatus(t *testing.T, c *cluster.Cluster, words string, shown bool) {
 	})
 }
 
-// It follows "A dead bridge" in docs/operations.md.
+// It follows "A bridge is down" in docs/runbooks.md.
 func TestADeadBridgeNeedsOnlyRoomAndTheCommandsFollowItsHealing(t *testing.T) {
 	t.Parallel()
 	c, ledger, stop := busyCluster(t, cluster.Size{Shards: 2, Bridges: 3, Peers: 2})

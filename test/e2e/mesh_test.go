@@ -141,7 +141,7 @@ func (s *speaker) awaitHeard(t *testing.T, members []*member) {
 	})
 }
 
-type totals struct{ received, fromPeers, repairs, deepest, mostChildren, mostLinks, roots int }
+type totals struct{ received, fromPeers, repairs, checks, deepest, mostChildren, mostLinks, roots int }
 
 func totalsOf(members []*member) (sum totals) {
 	for _, m := range members {
@@ -149,6 +149,7 @@ func totalsOf(members []*member) (sum totals) {
 		sum.received += int(status.Counters.Received)
 		sum.fromPeers += int(status.Counters.FromPeers)
 		sum.repairs += int(status.Counters.RepairsFromPeers + status.Counters.RepairsFromBridge)
+		sum.checks += int(status.Counters.SignatureChecks)
 		sum.deepest = max(sum.deepest, status.Channels[0].Depth)
 		sum.mostChildren = max(sum.mostChildren, status.Channels[0].Children)
 		sum.mostLinks = max(sum.mostLinks, status.Links)
@@ -212,6 +213,10 @@ func formAndRepairMesh(t *testing.T, network *testnet.Network) {
 	if copies > 1.1 || share < 0.8 || steady.deepest < 3 || steady.roots > size/10 ||
 		steady.mostChildren > maxChildren || steady.mostLinks > maxLinks {
 		t.Error("want at most 1.1 copies, 80% from peers, a depth of 3, few roots and a bounded fan-out")
+	}
+	// A repair has no tags, and may be passed on to a whole tree. A late edge costs the check of its ticket.
+	if checks := steady.checks - before.checks; checks > size*(1+steady.repairs-before.repairs) {
+		t.Errorf("the peers checked %d signatures, for which they should have had tags", checks)
 	}
 
 	survivors := killRelays(members, cables)

@@ -272,7 +272,7 @@ func TestARevokeThatMissesAShardFailsAndHoldsInTheOthers(t *testing.T) {
 	for _, name := range network.Map.Shards[1].Seats[:2] {
 		c.Node(name).Pause()
 	}
-	if _, _, err := network.Revoke(t.Context(), "eve", nil, 0); err == nil || !strings.Contains(err.Error(), "shard 1") {
+	if _, _, err := network.Revoke(t.Context(), "eve", access.Extent{}, 0); err == nil || !strings.Contains(err.Error(), "shard 1") {
 		t.Errorf("the revocation gave %v", err)
 	}
 	_, err := peer.Send(patient(t), localnet.ChannelIn(network.Map, 0, "club"), nil)

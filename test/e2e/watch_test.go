@@ -45,7 +45,7 @@ func checkWatch(api contract) {
 	for i := range 2000 {
 		tooMany += fmt.Sprintf(`,"%d"`, i)
 	}
-	for _, body := range []string{`{}`, `{"channels":[]}`, `{"channels":[""]}`, `{"channels":["w"],"previews":true}`,
+	for _, body := range []string{`{}`, `{"channels":[]}`, `{"channels":[""]}`, `{"channels":["w"],"previews":true}`, `{"channels":["w"],"preview_bytes":161}`,
 		`{"channels":["w"],"read":[{"channel":"x"}]}`, `{"channels":["w"],"read":[{"channel":"w"},{"channel":"w"}]}`,
 		`{"channels":["w"],"read":[{"channel":"w","seq":2,"posts":2}]}`, `{"channels":[` + tooMany + `]}`} {
 		api.call(400, "POST /v1/watch", body)

@@ -27,8 +27,8 @@ func TestCoresImportNoIO(t *testing.T) {
 	cores := []string{
 		"proto/follow", "link/schedule",
 		"home/admit", "home/apply", "home/healer", "home/marks", "home/placement", "home/replica",
-		"bridge/crowd", "bridge/feed", "bridge/roster",
-		"peer/mesh", "peer/outbox", "peer/peercore", "peer/reading", "peer/renewal", "peer/uplink", "peer/watching",
+		"bridge/crowd", "bridge/feed", "bridge/roster", "bridge/signals",
+		"peer/listening", "peer/mesh", "peer/outbox", "peer/peercore", "peer/reading", "peer/renewal", "peer/uplink", "peer/watching",
 	}
 	for _, core := range cores {
 		for _, imported := range list(t, `{{join .Imports " "}}`, internal+core) {

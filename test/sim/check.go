@@ -19,8 +19,6 @@ const (
 	maxCalmFeedCopies = 1.01
 	// shareKept is how much of its peer share a mesh must have won back by the end.
 	shareKept = 0.9
-	// overloadedQueue is how far behind a machine must be to count as overloaded.
-	overloadedQueue = time.Second
 )
 
 // checkSends compares what senders were told with what was saved.
@@ -66,23 +64,11 @@ func (w *world) checkAcks(r *Report) {
 	for _, p := range w.posts {
 		// A post ends with the one before it, which may be from an absence.
 		if p.ack.GetProblem() != nil && (p.sender.backAt < w.Warmup || p.sender.backAt < p.from-promise) {
-			if r.Unserved++; r.wasShed(p) {
-				r.Shed++
-			} else if !w.scenario.mayRefuse {
+			if r.Unserved++; !w.scenario.mayRefuse {
 				r.violate("post %d of %s, sent at %v, was not acknowledged: %v", p.number, p.sender.name, p.from, p.ack.Problem)
 			}
 		}
 	}
-	if r.Shed > 0 && !w.scenario.mayRefuse {
-		r.violate("%d posts were refused to senders whose machines were over %v behind", r.Shed, overloadedQueue)
-	}
-}
-
-// wasShed reports whether a post was refused with a hint, on a machine that was overloaded, and not by needless copies.
-func (r *Report) wasShed(p *post) bool {
-	problem, lately := p.ack.Problem, r.Between(max(p.from-promise, 0), p.from)
-	return problem.Code == wire.Code_CODE_OVERLOADED && problem.Retry() > 0 &&
-		p.senderQueue > overloadedQueue && lately.PerDelivery(lately.Copies) <= maxCalmCopies
 }
 
 // checkReaders makes sure that everything arrived. Each delivery was checked as it happened.

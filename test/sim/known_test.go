@@ -43,8 +43,8 @@ func TestKnownLateness(t *testing.T) {
 	}
 }
 
-// These too are expected to fail. Most peers return at once, at target load, and nothing wrong may be saved or delivered.
-func TestKnownCrowds(t *testing.T) {
+// Most peers return at once, at target load, and nothing wrong may be saved or delivered.
+func TestCrowds(t *testing.T) {
 	t.Parallel()
 	crowd := func(peers int, roundTrip time.Duration) *sim.Report {
 		report := run(t, sim.Config{
@@ -56,7 +56,6 @@ func TestKnownCrowds(t *testing.T) {
 		}
 		return report
 	}
-	const passes = "%s does not show: make this an ordinary test, and take it off the README's known issues"
 	small, far, large := crowd(160, 2*time.Millisecond), crowd(600, 300*time.Millisecond), crowd(600, 2*time.Millisecond)
 	t.Run("K25", func(t *testing.T) {
 		if small.Unserved+far.Unserved+large.Unserved > 0 {
@@ -69,9 +68,8 @@ func TestKnownCrowds(t *testing.T) {
 		slowest := time.Duration(large.Between(large.Warmup, 2*time.Minute).CatchUp.Max) * time.Microsecond
 		if slowest == 0 {
 			t.Fatal("nobody caught up\n", large)
-		} else if slowest <= limit {
-			t.Fatalf(passes, "K34")
+		} else if slowest > limit {
+			t.Errorf("a catch-up took %v", slowest)
 		}
-		t.Skipf("expected to fail: a catch-up took %v", slowest)
 	})
 }

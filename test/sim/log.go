@@ -19,8 +19,6 @@ type post struct {
 	// from is when its wait begins: when it was sent or, if held, when its sender was back.
 	from time.Duration
 	held bool
-	// senderQueue is how far its sender's machine was behind when it was sent.
-	senderQueue time.Duration
 	// savedAt is when a seat first applied it.
 	savedAt time.Duration
 	ack     *wire.Ack

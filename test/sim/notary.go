@@ -8,6 +8,7 @@ import (
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/internal/proto/tags"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -48,6 +49,12 @@ func (n notary) Seal(channel string, epoch uint32, run chain.Run) *wire.Seal {
 func (n notary) Ticket(channel string, shard uint32, holder identity.Key, expiresMs int64) *wire.Ticket {
 	signature := binary.BigEndian.AppendUint64(nil, ticketDigest(uint32(n), channel, shard, holder, expiresMs))
 	return &wire.Ticket{Signer: uint32(n), ExpiresMs: expiresMs, Signature: signature}
+}
+
+// NewTagKey draws nothing, so that a seed repeats its frames. Liars never use their own keys.
+func (n notary) NewTagKey() (key tags.Key) {
+	binary.BigEndian.PutUint64(key[:], digest(uint32(n), ""))
+	return key
 }
 
 // checker accepts what the bridges of a map have signed.

@@ -188,7 +188,7 @@ func (w *world) post(sender *peer, c *channel, bytes int) {
 	if !w.scenario.wholePayloads {
 		bytes = min(bytes, payloadBytes)
 	}
-	p := &post{number: len(w.posts), channel: c, sender: sender, life: sender.life, from: w.now, senderQueue: sender.machine.queue(w.now)}
+	p := &post{number: len(w.posts), channel: c, sender: sender, life: sender.life, from: w.now}
 	w.posts = append(w.posts, p)
 	sender.core.Outbox.Add(sender.clock(), &outbox.Send{
 		Content: &wire.Content{Channel: c.name, Key: strconv.Itoa(p.number), Salt: salt, Payload: make([]byte, bytes)},

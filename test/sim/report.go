@@ -21,8 +21,6 @@ type Report struct {
 	Wrong, Late int
 	// Unserved counts the posts of senders in touch that ended refused or unknown.
 	Unserved int
-	// Shed counts those of them that an overloaded sender was refused. Together they are one violation.
-	Shed int
 	// SlowestCount is the longest from a post's saving until a watcher counted it.
 	SlowestCount time.Duration
 	Shape

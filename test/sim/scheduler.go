@@ -20,6 +20,8 @@ type scheduler struct {
 	*schedule.Scheduler
 	host    *host
 	armedAt time.Duration
+
+	seatFlows map[seatLink]*seatFlow
 }
 
 // flow is what a bridge keeps for a link.
@@ -30,7 +32,7 @@ type flow struct {
 }
 
 func newScheduler(h *host) *scheduler {
-	return &scheduler{Scheduler: schedule.New(schedule.ForThreads(bridgeThreads)), host: h, armedAt: wire.Never}
+	return &scheduler{Scheduler: schedule.New(schedule.ForThreads(bridgeThreads)), host: h, armedAt: wire.Never, seatFlows: map[seatLink]*seatFlow{}}
 }
 
 func (s *scheduler) arm() {

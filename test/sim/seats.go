@@ -172,7 +172,7 @@ func (h *home) Refuses(key identity.Key) bool { return h.closed[key] }
 func (h *home) Transmit(m replica.Message) {
 	// Seats in other regions must share no memory that Raft changes.
 	envelope := must(m.Envelope.MarshalVT())
-	h.tell(m.To, func(other *home) {
+	h.bridge.scheduler.tellSeat(h, m.To, len(envelope), func(other *home) {
 		var received savepb.Envelope
 		must(0, received.UnmarshalVTUnsafe(envelope))
 		other.process.Core.Receive(h.bridge.key, &received)

@@ -39,7 +39,7 @@ func (w *world) drawSidebars() {
 
 func (p *peer) openSidebar() {
 	s := &p.sidebar
-	s.watch, s.rows, s.beganAt = p.core.Watches.Open(true, func() {}), map[string]sidebarRow{}, p.region.now
+	s.watch, s.rows, s.beganAt = p.core.Watches.Open(follow.PreviewBytes, func() {}), map[string]sidebarRow{}, p.region.now
 	must(0, s.watch.Add(s.names))
 }
 

@@ -42,6 +42,9 @@ type Set struct {
 func id(ban *wire.Ban) uint64 {
 	text := append(append([]byte{byte(len(ban.User))}, ban.User...), ban.Channel...)
 	text = append(strconv.AppendBool(strconv.AppendBool(text, ban.AnyClock), ban.Exact), ban.Issuer...)
+	if ban.Prefix {
+		text = append(text, "prefix"...)
+	}
 	return xxhash.Sum64(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(text, uint64(ban.ThroughMs)), uint64(ban.UntilMs)))
 }
 

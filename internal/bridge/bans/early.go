@@ -26,8 +26,9 @@ func (s *Set) ForEarlyGrants(user string, datesMs []int64, networkMs int64) (add
 		expectedMs := networkMs + max(ban.ThroughMs-ban.TakenMs, 0) + leadSlackMs
 		for _, issuedMs := range datesMs {
 			mayBeOlder := issuedMs <= ban.TakenMs+access.IssuerSkew.Milliseconds()
-			if issuedMs > expectedMs && mayBeOlder && !access.Voids(all, ban.Channel, issuedMs) && !settled(all, ban, issuedMs) {
-				added = append(added, &wire.Ban{User: user, Channel: ban.Channel, ThroughMs: issuedMs, Exact: true, UntilMs: ban.UntilMs, TakenMs: networkMs})
+			void := slices.ContainsFunc(all, func(other *wire.Ban) bool { return access.AsWide(other, ban) && access.Reaches(other, issuedMs) })
+			if issuedMs > expectedMs && mayBeOlder && !void && !settled(all, ban, issuedMs) {
+				added = append(added, &wire.Ban{User: user, Channel: ban.Channel, Prefix: ban.Prefix, ThroughMs: issuedMs, Exact: true, UntilMs: ban.UntilMs, TakenMs: networkMs})
 			}
 		}
 	}
@@ -38,7 +39,7 @@ func (s *Set) ForEarlyGrants(user string, datesMs []int64, networkMs int64) (add
 // the early ones that have been voided for it.
 func settled(all []*wire.Ban, ban *wire.Ban, issuedMs int64) bool {
 	later := slices.DeleteFunc(slices.Clone(all), func(other *wire.Ban) bool {
-		return other.Channel != "" && other.Channel != ban.Channel || other.ThroughMs <= ban.ThroughMs || !other.Exact && !other.AnyClock
+		return !access.AsWide(other, ban) || other.ThroughMs <= ban.ThroughMs || !other.Exact && !other.AnyClock
 	})
 	replaced := slices.ContainsFunc(later, func(other *wire.Ban) bool { return other.AnyClock })
 	return replaced || len(later) > 0 && !slices.ContainsFunc(later, func(other *wire.Ban) bool { return other.ThroughMs >= issuedMs })

@@ -13,9 +13,9 @@ type Priority int
 const (
 	// Live pages go at once, since somebody is looking at them or live messages wait behind them.
 	Live Priority = iota
-	// Small pages keep to the Pace.
+	// Small pages wait for the scheduler's room.
 	Small
-	// Large pages also need a place at the Gate.
+	// Large pages also take turns, and need a place at the Gate.
 	Large
 )
 

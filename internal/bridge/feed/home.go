@@ -73,6 +73,9 @@ type home struct {
 	load   surge.Prices
 	loadAt time.Duration
 	peers  uint32
+	// lasting is the lesser of the last two loads, and gauged is set once the last has counted.
+	lasting surge.Prices
+	gauged  bool
 
 	// joined and left are what the source has yet to be told, and turnAt paces the telling.
 	joined []*cursor
@@ -121,8 +124,7 @@ func (r *Reader) Fresh(now time.Duration, from string, fresh *wire.Fresh) (rtt t
 		h.detoured, h.coveredAt = false, max(h.coveredAt, covered)
 		r.settleAhead(now, h)
 		r.takeVouched(now, h, echo)
-		h.loadAt = now
-		h.load = surge.Prices{ByPacket: float64(fresh.Load), ByMessage: float64(fresh.MessageLoad)}
+		h.noteLoad(now, surge.Prices{ByPacket: float64(fresh.Load), ByMessage: float64(fresh.MessageLoad)})
 		if echo >= h.probedAt {
 			h.unechoed = wire.Never
 		} else if echo >= h.unechoed {

@@ -35,20 +35,35 @@ func (r *Reader) surging(now time.Duration, c *cursor, run chain.Run) bool {
 	return r.Pressure() > 0 || r.packets.Own() > 0 || r.own.At(now).ByPacket > ownSlack*float64(limits.PeerDeliveryRate)
 }
 
+func (h *home) noteLoad(now time.Duration, load surge.Prices) {
+	h.lasting = surge.Prices{ByPacket: min(h.load.ByPacket, load.ByPacket), ByMessage: min(h.load.ByMessage, load.ByMessage)}
+	h.load, h.loadAt, h.gauged = load, now, false
+}
+
 // gaugeLoad is due at each of the bridge's rounds, just before which the homes have spoken.
 func (r *Reader) gaugeLoad(now time.Duration) {
-	tick, load := r.netmap.Limits.Tick(), surge.Prices{}
+	tick, load, lasting := r.netmap.Limits.Tick(), surge.Prices{}, surge.Prices{}
 	for shard := range r.homes {
 		// Words come late when the network is fullest, so a late one keeps up the pressure. It starts none,
 		// since a home that is electing saves nothing.
-		if h := &r.homes[shard]; now-h.loadAt < loadTicks*tick+h.rtt || r.gauge.Own() > 0 && now-h.freshAt < lateLoadTime {
-			load = load.Plus(h.load)
+		h := &r.homes[shard]
+		recent := now-h.loadAt < loadTicks*tick+h.rtt
+		switch {
+		case r.gauge.Own() > 0 && (recent || now-h.freshAt < lateLoadTime):
+			load, lasting = load.Plus(h.load), lasting.Plus(h.load)
+		case recent && h.gauged:
+			// One high word may be a burst, so it stands for only one tick.
+			load, lasting = load.Plus(h.lasting), lasting.Plus(h.lasting)
+		case recent:
+			load, lasting = load.Plus(h.load), lasting.Plus(h.lasting)
 		}
+		h.gauged = true
 	}
 	budget := float64(r.netmap.Limits.Filled().PeerDeliveryRate)
 	// On a full bridge the ticks come late.
 	span := min(tick+max(now-r.gaugeAt, 0), loadTicks*tick)
-	r.gauge.Add(span, load.Least(), budget)
+	r.gauge.Add(span-tick, lasting.Least(), budget)
+	r.gauge.Add(tick, load.Least(), budget)
 	r.packets.Add(span, load.ByPacket, budget)
 	r.gaugeAt = r.netmap.NextTick(r.name, now)
 	if r.Counters.LoadBytes += uint64(load.Least() * tick.Seconds()); r.Pressure() > 0 {

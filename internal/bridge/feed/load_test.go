@@ -125,3 +125,22 @@ func targetLoadIsNoSurge(t *testing.T, peers int) {
 		t.Error("a small channel does not wait for the round")
 	}
 }
+
+func TestABurstCountsOnceThoughTheNextWordOrTheGaugeIsLate(t *testing.T) {
+	for name, gaugedAfter := range map[string][]time.Duration{"word": {0, 1, 2}, "gauge": {2}} {
+		for _, flood := range []bool{false, true} {
+			b := newNetwork(3, 1, 2*time.Millisecond).nodes["b0"]
+			limits, heardAt := b.Reader.netmap.Limits.Filled(), b.gaugeAt
+			high := surge.Prices{ByPacket: 2.5 * float64(limits.PeerDeliveryRate), ByMessage: 8 * float64(limits.PeerDeliveryRate)}
+			if b.homes[0].noteLoad(heardAt, high); flood {
+				b.homes[0].noteLoad(heardAt, high)
+			}
+			for _, ticks := range gaugedAfter {
+				b.gaugeLoad(heardAt + ticks*limits.Tick())
+			}
+			if b.Pressure() > 0 != flood {
+				t.Errorf("with a late %s and flood = %v, the pressure is %v", name, flood, b.Pressure())
+			}
+		}
+	}
+}

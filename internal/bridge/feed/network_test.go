@@ -85,12 +85,17 @@ type path struct {
 }
 
 func newNetwork(bridges, shards int, roundTrip time.Duration) *network {
+	return newZonedNetwork(bridges, shards, roundTrip, "")
+}
+
+func newZonedNetwork(bridges, shards int, roundTrip time.Duration, zones ...string) *network {
 	random := rand.New(rand.NewPCG(1, 2))
 	n := &network{netmap: &netmap.Map{}, nodes: map[string]*node{}, oneWay: roundTrip / 2, heads: map[string]chain.Run{}}
 	n.cut, n.delivered = func(string, string) bool { return false }, func(*node, string, chain.Run, bool) {}
 	draft := netmap.Map{Name: "model", Version: 1, Limits: netmap.DefaultLimits(), Issuers: []identity.Key{identity.Of(identity.Generate())}}
 	for i := range bridges {
 		draft.Bridges = append(draft.Bridges, netmap.Bridge{Name: fmt.Sprint("b", i), Key: identity.Of(identity.Generate()), Address: fmt.Sprint("b", i, ":1")})
+		draft.Bridges[i].Zone = zones[i%len(zones)]
 	}
 	draft.Shards = must(netmap.Layout(draft.Bridges, shards))
 	n.netmap = must(netmap.Sign(draft, identity.Generate()))
@@ -433,17 +438,17 @@ func TestReadsOfANearHomeGatherBehindAnUnansweredOne(t *testing.T) {
 // BenchmarkTheMillion reports what the feeds alone cost a bridge, with the traffic of a million peers.
 func BenchmarkTheMillion(b *testing.B) {
 	const bridges, seconds = 192, 4
-	n, random := newNetwork(bridges, 128, 2*time.Millisecond), rand.New(rand.NewPCG(5, 6))
+	n, random := newZonedNetwork(bridges, 128, 2*time.Millisecond, "a", "b", "c"), rand.New(rand.NewPCG(5, 6))
 	n.writes = 0
 	n.run(seconds * time.Second)
 	b.ReportMetric(float64(n.writes)/bridges/seconds, "idle-writes/s")
 	sizes := map[string]int{}
 	for rank := 1; rank <= 40_000; rank++ {
 		channel, size := fmt.Sprint(rank), 150_000*math.Pow(float64(rank), -0.842)
-		// Members cluster, so that a bridge has about ten of a channel's, or its even share.
-		spread := min(max(int(size/10), 3), bridges)
-		for _, i := range random.Perm(bridges)[:spread] {
-			n.nodes[fmt.Sprint("b", i)].join(channel, int(size)/spread)
+		// This is fitted to the bridges that a channel reaches in the lab's trace of the million.
+		spread := int(math.Ceil(bridges * (1 - math.Exp(-0.6*size/bridges))))
+		for place, i := range random.Perm(bridges)[:spread] {
+			n.nodes[fmt.Sprint("b", i)].join(channel, (int(size)+place)/spread)
 		}
 		sizes[channel] = min(int(math.Log10(size)), 3)
 		n.chat(random, channel, 16*math.Pow(size/150_000, 0.7))

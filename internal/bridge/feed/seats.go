@@ -8,9 +8,9 @@ import (
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
-// chooseSeats returns the seat from which a bridge would read each home: its own, or else one of as
-// few bridges as it easily finds, since homes that come from one bridge share their writes. Each
-// bridge looks in an order of its own, which spreads the feeds over all seats.
+// chooseSeats returns the seat from which a bridge would read each home: its own, or else one in its zone, so that
+// another zone's loss moves none of its feeds. It takes as few bridges as it easily finds, since homes that come
+// from one bridge share their writes. Each bridge looks in an order of its own, which spreads the feeds over all seats.
 func chooseSeats(name string, m *netmap.Map) []string {
 	seated := map[string][]int{}
 	for shard, s := range m.Shards {
@@ -28,9 +28,12 @@ func chooseSeats(name string, m *netmap.Map) []string {
 	take(name, 1)
 	place := slices.IndexFunc(m.Bridges, func(b netmap.Bridge) bool { return b.Name == name })
 	order := rand.New(rand.NewPCG(uint64(place), 0)).Perm(len(m.Bridges))
-	for _, atLeast := range []int{2, 1} {
-		for _, i := range order {
-			take(m.Bridges[i].Name, atLeast)
+	near := slices.DeleteFunc(slices.Clone(order), func(i int) bool { return place < 0 || m.Bridges[i].Zone != m.Bridges[place].Zone })
+	for _, candidates := range [][]int{near, order} {
+		for _, atLeast := range []int{2, 1} {
+			for _, i := range candidates {
+				take(m.Bridges[i].Name, atLeast)
+			}
 		}
 	}
 	return chosen

@@ -108,3 +108,17 @@ func TestASeatWithdrawsAPreviewWhenItsCutoffPassesThePost(t *testing.T) {
 		}
 	}
 }
+
+// A seat that is behind may still have the text of a post that was deleted long ago.
+func TestAFirstSummaryWithoutItsSeatsWordIsOfferedOnlyIfItsHeadIsRecent(t *testing.T) {
+	for age, offered := range map[time.Duration]bool{2 * time.Second: true, time.Minute: false} {
+		far := farReader(newNetwork(4, 1, 2*time.Millisecond))
+		w := far.Watch("square", true)
+		id := chain.NewID(chain.StampAt(time.UnixMilli(far.NetworkMs(far.time())).Add(-age)), 0, 0, 1)
+		summary := follow.Summary{ID: id, Previewed: true, Preview: &wire.Preview{Id: id[:]}}
+		far.Summaries(far.time(), far.Source(0), &wire.Summaries{Summaries: []*wire.Summary{summary.Frame("square")}})
+		if (w.Latest().Preview != nil) != offered {
+			t.Errorf("of a head that is %v old, a watcher may be told %v", age, w.Latest())
+		}
+	}
+}

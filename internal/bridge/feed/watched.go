@@ -35,6 +35,8 @@ type Watched struct {
 	// askedAfter is the last probe before a source was first asked for it. What comes before the echo of a later
 	// one may be left from an earlier watch.
 	askedAfter time.Duration
+	// first is that summary if it was recent, until any has counted.
+	first follow.Summary
 }
 
 // watchlist is the channels that the bridge watches at one home.
@@ -52,6 +54,14 @@ type watchlist struct {
 
 // Has reports whether the summary has come, with its preview if that is needed.
 func (w *Watched) Has(preview bool) bool { return w.known && (w.Previewed || !preview) }
+
+// Latest returns the newest summary that has come, with or without its seat's word. It may be old, but its post has been saved.
+func (w *Watched) Latest() follow.Summary {
+	if w.known {
+		return w.Summary
+	}
+	return w.first
+}
 
 // ConfirmedAt returns the last time at which a summary that has come provably had all that the home had saved.
 func (w *Watched) ConfirmedAt() time.Duration { return w.home.freshAt }
@@ -131,9 +141,17 @@ func (r *Reader) Summaries(now time.Duration, from string, frame *wire.Summaries
 			r.takeSummary(now, w, summary)
 		default:
 			w.unvouched = summary
-			h.unvouched.Put(w, w)
+			if h.unvouched.Put(w, w); w.Version == 0 && r.isRecent(now, summary) {
+				w.first = r.parseSummary(now, summary)
+			}
 		}
 	}
+}
+
+// isRecent reports whether a summary's head shows that its seat is not far behind, and so lacks no deletion that is overdue.
+func (r *Reader) isRecent(now time.Duration, summary *wire.Summary) bool {
+	const recentTime = 5 * time.Second
+	return r.NetworkMs(now)-chain.IDFromBytes(summary.Id).Stamp().UnixMilli() <= recentTime.Milliseconds()
 }
 
 // takeVouched follows the source's word.
@@ -145,15 +163,20 @@ func (r *Reader) takeVouched(now time.Duration, h *home, echo time.Duration) {
 	}
 }
 
-func (r *Reader) takeSummary(now time.Duration, w *Watched, frame *wire.Summary) {
+func (r *Reader) parseSummary(now time.Duration, frame *wire.Summary) follow.Summary {
 	summary := follow.ParseSummary(frame)
 	if r.hasExpired(now, summary.Preview) {
 		summary.Preview = nil
 	}
+	return summary
+}
+
+func (r *Reader) takeSummary(now time.Duration, w *Watched, frame *wire.Summary) {
+	summary := r.parseSummary(now, frame)
 	if !w.known || !summary.Same(w.Summary) {
 		w.Version++
 	}
-	w.Summary, w.known, w.unvouched = summary, true, nil
+	w.Summary, w.known, w.unvouched, w.first = summary, true, nil, follow.Summary{}
 	w.home.unvouched.Delete(w)
 }
 
@@ -184,7 +207,7 @@ func (l *watchlist) askAfresh() {
 func (l *watchlist) forgetSummaries() {
 	l.breaks = follow.Breaks{}
 	for w := range l.watched.All {
-		w.known = false
+		w.known, w.first = false, follow.Summary{}
 	}
 }
 

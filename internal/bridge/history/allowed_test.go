@@ -38,7 +38,7 @@ func TestARightThatEndsWhileTheHomeIsAskedShowsNoHead(t *testing.T) {
 		return nil
 	}
 	request := &wire.Read{Queries: []*wire.Query{{Channel: "club"}, {Channel: "square"}}}
-	NewServer(home).Serve(t.Context(), Request{Read: request, To: to, Share: NewShare(), Credit: NewCredit(1), Over: func() {}, Allowed: allowed})
+	NewServer(home).Serve(t.Context(), Request{Read: request, To: to, Share: NewShare(), Credit: NewCredit(1), Over: func() {}, Allowed: forEach(allowed)})
 	if len(to.spans) != 2 || to.spans[0].Problem.GetCode() != wire.Code_CODE_DENIED || to.spans[1].Problem != nil {
 		t.Errorf("the spans are %v", to.spans)
 	}

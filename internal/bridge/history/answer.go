@@ -81,7 +81,7 @@ func (a *answer) room() int {
 
 // write sends as many of the frames as there is room for.
 func (a *answer) write(end *wire.ReadEnd) *wire.Problem {
-	if slices.ContainsFunc(a.views, func(view View) bool { return a.Allowed(view.Channel) != nil }) {
+	if !a.stillAllowed() {
 		// The peer asks again, and then hears which of its channels it was.
 		return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "a grant has ended")
 	}
@@ -106,6 +106,14 @@ func (a *answer) write(end *wire.ReadEnd) *wire.Problem {
 		a.To.Send(frames...)
 	}
 	return nil
+}
+
+func (a *answer) stillAllowed() bool {
+	channels := make([]string, len(a.views))
+	for i, view := range a.views {
+		channels[i] = view.Channel
+	}
+	return len(channels) == 0 || cmp.Or(a.Allowed(channels...)...) == nil
 }
 
 // dropSentPages follows a write. If frames are left, the first is the rest of a page.

@@ -28,7 +28,7 @@ func (r *pageKeeper) Send(messages ...wire.Message) {
 
 func pagesOf(t *testing.T, s *Server, messages uint64, inflates bool) []*wire.Page {
 	read, to := &wire.Read{Window: math.MaxUint32, Inflates: inflates, Queries: []*wire.Query{{Channel: "square", Limit: &messages}}}, new(pageKeeper)
-	s.Serve(t.Context(), Request{Read: read, To: to, Share: NewShare(), Credit: NewCredit(read.Window), Over: func() {}, Allowed: func(string) *wire.Problem { return nil }})
+	s.Serve(t.Context(), Request{Read: read, To: to, Share: NewShare(), Credit: NewCredit(read.Window), Over: func() {}, Allowed: allowAll})
 	return to.pages
 }
 

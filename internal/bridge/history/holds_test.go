@@ -45,7 +45,7 @@ func TestPagesThatWaitForSlowLinksKeepToTheirRoom(t *testing.T) {
 				screenful := &wire.Read{Window: math.MaxUint32, Queries: []*wire.Query{{Channel: fmt.Sprint(i % channels), Limit: new(uint64(50))}}}
 				go s.Serve(ctx, Request{
 					Read: screenful, To: &behind{hinted: hinted}, Share: NewShare(), Credit: NewCredit(screenful.Window),
-					Over: func() {}, Allowed: func(string) *wire.Problem { return nil },
+					Over: func() {}, Allowed: allowAll,
 				})
 			}
 			time.Sleep(time.Second)

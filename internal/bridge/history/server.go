@@ -57,7 +57,8 @@ type Request struct {
 	Share  Share
 	Credit *Credit
 	// Allowed is asked again when the home has answered and just before pages are sent, since a grant can end during a download.
-	Allowed func(channel string) *wire.Problem
+	// It returns a problem or nil for each channel. One call serves them all, since in a crowd each waits long for the bridge's lock.
+	Allowed func(channels ...string) []*wire.Problem
 	// Over is called once, before the ReadEnd is sent.
 	Over func()
 }
@@ -135,25 +136,26 @@ func (s *Server) Load() (reads int, fetched uint64) {
 }
 
 func (s *Server) locate(ctx context.Context, request Request) []Located {
-	spans := make([]Located, len(request.Queries))
-	var allowed []*wire.Query
+	spans, channels := make([]Located, len(request.Queries)), make([]string, len(request.Queries))
 	for i, query := range request.Queries {
-		if problem := request.Allowed(query.Channel); problem != nil {
+		channels[i] = query.Channel
+	}
+	var allowed []*wire.Query
+	var places []int
+	for i, problem := range request.Allowed(channels...) {
+		if problem != nil {
 			spans[i].Span = &wire.Span{Problem: problem}
 		} else {
-			allowed = append(allowed, query)
+			channels[len(allowed)] = channels[i]
+			allowed, places = append(allowed, request.Queries[i]), append(places, i)
 		}
 	}
 	// The home works on if the read is cancelled, so the read must go on counting against its link.
 	found := s.cache.home.Locate(context.WithoutCancel(ctx), allowed)
-	for i := range spans {
-		if spans[i].Span != nil {
-			continue
-		}
-		spans[i], found = found[0], found[1:]
-		// The home may have answered with a head from after the right's end.
-		if problem := request.Allowed(request.Queries[i].Channel); problem != nil {
-			spans[i] = Located{Span: &wire.Span{Problem: problem}}
+	// The home may have answered with a head from after the right's end.
+	for n, problem := range request.Allowed(channels[:len(allowed)]...) {
+		if spans[places[n]] = found[n]; problem != nil {
+			spans[places[n]] = Located{Span: &wire.Span{Problem: problem}}
 		}
 	}
 	return spans

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -47,7 +48,7 @@ func read(ctx context.Context, s *Server, lengths ...uint64) (queries []uint32, 
 	for _, length := range lengths {
 		request.Queries = append(request.Queries, &wire.Query{Channel: "square", Limit: &length})
 	}
-	s.Serve(ctx, Request{Read: request, To: to, Share: NewShare(), Credit: NewCredit(request.Window), Over: func() {}, Allowed: func(string) *wire.Problem { return nil }})
+	s.Serve(ctx, Request{Read: request, To: to, Share: NewShare(), Credit: NewCredit(request.Window), Over: func() {}, Allowed: allowAll})
 	return to.queries, to.problem
 }
 
@@ -132,7 +133,7 @@ func TestSpansDoNotOverflowALinkThatIsBehind(t *testing.T) {
 		for range wire.MaxReads {
 			request := &wire.Read{Queries: []*wire.Query{{Channel: "square", Limit: new(uint64(0))}}}
 			go func() {
-				s.Serve(ctx, Request{Read: request, To: to, Share: share, Credit: NewCredit(0), Over: func() {}, Allowed: func(string) *wire.Problem { return nil }})
+				s.Serve(ctx, Request{Read: request, To: to, Share: share, Credit: NewCredit(0), Over: func() {}, Allowed: allowAll})
 			}()
 		}
 		if synctest.Wait(); to.frames.Load() != 1 {
@@ -152,7 +153,7 @@ func TestAReadThatTakesNothingLosesItsPlace(t *testing.T) {
 			s, credit := NewServer(evenHome{}), NewCredit(c.window)
 			request := &wire.Read{Window: c.window, Queries: []*wire.Query{{Channel: "square", Limit: new(uint64(10_000))}}}
 			go func() {
-				s.Serve(ctx, Request{Read: request, To: c.to, Share: NewShare(), Credit: credit, Over: func() {}, Allowed: func(string) *wire.Problem { return nil }})
+				s.Serve(ctx, Request{Read: request, To: c.to, Share: NewShare(), Credit: credit, Over: func() {}, Allowed: allowAll})
 			}()
 			for range 4 {
 				time.Sleep(creditTime / 2)
@@ -163,4 +164,38 @@ func TestAReadThatTakesNothingLosesItsPlace(t *testing.T) {
 			}
 		})
 	}
+}
+
+var allowAll = forEach(func(string) *wire.Problem { return nil })
+
+func forEach(allowed func(channel string) *wire.Problem) func(...string) []*wire.Problem {
+	return func(channels ...string) (problems []*wire.Problem) {
+		for _, channel := range channels {
+			problems = append(problems, allowed(channel))
+		}
+		return problems
+	}
+}
+
+func TestSmallReadsDoNotWaitInTurnForABusyLock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, began := NewServer(evenHome{}), time.Now()
+		var crowd sync.WaitGroup
+		for range 200 {
+			request, to := slowRead(300)
+			request.Credit.Add(math.MaxUint32)
+			request.Allowed = func(channels ...string) []*wire.Problem {
+				time.Sleep(40 * time.Millisecond)
+				return allowAll(channels...)
+			}
+			crowd.Go(func() {
+				if s.Serve(t.Context(), request); to.problem != nil || len(to.queries) == 0 {
+					t.Errorf("a read got %+v", to)
+				}
+			})
+		}
+		if crowd.Wait(); time.Since(began) > time.Second {
+			t.Errorf("they took %v", time.Since(began))
+		}
+	})
 }

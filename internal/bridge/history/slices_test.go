@@ -144,12 +144,12 @@ func TestAGrantsEndStopsASlicedPage(t *testing.T) {
 		defer time.Sleep(time.Minute)
 		request, to := slicedRead()
 		end := time.Now().Add(time.Second)
-		request.Allowed = func(string) *wire.Problem {
+		request.Allowed = forEach(func(string) *wire.Problem {
 			if time.Now().After(end) {
 				return wire.Problemf(wire.Code_CODE_DENIED, "expired")
 			}
 			return nil
-		}
+		})
 		if NewServer(evenHome{}).Serve(t.Context(), request); to.problem == nil || len(to.records) > 2*firstStep {
 			t.Errorf("it got %d bytes, and %v", len(to.records), to.problem)
 		}

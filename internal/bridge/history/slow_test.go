@@ -31,7 +31,7 @@ func (h erasingHome) Locate(ctx context.Context, queries []*wire.Query) []Locate
 func slowRead(length uint64) (Request, *tape) {
 	to := new(tape)
 	read := &wire.Read{Window: 1, Queries: []*wire.Query{{Channel: "square", Limit: &length}}}
-	return Request{Read: read, To: to, Share: NewShare(), Credit: NewCredit(1), Over: func() {}, Allowed: func(string) *wire.Problem { return nil }}, to
+	return Request{Read: read, To: to, Share: NewShare(), Credit: NewCredit(1), Over: func() {}, Allowed: allowAll}, to
 }
 
 func TestASlowReadGetsNothingThatWasDeletedOrRevokedMeanwhile(t *testing.T) {
@@ -39,12 +39,12 @@ func TestASlowReadGetsNothingThatWasDeletedOrRevokedMeanwhile(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			home, revoked := erasingHome{revision: new(atomic.Uint64)}, new(atomic.Bool)
 			request, to := slowRead(2 * pageMessages)
-			request.Allowed = func(string) *wire.Problem {
+			request.Allowed = forEach(func(string) *wire.Problem {
 				if revoked.Load() {
 					return wire.Problemf(wire.Code_CODE_DENIED, "revoked")
 				}
 				return nil
-			}
+			})
 			time.AfterFunc(time.Second, func() {
 				if revoked.Store(change == "a revocation"); change == "a deletion" {
 					home.revision.Add(1)

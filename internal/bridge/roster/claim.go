@@ -18,6 +18,7 @@ func (ch *channels) undo(channel string) {
 	if t := ch.topics.Get(channel); t != nil {
 		ch.restart(t, t.epoch)
 		t.undone++
+		ch.undos++
 	}
 }
 

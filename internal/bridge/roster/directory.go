@@ -8,37 +8,49 @@ import (
 	"github.com/shardline/shardline/internal/base/ordered"
 	"github.com/shardline/shardline/internal/proto/follow"
 	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/tags"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 // member is a peer's link to this bridge.
 type member struct {
+	// What a round and a beat touch comes first, and so shares few cache lines.
 	link wire.LinkID
-	Arrival
-	primary bool
-	// borrows is set on a standby from its first join.
-	borrows bool
-	heard   time.Duration
+	// writtenIn is the last round that wrote to it, if it is meshless.
+	writtenIn int
+	// spacedUntil is when a tick may write to it again, while the bridge has many phones.
+	spacedUntil time.Duration
+	section     *section
+	routine     routine
+	// allowedMs is a time until which it may read all its channels.
+	allowedMs int64
+	primary   bool
+	heard     time.Duration
 	// silent is whether it is left out of its shard's count.
 	silent bool
-	// slot is its place on the wheel, where it is passed over until the wheel's turns reach dueTurn.
-	slot, dueTurn int
+	// slot and index are its place on the wheel, where it is passed over until the wheel's turns reach dueTurn.
+	slot, index, dueTurn int
 	// held is whether its last beat put off the handshakes that can wait.
-	held  bool
-	quiet quiet
+	held      bool
+	quiet     quiet
+	watchlist watchlist
+	// listenings is nil until it has asked for signals.
+	listenings *listenings
+	Arrival
+
 	// urgings paces its beats out of turn, once it has had one.
 	urgings *rate.Limiter
 	train   follow.Train
 	joined  ordered.Map[string, *membership]
-
-	watchlist watchlist
+	// tagKey is nil until it has been offered a parent.
+	tagKey *tags.Key
+	// borrows is set on a standby from its first join.
+	borrows bool
 
 	// reachable is whether a call back has succeeded, and calling whether one is under way.
 	reachable, calling bool
 	calls              int
 	callAt             time.Duration
-	// allowedMs is a time until which it may read all its channels.
-	allowedMs int64
 	// toldBans counts the roster's recent bans that it has been sent, and untold is whether it waits for more.
 	toldBans int
 	untold   bool
@@ -62,4 +74,10 @@ type directory struct {
 	borrowers map[userInShard]int
 	// draining is set once they are all to leave.
 	draining bool
+	// spareLinks is how many it may have before it turns standbys away, or 0 until one has come.
+	spareLinks int
+}
+
+func (d *directory) full() bool {
+	return d.spareLinks > 0 && len(d.byLink) >= d.spareLinks-d.spareLinks/100
 }

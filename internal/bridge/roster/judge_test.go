@@ -11,8 +11,11 @@ import (
 // fullRoom is a bridge whose writes wait.
 type fullRoom struct{}
 
-func (fullRoom) Spare() bool          { return false }
-func (fullRoom) Delay() time.Duration { return time.Second }
+func (fullRoom) Spare() bool                { return false }
+func (fullRoom) SpareHandshakes() float64   { return 0 }
+func (fullRoom) NoteLostSeat(time.Duration) {}
+func (fullRoom) NoteQueue()                 {}
+func (fullRoom) Delay() time.Duration       { return time.Second }
 
 // hear has these counts come for some time.
 func (r *tape) hear(length time.Duration, counts map[string]*wire.Census) {

@@ -56,13 +56,15 @@ func TestAUserBorrowsOnNoMoreStandbysThanItHasPlaces(t *testing.T) {
 }
 
 func TestALoanEndsWithItsGrant(t *testing.T) {
-	r := newRig(netmap.DefaultLimits())
-	rights, _ := access.Rights{}.With(grant("club", 3), 0)
-	rights, _ = rights.With(grant("hall", 1000), 0)
-	r.Admit(r.now, 1, Arrival{Rights: rights, Returning: true}, false)
-	r.join(1, "club")
-	r.wait(4 * time.Second)
-	if r.Deliver(r.now, "club", chain.At(5, chain.Hash{}), false); r.pushes[1] != 0 || len(r.denied) != 1 {
-		t.Errorf("after the grant's end it got %d runs, and %v were denied", r.pushes[1], r.denied)
+	for _, meshless := range []bool{false, true} {
+		r := newRig(netmap.DefaultLimits())
+		rights, _ := access.Rights{}.With(grant("club", 3), 0)
+		rights, _ = rights.With(grant("hall", 1000), 0)
+		r.Admit(r.now, 1, Arrival{Rights: rights, Returning: true, Meshless: meshless}, false)
+		r.join(1, "club")
+		r.wait(4 * time.Second)
+		if r.Deliver(r.now, "club", chain.At(5, chain.Hash{}), false); r.pushes[1] != 0 || len(r.denied) != 1 {
+			t.Errorf("meshless %v: after the grant's end it got %d runs, and %v were denied", meshless, r.pushes[1], r.denied)
+		}
 	}
 }

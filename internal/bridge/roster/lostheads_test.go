@@ -32,7 +32,7 @@ func (h watchedHome) tell(w *watch, stamp chain.Stamp, gaps ...uint64) *wire.Wat
 	id, news := chain.NewID(stamp, 0, 0, uint64(stamp/100)), new(wire.Watched)
 	h.Summaries(time.Second, "a", &wire.Summaries{Gaps: gaps})
 	w.channel.ID = id
-	w.appendTo(news, 0)
+	w.appendTo(news, 0, w.channel.Summary)
 	return news
 }
 

@@ -1,8 +1,11 @@
 package roster
 
 import (
+	"math"
 	"slices"
 	"time"
+
+	"github.com/shardline/shardline/internal/proto/follow"
 )
 
 // A new parent costs two peers a handshake, which is worth some forty pushes. So only a few are under
@@ -11,11 +14,17 @@ import (
 // than a parent would.
 const (
 	// An edge may take only the first few places, unless it is likely to carry much.
-	fewPlaces, offerPlaces = 2, 48
+	fewPlaces, offerPlaces = 2, 64
+	// halfRate, in messages a second, earns a channel half of the other places.
+	halfRate = 1.0
+	// trafficMemory is about how long a channel's rate is measured over.
+	trafficMemory = 10 * time.Second
+	// membersPerRate guesses the rate of a channel that has been silent so far: a message a second for so many.
+	membersPerRate = 96
 	// nearOffer is how long an offer takes between idle neighbours. Distant peers get more places in proportion.
 	nearOffer = 50 * time.Millisecond
-	// offerPatience frees a place in any case. The queue may be the bridge's own, which each edge shortens.
-	offerPatience = 250 * time.Millisecond
+	// offerPatience frees a place in any case. It outlasts a handshake between full machines, or those would get as many as idle ones.
+	offerPatience = 1500 * time.Millisecond
 )
 
 // offering is the offers that have had no answer yet.
@@ -25,9 +34,35 @@ type offering struct {
 	quickest time.Duration
 }
 
-// mayOffer takes a large circle, or many pushes since the member had a parent, for a busy channel.
-func (o *offering) mayOffer(m *membership) bool {
-	places := min(fewPlaces+m.circle.members/2+2*m.pushed, offerPlaces)
+// traffic is a channel's rate, in messages a second, as last seen at some head and time.
+type traffic struct {
+	rate float64
+	head uint64
+	at   time.Duration
+	// begun is whether there is such a head, and measured whether it has ever moved.
+	begun, measured bool
+}
+
+// rateOf looks at the head only when an offer is in question, so that a push costs nothing more.
+func (c *circle) rateOf(now time.Duration, last follow.Head) float64 {
+	t, head := &c.traffic, last.Seq
+	if !t.begun || head < t.head {
+		*t = traffic{head: head, at: now, begun: last.Known}
+	}
+	if t.measured = t.measured || head > t.head; !t.measured {
+		t.rate, t.at = float64(c.members)/membersPerRate, now
+	} else if elapsed := now - t.at; elapsed >= slotTime {
+		lately := float64(head-t.head) / elapsed.Seconds()
+		t.rate, t.head, t.at = lately+(t.rate-lately)*math.Exp(-elapsed.Seconds()/trafficMemory.Seconds()), head, now
+	}
+	return t.rate
+}
+
+// mayOffer gives a busier channel more of the places, so its edges come first. Half of all edges
+// would carry only a fortieth of the messages (journal/calm.md).
+func (o *offering) mayOffer(now time.Duration, m *membership) bool {
+	rate := m.circle.rateOf(now, m.topic.window.Head)
+	places := fewPlaces + int((offerPlaces-fewPlaces)*rate/(rate+halfRate))
 	return len(o.underWay) < places*int(max(o.quickest, nearOffer))/int(nearOffer)
 }
 

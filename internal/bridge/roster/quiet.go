@@ -34,8 +34,9 @@ func (h *heartbeats) mayBeQuiet(now time.Duration, peer *member, beat *wire.Beat
 
 // send leaves a beat out if it has no news and is not owed yet. One that goes with another write costs nothing.
 func (h *heartbeats) send(now time.Duration, peer *member, beat *wire.Beat, rides bool) {
+	signalled := h.listeners.tell(now, peer)
 	q, mayBeQuiet := &peer.quiet, h.mayBeQuiet(now, peer, beat)
-	if left := q.endsTurn - h.wheel.turns; left > 0 && mayBeQuiet && !rides {
+	if left := q.endsTurn - h.wheel.turns; left > 0 && mayBeQuiet && !rides && !signalled {
 		h.wheel.schedule(peer, min(left, beatSlots))
 		return
 	}

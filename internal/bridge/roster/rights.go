@@ -32,6 +32,8 @@ func (rs *rights) inForce(rights access.Rights) (access.Rights, []*wire.Rejected
 	return rights, append(dropped, revoked...)
 }
 
+func (peer *member) setRights(rights access.Rights) { peer.Rights, peer.routine = rights, routine{} }
+
 func (rs *rights) grant(now time.Duration, link wire.LinkID, grant *access.Grant) error {
 	peer := rs.directory.byLink[link]
 	if peer == nil {
@@ -44,7 +46,7 @@ func (rs *rights) grant(now time.Duration, link wire.LinkID, grant *access.Grant
 		return nil
 	}
 	rights, rejected := rs.inForce(rights)
-	peer.Rights = rights
+	peer.setRights(rights)
 	if i := slices.IndexFunc(rejected, func(one *wire.Rejected) bool { return one.Grant == grant.Tag() }); i >= 0 {
 		rs.reject(link, rejected[i])
 	}
@@ -53,7 +55,7 @@ func (rs *rights) grant(now time.Duration, link wire.LinkID, grant *access.Grant
 
 func (rs *rights) reject(link wire.LinkID, rejected *wire.Rejected) {
 	if peer := rs.directory.byLink[link]; peer != nil {
-		peer.Rights = peer.Rights.Rejecting(rejected)
+		peer.setRights(peer.Rights.Rejecting(rejected))
 		rs.Effects.Send(link, rejected)
 		rs.note(peer.Arrival, "grant", "", rejected.Problem)
 	}
@@ -75,7 +77,8 @@ func (rs *rights) setIssuers(issuers []identity.Key) {
 // narrow takes from a peer the grants and channels that are no longer in force.
 func (rs *rights) narrow(peer *member, networkMs int64) {
 	rights, withdrawn := rs.inForce(peer.Rights)
-	peer.Rights, peer.allowedMs = rights, 0
+	peer.setRights(rights)
+	peer.allowedMs = 0
 	for _, one := range withdrawn {
 		one.Withdrawn = true
 		rs.reject(peer.link, one)
@@ -87,23 +90,34 @@ func (rs *rights) narrow(peer *member, networkMs int64) {
 		rs.stillAllowed(m, networkMs)
 	}
 	rs.watches.narrow(peer, networkMs)
+	peer.listenings.doubtRights()
+	if peer.OnNarrowed != nil {
+		peer.OnNarrowed(rights, networkMs)
+	}
 }
 
 // sweep goes round the wheel twice as fast as the beats, so that a channel ends within a second of its grant.
 func (rs *rights) sweep(now time.Duration) {
 	networkMs := rs.Feeds.NetworkMs(now)
-	for i := range 2 {
-		for peer := range rs.wheel.slots[(2*rs.wheel.turns+i)%beatSlots].All {
-			if peer.allowedMs > networkMs {
-				continue
+	first := 2 * rs.wheel.turns % beatSlots
+	rs.sections.each(rs.wheel.countAt(first), func(s *section) {
+		for slot := first; slot < first+2; slot++ {
+			for peer := range s.at(slot) {
+				if peer.allowedMs <= networkMs {
+					s.unswept = append(s.unswept, peer)
+				}
 			}
+		}
+	})
+	for _, s := range rs.sections.list {
+		drain(&s.unswept, func(peer *member) {
 			peer.allowedMs = math.MaxInt64
 			for m := range peer.joined.All {
 				if rs.stillAllowed(m, networkMs) {
 					peer.allowedMs = min(peer.allowedMs, m.untilMs)
 				}
 			}
-		}
+		})
 	}
 }
 

@@ -1,8 +1,11 @@
 package roster
 
 import (
+	"time"
+
 	"github.com/shardline/shardline/internal/proto/access"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 // answerBytes bounds the answer to one frame, so that it fits the link's queue. Channels past
@@ -31,4 +34,15 @@ func (f *fanout) serve(m *membership, budget *int) (payloads uint64) {
 	}
 	m.placed, m.has = true, head.Seq
 	return payloads
+}
+
+// nameHead returns what a beat tells a member that gets the channel from a parent.
+func (m *membership) nameHead(now time.Duration) *wire.Head {
+	window := &m.topic.window
+	head := &wire.Head{Channel: m.topic.name, Seq: window.Head.Seq}
+	if at, holds := window.NextArrivedAt(max(m.told, m.has)); holds {
+		head.AgeMs = uint32((now - at).Milliseconds())
+	}
+	m.told = head.Seq
+	return head
 }

@@ -14,14 +14,20 @@ const fullSeat = 2000
 // seat is a full one, which counts its beats and checks that each comes when the last one promised.
 type seat struct {
 	*tape
-	beats, allowed, late int
-	dueAt                map[wire.LinkID]time.Duration
+	beats, allowed, callBacks, late int
+	dueAt                           map[wire.LinkID]time.Duration
+	// named counts the beats that did not hold, by the seat that they named.
+	named map[uint32]int
 }
 
 func (s *seat) Send(link wire.LinkID, m wire.Message) {
 	if beat, ok := m.(*wire.Beat); ok {
 		if s.beats++; !beat.Hold {
 			s.allowed++
+			s.named[beat.Lighter]++
+		}
+		if !s.directory.byLink[link].held {
+			s.callBacks++
 		}
 		if due := s.dueAt[link]; due != 0 && s.now > due {
 			s.late++
@@ -32,10 +38,12 @@ func (s *seat) Send(link wire.LinkID, m wire.Message) {
 
 // run has the named seats' counts come, each after its queue, and returns the beats a second and those that did not hold.
 func (s *seat) run(d time.Duration, queues map[string]time.Duration) (beats, allowed int) {
-	s.beats, s.allowed = 0, 0
+	s.beats, s.allowed, s.callBacks = 0, 0, 0
 	for end := s.now + d; s.now < end; s.wait(censusEvery + 1) {
 		for name, queue := range queues {
-			s.Census(s.now, name, &wire.Census{Members: fullSeat, Stamp: 1, Echo: uint64(s.now - 30*time.Millisecond - queue)})
+			count := inviting(easyInvites, fullSeat/2)
+			count.Stamp, count.Echo = 1, uint64(s.now-30*time.Millisecond-queue)
+			s.Census(s.now, name, count)
 		}
 		for _, peer := range s.directory.byLink {
 			peer.heard = s.now
@@ -47,7 +55,7 @@ func (s *seat) run(d time.Duration, queues map[string]time.Duration) (beats, all
 var noQueue = map[string]time.Duration{"b": 0, "c": 0}
 
 func calmSeat() *seat {
-	s := &seat{tape: newTape(), dueAt: map[wire.LinkID]time.Duration{}}
+	s := &seat{tape: newTape(), dueAt: map[wire.LinkID]time.Duration{}, named: map[uint32]int{}}
 	s.Effects = s
 	s.wait(time.Second)
 	rights, _ := access.Rights{}.With(grant("club", 1000), 0)
@@ -63,7 +71,7 @@ type crowdedDoor struct{ fullRoom }
 
 func (crowdedDoor) Delay() time.Duration { return 0 }
 
-func TestAQueueLowersWhatASeatSendsAndAllows(t *testing.T) {
+func TestAQueueLowersWhatASeatSendsAndCallsBack(t *testing.T) {
 	const queue = 200 * time.Millisecond
 	for name, c := range map[string]struct {
 		queues            map[string]time.Duration
@@ -72,20 +80,20 @@ func TestAQueueLowersWhatASeatSendsAndAllows(t *testing.T) {
 	}{
 		"none":            {noQueue, nil, false, false},
 		"its own":         {map[string]time.Duration{"b": queue, "c": queue}, nil, true, true},
-		"another seat's":  {map[string]time.Duration{"b": queue, "c": 0}, nil, true, false},
+		"another seat's":  {map[string]time.Duration{"b": queue, "c": 0}, nil, false, false},
 		"one at the door": {noQueue, crowdedDoor{}, true, false},
 	} {
 		s := calmSeat()
 		calm, _ := s.run(4*time.Second, noQueue)
 		s.SetRoom(c.room)
 		s.run(4*time.Second, c.queues)
-		beats, allowed := s.run(8*time.Second, c.queues)
-		if allowed < 2*leastSpare != c.holds || allowed == 0 || beats < calm*3/4 != c.slowsBeats {
-			t.Errorf("%s: %d beats a second, against %d in calm, and %d allow a dial", name, beats, calm, allowed)
+		beats, _ := s.run(8*time.Second, c.queues)
+		if calls := s.callBacks / 8; calls < 2*leastSpare != c.holds || calls == 0 || beats < calm*3/4 != c.slowsBeats {
+			t.Errorf("%s: %d beats a second, against %d in calm, and %d allow a call back", name, beats, calm, calls)
 		}
 		s.SetRoom(nil)
 		s.run(10*time.Second, noQueue)
-		if beats, allowed := s.run(4*time.Second, noQueue); allowed != beats || beats < calm*9/10 || s.late > 0 {
+		if beats, allowed := s.run(4*time.Second, noQueue); allowed != beats || s.callBacks != s.beats || beats < calm*9/10 || s.late > 0 {
 			t.Errorf("%s: 10 s later, %d of %d beats allow a dial, and %d were late", name, allowed, beats, s.late)
 		}
 	}
@@ -125,7 +133,7 @@ func TestAWayThatHasGrownLongerIsNoQueue(t *testing.T) {
 }
 
 // idleRoom is a bridge whose writes never wait.
-type idleRoom struct{}
+type idleRoom struct{ fullRoom }
 
 func (idleRoom) Spare() bool          { return true }
 func (idleRoom) Delay() time.Duration { return 0 }

@@ -9,6 +9,7 @@ import (
 	"github.com/shardline/shardline/internal/base/ordered"
 	"github.com/shardline/shardline/internal/bridge/feed"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/follow"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -53,6 +54,10 @@ type watch struct {
 	// told is the version that the peer has, or 0.
 	told             uint32
 	preview, stalled bool
+	// previewBytes is 0 for a peer that has not said.
+	previewBytes uint8
+	// resumes is set if the peer only goes on from another link.
+	resumes bool
 	// has is the stamp of the peer's last head. Without one it is the greatest.
 	has chain.Stamp
 	// gapEnd is that of the home's last gap when that head was told, or 0.
@@ -67,9 +72,9 @@ func (w *watch) ready() bool {
 	return w.channel.Has(w.preview) && w.channel.Covers(w.askedAt)
 }
 
-// appendTo adds the channel's summary, and what the peer needs to tell whether that continues its last head.
-func (w *watch) appendTo(news *wire.Watched, number uint32) {
-	breaks, id := w.channel.Breaks(), w.channel.ID
+// appendTo adds a summary of the channel, and what the peer needs to tell whether that continues its last head.
+func (w *watch) appendTo(news *wire.Watched, number uint32, summary follow.Summary) {
+	breaks, id := w.channel.Breaks(), summary.ID
 	past, lost := breaks.Gaps.Between(w.has, id.Stamp())
 	if breaks.Gaps.Disown(w.has, w.gapEnd) {
 		past, lost = true, true
@@ -95,7 +100,17 @@ func (w *watch) appendTo(news *wire.Watched, number uint32) {
 		news.GapEnds[id.Shard()] = uint64(w.gapEnd)
 	}
 	w.has, w.epoch = id.Stamp(), id.Epoch()
-	w.channel.AppendTo(news, number, w.preview)
+	if w.previewBytes > 0 {
+		summary = summary.Brief(int(w.previewBytes))
+	}
+	summary.AppendTo(news, number, w.preview)
+}
+
+// appendMissed adds a head that the peer's last bridge had yet to tell it. That need not wait for a home that is electing.
+func (w *watch) appendMissed(news *wire.Watched, number uint32) {
+	if latest := w.channel.Latest(); w.resumes && latest.ID.Stamp() > w.has && (latest.Previewed || !w.preview) {
+		w.appendTo(news, number, latest)
+	}
 }
 
 func (w *watch) end() {
@@ -176,11 +191,13 @@ func checkWatch(peer *member, interest *wire.Interest, networkMs int64) (untilMs
 func (ws *watches) begin(now time.Duration, interest *wire.Interest) watch {
 	c := ws.Feeds.Watch(interest.Channel, interest.Preview)
 	w, has := watch{channel: c, preview: interest.Preview, stalled: interest.Stalled}, chain.Stamp(interest.GetHas())
-	if w.has, w.gapEnd = has, chain.Stamp(interest.GapEnd); interest.Has == nil {
+	w.previewBytes = uint8(min(interest.PreviewBytes, follow.PreviewBytes))
+	w.resumes = interest.Has != nil
+	if w.has, w.gapEnd = has, chain.Stamp(interest.GapEnd); !w.resumes {
 		w.has = cmp.Or(chain.Stamp(interest.Had), math.MaxUint64)
 	}
 	switch {
-	case interest.Has == nil || !c.Has(w.preview) || c.ID.Stamp() < has || now-c.ConfirmedAt() > recentTime:
+	case !w.resumes || !c.Has(w.preview) || c.ID.Stamp() < has || now-c.ConfirmedAt() > recentTime:
 		w.askedAt = now
 		ws.Feeds.Confirm(c)
 	case c.ID.Stamp() == has && c.ID.Epoch() == interest.HasEpoch && (!w.preview || c.Preview != nil):
@@ -291,7 +308,9 @@ func (ws *watches) tell(now time.Duration, peer *member) bool {
 		stalls := w.stalls(now)
 		if (w.told != w.channel.Version || w.stalled && !stalls) && w.ready() {
 			w.told, w.stalled = w.channel.Version, false
-			w.appendTo(news, uint32(number))
+			w.appendTo(news, uint32(number), w.channel.Summary)
+		} else if w.told == 0 && !w.stalled && !stalls {
+			w.appendMissed(news, uint32(number))
 		}
 		if stalls && !w.stalled {
 			w.stalled, news.Stalled = true, append(news.Stalled, uint32(number))

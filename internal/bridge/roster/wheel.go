@@ -1,9 +1,10 @@
 package roster
 
 import (
+	"iter"
+	"math/rand/v2"
 	"time"
 
-	"github.com/shardline/shardline/internal/base/ordered"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -18,7 +19,7 @@ const (
 
 // wheel is where every peer waits for its next beat. Its turns also pace the roster's other upkeep.
 type wheel struct {
-	slots [beatSlots]ordered.Map[*member, *member]
+	sections *sections
 	// slot was served last, and turns counts them all.
 	slot, turns int
 	// beatAt is when the next slot is due.
@@ -43,8 +44,8 @@ func (w *wheel) turn(now time.Duration) (due time.Duration) {
 
 // all yields every peer, in an order that the same seed repeats.
 func (w *wheel) all(yield func(*member) bool) {
-	for slot := range w.slots {
-		for peer := range w.slots[slot].All {
+	for slot := range beatSlots {
+		for peer := range w.at(slot) {
 			if !yield(peer) {
 				return
 			}
@@ -52,11 +53,60 @@ func (w *wheel) all(yield func(*member) bool) {
 	}
 }
 
+// at yields a slot's peers. The loop may remove or schedule the one that it is visiting.
+func (w *wheel) at(slot int) iter.Seq[*member] {
+	return func(yield func(*member) bool) {
+		for _, s := range w.sections.list {
+			for peer := range s.at(slot) {
+				if !yield(peer) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (s *section) at(slot int) iter.Seq[*member] {
+	return func(yield func(*member) bool) {
+		for i := len(s.slots[slot]) - 1; i >= 0; i = min(i, len(s.slots[slot])) - 1 {
+			if !yield(s.slots[slot][i]) {
+				return
+			}
+		}
+	}
+}
+
+func (w *wheel) countAt(slot int) (peers int) {
+	for _, s := range w.sections.list {
+		peers += len(s.slots[slot])
+	}
+	return peers
+}
+
+// anySlot returns the peers of a random slot in a random section.
+func (w *wheel) anySlot(random *rand.Rand) []*member {
+	drawn := random.IntN(beatSlots * len(w.sections.list))
+	return w.sections.list[drawn/beatSlots].slots[drawn%beatSlots]
+}
+
+// remove moves the slot's last peer into the gap.
+func (w *wheel) remove(peer *member) {
+	slot := &peer.section.slots[peer.slot]
+	last := len(*slot) - 1
+	if peer.index > last || (*slot)[peer.index] != peer {
+		return
+	}
+	moved := (*slot)[last]
+	(*slot)[peer.index], moved.index = moved, peer.index
+	(*slot)[last] = nil
+	*slot = (*slot)[:last]
+}
+
 func (w *wheel) schedule(peer *member, turns int) {
 	if slot := (w.slot + turns) % beatSlots; slot != peer.slot || peer.dueTurn == 0 {
-		w.slots[peer.slot].Delete(peer)
-		w.slots[slot].Put(peer, peer)
-		peer.slot = slot
+		w.remove(peer)
+		peer.slot, peer.index = slot, len(peer.section.slots[slot])
+		peer.section.slots[slot] = append(peer.section.slots[slot], peer)
 	}
 	peer.dueTurn = w.turns + turns
 }

@@ -74,6 +74,7 @@ func (h Head) MarshalJSON() ([]byte, error) {
 // EventsRequest is the body of POST /v1/events.
 type EventsRequest struct {
 	Channels []From `json:"channels"`
+	Signals  bool   `json:"signals,omitempty"`
 }
 
 // From says where one channel's events start. With only Channel set, that is now.

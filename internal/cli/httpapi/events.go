@@ -10,7 +10,8 @@ import (
 )
 
 func (s *Server) eventsByQuery(w http.ResponseWriter, r *http.Request) error {
-	p := parseStreamParams(r, "channel", "after", "last", "newest")
+	p := parseStreamParams(r, "channel", "after", "last", "newest", "signals")
+	request := EventsRequest{Signals: p.flag("signals")}
 	var from From
 	if p.Has("after") {
 		from.After = new(p.one("after"))
@@ -24,7 +25,6 @@ func (s *Server) eventsByQuery(w http.ResponseWriter, r *http.Request) error {
 	if p.err != nil {
 		return p.err
 	}
-	var request EventsRequest
 	for _, from.Channel = range slices.Compact(slices.Sorted(slices.Values(p.Values["channel"]))) {
 		request.Channels = append(request.Channels, from)
 	}
@@ -138,10 +138,17 @@ func (s *Server) events(w http.ResponseWriter, r *http.Request, request EventsRe
 		mark.lowerStart(after, earlier, subscription.Cursors(), s.peer.Home)
 	}
 	mark.begin(positions, subscription.Positions())
+	listener, err := s.listenerFor(request, mark.channels)
+	if err != nil {
+		return err
+	}
 	out := openStream(w, mark.appendText, s.OnFullBatch)
 	out.mark = mark
 	defer out.close()
 	out.ready(subscription.Cursors())
+	if listener != nil {
+		defer out.addSignals(r.Context(), listener)()
+	}
 	open := len(positions)
 	for event, err := range subscription.Events(r.Context()) {
 		if err != nil {

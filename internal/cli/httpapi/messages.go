@@ -7,15 +7,28 @@ import (
 	"github.com/shardline/shardline"
 )
 
-func (s *Server) send(w http.ResponseWriter, r *http.Request) error {
-	p := parseParams(r.URL.RawQuery, "channel")
-	channel := p.one("channel")
-	var options []shardline.SendOption
+func sendOptions(p *params, r *http.Request) []shardline.SendOption {
+	options := p.actingFor()
 	if keys := r.Header.Values("Idempotency-Key"); len(keys) > 1 || len(keys) == 1 && keys[0] == "" {
 		p.failf("Idempotency-Key must be given once, and not be empty")
 	} else if len(keys) == 1 {
 		options = append(options, shardline.WithKey(keys[0]))
 	}
+	return options
+}
+
+// problemOfSend gives the send key if a repeat can help.
+func problemOfSend(err error, key string) *Problem {
+	problem := problemOf(err)
+	if problem.RetryAfterMs > 0 {
+		problem.Key = key
+	}
+	return problem
+}
+
+func (s *Server) send(w http.ResponseWriter, r *http.Request) error {
+	p := parseParams(r.URL.RawQuery, "channel", "user")
+	channel, options := p.one("channel"), sendOptions(p, r)
 	if p.err != nil {
 		return p.err
 	}
@@ -26,23 +39,19 @@ func (s *Server) send(w http.ResponseWriter, r *http.Request) error {
 	pending := s.peer.SendAsync(channel, payload, options...)
 	ack, err := pending.Wait(r.Context())
 	if err != nil {
-		problem := problemOf(err)
-		if problem.RetryAfterMs > 0 {
-			problem.Key = pending.Key()
-		}
-		return problem
+		return problemOfSend(err, pending.Key())
 	}
 	writeJSON(w, http.StatusCreated, "application/json", Ack(ack))
 	return nil
 }
 
 func (s *Server) delete(w http.ResponseWriter, r *http.Request) error {
-	p := parseParams(r.URL.RawQuery, "channel", "id")
-	channel, id := p.one("channel"), p.id("id")
+	p := parseParams(r.URL.RawQuery, "channel", "id", "user")
+	channel, id, options := p.one("channel"), p.id("id"), p.actingFor()
 	if p.err != nil {
 		return p.err
 	}
-	if _, err := s.peer.Delete(r.Context(), channel, id); err != nil {
+	if _, err := s.peer.Delete(r.Context(), channel, id, options...); err != nil {
 		return err
 	}
 	w.WriteHeader(http.StatusNoContent)

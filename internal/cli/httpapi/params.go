@@ -57,6 +57,14 @@ func (p *params) one(name string) string {
 	return p.Get(name)
 }
 
+// actingFor returns the option for the parameter "user", if there is one. An empty name is an error, and not the peer's own.
+func (p *params) actingFor() []shardline.SendOption {
+	if !p.Has("user") {
+		return nil
+	}
+	return []shardline.SendOption{shardline.As(p.one("user"))}
+}
+
 func (p *params) id(name string) shardline.ID {
 	id, err := shardline.ParseID(p.one(name))
 	if err != nil && p.Has(name) {

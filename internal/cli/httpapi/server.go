@@ -24,14 +24,17 @@ const attachWait = 1500 * time.Millisecond
 type handler func(*Server, http.ResponseWriter, *http.Request) error
 
 var routes = map[string]map[string]handler{
-	"/v1/messages":    {http.MethodPost: (*Server).send, http.MethodGet: (*Server).history, http.MethodDelete: (*Server).delete},
-	"/v1/events":      {http.MethodGet: (*Server).eventsByQuery, http.MethodPost: (*Server).eventsByBody},
-	"/v1/tail":        {http.MethodGet: (*Server).tail},
-	"/v1/heads":       {http.MethodPost: withoutParams((*Server).heads)},
-	"/v1/watch":       {http.MethodPost: withoutParams((*Server).watch)},
-	"/v1/grants":      {http.MethodPost: withoutParams((*Server).addGrant)},
-	"/v1/revocations": {http.MethodPost: withoutParams((*Server).revoke)},
-	"/v1/status":      {http.MethodGet: withoutParams((*Server).status)},
+	"/v1/messages":      {http.MethodPost: (*Server).send, http.MethodGet: (*Server).history, http.MethodDelete: (*Server).delete},
+	"/v1/events":        {http.MethodGet: (*Server).eventsByQuery, http.MethodPost: (*Server).eventsByBody},
+	"/v1/signals":       {http.MethodPost: (*Server).signal},
+	"/v1/tail":          {http.MethodGet: (*Server).tail},
+	"/v1/heads":         {http.MethodPost: withoutParams((*Server).heads)},
+	"/v1/watch":         {http.MethodPost: withoutParams((*Server).watch)},
+	"/v1/state":         {http.MethodPut: (*Server).writeState, http.MethodDelete: (*Server).writeState, http.MethodGet: (*Server).readState},
+	"/v1/state/changes": {http.MethodGet: (*Server).followState},
+	"/v1/grants":        {http.MethodPost: withoutParams((*Server).addGrant)},
+	"/v1/revocations":   {http.MethodPost: withoutParams((*Server).revoke)},
+	"/v1/status":        {http.MethodGet: withoutParams((*Server).status)},
 }
 
 // Server is the API's handler. It refuses requests with a retry hint until Attach gives it a peer.

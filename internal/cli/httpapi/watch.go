@@ -18,6 +18,9 @@ const EventHead = "head"
 type WatchRequest struct {
 	Channels []string `json:"channels"`
 	Preview  bool     `json:"preview,omitempty"`
+	Online   bool     `json:"online,omitempty"`
+	// PreviewBytes asks for previews of at most that size.
+	PreviewBytes int `json:"preview_bytes,omitempty"`
 	// Read has the heads up to which the user has read.
 	Read []WatchedHead `json:"read,omitempty"`
 }
@@ -65,7 +68,7 @@ func (s *Server) watch(w http.ResponseWriter, r *http.Request) error {
 	if len(channels) == 0 {
 		return problemf(CodeInvalid, "name at least one channel")
 	}
-	watch, err := s.peer.Watch(channels, shardline.WatchOptions{Preview: request.Preview})
+	watch, err := s.peer.Watch(channels, shardline.WatchOptions{Preview: request.Preview, Online: request.Online, PreviewBytes: request.PreviewBytes})
 	if err != nil {
 		return err
 	}
@@ -146,6 +149,8 @@ func (s *stream) watchEvent(event shardline.WatchEvent, more bool) {
 		s.write(string(event.Kind), false, WatchedHead{
 			Channel: head.Channel, Seq: head.Seq, ID: head.ID, Posts: head.Posts, Ends: head.Ends, Preview: previewOf(event.Preview),
 		})
+	} else if event.Kind == shardline.EventOnline {
+		s.write(string(event.Kind), false, ChannelCount{event.Channel, event.Online})
 	} else {
 		s.write(string(event.Kind), false, notice)
 	}

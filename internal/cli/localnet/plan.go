@@ -238,7 +238,7 @@ func (p *plan) peer(name string, shard uint32) Node {
 func (p *plan) grant(user string, holder identity.Key) (string, error) {
 	grant := access.Grant{Identity: holder, Read: access.Everything(), Post: access.Everything()}
 	if user == "peer-0" {
-		grant.Moderate, grant.Tail = access.Everything(), true
+		grant.Moderate, grant.Tail, grant.ActFor = access.Everything(), true, true
 	}
 	return p.network.Grant(user, grant, grantLifetime)
 }

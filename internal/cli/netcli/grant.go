@@ -30,6 +30,9 @@ func grantCommand() *cobra.Command {
 	post := flags.StringArray("post", nil, "a `channel` to post to; a final * makes it a prefix")
 	moderate := flags.StringArray("moderate", nil, "a `channel` in which to delete anyone's messages; a final * makes it a prefix")
 	members := flags.StringArray("member", nil, "a `prefix` under which to read and post in each channel that has the user as a /-separated part")
+	except := flags.StringArray("except", nil, "a `channel` to leave out, whatever the other flags say; a final * makes it a prefix")
+	flags.BoolVar(&grant.ActFor, "act-for", false, "allow posting as any user, in the channels of --post and --member")
+	flags.StringArrayVar((*[]string)(&grant.Readmit), "readmit", nil, "with --act-for, a `user` to act for in spite of earlier revocations")
 	flags.BoolVar(&grant.Tail, "tail", false, "allow tailing the network, which reads every channel")
 	flags.BoolVar(&grant.Operator, "operator", false, "allow inspecting bridges")
 	lifetime := flags.Duration("lifetime", 24*time.Hour, "how long the grant lasts")
@@ -43,6 +46,12 @@ func grantCommand() *cobra.Command {
 			return fmt.Errorf("--identity: %w", err)
 		}
 		if err := errors.Join(addToScope(&grant.Read, *read), addToScope(&grant.Post, *post), addToScope(&grant.Moderate, *moderate)); err != nil {
+			return err
+		}
+		if len(*except) > 0 {
+			grant.Except = &access.Scope{}
+		}
+		if err := addToScope(grant.Except, *except); err != nil {
 			return err
 		}
 		for _, prefix := range *members {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardline/shardline/internal/cli"
 	"github.com/shardline/shardline/internal/cli/operate"
+	"github.com/shardline/shardline/internal/proto/access"
 )
 
 func revokeCommand() *cobra.Command {
@@ -20,12 +21,17 @@ func revokeCommand() *cobra.Command {
 		Args:  cli.Arguments(1, 1),
 	}
 	channel := cmd.Flags().String("channel", "", "void them in this channel only")
+	prefix := cmd.Flags().String("prefix", "", "void them only in the channels that begin with this")
+	cmd.MarkFlagsMutuallyExclusive("channel", "prefix")
 	lifetime := cmd.Flags().Duration("lifetime", 0, "the longest that any of them lasts, after which bridges forget the revocation (default: never)")
 	return withNetwork(cmd, func(network *operate.Network, args []string) error {
 		if strings.HasSuffix(*channel, "*") {
-			return errors.New("nothing was revoked: --channel takes one channel and no prefix, so leave it out, and issue a narrower grant")
+			return errors.New("nothing was revoked: --channel takes one channel and no prefix: use --prefix")
 		}
-		revoked, through, err := network.Revoke(cmd.Context(), args[0], cli.IfSet(cmd, "channel", channel), *lifetime)
+		// The grant command writes a prefix in that way.
+		*prefix = strings.TrimSuffix(*prefix, "*")
+		extent := access.Extent{Channel: cli.IfSet(cmd, "channel", channel), Prefix: cli.IfSet(cmd, "prefix", prefix)}
+		revoked, through, err := network.Revoke(cmd.Context(), args[0], extent, *lifetime)
 		if err != nil {
 			return err
 		}

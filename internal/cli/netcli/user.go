@@ -35,7 +35,11 @@ func showUser(t cli.Table, survey operate.Survey, user string) {
 			incidents = append(incidents, incidentAt{incident, report.Name})
 		}
 		for _, revocation := range report.User.Revocations {
-			revocations = append(revocations, fmt.Sprintf("grants issued until %s are revoked in %s", timeOr(revocation.IssuedUntil, ""), cmp.Or(revocation.Channel, "all channels")))
+			where := cmp.Or(revocation.Channel, "all channels")
+			if revocation.Prefix {
+				where = "the channels under " + where
+			}
+			revocations = append(revocations, fmt.Sprintf("grants issued until %s are revoked in %s", timeOr(revocation.IssuedUntil, ""), where))
 		}
 	}
 	t.Row(fmt.Sprintf("user %s has %d links, and %d denials or refusals that the bridges remember", user, len(links), len(incidents)))

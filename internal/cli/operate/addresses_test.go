@@ -53,7 +53,7 @@ func TestANameThatAlsoLeadsToAnotherBridgeFailsTheCheck(t *testing.T) {
 		_, port, _ = net.SplitHostPort(listener.Addr().String())
 		key := identity.Of(identity.Generate())
 		server := &http.Server{ReadHeaderTimeout: time.Minute, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			_, _ = link.AcceptWebSocket(t.Context(), w, r, key)
+			_, _ = link.AcceptWebSocket(t.Context(), w, r, key, 0)
 		})}
 		go func() { _ = server.Serve(listener) }()
 		t.Cleanup(func() { _ = server.Close() })

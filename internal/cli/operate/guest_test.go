@@ -18,7 +18,7 @@ func TestTheNetworksKeyAloneDropsAnIssuerAndErasesAUser(t *testing.T) {
 	t.Parallel()
 	for name, hinder := range map[string]func(*testing.T, *testnet.Network, *Network){
 		"the user operator is revoked": func(t *testing.T, _ *testnet.Network, n *Network) {
-			_, err := n.revokeThrough(t.Context(), "operator", nil, time.Now().Add(4*time.Minute), 0, func(int64) bool { return false })
+			_, err := n.revokeThrough(t.Context(), "operator", access.Extent{}, time.Now().Add(4*time.Minute), 0, func(int64) bool { return false })
 			check(t, err)
 		},
 		"an inspector asks to reserve a bridge": func(t *testing.T, running *testnet.Network, n *Network) {

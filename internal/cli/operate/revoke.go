@@ -23,10 +23,10 @@ const revocationsALink = 100
 
 // Revoke voids the grants that a user has been issued until now, with the folder's issuer key. It returns the
 // latest iat that is void, which is later than now if the backend's clock is ahead of this machine's.
-func (n *Network) Revoke(ctx context.Context, user string, channel *string, lifetime time.Duration) (_ *wire.Revoked, through time.Time, _ error) {
+func (n *Network) Revoke(ctx context.Context, user string, extent access.Extent, lifetime time.Duration) (_ *wire.Revoked, through time.Time, _ error) {
 	began := time.Now()
 	for through = began; ; {
-		revoked, err := n.revokeThrough(ctx, user, channel, through, lifetime, func(issuedMs int64) bool {
+		revoked, err := n.revokeThrough(ctx, user, extent, through, lifetime, func(issuedMs int64) bool {
 			// Only the grants from before the call count, or the clocks would outrun every attempt.
 			return time.UnixMilli(issuedMs).Add(-time.Since(began)).Unix() > through.Unix()
 		})
@@ -38,13 +38,13 @@ func (n *Network) Revoke(ctx context.Context, user string, channel *string, life
 }
 
 func (n *Network) revokeThrough(
-	ctx context.Context, user string, channel *string, through time.Time, lifetime time.Duration, outdated func(issuedMs int64) bool,
+	ctx context.Context, user string, extent access.Extent, through time.Time, lifetime time.Duration, outdated func(issuedMs int64) bool,
 ) (*wire.Revoked, error) {
 	issuer, err := n.issuer()
 	if err = errors.Join(err, chain.CheckName("user name", user)); err != nil {
 		return nil, err
 	}
-	token, err := access.RevokeByAnyClock(issuer, user, channel, through, lifetime)
+	token, err := access.RevokeByAnyClock(issuer, user, extent, through, lifetime)
 	if err != nil {
 		return nil, err
 	}

@@ -58,7 +58,7 @@ func TestARevocationBesideAStalledShardVoidsNoLaterGrant(t *testing.T) {
 	began := time.Now()
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
-	revoked, through, err := n.Revoke(ctx, "eve", nil, 0)
+	revoked, through, err := n.Revoke(ctx, "eve", access.Extent{}, 0)
 	if err == nil || len(revoked.GetSavedBy()) == 0 || through.After(began) {
 		t.Errorf("%v saved it, through %v after the call: %v", revoked.GetSavedBy(), through.Sub(began), err)
 	}

@@ -156,7 +156,7 @@ func TestABackendsLeadOutlastsARestartOfEveryBridge(t *testing.T) {
 	}
 	running.AwaitReady(t)
 	n := folderOf(t, running)
-	if _, through, err := n.Revoke(t.Context(), "eve", nil, 0); err != nil || through.Before(ahead) {
+	if _, through, err := n.Revoke(t.Context(), "eve", access.Extent{}, 0); err != nil || through.Before(ahead) {
 		t.Errorf("grants are void through %v, and the backend has issued one for %v: %v", through, ahead, err)
 	}
 	// A bridge may run with the folder's own map, and so share its file.

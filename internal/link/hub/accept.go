@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"runtime"
+	"time"
 
 	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/link/schedule"
@@ -12,8 +13,7 @@ import (
 // Behind returns once all that waited for a processor or for the lock has had its turn.
 func (h *Hub) Behind() {
 	runtime.Gosched()
-	h.LockBehind()
-	h.mu.Unlock()
+	h.DoBehind(func(time.Duration) {})
 }
 
 // callBacksAtOnce is how many bridges may be dialling a peer back.

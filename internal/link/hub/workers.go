@@ -4,20 +4,27 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sys/cpu"
+
 	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
-// fewFrames in one turn are not worth a hand-over.
-const fewFrames = 128
+const (
+	// fewFrames in one turn are not worth a hand-over.
+	fewFrames = 128
+	// mostWorkers bounds what a driver keeps for each. The writes themselves spread over all cores.
+	mostWorkers = 16
+)
 
 // worker has a share of the links that are served in the background. When a turn at the hub's lock sends to
 // many, it only notes who gets what. The workers find the links, and fill and write them, once the lock is free.
 //
 // A link's frames keep the order of the turns: while a worker has letters, all frames for its links become letters too.
 type worker struct {
-	// draft is the letters of this turn. It needs the hub's lock.
+	// draft is the letters of this turn, and runs those that it has had encoded. They need the hub's lock.
 	draft []letter
+	runs  map[*wire.Run]*link.Shared
 	// undelivered counts the letters that have been posted and are in no link's queue yet.
 	undelivered atomic.Int64
 
@@ -30,6 +37,8 @@ type worker struct {
 	// links changes under the hub's lock and linksMu, so either allows a look.
 	linksMu sync.Mutex
 	links   map[wire.LinkID]*link.Link
+	// In a Split, two cores must not write to one cache line.
+	_ cpu.CacheLinePad
 }
 
 type letter struct {
@@ -99,11 +108,14 @@ func (w *worker) remove(id wire.LinkID) {
 // crew is a hub's workers. It needs the hub's lock.
 type crew struct {
 	workers []*worker
-	// drafting have letters of this turn, which has sent so many frames.
-	drafting []*worker
+	// drafting is whether this turn, which has sent so many frames, may have letters.
+	drafting bool
 	sent     int
+	// split is set while the workers send at the same time.
+	split bool
 	// runs have been encoded in this turn.
-	runs map[*wire.Run]*link.Shared
+	runsMu sync.Mutex
+	runs   map[*wire.Run]*link.Shared
 }
 
 func newCrew(size int) *crew {
@@ -119,41 +131,78 @@ func (c *crew) of(id wire.LinkID) *worker { return c.workers[id%wire.LinkID(len(
 // send returns a link to flush, or nil.
 func (c *crew) send(id wire.LinkID, message wire.Message) *link.Link {
 	w := c.of(id)
+	if c.split {
+		w.draft = append(w.draft, letter{id, c.encode(w, message)})
+		return nil
+	}
 	if c.sent++; c.sent <= fewFrames && !w.hasLetters() {
-		if l := w.links[id]; l != nil && c.queue(l, message) {
+		if l := w.links[id]; l != nil && c.queue(w, l, message) {
 			return l
 		}
 		return nil
 	}
-	if len(w.draft) == 0 {
-		c.drafting = append(c.drafting, w)
-	}
-	w.draft = append(w.draft, letter{id, c.encode(message)})
+	c.drafting, w.draft = true, append(w.draft, letter{id, c.encode(w, message)})
 	return nil
 }
 
 // queue shares a large run even among a few links, since their copies would count against no budget until they are flushed.
-func (c *crew) queue(l *link.Link, message wire.Message) (first bool) {
+func (c *crew) queue(w *worker, l *link.Link, message wire.Message) (first bool) {
 	const largeRun = 16 << 10
 	if run, isRun := message.(*wire.Run); isRun && len(run.Records) > largeRun {
-		return l.QueueShared(c.encode(run))
+		return l.QueueShared(c.encode(w, run))
 	}
 	return l.Queue(message)
 }
 
-func (c *crew) encode(message wire.Message) *link.Shared {
+func (c *crew) encode(w *worker, message wire.Message) *link.Shared {
 	run, isRun := message.(*wire.Run)
 	if !isRun {
 		return link.Share(message)
 	}
-	shared := c.runs[run]
-	if shared == nil {
-		if shared = link.Share(run); c.runs == nil {
-			c.runs = map[*wire.Run]*link.Shared{}
-		}
-		c.runs[run] = shared
+	return remember(&w.runs, run, func() *link.Shared {
+		c.runsMu.Lock()
+		defer c.runsMu.Unlock()
+		return remember(&c.runs, run, func() *link.Shared { return link.Share(run) })
+	})
+}
+
+func remember(runs *map[*wire.Run]*link.Shared, run *wire.Run, encode func() *link.Shared) *link.Shared {
+	shared := (*runs)[run]
+	if shared != nil {
+		return shared
 	}
+	if *runs == nil {
+		*runs = map[*wire.Run]*link.Shared{}
+	}
+	shared = encode()
+	(*runs)[run] = shared
 	return shared
+}
+
+// Workers returns how many share the links that are served in the background. Link n is that of the worker n modulo this.
+func (h *Hub) Workers() int { return len(h.crew.workers) }
+
+// Split calls job for each worker, on as many cores as are free, and waits for them. It needs the lock.
+// Of the hub's methods, a call may use only Send, and only for its own worker's links.
+func (h *Hub) Split(job func(worker int)) {
+	c := h.crew
+	c.split, c.drafting = true, true
+	var taken atomic.Int64
+	var undone sync.WaitGroup
+	undone.Add(len(c.workers))
+	// The caller takes jobs too, so it never waits for a goroutine that has yet to get a processor.
+	help := func() {
+		for next := int(taken.Add(1)); next <= len(c.workers); next = int(taken.Add(1)) {
+			job(next - 1)
+			undone.Done()
+		}
+	}
+	for range len(c.workers) - 1 {
+		go help()
+	}
+	help()
+	undone.Wait()
+	c.split = false
 }
 
 // QueueEarlier puts in a link's queue all that the turns so far have sent it. A frame that is then written
@@ -167,11 +216,18 @@ func (h *Hub) QueueEarlier(id wire.LinkID) {
 }
 
 // endTurn returns the workers that have something to do.
-func (c *crew) endTurn() []*worker {
-	busy := c.drafting
-	for _, w := range busy {
-		w.post()
+func (c *crew) endTurn() (busy []*worker) {
+	c.sent = 0
+	if !c.drafting {
+		return nil
 	}
-	c.drafting, c.sent, c.runs = nil, 0, nil
+	for _, w := range c.workers {
+		if len(w.draft) > 0 {
+			busy = append(busy, w)
+		}
+		w.post()
+		w.runs = nil
+	}
+	c.drafting, c.runs = false, nil
 	return busy
 }

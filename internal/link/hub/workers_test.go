@@ -36,6 +36,16 @@ func TestFramesKeepTheOrderOfTheirTurnsAndComeAheadOfTheGoodbye(t *testing.T) {
 				if random.IntN(10) == 0 {
 					count = links
 				}
+				if random.IntN(10) == 0 {
+					h.Split(func(worker int) {
+						for id := worker + h.Workers(); id <= links; id += h.Workers() {
+							h.Send(wire.LinkID(id), run)
+							sent[id]++
+						}
+					})
+					turn++
+					run = &wire.Run{After: turn}
+				}
 				for _, i := range random.Perm(links)[:count] {
 					h.Send(wire.LinkID(i+1), run)
 					sent[i+1]++

@@ -11,12 +11,14 @@ const (
 	Due
 	// Failover is the handshake of a peer that has lost its bridge, or has something to send.
 	Failover
+	// CatchUp is a write of a small read's pages. Its peer's live messages wait for it, so it goes before the next peer is let in.
+	CatchUp
 	// Web is the handshake of a browser or a phone. It may be a failover, but cannot say so. Nor can it be told that it
 	// waits, so it soon gives up and dials again. The newest therefore goes first, since it will stay to finish.
 	Web
 	// Push is a write of live messages that is not due yet. It gains from waiting, because later ones join it.
 	Push
-	// History is a write of pages.
+	// History is a write of a large read's pages.
 	History
 	// Newcomer and Returning are the handshakes of a new peer, and of a member that has been away.
 	Newcomer
@@ -29,4 +31,4 @@ const (
 )
 
 // weights are the shares of the room that the classes get while all have jobs waiting. So none starves.
-var weights = [classes]float64{Due: 256, Failover: 64, Web: 32, Push: 16, History: 12, Newcomer: 8, Returning: 4, Upkeep: 1}
+var weights = [classes]float64{Due: 256, Failover: 64, CatchUp: 64, Web: 32, Push: 16, History: 12, Newcomer: 8, Returning: 4, Upkeep: 1}

@@ -48,6 +48,12 @@ type Flow struct {
 	patience time.Duration
 	// beats is whether a heartbeat is among them, and asked whether the peer waits for an answer.
 	beats, asked bool
+	// heads is whether watched heads are among them, and headsDueAt is 0 until that has been planned.
+	heads      bool
+	headsDueAt time.Duration
+	// beatAt is when the last heartbeat was planned, and newBeat whether another has been queued since.
+	beatAt  time.Duration
+	newBeat bool
 	// echoes is whether the answer to a ping is among them, and pingedAt when that was first planned.
 	echoes   bool
 	pingedAt time.Duration
@@ -77,8 +83,9 @@ func (f *Flow) Heard(frame *wire.Frame) {
 	case *wire.Frame_Pull, *wire.Frame_Join, *wire.Frame_Watch, *wire.Frame_Promote:
 		f.asked = true
 	case *wire.Frame_Standing:
-		f.relays = f.relays || kind.Standing.Eager && kind.Standing.Room > 0 && kind.Standing.Room < wire.FanOut
-		f.relays = f.relays && !kind.Standing.Resting
+		// Peers before 0.9.0 show their children only by their room.
+		serves := kind.Standing.Serves || kind.Standing.Room > 0 && kind.Standing.Room < wire.FanOut
+		f.relays = (f.relays || kind.Standing.Eager && serves) && !kind.Standing.Resting
 	}
 }
 
@@ -94,8 +101,9 @@ func (f *Flow) Queued(frame *wire.Frame, bytes int) {
 		f.echoes, f.pingedAt = true, 0
 	}
 	if beat := frame.GetBeat(); isHeartbeat(beat) {
-		f.beats, f.slack = true, time.Duration(beat.SlackMs)*time.Millisecond
+		f.beats, f.newBeat, f.slack = true, true, time.Duration(beat.SlackMs)*time.Millisecond
 	}
+	f.heads = f.heads || frame.GetWatched() != nil
 }
 
 func isHeartbeat(beat *wire.Beat) bool { return beat != nil && beat.Echo == 0 && beat.Silent == 0 }
@@ -158,6 +166,9 @@ func (f *Flow) SetPath(now time.Duration, path Path) {
 // a new place in line, it returns the job to add.
 func (f *Flow) Plan(now time.Duration, holding bool, delay time.Duration) (job *Job, waits bool) {
 	class, dueAt, headStart := Push, now+f.patience, time.Duration(0)
+	if f.timeHeads(now); f.heads {
+		dueAt = min(dueAt, f.headsDueAt)
+	}
 	switch {
 	case f.patience == atOnce:
 		return nil, false
@@ -171,6 +182,10 @@ func (f *Flow) Plan(now time.Duration, holding bool, delay time.Duration) (job *
 		return nil, false
 	case (f.patience == pushPatience || f.beats) && f.missedAt <= max(dueAt, now):
 		dueAt, headStart = max(f.missedAt, now), -relayPatience
+		if f.job != nil {
+			// The head start must not put off what is waiting already.
+			dueAt = min(dueAt, max(f.job.dueAt, now))
+		}
 	}
 	if f.job == nil || class < f.jobClass || dueAt-headStart < f.job.dueAt-f.job.headStart {
 		job = &Job{class: class, dueAt: dueAt, headStart: headStart, packets: packetsOf(f.bytes), write: true, replaces: f.job}
@@ -181,6 +196,16 @@ func (f *Flow) Plan(now time.Duration, holding bool, delay time.Duration) (job *
 		f.job.pingedAt.Store(int64(f.pingedAt))
 	}
 	return job, true
+}
+
+// timeHeads counts the wait of watched heads from the heartbeat before theirs, since they may have changed just after that.
+func (f *Flow) timeHeads(now time.Duration) {
+	if f.heads && f.headsDueAt == 0 {
+		f.headsDueAt = max(f.beatAt+wire.BeatEvery, now)
+	}
+	if f.newBeat {
+		f.beatAt, f.newBeat = now, false
+	}
 }
 
 // Called notes that a job has left the line.
@@ -205,5 +230,6 @@ func (f *Flow) Wrote(now time.Duration, holding bool) (packets int, overtaken *J
 	}
 	overtaken, f.job, f.missedAt = f.job, nil, now+quietTime+f.slack
 	f.wroteAt, f.bytes, f.beats, f.asked, f.echoes = now, 0, false, false, false
+	f.heads, f.headsDueAt = false, 0
 	return packets, overtaken
 }

@@ -23,9 +23,9 @@ type host struct {
 	now    time.Duration
 	random *rand.Rand
 	peers  []*peer
-	// packetTime and handshakeTime are what each takes, and loss is the share of writes that TCP must repeat.
-	packetTime, handshakeTime time.Duration
-	loss                      float64
+	// packetTime is the link's, the other two are the processor's, and loss is the share of writes that TCP must repeat.
+	packetTime, writeTime, handshakeTime time.Duration
+	loss                                 float64
 	// lap is how late each review comes.
 	lap                         time.Duration
 	linkFreeAt, processorFreeAt time.Duration
@@ -102,10 +102,15 @@ func (h *host) transmit(packets int) {
 	h.linkFreeAt = max(h.linkFreeAt, h.now) + time.Duration(packets)*h.packetTime
 }
 
+func (h *host) compute(length time.Duration) {
+	h.processorFreeAt = max(h.processorFreeAt, h.now) + length
+}
+
 func (h *host) write(p *peer) {
 	if h.transmit(1); h.now > p.waitingSince {
 		h.held++
 	}
+	h.compute(h.writeTime)
 	h.writes, h.longestWait, p.waitingSince = h.writes+1, max(h.longestWait, h.now-p.waitingSince), 0
 	acknowledgedAt, dead := h.linkFreeAt+p.path.Mean, p.dead
 	if h.random.Float64() < h.loss {
@@ -129,7 +134,7 @@ func (h *host) call(class Class, count int) {
 			h.transmit(job.packets)
 			acknowledgedAt := h.linkFreeAt + 2*ms
 			h.WatchHandshake(h.now, func() (bool, Path) { return h.now >= acknowledgedAt, Path{Least: 2 * ms} })
-			h.processorFreeAt = max(h.processorFreeAt, h.now) + h.handshakeTime
+			h.compute(h.handshakeTime)
 		}
 		h.Add(h.now, job)
 	}

@@ -42,9 +42,12 @@ type Job struct {
 // Handshake returns the job of letting in a caller, or of dialling.
 func Handshake(class Class, run func()) *Job {
 	job := &Job{Run: run, class: class, packets: handshakePackets, handshakes: 1}
+	// One who returns also fetches what it has missed, and that cost shows only some round trips later. A web caller may be one.
 	if class == Returning {
-		// It also fetches what it has missed, and that cost shows only some round trips later.
 		job.handshakes = 3
+	}
+	if class == Web {
+		job.handshakes = 2
 	}
 	return job
 }

@@ -42,24 +42,44 @@ type Scheduler struct {
 	serial uint64
 
 	window     window
+	writing    writePace
 	handshakes pace
+	returns    spread
+	web        webSpread
 	// starved is whether the last Take left jobs that wait for the window, and crowded whether handshakes wait long.
-	starved, crowded       bool
+	starved, crowded bool
+	// callersWait is crowded, but leaves out upkeep.
+	callersWait            bool
 	reviewedAt, holdsUntil time.Duration
 	// waited is the longest wait of the writes that were taken lately.
 	waited                     time.Duration
 	processorDelay, writeDelay time.Duration
+	shortages                  Shortages
 }
+
+// Shortages are the times for which jobs have waited for each kind of room.
+type Shortages struct{ Packets, Processor time.Duration }
+
+// Shortages returns them so far.
+func (s *Scheduler) Shortages() Shortages { return s.shortages }
 
 // New returns a scheduler with some limits on handshakes.
 func New(handshakes Limits) *Scheduler {
-	return &Scheduler{window: window{rate: usualRate}, handshakes: pace{Limits: handshakes, rate: handshakes.Usual, tokens: handshakes.Burst}}
+	return &Scheduler{
+		window: window{rate: usualRate}, writing: writePace{threads: handshakes.Threads},
+		returns:    spread{leastRate: unhurriedShare * handshakes.Usual, standsFor: sendersTime},
+		web:        webSpread{spread: spread{leastRate: unhurriedShare * handshakes.Usual, standsFor: webSendersTime}},
+		handshakes: pace{Limits: handshakes, rate: handshakes.Usual, tokens: handshakes.Burst},
+	}
 }
 
 // Holding reports whether writes must take turns. Otherwise the driver writes at once.
 func (s *Scheduler) Holding() bool {
-	return s.window.full() || s.reviewedAt < s.holdsUntil || s.processorFull()
+	return s.window.full() || s.reviewedAt < s.holdsUntil || s.merging()
 }
+
+// merging reports whether pushes wait until they are due. They then take a third of the room, and callers get the rest.
+func (s *Scheduler) merging() bool { return s.processorFull() || s.callersWait }
 
 func (s *Scheduler) processorFull() bool { return s.processorDelay > fullProcessor }
 
@@ -71,11 +91,14 @@ func (s *Scheduler) Spare() bool {
 	return !s.crowded && s.writeDelay < spareDelay && !s.processorFull()
 }
 
+// NoteQueue takes the word that a queue stands on the way to all other bridges, which is therefore this host's own.
+func (s *Scheduler) NoteQueue() { s.window.noteQueue(s.reviewedAt) }
+
 // Watch takes a write that has just been made, which stands for so many packets.
 func (s *Scheduler) Watch(now time.Duration, probe Probe, packets int) {
 	s.wake(now)
 	s.window.add(sample{probe: probe, at: now, packets: packets})
-	s.handshakes.tokens += float64(packets) / packetsPerHandshake
+	s.handshakes.earn(packets)
 }
 
 // WatchHandshake takes a handshake that has just begun. Its probe is for the host's first answer.
@@ -88,6 +111,9 @@ func (s *Scheduler) WatchHandshake(now time.Duration, probe Probe) {
 func (s *Scheduler) Add(now time.Duration, job *Job) {
 	s.wake(now)
 	s.Cancel(job.replaces)
+	if job.class == Failover {
+		s.web.noteSender(now)
+	}
 	s.serial++
 	if job.addedAt, job.serial, job.replaces = now, s.serial, nil; !job.write {
 		job.dueAt = now
@@ -132,6 +158,9 @@ func (s *Scheduler) Review(now, processorDelay time.Duration) {
 	s.window.review(now, s.starved)
 	if s.starved {
 		networkDelay = s.window.delay(now)
+		s.shortages.Packets += elapsed
+	} else if s.handshakes.binding || s.processorFull() {
+		s.shortages.Processor += elapsed
 	}
 	if due := s.queues[Due]; len(due) > 0 {
 		s.waited = max(s.waited, now-due[0].addedAt)
@@ -141,18 +170,25 @@ func (s *Scheduler) Review(now, processorDelay time.Duration) {
 	// A pause of the whole process is over once it shows, so a delay counts in full only as far as it has lasted.
 	processorDelay = min(processorDelay, 2*max(fullProcessor, s.processorDelay))
 	s.processorDelay = blend(s.processorDelay, processorDelay, elapsed)
+	s.writing.delay = max(s.processorDelay, processorDelay)
 	s.writeDelay = blend(s.writeDelay, s.waited+networkDelay+processorDelay, elapsed)
 	if s.reviewedAt = now; !s.starved {
 		s.waited = 0
 	}
 	s.waited = blend(s.waited, 0, elapsed)
-	s.crowded = s.handshakesWait(now, spareWait)
+	s.crowded, s.callersWait = handshakesWait(s.queues[:], now-spareWait), handshakesWait(s.queues[:Upkeep], now-spareWait)
+	if s.returns.inTime(now) {
+		s.callersWait = handshakesWait(s.queues[:Returning], now-spareWait)
+	}
+	if s.web.inTime(now) {
+		s.callersWait = false
+	}
 }
 
-// handshakesWait reports whether any has waited for longer than some time.
-func (s *Scheduler) handshakesWait(now, longer time.Duration) bool {
-	return slices.ContainsFunc(s.queues[:], func(q queue) bool {
-		return len(q) > 0 && q[0].handshakes > 0 && now-min(q[0].addedAt, q[len(q)-1].addedAt) > longer
+// handshakesWait reports whether any has waited since before some time.
+func handshakesWait(queues []queue, since time.Duration) bool {
+	return slices.ContainsFunc(queues, func(q queue) bool {
+		return len(q) > 0 && q[0].handshakes > 0 && min(q[0].addedAt, q[len(q)-1].addedAt) < since
 	})
 }
 
@@ -163,13 +199,16 @@ func blend(mean, value, elapsed time.Duration) time.Duration {
 
 // Take returns the jobs for which there is room, in order.
 func (s *Scheduler) Take(now time.Duration) (jobs []*Job) {
-	s.handshakes.refill(now, s.handshakesWait(now, 0))
+	s.handshakes.refill(now, handshakesWait(s.queues[:], now))
+	s.returns.watch(now, len(s.queues[Returning]))
+	s.web.watch(now, len(s.queues[Web]))
 	s.promoteDue(now)
+	s.writing.refill(now, len(s.queues[Due]))
 	for q := &s.queues[Trunk]; len(*q) > 0 && (*q)[0].dueAt <= now; {
 		jobs = append(jobs, q.take(0))
 	}
 	s.starved = false
-	for class, found := s.next(); found; class, found = s.next() {
+	for class, found := s.next(now); found; class, found = s.next(now) {
 		if s.window.full() && s.window.owed <= 0 {
 			s.starved, s.holdsUntil, jobs = true, now+holdTime, s.addScout(now, jobs)
 			break
@@ -179,7 +218,13 @@ func (s *Scheduler) Take(now time.Duration) (jobs []*Job) {
 		jobs = append(jobs, job)
 	}
 	for _, q := range s.queues {
-		s.handshakes.binding = s.handshakes.binding || len(q) > 0 && s.lacksProcessor(q[0])
+		switch {
+		case len(q) == 0 || !s.lacksProcessor(q[0]):
+		case q[0].write:
+			s.holdsUntil = now + holdTime
+		default:
+			s.handshakes.binding = true
+		}
 	}
 	return jobs
 }
@@ -233,10 +278,11 @@ func (s *Scheduler) lastPinged() (last *Job) {
 }
 
 // next returns the class that is furthest behind its share, of those that the processor has room for.
-func (s *Scheduler) next() (next Class, found bool) {
+func (s *Scheduler) next(now time.Duration) (next Class, found bool) {
 	for class := Due; class < deferred; class++ {
 		switch q := s.queues[class]; {
-		case len(q) == 0, s.lacksProcessor(q[0]), class == Push && (len(s.queues[Due]) > 0 || s.processorFull()):
+		case len(q) == 0, s.lacksProcessor(q[0]), class == Push && (len(s.queues[Due]) > 0 || s.merging()):
+		case class == Returning && s.returns.holds(now), class == Web && s.web.holds(now):
 		case !found || max(s.served[class], s.turn) < max(s.served[next], s.turn):
 			next, found = class, true
 		}
@@ -245,7 +291,7 @@ func (s *Scheduler) next() (next Class, found bool) {
 }
 
 func (s *Scheduler) lacksProcessor(job *Job) bool {
-	return s.processorCost(job) > 0 && s.handshakes.tokens < 1
+	return job.write && s.writing.tokens < 1 || s.processorCost(job) > 0 && s.handshakes.tokens < 1
 }
 
 func (s *Scheduler) processorCost(job *Job) float64 {
@@ -259,8 +305,15 @@ func (s *Scheduler) charge(now time.Duration, job *Job) {
 	s.turn = max(s.served[job.class], s.turn)
 	s.served[job.class] = s.turn + float64(job.packets)/weights[job.class]
 	s.handshakes.tokens -= s.processorCost(job)
+	if job.class == Returning {
+		s.returns.admit(now, len(s.queues[Returning]))
+	}
+	if job.class == Web {
+		s.web.admit(now, len(s.queues[Web])/dialsPerPhone)
+	}
 	s.window.owed -= job.packets
 	if s.window.promised += job.packets; job.write {
+		s.writing.tokens--
 		s.waited = max(s.waited, now-job.addedAt)
 	}
 }

@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sort"
@@ -31,6 +32,8 @@ const (
 	farthest, farthestAlone = time.Second, 400 * time.Millisecond
 	// distanceDrift is how much slower than time a busy host believes that its peers move away.
 	distanceDrift = 10
+	// queueTime is how long the word holds that a queue stands.
+	queueTime = 500 * time.Millisecond
 	// lostTime is when an unacknowledged write no longer counts.
 	lostTime = 3 * time.Second
 	// Scouts are as far apart as a stall has lasted, divided by scoutsPerStall.
@@ -63,6 +66,8 @@ type window struct {
 	owed int
 	// distance is the least round trip of the links that acknowledge first, and ackLag what their peers add to it on an idle host.
 	distance, ackLag time.Duration
+	// nearest is the least round trip of any link. Until queuedUntil, a longer one is put down to the host's own queue.
+	nearest, queuedUntil time.Duration
 	// rate is the most packets a second that the host has lately passed.
 	rate                            float64
 	reviewedAt, provedAt, scoutedAt time.Duration
@@ -132,6 +137,9 @@ func (w *window) timeRoundTrip(now time.Duration, path Path, queued time.Duratio
 		w.distance = distance
 	}
 	step, elapsed := (distance-w.distance)/smoothing, min(now-w.provedAt, longestStep)
+	if w.nearest = min(cmp.Or(w.nearest, path.Least)+elapsed/ackLagDrift, path.Least); now < w.queuedUntil {
+		return
+	}
 	// The link's mean includes the bursts of rounds, so it counts only as far as this write has shown it too.
 	lag := min(max(path.Mean-path.Least, 0), queued, longestAckLag)
 	if idle {
@@ -141,6 +149,13 @@ func (w *window) timeRoundTrip(now time.Duration, path Path, queued time.Duratio
 	if w.distance += min(step, elapsed/distanceDrift); w.ackLag < min(lag, commonAckLag) {
 		w.ackLag += elapsed / ackLagDrift
 	}
+}
+
+// noteQueue takes back part of the round trip. A link that is made behind a queue takes that for its distance, so a
+// crowd would widen the window, and with it the queue, without end.
+func (w *window) noteQueue(now time.Duration) {
+	w.distance -= max(w.distance-w.nearest, 0) / 4
+	w.ackLag, w.queuedUntil = w.ackLag-w.ackLag/4, now+queueTime
 }
 
 func (w *window) olderThan(at time.Duration) int {

@@ -53,3 +53,25 @@ func TestAParentThatKeepsSpeakingMayLagByABeat(t *testing.T) {
 		}
 	}
 }
+
+func TestTheWaitForAParentCountsFromTheBridgesPush(t *testing.T) {
+	const told, ms = time.Minute, time.Millisecond
+	const stagger = parentTime + 2*hopTime
+	for name, c := range map[string]struct{ age, lag, wait time.Duration }{
+		"a new message":                 {0, 0, stagger},
+		"an old one":                    {1500 * ms, 0, parentTime},
+		"a new one, behind a queue":     {0, 200 * ms, queuesCrossed*200*ms + stagger},
+		"a new one, behind a long one":  {0, 900 * ms, slowTime - pushTime + stagger},
+		"an old one, behind a long one": {1500 * ms, 900 * ms, parentTime},
+	} {
+		r := newRig()
+		r.lag = c.lag
+		r.FromBridge(told, wire.Wrap(&wire.Beat{Heads: []*wire.Head{{Channel: "club", Seq: 1, AgeMs: uint32(c.age / ms)}}}))
+		if wait := r.Deadline() - told; wait != c.wait {
+			t.Errorf("%s: it waits %v, not %v", name, wait, c.wait)
+		}
+		if r.Tick(told + c.wait); r.channels.Get("club").ladder.step != askedBridge {
+			t.Errorf("%s: the bridge was not asked", name)
+		}
+	}
+}

@@ -16,9 +16,6 @@ type deliveryLag struct {
 
 // noteLag takes the new messages of a channel, before its head moves.
 func (n *Node) noteLag(now time.Duration, ch *channel, news chain.Run) {
-	if !ch.window.Head.Known || news.Len() == 0 {
-		return
-	}
 	age := func(seq uint64) time.Duration {
 		return time.Duration(n.Uplink.NetworkMs(now)-news.Record(seq).ID().Stamp().UnixMilli()) * time.Millisecond
 	}

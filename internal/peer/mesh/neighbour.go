@@ -35,6 +35,8 @@ type neighbour struct {
 	toldBans int
 	// answerBy is set while it has been silent since a pull.
 	answerBy time.Duration
+	// ticketed is set once an inbound one has shown a good ticket.
+	ticketed bool
 }
 
 func (o *neighbour) contact() *wire.Contact {

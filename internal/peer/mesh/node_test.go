@@ -44,7 +44,7 @@ func (r *rig) RTT() time.Duration                      { return 0 }
 func (r *rig) Lag() time.Duration                      { return r.lag }
 func (r *rig) BeatLateness() time.Duration             { return r.lag }
 func (r *rig) DownloadingUntil() time.Duration         { return 0 }
-func (r *rig) Suspect(time.Duration)                   {}
+func (r *rig) Suspect(time.Duration)                   { r.pings++ }
 
 func newRig() *rig {
 	r, other := &rig{}, identity.Key{1}

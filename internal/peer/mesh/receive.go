@@ -35,7 +35,7 @@ func (n *Node) receive(now time.Duration, from *neighbour, frame *wire.Run) {
 	case fit == follow.Fork && from == nil:
 		n.startAfresh(now, ch)
 		return
-	case fit == follow.Fork || from != nil && !n.Checker.Seal(n.netmap, ch.name, run, frame.Seal):
+	case fit == follow.Fork || from != nil && !n.genuine(ch.name, run, frame):
 		n.reject(now, from)
 		return
 	}
@@ -45,7 +45,10 @@ func (n *Node) receive(now time.Duration, from *neighbour, frame *wire.Run) {
 	ch.doubted = from != nil && n.predates(run, ch.joinedAt)
 	news := run.Since(ch.window.Head.Seq)
 	n.count(ch, from, run.Len(), news.Len())
-	n.noteLag(now, ch, news)
+	if ch.window.Head.Known && news.Len() > 0 {
+		n.noteLag(now, ch, news)
+		n.noteReceipt(now, ch, from, news, trail(frame.Trail))
+	}
 	// No signature covers a seal's unknown fields, with which a parent could overflow the children's links.
 	seal := &wire.Seal{Signer: frame.Seal.GetSigner(), Epoch: ch.epoch, Signature: frame.Seal.GetSignature(), Proof: frame.Seal.GetProof()}
 	if news.Len() < run.Len() {
@@ -53,6 +56,7 @@ func (n *Node) receive(now time.Duration, from *neighbour, frame *wire.Run) {
 		run, seal.Signature, seal.Proof = news.Clone(), slices.Clone(seal.Signature), slices.Clone(seal.Proof)
 	}
 	n.memory.Append(now, &ch.window, follow.Sealed{Run: run, Seal: seal})
+	ch.tags = frame.Tags
 	n.advanceLadder(now, ch)
 	if n.moved.Put(ch, ch); n.memory.Full(&ch.window) {
 		n.passOn(now)
@@ -69,6 +73,7 @@ func (n *Node) passOn(now time.Duration) {
 		for _, e := range ch.served {
 			n.push(now, ch, e)
 		}
+		ch.tags = nil
 		n.memory.Trim(now, &ch.window)
 		n.moved.Delete(ch)
 		n.Effects.Advanced(ch.name)

@@ -22,6 +22,8 @@ type Counters struct {
 	FromHistory uint64 `json:"from_history"`
 	// SignatureChecks counts those of seals and tickets. The driver fills it in.
 	SignatureChecks uint64 `json:"signature_checks"`
+	// Rests counts the times that the peer left its meshes, because its own link or processor was full.
+	Rests uint64 `json:"rests"`
 }
 
 // Neighbour is a link to another peer.

@@ -47,6 +47,7 @@ func (n *Node) introduced(now time.Duration, offer *wire.Introduce) {
 	if ch == nil || offer.Ticket == nil || !ch.window.Head.Known {
 		return
 	}
+	n.takeTagKey(offer.TagKey)
 	renewed := offer.Ticket.ExpiresMs != ch.ticket.GetExpiresMs()
 	if ch.ticket = offer.Ticket; ch.parent != nil && renewed {
 		n.sendGraft(ch, ch.parent)
@@ -158,7 +159,7 @@ func (n *Node) dropEdges(now time.Duration, ch *channel) {
 
 // standing is what the bridge has been told of a node's place in a mesh.
 type standing struct {
-	fed, resting          bool
+	fed, resting, serves  bool
 	depth, room, leafRoom int
 }
 
@@ -172,7 +173,7 @@ func (n *Node) reportSource(ch *channel) {
 func (n *Node) report(ch *channel) {
 	current := standing{fed: ch.fed(), resting: n.rest.resting}
 	if n.ListenPort != 0 {
-		current.depth = ch.depth()
+		current.depth, current.serves = ch.depth(), len(ch.served) > 0
 		current.room, current.leafRoom = n.room(ch)
 	}
 	if current == ch.reported || n.bridge == 0 {
@@ -180,7 +181,7 @@ func (n *Node) report(ch *channel) {
 	}
 	ch.reported = current
 	n.Effects.Send(n.bridge, &wire.Standing{
-		Channel: ch.name, Eager: ch.fed(), Resting: current.resting, After: ch.window.Head.Seq,
+		Channel: ch.name, Eager: ch.fed(), Resting: current.resting, Serves: current.serves, After: ch.window.Head.Seq,
 		Depth: uint32(current.depth), Room: uint32(current.room), LeafRoom: uint32(current.leafRoom),
 	})
 }

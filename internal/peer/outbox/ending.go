@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/proto/keyed"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -57,6 +58,10 @@ func (h *home) befallsAll(send *Send, ack *wire.Ack) bool {
 	case ack.Problem.Code != wire.Code_CODE_DENIED:
 		// Another epoch had other messages, so it may have decided otherwise.
 		return !h.openInOtherEpoch(send)
+	case send.Content.ActsFor() != "":
+		return send.Content.Deletes() && ack.Term != 0
+	case keyed.SendsShared(send.Content):
+		return !h.uplink.MayHaveModerated(channel)
 	case send.Content.Deletes() && h.uplink.MayHaveModerated(channel):
 		return false
 	}
@@ -129,12 +134,12 @@ func (h *home) refuseFrom(first *Send, problem *wire.Problem) {
 	h.endFrom(first, func(*Send) *wire.Problem { return problem })
 }
 
-// denyFrom ends a post and all behind it, which would overtake its repeat under a new grant.
-// A deletion is only refused, since it takes another right.
+// denyFrom ends a send and all behind it, which would overtake its repeat under a new grant.
+// One that takes another right, as a deletion does, is only refused.
 func (h *home) denyFrom(first *Send, denial *wire.Problem) {
 	h.endFrom(first, func(send *Send) *wire.Problem {
-		if send.Content.Deletes() {
-			return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "a post before this deletion was denied").WithRetry(retryHint)
+		if send.Content.Deletes() || keyed.SendsShared(send.Content) != keyed.SendsShared(first.Content) {
+			return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "a send before this one was denied").WithRetry(retryHint)
 		}
 		return denial
 	})

@@ -52,7 +52,7 @@ func TestNoSendIsSavedAfterALaterOneWhateverIsRepeated(t *testing.T) {
 					key = calls[max(0, len(calls)-1-random.IntN(4))]
 				}
 				r.call(key)
-				queue := r.homes[0].lanes.Get("c").queue
+				queue := r.homes[0].lanes.Get(LaneKey{channel: "c"}).queue
 				callOf[string(queue[len(queue)-1].Content.Salt)], calls = len(calls), append(calls, key)
 			case roll < 4:
 				r.Outbox.Close(r.now)

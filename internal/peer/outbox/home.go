@@ -36,7 +36,7 @@ type home struct {
 	// inLine is set while it waits for the room that all homes share.
 	inLine bool
 
-	lanes ordered.Map[string, *lane]
+	lanes ordered.Map[LaneKey, *lane]
 	// lanesMade numbers the lanes.
 	lanesMade int
 	// When the home last told its time, that was skewMs ahead of network time, and clockMs ahead of the driver's.
@@ -56,19 +56,19 @@ type home struct {
 	ghosts  ghosts
 }
 
-func (h *home) addLane(now time.Duration, channel string) *lane {
+func (h *home) addLane(now time.Duration, key LaneKey) *lane {
 	if h.lanes.Len() == 0 {
 		h.link, h.stall, h.reviewAt = 0, nil, now+reviewEvery
 		h.busy.Put(h.Shard, h)
 	}
 	h.lanesMade++
-	l := &lane{channel: channel, home: h, serial: h.lanesMade, most: maxSends}
-	h.lanes.Put(channel, l)
+	l := &lane{LaneKey: key, home: h, serial: h.lanesMade, most: maxSends}
+	h.lanes.Put(key, l)
 	return l
 }
 
 func (h *home) dropLane(l *lane) {
-	if h.lanes.Delete(l.channel); h.lanes.Len() == 0 {
+	if h.lanes.Delete(l.LaneKey); h.lanes.Len() == 0 {
 		h.doubts, h.turns, h.flight, h.unheld = nil, nil, nil, nil
 		h.busy.Delete(h.Shard)
 	}

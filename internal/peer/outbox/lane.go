@@ -16,14 +16,26 @@ const (
 
 var noBridge = &wire.Problem{Detail: "no bridge has been in reach"}
 
-// lane is one channel's sends. The first few of them are in flight.
+// LaneKey is shared by the sends that keep their order. State has limits of its own, so a write
+// must not wait for a post that slow mode holds back. So has each user that a backend acts for.
+type LaneKey struct {
+	channel, user string
+	state         bool
+}
+
+// LaneKeyOf returns a send's.
+func LaneKeyOf(send *wire.Content) LaneKey {
+	return LaneKey{channel: send.Channel, user: send.User, state: send.Kind == wire.Kind_KIND_STATE}
+}
+
+// lane is the sends with one key. The first few of them are in flight.
 type lane struct {
-	channel string
-	home    *home
-	serial  int
-	queue   []*Send
-	sent    int
-	inTurn  bool
+	LaneKey
+	home   *home
+	serial int
+	queue  []*Send
+	sent   int
+	inTurn bool
 	// trustsFrom is the first attempt that has not been given up.
 	trustsFrom uint64
 	// After a setback it rests, and then has no more than most in flight, which each saved send raises by step.

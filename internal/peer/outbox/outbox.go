@@ -176,7 +176,7 @@ func (o *Outbox) moveLane(now time.Duration, old *lane) {
 }
 
 func (o *Outbox) enqueue(now time.Duration, send *Send) {
-	l := o.laneOf(now, send.Content.Channel)
+	l := o.laneOf(now, LaneKeyOf(send.Content))
 	for _, repeat := range o.recent.repeatsBefore(send, l.home.Home) {
 		// A lane gives up by the age of its first send.
 		o.sends, o.bytes, repeat.addedAt = o.sends+1, o.bytes+repeat.bytes(), send.addedAt
@@ -185,21 +185,21 @@ func (o *Outbox) enqueue(now time.Duration, send *Send) {
 	l.push(send)
 }
 
-func (o *Outbox) laneOf(now time.Duration, channel string) *lane {
-	at := o.homeOf(channel)
+func (o *Outbox) laneOf(now time.Duration, key LaneKey) *lane {
+	at := o.homeOf(key.channel)
 	h := o.homes[at.Shard]
 	if h == nil || h.Home != at {
 		h = &home{Outbox: o, Home: at, pace: pace{quickest: farBridges}, faultAt: now, ghosts: ghosts{}}
 		o.homes[at.Shard] = h
 	}
-	l := h.lanes.Get(channel)
+	l := h.lanes.Get(key)
 	if l == nil {
-		l = h.addLane(now, channel)
+		l = h.addLane(now, key)
 	}
 	return l
 }
 
-// Add queues a send behind the channel's earlier ones.
+// Add queues a send behind the earlier ones with its LaneKey.
 func (o *Outbox) Add(now time.Duration, send *Send) {
 	if o.sends >= maxSends || o.bytes+send.bytes() > maxBytes {
 		send.Done(&wire.Ack{Problem: wire.Problemf(wire.Code_CODE_OVERLOADED, "too many sends are unsettled").WithRetry(retryHint)})
@@ -220,12 +220,12 @@ func (o *Outbox) Add(now time.Duration, send *Send) {
 // Sending reports whether any send is unsettled.
 func (o *Outbox) Sending() bool { return o.sends > 0 }
 
-// SendOf returns the channel of an attempt that awaits its answer, or "", and when its send was made.
-func (o *Outbox) SendOf(attempt uint64) (channel string, addedAt time.Duration) {
+// SendOf returns the content of an attempt that awaits its answer, or nil, and when its send was made.
+func (o *Outbox) SendOf(attempt uint64) (_ *wire.Content, addedAt time.Duration) {
 	if made := o.attempts[attempt]; made != nil {
-		return made.send.Content.Channel, made.send.addedAt
+		return made.send.Content, made.send.addedAt
 	}
-	return "", 0
+	return nil, 0
 }
 
 // Ack handles the answer to an attempt, or the word that it is held.

@@ -49,7 +49,7 @@ func (d *dating) Revoked() bool { return d.ban != nil && access.Reaches(d.ban, d
 
 // RevokedIn is Revoked for a channel. For "" it reports whether the grant is void in all.
 func (d *dating) RevokedIn(channel string) bool {
-	return d.Revoked() && (d.ban.Channel == "" || d.ban.Channel == channel)
+	return d.Revoked() && access.HoldsIn(d.ban, channel)
 }
 
 // premature reports whether the latest grant is void only because it was asked for too soon, as far as its date shows.

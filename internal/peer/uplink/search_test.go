@@ -111,3 +111,56 @@ func TestTheLaterABridgeTheFewerPingsSuspicionCauses(t *testing.T) {
 		}
 	}
 }
+
+func TestAPeerThatSpentItsDialsInACutHasOneLeftIfItsNextBridgeFailsToo(t *testing.T) {
+	u, p := attached()
+	u.Receive(p.now, 1, wire.Wrap(&wire.Beat{Hold: true}))
+	for healed := p.now + 6*time.Second; p.now < healed; u.Tick(p.now) {
+		p.now += step
+	}
+	for range 1 + searchBurst {
+		u.payForDial(p.now)
+	}
+	u.drop(p.now, &u.primary, 0)
+	dials, moved := p.last, p.now
+	for ; p.last == dials; u.Tick(p.now) {
+		p.now += step
+	}
+	if waited := p.now - moved; waited > 4*time.Second {
+		t.Errorf("it stayed with the silent bridge for %v", waited)
+	}
+}
+
+func TestAfterAShortAbsenceOnlyAPostTakesTheSendersLane(t *testing.T) {
+	s := &sender{}
+	config := onThreeBridges(s).Config
+	config.Away, config.Membership.Pass = time.Second, &wire.Ticket{}
+	u := New(config)
+	u.SetMap(0, onThreeBridges(s).netmap)
+	u.SetGrants([]string{"grant"})
+	if u.Tick(step); !u.primary.idle {
+		t.Fatal("with nothing to send it took the senders' lane")
+	}
+	u.Receive(step, u.primary.link, wire.Arriving())
+	s.sending = true
+	u.Tick(2 * step)
+	if u.Tick(3 * step); !u.primary.urgent || u.primary.idle {
+		t.Error("its post waits behind the crowd")
+	}
+}
+
+func TestAPeerWhoseMoveIsRefusedGoesBackOnlyToABridgeThatStillSpoke(t *testing.T) {
+	for end, goesBack := range map[ending]bool{givenUp: true, closed: false} {
+		s := newStage(1)
+		u := s.uplink
+		u.SetMap(0, s.netmap)
+		s.wait(6 * time.Second)
+		left := u.primary.bridge.Name
+		u.primary.end = end
+		u.drop(s.now, &u.primary, 0)
+		u.Receive(s.now+stageRTT, u.primary.link, wire.Wrap(wire.Problemf(wire.Code_CODE_OVERLOADED, "no room")))
+		if u.Tick(s.now + stageRTT); u.primary.link == 0 || u.primary.bridge.Name == left != goesBack {
+			t.Errorf("having left %s, it dials %q", left, u.primary.bridge.Name)
+		}
+	}
+}

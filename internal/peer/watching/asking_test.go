@@ -12,7 +12,7 @@ func TestChannelsThatAreDeniedTogetherAreAllAskedForAgain(t *testing.T) {
 	list := NewList(&last)
 	list.DenialIsFinal = func(time.Duration, time.Duration, string) bool { return false }
 	list.SetBridge(1)
-	if err := list.Open(false, func() {}).Add([]string{"a", "b", "c"}); err != nil {
+	if err := list.Open(0, func() {}).Add([]string{"a", "b", "c"}); err != nil {
 		t.Fatal(err)
 	}
 	news := &wire.Watched{Serial: last.Serial}

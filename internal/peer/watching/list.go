@@ -107,7 +107,8 @@ func (l *List) ask(channels []*channel) {
 		c.serial, c.asking = l.serial, false
 		l.appealed.Delete(c)
 		for _, in := range c.interests {
-			want.Preview = want.Preview || in.watch.preview
+			want.PreviewBytes = max(want.PreviewBytes, uint32(in.watch.previewBytes))
+			want.Preview = want.PreviewBytes > 0
 			if in.stage != answered {
 				in.stage, c.asking = asked, true
 			}

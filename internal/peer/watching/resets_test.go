@@ -21,7 +21,7 @@ func (rig) Send(wire.LinkID, wire.Message) {}
 func newRig(t *testing.T) rig {
 	list := NewList(rig{})
 	list.SetBridge(1)
-	r := rig{list.Open(false, func() {}), t}
+	r := rig{list.Open(0, func() {}), t}
 	r.Resets = true
 	if err := r.Add([]string{"club"}); err != nil {
 		t.Fatal(err)

@@ -46,10 +46,10 @@ type Watch struct {
 	// Resets is set by a reader that settles what TakeChecks returns. Any other gets no Reset.
 	Resets bool
 
-	list      *List
-	preview   bool
-	wake      func()
-	interests ordered.Map[string, *interest]
+	list         *List
+	previewBytes int
+	wake         func()
+	interests    ordered.Map[string, *interest]
 	// news are the interests to look at, oldest first.
 	news   []*interest
 	checks []Check
@@ -77,9 +77,9 @@ type interest struct {
 	trail              trail
 }
 
-// Open returns a watch without channels. It calls wake when Next may have more.
-func (l *List) Open(preview bool, wake func()) *Watch {
-	return &Watch{list: l, preview: preview, wake: wake}
+// Open returns a watch without channels. With previewBytes of 0 it gets no previews. It calls wake when Next may have more.
+func (l *List) Open(previewBytes int, wake func()) *Watch {
+	return &Watch{list: l, previewBytes: previewBytes, wake: wake}
 }
 
 // Add skips the channels that the watch has. It adds none if the peer would then have too many.
@@ -190,9 +190,7 @@ func (w *Watch) Next() (Event, bool) {
 func (in *interest) next() (event Event, has bool) {
 	c := in.channel
 	head, stall := c.head, cmp.Or(c.stall, in.trail.checkStall)
-	if !in.watch.preview {
-		head.Preview = nil
-	}
+	head.Summary = head.WithPreviewOf(in.watch.previewBytes)
 	switch {
 	case in.ended != nil:
 		return Event{Kind: Ended, Channel: c.name, Problem: in.ended}, true

@@ -101,15 +101,3 @@ func TestAChangeFromAnOldFolderOfAnEarlierReleaseUndoesNothing(t *testing.T) {
 		t.Error("the map still carries the older one")
 	}
 }
-
-func TestAMapOfAnEarlierReleaseKnowsTheIssuersThatItOnceTrusted(t *testing.T) {
-	first, second, third := firstMap(t, true), identity.Key{7}, identity.Key{8}
-	record := fields{"issuer_turns": fields{first.Issuers[0].String(): 1, second.String(): 1}}
-	old := legacyChild(first, 2, record, func(m *netmap.Map) { m.Issuers = []identity.Key{second} })
-	m := change(old, 3, func(m *netmap.Map) { m.Issuers = []identity.Key{third} })
-	for key, want := range map[identity.Key]bool{first.Issuers[0]: true, second: true, third: true, {9}: false} {
-		if m.EverTrusted(key) != want {
-			t.Errorf("%s was once trusted: %v", key, !want)
-		}
-	}
-}

@@ -85,13 +85,6 @@ func (c change) cover(all facts) (*Map, error) {
 	return c.state(all, statements{coverSubject: {value: all.coverValue()}}).build(identity.Of(c.key))
 }
 
-// EverTrusted reports whether the map has a record of the key as an issuer, present or dropped.
-func (m *Map) EverTrusted(key identity.Key) bool {
-	held := m.facts()
-	return len(held.claims()[subjectOf(issuerKind, key)]) > 0 ||
-		slices.ContainsFunc(held.on(legacySubject), func(f *fact) bool { return f.legacy.IssuerTurns[key] > 0 })
-}
-
 // undoRenaming makes a name that a merge has given a bridge count as a change. Once signed, it outlasts the bridge's namesake.
 func (s statements) undoRenaming(m *Map, standing claims) {
 	for _, bridge := range m.Bridges {

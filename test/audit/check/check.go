@@ -88,6 +88,9 @@ func Check(r *record.Record, slack time.Duration) *Report {
 	}
 	c.checkModeration()
 	c.checkWatches()
+	c.checkState()
+	c.checkSignals()
+	c.checkOnline()
 	for name := range r.Events {
 		if !slices.ContainsFunc(r.Streams, func(stream *record.Stream) bool { return stream.Name == name }) {
 			c.breach(Evidence, "the record has events of %s, and does not say what that stream is", name)

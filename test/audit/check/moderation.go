@@ -98,6 +98,9 @@ func (c *checker) checkFollower(reader *record.Act) {
 		if act.Outcome == record.OK && (act.Kind == record.Said || act.Kind == record.Deleted) {
 			owed(act.Channel, act.ID, act.Target, act.Began, act.Ended)
 		}
+		if s := got[act.ID]; s != nil && act.Kind == record.Said && s.User != act.User {
+			c.breach(promise, "%s got %s as %s's, and it is %s's", reader.Peer, act.ID, s.User, act.User)
+		}
 	}
 	for _, ch := range c.channels {
 		for _, m := range ch.final().messages {

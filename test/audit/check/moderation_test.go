@@ -16,7 +16,7 @@ func moderated() *record.Record {
 	call := func(second int) record.Call {
 		return record.Call{Began: at(second), Ended: at(second), Outcome: record.OK}
 	}
-	post := record.Message{ID: chain.NewID(1, 0, 0, 1).String(), Channel: "club", Seq: 1, Time: at(1)}
+	post := record.Message{ID: chain.NewID(1, 0, 0, 1).String(), Channel: "club", User: "eve", Seq: 1, Time: at(1)}
 	deletion := record.Message{ID: chain.NewID(2, 0, 0, 2).String(), Channel: "club", Seq: 2, Time: at(2)}
 	return &record.Record{
 		Acts: []*record.Act{
@@ -71,6 +71,7 @@ func TestEachBreachOfModerationIsFound(t *testing.T) {
 		"a post brought back":            {func(r *record.Record) { r.Acts[2].ID = "another" }, []Promise{Deletion}},
 		"a banned user's read":           {func(r *record.Record) { r.Acts[4].Began = later }, []Promise{Ban}},
 		"a delivery to one":              {func(r *record.Record) { r.Sights[0].Time = later }, []Promise{Ban}},
+		"a post as the wrong user":       {func(r *record.Record) { r.Sights[2].User = "backend" }, []Promise{Tail}},
 		"a tail that misses":             {func(r *record.Record) { r.Sights = r.Sights[:3] }, []Promise{Tail}},
 		"a tail that repeats":            {func(r *record.Record) { r.Sights = append(r.Sights, r.Sights[3]) }, []Promise{Tail}},
 		"one that waited for a slow ack": {func(r *record.Record) { r.Acts[1].Ended, r.Sights[3].At, r.Sights[1].Asked = later, later, later }, []Promise{Tail}},

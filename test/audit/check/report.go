@@ -22,6 +22,9 @@ type Report struct {
 	Deliveries, Resets int
 	Deletions, Bans    int
 	Gaps, Heads        int
+	SignalsHeard       int
+	OnlineCounts       int
+	StateViews         int
 
 	record *record.Record
 	// delays are those of the deliveries that nothing excused.
@@ -88,6 +91,15 @@ func (r *Report) String() string {
 	}
 	if r.slowestReturn > 0 {
 		fmt.Fprintf(&text, "  the slowest return from a cut took %v\n", r.slowestReturn)
+	}
+	if r.SignalsHeard > 0 {
+		fmt.Fprintf(&text, "  %d signals, heard %d times\n", len(r.record.Signals), r.SignalsHeard)
+	}
+	if r.OnlineCounts > 0 {
+		fmt.Fprintf(&text, "  %d counts of who is online\n", r.OnlineCounts)
+	}
+	if r.StateViews > 0 {
+		fmt.Fprintf(&text, "  %d writes to state, and %d views of it\n", len(r.record.StateWrites), r.StateViews)
 	}
 	if r.Gaps > 0 {
 		fmt.Fprintf(&text, "  subscribers that want only the newest had %d gaps\n", r.Gaps)

@@ -25,7 +25,7 @@ const (
 // GrantFunc is how a peer asks its backend for a grant.
 type GrantFunc = func(ctx context.Context, identity string) (string, error)
 
-// Backend does what docs/access.md asks of an app's backend: it lets a user read and post under a prefix.
+// Backend does what docs/access.md asks of an app's backend: it lets a user read, post and moderate under a prefix.
 type Backend struct {
 	Issuer       ed25519.PrivateKey
 	User, Prefix string
@@ -47,7 +47,7 @@ func (b Backend) expiry(now time.Time) record.Time {
 func (b Backend) sign(identity string, now time.Time) (string, error) {
 	scope := map[string]any{"prefixes": []string{b.Prefix}}
 	return jwt.NewWithClaims(jwt.SigningMethodEdDSA, jwt.MapClaims{
-		"sub": b.User, "identity": identity, "iat": now.Unix(), "exp": now.Add(b.Lifetime).Unix(), "read": scope, "post": scope, "tail": b.Tail,
+		"sub": b.User, "identity": identity, "iat": now.Unix(), "exp": now.Add(b.Lifetime).Unix(), "read": scope, "post": scope, "moderate": scope, "tail": b.Tail,
 	}).SignedString(b.Issuer)
 }
 

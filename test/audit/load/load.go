@@ -102,6 +102,9 @@ func Start(config Config) *Load {
 		l.spawn(&l.listeners, func(random *rand.Rand) { l.recall(random, i) })
 	}
 	l.startWatchers()
+	l.startState()
+	l.startSignals()
+	l.startCounting()
 	return l
 }
 

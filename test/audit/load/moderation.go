@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -23,7 +24,7 @@ type Moderation struct {
 	// Channels must be new, and none of a Load's.
 	Channels []string
 	Members  []*shardline.Peer
-	// Backends may moderate and tail.
+	// Backends may moderate, tail and act for users.
 	Backends []*shardline.Peer
 	Outlaws  []*shardline.Peer
 	Out      *record.Writer
@@ -88,8 +89,8 @@ func (m *Moderation) Finish() {
 
 // act makes a call, and reports whether it succeeded.
 func (m *Moderation) act(peer *shardline.Peer, act record.Act, call func(context.Context) (shardline.Ack, error)) (ack shardline.Ack, ok bool) {
-	act.User = peer.Status().User
-	(&Peer{Name: act.User}).call(context.Background(), &act.Call, func(ctx context.Context) (err error) {
+	act.User = cmp.Or(act.User, peer.Status().User)
+	(&Peer{Name: peer.Status().User}).call(context.Background(), &act.Call, func(ctx context.Context) (err error) {
 		ack, err = call(ctx)
 		return problemOf(err)
 	})
@@ -98,17 +99,26 @@ func (m *Moderation) act(peer *shardline.Peer, act record.Act, call func(context
 	return ack, act.Outcome == record.OK
 }
 
-func (m *Moderation) say(peer *shardline.Peer, act record.Act, key string) (shardline.Ack, bool) {
-	return m.act(peer, act, func(ctx context.Context) (shardline.Ack, error) {
-		return peer.Send(ctx, act.Channel, []byte("about "+key), shardline.WithKey(key))
-	})
+// voice returns a way for an author to post, which one time in three is through a backend. A deleted
+// post must be repeated in the same way, since only the device that sent it can prove what it held.
+func (m *Moderation) voice(random *rand.Rand, author *shardline.Peer) func(act record.Act, key string) (shardline.Ack, bool) {
+	peer, user, options := author, author.Status().User, []shardline.SendOption(nil)
+	if random.IntN(3) == 0 {
+		peer, options = pick(random, m.Backends), append(options, shardline.As(user))
+	}
+	return func(act record.Act, key string) (shardline.Ack, bool) {
+		act.User = user
+		return m.act(peer, act, func(ctx context.Context) (shardline.Ack, error) {
+			return peer.Send(ctx, act.Channel, []byte("about "+key), append(options, shardline.WithKey(key))...)
+		})
+	}
 }
 
 // regret deletes every second post, or has a moderator do so, once it has been read into the bridges' caches.
 func (m *Moderation) regret(random *rand.Rand, author *shardline.Peer) {
 	for n := 0; pause(m.talking, about(random, moderatedGap)); n++ {
-		channel, key := pick(random, m.Channels), fmt.Sprint("post-", n)
-		post, saved := m.say(author, record.Act{Kind: record.Said, Channel: channel}, key)
+		channel, key, say := pick(random, m.Channels), fmt.Sprint("post-", n), m.voice(random, author)
+		post, saved := say(record.Act{Kind: record.Said, Channel: channel}, key)
 		if !saved || n%2 == 0 {
 			continue
 		}
@@ -118,7 +128,7 @@ func (m *Moderation) regret(random *rand.Rand, author *shardline.Peer) {
 		if _, deleted := m.act(deleter, act, func(ctx context.Context) (shardline.Ack, error) { return deleter.Delete(ctx, channel, post.ID) }); deleted {
 			m.look(reader, channel)
 			act.Kind = record.Repeated
-			m.say(author, act, key)
+			say(act, key)
 		}
 	}
 }
@@ -139,7 +149,7 @@ func (m *Moderation) Confide(channel string, payload []byte) (retract func() boo
 func (m *Moderation) persist(random *rand.Rand, outlaw *shardline.Peer) {
 	for n := 0; pause(m.talking, about(random, moderatedGap)); n++ {
 		channel := m.Channels[n%len(m.Channels)]
-		m.say(outlaw, record.Act{Kind: record.Said, Channel: channel}, fmt.Sprint("post-", n))
+		m.voice(random, outlaw)(record.Act{Kind: record.Said, Channel: channel}, fmt.Sprint("post-", n))
 		m.look(outlaw, channel)
 	}
 }

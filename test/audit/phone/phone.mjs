@@ -55,6 +55,12 @@ const opened = FileStorage.open(dir)
   .then((storage) => Client.open({ user, network, bridges, channels, storage, grant, WebSocket: CuttableSocket }))
   .then(reportRefusals);
 
+const STATE_FILTER = { count: true, expand: "n" };
+const plainState = (state) => ({
+  ...state,
+  entries: state.entries.map(({ value, ...entry }) => ({ ...entry, text: Buffer.from(value).toString() })),
+});
+
 const watches = new Map();
 
 const requests = {
@@ -101,6 +107,45 @@ const requests = {
       reply({ ...head, preview, channel, kind: kind === "ended" ? "denied" : kind });
     };
     watches.set(name, client.watch(channels, handler, { preview: true }));
+  },
+
+  countOnline(client, { name, channel }, reply) {
+    const handler = ({ kind, count, error }) => {
+      if (kind === "ended") reply({ kind: "failed", code: error.code, detail: error.message });
+      if (kind === "online") reply({ kind, count });
+    };
+    watches.set(name, client.watch([channel], handler, { online: true }));
+  },
+
+  async signal(client, { channel, text, lifetimeMs }, reply) {
+    await client.signal(channel, text, { lifetimeMs });
+    reply({ kind: "done" });
+  },
+
+  hear(client, { name, channel }, reply) {
+    const handler = ({ kind, user, payload, error }) => {
+      if (kind === "ended") reply({ kind: "failed", code: error.code, detail: error.message });
+      if (kind === "signal") reply({ kind, user, text: Buffer.from(payload).toString() });
+    };
+    watches.set(name, client.listen(channel, handler));
+  },
+
+  async writeState(client, { channel, entry: { name, ...whose }, value, key }, reply) {
+    const write = await (value ? client.setState(channel, name, value, { ...whose, key }) : client.clearState(channel, name, { ...whose, key }));
+    await write.saved;
+    reply({ kind: "done" });
+  },
+
+  async readState(client, { channel, about }, reply) {
+    reply({ kind: "changes", ...plainState(await client.state(channel, { ...STATE_FILTER, about: about || undefined })) });
+  },
+
+  followState(client, { name, channel, after }, reply) {
+    const handler = (event) => {
+      if (event.kind === "ended") reply({ kind: "failed", code: event.error.code, detail: event.error.message });
+      else reply(event.kind === "changes" ? plainState(event) : event);
+    };
+    watches.set(name, client.followState(channel, handler, { ...STATE_FILTER, after }));
   },
 
   unwatch(_, { name }, reply) {

@@ -105,6 +105,12 @@ type Record struct {
 	Sights []*Sight
 
 	Watches []*Watch
+
+	StateWrites []*StateWrite
+	StateReads  []*StateRead
+	Signals     []*Signal
+	Listenings  []*Listening
+	Countings   []*Counting
 }
 
 // Add takes in an entry.
@@ -128,6 +134,16 @@ func (r *Record) Add(entry Entry) {
 		r.Sights = append(r.Sights, entry.Sight)
 	case entry.Watch != nil:
 		r.Watches = append(r.Watches, entry.Watch)
+	case entry.Signal != nil:
+		r.Signals = append(r.Signals, entry.Signal)
+	case entry.Counting != nil:
+		r.Countings = append(r.Countings, entry.Counting)
+	case entry.Listening != nil:
+		r.Listenings = append(r.Listenings, entry.Listening)
+	case entry.StateWrite != nil:
+		r.StateWrites = append(r.StateWrites, entry.StateWrite)
+	case entry.StateRead != nil:
+		r.StateReads = append(r.StateReads, entry.StateRead)
 	case entry.Event != nil:
 		if r.Events == nil {
 			r.Events = map[string][]*Event{}

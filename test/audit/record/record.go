@@ -47,6 +47,12 @@ type Entry struct {
 	Act    *Act    `json:"act,omitempty"`
 	Sight  *Sight  `json:"sight,omitempty"`
 	Watch  *Watch  `json:"watch,omitempty"`
+
+	StateWrite *StateWrite `json:"state_write,omitempty"`
+	StateRead  *StateRead  `json:"state_read,omitempty"`
+	Signal     *Signal     `json:"signal,omitempty"`
+	Listening  *Listening  `json:"listening,omitempty"`
+	Counting   *Counting   `json:"counting,omitempty"`
 }
 
 // Outcome is how a call ended.

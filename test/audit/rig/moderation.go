@@ -16,6 +16,8 @@ import (
 	"github.com/shardline/shardline/test/audit/record"
 )
 
+const moderatedPrefix = "moderated/"
+
 // moderation deletes posts and tails the network throughout, and revokes a user in each fault.
 func moderation(r *rig) {
 	faults := []func(b *node){
@@ -35,7 +37,7 @@ func moderation(r *rig) {
 		revoked := make(chan error)
 		go func() {
 			time.Sleep(time.Second)
-			revoked <- attempt(func() { r.revoke(outlaw.User, []string{"", m.Channels[i%shards]}[i%2]) })
+			revoked <- attempt(func() { r.revoke(outlaw.User, []string{"", m.Channels[i%shards], moderatedPrefix}[i%3]) })
 		}()
 		harm(r.bridges[slices.IndexFunc(r.bridges, func(b *node) bool { return b.Name == outlaw.Bridge })])
 		must(<-revoked)
@@ -48,7 +50,7 @@ func moderation(r *rig) {
 func (r *rig) moderate(outlaws int) *load.Moderation {
 	m := &load.Moderation{Out: r.out}
 	for shard := range uint32(shards) {
-		m.Channels = append(m.Channels, localnet.ChannelIn(r.netmap(), shard, "moderated/"))
+		m.Channels = append(m.Channels, localnet.ChannelIn(r.netmap(), shard, moderatedPrefix))
 		m.Members = append(m.Members, r.openModerated(fmt.Sprint("member-", shard), int(shard), false))
 	}
 	m.Backends = []*shardline.Peer{r.openModerated("backend-0", 0, true), r.openModerated("backend-1", 1, true)}
@@ -59,9 +61,12 @@ func (r *rig) moderate(outlaws int) *load.Moderation {
 	return m
 }
 
+// revoke takes one channel, none, or moderatedPrefix. That leaves the user nothing, and so is recorded as none.
 func (r *rig) revoke(user, channel string) {
 	act, args := record.Act{Kind: record.Revoked, User: user, Channel: channel}, []string{"revoke", user}
-	if channel != "" {
+	if channel == moderatedPrefix {
+		act.Channel, args = "", append(args, "--prefix", channel)
+	} else if channel != "" {
 		args = append(args, "--channel", channel)
 	}
 	act.Began = record.Now()
@@ -73,7 +78,7 @@ func (r *rig) revoke(user, channel string) {
 // openModerated starts a relay whose backend gives it one grant, again and again, so that a revocation lasts.
 func (r *rig) openModerated(user string, shard int, backend bool) *shardline.Peer {
 	issuer, issued := *r.issuer.Load(), time.Now()
-	scope := map[string]any{"prefixes": []string{"moderated/"}}
+	scope := map[string]any{"prefixes": []string{moderatedPrefix}}
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
 	peer := need(shardline.Open(ctx, shardline.Options{
@@ -82,7 +87,7 @@ func (r *rig) openModerated(user string, shard int, backend bool) *shardline.Pee
 		Grant: func(_ context.Context, identity string) (string, error) {
 			claims := jwt.MapClaims{"sub": user, "identity": identity, "iat": issued.Unix(), "exp": issued.Add(time.Hour).Unix(), "read": scope, "post": scope}
 			if backend {
-				claims["moderate"], claims["tail"] = scope, true
+				claims["moderate"], claims["tail"], claims["act_for"] = scope, true, true
 			}
 			return jwt.NewWithClaims(jwt.SigningMethodEdDSA, claims).SignedString(issuer)
 		},

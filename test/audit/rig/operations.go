@@ -15,7 +15,7 @@ import (
 	"github.com/shardline/shardline/test/audit/record"
 )
 
-// These scenarios do what docs/operations.md tells an operator to do.
+// These scenarios do what docs/maintenance.md and docs/runbooks.md tell an operator to do.
 
 func (r *rig) config(bridge, extension string) string {
 	return filepath.Join(r.dir, "config", bridge+extension)

@@ -17,7 +17,9 @@ import (
 
 const (
 	joinLimit = time.Minute
-	joinPoll  = 10 * time.Millisecond
+	// joinGap keeps the garbage of a rush of handshakes out of the server's memory, as for Shardline.
+	joinGap  = 8 * time.Millisecond
+	joinPoll = 10 * time.Millisecond
 )
 
 // cast is the clients of one process.
@@ -41,6 +43,7 @@ func runClients(input io.Reader, output io.Writer) error {
 	trust.RootCAs.AddCert(certificate)
 	clients, checkers := make([]*client.Client, len(own.Parts)), make([]*player.Checker, len(own.Parts))
 	if err := each(own.Parts, func(i int, part *player.Part) error {
+		time.Sleep(time.Duration(i) * joinGap)
 		clients[i] = client.NewProtobufClient(own.Door.URL, client.Config{TLSConfig: trust, HandshakeTimeout: joinLimit})
 		checkers[i] = player.NewChecker(part.Seed, part.Expects)
 		return join(clients[i], part.Channels, checkers[i])

@@ -25,6 +25,7 @@ func servePhones(p *node.Process, running *bridge.Bridge) error {
 		return err
 	}
 	cli.ServeHTTP(tls.NewListener(running.WebListener(listener), config), running.WebHandler(), p.Logger)
+	cli.ServeHTTP(running.SendersListener(config), running.WebHandler(), p.Logger)
 	return nil
 }
 

@@ -61,6 +61,7 @@ func Records(records []*record.Record) (*Report, error) {
 		}
 		late := c.report.Broken.Late
 		timed := c.checkTimes(r)
+		c.checkHeadTimes(r.Machine, r.Watched)
 		for _, heads := range r.Watched {
 			c.checkHeads(r.Machine, heads, &timed)
 		}
@@ -68,6 +69,7 @@ func Records(records []*record.Record) (*Report, error) {
 		figures.Merge(timed)
 	}
 	c.report.summarize(records, figures)
+	c.listSlowest(figures.Slowest)
 	return c.report, nil
 }
 
@@ -77,7 +79,12 @@ func sameRun(records []*record.Record) error {
 	}
 	seen := map[int]bool{}
 	for _, r := range records {
-		if r.Run != records[0].Run {
+		// A machine that was stopped before the start has not learnt its time.
+		run := r.Run
+		if run.StartUnixMS == record.Never || records[0].Run.StartUnixMS == record.Never {
+			run.StartUnixMS = records[0].Run.StartUnixMS
+		}
+		if run != records[0].Run {
 			return fmt.Errorf("the records are of different runs: %+v and %+v", records[0].Run, r.Run)
 		}
 		if seen[r.Machine] {

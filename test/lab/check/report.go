@@ -39,10 +39,14 @@ type Report struct {
 	AckMS             Spread `json:"ack_ms"`
 	CatchUpMS         Spread `json:"catch_up_ms"`
 	WhileCatchingUpMS Spread `json:"while_catching_up_ms"`
-	HistoryMS         Spread `json:"history_ms"`
-	ScreenfulMS       Spread `json:"screenful_ms"`
-	StartMS           Spread `json:"start_ms"`
-	JoinLiveMS        Spread `json:"join_live_ms"`
+	// CutShort is what took over 5 s at peers that were taken away again before they had been let back in.
+	CutShort    record.CutShort `json:"cut_short"`
+	HistoryMS   Spread          `json:"history_ms"`
+	ScreenfulMS Spread          `json:"screenful_ms"`
+	MarkerMS    Spread          `json:"marker_ms"`
+	SignalMS    Spread          `json:"signal_ms"`
+	StartMS     Spread          `json:"start_ms"`
+	JoinLiveMS  Spread          `json:"join_live_ms"`
 
 	Calm  Calm  `json:"calm"`
 	Idle  Rates `json:"idle,omitzero"`
@@ -57,6 +61,8 @@ type Report struct {
 	Faults   []FaultWindow `json:"faults"`
 	StepMS   int64         `json:"step_ms"`
 	Timeline []Step        `json:"timeline"`
+
+	Slowest []record.Trace `json:"slowest,omitempty"`
 
 	WorstHost      Host            `json:"worst_host"`
 	Hosts          []Host          `json:"hosts"`

@@ -59,8 +59,10 @@ func (r *Report) summarizeTimes(figures record.Figures) {
 	r.Calm.BySize, r.Calm.DeliveryMS = bySize(figures.CalmBySize), whole(figures.CalmBySize)
 	r.AckMS, r.Calm.AckMS = spread(figures.Ack, usPerMS), spread(figures.CalmAck, usPerMS)
 	r.StartMS, r.JoinLiveMS, r.PeerCounters = spread(figures.Start, usPerMS), spread(figures.Join, usPerMS), figures.Counters
+	r.CutShort = figures.CutShort
 	r.CatchUpMS, r.WhileCatchingUpMS = spread(figures.CatchUp, usPerMS), spread(figures.WhileCatchingUp, usPerMS)
 	r.Heads, r.WatchMS = figures.Heads, spread(figures.Watch, usPerMS)
+	r.MarkerMS, r.SignalMS = spread(figures.Marker, usPerMS), spread(figures.Signal, usPerMS)
 	r.HistoryMS, r.ScreenfulMS = spread(figures.History, usPerMS), spread(figures.Screenful, usPerMS)
 	for at, back := range figures.Returns {
 		r.Returns = append(r.Returns, Return{AtMS: at, Peers: back.Peers, Messages: back.Messages,

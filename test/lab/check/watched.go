@@ -1,27 +1,48 @@
 package check
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 
 	"github.com/shardline/shardline/test/lab/record"
 )
 
-// checkHeads holds a machine's watchers to "every head is one that was saved, and counts each post within 5 s".
+const wrongHeads = "not what was acknowledged: the heads that watchers on machine %d got of channel %q: %s"
+
+// checkHeadTimes holds a machine's watchers to "every head is one that was saved".
+func (c *checker) checkHeadTimes(machine int, all []record.Heads) {
+	wrong, digest, known, first := &c.report.Broken.Wrong, uint32(0), true, 0
+	for place, heads := range all {
+		ledger := c.ledger(heads.Channel)
+		for seq := range heads.Seqs() {
+			if i := ledger.indexAfter(seq - 1); i < len(ledger.entries) && ledger.entries[i].seq == seq {
+				digest += record.HeadTerm(seq, ledger.entries[i].time)
+				continue
+			}
+			if known = false; c.complete {
+				c.count(wrong, 1, wrongHeads, machine, heads.Channel, "one has the seq of no post")
+			}
+			break
+		}
+		if heads.Carried {
+			continue
+		}
+		if known && digest != heads.Digest {
+			flaw := "one has another time than its post"
+			if first < place {
+				flaw += fmt.Sprintf(", in this channel or another from %q on", all[first].Channel)
+			}
+			c.count(wrong, 1, wrongHeads, machine, heads.Channel, flaw)
+		}
+		digest, known, first = 0, true, place+1
+	}
+}
+
+// checkHeads holds them to "each post is counted within 5 s".
 func (c *checker) checkHeads(machine int, heads record.Heads, figures *record.Figures) {
 	ledger, broken := c.ledger(heads.Channel), &c.report.Broken
-	digest, known, wrong := uint32(0), true, int64(heads.Garbled)
-	for seq := range heads.Seqs() {
-		if i := ledger.indexAfter(seq - 1); i < len(ledger.entries) && ledger.entries[i].seq == seq {
-			digest += record.HeadTerm(seq, ledger.entries[i].time)
-		} else {
-			known = false
-		}
-	}
-	if known && digest != heads.Digest || !known && c.complete {
-		wrong++
-	}
-	c.count(&broken.Wrong, wrong, "not what was acknowledged: the heads that watchers on machine %d got of channel %q", machine, heads.Channel)
+	c.count(&broken.Wrong, int64(heads.Garbled), wrongHeads, machine, heads.Channel, heads.Flaw)
 	for _, seq := range slices.Sorted(maps.Keys(heads.Held)) {
 		switch until, clock := heads.Held[seq], ledger.firstClockAfter(seq); {
 		case clock == record.Never:

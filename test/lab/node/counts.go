@@ -11,7 +11,10 @@ import (
 func (c *cast) takeCounts() {
 	defer close(c.counted)
 	for moment, at := range c.Moments {
-		time.Sleep(c.clock.Load().Until(at))
+		select {
+		case <-time.After(c.clock.Load().Until(at)):
+		case <-c.stopped:
+		}
 		counts := &c.counts[moment]
 		counts.BridgeDials, counts.PeerDials = c.Network.Dials()
 		for _, a := range c.actors {

@@ -12,6 +12,7 @@ import (
 // device is a native peer or a phone, from when it goes online until Close.
 type device interface {
 	Historian
+	besidePosts
 	// subscribe starts each channel at its cursor, or now if that is nil, and returns where they began.
 	subscribe(ctx context.Context, from map[string]*shardline.Cursor) (subscription, map[string]shardline.Cursor, error)
 	// watch yields the channels' heads until ctx ends.

@@ -27,6 +27,9 @@ type cast struct {
 	// counts may be read once counted is closed.
 	counts  [record.Moments]record.Counts
 	counted chan struct{}
+	// stopped is closed if the run ends early.
+	stopped   chan struct{}
+	reporting sync.Once
 }
 
 func (c *cast) newFigures() record.Figures {
@@ -34,7 +37,7 @@ func (c *cast) newFigures() record.Figures {
 }
 
 func (p *Process) runPeers() error {
-	c := &cast{Process: p, seals: phone.NewSeals(), started: make(chan struct{}), counted: make(chan struct{})}
+	c := &cast{Process: p, seals: phone.NewSeals(), started: make(chan struct{}), counted: make(chan struct{}), stopped: make(chan struct{})}
 	c.clock.Store(p.Clock.Start())
 	for _, script := range p.Scripts {
 		c.actors = append(c.actors, newActor(c, script))
@@ -56,6 +59,9 @@ func (p *Process) runPeers() error {
 			go c.settle()
 		case StepFinish:
 			go c.finish(order.Heads)
+		case StepStop:
+			close(c.stopped)
+			go c.reporting.Do(func() { c.report(min(c.clock.Load().Now(), record.Never-1)) })
 		}
 	})
 }
@@ -84,7 +90,9 @@ func (c *cast) join(offline bool, limit time.Duration) {
 		}
 	}
 	if stuck := slices.DeleteFunc(joining, (*actor).hasEntered); len(stuck) > 0 {
-		reply.Failures = []string{fmt.Sprintf("%s and %d others had not joined after %v", stuck[0].node, len(stuck)-1, limit.Round(time.Second))}
+		dials, _ := c.Network.Dials()
+		reply.Failures = []string{fmt.Sprintf("%s and %d others had not joined after %v, and their process had dialled bridges %d times: %s",
+			stuck[0].node, len(stuck)-1, limit.Round(time.Second), dials, stuck[0].joining.explain())}
 	}
 	_ = c.Replies.Encode(reply)
 }
@@ -96,11 +104,30 @@ func (c *cast) settle() {
 
 func (c *cast) finish(heads map[string]uint64) {
 	c.each(func(a *actor) { a.waitUntil(func() bool { return a.reached(heads) }) })
-	<-c.counted
+	c.reporting.Do(func() { c.report(record.Never) })
+}
+
+// report takes the time after which the peers are owed nothing.
+func (c *cast) report(until int64) {
+	select {
+	case <-c.started:
+		<-c.counted
+	default:
+	}
 	reply := Reply{Figures: c.newFigures(), Totals: c.counts[:]}
 	for _, a := range c.actors {
 		a.report(&reply)
 	}
 	reply.Sidebars = c.sidebars.take()
+	for _, peer := range reply.Peers {
+		for i, stream := range peer.Streams {
+			peer.Streams[i].Until = min(stream.Until, until)
+		}
+	}
+	for _, watched := range reply.Sidebars {
+		for seq, held := range watched.Held {
+			watched.Held[seq] = min(held, until)
+		}
+	}
 	_ = c.Replies.Encode(reply)
 }

@@ -33,6 +33,13 @@ func (p *Process) profileRun(clock *Stopwatch) {
 		time.Sleep(clock.Until(min(from+profileMS, p.DurationMS)))
 		stop()
 	}
+	file, err := os.Create(p.Profile + ".heap")
+	if err == nil {
+		err = errors.Join(pprof.WriteHeapProfile(file), file.Close())
+	}
+	if err != nil {
+		Fatal(err)
+	}
 }
 
 func startProfile(path string) (stop func()) {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"slices"
 	"sync"
 
@@ -49,6 +50,8 @@ func (a *actor) watch(s *session) {
 				a.fail("the watch ended: %v", err)
 			case event.Kind == shardline.EventHead:
 				a.noteHead(event.Head)
+			case event.Kind == shardline.EventReset:
+				a.fail("its watch of %q was reset", event.Channel)
 			case event.Kind == shardline.EventDenied:
 				a.fail("may not watch %q: %v", event.Channel, event.Err)
 			}
@@ -69,13 +72,24 @@ func (a *actor) noteHead(head shardline.Head) {
 	// A phone that starts offline may have got its first head before or during the backlog, which waits for no other machine.
 	beforeBacklog := a.Phone && a.Offline && a.lacksHead(channel, 0)
 	// A trace has no deletions, so each record is a post.
-	if head.Posts != head.Seq || head.Seq < held && !beforeBacklog || head.Seq > backlog+uint64(len(a.cast.Clocks[channel])) {
-		a.cast.sidebars.note(channel, func(w *record.Watched) { w.Garbled++ })
+	var flaw string
+	switch last := backlog + uint64(len(a.cast.Clocks[channel])); {
+	case head.Posts != head.Seq:
+		flaw = fmt.Sprintf("with %d posts", head.Posts)
+	case head.Seq < held && !beforeBacklog:
+		flaw = fmt.Sprintf("after seq %d", held)
+	case head.Seq > last:
+		flaw = fmt.Sprintf("though the trace ends at seq %d", last)
+	}
+	if flaw != "" {
+		flaw = fmt.Sprintf("at %d ms %s got seq %d %s", now, a.node, head.Seq, flaw)
+		a.cast.sidebars.note(channel, func(w *record.Watched) { w.AddFlaw(flaw) })
 		return
 	}
 	if head.Seq > held {
 		a.cast.sidebars.note(channel, func(w *record.Watched) { w.AddHead(head.Seq, a.clock().Of(head.ID.Time())) })
-		a.timeHead(channel, a.lastOwedBy(now), now)
+		a.timeHead(channel, a.lastOwedBy(a.waitedUntil, now), now)
+		a.countIfCutShort(channel, now)
 	}
 	a.heads[channel] = head.Seq
 	a.progress++
@@ -94,10 +108,19 @@ func (a *actor) timeHead(channel string, owedAt, now int64) {
 	}
 }
 
+// countIfCutShort counts a head that is on time only because its peer was waiting for the answer to its subscriptions.
+func (a *actor) countIfCutShort(channel string, now int64) {
+	due := a.cast.Clocks[channel][a.heldHead(channel)-a.cast.Backlog[channel]] + record.PromiseMS
+	if now > due && a.lastOwedBy(a.readyAt, now) > due && a.lastOwedBy(a.waitedUntil, now) <= due {
+		a.figures.CutShort.Heads++
+	}
+}
+
 // lastOwedBy returns the latest time, up to a given one, at which the peer had been back from any absence for 5 s.
-func (a *actor) lastOwedBy(at int64) int64 {
+func (a *actor) lastOwedBy(waited waitRule, at int64) int64 {
+	nowUS := at * 1000
 	for i, absence := range slices.Backward(a.Absences) {
-		if absence.Start <= at && at < a.backAt(i)+record.PromiseMS {
+		if absence.Start <= at && at < a.backAt(i, waited(i, nowUS))+record.PromiseMS {
 			at = absence.Start
 		}
 	}
@@ -105,9 +128,9 @@ func (a *actor) lastOwedBy(at int64) int64 {
 }
 
 // backAt returns when an absence ended for the peer's watch: no sooner than its subscriptions were answered.
-func (a *actor) backAt(absence int) int64 {
+func (a *actor) backAt(absence int, waitedUntilUS int64) int64 {
 	reconnect := (reconnectTime + reconnectRoundTrips*a.cast.Conditions.RoundTrip).Milliseconds()
-	return max(a.Absences[absence].End+reconnect, a.returns[absence].ready/1000)
+	return max(a.Absences[absence].End+reconnect, waitedUntilUS/1000)
 }
 
 // lacksHead reports whether the peer has had no head of a channel yet, or not the newest.
@@ -119,7 +142,7 @@ func (a *actor) lacksHead(channel string, newest uint64) bool {
 func (a *actor) reportSidebar() {
 	owedAt := int64(record.Never)
 	if a.session == nil {
-		owedAt = a.lastOwedBy(a.clock().Now())
+		owedAt = a.lastOwedBy(a.waitedUntil, a.clock().Now())
 	}
 	for _, channel := range a.Watch {
 		if a.timeHead(channel, owedAt, record.Never); a.session != nil && a.lacksHead(channel, a.cast.Backlog[channel]) {

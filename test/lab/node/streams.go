@@ -29,6 +29,9 @@ func newStream(channel string, from int64) *stream {
 	return s
 }
 
+// unknownStart is the After of a join that has no place yet. It is still owed all that is saved after its From.
+const unknownStart = math.MaxUint32
+
 // place notes where the stream's first Subscribe put it, and when that returned.
 func (s *stream) place(cursor shardline.Cursor, now int64) {
 	s.cursor, s.After, s.placed = cursor, cursor.Seq, true
@@ -55,7 +58,7 @@ func (a *actor) join(line Line) {
 		return
 	}
 	s := newStream(line.Channel, a.joinDeadline(line.At))
-	s.After, s.Joined = math.MaxUint32, record.Never
+	s.After, s.Joined = unknownStart, record.Never
 	a.streams = append(a.streams, s)
 	if a.session != nil {
 		s.joinedAt = &line.At
@@ -97,6 +100,7 @@ func (a *actor) subscribe(s *session, streams []*stream) (subscription subscript
 	var cursors map[string]shardline.Cursor
 	err := Persist(s.ctx, func() (err error) {
 		subscription, cursors, err = s.client.subscribe(s.ctx, from)
+		a.joining.noteAttempt(err)
 		return err
 	})
 	a.mu.Lock()
@@ -110,7 +114,12 @@ func (a *actor) subscribe(s *session, streams []*stream) (subscription subscript
 	now := a.clock().NowUS()
 	for _, st := range streams {
 		if st.subscription = subscription; !st.placed {
-			st.place(cursors[st.Channel], now/1000)
+			cursor, located := cursors[st.Channel]
+			joins := st.After == unknownStart
+			if st.place(cursor, now/1000); joins && !located {
+				// The channel's home is stalled, so only its first message will show where the subscription began.
+				st.After = unknownStart
+			}
 			if st.joinedAt != nil && a.clockAfterAbsence(*st.joinedAt, now/1000) == *st.joinedAt {
 				a.figures.Join.Add(now-*st.joinedAt*1000, 1)
 			}
@@ -143,7 +152,9 @@ func (a *actor) consume(s *session, subscription subscription, streams []*stream
 		case event.Kind == shardline.EventMessage && st == nil:
 			a.fail("got a message of %q, which it never joined", event.Channel)
 		case event.Kind == shardline.EventMessage:
-			st.cursor = event.Message.Cursor()
+			if st.cursor = event.Message.Cursor(); st.After == unknownStart {
+				st.After = event.Message.Seq - 1
+			}
 			a.noteDelivery(st, &event.Message, st.recorder.add(&event.Message))
 		case event.Kind == shardline.EventReset, event.Kind == shardline.EventExpired, event.Kind == shardline.EventDenied:
 			a.fail("got the event %v in %q, at %+v: %v", event.Kind, event.Channel, event.Cursor, event.Err)

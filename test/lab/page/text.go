@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/shardline/shardline/test/lab/check"
+	"github.com/shardline/shardline/test/lab/record"
 )
 
 // Summarize writes a report's main figures for a terminal.
@@ -34,13 +35,21 @@ func Summarize(out io.Writer, r *check.Report) {
 	times("delivery", r.DeliveryMS)
 	times("stayed", r.StayedMS)
 	times("ack", r.AckMS)
+	times("marker", r.MarkerMS)
+	times("signal", r.SignalMS)
 	times("join", r.JoinLiveMS)
 	times("catch-up", r.CatchUpMS)
+	if cut := r.CutShort; cut.Returns > 0 {
+		line("cut short", "%d returns; only an unanswered return excuses %d deliveries and %d heads", cut.Returns, cut.Deliveries, cut.Heads)
+	}
 	for _, class := range r.Calm.BySize {
 		line("calm", "%d+ members: %s", class.MinMembers, waits(class.Spread))
 	}
 	for _, fault := range r.Faults[:min(len(r.Faults), listedFaults)] {
 		line("fault", "%s at %d ms: %s; stayed, max %.0f; later, max %.0f", fault.Fault, fault.At, waits(fault.DeliveryMS), fault.StayedMS.Max, fault.LaterMS.Max)
+	}
+	for _, trace := range slices.SortedFunc(slices.Values(r.Slowest), record.SlowerFirst)[:min(len(r.Slowest), listedTraces)] {
+		line("slowest", "%s", stages(trace))
 	}
 	if worst := r.WorstHost; r.Machines > 1 {
 		line("worst host", "machine %d, %.0f%% busy: %s; %d late", worst.Machine, 100*worst.Busy, waits(worst.DeliveryMS), worst.Late)
@@ -65,7 +74,15 @@ func Summarize(out io.Writer, r *check.Report) {
 		r.Cost.CPUUSPerDelivery, r.Cost.WireBytesPerDelivery, r.Cost.CopiesPerDelivery, 100*r.Cost.PeerShare)
 }
 
-const listedFaults, listedKinds = 16, 4
+const listedFaults, listedKinds, listedTraces = 16, 4, 3
+
+func stages(t record.Trace) string {
+	text := fmt.Sprintf("%q #%d of %d ms, to peer %d: saved after %d", t.Channel, t.Seq, t.Clock, t.Peer, t.Saved)
+	if t.Pulled != 0 {
+		text += fmt.Sprintf(", missed after %d, pulled after %d", t.Missed, t.Pulled)
+	}
+	return text + fmt.Sprintf(", delivered after %d ms; source %s, depth %d, age at relays %v", t.Delivered, t.Source, t.Depth, t.Relays)
+}
 
 func commonest(rates map[string]float64) string {
 	kinds := slices.SortedFunc(maps.Keys(rates), func(a, b string) int { return cmp.Or(cmp.Compare(rates[b], rates[a]), cmp.Compare(a, b)) })

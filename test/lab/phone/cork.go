@@ -20,6 +20,7 @@ func (c *corkable) secure() (net.Conn, error) {
 	secured := tls.Client(c, &tls.Config{
 		// The lab has no authority to vouch for certificates. A bridge's challenge still names its key.
 		InsecureSkipVerify: true,
+		NextProtos:         []string{"http/1.1"},
 		VerifyConnection: func(state tls.ConnectionState) error {
 			c.cork(state.Version == tls.VersionTLS13)
 			return nil

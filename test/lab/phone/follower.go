@@ -2,6 +2,7 @@ package phone
 
 import (
 	"errors"
+	"time"
 
 	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/internal/proto/chain"
@@ -34,8 +35,10 @@ type follower struct {
 	held      []chain.Run
 	heldBytes int
 
-	joined  bool
-	backoff backoff
+	// confirmBy is the latest for the read that follows a failover.
+	confirmBy time.Duration
+	joined    bool
+	backoff   backoff
 	// catchUp is the read that serves it, which goes as far as readThrough.
 	catchUp     *catchUp
 	readThrough uint64
@@ -47,8 +50,10 @@ func (f *follower) seq() uint64 { return f.cursor.GetSeq() }
 func (f *follower) trusted() bool { return f.onChain || f.hash != nil }
 
 func (f *follower) needsRead() bool {
-	return f.catchUp == nil && (!f.confirmed || f.suspected || f.head > f.seq())
+	return f.catchUp == nil && (!f.confirmed || !f.keepsUp())
 }
+
+func (f *follower) keepsUp() bool { return f.trusted() && !f.suspected && f.head <= f.seq() }
 
 // beginRead returns a query that covers all that has been heard so far.
 func (f *follower) beginRead(by *catchUp) *wire.Query {

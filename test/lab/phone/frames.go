@@ -4,31 +4,27 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
-	"io"
-	"sync"
 
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 const headerBytes = 4
 
-var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
-
 // FrameReader puts frames together from WebSocket messages, which may end anywhere.
 type FrameReader struct {
+	// seals, if set, has the runs that other phones have read already.
+	seals *Seals
 	// begun is the start of a frame.
 	begun []byte
 }
 
-// Take returns the frames that a message completes.
-func (r *FrameReader) Take(message io.Reader) (frames []*wire.Frame, err error) {
-	buffer, _ := buffers.Get().(*bytes.Buffer)
-	defer buffers.Put(buffer)
-	buffer.Reset()
-	if _, err := buffer.ReadFrom(message); err != nil {
-		return nil, err
+// Take returns the frames that a message completes. They share no memory with it.
+func (r *FrameReader) Take(message []byte) (frames []*wire.Frame, err error) {
+	rest := message
+	if r.begun != nil {
+		r.begun = append(r.begun, message...)
+		rest = r.begun
 	}
-	rest := append(r.begun, buffer.Bytes()...)
 	for len(rest) >= headerBytes {
 		size := int(binary.BigEndian.Uint32(rest))
 		if size > wire.MaxFrameBytes {
@@ -37,15 +33,21 @@ func (r *FrameReader) Take(message io.Reader) (frames []*wire.Frame, err error) 
 		if len(rest) < headerBytes+size {
 			break
 		}
-		frame := new(wire.Frame)
-		if err := frame.UnmarshalVTUnsafe(rest[headerBytes:][:size]); err != nil {
+		frame, err := r.seals.decode(rest[headerBytes:][:size])
+		if err != nil {
 			return nil, err
 		}
 		frames, rest = append(frames, frame), rest[headerBytes+size:]
 	}
-	r.begun = nil
-	if len(rest) > 0 {
-		r.begun = rest
+	if len(rest) == 0 {
+		r.begun = nil
+	} else if len(rest) != len(r.begun) {
+		r.begun = bytes.Clone(rest)
 	}
 	return frames, nil
+}
+
+func decode(body []byte) (*wire.Frame, error) {
+	frame := new(wire.Frame)
+	return frame, frame.UnmarshalVTUnsafe(bytes.Clone(body))
 }

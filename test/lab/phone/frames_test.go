@@ -12,26 +12,29 @@ import (
 
 func TestFramesSurviveMessagesThatEndAnywhere(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
-	var sender socket
+	var sent []byte
 	var want [][]byte
 	for i := range 300 {
-		want = append(want, bytes.Repeat([]byte{byte(i)}, 1+random.IntN(100)))
-		sender.send(&wire.Run{Records: want[i]})
+		// Many are the same, and many differ only in their length.
+		want = append(want, bytes.Repeat([]byte{byte(i % 3)}, 1+random.IntN(100)))
+		body, _ := wire.Wrap(&wire.Run{Records: want[i]}).MarshalVT()
+		sent = append(binary.BigEndian.AppendUint32(sent, uint32(len(body))), body...)
 	}
-	var reader FrameReader
+	reader := FrameReader{seals: NewSeals()}
 	var got []*wire.Frame
-	for stream := bytes.NewBuffer(slices.Concat(sender.queued...)); stream.Len() > 0; {
-		frames, err := reader.Take(bytes.NewReader(stream.Next(random.IntN(1 << random.IntN(9)))))
+	for stream := bytes.NewBuffer(sent); stream.Len() > 0; {
+		message := stream.Next(random.IntN(1 << random.IntN(9)))
+		frames, err := reader.Take(message)
+		clear(message)
 		if err != nil {
 			t.Fatal(err)
 		}
 		got = append(got, frames...)
 	}
-	// Frames share their messages' memory, so they are compared only now.
 	if !slices.EqualFunc(got, want, func(frame *wire.Frame, records []byte) bool { return bytes.Equal(frame.GetRun().GetRecords(), records) }) {
 		t.Errorf("the %d frames read are not the %d sent", len(got), len(want))
 	}
-	if _, err := reader.Take(bytes.NewReader(binary.BigEndian.AppendUint32(nil, wire.MaxFrameBytes+1))); err == nil {
+	if _, err := reader.Take(binary.BigEndian.AppendUint32(nil, wire.MaxFrameBytes+1)); err == nil {
 		t.Error("a frame over the limit was awaited")
 	}
 }

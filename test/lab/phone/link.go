@@ -23,6 +23,8 @@ type link struct {
 	target
 	id     wire.LinkID
 	socket *socket
+	// shortcut is set if it was dialled at the senders' port.
+	shortcut bool
 	// proved is set once the bridge has answered the dial with its challenge.
 	proved, welcomed, closed bool
 	// urgent and hadPass are of its Hello.
@@ -41,6 +43,8 @@ type link struct {
 }
 
 func (l *link) isWelcomed() bool { return l != nil && l.welcomed }
+
+func (l *link) isOpenShortcut() bool { return l.shortcut && !l.proved }
 
 func (l *link) welcomer() string {
 	if l.isWelcomed() {

@@ -48,6 +48,8 @@ type read struct {
 	// credit is granted and not yet used. recent are the pages that size it.
 	credit int
 	recent []consumed
+	// sliced is the start of the next page.
+	sliced []byte
 }
 
 type consumed struct {
@@ -62,9 +64,20 @@ func (r *read) topUp(now time.Duration) int {
 	for _, c := range r.recent {
 		window += c.bytes
 	}
-	more := max(min(window, widestWindow)-r.credit, 0)
+	more := min(window, widestWindow) - r.credit
+	if more < leastWindow/2 {
+		return 0
+	}
 	r.credit += more
 	return more
+}
+
+func (r *read) afterSlices(end []byte) (whole []byte) {
+	if r.sliced == nil {
+		return end
+	}
+	whole, r.sliced = append(r.sliced, end...), nil //nolint:gocritic // The slices are given up.
+	return whole
 }
 
 // reads holds the reads in progress.
@@ -103,7 +116,7 @@ func (rs *reads) start(l *link, to reader, queries []*wire.Query, urgent bool) *
 		r.credit = urgentWindow
 	}
 	rs.open[r.id] = r
-	l.send(&wire.Read{Id: r.id, Queries: queries, Window: uint32(r.credit), Inflates: true})
+	l.send(&wire.Read{Id: r.id, Queries: queries, Window: uint32(r.credit), Inflates: true, TakesSlices: true})
 	return r
 }
 
@@ -131,7 +144,7 @@ func (rs *reads) tick(now time.Duration) {
 		rs.unhinderedAt = now
 	}
 	for _, r := range rs.open {
-		if now-r.activeAt > readPings[r.pings]+3*r.link.rtt {
+		if now-r.activeAt > readPings[r.pings]+rs.phone.uplink.watchdog.slack+3*r.link.rtt {
 			r.pings++
 			if r.link.askedAt == never {
 				r.link.ping(now)
@@ -171,12 +184,18 @@ func (rs *reads) takePage(page *wire.Page) error {
 	if r == nil {
 		return nil
 	}
+	if len(page.Slice) > 0 {
+		r.sliced, r.activeAt, r.pings, rs.pagedAt = append(r.sliced, page.Slice...), now, 0, now
+		return nil
+	}
 	if int(page.Query) >= len(r.queries) || page.Run.GetChannel() != r.queries[page.Query].Channel {
 		return errors.New("a page fits no query")
 	}
-	if page.Deflated != nil {
+	if page.Deflated == nil {
+		page.Run.Records = r.afterSlices(page.Run.Records)
+	} else {
 		page.Run.Records = make([]byte, min(page.RecordBytes, wire.MaxFrameBytes))
-		if _, err := io.ReadFull(flate.NewReader(bytes.NewReader(page.Deflated)), page.Run.Records); err != nil {
+		if _, err := io.ReadFull(flate.NewReader(bytes.NewReader(r.afterSlices(page.Deflated))), page.Run.Records); err != nil {
 			return err
 		}
 	}

@@ -2,6 +2,7 @@ package phone
 
 import (
 	"errors"
+	"sync"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -11,13 +12,23 @@ import (
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
-const rememberedSeals = 1 << 13
+const (
+	rememberedSeals = 1 << 13
+	// rememberedBytes of pushes are several seconds of a busy shard's.
+	rememberedBytes = 4 << 20
+)
 
-// Seals checks each seal once for all the phones of a process. A real phone brings a processor of its own, and on the
+// Seals decodes each push, and checks each seal, once for all the phones of a process. A real phone brings a processor of its own, and on the
 // lab's these checks would cost more than the bridges do.
 type Seals struct {
 	checker access.Checker
 	genuine *lru.Cache[sealed, struct{}]
+
+	mu sync.Mutex
+	// pushes are found by all their bytes, so one that differs anywhere is checked anew.
+	pushes     map[string]*wire.Frame
+	pushBytes  int
+	pushedRuns map[*wire.Run]*chain.Run
 }
 
 // sealed is all that a seal's verdict depends on, within one network.
@@ -32,7 +43,33 @@ type sealed struct {
 func NewSeals() *Seals {
 	// It fails only for a size under 1.
 	genuine, _ := lru.New[sealed, struct{}](rememberedSeals)
-	return &Seals{access.NewChecker(), genuine}
+	return &Seals{checker: access.NewChecker(), genuine: genuine, pushes: map[string]*wire.Frame{}, pushedRuns: map[*wire.Run]*chain.Run{}}
+}
+
+// decode returns a frame that must not be changed.
+func (s *Seals) decode(body []byte) (*wire.Frame, error) {
+	if s == nil {
+		return decode(body)
+	}
+	s.mu.Lock()
+	frame := s.pushes[string(body)]
+	s.mu.Unlock()
+	if frame != nil {
+		return frame, nil
+	}
+	frame, err := decode(body)
+	if err != nil || frame.GetRun() == nil {
+		return frame, err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.pushBytes > rememberedBytes {
+		clear(s.pushes)
+		clear(s.pushedRuns)
+		s.pushBytes = 0
+	}
+	s.pushes[string(body)], s.pushedRuns[frame.GetRun()], s.pushBytes = frame, nil, s.pushBytes+len(body)
+	return frame, nil
 }
 
 func (s *Seals) vouch(m *netmap.Map, channel string, run chain.Run, seal *wire.Seal) bool {
@@ -47,14 +84,29 @@ func (s *Seals) vouch(m *netmap.Map, channel string, run chain.Run, seal *wire.S
 	return true
 }
 
-func (p *Phone) check(frame *wire.Run) (chain.Run, error) {
+func (s *Seals) check(m *netmap.Map, frame *wire.Run) (chain.Run, error) {
+	s.mu.Lock()
+	checked, shared := s.pushedRuns[frame]
+	s.mu.Unlock()
+	if checked != nil {
+		return *checked, nil
+	}
 	run, err := chain.ParseRun(frame)
 	if err != nil {
 		return run, err
 	}
-	p.counters.SignatureChecks++
-	if !p.config.Seals.vouch(p.uplink.netmap, frame.Channel, run, frame.Seal) {
+	if !s.vouch(m, frame.Channel, run, frame.Seal) {
 		return run, errors.New("a run does not match its seal")
 	}
+	if shared {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.pushedRuns[frame] = new(run)
+	}
 	return run, nil
+}
+
+func (p *Phone) check(frame *wire.Run) (chain.Run, error) {
+	p.counters.SignatureChecks++
+	return p.config.Seals.check(p.uplink.netmap, frame)
 }

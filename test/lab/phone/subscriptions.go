@@ -11,6 +11,9 @@ import (
 // newslessTime is longer than an election. A home of which there has been no news for so long is asked.
 const newslessTime = 1900 * time.Millisecond
 
+// confirmTime is the least that a read waits for a failover to pass.
+const confirmTime = 5 * time.Second
+
 // subscriptions joins the phone's channels on the primary, and reads whatever its pushes leave out.
 type subscriptions struct {
 	phone     *Phone
@@ -66,7 +69,11 @@ func (ss *subscriptions) noteNewsless(now time.Duration, homes []uint32) {
 
 func (ss *subscriptions) attached(promoted bool) {
 	ss.promoted = promoted
+	confirmBy := ss.phone.now + confirmTime + jitter(3*confirmTime)
 	for _, f := range ss.followers {
+		if f.confirmBy = 0; promoted && f.confirmed && f.keepsUp() {
+			f.confirmBy = confirmBy
+		}
 		f.joined, f.confirmed, f.backoff = false, false, backoff{}
 	}
 }
@@ -87,11 +94,14 @@ func (ss *subscriptions) tick(now time.Duration) {
 		if !f.joined {
 			want := &wire.Want{Channel: f.channel, Eager: true}
 			if ss.promoted && f.trusted() && f.head == f.seq() {
-				want.After = new(f.seq())
+				if want.After = new(f.seq()); f.hash != nil {
+					want.Hash = f.hash.Short()
+				}
 			}
 			f.joined, wants = true, append(wants, want)
 		}
-		if f.needsRead() && reads.hasRoom(false) {
+		sparesBridge := f.keepsUp() && ss.phone.uplink.watchdog.slack > 0 && now < f.confirmBy
+		if f.needsRead() && !sparesBridge && reads.hasRoom(false) {
 			behind.followers, queries = append(behind.followers, f), append(queries, f.beginRead(behind))
 		}
 	}

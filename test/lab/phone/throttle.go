@@ -31,11 +31,11 @@ func (t *throttle) dialled(l *link, waiting int) {
 	}
 }
 
-func (t *throttle) answerDue(l *link) time.Duration {
+func (t *throttle) leftBy(l *link) time.Duration {
 	if slices.Contains(t.held, l) {
-		return l.dialledAt + longestHold + dialTime
+		return l.dialledAt + longestHold
 	}
-	return l.dialledAt + dialTime
+	return l.dialledAt
 }
 
 func (t *throttle) succeeded(now time.Duration) {
@@ -45,6 +45,6 @@ func (t *throttle) succeeded(now time.Duration) {
 func (t *throttle) failed(l *link, now time.Duration, aside bool) {
 	t.failures = append(t.failures, now+failureMemory)
 	if !aside {
-		t.scattered = slices.Contains(t.held, l) && now-l.dialledAt >= leastHold && now <= t.answerDue(l)
+		t.scattered = slices.Contains(t.held, l) && now-l.dialledAt >= leastHold && now <= t.leftBy(l)+dialTime
 	}
 }

@@ -104,8 +104,8 @@ func (m *machine) measureClock(ctx context.Context) (behind time.Duration) {
 }
 
 // leaderOf returns the bridge that most seats of a channel's home name as their leader, or the
-// first seat if none names any.
-func (m *machine) leaderOf(ctx context.Context, channel string, limit time.Duration) int {
+// first seat if none names any. It takes another seat in place of the spared bridge.
+func (m *machine) leaderOf(ctx context.Context, channel string, spared int, limit time.Duration) int {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	seats := m.netmap.Shards[m.netmap.Home(channel)].Seats
@@ -122,6 +122,9 @@ func (m *machine) leaderOf(ctx context.Context, channel string, limit time.Durat
 		if view.Channel != nil {
 			votes[view.Channel.Leader]++
 		}
+	}
+	if spared != nobody {
+		votes[m.netmap.Bridges[spared].Name] = -1
 	}
 	return m.bridgeNumber(slices.MaxFunc(seats[:], func(a, b string) int { return votes[a] - votes[b] }))
 }

@@ -28,6 +28,8 @@ type child struct {
 	name string
 	// standIns is set for a process of such peers, whose costs are left out.
 	standIns bool
+	// reported is set once its peers' results have been taken.
+	reported bool
 	process  *os.Process
 	control  net.Conn
 	replies  chan node.Reply

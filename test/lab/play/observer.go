@@ -16,7 +16,10 @@ import (
 
 const (
 	headsPerRequest = 500
-	auditsAtOnce    = 8
+	requestsPerUser = 16
+	// requestGap holds a machine to 10,000 heads a second, since all machines ask together.
+	requestGap   = 50 * time.Millisecond
+	auditsAtOnce = 24
 )
 
 // observer is a leaf that a machine runs for itself, only while the clock is not running.
@@ -26,27 +29,46 @@ type observer struct {
 }
 
 func (m *machine) observe(ctx context.Context) (*observer, error) {
-	options := node.Options(m.site, fmt.Sprint("observer-", m.Index))
+	return m.observeAs(ctx, fmt.Sprint("observer-", m.Index))
+}
+
+func (m *machine) observeAs(ctx context.Context, user string) (*observer, error) {
+	options := node.Options(m.site, user)
 	options.NoWait = true
 	client, err := shardline.Open(ctx, options)
 	return &observer{client, m}, err
 }
 
+// heads asks as several users at once if there are many channels, since one user's budget for reads would take long.
 func (o *observer) heads(ctx context.Context, channels []string) (map[string]uint64, error) {
 	ctx, cancel := context.WithTimeout(ctx, o.machine.Patience)
 	defer cancel()
-	seqs := map[string]uint64{}
-	for some := range slices.Chunk(slices.Compact(slices.Sorted(slices.Values(channels))), headsPerRequest) {
-		err := node.Persist(ctx, func() error {
-			heads, err := o.Heads(ctx, some)
-			for _, head := range heads {
-				seqs[head.Channel] = head.Seq
+	parts := slices.Collect(slices.Chunk(slices.Compact(slices.Sorted(slices.Values(channels))), headsPerRequest))
+	answers, asker := make([][]shardline.Head, len(parts)), o
+	var requests errgroup.Group
+	for i, some := range parts {
+		if i > 0 && i%requestsPerUser == 0 {
+			var err error
+			if asker, err = o.machine.observeAs(ctx, fmt.Sprint("observer-", o.machine.Index, "-", i)); err != nil {
+				return nil, err
 			}
-			return err
-		})
-		if err != nil {
-			return seqs, fmt.Errorf("asking for heads: %w", err)
+			defer asker.Close()
 		}
+		client := asker.Peer
+		requests.Go(func() error {
+			return node.Persist(ctx, func() (err error) {
+				answers[i], err = client.Heads(ctx, some)
+				return err
+			})
+		})
+		_ = node.Sleep(ctx, requestGap)
+	}
+	err, seqs := requests.Wait(), map[string]uint64{}
+	for _, head := range slices.Concat(answers...) {
+		seqs[head.Channel] = head.Seq
+	}
+	if err != nil {
+		return seqs, fmt.Errorf("asking for heads: %w", err)
 	}
 	return seqs, nil
 }

@@ -31,6 +31,7 @@ type Options struct {
 
 	PeersPerProcess int
 	ShardPeers      int
+	TickMs          int
 	Zones           bool
 	// Dir holds the nodes' data. If it is empty, a temporary folder does.
 	Dir, Log, ProfileDir string
@@ -41,9 +42,13 @@ type Options struct {
 	Withhold  float64
 	Unlimited bool
 	Screenful int
+	MarkerGap time.Duration
+	Typing    bool
 	JoinRate  int
 
 	WarmUp, Idle, Patience time.Duration
+	// Settle is the longest wait for the peers' standbys before the warm-up.
+	Settle time.Duration
 
 	// Hosts is empty for a run on one machine, and the rest are then unused.
 	Hosts              []string
@@ -79,12 +84,14 @@ func (o *Options) check() error {
 		return errors.New("--peers-per-process must be at least 1")
 	case o.Withhold < 0 || o.Withhold > 1:
 		return errors.New("--withhold is a share from 0 to 1")
-	case o.RoundTrip < 0 || o.PeerMbits < 0 || o.Screenful < 0 || o.JoinRate < 0 || o.ShardPeers < 0 || o.WarmUp < 0 || o.Idle < 0 || o.Patience < 0:
+	case o.RoundTrip < 0 || o.PeerMbits < 0 || o.Screenful < 0 || o.MarkerGap < 0 || o.JoinRate < 0 || o.ShardPeers < 0 || o.TickMs < 0 || o.WarmUp < 0 || o.Idle < 0 || o.Settle < 0 || o.Patience < 0:
 		return errors.New("a time, rate or count cannot be negative")
 	case o.Index < 0 || o.Index >= max(len(o.Hosts), 1):
 		return fmt.Errorf("--index %d is not the place of one of the %d --hosts", o.Index, len(o.Hosts))
 	case len(o.Hosts) > 0 && len(o.External) > 0 && !o.startIsFixed():
 		return errors.New("--external needs --start, the same on every machine")
+	case len(o.Hosts) > 0 && o.Settle > 0:
+		return errors.New("--settle does not go with --hosts")
 	case len(o.Hosts) == 0 && (o.startIsFixed() || o.BridgeHosts != 0 || o.KeepWarm != 0):
 		return errors.New("--start, --bridge-hosts and --keep-warm need --hosts")
 	}
@@ -95,7 +102,7 @@ func (o *Options) check() error {
 // another run picks a different one.
 func (o *Options) layOut(ctx context.Context, t *trace.Trace) (layout *site.Site, release func() error, err error) {
 	network := t.Network
-	layout = &site.Site{Peers: network.Peers, Bridges: network.Bridges, ShardPeers: o.ShardPeers, BridgeHosts: o.BridgeHosts, Port: o.Port,
+	layout = &site.Site{Peers: network.Peers, Bridges: network.Bridges, ShardPeers: o.ShardPeers, TickMs: o.TickMs, BridgeHosts: o.BridgeHosts, Port: o.Port,
 		Secret: fmt.Sprint(o.Secret, " ", network.Seed, " ", o.Start.UnixMilli())}
 	layout.Phones, layout.Zoned = t.Phones() > 0, o.Zones || t.NamesZones()
 	if len(o.Hosts) == 0 {
@@ -127,6 +134,7 @@ func (o *Options) describe(unlimited bool) string {
 		}
 	}
 	add(o.PeersPerProcess > 1, "up to %d peers a process", o.PeersPerProcess)
+	add(o.TickMs > 0, "rounds %d ms apart", o.TickMs)
 	add(o.ShardPeers > 0, "shards capped at %d peers", o.ShardPeers)
 	add(o.JoinRate > 0, "peers started at %d a second", o.JoinRate)
 	add(o.Zones, "three zones, each with a seat of every shard")
@@ -135,6 +143,8 @@ func (o *Options) describe(unlimited bool) string {
 	add(o.Withhold > 0, "%g%% of relays withhold", 100*o.Withhold)
 	add(o.KeepWarm > 0, "a datagram between every two machines each %v", o.KeepWarm)
 	add(unlimited, "no rate limit for users or channels")
+	add(o.MarkerGap > 0, "each peer writes a read marker every %v", o.MarkerGap)
+	add(o.Typing, "peers signal that they type")
 	add(o.Screenful > 0, "returning peers also ask for the newest %d messages", o.Screenful)
 	add(len(o.External) > 0, "faults made from outside: %s", strings.Join(o.External, ", "))
 	return strings.Join(parts, "; ")

@@ -1,12 +1,14 @@
 package play
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
@@ -26,6 +28,8 @@ const (
 	maxProcesses = 5_000
 	// profiledProcesses is how many peer processes are profiled. One alone gives too few samples.
 	profiledProcesses = 100
+	// A run of more than plainRecords machines leaves compact ones.
+	plainRecords = 100
 )
 
 // machine is one lab command's share of a run.
@@ -41,8 +45,9 @@ type machine struct {
 	// rejoined is set if the command started after the clock did. It then runs only its bridges.
 	rejoined bool
 	// warm, if set, is closed once every other machine has been sent a packet.
-	warm   <-chan struct{}
-	record record.Record
+	warm     <-chan struct{}
+	record   record.Record
+	sidebars record.Sidebars
 	// referee is set on machine 0.
 	referee *referee
 
@@ -56,7 +61,8 @@ type machine struct {
 }
 
 // Run plays this machine's share of a trace. It hands over the record as soon as that is whole,
-// and may then keep its bridges up for the other machines. It leaves no process behind.
+// and may then keep its bridges up for the other machines. One of several machines that cannot finish
+// hands over what it has. It leaves no process behind.
 func Run(ctx context.Context, t *trace.Trace, options Options, keep func(*record.Record) error) (err error) {
 	if err := options.check(); err != nil {
 		return err
@@ -70,17 +76,27 @@ func Run(ctx context.Context, t *trace.Trace, options Options, keep func(*record
 	if err != nil {
 		return err
 	}
+	// The peers need the memory that a large trace has taken.
+	debug.FreeOSMemory()
 	defer func() {
+		// Peers cannot rejoin, and an attempt must not replace their record.
+		if err != nil && len(m.Hosts) > 0 && (!m.rejoined || len(m.bridges) > 0) {
+			err = errors.Join(err, keep(m.salvage(cmp.Or(context.Cause(ctx), err))))
+		}
 		m.stopAll()
 		// A machine of a larger run that was stopped may be started again, on the same disks.
 		if err == nil || !m.startIsFixed() || m.Dir == "" {
 			err = errors.Join(err, os.RemoveAll(m.dataDir))
 		}
 	}()
+	return m.run(ctx, keep)
+}
+
+func (m *machine) run(ctx context.Context, keep func(*record.Record) error) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	if m.KeepWarm > 0 {
-		if m.warm, err = keepWarm(ctx, layout, m.Index, m.KeepWarm); err != nil {
+		if m.warm, err = keepWarm(ctx, m.site, m.Index, m.KeepWarm); err != nil {
 			return err
 		}
 	}
@@ -98,9 +114,12 @@ func Run(ctx context.Context, t *trace.Trace, options Options, keep func(*record
 
 func newMachine(t *trace.Trace, layout *site.Site, options Options) (m *machine, err error) {
 	m = &machine{Options: options, site: layout, plan: newPlan(t, layout, &options), began: time.Now(),
-		processOf: map[int]*child{}, bridges: map[int]*localBridge{}}
+		processOf: map[int]*child{}, bridges: map[int]*localBridge{}, sidebars: record.Sidebars{}}
 	if len(m.plan.casts) > maxProcesses {
 		return nil, fmt.Errorf("%d processes are too many for one machine: pack the peers with --peers-per-process", len(m.plan.casts))
+	}
+	if err := m.plan.checkShare(); err != nil {
+		return nil, err
 	}
 	// Two days of posts cannot be replayed at a channel's default budget.
 	unlimited := m.Unlimited || len(t.Backlog) > 0
@@ -115,6 +134,7 @@ func newMachine(t *trace.Trace, layout *site.Site, options Options) (m *machine,
 		Sends: m.plan.sends, TraceDigest: m.plan.digest, Conditions: m.describe(unlimited)}}
 	m.record.Run.CalmMS, m.record.Cores = m.plan.calmUntil(m.Withhold > 0), runtime.NumCPU()
 	m.record.Figures = record.NewFigures(m.plan.endMS, m.record.Run.CalmMS)
+	m.record.Compact = layout.Machines() > plainRecords
 	m.rejoined = m.startIsFixed() && time.Now().After(m.Start)
 	m.stopwatch = node.Clock{ZeroUnixMS: m.Start.UnixMilli()}.Start()
 	if m.ProfileDir != "" {
@@ -180,6 +200,7 @@ func (m *machine) setUp(ctx context.Context) error {
 	}
 	if len(m.Hosts) == 0 {
 		err := m.joinPeers(ctx, began)
+		m.awaitStandbys(ctx)
 		m.startClockAfter(time.Now())
 		return err
 	}
@@ -232,7 +253,7 @@ func (m *machine) spawnPeers(ctx context.Context) error {
 		name := site.PeerNode(scripts[0].Number).String()
 		setup, channels := m.setup(name, i < profiledProcesses), channelsOf(scripts)
 		setup.Seed, setup.Scripts, setup.Screenful, setup.Patience = m.plan.Seed, scripts, m.Screenful, m.Patience
-		setup.JoinRate = m.JoinRate
+		setup.JoinRate, setup.MarkerGap, setup.Typing = m.JoinRate, m.MarkerGap, m.Typing
 		watched := watchedBy(scripts)
 		setup.Members, setup.Backlog = only(m.plan.members, channels), only(m.plan.backlog, append(channels, watched...))
 		setup.Clocks = only(m.plan.clocks, watched)

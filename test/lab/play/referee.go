@@ -29,14 +29,25 @@ type referee struct {
 	victims []func() int
 }
 
-func newReferee(faults []trace.Event, leaderOf func(channel string) int) *referee {
+// nobody is the number of no bridge.
+const nobody = -1
+
+func newReferee(faults []trace.Event, leaderOf func(channel string, spared int) int) *referee {
 	r := &referee{victims: make([]func() int, len(faults))}
 	for line, event := range faults {
 		if event.BridgeOf != "" {
-			r.victims[line] = sync.OnceValue(func() int { return leaderOf(event.BridgeOf) })
+			r.victims[line] = sync.OnceValue(func() int { return leaderOf(event.BridgeOf, r.sparedBy(faults, line)) })
 		}
 	}
 	return r
+}
+
+// sparedBy returns the bridge that was killed and restarted just before a pause. It has hardly any peers, so freezing it would show little.
+func (r *referee) sparedBy(faults []trace.Event, line int) int {
+	if line < 2 || faults[line].Op != trace.OpPause || faults[line-1].Op != trace.OpStart || !faults[line-1].LastBridges || r.victims[line-2] == nil {
+		return nobody
+	}
+	return r.victims[line-2]()
 }
 
 func (r *referee) ServeHTTP(w http.ResponseWriter, request *http.Request) {
@@ -54,7 +65,7 @@ func (m *machine) appointReferee(ctx context.Context) error {
 		return nil
 	}
 	limit := max(m.lookAhead()-leaderTimeout, leaderTimeout)
-	m.referee = newReferee(m.plan.faults, func(channel string) int { return m.leaderOf(ctx, channel, limit) })
+	m.referee = newReferee(m.plan.faults, func(channel string, spared int) int { return m.leaderOf(ctx, channel, spared, limit) })
 	if m.site.Machines() == 1 {
 		return nil
 	}

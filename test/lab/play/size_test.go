@@ -1,9 +1,12 @@
 package play
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"net/netip"
 	"os"
+	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/shardline/shardline/test/lab/record"
@@ -15,9 +18,11 @@ import (
 func recordOf(t *trace.Trace, p *plan) *record.Record {
 	random, heads := rand.New(rand.NewPCG(1, 1)), map[string]uint64{}
 	for _, event := range t.Events {
-		heads[event.Channel]++
+		if event.Op == trace.OpSend {
+			heads[event.Channel]++
+		}
 	}
-	r, digests := &record.Record{Figures: record.NewFigures(p.endMS, p.calmUntil(false))}, map[string]uint32{}
+	r, digests := &record.Record{Compact: true, Figures: record.NewFigures(p.endMS, p.calmUntil(false))}, map[string]uint32{}
 	for _, cast := range p.casts {
 		for _, script := range cast {
 			peer := record.Peer{Peer: script.Number, Shard: random.IntN(p.Shards)}
@@ -33,6 +38,12 @@ func recordOf(t *trace.Trace, p *plan) *record.Record {
 				}
 			}
 			for _, line := range script.Lines {
+				if line.Op == trace.OpHistory {
+					through := heads[line.Channel] * uint64(line.At) / uint64(p.endMS)
+					got := record.Span{After: through - min(through, uint64(line.Newest)), Through: through, Digest: record.Mark(digests[line.Channel]).Term(through)}
+					peer.Reads = append(peer.Reads, record.Read{Channel: line.Channel, From: line.From, To: line.To, Newest: line.Newest,
+						Asked: line.At, CompleteUntil: line.At + random.Int64N(500), Answered: true, Tape: record.Tape{Spans: []record.Span{got}}})
+				}
 				if line.Op == trace.OpSend {
 					saved := line.At + random.Int64N(20)
 					peer.Posts = append(peer.Posts, record.Post{Channel: line.Channel, Seq: 1 + random.Uint64N(heads[line.Channel]),
@@ -42,6 +53,13 @@ func recordOf(t *trace.Trace, p *plan) *record.Record {
 			r.Peers = append(r.Peers, peer)
 		}
 	}
+	sidebars := record.Sidebars{}
+	for _, channel := range watchedBy(slices.Concat(p.casts...)) {
+		for seq := uint64(1); seq <= heads[channel]; seq += 1 + random.Uint64N(4)/3 {
+			sidebars.Of(channel).AddHead(seq, random.Int64N(p.endMS))
+		}
+	}
+	r.Watched = sidebars.Pack()
 	for range 1_000 {
 		at := random.Int64N(p.endMS)
 		r.Figures.AddSlow(record.Slow{Channel: trace.TownSquare, Seq: random.Uint64N(2_000), Kind: record.Kind{Members: 150_000, Clock: at},
@@ -54,19 +72,48 @@ func TestTheMillionsRecordsAreSmall(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it generates the million")
 	}
-	const hosts, bridgeHosts, limit = 560, 192, 56 << 20
-	whole, err := trace.Generate(trace.Spec{Scenario: "million"})
-	if err != nil {
-		t.Fatal(err)
+	const hosts, bridgeHosts, host = 560, 192, 108
+	for scenario, limit := range map[string]int64{"million": 56 << 20, "commonhall": 160 << 20} {
+		whole, err := trace.Generate(trace.Spec{Scenario: scenario, PeerHosts: hosts - bridgeHosts, ForHost: new(host)})
+		if err != nil {
+			t.Fatal(err)
+		}
+		layout := &site.Site{Peers: whole.Network.Peers, Bridges: bridgeHosts, BridgeHosts: bridgeHosts, Hosts: make([]netip.Addr, hosts)}
+		folder := t.TempDir()
+		if err := recordOf(whole, newPlan(whole, layout, &Options{Index: bridgeHosts + host, PeersPerProcess: 500})).Write(folder); err != nil {
+			t.Fatal(err)
+		}
+		files, _ := os.ReadDir(folder)
+		file, _ := files[0].Info()
+		if t.Logf("one record of %s takes %d bytes", scenario, file.Size()); file.Size()*(hosts-bridgeHosts) > limit {
+			t.Errorf("%d such records are over %d MiB", hosts-bridgeHosts, limit>>20)
+		}
 	}
-	layout := &site.Site{Peers: whole.Network.Peers, Bridges: bridgeHosts, BridgeHosts: bridgeHosts, Hosts: make([]netip.Addr, hosts)}
-	folder := t.TempDir()
-	if err := recordOf(whole, newPlan(whole, layout, &Options{Index: 300, PeersPerProcess: 500})).Write(folder); err != nil {
-		t.Fatal(err)
-	}
-	files, _ := os.ReadDir(folder)
-	file, _ := files[0].Info()
-	if t.Logf("one record takes %d bytes", file.Size()); file.Size()*(hosts-bridgeHosts) > limit {
-		t.Errorf("%d such records are over %d MiB", hosts-bridgeHosts, limit>>20)
+}
+
+func TestATraceForOneHostGivesItTheSamePlanAndIsRefusedByOthers(t *testing.T) {
+	layout := &site.Site{Peers: 1000, Bridges: 3, BridgeHosts: 1, Hosts: make([]netip.Addr, 4)}
+	for _, scenario := range []string{"million", "commonhall", "commonhall-outages", "stand-in"} {
+		planOf := func(forHost *int, index int) *plan {
+			made, err := trace.Generate(trace.Spec{Scenario: scenario, Peers: layout.Peers, PeerHosts: 3, ForHost: forHost})
+			if err != nil {
+				t.Fatal(err)
+			}
+			var text bytes.Buffer
+			if err := trace.Write(&text, made); err != nil {
+				t.Fatal(err)
+			}
+			if made, err = trace.Read(&text); err != nil {
+				t.Fatal(err)
+			}
+			return newPlan(made, layout, &Options{Index: index, PeersPerProcess: 100})
+		}
+		whole, own := planOf(nil, 2), planOf(new(1), 2)
+		if own.checkShare() != nil || planOf(new(1), 3).checkShare() == nil {
+			t.Errorf("%s: the trace is refused by its own host, or taken by another", scenario)
+		}
+		if own.Share = whole.Share; !reflect.DeepEqual(own, whole) {
+			t.Errorf("%s: the plans differ", scenario)
+		}
 	}
 }

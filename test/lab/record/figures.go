@@ -29,15 +29,20 @@ type Figures struct {
 	// sender knows when their clock started. Overflow counts those that did not fit.
 	Slow     []Slow `json:",omitempty"`
 	Overflow int64  `json:",omitempty"`
+	// Slowest explains a few deliveries, and decides no promise.
+	Slowest Slowest `json:",omitempty"`
 
 	Ack, CalmAck, CatchUp, History, Screenful Histogram
 	// Start times a peer from its opening, and Join a join line, until it is subscribed.
 	Start, Join Histogram
 	// WhileCatchingUp times live deliveries to a peer that is still fetching other channels.
 	WhileCatchingUp Histogram
+	// Marker times the saving of read markers, and Signal each signal's way to each listener.
+	Marker, Signal Histogram
 	// Heads counts those that watchers got, and Watch times each from the oldest post that it added to their count.
-	Heads int64
-	Watch Histogram
+	Heads    int64
+	Watch    Histogram
+	CutShort CutShort
 	// Returns is keyed by the time at which peers came back.
 	Returns  map[int64]Return `json:",omitempty"`
 	Copies   Copies
@@ -65,6 +70,15 @@ type Slow struct {
 
 // Return is what the peers that came back at one time had to fetch.
 type Return struct{ Peers, Messages, Bytes, SlowestUS int64 }
+
+// CutShort counts the returns that the trace ended with another absence before the peer was subscribed, and what would have
+// taken over 5 s if those peers had counted as connected meanwhile. Their waits are part of the catch-up times.
+type CutShort struct {
+	Returns    int64 `json:"returns"`
+	Deliveries int64 `json:"deliveries"`
+	// Heads has one for each watcher. It also has those that came ahead of the answer to a return that was not cut short.
+	Heads int64 `json:"heads"`
+}
 
 // Copies are the peers' own counts of payloads by source. They are costs, and decide no promise.
 type Copies struct{ Received, FromPeers, FromBridge uint64 }
@@ -132,8 +146,14 @@ func (f *Figures) Merge(other Figures) {
 	for _, slow := range other.Slow {
 		f.AddSlow(slow)
 	}
+	f.Slowest.merge(other.Slowest)
 	f.Heads += other.Heads
+	f.CutShort.Returns += other.CutShort.Returns
+	f.CutShort.Deliveries += other.CutShort.Deliveries
+	f.CutShort.Heads += other.CutShort.Heads
 	f.Watch.Merge(other.Watch)
+	f.Marker.Merge(other.Marker)
+	f.Signal.Merge(other.Signal)
 	f.Ack.Merge(other.Ack)
 	f.CalmAck.Merge(other.CalmAck)
 	f.Start.Merge(other.Start)

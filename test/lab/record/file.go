@@ -10,18 +10,24 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 
 	"github.com/google/renameio/v2"
+	"golang.org/x/sync/errgroup"
 )
 
 const suffix = ".record.json.gz"
 
 // Write stores the record in a folder, under a name that holds its machine's index.
 func (r *Record) Write(folder string) error {
+	small := r.packed()
+	if small.Compact {
+		small.compact()
+	}
 	var packed bytes.Buffer
 	packer, _ := gzip.NewWriterLevel(&packed, gzip.BestCompression) // The level is a valid one.
-	if err := errors.Join(json.NewEncoder(packer).Encode(r.packed()), packer.Close(), os.MkdirAll(folder, 0o755)); err != nil {
+	if err := errors.Join(json.NewEncoder(packer).Encode(small), packer.Close(), os.MkdirAll(folder, 0o755)); err != nil {
 		return err
 	}
 	return renameio.WriteFile(filepath.Join(folder, fmt.Sprintf("machine-%04d%s", r.Machine, suffix)), packed.Bytes(), 0o644)
@@ -38,28 +44,41 @@ func Decode(source io.Reader) (*Record, error) {
 		return nil, err
 	}
 	record := new(Record)
-	return record, json.Unmarshal(text, record)
+	if err := json.Unmarshal(text, record); err != nil || !record.Compact {
+		return record, err
+	}
+	return record, record.expand()
 }
 
 // ReadFolder reads every record in a folder and the folders below it.
-func ReadFolder(folder string) (records []*Record, err error) {
-	err = filepath.WalkDir(folder, func(path string, _ fs.DirEntry, err error) error {
-		if err != nil || !strings.HasSuffix(path, suffix) {
-			return err
+func ReadFolder(folder string) ([]*Record, error) {
+	var paths []string
+	err := filepath.WalkDir(folder, func(path string, _ fs.DirEntry, err error) error {
+		if strings.HasSuffix(path, suffix) {
+			paths = append(paths, path)
 		}
-		packed, err := os.ReadFile(path)
-		if err != nil {
-			return err
-		}
-		record, err := Decode(bytes.NewReader(packed))
-		if err != nil {
-			return fmt.Errorf("%s is not a whole record: %w", path, err)
-		}
-		records = append(records, record)
-		return nil
+		return err
 	})
-	if err == nil && len(records) == 0 {
-		err = fmt.Errorf("%s holds no *%s file", folder, suffix)
+	if err != nil {
+		return nil, err
 	}
-	return records, err
+	if len(paths) == 0 {
+		return nil, fmt.Errorf("%s holds no *%s file", folder, suffix)
+	}
+	records := make([]*Record, len(paths))
+	var readers errgroup.Group
+	readers.SetLimit(runtime.GOMAXPROCS(0))
+	for i, path := range paths {
+		readers.Go(func() error {
+			packed, err := os.ReadFile(path)
+			if err != nil {
+				return err
+			}
+			if records[i], err = Decode(bytes.NewReader(packed)); err != nil {
+				return fmt.Errorf("%s is not a whole record: %w", path, err)
+			}
+			return nil
+		})
+	}
+	return records, readers.Wait()
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"reflect"
 	"slices"
 )
 
@@ -67,22 +68,27 @@ func (t Table[Row]) MarshalJSON() ([]byte, error) {
 	return json.Marshal(columns)
 }
 
-// UnmarshalJSON is the inverse of MarshalJSON.
+// UnmarshalJSON is the inverse of MarshalJSON. It decodes whole columns, since a large run has tens of millions of rows.
 func (t *Table[Row]) UnmarshalJSON(text []byte) error {
-	var columns map[string][]json.RawMessage
+	var columns map[string]json.RawMessage
 	if err := json.Unmarshal(text, &columns); err != nil {
 		return err
 	}
-	var rows []map[string]json.RawMessage
-	for field, column := range columns {
-		for i, value := range column {
-			if i == len(rows) {
-				rows = append(rows, map[string]json.RawMessage{})
-			}
-			rows[i][field] = value
+	for name, column := range columns {
+		field, known := reflect.TypeFor[Row]().FieldByName(name)
+		if !known || !field.IsExported() {
+			continue
+		}
+		values := reflect.New(reflect.SliceOf(field.Type))
+		if err := json.Unmarshal(column, values.Interface()); err != nil {
+			return err
+		}
+		*t = append(*t, make([]Row, max(values.Elem().Len()-len(*t), 0))...)
+		for i := range values.Elem().Len() {
+			reflect.ValueOf(&(*t)[i]).Elem().FieldByIndex(field.Index).Set(values.Elem().Index(i))
 		}
 	}
-	return recast(rows, (*[]Row)(t))
+	return nil
 }
 
 func recast(from, to any) error {

@@ -27,6 +27,9 @@ type Record struct {
 	Peers            Table[Peer]
 	// Streams are those that have been moved out of Peers, as they are in a file.
 	Streams Table[SharedStream] `json:",omitempty"`
+	// Compact makes its file smaller, and harder for other programs to read. Only such a file has Reads.
+	Compact bool               `json:",omitempty"`
+	Reads   Table[compactRead] `json:",omitempty"`
 	// Watched has the heads that its peers got.
 	Watched Table[Heads] `json:",omitempty"`
 	Figures Figures

@@ -1,6 +1,8 @@
 package record
 
 import (
+	"cmp"
+	"fmt"
 	"iter"
 	"maps"
 	"slices"
@@ -13,10 +15,15 @@ type Watched struct {
 	// Garbled counts heads that were wrong in themselves: with another count of posts than their seq, behind an earlier
 	// head, or with another time than some other peer got.
 	Garbled int `json:",omitempty"`
+	// Flaw describes the first of those.
+	Flaw string `json:",omitempty"`
 	// Held has the heads that a connected peer still had after the next post seemed due, and the latest such time.
 	// Only the sender knows when a post's clock started.
 	Held map[uint64]int64 `json:",omitempty"`
 }
+
+// AddFlaw notes a head that was wrong in itself.
+func (w *Watched) AddFlaw(flaw string) { w.Garbled, w.Flaw = w.Garbled+1, cmp.Or(w.Flaw, flaw) }
 
 // AddHead notes one that is not the backlog's.
 func (w *Watched) AddHead(seq uint64, time int64) {
@@ -24,7 +31,7 @@ func (w *Watched) AddHead(seq uint64, time int64) {
 		w.Times = map[uint64]int64{}
 	}
 	if known, had := w.Times[seq]; had && known != time {
-		w.Garbled++
+		w.AddFlaw(fmt.Sprintf("seq %d came with the times %d and %d", seq, known, time))
 	}
 	w.Times[seq] = time
 }
@@ -52,7 +59,7 @@ func (s Sidebars) Of(channel string) *Watched {
 func (s Sidebars) Merge(others Sidebars) {
 	for channel, other := range others {
 		w := s.Of(channel)
-		w.Garbled += other.Garbled
+		w.Garbled, w.Flaw = w.Garbled+other.Garbled, cmp.Or(w.Flaw, other.Flaw)
 		for seq, time := range other.Times {
 			w.AddHead(seq, time)
 		}
@@ -70,7 +77,12 @@ type Heads struct {
 	Seen    []byte           `json:",omitempty"`
 	Digest  uint32           `json:",omitempty"`
 	Garbled int              `json:",omitempty"`
+	Flaw    string           `json:",omitempty"`
 	Held    map[uint64]int64 `json:",omitempty"`
+	// Carried is set if its digest has been added to the next channel's.
+	Carried bool `json:",omitempty"`
+	// Prefix, in a compact file, is how many bytes of the name before it are left out of Channel.
+	Prefix uint `json:",omitempty"`
 }
 
 // HeadTerm is what a head adds to a digest.
@@ -91,7 +103,7 @@ func (h Heads) Seqs() iter.Seq[uint64] {
 func (s Sidebars) Pack() (all []Heads) {
 	for _, channel := range slices.Sorted(maps.Keys(s)) {
 		w := s[channel]
-		heads, seqs := Heads{Channel: channel, Garbled: w.Garbled, Held: w.Held}, slices.Sorted(maps.Keys(w.Times))
+		heads, seqs := Heads{Channel: channel, Garbled: w.Garbled, Flaw: w.Flaw, Held: w.Held}, slices.Sorted(maps.Keys(w.Times))
 		if len(seqs) > 0 {
 			heads.First, heads.Seen = seqs[0], make([]byte, (seqs[len(seqs)-1]-seqs[0])/8+1)
 		}

@@ -19,16 +19,16 @@ const (
 	liftedAfter = 6
 )
 
-// weakHosts is how many hosts of peers the case weak-host slows, and weakShare what they keep of their calm use.
-const weakHosts, weakShare = 2, 0.6
+// weakHosts is how many hosts of peers a case slows.
+const weakHosts = 2
 
 // hardCase is a fault on hosts that are nearly full.
 type hardCase struct {
 	name, summary string
 	seconds       int
 	faults        func(*trace.Trace)
-	// weakPeers puts the shortage on hosts of peers, and not on the bridges.
-	weakPeers bool
+	// weakShare is what the weak hosts get of their calm use, and othersShare the same for all others. Bridges then have no other limit.
+	weakShare, othersShare float64
 	// chokeS is for how many seconds the bridges have only a tenth.
 	chokeS int
 }
@@ -38,7 +38,8 @@ var cases = []hardCase{
 	{name: "storm", summary: "a fifth of the peers leave for 20 s, and return at once", seconds: 42, faults: storm},
 	{name: "failover", summary: "the town square's leader is killed", seconds: 25, faults: failover},
 	{name: "freeze", summary: "that leader is dead for 6 s, and 8 s later the next is frozen for 6", seconds: 50, faults: freeze},
-	{name: "weak-host", summary: "two hosts of peers keep 60% of what they used", seconds: 30, weakPeers: true},
+	{name: "weak-host", summary: "two hosts of peers keep 60% of what they used", seconds: 30, weakShare: 0.6},
+	{name: "weak-storm", summary: "the storm, with all hosts 70% busy before it, and two hosts of peers full", seconds: 46, faults: storm, weakShare: 1, othersShare: 1.4},
 	{name: "choke", summary: "the bridges have a tenth for 4 s", seconds: 30, chokeS: 4},
 }
 

@@ -68,7 +68,7 @@ func TestTheSchedule(t *testing.T) {
 		load = append(load, slices.Repeat([]Sample{{In: Packets{Passed: 1000 * second}, ProcessorS: float64(second)}}, paths.Hosts))
 	}
 	narrow, slow := Limits{Packets: 3000}, Limits{Cores: 0.5}
-	choke, weak := hardCase{seconds: 30, chokeS: 4}, hardCase{seconds: 30, weakPeers: true}
+	choke, weak := hardCase{seconds: 30, chokeS: 4}, hardCase{seconds: 30, weakShare: 0.6}
 	for _, c := range []struct {
 		what string
 		hardCase

@@ -15,12 +15,18 @@ func (s schedule) usual(host int) Limits {
 	return s.peers
 }
 
-func (s schedule) isWeak(host int) bool { return s.weakPeers && host >= s.paths.Hosts-weakHosts }
+func (s schedule) isWeak(host int) bool { return s.weakShare > 0 && host >= s.paths.Hosts-weakHosts }
 
 func (s schedule) limits(host, second int, load Load) Limits {
 	isBridge, usual := host < s.paths.BridgeHosts, s.usual(host)
 	switch {
-	case second >= s.seconds+liftedAfter, s.weakPeers && isBridge:
+	case second >= s.seconds+liftedAfter:
+		return Limits{}
+	case second >= faultAt && s.isWeak(host):
+		return s.shareOfCalm(host, s.weakShare, load)
+	case second >= faultAt && s.othersShare > 0:
+		return s.shareOfCalm(host, s.othersShare, load)
+	case s.weakShare > 0 && isBridge:
 		return Limits{}
 	case second < narrowFrom:
 		return Limits{Cores: usual.Cores}
@@ -28,14 +34,16 @@ func (s schedule) limits(host, second int, load Load) Limits {
 		return usual
 	case isBridge && second < faultAt+s.chokeS:
 		return usual.times(0.1)
-	case s.isWeak(host):
-		used := load.used(host, calmFrom, faultAt).times(weakShare)
-		if s.bridge.Cores > 0 {
-			return Limits{Cores: used.Cores}
-		}
-		return Limits{Packets: used.Packets}
 	}
 	return usual
+}
+
+func (s schedule) shareOfCalm(host int, share float64, load Load) Limits {
+	used := load.used(host, calmFrom, faultAt).times(share)
+	if s.bridge.Cores > 0 {
+		return Limits{Cores: used.Cores}
+	}
+	return Limits{Packets: used.Packets}
 }
 
 func (l Limits) times(share float64) Limits {

@@ -53,6 +53,7 @@ type Site struct {
 	Secret         string
 	Peers, Bridges int
 	ShardPeers     int
+	TickMs         int
 	// With Phones the bridges serve wss://, and with Zoned the map gives them zones.
 	Phones, Zoned bool
 	// Hosts is empty for a run on one machine.

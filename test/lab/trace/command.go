@@ -10,6 +10,7 @@ import (
 // Command returns the command that prints a generated trace.
 func Command() *cobra.Command {
 	var spec Spec
+	var host int
 	command := &cobra.Command{
 		Use:     "trace",
 		Short:   "Print a trace of Commonhall's traffic, at any size",
@@ -24,6 +25,9 @@ func Command() *cobra.Command {
 				}
 			}
 			spec.NoPhones = command.Flag("phones").Changed && spec.Phones == 0
+			if command.Flag("for-host").Changed {
+				spec.ForHost = &host
+			}
 			trace, err := Generate(spec)
 			if err != nil {
 				return err
@@ -44,6 +48,7 @@ func Command() *cobra.Command {
 	flags.Float64Var(&spec.JoinShare, "joins", 0, "the `SHARE` of peers that join a channel each second (default: the scenario's own)")
 	flags.Float64Var(&spec.Phones, "phones", 0, "the `SHARE` of peers that are phones on wss:// (default: 0.8 in commonhall, or else none)")
 	flags.IntVar(&spec.PeerHosts, "peer-hosts", 0, "round a partition of the last fifth to whole hosts, of `N` that carry peers")
+	flags.IntVar(&host, "for-host", 0, "leave out what host `N` of those does not need, counted from 0")
 	flags.BoolVar(&spec.NoChurn, "no-churn", false, "leave out the peers that reconnect each second")
 	return command
 }

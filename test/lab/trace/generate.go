@@ -34,11 +34,17 @@ func Generate(spec Spec) (*Trace, error) {
 		spec:     spec,
 		random:   rand.New(rand.NewPCG(uint64(spec.Seed), 0)),
 		trace:    Trace{Network: spec.network(), Peers: make([]Peer, spec.Peers)},
-		absences: map[int][]absence{},
+		absences: make([][]absence, spec.Peers),
 		faulted:  map[int]bool{},
+	}
+	if g.trace.Network.Share, err = spec.share(); err != nil {
+		return nil, err
 	}
 	scenario.build(&g)
 	g.makePhones()
+	if spec.ForHost != nil && g.renumbered {
+		return nil, fmt.Errorf("scenario %s cannot be made for one host", spec.Scenario)
+	}
 	if g.posts > maxPosts {
 		return nil, fmt.Errorf("the trace would hold %d posts, over the limit of %d: shorten it or lower its rate", g.posts, maxPosts)
 	}
@@ -61,10 +67,12 @@ type generator struct {
 	random   *rand.Rand
 	trace    Trace
 	channels []channel
-	absences map[int][]absence
+	absences [][]absence
 	// faulted peers are named by the scenario, so churn leaves them alone.
 	faulted map[int]bool
 	posts   int
+	// renumbered is set by a scenario that picks its peers after it has made their lines.
+	renumbered bool
 }
 
 // at returns the time at which a share of the run has passed.
@@ -185,7 +193,9 @@ func (g *generator) reconnect(peer int, away period) {
 	if g.isAway(peer, away) {
 		return
 	}
-	g.markAway([]int{peer}, away)
+	if g.markAway([]int{peer}, away); !g.trace.Network.Share.Has(peer) {
+		return
+	}
 	g.trace.Events = append(g.trace.Events,
 		Event{AtMS: away.fromMS, Op: OpOffline, Peers: []int{peer}},
 		Event{AtMS: away.toMS, Op: OpOnline, Peers: []int{peer}})

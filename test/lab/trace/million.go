@@ -48,7 +48,7 @@ func (g *generator) lastFifth() []int {
 	if hosts == 0 {
 		return numbered(peers*4/5, peers)
 	}
-	return numbered(min(int(math.Round(0.8*float64(hosts)))*((peers+hosts-1)/hosts), peers), peers)
+	return numbered(min(int(math.Round(0.8*float64(hosts)))*g.spec.peersPerHost(), peers), peers)
 }
 
 func shardFaults(g *generator) {

@@ -136,7 +136,10 @@ func (r *reader) addNetwork(l *line) error {
 	if json.Unmarshal(l.Peers, &network.Peers) != nil || json.Unmarshal(l.Bridges, &network.Bridges) != nil {
 		return errors.New(`"peers" and "bridges" must be whole numbers on the network line`)
 	}
-	if err := network.check(); err != nil {
+	if l.Share != nil {
+		network.Share = Share{l.Share[0], l.Share[1]}
+	}
+	if err := cmp.Or(network.check(), network.Share.check()); err != nil {
 		return err
 	}
 	r.trace.Network, r.trace.Peers, r.declared = network, make([]Peer, network.Peers), make([]bool, network.Peers)

@@ -22,25 +22,40 @@ func sliceOf(build func(*generator)) func(*generator) {
 	return func(g *generator) {
 		build(g)
 		layout := g.layout(false)
-		inSlice, sizes := sliceShards(layout), map[string]float64{}
-		for _, known := range g.channels {
-			sizes[known.name] = known.size
-		}
-		standIns := max(int(standInsShare*float64(g.spec.Peers)), 5)
-		whole := append(g.trace.Peers, make([]Peer, standIns)...)
-		kept := numbered(g.spec.Peers, len(whole))
-		bridgesReached := g.reach(layout, inSlice, sizes, func(peer int) { kept = append(kept, peer) })
-		g.enrolStandIns(whole[g.spec.Peers:], bridgesReached)
-
-		// Stand-ins lie among the rest, so that no host has them all.
-		g.random.Shuffle(len(kept), func(a, b int) { kept[a], kept[b] = kept[b], kept[a] })
-		renumbered := map[int]int{}
-		g.trace.Peers, g.trace.Network.Peers = nil, len(kept)
-		for number, peer := range kept {
-			g.trace.Peers, renumbered[peer] = append(g.trace.Peers, whole[peer]), number
-		}
-		g.renumberEvents(renumbered, standIns)
+		g.keepShards(layout, sliceShards(layout))
 	}
+}
+
+// bridgesOnly is a slice with no shard's peers, to measure what bridges cost each other.
+func bridgesOnly(g *generator) {
+	g.spec.NoChurn = true
+	modelWith(func(*generator) {})(g)
+	g.keepShards(g.layout(false), nil)
+	for _, known := range g.channels {
+		g.trace.Audiences = append(g.trace.Audiences, Audience{known.name, int(known.size)})
+	}
+}
+
+func (g *generator) keepShards(layout *netmap.Map, inSlice map[uint32]bool) {
+	sizes := map[string]float64{}
+	for _, known := range g.channels {
+		sizes[known.name] = known.size
+	}
+	standIns := max(int(standInsShare*float64(g.spec.Peers)), 5)
+	whole := append(g.trace.Peers, make([]Peer, standIns)...)
+	kept := numbered(g.spec.Peers, len(whole))
+	bridgesReached := g.reach(layout, inSlice, sizes, func(peer int) { kept = append(kept, peer) })
+	g.enrolStandIns(whole[g.spec.Peers:], bridgesReached)
+
+	// Stand-ins lie among the rest, so that no host has them all.
+	g.random.Shuffle(len(kept), func(a, b int) { kept[a], kept[b] = kept[b], kept[a] })
+	renumbered := map[int]int{}
+	g.trace.Peers, g.trace.Network.Peers = nil, len(kept)
+	for number, peer := range kept {
+		g.trace.Peers, renumbered[peer] = append(g.trace.Peers, whole[peer]), number
+	}
+	g.renumberEvents(renumbered, standIns)
+	g.renumbered = true
 }
 
 // layout returns a map with nothing but the seats that the lab will give the bridges.
@@ -123,7 +138,12 @@ func (g *generator) enrolStandIns(standIns []Peer, bridgesReached []float64) {
 // those come and go with the crowd, and send its posts.
 func (g *generator) renumberEvents(renumbered map[int]int, standIns int) {
 	first, leavers := g.spec.Peers, standIns/5
-	crowd := slices.MaxFunc(g.trace.Events, func(a, b Event) int { return len(a.Peers) - len(b.Peers) }).Peers
+	var crowd []int
+	for _, event := range g.trace.Events {
+		if len(event.Peers) > len(crowd) {
+			crowd = event.Peers
+		}
+	}
 	events := g.trace.Events[:0]
 	for _, event := range g.trace.Events {
 		number, kept := renumbered[event.Peer]

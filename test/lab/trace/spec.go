@@ -38,6 +38,8 @@ type Spec struct {
 	JoinShare float64
 	// PeerHosts, if set, rounds a partition of the last fifth to whole hosts of that many.
 	PeerHosts int
+	// ForHost, if set, is the one of those for whose Share the trace is made.
+	ForHost *int
 
 	// zoned, in a scenario's defaults, rounds the bridges up to zones of equal size.
 	zoned bool

@@ -43,6 +43,7 @@ type Network struct {
 	Seed                   int64
 	Peers, Shards, Bridges int
 	DurationMS             int64
+	Share                  Share
 }
 
 // Peer is a peer's state before the clock starts.

@@ -44,7 +44,7 @@ func (t *Trace) lines() iter.Seq[line] {
 
 func (n Network) line() line {
 	return line{
-		Op: opNetwork, Name: &n.Name, Seed: &n.Seed, Shards: &n.Shards, DurationMS: &n.DurationMS,
+		Op: opNetwork, Name: &n.Name, Seed: &n.Seed, Shards: &n.Shards, DurationMS: &n.DurationMS, Share: n.Share.field(),
 		Peers: jsontext.Value(strconv.Itoa(n.Peers)), Bridges: jsontext.Value(strconv.Itoa(n.Bridges)),
 	}
 }

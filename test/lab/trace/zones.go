@@ -29,12 +29,28 @@ func (n Network) bridgesIn(zone int) (bridges []int) {
 
 func zoneFrozen(g *generator) { g.freezeZone(faultBegins, faultEnds) }
 
-// freezeZone picks the zone whose seat prefers to lead the town square's home.
 func (g *generator) freezeZone(begins, ends float64) {
+	g.hitZone(begins, Event{Op: OpPause})
+	g.hitZone(ends, Event{Op: OpResume})
+}
+
+// zoneCutOff is how many seconds before the end of a run zoneOutages begin.
+const zoneCutOff = 100
+
+// zoneOutages cuts a zone's bridges off for 20 s, and 25 s later kills them for as long.
+func zoneOutages(g *generator) {
+	at := func(seconds float64) float64 { return g.beforeEnd(zoneCutOff-seconds, zoneCutOff+10) }
+	g.hitZone(at(0), Event{Op: OpPartition})
+	g.add(at(20), Event{Op: OpHeal})
+	g.hitZone(at(45), Event{Op: OpKill})
+	g.hitZone(at(65), Event{Op: OpStart, Disk: DiskKept})
+}
+
+// hitZone picks the zone whose seat prefers to lead the town square's home.
+func (g *generator) hitZone(share float64, fault Event) {
 	layout := g.layout(true)
 	leader, _ := strconv.Atoi(layout.Shards[layout.Home(TownSquare)].Seats[0])
 	zone := leader % Zones
-	bridges := g.trace.Network.bridgesIn(zone)
-	g.add(begins, Event{Op: OpPause, Zone: &zone, Bridges: bridges})
-	g.add(ends, Event{Op: OpResume, Zone: &zone, Bridges: bridges})
+	fault.Zone, fault.Bridges = &zone, g.trace.Network.bridgesIn(zone)
+	g.add(share, fault)
 }

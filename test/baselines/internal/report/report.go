@@ -23,9 +23,11 @@ type Report struct {
 		// ServerKBPerLink is how much the servers' private memory grew for each connection.
 		ServerKBPerLink float64 `json:"bridge_kb_per_link"`
 	} `json:"cost"`
-	Bridges []struct {
-		Cores float64 `json:"cores"`
-	} `json:"bridges,omitempty"`
+	Timeline []struct {
+		BridgeCores struct {
+			Max float64 `json:"max"`
+		} `json:"bridge_cores"`
+	} `json:"timeline,omitempty"`
 	// Rates are what the servers spent on a delivery.
 	Rates struct {
 		ServerCPUUS float64 `json:"bridge_cpu_us_per_delivery"`

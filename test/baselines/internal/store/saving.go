@@ -20,6 +20,8 @@ type Acks struct {
 	// LongestGap is the longest time in which no client got an ack.
 	LongestGap time.Duration
 	Refusals   int
+	// CPU is what the servers spent on each post.
+	CPU time.Duration
 }
 
 // Save plays a trace's sends on time, then reads everything back. A fault other than zero is sent,
@@ -38,7 +40,7 @@ func Save(ctx context.Context, cluster Cluster, script *trace.Trace, fault sysca
 	defer senders.close()
 	waits, acked := make([]time.Duration, len(script.Events)), make([]time.Duration, len(script.Events))
 	group, sendCtx := errgroup.WithContext(ctx)
-	start := time.Now()
+	start, cpuBefore := time.Now(), d.serverCPU()
 	for index, event := range script.Events {
 		due := time.Duration(event.AtMS) * time.Millisecond
 		if time.Sleep(due - time.Since(start)); sendCtx.Err() != nil {
@@ -55,6 +57,7 @@ func Save(ctx context.Context, cluster Cluster, script *trace.Trace, fault sysca
 		})
 	}
 	err = group.Wait()
+	cpu := (d.serverCPU() - cpuBefore) / time.Duration(len(script.Events))
 	// A frozen victim never comes back either, so all that was acknowledged must be on the other two.
 	if fault == syscall.SIGSTOP {
 		err = errors.Join(err, syscall.Kill(victim, syscall.SIGKILL))
@@ -62,7 +65,7 @@ func Save(ctx context.Context, cluster Cluster, script *trace.Trace, fault sysca
 	if err = errors.Join(err, ctx.Err()); err != nil {
 		return Acks{}, err
 	}
-	acks = Acks{WaitMS: report.SpreadOf(waits), Refusals: int(d.refusals.Load())}
+	acks = Acks{WaitMS: report.SpreadOf(waits), Refusals: int(d.refusals.Load()), CPU: cpu}
 	slices.Sort(acked)
 	for i := 1; i < len(acked); i++ {
 		acks.LongestGap = max(acks.LongestGap, acked[i]-acked[i-1])

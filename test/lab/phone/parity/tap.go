@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"crypto/tls"
 	"io"
@@ -128,7 +127,7 @@ func (c *tapped) pass(from, to *websocket.Conn, note func(*wire.Frame)) {
 		if err != nil {
 			return
 		}
-		frames, err := reader.Take(bytes.NewReader(message))
+		frames, err := reader.Take(message)
 		if err != nil {
 			return
 		}

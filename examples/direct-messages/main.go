@@ -1,0 +1,121 @@
+// Direct-messages has Ada begin a conversation with Bob. He learns of it from his inbox, to which
+// anyone may post and which only he may read. `shardline network show` prints what the flags need.
+package main
+
+import (
+	"context"
+	"crypto"
+	"flag"
+	"fmt"
+	"io"
+	"log"
+	"os"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/shardline/shardline"
+)
+
+func main() {
+	network := flag.String("network", "", "the network's public key")
+	bridge := flag.String("bridge", "", "a bridge's HOST:PORT")
+	issuerFile := flag.String("issuer", ".shardline/issuer.pem", "the key that signs grants")
+	flag.Parse()
+	pem, err := os.ReadFile(*issuerFile)
+	if err != nil {
+		log.Fatal(err)
+	}
+	issuer, err := jwt.ParseEdPrivateKeyFromPEM(pem)
+	if err != nil {
+		log.Fatal(err)
+	}
+	options := shardline.Options{Network: *network, Bridges: []string{*bridge}}
+	if err := converse(context.Background(), options, issuer, os.Stdout); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func converse(ctx context.Context, options shardline.Options, issuer crypto.PrivateKey, out io.Writer) error {
+	ada, err := open(ctx, options, issuer, "ada")
+	if err != nil {
+		return err
+	}
+	defer ada.Close()
+	bob, err := open(ctx, options, issuer, "bob")
+	if err != nil {
+		return err
+	}
+	defer bob.Close()
+
+	if err := send(ctx, ada, "ada", "bob", "Lunch?"); err != nil {
+		return err
+	}
+	return printFirstMessage(ctx, bob, "bob", out)
+}
+
+// open signs the user's grants itself. In a real app only the backend has the issuer's key.
+func open(ctx context.Context, options shardline.Options, issuer crypto.PrivateKey, user string) (*shardline.Peer, error) {
+	options.Grant = func(_ context.Context, identity string) (string, error) {
+		return jwt.NewWithClaims(jwt.SigningMethodEdDSA, jwt.MapClaims{
+			"sub":      user,
+			"identity": identity,
+			"iat":      time.Now().Unix(),
+			"exp":      time.Now().Add(time.Hour).Unix(),
+			"read":     map[string][]string{"members": {"dm/", "inbox/"}},
+			"post":     map[string][]string{"members": {"dm/"}, "prefixes": {"inbox/"}},
+		}).SignedString(issuer)
+	}
+	return shardline.Open(ctx, options)
+}
+
+func conversationOf(one, other string) string {
+	return "dm/" + min(one, other) + "/" + max(one, other)
+}
+
+func send(ctx context.Context, peer *shardline.Peer, from, to, text string) error {
+	conversation := conversationOf(from, to)
+	// The notices come first, so that no message is left unannounced. With the key, a repeat adds nothing.
+	for _, user := range []string{from, to} {
+		if _, err := peer.Send(ctx, "inbox/"+user, []byte(to), shardline.WithKey(conversation)); err != nil {
+			return err
+		}
+	}
+	_, err := peer.Send(ctx, conversation, []byte(text))
+	return err
+}
+
+func printFirstMessage(ctx context.Context, peer *shardline.Peer, user string, out io.Writer) error {
+	inbox := "inbox/" + user
+	subscription, err := peer.Subscribe(ctx, map[string]shardline.Position{inbox: shardline.Start()})
+	if err != nil {
+		return err
+	}
+	joined := map[string]bool{}
+	for event, err := range subscription.Events(ctx) {
+		if err != nil {
+			return err
+		}
+		message := event.Message
+		if event.Kind != shardline.EventMessage || len(message.Payload) == 0 {
+			continue
+		}
+		if message.Channel != inbox {
+			_, err := fmt.Fprintf(out, "%q in %q: %q\n", message.User, message.Channel, message.Payload)
+			return err
+		}
+		// A stranger can write anything in a notice, but cannot choose whose name it carries.
+		other := message.User
+		if other == user {
+			other = string(message.Payload)
+		}
+		if joined[other] {
+			continue
+		}
+		joined[other] = true
+		if err := subscription.Add(ctx, map[string]shardline.Position{conversationOf(user, other): shardline.Start()}); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,216 @@
+package bridge
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/shardline/shardline/internal/bridge/feed"
+	"github.com/shardline/shardline/internal/link/schedule"
+	"github.com/shardline/shardline/internal/proto/access"
+	"github.com/shardline/shardline/internal/proto/keyed"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// stateRequests are a link's reads of state that have yet to be answered.
+type stateRequests struct {
+	mu      sync.Mutex
+	pending map[uint64]stateRequest
+	// turn lets one answer at a time into the link's queue, so that a live message waits behind no more.
+	turn sync.Mutex
+}
+
+type stateRequest struct {
+	channel string
+	cancel  context.CancelCauseFunc
+}
+
+func (r *stateRequests) add(id uint64, request stateRequest) *wire.Problem {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	switch {
+	case r.pending[id].cancel != nil:
+		return wire.Problemf(wire.Code_CODE_INVALID, "a read needs an id of its own")
+	case len(r.pending) >= keyed.MaxRequests:
+		return wire.Problemf(wire.Code_CODE_OVERLOADED, "a link can have %d reads of state at once", keyed.MaxRequests).WithRetry(startingWait)
+	case r.pending == nil:
+		r.pending = map[uint64]stateRequest{}
+	}
+	r.pending[id] = request
+	return nil
+}
+
+func (r *stateRequests) cancel(id uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if request, found := r.pending[id]; found {
+		request.cancel(nil)
+	}
+}
+
+// holdToRights denies the requests that the rights do not cover. In a quiet channel they would otherwise wait on for wire.StateWait.
+func (r *stateRequests) holdToRights(rights access.Rights, networkMs int64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, request := range r.pending {
+		if denial := rights.CheckRead(request.channel, networkMs); denial != nil {
+			request.cancel(denial)
+		}
+	}
+}
+
+// denialOf is nil unless holdToRights has ended the request.
+func denialOf(request context.Context) *wire.Problem {
+	denial, _ := errors.AsType[*wire.Problem](context.Cause(request))
+	return denial
+}
+
+func (r *stateRequests) remove(id uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	delete(r.pending, id)
+}
+
+func (s *session) startStateRead(id wire.LinkID, read *wire.Read) {
+	// A first answer must not wait for one that may be held.
+	s.answer.complete()
+	ctx, cancel := context.WithCancelCause(s.ctx)
+	problem := s.payForReads(1 + len(read.State.About)/aboutPerRead)
+	if err := keyed.CheckQuery(read.State); err != nil {
+		problem = wire.Problemf(wire.Code_CODE_INVALID, "%v", err)
+	} else if problem == nil {
+		problem = s.states.add(read.Id, stateRequest{read.State.Channel, cancel})
+	}
+	if problem != nil {
+		cancel(nil)
+		s.reply(&wire.ReadEnd{Id: read.Id, Problem: problem})
+		return
+	}
+	go func() {
+		defer cancel(nil)
+		defer s.states.remove(read.Id)
+		problem := s.serveState(ctx, id, read)
+		if problem != nil && ctx.Err() != nil {
+			problem = denialOf(ctx)
+		}
+		if problem != nil {
+			s.reply(&wire.ReadEnd{Id: read.Id, Problem: problem})
+		}
+	}()
+}
+
+// aboutPerRead messages cost a home about what a query of history does.
+const aboutPerRead = 10
+
+func (s *session) serveState(ctx context.Context, id wire.LinkID, read *wire.Read) *wire.Problem {
+	if problem := s.checkRead(id, read.State.Channel); problem != nil {
+		return problem
+	}
+	page, problem := s.state.Serve(ctx, read.State)
+	if problem != nil {
+		return problem
+	}
+	s.states.turn.Lock()
+	defer s.states.turn.Unlock()
+	if ctx.Err() != nil || s.link.Drained(ctx) != nil || s.scheduler.AwaitPages(ctx, schedule.History, page.SizeVT()) != nil {
+		return denialOf(ctx)
+	}
+	// The right may have ended meanwhile.
+	if problem := s.checkRead(id, read.State.Channel); problem != nil {
+		return problem
+	}
+	page.Id = read.Id
+	s.reply(page)
+	return nil
+}
+
+func (a *asker) fetchState(request *wire.Fetch) {
+	ctx, cancel := context.WithTimeout(a.ctx, feed.CallTime)
+	defer cancel()
+	if page, problem := a.host.State(ctx, request.State); problem != nil {
+		a.link.Send(&wire.ReadEnd{Id: request.Id, Problem: problem})
+	} else {
+		page.Id = request.Id
+		a.link.Send(page)
+	}
+}
+
+const (
+	// statePoll is a fraction of the tick in which the heads of state logs come.
+	statePoll = 50 * time.Millisecond
+	// stateSilence from a home is more than an election takes.
+	stateSilence = 2500 * time.Millisecond
+)
+
+// stateHomes is the state server's way to every channel's home. It watches a state log's head as a peer does a channel's.
+type stateHomes struct {
+	*Bridge
+	// watches need the hub's lock. They are nil while nothing polls them.
+	watches map[*stateWatch]bool
+}
+
+type stateWatch struct {
+	head   *feed.Watched
+	told   uint32
+	signal chan<- struct{}
+}
+
+func (h *stateHomes) State(ctx context.Context, query *wire.StateQuery) (*wire.StatePage, *wire.Problem) {
+	shard := h.netmap.Load().Home(query.Channel)
+	var problem *wire.Problem
+	h.hub.DoBehind(func(now time.Duration) { problem = h.feeds.Stalled(now, shard) })
+	if problem != nil {
+		return nil, problem
+	}
+	frame, problem := askSource(ctx, h.Bridge, shard, func(ctx context.Context, seat string) (*wire.Frame, *wire.Problem) {
+		return h.call(ctx, shard, seat, wire.Role_ROLE_PAGES, func(id uint64) wire.Message {
+			return &wire.Fetch{Id: id, Channel: query.Channel, Epoch: h.netmap.Load().Shards[shard].Epoch, State: query}
+		})
+	})
+	if problem == nil && frame.GetStatePage() == nil {
+		problem = wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%v", keyed.ErrNoState)
+	}
+	return frame.GetStatePage(), problem
+}
+
+func (h *stateHomes) WatchState(channel string, signal chan<- struct{}) (stop func()) {
+	w := &stateWatch{signal: signal}
+	h.hub.DoBehind(func(time.Duration) {
+		if h.watches == nil {
+			h.watches = map[*stateWatch]bool{}
+			go h.keepPolling()
+		}
+		w.head, h.watches[w] = h.feeds.Watch(wire.StateLog(channel), false), true
+	})
+	return func() {
+		h.hub.DoBehind(func(time.Duration) {
+			w.head.Release()
+			delete(h.watches, w)
+		})
+	}
+}
+
+func (h *stateHomes) keepPolling() {
+	for more := true; more; more = h.poll() {
+		time.Sleep(statePoll)
+	}
+}
+
+func (h *stateHomes) poll() (more bool) {
+	now := h.hub.LockBehind()
+	defer h.hub.Unlock()
+	for w := range h.watches {
+		if w.told != w.head.Version || now-w.head.ConfirmedAt() > stateSilence {
+			w.told = w.head.Version
+			select {
+			case w.signal <- struct{}{}:
+			default:
+			}
+		}
+	}
+	if len(h.watches) == 0 {
+		h.watches = nil
+	}
+	return h.watches != nil
+}

@@ -1,0 +1,181 @@
+package shardline
+
+import (
+	"errors"
+	"log/slog"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// A lane has no more than this in flight, since a send that waits long for room is refused.
+const (
+	laneSends = 64
+	laneBytes = 256 << 10
+	// userWait is how often a lane looks whether the peer has become its user's.
+	userWait = 100 * time.Millisecond
+	// grantWait is how often a post is tried while the backend leaves the peer without a grant.
+	grantWait = time.Second
+)
+
+var errOtherUser = invalid(errors.New("the peer's grants name another user than the outbox's"))
+
+// lane names the posts of an outbox that keep their order.
+type lane struct{ channel, as string }
+
+func (p *Post) lane() lane { return lane{p.stored.Channel, p.stored.As} }
+
+// flight is one send of a post.
+type flight struct {
+	post  *Post
+	began time.Time
+	send  *Pending
+}
+
+// wake needs mu.
+func (o *Outbox) wake(l lane) {
+	if o.lanes[l] == nil {
+		news := make(chan struct{}, 1)
+		o.lanes[l] = news
+		o.sending.Go(func() { o.run(l, news) })
+	}
+	select {
+	case o.lanes[l] <- struct{}{}:
+	default:
+	}
+}
+
+// run sends a lane's posts until it has none.
+func (o *Outbox) run(l lane, news <-chan struct{}) {
+	var flights []flight
+	for o.awaitUser() {
+		for _, post := range o.take(l, flights) {
+			options := []SendOption{WithKey(post.Key())}
+			if len(flights) > 0 {
+				options = append(options, Behind(flights[len(flights)-1].send))
+			}
+			if l.as != "" {
+				options = append(options, As(l.as))
+			}
+			flights = append(flights, flight{post, time.Now(), o.peer.SendAsync(l.channel, post.stored.Payload, options...)})
+		}
+		if len(flights) == 0 {
+			return
+		}
+		select {
+		case <-news:
+			continue
+		case <-flights[0].send.done:
+		}
+		wait := o.land(flights[0])
+		if flights = flights[1:]; wait == 0 {
+			continue
+		}
+		for _, behind := range flights {
+			o.land(behind)
+		}
+		flights = nil
+		o.sleep(wait)
+	}
+}
+
+func (o *Outbox) sleep(span time.Duration) {
+	select {
+	case <-time.After(span):
+	case <-o.closed:
+	}
+}
+
+// awaitUser reports whether the outbox is still open.
+func (o *Outbox) awaitUser() bool {
+	for warned := false; !o.isClosed(); o.sleep(userWait) {
+		user := o.peer.node.User()
+		if user == o.user {
+			return true
+		}
+		if user != "" && !warned {
+			warned = true
+			slog.New(o.peer.log).Warn("posts are held", "error", errOtherUser)
+		}
+	}
+	return false
+}
+
+// take returns the posts that can follow those in flight. It ends a lane that has neither.
+func (o *Outbox) take(l lane, flights []flight) (posts []*Post) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	bytes := 0
+	for _, f := range flights {
+		bytes += len(f.post.stored.Payload)
+	}
+	for _, post := range o.posts {
+		if len(flights)+len(posts) >= laneSends || bytes >= laneBytes {
+			break
+		}
+		if post.lane() == l && !post.inFlight && !post.outcome.settled() {
+			post.inFlight, posts, bytes = true, append(posts, post), bytes+len(post.stored.Payload)
+		}
+	}
+	if len(flights)+len(posts) == 0 {
+		delete(o.lanes, l)
+	}
+	return posts
+}
+
+// land waits for a send's outcome. If the post is to be repeated, it returns how soon.
+func (o *Outbox) land(f flight) (wait time.Duration) {
+	<-f.send.done
+	post, err := f.post, f.send.err
+	unknown, inDoubt := errors.AsType[*UnknownError](err)
+	refused, _ := errors.AsType[*RefusedError](err)
+	switch {
+	case inDoubt:
+		wait = max(unknown.RetryAfter, time.Millisecond)
+	case refused != nil:
+		wait = refused.RetryAfter
+	case errors.As(err, new(*DeniedError)) && o.peer.node.LackedGrantSince(f.began):
+		wait = grantWait
+	case errors.Is(err, ErrClosed):
+		wait = time.Hour
+	case err != nil:
+		o.noteFailure(post, err)
+	default:
+		// If the file stays, the next run sends it again, and its key gets the same answer.
+		_ = o.spool.Drop(post.stored.Number)
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if post.inFlight, post.inDoubt = false, post.inDoubt || inDoubt; err == nil {
+		o.forget(post)
+	}
+	if wait == 0 {
+		post.end(f.send.ack, err)
+	}
+	return wait
+}
+
+// noteFailure comes before the program is told, or a restart with wider rights would publish a post that had failed.
+func (o *Outbox) noteFailure(post *Post, failure error) {
+	problem := &wire.Problem{Code: wire.Code_CODE_INVALID, Detail: failure.Error()}
+	if denied, ok := errors.AsType[*DeniedError](failure); ok {
+		problem.Code, problem.Detail = wire.Code_CODE_DENIED, denied.Reason
+	} else if errors.Is(failure, ErrKeyReused) {
+		problem.Code = wire.Code_CODE_KEY_REUSED
+	}
+	if deleted, ok := errors.AsType[*KeyDeletedError](failure); ok {
+		problem.Deleted = deleted.ID[:]
+	}
+	o.writing.Lock()
+	defer o.writing.Unlock()
+	if post.outcome.settled() {
+		return
+	}
+	stored := post.stored
+	stored.Failure, _ = proto.Marshal(problem)
+	if err := o.spool.Replace(stored); err != nil {
+		slog.New(o.peer.log).Warn("a failed post cannot be kept", "error", errors.Join(err, o.spool.Remove(stored.Number)))
+	}
+}

@@ -1,0 +1,57 @@
+package node
+
+import (
+	"testing"
+
+	"github.com/shardline/shardline/test/lab/record"
+)
+
+// awayTwice is away from 20 s to 30 s, and then for a second from again on. It is caught up a second after that.
+func awayTwice(first comeback, again int64) *actor {
+	second := comeback{subscribes: true, ready: (again + 1_500) * 1000, firstArrival: (again + 1_500) * 1000, lastMissed: (again + 2_000) * 1000}
+	a := &actor{
+		Script:  Script{Absences: []Absence{{20_000, 30_000}, {again, again + 1_000}}},
+		returns: []comeback{first, second}, figures: record.NewFigures(100_000, 0),
+		cast: &cast{Process: &Process{}},
+	}
+	a.cast.Clocks = map[string][]int64{"club": {31_000}}
+	return a
+}
+
+func TestOnlyAPeerThatWaitsForItsSubscriptionsIsExcused(t *testing.T) {
+	waiting := comeback{subscribes: true}
+	for name, test := range map[string]struct {
+		first          comeback
+		again, arrived int64
+		excused        int64
+	}{
+		"it still waited":                {waiting, 39_000, 41_000, 1},
+		"it had been answered":           {comeback{subscribes: true, ready: 30.5e6}, 39_000, 41_000, 0},
+		"it had asked for nothing":       {comeback{}, 39_000, 41_000, 0},
+		"it waited longer than anyone":   {waiting, 61_000, 63_000, 0},
+		"it is slow after its next, too": {waiting, 39_000, 48_500, 0},
+		"its answer is yet to come":      {waiting, 50_000, 41_000, 1},
+		"its answer is long overdue":     {waiting, 70_000, 61_000, 0},
+		"its answer came long ago":       {comeback{subscribes: true, ready: 35e6}, 50_000, 41_000, 0},
+	} {
+		a := awayTwice(test.first, test.again)
+		a.reportStream(&stream{samples: []sample{{clock: 31_000, arrivedUS: test.arrived * 1000}}})
+		a.timeHead("club", a.lastOwedBy(a.waitedUntil, test.arrived), test.arrived)
+		a.countIfCutShort("club", test.arrived)
+		late := record.CutShort{Deliveries: int64(len(a.figures.Slow)), Heads: int64(len(a.cast.sidebars.take()))}
+		if want := 1 - test.excused; late.Deliveries != want || late.Heads != want {
+			t.Errorf("%s: %+v are late", name, late)
+		}
+		if got := a.figures.CutShort; got.Deliveries != test.excused || got.Heads != test.excused {
+			t.Errorf("%s: %+v are counted as excused", name, got)
+		}
+	}
+}
+
+func TestAReturnThatWasCutShortIsTimedUntilTheNextIsComplete(t *testing.T) {
+	a := awayTwice(comeback{subscribes: true}, 39_000)
+	a.reportReturns()
+	if got := a.figures; got.Returns[30_000].SlowestUS != 11e6 || got.Returns[40_000].SlowestUS != 1e6 || got.CutShort.Returns != 1 {
+		t.Errorf("the returns are %+v, of which %d were cut short", got.Returns, got.CutShort.Returns)
+	}
+}

@@ -1,0 +1,38 @@
+package shardline
+
+import (
+	"slices"
+
+	"github.com/shardline/shardline/internal/peer"
+	"github.com/shardline/shardline/internal/peer/listening"
+)
+
+// EventOnline has a watched channel's count of users who are Online. Only a [Watch] that asks for it yields it.
+const EventOnline EventKind = "online"
+
+// add gives the channels to both of the watch's cores, or to neither.
+func (w *Watch) add(live *peer.Live, channels []string) error {
+	if !w.countsOnline {
+		return w.core.Add(channels)
+	}
+	fresh := slices.DeleteFunc(slices.Clone(channels), w.online.Has)
+	if err := w.online.Add(live.Now(), fresh); err != nil {
+		return err
+	}
+	err := w.core.Add(channels)
+	if err != nil {
+		w.online.Remove(fresh)
+	}
+	return err
+}
+
+// nextOnline leaves stalls and denials to the heads.
+func (w *Watch) nextOnline(live *peer.Live) WatchEvent {
+	for {
+		if event, ready := w.online.Next(live.Now()); !ready {
+			return WatchEvent{}
+		} else if event.Kind == listening.Counted {
+			return WatchEvent{Kind: EventOnline, Channel: event.Channel, Online: event.Count}
+		}
+	}
+}
