@@ -78,6 +78,8 @@ func CheckSend(send *wire.Content) *wire.Problem {
 		return wire.Problemf(wire.Code_CODE_INVALID, "%v", err)
 	case feature.Of(send.Kind).Right == feature.Nobody:
 		return wire.Problemf(wire.Code_CODE_INVALID, "a record of kind %d cannot be sent", send.Kind)
+	case len(send.FirstId) > 0:
+		return wire.Problemf(wire.Code_CODE_INVALID, "only a recovery gives a post a first ID")
 	case len(send.Payload) > chain.MaxPayloadBytes:
 		return wire.Problemf(wire.Code_CODE_INVALID, "%v", chain.ErrPayloadTooLarge)
 	case len(send.Salt) != chain.SaltBytes || send.Behind != nil && len(send.Behind.Salt) != chain.SaltBytes:

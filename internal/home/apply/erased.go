@@ -97,7 +97,7 @@ func savedWithSalt(known []Tombstone, salt []byte, logged chain.Stamp) bool {
 func fieldsOf(send *wire.Content, id chain.ID) chain.Fields {
 	return chain.Fields{
 		Kind: send.Kind, ID: id, Sender: identity.Key(send.Sender), User: send.User, Key: send.Key,
-		Salt: [chain.SaltBytes]byte(send.Salt), Payload: send.Payload,
+		Salt: [chain.SaltBytes]byte(send.Salt), Payload: send.Payload, FirstID: chain.IDFromBytes(send.FirstId),
 	}
 }
 

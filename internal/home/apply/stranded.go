@@ -5,6 +5,7 @@ import (
 
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/feature"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -21,7 +22,7 @@ func MayBeStranded(id chain.ID, shard *savepb.Progress, rivalled uint32) bool {
 }
 
 // SendAgain returns the send that made a stranded post, or nil if that has expired or has been deleted.
-// It has the post's key and salt, so it is saved once at most, and a tombstone that comes later still covers it.
+// It has the post's first ID, key and salt, so it is saved once at most, and a tombstone that comes later still covers it.
 func (j Judge) SendAgain(channel string, post chain.Record) (*wire.Content, error) {
 	if post.Kind() != wire.Kind_KIND_POST || post.Erased() || post.ID().Stamp() < j.Cutoff {
 		return nil, nil
@@ -33,8 +34,11 @@ func (j Judge) SendAgain(channel string, post chain.Record) (*wire.Content, erro
 			return nil, err
 		}
 	}
-	sender, salt := post.Sender(), post.Salt()
-	return &wire.Content{Channel: channel, User: name.User, Key: name.Key, Sender: sender[:], Salt: salt[:], Payload: post.Payload()}, nil
+	sender, salt, first := post.Sender(), post.Salt(), post.FirstID()
+	return &wire.Content{
+		Channel: channel, User: name.User, Key: name.Key, Sender: sender[:], Salt: salt[:], Payload: post.Payload(),
+		FirstId: first[:], Level: feature.FirstIDLevel,
+	}, nil
 }
 
 // Return decides a well-formed attempt that repeats a post of an earlier epoch under a key that is free, unless the shard

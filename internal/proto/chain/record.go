@@ -58,6 +58,7 @@ func (h Hash) Short() uint64 { return binary.BigEndian.Uint64(h[:]) }
 //	length of the rest (4, big-endian) | kind (1) | ID (16) | sender (32) |
 //	user's length (1) | user | send key's length (1) | send key | salt (16) | payload
 //
+// The send key's field can also hold a first ID, as firstid.go describes.
 // Its methods need a record from AppendRecord or NextRecord.
 type Record []byte
 
@@ -69,15 +70,18 @@ type Fields struct {
 	User, Key string
 	Salt      [SaltBytes]byte
 	Payload   []byte
+	// FirstID is zero unless the post was first saved under another ID.
+	FirstID ID
 }
 
 // AppendRecord appends the encoded record to dst.
 func AppendRecord(dst []byte, f Fields) []byte {
-	size := userOffset + 1 + len(f.User) + 1 + len(f.Key) + SaltBytes + len(f.Payload)
+	key := keyField(f.Key, f.FirstID)
+	size := userOffset + 1 + len(f.User) + 1 + len(key) + SaltBytes + len(f.Payload)
 	dst = binary.BigEndian.AppendUint32(dst, uint32(size-lengthBytes))
 	dst = append(append(append(dst, kindByte(f.Kind)), f.ID[:]...), f.Sender[:]...)
 	dst = append(append(dst, byte(len(f.User))), f.User...)
-	dst = append(append(dst, byte(len(f.Key))), f.Key...)
+	dst = append(append(dst, byte(len(key))), key...)
 	return append(append(dst, f.Salt[:]...), f.Payload...)
 }
 
@@ -110,7 +114,10 @@ func (r Record) Sender() identity.Key { return identity.Key(r[senderOffset:]) }
 func (r Record) User() []byte { return r[userOffset+1 : r.keyOffset()] }
 
 // Key returns the send key.
-func (r Record) Key() []byte { return r[r.keyOffset()+1 : r.saltOffset()] }
+func (r Record) Key() []byte {
+	key, _ := r.splitKeyField()
+	return key
+}
 
 // Salt returns the salt of the payload's hash, unless the record is Erased.
 func (r Record) Salt() [SaltBytes]byte { return [SaltBytes]byte(r[r.saltOffset():]) }

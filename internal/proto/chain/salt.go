@@ -66,7 +66,7 @@ func (r Record) Held(salt, payload []byte) bool {
 	if len(salt) != SaltBytes {
 		return false
 	}
-	for tried := range Redated([SaltBytes]byte(salt), r.ID().Stamp()) {
+	for tried := range Redated([SaltBytes]byte(salt), r.FirstID().Stamp()) {
 		if r.HasSalt(tried[:]) {
 			return sha256.Sum256(append(tried[:], payload...)) == [sha256.Size]byte(r[r.saltOffset():])
 		}

@@ -54,7 +54,10 @@ var kinds = map[wire.Kind]Rules{
 }
 
 // Level is the highest feature level that this release has.
-const Level = 0
+const Level = 1
+
+// FirstIDLevel is the feature level from which a shard saves posts with a first ID.
+const FirstIDLevel = 1
 
 // Of returns the rules of a kind that this release knows.
 func Of(kind wire.Kind) Rules { return kinds[kind] }
@@ -62,5 +65,8 @@ func Of(kind wire.Kind) Rules { return kinds[kind] }
 // Allows reports whether this release can save a content in a shard that is at a level.
 func Allows(level uint32, content *wire.Content) bool {
 	rules, known := kinds[content.Kind]
+	if len(content.FirstId) > 0 {
+		rules.Level = max(rules.Level, FirstIDLevel)
+	}
 	return known && max(rules.Level, content.Level) <= min(level, Level)
 }

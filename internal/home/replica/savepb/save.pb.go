@@ -1377,7 +1377,7 @@ type Recollection struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Set by the shard's leader, for a bridge that the last force has not heard.
 	TakesStranded *Progress `protobuf:"bytes,80,opt,name=takes_stranded,json=takesStranded,proto3" json:"takes_stranded,omitempty"`
-	// With that: a mark of each of the shard's latest terms.
+	// A mark of each of the shard's latest terms.
 	Terms []*ShardMark `protobuf:"bytes,81,rep,name=terms,proto3" json:"terms,omitempty"`
 	Mark  *ShardMark   `protobuf:"bytes,1,opt,name=mark,proto3" json:"mark,omitempty"`
 	// The newest that it has, if it runs a seat or a learner.
