@@ -34,6 +34,7 @@ type Host struct {
 	witnessing sync.WaitGroup
 	draining   atomic.Bool
 	backlogs   backlogs
+	sifter     *Sifter
 
 	netmap atomic.Pointer[netmap.Map]
 	diskID atomic.Pointer[string]
@@ -109,6 +110,7 @@ func Open(config Config) (*Host, error) {
 	h.netmap.Store(config.Map)
 	h.seats.Store(&map[uint32]*seat{})
 	h.leftovers.Store(&map[uint32]*leftover{})
+	h.sifter = newSifter(h)
 	h.links, h.metrics = newLinks(h), newMetrics(h)
 	if err = h.openStore(); errors.Is(err, store.ErrDamaged) {
 		err = h.startAfresh(err)

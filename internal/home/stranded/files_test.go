@@ -1,0 +1,132 @@
+package stranded
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardline/shardline/internal/proto/chain"
+)
+
+func postOf(n int, standing Standing) Post {
+	fields := chain.Fields{ID: chain.NewID(chain.Stamp(n), 0, 0, uint64(n)), User: "ann", Key: fmt.Sprint(n), Payload: fmt.Appendf(nil, "text %d.", n)}
+	if standing == Doubtful {
+		fields.ID = chain.NewID(chain.Stamp(n), 0, 0, 0)
+	}
+	return Post{Channel: "room", Record: chain.AppendRecord(nil, fields), Standing: standing}
+}
+
+func openOn(disk vfs.FS) *Files { return Open(disk, "/data", 0, slog.New(slog.DiscardHandler)) }
+
+func newDisk(t *testing.T) *vfs.MemFS {
+	disk := vfs.NewCrashableMem()
+	must(t, disk.MkdirAll("/data", 0o700))
+	root, err := disk.OpenDir("/")
+	must(t, err)
+	must(t, root.Sync())
+	return disk
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// expectPosts reads in pages of about two posts.
+func expectPosts(t *testing.T, f *Files, want ...Post) {
+	t.Helper()
+	var got []Post
+	for after := (Place{}); ; after = got[len(got)-1].Place() {
+		page, err := f.Page(after, 100)
+		if must(t, err); len(page) == 0 {
+			break
+		}
+		got = append(got, page...)
+	}
+	if !slices.EqualFunc(got, want, func(a, b Post) bool { return a.Standing == b.Standing && bytes.Equal(a.Record, b.Record) }) {
+		t.Fatalf("the files have %d posts, and not the %d expected in their order", len(got), len(want))
+	}
+	due := len(slices.DeleteFunc(got, func(p Post) bool { return p.Standing != Saved }))
+	if counts, known := f.Counts(); !known || counts != (Counts{due, len(want) - due}) {
+		t.Fatalf("the counts are %+v", counts)
+	}
+}
+
+func contents(t *testing.T, disk vfs.FS) map[string][]byte {
+	const dir = "/data/stranded/0/"
+	names, err := disk.List(dir)
+	must(t, err)
+	all := map[string][]byte{}
+	for _, name := range names {
+		file, err := disk.Open(dir + name)
+		must(t, err)
+		all[dir+name], err = io.ReadAll(file)
+		must(t, err)
+	}
+	return all
+}
+
+func TestPostsOutlastAPowerCutAndComeOnceInTheirOrder(t *testing.T) {
+	disk := newDisk(t)
+	var want, shuffled []Post
+	for n := 1; n <= 40; n++ {
+		want, shuffled = append(want, postOf(n, Saved)), append(shuffled, postOf(n, Saved), postOf(n, Saved), postOf(n, Doubtful))
+	}
+	rand.New(rand.NewPCG(1, 2)).Shuffle(len(shuffled), func(i, j int) { shuffled[i], shuffled[j] = shuffled[j], shuffled[i] })
+	f := openOn(disk)
+	for some := range slices.Chunk(shuffled, 7) {
+		must(t, f.Add(some))
+	}
+	expectPosts(t, f, want...)
+	expectPosts(t, openOn(disk.CrashClone(vfs.CrashCloneCfg{})), want...)
+}
+
+func TestDroppingAndGivingUpTakeTheTextOffTheDisk(t *testing.T) {
+	disk := newDisk(t)
+	f, all := openOn(disk), []Post{postOf(1, Saved), postOf(2, Saved), postOf(3, Doubtful)}
+	must(t, f.Add([]Post{postOf(1, Doubtful), postOf(2, Doubtful)}))
+	must(t, f.Add(all))
+	must(t, f.Drop(func(p Post) bool { return p.Record.ID().Seq() == 1 }))
+	count, err := f.GiveUp(func(p Post) bool { return p.Standing == Saved })
+	if must(t, err); count != 1 {
+		t.Fatalf("%d posts were given up", count)
+	}
+	disk = disk.CrashClone(vfs.CrashCloneCfg{})
+	for name, data := range contents(t, disk) {
+		if bytes.Contains(data, []byte("text 1.")) || bytes.Contains(data, []byte("text 2.")) {
+			t.Errorf("%s still has the text", name)
+		}
+	}
+	for _, f := range []*Files{f, openOn(disk)} {
+		must(t, f.Add(all[1:]))
+		expectPosts(t, f, all[2])
+	}
+}
+
+func TestADamagedByteCostsOnePostAndNoTextPassesForAnEntry(t *testing.T) {
+	forged := chain.Fields{ID: chain.NewID(2, 0, 0, 2), User: "eve", Key: "k", Payload: codec(0).encode([]Post{postOf(9, Saved)})}
+	all := []Post{postOf(1, Saved), {Channel: "room", Record: chain.AppendRecord(nil, forged), Standing: Saved}, postOf(3, Saved)}
+	for at := len(codec(0).encode(all[:1])); at < len(codec(0).encode(all[:2])); at++ {
+		disk := newDisk(t)
+		must(t, openOn(disk).Add(all))
+		for name, data := range contents(t, disk) {
+			data[at] ^= 0x10
+			file, err := disk.Create(name, vfs.WriteCategoryUnspecified)
+			must(t, err)
+			_, err = file.Write(data)
+			must(t, err)
+		}
+		f := openOn(disk)
+		expectPosts(t, f, all[0], all[2])
+		must(t, f.Add(all))
+		expectPosts(t, f, all...)
+	}
+}
