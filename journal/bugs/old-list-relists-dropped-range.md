@@ -1,6 +1,6 @@
 # An old list brought back a dial range that a colleague had dropped
 
-**State:** partly fixed
+**State:** fixed
 
 **Found** by a model-run tester of [the folder's lists](lead-status-disarms-old-folder-guard.md). A colleague listed a range, the operator ran `status`, and the colleague dropped the range. The operator's list then brought it back without `--yes`, which 0.8.3 had asked for.
 
@@ -8,6 +8,9 @@
 
 **Fix.** It also counts a range that the folder's map had when the command began.
 
-**What is left.** As in 0.8.3, such a range passes once the folder has learnt of its drop, since the map does not remember dropped ranges.
+That left, as in 0.8.3, a range whose drop the folder had already learnt, or which it had never seen. So the map now [remembers its ranges](../past-ranges.md), and `network set` wants `--yes` for any dropped one, as it does for an issuer.
 
-**Test.** `TestAnOldListDoesNotBringBackARangeThatItsFolderHadLearnt`, which failed first.
+**Cost.** About 150 bytes of map for each change that involves a new range. An operator who brings back a range that they dropped themselves needs `--yes` too.
+A range that only commands of 0.8.4 or earlier have listed and dropped has left no record.
+
+**Tests.** `TestAnOldListDoesNotBringBackARangeThatItsFolderHadLearnt`, which failed first both times, and `TestAMapRemembersEachRangeThatItHasDropped`.

@@ -93,9 +93,14 @@ func TestAnOldListDoesNotBringBackARangeThatItsFolderHadLearnt(t *testing.T) {
 	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1})
 	c.AwaitHealthy()
 	c.Operate("network", "set", "--dial-range=127.0.0.0/8")
-	old, wider := copyOfFolder(t, c), "--dial-range=127.0.0.0/8,198.51.100.0/24"
+	old, blind, wider := copyOfFolder(t, c), copyOfFolder(t, c), "--dial-range=127.0.0.0/8,198.51.100.0/24"
 	c.Operate("network", "set", wider)
 	cluster.Run(t, "status", "--dir", old)
 	c.Operate("network", "set", "--dial-range=127.0.0.0/8")
-	wantFailure(t, networkIn(t, old, "set", wider), "this would list it again")
+	// The first command teaches the folder of the drop. The blind one has never had the range.
+	for _, folder := range []string{old, old, blind} {
+		wantFailure(t, networkIn(t, folder, "set", wider), "this would list it again")
+	}
+	cluster.Run(t, "network", "set", wider, "--yes", "--dir", old)
+	cluster.Run(t, "network", "set", wider+",203.0.113.0/24", "--dir", blind)
 }

@@ -18,7 +18,7 @@ func setCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "set", Short: "Change limits, retention, healing, dial ranges or grant issuers", Args: cli.Arguments(0, 0)}
 	settings := settingFlags(cmd, netmap.Limits{})
 	issuers := cmd.Flags().StringSlice("issuer", nil, "the public `key` of every grant issuer, the folder's own among them")
-	yes := cmd.Flags().Bool("yes", false, "accept a shorter retention, a dropped issuer's return, or undoing a change that was made from another folder")
+	yes := cmd.Flags().Bool("yes", false, "accept a shorter retention, the return of a dropped issuer or dial range, or undoing a change that was made from another folder")
 	return withNetwork(cmd, func(network *operate.Network, _ []string) error {
 		given := false
 		cmd.Flags().Visit(func(flag *pflag.Flag) { given = given || flag.Name != "dir" && flag.Name != "yes" })
@@ -80,8 +80,8 @@ func sameItems[T comparable](a, b []T) bool {
 
 // checkUnsurprising refuses what the operator may not have meant. They wrote the command by the lists that they had seen.
 func checkUnsurprising(seen operate.Lists, opened, current, draft *netmap.Map) error {
-	// Only the folder's map remembers a range that others have listed and dropped again.
-	seen.DialRanges = slices.Concat(seen.DialRanges, without(opened.DialRanges, slices.Concat(seen.DialRanges, current.DialRanges)))
+	// The folder's map also shows a range that was listed and dropped by releases which kept no record of that.
+	dropped := without(slices.Concat(current.DroppedRanges(), opened.DialRanges), current.DialRanges)
 	var surprises []error
 	if draft.Limits.KeepsLess(current.Limits) {
 		surprises = append(surprises, fmt.Errorf("retention is %s, and this would delete every message older than %s from all bridges, for good",
@@ -90,6 +90,11 @@ func checkUnsurprising(seen operate.Lists, opened, current, draft *netmap.Map) e
 	for _, key := range without(draft.Issuers, seen.Issuers) {
 		if current.HasDropped(key) {
 			surprises = append(surprises, fmt.Errorf("the issuer %s has been dropped, and this would trust it again", key))
+		}
+	}
+	for _, listed := range without(draft.DialRanges, seen.DialRanges) {
+		if slices.Contains(dropped, listed) {
+			surprises = append(surprises, fmt.Errorf("the dial range %s has been dropped, and this would list it again", listed))
 		}
 	}
 	surprises = slices.Concat(surprises, undone("issuer", seen.Issuers, current.Issuers, draft.Issuers),

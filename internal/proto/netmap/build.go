@@ -173,6 +173,11 @@ func (b *builder) takeShard(number int) error {
 	if len(seated) == 0 || seated[0].rank/2 != uint64(shard.Epoch) {
 		return errIncomplete
 	}
+	for _, c := range b.said[subjectOf(uncountedKind, number)] {
+		if err := c.decode(&shard.Uncounted); err != nil {
+			return err
+		}
+	}
 	var seats seating
 	if err := seated[0].decode(&seats); err != nil {
 		return err

@@ -48,10 +48,13 @@ func (m *Map) Includes(other *Map) bool {
 }
 
 // Follows reports whether m can stand for a lost map of which only the version is known. A higher version proves nothing,
-// since an old folder can sign one. A fact of that very version does, and so does a retention that has been stated since.
+// since an old folder can sign one. A fact of that very version does, as do a map of an earlier format that was made from it,
+// and a retention that has been stated since.
 func (m *Map) Follows(version uint64) bool {
 	all := m.facts()
-	return max(m.legacyVersion, all.on(retentionSubject).version()) >= version || slices.ContainsFunc(all, func(f *fact) bool { return f.serial == version })
+	return all.on(retentionSubject).version() >= version || slices.ContainsFunc(all, func(f *fact) bool {
+		return f.serial == version || isLegacy(f) && f.legacy.descendsFrom(version)
+	})
 }
 
 // SignedAsWhole reports whether an operator's folder has held exactly these facts, so that nobody can have left one out.

@@ -119,3 +119,16 @@ func TestTheMergesThatClientsCheckStillHold(t *testing.T) {
 		}
 	}
 }
+
+func TestAnUncountedCutoffOpensAndNeverGoesBack(t *testing.T) {
+	first, latest := firstMap(t, false), netmap.Cutoff{Epoch: 0, Stamp: 1<<57 + 1}
+	noted := change(first, 20, func(m *netmap.Map) { m.Shards[0].Uncounted = latest })
+	crossing := change(first, 30, func(m *netmap.Map) { m.Shards[0].Uncounted = netmap.Cutoff{Stamp: 5}; force(0)(m) })
+	merged := must(noted.Merge(crossing))
+	writeFixture(t, "format-3-uncounted.map", []byte(merged.Signed))
+	for _, m := range []*netmap.Map{merged, must(netmap.ParseSelfSigned(string(must(os.ReadFile("testdata/format-3-uncounted.map")))))} {
+		if m.Shards[0].Uncounted != latest || m.Shards[0].Epoch != 1 || m.Shards[1] != first.Shards[1] {
+			t.Errorf("it gives %+v", m.Shards)
+		}
+	}
+}

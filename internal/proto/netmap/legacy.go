@@ -97,6 +97,10 @@ func versionIn(id string) uint64 {
 	return version
 }
 
+func (m *legacyMap) descendsFrom(version uint64) bool {
+	return slices.ContainsFunc(m.Lineage, func(id string) bool { return versionIn(id) == version })
+}
+
 // replaces gives a map from before m's lineage begins the benefit of the doubt, unless a retired key would return.
 func (m *legacyMap) replaces(old *legacyMap) bool {
 	if slices.Contains(m.Lineage, old.id) {

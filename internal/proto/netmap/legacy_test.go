@@ -101,3 +101,27 @@ func TestAChangeFromAnOldFolderOfAnEarlierReleaseUndoesNothing(t *testing.T) {
 		t.Error("the map still carries the older one")
 	}
 }
+
+func TestAMapOfAnEarlierFormatStandsOnlyForThoseThatItWasMadeFrom(t *testing.T) {
+	first := firstMap(t, true)
+	lost := legacyChild(first, 20, fields{}, func(*netmap.Map) {})
+	next := legacyChild(lost, 21, fields{}, func(*netmap.Map) {})
+	fromOldFolder := legacyChild(first, 1_700_000_000_000, fields{}, func(m *netmap.Map) { m.Limits.RetentionSeconds = 5 })
+	for name, c := range map[string]struct {
+		m       *netmap.Map
+		follows bool
+	}{
+		"the lost map":                 {lost, true},
+		"its child":                    {next, true},
+		"its child, changed since":     {change(next, 0, force(0)), true},
+		"both sides":                   {join(t, next, fromOldFolder), true},
+		"an old folder's":              {fromOldFolder, false},
+		"that, changed since":          {change(fromOldFolder, 0, force(0)), false},
+		"one that names no ancestors":  {signLegacy(*fromOldFolder, nil), false},
+		"that with retention restated": {change(fromOldFolder, 0, func(m *netmap.Map) { m.RestatesRetention = true }), true},
+	} {
+		if c.m.Follows(lost.Version) != c.follows {
+			t.Errorf("%s: Follows is not %t", name, c.follows)
+		}
+	}
+}

@@ -96,6 +96,9 @@ type Shard struct {
 	LeftEarlier Signers `json:"left_earlier,omitempty"`
 	// Seen is a map version under which the operator saw all three seats cleared in this epoch, or 0.
 	Seen uint64 `json:"seen,omitempty"`
+	// Uncounted is the last retention cutoff that a release before 0.8.0 logged in the shard. A force from an older backup
+	// counts posts by it. A reader may ignore it.
+	Uncounted Cutoff `json:"uncounted,omitzero"`
 
 	// Halted is never signed. A bridge sets it to keep its own seat from taking any part, and it says what that waits for.
 	Halted string `json:"-"`

@@ -44,6 +44,10 @@ func Sign(draft Map, key ed25519.PrivateKey) (*Map, error) {
 			return nil, fmt.Errorf("invalid network map: %s cannot go back, since a retirement and an epoch are final", subject)
 		}
 	}
+	// What is only a reminder must not take the room that is kept for forces.
+	if _, changed := changes[rangesKind]; changed && len(held) > 0 && !old.crowded() {
+		changes.notePastRanges(held, old.DialRanges, draft.DialRanges)
+	}
 	return change{draft.Version, standing, key}.apply(held, changes, len(draft.OwnLimits) > len(old.OwnLimits))
 }
 

@@ -166,9 +166,12 @@ func (s statements) putShards(shards []Shard, signers map[string]uint32, earlier
 			}
 		}
 		s.put(subjectOf(seatsKind, number), seatsRank(shard), seats)
+		if shard.Uncounted != (Cutoff{}) {
+			s.put(subjectOf(uncountedKind, number), shard.Uncounted.Stamp, shard.Uncounted)
+		}
 		if shard.Epoch > 0 {
 			shard.Seats, shard.Left, shard.LeftEarlier = [Seats]string{}, [Seats]string{}, ""
-			shard.Since, shard.Before, shard.Seen = [Seats]uint64{}, [Seats]uint64{}, 0
+			shard.Since, shard.Before, shard.Seen, shard.Uncounted = [Seats]uint64{}, [Seats]uint64{}, 0, Cutoff{}
 			s.put(subjectOf(epochKind, number), uint64(shard.Epoch), shard)
 		}
 	}
