@@ -30,7 +30,7 @@ func EraseSends(data []byte, chosen func(*wire.Content) (bool, error)) ([]byte, 
 		if erase, err := chosen(post); err != nil {
 			return nil, err
 		} else if erase {
-			eraseSend(&batch, i, post)
+			replaceSend(&batch, i, post, chain.AppendErased(nil, recordOfSend(post)))
 		}
 	}
 	if len(batch.Erased) == before {
@@ -39,30 +39,27 @@ func EraseSends(data []byte, chosen func(*wire.Content) (bool, error)) ([]byte, 
 	return savepb.Encode(&batch), nil
 }
 
-func eraseSend(batch *savepb.Batch, i int, post *wire.Content) {
-	post.Payload = chain.AppendErased(nil, chain.AppendRecord(nil, fieldsOf(post, chain.ID{})))
-	post.Salt = make([]byte, chain.SaltBytes)
+func recordOfSend(send *wire.Content) chain.Record {
+	return chain.AppendRecord(nil, fieldsOf(send, chain.ID{}))
+}
+
+func replaceSend(batch *savepb.Batch, i int, post *wire.Content, erased chain.Record) {
+	post.Payload, post.Salt = erased, make([]byte, chain.SaltBytes)
 	batch.Sends[i], batch.Erased = savepb.Encode(post), append(batch.Erased, uint32(i))
 }
 
-// IsBlank reports whether some bytes are all zeros, as a purge of damaged data leaves a salt and a payload.
-func IsBlank(parts ...[]byte) bool {
-	return !slices.ContainsFunc(parts, func(part []byte) bool {
-		return slices.ContainsFunc(part, func(b byte) bool { return b != 0 })
-	})
-}
-
-// Blanked has the names of the posts that such a purge has overwritten.
+// Blanked has the names of the posts that a purge of damaged data has overwritten without keeping the salt's tag.
 type Blanked map[Name]bool
 
 // Restore takes each of a purged log's batches in turn, and has it save the same messages as before. A blanked post
-// becomes an erased one, which keeps its seq. A send behind one no longer asks for the salt that has gone.
+// becomes an erased one, which keeps its seq. A send behind one without a tag no longer asks for the salt that has gone.
 func (b Blanked) Restore(batch *savepb.Batch, tombstones func(Name) ([]Tombstone, error)) error {
 	for i, encoded := range batch.Sends {
 		send := new(wire.Content)
 		if send.UnmarshalVTUnsafe(slices.Clone(encoded)) != nil || !wellFormed(send) {
 			continue
 		}
+		blanked := send.Kind == wire.Kind_KIND_POST && chain.IsBlanked(send.Salt, send.Payload)
 		if earlier := (Name{Channel: send.Channel, User: send.User, Key: send.Behind.GetKey()}); send.Behind != nil && b[earlier] {
 			known, err := tombstones(earlier)
 			if err != nil {
@@ -71,14 +68,16 @@ func (b Blanked) Restore(batch *savepb.Batch, tombstones func(Name) ([]Tombstone
 			// A post that is blank itself keeps its place, since the IDs of later ones depend on that.
 			// Expiry leaves no tombstone to check the salt by. A post is then kept, and a deletion, which destroys, is not.
 			unchecked := len(known) == 0 && send.Kind == wire.Kind_KIND_POST
-			if unchecked || IsBlank(send.Salt, send.Payload) || savedWithSalt(known, send.Behind.Salt, chain.Stamp(batch.Stamp)) {
+			if unchecked || blanked || savedWithSalt(known, send.Behind.Salt, chain.Stamp(batch.Stamp)) {
 				send.Behind.Salt = make([]byte, chain.SaltBytes)
 				batch.Sends[i] = savepb.Encode(send)
 			}
 		}
-		b[NameOf(send)] = send.Kind == wire.Kind_KIND_POST && IsBlank(send.Salt, send.Payload)
-		if b[NameOf(send)] {
-			eraseSend(batch, i, send)
+		delete(b, NameOf(send))
+		if blanked {
+			erased := chain.EraseBlanked(recordOfSend(send))
+			b[NameOf(send)] = erased.LacksSaltTag()
+			replaceSend(batch, i, send, erased)
 		}
 	}
 	return nil

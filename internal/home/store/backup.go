@@ -247,5 +247,5 @@ func (s *Store) distrustBackup() error {
 	if err := errors.Join(s.folder.writeNote(database, epochsName, ""), syncDir(files, database)); err != nil {
 		return err
 	}
-	return errors.Join(files.Remove(files.PathJoin(dir, backupMark)), syncDir(files, dir))
+	return errors.Join(files.Remove(files.PathJoin(dir, backupMark)), syncDir(files, dir), savedNote{s.folder}.remove())
 }

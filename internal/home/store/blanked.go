@@ -74,7 +74,7 @@ func (b *blanks) noteText(_ string, record chain.Record) error {
 }
 
 func (b *blanks) take(channel string, record chain.Record) error {
-	if !wasBlanked(record) {
+	if !record.WasBlanked() {
 		return b.noteText(channel, record)
 	}
 	name := apply.NameOfRecord(channel, record)
@@ -84,9 +84,4 @@ func (b *blanks) take(channel string, record chain.Record) error {
 		b.unexplained = append(b.unexplained, record.ID().Stamp())
 	}
 	return cmp.Or(ownErr, err)
-}
-
-// wasBlanked reports whether a recovery has made an erased record of a blanked one.
-func wasBlanked(record chain.Record) bool {
-	return record.Erased() && record.HasSalt(make([]byte, chain.SaltBytes))
 }

@@ -64,7 +64,10 @@ func (s *Shard) Advance(manifest *savepb.Manifest, hard *savepb.Hard) error {
 	s.putProgress(batch, manifest.Progress)
 	s.base, s.last = hard.BaseIndex, hard.BaseIndex
 	s.putWrite(batch, &replica.Write{Hard: hard})
-	return s.commitState(batch, pebble.Sync)
+	if err := s.commitState(batch, pebble.Sync); err != nil {
+		return err
+	}
+	return savedNote{s.store.folder}.raise(s.number, s.batons[stateWriter])
 }
 
 // EraseInHeldCopy does for a backup's copy that cannot advance what EraseInFormerSeat does. After a rollback,

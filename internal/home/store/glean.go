@@ -227,7 +227,7 @@ func (g *gleaning) weed(h Hole) error {
 	last, _ := g.markAt(h.name, h.first-1)
 	next, end, _ := g.following(h)
 	// No hash leads to a post that a purge has blanked.
-	disproved := hashes != nil && (next == nil || !wasBlanked(next))
+	disproved := hashes != nil && (next == nil || !next.WasBlanked())
 	for seq := h.first; seq <= h.through; seq++ {
 		disproved = disproved && g.sure[slot{h.name, seq}]
 	}

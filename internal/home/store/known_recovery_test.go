@@ -27,7 +27,7 @@ func TestAFailedPostBehindAnExpiredOneStaysFailedInARecovery(t *testing.T) {
 			c.setAside()
 			ok(c.store.AsidePurge().Run(t.Context(), network, func(uint32) chain.Stamp { return cutoff }))
 			if c.force(); must(c.Head("club")).ID.Seq() != 1 {
-				t.Skipf("expected to fail: a post that was out of order has been saved")
+				t.Error("a post that was out of order has been saved")
 			}
 		})
 	}

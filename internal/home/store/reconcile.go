@@ -87,14 +87,16 @@ func (r *reconciliation) take(key, value []byte) {
 		return
 	}
 	// An earlier pass has left the blanked posts erased.
-	if !wasBlanked(record) {
+	if !record.LacksSaltTag() {
 		delete(r.blanked, apply.NameOfRecord(name, record))
 	}
 	if record.Extend(c.last.Hash) != mark.Hash {
 		r.rehash[name] = cmp.Or(r.rehash[name], seq)
 		if blanked(record) {
-			r.blanked[apply.NameOfRecord(name, record)] = true
-			put(r.batch, key, mark.Hash[:], chain.AppendErased(nil, record))
+			erased := chain.EraseBlanked(record)
+			if put(r.batch, key, mark.Hash[:], erased); erased.LacksSaltTag() {
+				r.blanked[apply.NameOfRecord(name, record)] = true
+			}
 		}
 	}
 	if c.seen = c.seen.with(record, 0); seq > c.head.ID.Seq() {

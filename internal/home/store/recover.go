@@ -16,7 +16,6 @@ import (
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/netmap"
-	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 // Damage in a log, in the heads or in the manifest sets a whole database aside. If that was a shard's only copy, a force recovers it:
@@ -190,5 +189,5 @@ func (s *Shard) unappliedRemains(progress *savepb.Progress, newest chain.Stamp, 
 
 // blanked reports whether a record looks as a purge leaves one in a folder of damaged data.
 func blanked(record chain.Record) bool {
-	return !record.Erased() && record.Kind() != wire.Kind_KIND_LOST && apply.IsBlank(record.Text())
+	return !record.Erased() && !record.Lost() && chain.IsBlanked(record.SaltAndPayload())
 }

@@ -134,7 +134,10 @@ func (s *Store) prepare(m *netmap.Map, orphans []string, restored bool) error {
 	if err := errors.Join(s.claim(m), s.folder.fs.RemoveAll(s.mendingPath()), s.folder.fs.RemoveAll(s.recoveryPath())); err != nil {
 		return err
 	}
-	if err := cmp.Or(s.takeBatons(), s.checkOrphans(orphans), s.loadCuts()); err != nil || !restored {
+	if err := cmp.Or(s.takeBatons(), s.checkOrphans(orphans), s.loadCuts()); err != nil {
+		return err
+	}
+	if err := s.checkSaved(); err != nil || !restored {
 		return err
 	}
 	return s.distrustBackup()

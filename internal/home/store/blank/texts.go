@@ -5,7 +5,6 @@ package blank
 import (
 	"slices"
 
-	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/home/store/rawfile"
 	"github.com/shardline/shardline/internal/proto/chain"
@@ -43,7 +42,7 @@ func (b *blanker) write(w rawfile.Write) {
 		b.entry(w.Value[min(termBytes, len(w.Value)):])
 	case w.Key[0] == recordKind || w.Key[0] == format1RecordKind:
 		if record, err := chain.NextRecord(w.Value[min(hashBytes, len(w.Value)):]); err == nil && plausible(record) {
-			b.clear(b.chosenOfRecord(w.Key, record)...)
+			b.blank(b.chosenOfRecord(w.Key, record))
 		}
 	}
 }
@@ -54,31 +53,42 @@ func (b *blanker) entry(data []byte) {
 		b.search(data)
 		return
 	}
-	for _, encoded := range batch.Sends {
-		if send := parseSend(encoded); send != nil {
-			b.clear(b.chosenOfSend(send)...)
+	for i, encoded := range batch.Sends {
+		if send := parseSend(encoded); send != nil && !slices.Contains(batch.Erased, uint32(i)) {
+			b.blank(b.chosenOfSend(send))
 		}
 	}
 }
 
-// chosenOfRecord returns its text, if that must go.
+// chosenOfRecord returns its salt and its payload, if those must go.
 func (b *blanker) chosenOfRecord(key []byte, record chain.Record) [][]byte {
-	if !record.Erased() && record.Kind() == wire.Kind_KIND_POST && !apply.IsBlank(record.Text()) && b.Record(key, record) {
-		return [][]byte{record.Text()}
+	if record.Erased() || record.Kind() != wire.Kind_KIND_POST {
+		return nil
+	}
+	if salt, payload := record.SaltAndPayload(); !chain.IsBlanked(salt, payload) && b.Record(key, record) {
+		return [][]byte{salt, payload}
 	}
 	return nil
 }
 
 func (b *blanker) chosenOfSend(send *wire.Content) [][]byte {
-	if send.Kind == wire.Kind_KIND_POST && !apply.IsBlank(send.Salt, send.Payload) && b.Logged(send) {
+	if send.Kind == wire.Kind_KIND_POST && !chain.IsBlanked(send.Salt, send.Payload) && b.Logged(send) {
 		return [][]byte{send.Salt, send.Payload}
 	}
 	return nil
 }
 
+// blank takes a chosen text that a recovery may read.
+func (b *blanker) blank(chosen [][]byte) {
+	if chosen != nil {
+		chain.Blank(chosen[0], chosen[1])
+		b.changed = true
+	}
+}
+
 func (b *blanker) clear(parts ...[]byte) {
-	b.changed = b.changed || !apply.IsBlank(parts...)
 	for _, part := range parts {
+		b.changed = b.changed || !chain.AllZeros(part)
 		clear(part)
 	}
 }
