@@ -23,7 +23,7 @@ func At(cursor Cursor) Position { return Position{reading.At(reading.Cursor(curs
 
 // AfterID starts just after the channel's newest message whose ID is not greater. If the channel's shard has
 // lost what it saved at that time, it begins with a reset. The ID may be another channel's. For one of the
-// channel's own, [At] with [CursorAt] is surer.
+// channel's own, [At] with [CursorAt] is surer. An ID of the future starts as [Now] does.
 func AfterID(id ID) Position { return Position{reading.Position{From: reading.FromID, After: id}} }
 
 // WithEnds gives [AfterID] the [Cursor.Ends] of the channel's shard, as they were when the reader had come to the ID.

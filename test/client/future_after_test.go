@@ -34,7 +34,27 @@ func TestAStalledChannelThatBeganAfterAFutureIDResumesExactly(t *testing.T) {
 			}
 		}
 		if skipped > 0 {
-			t.Skipf("expected to fail: %d of %d channels skipped a post (journal/bugs/wide-stream-future-after-skips.md)", skipped, len(positions))
+			t.Errorf("%d of %d channels skipped a post", skipped, len(positions))
+		}
+	})
+}
+
+// A stalled channel is known to have saved less than its reader has had.
+func TestAStalledChannelThatBeganAfterAPastIDRepeatsNothing(t *testing.T) {
+	t.Parallel()
+	testnet.OnVirtualTime(t, fourBridges, func(t *testing.T, n *testnet.Network) {
+		poster, positions := n.Peer(t), map[string]shardline.Position{}
+		for _, channel := range channelsInEveryHome(n) {
+			positions[channel] = shardline.AfterID(post(t, poster, channel, 1, 1)[0].ID)
+		}
+		for _, b := range n.Bridges[:2] {
+			must(0, b.Close())(t)
+		}
+		time.Sleep(5 * time.Second)
+		for channel, position := range must(poster.Subscribe(t.Context(), positions))(t).Positions() {
+			if cursor, placed := position.Cursor(); position != positions[channel] && (!placed || cursor.Seq != 1) {
+				t.Errorf("%s goes on from %+v", channel, position)
+			}
 		}
 	})
 }

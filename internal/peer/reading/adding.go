@@ -127,7 +127,8 @@ func (s *Subscription) Place(live Live, a *Adding, began time.Time, early Fetch)
 		}
 		problem, _ := a.Failed[i].(*wire.Problem) //nolint:errorlint // A wrapped problem is only an explanation.
 		denied := problem.GetCode() == wire.Code_CODE_DENIED
-		s.fixStart(c, began, a.committed[i], !denied)
+		home, _ := live.Home(c.name)
+		s.fixStart(c, home, began, a.committed[i], !denied)
 		if denied {
 			s.refuse(live, c, problem)
 		} else if !c.removed {
@@ -193,7 +194,10 @@ func (s *Subscription) notify(steps ...step) {
 
 // fixStart ties a channel that could not be placed to the time of the call. A message keeps its stamp for as long as a
 // stall keeps it uncommitted, so that is the home's last committed time, if a bridge knows it.
-func (s *Subscription) fixStart(c *channel, called time.Time, committed chain.Stamp, stalled bool) {
+func (s *Subscription) fixStart(c *channel, home uint32, called time.Time, committed chain.Stamp, stalled bool) {
+	if c.from.isAheadOf(home, max(committed, chain.StampAt(called))) {
+		c.from = Position{Newest: c.from.Newest}
+	}
 	if !c.from.floats() {
 		return
 	}

@@ -161,6 +161,12 @@ func (p Position) asCursor() Cursor {
 // floats reports whether its meaning moves on with the channel.
 func (p Position) floats() bool { return p.From == FromHead && p.AsOf == 0 }
 
+// isAheadOf reports whether it follows an ID that is later than a home's present, and so means that home's head.
+// The ID of one of the home's own messages is left for the home to judge, since it may have lost that message.
+func (p Position) isAheadOf(home uint32, present chain.Stamp) bool {
+	return p.From == FromID && p.After.Stamp() > present && (p.After.Seq() == 0 || p.After.Shard() != home)
+}
+
 // limited reports whether Newest may leave out some of what it starts with.
 func (p Position) limited() bool { return p.Newest > 0 && (!p.floats() || p.Last > p.Newest) }
 

@@ -71,7 +71,6 @@ func (c Check) Settle(span *wire.Span) {
 	t.checkStall = nil
 	if span.ResetTo != nil {
 		t.headIsLost = t.headIsLost || t.base.ID == c.Place.ID && c.interest.hasHead
-		t.lostThrough = max(t.lostThrough, c.Place.ID.Stamp())
 	}
 	// A marker is forgotten after its check, unless it is ahead of the head. So the head stands in for it, even if the
 	// reader is too slow to be told that one.

@@ -276,13 +276,26 @@ func TestALostMarkerIsCheckedAlthoughTheClocksWentBack(t *testing.T) {
 }
 
 func TestAWatchFromAfterTheClocksWentBackChecksALostMarker(t *testing.T) {
-	r := newRig(t)
-	r.hear(placeAt(1, 3, 250), &wire.Watched{})
-	r.want("head 3", 0)
-	r.Mark("club", placeAt(1, 7, 700))
-	head := placeAt(1, 5, 300)
-	r.hear(head, &wire.Watched{})
-	if _, doubted := r.interests.Get("club").trail.doubt(head.ID); !doubted {
-		t.Skip("expected to fail: new posts count as read (journal/bugs/watch-adopts-lost-marker-clocks-back.md)")
+	for name, head := range map[string]Head{"ahead of the head": placeAt(1, 5, 300), "behind it": placeAt(1, 9, 900)} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.hear(placeAt(1, 3, 250), &wire.Watched{})
+			r.want("head 3", 0)
+			r.Mark("club", placeAt(1, 7, 700))
+			r.hear(head, &wire.Watched{})
+			r.want("", 1)[0].Settle(&wire.Span{ResetTo: &wire.Cursor{Seq: 2, Epoch: 1, TimeMs: 200}})
+			r.want(fmt.Sprint("reset 2, head ", head.Posts), 0)
+		})
 	}
+}
+
+func TestAMarkerAheadOfItsHeadIsCheckedAgainAfterTheClocksWentBack(t *testing.T) {
+	r := newRig(t)
+	r.Mark("club", placeAt(1, 7, 700))
+	r.hear(placeAt(1, 5, 500), &wire.Watched{})
+	r.want("", 1)[0].Settle(&wire.Span{})
+	r.want("head 5", 0)
+	r.hear(placeAt(1, 6, 520), &wire.Watched{PastGap: []uint32{0}})
+	r.want("", 1)[0].Settle(&wire.Span{ResetTo: &wire.Cursor{Seq: 5, Epoch: 1, TimeMs: 500}})
+	r.want("reset 5, head 6", 0)
 }

@@ -1,8 +1,6 @@
 package watching
 
 import (
-	"cmp"
-
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -14,12 +12,10 @@ type trail struct {
 	base, marker Head
 	// marked outlasts the marker's check, so that the same one is not checked again.
 	marked Head
-	// unbrokenFrom is the stamp of the first head, or of the last that followed a gap of the home's. lostBefore is that
-	// of the last head whose forerunner lay in a gap.
-	unbrokenFrom, lostBefore chain.Stamp
-	// lostThrough is the latest stamp of a lost place. It is after unbrokenFrom if the clocks went back too.
-	lostThrough chain.Stamp
-	// markerIsOld is set if the marker is from before unbrokenFrom, so that anything may have happened since.
+	// lostBefore is the stamp of the last head whose forerunner lay in a gap of the home's.
+	lostBefore chain.Stamp
+	// markerIsOld is set unless the marker is known to be on the home's chain. Its time proves nothing, since clocks
+	// can go back with the disks.
 	markerIsOld bool
 	// outrun is set if the reader gave a new marker while the home was confirming the last. One head may then pass, or
 	// a reader who marks each post of a busy channel would get none.
@@ -69,7 +65,7 @@ func (t *trail) holdsBack(head chain.ID) bool {
 // advance follows the telling of a head.
 func (t *trail) advance(head Head) {
 	t.markerIsOld = !t.markerFits(head.ID)
-	t.base, t.outrun, t.unbrokenFrom = head, false, cmp.Or(t.unbrokenFrom, head.ID.Stamp(), 1)
+	t.base, t.outrun = head, false
 }
 
 // passGap comes before a head that follows a change of the home's term, which may have been a rollback.
@@ -78,8 +74,8 @@ func (c *channel) passGap(head chain.ID, lastIsLost bool) {
 		t := &in.trail
 		// The bridge speaks only of the last head that it sent, and a slow reader may still have a lost one from before that.
 		lost, marker := lastIsLost || !mayLead(t.base.ID, c.head.ID), t.marker.ID
-		t.markerIsOld = t.markerIsOld || lost || c.head.ID.Seq() < marker.Seq() && marker.Stamp() < head.Stamp()
-		if t.unbrokenFrom = head.Stamp(); lost {
+		t.markerIsOld = t.markerIsOld || lost || c.head.ID.Seq() < marker.Seq()
+		if lost {
 			t.lostBefore = head.Stamp()
 		}
 	}
@@ -109,7 +105,7 @@ func (t *trail) endReset() {
 func (w *Watch) Mark(name string, marker Head) {
 	if in := w.interests.Get(name); in != nil && in.trail.marked.ID != marker.ID {
 		t := &in.trail
-		t.marker, t.marked, t.markerIsOld = marker, marker, !in.hasHead || marker.ID.Stamp() < max(t.unbrokenFrom, t.lostThrough+1)
+		t.marker, t.marked, t.markerIsOld = marker, marker, !in.hasHead || marker.ID != t.base.ID
 		t.followMarker()
 		in.notify()
 	}

@@ -109,7 +109,7 @@ export class Client {
     const progress = (value: Progress) => this.emit("progress", value);
     const read = (messages: readonly Message[]) => this.posts.noteRead(messages);
     this.subscriptions = new Subscriptions(this.uplink, this.reads, this.archive, { wake, progress, leave, read });
-    this.watches = new Watches(this.uplink, this.reads, wake);
+    this.watches = new Watches(this.uplink, this.reads, wake, (name, place) => this.subscriptions.isAt(name, place));
     const changed = (post: Post) => {
       if (post.deletes && post.state === "saved") void this.subscriptions.erase(post.channel, post.deletes);
       if (post.state === "saved") this.duty.renew(performance.now());

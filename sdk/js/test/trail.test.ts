@@ -16,12 +16,12 @@ function describe(event: WatchEvent): string {
   return event.kind === "reset" ? `reset ${event.marker.posts}` : event.kind;
 }
 
-function rig() {
+function rig(isSubscribedAt = () => false) {
   const [events, readers] = [[] as string[], [] as Reader[]];
   const send = vi.fn();
   const uplink = { primary: { welcomed: true, send }, grants: {} } as unknown as Uplink;
   const reads = { hasRoom: () => true, start: (_: unknown, reader: Reader) => readers.push(reader) };
-  const watches = new Watches(uplink, reads as unknown as Reads, () => undefined);
+  const watches = new Watches(uplink, reads as unknown as Reads, () => undefined, isSubscribedAt);
   const watch = watches.start("club", (event) => events.push(describe(event)), {});
   watches.tick(performance.now());
   /** Returns the events since the last call. */
@@ -93,7 +93,7 @@ test("the next bridge is told the last gap that a head knew of", async () => {
 
 test("a slow handler is reset if its marker is lost after its check", () => {
   const [trail, marker, next] = [new Trail(), place(1, 5, 500), place(2, 7, 900)];
-  trail.mark(marker, true);
+  trail.mark(marker, false);
   trail.settle(marker, place(1, 6, 600), create(SpanSchema));
   const doubted = trail.doubt(next);
   if (doubted) trail.settle(doubted, next, create(SpanSchema, resetTo(3)));
@@ -194,4 +194,31 @@ test("a lost marker is checked although the clocks went back", async () => {
   watch.mark("club", place(1, 7, 700));
   await pass();
   expect(await answer(resetTo(2))).toEqual(["reset 2", "head 3"]);
+});
+
+test.each([
+  ["ahead of the head", place(1, 5, 300)],
+  ["behind it", place(1, 9, 900)],
+])("a watch from after the clocks went back checks a lost marker that is %s", async (_, head) => {
+  const { watch, hear, answer } = rig();
+  await hear(place(1, 3, 250));
+  watch.mark("club", place(1, 7, 700));
+  expect(await hear(head)).toEqual([]);
+  expect(await answer(resetTo(2))).toEqual(["reset 2", `head ${head.posts}`]);
+});
+
+test("a marker ahead of its head is checked again after the clocks went back", async () => {
+  const { watch, hear, answer } = rig();
+  watch.mark("club", place(1, 7, 700));
+  await hear(place(1, 5, 500));
+  expect(await answer({})).toEqual(["head 5"]);
+  expect(await hear(place(1, 6, 520), { pastGap: [0] })).toEqual([]);
+  expect(await answer(resetTo(5))).toEqual(["reset 5", "head 6"]);
+});
+
+test("a marker at the place of a running subscription costs no read", async () => {
+  const { watch, hear } = rig(() => true);
+  await hear(place(1, 3, 300));
+  watch.mark("club", place(1, 4, 400));
+  expect(await hear(place(1, 5, 500))).toEqual(["head 5"]);
 });

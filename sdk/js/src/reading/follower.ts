@@ -43,7 +43,7 @@ export class Follower {
   /** The channel's silence may not mean that nothing is new. */
   private suspected = false;
   /** A read has found the place on the present chain, since the last change of link or epoch. */
-  private confirmed = false;
+  confirmed = false;
   /** One has done so in this epoch. */
   private onChain = false;
   /** Those of that read. */

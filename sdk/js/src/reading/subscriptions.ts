@@ -129,6 +129,12 @@ export class Subscriptions {
     return forgotten.finally(() => this.forgetting.get(name) === forgotten && this.forgetting.delete(name));
   }
 
+  /** Whether a channel's subscription is at a place, and has been found on the home's chain over the present link. */
+  isAt(name: string, place: Cursor): boolean {
+    const follower = this.channels.get(name)?.follower;
+    return !!this.uplink.primary && !!follower?.confirmed && isAt(follower.place, place);
+  }
+
   forgets(name: string): boolean {
     return this.forgetting.has(name);
   }

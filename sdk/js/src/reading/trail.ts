@@ -54,13 +54,9 @@ export class Trail {
   private marker = START;
   /** It outlasts the marker's check, so that the same one is not checked again. */
   private marked = START;
-  /** The time of the first head, or of the last that followed a gap of the home's. */
-  private unbrokenFrom?: number;
-  /** That of the last head whose forerunner lay in a gap. */
+  /** The time of the last head whose forerunner lay in a gap of the home's. */
   private lostBefore = 0;
-  /** The latest time of a lost place. It is after `unbrokenFrom` if the clocks went back too. */
-  private lostThrough = 0;
-  /** The marker is from before `unbrokenFrom`, so anything may have happened since. */
+  /** The marker is not known to be on the home's chain. Its time proves nothing, since clocks can go back. */
   private markerIsOld = false;
   /**
    * The reader gave a new marker while the home was confirming the last. One head may then pass,
@@ -68,10 +64,10 @@ export class Trail {
    */
   private outrun = false;
 
-  mark(marker: Marker, isOld: boolean): void {
+  mark(marker: Marker, isConfirmed: boolean): void {
     if (samePlace(marker, this.marked) && marker.posts === this.marked.posts) return;
     [this.marker, this.marked] = [marker, marker];
-    this.markerIsOld = isOld || (marker.time ?? Infinity) < Math.max(this.unbrokenFrom ?? 0, this.lostThrough + 1);
+    this.markerIsOld = !isConfirmed && !(this.hasHead && samePlace(marker, this.base));
     this.followMarker();
   }
 
@@ -79,9 +75,8 @@ export class Trail {
   passGap(last: Cursor, head: Cursor, lastIsLost: boolean): void {
     // The bridge speaks only of the last head that it sent, and a slow reader may still have a lost one from before that.
     const lost = lastIsLost || !mayLead(this.base, last);
-    this.unbrokenFrom = head.time ?? 0;
-    this.markerIsOld ||= lost || (last.seq < this.marker.seq && (this.marker.time ?? 0) < this.unbrokenFrom);
-    if (lost) this.lostBefore = this.unbrokenFrom;
+    this.markerIsOld ||= lost || last.seq < this.marker.seq;
+    if (lost) this.lostBefore = head.time ?? 0;
   }
 
   /** Another device or tab may yet hand the reader the lost marker again. */
@@ -94,7 +89,6 @@ export class Trail {
   /** The reader has been told a head. */
   advance(head: Marker): void {
     [this.base, this.markerIsOld, this.outrun] = [head, !this.markerFits(head), false];
-    this.unbrokenFrom ??= head.time ?? 0;
     this.hasHead = true;
   }
 
@@ -127,7 +121,6 @@ export class Trail {
       if ((isMarker || this.outrun) && this.reset && place.seq > this.reset.seq) this.spareMarker(place);
       return;
     }
-    this.lostThrough = Math.max(this.lostThrough, place.time ?? 0);
     this.headIsLost ||= isBase && this.hasHead;
     const survivor = survivorOf(place, span);
     if (survivor.seq > (this.reset?.seq ?? Infinity)) return;

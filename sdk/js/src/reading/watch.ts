@@ -88,6 +88,8 @@ export interface Watchlist {
   /** Has the home asked about a trail that is in doubt. */
   check(interest: Interest): void;
   closed(watcher: Watcher): void;
+  /** Whether a subscription has just come to this place, which spares the home a check for each post that is read. */
+  isSubscribedAt(channel: string, place: Marker): boolean;
 }
 
 function listOf(channels: string | readonly string[]): string[] {
@@ -146,7 +148,8 @@ export class Watcher {
     checkCount("the marker's posts", marker.posts, marker.seq);
     const interest = this.interests.get(channel);
     if (!interest) return;
-    interest.trail.mark({ ...copyCursor(marker), posts: marker.posts }, !interest.told);
+    const isConfirmed = interest.told !== undefined && this.list.isSubscribedAt(channel, marker);
+    interest.trail.mark({ ...copyCursor(marker), posts: marker.posts }, isConfirmed);
     this.notify(interest);
   }
 

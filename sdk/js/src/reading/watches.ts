@@ -65,6 +65,7 @@ export class Watches implements Watchlist {
     private readonly uplink: Pick<Uplink, "primary" | "map" | "grants">,
     reads: Reads,
     private readonly wake: () => void,
+    readonly isSubscribedAt: Watchlist["isSubscribedAt"],
   ) {
     this.checks = new TrailChecks(reads);
   }
