@@ -6,13 +6,22 @@ import { beforeEach, expect, onTestFinished, test, vi } from "vitest";
 import { FileStorage } from "../src/node.js";
 
 const [NFS, EXT4] = [0x6969, 0xef53];
-const machine = { boot: "", host: "", id: "", fileSystem: NFS };
+const machine = { boot: "", host: "", id: "", fileSystem: NFS, beforeCall: undefined as (() => unknown) | undefined };
 
 vi.mock("node:os", async (original) => ({ ...(await original()), hostname: () => machine.host }));
 vi.mock("node:fs/promises", async (original) => {
   const real = await original<typeof import("node:fs/promises")>();
+  const pausing = <T extends object>(target: T, ...names: (keyof T)[]): T => {
+    for (const name of names) {
+      const call = (target[name] as (...args: unknown[]) => unknown).bind(target);
+      const paused = (...args: unknown[]) => Promise.resolve(machine.beforeCall?.()).then(() => call(...args));
+      Object.assign(target, { [name]: paused });
+    }
+    return target;
+  };
+  const open: typeof real.open = async (...args) => pausing(await real.open(...args), "write", "truncate");
   return {
-    ...real,
+    ...pausing({ ...real, open }, "open", "rename", "rm", "readdir", "lutimes"),
     statfs: async (path: string) => ({ ...(await real.statfs(path)), type: machine.fileSystem }),
     readFile: async (path: string) => {
       if (path.endsWith("machine-id")) return machine.id;
@@ -75,8 +84,68 @@ onLinux("an earlier release's lock, which names no machine, holds", async () => 
   await expect(opening()).rejects.toMatchObject({ code: "locked" });
 });
 
-// A known issue: see journal/bugs/K2.md.
-onLinux.fails("the lock of a clone with the same host name and machine ID holds", async () => {
-  machine.boot = "the clone's";
-  await expect(opening()).rejects.toMatchObject({ code: "locked" });
+const put = (storage: FileStorage, key: string, sync = true) =>
+  storage.write([{ put: key, value: new Uint8Array(100).fill(key.length) }], sync);
+
+/** Opens the folder from a machine with the same host name and ID, at which the holder's lock does not answer. */
+async function openOnClone(logBytes?: number): Promise<FileStorage> {
+  for (const name of await readdir(dir)) {
+    if (!name.startsWith("lock")) continue;
+    await rm(join(dir, name));
+    await link(join(dir, "spare"), join(dir, name));
+  }
+  machine.boot += "'s clone";
+  return FileStorage.open(dir, { logBytes });
+}
+
+async function keysAfterClosing(...storages: FileStorage[]): Promise<string[]> {
+  for (const storage of storages) await storage.close();
+  const next = await FileStorage.open(dir);
+  const entries = await next.last({ from: "", to: "~" }, Infinity).finally(() => next.close());
+  for (const [key, value] of entries) expect([...value]).toEqual(Array(100).fill(key.length));
+  return entries.map(([key]) => key);
+}
+
+onLinux("a clone takes the storage over, and its former holder is told so", async () => {
+  const first = await FileStorage.open(dir);
+  await put(first, "before");
+  const second = await openOnClone();
+  await put(second, "clone");
+  const refusal = await put(first, "late").catch((error) => error);
+  expect([refusal?.code, refusal?.inDoubt]).toEqual(["locked", undefined]);
+  await expect(first.purge()).rejects.toMatchObject({ code: "locked" });
+  expect(await keysAfterClosing(first, second)).toEqual(["before", "clone"]);
 });
+
+onLinux(
+  "wherever a holder is paused while a clone takes over, no write that either has confirmed is lost",
+  async () => {
+    const logBytes = 1024;
+    for (let pauseAt = 0, paused = true; paused; pauseAt++) {
+      await leaveLock("one");
+      const first = await FileStorage.open(dir, { logBytes });
+      const [confirmed, possible, holders] = [[] as string[], [] as string[], [first]];
+      const write = async (storage: FileStorage, key: string) => {
+        const error = await put(storage, key).catch((thrown) => thrown);
+        if (error) expect([storage === first, error.code]).toEqual([true, "locked"]);
+        if (!error) confirmed.push(key);
+        if (!error || error.inDoubt) possible.push(key);
+      };
+      let calls = 0;
+      paused = false;
+      machine.beforeCall = async () => {
+        if (calls++ !== pauseAt) return;
+        paused = true;
+        const second = await openOnClone(logBytes);
+        holders.push(second);
+        for (let i = 0; i < 1 + (pauseAt % 9); i++) await write(second, `the clone's ${i}`);
+      };
+      for (let i = 0; i < 10; i++) await write(first, `first ${i}`);
+      machine.beforeCall = undefined;
+      const keys = await keysAfterClosing(...holders);
+      expect(keys).toEqual(expect.arrayContaining(confirmed));
+      expect(possible).toEqual(expect.arrayContaining(keys));
+    }
+  },
+  300_000,
+);

@@ -20,6 +20,9 @@ const SHARED_FILE_SYSTEMS = [
   0x6969, 0x517b, 0xff534d42, 0xfe534d42, 0x65735546, 0xc36400, 0x1021997, 0x1161970, 0x7461636f, 0xbd00bd0,
 ];
 
+export const isShared = async (dir: string) =>
+  process.platform === "linux" && SHARED_FILE_SYSTEMS.includes((await statfs(dir)).type);
+
 const textOf = (path: string) => readFile(path, "utf8").catch(() => "");
 
 /**
@@ -34,7 +37,7 @@ async function machineMarks(): Promise<string[]> {
 
 /** A socket answers only on its own machine, so nothing tells whether another machine's holder still runs. */
 async function refuseOtherMachines(dir: string, [boot, host, id]: string[]): Promise<void> {
-  if (!SHARED_FILE_SYSTEMS.includes((await statfs(dir)).type)) return;
+  if (!(await isShared(dir))) return;
   for (const name of await readdir(dir)) {
     if (!name.startsWith(PREFIX) || name.includes(`_${boot}.`) || name.includes(`.${host}_${id}_`)) continue;
     const path = join(dir, name);

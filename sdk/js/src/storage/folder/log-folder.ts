@@ -68,6 +68,8 @@ export class LogFolder {
   constructor(
     private readonly dir: string,
     logBytes: number,
+    /** An earlier holder may still write to the head and the draft that it has open, so neither file takes a write. */
+    private contested = false,
   ) {
     this.limits = limitsFor(logBytes);
     this.tree = this.treeOf([]);
@@ -97,7 +99,7 @@ export class LogFolder {
     this.fullBytes = decoder.end.bytes + Math.min(logBytes, weightOf(this.tree.root) + slackBytes);
     if (!root) for (const sealed of earlier) await this.replaySealed(sealed);
     await this.replay(number, decoder.batches());
-    this.head = new LogFile(file, decoder.end, !decoder.tidy);
+    this.head = new LogFile(file, decoder.end, !decoder.tidy || this.contested);
     await (this.draft ? this.renewHead() : this.removeLeftovers());
   }
 
@@ -275,7 +277,10 @@ export class LogFolder {
   }
 
   private async openDraft(): Promise<LogDraft> {
-    this.draft ??= await LogDraft.open(this.path(draftName(this.number)), this.number + 1);
+    const path = this.path(draftName(this.number));
+    if (this.contested) await rm(path, { force: true });
+    this.contested = false;
+    this.draft ??= await LogDraft.open(path, this.number + 1);
     return this.draft;
   }
 
