@@ -32,6 +32,16 @@ test("IndexedDB keeps the contract", async () => {
   expect(await sandbox.call("exerciseIndexedDb")).toBe(200);
 });
 
+test.each([true, false, "error", "absent"] as const)(
+  "IndexedDB asks to persist, does not wait for the answer, and tells it: %s",
+  async (answer) => {
+    const sandbox = await Sandbox.open<typeof contract>("test/support/storage-contract.ts");
+    onTestFinished(() => sandbox.close());
+    await sandbox.load(1);
+    expect(await sandbox.call("askToPersist", answer)).toEqual([answer === "absent" ? 0 : 1, answer === true]);
+  },
+);
+
 test("a page that is busy while it opens IndexedDB is not told of another tab", async () => {
   const sandbox = await Sandbox.open<typeof contract>("test/support/storage-contract.ts");
   onTestFinished(() => sandbox.close());

@@ -67,3 +67,17 @@ export async function abortRead(): Promise<number> {
   await new Promise((resolve) => setTimeout(resolve, 200));
   return unhandled;
 }
+
+/** Opens and writes while the browser has yet to say whether the storage may persist, and then has it answer. */
+export async function askToPersist(
+  answer: boolean | "error" | "absent",
+): Promise<[asked: number, persistent: boolean]> {
+  const replies: (() => void)[] = [];
+  const persist = () =>
+    new Promise((resolve, reject) => replies.push(() => (answer === "error" ? reject(new Error()) : resolve(answer))));
+  Object.defineProperty(navigator.storage, "persist", { value: answer === "absent" ? undefined : persist });
+  const storage = await IndexedDbStorage.open("persisting");
+  await storage.write([{ put: "post", value: new Uint8Array(1) }], true);
+  for (const reply of replies) reply();
+  return [replies.length, await storage.persistent];
+}

@@ -4,6 +4,7 @@ import { Deferred } from "../../util/deferred.js";
 import { handleFor } from "../../util/handle.js";
 import type { Change, Entry, KeyRange, Storage } from "../storage.js";
 import { bounds, isEmpty } from "./idb-range.js";
+import { askToPersist } from "./persistence.js";
 import { amendRoll, dropRoll, missesRoll, resetRoll } from "./roll.js";
 import { extendTally, readTally, resetTally } from "./tally.js";
 import { Witness } from "./witness.js";
@@ -147,6 +148,8 @@ const emptiedError = () => damagedError("this site's databases, which the browse
 
 /** Storage for browsers. One tab at a time can have a database open. */
 export class IndexedDbStorage implements Storage {
+  /** Whether the browser has agreed to keep the storage when it is short of room. It may ask the user first. */
+  readonly persistent = askToPersist();
   private reconnecting?: Promise<void>;
   private closed = false;
   private readonly retained: { put: string; value: Uint8Array }[] = [];
@@ -162,7 +165,8 @@ export class IndexedDbStorage implements Storage {
     try {
       const connection = await connect(name);
       const { emptied, lostWrites, lostWitness } = connection;
-      if (!emptied && !lostWrites && !lostWitness) return handleFor(new IndexedDbStorage(connection, unlock));
+      if (!emptied && !lostWrites && !lostWitness)
+        return handleFor(new IndexedDbStorage(connection, unlock), ["persistent"]);
       // If this fails, the next call reports the loss again.
       if (lostWrites) await writeOff(connection).catch(() => {});
       await disconnect(connection);
