@@ -1,3 +1,4 @@
+import { checkPath } from "./connection/cleartext.js";
 import type { SocketClass } from "./connection/link.js";
 import { ShardlineError } from "./errors.js";
 import { checkCount, checkKind, checkName } from "./limits.js";
@@ -10,6 +11,8 @@ export interface Options {
   network: string;
   /** The ws:// or wss:// URLs of one or more bridges, from which to fetch the map. */
   bridges: readonly string[];
+  /** Allows ws:// beyond loopback, where anyone on the path could cut messages out of an answer. */
+  trustedNetwork?: boolean;
   /** Gets a grant for this device's identity key. It is called again halfway through each grant's life. */
   grant: (identity: string) => string | Promise<string>;
   /** The user that the grants name. With it, a storage of another user is refused at once, also offline. */
@@ -46,10 +49,12 @@ export type Settings = Required<Omit<Options, "network" | "user">> & { network: 
 export const defaults: Pick<Options, "WebSocket"> = {};
 
 export function settle(options: Options): Settings {
-  const { keep = 1000, channels = [], storage = new MemoryStorage() } = options;
+  const { keep = 1000, channels = [], storage = new MemoryStorage(), trustedNetwork = false } = options;
   const { WebSocket = defaults.WebSocket ?? globalThis.WebSocket } = options;
   checkKind("network", typeof options.network === "string", "the network's public key");
   checkKind("bridges", Array.isArray(options.bridges), "an array of URLs");
+  checkKind("trustedNetwork", typeof trustedNetwork === "boolean", "true or false");
+  for (const url of options.bridges) if (/^ws:/.test(url)) checkPath(url, trustedNetwork);
   checkKind("channels", Array.isArray(channels), "an array of names");
   checkKind("grant", typeof options.grant === "function", "a function that returns a grant");
   checkKind("storage", !(storage instanceof Promise), "awaited");
@@ -64,5 +69,6 @@ export function settle(options: Options): Settings {
   }
   const { grant, user } = options;
   const network = new PublicKey(options.network);
-  return { network, bridges: [...options.bridges], grant, user, keep, channels: [...channels], storage, WebSocket };
+  const bridges = [...options.bridges];
+  return { network, bridges, trustedNetwork, grant, user, keep, channels: [...channels], storage, WebSocket };
 }

@@ -2,7 +2,10 @@ import { afterAll, beforeAll, expect, test } from "vitest";
 import { WebSocket } from "ws";
 import type { Ack, Send } from "../src/gen/wire_pb.js";
 import { encodeFrame, FrameReader, type Outgoing } from "../src/protocol/frames.js";
+import { Stage } from "./model/stage.js";
+import { inVirtualTime } from "./model/time.js";
 import { Network } from "./support/network.js";
+import { sleep } from "./support/one-fault.js";
 
 /** What a path does with a post that it keeps from its bridge, given an earlier post and that one's receipt. */
 type Forgery = (post: Send, earlier: Send, receipt: Ack) => { up?: Send[]; down?: Outgoing };
@@ -68,22 +71,51 @@ test.each(Object.entries(forgeries))("over ws:// a receipt that is %s saves no p
   expect(await network.texts(channel)).toEqual(["earlier", "swallowed"]);
 });
 
-// journal/bugs/ws-path-shortens-answers.md
-test.fails("over ws:// a changed span hides no message", async () => {
-  class ShorteningSocket extends WebSocket {
-    private readonly frames = new FrameReader();
-
-    override emit(event: string | symbol, ...data: unknown[]): boolean {
-      if (event !== "message") return super.emit(event, ...data);
-      for (const frame of this.frames.take(new Uint8Array(data[0] as ArrayBuffer))) {
-        if (frame.case === "spans") for (const span of frame.value.spans) span.through = 0n;
-        super.emit(event, encodeFrame(frame).buffer, true);
-      }
-      return true;
+/** Reaches the local bridges under any host name, and notes each URL that it is given. */
+function socketNoting(dialled: string[]) {
+  return class extends WebSocket {
+    constructor(url: string) {
+      dialled.push(url);
+      super(`ws://127.0.0.1:${new URL(url).port}`);
     }
-  }
-  const client = await network.client("shortened", { WebSocket: ShorteningSocket });
-  await (await client.send("shortened", "hidden")).saved;
-  const answer = await client.history("shortened", {}).catch(() => undefined);
-  expect(answer?.messages).not.toEqual([]);
+  };
+}
+
+const refusal = { code: "invalid", message: expect.stringMatching(/ws:\/\/.*path.*trustedNetwork/) };
+
+test.each([
+  "ws://bridge.invalid",
+  "ws://192.0.2.1:7402",
+  "ws://[2001:db8::1]",
+  "ws://localhost.invalid",
+  "ws://127.0.0.1.invalid",
+  "ws://localhost:1@bridge.invalid",
+])("%s is refused, since its path could change an answer", async (url) => {
+  const dialled: string[] = [];
+  const options = { bridges: [...network.urls, url], WebSocket: socketNoting(dialled) };
+  await expect(network.client("wary", options)).rejects.toMatchObject(refusal);
+  expect(dialled).toEqual([]);
 });
+
+test.each([
+  ["ws://localhost", false],
+  ["ws://127.8.9.10", false],
+  ["ws://[::1]", false],
+  ["wss://bridge.invalid", false],
+  ["ws://bridge.invalid", true],
+])("%s is dialled where trustedNetwork is %s", async (url, trustedNetwork) => {
+  const bridges = network.urls.map((own) => own.replace("ws://127.0.0.1", url));
+  const client = await network.client("local", { bridges, trustedNetwork, WebSocket: socketNoting([]) });
+  await expect.poll(() => client.status.state).toBe("connected");
+});
+
+test.each([false, true])("the map's ws:// URLs are dialled only on a trusted network: %s", (trustedNetwork) =>
+  inVirtualTime(0, async () => {
+    const stage = Object.assign(new Stage(), { trustedNetwork });
+    await stage.start();
+    await sleep(10_000);
+    const { primary, error } = stage.uplink ?? {};
+    if (trustedNetwork) expect(primary?.welcomed).toBe(true);
+    else expect([primary, error]).toMatchObject([undefined, refusal]);
+  }),
+);

@@ -11,7 +11,7 @@ import { ModelSocket, Way } from "./model/socket.js";
 import { inVirtualTime } from "./model/time.js";
 import { sleep } from "./support/one-fault.js";
 
-const SEED = "ws://seed.invalid";
+const SEED = "wss://seed.invalid";
 const merges: { One: string; Other: string }[] = JSON.parse(
   readFileSync(new URL("../../../internal/proto/netmap/testdata/merges.json", import.meta.url), "utf8"),
 );

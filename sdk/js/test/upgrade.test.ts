@@ -21,7 +21,7 @@ test("a device of release 0.1.0 keeps its key, messages and posts, and then belo
   const dir = await mkdtemp(join(tmpdir(), "shardline-js-"));
   onTestFinished(() => rm(dir, { recursive: true }));
   await cp(new URL("data/device-0.1.0", import.meta.url), dir, { recursive: true });
-  const options = { network: NETWORK, bridges: ["ws://bridge.invalid"], grant: () => "", WebSocket: NoSocket };
+  const options = { network: NETWORK, bridges: ["wss://bridge.invalid"], grant: () => "", WebSocket: NoSocket };
   const open = async (user: string) => Client.open({ ...options, user, storage: await FileStorage.open(dir) });
   for (const outbox of [["k"], ["k", "new"]]) {
     const client = await open("alice");

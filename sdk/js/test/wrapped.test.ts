@@ -97,7 +97,7 @@ describe.each(WRAPPERS)("%s", (_, wrap) => {
     const dir = await mkdtemp(join(tmpdir(), "shardline-js-"));
     onTestFinished(() => rm(dir, { recursive: true }));
     const storage = await FileStorage.open(dir);
-    const options = { network: "A".repeat(43), bridges: ["ws://bridge.invalid"], user: "user" };
+    const options = { network: "A".repeat(43), bridges: ["wss://bridge.invalid"], user: "user" };
     const grant = () => new Promise<string>(() => {});
     const WebSocket = class {
       close() {}

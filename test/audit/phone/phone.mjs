@@ -52,7 +52,7 @@ function reportRefusals(client) {
   return client;
 }
 const opened = FileStorage.open(dir)
-  .then((storage) => Client.open({ user, network, bridges, channels, storage, grant, WebSocket: CuttableSocket }))
+  .then((storage) => Client.open({ user, network, bridges, trustedNetwork: true, channels, storage, grant, WebSocket: CuttableSocket }))
   .then(reportRefusals);
 
 const watches = new Map();

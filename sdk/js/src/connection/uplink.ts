@@ -8,6 +8,7 @@ import type { Incoming } from "../protocol/frames.js";
 import type { Identity } from "../protocol/identity.js";
 import { NetworkMap } from "../protocol/netmap.js";
 import { fromProblem } from "../protocol/problem.js";
+import { checkPath } from "./cleartext.js";
 import { Dialler } from "./dialler.js";
 import { keepAlive } from "./keep-alive.js";
 import { BEAT_MS, Link, type LinkOwner, signerOf } from "./link.js";
@@ -252,6 +253,7 @@ export class Uplink implements LinkOwner {
     const target = this.dialler.next(now, others, this.served(now), this.spokenSlackMs(now));
     if (!target) return;
     try {
+      checkPath(target.url, this.settings.trustedNetwork);
       const link = new Link(this.settings.WebSocket, target, this.identity, this);
       this.links.add(link);
       this.dialler.dialled(link, others);

@@ -43,7 +43,8 @@ export class Stage {
   frameTimes: number[] = [];
   sending = false;
   hasMap = false;
-  private uplink?: Uplink;
+  trustedNetwork = true;
+  uplink?: Uplink;
   private readonly letters: string[] = [];
   private readonly conducts = new Map<string, { is: string; hintMs: number }>();
   private readonly links: StagedLink[] = [];
@@ -60,7 +61,8 @@ export class Stage {
     const grant = () => jwt({ sub: "user", iat: Math.floor(Date.now() / 1000), exp: Date.now() / 1000 + 3600 });
     const settings = settle({
       network: publicKey.export({ format: "jwk" }).x ?? "",
-      bridges: [urlOf("seed")],
+      bridges: ["wss://seed.invalid"],
+      trustedNetwork: this.trustedNetwork,
       grant,
       WebSocket,
     });
