@@ -6,6 +6,7 @@ import { arrange, count, find, html, onSubmit } from "./dom.js";
 import { ReadMarker } from "./marker.js";
 import { recall, remember } from "./memory.js";
 import { notify, withdraw } from "./notice.js";
+import type { Refused } from "./refused.js";
 import { Room, SCREENFUL } from "./room.js";
 import { Timeline } from "./timeline.js";
 
@@ -48,8 +49,9 @@ export class Chat {
     user: string,
     /** The key in localStorage for the joined channels and how far each has been read. */
     private readonly memoryKey: string,
+    refused: Refused,
   ) {
-    this.timeline = new Timeline(user, client.identity, () => this.changed());
+    this.timeline = new Timeline(user, client.identity, refused, () => this.changed());
     this.left = recall(`left ${memoryKey}`, parseChannels) ?? [];
     this.composer = new Composer(client, user);
     this.watch = client.watch([], (event) => this.takeWatched(event), { preview: true });

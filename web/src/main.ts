@@ -5,6 +5,7 @@ import { ignoreRepeatedPresses } from "./dom.js";
 import { chooseUser, offerRename } from "./name.js";
 import { NetworkView } from "./network.js";
 import { notify } from "./notice.js";
+import { Refused } from "./refused.js";
 import { trackUnsent } from "./stranded.js";
 
 async function ask<T>(path: string, body?: object): Promise<T> {
@@ -36,12 +37,13 @@ async function start(): Promise<void> {
   const device = `commonhall ${network} ${user}`;
   const grant = async (identity: string) => (await ask<{ grant: string }>("grant", { user, identity })).grant;
   client = await openWhenFree(device, { network, bridges, user, grant });
+  const refused = new Refused(client, `refused ${device}`);
   // Each name has had a storage of its own in every release.
   await client.claim();
   trackUnsent(client, network, user);
   notify(undefined);
   client.on("status", () => view.draw());
-  await new Chat(client, user, device).start();
+  await new Chat(client, user, device, refused).start();
 }
 
 start().catch(notify);

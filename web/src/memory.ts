@@ -1,4 +1,4 @@
-// What the page keeps here is a convenience, so a place that is full, barred or damaged stops nothing.
+// The page works without what it keeps here, so a place that is full, barred or damaged stops nothing.
 
 type Place = "localStorage" | "sessionStorage";
 
@@ -11,11 +11,14 @@ export function recall<T>(key: string, parse: (text: string) => T, place: Place 
   }
 }
 
-export function remember(key: string, text: string, place: Place = "localStorage"): void {
+/** Returns whether it was stored. */
+export function remember(key: string, text: string, place: Place = "localStorage"): boolean {
   try {
     window[place].setItem(key, text);
+    return true;
   } catch {
     // The next change tries again.
+    return false;
   }
 }
 

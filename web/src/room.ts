@@ -174,6 +174,7 @@ export class Room {
 
   track(post: Post): void {
     if (post.state !== "saved" && !this.shows(post)) this.posts.set(post.key, post);
+    if (post.state === "failed" && !post.deletes) this.posts.delete(post.key);
     if (post.state !== "saved") return;
     void post.saved.then((receipt) => {
       this.savedBy.set(post.key, receipt.savedBy);

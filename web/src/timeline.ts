@@ -1,6 +1,7 @@
 import type { Message, Post } from "@shardline/client";
 import { arrange, count, describe, find, html } from "./dom.js";
 import { notify } from "./notice.js";
+import type { Refusal, Refused } from "./refused.js";
 import type { Room } from "./room.js";
 
 const COLOURS = 6;
@@ -64,11 +65,12 @@ function describeTop({ loaded, hasEarlier, earlierProblem, expiredThrough }: Roo
 
 /** The list of the open room's messages. */
 export class Timeline {
-  private readonly rows = new WeakMap<Message | Post, HTMLElement>();
+  private readonly rows = new WeakMap<Message | Post | Refusal, HTMLElement>();
 
   constructor(
     private readonly user: string,
     private readonly identity: string,
+    private readonly refused: Refused,
     private readonly changed: () => void,
   ) {}
 
@@ -86,16 +88,45 @@ export class Timeline {
       .filter(({ deletes }) => !deletes)
       .map((post) => {
         const item = this.rowOf(post, () => row(this.user, body(post.payload)));
-        const doubt = post.maybeSaved ? ", unless an earlier try got through" : "";
-        return mark(item, post.state, post.error ? `${doubt}: ${post.error.message}` : "");
+        return mark(item, post.state, post.error ? `: ${post.error.message}` : "");
       });
-    arrange(find("#messages"), [...saved, ...pending]);
+    arrange(find("#messages"), [...saved, ...this.refusedRows(room), ...pending]);
     const earlier = room.loadingEarlier ? "Loading…" : "Earlier messages";
     Object.assign(find("#earlier"), { hidden: !room.hasEarlier, textContent: earlier });
     const top = describeTop(room);
     Object.assign(find("#beginning"), { hidden: !top, textContent: top });
     const stopped = room.stopped ? `New messages are held up: ${describe(room.stopped)}` : "";
     Object.assign(find("#stopped"), { hidden: !room.stopped, textContent: stopped });
+  }
+
+  private refusedRows({ name, messages }: Room): HTMLElement[] {
+    const { refused } = this;
+    refused.noteShown(messages);
+    const elsewhere = refused.describeOutside(name);
+    Object.assign(find("#refused"), { hidden: !elsewhere, textContent: elsewhere });
+    return refused.in(name).map((refusal) => {
+      const doubt = refusal.maybeSaved ? ", unless an earlier try got through" : "";
+      const reason = refusal.reason ? `: ${refusal.reason}` : "";
+      const warning = refused.stored ? "" : " (copy it, since this browser cannot keep it)";
+      const item = this.rowOf(refusal, () => this.refusedRow(refusal));
+      return mark(item, "failed", doubt + reason + warning);
+    });
+  }
+
+  private refusedRow(refusal: Refusal): HTMLElement {
+    const item = row(this.user, html("p", { class: "text", dir: "auto" }, refusal.text));
+    const retry = html("button", { type: "button", class: "choice" }, "Retry");
+    const dismiss = html("button", { type: "button", class: "choice" }, "Dismiss");
+    retry.addEventListener("click", () => {
+      notify(undefined);
+      this.refused.retry(refusal).catch(notify);
+    });
+    dismiss.addEventListener("click", () => {
+      this.refused.dismiss(refusal);
+      this.changed();
+    });
+    item.querySelector("header")?.append(retry, dismiss);
+    return item;
   }
 
   private savedRow(room: Room, { id, user, time, payload, deleted, lost }: Message): HTMLElement {
@@ -120,7 +151,7 @@ export class Timeline {
     return item;
   }
 
-  private rowOf(item: Message | Post, build: () => HTMLElement): HTMLElement {
+  private rowOf(item: Message | Post | Refusal, build: () => HTMLElement): HTMLElement {
     const element = this.rows.get(item) ?? build();
     this.rows.set(item, element);
     return element;

@@ -1,0 +1,74 @@
+import type { Client, Message, Post } from "@shardline/client";
+import { count } from "./dom.js";
+import { recall, remember } from "./memory.js";
+
+export interface Refusal {
+  readonly channel: string;
+  readonly key: string;
+  readonly text: string;
+  readonly maybeSaved: boolean;
+  /** It goes once a later post to the channel is saved, since it then no longer holds. */
+  reason?: string;
+}
+
+const parse = (text: string): Refusal[] =>
+  JSON.parse(text).filter((one?: Refusal) => [one?.channel, one?.key, one?.text].every((s) => typeof s === "string"));
+
+/** The posts that have failed for good. The client forgets those, so the page keeps them until the user has decided. */
+export class Refused {
+  /** False while the browser will not store them. */
+  stored = true;
+  private all: Refusal[];
+
+  constructor(
+    private readonly client: Client,
+    private readonly memoryKey: string,
+  ) {
+    this.all = recall(memoryKey, parse) ?? [];
+    for (const post of client.outbox) this.track(post);
+    client.on("post", (post) => this.track(post));
+  }
+
+  in(channel: string): Refusal[] {
+    return this.all.filter((one) => one.channel === channel);
+  }
+
+  /** Points to those of the other channels. */
+  describeOutside(channel: string): string {
+    const others = this.all.filter((one) => one.channel !== channel);
+    const names = [...new Set(others.map((one) => `#${one.channel}`))];
+    return others.length > 0 ? `${count(others.length, "post")} could not be sent in ${names.join(", ")}.` : "";
+  }
+
+  /** Under its old key, so that it is saved once even if an earlier try got through. It stays until the outbox has it. */
+  async retry({ channel, key, text }: Refusal): Promise<void> {
+    await this.client.send(channel, text, { key });
+  }
+
+  dismiss({ key }: Pick<Refusal, "key">): void {
+    if (this.all.some((one) => one.key === key)) this.keep(this.all.filter((one) => one.key !== key));
+  }
+
+  /** Drops those that got through after all. */
+  noteShown(messages: readonly Message[]): void {
+    for (const message of messages) if (message.sender === this.client.identity) this.dismiss(message);
+  }
+
+  private track({ channel, key, payload, deletes, state, error, maybeSaved }: Post): void {
+    if (deletes) return;
+    this.dismiss({ key });
+    // With this code the post was saved, and has been deleted since.
+    if (state === "failed" && error?.code !== "key_deleted") {
+      const text = new TextDecoder("utf-8", { ignoreBOM: true }).decode(payload);
+      this.keep([...this.all, { channel, key, text, maybeSaved, reason: error?.message }]);
+    } else if (state === "saved" && this.in(channel).length > 0) {
+      for (const one of this.in(channel)) one.reason = undefined;
+      this.keep(this.all);
+    }
+  }
+
+  private keep(all: Refusal[]): void {
+    this.all = all;
+    this.stored = remember(this.memoryKey, JSON.stringify(all));
+  }
+}
