@@ -8,6 +8,7 @@ import { ReadMarker } from "./marker.js";
 import { recall, remember } from "./memory.js";
 import { withdrawUnsentNotice } from "./name.js";
 import { notify, withdraw } from "./notice.js";
+import type { Refused } from "./refused.js";
 import { RoamingMarkers, unsent } from "./roaming-markers.js";
 import { Room, SCREENFUL } from "./room.js";
 import { Timeline } from "./timeline.js";
@@ -55,8 +56,9 @@ export class Chat {
     user: string,
     /** The key in localStorage for the joined channels and how far each has been read. */
     private readonly memoryKey: string,
+    refused: Refused,
   ) {
-    this.timeline = new Timeline(user, client, () => this.changed());
+    this.timeline = new Timeline(user, client, refused, () => this.changed());
     this.list = new ChannelList(memoryKey);
     this.roaming = new RoamingMarkers(client, user, () => this.changed());
     this.left = recall(`left ${memoryKey}`, parseChannels) ?? [];

@@ -5,6 +5,7 @@ import { ignoreRepeatedPresses } from "./dom.js";
 import { chooseUser, offerRename } from "./name.js";
 import { NetworkView } from "./network.js";
 import { notify } from "./notice.js";
+import { Refused } from "./refused.js";
 import { unsent } from "./roaming-markers.js";
 import { trackUnsent } from "./stranded.js";
 
@@ -26,12 +27,13 @@ async function start(): Promise<void> {
   const grant = async (identity: string) => (await ask<{ grant: string }>("grant", { user, identity })).grant;
   const options = { network, bridges, user, grant };
   client = await openShared(device, options, () => openClient(device, options));
+  const refused = new Refused(client, `refused ${device}`);
   // Each name has had a storage of its own in every release.
   await client.claim();
   trackUnsent(client, network, user);
   notify(undefined);
   client.on("status", () => view.draw());
-  await new Chat(client, user, device).start();
+  await new Chat(client, user, device, refused).start();
 }
 
 start().catch(notify);

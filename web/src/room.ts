@@ -174,6 +174,7 @@ export class Room {
 
   track(post: Post): void {
     if (post.state !== "saved" && !this.shows(post)) this.posts.set(post.key, post);
+    if (post.state === "failed" && !post.deletes) this.posts.delete(post.key);
     if (post.state !== "saved") return;
     void post.saved.then((receipt) => {
       this.savedBy.set(post.key, receipt.savedBy);
@@ -230,16 +231,6 @@ export class Room {
 
   async delete(id: string): Promise<void> {
     await this.client.delete(this.name, id);
-  }
-
-  /** Under its own key, so that it is saved once even if an earlier try got through. */
-  async retry({ key, payload }: Post): Promise<void> {
-    await this.client.send(this.name, payload, { key });
-  }
-
-  discard({ key }: Post): void {
-    this.posts.delete(key);
-    this.changed();
   }
 
   private at(seq: number): Message | undefined {

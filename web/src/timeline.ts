@@ -3,6 +3,7 @@ import { annotate } from "./annotation-view.js";
 import { Annotations } from "./annotations.js";
 import { arrange, count, describe, find, html } from "./dom.js";
 import { notify } from "./notice.js";
+import type { Refusal, Refused } from "./refused.js";
 import type { Room } from "./room.js";
 
 const COLOURS = 6;
@@ -56,15 +57,6 @@ function showDeletion(item: HTMLElement, deletion: Post | undefined): void {
     Object.assign(button, { textContent: label, disabled: !!deletion && !failed });
 }
 
-function offerRetry(item: HTMLElement, room: Room, post: Post): void {
-  if (item.querySelector(".retry")) return;
-  const retry = html("button", { type: "button", class: "retry" }, "Try again");
-  const discard = html("button", { type: "button", class: "discard" }, "Discard");
-  retry.addEventListener("click", () => room.retry(post).then(notify, notify));
-  discard.addEventListener("click", () => room.discard(post));
-  item.querySelector("header")?.append(retry, discard);
-}
-
 /** What there is above the first message that is shown. */
 function describeTop({ loaded, hasEarlier, earlierProblem, expiredThrough }: Room): string {
   if (!loaded) return "This channel has not loaded yet. Its messages will show when the network answers.";
@@ -75,12 +67,13 @@ function describeTop({ loaded, hasEarlier, earlierProblem, expiredThrough }: Roo
 
 /** The list of the open room's messages. */
 export class Timeline {
-  private readonly rows = new WeakMap<Message | Post, HTMLElement>();
+  private readonly rows = new WeakMap<Message | Post | Refusal, HTMLElement>();
   private annotations?: Annotations;
 
   constructor(
     private readonly user: string,
     private readonly client: Client,
+    private readonly refused: Refused,
     private readonly changed: () => void,
   ) {}
 
@@ -101,11 +94,9 @@ export class Timeline {
       .filter(({ deletes }) => !deletes)
       .map((post) => {
         const item = this.rowOf(post, () => row(this.user, body(post.payload)));
-        if (post.state === "failed") offerRetry(item, room, post);
-        const doubt = post.maybeSaved ? ", unless an earlier try got through" : "";
-        return mark(item, post.state, post.error ? `${doubt}: ${describe(post.error)}` : "");
+        return mark(item, post.state, post.error ? `: ${describe(post.error)}` : "");
       });
-    arrange(find("#messages"), [...saved, ...pending]);
+    arrange(find("#messages"), [...saved, ...this.refusedRows(room), ...pending]);
     const earlier = room.loadingEarlier ? "Loading…" : "Earlier messages";
     Object.assign(find("#earlier"), { hidden: !room.hasEarlier, textContent: earlier });
     const top = describeTop(room);
@@ -120,6 +111,36 @@ export class Timeline {
     this.annotations?.close();
     this.annotations = new Annotations(name, this.user, this.client, this.changed);
     return this.annotations;
+  }
+
+  private refusedRows({ name, messages }: Room): HTMLElement[] {
+    const { refused } = this;
+    refused.noteShown(messages);
+    const elsewhere = refused.describeOutside(name);
+    Object.assign(find("#refused"), { hidden: !elsewhere, textContent: elsewhere });
+    return refused.in(name).map((refusal) => {
+      const doubt = refusal.maybeSaved ? ", unless an earlier try got through" : "";
+      const reason = refusal.reason ? `: ${refusal.reason}` : "";
+      const warning = refused.stored ? "" : " (copy it, since this browser cannot keep it)";
+      const item = this.rowOf(refusal, () => this.refusedRow(refusal));
+      return mark(item, "failed", doubt + reason + warning);
+    });
+  }
+
+  private refusedRow(refusal: Refusal): HTMLElement {
+    const item = row(this.user, html("p", { class: "text", dir: "auto" }, refusal.text));
+    const retry = html("button", { type: "button", class: "choice" }, "Retry");
+    const dismiss = html("button", { type: "button", class: "choice" }, "Dismiss");
+    retry.addEventListener("click", () => {
+      notify(undefined);
+      this.refused.retry(refusal).catch(notify);
+    });
+    dismiss.addEventListener("click", () => {
+      this.refused.dismiss(refusal);
+      this.changed();
+    });
+    item.querySelector("header")?.append(retry, dismiss);
+    return item;
   }
 
   private savedRow(room: Room, { id, user, time, payload, deleted, lost }: Message): HTMLElement {
@@ -144,7 +165,7 @@ export class Timeline {
     return item;
   }
 
-  private rowOf(item: Message | Post, build: () => HTMLElement): HTMLElement {
+  private rowOf(item: Message | Post | Refusal, build: () => HTMLElement): HTMLElement {
     const element = this.rows.get(item) ?? build();
     this.rows.set(item, element);
     return element;

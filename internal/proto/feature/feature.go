@@ -63,6 +63,9 @@ var kinds = map[wire.Kind]Rules{
 // Level is the highest feature level that this release has.
 const Level = 2
 
+// FirstIDLevel is the feature level from which a shard saves posts with a first ID.
+const FirstIDLevel = 1
+
 // State is the level from which bridges have a channel's state, sends on behalf of a user, exceptions in grants and bans by prefix.
 const State = 2
 
@@ -72,5 +75,8 @@ func Of(kind wire.Kind) Rules { return kinds[kind] }
 // Allows reports whether this release can save a content in a shard that is at a level.
 func Allows(level uint32, content *wire.Content) bool {
 	rules, known := kinds[content.Kind]
+	if len(content.FirstId) > 0 {
+		rules.Level = max(rules.Level, FirstIDLevel)
+	}
 	return known && max(rules.Level, content.Level) <= min(level, Level)
 }

@@ -130,7 +130,9 @@ export class Client {
     );
     this.subscriptions = this.readers.storing.subscriptions;
     readersOf.set(markOf(this), this.readers);
-    this.watches = new Watches(this.uplink, this.reads, wake);
+    this.watches = new Watches(this.uplink, this.reads, wake, (name, place) =>
+      this.readers.all.some((each) => each.isAt(name, place)),
+    );
     this.signaller = new Signaller(this.uplink);
     this.listenings = new Listenings(this.uplink, wake);
     const changed = (post: Post) => {

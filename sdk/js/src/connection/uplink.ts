@@ -8,6 +8,7 @@ import type { Incoming } from "../protocol/frames.js";
 import type { Identity } from "../protocol/identity.js";
 import { NetworkMap } from "../protocol/netmap.js";
 import { fromProblem } from "../protocol/problem.js";
+import { checkPath } from "./cleartext.js";
 import { ANSWER_MS, Dialler, isOpenShortcut } from "./dialler.js";
 import { keepAlive } from "./keep-alive.js";
 import { BEAT_MS, Link, type LinkOwner, signerOf, type Target } from "./link.js";
@@ -287,6 +288,7 @@ export class Uplink implements LinkOwner {
   private open(target: Target, now: number): void {
     const others = [...this.links];
     try {
+      checkPath(target.url, this.settings.trustedNetwork);
       const link = new Link(this.settings.WebSocket, target, this.identity, this);
       this.links.add(link);
       this.dialler.dialled(link, others);

@@ -46,7 +46,8 @@ export class Stage {
   hasMap = false;
   /** A bridge that is "thronged" answers only at that port. */
   sendersPort: "none" | "open" | "blocked" = "none";
-  private uplink?: Uplink;
+  trustedNetwork = true;
+  uplink?: Uplink;
   private readonly letters: string[] = [];
   private readonly conducts = new Map<string, { is: string; hintMs: number }>();
   private readonly links: StagedLink[] = [];
@@ -63,7 +64,8 @@ export class Stage {
     const grant = () => jwt({ sub: "user", iat: Math.floor(Date.now() / 1000), exp: Date.now() / 1000 + 3600 });
     const settings = settle({
       network: publicKey.export({ format: "jwk" }).x ?? "",
-      bridges: [urlOf("seed")],
+      bridges: ["wss://seed.invalid"],
+      trustedNetwork: this.trustedNetwork,
       grant,
       WebSocket,
     });
