@@ -11,11 +11,26 @@ import (
 // news. Hosts that are rebuilt with that map then know that the epoch has begun, and a bridge that
 // has lost a seat knows that its copy is spare.
 func (n *Network) Settle(ctx context.Context, survey Survey, say func(string)) error {
-	if held := survey.InForce(n.Map); len(survey.newlyWhole(held)) == 0 && slices.Equal(held.Shards, n.Map.Shards) {
+	held := survey.InForce(n.Map)
+	if survey.recordUncounted(held); len(survey.newlyWhole(held)) == 0 && slices.Equal(held.Shards, n.Map.Shards) {
 		return nil
 	}
 	say("recording in the map that the shards' present seats hold their messages")
-	return n.List(ctx, func(*netmap.Map) error { return nil }, say)
+	return n.List(ctx, func(m *netmap.Map) error {
+		survey.recordUncounted(m)
+		return nil
+	}, say)
+}
+
+// recordUncounted gives a draft the latest netmap.Shard.Uncounted that any seat reports.
+func (s Survey) recordUncounted(m *netmap.Map) {
+	for _, report := range s {
+		for number := range m.Shards {
+			if seat := report.Seat(uint32(number)); seat != nil && seat.Uncounted.Stamp > m.Shards[number].Uncounted.Stamp {
+				m.Shards[number].Uncounted = seat.Uncounted
+			}
+		}
+	}
 }
 
 // newlyWhole lists the shards whose three seats keep up and hold a log, which the map does not say yet.

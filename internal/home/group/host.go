@@ -108,6 +108,7 @@ func Open(config Config) (*Host, error) {
 		h.config.Lag = startLagProbe(h.ctx.Done()).lag
 	}
 	h.netmap.Store(config.Map)
+	folder.Map = h.netmap.Load
 	h.seats.Store(&map[uint32]*seat{})
 	h.leftovers.Store(&map[uint32]*leftover{})
 	h.sifter = newSifter(h)
@@ -263,6 +264,7 @@ func (h *Host) Status() []Status {
 			if shown := s.status(); shown.Epoch == status.Epoch {
 				status = shown
 			}
+			status.Uncounted = s.disk.Uncounted()
 		}
 		mapped := m.HasSeat(bridge.Name, status.Shard)
 		status.Leaving = status.Leaving || !mapped

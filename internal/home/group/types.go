@@ -137,6 +137,8 @@ type Status struct {
 	Leaving bool `json:"leaving,omitempty"`
 	// DiskLow is set while free disk is below its first mark.
 	DiskLow bool `json:"disk_low,omitempty"`
+	// Uncounted is what the map's netmap.Shard should have under that name.
+	Uncounted netmap.Cutoff `json:"uncounted,omitzero"`
 
 	leads bool
 }

@@ -158,11 +158,11 @@ func TestADeposedLeadersFailedPostsStayOutIfNoBridgeRemembersItsSuccessor(t *tes
 
 func TestABackupFromBeforeTheUpgradeRestoresWithTheCountsThatReadersHaveSeen(t *testing.T) {
 	t.Parallel()
-	note := uncountedNote{path: filepath.Join(t.TempDir(), "uncounted")}
+	note := filepath.Join(t.TempDir(), "uncounted")
 	upgraded := func(cutoff chain.Stamp) *seat {
 		s := open(t, vfs.NewMem(), "/data")
 		s.commit(deletion(3, "ada", false, s.posts(2)[0]))
-		s.store.uncounted, s.cutoff = note, cutoff
+		s.store.uncounted.path, s.cutoff = note, cutoff
 		s.save("other", "key", nil)
 		s.forgetTallies()
 		ok(s.countPosts())

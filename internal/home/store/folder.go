@@ -12,12 +12,15 @@ import (
 
 	"github.com/shardline/shardline/internal/base/memory"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
 // Folder is a locked data folder.
 type Folder struct {
 	// UncountedFile, if set, lies outside the folder. It keeps what a backup of a format without counts of posts lacks.
 	UncountedFile string
+	// Map returns the newest. A following backup needs none.
+	Map func() *netmap.Map
 	// Memory sizes the stores that are opened from then on.
 	Memory memory.Budget
 	// Halt must end the process, without waiting for any user of the store. It is called when a write has failed, after

@@ -23,6 +23,8 @@ type reconciliation struct {
 	rehash  map[string]uint64
 	newest  chain.ID
 	blanked apply.Blanked
+	// copyProgress is empty if it has been lost.
+	copyProgress *savepb.Progress
 	// keepsAll is set if nothing of the shard is known to have expired.
 	keepsAll bool
 	// deletions has, by channel, the IDs of those that the tombstones remember.
@@ -49,12 +51,13 @@ func (s *Shard) reconcile(ctx context.Context, blanked apply.Blanked) (*reconcil
 		return nil, err
 	}
 	r := &reconciliation{Shard: s, channels: map[string]*reconciled{}, rehash: map[string]uint64{}, blanked: blanked, earlier: map[string]chain.ID{}}
-	r.keepsAll = progress.Index > 0 && progress.Cutoff == 0
+	r.copyProgress, r.keepsAll = &progress, progress.Cutoff == 0 && (progress.Index > 0 || s.store.folder.Map().Limits.RetentionSeconds == 0)
 	return r, s.repair(func(batch *pebble.Batch) error {
 		r.batch = batch
 		s.clear(batch, kindStretch)
 		err := s.eachChannel(s.store.db, func(name string, c channel) error {
 			r.channels[name] = &reconciled{channel: c, last: c.gone}
+			r.keepsAll = r.keepsAll && (progress.Index > 0 || c.gone.ID.IsZero())
 			return nil
 		})
 		err = cmp.Or(err, r.recallDeletions())

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"maps"
 	"math"
 	"slices"
@@ -42,6 +43,7 @@ func (s *Shard) recoverFromAll(ctx context.Context, r *reconciliation, found *re
 		func() error { return r.borrowHeads(from) },
 		func() error { return r.gleanOutside(ctx, found, from) },
 		func() error { return r.findLostStarts(ctx, found, from) },
+		func() error { return r.findUnexpiredStretches(from) },
 	} {
 		if err == nil {
 			err = extend()
@@ -211,6 +213,28 @@ func (r *reconciliation) findLostStarts(ctx context.Context, found *remains, fro
 			}
 			r.earlier[name], r.extended, through = bySeq[seq][at], true, bySeq[seq][at].Stamp()-1
 		}
+	}
+	return err
+}
+
+// findUnexpiredStretches makes holes of the first messages of headless channels that lay in a later period than the cutoff.
+func (r *reconciliation) findUnexpiredStretches(from sources) (err error) {
+	anyHeadless := slices.ContainsFunc(slices.Collect(maps.Values(r.channels)), func(c *reconciled) bool { return c.headless })
+	for i := 0; anyHeadless && r.copyProgress.Index > 0 && err == nil && i < len(from.kin); i++ {
+		err = r.borrowKind(from.kin[i], kindStretch, func(key, value []byte) error {
+			if len(key) <= prefixBytes+1+periodBytes || len(value) != 8 {
+				return nil
+			}
+			name, p := string(key[prefixBytes+1:len(key)-periodBytes]), period(binary.BigEndian.Uint32(key[len(key)-periodBytes:]))
+			c, first := r.channels[name], binary.BigEndian.Uint64(value)
+			if c == nil || !c.headless || first > c.gone.ID.Seq() || p.start() > c.gone.ID.Stamp() || p.start() < chain.Stamp(r.copyProgress.Cutoff) {
+				return nil
+			}
+			if had, has := r.earlier[name]; !has || first < had.Seq() {
+				r.earlier[name], r.extended = chain.NewID(p.start(), r.number, c.gone.ID.Epoch(), first), true
+			}
+			return nil
+		})
 	}
 	return err
 }

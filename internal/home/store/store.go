@@ -107,7 +107,7 @@ func (f *Folder) Open(m *netmap.Map, logger *slog.Logger) (*Store, error) {
 	}
 	options.EnsureDefaults()
 	s := &Store{folder: f, db: db, events: events, disk: disk, tables: options, parts: make([]part, len(m.Shards))}
-	s.uncounted = uncountedNote{f.UncountedFile, m.Network}
+	s.uncounted = f.openUncounted(m.Network)
 	orphans, err := s.orphansAmong(names)
 	err = cmp.Or(err, s.checkNumbering())
 	if events.compactions.allow(); err == nil {
