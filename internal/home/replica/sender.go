@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/shardline/shardline/internal/home/replica/savepb"
@@ -145,5 +146,17 @@ func (s *sender) offerSnapshot(to int) {
 // needsToCommit reports whether a seat must have the entries after an index although its disk is full. A term confirms no
 // read before it has a commit. No new send enters the log meanwhile, and one follower always has all that is committed.
 func (s *sender) needsToCommit(seat int, after uint64) bool {
-	return s.health.full(savepb.Space_SPACE_EXHAUSTED) && (after >= s.raft.committed() || !s.peers.helpsToCommit(s.peers.third(seat)))
+	third := s.peers.third(seat)
+	return s.health.full(savepb.Space_SPACE_EXHAUSTED) && (after >= s.raft.committed() && !s.mayBeAhead(third, after) || !s.peers.helpsToCommit(third))
+}
+
+// mayBeAhead reports whether a follower has entries after an index, or has yet to say. A power cut can set the
+// leader's own commit index back, so that alone does not show which follower has all that is committed.
+func (s *sender) mayBeAhead(follower int, of uint64) (ahead bool) {
+	s.raft.eachFollower(func(seat int, progress tracker.Progress) {
+		if seat == follower {
+			ahead = progress.Match > of || progress.State == tracker.StateProbe && progress.Next-1 > of
+		}
+	})
+	return ahead
 }
