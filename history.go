@@ -217,7 +217,7 @@ func (r *historyRead) takeRun(_ int, run chain.Run) error {
 		} else {
 			r.rest.After, r.rest.Since = record.ID(), time.Time{}
 		}
-		if r.node.NoteRead(r.query.Channel, record); !record.Shown() {
+		if !record.Shown() {
 			r.hidden++
 		} else if !r.yield(messageOf(r.query.Channel, record, r.first.Ends), nil) {
 			return errLoopEnded

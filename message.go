@@ -48,6 +48,9 @@ type Message struct {
 	// Deletes is set if this is no post, but the deletion by User of the earlier message with that ID.
 	// Drop any copy of that one.
 	Deletes ID
+	// FirstID is set only on a recovered post, which a force has displaced. The post was first saved under that ID, and may
+	// now follow its sender's later ones. A reader that had it under that ID gets it a second time.
+	FirstID ID
 
 	ends string
 }
@@ -58,6 +61,9 @@ func messageOf(channel string, record chain.Record, ends string) Message {
 		ID: id, Channel: channel, Seq: id.Seq(), Time: id.Time(), Sender: record.Sender(),
 		User: string(record.User()), Key: string(record.Key()), ends: cursorAt(id, ends).Ends,
 		Deleted: record.Erased() || record.Lost(), Lost: record.Lost(), Deletes: record.Deletes(),
+	}
+	if record.Displaced() {
+		m.FirstID = record.FirstID()
 	}
 	if m.Deletes.IsZero() {
 		m.Payload = record.Payload()

@@ -61,9 +61,6 @@ func (d *driver) next(ctx context.Context) (Event, error) {
 		event, ok := d.core.Next(1)
 		d.mu.Unlock()
 		if ok {
-			if event.Kind == reading.Messages {
-				d.peer.node.NoteRead(event.Channel, event.Run.Record(event.Cursor.Seq))
-			}
 			return eventOf(&event), nil
 		}
 		select {

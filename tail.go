@@ -230,7 +230,7 @@ func (t *Tail) step() TailEvent {
 		channel, record, rest, _ := chain.NextNamed(answer.Messages)
 		answer.Messages = rest
 		t.done++
-		if t.node.NoteRead(string(channel), record); record.Shown() {
+		if record.Shown() {
 			event.Kind, event.Message = EventMessage, messageOf(string(channel), record, endsOf(answer.Next))
 		}
 		if len(rest) > 0 {

@@ -48,6 +48,8 @@ func (p printer) message(line []byte) error {
 			seq = value.Raw
 		case "user":
 			user = value.Str
+		case "first_id":
+			mark = "[recovered] " + mark
 		case "deleted":
 			mark = "[deleted]"
 		case "lost":

@@ -58,42 +58,6 @@ func TestPostsThatUnseatedBridgesAcknowledgedAreSavedAgainWhenTheSidesMeet(t *te
 	wantText(t, c.Operate("export"), "on the near side")
 }
 
-func TestStrandedPostsComeBeforeTheirSendersLaterOnes(t *testing.T) {
-	t.Parallel()
-	var peer *shardline.Peer
-	send := func(text string) (ack shardline.Ack) {
-		cluster.Eventually(t, func() (err error) {
-			ack, err = peer.Send(patient(t), "aside", []byte(text), shardline.WithKey(text))
-			return err
-		})
-		return ack
-	}
-	var regretted shardline.Ack
-	c, unseated, _ := forceWithout(t, func(c *cluster.Cluster) {
-		peer = c.Open(c.Options("ada"))
-		send("first")
-		regretted = send("regretted")
-		send("second")
-		postOnce(t, c, "of a sender that has gone")
-	})
-	cluster.Eventually(t, func() error {
-		_, err := peer.Delete(patient(t), "aside", regretted.ID)
-		return err
-	})
-	send("third")
-	eachNode(unseated, (*cluster.Node).Launch)
-	cluster.Eventually(t, func() error { return containing(c.Operate("export"), "of a sender that has gone") })
-	var texts []string
-	for message, err := range peer.History(patient(t), shardline.Query{Channel: "aside"}).Messages() {
-		if must(err); len(message.Payload) > 0 {
-			texts = append(texts, string(message.Payload))
-		}
-	}
-	if got := strings.Join(texts, ", "); got != "first, second, third, of a sender that has gone" {
-		t.Errorf("the history has %s", got)
-	}
-}
-
 // See journal/bugs/force-drops-post-under-later-grant.md.
 func TestAPostUnderAGrantFromAfterARevocationIsSavedAgain(t *testing.T) {
 	t.Parallel()

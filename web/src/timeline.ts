@@ -31,6 +31,11 @@ function stamp(time: number): HTMLElement {
   return html("time", { datetime: date.toISOString() }, format.format(date));
 }
 
+function recovered(): HTMLElement {
+  const title = "This message was sent earlier, and was saved again after an outage.";
+  return html("span", { class: "recovered", title }, "recovered");
+}
+
 function row(user: string, content: HTMLElement, ...details: HTMLElement[]): HTMLElement {
   const letters = [...user];
   const colour = letters.reduce((sum, letter) => sum + (letter.codePointAt(0) ?? 0), 0) % COLOURS;
@@ -129,10 +134,10 @@ export class Timeline {
     return item;
   }
 
-  private savedRow(room: Room, { id, user, time, payload, deleted, lost }: Message): HTMLElement {
+  private savedRow(room: Room, { id, user, time, payload, deleted, lost, firstId }: Message): HTMLElement {
     const why = lost ? "This message was lost." : "This message was deleted.";
     const content = deleted ? html("p", { class: "text deleted" }, why) : body(payload);
-    const item = row(user, content, stamp(time));
+    const item = row(user, content, stamp(time), ...(firstId ? [recovered()] : []));
     if (deleted || user !== this.user) return item;
     const button = html("button", { type: "button", class: "delete" });
     const arm = (armed: boolean) => {

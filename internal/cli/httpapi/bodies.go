@@ -24,6 +24,8 @@ type Message struct {
 	Sender  shardline.Identity `json:"sender"`
 	User    string             `json:"user"`
 	Key     string             `json:"key"`
+	// FirstID is set only on a recovered post. See shardline.Message.
+	FirstID shardline.ID `json:"first_id,omitzero"`
 	// Text is the payload if that is UTF-8. Otherwise Base64 is.
 	Text   *string `json:"text,omitempty"`
 	Base64 []byte  `json:"base64,omitempty"`

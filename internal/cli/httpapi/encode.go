@@ -25,6 +25,9 @@ func AppendMessage(dst []byte, m shardline.Message) []byte {
 	dst = base64.RawURLEncoding.AppendEncode(append(dst, `","sender":"`...), m.Sender[:])
 	dst = appendString(append(dst, `","user":`...), []byte(m.User))
 	dst = appendString(append(dst, `,"key":`...), []byte(m.Key))
+	if !m.FirstID.IsZero() {
+		dst = append(append(append(dst, `,"first_id":"`...), m.FirstID.String()...), '"')
+	}
 	switch {
 	case m.Lost:
 		return append(dst, `,"deleted":true,"lost":true}`+"\n"...)

@@ -10,15 +10,11 @@ import (
 // returned with the name of its message, under which others join its flight.
 func (d *Desk) judgeDeletion(send *wire.Content, judge apply.Judge) (outcome apply.Outcome, target apply.Name, err error) {
 	named := chain.IDFromBytes(send.Payload)
-	mayFollowRepeat := named.Epoch() < d.epoch && send.Behind != nil && send.Behind.LapsesMs == 0
-	if !mayFollowRepeat && named.Stamp() > chain.Stamp(d.log.Progress().Stamp) {
+	if named.Stamp() > chain.Stamp(d.log.Progress().Stamp) {
 		// Another seat may have applied the message first, or have deposed this one. Only the log can tell.
 		return outcome, target, nil
 	}
 	message, err := judge.Retarget(send, d.log.Progress().Ends)
-	if message == nil && mayFollowRepeat {
-		return apply.Outcome{Problem: wire.Problemf(wire.Code_CODE_OUT_OF_ORDER, "a send before this deletion may save its message again")}, target, err
-	}
 	if err == nil {
 		outcome, err = judge.Deletion(send)
 	}

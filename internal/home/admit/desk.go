@@ -83,7 +83,6 @@ type Desk struct {
 	log    Log
 	ledger Ledger
 	names  [netmap.Seats]string
-	mapped netmap.Shard
 
 	users    accounts[user]
 	channels accounts[channel]
@@ -131,9 +130,6 @@ func NewDesk(log Log, ledger Ledger, audience Audience) *Desk {
 func (d *Desk) SetMap(names [netmap.Seats]string, limits netmap.Limits) {
 	d.names, d.rates.Limits = names, limits.Filled()
 }
-
-// SetShard gives what the map says of the shard's forces.
-func (d *Desk) SetShard(mapped netmap.Shard) { d.mapped = mapped }
 
 // SetOwnLimits gives the limits of single channels and prefixes.
 func (d *Desk) SetOwnLimits(own netmap.OwnLimits) { d.rates.own, d.rates.maps = own, d.rates.maps+1 }
@@ -334,7 +330,7 @@ func (d *Desk) fail(t *ticket, code wire.Code, detail string) {
 func (d *Desk) answer(t *ticket, outcome apply.Outcome, holders []string) {
 	ack := &wire.Ack{Problem: outcome.Problem, TimeMs: outcome.TimeMs, Term: d.term, Window: d.window(t.user)}
 	if outcome.Problem == nil {
-		ack.Id, ack.SavedBy, ack.ByAnother = outcome.ID[:], holders, outcome.ByAnother
+		ack.Id, ack.SavedBy = outcome.ID[:], holders
 		if outcome.ID.Epoch() > 0 {
 			ack.Ends = chain.FormatEnds(apply.EndsOf(d.log.Progress()))
 		}

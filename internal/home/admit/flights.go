@@ -85,6 +85,9 @@ func (d *Desk) take(t *ticket, judge apply.Judge) (*flight, error) {
 		return nil, nil
 	}
 	outcome, err := d.judgeKey(send, judge)
+	if err == nil && !outcome.Decided() && len(t.Send.FormerId) > 0 {
+		outcome.Problem = wire.Problemf(wire.Code_CODE_INVALID, "only `shardline network recover` brings back a post that a force has left behind")
+	}
 	var target apply.Name
 	if err == nil && !outcome.Decided() && send.Deletes() {
 		outcome, target, err = d.judgeDeletion(send, judge)
@@ -101,13 +104,6 @@ func (d *Desk) take(t *ticket, judge apply.Judge) (*flight, error) {
 	if err == nil {
 		earlier := apply.Name{Channel: send.Channel, User: send.User, Key: send.Behind.GetKey()}
 		outcome, err = judge.Obstacle(send, d.inFlight(earlier, send.Behind.GetSalt()) != nil)
-	}
-	// A repeat that must stay out does not wait for the one before it, or a run of them would cost their sender a rest each.
-	if err == nil && len(t.Send.FormerId) > 0 && (!outcome.Decided() || outcome.Problem.GetCode() == wire.Code_CODE_OUT_OF_ORDER) {
-		var barred apply.Outcome
-		if barred, err = judge.Return(send, chain.IDFromBytes(t.Send.FormerId), d.log.Progress(), d.mapped); barred.Decided() {
-			outcome = barred
-		}
 	}
 	if err != nil {
 		return nil, err

@@ -81,16 +81,6 @@ func userIn(user, channel string) string { return strconv.Itoa(len(user)) + " " 
 // admit charges a send to its user and channel, or refuses it with a hint and charges nothing.
 func (r *rates) admit(now time.Duration, send *wire.Send, u *user, c *channel, favour float64) *wire.Problem {
 	gap := r.slowGap(send.Content.Channel, c, send.Content.Kind)
-	if len(send.FormerId) > 0 {
-		if left, covered := u.repeats.after(send, gap, r.charges(send, u, c, 1)); covered {
-			// Its deliveries are new work all the same.
-			refusal := r.admitAudience(now, send, u, c, 1)
-			if refusal == nil {
-				u.repeats = left
-			}
-			return refusal
-		}
-	}
 	if refusal := r.checkGap(now, send.Content, gap); refusal != nil {
 		return refusal
 	}

@@ -46,7 +46,6 @@ type user struct {
 	account
 	line
 	excuses bucket
-	repeats allowance
 	// deletions are those that it makes as a moderator.
 	deletions bucket
 	// asked has the bytes of refused posts too, since under pressure a flood gets no more saved than its neighbours.

@@ -10,12 +10,23 @@ import (
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
-// An alias leads from the ID that a stranded post had to the one under which it was saved again, so that either deletes it.
+// An alias leads from an ID that a post has had to one under which it was saved again, so that either deletes it.
 // It has to outlast elections, refills and forces as a tombstone does, so it lies in the same set. Its form is that of
 // a trace which matches no message, and so every release keeps it and passes it on.
 
-// maxAliases bounds a walk from alias to alias. Each force can add one.
-const maxAliases = 16
+// maxAliases bounds a walk from alias to alias. Each force can add a few.
+const maxAliases = 64
+
+// AliasesOf returns those that lead from a copy of a post, by its ID and its first ID, to the ID that the post has now.
+func AliasesOf(channel string, post chain.Record, now chain.ID) (aliases []Tombstone) {
+	if id := post.ID(); id != now {
+		aliases = append(aliases, NewAlias(channel, "", id, now))
+	}
+	if first := post.FirstID(); first != now && first != post.ID() {
+		aliases = append(aliases, NewAlias(channel, "", first, now))
+	}
+	return aliases
+}
 
 // NewAlias returns one. If only the post's sender vouches for the former ID, claimant is that user, and
 // no other's deletion follows the alias. It is empty for a bridge's word.
@@ -36,26 +47,27 @@ func aliasKey(channel, claimant string, former chain.ID) string {
 	return "=" + base64.RawURLEncoding.EncodeToString(sum[:16])
 }
 
-// FollowAliases has a deletion name the ID under which its message was last saved again. Only the leader asks, before the log.
+// FollowAliases has a deletion name the ID under which the shard has its message, if an alias or a postponement leads there.
+// A restore can bring the message back under any ID that it has had. Only the leader asks, before the log.
 func (j Judge) FollowAliases(deletion *wire.Content, ends []*savepb.End) error {
-	for range maxAliases {
-		named := chain.IDFromBytes(deletion.Payload)
-		if named.Epoch() >= j.Epoch {
-			return nil
-		}
-		next, err := j.aliasOf(deletion, named, j.renamed(named, ends))
-		if next.IsZero() && err == nil {
-			next, err = j.postponedID(named, ends)
-		}
-		if next.IsZero() || err != nil {
+	ids := []chain.ID{chain.IDFromBytes(deletion.Payload)}
+	for i := 0; i < min(len(ids), maxAliases); i++ {
+		id := ids[i]
+		if message, err := j.Retarget(&wire.Content{Channel: deletion.Channel, Payload: id[:]}, ends); message != nil || err != nil {
+			if i > 0 {
+				deletion.Payload = id[:]
+			}
 			return err
 		}
-		// A restore can bring the message back under an ID that it had before.
-		here := &wire.Content{Channel: deletion.Channel, Payload: named[:]}
-		if message, err := j.Retarget(here, ends); message != nil || err != nil {
+		later, err := j.laterIDs(deletion, id, ends)
+		if err != nil {
 			return err
 		}
-		deletion.Payload = next[:]
+		for _, next := range later {
+			if !slices.Contains(ids, next) {
+				ids = append(ids, next)
+			}
+		}
 	}
 	return nil
 }
@@ -73,21 +85,23 @@ func (j Judge) postponedID(id chain.ID, ends []*savepb.End) (chain.ID, error) {
 	return chain.NewID(stamp, id.Shard(), next, id.Seq()), nil
 }
 
-// aliasOf returns the latest that a deletion's user may follow from any of some IDs, or zero.
-func (j Judge) aliasOf(deletion *wire.Content, ids ...chain.ID) (latest chain.ID, _ error) {
-	for _, id := range slices.Compact(ids) {
+// laterIDs returns those to which a deletion's user may go on from an ID.
+func (j Judge) laterIDs(deletion *wire.Content, id chain.ID, ends []*savepb.End) (later []chain.ID, _ error) {
+	for _, former := range slices.Compact([]chain.ID{id, j.renamed(id, ends)}) {
 		for _, claimant := range []string{"", deletion.User} {
-			aliases, err := j.Tombstones(Name{User: nobody, Key: aliasKey(deletion.Channel, claimant, id)})
+			aliases, err := j.Tombstones(Name{User: nobody, Key: aliasKey(deletion.Channel, claimant, former)})
 			if err != nil {
-				return chain.ID{}, err
+				return nil, err
 			}
 			for _, alias := range aliases {
 				held := alias.Message.Sender()
-				if to := chain.ID(held[:]); to.Epoch() >= latest.Epoch() {
-					latest = to
-				}
+				later = append(later, chain.ID(held[:]))
 			}
 		}
 	}
-	return latest, nil
+	postponed, err := j.postponedID(id, ends)
+	if !postponed.IsZero() {
+		later = append(later, postponed)
+	}
+	return later, err
 }

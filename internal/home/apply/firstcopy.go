@@ -32,7 +32,7 @@ func (t Tombstone) Clue() Clue {
 // TracesRetryOf reports whether a trace was left by the deletion of a later epoch's copy of a post that has its text.
 // It can hash that text over a thousand times, so their clues should match.
 func (t Tombstone) TracesRetryOf(post chain.Record) bool {
-	if post.ID().Epoch() >= t.Message.ID().Epoch() {
+	if post.FirstID().Epoch() >= t.Message.ID().Epoch() {
 		return false
 	}
 	retry := chain.Fields{Kind: post.Kind(), ID: t.Message.ID(), Sender: post.Sender(), User: string(post.User()), Key: string(post.Key()), Payload: post.Payload()}

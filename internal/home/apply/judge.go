@@ -25,9 +25,6 @@ type Outcome struct {
 	Problem *wire.Problem
 	// TimeMs is the group time at which it was found expired or left the log, or up to which a refused send is unsaved.
 	TimeMs int64
-	// ByAnother is set if the attempt repeats a message that another device has sent, or that has been deleted.
-	// Either way, its sender must not repeat it after a force.
-	ByAnother bool
 }
 
 // Decided reports whether the Outcome is set.
@@ -51,8 +48,7 @@ func (j Judge) Repeat(send *wire.Content) (Outcome, error) {
 	case record == nil:
 		return Outcome{}, err
 	case repeats(send, record):
-		sender := record.Sender()
-		return Outcome{ID: record.ID(), ByAnother: !bytes.Equal(sender[:], send.Sender) || record.Erased()}, nil
+		return Outcome{ID: record.ID()}, nil
 	case record.Erased():
 		return keyOfDeleted(record.ID()), nil
 	}

@@ -110,6 +110,8 @@ type Force struct {
 	LogEpoch uint32
 	// Now is the present time by its seats' clocks.
 	Now chain.Stamp
+	// LoggedStamps has the stamp that each entry had in the log, for as many as came from there.
+	LoggedStamps []chain.Stamp
 }
 
 // Found is Entries for the rest of a survivor's log, which it alone applies, in the epoch that a force begins. It then saves

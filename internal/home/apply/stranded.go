@@ -6,7 +6,6 @@ import (
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/feature"
-	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -39,15 +38,4 @@ func (j Judge) SendAgain(channel string, post chain.Record) (*wire.Content, erro
 		Channel: channel, User: name.User, Key: name.Key, Sender: sender[:], Salt: salt[:], Payload: post.Payload(),
 		FirstId: first[:], Level: feature.FirstIDLevel,
 	}, nil
-}
-
-// Return decides a well-formed attempt that repeats a post of an earlier epoch under a key that is free, unless the shard
-// would also save that post if a bridge handed it in.
-func (j Judge) Return(send *wire.Content, former chain.ID, shard *savepb.Progress, forced netmap.Shard) (Outcome, error) {
-	if forced.Unheard.Restored <= former.Epoch() && former.Epoch() < forced.Unheard.Until && MayBeStranded(former, shard, forced.Rivalled) {
-		if again, err := j.SendAgain(send.Channel, chain.AppendRecord(nil, fieldsOf(send, former))); again != nil || err != nil {
-			return Outcome{}, err
-		}
-	}
-	return Outcome{Problem: wire.Problemf(wire.Code_CODE_INVALID, "the post has expired, or has been deleted or given up")}, nil
 }

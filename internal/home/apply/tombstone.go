@@ -37,7 +37,7 @@ func NewErasure(user string, through chain.ID) Tombstone {
 // IsErasure reports whether the tombstone came from NewErasure.
 func (t Tombstone) IsErasure() bool { return t.Channel == "" && !t.IsTrace() }
 
-// IsTrace reports whether this is what retention has left of a tombstone: its message's ID and a salted hash, which name
+// IsTrace reports whether this is what retention has left of a tombstone: its message's first ID and a salted hash, which name
 // no user or channel. A restore under a longer retention can bring that message back.
 func (t Tombstone) IsTrace() bool { return t.Channel == "" && string(t.Message.User()) == nobody }
 
@@ -52,7 +52,7 @@ func (t Tombstone) Under(cutoff chain.Stamp) Tombstone {
 	if !t.Expires() || t.Stamp() >= cutoff {
 		return t
 	}
-	fields := chain.Fields{ID: t.Message.ID(), User: nobody, Key: fingerprint(t.Message)}
+	fields := chain.Fields{ID: t.Message.FirstID(), User: nobody, Key: fingerprint(t.Message)}
 	if fields.ID.Epoch() > 0 {
 		clue := ClueTo(t.Channel, t.Message)
 		copy(fields.Sender[clueOffset:], clue[:])
@@ -68,15 +68,15 @@ func AllUnder(cutoff chain.Stamp, all []Tombstone) []Tombstone {
 	return all
 }
 
-// Traces reports whether a trace was left by the deletion of a record that has its stamp.
+// Traces reports whether a trace was left by the deletion of a record whose first ID has its stamp.
 func (t Tombstone) Traces(record chain.Record) bool {
 	return string(t.Message.Key()) == fingerprint(record)
 }
 
 // fingerprint leaves out the ID, which a force can change.
 func fingerprint(record chain.Record) string {
-	id := record.ID()
-	_, rest, _ := bytes.Cut(chain.AppendErased(nil, record), id[:])
+	id := record.FirstID()
+	_, rest, _ := bytes.Cut(chain.AppendErased(nil, record.AsFirst()), id[:])
 	sum := sha256.Sum256(rest)
 	return base64.RawURLEncoding.EncodeToString(sum[:16])
 }
@@ -97,19 +97,19 @@ func NameOfRecord(channel string, record chain.Record) Name {
 	return Name{Channel: channel, User: string(record.User()), Key: string(record.Key())}
 }
 
-// Covers reports whether a record of the tombstone's channel is its message. A force may have given that another epoch, or
-// have lost it, so that its sender's retry was saved anew.
+// Covers reports whether a record of the tombstone's channel is its message. A force may have given that another epoch, have
+// displaced it, or have lost it, so that its sender's retry was saved anew.
 func (t Tombstone) Covers(record chain.Record) bool {
-	id, own := record.ID(), t.Message.ID()
+	samePlace := func(a, b chain.ID) bool { return inEpoch(a, b.Epoch()) == b }
 	switch {
 	case !record.Deletes().IsZero() || !bytes.Equal(record.User(), t.Message.User()):
 		return false
 	case t.IsErasure():
-		return t.Reaches(id)
+		return t.Reaches(record.FirstID()) || t.Reaches(record.ID())
 	case !bytes.Equal(record.Key(), t.Message.Key()):
 		return false
 	case record.Erased():
-		return inEpoch(id, own.Epoch()) == own
+		return samePlace(record.FirstID(), t.Message.FirstID()) || samePlace(record.ID(), t.Message.ID())
 	}
 	salt := record.Salt()
 	return t.Message.Held(salt[:], record.Payload())

@@ -185,7 +185,6 @@ func (s *seat) setMap(m *netmap.Map) {
 	s.nameHolders(s.seating.Load().Record)
 	s.reportRefusals()
 	s.desk.SetOwnLimits(m.OwnLimits)
-	s.desk.SetShard(m.Shards[s.shard])
 	s.retention.Store(int64(s.layout.Retention))
 }
 

@@ -50,7 +50,7 @@ func (c *asideChooser) Record(key []byte, record chain.Record) bool {
 	all, err := shard.tombstonesAt(id.Stamp())
 	c.err = cmp.Or(c.err, err)
 	// Its text may be damaged, so it is known by its ID, user and key alone.
-	erased := chain.AppendErased(nil, chain.AppendRecord(nil, chain.Fields{ID: id, User: string(record.User()), Key: string(record.Key())}))
+	erased := chain.AppendErased(nil, chain.AppendRecord(nil, chain.Fields{ID: id, User: string(record.User()), Key: string(record.Key()), FirstID: record.FirstID()}))
 	if id.Stamp() < c.cutoffOf(id.Shard()) || covered(append(all, c.erasuresOf(shard, string(record.User()))...), erased) {
 		return true
 	}

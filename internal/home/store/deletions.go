@@ -149,7 +149,7 @@ func (s *Shard) place(batch *pebble.Batch, t apply.Tombstone) error {
 // noticeRetry places a tombstone again if a new record is a retry of its message, which a force has lost. The leader that
 // saved it did not know, and this seat may have passed the tombstone when there was nothing to delete.
 func (s *Shard) noticeRetry(batch *pebble.Batch, name apply.Name, record chain.Record) error {
-	if record.ID().Epoch() == 0 || !hasText(record) {
+	if record.ID().Epoch() == 0 && !record.Displaced() || !hasText(record) {
 		return nil
 	}
 	known, err := s.Tombstones(name)

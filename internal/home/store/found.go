@@ -4,6 +4,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/shardline/shardline/internal/home/apply"
+	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
 )
@@ -12,10 +13,12 @@ import (
 type survivor struct {
 	apply.Ledger
 	shard *Shard
-	now   chain.Stamp
+	force *replica.Rebuild
 }
 
-func (s survivor) Force() apply.Force { return apply.Force{LogEpoch: s.shard.epoch, Now: s.now} }
+func (s survivor) Force() apply.Force {
+	return apply.Force{LogEpoch: s.shard.epoch, Now: s.force.Now, LoggedStamps: s.force.LoggedStamps}
+}
 
 func (s survivor) EachTombstone(visit func(apply.Tombstone) error) error {
 	return s.shard.EachTombstone(visit)

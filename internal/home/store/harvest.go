@@ -177,11 +177,11 @@ func (s *Shard) AddErased(ctx context.Context, erasures []apply.Tombstone) error
 		if record.Erased() || !record.Deletes().IsZero() {
 			return nil
 		}
-		logged := asLogged(record.ID(), ends, postponed)
+		logged := asLogged(record.FirstID(), ends, postponed)
 		reaches := func(erasure apply.Tombstone) bool { return erasure.Reaches(logged) }
 		traces := func(trace apply.Tombstone) bool { return trace.Traces(record) }
 		deleted := slices.ContainsFunc(byUser[string(record.User())], reaches) ||
-			slices.ContainsFunc(byStamp[record.ID().Stamp()], traces) || slices.ContainsFunc(byStamp[logged.Stamp()], traces)
+			slices.ContainsFunc(byStamp[record.FirstID().Stamp()], traces) || slices.ContainsFunc(byStamp[logged.Stamp()], traces)
 		if !deleted && len(byClue) > 0 {
 			deleted = slices.ContainsFunc(byClue[apply.ClueTo(channel, record)], func(trace apply.Tombstone) bool { return trace.TracesRetryOf(record) })
 		}

@@ -190,7 +190,7 @@ func (p *sparePurge) checkDeleted(channel string, record chain.Record) (bool, er
 	if err != nil || covered(own, record) {
 		return err == nil, err
 	}
-	erased, err := p.erasureReaches(string(record.User()), asLogged(record.ID(), p.copyProgress.Ends, p.postponed))
+	erased, err := p.erasureReaches(string(record.User()), asLogged(record.FirstID(), p.copyProgress.Ends, p.postponed))
 	if !erased {
 		return false, err
 	}

@@ -96,7 +96,7 @@ func (h *home) settle(send *Send, ack *wire.Ack) {
 }
 
 // endFrom ends a send and those behind it. They can only be saved behind it, so if it has no attempt open, none of them
-// ever will be. But a repeat is put before sends that an earlier epoch may have saved without it, and those end unknown.
+// ever will be.
 func (h *home) endFrom(first *Send, problemOf func(*Send) *wire.Problem) {
 	l := first.lane
 	from := slices.Index(l.queue, first)
@@ -107,12 +107,7 @@ func (h *home) endFrom(first *Send, problemOf func(*Send) *wire.Problem) {
 	if l.queue, l.sent = slices.Clip(l.queue[:from]), min(l.sent, from); from == 0 {
 		h.dropLane(l)
 	}
-	behindRepeat := false
 	for _, send := range ended {
-		if behindRepeat && h.openInOtherEpoch(send) {
-			problemOf = unconfirmed
-		}
-		behindRepeat = behindRepeat || send.formerID != nil
 		h.finish(send, &wire.Ack{Problem: problemOf(send)})
 	}
 }

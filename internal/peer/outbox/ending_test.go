@@ -71,35 +71,3 @@ func TestASaltIsRenewedIfItsTimeProvesWrong(t *testing.T) {
 		}
 	}
 }
-
-func TestASendThatAForceMayHaveSavedEndsUnknownBehindAFailedRepeat(t *testing.T) {
-	answerRepeat := func(code wire.Code) func(*rig) {
-		return func(r *rig) { r.Ack(r.now, &wire.Ack{Attempt: r.sent[0].Attempt, Problem: &wire.Problem{Code: code}}) }
-	}
-	for name, failRepeat := range map[string]func(*rig){
-		"refused": answerRepeat(wire.Code_CODE_OVERLOADED),
-		"denied":  answerRepeat(wire.Code_CODE_DENIED),
-		"no leader": func(r *rig) {
-			r.play(0, func(sentAttempt) (*wire.Problem, bool) { return &wire.Problem{Code: wire.Code_CODE_UNAVAILABLE}, true })
-		},
-	} {
-		for _, beforeForce := range []bool{true, false} {
-			r := newRig(1, true)
-			r.saveAll()
-			if !beforeForce {
-				r.strand(0, 1)
-			}
-			first := r.post("c")
-			if beforeForce {
-				r.strand(0, 1)
-			}
-			second := r.post("c")
-			failRepeat(r)
-			for _, outcome := range []*wire.Ack{*first, *second} {
-				if got := outcome.GetProblem(); got == nil || (got.Code == wire.Code_CODE_UNKNOWN) != beforeForce {
-					t.Errorf("%s, first attempted before the force: %v: a send ended with %v", name, beforeForce, got.GetCode())
-				}
-			}
-		}
-	}
-}

@@ -73,3 +73,14 @@ func TestASendDoesNotWaitBehindAnUnknownOneOfAnOldEpoch(t *testing.T) {
 		t.Errorf("it went as %v", last.Send)
 	}
 }
+
+func TestAForceMakesASenderRepeatNoAcknowledgedPost(t *testing.T) {
+	r := newRig(1, true)
+	r.Ack(r.now, &wire.Ack{Attempt: r.sent[0].Attempt, Id: []byte("ID")})
+	r.sent = nil
+	r.force()
+	r.post("c")
+	if len(r.sent) != 1 || r.sent[0].Content.Behind != nil || r.sent[0].FormerId != nil {
+		t.Errorf("the first post after a force made the attempts %v", r.sent)
+	}
+}

@@ -177,7 +177,7 @@ func (h *home) attempt(now time.Duration, l *lane, link wire.LinkID, inDoubt boo
 	content.ExpiresMs, content.Behind = made.expiresMs, l.behind(now)
 	content.Boot, content.AgeMs, content.MadeMs = h.Boot, uint64((now - h.beganAt).Milliseconds()), h.groupMs(now)
 	h.links.Send(link, &wire.Send{
-		Attempt: made.number, Content: content, Epoch: h.Epoch, Term: h.term, InDoubt: inDoubt, DueMs: dueMs, FormerId: send.formerID,
+		Attempt: made.number, Content: content, Epoch: h.Epoch, Term: h.term, InDoubt: inDoubt, DueMs: dueMs,
 	})
 	return made
 }
@@ -185,7 +185,7 @@ func (h *home) attempt(now time.Duration, l *lane, link wire.LinkID, inDoubt boo
 // salt gives a send a salt of the home's present time. With one of another, it could not be repeated once its message is deleted.
 func (h *home) salt(now time.Duration, send *Send) {
 	nowMs := h.groupMs(now)
-	if h.Salts != nil && send.formerID == nil && (send.Content.Salt == nil || max(nowMs-send.saltedMs, send.saltedMs-nowMs) > saltLife.Milliseconds()) {
+	if h.Salts != nil && (send.Content.Salt == nil || max(nowMs-send.saltedMs, send.saltedMs-nowMs) > saltLife.Milliseconds()) {
 		send.Content.Salt, send.saltedMs = h.Salts.For(send.Content, nowMs), nowMs
 	}
 }

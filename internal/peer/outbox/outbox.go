@@ -14,7 +14,6 @@ import (
 
 	"github.com/shardline/shardline/internal/base/ordered"
 	"github.com/shardline/shardline/internal/proto/chain"
-	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -45,8 +44,6 @@ type Uplink interface {
 // Home is where a channel is saved.
 type Home struct {
 	Shard, Epoch uint32
-	// Unheard is that of the epoch's force.
-	Unheard netmap.Unheard
 }
 
 // Send is one message on its way.
@@ -57,9 +54,7 @@ type Send struct {
 	// saved, and with any other problem this send saved nothing.
 	Done func(*wire.Ack)
 
-	lane *lane
-	// serial counts the calls.
-	serial  uint64
+	lane    *lane
 	addedAt time.Duration
 	// saltedMs is what the home's time was taken to be when the salt was made.
 	saltedMs int64
@@ -69,8 +64,6 @@ type Send struct {
 	flying *attempt
 	// refusal is one that came while another attempt was open.
 	refusal *wire.Problem
-	// formerID is set if it repeats a post that an earlier epoch has acknowledged.
-	formerID []byte
 }
 
 func (s *Send) bytes() int { return s.Content.HeldBytes() }
@@ -114,9 +107,7 @@ type Outbox struct {
 	// sends and bytes count what is unsettled.
 	sends, bytes int
 	room
-	recent recent
-	added  uint64
-	seen   linkState
+	seen linkState
 	// distance is the least round trip to the bridge since the outbox was last empty. A queue lengthens the present one.
 	distance time.Duration
 }
@@ -137,7 +128,7 @@ func New(links wire.Links, uplink Uplink) *Outbox {
 	return &Outbox{
 		links: links, uplink: uplink, homeOf: func(string) Home { return Home{} },
 		Backlog: func(wire.LinkID) int { return 0 },
-		homes:   map[uint32]*home{}, attempts: map[uint64]*attempt{}, recent: recent{channels: map[string]*ackedChannel{}},
+		homes:   map[uint32]*home{}, attempts: map[uint64]*attempt{},
 	}
 }
 
@@ -155,34 +146,15 @@ func (o *Outbox) SetHomes(now time.Duration, homeOf func(channel string) Home) {
 		}
 	}
 	for _, old := range moved {
-		o.moveLane(now, old)
+		for _, send := range old.queue {
+			o.laneOf(now, old.channel).push(send)
+		}
+		old.queue = nil
 	}
 	for h := range o.busy.All {
 		h.fill(now)
 	}
 	o.callLine(now)
-}
-
-func (o *Outbox) moveLane(now time.Duration, old *lane) {
-	for _, send := range old.queue {
-		if send.formerID != nil {
-			// The new epoch's repeats begin with the earliest post again.
-			o.finish(send, &wire.Ack{Problem: &wire.Problem{Code: wire.Code_CODE_UNAVAILABLE}})
-		} else {
-			o.enqueue(now, send)
-		}
-	}
-	old.queue = nil
-}
-
-func (o *Outbox) enqueue(now time.Duration, send *Send) {
-	l := o.laneOf(now, send.Content.Channel)
-	for _, repeat := range o.recent.repeatsBefore(send, l.home.Home) {
-		// A lane gives up by the age of its first send.
-		o.sends, o.bytes, repeat.addedAt = o.sends+1, o.bytes+repeat.bytes(), send.addedAt
-		l.push(repeat)
-	}
-	l.push(send)
 }
 
 func (o *Outbox) laneOf(now time.Duration, channel string) *lane {
@@ -210,9 +182,7 @@ func (o *Outbox) Add(now time.Duration, send *Send) {
 		o.fitting, o.distance = 0, 0
 	}
 	o.sends, o.bytes, send.addedAt = o.sends+1, o.bytes+send.bytes(), now
-	o.added++
-	send.serial = o.added
-	o.enqueue(now, send)
+	o.laneOf(now, send.Content.Channel).push(send)
 	send.lane.home.fill(now)
 	o.callLine(now)
 }
@@ -258,11 +228,8 @@ func (o *Outbox) finish(send *Send, ack *wire.Ack) {
 		delete(o.attempts, made.number)
 	}
 	o.sends, o.bytes = o.sends-1, o.bytes-send.bytes()
-	if ack.Problem.GetCode() == wire.Code_CODE_UNKNOWN && send.formerID == nil {
+	if ack.Problem.GetCode() == wire.Code_CODE_UNKNOWN {
 		o.endedUnknown++
-	}
-	if ack.Problem == nil && send.formerID == nil {
-		o.recent.note(send, ack)
 	}
 	send.Done(ack)
 }

@@ -48,16 +48,15 @@ func savedAt(ms int64, send *wire.Content, salt []byte) Record {
 	return AppendRecord(nil, Fields{ID: NewID(stamp, 0, 1, 1), Key: send.Key, Salt: [SaltBytes]byte(salt), Payload: send.Payload})
 }
 
-// See journal/bugs/resaved-post-cannot-prove-repeat.md.
 func TestItsDeviceCanProveWhatAPostHeldThatWasSavedAgainMuchLater(t *testing.T) {
 	const hourMs = 3_600_000
 	salts, send := NewSalts(identity.Generate()), &wire.Content{Channel: "club", Key: "k", Payload: []byte("yes")}
 	first := salts.For(send, madeMs)
-	erased := Record(AppendErased(nil, savedAt(madeMs+hourMs, send, first)))
+	erased := Record(AppendErased(nil, savedAt(madeMs, send, first).Displace(savedAt(madeMs+hourMs, send, first).ID())))
 	if !erased.Held(first, send.Payload) {
 		t.Fatal("its deletion does not cover another copy of the post")
 	}
 	if !erased.Held(salts.For(send, madeMs+hourMs), send.Payload) {
-		t.Skip("expected to fail: the first salt's tick is not among those tried")
+		t.Error("the first salt's tick is not among those tried")
 	}
 }

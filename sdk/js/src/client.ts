@@ -12,7 +12,7 @@ import { type Message, rehearse } from "./protocol/chain.js";
 import type { Incoming } from "./protocol/frames.js";
 import { loadSha256 } from "./protocol/sha256.js";
 import type { HistoryPage } from "./reading/gathering.js";
-import { History, type HistoryOptions, PartialHistoryError } from "./reading/history.js";
+import { History, type HistoryOptions } from "./reading/history.js";
 import { Reads } from "./reading/reads.js";
 import type { Handler, SubscribeOptions, Subscription } from "./reading/subscription.js";
 import { type Progress, Subscriptions } from "./reading/subscriptions.js";
@@ -107,8 +107,7 @@ export class Client {
     });
     const leave = () => this.awaitLeave();
     const progress = (value: Progress) => this.emit("progress", value);
-    const read = (messages: readonly Message[]) => this.posts.noteRead(messages);
-    this.subscriptions = new Subscriptions(this.uplink, this.reads, this.archive, { wake, progress, leave, read });
+    this.subscriptions = new Subscriptions(this.uplink, this.reads, this.archive, { wake, progress, leave });
     this.watches = new Watches(this.uplink, this.reads, wake, (name, place) => this.subscriptions.isAt(name, place));
     const changed = (post: Post) => {
       if (post.deletes && post.state === "saved") void this.subscriptions.erase(post.channel, post.deletes);
@@ -241,12 +240,7 @@ export class Client {
     this.duty.renew(performance.now());
     const asked = this.requests.ask([channels].flat(), options);
     this.wake();
-    const noteRead = (pages: HistoryPage[]) => this.posts.noteRead(pages.flatMap(({ messages }) => messages));
-    const pages = await asked.catch((error) => {
-      if (error instanceof PartialHistoryError) noteRead(error.pages);
-      throw error;
-    });
-    noteRead(pages);
+    const pages = await asked;
     return typeof channels === "string" ? pages[0] : pages;
   }
 

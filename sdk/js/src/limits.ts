@@ -2,7 +2,7 @@ import { ShardlineError } from "./errors.js";
 import { fromUtf8, utf8 } from "./util/bytes.js";
 
 export const PROTOCOL_VERSION = 4;
-const MAX_NAME_BYTES = 128;
+export const MAX_NAME_BYTES = 128;
 export const MAX_PAYLOAD_BYTES = 128 << 10;
 export const MAX_FRAME_BYTES = 2 << 20;
 export const MAX_CHANNELS = 2000;

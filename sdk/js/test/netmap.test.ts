@@ -81,10 +81,3 @@ test("a sweep voids the earlier facts on channels, in whichever order the maps m
   expect((await old.receive(after)).map.signed).toBe(after);
   expect((await swept.receive(before)).map).toBe(swept);
 });
-
-// journal/bugs/old-leader-takes-repeat-from-before-restore.md
-test("no epoch from before a restore counts as stranded", async () => {
-  const map = await read(3);
-  Reflect.get(map, "claim").shards[map.home("club")].unheard = { until: 3, restored: 1 };
-  expect(map.strandedEpochs("club")).toEqual({ from: 1, until: 3 });
-});

@@ -1,5 +1,5 @@
 import { base64url } from "jose";
-import { SALT_BYTES } from "../limits.js";
+import { MAX_NAME_BYTES, SALT_BYTES } from "../limits.js";
 import { bigEndian, concat, fromUtf8, view } from "../util/bytes.js";
 import type { Cursor } from "./cursor.js";
 import { epochAt, formatId, ID_BYTES, seqAt, timeAt } from "./id.js";
@@ -10,6 +10,7 @@ import { sha256 } from "./sha256.js";
 // send key's length (1) | send key | salt | payload.
 // A deletion's payload is the ID of an earlier message. That stays in the chain as an erased record, which has
 // the hash of its salt and payload, and a tag of the salt, in place of the two.
+// A recovered post's key field is: send key | " first_id=" | its first ID | spaces, until it is longer than any send key.
 const KIND = 4;
 const ID = KIND + 1;
 const SENDER = ID + ID_BYTES;
@@ -46,6 +47,11 @@ export interface Message extends Cursor {
   readonly lost?: true;
   /** This is no post, but the deletion of the message with that ID. Its payload is empty. */
   readonly deletes?: string;
+  /**
+   * Set only on a recovered post, which a force has displaced. The post was first saved under this ID, and may now
+   * follow its sender's later ones. A reader that had it under this ID gets it a second time.
+   */
+  readonly firstId?: string;
 }
 
 interface Offsets {
@@ -99,6 +105,12 @@ function erasedRecord(bytes: Uint8Array, { kind, start, salt, end }: Offsets): U
 /** Names are short and mostly ASCII, and for those a call of TextDecoder costs more than the work. */
 function nameOf(bytes: Uint8Array): string {
   return bytes.every((byte) => byte < 0x80) ? Reflect.apply(String.fromCharCode, undefined, bytes) : fromUtf8(bytes);
+}
+
+function keyAndFirstId(field: Uint8Array): Pick<Message, "key" | "firstId"> {
+  const text = nameOf(field);
+  const [, key = text, firstId] = (field.length > MAX_NAME_BYTES && /^(.*) first_id=(\w{26}) *$/s.exec(text)) || [];
+  return firstId ? { key, firstId } : { key };
 }
 
 /** Consecutive records of one channel, from `after + 1` on, checked for form and numbering. */
@@ -185,7 +197,7 @@ export class Records {
         time: timeAt(data, start + ID),
         sender: base64url.encode(bytes.subarray(start + SENDER, start + USER)),
         user: nameOf(bytes.subarray(start + USER + 1, key)),
-        key: nameOf(bytes.subarray(key + 1, salt)),
+        ...keyAndFirstId(bytes.subarray(key + 1, salt)),
         ...contentOf(bytes, at),
       };
     });

@@ -17,14 +17,7 @@ export interface ListedBridge extends Listing {
 /** What a client needs of a map. A seat that a retired bridge still has is left out. */
 export interface Layout {
   bridges: ListedBridge[];
-  shards: { seats: string[]; epoch: number; unheard?: Unheard }[];
-}
-
-interface Unheard {
-  from?: number;
-  until?: number;
-  /** The last epoch that began from a backup or from nothing, and so may have lost deletions for good. */
-  restored?: number;
+  shards: { seats: string[]; epoch: number }[];
 }
 
 /** What one fact, or a map of an earlier format, says on a subject. The highest precedence counts. */
@@ -47,7 +40,7 @@ class Claims {
   private readonly listings = new Map<string, Claim<Listing | null>>();
   private readonly signers = new Map<number, Claim<number[]>>();
   /** The forces that no other has replaced, by shard and ID. */
-  private readonly forces = new Map<string, { shard: number; epoch: number; unheard?: Unheard }>();
+  private readonly forces = new Map<string, { shard: number; epoch: number }>();
 
   constructor({ all }: Facts) {
     const sides = all.flatMap(({ legacy }) => legacy ?? []);
@@ -60,7 +53,7 @@ class Claims {
       if (kind === "seats") claim(this.signers, Number(name), [rank, 1, serial], JSON.parse(value).signers);
       if (kind === "epoch") {
         for (const id of ids) this.forces.delete(`${name} ${id}`);
-        this.forces.set(`${name} ${ids[0]}`, { shard: Number(name), epoch: rank, unheard: JSON.parse(value)?.unheard });
+        this.forces.set(`${name} ${ids[0]}`, { shard: Number(name), epoch: rank });
       }
     }
   }
@@ -96,7 +89,7 @@ class Claims {
       const seats = seated.value.flatMap((signer) => names.get(signer) ?? []);
       // Rival forces stop their shard in an epoch that nobody can begin.
       if (forces.length > 1) shards.push({ seats, epoch: Math.min(epoch + 1, MAX_EPOCH) });
-      else shards.push({ seats, epoch, unheard: forces[0]?.unheard });
+      else shards.push({ seats, epoch });
     }
     return shards.length > 0 ? { bridges, shards } : undefined;
   }

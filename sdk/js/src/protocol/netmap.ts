@@ -110,12 +110,6 @@ export class NetworkMap {
     return this.claim.shards[this.home(channel)]?.epoch ?? 0;
   }
 
-  /** The epochs whose last posts may now be only on bridges that a force has not heard. `until` is not among them. */
-  strandedEpochs(channel: string): { from: number; until: number } {
-    const { from = 0, until = 0, restored = 0 } = this.claim.shards[this.home(channel)]?.unheard ?? {};
-    return { from: Math.max(from, restored), until };
-  }
-
   seats(shard: number, hearsay?: Hearsay): Seat[] {
     const listed = this.claim.shards[shard];
     const names = hearsay?.holders(shard, listed?.epoch ?? 0) ?? listed?.seats ?? [];

@@ -54,8 +54,6 @@ export interface Subscription {
 }
 
 export interface DeliveryOwner {
-  /** These have come, and may yet wait for the handler. */
-  read?(messages: readonly Message[]): void;
   /** Messages up to `seq` have been handled and stored. */
   stored(seq: number): void;
   /** The application is about to be told that nothing is missed. */
@@ -124,7 +122,6 @@ export class Delivery implements Sink {
     if (this.backlogBytes === 0) this.movedAt = performance.now();
     this.backlogBytes += run.bytes.length;
     const messages = run.messagesSince(after).map((message) => withEnds(message, place.ends));
-    this.owner.read?.(messages);
     const { deleted } = run;
     // First, so that a handler that is told of a deletion finds no payload in the storage.
     if (deleted.length > 0) this.interpose(() => this.archive.erase(this.channel, deleted, this.writes));

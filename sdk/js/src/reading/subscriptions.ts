@@ -14,13 +14,7 @@ import { Backoff } from "../util/backoff.js";
 import { Follower } from "./follower.js";
 import { Loan } from "./loan.js";
 import type { Reader, Reads } from "./reads.js";
-import {
-  Delivery,
-  type DeliveryOwner,
-  type Handler,
-  type SubscribeOptions,
-  type Subscription,
-} from "./subscription.js";
+import { Delivery, type Handler, type SubscribeOptions, type Subscription } from "./subscription.js";
 
 /** How long before a moment a message can have been stamped, if it is committed after it. As in the Go peer. */
 const COMMIT_REACH_MS = 15_000;
@@ -80,7 +74,7 @@ export class Subscriptions {
     private readonly uplink: Pick<Uplink, "primary" | "standby" | "watchdog" | "map" | "grants" | "steadyMs">,
     private readonly reads: Reads,
     private readonly archive: Archive,
-    private readonly client: Pick<DeliveryOwner, "read"> & {
+    private readonly client: {
       wake(): void;
       progress(progress: Progress): void;
       leave?(): Promise<void> | undefined;
@@ -97,7 +91,6 @@ export class Subscriptions {
     if (newest !== undefined) checkCount("newest", newest);
     if (this.channels.has(name)) throw new ShardlineError("invalid", `${JSON.stringify(name)} is already subscribed`);
     const delivery: Delivery = new Delivery(name, handler, this.archive, {
-      read: this.client.read,
       stored: (seq) => this.stored(channel, seq),
       stalled: () => this.anchor(channel),
       ended: () => this.remove(channel),

@@ -130,14 +130,6 @@ export class Home<T extends Draft, L> {
     }
   }
 
-  /** Puts posts before all of a lane's others, which then go again behind them. */
-  prepend(lane: Lane<T>, slots: Slot<T>[]): void {
-    if (slots.length === 0) return;
-    this.rewind(lane, 0);
-    lane.slots.unshift(...slots);
-    this.takeTurn(lane);
-  }
-
   /** A new map may have lifted the limit for which a lane rests. */
   retryRefused(lane: Lane<T>): void {
     if (lane.refused) lane.wake();

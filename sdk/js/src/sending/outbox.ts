@@ -1,14 +1,11 @@
 import { base64url } from "jose";
 import { Appeal, type Review } from "../access/appeal.js";
-import type { Grant } from "../access/grant.js";
-import { gives } from "../access/scope.js";
 import type { Link } from "../connection/link.js";
 import type { Uplink } from "../connection/uplink.js";
 import type { Writer } from "../device/writer.js";
 import { closedError, maybeSavedError, ShardlineError } from "../errors.js";
 import { type Ack, Code, type Problem } from "../gen/wire_pb.js";
 import { checkKind, checkName, MAX_PAYLOAD_BYTES } from "../limits.js";
-import type { Message } from "../protocol/chain.js";
 import { withEnds } from "../protocol/cursor.js";
 import { epochAt, formatId, parseId, seqAt, timeAt } from "../protocol/id.js";
 import type { Identity } from "../protocol/identity.js";
@@ -22,7 +19,6 @@ import { Doubts } from "./doubts.js";
 import { decodeDraft, draftKey, draftNumber, draftsIn, encodeDraft } from "./drafts.js";
 import { Failures } from "./failures.js";
 import { type Cancellation, Entry, entryBehind, isSamePost, nameOf, type Post, type PostState } from "./post.js";
-import { Recent } from "./recent.js";
 import { Sender } from "./sender.js";
 
 const MAX_POSTS = 10_000;
@@ -36,14 +32,7 @@ const deletionKey = (id: Uint8Array) => base64url.encode(sha256(utf8("shardline 
 /** Posts that are not yet saved. Each is on disk before its first attempt, and keeps its send key across restarts. */
 export class Outbox implements Decisions<Entry, Link> {
   private readonly entries = new Map<string, Entry>();
-  private readonly sender = new Sender(
-    this,
-    (channel) => this.homeOf(channel),
-    (channel) => this.repeatsIn(channel),
-  );
-  private readonly recent = new Recent();
-  /** The channels whose repeats have been denied, with the grant that barred them. */
-  private readonly deniedRepeats = new Map<string, Grant | undefined>();
+  private readonly sender = new Sender(this, (channel) => this.homeOf(channel));
   private readonly doubts = new Doubts();
   private readonly failures = new Failures(this.doubts, {
     erase: (entry) => this.erase([entry.storedAs, ...entry.copies], true),
@@ -190,7 +179,6 @@ export class Outbox implements Decisions<Entry, Link> {
       }
     }
     this.failures.tick(now);
-    this.resumeDeniedRepeats();
     this.drive(() => this.sender.tick(this.moment(now)));
   }
 
@@ -200,11 +188,6 @@ export class Outbox implements Decisions<Entry, Link> {
 
   takeAck(ack: Ack): void {
     this.drive((now) => this.sender.takeAck(ack, this.moment(now)));
-  }
-
-  noteRead(messages: readonly Message[]): void {
-    const device = this.signer.identity.key.text;
-    for (const message of messages) this.recent.noteRead(device, message);
   }
 
   takeGoodbye(link: Link, { unpassedFrom }: Problem): void {
@@ -220,7 +203,6 @@ export class Outbox implements Decisions<Entry, Link> {
 
   attempt(entry: Entry, terms: Terms, link: Link): Review {
     const review = entry.appeal.attempt();
-    entry.triedUnder = this.uplink.grants.current;
     if (entry.state !== "sending") this.update(entry, "sending");
     this.transmit(entry, terms, link);
     // With this code only its own channel waits for the backend.
@@ -228,10 +210,7 @@ export class Outbox implements Decisions<Entry, Link> {
       review(problem, byHome) === problem ? problem : { ...problem, code: Code.OUT_OF_ORDER, retryMs: APPEAL_MS };
   }
 
-  saved(entry: Entry, { id, savedBy, ends, byAnother }: Ack): void {
-    // Another device's post keeps its place in that device's order.
-    if (entry.deletion || !byAnother) this.recent.note(entry, id, this.homeOf(entry.channel).epoch);
-    if (entry.formerId) return;
+  saved(entry: Entry, { id, savedBy, ends }: Ack): void {
     // If this write is lost the post is sent again, and its key gets the same answer.
     this.forget(entry);
     void this.erase([entry.storedAs, ...entry.copies], false);
@@ -246,15 +225,6 @@ export class Outbox implements Decisions<Entry, Link> {
   }
 
   failed(entry: Entry, error: ShardlineError, maybeSaved: boolean): void {
-    if (entry.formerId) {
-      // It is due again under the next grant.
-      if (error.code === "denied") {
-        this.recent.note(entry, entry.formerId, entry.formerEpoch);
-        this.deniedRepeats.set(entry.channel, entry.triedUnder);
-      }
-      void Promise.resolve().then(() => this.drive((now) => this.sender.removed(entry, now)));
-      return;
-    }
     this.forget(entry);
     this.failures.add(entry, error, maybeSaved);
   }
@@ -281,10 +251,10 @@ export class Outbox implements Decisions<Entry, Link> {
   /** A salt that has waited is renewed, or the post could not be repeated once its message is deleted. */
   private transmit(entry: Entry, terms: Terms, link: Link): void {
     const { identity, network } = this.signer;
-    const renewed = !entry.formerId && identity.salts.renew(entry, Number(terms.madeMs));
+    const renewed = identity.salts.renew(entry, Number(terms.madeMs));
     if (renewed) [entry.salt, entry.signsAnew] = [renewed, true];
-    const { salt, payload, signature, formerId } = entry;
-    const unsigned = { ...sendOf(entry, terms), formerId };
+    const { salt, payload, signature } = entry;
+    const unsigned = sendOf(entry, terms);
     const send = (signature?: Uint8Array) => link.send({ case: "send", value: { ...unsigned, signature } });
     if (!entry.signsAnew && !this.signing) {
       send(signature);
@@ -341,34 +311,12 @@ export class Outbox implements Decisions<Entry, Link> {
   }
 
   private update(entry: Entry, state: PostState, error?: ShardlineError): void {
-    if (!entry.formerId) this.news.push({ entry, state, error });
+    this.news.push({ entry, state, error });
   }
 
   private homeOf(channel: string): { shard: number; epoch: number } {
     const { map } = this.uplink;
     return { shard: map?.home(channel) ?? 0, epoch: map?.epochOf(channel) ?? 0 };
-  }
-
-  /** A post can outlast the denial of the repeats before it, and would overtake them under the next grant. */
-  private resumeDeniedRepeats(): void {
-    const { current } = this.uplink.grants;
-    for (const [channel, barredBy] of this.deniedRepeats) {
-      if (!current || current === barredBy || !gives(current.claims, "post", channel)) continue;
-      this.deniedRepeats.delete(channel);
-      // New appeals would each ask for another grant, which would bring the repeats back without end.
-      this.sender.repeatFirst(channel, () => this.repeatsIn(channel, { keepAppeals: true }));
-    }
-  }
-
-  private repeatsIn(channel: string, { keepAppeals = false } = {}): Entry[] {
-    const stranded = this.uplink.map?.strandedEpochs(channel);
-    if (!stranded?.until) return [];
-    const due = this.recent.take(channel, ({ epoch }) => stranded.from <= epoch && epoch < stranded.until);
-    return due.map(({ entry, id, epoch }) => {
-      const { storedAs, signature, signsAnew } = entry;
-      const repeat = keepAppeals ? new Entry(storedAs, entry, entry.appeal) : this.newEntry(storedAs, entry);
-      return Object.assign(repeat, { signature, signsAnew, formerId: id, formerEpoch: epoch });
-    });
   }
 
   private newEntry(storedAs: string, draft: Draft): Entry {

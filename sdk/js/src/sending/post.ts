@@ -1,6 +1,5 @@
 import { base64url } from "jose";
 import type { Appeal } from "../access/appeal.js";
-import type { Grant } from "../access/grant.js";
 import type { ShardlineError } from "../errors.js";
 import { formatId } from "../protocol/id.js";
 import { sha256 } from "../protocol/sha256.js";
@@ -64,12 +63,6 @@ export class Entry implements Post, Draft {
   /** Where else the storage has the same post. */
   readonly copies: string[] = [];
   signature?: Uint8Array;
-  /** Set if it repeats a post that an earlier epoch has acknowledged. The app and the storage know nothing of it. */
-  formerId?: Uint8Array;
-  /** The last epoch that is known to have had the post which it repeats. */
-  formerEpoch = 0;
-  /** The grant under which its last attempt left. */
-  triedUnder?: Grant;
   /** Set while the signature is for an earlier salt. */
   signsAnew = false;
   /** Resolves when the entry is on disk and with the sender. */

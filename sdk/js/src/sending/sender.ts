@@ -4,7 +4,7 @@ import type { Draft } from "../protocol/statements.js";
 import { randomBytes, view } from "../util/bytes.js";
 import type { Decisions, Moment } from "./decisions.js";
 import { Home, type Traffic } from "./home.js";
-import { type Attempt, Lane, type Slot, settled } from "./lane.js";
+import { type Attempt, Lane } from "./lane.js";
 import { bytesOf, FARTHEST_MS, LEAST_FLIGHT_BYTES, MAX_WINDOW_BYTES } from "./pace.js";
 
 /** Keeps the attempts to all homes inside a bridge's bound for a link. */
@@ -14,10 +14,6 @@ const ALL_FLIGHT_BYTES = 2 * MAX_WINDOW_BYTES;
 const MAP_SPREAD_MS = 2000;
 
 export type HomeOf = (channel: string) => { shard: number; epoch: number };
-
-function newSlot<T extends Draft>(post: T, lane: Lane<T>, addedAt: number, inheritsDoubt: boolean): Slot<T> {
-  return { post, lane, addedAt, open: [], lost: false, inheritsDoubt, expiresMs: 0 };
-}
 
 /**
  * Makes attempts until each post is saved or fails. Each attempt names the post before it, so the home
@@ -49,26 +45,14 @@ export class Sender<T extends Draft, L> implements Traffic<T, L> {
   constructor(
     readonly out: Decisions<T, L>,
     private readonly homeOf: HomeOf,
-    /** Gives, once in each epoch, the acknowledged posts that must be repeated before a channel's others. */
-    private readonly repeatsIn: (channel: string) => T[] = () => [],
   ) {}
 
   /** `restored`: an earlier run of the program may have sent it. */
   push(post: T, restored: boolean, now: number): void {
     const home = this.homeFor(post.channel);
     const lane = home.lanes.get(post.channel) ?? new Lane(post.channel);
-    if (lane.slots.length === 0) this.putRepeatsFirst(lane, now);
-    lane.slots.push(newSlot(post, lane, now, restored));
+    lane.slots.push({ post, lane, addedAt: now, open: [], lost: false, inheritsDoubt: restored, expiresMs: 0 });
     home.adopt(lane);
-  }
-
-  /** Puts repeats before a channel's waiting posts, if it has any. */
-  repeatFirst(channel: string, repeats: () => T[]): void {
-    const home = this.homeFor(channel);
-    const waiting = home.lanes.get(channel)?.slots.find((slot) => !settled(slot));
-    if (!waiting) return;
-    const slots = repeats().map((post) => newSlot(post, waiting.lane, waiting.addedAt, true));
-    home.prepend(waiting.lane, slots);
   }
 
   withdraw(post: T, error: ShardlineError, now: number): void {
@@ -88,7 +72,6 @@ export class Sender<T extends Draft, L> implements Traffic<T, L> {
       home.retryRefused(lane);
       if (next === home) continue;
       home.release(lane);
-      if (lane.slots[0]) this.putRepeatsFirst(lane, lane.slots[0].addedAt);
       next.adopt(lane);
     }
   }
@@ -157,10 +140,6 @@ export class Sender<T extends Draft, L> implements Traffic<T, L> {
     this.attempts.delete(made.number);
     made.slot.open = made.slot.open.filter((other) => other !== made);
     if (maybeSaved) [made.slot.lost, made.slot.expiresMs] = [true, Math.max(made.slot.expiresMs, made.expiresMs)];
-  }
-
-  private putRepeatsFirst(lane: Lane<T>, addedAt: number): void {
-    lane.slots.unshift(...this.repeatsIn(lane.channel).map((post) => newSlot(post, lane, addedAt, true)));
   }
 
   private homeFor(channel: string): Home<T, L> {
