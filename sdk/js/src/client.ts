@@ -12,7 +12,7 @@ import { type Message, rehearse } from "./protocol/chain.js";
 import type { Incoming } from "./protocol/frames.js";
 import { loadSha256 } from "./protocol/sha256.js";
 import type { HistoryPage } from "./reading/gathering.js";
-import { History, type HistoryOptions, PartialHistoryError } from "./reading/history.js";
+import { History, type HistoryOptions } from "./reading/history.js";
 import { Readers, readersOf } from "./reading/readers.js";
 import { Reads } from "./reading/reads.js";
 import type { Handler, SubscribeOptions, Subscription } from "./reading/subscription.js";
@@ -122,10 +122,9 @@ export class Client {
     });
     const leave = () => this.awaitLeave();
     const progress = (value: Progress) => this.emit("progress", value);
-    const read = (messages: readonly Message[]) => this.posts.noteRead(messages);
     this.readers = new Readers(
       archive,
-      (into, hooks) => new Subscriptions(this.uplink, this.reads, into, { ...hooks, wake, leave, read }),
+      (into, hooks) => new Subscriptions(this.uplink, this.reads, into, { ...hooks, wake, leave }),
       progress,
     );
     this.subscriptions = this.readers.storing.subscriptions;
@@ -316,12 +315,7 @@ export class Client {
     this.duty.renew(performance.now());
     const asked = this.requests.ask([channels].flat(), options);
     this.wake();
-    const noteRead = (pages: HistoryPage[]) => this.posts.noteRead(pages.flatMap(({ messages }) => messages));
-    const pages = await asked.catch((error) => {
-      if (error instanceof PartialHistoryError) noteRead(error.pages);
-      throw error;
-    });
-    noteRead(pages);
+    const pages = await asked;
     return typeof channels === "string" ? pages[0] : pages;
   }
 
