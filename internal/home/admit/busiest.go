@@ -38,7 +38,7 @@ func (a accounts[T]) loads(now time.Duration, of func(*T) *account) (loads []Loa
 	for i, name := range a.Keys() {
 		const noticeable = 0.5
 		if use, refusals := of(values[i]).use.value(now), of(values[i]).refusals.value(now); max(use, refusals) > noticeable {
-			loads = append(loads, Load{name, use / useLife.Seconds(), refusals / useLife.Seconds()})
+			loads = append(loads, Load{shownName(name), use / useLife.Seconds(), refusals / useLife.Seconds()})
 		}
 	}
 	return loads

@@ -34,6 +34,8 @@ type Request struct {
 	Done    func(*wire.Ack)
 	// Paid is set for a post that an earlier epoch has admitted. No rate holds it back, and it uses up none.
 	Paid bool
+	// Renews is set for a current value that the leader saves again, so that its state log can be trimmed.
+	Renews bool
 	// Logged is set by the Desk, once it has proposed this very attempt.
 	Logged bool
 	// Fence makes it no attempt. It is called, and must not block, once all earlier attempts have their answers.
@@ -88,6 +90,7 @@ type Desk struct {
 	channels accounts[channel]
 	rates    rates
 	boots    boots
+	state    stateWrites
 	queue    queue
 	budget   budget
 	lateness Lateness
@@ -154,7 +157,7 @@ func (d *Desk) Offer(now time.Duration, request Request) {
 		d.fences.raise(request.Fence)
 		return
 	}
-	t := &ticket{Request: request, user: d.users.open(request.Send.Content.User), number: d.fences.number()}
+	t := &ticket{Request: request, user: d.users.open(accountOf(request.Send.Content.User, request.Send.Content.Channel)), number: d.fences.number()}
 	if t.user.unansweredBytes == 0 {
 		d.senders++
 	}
@@ -207,7 +210,7 @@ func (d *Desk) TurnAway(why *wire.Problem) {
 func (d *Desk) fillEntry() (more bool, err error) {
 	judge := apply.Judge{
 		Find: d.ledger.Find, Tombstones: d.ledger.Tombstones, PostponedTo: d.ledger.PostponedTo,
-		Now: d.log.Now(), Cutoff: chain.Stamp(d.log.Progress().Cutoff), Epoch: d.epoch,
+		Now: d.log.Now(), Cutoff: chain.Stamp(d.log.Progress().Cutoff), Horizon: apply.Horizon(d.log.Progress()), Epoch: d.epoch,
 	}
 	var batch []*flight
 	defer func() { d.propose(batch) }()

@@ -30,6 +30,7 @@ type flight struct {
 	inReserve bool
 	// target names the message that it deletes, if the leader has found that.
 	target apply.Name
+	write  *recentWrite
 }
 
 type proposal struct {
@@ -111,6 +112,12 @@ func (d *Desk) take(t *ticket, judge apply.Judge) (*flight, error) {
 	if !outcome.Decided() {
 		outcome.Problem = CheckLevel(d.log.Progress().Level, send)
 	}
+	var write *recentWrite
+	if !outcome.Decided() && send.Kind == wire.Kind_KIND_STATE {
+		if write, outcome, err = d.judgeState(t, judge); err != nil {
+			return nil, err
+		}
+	}
 	if !outcome.Decided() {
 		outcome = d.boots.overtaken(send, judge.Now)
 	}
@@ -121,7 +128,7 @@ func (d *Desk) take(t *ticket, judge apply.Judge) (*flight, error) {
 		d.answer(t, outcome, nil)
 		return nil, nil
 	}
-	return d.launch(t, target, judge.Now), nil
+	return d.launch(t, target, write, judge.Now), nil
 }
 
 // judgeKey decides an attempt whose send key is in use.
@@ -154,9 +161,10 @@ func (d *Desk) join(f *flight, t *ticket) {
 	t.Send.Content.Payload, f.tickets = f.Payload, append(f.tickets, t)
 }
 
-func (d *Desk) launch(t *ticket, target apply.Name, now chain.Stamp) *flight {
+func (d *Desk) launch(t *ticket, target apply.Name, write *recentWrite, now chain.Stamp) *flight {
 	send, name := t.Send.Content, apply.NameOf(t.Send.Content)
-	f := &flight{Content: send, tickets: []*ticket{t}, inReserve: d.logBytes >= d.budgetFor(t.user), target: target}
+	f := &flight{Content: send, tickets: []*ticket{t}, inReserve: d.logBytes >= d.budgetFor(t.user), target: target, write: write}
+	d.state.note(send.Channel, write)
 	if t.Logged = true; !target.ID.IsZero() {
 		d.deleting[target] = f
 	}
@@ -253,7 +261,7 @@ func (d *Desk) learnUse(runs []apply.ChannelRun) {
 			record := saved.Run.Record(seq)
 			user := string(record.User())
 			bytes := (&wire.Content{Payload: record.Payload()}).HeldBytes()
-			u := d.users.open(user)
+			u := d.users.open(accountOf(user, saved.Channel))
 			d.queue.charge(d.now, u, bytes)
 			d.rates.learnPost(d.now, user, saved.Channel, bytes, u, c, record.Kind())
 		}
@@ -292,6 +300,7 @@ func (d *Desk) land(f *flight, outcome apply.Outcome, holders []string) {
 		delete(d.flights, name)
 	}
 	delete(d.deleting, f.target)
+	f.write.land(outcome)
 	if d.logBytes -= f.HeldBytes(); f.inReserve {
 		d.reserveBytes -= f.HeldBytes()
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/feature"
+	"github.com/shardline/shardline/internal/proto/keyed"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -72,6 +73,9 @@ func CheckSend(send *wire.Content) *wire.Problem {
 	err := cmp.Or(chain.CheckChannel(send.Channel), chain.CheckName("send key", send.Key))
 	if behind := send.Behind; err == nil && behind != nil {
 		err = chain.CheckName("send key", behind.Key)
+	}
+	if err == nil && send.Kind == wire.Kind_KIND_STATE {
+		_, err = keyed.Parse(send.Key, send.Payload)
 	}
 	switch {
 	case err != nil:

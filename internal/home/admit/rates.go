@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/shardline/shardline/internal/proto/feature"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/surge"
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -80,6 +81,9 @@ func userIn(user, channel string) string { return strconv.Itoa(len(user)) + " " 
 
 // admit charges a send to its user and channel, or refuses it with a hint and charges nothing.
 func (r *rates) admit(now time.Duration, send *wire.Send, u *user, c *channel, favour float64) *wire.Problem {
+	if feature.Of(send.Content.Kind).Cost == feature.OwnRates {
+		return r.admitState(now, send, u, c, favour)
+	}
 	gap := r.slowGap(send.Content.Channel, c, send.Content.Kind)
 	if refusal := r.checkGap(now, send.Content, gap); refusal != nil {
 		return refusal
@@ -144,6 +148,9 @@ func (r *rates) charges(send *wire.Send, u *user, c *channel, share float64) [4]
 
 // learnPost keeps a follower's note of a saved post, so that an election ends no habit, and no slow mode's waits.
 func (r *rates) learnPost(now time.Duration, user, channel string, bytes int, u *user, c *channel, kind wire.Kind) {
+	if wire.IsStateLog(channel) {
+		return
+	}
 	if u.ask(now, bytes); u.occasional(now) {
 		r.countAudience(channel, c)
 		r.talk.add(now, &r.weather, r.talk.charge(now, &r.weather, c.audience, bytes))

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"slices"
+	"strings"
 
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
@@ -19,6 +20,9 @@ const maxAliases = 64
 
 // AliasesOf returns those that lead from a copy of a post, by its ID and its first ID, to the ID that the post has now.
 func AliasesOf(channel string, post chain.Record, now chain.ID) (aliases []Tombstone) {
+	if wire.IsStateLog(channel) {
+		return nil // Nobody names a write by its ID.
+	}
 	if id := post.ID(); id != now {
 		aliases = append(aliases, NewAlias(channel, "", id, now))
 	}
@@ -104,4 +108,9 @@ func (j Judge) laterIDs(deletion *wire.Content, id chain.ID, ends []*savepb.End)
 		later = append(later, postponed)
 	}
 	return later, err
+}
+
+// IsAlias reports whether the tombstone came from NewAlias.
+func (t Tombstone) IsAlias() bool {
+	return t.IsTrace() && strings.HasPrefix(string(t.Message.Key()), "=")
 }

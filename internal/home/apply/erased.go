@@ -24,7 +24,7 @@ func EraseSends(data []byte, chosen func(*wire.Content) (bool, error)) ([]byte, 
 		if err := post.UnmarshalVTUnsafe(encoded); err != nil {
 			return nil, err
 		}
-		if post.Kind != wire.Kind_KIND_POST || !wellFormed(post) || slices.Contains(batch.Erased[:before], uint32(i)) {
+		if !post.Kind.HasText() || !wellFormed(post) || slices.Contains(batch.Erased[:before], uint32(i)) {
 			continue
 		}
 		if erase, err := chosen(post); err != nil {
@@ -59,7 +59,7 @@ func (b Blanked) Restore(batch *savepb.Batch, tombstones func(Name) ([]Tombstone
 		if send.UnmarshalVTUnsafe(slices.Clone(encoded)) != nil || !wellFormed(send) {
 			continue
 		}
-		blanked := send.Kind == wire.Kind_KIND_POST && chain.IsBlanked(send.Salt, send.Payload)
+		blanked := send.Kind.HasText() && chain.IsBlanked(send.Salt, send.Payload)
 		if earlier := (Name{Channel: send.Channel, User: send.User, Key: send.Behind.GetKey()}); send.Behind != nil && b[earlier] {
 			known, err := tombstones(earlier)
 			if err != nil {
@@ -67,7 +67,7 @@ func (b Blanked) Restore(batch *savepb.Batch, tombstones func(Name) ([]Tombstone
 			}
 			// A post that is blank itself keeps its place, since the IDs of later ones depend on that.
 			// Expiry leaves no tombstone to check the salt by. A post is then kept, and a deletion, which destroys, is not.
-			unchecked := len(known) == 0 && send.Kind == wire.Kind_KIND_POST
+			unchecked := len(known) == 0 && send.Kind.HasText()
 			if unchecked || blanked || savedWithSalt(known, send.Behind.Salt, chain.Stamp(batch.Stamp)) {
 				send.Behind.Salt = make([]byte, chain.SaltBytes)
 				batch.Sends[i] = savepb.Encode(send)

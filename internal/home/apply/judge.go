@@ -9,6 +9,7 @@ import (
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/feature"
 	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/keyed"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -38,7 +39,9 @@ type Judge struct {
 	Tombstones  func(Name) ([]Tombstone, error)
 	PostponedTo func(logged chain.Stamp, by *savepb.End) (chain.Stamp, error)
 	Now, Cutoff chain.Stamp
-	Epoch       uint32
+	// Horizon is left at zero for Owed, which must find a value by its send key however old it is.
+	Horizon chain.Stamp
+	Epoch   uint32
 }
 
 // Repeat decides an attempt whose send key has been used.
@@ -47,7 +50,7 @@ func (j Judge) Repeat(send *wire.Content) (Outcome, error) {
 	switch {
 	case record == nil:
 		return Outcome{}, err
-	case repeats(send, record):
+	case repeatsReplaced(send, record) || repeats(send, record):
 		return Outcome{ID: record.ID()}, nil
 	case record.Erased():
 		return keyOfDeleted(record.ID()), nil
@@ -145,7 +148,10 @@ func (j Judge) Deletion(send *wire.Content) (Outcome, error) {
 	switch {
 	case err != nil:
 		return Outcome{}, err
-	case target == nil || feature.Of(target.Kind()).Retention != feature.UntilExpiredOrDeleted:
+	case wire.IsStateLog(send.Channel) && chain.IDFromBytes(send.Payload).Stamp() < j.Horizon:
+		// Only a leader deletes there. Each seat trims such a record in its own time, once it has been replaced.
+		return Outcome{}, nil
+	case target == nil || feature.Of(target.Kind()).Retention == feature.UntilExpired:
 		return Outcome{Problem: wire.Problemf(wire.Code_CODE_INVALID, "the channel keeps no message with that ID")}, nil
 	case !send.Moderates && string(target.User()) != send.User:
 		return Outcome{Problem: wire.Problemf(wire.Code_CODE_DENIED, "only its author or a moderator may delete a message")}, nil
@@ -155,8 +161,12 @@ func (j Judge) Deletion(send *wire.Content) (Outcome, error) {
 
 // kept goes by the logged cutoff, not by what this seat has got round to deleting.
 func (j Judge) kept(name Name) (chain.Record, error) {
+	cutoff := keyed.CutoffIn(name.Channel, j.Cutoff)
+	if name.ID.IsZero() {
+		cutoff = keyed.KeyCutoffIn(name.Channel, j.Cutoff, j.Horizon)
+	}
 	record, err := j.Find(name)
-	if err != nil || record == nil || record.ID().Stamp() < j.Cutoff {
+	if err != nil || record == nil || record.ID().Stamp() < cutoff {
 		return nil, err
 	}
 	return record, nil
@@ -165,7 +175,7 @@ func (j Judge) kept(name Name) (chain.Record, error) {
 // wellFormed repeats the bridge's checks, since an entry that cannot be applied would stop all three seats.
 func wellFormed(send *wire.Content) bool {
 	return len(send.Salt) == chain.SaltBytes && len(send.Sender) == len(identity.Key{}) &&
-		max(len(send.Channel), len(send.User), len(send.Key)) <= chain.MaxNameBytes &&
+		max(len(wire.ChannelOf(send.Channel)), len(send.User), len(send.Key)) <= chain.MaxNameBytes &&
 		len(send.Payload) <= chain.MaxPayloadBytes && (!send.Deletes() || chain.IDFromBytes(send.Payload).Seq() > 0) &&
 		(len(send.FirstId) == 0 || send.Kind == wire.Kind_KIND_POST && !chain.IDFromBytes(send.FirstId).IsZero())
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/keyed"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -23,7 +24,11 @@ func (j Judge) HeldKey(name Name) (Outcome, error) {
 	}
 	known, err := j.Tombstones(name)
 	for _, t := range known {
-		if id := t.Message.ID(); id.Epoch() != j.Epoch && id.Stamp() >= j.Cutoff {
+		switch id := t.Message.ID(); {
+		case id.Epoch() == j.Epoch || id.Stamp() < keyed.CutoffIn(name.Channel, j.Cutoff):
+		case wire.IsStateLog(name.Channel):
+			return Outcome{ID: id}, nil
+		default:
 			return keyOfDeleted(id), nil
 		}
 	}
@@ -83,12 +88,16 @@ func (j Judge) Owed(t Tombstone) (*wire.Content, error) {
 }
 
 // messageOf returns the message that the shard keeps and a tombstone covers, or nil. Stores of old
-// releases can have one key twice, so the ID comes first.
+// releases can have one key twice, so the ID comes first. In a state log, a value's latest copy does.
 func (j Judge) messageOf(t Tombstone) (chain.Record, error) {
-	if t.IsErasure() || t.IsTrace() || t.Stamp() < j.Cutoff {
+	if t.IsErasure() || t.IsTrace() || t.Stamp() < keyed.CutoffIn(t.Channel, j.Cutoff) {
 		return nil, nil
 	}
-	for _, name := range []Name{{Channel: t.Channel, ID: t.Message.ID()}, t.Name()} {
+	names := []Name{{Channel: t.Channel, ID: t.Message.ID()}, t.Name()}
+	if wire.IsStateLog(t.Channel) {
+		slices.Reverse(names)
+	}
+	for _, name := range names {
 		if record, err := j.kept(name); err != nil || record != nil && t.Covers(record) {
 			return record, err
 		}

@@ -6,6 +6,7 @@ import (
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/feature"
+	"github.com/shardline/shardline/internal/proto/keyed"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -23,7 +24,7 @@ func MayBeStranded(id chain.ID, shard *savepb.Progress, rivalled uint32) bool {
 // SendAgain returns the send that made a stranded post, or nil if that has expired or has been deleted.
 // It has the post's first ID, key and salt, so it is saved once at most, and a tombstone that comes later still covers it.
 func (j Judge) SendAgain(channel string, post chain.Record) (*wire.Content, error) {
-	if post.Kind() != wire.Kind_KIND_POST || post.Erased() || post.ID().Stamp() < j.Cutoff {
+	if !post.Kind().HasText() || post.Erased() || post.ID().Stamp() < keyed.CutoffIn(channel, j.Cutoff) {
 		return nil, nil
 	}
 	name := NameOfRecord(channel, post)
@@ -35,7 +36,7 @@ func (j Judge) SendAgain(channel string, post chain.Record) (*wire.Content, erro
 	}
 	sender, salt, first := post.Sender(), post.Salt(), post.FirstID()
 	return &wire.Content{
-		Channel: channel, User: name.User, Key: name.Key, Sender: sender[:], Salt: salt[:], Payload: post.Payload(),
+		Kind: post.Kind(), Channel: channel, User: name.User, Key: name.Key, Sender: sender[:], Salt: salt[:], Payload: post.Payload(),
 		FirstId: first[:], Level: feature.FirstIDLevel,
 	}, nil
 }

@@ -9,6 +9,8 @@ import (
 
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/keyed"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 // Tombstone says that a message has been deleted, in whichever epoch. A shard's tombstones are a set that only grows, though
@@ -44,8 +46,8 @@ func (t Tombstone) IsTrace() bool { return t.Channel == "" && string(t.Message.U
 // nobody is a trace's user, and no valid name. Releases up to 0.8.1 erase that user's records, so it is not empty, as a lost record's is.
 const nobody = "\xff"
 
-// Expires reports whether retention replaces the tombstone by a trace.
-func (t Tombstone) Expires() bool { return t.Channel != "" }
+// Expires reports whether retention replaces the tombstone by a trace. It takes no value.
+func (t Tombstone) Expires() bool { return t.Channel != "" && !wire.IsStateLog(t.Channel) }
 
 // Under returns what a set keeps of the tombstone under a retention's cutoff.
 func (t Tombstone) Under(cutoff chain.Stamp) Tombstone {
@@ -105,7 +107,7 @@ func (t Tombstone) Covers(record chain.Record) bool {
 	case !record.Deletes().IsZero() || !bytes.Equal(record.User(), t.Message.User()):
 		return false
 	case t.IsErasure():
-		return t.Reaches(record.FirstID()) || t.Reaches(record.ID())
+		return !keyed.IsShared(record) && !keyed.IsClearing(record) && (t.Reaches(record.FirstID()) || t.Reaches(record.ID()))
 	case !bytes.Equal(record.Key(), t.Message.Key()):
 		return false
 	case record.Erased():
@@ -124,7 +126,7 @@ func (t Tombstone) Reaches(id chain.ID) bool {
 // AddsTo reports whether the tombstone says more than those that are known under its name.
 func (t Tombstone) AddsTo(known []Tombstone) bool {
 	return !slices.ContainsFunc(known, func(other Tombstone) bool {
-		return bytes.Equal(other.Message, t.Message) && (t.Deletion == nil || bytes.Equal(other.Deletion, t.Deletion))
+		return other.Outdoes(t) || bytes.Equal(other.Message, t.Message) && (t.Deletion == nil || bytes.Equal(other.Deletion, t.Deletion))
 	})
 }
 

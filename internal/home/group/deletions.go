@@ -1,6 +1,7 @@
 package group
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -243,5 +244,5 @@ func (s *seat) takeAllDeletions() error {
 	if err != nil {
 		return err
 	}
-	return s.disk.AddErased(s.ctx, erasures)
+	return cmp.Or(s.disk.AddErased(s.ctx, erasures), s.disk.AddWithdrawn(s.ctx))
 }

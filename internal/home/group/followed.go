@@ -1,6 +1,7 @@
 package group
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -39,10 +40,10 @@ func (h *Host) ServeFollower(l *link.Link, user string, mayRead func() *wire.Pro
 		return
 	}
 	defer h.links.followers.leave(who)
-	l.Refuse(unavailable("%v", h.serveFollower(l, packet.Shard, mayRead, sendNews)))
+	l.Refuse(unavailable("%v", h.serveFollower(l, packet.Shard, packet.ReleaseLevel, mayRead, sendNews)))
 }
 
-func (h *Host) serveFollower(l *link.Link, shard uint32, mayRead func() *wire.Problem, sendNews func()) error {
+func (h *Host) serveFollower(l *link.Link, shard, theirLevel uint32, hasRight func() *wire.Problem, sendNews func()) error {
 	s := h.seat(shard)
 	if s == nil {
 		return notSeated(shard)
@@ -55,6 +56,7 @@ func (h *Host) serveFollower(l *link.Link, shard uint32, mayRead func() *wire.Pr
 	if _, problem := s.await(s.ctx, 0, confirmTime); problem != nil {
 		return problem
 	}
+	mayRead := func() *wire.Problem { return cmp.Or(hasRight(), s.checkFollowerLevel(theirLevel)) }
 	t, err := s.fromOutsider(l)
 	if err != nil {
 		return err
@@ -124,4 +126,12 @@ func (t transfer) sendRound(record replica.Record, refill *store.Refill, farBehi
 	// The quorum's word has come behind any revocation or drop that this bridge had missed.
 	sendNews()
 	return t.finish(record.Epoch, refill, func() bool { return t.seating.Load().Record == record })
+}
+
+// checkFollowerLevel turns away a backup that would store a new kind of record as it does posts, and so spoil its whole folder.
+func (s *seat) checkFollowerLevel(theirs uint32) *wire.Problem {
+	if level := s.disk.Level(); level > theirs {
+		return unavailable("the shard is at feature level %d, and this backup's release has only %d: upgrade the backup", level, theirs)
+	}
+	return nil
 }

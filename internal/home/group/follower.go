@@ -16,6 +16,7 @@ import (
 	"github.com/shardline/shardline/internal/home/store"
 	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/feature"
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
@@ -138,7 +139,7 @@ func (c *followedCopy) aboutSpare(err error) error {
 
 func (c *followedCopy) greet(st stream) (*savepb.SeatRecord, error) {
 	// A bridge that refuses the link may have closed it already, and the read then says why.
-	_ = st.send(&savepb.Packet{Kind: &savepb.Packet_Inquiry{Inquiry: true}})
+	_ = st.send(&savepb.Packet{Kind: &savepb.Packet_Inquiry{Inquiry: true}, ReleaseLevel: feature.Level})
 	answer, err := st.receive()
 	if err != nil {
 		return nil, err
@@ -291,7 +292,7 @@ func (f *Follower) keepPurging(ctx context.Context) error {
 			return fmt.Errorf("%w: a table of shard %d", store.ErrDamaged, rots[0].Shard)
 		}
 		earnedRest := timePurge(f.store)
-		if err := cmp.Or(f.sweep(ctx, swept), f.purge(ctx)); err != nil && ctx.Err() == nil {
+		if err := cmp.Or(f.sweep(ctx, swept), f.tendState(ctx), f.purge(ctx)); err != nil && ctx.Err() == nil {
 			f.config.Logger.Warn("deleted text stays on the disk for now", "error", err)
 		}
 		pause = max(earnedRest(), purgeNotice)

@@ -181,7 +181,7 @@ func (h *Host) dropRottenLeftover() error {
 		return err
 	}
 	for _, rot := range rots {
-		if rot.HasTombstones() || h.seat(rot.Shard) != nil || !h.config.Served(rot.Shard) || h.netmap.Load() != h.arranged {
+		if rot.GrowsBack() || h.seat(rot.Shard) != nil || !h.config.Served(rot.Shard) || h.netmap.Load() != h.arranged {
 			continue
 		}
 		if _, held, err := h.store.Holds(rot.Shard); err != nil {

@@ -35,8 +35,8 @@ func (h *Host) keepMending(ctx context.Context, s *store.Store, mended chan stru
 		rots, err := s.Rots()
 		inHand := 0
 		for _, rot := range rots {
-			if rot.HasTombstones() {
-				err = errors.Join(err, s.DropTombstones(ctx, rot))
+			if rot.GrowsBack() {
+				err = errors.Join(err, s.DropRot(ctx, rot))
 				h.setsCut.Add(1)
 				signal(mended)
 			} else if seat := h.seat(rot.Shard); seat == nil {
@@ -70,7 +70,7 @@ func (h *Host) keepMending(ctx context.Context, s *store.Store, mended chan stru
 
 func (h *Host) cutOut(ctx context.Context, s *store.Store) error {
 	rots, err := s.Rots()
-	for _, rot := range slices.DeleteFunc(rots, store.Rot.HasTombstones) {
+	for _, rot := range slices.DeleteFunc(rots, store.Rot.GrowsBack) {
 		aside, failure := s.CutOut(ctx, h.netmap.Load(), rot)
 		if failure == nil && aside != "" {
 			h.config.Logger.Warn("cut out a damaged table that no seat has mended yet", "shard", rot.Shard, "kept_in", aside)

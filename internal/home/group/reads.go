@@ -84,6 +84,7 @@ func (s *seat) release(now time.Duration) {
 	}
 	status, committedMs := s.status(), chain.Stamp(s.core.Progress().Stamp).UnixMilli()
 	confirmation := Confirmation{Epoch: status.Epoch, TimeMs: s.core.Trusted().UnixMilli(), Leader: status.Leader, groupMs: s.core.Now().UnixMilli()}
+	confirmation.Level = s.core.Progress().Level
 	confirmation.Mark, confirmation.Cutoff = marks.Of(status.Epoch, s.core.Progress()), s.core.Progress().Cutoff
 	confirmation.Gaps = s.disk.Gaps()
 	s.confirmedMs.Store(confirmation.groupMs)

@@ -6,6 +6,7 @@ import (
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/home/store"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/keyed"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -42,6 +43,7 @@ func (s *seat) honour() error {
 	place, err := set.Honoured()
 	// Erasures and traces wait for the end, where one pass through the messages serves them all.
 	var erasures []apply.Tombstone
+	mayEndValues := false
 	for err == nil {
 		page, through, err := set.After(place)
 		if err != nil {
@@ -57,7 +59,11 @@ func (s *seat) honour() error {
 			if s.mayKeepTraced(t) && t.Message.ID().Epoch() != epoch {
 				erasures = append(erasures, t)
 			}
+			mayEndValues = mayEndValues || (t.IsClearing() || t.IsErasure()) && t.Message.ID().Epoch() != epoch
 		}
+	}
+	if err == nil && mayEndValues {
+		err = s.disk.AddWithdrawn(s.ctx)
 	}
 	if err = cmp.Or(err, s.disk.AddErased(s.ctx, erasures)); err != nil {
 		return err
@@ -71,7 +77,7 @@ func (s *seat) honour() error {
 
 // mayKeepTraced reports whether a tombstone is the trace of a message that has not expired in this seat's copy.
 func (s *seat) mayKeepTraced(t apply.Tombstone) bool {
-	return t.IsTrace() && t.Stamp() >= chain.Stamp(s.disk.Cutoff())
+	return t.IsTrace() && !t.IsClearing() && t.Stamp() >= chain.Stamp(s.disk.Cutoff())
 }
 
 // redelete judges some tombstones by a copy that is current, with no retry of their messages left in the leader's log.
@@ -110,16 +116,17 @@ func (s *seat) redelete(epoch uint32, page []apply.Tombstone) error {
 // saveDeletions makes one attempt at each, and waits for their answers.
 func (s *seat) saveDeletions(now Confirmation, deletions []*wire.Content) (saved uint64, failure *wire.Problem) {
 	type result struct {
+		log     string
 		target  chain.ID
 		problem *wire.Problem
 	}
 	results := make(chan result, len(deletions))
 	for _, deletion := range deletions {
-		target := chain.IDFromBytes(deletion.Payload)
+		log, target := deletion.Channel, chain.IDFromBytes(deletion.Payload)
 		deletion.ExpiresMs = now.groupMs + eraseLife.Milliseconds()
 		s.host.Save(s.shard, &wire.Send{Content: deletion, Epoch: now.Epoch}, func(ack *wire.Ack) {
 			if !ack.Held {
-				results <- result{target, ack.Problem}
+				results <- result{log, target, ack.Problem}
 			}
 		})
 	}
@@ -127,7 +134,7 @@ func (s *seat) saveDeletions(now Confirmation, deletions []*wire.Content) (saved
 		switch r := <-results; {
 		case r.problem == nil:
 			saved++
-		case r.target.Stamp() >= chain.Stamp(s.disk.Cutoff()): // Or else retention has taken it meanwhile.
+		case r.target.Stamp() >= keyed.CutoffIn(r.log, chain.Stamp(s.disk.Cutoff())): // Or else retention has taken it meanwhile.
 			failure = r.problem
 		}
 	}

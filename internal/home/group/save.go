@@ -15,7 +15,7 @@ import (
 //
 // It waits only while the seat's loop is so far behind that it has not even queued the last calls' sends.
 func (h *Host) Save(shard uint32, send *wire.Send, done func(*wire.Ack)) {
-	if s := h.seat(shard); s != nil && s.request(admit.Request{Send: send, Done: done}) {
+	if s := h.seat(shard); s != nil && s.request(admit.Request{Send: inItsLog(send), Done: done}) {
 		return
 	}
 	ack := &wire.Ack{Problem: notSeated(shard)}

@@ -123,6 +123,7 @@ func startSeat(h *Host, m *netmap.Map, shard uint32) (*seat, error) {
 		s.core.Drain()
 	}
 	s.desk = admit.NewDesk(s.core, disk, s.audience)
+	s.desk.SetStateLedger(disk)
 	s.recall()
 	if err := s.showDoubt(waitingToCompare); err != nil {
 		s.cancel()
@@ -143,6 +144,8 @@ func startSeat(h *Host, m *netmap.Map, shard uint32) (*seat, error) {
 		s.changeState()
 	})
 	s.users.Go(s.sweep)
+	s.users.Go(s.keepIndexing)
+	s.users.Go(s.keepTrimming)
 	s.users.Go(s.keepHonouring)
 	s.users.Go(s.keepComparing)
 	return s, nil

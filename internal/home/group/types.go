@@ -102,6 +102,8 @@ type Confirmation struct {
 	Mark marks.Mark
 	// Cutoff is the stamp before which that much of the log keeps no message.
 	Cutoff uint64
+	// Level is the feature level of that much of the log.
+	Level uint32
 	// Gaps are those of at least that much of the log.
 	Gaps apply.Gaps
 

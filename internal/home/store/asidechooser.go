@@ -47,6 +47,9 @@ func (c *asideChooser) Record(key []byte, record chain.Record) bool {
 		return false
 	}
 	shard := &Shard{store: c.store, number: id.Shard()}
+	if record.Kind() == wire.Kind_KIND_STATE {
+		return c.value(shard, key, record)
+	}
 	all, err := shard.tombstonesAt(id.Stamp())
 	c.err = cmp.Or(c.err, err)
 	// Its text may be damaged, so it is known by its ID, user and key alone.
@@ -62,10 +65,25 @@ func (c *asideChooser) Record(key []byte, record chain.Record) bool {
 	return false
 }
 
-func (c *asideChooser) Logged(post *wire.Content) bool {
+// value finds no clearing for a record whose key is damaged, since only that names its state log.
+func (c *asideChooser) value(shard *Shard, key []byte, record chain.Record) bool {
+	_, log, _, _ := parseRecordKey(key)
+	ended, err := endedValues{shard, c.cutoffOf(shard.number)}.hasRecord(log, record)
+	if c.err = cmp.Or(c.err, err); !ended {
+		c.keepValue(shard.number, string(record.Key()))
+	}
+	return ended
+}
+
+func (c *asideChooser) Logged(post *wire.Content, logged chain.Stamp) bool {
 	shard := &Shard{store: c.store, number: c.netmap.Home(post.Channel)}
-	doomed, err := shard.doomed(post, c.cutoffOf(shard.number))
-	c.err = cmp.Or(c.err, err)
+	doomed, err := shard.doomed(post, logged, c.cutoffOf(shard.number))
+	if c.err = cmp.Or(c.err, err); post.Kind == wire.Kind_KIND_STATE {
+		if !doomed {
+			c.keepValue(shard.number, post.Key)
+		}
+		return doomed
+	}
 	doomed = doomed || slices.ContainsFunc(c.erasuresOf(shard, post.User), func(t apply.Tombstone) bool {
 		return post.ExpiresMs <= t.Stamp().UnixMilli()
 	})
@@ -93,6 +111,11 @@ func (c *asideChooser) tombstonesOf(shard *Shard, name apply.Name) []apply.Tombs
 	all, err := shard.Tombstones(name)
 	c.err = cmp.Or(c.err, err)
 	return slices.DeleteFunc(all, func(t apply.Tombstone) bool { return t.Stamp() < c.cutoffOf(shard.number) })
+}
+
+// keepValue notes one that a clearing or an erasure of any time can end, or the end of its message.
+func (c *asideChooser) keepValue(shard uint32, sendKey string) {
+	c.keep(shard, expiryOf(wire.Kind_KIND_STATE, sendKey, 0), math.MaxUint64, chain.ID{})
 }
 
 func (c *asideChooser) keep(shard uint32, first, last chain.Stamp, record chain.ID) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"time"
 
@@ -136,7 +137,10 @@ func (p *AsidePurge) forgetReached(shard uint32, cutoff chain.Stamp) error {
 		for path, stamps := range p.files {
 			own, has := stamps[shard]
 			reaches := func(t apply.Tombstone) bool {
-				return own.first <= t.Stamp() && (t.Stamp() <= own.last || t.IsErasure() || own.mayBeRetriedIn(t.Message.ID().Epoch(), &progress))
+				if (t.IsClearing() || t.IsErasure()) && own.last == math.MaxUint64 {
+					return true
+				}
+				return !t.IsClearing() && own.first <= t.Stamp() && (t.Stamp() <= own.last || t.IsErasure() || own.mayBeRetriedIn(t.Message.ID().Epoch(), &progress))
 			}
 			if has && (own.first < cutoff || slices.ContainsFunc(page, reaches)) {
 				delete(p.files, path)

@@ -11,6 +11,7 @@ import (
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 // maxOwed send keys, 12 MB of them, are looked up at a time in their own order, which reads each block once.
@@ -84,7 +85,8 @@ func (a *audit) follow(l leg) error {
 			}
 			a.owed = append(a.owed, owedKey{hashName(apply.NameOfRecord(l.name, record)), record.ID(), l.name})
 			delete(a.erased, Post{l.name, record.Deletes()})
-			if a.erased != nil && record.Erased() {
+			// A value that has merely been replaced is erased too, and owes no deletion.
+			if a.erased != nil && record.Erased() && !wire.IsStateLog(l.name) {
 				a.erased[Post{l.name, record.ID()}] = apply.NewTombstone(l.name, record, nil)
 			}
 		}
@@ -185,7 +187,7 @@ func (a *audit) restoreKey(batch *pebble.Batch, o owedKey) error {
 	record, _, recordErr := a.record(o.channel, o.id)
 	ids, err := a.store.get(a.store.db, a.hashKey(o.hash))
 	if err = errors.Join(err, recordErr, a.read(a.store.db, kindProgress, &progress)); err != nil || record == nil ||
-		o.id.Stamp() < chain.Stamp(progress.Cutoff) || hasID(ids, func(id chain.ID) bool { return id == o.id }) {
+		o.id.Stamp() < neededFrom(o.channel, &progress) || hasID(ids, func(id chain.ID) bool { return id == o.id }) {
 		return err
 	}
 	newest, err := a.Find(apply.NameOfRecord(o.channel, record))
@@ -193,5 +195,12 @@ func (a *audit) restoreKey(batch *pebble.Batch, o owedKey) error {
 		return a.store.events.check(damaged("channel %q lost the send key of seq %d, and saved it again", o.channel, o.id.Seq()))
 	}
 	_ = batch.Merge(a.hashKey(o.hash), o.id[:], nil)
+	return err
+}
+
+func unlessRotten(err error) error {
+	if errors.Is(err, ErrRotten) {
+		return nil
+	}
 	return err
 }

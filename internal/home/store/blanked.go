@@ -11,6 +11,7 @@ import (
 
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 // The purge of a damaged-N folder blanks a post because it has a tombstone, or because it has expired, and does not note which.
@@ -67,14 +68,14 @@ type blanks struct {
 }
 
 func (b *blanks) noteText(_ string, record chain.Record) error {
-	if hasText(record) && !record.Lost() {
+	if hasText(record) && record.Kind() == wire.Kind_KIND_POST {
 		b.firstText = min(b.firstText, record.ID().Stamp())
 	}
 	return nil
 }
 
 func (b *blanks) take(channel string, record chain.Record) error {
-	if !record.WasBlanked() {
+	if wire.IsStateLog(channel) || !record.WasBlanked() {
 		return b.noteText(channel, record)
 	}
 	name := apply.NameOfRecord(channel, record)

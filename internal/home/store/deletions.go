@@ -117,11 +117,17 @@ func (s *Shard) eachTombstoneIn(lower, upper []byte, visit func(apply.Tombstone)
 	})
 }
 
-// addTombstone needs the state to stand still. It replaces no other, so a damaged table of the set holds up no entry.
+// addTombstone needs the state to stand still. It needs to replace no other, so a damaged table of the set holds up no entry.
 func (s *Shard) addTombstone(batch *pebble.Batch, t apply.Tombstone) error {
 	known, err := s.Tombstones(t.Name())
 	if err != nil && !errors.Is(err, ErrRotten) || !t.AddsTo(known) {
 		return err
+	}
+	for _, other := range known {
+		if t.Outdoes(other) {
+			key, _ := s.tombstonePair(other)
+			_ = batch.Delete(key, nil)
+		}
 	}
 	key, value := s.tombstonePair(t)
 	_ = batch.Set(key, value, nil)
@@ -256,19 +262,26 @@ func (s *Shard) clearCopyCursors(batch *pebble.Batch) {
 	}
 }
 
+// GrowsBack reports whether the range needs no other seat: merges and audits fill a set again, and the index follows from the state logs.
+func (r Rot) GrowsBack() bool { return r.HasTombstones() || r.Lower[0] == kindIndex }
+
 // HasTombstones reports whether the range is one of a set.
 func (r Rot) HasTombstones() bool { return r.Lower[0] == kindTombstone }
 
-// DropTombstones cuts out a damaged table of a set, which merges and audits then fill again.
-func (s *Store) DropTombstones(ctx context.Context, rot Rot) error {
+// DropRot cuts out a damaged table that GrowsBack.
+func (s *Store) DropRot(ctx context.Context, rot Rot) error {
 	return s.shard(rot.Shard).Mend(ctx, rot, nil)
 }
 
-func (s *Shard) dropTombstones(ctx context.Context, rot Rot) error {
-	// A merge in between would take the tombstones that can still be read for known.
+func (s *Shard) dropRot(ctx context.Context, rot Rot) error {
+	// A merge in between would take the tombstones that can still be read for known, and a new index would lose rows.
 	s.changing.Lock()
 	defer s.changing.Unlock()
-	if err := cmp.Or(s.forgetMerges(), s.store.db.Flush()); err != nil {
+	startAfresh := s.clearIndex
+	if rot.HasTombstones() {
+		startAfresh = s.forgetMerges
+	}
+	if err := cmp.Or(startAfresh(), s.store.db.Flush()); err != nil {
 		return err
 	}
 	return s.store.excise(ctx, rot)

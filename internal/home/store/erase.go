@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/feature"
+	"github.com/shardline/shardline/internal/proto/keyed"
 )
 
 const revisionSlots = 1024
@@ -45,11 +46,11 @@ func (s *Shard) record(name string, id chain.ID) (chain.Record, chain.Hash, erro
 func (s *Shard) erase(batch *pebble.Batch, name string, run chain.Run) (chain.Run, error) {
 	deleted := run.Deleted()
 	if len(deleted) == 0 {
-		return run, nil
+		return run, s.addTombstones(batch, clearingsIn(name, run))
 	}
 	for _, id := range deleted {
 		if id.Seq() > run.After() {
-			s.noteResidue(batch, periodOf(id.Stamp()))
+			s.noteResidue(batch, periodOf(id.Stamp()).in(name))
 		} else if err := s.eraseStored(batch, name, id); err != nil {
 			return run, err
 		}
@@ -60,7 +61,7 @@ func (s *Shard) erase(batch *pebble.Batch, name string, run chain.Run) (chain.Ru
 }
 
 func (s *Shard) eraseStored(batch *pebble.Batch, name string, id chain.ID) error {
-	s.noteResidue(batch, periodOf(id.Stamp()))
+	s.noteResidue(batch, periodOf(id.Stamp()).in(name))
 	record, hash, err := s.record(name, id)
 	if record != nil {
 		put(batch, s.keyOf(name, id), hash[:], chain.AppendErased(nil, record))
@@ -85,7 +86,7 @@ type Post struct {
 	ID      chain.ID
 }
 
-// PostsBy looks through some of the records for a user's messages that have their payloads. It
+// PostsBy looks through some of the records for a user's messages and values that have their payloads. It
 // starts at from, and returns where to go on, or nil at the end. That place means the same at every seat.
 func (s *Shard) PostsBy(user string, from []byte) (posts []Post, next []byte, err error) {
 	const maxPosts, maxBytes = 256, 64 << 20
@@ -97,8 +98,8 @@ func (s *Shard) PostsBy(user string, from []byte) (posts []Post, next []byte, er
 			return false, nil
 		}
 		record, _, err := decodeRecord(value)
-		if err != nil || string(record.User()) != user || record.Erased() ||
-			feature.Of(record.Kind()).Retention != feature.UntilExpiredOrDeleted {
+		if err != nil || string(record.User()) != user || record.Erased() || keyed.IsShared(record) || keyed.IsClearing(record) ||
+			feature.Of(record.Kind()).Retention == feature.UntilExpired {
 			return true, err
 		}
 		_, name, _, err := parseRecordKey(key)

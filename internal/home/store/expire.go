@@ -11,6 +11,7 @@ import (
 
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 // A sweep pays for each message, which suits the few that expire in half a minute. A backlog goes by whole periods instead:
@@ -95,6 +96,9 @@ func (e expiration) giveUpPeriods(after string) (last string, err error) {
 	var stretches [][]byte
 	swept, seen := map[string]channel{}, 0
 	err = s.eachChannelAfter(v.moment, after, func(name string, c channel) (bool, error) {
+		if wire.IsStateLog(name) {
+			return false, nil // These sort last.
+		}
 		left, err := v.sweptBefore(name, c, end.start())
 		if err != nil {
 			return false, err
@@ -216,7 +220,8 @@ func (e expiration) forgetKeys() (done bool, err error) {
 // staleKeys looks at some send keys from a hash on. It also returns the hash at which to go on, or nil.
 func (e expiration) staleKeys(from []byte) (stale [][]byte, next []byte, err error) {
 	s, steps := e.shard, 0
-	lower, upper := s.bounds(kindName)
+	lower, _ := s.bounds(kindName)
+	upper := s.setKey(kindName, []byte(stateNamesPrefix))
 	err = s.store.scan(s.store.db, append(lower, from...), upper, func(key, ids []byte) (bool, error) {
 		if steps++; steps > expirySteps {
 			next = slices.Clone(key[prefixBytes:])

@@ -14,6 +14,7 @@ import (
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/keyed"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -39,6 +40,9 @@ func (s *Store) EraseInFormerSeat(ctx context.Context, number uint32, cutoff cha
 	}
 	if err == nil {
 		err = shard.eraseExpired(step, cutoff)
+	}
+	if err == nil {
+		err = endedValues{shard, cutoff}.erase(ctx, step)
 	}
 	for next := shard.logKey(0); err == nil && next != nil; {
 		err = step(func(batch *pebble.Batch) (err error) {
@@ -66,7 +70,7 @@ func (s *Shard) eraseCovered(ctx context.Context, step stepper, cutoff chain.Sta
 		if err != nil || through == (Place{}) {
 			return err
 		}
-		traces := slices.DeleteFunc(slices.Clone(page), func(t apply.Tombstone) bool { return !t.IsTrace() || t.Stamp() < cutoff })
+		traces := slices.DeleteFunc(slices.Clone(page), func(t apply.Tombstone) bool { return !t.IsTrace() || t.IsClearing() || t.Stamp() < cutoff })
 		if err := s.AddErased(ctx, append(traces, unmet(epoch, page)...)); err != nil {
 			return err
 		}
@@ -88,7 +92,7 @@ func (s *Shard) erasePage(batch *pebble.Batch, page []apply.Tombstone) error {
 	for _, t := range slices.DeleteFunc(page, func(t apply.Tombstone) bool { return t.IsErasure() || t.IsTrace() }) {
 		retry, err := s.Find(t.Name())
 		// Once retention has freed the key, the same text under it is a new post.
-		if err == nil && retry != nil && retry.ID() != t.Message.ID() && uint64(t.Stamp()) >= progress.Cutoff {
+		if err == nil && retry != nil && retry.ID() != t.Message.ID() && t.Stamp() >= keyed.CutoffIn(t.Channel, chain.Stamp(progress.Cutoff)) {
 			err = s.eraseIfCovered(batch, t, retry.ID())
 		}
 		if err = cmp.Or(err, s.eraseIfCovered(batch, t, t.Message.ID())); err != nil {
@@ -121,7 +125,8 @@ func (s *Shard) eraseLogged(batch *pebble.Batch, from []byte, cutoff chain.Stamp
 			return false, nil
 		}
 		size += len(value)
-		erased, err := apply.EraseSends(value[8:], func(post *wire.Content) (bool, error) { return s.doomed(post, cutoff) })
+		logged := stampOfEntry(value[8:])
+		erased, err := apply.EraseSends(value[8:], func(post *wire.Content) (bool, error) { return s.doomed(post, logged, cutoff) })
 		if erased != nil {
 			put(batch, key, value[:8], erased)
 			s.noteResidue(batch, periodOf(cutoff))
@@ -132,7 +137,11 @@ func (s *Shard) eraseLogged(batch *pebble.Batch, from []byte, cutoff chain.Stamp
 }
 
 // doomed reports whether a logged post has been deleted, or would have expired by a cutoff if it was saved.
-func (s *Shard) doomed(post *wire.Content, cutoff chain.Stamp) (bool, error) {
+// logged is the stamp of its entry, or zero if that is not known.
+func (s *Shard) doomed(post *wire.Content, logged, cutoff chain.Stamp) (bool, error) {
+	if post.Kind == wire.Kind_KIND_STATE {
+		return endedValues{s, cutoff}.hasSend(post, logged)
+	}
 	if post.ExpiresMs < cutoff.UnixMilli() {
 		return true, nil
 	}

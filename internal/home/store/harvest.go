@@ -16,6 +16,7 @@ import (
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 // Storing a deletion adds its tombstone. This file finds the rest of those that a copy stands for: in the part of
@@ -33,7 +34,7 @@ func (s *Shard) tombstoneOf(channel string, deletion chain.Record) ([]apply.Tomb
 	return []apply.Tombstone{apply.NewTombstone(channel, message, deletion)}, nil
 }
 
-// tombstonesIn returns those of a run's deletions. It leaves out any whose message lies in a damaged table.
+// tombstonesIn returns those of a run's deletions and clearings. It leaves out any whose message lies in a damaged table.
 func (s *Shard) tombstonesIn(channel string, run chain.Run) (all []apply.Tombstone, err error) {
 	for seq := run.After() + 1; seq <= run.Through(); seq++ {
 		switch record := run.Record(seq); {
@@ -48,7 +49,7 @@ func (s *Shard) tombstonesIn(channel string, run chain.Run) (all []apply.Tombsto
 			all = append(all, one...)
 		}
 	}
-	return all, nil
+	return append(all, clearingsIn(channel, run)...), nil
 }
 
 // readable is a ledger that takes what lies in a damaged table for absent.
@@ -174,7 +175,7 @@ func (s *Shard) AddErased(ctx context.Context, erasures []apply.Tombstone) error
 	s.changing.Unlock()
 	err = cmp.Or(err, readErr)
 	visit := func(channel string, record chain.Record) error {
-		if record.Erased() || !record.Deletes().IsZero() {
+		if record.Erased() || !record.Deletes().IsZero() || wire.IsStateLog(channel) {
 			return nil
 		}
 		logged := asLogged(record.FirstID(), ends, postponed)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 // A key is a kind, the shard (2 bytes) and what the kind adds. Numbers are big-endian. The kind
@@ -28,6 +29,7 @@ const (
 	kindProgress  = 'p' // → savepb.Progress
 	kindCut       = 'q' // a Rot's lower key after its length (1), its upper key → nothing
 	kindUnproven  = 'u' // → 1
+	kindIndex     = 'v' // see indexkeys.go
 	kindResidue   = 'x' // period (4), a random number (8) → nothing
 	kindNumber    = 'z' // only in a recovery's scratch database, and with no shard: a key → its write's number (8)
 
@@ -79,7 +81,7 @@ func (s *Shard) periodKey(p period, room int) []byte {
 }
 
 func (s *Shard) recordKey(p period, channel string, seq uint64) []byte {
-	return binary.BigEndian.AppendUint64(appendName(s.periodKey(p, 1+len(channel)+8), channel), seq)
+	return binary.BigEndian.AppendUint64(appendName(s.periodKey(p.in(channel), 1+len(channel)+8), channel), seq)
 }
 
 func (s *Shard) keyOf(channel string, id chain.ID) []byte {
@@ -92,19 +94,22 @@ func parseRecordKey(key []byte) (p period, channel string, seq uint64, err error
 		return 0, "", 0, damaged("a record's key has %d bytes", len(key))
 	}
 	seqAt := len(key) - 8
-	return period(binary.BigEndian.Uint32(key[prefixBytes:])), string(key[nameAt:seqAt]), binary.BigEndian.Uint64(key[seqAt:]), nil
+	return period(binary.BigEndian.Uint32(key[prefixBytes:])) &^ statePeriods, string(key[nameAt:seqAt]), binary.BigEndian.Uint64(key[seqAt:]), nil
 }
 
 func shardOf(key []byte) uint32 { return uint32(binary.BigEndian.Uint16(key[1:])) }
 
 // tableEnd returns where a table that begins with key must end, or nil. So the logs, each shard's tombstones and send keys
-// and each period's records have tables of their own, which can be purged or mended without the rest.
+// and index, and each period's records have tables of their own, which can be purged or mended without the rest.
 func tableEnd(key []byte) []byte {
 	switch {
 	case len(key) == 0 || key[0] < kindTombstone:
 		return []byte{kindTombstone, 0, 0}
-	case key[0] > kindRecord:
+	case key[0] > kindIndex:
 		return nil
+	case key[0] > kindRecord && key[0] < kindIndex:
+		// Every Apply writes keys on either side of the index of the state.
+		return []byte{kindIndex, 0, 0}
 	case key[0] == kindLog || len(key) < prefixBytes:
 		return []byte{key[0] + 1, 0, 0}
 	case key[0] == kindRecord && len(key) > prefixBytes+periodBytes:
@@ -126,6 +131,9 @@ func hashName(name apply.Name) [nameHashBytes]byte {
 		text = append(append(text, byte(len(part))), part...)
 	}
 	sum := sha256.Sum256(text)
+	if wire.IsStateLog(name.Channel) {
+		copy(sum[:], stateNamesPrefix)
+	}
 	return [nameHashBytes]byte(sum[:])
 }
 

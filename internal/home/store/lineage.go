@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/keyed"
 )
 
 // lineage says which messages a recovered copy has had. Other sources can also have later ones, and those that an earlier force gave up.
@@ -16,9 +17,10 @@ type lineage struct {
 	cutoff, through chain.Stamp
 }
 
-func (l lineage) has(id chain.ID) bool {
+// has takes the message's channel, or "" if that is not known.
+func (l lineage) has(channel string, id chain.ID) bool {
 	within := func(end *savepb.End) bool { return end.Epoch == id.Epoch() && uint64(id.Stamp()) <= end.Stamp }
-	return id.Seq() > 0 && l.cutoff <= id.Stamp() && id.Stamp() <= l.through &&
+	return id.Seq() > 0 && keyed.CutoffIn(channel, l.cutoff) <= id.Stamp() && id.Stamp() <= l.through &&
 		(id.Epoch() == l.epoch || id.Epoch() < l.epoch && slices.ContainsFunc(l.ends, within))
 }
 
@@ -74,7 +76,7 @@ func (r *reconciliation) kinshipOf(source Fetch, l lineage) (k kinship, _ error)
 	holes := setOf(r.holes)
 	err := r.borrowIDs(source, func(name string, id chain.ID) {
 		switch c := r.channels[name]; {
-		case !l.has(id):
+		case !l.has(name, id):
 		case r.isOutside(name, id):
 			k.more.first = cmp.Or(k.more.first, id.Stamp())
 			k.more.include(id.Stamp(), id.Stamp())

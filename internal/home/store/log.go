@@ -34,6 +34,7 @@ type Shard struct {
 	disputes   chan struct{}
 	rivalled   atomic.Uint32
 	plausible  plausibleIDs
+	indexing   indexing
 	shownGaps  atomic.Pointer[apply.Gaps]
 
 	// changing guards the rest.
@@ -42,6 +43,8 @@ type Shard struct {
 	gaps     apply.Gaps
 	// grown are channels as Apply last wrote them. Any other change of a channel removes it.
 	grown map[string]channel
+	// unindexed are the state logs that have changed since the index last looked.
+	unindexed map[string]bool
 	// revised are the channels in which the batch under way erases.
 	revised   []string
 	revisions *revisions
@@ -52,7 +55,7 @@ type Shard struct {
 func (s *Store) shard(number uint32) *Shard {
 	return &Shard{
 		part: &s.parts[number], store: s, number: number, disputes: make(chan struct{}, 1),
-		grown: map[string]channel{}, revisions: &revisions{base: rand.Uint64()},
+		grown: map[string]channel{}, unindexed: map[string]bool{}, revisions: &revisions{base: rand.Uint64()},
 	}
 }
 
@@ -145,7 +148,7 @@ func (s *Shard) clear(batch *pebble.Batch, kinds ...byte) {
 
 func (s *Shard) clearMessages(batch *pebble.Batch) {
 	s.clearings.Add(1)
-	s.clear(batch, kindChannel, kindStretch, kindName, kindRecord)
+	s.clear(batch, kindChannel, kindStretch, kindName, kindRecord, kindIndex)
 	s.clearCopyCursors(batch)
 	s.putUnproven(batch, false)
 	s.noteResidue(batch, everyPeriod)

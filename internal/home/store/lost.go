@@ -221,7 +221,7 @@ func (s rechaining) stampsNear(ctx context.Context, vacancies []vacancy, lost ma
 	const nearBits = 20
 	near, periods, taken := map[chain.Stamp]bool{}, map[period]bool{}, map[chain.Stamp]bool{}
 	for _, v := range vacancies {
-		periods[v.period] = true
+		periods[v.period], periods[v.period|statePeriods] = true, true
 		for back := range chain.Stamp(2 + len(lost)>>nearBits) {
 			near[v.before>>nearBits-back] = true
 		}

@@ -22,9 +22,9 @@ import (
 // ErrBehind says that the other seat has swept messages which this one's log may yet ask for.
 var ErrBehind = errors.New("this seat has yet to apply the cutoff by which the other has deleted")
 
-// mendable reports whether the keys from first to last are one shard's records, send keys or tombstones.
+// mendable reports whether the keys from first to last are one shard's records, send keys, tombstones or index of the state.
 func mendable(first, last []byte) bool {
-	return len(first) >= prefixBytes && (first[0] == kindRecord || first[0] == kindName || first[0] == kindTombstone) &&
+	return len(first) >= prefixBytes && (first[0] == kindRecord || first[0] == kindName || first[0] == kindTombstone || first[0] == kindIndex) &&
 		bytes.Compare(last, prefix(first[0], shardOf(first)+1, 0)) <= 0
 }
 
@@ -143,8 +143,8 @@ func (s *Shard) Mend(ctx context.Context, rot Rot, fetch Fetch) error {
 	s.store.mending.Lock()
 	defer s.store.mending.Unlock()
 	rot, err := s.store.widen(ctx, rot)
-	if err == nil && rot.HasTombstones() {
-		return s.dropTombstones(ctx, rot)
+	if err == nil && rot.GrowsBack() {
+		return s.dropRot(ctx, rot)
 	}
 	if err == nil {
 		err = s.replace(ctx, rot, fetch)
@@ -153,6 +153,9 @@ func (s *Shard) Mend(ctx context.Context, rot Rot, fetch Fetch) error {
 		err = s.forgetCuts(rot)
 	}
 	if err != nil || !rot.HasRecords() {
+		return err
+	}
+	if err := s.reindexIfIn(rot); err != nil {
 		return err
 	}
 	return (&audit{Shard: s, wait: untilDone(ctx)}).run(rot.Lower, rot.Upper)
@@ -255,7 +258,7 @@ func (s *Shard) adoptGone(channels map[string]channel, marks []*savepb.Mark) err
 		case other.head.ID.Seq() < c.tip().ID.Seq():
 			return fmt.Errorf("the other seat is behind in channel %q", name)
 		case other.gone.ID.Seq() <= c.gone.ID.Seq():
-		case other.gone.ID.Stamp() >= chain.Stamp(s.progress.Cutoff):
+		case other.gone.ID.Stamp() >= neededFrom(name, s.progress):
 			return ErrBehind
 		default:
 			c.takeGone(other)

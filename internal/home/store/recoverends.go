@@ -98,10 +98,10 @@ func (r *reconciliation) borrowOutside(source Fetch, during stampRange, l lineag
 	if during == (stampRange{}) {
 		return nil
 	}
-	return borrowPairs(source, r.spanDuring(during), func(key, value []byte) error {
+	take := func(key, value []byte) error {
 		_, name, _, _ := parseRecordKey(key)
 		record, mark, _ := decodeRecord(value)
-		if !l.has(mark.ID) || !bytes.Equal(key, r.keyOf(name, mark.ID)) || !r.isOutside(name, mark.ID) {
+		if !l.has(name, mark.ID) || !bytes.Equal(key, r.keyOf(name, mark.ID)) || !r.isOutside(name, mark.ID) {
 			return nil
 		}
 		// A message that has been deleted or given up stays so, whatever an older source has.
@@ -110,7 +110,9 @@ func (r *reconciliation) borrowOutside(source Fetch, during stampRange, l lineag
 			return err
 		}
 		return r.putOutside(name, mark.Hash, record)
-	})
+	}
+	posts, writes := r.spansDuring(during)
+	return cmp.Or(borrowPairs(source, posts, take), borrowPairs(source, writes, take))
 }
 
 // borrowHeads makes holes of the last messages whose records no source has.
@@ -122,7 +124,7 @@ func (r *reconciliation) borrowHeads(from sources) (err error) {
 			theirs, _ := decodeChannel(value)
 			c := r.channels[name]
 			// The head that a headless channel has anyway brings its count of posts.
-			if !from.lineage.has(theirs.head.ID) || c != nil && !follows(theirs.head.ID, c.head.ID) && (!c.headless || theirs.head != c.head) {
+			if !from.lineage.has(name, theirs.head.ID) || c != nil && !follows(theirs.head.ID, c.head.ID) && (!c.headless || theirs.head != c.head) {
 				return nil
 			} else if c == nil {
 				c = &reconciled{channel: channel{gone: theirs.gone, epochEnds: theirs.epochEnds}}
@@ -167,7 +169,7 @@ func (r *reconciliation) gleanOutside(ctx context.Context, found *remains, from 
 	g := r.newGleaning(whole, keys.idsOf)
 	err = cmp.Or(err, g.borrowLogs(from.kin))
 	for at, record := range g.found {
-		if err == nil && g.sure[at] && from.lineage.has(record.ID()) && r.isOutside(at.channel, record.ID()) {
+		if err == nil && g.sure[at] && from.lineage.has(at.channel, record.ID()) && r.isOutside(at.channel, record.ID()) {
 			err = r.putOutside(at.channel, chain.Hash{}, record)
 		}
 	}
@@ -187,7 +189,7 @@ func (r *reconciliation) findLostStarts(ctx context.Context, found *remains, fro
 	if highest == 0 {
 		return nil
 	}
-	wanted := func(id chain.ID) bool { return id.Seq() <= highest && id.Stamp() <= latest && from.lineage.has(id) }
+	wanted := func(id chain.ID) bool { return id.Seq() <= highest && id.Stamp() <= latest && from.lineage.has("", id) }
 	keys, err := r.recoverSendKeys(ctx, found, from, wanted)
 	unmatched := map[chain.ID]bool{}
 	for _, ids := range keys {
@@ -227,7 +229,7 @@ func (r *reconciliation) findUnexpiredStretches(from sources) (err error) {
 			}
 			name, p := string(key[prefixBytes+1:len(key)-periodBytes]), period(binary.BigEndian.Uint32(key[len(key)-periodBytes:]))
 			c, first := r.channels[name], binary.BigEndian.Uint64(value)
-			if c == nil || !c.headless || first > c.gone.ID.Seq() || p.start() > c.gone.ID.Stamp() || p.start() < chain.Stamp(r.copyProgress.Cutoff) {
+			if c == nil || !c.headless || first > c.gone.ID.Seq() || p.start() > c.gone.ID.Stamp() || p.start() < neededFrom(name, r.copyProgress) {
 				return nil
 			}
 			if had, has := r.earlier[name]; !has || first < had.Seq() {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/shardline/shardline/internal/home/store/rawfile"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 // A recovery begins from one folder, and looks for what that lacks in all the others, in the logs and at the other seats.
@@ -82,16 +83,22 @@ func (s *Shard) timeOf(holes []Hole) (all stampRange, _ error) {
 	return all, nil
 }
 
-func (s *Shard) spanDuring(during stampRange) Rot {
-	return Rot{s.number, s.periodKey(periodOf(during.first), 0), s.periodKey(periodOf(during.last)+1, 0)}
+func (s *Shard) spansDuring(during stampRange) (posts, writes Rot) {
+	first, end := periodOf(during.first), periodOf(during.last)+1
+	return Rot{s.number, s.periodKey(first, 0), s.periodKey(end, 0)},
+		Rot{s.number, s.periodKey(first|statePeriods, 0), s.periodKey(end|statePeriods, 0)}
 }
 
 // offersOf asks each lender once, since it may have to read its folders through for every request.
 func (s *Shard) offersOf(ctx context.Context, from sources, holes []Hole) (*offers, error) {
 	offered := s.newOffers(holes...)
 	during, err := s.timeOf(holes)
+	inStateLog := func(h Hole) bool { return wire.IsStateLog(h.name) }
 	for i := 0; err == nil && i < len(from.lenders); i++ {
-		err = offered.borrow(from.lenders[i], s.spanDuring(during))
+		posts, writes := s.spansDuring(during)
+		if err = offered.borrow(from.lenders[i], posts); err == nil && slices.ContainsFunc(holes, inStateLog) {
+			err = offered.borrow(from.lenders[i], writes)
+		}
 	}
 	return offered, cmp.Or(err, s.store.readAsides(ctx, from.paths, func(w rawfile.Write) error {
 		if w.Op == rawfile.Set {
@@ -104,7 +111,7 @@ func (s *Shard) offersOf(ctx context.Context, from sources, holes []Hole) (*offe
 // recoverSendKeys takes from other sources the keys that the remains lack.
 func (s *Shard) recoverSendKeys(ctx context.Context, found *remains, from sources, wanted func(chain.ID) bool) (sendKeys, error) {
 	own, ownErr := s.sendKeysIn(ctx, found, wanted)
-	keys, err := s.borrowSendKeys(from.kin, func(id chain.ID) bool { return wanted(id) && from.lineage.has(id) })
+	keys, err := s.borrowSendKeys(from.kin, func(id chain.ID) bool { return wanted(id) && from.lineage.has("", id) })
 	maps.Copy(keys, own)
 	return keys, cmp.Or(ownErr, err)
 }

@@ -95,7 +95,7 @@ func (s *Shard) allLegs(from moment) (legs []leg, err error) {
 
 // compareLegs gives the order of their keys.
 func compareLegs(a, b leg) int {
-	return cmp.Or(cmp.Compare(a.period, b.period), len(a.name)-len(b.name), cmp.Compare(a.name, b.name))
+	return cmp.Or(cmp.Compare(a.period.in(a.name), b.period.in(b.name)), len(a.name)-len(b.name), cmp.Compare(a.name, b.name))
 }
 
 // glance runs a read on a moment of the shard.

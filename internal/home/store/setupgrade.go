@@ -22,7 +22,7 @@ func splitSets(s *Store) error {
 			i := slices.IndexFunc(rots, Rot.HasTombstones)
 			if i < 0 {
 				return cmp.Or(failure, err)
-			} else if err := s.DropTombstones(context.Background(), rots[i]); err != nil {
+			} else if err := s.DropRot(context.Background(), rots[i]); err != nil {
 				return err
 			}
 			err = shard.splitSet()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/keyed"
 )
 
 // CheckSpareRedundant fails if the shard has a spare with a post, from a cutoff on, that its stored and staged records lack.
@@ -40,7 +41,7 @@ func (s *Shard) SpareFolder() string { return s.store.sparePath(s.number, "") }
 func (s *Shard) checkSurvived(key, value []byte, cutoff chain.Stamp) error {
 	_, channel, seq, keyErr := parseRecordKey(key)
 	post, mark, err := decodeRecord(value)
-	if err = cmp.Or(keyErr, err); err != nil || !hasText(post) || post.Lost() || mark.ID.Stamp() < cutoff {
+	if err = cmp.Or(keyErr, err); err != nil || !hasText(post) || post.Lost() || mark.ID.Stamp() < keyed.CutoffIn(channel, cutoff) {
 		return err
 	}
 	if same, hash, err := s.record(channel, mark.ID); err != nil || same != nil && hash == mark.Hash {

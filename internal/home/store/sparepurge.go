@@ -108,7 +108,7 @@ func (p *sparePurge) forgetReached(cutoff chain.Stamp) error {
 			reaches := func(t apply.Tombstone) bool {
 				// A retry is later than its message, and a post that the force has postponed was earlier.
 				id := t.Message.ID()
-				return t.IsErasure() || !t.IsTrace() && (id.Stamp() <= text.last || id.Epoch() > p.copyEpoch && id.Seq() <= p.heads[t.Channel])
+				return t.IsErasure() || t.IsClearing() && text.last == math.MaxUint64 || !t.IsTrace() && (id.Stamp() <= text.last || id.Epoch() > p.copyEpoch && id.Seq() <= p.heads[t.Channel])
 			}
 			if text.first < cutoff || text.last > 0 && slices.ContainsFunc(page, reaches) {
 				delete(p.clean, name)
@@ -172,6 +172,13 @@ func (p *sparePurge) eraseRecord(key, value []byte, cutoff chain.Stamp, left *st
 	if err = cmp.Or(keyErr, err); err != nil || !hasText(record) || record.Lost() {
 		return nil, err
 	}
+	if wire.IsStateLog(channel) {
+		if ended, err := (endedValues{p.Shard, cutoff}).hasRecord(channel, record); !ended {
+			left.include(expiryOf(record.Kind(), string(record.Key()), 0), math.MaxUint64)
+			return nil, err
+		}
+		return chain.AppendErased(mark.Hash[:], record), nil
+	}
 	p.heads[channel] = max(p.heads[channel], seq)
 	if stamp := mark.ID.Stamp(); stamp >= cutoff {
 		if deleted, err := p.checkDeleted(channel, record); err != nil || !deleted {
@@ -210,12 +217,12 @@ func (p *sparePurge) eraseEntry(value []byte, cutoff chain.Stamp, left *stampRan
 	}
 	latest := chain.NewID(chain.Stamp(batch.Stamp+uint64(len(batch.Sends))), p.number, p.copyEpoch, 0)
 	erased, err := apply.EraseSends(value[8:], func(post *wire.Content) (bool, error) {
-		doomed, err := p.doomed(post, cutoff)
-		if err == nil && !doomed {
+		doomed, err := p.doomed(post, chain.Stamp(batch.Stamp), cutoff)
+		if err == nil && !doomed && post.Kind == wire.Kind_KIND_POST {
 			doomed, err = p.erasureReaches(post.User, latest)
 		}
 		if expiry, _ := chain.StampsIn(post.ExpiresMs); !doomed {
-			left.include(expiry, math.MaxUint64)
+			left.include(expiryOf(post.Kind, post.Key, expiry), math.MaxUint64)
 		}
 		return doomed, err
 	})

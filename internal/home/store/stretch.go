@@ -162,7 +162,7 @@ func (s *Shard) dropPastHead(batch *pebble.Batch, name string, c *channel) error
 		err := s.store.scan(s.store.db, from, to, func(_, _ []byte) (bool, error) { stored = true; return false, nil })
 		// A survivor cannot have a table mended before it has begun the epoch.
 		if rotten := errors.Is(err, ErrRotten); stored || rotten {
-			s.noteResidue(batch, p)
+			s.noteResidue(batch, p.in(name))
 			return true, batch.DeleteRange(from, to, nil)
 		}
 		return true, err

@@ -55,6 +55,9 @@ func (t *tails) note(changes *apply.Changes) {
 		t.latest = slices.Delete(t.latest, 0, maxLatest/2)
 	}
 	for _, added := range changes.Runs {
+		if wire.IsStateLog(added.Channel) {
+			continue
+		}
 		for seq := added.Run.After() + 1; seq <= added.Run.Through(); seq++ {
 			t.latest = append(t.latest, Post{added.Channel, added.Run.Record(seq).ID()})
 		}
@@ -268,6 +271,9 @@ func (v *View) walkFrom(after chain.Stamp) (*walk, error) {
 	var finders []finder
 	w := &walk{epoch: v.Epoch, at: after, horizon: chain.Stamp(v.Progress.Stamp)}
 	err := v.shard.eachChannel(v.moment, func(name string, c channel) error {
+		if wire.IsStateLog(name) {
+			return nil
+		}
 		if gone := c.gone.ID.Stamp(); gone < chain.Stamp(v.Progress.Cutoff) {
 			w.at = max(w.at, gone)
 		} else if gone > after {

@@ -147,7 +147,7 @@ func (o *Outbox) SetHomes(now time.Duration, homeOf func(channel string) Home) {
 	}
 	for _, old := range moved {
 		for _, send := range old.queue {
-			o.laneOf(now, old.channel).push(send)
+			o.laneOf(now, old.LaneKey).push(send)
 		}
 		old.queue = nil
 	}

@@ -135,9 +135,9 @@ func SlotOfRecord(record chain.Record) (Slot, bool) {
 	return SlotOf(string(record.User()), string(record.Key()))
 }
 
-// Same reports whether two slots are one. A force can change a message's ID, but for its stamp.
-func (s Slot) Same(other Slot) bool {
-	return s.About.Stamp() == other.About.Stamp() && s.Owner == other.Owner && s.NameHash == other.NameHash
+// MayBe reports whether two slots can be one. They can name one message by different IDs.
+func (s Slot) MayBe(other Slot) bool {
+	return s.About.IsZero() == other.About.IsZero() && s.Owner == other.Owner && s.NameHash == other.NameHash
 }
 
 // Limit returns how many entries the slot's owner can have about the same message, or about none.
@@ -151,11 +151,6 @@ func (s Slot) Limit() int {
 // IsShared reports whether a record wrote one of the channel's own entries, which the erasure of its user leaves alone.
 func IsShared(record chain.Record) bool {
 	return record.Kind() == wire.Kind_KIND_STATE && strings.HasPrefix(string(record.Key()), "s")
-}
-
-// SendsShared is IsShared for a send.
-func SendsShared(send *wire.Content) bool {
-	return send.Kind == wire.Kind_KIND_STATE && strings.HasPrefix(send.Key, "s")
 }
 
 // IsClearing reports whether a record that has its payload cleared an entry.

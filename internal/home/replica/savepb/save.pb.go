@@ -286,7 +286,9 @@ type Progress struct {
 	// The index of the first entry of term. It holds once an entry that begins a term has been applied.
 	TermStart uint64 `protobuf:"varint,40,opt,name=term_start,json=termStart,proto3" json:"term_start,omitempty"`
 	// The committed feature level.
-	Level         uint32 `protobuf:"varint,50,opt,name=level,proto3" json:"level,omitempty"`
+	Level uint32 `protobuf:"varint,50,opt,name=level,proto3" json:"level,omitempty"`
+	// From level 2, the stamps at which the latest ages of the state logs began, oldest first. See apply.Horizon.
+	Ages          []uint64 `protobuf:"fixed64,51,rep,packed,name=ages,proto3" json:"ages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -396,6 +398,13 @@ func (x *Progress) GetLevel() uint32 {
 		return x.Level
 	}
 	return 0
+}
+
+func (x *Progress) GetAges() []uint64 {
+	if x != nil {
+		return x.Ages
+	}
+	return nil
 }
 
 // The shard has every message of an epoch that was stamped up to here.
@@ -1044,7 +1053,9 @@ type Packet struct {
 	//	*Packet_Stranded
 	//	*Packet_Vouch
 	//	*Packet_Verdict
-	Kind          isPacket_Kind `protobuf_oneof:"kind"`
+	Kind isPacket_Kind `protobuf_oneof:"kind"`
+	// Goes with a following backup's inquiry: the highest feature level that its release has.
+	ReleaseLevel  uint32 `protobuf:"varint,50,opt,name=release_level,json=releaseLevel,proto3" json:"release_level,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1217,6 +1228,13 @@ func (x *Packet) GetVerdict() string {
 		}
 	}
 	return ""
+}
+
+func (x *Packet) GetReleaseLevel() uint32 {
+	if x != nil {
+		return x.ReleaseLevel
+	}
+	return 0
 }
 
 type isPacket_Kind interface {
@@ -2959,7 +2977,7 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\vseat_record\x18\f \x01(\v2\x1d.shardline.save.v1.SeatRecordR\n" +
 	"seatRecord\x12\x16\n" +
 	"\x06erased\x18F \x03(\rR\x06erased\x12\x14\n" +
-	"\x05level\x182 \x01(\rR\x05level\"\xa5\x02\n" +
+	"\x05level\x182 \x01(\rR\x05level\"\xb9\x02\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -2974,7 +2992,8 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\x04ends\x18\a \x03(\v2\x16.shardline.save.v1.EndR\x04ends\x12\x1d\n" +
 	"\n" +
 	"term_start\x18( \x01(\x04R\ttermStart\x12\x14\n" +
-	"\x05level\x182 \x01(\rR\x05level\"\xb1\x01\n" +
+	"\x05level\x182 \x01(\rR\x05level\x12\x12\n" +
+	"\x04ages\x183 \x03(\x06R\x04ages\"\xb1\x01\n" +
 	"\x03End\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x06R\x05stamp\x12\x18\n" +
@@ -3032,7 +3051,7 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\bdeletion\x18\x03 \x01(\fR\bdeletion\"<\n" +
 	"\n" +
 	"Tombstones\x12.\n" +
-	"\x03all\x18\x01 \x03(\v2\x1c.shardline.save.v1.TombstoneR\x03all\"\xab\x05\n" +
+	"\x03all\x18\x01 \x03(\v2\x1c.shardline.save.v1.TombstoneR\x03all\"\xd0\x05\n" +
 	"\x06Packet\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x129\n" +
 	"\benvelope\x18\x02 \x01(\v2\x1b.shardline.save.v1.EnvelopeH\x00R\benvelope\x123\n" +
@@ -3048,7 +3067,8 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\x05merge\x18F \x01(\v2\x18.shardline.save.v1.MergeH\x00R\x05merge\x12>\n" +
 	"\bstranded\x18P \x01(\v2 .shardline.save.v1.StrandedPostsH\x00R\bstranded\x120\n" +
 	"\x05vouch\x18* \x01(\v2\x18.shardline.save.v1.VouchH\x00R\x05vouch\x12\x1a\n" +
-	"\averdict\x18+ \x01(\tH\x00R\averdictB\x06\n" +
+	"\averdict\x18+ \x01(\tH\x00R\averdict\x12#\n" +
+	"\rrelease_level\x182 \x01(\rR\freleaseLevelB\x06\n" +
 	"\x04kind\"<\n" +
 	"\x05Vouch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x1d\n" +

@@ -37,7 +37,7 @@ func (b *blanker) find(data []byte) (chosen, between [][]byte) {
 	for at := range data {
 		send, size := sendAt(data[at:])
 		if send != nil {
-			chosen = append(chosen, b.chosenOfSend(send)...)
+			chosen = append(chosen, b.chosenOfSend(send, 0)...)
 		} else if record := b.recordAt(data[at:]); record != nil {
 			chosen, size = append(chosen, b.chosenOfRecord(nil, record)...), len(record)
 		} else {
@@ -57,7 +57,7 @@ func (b *blanker) recordAt(data []byte) chain.Record {
 		return nil
 	}
 	record, err := chain.NextRecord(data[:min(len(data), maxBytes)])
-	if err != nil || !record.Shown() || !plausible(record) || !b.Possible(record.ID()) || !inThisCentury(record.ID().Time()) {
+	if err != nil || !record.Shown() && !record.Kind().HasText() || !plausible(record) || !b.Possible(record.ID()) || !inThisCentury(record.ID().Time()) {
 		return nil
 	}
 	return record
@@ -82,7 +82,7 @@ func parseSend(encoded []byte) *wire.Content {
 	}
 	send := new(wire.Content)
 	if send.UnmarshalVTUnsafe(encoded) != nil || len(send.Salt) != chain.SaltBytes || len(send.Sender) != len(identity.Key{}) ||
-		!areNames(send.Channel, send.User, send.Key) {
+		!areNames(wire.ChannelOf(send.Channel), send.User, send.Key) {
 		return nil
 	}
 	return send

@@ -15,7 +15,8 @@ import (
 type Chooser interface {
 	// Record is asked about a stored message, and Logged about a post in a Raft entry. The key is nil where it is damaged.
 	Record(key []byte, record chain.Record) bool
-	Logged(*wire.Content) bool
+	// The entry's stamp is zero where that is damaged.
+	Logged(post *wire.Content, entry chain.Stamp) bool
 	// Pair is shown each sound key and value that only the store can have written.
 	Pair(key, value []byte)
 	// Possible reports whether the network can have given an ID.
@@ -55,14 +56,14 @@ func (b *blanker) entry(data []byte) {
 	}
 	for i, encoded := range batch.Sends {
 		if send := parseSend(encoded); send != nil && !slices.Contains(batch.Erased, uint32(i)) {
-			b.blank(b.chosenOfSend(send))
+			b.blank(b.chosenOfSend(send, chain.Stamp(batch.Stamp)))
 		}
 	}
 }
 
 // chosenOfRecord returns its salt and its payload, if those must go.
 func (b *blanker) chosenOfRecord(key []byte, record chain.Record) [][]byte {
-	if record.Erased() || record.Kind() != wire.Kind_KIND_POST {
+	if record.Erased() || !record.Kind().HasText() {
 		return nil
 	}
 	if salt, payload := record.SaltAndPayload(); !chain.IsBlanked(salt, payload) && b.Record(key, record) {
@@ -71,8 +72,8 @@ func (b *blanker) chosenOfRecord(key []byte, record chain.Record) [][]byte {
 	return nil
 }
 
-func (b *blanker) chosenOfSend(send *wire.Content) [][]byte {
-	if send.Kind == wire.Kind_KIND_POST && !chain.IsBlanked(send.Salt, send.Payload) && b.Logged(send) {
+func (b *blanker) chosenOfSend(send *wire.Content, entry chain.Stamp) [][]byte {
+	if send.Kind.HasText() && !chain.IsBlanked(send.Salt, send.Payload) && b.Logged(send, entry) {
 		return [][]byte{send.Salt, send.Payload}
 	}
 	return nil

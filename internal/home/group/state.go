@@ -1,0 +1,134 @@
+package group
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/shardline/shardline/internal/home/admit"
+	"github.com/shardline/shardline/internal/home/apply"
+	"github.com/shardline/shardline/internal/home/store"
+	"github.com/shardline/shardline/internal/proto/feature"
+	"github.com/shardline/shardline/internal/proto/keyed"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+const (
+	// indexRest only bounds what a read finds left to index, and how long an old value waits for its purge.
+	indexRest = 250 * time.Millisecond
+	trimRest  = 10 * time.Minute
+	// renewRest follows each value that is saved again, so that those leave the log to posts.
+	renewRest = time.Millisecond
+)
+
+// readingState leaves most processors to delivery.
+var readingState = make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 2))
+
+// State reads a channel's state, with every write that was acknowledged before the call.
+func (h *Host) State(ctx context.Context, query *wire.StateQuery) (page *wire.StatePage, problem *wire.Problem) {
+	if err := keyed.CheckQuery(query); err != nil {
+		return nil, wire.Problemf(wire.Code_CODE_INVALID, "%v", err)
+	}
+	shard := h.netmap.Load().Home(query.Channel)
+	s := h.seat(shard)
+	if s == nil {
+		return nil, notSeated(shard)
+	}
+	now, problem := s.await(ctx, 0, confirmTime)
+	if problem != nil {
+		return nil, problem
+	}
+	problem = s.read(now.Epoch, func() (err error) {
+		if s.disk.Level() < feature.Of(wire.Kind_KIND_STATE).Level {
+			return keyed.ErrNoState
+		}
+		// A log that takes long to index, as after a refill, must not keep the others' readers from their turns.
+		if err := s.disk.IndexState(ctx, query.Channel); err != nil {
+			return err
+		}
+		select {
+		case readingState <- struct{}{}:
+			defer func() { <-readingState }()
+		case <-ctx.Done():
+			return errors.New("this bridge is busy with other reads of state")
+		}
+		page, err = s.disk.State(ctx, query)
+		return err
+	})
+	return page, problem
+}
+
+// inItsLog returns the attempt as a shard takes it. Up to here, a write to a channel's state names the channel, whose rights it needs.
+func inItsLog(send *wire.Send) *wire.Send {
+	if send.Content.Kind == wire.Kind_KIND_STATE {
+		send.Content.Channel = wire.StateLog(wire.ChannelOf(send.Content.Channel))
+	}
+	return send
+}
+
+func (s *seat) keepIndexing() {
+	for pause := indexRest; rest(s.ctx, pause); {
+		pause = indexRest
+		if err := s.disk.TendIndex(s.ctx); err != nil && s.ctx.Err() == nil {
+			s.logger.Warn("old values of the state stay on the disk for now", "error", err)
+			pause = leastPurgeRest
+		}
+	}
+}
+
+func (s *seat) keepTrimming() {
+	for rest(s.ctx, trimRest) {
+		if err := s.trimState(); err != nil && s.ctx.Err() == nil {
+			s.logger.Warn("trimming the state logs failed", "error", err)
+		}
+	}
+}
+
+func (s *seat) trimState() error {
+	for from := []byte(nil); s.ctx.Err() == nil && s.status().Cleared; {
+		old, next, err := s.disk.TrimState(from)
+		if len(old) > 0 && s.status().leads {
+			s.renew(old)
+			rest(s.ctx, time.Duration(len(old))*renewRest)
+		}
+		if from = next; err != nil || next == nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// renew makes one attempt to save each value again, and waits for the answers. The next pass meets those that have failed.
+func (s *seat) renew(values []store.OldValue) {
+	now, problem := s.await(s.ctx, 0, confirmTime)
+	if problem != nil {
+		return
+	}
+	var unanswered sync.WaitGroup
+	for _, old := range values {
+		again, _ := apply.Judge{Tombstones: s.disk.Tombstones}.SendAgain(old.Log, old.Record)
+		if again == nil {
+			continue
+		}
+		again.ExpiresMs = now.groupMs + eraseLife.Milliseconds()
+		request := admit.Request{Send: &wire.Send{Content: again, Epoch: now.Epoch}, Paid: true, Renews: true, Done: func(*wire.Ack) { unanswered.Done() }}
+		if unanswered.Add(1); !s.request(request) {
+			unanswered.Done()
+		}
+	}
+	unanswered.Wait()
+}
+
+// tendState does for a backup's copies what their seats do.
+func (f *Follower) tendState(ctx context.Context) (err error) {
+	for _, c := range f.copies {
+		err = cmp.Or(err, c.disk.TendIndex(ctx))
+		for from, more := []byte(nil), true; more && err == nil; more = from != nil && ctx.Err() == nil {
+			_, from, err = c.disk.TrimState(from)
+		}
+	}
+	return err
+}

@@ -1,0 +1,149 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/shardline/shardline/internal/home/apply"
+	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/keyed"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// endedValues tells from a shard's set alone which values no copy may keep. A copy that lags has earlier
+// values than those that the shard has cleared or erased, so no tombstone names them.
+type endedValues struct {
+	set *Shard
+	// cutoff is that of the messages.
+	cutoff chain.Stamp
+}
+
+func hasValue(record chain.Record) bool {
+	return record.Kind() == wire.Kind_KIND_STATE && !record.Erased() && !keyed.IsClearing(record)
+}
+
+// withdrawn reports whether a write's entry has been cleared since, or its user erased.
+func (e endedValues) withdrawn(log string, slot keyed.Slot, first chain.ID) (bool, error) {
+	cleared, err := apply.Judge{Tombstones: e.set.Tombstones}.Cleared(log, slot, first)
+	if cleared || err != nil || slot.Owner == "" {
+		return cleared, err
+	}
+	erasures, err := e.set.Tombstones(apply.Name{User: slot.Owner})
+	return slices.ContainsFunc(erasures, func(t apply.Tombstone) bool { return t.Reaches(first) }), err
+}
+
+// ended also counts the values about a message that has been deleted or has expired.
+func (e endedValues) ended(log string, slot keyed.Slot, first chain.ID) (bool, error) {
+	if about := slot.About; !about.IsZero() {
+		deletions, err := e.set.tombstonesAt(about.Stamp())
+		deletes := func(t apply.Tombstone) bool { return t.Channel == wire.ChannelOf(log) }
+		if about.Stamp() < e.cutoff || slices.ContainsFunc(deletions, deletes) || err != nil {
+			return err == nil, err
+		}
+	}
+	return e.withdrawn(log, slot, first)
+}
+
+// hasRecord is false for any record without a value.
+func (e endedValues) hasRecord(log string, record chain.Record) (bool, error) {
+	slot, isWrite := keyed.SlotOfRecord(record)
+	if !isWrite || !hasValue(record) {
+		return false, nil
+	}
+	return e.ended(log, slot, record.FirstID())
+}
+
+// hasSend takes a logged write, and the stamp of its entry, or zero if that is not known.
+func (e endedValues) hasSend(write *wire.Content, logged chain.Stamp) (bool, error) {
+	slot, wellFormed := keyed.SlotOf(write.User, write.Key)
+	if !wellFormed || keyed.Clears(write.Payload) {
+		return false, nil
+	}
+	// Records are stamped a little later than their entry, and never after their attempt has expired.
+	latestMs := write.ExpiresMs
+	if logged != 0 {
+		latestMs = logged.UnixMilli() + 1
+	}
+	_, latest := chain.StampsIn(latestMs)
+	return e.ended(write.Channel, slot, cmp.Or(chain.IDFromBytes(write.FirstId), chain.NewID(latest, e.set.number, 0, 0)))
+}
+
+// stampOfEntry returns zero for an entry that is garbled.
+func stampOfEntry(data []byte) chain.Stamp {
+	var batch savepb.Batch
+	_ = batch.UnmarshalVTUnsafe(data)
+	return chain.Stamp(batch.Stamp)
+}
+
+// expiryOf returns a stamp before which no cutoff takes a text. Of a value, that is its message's.
+func expiryOf(kind wire.Kind, key string, saved chain.Stamp) chain.Stamp {
+	if kind != wire.Kind_KIND_STATE {
+		return saved
+	}
+	slot, _ := keyed.SlotOf("", key)
+	return cmp.Or(slot.About.Stamp(), math.MaxUint64)
+}
+
+// erase takes them out of a copy that no log reaches.
+func (e endedValues) erase(ctx context.Context, step stepper) error {
+	s := e.set
+	return s.eachRecordFrom(ctx, s.periodKey(statePeriods, 0), func(log string, record chain.Record) error {
+		if ended, err := e.hasRecord(log, record); !ended {
+			return err
+		}
+		return step(func(batch *pebble.Batch) error { return s.eraseStored(batch, log, record.ID()) })
+	})
+}
+
+// AddWithdrawn adds a tombstone for each value of the copy that has been cleared or erased, so that the shard deletes it.
+// That takes a pass through the state logs.
+func (s *Shard) AddWithdrawn(ctx context.Context) error {
+	v, err := s.View()
+	if err != nil {
+		return err
+	}
+	defer v.Close()
+	visit := func(log string, record chain.Record) error {
+		slot, isWrite := keyed.SlotOfRecord(record)
+		if !isWrite || !hasValue(record) {
+			return nil
+		}
+		withdrawn, err := endedValues{set: s}.withdrawn(log, slot, record.FirstID())
+		if named := slot.About; !withdrawn && err == nil {
+			if slot.About, err = v.presentID(log, named); err == nil && slot.About != named {
+				withdrawn, err = endedValues{set: s}.withdrawn(log, slot, record.FirstID())
+			}
+		}
+		if !withdrawn {
+			return unlessRotten(err)
+		}
+		return Deletions{s}.Add(apply.NewTombstone(log, record, nil))
+	}
+	s.changing.Lock()
+	runs, err := s.unapplied(math.MaxUint32)
+	s.changing.Unlock()
+	for _, added := range runs {
+		for seq := added.Run.After() + 1; err == nil && seq <= added.Run.Through(); seq++ {
+			err = visit(added.Channel, added.Run.Record(seq))
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return s.eachRecordFrom(ctx, s.periodKey(statePeriods, 0), visit)
+}
+
+// clearingsIn returns the tombstones of a run's writes that clear an entry.
+func clearingsIn(log string, run chain.Run) (all []apply.Tombstone) {
+	for seq := run.After() + 1; wire.IsStateLog(log) && seq <= run.Through(); seq++ {
+		if slot, isWrite := keyed.SlotOfRecord(run.Record(seq)); isWrite && keyed.IsClearing(run.Record(seq)) {
+			all = append(all, apply.NewClearing(log, slot, run.Record(seq).FirstID()))
+		}
+	}
+	return all
+}

@@ -1,0 +1,75 @@
+package store
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/shardline/shardline/internal/home/apply"
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// fate is what has become of the message that some entries are about.
+type fate int
+
+const (
+	// messageKept is also the fate of no message.
+	messageKept fate = iota
+	messageUnknown
+	// messageGone has been deleted, or has expired.
+	messageGone
+)
+
+func (v *View) fateOf(log string, about chain.ID) (fate, error) {
+	channel, cutoff := wire.ChannelOf(log), chain.Stamp(v.Progress.Cutoff)
+	if about.IsZero() {
+		return messageKept, nil
+	} else if about.Stamp() < cutoff {
+		return messageGone, nil
+	}
+	message, err := v.recordAt(channel, about)
+	if message == nil {
+		return messageUnknown, err
+	} else if message.Erased() || message.Lost() {
+		return messageGone, nil
+	}
+	// The index may have passed a tombstone that came ahead of its deletion.
+	known, err := v.shard.Tombstones(apply.NameOfRecord(channel, message))
+	if slices.ContainsFunc(known, func(t apply.Tombstone) bool { return t.Stamp() == about.Stamp() }) {
+		return messageGone, nil
+	} else if errors.Is(err, ErrRotten) {
+		return messageKept, nil // The table's tombstones get new places when they are merged again.
+	}
+	return messageKept, err
+}
+
+// presentID returns the ID that the copy has for the message that a write names, or else the one in the write.
+// So entries follow a message that a force has displaced.
+func (v *View) presentID(log string, about chain.ID) (chain.ID, error) {
+	if about.IsZero() {
+		return about, nil
+	}
+	message, err := v.recordAt(wire.ChannelOf(log), about)
+	if message == nil && err == nil {
+		s := v.shard
+		judge := apply.Judge{Find: s.Find, Tombstones: s.Tombstones, PostponedTo: s.PostponedTo, Epoch: v.Epoch}
+		message, err = judge.Subject(log, about, v.Progress.Ends)
+	}
+	if message == nil {
+		return about, err
+	}
+	return message.ID(), nil
+}
+
+// recordAt returns the record with an ID's stamp and seq, or nil.
+func (v *View) recordAt(name string, id chain.ID) (chain.Record, error) {
+	value, err := v.shard.store.get(v.moment, v.shard.keyOf(name, id))
+	if value == nil {
+		return nil, err
+	}
+	record, mark, err := decodeRecord(value)
+	if err != nil || mark.ID.Stamp() != id.Stamp() {
+		return nil, v.shard.store.events.check(err)
+	}
+	return record, nil
+}
