@@ -23,3 +23,11 @@ func (b *Bridge) MoveFeed(shard uint32, to string) {
 
 // TimeOf is the latest time that the bridge knows a shard to have committed.
 func (b *Bridge) TimeOf(shard uint32) chain.Stamp { return b.marks.TimeOf(shard).Stamp }
+
+// RevokeAtLevel hands a revocation to a bridge that has just heard a shard's level from a seat.
+func (b *Bridge) RevokeAtLevel(request *wire.Revoke, seat string, shard, level uint32) *wire.Revoked {
+	now := b.hub.Lock()
+	b.feeds.Fresh(now, seat, &wire.Fresh{Shard: shard, Checked: int64(now), Level: level})
+	b.hub.Unlock()
+	return b.revoke(request)
+}

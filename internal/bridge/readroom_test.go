@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/internal/base/memory"
 	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -72,6 +73,54 @@ func TestTwoDownloadsLeaveALinkRoomToSubscribeOnAFullBridge(t *testing.T) {
 		}
 		if sitOnReads(t, bareLink(t, n)) <= downloads {
 			t.Skip("expected to fail: no read begins beside the downloads")
+		}
+	})
+}
+
+// sitOnState has a link follow state as often as it may, and counts the requests that the bridge holds.
+func sitOnState(t *testing.T, l *link.Link) (held int) {
+	t.Helper()
+	ask := func(id uint64, after []byte) *wire.Frame {
+		l.Send(&wire.Read{Id: id, State: &wire.StateQuery{Channel: "club", After: after}})
+		return awaitFrame(t, l, func(frame *wire.Frame) bool {
+			if end := frame.GetReadEnd(); end != nil && end.Problem.GetCode() == wire.Code_CODE_OVERLOADED && end.Id <= wire.MaxReads {
+				held--
+			}
+			return frame.AnswerTo() == id
+		})
+	}
+	cursor := ask(1001, ask(1000, nil).GetStatePage().GetCursor()).GetStatePage().GetCursor()
+	for id := uint64(1); id <= wire.MaxReads; id++ {
+		l.Send(&wire.Read{Id: id, State: &wire.StateQuery{Channel: "club", After: cursor, Wait: true}})
+		held++
+	}
+	if answer := ask(1002, nil); answer.GetStatePage() == nil {
+		t.Fatalf("beside its followers, a link's read of state got %v", answer)
+	}
+	return held
+}
+
+func TestFollowersOfStateCountAgainstTheMemoryForReads(t *testing.T) {
+	config := testnet.Config{Shards: 1, Bridges: 3, RoundTrip: 2 * time.Millisecond, Memory: memory.Least}
+	testnet.OnVirtualTime(t, config, func(t *testing.T, n *testnet.Network) {
+		if err := n.Peer(t).SetState(testnet.Context(t), "club", shardline.StateKey{Name: "mood"}, nil); err != nil {
+			t.Fatal(err)
+		}
+		var followers []*link.Link
+		for i := range memory.Least.Reads() / wire.MaxReads {
+			followers = append(followers, bareLink(t, n))
+			if held := sitOnState(t, followers[i]); held != wire.MaxReads {
+				t.Fatalf("while there was room, link %d had %d requests held", i, held)
+			}
+		}
+		if held := sitOnState(t, bareLink(t, n)); held != 2 {
+			t.Fatalf("on a full bridge, a link had %d requests held", held)
+		}
+		followers[0].Close()
+		followers[1].Close()
+		time.Sleep(100 * time.Millisecond)
+		if held := sitOnState(t, bareLink(t, n)); held != wire.MaxReads {
+			t.Fatalf("after two links had left, another had %d requests held", held)
 		}
 	})
 }

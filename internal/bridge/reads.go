@@ -23,6 +23,8 @@ const maxRunning = 2 * wire.MaxReads
 // assuredReads is how many a link may have on a bridge that is full of reads, so that slow readers keep nobody out.
 const assuredReads = 2
 
+var errNoReadRoom = wire.Problemf(wire.Code_CODE_OVERLOADED, "the bridge has no memory left for more reads").WithRetry(time.Second)
+
 // readRoom bounds the reads of all links together, since each takes memory while it waits.
 type readRoom struct {
 	most    int
@@ -103,11 +105,6 @@ func (s *session) checkChannels(id wire.LinkID, channels []string) []*wire.Probl
 	return problems
 }
 
-func (s *session) checkRead(id wire.LinkID, channel string) (problem *wire.Problem) {
-	s.hub.DoBehind(func(now time.Duration) { problem = s.checkReadLocked(now, id, channel) })
-	return problem
-}
-
 func (s *session) checkReadLocked(now time.Duration, id wire.LinkID, channel string) *wire.Problem {
 	rights, attached := s.roster.Rights(id)
 	if !attached {
@@ -130,7 +127,7 @@ func (s *session) addRead(read *wire.Read, r reading) *wire.Problem {
 	case len(s.reads) >= wire.MaxReads || s.running.Load() >= maxRunning:
 		return wire.Problemf(wire.Code_CODE_OVERLOADED, "a link can have %d reads at once", wire.MaxReads).WithRetry(startingWait)
 	case !s.readRoom.admits(len(s.reads)):
-		return wire.Problemf(wire.Code_CODE_OVERLOADED, "the bridge has no memory left for more reads").WithRetry(time.Second)
+		return errNoReadRoom
 	case s.share == history.Share{}:
 		s.share = history.NewShare()
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/proto/access"
+	"github.com/shardline/shardline/internal/proto/feature"
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -68,6 +69,12 @@ func (b *Bridge) passRevocationRound(request *wire.Revoke) *wire.Revoked {
 	case err != nil:
 		return &wire.Revoked{Problem: wire.Problemf(wire.Code_CODE_DENIED, "%v", err)}
 	}
+	// A request for this bridge alone completes or repeats a revocation that has been accepted.
+	if ban.Prefix && !request.OnlyHere {
+		if problem := b.checkAllKnowPrefixes(); problem != nil {
+			return &wire.Revoked{Problem: problem}
+		}
+	}
 	b.config.Logger.Info("revoking grants", "user", ban.User, "channel", ban.Channel, "prefix", ban.Prefix, "issued_until", time.UnixMilli(ban.ThroughMs))
 	answers := b.handOut(m, ban, func(int) bool { return !request.OnlyHere })
 	revoked, saved, seatings := &wire.Revoked{}, access.Bridges{}, access.SeatingsIn(m)
@@ -96,6 +103,17 @@ func (b *Bridge) passRevocationRound(request *wire.Revoke) *wire.Revoked {
 		revoked.Problem = wire.Problemf(wire.Code_CODE_UNAVAILABLE, "two bridges of shard %d have not saved the revocation", shards[0])
 	}
 	return revoked
+}
+
+// checkAllKnowPrefixes goes by the shards' levels, which also speak for the bridges that are down.
+func (b *Bridge) checkAllKnowPrefixes() *wire.Problem {
+	b.hub.LockBehind()
+	defer b.hub.Unlock()
+	if shard, found := b.feeds.Below(feature.State); found {
+		return wire.Problemf(wire.Code_CODE_UNAVAILABLE,
+			"a revocation under a prefix needs feature level %d, which %s has not seen in shard %d: upgrade all the bridges", feature.State, b.name, shard)
+	}
+	return nil
 }
 
 // handOut has a ban saved here and by the chosen bridges. It returns the answers in the map's order, with nil for none.

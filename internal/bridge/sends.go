@@ -96,18 +96,20 @@ func (s *session) passSends(now time.Duration, id wire.LinkID, turn []admit.Arri
 
 // authorize returns the grant that allows a send, and notes in the send whether it is a moderator's.
 // A sender that acts for a user has only an author's rights, so that it can pass on that user's requests as they come.
-func (s *session) authorize(send *wire.Content, rights access.Rights, nowMs int64) (*wire.Warrant, *wire.Problem) {
-	user, right := send.ActsFor(), feature.Of(send.Kind).Right
+func (s *session) authorize(now time.Duration, send *wire.Content, rights access.Rights) (*wire.Warrant, *wire.Problem) {
+	user, right, nowMs := send.ActsFor(), feature.Of(send.Kind).Right, s.feeds.NetworkMs(now)
 	shares := right == feature.MayPostUnlessShared && keyed.SendsShared(send)
 	send.Moderates = user == "" && (shares || right == feature.MayPostOrModerate) && rights.Moderates(send.Channel, nowMs)
-	if shares && !send.Moderates {
+	switch {
+	case shares && user != "":
 		return nil, wire.Problemf(wire.Code_CODE_DENIED, "only a moderator of %q, acting for nobody else, may write its shared entries", send.Channel)
-	}
-	if user != "" {
+	case shares && !send.Moderates:
+		return nil, rights.CheckShare(send.Channel, nowMs)
+	case user != "":
 		if err := chain.CheckName("user name", user); err != nil {
 			return nil, wire.Problemf(wire.Code_CODE_INVALID, "%v", err)
 		}
-		return rights.WarrantAs(user, s.roster.Bans.Of(user), send.Channel, nowMs)
+		return s.roster.WarrantAs(now, rights, user, send.Channel)
 	}
 	if warrant := rights.Warrant(send.Channel, send.Moderates, nowMs); warrant != nil {
 		return warrant, nil
@@ -118,7 +120,7 @@ func (s *session) authorize(send *wire.Content, rights access.Rights, nowMs int6
 // forward passes an attempt to the home's leader. The route comes back in the ack, and the peer
 // repeats what gets lost.
 func (s *session) forward(now time.Duration, id wire.LinkID, send admit.Arrival, rights access.Rights) *wire.Problem {
-	warrant, problem := s.authorize(send.Content, rights, s.feeds.NetworkMs(now))
+	warrant, problem := s.authorize(now, send.Content, rights)
 	if problem != nil {
 		return problem
 	}

@@ -77,7 +77,7 @@ func (s *session) carrySignal(now time.Duration, id wire.LinkID, signal *wire.Si
 	if signal.User != "" {
 		post.ActFor(signal.User)
 	}
-	warrant, problem := s.authorize(post, rights, networkMs)
+	warrant, problem := s.authorize(now, post, rights)
 	if problem == nil && signal.User != "" {
 		problem = s.budgets.of(strings.Clone(signal.User)).payForSignal()
 	}

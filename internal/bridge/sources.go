@@ -138,6 +138,7 @@ func (s seat) Confirm(check *feed.Check) {
 	s.host.Confirm(s.shard, func(c group.Confirmation, problem *wire.Problem) {
 		word := &wire.Fresh{Shard: s.shard, TimeMs: c.TimeMs, Leader: c.Leader, Epoch: c.Epoch, Committed: uint64(s.host.Committed(s.shard))}
 		word.Term, word.Index, word.TermStart = c.Mark.Term, c.Mark.Index, c.Mark.TermStart
+		word.Level = c.Level
 		end := func(now time.Duration, source *feed.Source) {
 			source.Expire(chain.Stamp(c.Cutoff))
 			check.Gaps = c.Gaps.Ended()

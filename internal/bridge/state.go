@@ -1,14 +1,18 @@
 package bridge
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"math"
 	"sync"
 	"time"
 
 	"github.com/shardline/shardline/internal/bridge/feed"
+	"github.com/shardline/shardline/internal/bridge/history"
 	"github.com/shardline/shardline/internal/link/schedule"
 	"github.com/shardline/shardline/internal/proto/access"
+	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/keyed"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -18,15 +22,27 @@ type stateRequests struct {
 	mu      sync.Mutex
 	pending map[uint64]stateRequest
 	// turn lets one answer at a time into the link's queue, so that a live message waits behind no more.
-	turn sync.Mutex
+	turn chan struct{}
 }
 
 type stateRequest struct {
 	channel string
-	cancel  context.CancelCauseFunc
+	// waits is set in a follower's, which may be held.
+	waits  bool
+	cancel context.CancelCauseFunc
 }
 
-func (r *stateRequests) add(id uint64, request stateRequest) *wire.Problem {
+// alike counts a link's followers and its other reads apart, since followers never give their places up.
+func (r *stateRequests) alike(request stateRequest) (count int) {
+	for _, other := range r.pending {
+		if other.waits == request.waits {
+			count++
+		}
+	}
+	return count
+}
+
+func (r *stateRequests) add(id uint64, request stateRequest, room *readRoom) *wire.Problem {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	switch {
@@ -34,8 +50,10 @@ func (r *stateRequests) add(id uint64, request stateRequest) *wire.Problem {
 		return wire.Problemf(wire.Code_CODE_INVALID, "a read needs an id of its own")
 	case len(r.pending) >= keyed.MaxRequests:
 		return wire.Problemf(wire.Code_CODE_OVERLOADED, "a link can have %d reads of state at once", keyed.MaxRequests).WithRetry(startingWait)
+	case !room.admits(r.alike(request)):
+		return errNoReadRoom
 	case r.pending == nil:
-		r.pending = map[uint64]stateRequest{}
+		r.pending, r.turn = map[uint64]stateRequest{}, make(chan struct{}, 1)
 	}
 	r.pending[id] = request
 	return nil
@@ -50,14 +68,18 @@ func (r *stateRequests) cancel(id uint64) {
 }
 
 // holdToRights denies the requests that the rights do not cover. In a quiet channel they would otherwise wait on for wire.StateWait.
-func (r *stateRequests) holdToRights(rights access.Rights, networkMs int64) {
+func (r *stateRequests) holdToRights(rights access.Rights, networkMs int64) (untilMs int64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	untilMs = math.MaxInt64
 	for _, request := range r.pending {
 		if denial := rights.CheckRead(request.channel, networkMs); denial != nil {
 			request.cancel(denial)
+		} else {
+			untilMs = min(untilMs, rights.ReadUntil(request.channel))
 		}
 	}
+	return untilMs
 }
 
 // denialOf is nil unless holdToRights has ended the request.
@@ -80,14 +102,16 @@ func (s *session) startStateRead(id wire.LinkID, read *wire.Read) {
 	if err := keyed.CheckQuery(read.State); err != nil {
 		problem = wire.Problemf(wire.Code_CODE_INVALID, "%v", err)
 	} else if problem == nil {
-		problem = s.states.add(read.Id, stateRequest{read.State.Channel, cancel})
+		problem = s.states.add(read.Id, stateRequest{read.State.Channel, read.State.Wait, cancel}, &s.readRoom)
 	}
 	if problem != nil {
 		cancel(nil)
 		s.reply(&wire.ReadEnd{Id: read.Id, Problem: problem})
 		return
 	}
+	s.readRoom.running.Add(1)
 	go func() {
+		defer s.readRoom.running.Add(-1)
 		defer cancel(nil)
 		defer s.states.remove(read.Id)
 		problem := s.serveState(ctx, id, read)
@@ -104,25 +128,41 @@ func (s *session) startStateRead(id wire.LinkID, read *wire.Read) {
 const aboutPerRead = 10
 
 func (s *session) serveState(ctx context.Context, id wire.LinkID, read *wire.Read) *wire.Problem {
-	if problem := s.checkRead(id, read.State.Channel); problem != nil {
+	channel := read.State.Channel
+	if problem := s.checkStateRead(id, channel, 0); problem != nil {
 		return problem
 	}
 	page, problem := s.state.Serve(ctx, read.State)
 	if problem != nil {
 		return problem
 	}
-	s.states.turn.Lock()
-	defer s.states.turn.Unlock()
-	if ctx.Err() != nil || s.link.Drained(ctx) != nil || s.scheduler.AwaitPages(ctx, schedule.History, page.SizeVT()) != nil {
-		return denialOf(ctx)
+	held, release := s.history.Hold(ctx, reader{s.link, s}, page.SizeVT())
+	defer release()
+	select {
+	case s.states.turn <- struct{}{}:
+		defer func() { <-s.states.turn }()
+	case <-held.Done():
+	}
+	if held.Err() != nil || s.link.Drained(held) != nil || s.scheduler.AwaitPages(held, schedule.History, page.SizeVT()) != nil {
+		return history.Explain(held, wire.Problemf(wire.Code_CODE_UNAVAILABLE, "the link is closing"))
 	}
 	// The right may have ended meanwhile.
-	if problem := s.checkRead(id, read.State.Channel); problem != nil {
+	if problem := s.checkStateRead(id, channel, chain.IDFromBytes(page.Cursor).Stamp().UnixMilli()); problem != nil {
 		return problem
 	}
 	page.Id = read.Id
 	s.reply(page)
 	return nil
+}
+
+// checkStateRead judges a request, or its answer of a date.
+func (s *session) checkStateRead(id wire.LinkID, channel string, dateMs int64) (problem *wire.Problem) {
+	s.hub.DoBehind(func(now time.Duration) {
+		if problem = cmp.Or(s.feeds.CheckDate(now, s.netmap.Load().Home(channel), dateMs), s.checkReadLocked(now, id, channel)); problem == nil {
+			s.roster.NoteHeld(id, channel)
+		}
+	})
+	return problem
 }
 
 func (a *asker) fetchState(request *wire.Fetch) {

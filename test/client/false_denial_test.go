@@ -16,6 +16,12 @@ func afterLockOut(t *testing.T, mend func(*testing.T, *phone)) {
 	for name, request := range map[string]func(*testing.T, *phone){
 		"send":  func(t *testing.T, p *phone) { post(t, p.Peer, "club", 1, 1) },
 		"heads": func(t *testing.T, p *phone) { must(p.Heads(t.Context(), []string{"club"}))(t) },
+		"state": func(t *testing.T, p *phone) { must(p.State(t.Context(), shardline.StateQuery{Channel: "club"}))(t) },
+		"listen": func(t *testing.T, p *phone) {
+			if heard := heardIn(t, must(p.Listen("club"))(t), 10*time.Second); len(heard) == 0 || heard[len(heard)-1] != "0" {
+				t.Errorf("the listener got %q", heard)
+			}
+		},
 		"subscribe": func(t *testing.T, p *phone) {
 			s := subscribe(t, p.Peer, "club", shardline.Now())
 			post(t, p.writer, "club", 1, 1)

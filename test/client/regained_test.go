@@ -18,6 +18,25 @@ var usesOfDen = map[string]func(*testing.T, *phone) func() error{
 	"read": func(t *testing.T, p *phone) func() error {
 		return func() error { _, err := p.Heads(t.Context(), []string{"den"}); return err }
 	},
+	"read of state": func(t *testing.T, p *phone) func() error {
+		return func() error { _, err := p.State(t.Context(), shardline.StateQuery{Channel: "den"}); return err }
+	},
+	"write of state": func(t *testing.T, p *phone) func() error {
+		return func() error { return p.SetState(t.Context(), "den", shardline.StateKey{Name: "mood"}, nil) }
+	},
+	"listener": func(t *testing.T, p *phone) func() error {
+		l := must(p.Listen("den"))(t)
+		return func() error {
+			must(0, p.writer.Signal(t.Context(), "den", []byte("typing"), 0))(t)
+			time.Sleep(time.Second)
+			for event, err := range l.Events(testnet.Context(t)) {
+				if event.Kind == shardline.EventDenied || err != nil || event.Kind == shardline.EventSignal {
+					return errors.Join(err, event.Err)
+				}
+			}
+			return errors.New("the listener has no more events")
+		}
+	},
 	"watch": func(t *testing.T, p *phone) func() error {
 		w := must(p.Watch([]string{"den"}, shardline.WatchOptions{}))(t)
 		return func() error {

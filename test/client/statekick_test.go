@@ -38,6 +38,21 @@ func TestAFollowerThatIsGrantedAgainOutlastsARevocation(t *testing.T) {
 	})
 }
 
+func TestAFollowerOfAQuietChannelLearnsOfItsGrantsEndAsASubscriberDoes(t *testing.T) {
+	withAgent(t, func(t *testing.T, n *testnet.Network, _ *shardline.Peer) {
+		const life = 4 * time.Second
+		eve := n.Peer(t, holding(n, "eve", access.Grant{Read: access.Scope{Channels: []string{"lobby"}}}))
+		must(0, eve.AddGrant(must(n.Grant("eve", access.Everything(), life)(t.Context(), eve.Status().Identity.String()))(t)))(t)
+		follower := followState(t, eve, shardline.StateQuery{})
+		if err := hear(t, subscribe(t, eve, "club", shardline.Now()), 1); !isDenial(err) {
+			t.Fatalf("the subscriber got %v", err)
+		}
+		if _, err := follower.want(t, time.Second, ""); !isDenial(err) {
+			t.Errorf("a second after the subscriber's denial, the follower has %v", err)
+		}
+	})
+}
+
 func revokeInClub(t *testing.T, n *testnet.Network, by *shardline.Peer, user string) {
 	t.Helper()
 	revocation := must(access.RevokeByAnyClock(n.Issuer, user, access.Extent{Prefix: new("club")}, time.Now(), 0))(t)

@@ -69,6 +69,8 @@ type home struct {
 	// committed is the group time that a seat had applied, by the latest word.
 	committed chain.Stamp
 	gaps      heardGaps
+	// level is its feature level, by the latest word.
+	level uint32
 	// load is the source's last word. peers changes only when all audiences are counted, since the source divides them by it.
 	load   surge.Prices
 	loadAt time.Duration
@@ -107,7 +109,7 @@ func (r *Reader) Fresh(now time.Duration, from string, fresh *wire.Fresh) (rtt t
 	h, path := &r.homes[fresh.Shard], min(max(rtt-time.Duration(fresh.TookMs)*time.Millisecond, 0), maxRTT)
 	if checked >= h.freshAt {
 		r.NoteLeader(fresh.Shard, fresh.Leader)
-		h.committed = chain.Stamp(fresh.Committed)
+		h.committed, h.level = chain.Stamp(fresh.Committed), fresh.Level
 		h.gaps.hearWord(fresh)
 	}
 	if from == h.source && h.backlog.advance(now, echo) {
@@ -163,6 +165,16 @@ func (r *Reader) Covers(shard uint32, at time.Duration) bool { return r.homes[sh
 
 // Committed returns a time through which a home is known to have committed, or 0.
 func (r *Reader) Committed(shard uint32) chain.Stamp { return r.homes[shard].committed }
+
+// Below returns the first shard that is not known to have reached a feature level.
+func (r *Reader) Below(level uint32) (shard int, found bool) {
+	for shard := range r.homes {
+		if r.homes[shard].level < level {
+			return shard, true
+		}
+	}
+	return 0, false
+}
 
 func (r *Reader) move(now time.Duration, h *home, seat string) {
 	if h.source != "" && r.late(now, h) {

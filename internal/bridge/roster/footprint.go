@@ -10,17 +10,19 @@ const (
 	topicBytes      = 2 << 10
 	watchBytes      = 32
 	summaryBytes    = 1 << 10
+	listeningBytes  = 400
+	boardBytes      = 2 << 10
 
 	// A peer with more than ordinaryChannels cannot take the last quarter of the room, so a few such keep nobody else out.
 	ordinaryChannels = 100
 )
 
-// footprint holds the peers' subscriptions and watches to their part of the bridge's memory.
+// footprint holds the peers' subscriptions, watches and listenings to their part of the bridge's memory.
 type footprint struct {
 	// mostBytes is 0 for no bound.
-	mostBytes   int
-	summaries   Summaries
-	memberships int
+	mostBytes                       int
+	summaries                       Summaries
+	memberships, listenings, boards int
 	// numbers is how long each peer's list of watches may have become, and watches is their sum.
 	numbers map[*member]int
 	watches int
@@ -43,7 +45,7 @@ func (r *Roster) LimitMemory(bytes int, summaries Summaries) {
 // affords sends a peer away if what its frame asks for does not fit. It then tries the other seats and comes back,
 // where the refusal of a channel would end its subscription.
 func (a *admission) affords(peer *member, frame *wire.Frame) bool {
-	if a.channels.charge(peer, frame.GetJoin().GetWants(), frame.GetWatch().GetInterests()) {
+	if a.channels.charge(peer, frame.GetJoin().GetWants(), frame.GetWatch().GetInterests()) && a.listeners.fit(peer, frame.GetListen().GetAdds()) {
 		return true
 	}
 	problem := wire.Problemf(wire.Code_CODE_OVERLOADED, "%s has no memory left for this peer's channels", a.Name).WithRetry(fullWait)
@@ -85,6 +87,28 @@ func (ch *channels) charge(peer *member, wants []*wire.Want, interests []*wire.I
 	return true
 }
 
+// fit reports whether there is room for a peer's further listenings.
+func (ls *listeners) fit(peer *member, adds []*wire.Listening) bool {
+	f := &ls.channels.footprint
+	if f.mostBytes == 0 || !peer.primary || ls.courier == nil || len(adds) == 0 {
+		return true
+	}
+	bytes, count, room := len(adds)*listeningBytes, len(adds), f.mostBytes
+	for _, want := range adds {
+		if !ls.courier.Has(want.Channel) {
+			bytes += boardBytes
+		}
+	}
+	if peer.listenings != nil {
+		count += peer.listenings.byNumber.Len()
+	}
+	// An ordinary peer may want both the signals and the online count of each channel.
+	if count > 2*ordinaryChannels {
+		room = f.commonBytes()
+	}
+	return ls.channels.takenBytes()+bytes <= room
+}
+
 // commonBytes is the part of the room that anything may take.
 func (f *footprint) commonBytes() int { return f.mostBytes / 4 * 3 }
 
@@ -98,7 +122,8 @@ func (f *footprint) forget(peer *member) {
 
 func (ch *channels) takenBytes() int {
 	f := &ch.footprint
-	return f.memberships*membershipBytes + ch.topics.Len()*topicBytes + f.watches*watchBytes + f.summaries.WatchedChannels()*summaryBytes
+	return f.memberships*membershipBytes + ch.topics.Len()*topicBytes + f.watches*watchBytes + f.summaries.WatchedChannels()*summaryBytes +
+		f.listenings*listeningBytes + f.boards*boardBytes
 }
 
 // crowded reports whether topics without members are to be released soon.

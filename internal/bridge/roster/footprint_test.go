@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/shardline/shardline/internal/bridge/signals"
 	"github.com/shardline/shardline/internal/proto/access"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -82,3 +83,40 @@ func TestWatchesThatHaveEndedKeepNoPeerOut(t *testing.T) {
 		t.Error("the bridge's only peer was sent away")
 	}
 }
+
+func TestListeningsThatDoNotFitSendThePeerAwayWithAHint(t *testing.T) {
+	r := newRig(netmap.DefaultLimits())
+	r.ServeSignals(signals.NewCourier(oneHome{}))
+	r.LimitMemory(16<<20, noSummaries{})
+	listen := func(link wire.LinkID) (stays bool) {
+		r.admit(link, true, true)
+		all, request := grant("", 1000), new(wire.Listen)
+		all.Read = access.Everything()
+		if err := r.Grant(r.now, link, all); err != nil {
+			t.Fatal(err)
+		}
+		for i := range uint64(wire.MaxListenings) {
+			request.Adds = append(request.Adds, &wire.Listening{Number: i, Channel: fmt.Sprint(link, "-", i), Signals: true})
+		}
+		r.Receive(r.now, link, wire.Wrap(request))
+		return r.closed[link] == nil
+	}
+	link := wire.LinkID(1)
+	for ; listen(link); link++ {
+		if link == 20 {
+			t.Fatal("there is no end to the listenings")
+		}
+	}
+	if link == 1 || r.closed[link].Retry() == 0 {
+		t.Fatalf("peer %d got %v", link, r.closed[link])
+	}
+	if r.LinkDown(1); !listen(100) {
+		t.Error("the room of a peer that left was not given back")
+	}
+}
+
+type oneHome struct{}
+
+func (oneHome) Home(string) uint32         { return 0 }
+func (oneHome) Route(uint32) signals.Route { return signals.Route{} }
+func (oneHome) Tell(string, wire.Message)  {}

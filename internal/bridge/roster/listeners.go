@@ -25,8 +25,9 @@ const (
 // listeners tells peers the signals and online counts of the channels to which they listen.
 type listeners struct {
 	*surroundings
-	strain  *strain
-	watches *watches
+	strain   *strain
+	watches  *watches
+	channels *channels
 	// courier is nil in a roster that serves no signals.
 	courier *signals.Courier
 
@@ -116,6 +117,7 @@ func (ls *listeners) begin(peer *member, want *wire.Listening) {
 		ls.byChannel[l.channel] = &ordered.Map[*listening, *listening]{}
 	}
 	ls.byChannel[l.channel].Put(l, l)
+	ls.count(+1)
 	ls.prompt.Put(peer, peer)
 	peer.listenings.byNumber.Put(l.number, l)
 	peer.listenings.allowedMs = min(peer.listenings.allowedMs, peer.Rights.ReadUntil(want.Channel))
@@ -130,6 +132,12 @@ func (ls *listeners) end(l *listening) {
 		delete(ls.byChannel, l.channel)
 	}
 	ls.courier.Release(l.channel, l.peer.Rights.User, l.told)
+	ls.count(-1)
+}
+
+func (ls *listeners) count(change int) {
+	f := &ls.channels.footprint
+	f.listenings, f.boards = f.listenings+change, len(ls.byChannel)
 }
 
 func (ls *listeners) refusal(peer *member, number uint64, channel string, problem *wire.Problem) *wire.Board {

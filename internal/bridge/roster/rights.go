@@ -91,8 +91,19 @@ func (rs *rights) narrow(peer *member, networkMs int64) {
 	}
 	rs.watches.narrow(peer, networkMs)
 	peer.listenings.doubtRights()
-	if peer.OnNarrowed != nil {
-		peer.OnNarrowed(rights, networkMs)
+	peer.reviewHeld(networkMs)
+}
+
+func (peer *member) reviewHeld(networkMs int64) {
+	if peer.ReviewHeld != nil {
+		peer.allowedMs = min(peer.allowedMs, peer.ReviewHeld(peer.Rights, networkMs))
+	}
+}
+
+// NoteHeld has the link's ReviewHeld called once its right to read a channel has ended.
+func (r *Roster) NoteHeld(link wire.LinkID, channel string) {
+	if peer := r.directory.byLink[link]; peer != nil {
+		peer.allowedMs = min(peer.allowedMs, peer.Rights.ReadUntil(channel))
 	}
 }
 
@@ -112,6 +123,7 @@ func (rs *rights) sweep(now time.Duration) {
 	for _, s := range rs.sections.list {
 		drain(&s.unswept, func(peer *member) {
 			peer.allowedMs = math.MaxInt64
+			peer.reviewHeld(networkMs)
 			for m := range peer.joined.All {
 				if rs.stillAllowed(m, networkMs) {
 					peer.allowedMs = min(peer.allowedMs, m.untilMs)

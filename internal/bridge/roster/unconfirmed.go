@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/proto/access"
@@ -20,6 +21,18 @@ func (s *surroundings) Stranded(now time.Duration) bool {
 // CannotJudge reports whether the holder of some rights must get Unconfirmed.
 func (s *surroundings) CannotJudge(now time.Duration, rights access.Rights) bool {
 	return rights.LosesToPending(s.Bans.Of(rights.User)) && s.Stranded(now)
+}
+
+// WarrantAs names the grant by which an agent may post as a user, or says why none does.
+func (s *surroundings) WarrantAs(now time.Duration, agent access.Rights, user, channel string) (*wire.Warrant, *wire.Problem) {
+	bans, networkMs := s.Bans.Of(user), s.Feeds.NetworkMs(now)
+	warrant, denial := agent.WarrantAs(user, bans, channel, networkMs)
+	if denial != nil && s.Stranded(now) {
+		if allowed, _ := agent.WarrantAs(user, slices.DeleteFunc(slices.Clone(bans), access.Pending), channel, networkMs); allowed != nil {
+			return nil, s.Unconfirmed()
+		}
+	}
+	return warrant, denial
 }
 
 // Unconfirmed returns the goodbye that takes the place of a denial.

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/proto/access"
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -35,4 +36,23 @@ func TestAStrandedRosterSendsAwayOnlyThoseWhomAPendingBanWouldDeny(t *testing.T)
 	if club, lobby := r.Subscribers("club"), r.Subscribers("lobby"); club != 2 || lobby != 3 {
 		t.Errorf("the club has %d subscribers, and the lobby %d", club, lobby)
 	}
+}
+
+func TestAStrandedRosterDeniesAnAgentOnlyForAUsersFinalBan(t *testing.T) {
+	r, issuer := newBanRig(), identity.Key{1}
+	r.SetIssuers([]identity.Key{issuer})
+	backend := grantOf("backend", 0)
+	backend.Post, backend.ActFor = access.Everything(), true
+	agent, _ := access.Rights{}.With(backend, 0)
+	r.Ban(r.now, []*wire.Ban{{User: "pending", ThroughMs: 5000, Issuer: issuer[:]}, {User: "final", ThroughMs: 5000}})
+	want := func(user string, code wire.Code) {
+		t.Helper()
+		if _, problem := r.WarrantAs(r.now, agent, user, "club"); problem.GetCode() != code {
+			t.Errorf("a post as %q got %v, and not %v", user, problem.GetCode(), code)
+		}
+	}
+	want("pending", wire.Code_CODE_DENIED)
+	r.Feeds = strandedFeeds{r.rig}
+	want("pending", wire.Code_CODE_UNAVAILABLE)
+	want("final", wire.Code_CODE_DENIED)
 }

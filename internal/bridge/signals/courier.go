@@ -246,3 +246,6 @@ func (ch *Channel) listeningAt(seat string) *wire.Listening {
 	}
 	return listening
 }
+
+// Has reports whether some peer listens to a channel.
+func (c *Courier) Has(channel string) bool { return c.channels[channel] != nil }

@@ -25,19 +25,23 @@ func (g *Grant) IssuedMsFor(user string) int64 {
 // WarrantAs names the grant that allows a post as a user who has those bans, or says why none does.
 func (r Rights) WarrantAs(user string, bans []*wire.Ban, channel string, nowMs int64) (*wire.Warrant, *wire.Problem) {
 	var best *wire.Warrant
-	allowed := false
+	allowed, untilMs := false, int64(0)
 	for _, g := range r.grants {
 		if g.ExpiresAt.UnixMilli() <= nowMs || !g.MayPostAs(user, channel) || r.voids(g, channel) {
 			continue
 		}
 		allowed = true
 		warrant := &wire.Warrant{IssuedMs: g.IssuedMsFor(user), Issuer: g.signer.Signer(), Agent: r.User, AgentIssuedMs: g.IssuedAt.UnixMilli()}
-		if !Voids(bans, channel, warrant.IssuedMs) && warrant.AgentIssuedMs >= best.GetAgentIssuedMs() {
+		if Voids(bans, channel, warrant.IssuedMs) {
+			continue
+		}
+		if untilMs = max(untilMs, g.ExpiresAt.UnixMilli()); warrant.AgentIssuedMs >= best.GetAgentIssuedMs() {
 			best = warrant
 		}
 	}
 	switch {
 	case best != nil:
+		best.UntilMs = untilMs
 		return best, nil
 	case !allowed:
 		return nil, r.check("acting for a user (act_for) in", channel, 0, nowMs)

@@ -54,3 +54,26 @@ func TestABanUnderAPrefixIsSignedAgainAsOne(t *testing.T) {
 		}
 	}
 }
+
+// Every release that ignores the claim refuses a token with a crit header.
+func TestOnlyAGrantWithAnExceptionIsIssuedWithACritHeader(t *testing.T) {
+	one := &Scope{Channels: Names{"staff"}}
+	for i, grant := range []Grant{{Read: Everything()}, {Except: one}, {Read: Scope{Except: one}}, {Post: Scope{Except: one}}, {Moderate: Scope{Except: one}}} {
+		token, _ := Issue(identity.Generate(), "eve", grant, time.Now(), time.Hour)
+		var header map[string]any
+		if err := decode(token, &header, new(Grant)); err != nil || (header["crit"] != nil) != (i > 0) {
+			t.Errorf("grant %d has the header %v, %v", i, header, err)
+		}
+	}
+}
+
+func TestAReceiptThatIsBoundToItsMapShowsWhetherAPrefixWasMisread(t *testing.T) {
+	key := identity.Generate()
+	m, ban := &netmap.Map{Bridges: []netmap.Bridge{{Name: "a", Key: identity.Of(key)}}}, &wire.Ban{User: "eve", Channel: "club/", Prefix: true}
+	for _, understood := range []bool{true, false} {
+		receipt := SignBoundReceipt(m, "a", key, &wire.Ban{User: "eve", Channel: "club/", Prefix: understood})
+		if names := MisreadBy(m, ban, []*wire.BanReceipt{receipt}); (len(names) == 0) != understood {
+			t.Errorf("understood: %v, and misread by %q", understood, names)
+		}
+	}
+}

@@ -32,7 +32,10 @@ func (r Rights) LosesToPending(bans []*wire.Ban) bool {
 	}
 	left, _ := r.Under(slices.DeleteFunc(slices.Clone(bans), Pending))
 	return slices.ContainsFunc(bans, func(ban *wire.Ban) bool {
-		takesFrom := func(g *Grant) bool { return furthestBan([]*wire.Ban{ban}, g) != nil && !left.voids(g, ban.Channel) }
+		takesFrom := func(g *Grant) bool {
+			confirms := func(final *wire.Ban) bool { return AsWide(final, ban) && Reaches(final, g.IssuedAt.UnixMilli()) }
+			return furthestBan([]*wire.Ban{ban}, g) != nil && !slices.ContainsFunc(left.bans, confirms)
+		}
 		return Pending(ban) && Reaches(ban, left.IssuedMs()) && slices.ContainsFunc(left.grants, takesFrom)
 	})
 }
@@ -93,9 +96,11 @@ func MisreadBy(m *netmap.Map, pending *wire.Ban, receipts []*wire.BanReceipt) (n
 	if !pending.Prefix {
 		return nil
 	}
-	text := receiptText(m.Network, pending)
+	misread := proto.CloneOf(pending)
+	misread.Prefix = false
+	text, bound := receiptText(m.Network, misread), boundText(m, misread)
 	for _, receipt := range receipts {
-		if bridge := m.Named(receipt.Bridge); bridge != nil && !bridge.Key.Verify(text, receipt.Signature) {
+		if bridge := m.Named(receipt.Bridge); bridge != nil && (bridge.Key.Verify(text, receipt.Signature) || bridge.Key.Verify(bound, receipt.Signature)) {
 			names = append(names, bridge.Name)
 		}
 	}

@@ -216,6 +216,11 @@ func (r Rights) CheckPost(channel string, nowMs int64) *wire.Problem {
 	return r.check("posting to", channel, r.untilIn(channel, (*Grant).MayPost), nowMs)
 }
 
+// CheckShare returns nil if the channel's shared entries may be written at the given time.
+func (r Rights) CheckShare(channel string, nowMs int64) *wire.Problem {
+	return r.check("moderating, and so writing the shared entries of,", channel, r.untilIn(channel, (*Grant).MayModerate), nowMs)
+}
+
 // Moderates reports whether anyone's messages in the channel may be deleted at the given time.
 func (r Rights) Moderates(channel string, nowMs int64) bool {
 	return r.untilIn(channel, (*Grant).MayModerate) > nowMs
@@ -235,7 +240,7 @@ func (r Rights) check(action, channel string, untilMs, nowMs int64) *wire.Proble
 
 // banIn returns a channel's furthest ban of the latest grant that has one, or nil.
 func (r Rights) banIn(channel string) *wire.Ban {
-	bans := slices.DeleteFunc(slices.Clone(r.bans), func(ban *wire.Ban) bool { return ban.Channel != channel })
+	bans := slices.DeleteFunc(slices.Clone(r.bans), func(ban *wire.Ban) bool { return ban.Channel == "" || !HoldsIn(ban, channel) })
 	for _, g := range slices.Backward(r.grants) {
 		if ban := furthestBan(bans, g); ban != nil {
 			return ban

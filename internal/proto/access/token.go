@@ -21,6 +21,9 @@ const (
 	// IssuerSkew is how far an issuer's clock may run ahead of network time.
 	IssuerSkew = 5 * time.Minute
 	tagBytes   = 16
+	// exceptHeader must be named as critical by a grant with an exception. A bridge that would ignore the exception
+	// then refuses the whole grant, as all do whose crit header they do not understand (RFC 7515, section 4.1.11).
+	exceptHeader = "except"
 )
 
 // ErrUnknownIssuer is the error for a token that none of a map's issuers has signed.
@@ -47,10 +50,21 @@ func verify(token string, m *netmap.Map, claims any) (issuer identity.Key, err e
 	case err != nil:
 	case header.Algorithm != "EdDSA" && header.Algorithm != "Ed25519":
 		err = fmt.Errorf("its alg is %.20q, not EdDSA or Ed25519", header.Algorithm)
-	case header.Critical != nil:
-		err = errors.New("it has a crit header, and no extension is known")
+	default:
+		err = checkCritical(header.Critical, claims)
 	}
 	return m.Issuers[i], err
+}
+
+func checkCritical(critical jsontext.Value, claims any) error {
+	var names []string
+	switch grant, isGrant := claims.(*Grant); {
+	case critical == nil && isGrant && grant.hasExceptions():
+		return errors.New(`a grant with except needs the JWT headers "crit": ["except"] and "except": true, so that no bridge can ignore that claim`)
+	case critical != nil && (!isGrant || json.Unmarshal(critical, &names) != nil || !slices.Equal(names, []string{exceptHeader})):
+		return errors.New(`it has a crit header, and the only one that is known is a grant's ["except"]`)
+	}
+	return nil
 }
 
 // decode reads a JWT's header and claims. The JWT library knows the name
