@@ -34,6 +34,7 @@ type Host struct {
 	witnessing sync.WaitGroup
 	draining   atomic.Bool
 	backlogs   backlogs
+	sifter     *Sifter
 
 	netmap atomic.Pointer[netmap.Map]
 	diskID atomic.Pointer[string]
@@ -107,8 +108,10 @@ func Open(config Config) (*Host, error) {
 		h.config.Lag = startLagProbe(h.ctx.Done()).lag
 	}
 	h.netmap.Store(config.Map)
+	folder.Map = h.netmap.Load
 	h.seats.Store(&map[uint32]*seat{})
 	h.leftovers.Store(&map[uint32]*leftover{})
+	h.sifter = newSifter(h)
 	h.links, h.metrics = newLinks(h), newMetrics(h)
 	if err = h.openStore(); errors.Is(err, store.ErrDamaged) {
 		err = h.startAfresh(err)
@@ -261,6 +264,7 @@ func (h *Host) Status() []Status {
 			if shown := s.status(); shown.Epoch == status.Epoch {
 				status = shown
 			}
+			status.Uncounted = s.disk.Uncounted()
 		}
 		mapped := m.HasSeat(bridge.Name, status.Shard)
 		status.Leaving = status.Leaving || !mapped

@@ -16,7 +16,6 @@ import (
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/netmap"
-	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 // Damage in a log, in the heads or in the manifest sets a whole database aside. If that was a shard's only copy, a force recovers it:
@@ -65,7 +64,7 @@ func (s *Shard) inScratch(m *netmap.Map, work func(scratch *Shard) error) error 
 	s.store.recovering.Lock()
 	defer s.store.recovering.Unlock()
 	files := s.store.folder.fs
-	folder := &Folder{Memory: s.store.folder.Memory / 4, fs: files, dir: s.store.recoveryPath()}
+	folder := &Folder{Memory: s.store.folder.Memory / 4, Map: func() *netmap.Map { return m }, fs: files, dir: s.store.recoveryPath()}
 	if err := cmp.Or(files.RemoveAll(folder.dir), makeDurableDir(files, folder.dir)); err != nil {
 		return err
 	}
@@ -190,5 +189,5 @@ func (s *Shard) unappliedRemains(progress *savepb.Progress, newest chain.Stamp, 
 
 // blanked reports whether a record looks as a purge leaves one in a folder of damaged data.
 func blanked(record chain.Record) bool {
-	return !record.Erased() && record.Kind() != wire.Kind_KIND_LOST && apply.IsBlank(record.Text())
+	return !record.Erased() && !record.Lost() && chain.IsBlanked(record.SaltAndPayload())
 }

@@ -107,7 +107,7 @@ func (f *Folder) Open(m *netmap.Map, logger *slog.Logger) (*Store, error) {
 	}
 	options.EnsureDefaults()
 	s := &Store{folder: f, db: db, events: events, disk: disk, tables: options, parts: make([]part, len(m.Shards))}
-	s.uncounted = uncountedNote{f.UncountedFile, m.Network}
+	s.uncounted = f.openUncounted(m.Network)
 	orphans, err := s.orphansAmong(names)
 	err = cmp.Or(err, s.checkNumbering())
 	if events.compactions.allow(); err == nil {
@@ -134,7 +134,10 @@ func (s *Store) prepare(m *netmap.Map, orphans []string, restored bool) error {
 	if err := errors.Join(s.claim(m), s.folder.fs.RemoveAll(s.mendingPath()), s.folder.fs.RemoveAll(s.recoveryPath())); err != nil {
 		return err
 	}
-	if err := cmp.Or(s.takeBatons(), s.checkOrphans(orphans), s.loadCuts()); err != nil || !restored {
+	if err := cmp.Or(s.takeBatons(), s.checkOrphans(orphans), s.loadCuts()); err != nil {
+		return err
+	}
+	if err := s.checkSaved(); err != nil || !restored {
 		return err
 	}
 	return s.distrustBackup()

@@ -2,7 +2,7 @@ import { ShardlineError } from "./errors.js";
 import { fromUtf8, utf8 } from "./util/bytes.js";
 
 export const PROTOCOL_VERSION = 4;
-const MAX_NAME_BYTES = 128;
+export const MAX_NAME_BYTES = 128;
 export const MAX_PAYLOAD_BYTES = 128 << 10;
 export const MAX_FRAME_BYTES = 2 << 20;
 export const MAX_CHANNELS = 2000;
@@ -11,6 +11,13 @@ export const SALT_BYTES = 16;
 /** For callers without a type checker, whose mistake would otherwise be a wrong answer or an obscure error. */
 export function checkKind(what: string, fits: boolean, kind: string): void {
   if (!fits) throw new ShardlineError("invalid", `${what} must be ${kind}`);
+}
+
+/** Copies a payload or a value. */
+export function toBytes(what: string, content: Uint8Array | string): Uint8Array {
+  const isBytes = typeof content !== "string" && content?.[Symbol.toStringTag] === "Uint8Array";
+  checkKind(what, typeof content === "string" || isBytes, "a string or a Uint8Array");
+  return typeof content === "string" ? utf8(content) : new Uint8Array(content);
 }
 
 /** Checks a channel name or a send key; `what` says which. */
