@@ -14,7 +14,7 @@ import (
 
 // A database that has been set aside takes room, and has to be read again for each purge. But it can be the only good copy of
 // any shard that the bridge has ever held. So it stays until every shard has shown that it is whole, in the
-// epoch that it was in then, and the holders have vouched for its messages. A short disk may not let the seats refill
+// epoch that it was in then, the holders have vouched for its messages, and it has been sifted. A short disk may not let the seats refill
 // beside it, so there the tables that all other holders have vouched for go first.
 
 const (
@@ -35,16 +35,17 @@ func (h *Host) keepErasing(ctx context.Context, s *store.Store) {
 		if slices.Sort(doubtful); len(doubtful) > 0 && !slices.Equal(doubtful, warned) {
 			h.config.Logger.Warn("keeping damaged data that may have what a force has lost, or a rollback: delete it once you need nothing of it", "folders", doubtful)
 		}
-		if pause, warned = asideInterval, doubtful; len(current) == 0 {
-			continue
-		}
-		if began := time.Now(); h.DiskLow() && began.After(shrinkAt) {
-			if err := h.shrinkAsides(ctx, s, m, current); err != nil && ctx.Err() == nil {
-				h.config.Logger.Warn("damaged data stays on a short disk, until the other holders vouch for it", "folders", current, "error", err)
+		pause, warned = asideInterval, doubtful
+		if began := time.Now(); len(current)+len(doubtful) > 0 && h.DiskLow() && began.After(shrinkAt) {
+			if err := h.shrinkAsides(ctx, s, m, slices.Concat(current, doubtful)); err != nil && ctx.Err() == nil {
+				h.config.Logger.Warn("damaged data stays on a short disk, until the other holders vouch for it", "error", err)
 			}
-			shrinkAt = time.Now().Add(max(shrinkRest, restsPerReading*time.Since(began)))
+			// The folders that wait for the operator can stay for months.
+			if shrinkAt = time.Now().Add(max(shrinkRest, restsPerReading*time.Since(began))); len(current) == 0 {
+				shrinkAt = shrinkAt.Add(strayRests * time.Since(began))
+			}
 		}
-		if began := time.Now(); h.looksWhole(m) && began.After(eraseAt) {
+		if began := time.Now(); len(current) > 0 && h.looksWhole(m) && began.After(eraseAt) {
 			if err := h.eraseAsides(ctx, s, m, current); err != nil && ctx.Err() == nil {
 				h.config.Logger.Warn("damaged data stays on the disk for now", "error", err)
 				eraseAt = time.Now().Add(max(leastPurgeRest, restsPerReading*time.Since(began)))
@@ -70,15 +71,17 @@ func (h *Host) judgeAside(ctx context.Context, s *store.Store, m *netmap.Map, na
 	return proof, err
 }
 
-// shrinkAsides makes room for a refill out of the tables whose messages at least two other bridges have.
+// shrinkAsides makes room for a refill out of the tables that have been sifted. In a damaged one, sifting may have missed a post.
 func (h *Host) shrinkAsides(ctx context.Context, s *store.Store, m *netmap.Map, names []string) (failures error) {
 	if err := checkMended(s); err != nil {
 		return err
 	}
 	for _, name := range names {
 		proof, err := h.judgeAside(ctx, s, m, name)
+		whole := h.sifter.folders.Load().siftedFiles(m)
+		tables := slices.DeleteFunc(proof.provenTables(), func(table store.AsideTable) bool { return !whole[table.Path] })
 		h.asideMu.Lock()
-		if tables := proof.provenTables(); err == nil && len(tables) > 0 && h.netmap.Load() == m {
+		if err == nil && len(tables) > 0 && h.netmap.Load() == m {
 			var deleted int
 			deleted, err = h.folder.Shed(tables)
 			h.config.Logger.Info("deleting damaged data that the other holders have, since the disk is short", "folder", name, "tables", deleted)
@@ -141,6 +144,8 @@ func (h *Host) eraseAsides(ctx context.Context, s *store.Store, m *netmap.Map, n
 	for _, name := range names {
 		if h.netmap.Load() != m {
 			return nil
+		} else if !h.sifter.folders.Load().mayErase(m, h.folder.FilesOfAside(m, name)) {
+			continue
 		}
 		if err := h.folder.EraseAside(ctx, name); err != nil {
 			return err

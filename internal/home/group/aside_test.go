@@ -36,6 +36,8 @@ func (c *cluster) force(noting *node) {
 	note := func() string { text, _ := os.ReadFile(noting.dir + "/db/epochs.1"); return string(text) }
 	c.await("the first note", func() bool { return note() != "" })
 	before := note()
+	// An ack needs only two seats, and a survivor that holds nothing would wait for the operator.
+	c.history(c.nodes[0], "club")
 	c.publish(func(m *netmap.Map) { m.Shards[0].Epoch, m.Shards[0].Survivor = m.Shards[0].Epoch+1, "bridge-0" })
 	c.awaitCleared(c.nodes...)
 	c.await("the next note", func() bool { return note() != before && note() != "" })

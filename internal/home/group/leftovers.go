@@ -18,12 +18,14 @@ import (
 
 // leftover is a copy of a shard in which the bridge runs no seat: a former seat's data, a spare, half a copy or a restored backup.
 // It may be the only one with what a force or a rollback has lost. So it is deleted, or offered to healing, only once the holders
-// have vouched for it. Otherwise it stays until an operator gives the bridge a seat there.
+// have vouched for it, and deleted only once it is sifted too. Otherwise it stays until an operator gives the bridge a seat there.
 type leftover struct {
 	replica.Copy
 	// judgedIn is the shard's epoch, whose holders give the verdict.
 	judgedIn uint32
 	verdict  atomic.Int32
+	// sifted is set once each of its posts is settled in that epoch, or kept as stranded.
+	sifted atomic.Bool
 	// The rest belongs to keepJudgingLeftovers.
 	askAt time.Time
 	pause time.Duration
@@ -121,7 +123,7 @@ func (h *Host) mayDiscard(ctx context.Context, s *store.Store, m *netmap.Map, sh
 		// A seat that only an old map gave this bridge would pass for a copy from before the force.
 		return true
 	}
-	unneeded := (lo.Epoch == lo.judgedIn || lo.Index == 0) && !isBackup(lo.Copy) && !awaitsOperator(m, shard) && h.config.Whole(shard)
+	unneeded := (lo.Epoch == lo.judgedIn || lo.Index == 0) && lo.sifted.Load() && !isBackup(lo.Copy) && !awaitsOperator(m, shard) && h.config.Whole(shard)
 	if !unneeded && lo.verdict.Load() == redundant || time.Now().Before(lo.askAt) || !h.config.Served(shard) {
 		return false
 	}

@@ -1,7 +1,6 @@
 package group
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"testing"
@@ -63,12 +62,6 @@ func (c *cluster) texts() (texts []string) {
 // wantAfterHandIn has each node hand in once more, so that all is over when the channel is read.
 func (c *cluster) wantAfterHandIn(away []*node, want ...string) {
 	c.t.Helper()
-	for _, n := range away {
-		h := n.host.Load()
-		c.await(n.name+" to hand in", func() bool {
-			return h.withOpenStore(func(s *store.Store) error { return h.handIn(context.Background(), s, c.netmap, 0) }) == nil
-		})
-	}
 	if got := c.texts(); !slices.Equal(got, want) {
 		c.t.Errorf("the channel has %q, want %q", got, want)
 	}

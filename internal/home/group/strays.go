@@ -10,7 +10,7 @@ import (
 	"github.com/shardline/shardline/internal/proto/chain"
 )
 
-// Stray text is what no shard's log reaches: the data of a seat that the bridge has lost, spares, and damaged-N folders.
+// Stray text is what no shard's log reaches: the data of a seat that the bridge has lost, spares, damaged-N folders and stranded posts.
 // Each can be the only copy of something, so it stays, and the sets of deletions and the shards' cutoffs are carried out in it.
 
 // A pass is followed by strayRests times as long a rest, within these bounds.
@@ -26,6 +26,8 @@ type strayPurge struct {
 	asides *store.AsidePurge
 	// done says by what each former seat's data was last purged.
 	done map[uint32]purgedBy
+	// strandedDone says the same of each shard's stranded posts.
+	strandedDone map[uint32]strandedPurge
 }
 
 type purgedBy struct {
@@ -33,8 +35,13 @@ type purgedBy struct {
 	cutoff chain.Stamp
 }
 
+type strandedPurge struct {
+	purgedBy
+	additions uint64
+}
+
 func (h *Host) keepPurgingStrays(ctx context.Context, s *store.Store) {
-	p := &strayPurge{host: h, store: s, asides: s.AsidePurge(), done: map[uint32]purgedBy{}}
+	p := &strayPurge{host: h, store: s, asides: s.AsidePurge(), done: map[uint32]purgedBy{}, strandedDone: map[uint32]strandedPurge{}}
 	defer h.strays.Store(nil)
 	for pause := time.Duration(0); rest(ctx, pause); {
 		began := time.Now()
@@ -69,7 +76,7 @@ func (p *strayPurge) run(ctx context.Context) error {
 			failures = errors.Join(failures, p.store.PurgeSpare(ctx, shard, h.cutoffOf(shard)))
 		}
 	}
-	failures = errors.Join(failures, p.purgeAsides(ctx))
+	failures = errors.Join(failures, p.purgeAsides(ctx), p.purgeStranded())
 	p.publish(former)
 	// Tombstones go last, once the cutoff has taken their messages out of everything here.
 	for shard := range ends {
@@ -86,19 +93,43 @@ func (p *strayPurge) publish(former []uint32) {
 	for _, shard := range former {
 		shards[shard] = true
 	}
+	for shard, files := range p.host.sifter.files {
+		if !files.IsEmpty() {
+			shards[uint32(shard)] = true
+		}
+	}
 	p.host.strays.Store(&shards)
+}
+
+func (p *strayPurge) purgeStranded() error {
+	ends, failures := p.store.DeletionEnds()
+	for number, files := range p.host.sifter.files {
+		shard := uint32(number)
+		if by := (strandedPurge{purgedBy{ends[shard], p.host.cutoffOf(shard)}, files.Additions()}); by == p.strandedDone[shard] {
+			continue
+		} else if err := p.host.sifter.purge(p.store, shard); err != nil {
+			failures = errors.Join(failures, err)
+		} else {
+			p.strandedDone[shard] = by
+		}
+	}
+	return failures
 }
 
 func (p *strayPurge) purgeAsides(ctx context.Context) error {
 	p.host.asideMu.Lock()
 	defer p.host.asideMu.Unlock()
-	cutoffs := map[uint32]chain.Stamp{}
-	return p.asides.Run(ctx, p.host.netmap.Load(), func(shard uint32) chain.Stamp {
+	cutoffs, began := map[uint32]chain.Stamp{}, time.Now()
+	err := p.asides.Run(ctx, p.host.netmap.Load(), func(shard uint32) chain.Stamp {
 		if _, known := cutoffs[shard]; !known {
 			cutoffs[shard] = p.host.cutoffOf(shard)
 		}
 		return cutoffs[shard]
 	})
+	if err == nil {
+		p.host.sifter.folders.Load().purgedFrom.Store(&began)
+	}
+	return err
 }
 
 func (p *strayPurge) purgeFormerSeat(ctx context.Context, shard uint32, by purgedBy) error {

@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
@@ -96,16 +95,6 @@ func returnUnseated(t *testing.T, seat int) (*cluster, *node) {
 	return c, former
 }
 
-// The disks are as after a rollback to just before the post. See journal/bugs/former-seats-log-deleted-uncompared.md.
-func TestAFormerFollowersDataStaysIfTheHoldersLackAPostInItsLog(t *testing.T) {
-	t.Parallel()
-	_, former := returnUnseated(t, 2)
-	time.Sleep(8 * spaceInterval)
-	if _, held := former.copyOfShard(); !held {
-		t.Skip("expected to fail: the copy has been deleted")
-	}
-}
-
 func TestAFormerLeadersDataGoesAlthoughItsLastPostReachedNobody(t *testing.T) {
 	t.Parallel()
 	c, former := returnUnseated(t, 0)
@@ -113,40 +102,4 @@ func TestAFormerLeadersDataGoesAlthoughItsLastPostReachedNobody(t *testing.T) {
 		_, held := former.copyOfShard()
 		return !held
 	})
-}
-
-// See journal/bugs/seats-force-discards-refill-after-shedding.md.
-func TestASeatThatTheForceHasNotNamedKeepsItsUnfinishedRefill(t *testing.T) {
-	t.Parallel()
-	c, away := strand(t, func(c *cluster) { c.saveAs("ada", "refilled") })
-	n := away[0]
-	c.unfinishRefill(n)
-	c.publish(func(m *netmap.Map) {
-		shard := &m.Shards[0]
-		shard.Seats[2], shard.Since[2], shard.Unheard = n.name, m.Version, netmap.Unheard{}
-		shard.Epoch++
-	})
-	c.start(n)
-	c.awaitCleared(n)
-	if !n.host.Load().folder.HoldsDamaged() && !slices.Contains(c.texts(), "refilled") {
-		t.Skip("expected to fail: the staged post has been discarded")
-	}
-}
-
-// See journal/bugs/kept-refill-blocks-refill.md.
-func TestANamedSeatKeepsNoUnfinishedRefillThatTheSurvivorHasAllOf(t *testing.T) {
-	t.Parallel()
-	c, away := strand(t, func(*cluster) {})
-	n := away[0]
-	c.unfinishRefill(n)
-	c.publish(func(m *netmap.Map) {
-		shard := &m.Shards[0]
-		shard.Seats[2], shard.Since[2] = n.name, m.Version
-		shard.Epoch++
-	})
-	c.start(n)
-	c.awaitCleared(n)
-	if n.hasSetAside() {
-		t.Skip("expected to fail: the staged post takes room beside the new copy")
-	}
 }

@@ -137,6 +137,9 @@ func (h *Host) vouch(l *link.Link, shard uint32, question *savepb.Vouch) {
 	s := h.seat(shard)
 	if s == nil {
 		return
+	} else if question.Sifts {
+		h.answerQuestions(l, shard, question)
+		return
 	}
 	defer context.AfterFunc(s.ctx, l.Close)()
 	if _, problem := s.await(s.ctx, 0, confirmTime); problem != nil {

@@ -131,7 +131,7 @@ func (s *seat) run(job stateJob) error {
 		return nil
 	}
 	if job.rebuild != nil {
-		if !s.keepStranded(job.rebuild) {
+		if !s.siftBeforeRebuild(job.rebuild) {
 			return nil
 		}
 		progress, err := s.disk.Rebuild(job.rebuild)
@@ -140,6 +140,9 @@ func (s *seat) run(job stateJob) error {
 		}
 		if err != nil {
 			return err
+		}
+		if job.rebuild.Rebuild.Found {
+			s.host.sifter.foundings.Store(s.shard, founding{s, job.rebuild.Hard.Epoch, time.Now()})
 		}
 		s.logger.Info("rebuilt the state", "epoch", job.rebuild.Hard.Epoch, "index", progress.Index)
 		s.host.config.Rebuilt(s.shard)

@@ -22,6 +22,9 @@ import (
 
 const epochsName = "epochs.1"
 
+// siftNote says that no force can want a folder's copy, whatever its epochs.
+const siftNote = "only for sifting\n"
+
 // asideName matches only what SetAside makes, so an operator keeps a folder by renaming it.
 var asideName = regexp.MustCompile("^" + asidePrefix + "[0-9]+$")
 
@@ -84,7 +87,8 @@ func (f *Folder) writeNote(dir, name, note string) error {
 	return errors.Join(err, file.Sync(), file.Close())
 }
 
-// Asides lists the databases that have been set aside. Those in current can hold only messages of the map's epochs.
+// Asides lists the databases that have been set aside. Those in current can hold only messages of the map's epochs,
+// or are kept only until they have been sifted.
 func (f *Folder) Asides(m *netmap.Map) (current, doubtful []string) {
 	names, _ := f.fs.List(f.dir)
 	forced := slices.ContainsFunc(m.Shards, func(shard netmap.Shard) bool { return shard.Epoch > 0 })
@@ -92,7 +96,7 @@ func (f *Folder) Asides(m *netmap.Map) (current, doubtful []string) {
 		if !asideName.MatchString(name) {
 			continue
 		}
-		if note := f.readNote(name, epochsName); note == epochsNote(m) || !forced && note != uniqueNote(m) && !f.isForeign(name, m) {
+		if note := f.readNote(name, epochsName); note == epochsNote(m) || note == siftNote || !forced && note != uniqueNote(m) && !f.isForeign(name, m) {
 			current = append(current, name)
 		} else {
 			doubtful = append(doubtful, name)

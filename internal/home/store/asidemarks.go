@@ -40,7 +40,7 @@ func (s *Store) ReadAside(m *netmap.Map, path string) (AsideFile, error) {
 		writes = rawfile.Log(data, number)
 	}
 	file, lasts := AsideFile{Marks: map[uint32][]*savepb.Mark{}, OnlyRecords: !isLog}, map[string]apply.Mark{}
-	file.path, file.bytes = path, uint64(len(data))
+	file.Path, file.bytes = path, uint64(len(data))
 	for w := range writes {
 		if len(w.Key) == 0 || w.Key[0] != kindRecord {
 			file.OnlyRecords = false

@@ -11,7 +11,7 @@ import (
 
 // AsideTable is a table of records in a damaged-N folder.
 type AsideTable struct {
-	path  string
+	Path  string
 	bytes uint64
 	// unrefilled counts its channels of which the database lacks the last record.
 	unrefilled int
@@ -29,7 +29,7 @@ func (f *Folder) Shed(tables []AsideTable) (deleted int, failures error) {
 		total += table.bytes
 	}
 	for ; deleted < len(tables) && f.spaceAfter(total/4) != savepb.Space_SPACE_AMPLE; deleted++ {
-		failures = errors.Join(failures, f.fs.Remove(tables[deleted].path))
+		failures = errors.Join(failures, f.fs.Remove(tables[deleted].Path))
 	}
 	return deleted, failures
 }

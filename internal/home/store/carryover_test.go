@@ -8,7 +8,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/shardline/shardline/internal/home/apply"
-	"github.com/shardline/shardline/internal/home/marks"
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
@@ -94,65 +93,6 @@ func TestAForceSavesAnErasuresDeletionsAtItsOwnTime(t *testing.T) {
 	must(s.Rebuild(&replica.Write{Hard: &savepb.Hard{Epoch: 1, BaseTerm: 2, BaseIndex: 2}, Rebuild: &replica.Rebuild{Found: true, Now: stampOf(90)}}))
 	if head := must(s.Head("club")).ID; head.Seq() != 2 || head.Stamp() != stampOf(90) {
 		t.Errorf("seq %d has the time %d, and the force %d", head.Seq(), head.Stamp().UnixMilli(), stampOf(90).UnixMilli())
-	}
-}
-
-// handedIn returns the keys that a seat hands in which has applied one post and logged two more, if the survivor ended at a stamp.
-func handedIn(t *testing.T, witnessed replica.Witnessed, end chain.Stamp, terms ...marks.Mark) (keys string) {
-	s := open(t, vfs.NewMem(), "/data")
-	s.save("club", "a", nil)
-	ok(s.Write([]*replica.Write{{Entries: []*raftpb.Entry{s.entry(1, 2, "club", "b", nil), s.entry(1, 3, "club", "c", nil)}}}))
-	forced := &savepb.Progress{Ends: []*savepb.End{{Stamp: uint64(end)}}}
-	reading := Stranded{Witnessed: witnessed, Terms: terms, MayLack: func(id chain.ID) bool { return apply.MayBeStranded(id, forced, 0) }}
-	reading.Take = func(page []*savepb.StrandedPost) error {
-		for _, post := range page {
-			keys += string(chain.Record(post.Record).Key())
-		}
-		return nil
-	}
-	ok(reading.InCopy(t.Context(), s.store, s.number, must(s.store.Copy(s.number))))
-	return keys
-}
-
-func TestStrandedPostsIncludeTheLoggedOnesThatAreNotKnownToBeReplaced(t *testing.T) {
-	t.Parallel()
-	for name, c := range map[string]struct {
-		witnessed replica.Witnessed
-		end       chain.Stamp
-		want      string
-	}{
-		"the seat has not heard of the last commit": {witnessed: replica.Witnessed{Term: 1, Index: 2}, want: "abc"},
-		"the witness is lost":                       {want: "abc"},
-		"a later term has replaced both":            {witnessed: replica.Witnessed{Term: 2, Index: 2}, want: "a"},
-		"a later term has replaced the last":        {witnessed: replica.Witnessed{Term: 2, Index: 3}, want: "ab"},
-		"the survivor went on without them":         {witnessed: replica.Witnessed{Term: 1, Index: 1}, end: stampOf(4)},
-	} {
-		if got := handedIn(t, c.witnessed, c.end); got != c.want {
-			t.Errorf("%s: %q are handed in, want %q", name, got, c.want)
-		}
-	}
-}
-
-// The seat led, and the others went on without its last two entries. See journal/bugs/force-follower-keeps-back-last-posts.md.
-func TestADeposedLeadersFailedPostsStayOutOfAShardThatIsForcedFromAnOlderCopy(t *testing.T) {
-	t.Parallel()
-	for mark, want := range map[marks.Mark]string{
-		{Term: 2, Index: 9, TermStart: 2}:           "a",
-		{Term: 2, Index: 9, TermStart: 3}:           "ab",
-		{Epoch: 1, Term: 2, Index: 9, TermStart: 2}: "abc",
-		// This one contradicts what the seat has applied.
-		{Term: 2, Index: 9, TermStart: 1}: "abc",
-	} {
-		if got := handedIn(t, replica.Witnessed{Term: 1, Index: 1}, 0, mark); got != want {
-			t.Errorf("beside the mark %+v, %q are handed in, want %q", mark.Encode(), got, want)
-		}
-	}
-}
-
-func TestADeposedLeadersFailedPostsStayOutIfNoBridgeRemembersItsSuccessor(t *testing.T) {
-	t.Parallel()
-	if got := handedIn(t, replica.Witnessed{Term: 1, Index: 1}, 0); got != "a" {
-		t.Skipf("expected to fail: %q are handed in", got)
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/internal/home/stranded"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -143,13 +144,26 @@ func TestARecoveryBeginsFromACopyOfWhichOnlyTheHeadsAreLeft(t *testing.T) {
 	}
 }
 
-func TestARecoveryWithoutSendKeysKeepsThePartOfAHoleThatTheLogHas(t *testing.T) {
+// No hash proves the IDs of those sends. See journal/bugs/operator-cut-table-loses-posts-that-log-has.md.
+func TestSiftingFindsThePartOfAHoleThatOnlyTheLogHas(t *testing.T) {
 	t.Parallel()
 	c := newOnlyCopy(t)
 	c.post(3, "ants")
 	ok(c.store.db.Delete(c.logKey(1), nil))
 	c.setAsideWithoutKinds("km")
-	if c.force(); len(c.lostOf()) > 1 {
-		t.Skip("expected to fail: no hash proves the IDs of those sends (journal/bugs/operator-cut-table-loses-posts-that-log-has.md)")
+	c.force()
+	holder, folders := stranded.Holder{Find: c.Find}, c.store.IdleFolders(forced())
+	var lacking []string
+	for _, file := range must(folders.Files()) {
+		must(folders.EachPost(t.Context(), file, func(_ uint32, post stranded.Post) {
+			if held, _, err := holder.Has(post.Question()); !must(held, err) {
+				lacking = append(lacking, string(post.Record.Key()))
+			}
+		}))
+	}
+	for seq := 2; seq <= 3; seq++ {
+		if lost := label("ants", seq); slices.Contains(c.lostOf(), lost) != slices.Contains(lacking, lost[1:]) {
+			t.Errorf("the force has given up %v, and sifting keeps %v", c.lostOf(), lacking)
+		}
 	}
 }

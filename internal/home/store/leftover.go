@@ -39,6 +39,13 @@ func (s *Store) SetShardAside(m *netmap.Map, number uint32) (string, error) {
 	return s.linkAside(m, number, s.shard(number).linkTables)
 }
 
+// SetAsideForSifting is SetShardAside for a copy that is to be discarded. The folder goes once it has been sifted.
+func (s *Store) SetAsideForSifting(number uint32) (string, error) {
+	return s.fillNewAside(func(dir string) error {
+		return errors.Join(s.shard(number).linkTables(dir), s.folder.writeNote(dir, epochsName, siftNote))
+	})
+}
+
 func (s *Store) linkAside(m *netmap.Map, number uint32, link func(dir string) error) (string, error) {
 	return s.fillNewAside(func(dir string) error {
 		epoch, _, err := s.Holds(number)

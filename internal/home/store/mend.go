@@ -175,6 +175,11 @@ func (s *Shard) Refilling() bool {
 
 // DropRefill has a shard that is Refilling begin from nothing.
 func (s *Shard) DropRefill() error {
+	if !s.Refilling() {
+		return nil
+	} else if err := s.keepStagedForSifting(); err != nil {
+		return err
+	}
 	return s.repair(func(batch *pebble.Batch) error {
 		if s.progress.Index == 0 {
 			clear(s.grown)

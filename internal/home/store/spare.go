@@ -148,6 +148,9 @@ func (s *Shard) takeSpareBack(note spareNote, now *savepb.Hard) error {
 		return damaged("%w", err)
 	}
 	replica.TakeBack(&hard, now)
+	if err := s.keepStagedForSifting(); err != nil {
+		return err
+	}
 	table, err := s.newSpareTable("hard")
 	if err != nil {
 		return err

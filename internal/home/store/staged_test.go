@@ -5,12 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/shardline/shardline/internal/home/apply"
-	"github.com/shardline/shardline/internal/home/replica/savepb"
-	"github.com/shardline/shardline/internal/proto/chain"
 )
 
 // newShedCopy has set aside six posts in each of two channels. It returns their tables of records and log entries, and a seat to refill from.
@@ -60,54 +54,5 @@ func TestARecoveryTakesWhatTheSeatHadRefilled(t *testing.T) {
 				t.Errorf("the force gave up %v", lost)
 			}
 		})
-	}
-}
-
-func TestASeatWithNothingButAnUnfinishedRefillHandsThatIn(t *testing.T) {
-	t.Parallel()
-	holder, c := newOnlyCopy(t), newOnlyCopy(t)
-	holder.post(3, "club")
-	ok(c.Stage(0, "club", must(holder.Page("club", 0, 2))))
-	must(c.CheckTables(t.Context()))
-	c.found(1)
-	if must(c.bestRemains(t.Context(), forced())) == nil {
-		t.Fatal("no folder keeps the refilled messages")
-	}
-	if handedIn := c.handInFolders(); !slices.Equal(handedIn, holder.ids["club"][:2]) {
-		t.Errorf("it hands in %v", handedIn)
-	}
-}
-
-func (c *onlyCopy) handInFolders() (handedIn []chain.ID) {
-	c.files.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: 50 << 30})
-	ok(Stranded{
-		MayLack: func(id chain.ID) bool { return apply.MayBeStranded(id, c.progress, 0) },
-		Take: func(page []*savepb.StrandedPost) error {
-			for _, post := range page {
-				handedIn = append(handedIn, chain.Record(post.Record).ID())
-			}
-			return nil
-		},
-	}.InAsides(c.t.Context(), c.store, forced(), c.number))
-	return handedIn
-}
-
-// See journal/bugs/force-from-backup-ignores-newer-folder.md.
-func TestAPostIsHandedInWhoseSendAndKeyLieInTwoFolders(t *testing.T) {
-	t.Parallel()
-	c := newOnlyCopy(t)
-	c.post(3, "club")
-	ok(errors.Join(c.store.wipeLogs(), syncDir(c.files, "/data/db")))
-	keys := must(c.store.tablesIn(c.bounds(kindName)))
-	c.setAsideWithoutKinds("cm")
-	if handedIn := c.handInFolders(); !slices.Equal(handedIn, c.ids["club"]) {
-		t.Fatalf("one folder with both hands in %v", handedIn)
-	}
-	ok(c.files.MkdirAll("/data/damaged-2", 0o700))
-	for _, table := range keys {
-		ok(c.files.Rename("/data/damaged-1/"+fileOf(table), "/data/damaged-2/"+fileOf(table)))
-	}
-	if handedIn := c.handInFolders(); len(handedIn) < 3 {
-		t.Skipf("expected to fail: two folders hand in %d of 3 posts", len(handedIn))
 	}
 }

@@ -1,10 +1,14 @@
 package store
 
 import (
+	"cmp"
+	"encoding/binary"
+	"math"
 	"slices"
 
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/home/marks"
+	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
 )
@@ -76,4 +80,24 @@ func (s *Shard) recordInPlaceOf(name string, id chain.ID) (chain.Record, apply.M
 	}
 	record, mark, err := decodeRecord(value)
 	return record, mark, s.store.events.check(err)
+}
+
+// restOfLog returns how far the copy is applied, and the places of the entries that follow. The state must stand still.
+func (s *Shard) restOfLog() (applied marks.Mark, rest []replica.Position, err error) {
+	var progress savepb.Progress
+	epoch, _, err := s.store.Holds(s.number)
+	if err = cmp.Or(err, s.read(s.store.db, kindProgress, &progress)); err != nil {
+		return applied, nil, err
+	}
+	err = s.store.scan(s.store.db, s.logKey(progress.Index+1), s.logKey(math.MaxUint64), func(key, value []byte) (bool, error) {
+		rest = append(rest, replica.Position{Term: binary.BigEndian.Uint64(value), Index: binary.BigEndian.Uint64(key[prefixBytes:])})
+		return true, nil
+	})
+	return marks.Of(epoch, &progress), rest, err
+}
+
+// Keeps reports whether the seat has a message under its ID, deleted or not.
+func (s *Shard) Keeps(channel string, id chain.ID) (bool, error) {
+	record, _, err := s.recordInPlaceOf(channel, id)
+	return record != nil && record.ID() == id && !record.Lost(), err
 }

@@ -23,7 +23,8 @@ type Files struct {
 	folder folder
 	logger *slog.Logger
 	// counts is nil while the files are unread.
-	counts atomic.Pointer[Counts]
+	counts    atomic.Pointer[Counts]
+	additions atomic.Uint64
 
 	mu sync.Mutex
 	// spans is nil until the files have been read, and again after an error, which leaves unknown what they have.
@@ -155,8 +156,18 @@ func (f *Files) Add(posts []Post) error {
 		if len(fresh) == 0 {
 			return nil
 		}
+		f.additions.Add(1)
 		return f.write(rand.Text()+fileSuffix, fresh)
 	})
+}
+
+// Additions grows with each call of Add that writes.
+func (f *Files) Additions() uint64 { return f.additions.Load() }
+
+// Doubts reports whether a post is kept as doubtful.
+func (f *Files) Doubts(post Post) (doubts bool, err error) {
+	err = f.use(func() error { doubts = f.standings[post.digest()] == Doubtful; return nil })
+	return doubts, err
 }
 
 // Page returns the due and doubtful posts that follow a place, in order. It ends once their records reach a size, and is empty at the end.
@@ -236,8 +247,8 @@ func (f *Files) Drop(pick func(Post) bool) error {
 	return f.revise(func(post Post) (Post, bool) { return post, !pick(post) })
 }
 
-// Doubt makes the logged posts doubtful whose entries some marks show to have been replaced.
-func (f *Files) Doubt(terms []marks.Mark) error {
+// DoubtReplaced makes the logged posts doubtful whose entries some marks show to have been replaced.
+func (f *Files) DoubtReplaced(terms []marks.Mark) error {
 	return f.revise(func(post Post) (Post, bool) {
 		if post.Standing == Logged && post.Entry.IsReplaced(terms) {
 			return post.InDoubt(), true

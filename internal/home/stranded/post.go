@@ -28,7 +28,7 @@ const (
 	givenUp
 )
 
-// Post is one of an idle copy. In Files, its record has the ID under which it was first saved.
+// Post is one of an idle copy.
 type Post struct {
 	Channel  string
 	Record   chain.Record
@@ -66,17 +66,17 @@ func HasContent(record chain.Record) bool {
 type digest [16]byte
 
 func (p Post) digest() digest {
-	erased := chain.AppendErased(nil, chain.AppendWithID(nil, p.Record, chain.ID{}))
+	erased := chain.AppendErased(nil, chain.AppendWithID(nil, p.Record.AsFirst(), chain.ID{}))
 	sum := sha256.Sum256(slices.Concat([]byte{byte(len(p.Channel))}, []byte(p.Channel), erased))
 	return digest(sum[:])
 }
 
-// Place orders a shard's posts by their IDs, and differs for any two. The zero value lies before the first.
+// Place orders a shard's posts by their first IDs, and differs for any two. The zero value lies before the first.
 type Place [32]byte
 
 // Place returns the post's.
 func (p Post) Place() Place {
-	id, digest := p.Record.ID(), p.digest()
+	id, digest := p.Record.FirstID(), p.digest()
 	return Place(append(id[:], digest[:]...))
 }
 

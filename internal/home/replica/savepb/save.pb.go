@@ -1044,6 +1044,8 @@ type Packet struct {
 	//	*Packet_Stranded
 	//	*Packet_Vouch
 	//	*Packet_Verdict
+	//	*Packet_Questions
+	//	*Packet_Answers
 	Kind          isPacket_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1219,6 +1221,24 @@ func (x *Packet) GetVerdict() string {
 	return ""
 }
 
+func (x *Packet) GetQuestions() *Questions {
+	if x != nil {
+		if x, ok := x.Kind.(*Packet_Questions); ok {
+			return x.Questions
+		}
+	}
+	return nil
+}
+
+func (x *Packet) GetAnswers() *Answers {
+	if x != nil {
+		if x, ok := x.Kind.(*Packet_Answers); ok {
+			return x.Answers
+		}
+	}
+	return nil
+}
+
 type isPacket_Kind interface {
 	isPacket_Kind()
 }
@@ -1289,6 +1309,15 @@ type Packet_Verdict struct {
 	Verdict string `protobuf:"bytes,43,opt,name=verdict,proto3,oneof"`
 }
 
+type Packet_Questions struct {
+	// Follow a Vouch that sifts, which gets empty answers.
+	Questions *Questions `protobuf:"bytes,200,opt,name=questions,proto3,oneof"`
+}
+
+type Packet_Answers struct {
+	Answers *Answers `protobuf:"bytes,201,opt,name=answers,proto3,oneof"`
+}
+
 func (*Packet_Envelope) isPacket_Kind() {}
 
 func (*Packet_Offer) isPacket_Kind() {}
@@ -1317,13 +1346,21 @@ func (*Packet_Vouch) isPacket_Kind() {}
 
 func (*Packet_Verdict) isPacket_Kind() {}
 
+func (*Packet_Questions) isPacket_Kind() {}
+
+func (*Packet_Answers) isPacket_Kind() {}
+
 // A bridge without a seat asks a holder whether it has all that the bridge's copy has.
 type Vouch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The shard's epoch in the asker's map.
 	Epoch uint32 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The holder need not have messages that were stamped before this, if it has expired them.
-	MayExpire     uint64 `protobuf:"fixed64,2,opt,name=may_expire,json=mayExpire,proto3" json:"may_expire,omitempty"`
+	MayExpire uint64 `protobuf:"fixed64,2,opt,name=may_expire,json=mayExpire,proto3" json:"may_expire,omitempty"`
+	// Questions follow, and no marks.
+	Sifts bool `protobuf:"varint,200,opt,name=sifts,proto3" json:"sifts,omitempty"`
+	// The asker is a seat that is about to refill, so the epoch's survivor may answer without a quorum.
+	Alone         bool `protobuf:"varint,201,opt,name=alone,proto3" json:"alone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1372,6 +1409,189 @@ func (x *Vouch) GetMayExpire() uint64 {
 	return 0
 }
 
+func (x *Vouch) GetSifts() bool {
+	if x != nil {
+		return x.Sifts
+	}
+	return false
+}
+
+func (x *Vouch) GetAlone() bool {
+	if x != nil {
+		return x.Alone
+	}
+	return false
+}
+
+// Whether a holder has some posts, and the heads of some marks.
+type Questions struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Posts         []*PostQuestion        `protobuf:"bytes,1,rep,name=posts,proto3" json:"posts,omitempty"`
+	Heads         []*Mark                `protobuf:"bytes,2,rep,name=heads,proto3" json:"heads,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Questions) Reset() {
+	*x = Questions{}
+	mi := &file_home_replica_savepb_save_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Questions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Questions) ProtoMessage() {}
+
+func (x *Questions) ProtoReflect() protoreflect.Message {
+	mi := &file_home_replica_savepb_save_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Questions.ProtoReflect.Descriptor instead.
+func (*Questions) Descriptor() ([]byte, []int) {
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Questions) GetPosts() []*PostQuestion {
+	if x != nil {
+		return x.Posts
+	}
+	return nil
+}
+
+func (x *Questions) GetHeads() []*Mark {
+	if x != nil {
+		return x.Heads
+	}
+	return nil
+}
+
+type PostQuestion struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Channel string                 `protobuf:"bytes,1,opt,name=channel,proto3" json:"channel,omitempty"`
+	// The post's erased record.
+	Erased []byte `protobuf:"bytes,2,opt,name=erased,proto3" json:"erased,omitempty"`
+	// The SHA-256 of its payload.
+	PayloadHash []byte `protobuf:"bytes,3,opt,name=payload_hash,json=payloadHash,proto3" json:"payload_hash,omitempty"`
+	// Its sender may have been told the record's ID.
+	Due           bool `protobuf:"varint,4,opt,name=due,proto3" json:"due,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PostQuestion) Reset() {
+	*x = PostQuestion{}
+	mi := &file_home_replica_savepb_save_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PostQuestion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PostQuestion) ProtoMessage() {}
+
+func (x *PostQuestion) ProtoReflect() protoreflect.Message {
+	mi := &file_home_replica_savepb_save_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PostQuestion.ProtoReflect.Descriptor instead.
+func (*PostQuestion) Descriptor() ([]byte, []int) {
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *PostQuestion) GetChannel() string {
+	if x != nil {
+		return x.Channel
+	}
+	return ""
+}
+
+func (x *PostQuestion) GetErased() []byte {
+	if x != nil {
+		return x.Erased
+	}
+	return nil
+}
+
+func (x *PostQuestion) GetPayloadHash() []byte {
+	if x != nil {
+		return x.PayloadHash
+	}
+	return nil
+}
+
+func (x *PostQuestion) GetDue() bool {
+	if x != nil {
+		return x.Due
+	}
+	return false
+}
+
+// One for each post, and then for each head.
+type Answers struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Held          []bool                 `protobuf:"varint,1,rep,packed,name=held,proto3" json:"held,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Answers) Reset() {
+	*x = Answers{}
+	mi := &file_home_replica_savepb_save_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Answers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Answers) ProtoMessage() {}
+
+func (x *Answers) ProtoReflect() protoreflect.Message {
+	mi := &file_home_replica_savepb_save_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Answers.ProtoReflect.Descriptor instead.
+func (*Answers) Descriptor() ([]byte, []int) {
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Answers) GetHeld() []bool {
+	if x != nil {
+		return x.Held
+	}
+	return nil
+}
+
 // What a bridge knows of a shard, in which it need have no seat.
 type Recollection struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1392,7 +1612,7 @@ type Recollection struct {
 
 func (x *Recollection) Reset() {
 	*x = Recollection{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[12]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1404,7 +1624,7 @@ func (x *Recollection) String() string {
 func (*Recollection) ProtoMessage() {}
 
 func (x *Recollection) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[12]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1417,7 +1637,7 @@ func (x *Recollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recollection.ProtoReflect.Descriptor instead.
 func (*Recollection) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{12}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Recollection) GetTakesStranded() *Progress {
@@ -1475,7 +1695,7 @@ type ShardMark struct {
 
 func (x *ShardMark) Reset() {
 	*x = ShardMark{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[13]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1487,7 +1707,7 @@ func (x *ShardMark) String() string {
 func (*ShardMark) ProtoMessage() {}
 
 func (x *ShardMark) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[13]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1500,7 +1720,7 @@ func (x *ShardMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardMark.ProtoReflect.Descriptor instead.
 func (*ShardMark) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{13}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ShardMark) GetEpoch() uint32 {
@@ -1547,7 +1767,7 @@ type Mend struct {
 
 func (x *Mend) Reset() {
 	*x = Mend{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[14]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1559,7 +1779,7 @@ func (x *Mend) String() string {
 func (*Mend) ProtoMessage() {}
 
 func (x *Mend) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[14]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1572,7 +1792,7 @@ func (x *Mend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mend.ProtoReflect.Descriptor instead.
 func (*Mend) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{14}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Mend) GetEpoch() uint32 {
@@ -1632,7 +1852,7 @@ type Merge struct {
 
 func (x *Merge) Reset() {
 	*x = Merge{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[15]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1644,7 +1864,7 @@ func (x *Merge) String() string {
 func (*Merge) ProtoMessage() {}
 
 func (x *Merge) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[15]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1657,7 +1877,7 @@ func (x *Merge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merge.ProtoReflect.Descriptor instead.
 func (*Merge) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{15}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Merge) GetEpoch() uint32 {
@@ -1728,7 +1948,7 @@ type StrandedPosts struct {
 
 func (x *StrandedPosts) Reset() {
 	*x = StrandedPosts{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[16]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1740,7 +1960,7 @@ func (x *StrandedPosts) String() string {
 func (*StrandedPosts) ProtoMessage() {}
 
 func (x *StrandedPosts) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[16]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1753,7 +1973,7 @@ func (x *StrandedPosts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StrandedPosts.ProtoReflect.Descriptor instead.
 func (*StrandedPosts) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{16}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StrandedPosts) GetEpoch() uint32 {
@@ -1780,7 +2000,7 @@ type StrandedPost struct {
 
 func (x *StrandedPost) Reset() {
 	*x = StrandedPost{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[17]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1792,7 +2012,7 @@ func (x *StrandedPost) String() string {
 func (*StrandedPost) ProtoMessage() {}
 
 func (x *StrandedPost) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[17]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1805,7 +2025,7 @@ func (x *StrandedPost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StrandedPost.ProtoReflect.Descriptor instead.
 func (*StrandedPost) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{17}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StrandedPost) GetChannel() string {
@@ -1833,7 +2053,7 @@ type Pairs struct {
 
 func (x *Pairs) Reset() {
 	*x = Pairs{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[18]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1845,7 +2065,7 @@ func (x *Pairs) String() string {
 func (*Pairs) ProtoMessage() {}
 
 func (x *Pairs) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[18]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1858,7 +2078,7 @@ func (x *Pairs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pairs.ProtoReflect.Descriptor instead.
 func (*Pairs) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{18}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Pairs) GetKeys() [][]byte {
@@ -1934,7 +2154,7 @@ type Envelope struct {
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[19]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1946,7 +2166,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[19]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1959,7 +2179,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{19}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Envelope) GetAssignment() uint64 {
@@ -2296,7 +2516,7 @@ type Application struct {
 
 func (x *Application) Reset() {
 	*x = Application{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[20]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2308,7 +2528,7 @@ func (x *Application) String() string {
 func (*Application) ProtoMessage() {}
 
 func (x *Application) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[20]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2321,7 +2541,7 @@ func (x *Application) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Application.ProtoReflect.Descriptor instead.
 func (*Application) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{20}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Application) GetApplied() uint64 {
@@ -2356,7 +2576,7 @@ type Point struct {
 
 func (x *Point) Reset() {
 	*x = Point{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[21]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2368,7 +2588,7 @@ func (x *Point) String() string {
 func (*Point) ProtoMessage() {}
 
 func (x *Point) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[21]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2381,7 +2601,7 @@ func (x *Point) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Point.ProtoReflect.Descriptor instead.
 func (*Point) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{21}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Point) GetMark() *ShardMark {
@@ -2412,7 +2632,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[22]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2424,7 +2644,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[22]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2437,7 +2657,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{22}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Call) GetLastTerm() uint64 {
@@ -2514,7 +2734,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[23]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2526,7 +2746,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[23]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2539,7 +2759,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{23}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Answer) GetTerm() uint64 {
@@ -2688,7 +2908,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[24]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2700,7 +2920,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[24]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2713,7 +2933,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{24}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Copy) GetEpoch() uint32 {
@@ -2762,7 +2982,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[25]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2774,7 +2994,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[25]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2787,7 +3007,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{25}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Mark) GetChannel() string {
@@ -2843,7 +3063,7 @@ type Marks struct {
 
 func (x *Marks) Reset() {
 	*x = Marks{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[26]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2855,7 +3075,7 @@ func (x *Marks) String() string {
 func (*Marks) ProtoMessage() {}
 
 func (x *Marks) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[26]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2868,7 +3088,7 @@ func (x *Marks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Marks.ProtoReflect.Descriptor instead.
 func (*Marks) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{26}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Marks) GetMarks() []*Mark {
@@ -2896,7 +3116,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[27]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2908,7 +3128,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[27]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2921,7 +3141,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{27}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Manifest) GetProgress() *Progress {
@@ -3032,7 +3252,7 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\bdeletion\x18\x03 \x01(\fR\bdeletion\"<\n" +
 	"\n" +
 	"Tombstones\x12.\n" +
-	"\x03all\x18\x01 \x03(\v2\x1c.shardline.save.v1.TombstoneR\x03all\"\xab\x05\n" +
+	"\x03all\x18\x01 \x03(\v2\x1c.shardline.save.v1.TombstoneR\x03all\"\xa3\x06\n" +
 	"\x06Packet\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x129\n" +
 	"\benvelope\x18\x02 \x01(\v2\x1b.shardline.save.v1.EnvelopeH\x00R\benvelope\x123\n" +
@@ -3048,12 +3268,26 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\x05merge\x18F \x01(\v2\x18.shardline.save.v1.MergeH\x00R\x05merge\x12>\n" +
 	"\bstranded\x18P \x01(\v2 .shardline.save.v1.StrandedPostsH\x00R\bstranded\x120\n" +
 	"\x05vouch\x18* \x01(\v2\x18.shardline.save.v1.VouchH\x00R\x05vouch\x12\x1a\n" +
-	"\averdict\x18+ \x01(\tH\x00R\averdictB\x06\n" +
-	"\x04kind\"<\n" +
+	"\averdict\x18+ \x01(\tH\x00R\averdict\x12=\n" +
+	"\tquestions\x18\xc8\x01 \x01(\v2\x1c.shardline.save.v1.QuestionsH\x00R\tquestions\x127\n" +
+	"\aanswers\x18\xc9\x01 \x01(\v2\x1a.shardline.save.v1.AnswersH\x00R\aanswersB\x06\n" +
+	"\x04kind\"j\n" +
 	"\x05Vouch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x1d\n" +
 	"\n" +
-	"may_expire\x18\x02 \x01(\x06R\tmayExpire\"\xad\x02\n" +
+	"may_expire\x18\x02 \x01(\x06R\tmayExpire\x12\x15\n" +
+	"\x05sifts\x18\xc8\x01 \x01(\bR\x05sifts\x12\x15\n" +
+	"\x05alone\x18\xc9\x01 \x01(\bR\x05alone\"q\n" +
+	"\tQuestions\x125\n" +
+	"\x05posts\x18\x01 \x03(\v2\x1f.shardline.save.v1.PostQuestionR\x05posts\x12-\n" +
+	"\x05heads\x18\x02 \x03(\v2\x17.shardline.save.v1.MarkR\x05heads\"u\n" +
+	"\fPostQuestion\x12\x18\n" +
+	"\achannel\x18\x01 \x01(\tR\achannel\x12\x16\n" +
+	"\x06erased\x18\x02 \x01(\fR\x06erased\x12!\n" +
+	"\fpayload_hash\x18\x03 \x01(\fR\vpayloadHash\x12\x10\n" +
+	"\x03due\x18\x04 \x01(\bR\x03due\"\x1d\n" +
+	"\aAnswers\x12\x12\n" +
+	"\x04held\x18\x01 \x03(\bR\x04held\"\xad\x02\n" +
 	"\fRecollection\x12B\n" +
 	"\x0etakes_stranded\x18P \x01(\v2\x1b.shardline.save.v1.ProgressR\rtakesStranded\x122\n" +
 	"\x05terms\x18Q \x03(\v2\x1c.shardline.save.v1.ShardMarkR\x05terms\x120\n" +
@@ -3222,7 +3456,7 @@ func file_home_replica_savepb_save_proto_rawDescGZIP() []byte {
 }
 
 var file_home_replica_savepb_save_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_home_replica_savepb_save_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_home_replica_savepb_save_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_home_replica_savepb_save_proto_goTypes = []any{
 	(Fitness)(0),          // 0: shardline.save.v1.Fitness
 	(Space)(0),            // 1: shardline.save.v1.Space
@@ -3238,22 +3472,25 @@ var file_home_replica_savepb_save_proto_goTypes = []any{
 	(*Tombstones)(nil),    // 11: shardline.save.v1.Tombstones
 	(*Packet)(nil),        // 12: shardline.save.v1.Packet
 	(*Vouch)(nil),         // 13: shardline.save.v1.Vouch
-	(*Recollection)(nil),  // 14: shardline.save.v1.Recollection
-	(*ShardMark)(nil),     // 15: shardline.save.v1.ShardMark
-	(*Mend)(nil),          // 16: shardline.save.v1.Mend
-	(*Merge)(nil),         // 17: shardline.save.v1.Merge
-	(*StrandedPosts)(nil), // 18: shardline.save.v1.StrandedPosts
-	(*StrandedPost)(nil),  // 19: shardline.save.v1.StrandedPost
-	(*Pairs)(nil),         // 20: shardline.save.v1.Pairs
-	(*Envelope)(nil),      // 21: shardline.save.v1.Envelope
-	(*Application)(nil),   // 22: shardline.save.v1.Application
-	(*Point)(nil),         // 23: shardline.save.v1.Point
-	(*Call)(nil),          // 24: shardline.save.v1.Call
-	(*Answer)(nil),        // 25: shardline.save.v1.Answer
-	(*Copy)(nil),          // 26: shardline.save.v1.Copy
-	(*Mark)(nil),          // 27: shardline.save.v1.Mark
-	(*Marks)(nil),         // 28: shardline.save.v1.Marks
-	(*Manifest)(nil),      // 29: shardline.save.v1.Manifest
+	(*Questions)(nil),     // 14: shardline.save.v1.Questions
+	(*PostQuestion)(nil),  // 15: shardline.save.v1.PostQuestion
+	(*Answers)(nil),       // 16: shardline.save.v1.Answers
+	(*Recollection)(nil),  // 17: shardline.save.v1.Recollection
+	(*ShardMark)(nil),     // 18: shardline.save.v1.ShardMark
+	(*Mend)(nil),          // 19: shardline.save.v1.Mend
+	(*Merge)(nil),         // 20: shardline.save.v1.Merge
+	(*StrandedPosts)(nil), // 21: shardline.save.v1.StrandedPosts
+	(*StrandedPost)(nil),  // 22: shardline.save.v1.StrandedPost
+	(*Pairs)(nil),         // 23: shardline.save.v1.Pairs
+	(*Envelope)(nil),      // 24: shardline.save.v1.Envelope
+	(*Application)(nil),   // 25: shardline.save.v1.Application
+	(*Point)(nil),         // 26: shardline.save.v1.Point
+	(*Call)(nil),          // 27: shardline.save.v1.Call
+	(*Answer)(nil),        // 28: shardline.save.v1.Answer
+	(*Copy)(nil),          // 29: shardline.save.v1.Copy
+	(*Mark)(nil),          // 30: shardline.save.v1.Mark
+	(*Marks)(nil),         // 31: shardline.save.v1.Marks
+	(*Manifest)(nil),      // 32: shardline.save.v1.Manifest
 }
 var file_home_replica_savepb_save_proto_depIdxs = []int32{
 	6,  // 0: shardline.save.v1.Batch.seat_record:type_name -> shardline.save.v1.SeatRecord
@@ -3262,44 +3499,48 @@ var file_home_replica_savepb_save_proto_depIdxs = []int32{
 	6,  // 3: shardline.save.v1.Hard.seat_record:type_name -> shardline.save.v1.SeatRecord
 	8,  // 4: shardline.save.v1.SeatRecord.holders:type_name -> shardline.save.v1.Holder
 	10, // 5: shardline.save.v1.Tombstones.all:type_name -> shardline.save.v1.Tombstone
-	21, // 6: shardline.save.v1.Packet.envelope:type_name -> shardline.save.v1.Envelope
-	21, // 7: shardline.save.v1.Packet.offer:type_name -> shardline.save.v1.Envelope
-	28, // 8: shardline.save.v1.Packet.marks:type_name -> shardline.save.v1.Marks
+	24, // 6: shardline.save.v1.Packet.envelope:type_name -> shardline.save.v1.Envelope
+	24, // 7: shardline.save.v1.Packet.offer:type_name -> shardline.save.v1.Envelope
+	31, // 8: shardline.save.v1.Packet.marks:type_name -> shardline.save.v1.Marks
 	3,  // 9: shardline.save.v1.Packet.end:type_name -> shardline.save.v1.Progress
-	16, // 10: shardline.save.v1.Packet.mend:type_name -> shardline.save.v1.Mend
-	20, // 11: shardline.save.v1.Packet.pairs:type_name -> shardline.save.v1.Pairs
-	14, // 12: shardline.save.v1.Packet.recollection:type_name -> shardline.save.v1.Recollection
-	17, // 13: shardline.save.v1.Packet.merge:type_name -> shardline.save.v1.Merge
-	18, // 14: shardline.save.v1.Packet.stranded:type_name -> shardline.save.v1.StrandedPosts
+	19, // 10: shardline.save.v1.Packet.mend:type_name -> shardline.save.v1.Mend
+	23, // 11: shardline.save.v1.Packet.pairs:type_name -> shardline.save.v1.Pairs
+	17, // 12: shardline.save.v1.Packet.recollection:type_name -> shardline.save.v1.Recollection
+	20, // 13: shardline.save.v1.Packet.merge:type_name -> shardline.save.v1.Merge
+	21, // 14: shardline.save.v1.Packet.stranded:type_name -> shardline.save.v1.StrandedPosts
 	13, // 15: shardline.save.v1.Packet.vouch:type_name -> shardline.save.v1.Vouch
-	3,  // 16: shardline.save.v1.Recollection.takes_stranded:type_name -> shardline.save.v1.Progress
-	15, // 17: shardline.save.v1.Recollection.terms:type_name -> shardline.save.v1.ShardMark
-	15, // 18: shardline.save.v1.Recollection.mark:type_name -> shardline.save.v1.ShardMark
-	6,  // 19: shardline.save.v1.Recollection.seat_record:type_name -> shardline.save.v1.SeatRecord
-	11, // 20: shardline.save.v1.Merge.tombstones:type_name -> shardline.save.v1.Tombstones
-	19, // 21: shardline.save.v1.StrandedPosts.all:type_name -> shardline.save.v1.StrandedPost
-	0,  // 22: shardline.save.v1.Envelope.fitness:type_name -> shardline.save.v1.Fitness
-	1,  // 23: shardline.save.v1.Envelope.space:type_name -> shardline.save.v1.Space
-	6,  // 24: shardline.save.v1.Envelope.seat_record:type_name -> shardline.save.v1.SeatRecord
-	7,  // 25: shardline.save.v1.Envelope.move:type_name -> shardline.save.v1.Move
-	24, // 26: shardline.save.v1.Envelope.call:type_name -> shardline.save.v1.Call
-	25, // 27: shardline.save.v1.Envelope.answer:type_name -> shardline.save.v1.Answer
-	22, // 28: shardline.save.v1.Envelope.application:type_name -> shardline.save.v1.Application
-	23, // 29: shardline.save.v1.Application.point:type_name -> shardline.save.v1.Point
-	15, // 30: shardline.save.v1.Point.mark:type_name -> shardline.save.v1.ShardMark
-	23, // 31: shardline.save.v1.Call.point:type_name -> shardline.save.v1.Point
-	15, // 32: shardline.save.v1.Answer.mark:type_name -> shardline.save.v1.ShardMark
-	23, // 33: shardline.save.v1.Answer.point:type_name -> shardline.save.v1.Point
-	26, // 34: shardline.save.v1.Answer.copy:type_name -> shardline.save.v1.Copy
-	27, // 35: shardline.save.v1.Marks.marks:type_name -> shardline.save.v1.Mark
-	3,  // 36: shardline.save.v1.Marks.as_of:type_name -> shardline.save.v1.Progress
-	3,  // 37: shardline.save.v1.Manifest.progress:type_name -> shardline.save.v1.Progress
-	27, // 38: shardline.save.v1.Manifest.marks:type_name -> shardline.save.v1.Mark
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	14, // 16: shardline.save.v1.Packet.questions:type_name -> shardline.save.v1.Questions
+	16, // 17: shardline.save.v1.Packet.answers:type_name -> shardline.save.v1.Answers
+	15, // 18: shardline.save.v1.Questions.posts:type_name -> shardline.save.v1.PostQuestion
+	30, // 19: shardline.save.v1.Questions.heads:type_name -> shardline.save.v1.Mark
+	3,  // 20: shardline.save.v1.Recollection.takes_stranded:type_name -> shardline.save.v1.Progress
+	18, // 21: shardline.save.v1.Recollection.terms:type_name -> shardline.save.v1.ShardMark
+	18, // 22: shardline.save.v1.Recollection.mark:type_name -> shardline.save.v1.ShardMark
+	6,  // 23: shardline.save.v1.Recollection.seat_record:type_name -> shardline.save.v1.SeatRecord
+	11, // 24: shardline.save.v1.Merge.tombstones:type_name -> shardline.save.v1.Tombstones
+	22, // 25: shardline.save.v1.StrandedPosts.all:type_name -> shardline.save.v1.StrandedPost
+	0,  // 26: shardline.save.v1.Envelope.fitness:type_name -> shardline.save.v1.Fitness
+	1,  // 27: shardline.save.v1.Envelope.space:type_name -> shardline.save.v1.Space
+	6,  // 28: shardline.save.v1.Envelope.seat_record:type_name -> shardline.save.v1.SeatRecord
+	7,  // 29: shardline.save.v1.Envelope.move:type_name -> shardline.save.v1.Move
+	27, // 30: shardline.save.v1.Envelope.call:type_name -> shardline.save.v1.Call
+	28, // 31: shardline.save.v1.Envelope.answer:type_name -> shardline.save.v1.Answer
+	25, // 32: shardline.save.v1.Envelope.application:type_name -> shardline.save.v1.Application
+	26, // 33: shardline.save.v1.Application.point:type_name -> shardline.save.v1.Point
+	18, // 34: shardline.save.v1.Point.mark:type_name -> shardline.save.v1.ShardMark
+	26, // 35: shardline.save.v1.Call.point:type_name -> shardline.save.v1.Point
+	18, // 36: shardline.save.v1.Answer.mark:type_name -> shardline.save.v1.ShardMark
+	26, // 37: shardline.save.v1.Answer.point:type_name -> shardline.save.v1.Point
+	29, // 38: shardline.save.v1.Answer.copy:type_name -> shardline.save.v1.Copy
+	30, // 39: shardline.save.v1.Marks.marks:type_name -> shardline.save.v1.Mark
+	3,  // 40: shardline.save.v1.Marks.as_of:type_name -> shardline.save.v1.Progress
+	3,  // 41: shardline.save.v1.Manifest.progress:type_name -> shardline.save.v1.Progress
+	30, // 42: shardline.save.v1.Manifest.marks:type_name -> shardline.save.v1.Mark
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_home_replica_savepb_save_proto_init() }
@@ -3322,8 +3563,10 @@ func file_home_replica_savepb_save_proto_init() {
 		(*Packet_Stranded)(nil),
 		(*Packet_Vouch)(nil),
 		(*Packet_Verdict)(nil),
+		(*Packet_Questions)(nil),
+		(*Packet_Answers)(nil),
 	}
-	file_home_replica_savepb_save_proto_msgTypes[19].OneofWrappers = []any{
+	file_home_replica_savepb_save_proto_msgTypes[22].OneofWrappers = []any{
 		(*Envelope_Raft)(nil),
 		(*Envelope_Call)(nil),
 		(*Envelope_Challenge)(nil),
@@ -3340,7 +3583,7 @@ func file_home_replica_savepb_save_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_home_replica_savepb_save_proto_rawDesc), len(file_home_replica_savepb_save_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   28,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
