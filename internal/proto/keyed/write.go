@@ -182,3 +182,8 @@ func KeyCutoffIn(log string, cutoff, horizon chain.Stamp) chain.Stamp {
 	}
 	return cutoff
 }
+
+// SendsShared is IsShared for a send.
+func SendsShared(send *wire.Content) bool {
+	return send.Kind == wire.Kind_KIND_STATE && strings.HasPrefix(send.Key, "s")
+}
