@@ -19,6 +19,7 @@ type Status struct {
 	Process string `json:"process"`
 	Disk    string `json:"disk,omitempty"`
 	// Ready is whether it is cleared, and in touch with a quorum, in all its shards. That includes those which it has yet to leave.
+	// A WebProblem also keeps it from being ready.
 	Ready  bool          `json:"ready"`
 	Shards []ShardStatus `json:"shards"`
 	// Admitting is whether it has what peers need in any shard: the time, the newest map and the revocations.
@@ -29,6 +30,9 @@ type Status struct {
 	// Unlinked names the bridges that share a shard with it and do not answer it. An operator's Inspect tests all the others too.
 	Unlinked []string `json:"unlinked,omitempty"`
 	DiskLow  bool     `json:"disk_low,omitempty"`
+	// WebProblem says why it can serve no browser. Twins has the hosts that call it under each bridge's key which two processes use.
+	WebProblem string              `json:"web_problem,omitempty"`
+	Twins      map[string][]string `json:"twins,omitempty"`
 	// LostMap says that it waits for a map which it once had, and NotesWeakness what is wrong with the notes outside its data folder.
 	LostMap       string `json:"lost_map,omitempty"`
 	NotesWeakness string `json:"notes_weakness,omitempty"`
@@ -46,6 +50,8 @@ type Status struct {
 	HandedIn map[uint32]uint32 `json:"handed_in,omitempty"`
 	// JudgesRepeats is set from 0.8.3 on. An older bridge takes a sender's repeat of an erased or expired post for a new one.
 	JudgesRepeats bool `json:"judges_repeats,omitempty"`
+	// ErasesAgain is set from 0.9.0 on. An older bridge cannot be given the posts that an erasure has covered.
+	ErasesAgain bool `json:"erases_again,omitempty"`
 	// Marks says how far it knows each shard of the network to have committed.
 	Marks []marks.Mark `json:"marks"`
 	// Healing is of the whole network.
@@ -122,6 +128,7 @@ func (b *Bridge) Status(channel string) Status {
 	status.LostMap, status.NotesWeakness = b.lostMap(), b.notesWeakness()
 	status.Marks, status.Disk, status.Damaged = b.marks.All(), b.host.DiskID(), b.host.HoldsDamaged()
 	status.Healing, status.HandedIn = b.healing.status(), b.host.HandedIn()
+	status.WebProblem, status.Twins, status.ErasesAgain = b.config.WebProblem(), b.twins.hosts(m), true
 	if channel != "" {
 		head, _, _ := b.host.Head(channel)
 		status.Channel = &ChannelStatus{Channel: channel, Home: m.Home(channel), Head: head.Through()}
@@ -130,7 +137,7 @@ func (b *Bridge) Status(channel string) Status {
 	now := b.hub.Lock()
 	defer b.hub.Unlock()
 	status.Admitting = b.feeds.KnowsTime() && b.bans.inStep.Load() && b.failed.Err() == nil
-	status.Ready, status.Stopping, status.Draining = status.Admitting, b.departure.stopping.Load(), b.departure.draining.Load()
+	status.Ready, status.Stopping, status.Draining = status.Admitting && status.WebProblem == "", b.departure.stopping.Load(), b.departure.draining.Load()
 	for _, seat := range seats {
 		members, _ := b.roster.Members(now, seat.Shard)
 		status.Shards = append(status.Shards, ShardStatus{seat, members, b.roster.Fullness(now, seat.Shard)})

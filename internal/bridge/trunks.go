@@ -34,7 +34,7 @@ func (e effects) DialTrunk(t *feed.Trunk) wire.LinkID {
 	}, func(_ wire.LinkID, frame *wire.Frame) error { return b.hearTrunk(t, frame) })
 	e.Send(id, &wire.Hello{
 		Version: wire.BridgeVersion, Network: m.Network[:], Role: t.Role, MapVersion: m.Version, MapDigest: m.Digest,
-		Bans: &wire.BanQuery{Buckets: b.roster.Bans.Buckets()},
+		Bans: &wire.BanQuery{Buckets: b.roster.Bans.Buckets()}, Process: b.process,
 	})
 	return id
 }

@@ -87,6 +87,11 @@ func TestABridgeWhoseKeyDoesNotMatchStartsAndIsNotReady(t *testing.T) {
 		answer, err := bridge.Get("/readyz")
 		return containing(fmt.Sprint(answer, err), "no certificate with its key")
 	})
+	// Only the certificate is left to keep it from being ready.
+	cluster.Eventually(t, func() error { return containing(c.Operate("status"), "3 of 3") })
+	wantText(t, cluster.Must(bridge.Get("/metrics")), "shardline_ready 0\n")
+	wantText(t, c.Operate("status"), bridge.Name+" serves no browser")
 	issueCertificate(dir, "127.0.0.1", end)
 	bridge.AwaitReady()
+	cluster.Eventually(t, func() error { return containing(cluster.Must(bridge.Get("/metrics")), "shardline_ready 1\n") })
 }

@@ -8,19 +8,23 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/internal/bridge/banfile"
 	"github.com/shardline/shardline/internal/cli/httpapi"
 	"github.com/shardline/shardline/internal/proto/wire"
 	"github.com/shardline/shardline/test/e2e/cluster"
 )
 
-// checkAfterRollback has eve post, and takes all hosts back to before a command about her.
-func checkAfterRollback(t *testing.T, command ...string) *rollback {
+// rollBackPast has eve post, and takes all hosts back to before something that is done about her posts.
+func rollBackPast(t *testing.T, act func(r *rollback, eve *shardline.Peer, first shardline.ID)) *rollback {
 	r := &rollback{Cluster: cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1}), t: t, snapshots: t.TempDir()}
 	r.seats = r.Bridges
-	cluster.Must(r.Open(r.Options("eve")).Send(patient(t), "club", []byte("secret")))
+	eve := r.Open(r.Options("eve"))
+	first := cluster.Must(eve.Send(patient(t), "club", []byte("regretted")))
+	cluster.Must(eve.Send(patient(t), "club", []byte("secret")))
 	r.snapshot(len(r.seats))
-	r.Operate(command...)
+	act(r, eve, first.ID)
+	must(eve.Close())
 	for _, bridge := range r.seats {
 		bridge.Kill()
 		must(os.RemoveAll(banfile.Beside(r.hostFiles(bridge)[0]).Path))
@@ -28,13 +32,14 @@ func checkAfterRollback(t *testing.T, command ...string) *rollback {
 	r.putBack(len(r.seats))
 	eachNode(r.seats, (*cluster.Node).Launch)
 	r.AwaitHealthy()
-	r.Operate("network", "check", "--wait", "1m")
 	return r
 }
 
 func TestACheckRepeatsARevocationThatAnUnseenRollbackHasUndone(t *testing.T) {
 	t.Parallel()
-	if !slices.ContainsFunc(checkAfterRollback(t, "revoke", "eve").Bridges, func(bridge *cluster.Node) bool {
+	r := rollBackPast(t, func(r *rollback, _ *shardline.Peer, _ shardline.ID) { r.Operate("revoke", "eve") })
+	r.Operate("network", "check", "--wait", "1m")
+	if !slices.ContainsFunc(r.Bridges, func(bridge *cluster.Node) bool {
 		return slices.ContainsFunc(cluster.Must(banfile.In(vfs.Default, bridge.Dir).Read()), func(ban *wire.Ban) bool { return ban.User == "eve" })
 	}) {
 		t.Error("no bridge has the revocation")
@@ -43,10 +48,20 @@ func TestACheckRepeatsARevocationThatAnUnseenRollbackHasUndone(t *testing.T) {
 
 func TestACheckRepeatsAnErasureThatAnUnseenRollbackHasUndone(t *testing.T) {
 	t.Parallel()
-	r := checkAfterRollback(t, "erase", "eve", "--yes")
-	sendSurely(t, r.Peers[0], "club", "later", "kept")
-	history, _ := cluster.History(t, r.Peers[0], url.Values{"channel": {"club"}})
-	if texts := outline(slices.DeleteFunc(history, func(m httpapi.Message) bool { return m.Text == nil })); texts != "kept" {
-		t.Skipf("expected to fail: the channel has %s (journal/bugs/operator-rollback-undoes-noted-erasure.md)", texts)
+	r := rollBackPast(t, func(r *rollback, eve *shardline.Peer, first shardline.ID) {
+		// The erasure finds this one deleted already, and the rollback brings it back too.
+		cluster.Eventually(t, func() error { _, err := eve.Delete(patient(t), "club", first); return err })
+		r.Operate("erase", "eve", "--yes")
+	})
+	cluster.Must(r.Open(r.Options("eve")).Send(patient(t), "club", []byte("later")))
+	sendSurely(t, r.Peers[0], "club", "other", "kept")
+	for range 2 {
+		r.Operate("network", "check", "--wait", "1m")
+		history, _ := cluster.History(t, r.Peers[0], url.Values{"channel": {"club"}})
+		const postsAndDeletions = 6
+		records := len(history)
+		if texts := outline(slices.DeleteFunc(history, func(m httpapi.Message) bool { return m.Text == nil })); texts != "later, kept" || records != postsAndDeletions {
+			t.Fatalf("the channel has %d records, with the texts %s", records, texts)
+		}
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net/http"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -109,15 +108,12 @@ func (f *certificateFiles) current() (*tls.Certificate, error) {
 	return nil, errNoPair
 }
 
-// guardReadiness stops a rolling restart at the first bridge that can serve no browser.
-func (f *certificateFiles) guardReadiness(ready http.Handler) http.HandlerFunc {
-	return func(w http.ResponseWriter, r *http.Request) {
-		if _, err := f.current(); err != nil {
-			http.Error(w, err.Error(), http.StatusServiceUnavailable)
-			return
-		}
-		ready.ServeHTTP(w, r)
+// problem keeps the bridge from being ready, which stops a rolling restart at the first one that can serve no browser.
+func (f *certificateFiles) problem() string {
+	if _, err := f.current(); err != nil {
+		return err.Error()
 	}
+	return ""
 }
 
 func (f *certificateFiles) metric() prometheus.Collector {

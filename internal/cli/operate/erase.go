@@ -32,6 +32,8 @@ type eraser struct {
 	*Network
 	guest
 	deleted atomic.Uint64
+	// covered has, for each shard, the user's posts that are now deleted.
+	covered [][]*wire.ErasedPost
 }
 
 // Erase has each shard's leader delete all of a user's messages, and returns how many that were. After an
@@ -52,7 +54,7 @@ func (n *Network) Erase(ctx context.Context, user string) (deleted uint64, err e
 
 func (n *Network) newEraser() (*eraser, error) {
 	g, err := n.newGuest(access.Grant{Operator: true, Moderate: access.Everything()}, 24*time.Hour)
-	return &eraser{Network: n, guest: g}, err
+	return &eraser{Network: n, guest: g, covered: make([][]*wire.ErasedPost, len(n.Map.Shards))}, err
 }
 
 // eraseEverywhere notes in the folder what it has done.
@@ -72,7 +74,7 @@ func (n *Network) eraseEverywhere(ctx context.Context, user string) (deleted uin
 		})
 	}
 	shards.Wait()
-	return e.deleted.Load(), errors.Join(append(failures, n.unlessReadOnly(n.noteErasures(slices.Concat(done...))))...)
+	return e.deleted.Load(), errors.Join(append(failures, n.unlessReadOnly(n.noteErasures(slices.Concat(done...))), n.unlessReadOnly(n.notePosts(slices.Concat(e.covered...))))...)
 }
 
 // GiveErasures adds the folder's erasures to the shards' sets of deletions, at the bridge that to names for each, unless that is "".
@@ -123,6 +125,7 @@ func (e *eraser) eraseIn(ctx context.Context, order *wire.Erase) (done *wire.Era
 			movedAt, refusal = time.Now(), nil
 		}
 		if err == nil {
+			e.covered[shard] = append(e.covered[shard], answer.Posts...)
 			forced := len(order.From) > 0 && answer.Done.GetEpoch() != epoch
 			order.From, epoch = answer.Next, answer.Done.GetEpoch()
 			if forced {

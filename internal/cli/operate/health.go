@@ -115,6 +115,9 @@ func (s Survey) bridgeFaults(m *netmap.Map, name string) (faults []string) {
 	if status.LostMap != "" {
 		faults = append(faults, name+" admits nobody: "+status.LostMap)
 	}
+	if status.WebProblem != "" {
+		faults = append(faults, name+" serves no browser: "+status.WebProblem)
+	}
 	// Two seats that hear only the leader stall their shard when it restarts, and any bridge may have to feed any other.
 	for _, other := range status.Unlinked {
 		faults = append(faults, s.unlinked(name, other))
@@ -155,5 +158,5 @@ func (s Survey) Faults(m *netmap.Map) (faults []string) {
 			}
 		}
 	}
-	return slices.Concat(faults, s.lockouts(m))
+	return slices.Concat(faults, s.twins(m), s.lockouts(m))
 }

@@ -46,7 +46,11 @@ func (n *Network) ReinstateAfter(ctx context.Context, survey Survey) error {
 			revokers = append(revokers, leaders[number])
 		}
 	}
-	return errors.Join(n.checkRevocations(), n.reinstate(ctx, n.Map, leaders, revokers))
+	failures := errors.Join(n.checkRevocations(), n.reinstate(ctx, n.Map, leaders, revokers))
+	if err := n.eraseAgain(ctx, survey); err != nil {
+		failures = errors.Join(failures, fmt.Errorf("not all of this folder's erased messages were checked, and a rollback can bring those back: %w", err))
+	}
+	return failures
 }
 
 // reinstate takes a bridge or "" for each shard's erasures, and any bridges for the revocations.

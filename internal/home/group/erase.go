@@ -1,6 +1,7 @@
 package group
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
@@ -23,11 +24,14 @@ func (h *Host) Erase(ctx context.Context, by string, order *wire.Erase) *wire.Er
 	if s == nil || !s.status().leads {
 		return &wire.Erased{Problem: unavailable("this bridge does not lead shard %d", order.Shard)}
 	}
+	if len(order.Again) > 0 {
+		return s.eraseAgain(ctx, by, order.Again)
+	}
 	if len(order.From) == 0 && !s.settle(ctx) {
 		return &wire.Erased{Problem: unavailable("shard %d is still saving posts from before the order", order.Shard)}
 	}
 	now, problem := s.await(ctx, 0, confirmTime)
-	var posts []store.Post
+	var posts []store.UsersPost
 	answer := &wire.Erased{Problem: problem, Done: &wire.Erasure{User: order.User, Shard: order.Shard, Epoch: now.Epoch, ThroughMs: now.groupMs}}
 	if problem == nil {
 		answer.Problem = s.read(now.Epoch, func() (err error) {
@@ -37,10 +41,10 @@ func (h *Host) Erase(ctx context.Context, by string, order *wire.Erase) *wire.Er
 	}
 	var deletions []*wire.Content
 	for _, post := range posts {
-		deletions = append(deletions, &wire.Content{
-			Kind: wire.Kind_KIND_DELETION, Channel: post.Channel, Payload: post.ID[:], Moderates: true, User: by, Sender: h.self[:],
-			Key: rand.Text(), Salt: []byte(rand.Text()[:chain.SaltBytes]),
-		})
+		answer.Posts = append(answer.Posts, &wire.ErasedPost{Channel: post.Channel, Id: post.ID[:], Digest: post.Digest})
+		if !post.Deleted {
+			deletions = append(deletions, h.deletionBy(by, post.Channel, post.ID))
+		}
 	}
 	answer.Deleted, problem = s.saveDeletions(now, deletions)
 	answer.Problem = cmp.Or(problem, answer.Problem)
@@ -48,6 +52,44 @@ func (h *Host) Erase(ctx context.Context, by string, order *wire.Erase) *wire.Er
 		answer.Problem = s.noteErasure(ctx, answer.Done)
 	}
 	return answer
+}
+
+func (h *Host) deletionBy(moderator, channel string, id chain.ID) *wire.Content {
+	return &wire.Content{
+		Kind: wire.Kind_KIND_DELETION, Channel: channel, Payload: id[:], Moderates: true, User: moderator, Sender: h.self[:],
+		Key: rand.Text(), Salt: []byte(rand.Text()[:chain.SaltBytes]),
+	}
+}
+
+// eraseAgain deletes those of some erased posts that have their text back, and no other post that has taken one's ID.
+func (s *seat) eraseAgain(ctx context.Context, by string, posts []*wire.ErasedPost) *wire.Erased {
+	for _, post := range posts {
+		if id := chain.IDFromBytes(post.Id); id.IsZero() || id.Shard() != s.shard || chain.CheckChannel(post.Channel) != nil {
+			return &wire.Erased{Problem: wire.Problemf(wire.Code_CODE_INVALID, "an erased post names no message of shard %d", s.shard)}
+		}
+	}
+	now, problem := s.await(ctx, 0, confirmTime)
+	if problem != nil {
+		return &wire.Erased{Problem: problem}
+	}
+	var deletions []*wire.Content
+	problem = s.read(now.Epoch, func() error {
+		for _, post := range posts {
+			record, err := s.disk.Find(apply.Name{Channel: post.Channel, ID: chain.IDFromBytes(post.Id)})
+			if err != nil {
+				return err
+			}
+			if record != nil && !record.Erased() && bytes.Equal(store.DigestOf(record), post.Digest) {
+				deletions = append(deletions, s.host.deletionBy(by, post.Channel, record.ID()))
+			}
+		}
+		return nil
+	})
+	deleted, failure := s.saveDeletions(now, deletions)
+	if deleted > 0 {
+		s.logger.Warn("deleted an erased user's messages again, which a rollback had brought back", "count", deleted)
+	}
+	return &wire.Erased{Deleted: deleted, Problem: cmp.Or(failure, problem)}
 }
 
 // noteErasure first has the erasure's time logged. A restart goes on from the log's time, so later posts could otherwise lie below it.

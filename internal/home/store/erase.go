@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"hash/crc32"
 	"slices"
 	"sync/atomic"
@@ -85,9 +86,22 @@ type Post struct {
 	ID      chain.ID
 }
 
-// PostsBy looks through some of the records for a user's messages that have their payloads. It
+// UsersPost is a message that an erasure covers.
+type UsersPost struct {
+	Post
+	Digest  []byte
+	Deleted bool
+}
+
+// DigestOf tells a record from any other with its ID, and stays the same when the record is erased.
+func DigestOf(record chain.Record) []byte {
+	sum := sha256.Sum256(chain.AppendErased(nil, record))
+	return sum[:16]
+}
+
+// PostsBy looks through some of the records for a user's messages, deleted or not. It
 // starts at from, and returns where to go on, or nil at the end. That place means the same at every seat.
-func (s *Shard) PostsBy(user string, from []byte) (posts []Post, next []byte, err error) {
+func (s *Shard) PostsBy(user string, from []byte) (posts []UsersPost, next []byte, err error) {
 	const maxPosts, maxBytes = 256, 64 << 20
 	lower, upper := s.bounds(kindRecord)
 	size := 0
@@ -97,12 +111,11 @@ func (s *Shard) PostsBy(user string, from []byte) (posts []Post, next []byte, er
 			return false, nil
 		}
 		record, _, err := decodeRecord(value)
-		if err != nil || string(record.User()) != user || record.Erased() ||
-			feature.Of(record.Kind()).Retention != feature.UntilExpiredOrDeleted {
+		if err != nil || string(record.User()) != user || feature.Of(record.Kind()).Retention != feature.UntilExpiredOrDeleted {
 			return true, err
 		}
 		_, name, _, err := parseRecordKey(key)
-		posts = append(posts, Post{name, record.ID()})
+		posts = append(posts, UsersPost{Post{name, record.ID()}, DigestOf(record), record.Erased()})
 		return true, err
 	})
 	return posts, next, err
