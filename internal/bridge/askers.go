@@ -43,6 +43,7 @@ func (b *Bridge) serveAsker(l *link.Link, hello *wire.Hello) {
 	ctx, cancel := context.WithCancel(b.hub.Context())
 	defer cancel()
 	l.SetQueueLimit(trunkQueueBytes)
+	defer b.twins.watch(l, hello.Process)()
 	a := &asker{Bridge: b, link: l, ctx: ctx, passing: make(chan struct{}, maxPassing)}
 	b.hub.Lock()
 	id := b.hub.Add(l)
@@ -93,10 +94,12 @@ func (a *asker) receive(id wire.LinkID, frame *wire.Frame) error {
 			a.roster.Census(now, from.Name, kind.Census)
 		}
 	case *wire.Frame_Vitals:
+		a.twins.hear(a.link)
 		a.hearVitals(a.netmap.Load().WithKey(a.link.Remote), kind.Vitals)
 	case *wire.Frame_Fresh:
 		a.hearEarlyMark(a.link.Remote, kind.Fresh)
 	case *wire.Frame_Ping:
+		a.twins.hear(a.link)
 		a.Send(feed.AnswerPing(kind.Ping, a.config.Clock()))
 	case *wire.Frame_Map:
 		return a.receiveMap(a, kind.Map)
