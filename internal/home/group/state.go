@@ -11,6 +11,7 @@ import (
 	"github.com/shardline/shardline/internal/home/admit"
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/home/store"
+	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/feature"
 	"github.com/shardline/shardline/internal/proto/keyed"
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -131,4 +132,8 @@ func (f *Follower) tendState(ctx context.Context) (err error) {
 		}
 	}
 	return err
+}
+
+func (s *seat) outdates(log string, write chain.Record, clears bool) (bool, error) {
+	return s.disk.Outdates(s.ctx, log, write, clears)
 }

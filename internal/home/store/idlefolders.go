@@ -14,6 +14,7 @@ import (
 	"github.com/shardline/shardline/internal/home/stranded"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 // IdleFolders reads the posts in a bridge's damaged-N folders. It changes nothing there.
@@ -152,5 +153,8 @@ func eachDueIn(ctx context.Context, assembled IdleCopy, found *remains, visit fu
 
 // IsGone reports whether the set covers a post, or a cutoff has passed it.
 func (d Deletions) IsGone(post stranded.Post, cutoff chain.Stamp) (bool, error) {
+	if wire.IsStateLog(post.Channel) {
+		return endedValues{d.shard, cutoff}.hasRecord(post.Channel, post.Record)
+	}
 	return post.IsGone(cutoff, d.shard.Tombstones)
 }

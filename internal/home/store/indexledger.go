@@ -2,6 +2,8 @@ package store
 
 import (
 	"cmp"
+	"context"
+	"errors"
 
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/proto/chain"
@@ -48,12 +50,51 @@ func (s *Shard) LatestWrite(log string, slot keyed.Slot) (first chain.ID, known 
 		known = err == nil && (!isWrite && record.Deletes() != last || isWrite && !later.MayBe(slot))
 		return known, err
 	})
-	if err != nil || !known || last.IsZero() {
-		return first, known, err
+	if known && err == nil {
+		first, err = v.firstOfValue(log, slot)
 	}
-	record, err := v.recordAt(log, last)
+	if errors.Is(err, errIndexDropped) {
+		return first, false, nil
+	}
+	return first, known, err
+}
+
+// Outdates reports whether the shard has no use for a write of another copy: a later one has changed its entry, or its message has gone.
+func (s *Shard) Outdates(ctx context.Context, log string, write chain.Record, clears bool) (bool, error) {
+	slot, isWrite := keyed.SlotOfRecord(write)
+	if !isWrite {
+		return false, nil
+	}
+	if _, err := s.indexToHead(ctx, log); err != nil {
+		return false, err
+	}
+	v, err := s.View()
+	if err != nil {
+		return false, err
+	}
+	defer v.Close()
+	if slot.About, err = v.presentID(log, slot.About); err != nil {
+		return false, err
+	}
+	if fate, err := v.fateOf(log, slot.About); fate == messageGone || err != nil {
+		return err == nil, err
+	}
+	latest, err := v.firstOfValue(log, slot)
+	if latest.IsZero() && !clears && err == nil {
+		return endedValues{set: s}.withdrawn(log, slot, write.FirstID())
+	}
+	return err == nil && (latest.IsZero() || latest.Stamp() >= write.FirstID().Stamp()), err
+}
+
+// firstOfValue returns the first ID of the write whose value the index has for a slot, or zero.
+func (v *View) firstOfValue(log string, slot keyed.Slot) (chain.ID, error) {
+	id, _, err := v.shard.latestIn(v.moment, log, slot)
+	if id.IsZero() {
+		return id, err
+	}
+	record, err := v.recordAt(log, id)
 	if record == nil {
-		return first, false, err
+		return chain.ID{}, cmp.Or(err, errIndexDropped)
 	}
-	return record.FirstID(), true, nil
+	return record.FirstID(), nil
 }

@@ -29,6 +29,11 @@ func neededFrom(log string, progress *savepb.Progress) chain.Stamp {
 	return keyed.KeyCutoffIn(log, chain.Stamp(progress.Cutoff), apply.Horizon(progress))
 }
 
+// trimmable reports whether a shard may have let go of a state log's record, and have saved its value again.
+func trimmable(log string, id chain.ID, progress *savepb.Progress) bool {
+	return wire.IsStateLog(log) && id.Stamp() < apply.Horizon(progress)
+}
+
 // OldValue is a record that keeps its state log from being trimmed.
 type OldValue struct {
 	Log    string

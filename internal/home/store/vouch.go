@@ -56,7 +56,7 @@ func (s *Shard) Lacks(heads []*savepb.Mark, mayExpire chain.Stamp) (string, erro
 			return "", err
 		}
 		for _, last := range [...]apply.Mark{theirs.head, theirs.staged} {
-			if last.ID.Seq() <= theirs.gone.ID.Seq() || last.ID.Stamp() < min(cutoff, mayExpire) {
+			if last.ID.Seq() <= theirs.gone.ID.Seq() || last.ID.Stamp() < min(cutoff, mayExpire) || trimmable(mark.Channel, last.ID, &progress) {
 				continue
 			}
 			if has, err := s.hasRecord(mark.Channel, last); err != nil || !has || cutoff > mayExpire {

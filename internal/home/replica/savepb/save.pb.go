@@ -1502,7 +1502,9 @@ type PostQuestion struct {
 	// The SHA-256 of its payload.
 	PayloadHash []byte `protobuf:"bytes,3,opt,name=payload_hash,json=payloadHash,proto3" json:"payload_hash,omitempty"`
 	// Its sender may have been told the record's ID.
-	Due           bool `protobuf:"varint,4,opt,name=due,proto3" json:"due,omitempty"`
+	Due bool `protobuf:"varint,4,opt,name=due,proto3" json:"due,omitempty"`
+	// It is a write that clears an entry of the channel's state.
+	Clears        bool `protobuf:"varint,50,opt,name=clears,proto3" json:"clears,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1561,6 +1563,13 @@ func (x *PostQuestion) GetPayloadHash() []byte {
 func (x *PostQuestion) GetDue() bool {
 	if x != nil {
 		return x.Due
+	}
+	return false
+}
+
+func (x *PostQuestion) GetClears() bool {
+	if x != nil {
+		return x.Clears
 	}
 	return false
 }
@@ -3300,12 +3309,13 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\x05alone\x18\xc9\x01 \x01(\bR\x05alone\"q\n" +
 	"\tQuestions\x125\n" +
 	"\x05posts\x18\x01 \x03(\v2\x1f.shardline.save.v1.PostQuestionR\x05posts\x12-\n" +
-	"\x05heads\x18\x02 \x03(\v2\x17.shardline.save.v1.MarkR\x05heads\"u\n" +
+	"\x05heads\x18\x02 \x03(\v2\x17.shardline.save.v1.MarkR\x05heads\"\x8d\x01\n" +
 	"\fPostQuestion\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x16\n" +
 	"\x06erased\x18\x02 \x01(\fR\x06erased\x12!\n" +
 	"\fpayload_hash\x18\x03 \x01(\fR\vpayloadHash\x12\x10\n" +
-	"\x03due\x18\x04 \x01(\bR\x03due\"\x1d\n" +
+	"\x03due\x18\x04 \x01(\bR\x03due\x12\x16\n" +
+	"\x06clears\x182 \x01(\bR\x06clears\"\x1d\n" +
 	"\aAnswers\x12\x12\n" +
 	"\x04held\x18\x01 \x03(\bR\x04held\"\xad\x02\n" +
 	"\fRecollection\x12B\n" +

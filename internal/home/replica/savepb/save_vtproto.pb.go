@@ -1307,6 +1307,18 @@ func (m *PostQuestion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Clears {
+		i--
+		if m.Clears {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.Due {
 		i--
 		if m.Due {
@@ -3426,6 +3438,9 @@ func (m *PostQuestion) SizeVT() (n int) {
 	}
 	if m.Due {
 		n += 2
+	}
+	if m.Clears {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6966,6 +6981,26 @@ func (m *PostQuestion) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Due = bool(v != 0)
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Clears", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Clears = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
