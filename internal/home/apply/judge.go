@@ -177,5 +177,5 @@ func wellFormed(send *wire.Content) bool {
 	return len(send.Salt) == chain.SaltBytes && len(send.Sender) == len(identity.Key{}) &&
 		max(len(wire.ChannelOf(send.Channel)), len(send.User), len(send.Key)) <= chain.MaxNameBytes &&
 		len(send.Payload) <= chain.MaxPayloadBytes && (!send.Deletes() || chain.IDFromBytes(send.Payload).Seq() > 0) &&
-		(len(send.FirstId) == 0 || send.Kind == wire.Kind_KIND_POST && !chain.IDFromBytes(send.FirstId).IsZero())
+		(len(send.FirstId) == 0 || send.Kind.HasText() && !chain.IDFromBytes(send.FirstId).IsZero())
 }

@@ -32,7 +32,7 @@ func (n *node) tombstones() (all []apply.Tombstone) {
 			return all
 		}
 		for _, t := range page {
-			if !t.IsTrace() && t.AddsTo(all) {
+			if (!t.IsTrace() || t.IsClearing()) && t.AddsTo(all) {
 				all = append(all, t)
 			}
 		}

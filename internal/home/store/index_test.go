@@ -126,9 +126,13 @@ func (w *stateWorld) writeSomething(user string) {
 	if w.leader.write(user, write).Problem != nil {
 		return
 	}
-	if w.model[e] = string(write.Value); write.Clears || !e.about.IsZero() && must(w.leader.Find(apply.Name{Channel: "club", ID: e.about})).Erased() {
+	if w.model[e] = string(write.Value); write.Clears || !e.about.IsZero() && w.hasGone(e.about) {
 		delete(w.model, e)
 	}
+}
+
+func (w *stateWorld) hasGone(message chain.ID) bool {
+	return uint64(message.Stamp()) < w.leader.Cutoff() || must(w.leader.Find(apply.Name{Channel: "club", ID: message})).Erased()
 }
 
 func (w *stateWorld) trim(s *stateSeat) {

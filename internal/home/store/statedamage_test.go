@@ -31,6 +31,7 @@ func TestADamagedTableCostsNoValueAndLetsNoRetryOverwriteOne(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			p := newPair(t)
 			for _, s := range []*stateSeat{{seat: p.seat}, {seat: p.helper}} {
+				s.write("ada", keyed.Write{Name: "away", Clears: true})
 				s.setOldTopics("first", "second")
 				ok(s.TendIndex(t.Context()))
 			}
