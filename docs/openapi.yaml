@@ -360,6 +360,7 @@ components:
         sender: { $ref: "#/components/schemas/Identity" }
         user: { type: string }
         key: { type: string, description: The send key. }
+        first_id: { $ref: "#/components/schemas/ID", description: "Only on a recovered post, which a force has displaced: the ID under which it was first saved." }
         text: { type: string, description: "The payload, if it is UTF-8." }
         base64: { type: string, format: byte, description: "The payload, if it is not." }
         deleted: { type: boolean, enum: [true], description: "The message has been deleted, and has no payload." }
