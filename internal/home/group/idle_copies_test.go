@@ -110,7 +110,7 @@ func TestARestoredCopyDoesNotExpireByARetentionThatWasUndone(t *testing.T) {
 	h.cutoffs.Store(uint32(0), toldCutoff{cutoff: ids[0].Stamp() + 1})
 	purge := func(retention time.Duration) {
 		c.publish(func(m *netmap.Map) { m.Limits.RetentionSeconds = int64(retention.Seconds()) })
-		p := &strayPurge{host: h, store: h.store, asides: h.store.AsidePurge(), done: map[uint32]purgedBy{}}
+		p := newStrayPurge(h, h.store)
 		must(0, p.run(t.Context()))
 	}
 	purge(time.Hour)

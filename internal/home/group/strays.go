@@ -40,8 +40,12 @@ type strandedPurge struct {
 	additions uint64
 }
 
+func newStrayPurge(h *Host, s *store.Store) *strayPurge {
+	return &strayPurge{host: h, store: s, asides: s.AsidePurge(), done: map[uint32]purgedBy{}, strandedDone: map[uint32]strandedPurge{}}
+}
+
 func (h *Host) keepPurgingStrays(ctx context.Context, s *store.Store) {
-	p := &strayPurge{host: h, store: s, asides: s.AsidePurge(), done: map[uint32]purgedBy{}, strandedDone: map[uint32]strandedPurge{}}
+	p := newStrayPurge(h, s)
 	defer h.strays.Store(nil)
 	for pause := time.Duration(0); rest(ctx, pause); {
 		began := time.Now()
