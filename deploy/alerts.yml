@@ -36,6 +36,15 @@ groups:
           unless shardline_rollback_signs_total == last_over_time(shardline_rollback_signs_total[1d] offset 1h))
         labels: { severity: page }
         annotations: { summary: "Shard {{ $labels.shard }} has lost saved messages that it fed {{ $labels.instance }}." }
+      - alert: ShardlinePostsStranded
+        expr: max by (shard) (shardline_stranded_posts) > 0
+        labels: { severity: page }
+        annotations: { summary: "Readers of shard {{ $labels.shard }} miss saved posts that a bridge has kept. Run shardline network recover {{ $labels.shard }}." }
+      - alert: ShardlineCopyNotSifted
+        expr: shardline_unsifted_copy > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} cannot yet tell whether it has stranded posts of shard {{ $labels.shard }}. Its log says why." }
       - alert: ShardlinePeersClaimARollback
         expr: sum by (shard) (increase(shardline_rollback_signs_total{by="peer"}[1h])) > 0
         labels: { severity: ticket }

@@ -112,7 +112,8 @@ func (b *Bridge) serveGuest(l *link.Link, hello *wire.Hello) {
 	l.Send(&wire.Welcome{TimeMs: now.UnixMilli(), User: rights.User})
 	// The Hello may be large, so it is not kept.
 	onlyGuest, maps := hello.Role == wire.Role_ROLE_GUEST, new(mapAllowance)
-	defer time.AfterFunc(guestTime, l.Close).Stop()
+	hangUp := time.AfterFunc(guestTime, l.Close)
+	defer hangUp.Stop()
 	defer b.reserver.CompareAndSwap(l, nil)
 	defer b.orders.endWith(l)
 	_ = l.Serve(func(frame *wire.Frame) error {
@@ -136,6 +137,13 @@ func (b *Bridge) serveGuest(l *link.Link, hello *wire.Hello) {
 			return err
 		case *wire.Frame_Erase:
 			return b.erase(l, mandated, rights, kind.Erase)
+		case *wire.Frame_Recover:
+			if !mandated {
+				return wire.Problemf(wire.Code_CODE_DENIED, "recovering stranded posts needs the network's key")
+			}
+			hangUp.Stop()
+			recovery{b}.serve(l, kind.Recover)
+			hangUp.Reset(guestTime)
 		}
 		return nil
 	})

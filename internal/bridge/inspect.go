@@ -36,6 +36,8 @@ type Inspection struct {
 	NotesBehind bool `json:"notes_behind,omitempty"`
 	// NotesFrozen is set if its notes are read-only and have a map. It would vouch for that one if they became writable as it lost its data folder.
 	NotesFrozen bool `json:"notes_frozen,omitempty"`
+	// ExpiredBefore has, for each copy in which messages have expired, the time before which it keeps none.
+	ExpiredBefore map[uint32]time.Time `json:"expired_before,omitempty"`
 }
 
 // inspect reserves first, so that the status is of a map that no other command is replacing.
@@ -49,7 +51,8 @@ func (b *Bridge) inspect(l *link.Link, mandated bool, request *wire.Inspect) Ins
 	answer := Inspection{Status: b.provenStatus(request.Channel, askedSyncTime, askedSyncTime), Taken: taken, AwaitedMap: b.awaited.Load()}
 	answer.Unlinked = slices.Compact(slices.Sorted(slices.Values(append(answer.Unlinked, unreached...))))
 	answer.Copies, answer.Purging = b.host.Copies()
-	answer.Heard, answer.Emptied = b.heardRecords(), b.host.Emptied()
+	answer.Stranded = recovery{b}.states()
+	answer.Heard, answer.Emptied, answer.ExpiredBefore = b.heardRecords(), b.host.Emptied(), b.host.ExpiredBefore()
 	if request.User != "" {
 		answer.User = b.userStatus(request.User)
 	}

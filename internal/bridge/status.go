@@ -9,6 +9,7 @@ import (
 	"github.com/shardline/shardline/internal/home/healer"
 	"github.com/shardline/shardline/internal/home/marks"
 	"github.com/shardline/shardline/internal/home/replica"
+	"github.com/shardline/shardline/internal/home/stranded"
 )
 
 // Status is a bridge at one moment.
@@ -46,10 +47,9 @@ type Status struct {
 	Kept []uint32 `json:"kept,omitempty"`
 	// Damaged is set while it has a damaged-N folder.
 	Damaged bool `json:"damaged,omitempty"`
-	// HandedIn has, by shard, the epoch to which it has handed in all the posts that a force had left behind.
-	HandedIn map[uint32]uint32 `json:"handed_in,omitempty"`
-	// JudgesRepeats is set from 0.8.3 on. An older bridge takes a sender's repeat of an erased or expired post for a new one.
-	JudgesRepeats bool `json:"judges_repeats,omitempty"`
+	// Stranded has the shards of which it has, or may have, posts that the holders lack. Only an operator's Inspect has it,
+	// and none from before release 0.9.0.
+	Stranded map[uint32]stranded.State `json:"stranded,omitzero"`
 	// ErasesAgain is set from 0.9.0 on. An older bridge cannot be given the posts that an erasure has covered.
 	ErasesAgain bool `json:"erases_again,omitempty"`
 	// Marks says how far it knows each shard of the network to have committed.
@@ -123,11 +123,11 @@ type Counters struct {
 // Status reports on the bridge, and on a channel if one is named.
 func (b *Bridge) Status(channel string) Status {
 	m, seats := b.netmap.Load(), b.host.Status()
-	status := Status{Name: b.name, Process: b.process, MapVersion: m.Version, Shards: []ShardStatus{}, Unlinked: b.host.Unlinked(), JudgesRepeats: true}
+	status := Status{Name: b.name, Process: b.process, MapVersion: m.Version, Shards: []ShardStatus{}, Unlinked: b.host.Unlinked()}
 	status.DiskLow, status.RolledBack, status.Kept = b.host.DiskLow(), b.rollbacks.provenIn(m), b.host.Kept()
 	status.LostMap, status.NotesWeakness = b.lostMap(), b.notesWeakness()
 	status.Marks, status.Disk, status.Damaged = b.marks.All(), b.host.DiskID(), b.host.HoldsDamaged()
-	status.Healing, status.HandedIn = b.healing.status(), b.host.HandedIn()
+	status.Healing = b.healing.status()
 	status.WebProblem, status.Twins, status.ErasesAgain = b.config.WebProblem(), b.twins.hosts(m), true
 	if channel != "" {
 		head, _, _ := b.host.Head(channel)

@@ -3,12 +3,14 @@ package e2e
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/cli/operate"
 	"github.com/shardline/shardline/test/e2e/cluster"
 )
 
@@ -30,53 +32,217 @@ func forceWithout(t *testing.T, post func(*cluster.Cluster)) (c *cluster.Cluster
 	return c, unseated, seats
 }
 
-func TestARunningBridgeIsRemovedOnlyOnceItHasHandedItsPostsIn(t *testing.T) {
+// recoverIn runs `network recover` on shard 0, once every bridge that runs has started.
+func recoverIn(c *cluster.Cluster, flags ...string) string {
+	for _, bridge := range c.Bridges {
+		if bridge.Running() {
+			bridge.AwaitAnswer()
+		}
+	}
+	return c.Operate(append([]string{"network", "recover", "0"}, flags...)...)
+}
+
+func wantNoText(t *testing.T, output, text string) {
+	t.Helper()
+	if strings.Contains(output, text) {
+		t.Errorf("%q is in:\n%s", text, output)
+	}
+}
+
+func TestStrandedPostsAreShownEverywhereAndKeepTheirBridgesInTheMap(t *testing.T) {
 	t.Parallel()
 	c, unseated, seats := forceWithoutAPost(t)
-	// Without a leader, nothing can be handed in.
+	// Without a leader, nothing can be compared.
 	eachNode(seats[1:], (*cluster.Node).Kill)
 	eachNode(unseated, (*cluster.Node).Launch)
+	eachNode(unseated, (*cluster.Node).AwaitAnswer)
 	cluster.Eventually(t, func() error {
-		return containing(networkIn(t, c.Dir, "remove", "bridge-1").Stderr, "bridge-1 has yet to hand in")
+		return containing(networkIn(t, c.Dir, "remove", "bridge-1").Stderr, "bridge-1 has yet to compare")
 	})
 	eachNode(seats[1:], (*cluster.Node).Launch)
 	for _, old := range unseated {
-		cluster.Eventually(t, func() error { return networkIn(t, c.Dir, "remove", old.Name).Err })
+		told := old.Name + " has 1 stranded post of shard 0"
+		cluster.Eventually(t, func() error { return containing(networkIn(t, c.Dir, "check").Stderr, told) })
+		wantText(t, c.Operate("status"), told)
+		wantText(t, cluster.Must(old.Get("/metrics")), `shardline_stranded_posts{shard="0"} 1`)
+		wantFailure(t, networkIn(t, c.Dir, "remove", old.Name), told)
 	}
-	wantText(t, c.Operate("export"), "on the far side")
+	wantFailure(t, networkIn(t, c.Dir, "replace", "bridge-1", "one"), "bridge-1 has 1 stranded post")
+	wantText(t, recoverIn(c), "repeat this with --yes to save 1 stranded post")
+	wantNoText(t, c.Operate("export"), "on the far side")
+
+	wantText(t, recoverIn(c, "--yes"), "saved 1 stranded post")
+	wantText(t, recoverIn(c, "--yes"), "saved no stranded posts")
+	c.AwaitHealthy()
+	for _, old := range unseated {
+		wantText(t, cluster.Must(old.Get("/metrics")), `shardline_stranded_posts{shard="0"} 0`)
+		c.Operate("network", "remove", old.Name)
+	}
+	if kept := c.Operate("export"); strings.Count(kept, `"text":"on the far side"`) != 1 || strings.Count(kept, `"first_id"`) != 1 {
+		t.Errorf("the network has:\n%s", kept)
+	}
 }
 
-func TestPostsThatUnseatedBridgesAcknowledgedAreSavedAgainWhenTheSidesMeet(t *testing.T) {
+func TestARecoveryAfterASecondForceWaitsForEveryBridgeThatIsNotLeftOut(t *testing.T) {
 	t.Parallel()
 	c, unseated, _ := forceWithoutAPost(t)
 	postOnce(t, c, "on the near side")
-	// A second force must not forget whom the first has missed.
-	c.Operate("network", "force", "0", "--survivor", "bridge-0,one,other", "--yes")
+	wantText(t, c.Operate("network", "force", "0", "--survivor", "bridge-0,one,other", "--yes"), "bridge-1 has not said whether it has stranded posts")
+	unseated[0].Launch()
+	unseated[0].AwaitAnswer()
+	wantFailure(t, networkIn(t, c.Dir, "recover", "0", "--yes"), "--without bridge-2")
+	wantFailure(t, networkIn(t, c.Dir, "recover", "0", "--yes", "--without", "nobody"), "nobody")
+	wantFailure(t, networkIn(t, c.Dir, "recover", "1", "--yes"), "no shard 1")
+	keyless := copyOfFolder(t, c)
+	must(os.Remove(filepath.Join(keyless, operate.NetworkKeyFile)))
+	wantFailure(t, networkIn(t, keyless, "recover", "0", "--yes", "--without", "bridge-2"), operate.NetworkKeyFile)
+	wantNoText(t, c.Operate("export"), "on the far side")
+
+	wantText(t, recoverIn(c, "--yes", "--without", "bridge-2"), "saved 1 stranded post")
+	unseated[1].Launch()
+	wantText(t, recoverIn(c, "--yes"), "saved no stranded posts")
+	c.AwaitHealthy()
+	kept := c.Operate("export")
+	wantText(t, kept, "on the far side")
+	wantText(t, kept, "on the near side")
+}
+
+func TestRecoveredPostsAreMarkedAndSortBeforeTheirSendersLaterOnes(t *testing.T) {
+	t.Parallel()
+	var peer *shardline.Peer
+	acks := map[string]shardline.ID{}
+	send := func(text string) {
+		cluster.Eventually(t, func() error {
+			ack, err := peer.Send(patient(t), "aside", []byte(text), shardline.WithKey(text))
+			acks[text] = ack.ID
+			return err
+		})
+	}
+	remove := func(text string) {
+		cluster.Eventually(t, func() error { _, err := peer.Delete(patient(t), "aside", acks[text]); return err })
+	}
+	c, unseated, _ := forceWithout(t, func(c *cluster.Cluster) {
+		peer = c.Open(c.Options("ada"))
+		for _, text := range []string{"first", "deleted on the far side", "deleted since", "second"} {
+			send(text)
+		}
+		remove("deleted on the far side")
+	})
+	send("third")
+	eachNode(unseated, (*cluster.Node).Launch)
+	wantText(t, recoverIn(c, "--yes"), "saved 3 stranded posts")
+	remove("deleted since")
+	var got []string
+	for message, err := range peer.History(patient(t), shardline.Query{Channel: "aside"}).Messages() {
+		if must(err); len(message.Payload) > 0 {
+			text := string(message.Payload)
+			got = append(got, fmt.Sprint(text, " ", message.FirstID == acks[text], message.FirstID.IsZero()))
+		}
+	}
+	if want := []string{"third false true", "first true false", "second true false"}; !slices.Equal(got, want) {
+		t.Errorf("the history has %q", got)
+	}
+	if ids := []string{acks["first"].String(), acks["second"].String(), acks["third"].String()}; !slices.IsSorted(ids) {
+		t.Errorf("the first IDs are %q", ids)
+	}
+}
+
+func TestPostsThatAreGivenUpStayOutAfterARestart(t *testing.T) {
+	t.Parallel()
+	c, unseated, _ := forceWithoutAPost(t)
+	eachNode(unseated, (*cluster.Node).Launch)
+	wantText(t, recoverIn(c, "--give-up"), "nothing was changed")
+	wantFailure(t, networkIn(t, c.Dir, "check"), "1 stranded post")
+	wantText(t, recoverIn(c, "--give-up", "--yes"), "gave up 1 stranded post")
+	eachNode(unseated, (*cluster.Node).Kill)
 	eachNode(unseated, (*cluster.Node).Launch)
 	c.AwaitHealthy()
-	cluster.Eventually(t, func() error { return containing(c.Operate("export"), "on the far side") })
-	wantText(t, c.Operate("export"), "on the near side")
+	wantText(t, recoverIn(c, "--yes"), "saved no stranded posts")
+	wantNoText(t, c.Operate("export"), "on the far side")
+}
+
+func TestAPostWhoseKeyNamesAnotherStaysAndIsListed(t *testing.T) {
+	t.Parallel()
+	const user, channel = "eve\u202e,ada", "a\u202eside"
+	post := func(c *cluster.Cluster, key, text string) {
+		peer := c.Open(c.Options(user))
+		cluster.Eventually(t, func() error {
+			_, err := peer.Send(patient(t), channel, []byte(text), shardline.WithKey(key))
+			return err
+		})
+		must(peer.Close())
+	}
+	c, unseated, _ := forceWithout(t, func(c *cluster.Cluster) {
+		post(c, "k", "the key's first")
+		post(c, "other", "behind it")
+	})
+	post(c, "k", "the key's second")
+	eachNode(unseated, (*cluster.Node).Launch)
+	said := recoverIn(c, "--yes", "--also", user)
+	for _, text := range []string{`eve\u202e,ada`, `a\u202eside`, "its send key names another message", "saved 1 stranded post", "still has 1 stranded post"} {
+		wantText(t, said, text)
+	}
+	wantNoText(t, said, "\u202e")
+	wantFailure(t, networkIn(t, c.Dir, "check"), "1 stranded post")
+	kept := c.Operate("export")
+	wantText(t, kept, "behind it")
+	wantNoText(t, kept, "the key's first")
+}
+
+func TestAForceCountsThePostsThatItsOwnSeatsHaveKept(t *testing.T) {
+	t.Parallel()
+	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1})
+	c.Peers[0].Kill()
+	c.Bridges[0].Kill()
+	postOnce(t, c, "passed over")
+	eachNode(c.Bridges[1:], (*cluster.Node).Kill)
+	eachNode(c.Bridges, (*cluster.Node).StartHeld)
+	said := c.Operate("network", "force", "0", "--survivor", "bridge-0", "--empty", "--yes")
+	for _, name := range []string{"bridge-1", "bridge-2"} {
+		// The force does not wait long for a slow seat.
+		if !strings.Contains(said, name+" has 1 stranded post") {
+			wantText(t, said, name+" has yet to compare")
+		}
+	}
+	wantText(t, recoverIn(c, "--yes"), "saved 1 stranded post")
+	wantText(t, c.Operate("export"), "passed over")
+}
+
+func TestTheFolderOfARetiredBridgeStillGivesItsStrandedPosts(t *testing.T) {
+	t.Parallel()
+	c, unseated, _ := forceWithoutAPost(t)
+	for _, old := range unseated {
+		wantText(t, c.Operate("network", "remove", old.Name), "may have posts that a force has stranded")
+	}
+	heir := c.AddBridge("heir")
+	heir.Kill()
+	must(os.RemoveAll(heir.Dir))
+	must(os.Rename(unseated[0].Dir, heir.Dir))
+	heir.Launch()
+	wantText(t, recoverIn(c, "--yes"), "saved 1 stranded post")
+	wantText(t, c.Operate("export"), "on the far side")
 }
 
 // See journal/bugs/force-drops-post-under-later-grant.md.
-func TestAPostUnderAGrantFromAfterARevocationIsSavedAgain(t *testing.T) {
+func TestPostsFromAfterARevocationReturnOnlyIfTheOperatorSaysSo(t *testing.T) {
 	t.Parallel()
 	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1})
 	c.Peers[0].Kill()
 	unseated, seats := c.Bridges[1:3], []*cluster.Node{c.Bridges[0], c.AddBridge("one"), c.AddBridge("other")}
 	c.AwaitHealthy()
 	postOnce(t, c, "before the cut")
-	grants := map[string]shardline.Options{"under the void grant": c.Options("ada")}
+	grants := map[string]shardline.Options{"under the void grant": c.Options("eve")}
 	eachNode(unseated, (*cluster.Node).Pause)
 	// Or else the open links would bring the paused bridges the new map.
 	eachNode(seats, (*cluster.Node).Kill)
 	eachNode(seats, (*cluster.Node).StartHeld)
 	c.Operate("network", "force", "0", "--survivor", "bridge-0", "--replace", "bridge-1=one,bridge-2=other", "--yes")
-	c.Operate("revoke", "ada")
+	c.Operate("revoke", "eve")
+	c.Operate("revoke", "bob")
 	eachNode(seats, (*cluster.Node).Kill)
 	eachNode(unseated, (*cluster.Node).Resume)
 	time.Sleep(2 * time.Second) // A grant from the revocation's own second is void too.
-	grants["under the later grant"] = c.Options("ada")
+	grants["under the later grant"] = c.Options("bob")
 	for text, options := range grants {
 		peer := c.Open(options)
 		cluster.Eventually(t, func() error {
@@ -87,16 +253,14 @@ func TestAPostUnderAGrantFromAfterARevocationIsSavedAgain(t *testing.T) {
 	}
 	postOnce(t, c, "the last on the far side")
 	eachNode(seats, (*cluster.Node).Launch)
-	c.AwaitHealthy()
-	cluster.Eventually(t, func() error { return containing(c.Operate("export"), "the last on the far side") })
+	wantText(t, recoverIn(c, "--yes"), "posted after the user was revoked")
 	kept := c.Operate("export")
+	wantText(t, kept, "the last on the far side")
+	wantNoText(t, kept, "under the")
+	wantText(t, recoverIn(c, "--yes", "--also", "bob"), "still has 1 stranded post")
+	kept = c.Operate("export")
 	wantText(t, kept, "under the later grant")
-	t.Run("but not one under the void grant", func(t *testing.T) {
-		t.Parallel()
-		if strings.Contains(kept, "under the void grant") {
-			t.Skipf("expected to fail: a record does not name its grant, so both are saved again")
-		}
-	})
+	wantNoText(t, kept, "under the void grant")
 }
 
 // See journal/bugs/force-follower-keeps-back-last-posts.md.
@@ -112,12 +276,15 @@ func TestAFailedPostStaysOutIfOnlyAnotherReturningBridgeKnowsThat(t *testing.T) 
 	eachNode(fresh, (*cluster.Node).StartHeld)
 	replace := fmt.Sprintf("%s=%s,%s=%s,%s=%s", deposed.Name, fresh[0].Name, others[0].Name, fresh[1].Name, others[1].Name, fresh[2].Name)
 	c.Operate("network", "force", "0", "--survivor", fresh[0].Name, "--replace", replace, "--empty", "--yes")
-	for _, old := range append(others, deposed) {
-		old.Launch()
-		cluster.Eventually(t, func() error { return containing(string(cluster.Must(os.ReadFile(old.Log))), "handed in all the posts") })
-	}
+	// The deposed leader comes first, so that it sifts its copy before it can know of its successor.
+	deposed.Launch()
+	recoverIn(c, "--without", others[0].Name+","+others[1].Name)
+	eachNode(others, (*cluster.Node).Launch)
+	wantText(t, recoverIn(c, "--yes"), "kept back: doubtful")
 	kept := c.Operate("export")
-	if wantText(t, kept, "under the successor"); strings.Contains(kept, "stranded") {
-		t.Errorf("a post that was never committed is back:\n%s", kept)
-	}
+	wantText(t, kept, "under the successor")
+	wantNoText(t, kept, "stranded")
+	c.AwaitHealthy()
+	wantText(t, recoverIn(c, "--yes", "--also", "ada"), "saved 1 stranded post")
+	wantText(t, c.Operate("export"), "stranded")
 }

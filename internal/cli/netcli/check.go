@@ -21,7 +21,7 @@ func checkCommand() *cobra.Command {
 		Use:   "check",
 		Short: "Check the map and every bridge in it; fail unless all is well",
 		Long: "Check the map's signature and layout, and that every bridge answers with its key, holds this map, is ready,\n" +
-			"has room on its disk and reaches every other bridge. Dial every address and web URL as a client would,\n" +
+			"has room on its disk, reaches every other bridge and has no stranded posts. Dial every address and web URL as a client would,\n" +
 			"with this machine's certificate authorities (or those in SSL_CERT_FILE), and see that the right bridge answers.\n" +
 			"The first check that passes in a new network or epoch records that in a new map, if the folder has the network's key.",
 		Args: cli.Arguments(0, 0),
@@ -36,10 +36,14 @@ func checkCommand() *cobra.Command {
 			faults = append(faults, err.Error())
 		}
 		if len(faults) > 0 {
-			return errors.New("the network is not at full strength:\n" + strings.Join(faults, "\n"))
+			return errors.New("the network is not at full strength:\n" + strings.Join(append(faults, survey.Stranded()...), "\n"))
 		}
 		say(fmt.Sprintf("all %d bridges hold map version %d and are cleared, and every shard has a leader", len(survey), network.Map.Version))
+		// Stranded posts do not put that record off, since they may wait long for a decision.
 		settle(cmd.Context(), network, survey)
+		if stranded := survey.Stranded(); len(stranded) > 0 {
+			return errors.New("the network runs, but posts may be missing from it:\n" + strings.Join(stranded, "\n"))
+		}
 		return nil
 	})
 }
@@ -58,7 +62,7 @@ func awaitFullStrength(ctx context.Context, network *operate.Network, deadline t
 			return nil, nil, err
 		}
 		faults := append(survey.Faults(network.Map), unreached...)
-		if slices.Equal(dialled.Bridges, network.Map.Bridges) && (len(faults) == 0 || !time.Now().Before(deadline)) {
+		if slices.Equal(dialled.Bridges, network.Map.Bridges) && (len(faults) == 0 && !survey.Sifting() || !time.Now().Before(deadline)) {
 			warn(append(survey.Warnings(network.Map), warnings...))
 			return survey, faults, nil
 		}

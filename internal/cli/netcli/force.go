@@ -26,7 +26,8 @@ func forceCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "force SHARD... --survivor BRIDGE",
 		Short: "Restart stalled shards from one bridge's disk; this can lose saved messages",
-		Long: "Start a new epoch in each SHARD (or \"all\") from one bridge's disk, and discard what the other seats hold.\n" +
+		Long: "Start a new epoch in each SHARD (or \"all\") from one bridge's disk, which the other seats then copy.\n" +
+			"Posts that only another bridge has are stranded: readers miss them until you run network recover.\n" +
 			"The shard's three bridges must be running, and the epoch begins only while this command runs.\n" +
 			"Without --yes it only says what may be lost.",
 		Args: cli.Arguments(1, -1),
@@ -51,7 +52,14 @@ func forceCommand() *cobra.Command {
 			return errors.New("nothing was changed: if the other bridges can come back, start them instead; if not, repeat this with --yes")
 		}
 		choice := operate.Choice{Accepted: plan.survey, Edit: f.edit(plan.survey, plan.shards), Survivors: f.survivors}
-		return network.ForceBest(cmd.Context(), choice, say)
+		if err := network.ForceBest(cmd.Context(), choice, say); err != nil {
+			return err
+		}
+		counts, err := network.CountStranded(cmd.Context(), plan.survey, plan.shards)
+		for _, count := range counts {
+			say(count)
+		}
+		return err
 	})
 }
 
@@ -156,18 +164,19 @@ func (f forceFlags) seatMoves(m *netmap.Map, shards []uint32) (moves []operate.M
 
 func describeLoss(m *netmap.Map, survey operate.Survey, shard uint32, next netmap.Shard) {
 	say(fmt.Sprintf("shard %d would start epoch %d from the disk of %s.", shard, next.Epoch, next.Survivor))
-	say("  Every saved message that is not on that disk is lost for good, unless a holder that does not answer returns with it.")
+	say("  Every saved message that is not on that disk goes missing, and is lost for good unless another bridge has kept it.")
+	say(fmt.Sprintf("  The posts that another bridge has kept are stranded, until you run `shardline network recover %d`.", shard))
 	say("  Subscribers that had such a message get a reset.")
 	if next.Empty {
 		say("  If that disk holds nothing of the shard, it begins with what can be recovered from a damaged-N there, or else with no messages.")
 		say("  If it has damaged messages that no other seat has, those are marked as lost.")
 	}
-	if names := survey.DamagedSources(m, shard, next); len(names) > 0 {
-		say("  Later posts in any damaged-N folder of " + strings.Join(names, ", ") + " are saved again, with new IDs.")
-	}
 	if keep := m.Limits.RetentionSeconds; keep > 0 {
 		say(fmt.Sprintf("  By this machine's clock, messages from before %s have expired. They are deleted if the bridges' clocks agree.",
 			time.Unix(max(next.ForcedMs/1000-keep, 0), 0).UTC().Format(time.RFC3339)))
+	}
+	if cutoff := survey.ExpiredBefore(shard, next.Survivor); !cutoff.IsZero() {
+		say(fmt.Sprintf("  On that disk, messages from before %s have already expired, and the force does not bring them back.", cutoff.Format(time.RFC3339)))
 	}
 	for _, name := range survey.Holders(m, shard) {
 		if name == "" {

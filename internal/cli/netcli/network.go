@@ -32,7 +32,7 @@ func networkCommand() *cobra.Command {
 		RunE:  func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
 	cmd.AddCommand(createCommand(), showCommand(), checkCommand(), publishCommand(), setCommand(), limitCommand(),
-		addCommand(), removeCommand(), replaceCommand(), moveCommand(), rebalanceCommand(), forceCommand())
+		addCommand(), removeCommand(), replaceCommand(), moveCommand(), rebalanceCommand(), forceCommand(), recoverCommand())
 	return cmd
 }
 

@@ -68,9 +68,14 @@ func addCommand() *cobra.Command {
 }
 
 func removeCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "remove BRIDGE", Short: "Retire a bridge that has no seats", Args: cli.Arguments(1, 1)}
+	cmd := &cobra.Command{
+		Use:   "remove BRIDGE",
+		Short: "Retire a bridge that has no seats",
+		Long:  "Retire a bridge that has no seats. That is refused while the bridge runs and has stranded posts: see network recover.",
+		Args:  cli.Arguments(1, 1),
+	}
 	return withNetwork(cmd, func(network *operate.Network, args []string) error {
-		return afterChange(cmd.Context(), network, network.Change(cmd.Context(), operate.Remove(args[0]), say))
+		return afterChange(cmd.Context(), network, network.RemoveBridge(cmd.Context(), args[0], say))
 	})
 }
 

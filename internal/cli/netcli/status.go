@@ -71,7 +71,7 @@ func showSurvey(ctx context.Context, dir, channel, user string, asJSON bool) err
 		showHealing(t, survey)
 		showBusiest(t, survey)
 	}
-	if faults := survey.Faults(network.Map); len(faults) > 0 && !asJSON {
+	if faults := slices.Concat(survey.Faults(network.Map), survey.Stranded(), survey.Doubtful()); len(faults) > 0 && !asJSON {
 		t.Row()
 		for _, fault := range faults {
 			t.Row(fault)

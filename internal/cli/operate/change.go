@@ -26,6 +26,12 @@ const (
 // Change signs and publishes a change, unless that could stall a shard or be lost with one disk,
 // and waits until each bridge that gains a seat is cleared. It tells say how it is getting on.
 func (n *Network) Change(ctx context.Context, edit Edit, say func(string)) error {
+	_, err := n.change(ctx, edit, say)
+	return err
+}
+
+// change also returns the survey by which it has decided.
+func (n *Network) change(ctx context.Context, edit Edit, say func(string)) (Survey, error) {
 	opened := n.Map
 	before, moves, err := n.amend(ctx, deciding, edit, say)
 	for deadline := time.Now().Add(GraceTime); errors.Is(err, errUnsound) && n.Map == opened && time.Now().Before(deadline); {
@@ -33,9 +39,9 @@ func (n *Network) Change(ctx context.Context, edit Edit, say func(string)) error
 		before, moves, err = n.amend(ctx, deciding, edit, say)
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return n.awaitMoves(ctx, before, moves, say)
+	return before, n.awaitMoves(ctx, before, moves, say)
 }
 
 // List is Change for an edit that only adds bridges or says where they are, however few answer.
@@ -161,7 +167,7 @@ func (n *Network) handOut(ctx context.Context) (Survey, error) {
 func (n *Network) checkChange(ctx context.Context, meant intent, survey Survey, draft *netmap.Map, moves []Move) error {
 	held := survey.InForce(n.Map)
 	if err := cmp.Or(n.checkIssuers(draft), checkMoves(held, survey, moves), n.checkKept(survey, moves), checkRetirements(held, draft, survey),
-		survey.checkHandedIn(held, draft), checkCapacity(held, draft)); err != nil {
+		survey.checkNoneStranded(held, draft), checkCapacity(held, draft)); err != nil {
 		return err
 	}
 	// A list that this folder has already says nothing to bridges that may have a later one.

@@ -136,7 +136,7 @@ func Force(shards []uint32, survivors []string) Edit {
 			}
 			s := &m.Shards[shard]
 			s.Epoch, s.Survivor, s.Forced, s.Seen = s.Epoch+1, survivors[first], m.Version, 0
-			s.Empty, s.Contested, s.Unbegun, s.SurvivorDisk = false, false, 0, ""
+			s.Empty, s.Contested, s.Unbegun, s.SurvivorDisk, s.Unheard = false, false, 0, "", netmap.Unheard{}
 		}
 		return nil
 	}

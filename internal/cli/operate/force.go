@@ -35,10 +35,6 @@ func (n *Network) Force(ctx context.Context, accepted Survey, edit Edit, say fun
 	if err = errors.Join(err, reserved.checkNoLostMap(n.Map)); err != nil {
 		return err
 	}
-	for _, number := range forcedBy(draft) {
-		draft.Shards[number].Unheard = accepted.unheardBy(draft, n.Map, number)
-		accepted.addDamagedSources(draft, n.Map, number)
-	}
 	return n.stopAndOrder(ctx, accepted, draft, say)
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/shardline/shardline/internal/home/marks"
 	"github.com/shardline/shardline/internal/home/replica"
@@ -70,10 +71,11 @@ func (s Survey) DescribeLoss(shard uint32, survivor string) (sentences []string)
 	}
 	switch shared := l.end.Index; {
 	case l.ahead.Index == 0 && l.aside.Index == 0 && !s.InDoubt(survivor, shard):
-		return []string{fmt.Sprintf("No bridge that answers knows of anything that the shard has saved beyond the log of %s.", survivor)}
+		return []string{fmt.Sprintf("No bridge that answers knows of anything that the shard has saved beyond the log of %s. "+
+			"That does not prove that nothing is missing.", survivor)}
 	case l.ahead.Index == 0:
 	case l.end.Index == 0 || l.ahead.Epoch != l.end.Epoch:
-		sentences = append(sentences, fmt.Sprintf("The shard had saved up to %v in epoch %d. All of that epoch is lost, unless a damaged-N has some.", l.ahead, l.ahead.Epoch))
+		sentences = append(sentences, fmt.Sprintf("The shard had saved up to %v in epoch %d. All of that epoch is lost, but for the posts that a bridge has kept.", l.ahead, l.ahead.Epoch))
 	case len(s.InStepWith(shard, survivor)) > 0:
 		sentences = append(sentences, fmt.Sprintf("The shard has saved up to %v, and %s follows it at %v. "+
 			"The entries between are lost only if no bridge that keeps its seat has them when the shard stops.", l.ahead, survivor, l.end))
@@ -87,6 +89,11 @@ func (s Survey) DescribeLoss(shard uint32, survivor string) (sentences []string)
 		sentences = append(sentences, fmt.Sprintf("The data of %s is in doubt, and may lack messages from any time.", survivor))
 	}
 	return sentences
+}
+
+// ExpiredBefore returns the time before which a bridge's copy of a shard keeps no messages, or zero.
+func (s Survey) ExpiredBefore(shard uint32, name string) time.Time {
+	return s.Of(name).expiredBefore[shard]
 }
 
 // losesMore reports whether a force would give up more than it was seen to when the operator accepted the loss.

@@ -48,7 +48,16 @@ func (n *Network) ReplaceBridge(ctx context.Context, old, successor string, say 
 		deleted, err = n.replaceRunning(ctx, survey, *n.Map.Named(old), successor, say)
 	}
 	if err == nil && !deleted {
-		say(fmt.Sprintf("%s may still have messages in its data folder: wipe that before you give up its disk", old))
+		survey.adviseOnRetiring(n.Map, old, say)
+	}
+	return err
+}
+
+// RemoveBridge retires the key of a bridge that has no seats.
+func (n *Network) RemoveBridge(ctx context.Context, name string, say func(string)) error {
+	before, err := n.change(ctx, Remove(name), say)
+	if err == nil && !before.Of(name).emptied {
+		before.adviseOnRetiring(n.Map, name, say)
 	}
 	return err
 }
@@ -117,7 +126,7 @@ func checkSameBridge(m *netmap.Map, meant netmap.Bridge) error {
 	return nil
 }
 
-// awaitDeletion waits for as long as a bridge without seats has text that it is going to delete, or posts to hand in.
+// awaitDeletion waits for as long as a bridge without seats has text that it is going to delete, or copies to sift.
 func (n *Network) awaitDeletion(ctx context.Context, old netmap.Bridge) (deleted bool, err error) {
 	for deadline := time.Now().Add(purgeTime); time.Now().Before(deadline); time.Sleep(pollTime) {
 		survey, err := n.visitAll(ctx, []netmap.Bridge{old}, visit{publish: true})
@@ -128,7 +137,7 @@ func (n *Network) awaitDeletion(ctx context.Context, old netmap.Bridge) (deleted
 		if slices.ContainsFunc(status.Shards, func(seat bridge.ShardStatus) bool { return seat.Cleared && !seat.Leaving }) {
 			return false, cmp.Or(n.learnFrom(survey), errReseated)
 		}
-		busy := status.Purging || len(survey.owedShards(n.Map, old)) > 0
+		busy := status.Purging || survey.Sifting()
 		for shard, held := range status.Copies {
 			stays := held.Restored || slices.Contains(status.Kept, shard)
 			busy = busy || !stays && int(shard) < len(n.Map.Shards) && n.Map.Shards[shard].Settled() && n.Map.Shards[shard].Epoch == held.Epoch

@@ -32,14 +32,15 @@ type Report struct {
 	held   *netmap.Map
 	digest uint64
 	// The rest are as in bridge.Inspection.
-	refusal     string
-	pastTerms   map[uint32][]marks.Mark
-	inDoubt     []uint32
-	awaitedMap  uint64
-	heard       map[uint32]replica.Record
-	emptied     bool
-	notesBehind bool
-	notesFrozen bool
+	refusal       string
+	pastTerms     map[uint32][]marks.Mark
+	inDoubt       []uint32
+	awaitedMap    uint64
+	heard         map[uint32]replica.Record
+	emptied       bool
+	notesBehind   bool
+	notesFrozen   bool
+	expiredBefore map[uint32]time.Time
 }
 
 // Seat returns the bridge's seat in a shard, or nil if it reports none.
@@ -178,7 +179,7 @@ func (v visit) read(text []byte, report *Report) error {
 	}
 	report.refusal, report.pastTerms, report.inDoubt, report.digest = answer.Refusal, answer.PastTerms, answer.InDoubt, answer.MapDigest
 	report.awaitedMap, report.emptied, report.heard = answer.AwaitedMap, answer.Emptied, map[uint32]replica.Record{}
-	report.notesBehind, report.notesFrozen = answer.NotesBehind, answer.NotesFrozen
+	report.notesBehind, report.notesFrozen, report.expiredBefore = answer.NotesBehind, answer.NotesFrozen, answer.ExpiredBefore
 	for shard, record := range answer.Heard {
 		report.heard[shard], _ = replica.ParseRecord(record)
 	}

@@ -147,6 +147,18 @@ func (s Survey) seatChosenSide(m *netmap.Map, number uint32, survivors []string)
 	}
 }
 
+// rivalToUnseat returns the one that may have most posts, since a rival without a seat keeps its whole copy.
+func (s Survey) rivalToUnseat(number uint32, rivals []string) string {
+	if silent := slices.IndexFunc(rivals, func(name string) bool { return s.Of(name).Status == nil }); silent >= 0 {
+		return rivals[silent]
+	}
+	return slices.MaxFunc(rivals, func(a, b string) int {
+		one, _ := s.copyAt(a, number)
+		other, _ := s.copyAt(b, number)
+		return endOf(one).Compare(endOf(other))
+	})
+}
+
 // CheckRunning refuses a force unless all three seats of each shard have said what they hold.
 func (s Survey) CheckRunning(forced *netmap.Map, shards []uint32) error {
 	if err := s.unanswered(forced, shards); err != nil {

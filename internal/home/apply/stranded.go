@@ -3,22 +3,12 @@ package apply
 import (
 	"slices"
 
-	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/feature"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 // A post is stranded if it was saved in a history that a force has left behind.
-
-// MayBeStranded reports whether a shard that has come so far may lack a message of an earlier epoch, and would still keep it.
-// rivalled is as in netmap.Shard.
-func MayBeStranded(id chain.ID, shard *savepb.Progress, rivalled uint32) bool {
-	shared := func(end *savepb.End) bool {
-		return end.Epoch == id.Epoch() && uint64(id.Stamp()) <= end.Stamp && (end.Epoch == 0 || end.Epoch > rivalled)
-	}
-	return uint64(id.Stamp()) >= shard.Cutoff && !slices.ContainsFunc(shard.Ends, shared)
-}
 
 // SendAgain returns the send that made a stranded post, or nil if that has expired or has been deleted.
 // It has the post's first ID, key and salt, so it is saved once at most, and a tombstone that comes later still covers it.

@@ -40,15 +40,10 @@ func (h *Host) answerInquiry(l *link.Link, shard uint32) {
 	defer context.AfterFunc(h.ctx, l.Close)()
 	answer := &savepb.Recollection{Mark: h.config.Mark(shard).Encode(), SeatRecord: h.recordOf(shard), Wall: uint64(chain.StampAt(h.config.Clock()))}
 	answer.RolledBack = h.config.RolledBack != nil && h.config.RolledBack(shard)
-	answer.TakesStranded = h.inviteStranded(l.Remote, shard)
 	for _, term := range h.termsOf(shard) {
 		answer.Terms = append(answer.Terms, term.Encode())
 	}
 	l.Send(wire.Group(savepb.Encode(&savepb.Packet{Shard: shard, Kind: &savepb.Packet_Recollection{Recollection: answer}})))
-	if answer.TakesStranded != nil {
-		h.takeStranded(l, shard)
-		return
-	}
 	// The asker closes the link, once it has that.
 	_, _ = readPacket(l, deadTime)
 }

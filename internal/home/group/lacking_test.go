@@ -5,11 +5,9 @@ import (
 	"testing"
 
 	"github.com/shardline/shardline/internal/proto/chain"
-	"github.com/shardline/shardline/internal/proto/identity"
-	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
-func TestReturningHoldersHandInWhatAForceGaveUpForDamage(t *testing.T) {
+func TestARecoveryBringsBackWhatAForceGaveUpForDamage(t *testing.T) {
 	t.Parallel()
 	c := stalled{cluster: startOnDisk(t, 5), ids: map[string][]chain.ID{}}
 	c.survivor = c.nodes[0]
@@ -28,15 +26,8 @@ func TestReturningHoldersHandInWhatAForceGaveUpForDamage(t *testing.T) {
 		t.Fatal("the force gave nothing up")
 	}
 	away := c.nodes[1:3]
-	c.publish(func(m *netmap.Map) {
-		for _, n := range away {
-			m.Shards[0].Unheard = m.Shards[0].Unheard.With(identity.Of(n.key), 1000).Spanning(0, 1)
-		}
-	})
 	c.start(away...)
-	for _, n := range away {
-		c.await(n.name+" to hand in", func() bool { return n.host.Load().HandedIn()[0] == 1 })
-	}
+	c.recover(away...)
 	for channel := range c.ids {
 		copies := map[string]int{}
 		for _, record := range c.history(c.survivor, channel) {

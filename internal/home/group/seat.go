@@ -323,7 +323,6 @@ func (s *seat) reply(now time.Duration) {
 				if !reply.Ack.Held {
 					s.host.metrics.answered(reply.Ack, now-reply.Arrived)
 				}
-				s.noteResent(reply)
 				reply.Done(reply.Ack)
 			}
 		})

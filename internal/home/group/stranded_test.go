@@ -1,6 +1,7 @@
 package group
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -8,7 +9,6 @@ import (
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/home/store"
 	"github.com/shardline/shardline/internal/proto/chain"
-	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -25,23 +25,7 @@ func strand(t *testing.T, saveMore func(*cluster)) (c *cluster, away []*node) {
 	}
 	c.stop(c.nodes...)
 	c.forceOnto(c.nodes[0], c.nodes[3], c.nodes[4])
-	c.publish(func(m *netmap.Map) {
-		for _, n := range away {
-			m.Shards[0].Unheard = m.Shards[0].Unheard.With(identity.Of(n.key), 1000).Spanning(0, 1)
-		}
-	})
-	c.awaitMapAtSeats()
 	return c, away
-}
-
-// awaitMapAtSeats waits for the loops of the forced shard's seats, which take a map later than their hosts do.
-func (c *cluster) awaitMapAtSeats() {
-	for _, n := range []*node{c.nodes[0], c.nodes[3], c.nodes[4]} {
-		c.await(n.name+"'s seat to take the map", func() bool {
-			s, version := n.host.Load().seat(0), make(chan uint64, 1)
-			return s != nil && s.do(func() { version <- s.netmap.Version }) && <-version == c.netmap.Version
-		})
-	}
 }
 
 func (c *cluster) saveAs(user, text string) chain.ID {
@@ -59,9 +43,29 @@ func (c *cluster) texts() (texts []string) {
 	return texts
 }
 
-// wantAfterHandIn has each node hand in once more, so that all is over when the channel is read.
-func (c *cluster) wantAfterHandIn(away []*node, want ...string) {
+// recover takes the command's steps, with the posts of each node in turn.
+func (c *cluster) recover(sources ...*node) {
 	c.t.Helper()
+	ctx, epoch := c.t.Context(), c.netmap.Shards[0].Epoch
+	for _, n := range sources {
+		c.await(n.name+"'s posts to be recovered", func() bool {
+			source, leader := n.host.Load(), c.leader(0)
+			if state := source.Sifter().State(0); leader == nil || state.Unsifted || state.Epoch != epoch {
+				return false
+			} else if source.Recovery(0, epoch).Prepare(ctx, c.netmap.Named(leader.name)) != nil {
+				return false
+			}
+			posts, _, err := source.Recovery(0, epoch).List(nil)
+			_, err = leader.host.Load().Recovery(0, epoch).Save(ctx, must(posts, err))
+			return err == nil
+		})
+	}
+}
+
+// wantAfterRecovery recovers twice, since that must add nothing.
+func (c *cluster) wantAfterRecovery(away []*node, want ...string) {
+	c.t.Helper()
+	c.recover(slices.Concat(away, away)...)
 	if got := c.texts(); !slices.Equal(got, want) {
 		c.t.Errorf("the channel has %q, want %q", got, want)
 	}
@@ -82,8 +86,7 @@ func TestStrandedPostsAreSavedOnceAndInOrderWhateverTheLimits(t *testing.T) {
 		m.OwnLimits = netmap.OwnLimits{{Name: "club", SlowSeconds: 3600}}
 	})
 	c.start(away...)
-	c.await("the posts", func() bool { return len(c.texts()) >= len(want) })
-	c.wantAfterHandIn(away, want...)
+	c.wantAfterRecovery(away, want...)
 }
 
 func TestNoStrandedPostReturnsThatWasDeletedOrErased(t *testing.T) {
@@ -95,7 +98,7 @@ func TestNoStrandedPostReturnsThatWasDeletedOrErased(t *testing.T) {
 	})
 	c.erase("eve")
 	c.start(away...)
-	c.wantAfterHandIn(away, "shared", "kept")
+	c.wantAfterRecovery(away, "shared", "kept")
 	if records := c.history(c.nodes[3], "club"); len(records) != 2 {
 		t.Errorf("something was saved and then deleted: %q", records)
 	}
@@ -118,7 +121,7 @@ func TestAStrandedPostIsDeletedByTheIDOfItsAck(t *testing.T) {
 	c, away := strand(t, func(c *cluster) { one, other = c.saveAs("ada", "one"), c.saveAs("ada", "other") })
 	c.saveAs("bob", "in their place")
 	c.start(away...)
-	c.wantAfterHandIn(away, "shared", "in their place", "one", "other")
+	c.wantAfterRecovery(away, "shared", "in their place", "one", "other")
 	if ack := c.tryDeleting(one, "bob"); ack.Problem.GetCode() != wire.Code_CODE_DENIED {
 		t.Errorf("another user's deletion got %v", ack)
 	}
@@ -143,16 +146,47 @@ func TestAStrandedPostIsDeletedByTheIDOfItsAck(t *testing.T) {
 	c.awaitTexts("shared", "in their place")
 }
 
-// See journal/bugs/force-returned-post-escapes-deletion.md.
-func TestAStrandedPostCanBeDeletedBeforeItReturns(t *testing.T) {
+func TestTheLeaderJudgesEachPostOfARecoveryAgainAsItSaves(t *testing.T) {
 	t.Parallel()
-	var id chain.ID
-	c, away := strand(t, func(c *cluster) { id = c.saveAs("ada", "early") })
-	if ack := c.tryDeleting(id, "moderator"); ack.Problem.GetCode() == wire.Code_CODE_INVALID {
-		t.Skipf("expected to fail: %v", ack.Problem)
+	c, away := strand(t, func(c *cluster) {
+		for _, text := range []string{"missing", "retried", "rivalled"} {
+			c.saveAs("ada", text)
+		}
+		c.saveAs("eve", "erased")
+	})
+	c.start(away[0])
+	source := away[0].host.Load()
+	c.await("the sifting", func() bool { return source.Sifter().State(0).Due == 4 })
+	posts, _, err := source.Recovery(0, 1).List(nil)
+	must(0, err)
+	c.saveAs("ada", "retried")
+	rival := newSend("club", "rivalled", []byte("the rival"))
+	rival.Epoch = 1
+	c.send(rival)
+	c.erase("eve")
+	// Any other leader would hand over to the first seat.
+	c.await("the first seat to lead", func() bool { return c.leader(0) == c.nodes[0] })
+	leader := c.nodes[0].host.Load().Recovery(0, 1)
+	want := []wire.Recovered_Verdict{
+		wire.Recovered_VERDICT_MISSING, wire.Recovered_VERDICT_SETTLED, wire.Recovered_VERDICT_KEY_TAKEN, wire.Recovered_VERDICT_SETTLED,
 	}
-	c.start(away...)
-	c.wantAfterHandIn(away, "shared")
+	var got []wire.Recovered_Verdict
+	c.await("the verdicts", func() bool { got, err = leader.Judge(t.Context(), posts); return err == nil })
+	if !slices.Equal(got, want) {
+		t.Errorf("the verdicts are %v", got)
+	}
+	for _, bad := range []*wire.Stranded{{Channel: "club"}, {Channel: "club", Record: posts[0].Record[:40]}, {Record: posts[0].Record}} {
+		c.await("a malformed post to be refused", func() bool {
+			_, err := leader.Save(t.Context(), []*wire.Stranded{bad})
+			problem, _ := errors.AsType[*wire.Problem](err)
+			return problem.GetCode() == wire.Code_CODE_INVALID
+		})
+	}
+	if _, err := c.nodes[0].host.Load().Recovery(0, 2).Save(t.Context(), posts); err == nil {
+		t.Error("a step for another epoch was taken")
+	}
+	c.await("the saving", func() bool { _, err = leader.Save(t.Context(), posts); return err == nil })
+	c.awaitTexts("shared", "retried", "the rival", "missing")
 }
 
 func TestStrandedPostsOutlastTheCopyThatHadThem(t *testing.T) {
@@ -181,7 +215,7 @@ func TestStrandedPostsOutlastTheCopyThatHadThem(t *testing.T) {
 			})
 			loseCopy(c, away[0])
 			c.start(away[0])
-			c.wantAfterHandIn(away[:1], "shared", "first", "second")
+			c.wantAfterRecovery(away[:1], "shared", "first", "second")
 		})
 	}
 }

@@ -50,13 +50,13 @@ func TestMapsOfEveryFormatOpen(t *testing.T) {
 func TestTheOptionalPartsOfFormat3Open(t *testing.T) {
 	writeFixture(t, "format-3-optional.map", []byte(change(firstMap(t, false), 20, func(m *netmap.Map) {
 		force(0)(m)
-		m.Shards[0].Unheard, m.Shards[0].ForcedMs = netmap.Unheard{}.With(m.Bridges[1].Key, 20), 77
+		m.Shards[0].Unheard, m.Shards[0].ForcedMs = netmap.Unheard{Signers: [6]uint32{m.Bridges[1].Key.Signer()}, Since: 20}, 77
 		m.Shards[0].Left[2] = m.Bridges[4].Name
 		m.SetLeaving(m.Bridges[3].Key, true)
 	}).Signed))
 	m := must(netmap.ParseSelfSigned(string(must(os.ReadFile("testdata/format-3-optional.map")))))
 	shard := m.Shards[0]
-	if !shard.Unheard.Has(m.Bridges[1].Key) || shard.Unheard.Has(m.Bridges[2].Key) || shard.Unheard.Since != 20 || shard.ForcedMs != 77 ||
+	if shard.Unheard != (netmap.Unheard{Signers: [6]uint32{m.Bridges[1].Key.Signer()}, Since: 20}) || shard.ForcedMs != 77 ||
 		shard.Left != [...]string{2: "b4"} || !slices.Equal(m.Leaving, []identity.Key{m.Bridges[3].Key}) {
 		t.Errorf("it gives %+v", m)
 	}

@@ -79,7 +79,7 @@ type Shard struct {
 	Rivalled uint32 `json:"rivalled,omitempty"`
 	// Contested is set while the map has two forces that did not know of each other. Only a third starts the shard again.
 	Contested bool `json:"contested,omitempty"`
-	// Unheard are the bridges that hand their posts in to this epoch. A reader may ignore it.
+	// Unheard is set only by the forces of earlier releases.
 	Unheard Unheard `json:"unheard,omitzero"`
 	// ForcedMs is the operator's time at the last force under retention, or 0. A reader may ignore it.
 	ForcedMs int64 `json:"forced_ms,omitempty"`

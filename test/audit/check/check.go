@@ -43,6 +43,7 @@ const (
 	Reset       Promise = "reset"
 	Retention   Promise = "retention"
 	Access      Promise = "access"
+	Displaced   Promise = "displaced"
 	// Evidence is broken by a record that is too thin to prove the rest.
 	Evidence Promise = "evidence"
 )

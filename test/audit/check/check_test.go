@@ -344,21 +344,44 @@ var tales = []tale{
 		repeat.Call, s.Posts[4].Attempts[0].Peer = call(12, record.OK), "q"
 		s.Posts[4].Attempts = append(s.Posts[4].Attempts, repeat)
 	}},
-	{"a stranded post behind another device's later one", "", func(s *story) { s.strand("q") }},
-	{"a stranded post behind its own device's later one", check.SenderOrder, func(s *story) { s.strand("p") }},
-	{"the same, though another device was refused the later one", check.SenderOrder, func(s *story) {
-		s.strand("p")
-		s.alsoTry(4, "q", call(8, record.Refused))
+	{"recovered posts behind their sender's later one", "", func(s *story) { s.recoverBoth() }},
+	{"a recovered post that its sender retries", "", func(s *story) {
+		s.recoverBoth()
+		s.alsoTry(3, "p", call(30, record.OK))
+		s.Posts[3].Attempts[1].ID, s.Posts[3].Attempts[1].Seq = s.messages[6].ID, 5
 	}},
-	{"the same, though another device repeats the later one", check.SenderOrder, func(s *story) {
-		s.strand("p")
-		s.alsoTry(4, "q", call(12, record.OK))
+	{"a recovered post that nobody had seen", "", func(s *story) { s.recoverBoth(); s.hideFourth() }},
+	{"a post that a force postpones", "", func(s *story) { s.postponeFourth() }},
+	{"a recovery that leaves a post out", check.Survives, func(s *story) { s.strand("p"); s.bringBack(3, 20.1) }},
+	{"a returned post without its mark", check.SenderOrder, func(s *story) { s.recoverBoth(firstID("")) }},
+	{"the same, behind another device's later one", check.SenderOrder, func(s *story) {
+		s.recoverBoth(firstID(""))
+		s.Posts[4].Attempts[0].Peer = "q"
 	}},
-	{"the same, with another device's post between them", check.SenderOrder, func(s *story) { s.strand("p", "q") }},
-	{"a post that was not stranded, behind another device's later one", check.SenderOrder, func(s *story) {
-		s.strand("q")
-		s.Posts[1].N, s.Posts[2].N, s.Posts[1].Attempts[0].Peer = 2, 1, "q"
+	{"a post that was not stranded, behind a later one", check.SenderOrder, func(s *story) { s.recoverBoth(); s.Posts[0].N, s.Posts[1].N = 1, 0 }},
+	{"one recovery's posts in the wrong order", check.SenderOrder, func(s *story) { s.strand("p"); s.bringBack(4, 20.1); s.bringBack(3, 20.2) }},
+	{"a first ID that sorts after a later post", check.SenderOrder, func(s *story) {
+		s.recoverBoth(firstID(message(4, 0, 10.5, "").ID))
+		s.hideFourth()
 	}},
+	{"a postponed post behind a later one", check.SenderOrder, func(s *story) { s.postponeFourth(); s.Posts[2].N, s.Posts[3].N = 3, 2 }},
+	{"a post that is recovered twice", check.OneMessage, func(s *story) { s.recoverBoth(); s.bringBack(4, 20.3) }},
+	{"the same, the second time without its mark", check.OneMessage, func(s *story) { s.recoverBoth(); s.bringBack(4, 20.3, firstID("")) }},
+	{"a recovery of a post that had survived", check.OneMessage, func(s *story) { s.recoverBoth(); s.bringBack(2, 20.3) }},
+	{"two posts with one first ID", check.OneMessage, func(s *story) { s.recoverBoth(firstID(s.messages[2].ID)) }},
+	{"a first ID that is a kept message's own", check.OneMessage, func(s *story) { s.recoverBoth(firstID(s.messages[1].ID)) }},
+	{"a mark that only some readers get", check.OneMessage, func(s *story) { s.recoverBoth(); s.whole.Messages[4].FirstID = "" }},
+	{"a first ID that the post never had", check.Displaced, func(s *story) { s.recoverBoth(firstID(message(4, 0, 4.5, "").ID)) }},
+	{"a first ID that is no ID", check.Displaced, func(s *story) { s.recoverBoth(firstID("nonsense")) }},
+	{"a mark without any force", check.Displaced, func(s *story) { s.mark("k4", message(4, 0, 3.9, "").ID) }},
+	{"a mark on a post from after the force", check.Displaced, func(s *story) { s.recoverBoth(); s.mark("k5", message(5, 0, 9.9, "").ID) }},
+	{"the same, while the recovery runs", check.Displaced, func(s *story) {
+		s.recoverBoth()
+		s.save(message(6, 1, 20.5, "k6"))
+		s.mark("k6", message(6, 0, 20.4, "").ID)
+	}},
+	{"a marked post that returns without a recovery", check.Displaced, func(s *story) { s.strand("p"); s.bringBack(3, 15); s.bringBack(4, 20.1) }},
+	{"a recovered post that is delivered late", check.OnTime, func(s *story) { s.recoverBoth(); s.events[len(s.events)-1].At = at(26.5) }},
 	{"a rollback, and its reset", "", func(s *story) { s.rollBack(3) }},
 	{"a rollback with no reset", check.Reset, func(s *story) { s.rollBack() }},
 	{"a lost message again after its reset", check.Reset, func(s *story) {
@@ -424,7 +447,7 @@ var tales = []tale{
 	{"a repeated force that keeps what the first had acknowledged", "", func(s *story) { s.forceTwice(5) }},
 	{"a repeated force that loses what the first had acknowledged", check.Survives, func(s *story) { s.forceTwice(4, 3) }},
 	{"a force that loses the last post", "", func(s *story) { s.fork(3); s.window(record.Forced, 3.5, 9) }},
-	{"a post that its bridges have not handed in", check.Survives, func(s *story) { s.fork(3); s.window(record.Forced, 3.5, 9).Returned = true }},
+	{"a stranded post that is never recovered", check.Survives, func(s *story) { s.fork(3); s.window(record.Forced, 3.5, 9).Returned = true }},
 	{"a restore that lacks what the backup had", check.Survives, func(s *story) { s.fork(3); s.window(record.Forced, 6, 9) }},
 }
 

@@ -177,18 +177,6 @@ func (c *checker) see(m record.Message) *saved {
 func (c *checker) gather() {
 	type name struct{ channel, user, key, digest string }
 	posts := map[name]*record.Post{}
-	for _, post := range c.Posts {
-		posts[name{post.Channel, post.User, post.Key, post.Digest}] = post
-		for _, a := range post.Attempts {
-			if a.Outcome == record.OK {
-				id, _ := shardline.ParseID(a.ID)
-				m := c.see(record.Message{
-					ID: a.ID, Channel: post.Channel, Seq: a.Seq, Time: record.TimeOf(id.Time()), User: post.User, Key: post.Key, Digest: post.Digest,
-				})
-				m.acked = min(m.acked, a.Ended)
-			}
-		}
-	}
 	for _, query := range c.Queries {
 		for _, m := range query.Messages {
 			known := c.see(m)
@@ -200,6 +188,23 @@ func (c *checker) gather() {
 			if event.Message != nil {
 				known := c.see(*event.Message)
 				known.seen = min(known.seen, event.At)
+			}
+		}
+	}
+	for _, post := range c.Posts {
+		posts[name{post.Channel, post.User, post.Key, post.Digest}] = post
+		for _, a := range post.Attempts {
+			if a.Outcome == record.OK {
+				id, _ := shardline.ParseID(a.ID)
+				acked := record.Message{
+					ID: a.ID, Channel: post.Channel, Seq: a.Seq, Time: record.TimeOf(id.Time()), User: post.User, Key: post.Key, Digest: post.Digest,
+				}
+				// An ack does not tell the first ID.
+				if read := c.channel(post.Channel).byID[a.ID]; read != nil {
+					acked.FirstID = read.FirstID
+				}
+				m := c.see(acked)
+				m.acked = min(m.acked, a.Ended)
 			}
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 func (c *checker) checkChannel(ch *channel) {
 	for _, l := range ch.logs {
+		c.checkFirstIDs(l)
 		if c.checkOrder(l); l.base == nil {
 			continue
 		}
@@ -26,7 +27,8 @@ func (c *checker) checkChannel(ch *channel) {
 	for _, m := range ch.byID {
 		c.checkOrigin(m)
 	}
-	c.checkHandedIn(ch)
+	c.checkMarks(ch)
+	c.checkRecovered(ch)
 	head, calm := ch.final().ackedBefore(never), c.lastOutage(ch.name)
 	if head > 0 && !slices.ContainsFunc(c.Queries, func(q *record.Query) bool {
 		unbounded := q.After == "" && q.Before == "" && q.Since == 0 && q.Until == 0 && q.Limit == 0
@@ -37,8 +39,8 @@ func (c *checker) checkChannel(ch *channel) {
 	}
 }
 
-// checkHandedIn wants every acknowledged post in the end, if the bridges that each force gave up have come back.
-func (c *checker) checkHandedIn(ch *channel) {
+// checkRecovered wants every acknowledged post in the end, if the bridges that each force gave up have come back.
+func (c *checker) checkRecovered(ch *channel) {
 	forces := c.windows(record.Forced, ch.name)
 	if len(forces) == 0 || slices.ContainsFunc(forces, func(w *record.Window) bool { return !w.Returned }) {
 		return
@@ -49,13 +51,12 @@ func (c *checker) checkHandedIn(ch *channel) {
 	}
 	for _, m := range ch.byID {
 		if m.acked != never && !kept[m.post] {
-			c.breach(Survives, "%s #%d was acknowledged at %v, and was not saved again when its bridges returned", ch.name, m.Seq, m.acked)
+			c.breach(Survives, "%s #%d was acknowledged at %v, and was not recovered when its bridges had returned", ch.name, m.Seq, m.acked)
 		}
 	}
 }
 
 func (c *checker) checkOrder(l *log) {
-	// Each lane's messages so far are in the order in which they were sent.
 	lanes, places := map[string][]*saved{}, map[*record.Post]*saved{}
 	for i, m := range l.messages {
 		if i > 0 {
@@ -69,35 +70,23 @@ func (c *checker) checkOrder(l *log) {
 		if first := places[m.post]; first != nil && !c.mayBeGone(first, m.Time) {
 			c.breach(OneMessage, "%s was saved as both #%d and #%d of %s", m.Key, first.Seq, m.Seq, m.Channel)
 		}
-		lane := lanes[m.post.Lane]
-		at := sort.Search(len(lane), func(i int) bool { return lane[i].post.N > m.post.N })
-		for _, later := range lane[at:] {
-			if !c.sentAgainElsewhere(m, later) && !c.returnedBehindAnother(m, later) {
+		var sentLater []*saved
+		lanes[m.post.Lane], sentLater = placeInLane(lanes[m.post.Lane], m)
+		for _, later := range sentLater {
+			if !c.sentAgainElsewhere(m, later) && !c.recoveredBehind(m, later) {
 				c.breach(SenderOrder, "%s is #%d of %s, after the later %s at #%d", m.Key, m.Seq, m.Channel, later.Key, later.Seq)
 				break
 			}
 		}
-		places[m.post], lanes[m.post.Lane] = m, slices.Insert(lane, at, m)
+		places[m.post] = m
 	}
 }
 
-// returnedBehindAnother reports whether a force left a post behind, and the later one may be from a device that had
-// no ack for it, and so could not repeat it first. Order is not kept across devices.
-func (c *checker) returnedBehindAnother(m, later *saved) bool {
-	ch, acked := c.channel(m.Channel), map[string]bool{}
-	for _, a := range m.post.Attempts {
-		if a.Outcome == record.OK && ch.byID[a.ID].epoch < m.epoch {
-			acked[a.Peer] = true
-		}
-	}
-	known := later.known()
-	for _, a := range later.post.Attempts {
-		if a.Outcome == record.OK {
-			known = min(known, ch.byID[a.ID].known())
-		}
-	}
-	return len(acked) > 0 && slices.ContainsFunc(c.windows(record.Forced, m.Channel), func(w *record.Window) bool { return w.Unheard }) &&
-		slices.ContainsFunc(later.post.Attempts, func(a record.Attempt) bool { return !acked[a.Peer] && a.MayHaveSaved() && a.Began < known })
+// placeInLane adds a message to its sender's, which are in the order in which they were sent, and returns those sent later.
+func placeInLane(lane []*saved, m *saved) (grown, later []*saved) {
+	at := sort.Search(len(lane), func(i int) bool { return lane[i].post.N > m.post.N })
+	grown = slices.Insert(lane, at, m)
+	return grown, grown[at+1:]
 }
 
 // sentAgainElsewhere reports whether a force undid a post that one device still had unsettled, while another

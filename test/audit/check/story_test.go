@@ -271,17 +271,60 @@ func (s *story) stray() {
 	s.window(record.Stall, 4, 9)
 }
 
-// strand has a force miss the fourth post, which returns behind a later one from each of some devices.
-func (s *story) strand(peers ...string) {
-	s.events = append(s.events, &record.Event{Kind: record.EventReset, At: at(9), Channel: "c", Seq: 3})
-	s.window(record.Forced, 3.5, 9).Unheard = true
+// strand has a force miss the last two posts, and save a later one from a device. From second 20 to 21 a recovery runs.
+func (s *story) strand(peer string) {
+	s.events = append(s.events, &record.Event{Kind: record.EventReset, At: at(9), Channel: "c", Seq: 2})
+	s.window(record.Forced, 2.5, 9).Returned = true
 	s.window(record.Stall, 4, 9)
-	for i, peer := range peers {
-		s.save(message(uint64(4+i), 1, 10+float64(i)/2, fmt.Sprint("k", 5+i)))
-		s.Posts[4+i].Attempts[0].Peer = peer
+	s.save(message(3, 1, 10, "k5"))
+	s.Posts[4].Attempts[0].Peer = peer
+	s.window(record.Recovery, 20, 21)
+}
+
+// bringBack adds the post that was message n to the new epoch, at some second. It has that message's ID as its first.
+func (s *story) bringBack(n int, seconds float64, changes ...func(*record.Message)) {
+	m := message(uint64(len(s.whole.Messages)+1), 1, seconds, s.messages[n-1].Key)
+	m.FirstID = s.messages[n-1].ID
+	for _, change := range changes {
+		change(&m)
 	}
-	s.save(message(uint64(4+len(peers)), 1, 11, "k4"))
-	s.Posts = s.Posts[:4+len(peers)]
+	s.save(m)
+	s.Posts = s.Posts[:len(s.Posts)-1]
+}
+
+// recoverBoth strands two posts and brings them back, with some changes to the second.
+func (s *story) recoverBoth(changes ...func(*record.Message)) {
+	s.strand("p")
+	s.bringBack(3, 20.1)
+	s.bringBack(4, 20.2, changes...)
+}
+
+func firstID(id string) func(*record.Message) { return func(m *record.Message) { m.FirstID = id } }
+
+// hideFourth has nobody see the fourth post before the force: its sender gave up, and the subscriber had yet to get it.
+func (s *story) hideFourth() {
+	s.Posts[3].Attempts[0] = record.Attempt{Call: call(4, record.Unknown)}
+	s.Posts[3].Attempts[0].Hint = time.Second
+	s.events = slices.Delete(s.events, 4, 5)
+}
+
+// postponeFourth has a force save the last post of its survivor's log at its own time.
+func (s *story) postponeFourth() {
+	s.events = append(s.events, &record.Event{Kind: record.EventReset, At: at(8), Channel: "c", Seq: 3})
+	s.window(record.Forced, 3.5, 9).Returned = true
+	s.window(record.Stall, 7, 9)
+	s.whole.Messages = s.whole.Messages[:3]
+	s.bringBack(4, 8.5)
+}
+
+// mark gives a message a first ID, wherever it was read.
+func (s *story) mark(key, first string) {
+	s.whole.Messages[slices.IndexFunc(s.whole.Messages, func(m record.Message) bool { return m.Key == key })].FirstID = first
+	for _, e := range s.events {
+		if e.Message != nil && e.Message.Key == key {
+			e.Message.FirstID = first
+		}
+	}
 }
 
 // alsoTry adds a device's attempt at a post.

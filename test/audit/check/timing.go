@@ -21,10 +21,14 @@ func (c *checker) checkDeadline(r *reader, m *saved, e *record.Event) (waited de
 
 // deadline returns when a message was sent, and by when a subscriber must have it. The clock starts again when an excuse ends.
 // A post that comes again, or that a restore brought back or saved, is timed from the last outage before it came.
+// One that a recovery saved is timed from that.
 func (c *checker) deadline(r *reader, m *saved, came record.Time) (start, deadline record.Time) {
 	ch := c.channel(m.Channel)
 	again := r.had[m.post] || ch.revived(m)
 	start, excuses := c.sentAt(m, again)
+	if recovery := c.recoveryOf(m); recovery != nil {
+		start, excuses = recovery.From, []*record.Window{recovery}
+	}
 	excuses = append(excuses, c.excuses(r.Peer, m.Channel)...)
 	for i, w := range excuses {
 		if again && w.From <= came || ch.savedByForce(m, w) {

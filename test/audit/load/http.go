@@ -137,6 +137,7 @@ func (c *httpClient) history(ctx context.Context, query *record.Query) error {
 // line is the data of any event, or any line of history.
 type line struct {
 	ID, Channel, User, Key, Text, State string
+	FirstID                             string `json:"first_id"`
 	Seq, Skipped                        uint64
 	Time                                time.Time
 	Base64                              []byte
@@ -151,7 +152,7 @@ type line struct {
 func (l line) message() record.Message {
 	return record.Message{
 		ID: l.ID, Channel: l.Channel, Seq: l.Seq, Time: record.TimeOf(l.Time), User: l.User, Key: l.Key,
-		Digest: record.Digest(append(l.Base64, l.Text...)),
+		Digest: record.Digest(append(l.Base64, l.Text...)), FirstID: l.FirstID,
 	}
 }
 

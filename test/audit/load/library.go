@@ -58,10 +58,14 @@ func (l library) pipeline() launcher {
 }
 
 func messageOf(m shardline.Message) record.Message {
-	return record.Message{
+	message := record.Message{
 		ID: m.ID.String(), Channel: m.Channel, Seq: m.Seq, Time: record.TimeOf(m.Time), User: m.User, Key: m.Key,
 		Digest: record.Digest(m.Payload),
 	}
+	if !m.FirstID.IsZero() {
+		message.FirstID = m.FirstID.String()
+	}
+	return message
 }
 
 func (l library) history(ctx context.Context, query *record.Query) error {

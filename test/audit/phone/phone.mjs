@@ -8,7 +8,7 @@ import { WebSocket } from "ws";
 const { dir, user, network, bridges, channels } = JSON.parse(process.argv[2]);
 // All that it has said must outlive a SIGKILL, and process.stdout queues in memory once the pipe is full.
 const say = (line) => writeFileSync(1, `${JSON.stringify(line)}\n`);
-const plain = ({ payload, time, ...rest }) => ({ ...rest, ms: time, base64: Buffer.from(payload).toString("base64") });
+const plain = ({ payload, time, firstId, ...rest }) => ({ ...rest, ms: time, first_id: firstId, base64: Buffer.from(payload).toString("base64") });
 // The rig keeps cursors in the Go package's form.
 const toRig = ({ seq = 0, epoch = 0, time }) => ({ seq, epoch, time_ms: time });
 const fromRig = ({ seq, epoch, time_ms }) => ({ seq, epoch, time: time_ms });

@@ -137,6 +137,8 @@ type Message struct {
 	User    string `json:"user"`
 	Key     string `json:"key"`
 	Digest  string `json:"digest"`
+	// FirstID is set if the message was marked as first saved under another ID.
+	FirstID string `json:"first_id,omitempty"`
 }
 
 // Query is a call for history.
@@ -251,6 +253,8 @@ const (
 	Unwritable WindowKind = "unwritable"
 	// Forced is a new epoch for Channels. What was acknowledged before From must outlast it.
 	Forced WindowKind = "forced"
+	// Recovery is a run of `network recover`, which may save the posts that a force has stranded in Channels.
+	Recovery WindowKind = "recovery"
 	// Retention says that from From on, messages older than Keep may go.
 	Retention WindowKind = "retention"
 )
@@ -273,9 +277,7 @@ type Window struct {
 	SameEpoch bool `json:"same_epoch,omitempty"`
 	// Repeat marks a force that follows one which was cut short, and so starts from whatever that one had begun.
 	Repeat bool `json:"repeat,omitempty"`
-	// Unheard marks a force that some holders did not answer, so that their posts may be saved again.
-	Unheard bool `json:"unheard,omitempty"`
-	// Returned marks a force whose lost bridges came back, so that every acknowledged post must outlast it.
+	// Returned marks a force whose lost bridges came back for a Recovery, so that every acknowledged post must outlast it.
 	Returned bool `json:"returned,omitempty"`
 	// Back, if set, is how soon after an Away its peers must be connected again.
 	Back time.Duration `json:"back,omitempty"`

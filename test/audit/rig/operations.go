@@ -130,9 +130,11 @@ func moves(r *rig) {
 	}
 }
 
+var forceCommand = []string{"network", "force", "--yes"}
+
 // forceShardsOf begins the command that forces the shards which seat all of the bridges.
 func (r *rig) forceShardsOf(bridges ...*node) []string {
-	m, command := r.netmap(), []string{"network", "force", "--yes"}
+	m, command := r.netmap(), slices.Clone(forceCommand)
 	for shard := range uint32(shards) {
 		if seatsAll(m, shard, bridges) {
 			command = append(command, fmt.Sprint(shard))
@@ -149,9 +151,10 @@ func (r *rig) force(loss syscall.Signal) {
 	bridges := r.shuffled()
 	lost := bridges[:2]
 	channels, command := r.sharedBy(lost...), r.forceShardsOf(lost...)
+	forcedShards := slices.Clone(command[len(forceCommand):])
 	defer r.label("%s and %s lost, and their shards forced", lost[0].Name, lost[1].Name)()
 	// A follower may be a moment behind even before it is frozen.
-	forced := r.note(record.Window{Kind: record.Forced, Channels: channels, From: record.Now().Add(-time.Second), Unheard: true, Returned: loss == syscall.SIGSTOP})
+	forced := r.note(record.Window{Kind: record.Forced, Channels: channels, From: record.Now().Add(-time.Second), Returned: loss == syscall.SIGSTOP})
 	// With both survivors frozen, the forced shards go on saving on the two that will be lost.
 	stalled := r.note(record.Window{Kind: record.Stall})
 	signalAll(syscall.SIGSTOP)(bridges[2:]...)
@@ -172,6 +175,8 @@ func (r *rig) force(loss syscall.Signal) {
 	if loss == syscall.SIGSTOP {
 		signalAll(syscall.SIGCONT)(lost...)
 		r.rest(outage)
+		r.recover(channels, forcedShards)
+		r.rest(2 * time.Second)
 	}
 	discardAll(lost)
 	for i, b := range lost {
@@ -179,6 +184,14 @@ func (r *rig) force(loss syscall.Signal) {
 	}
 	r.awaitHealth()
 	r.load.Touch()
+}
+
+// recover saves the stranded posts of some shards. It does so twice, since a repeat must add nothing.
+func (r *rig) recover(channels, shards []string) {
+	defer r.note(record.Window{Kind: record.Recovery, Channels: channels})()
+	for _, shard := range slices.Concat(shards, shards) {
+		r.operate("network", "recover", shard, "--yes")
+	}
 }
 
 // backUp backs up two bridges, which cover every shard, and returns the function that restores them.

@@ -66,7 +66,7 @@ var Scenarios = []Scenario{
 	{Name: "procedures", About: "a rolling restart, a replacement, a move and settings from two operators at once, amid cuts, a freeze and kills", play: procedures, conditions: true, Phones: 2},
 	{Name: "mishaps", About: "a seat moved behind a firewall and given back; a restore after a move, from an old copy of the operator's folder", play: mishaps, conditions: true, Phones: 2},
 	{Name: "force", About: "two shards forced back from a survivor that had fallen behind", play: force},
-	{Name: "force-alive", About: "the same, and the two bridges given up for lost wake again", play: forceAlive},
+	{Name: "force-alive", About: "the same, and the two bridges given up for lost wake again, and their posts are recovered", play: forceAlive},
 	{Name: "restore", About: "all disks lost, and backups restored", play: restore},
 	{Name: "wrong-backup", About: "an old backup restored by mistake, and then the newer one", play: wrongBackup},
 	{Name: "unforced", About: "backups started under the old map, and forced only later", play: unforced},

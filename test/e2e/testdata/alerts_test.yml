@@ -45,3 +45,15 @@ tests:
           - exp_labels: { severity: page, by: mark, shard: "0", instance: b1 }
             exp_annotations: { summary: Shard 0 has lost saved messages that it fed b1. }
       - { alertname: ShardlineShardRolledBack, eval_time: 200m }
+  - name: two bridges have stranded posts until they are recovered
+    interval: 1m
+    input_series:
+      - { series: 'shardline_stranded_posts{shard="2", instance="b1"}', values: "0 7 7 0" }
+      - { series: 'shardline_stranded_posts{shard="2", instance="b2"}', values: "0 0 9 0" }
+    alert_rule_test:
+      - alertname: ShardlinePostsStranded
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { severity: page, shard: "2" }
+            exp_annotations: { summary: "Readers of shard 2 miss saved posts that a bridge has kept. Run shardline network recover 2." }
+      - { alertname: ShardlinePostsStranded, eval_time: 3m }

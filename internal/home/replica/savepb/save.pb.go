@@ -1041,7 +1041,6 @@ type Packet struct {
 	//	*Packet_Inquiry
 	//	*Packet_Recollection
 	//	*Packet_Merge
-	//	*Packet_Stranded
 	//	*Packet_Vouch
 	//	*Packet_Verdict
 	//	*Packet_Questions
@@ -1194,15 +1193,6 @@ func (x *Packet) GetMerge() *Merge {
 	return nil
 }
 
-func (x *Packet) GetStranded() *StrandedPosts {
-	if x != nil {
-		if x, ok := x.Kind.(*Packet_Stranded); ok {
-			return x.Stranded
-		}
-	}
-	return nil
-}
-
 func (x *Packet) GetVouch() *Vouch {
 	if x != nil {
 		if x, ok := x.Kind.(*Packet_Vouch); ok {
@@ -1294,11 +1284,6 @@ type Packet_Merge struct {
 	Merge *Merge `protobuf:"bytes,70,opt,name=merge,proto3,oneof"`
 }
 
-type Packet_Stranded struct {
-	// Follows a recollection that takes them. An empty one answers that they are saved.
-	Stranded *StrandedPosts `protobuf:"bytes,80,opt,name=stranded,proto3,oneof"`
-}
-
 type Packet_Vouch struct {
 	// Opens a link of its own to a holder. Each Marks that follows is answered by a verdict.
 	Vouch *Vouch `protobuf:"bytes,42,opt,name=vouch,proto3,oneof"`
@@ -1339,8 +1324,6 @@ func (*Packet_Inquiry) isPacket_Kind() {}
 func (*Packet_Recollection) isPacket_Kind() {}
 
 func (*Packet_Merge) isPacket_Kind() {}
-
-func (*Packet_Stranded) isPacket_Kind() {}
 
 func (*Packet_Vouch) isPacket_Kind() {}
 
@@ -1595,8 +1578,6 @@ func (x *Answers) GetHeld() []bool {
 // What a bridge knows of a shard, in which it need have no seat.
 type Recollection struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Set by the shard's leader, for a bridge that the last force has not heard.
-	TakesStranded *Progress `protobuf:"bytes,80,opt,name=takes_stranded,json=takesStranded,proto3" json:"takes_stranded,omitempty"`
 	// A mark of each of the shard's latest terms.
 	Terms []*ShardMark `protobuf:"bytes,81,rep,name=terms,proto3" json:"terms,omitempty"`
 	Mark  *ShardMark   `protobuf:"bytes,1,opt,name=mark,proto3" json:"mark,omitempty"`
@@ -1638,13 +1619,6 @@ func (x *Recollection) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Recollection.ProtoReflect.Descriptor instead.
 func (*Recollection) Descriptor() ([]byte, []int) {
 	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{15}
-}
-
-func (x *Recollection) GetTakesStranded() *Progress {
-	if x != nil {
-		return x.TakesStranded
-	}
-	return nil
 }
 
 func (x *Recollection) GetTerms() []*ShardMark {
@@ -1936,112 +1910,6 @@ func (x *Merge) GetGapsEpoch() uint32 {
 	return 0
 }
 
-// Posts of a history that a force has left behind, each channel's in their order.
-type StrandedPosts struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The epoch that is to save them again.
-	Epoch         uint32          `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	All           []*StrandedPost `protobuf:"bytes,2,rep,name=all,proto3" json:"all,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *StrandedPosts) Reset() {
-	*x = StrandedPosts{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[19]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *StrandedPosts) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*StrandedPosts) ProtoMessage() {}
-
-func (x *StrandedPosts) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[19]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use StrandedPosts.ProtoReflect.Descriptor instead.
-func (*StrandedPosts) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{19}
-}
-
-func (x *StrandedPosts) GetEpoch() uint32 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *StrandedPosts) GetAll() []*StrandedPost {
-	if x != nil {
-		return x.All
-	}
-	return nil
-}
-
-type StrandedPost struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Channel       string                 `protobuf:"bytes,1,opt,name=channel,proto3" json:"channel,omitempty"`
-	Record        []byte                 `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *StrandedPost) Reset() {
-	*x = StrandedPost{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[20]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *StrandedPost) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*StrandedPost) ProtoMessage() {}
-
-func (x *StrandedPost) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[20]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use StrandedPost.ProtoReflect.Descriptor instead.
-func (*StrandedPost) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{20}
-}
-
-func (x *StrandedPost) GetChannel() string {
-	if x != nil {
-		return x.Channel
-	}
-	return ""
-}
-
-func (x *StrandedPost) GetRecord() []byte {
-	if x != nil {
-		return x.Record
-	}
-	return nil
-}
-
 // Keys of the store in order, and their values.
 type Pairs struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2053,7 +1921,7 @@ type Pairs struct {
 
 func (x *Pairs) Reset() {
 	*x = Pairs{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[21]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2065,7 +1933,7 @@ func (x *Pairs) String() string {
 func (*Pairs) ProtoMessage() {}
 
 func (x *Pairs) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[21]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2078,7 +1946,7 @@ func (x *Pairs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pairs.ProtoReflect.Descriptor instead.
 func (*Pairs) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{21}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Pairs) GetKeys() [][]byte {
@@ -2154,7 +2022,7 @@ type Envelope struct {
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[22]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2166,7 +2034,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[22]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2179,7 +2047,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{22}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Envelope) GetAssignment() uint64 {
@@ -2516,7 +2384,7 @@ type Application struct {
 
 func (x *Application) Reset() {
 	*x = Application{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[23]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2528,7 +2396,7 @@ func (x *Application) String() string {
 func (*Application) ProtoMessage() {}
 
 func (x *Application) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[23]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2541,7 +2409,7 @@ func (x *Application) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Application.ProtoReflect.Descriptor instead.
 func (*Application) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{23}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Application) GetApplied() uint64 {
@@ -2576,7 +2444,7 @@ type Point struct {
 
 func (x *Point) Reset() {
 	*x = Point{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[24]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2588,7 +2456,7 @@ func (x *Point) String() string {
 func (*Point) ProtoMessage() {}
 
 func (x *Point) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[24]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2601,7 +2469,7 @@ func (x *Point) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Point.ProtoReflect.Descriptor instead.
 func (*Point) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{24}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Point) GetMark() *ShardMark {
@@ -2632,7 +2500,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[25]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2644,7 +2512,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[25]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2657,7 +2525,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{25}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Call) GetLastTerm() uint64 {
@@ -2734,7 +2602,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[26]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2746,7 +2614,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[26]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2759,7 +2627,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{26}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Answer) GetTerm() uint64 {
@@ -2908,7 +2776,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[27]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2920,7 +2788,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[27]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2933,7 +2801,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{27}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Copy) GetEpoch() uint32 {
@@ -2982,7 +2850,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[28]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2994,7 +2862,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[28]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3007,7 +2875,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{28}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Mark) GetChannel() string {
@@ -3063,7 +2931,7 @@ type Marks struct {
 
 func (x *Marks) Reset() {
 	*x = Marks{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[29]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3075,7 +2943,7 @@ func (x *Marks) String() string {
 func (*Marks) ProtoMessage() {}
 
 func (x *Marks) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[29]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3088,7 +2956,7 @@ func (x *Marks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Marks.ProtoReflect.Descriptor instead.
 func (*Marks) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{29}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Marks) GetMarks() []*Mark {
@@ -3116,7 +2984,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[30]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3128,7 +2996,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[30]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3141,7 +3009,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{30}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Manifest) GetProgress() *Progress {
@@ -3252,7 +3120,7 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\bdeletion\x18\x03 \x01(\fR\bdeletion\"<\n" +
 	"\n" +
 	"Tombstones\x12.\n" +
-	"\x03all\x18\x01 \x03(\v2\x1c.shardline.save.v1.TombstoneR\x03all\"\xa3\x06\n" +
+	"\x03all\x18\x01 \x03(\v2\x1c.shardline.save.v1.TombstoneR\x03all\"\xe9\x05\n" +
 	"\x06Packet\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x129\n" +
 	"\benvelope\x18\x02 \x01(\v2\x1b.shardline.save.v1.EnvelopeH\x00R\benvelope\x123\n" +
@@ -3265,13 +3133,12 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\x05pairs\x18\t \x01(\v2\x18.shardline.save.v1.PairsH\x00R\x05pairs\x12\x1a\n" +
 	"\ainquiry\x18( \x01(\bH\x00R\ainquiry\x12E\n" +
 	"\frecollection\x18) \x01(\v2\x1f.shardline.save.v1.RecollectionH\x00R\frecollection\x120\n" +
-	"\x05merge\x18F \x01(\v2\x18.shardline.save.v1.MergeH\x00R\x05merge\x12>\n" +
-	"\bstranded\x18P \x01(\v2 .shardline.save.v1.StrandedPostsH\x00R\bstranded\x120\n" +
+	"\x05merge\x18F \x01(\v2\x18.shardline.save.v1.MergeH\x00R\x05merge\x120\n" +
 	"\x05vouch\x18* \x01(\v2\x18.shardline.save.v1.VouchH\x00R\x05vouch\x12\x1a\n" +
 	"\averdict\x18+ \x01(\tH\x00R\averdict\x12=\n" +
 	"\tquestions\x18\xc8\x01 \x01(\v2\x1c.shardline.save.v1.QuestionsH\x00R\tquestions\x127\n" +
 	"\aanswers\x18\xc9\x01 \x01(\v2\x1a.shardline.save.v1.AnswersH\x00R\aanswersB\x06\n" +
-	"\x04kind\"j\n" +
+	"\x04kindJ\x04\bP\x10Q\"j\n" +
 	"\x05Vouch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x1d\n" +
 	"\n" +
@@ -3287,16 +3154,15 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\fpayload_hash\x18\x03 \x01(\fR\vpayloadHash\x12\x10\n" +
 	"\x03due\x18\x04 \x01(\bR\x03due\"\x1d\n" +
 	"\aAnswers\x12\x12\n" +
-	"\x04held\x18\x01 \x03(\bR\x04held\"\xad\x02\n" +
-	"\fRecollection\x12B\n" +
-	"\x0etakes_stranded\x18P \x01(\v2\x1b.shardline.save.v1.ProgressR\rtakesStranded\x122\n" +
+	"\x04held\x18\x01 \x03(\bR\x04held\"\xef\x01\n" +
+	"\fRecollection\x122\n" +
 	"\x05terms\x18Q \x03(\v2\x1c.shardline.save.v1.ShardMarkR\x05terms\x120\n" +
 	"\x04mark\x18\x01 \x01(\v2\x1c.shardline.save.v1.ShardMarkR\x04mark\x12>\n" +
 	"\vseat_record\x18\x02 \x01(\v2\x1d.shardline.save.v1.SeatRecordR\n" +
 	"seatRecord\x12\x12\n" +
 	"\x04wall\x18\x03 \x01(\x06R\x04wall\x12\x1f\n" +
 	"\vrolled_back\x18\x04 \x01(\bR\n" +
-	"rolledBack\"j\n" +
+	"rolledBackJ\x04\bP\x10Q\"j\n" +
 	"\tShardMark\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -3321,13 +3187,7 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"wants_gaps\x18Z \x01(\bR\twantsGaps\x12\x12\n" +
 	"\x04gaps\x18[ \x03(\x06R\x04gaps\x12\x1d\n" +
 	"\n" +
-	"gaps_epoch\x18\\ \x01(\rR\tgapsEpoch\"X\n" +
-	"\rStrandedPosts\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x121\n" +
-	"\x03all\x18\x02 \x03(\v2\x1f.shardline.save.v1.StrandedPostR\x03all\"@\n" +
-	"\fStrandedPost\x12\x18\n" +
-	"\achannel\x18\x01 \x01(\tR\achannel\x12\x16\n" +
-	"\x06record\x18\x02 \x01(\fR\x06record\"3\n" +
+	"gaps_epoch\x18\\ \x01(\rR\tgapsEpoch\"3\n" +
 	"\x05Pairs\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\fR\x06values\"\xfb\b\n" +
@@ -3456,41 +3316,39 @@ func file_home_replica_savepb_save_proto_rawDescGZIP() []byte {
 }
 
 var file_home_replica_savepb_save_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_home_replica_savepb_save_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_home_replica_savepb_save_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_home_replica_savepb_save_proto_goTypes = []any{
-	(Fitness)(0),          // 0: shardline.save.v1.Fitness
-	(Space)(0),            // 1: shardline.save.v1.Space
-	(*Batch)(nil),         // 2: shardline.save.v1.Batch
-	(*Progress)(nil),      // 3: shardline.save.v1.Progress
-	(*End)(nil),           // 4: shardline.save.v1.End
-	(*Hard)(nil),          // 5: shardline.save.v1.Hard
-	(*SeatRecord)(nil),    // 6: shardline.save.v1.SeatRecord
-	(*Move)(nil),          // 7: shardline.save.v1.Move
-	(*Holder)(nil),        // 8: shardline.save.v1.Holder
-	(*Tenure)(nil),        // 9: shardline.save.v1.Tenure
-	(*Tombstone)(nil),     // 10: shardline.save.v1.Tombstone
-	(*Tombstones)(nil),    // 11: shardline.save.v1.Tombstones
-	(*Packet)(nil),        // 12: shardline.save.v1.Packet
-	(*Vouch)(nil),         // 13: shardline.save.v1.Vouch
-	(*Questions)(nil),     // 14: shardline.save.v1.Questions
-	(*PostQuestion)(nil),  // 15: shardline.save.v1.PostQuestion
-	(*Answers)(nil),       // 16: shardline.save.v1.Answers
-	(*Recollection)(nil),  // 17: shardline.save.v1.Recollection
-	(*ShardMark)(nil),     // 18: shardline.save.v1.ShardMark
-	(*Mend)(nil),          // 19: shardline.save.v1.Mend
-	(*Merge)(nil),         // 20: shardline.save.v1.Merge
-	(*StrandedPosts)(nil), // 21: shardline.save.v1.StrandedPosts
-	(*StrandedPost)(nil),  // 22: shardline.save.v1.StrandedPost
-	(*Pairs)(nil),         // 23: shardline.save.v1.Pairs
-	(*Envelope)(nil),      // 24: shardline.save.v1.Envelope
-	(*Application)(nil),   // 25: shardline.save.v1.Application
-	(*Point)(nil),         // 26: shardline.save.v1.Point
-	(*Call)(nil),          // 27: shardline.save.v1.Call
-	(*Answer)(nil),        // 28: shardline.save.v1.Answer
-	(*Copy)(nil),          // 29: shardline.save.v1.Copy
-	(*Mark)(nil),          // 30: shardline.save.v1.Mark
-	(*Marks)(nil),         // 31: shardline.save.v1.Marks
-	(*Manifest)(nil),      // 32: shardline.save.v1.Manifest
+	(Fitness)(0),         // 0: shardline.save.v1.Fitness
+	(Space)(0),           // 1: shardline.save.v1.Space
+	(*Batch)(nil),        // 2: shardline.save.v1.Batch
+	(*Progress)(nil),     // 3: shardline.save.v1.Progress
+	(*End)(nil),          // 4: shardline.save.v1.End
+	(*Hard)(nil),         // 5: shardline.save.v1.Hard
+	(*SeatRecord)(nil),   // 6: shardline.save.v1.SeatRecord
+	(*Move)(nil),         // 7: shardline.save.v1.Move
+	(*Holder)(nil),       // 8: shardline.save.v1.Holder
+	(*Tenure)(nil),       // 9: shardline.save.v1.Tenure
+	(*Tombstone)(nil),    // 10: shardline.save.v1.Tombstone
+	(*Tombstones)(nil),   // 11: shardline.save.v1.Tombstones
+	(*Packet)(nil),       // 12: shardline.save.v1.Packet
+	(*Vouch)(nil),        // 13: shardline.save.v1.Vouch
+	(*Questions)(nil),    // 14: shardline.save.v1.Questions
+	(*PostQuestion)(nil), // 15: shardline.save.v1.PostQuestion
+	(*Answers)(nil),      // 16: shardline.save.v1.Answers
+	(*Recollection)(nil), // 17: shardline.save.v1.Recollection
+	(*ShardMark)(nil),    // 18: shardline.save.v1.ShardMark
+	(*Mend)(nil),         // 19: shardline.save.v1.Mend
+	(*Merge)(nil),        // 20: shardline.save.v1.Merge
+	(*Pairs)(nil),        // 21: shardline.save.v1.Pairs
+	(*Envelope)(nil),     // 22: shardline.save.v1.Envelope
+	(*Application)(nil),  // 23: shardline.save.v1.Application
+	(*Point)(nil),        // 24: shardline.save.v1.Point
+	(*Call)(nil),         // 25: shardline.save.v1.Call
+	(*Answer)(nil),       // 26: shardline.save.v1.Answer
+	(*Copy)(nil),         // 27: shardline.save.v1.Copy
+	(*Mark)(nil),         // 28: shardline.save.v1.Mark
+	(*Marks)(nil),        // 29: shardline.save.v1.Marks
+	(*Manifest)(nil),     // 30: shardline.save.v1.Manifest
 }
 var file_home_replica_savepb_save_proto_depIdxs = []int32{
 	6,  // 0: shardline.save.v1.Batch.seat_record:type_name -> shardline.save.v1.SeatRecord
@@ -3499,48 +3357,45 @@ var file_home_replica_savepb_save_proto_depIdxs = []int32{
 	6,  // 3: shardline.save.v1.Hard.seat_record:type_name -> shardline.save.v1.SeatRecord
 	8,  // 4: shardline.save.v1.SeatRecord.holders:type_name -> shardline.save.v1.Holder
 	10, // 5: shardline.save.v1.Tombstones.all:type_name -> shardline.save.v1.Tombstone
-	24, // 6: shardline.save.v1.Packet.envelope:type_name -> shardline.save.v1.Envelope
-	24, // 7: shardline.save.v1.Packet.offer:type_name -> shardline.save.v1.Envelope
-	31, // 8: shardline.save.v1.Packet.marks:type_name -> shardline.save.v1.Marks
+	22, // 6: shardline.save.v1.Packet.envelope:type_name -> shardline.save.v1.Envelope
+	22, // 7: shardline.save.v1.Packet.offer:type_name -> shardline.save.v1.Envelope
+	29, // 8: shardline.save.v1.Packet.marks:type_name -> shardline.save.v1.Marks
 	3,  // 9: shardline.save.v1.Packet.end:type_name -> shardline.save.v1.Progress
 	19, // 10: shardline.save.v1.Packet.mend:type_name -> shardline.save.v1.Mend
-	23, // 11: shardline.save.v1.Packet.pairs:type_name -> shardline.save.v1.Pairs
+	21, // 11: shardline.save.v1.Packet.pairs:type_name -> shardline.save.v1.Pairs
 	17, // 12: shardline.save.v1.Packet.recollection:type_name -> shardline.save.v1.Recollection
 	20, // 13: shardline.save.v1.Packet.merge:type_name -> shardline.save.v1.Merge
-	21, // 14: shardline.save.v1.Packet.stranded:type_name -> shardline.save.v1.StrandedPosts
-	13, // 15: shardline.save.v1.Packet.vouch:type_name -> shardline.save.v1.Vouch
-	14, // 16: shardline.save.v1.Packet.questions:type_name -> shardline.save.v1.Questions
-	16, // 17: shardline.save.v1.Packet.answers:type_name -> shardline.save.v1.Answers
-	15, // 18: shardline.save.v1.Questions.posts:type_name -> shardline.save.v1.PostQuestion
-	30, // 19: shardline.save.v1.Questions.heads:type_name -> shardline.save.v1.Mark
-	3,  // 20: shardline.save.v1.Recollection.takes_stranded:type_name -> shardline.save.v1.Progress
-	18, // 21: shardline.save.v1.Recollection.terms:type_name -> shardline.save.v1.ShardMark
-	18, // 22: shardline.save.v1.Recollection.mark:type_name -> shardline.save.v1.ShardMark
-	6,  // 23: shardline.save.v1.Recollection.seat_record:type_name -> shardline.save.v1.SeatRecord
-	11, // 24: shardline.save.v1.Merge.tombstones:type_name -> shardline.save.v1.Tombstones
-	22, // 25: shardline.save.v1.StrandedPosts.all:type_name -> shardline.save.v1.StrandedPost
-	0,  // 26: shardline.save.v1.Envelope.fitness:type_name -> shardline.save.v1.Fitness
-	1,  // 27: shardline.save.v1.Envelope.space:type_name -> shardline.save.v1.Space
-	6,  // 28: shardline.save.v1.Envelope.seat_record:type_name -> shardline.save.v1.SeatRecord
-	7,  // 29: shardline.save.v1.Envelope.move:type_name -> shardline.save.v1.Move
-	27, // 30: shardline.save.v1.Envelope.call:type_name -> shardline.save.v1.Call
-	28, // 31: shardline.save.v1.Envelope.answer:type_name -> shardline.save.v1.Answer
-	25, // 32: shardline.save.v1.Envelope.application:type_name -> shardline.save.v1.Application
-	26, // 33: shardline.save.v1.Application.point:type_name -> shardline.save.v1.Point
-	18, // 34: shardline.save.v1.Point.mark:type_name -> shardline.save.v1.ShardMark
-	26, // 35: shardline.save.v1.Call.point:type_name -> shardline.save.v1.Point
-	18, // 36: shardline.save.v1.Answer.mark:type_name -> shardline.save.v1.ShardMark
-	26, // 37: shardline.save.v1.Answer.point:type_name -> shardline.save.v1.Point
-	29, // 38: shardline.save.v1.Answer.copy:type_name -> shardline.save.v1.Copy
-	30, // 39: shardline.save.v1.Marks.marks:type_name -> shardline.save.v1.Mark
-	3,  // 40: shardline.save.v1.Marks.as_of:type_name -> shardline.save.v1.Progress
-	3,  // 41: shardline.save.v1.Manifest.progress:type_name -> shardline.save.v1.Progress
-	30, // 42: shardline.save.v1.Manifest.marks:type_name -> shardline.save.v1.Mark
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	13, // 14: shardline.save.v1.Packet.vouch:type_name -> shardline.save.v1.Vouch
+	14, // 15: shardline.save.v1.Packet.questions:type_name -> shardline.save.v1.Questions
+	16, // 16: shardline.save.v1.Packet.answers:type_name -> shardline.save.v1.Answers
+	15, // 17: shardline.save.v1.Questions.posts:type_name -> shardline.save.v1.PostQuestion
+	28, // 18: shardline.save.v1.Questions.heads:type_name -> shardline.save.v1.Mark
+	18, // 19: shardline.save.v1.Recollection.terms:type_name -> shardline.save.v1.ShardMark
+	18, // 20: shardline.save.v1.Recollection.mark:type_name -> shardline.save.v1.ShardMark
+	6,  // 21: shardline.save.v1.Recollection.seat_record:type_name -> shardline.save.v1.SeatRecord
+	11, // 22: shardline.save.v1.Merge.tombstones:type_name -> shardline.save.v1.Tombstones
+	0,  // 23: shardline.save.v1.Envelope.fitness:type_name -> shardline.save.v1.Fitness
+	1,  // 24: shardline.save.v1.Envelope.space:type_name -> shardline.save.v1.Space
+	6,  // 25: shardline.save.v1.Envelope.seat_record:type_name -> shardline.save.v1.SeatRecord
+	7,  // 26: shardline.save.v1.Envelope.move:type_name -> shardline.save.v1.Move
+	25, // 27: shardline.save.v1.Envelope.call:type_name -> shardline.save.v1.Call
+	26, // 28: shardline.save.v1.Envelope.answer:type_name -> shardline.save.v1.Answer
+	23, // 29: shardline.save.v1.Envelope.application:type_name -> shardline.save.v1.Application
+	24, // 30: shardline.save.v1.Application.point:type_name -> shardline.save.v1.Point
+	18, // 31: shardline.save.v1.Point.mark:type_name -> shardline.save.v1.ShardMark
+	24, // 32: shardline.save.v1.Call.point:type_name -> shardline.save.v1.Point
+	18, // 33: shardline.save.v1.Answer.mark:type_name -> shardline.save.v1.ShardMark
+	24, // 34: shardline.save.v1.Answer.point:type_name -> shardline.save.v1.Point
+	27, // 35: shardline.save.v1.Answer.copy:type_name -> shardline.save.v1.Copy
+	28, // 36: shardline.save.v1.Marks.marks:type_name -> shardline.save.v1.Mark
+	3,  // 37: shardline.save.v1.Marks.as_of:type_name -> shardline.save.v1.Progress
+	3,  // 38: shardline.save.v1.Manifest.progress:type_name -> shardline.save.v1.Progress
+	28, // 39: shardline.save.v1.Manifest.marks:type_name -> shardline.save.v1.Mark
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_home_replica_savepb_save_proto_init() }
@@ -3560,13 +3415,12 @@ func file_home_replica_savepb_save_proto_init() {
 		(*Packet_Inquiry)(nil),
 		(*Packet_Recollection)(nil),
 		(*Packet_Merge)(nil),
-		(*Packet_Stranded)(nil),
 		(*Packet_Vouch)(nil),
 		(*Packet_Verdict)(nil),
 		(*Packet_Questions)(nil),
 		(*Packet_Answers)(nil),
 	}
-	file_home_replica_savepb_save_proto_msgTypes[22].OneofWrappers = []any{
+	file_home_replica_savepb_save_proto_msgTypes[20].OneofWrappers = []any{
 		(*Envelope_Raft)(nil),
 		(*Envelope_Call)(nil),
 		(*Envelope_Challenge)(nil),
@@ -3583,7 +3437,7 @@ func file_home_replica_savepb_save_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_home_replica_savepb_save_proto_rawDesc), len(file_home_replica_savepb_save_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   31,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

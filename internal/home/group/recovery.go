@@ -1,0 +1,183 @@
+package group
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/shardline/shardline/internal/home/admit"
+	"github.com/shardline/shardline/internal/home/apply"
+	"github.com/shardline/shardline/internal/home/store"
+	"github.com/shardline/shardline/internal/home/stranded"
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+const (
+	// recoveryLife is how long the attempts of one call of Save live.
+	recoveryLife = 10 * time.Second
+	// strandedPageBytes of records fit a frame, even if each is small and has a long channel's name beside it.
+	strandedPageBytes = 256 << 10
+)
+
+// Recovery takes the steps of an operator's `network recover` in one epoch of a shard. Nothing is stored about it,
+// since send keys and tombstones make every step safe to repeat.
+type Recovery struct {
+	host         *Host
+	shard, epoch uint32
+}
+
+// Recovery returns one.
+func (h *Host) Recovery(shard, epoch uint32) Recovery { return Recovery{h, shard, epoch} }
+
+// Prepare merges the bridge's deletions with the leader's, and drops the stranded posts that are deleted or that the shard now has.
+func (r Recovery) Prepare(ctx context.Context, leader *netmap.Bridge) error {
+	if err := r.mergeWith(ctx, leader); err != nil {
+		return fmt.Errorf("it cannot merge its deletions with the leader's: %w", err)
+	}
+	return r.host.sifter.AskAgain(ctx, r.shard)
+}
+
+// List returns a page of the bridge's stranded posts, and where the next begins, unless this one is empty.
+func (r Recovery) List(from []byte) (posts []*wire.Stranded, next []byte, _ error) {
+	var after stranded.Place
+	copy(after[:], from)
+	page, err := r.host.sifter.Files(r.shard).Page(after, strandedPageBytes)
+	for _, post := range page {
+		place := post.Place()
+		posts, next = append(posts, &wire.Stranded{Channel: post.Channel, Record: post.Record, Doubtful: !post.Due()}), place[:]
+	}
+	return posts, next, err
+}
+
+// GiveUp erases the bridge's stranded posts.
+func (r Recovery) GiveUp() error {
+	count, err := r.host.sifter.Files(r.shard).GiveUp(func(stranded.Post) bool { return true })
+	if count > 0 {
+		r.host.config.Logger.Warn("gave stranded posts up, on the operator's order", "shard", r.shard, "count", count)
+	}
+	return err
+}
+
+func (r Recovery) mergeWith(ctx context.Context, leader *netmap.Bridge) error {
+	if leader == nil {
+		return errors.New("its map does not have the leader")
+	} else if leader.Key == r.host.self {
+		return nil
+	}
+	l, err := r.host.links.dial(ctx, leader.Address, leader.Key)
+	if err != nil {
+		return err
+	}
+	defer l.Close()
+	defer context.AfterFunc(ctx, l.Close)()
+	return r.host.withOpenStore(func(s *store.Store) error {
+		_, err := merger{host: r.host, store: s, link: l}.merge(r.shard)
+		return err
+	})
+}
+
+// Judge says, at the shard's leader, what Save would do with each post.
+func (r Recovery) Judge(ctx context.Context, posts []*wire.Stranded) (verdicts []wire.Recovered_Verdict, _ error) {
+	s, _, err := r.lead(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, post := range posts {
+		_, verdict, err := r.judge(s, post)
+		if err != nil {
+			return verdicts, err
+		}
+		verdicts = append(verdicts, verdict)
+	}
+	return verdicts, nil
+}
+
+// Save has the shard's leader save the posts that the shard lacks. It returns a verdict for each that came before an error.
+// It waits for each post before it offers the next, since the fair queue would reorder those of different users.
+func (r Recovery) Save(ctx context.Context, posts []*wire.Stranded) (verdicts []wire.Recovered_Verdict, _ error) {
+	s, now, err := r.lead(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, post := range posts {
+		send, verdict, err := r.judge(s, post)
+		if verdict == wire.Recovered_VERDICT_MISSING {
+			send.ExpiresMs = now.groupMs + recoveryLife.Milliseconds()
+			verdict, err = r.save(s, send, post.Record)
+		}
+		if err != nil {
+			return verdicts, err
+		}
+		verdicts = append(verdicts, verdict)
+	}
+	return verdicts, nil
+}
+
+// lead returns the leader's seat, once its copy is current.
+func (r Recovery) lead(ctx context.Context) (*seat, Confirmation, error) {
+	s := r.host.seat(r.shard)
+	if s == nil || !s.status().leads {
+		return nil, Confirmation{}, unavailable("this bridge does not lead shard %d", r.shard)
+	}
+	now, problem := s.await(ctx, 0, confirmTime)
+	if problem != nil {
+		return nil, now, problem
+	}
+	return s, now, nil
+}
+
+// judge returns the send that saves a missing post again.
+func (r Recovery) judge(s *seat, post *wire.Stranded) (send *wire.Content, verdict wire.Recovered_Verdict, _ error) {
+	record, err := chain.NextRecord(post.Record)
+	if err = cmp.Or(err, chain.CheckChannel(post.Channel)); err != nil {
+		return nil, 0, wire.Problemf(wire.Code_CODE_INVALID, "a stranded post is malformed: %v", err)
+	} else if r.host.netmap.Load().Home(post.Channel) != r.shard {
+		return nil, 0, wire.Problemf(wire.Code_CODE_INVALID, "a stranded post is not of shard %d", r.shard)
+	}
+	var outcome apply.Outcome
+	problem := s.read(r.epoch, func() (err error) {
+		judge := apply.Judge{Find: s.disk.Find, Tombstones: s.disk.Tombstones, Cutoff: chain.Stamp(s.disk.Cutoff()), Epoch: r.epoch}
+		if send, err = judge.SendAgain(post.Channel, record); send == nil || err != nil {
+			return err
+		}
+		if outcome, err = judge.Repeat(send); !outcome.Decided() && err == nil {
+			outcome, err = judge.HeldKey(apply.NameOf(send))
+		}
+		return err
+	})
+	switch {
+	case problem != nil:
+		return nil, 0, problem
+	case send == nil || outcome.Decided() && outcome.Problem == nil:
+		return nil, wire.Recovered_VERDICT_SETTLED, nil
+	case outcome.Decided():
+		return nil, wire.Recovered_VERDICT_KEY_TAKEN, nil
+	}
+	return send, wire.Recovered_VERDICT_MISSING, nil
+}
+
+func (r Recovery) save(s *seat, send *wire.Content, was chain.Record) (wire.Recovered_Verdict, error) {
+	acks := make(chan *wire.Ack, 1)
+	done := func(ack *wire.Ack) {
+		if !ack.Held {
+			acks <- ack
+		}
+	}
+	if !s.request(admit.Request{Send: &wire.Send{Content: send, Epoch: r.epoch}, Paid: true, Done: done}) {
+		return 0, notSeated(r.shard)
+	}
+	ack := <-acks
+	switch problem := ack.Problem; {
+	case problem == nil:
+		aliases := apply.AliasesOf(send.Channel, was, chain.IDFromBytes(ack.Id))
+		return wire.Recovered_VERDICT_SAVED, r.host.withOpenStore(func(s *store.Store) error { return s.Deletions(r.shard).Add(aliases...) })
+	case problem.Code == wire.Code_CODE_KEY_REUSED || len(problem.Deleted) > 0:
+		return wire.Recovered_VERDICT_KEY_TAKEN, nil
+	default:
+		return 0, problem
+	}
+}
