@@ -2,7 +2,7 @@ import { randomUUID } from "node:crypto";
 import { lutimes, readdir, readlink, rm, symlink } from "node:fs/promises";
 import { join } from "node:path";
 import { ShardlineError } from "../../errors.js";
-import { isShared } from "./folder-lock.js";
+import { isShared } from "./file-system.js";
 
 const PREFIX = "holder_";
 const NO_LINKS = ["EPERM", "ENOTSUP", "ENOSYS"];

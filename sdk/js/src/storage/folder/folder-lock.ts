@@ -3,25 +3,18 @@
 import { createHash, randomUUID } from "node:crypto";
 import { once } from "node:events";
 import { constants, existsSync } from "node:fs";
-import { open, readdir, readFile, rm, statfs } from "node:fs/promises";
+import { open, readdir, readFile, rm } from "node:fs/promises";
 import { connect, createServer } from "node:net";
 import { hostname } from "node:os";
 import { join } from "node:path";
 import { ShardlineError } from "../../errors.js";
+import { isShared } from "./file-system.js";
 
 type Unlock = () => Promise<void>;
 
 const PREFIX = "lock_";
 /** The flag with which `open` takes a file for itself: libuv's on Windows, and O_EXLOCK on macOS and the BSDs. */
 const EXCLUSIVE = process.platform === "win32" ? 0x1000_0000 : 0x20 | constants.O_NONBLOCK;
-
-/** Linux's numbers for NFS, SMB, CIFS, SMB2, FUSE, Ceph, 9P, GFS2, OCFS2 and Lustre, which several machines can mount. */
-const SHARED_FILE_SYSTEMS = [
-  0x6969, 0x517b, 0xff534d42, 0xfe534d42, 0x65735546, 0xc36400, 0x1021997, 0x1161970, 0x7461636f, 0xbd00bd0,
-];
-
-export const isShared = async (dir: string) =>
-  process.platform === "linux" && SHARED_FILE_SYSTEMS.includes((await statfs(dir)).type);
 
 const textOf = (path: string) => readFile(path, "utf8").catch(() => "");
 
