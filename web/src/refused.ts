@@ -14,19 +14,32 @@ export interface Refusal {
 const parse = (text: string): Refusal[] =>
   JSON.parse(text).filter((one?: Refusal) => [one?.channel, one?.key, one?.text].every((s) => typeof s === "string"));
 
+function refusalOf({ channel, key, payload, maybeSaved, error }: Post): Refusal {
+  const text = new TextDecoder("utf-8", { ignoreBOM: true }).decode(payload);
+  return { channel, key, text, maybeSaved, reason: error?.message };
+}
+
 /** The posts that have failed for good. The client forgets those, so the page keeps them until the user has decided. */
 export class Refused {
   /** False while the browser will not store them. */
   stored = true;
-  private all: Refusal[];
+  private all: Refusal[] = [];
+  private readonly unsettled = new Map<string, Post>();
 
   constructor(
     private readonly client: Client,
     private readonly memoryKey: string,
   ) {
-    this.all = recall(memoryKey, parse) ?? [];
+    const inOutbox = new Set(client.outbox.map(({ key }) => key));
+    this.keep((recall(memoryKey, parse) ?? []).filter(({ key }) => !inOutbox.has(key)));
     for (const post of client.outbox) this.track(post);
     client.on("post", (post) => this.track(post));
+    // The client removes a post before it tells of the failure, and the page can end between the two.
+    // The next page drops those that are still in the outbox.
+    addEventListener("pagehide", () => {
+      const open = [...this.unsettled.values()].map((post) => ({ ...refusalOf(post), maybeSaved: true }));
+      if (open.length > 0) remember(memoryKey, JSON.stringify([...this.all, ...open]));
+    });
   }
 
   in(channel: string): Refusal[] {
@@ -54,13 +67,15 @@ export class Refused {
     for (const message of messages) if (message.sender === this.client.identity) this.dismiss(message);
   }
 
-  private track({ channel, key, payload, deletes, state, error, maybeSaved }: Post): void {
+  private track(post: Post): void {
+    const { channel, key, deletes, state, error } = post;
     if (deletes) return;
+    if (state === "saved" || state === "failed") this.unsettled.delete(key);
+    else this.unsettled.set(key, post);
     this.dismiss({ key });
     // With this code the post was saved, and has been deleted since.
     if (state === "failed" && error?.code !== "key_deleted") {
-      const text = new TextDecoder("utf-8", { ignoreBOM: true }).decode(payload);
-      this.keep([...this.all, { channel, key, text, maybeSaved, reason: error?.message }]);
+      this.keep([...this.all, refusalOf(post)]);
     } else if (state === "saved" && this.in(channel).length > 0) {
       for (const one of this.in(channel)) one.reason = undefined;
       this.keep(this.all);
