@@ -17,25 +17,27 @@ func (r *relay) hideCycle() (taken bool) {
 	return r.adopts(firstChild, "club") && !r.channels.Get("club").fed()
 }
 
-func TestAParentCannotHideACycle(t *testing.T) {
-	if newRelay().hideCycle() {
-		t.Skip("expected to fail: the relay has taken its parent's second key as a child")
-	}
-}
-
 func TestAHiddenCycleEndsAfterTwoRepairs(t *testing.T) {
 	r, head := newRelay(), chain.At(0, chain.Hash{})
-	r.hideCycle()
+	if !r.hideCycle() {
+		t.Fatal("no cycle has formed")
+	}
 	for seq := uint64(1); seq <= 2; seq++ {
 		now := time.Duration(seq) * wire.BeatEvery
 		r.FromBridge(now, wire.Wrap(&wire.Beat{Heads: []*wire.Head{{Channel: "club", Seq: seq}}}))
 		now += parentTime + 2*hopTime
 		r.Tick(now)
+		if r.channels.Get("club").ladder.step != askedBridge {
+			t.Fatalf("the relay has not asked its bridge for message %d", seq)
+		}
 		run, err := chain.NewRun(seq-1, head.Hash(), chain.AppendRecord(nil, chain.Fields{ID: chain.NewID(1, 0, 0, seq)}))
 		if head = run; err != nil {
 			t.Fatal(err)
 		}
 		r.FromBridge(now, wire.Wrap(run.Frame("club", nil)))
+		if got := r.channels.Get("club").window.Head.Seq; got != seq {
+			t.Fatalf("the relay has %d of %d messages", got, seq)
+		}
 	}
 	if !r.channels.Get("club").reported.fed {
 		t.Error("the relay has not turned to its bridge")
