@@ -136,7 +136,7 @@ func (d *Desk) judgeOldWrite(t *ticket, slot keyed.Slot, judge apply.Judge) (app
 	log, first := t.Send.Content.Channel, chain.IDFromBytes(t.Send.Content.FirstId)
 	latest, known, err := d.state.ledger.LatestWrite(log, slot)
 	inFlight := slices.ContainsFunc(*d.state.recentOf(log, slot), func(w *recentWrite) bool {
-		return w.seq == 0 && !w.failed && w.slot.MayBe(slot)
+		return w.seq == 0 && !w.failed && w.slot.Same(slot)
 	})
 	if err != nil {
 		return apply.Outcome{}, err

@@ -126,19 +126,11 @@ func (st *indexStep) follow(log string, wanted uint64) (uint64, error) {
 	return mark.Seq(), cmp.Or(err, st.rows.Set(st.markKey(log), mark[:], nil))
 }
 
-// slotOf returns the entry that a record writes, under its message's present ID.
-func (st *indexStep) slotOf(log string, record chain.Record) (slot keyed.Slot, isWrite bool, err error) {
-	if slot, isWrite = keyed.SlotOfRecord(record); isWrite {
-		slot.About, err = st.view.presentID(log, slot.About)
-	}
-	return slot, isWrite, err
-}
-
 func (st *indexStep) take(log string, record chain.Record) error {
 	if !record.Deletes().IsZero() {
 		return st.takeDeletion(log, record)
 	}
-	slot, isWrite, err := st.slotOf(log, record)
+	slot, isWrite, err := st.view.slotOf(log, record)
 	if !isWrite || err != nil {
 		return err // A lost record's force has ended every cursor.
 	}
@@ -174,7 +166,7 @@ func (st *indexStep) take(log string, record chain.Record) error {
 // takeDeletion follows the erasure of a user, or a force that has lost the clearing of an entry.
 func (st *indexStep) takeDeletion(log string, deletion chain.Record) error {
 	value, err := st.view.recordAt(log, deletion.Deletes())
-	slot, isWrite, slotErr := st.slotOf(log, value)
+	slot, isWrite, slotErr := st.view.slotOf(log, value)
 	last, name := chain.ID{}, ""
 	if err = cmp.Or(err, slotErr); isWrite && err == nil {
 		last, name, err = st.latestIn(st.rows, log, slot)

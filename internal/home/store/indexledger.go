@@ -46,8 +46,9 @@ func (s *Shard) LatestWrite(log string, slot keyed.Slot) (first chain.ID, known 
 	known = true
 	err = s.scanRecords(v.moment, log, indexed+1, c.head.ID.Seq(), func(value []byte) (bool, error) {
 		record, _, err := decodeRecord(value)
-		later, isWrite := keyed.SlotOfRecord(record)
-		known = err == nil && (!isWrite && record.Deletes() != last || isWrite && !later.MayBe(slot))
+		later, isWrite, slotErr := v.slotOf(log, record)
+		err = cmp.Or(err, slotErr)
+		known = err == nil && (!isWrite && record.Deletes() != last || isWrite && !later.Same(slot))
 		return known, err
 	})
 	if known && err == nil {
@@ -61,10 +62,6 @@ func (s *Shard) LatestWrite(log string, slot keyed.Slot) (first chain.ID, known 
 
 // Outdates reports whether the shard has no use for a write of another copy: a later one has changed its entry, or its message has gone.
 func (s *Shard) Outdates(ctx context.Context, log string, write chain.Record, clears bool) (bool, error) {
-	slot, isWrite := keyed.SlotOfRecord(write)
-	if !isWrite {
-		return false, nil
-	}
 	if _, err := s.indexToHead(ctx, log); err != nil {
 		return false, err
 	}
@@ -73,7 +70,8 @@ func (s *Shard) Outdates(ctx context.Context, log string, write chain.Record, cl
 		return false, err
 	}
 	defer v.Close()
-	if slot.About, err = v.presentID(log, slot.About); err != nil {
+	slot, isWrite, err := v.slotOf(log, write)
+	if !isWrite || err != nil {
 		return false, err
 	}
 	if fate, err := v.fateOf(log, slot.About); fate == messageGone || err != nil {

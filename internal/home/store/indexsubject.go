@@ -6,6 +6,7 @@ import (
 
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/keyed"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -41,6 +42,14 @@ func (v *View) fateOf(log string, about chain.ID) (fate, error) {
 		return messageKept, nil // The table's tombstones get new places when they are merged again.
 	}
 	return messageKept, err
+}
+
+// slotOf returns the entry that a record writes, under its message's present ID.
+func (v *View) slotOf(log string, record chain.Record) (slot keyed.Slot, isWrite bool, err error) {
+	if slot, isWrite = keyed.SlotOfRecord(record); isWrite {
+		slot.About, err = v.presentID(log, slot.About)
+	}
+	return slot, isWrite, err
 }
 
 // presentID returns the ID that the copy has for the message that a write names, or else the one in the write.

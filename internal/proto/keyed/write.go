@@ -135,9 +135,9 @@ func SlotOfRecord(record chain.Record) (Slot, bool) {
 	return SlotOf(string(record.User()), string(record.Key()))
 }
 
-// MayBe reports whether two slots can be one. They can name one message by different IDs.
-func (s Slot) MayBe(other Slot) bool {
-	return s.About.IsZero() == other.About.IsZero() && s.Owner == other.Owner && s.NameHash == other.NameHash
+// Same reports whether two slots are one. A force can change a message's ID, but for its stamp.
+func (s Slot) Same(other Slot) bool {
+	return s.About.Stamp() == other.About.Stamp() && s.Owner == other.Owner && s.NameHash == other.NameHash
 }
 
 // Limit returns how many entries the slot's owner can have about the same message, or about none.

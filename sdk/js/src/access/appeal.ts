@@ -10,6 +10,8 @@ export interface Need {
   readonly channel: string;
   /** Any one of these will do. */
   readonly rights: readonly Right[];
+  /** The user for whom the request is made, if that is another. */
+  readonly as?: string;
   /** A backend that gives a banned user nothing has not said no. A subscription loses nothing by waiting. */
   readonly outlastsBan?: boolean;
 }
@@ -61,7 +63,7 @@ export class Appeal {
     const { grants, afterCall = 0 } = this;
     const { channel, rights } = this.need;
     const revoked = grants.isRevoked(grant, channel, denial.ban);
-    const named = rights.some((right) => gives(grant.claims, right, channel));
+    const named = rights.some((right) => gives(grant.claims, right, channel)) && this.mayActIn(grant, denial);
     // The grant was bad, had ended or had lost its issuer, which says nothing of the user's rights.
     if ((named || grant.verdict === "void") && !revoked && !byHome) return false;
     if (answer.call > afterCall && !grants.premature(answer)) return true;
@@ -69,6 +71,14 @@ export class Appeal {
     // A deletion of another user's message holds up its channel's posts, so it waits out no outage of the backend.
     const othersMessage = byHome && rights.includes("moderate") && !gives(grant.claims, "moderate", channel);
     return othersMessage && grant.verdict !== "void" && grants.hasOnlyFailedSince(answer, afterCall);
+  }
+
+  /** Whether a grant has what the request needs to be made for another user, who may have been revoked. */
+  private mayActIn({ claims, issuedMs }: Grant, { userRevokedMs }: Problem): boolean {
+    const { as, rights } = this.need;
+    if (as === undefined) return true;
+    const readmitted = Array.isArray(claims.readmit) && claims.readmit.includes(as) && issuedMs > userRevokedMs;
+    return claims.act_for === true && !rights.includes("moderate") && (userRevokedMs === 0n || readmitted);
   }
 
   /**

@@ -46,9 +46,14 @@ interface Revocation {
   readonly exact: boolean;
   /** Empty if it holds in all. */
   readonly channel: string;
+  /** It holds in all that begin with that. */
+  readonly prefix: boolean;
   readonly untilMs: number;
   readonly afterCall: number;
 }
+
+const holdsIn = ({ channel, prefix }: Revocation, name: string) =>
+  prefix || channel === "" ? name.startsWith(channel) : name === channel;
 
 function reaches({ throughMs, exact }: Revocation, issuedMs: number): boolean {
   return exact ? issuedMs === throughMs : issuedMs <= throughMs;
@@ -205,17 +210,18 @@ export class Grants {
   isRevoked(grant: Grant, channel: string, named: WireBan | undefined): boolean {
     if (named && reaches(this.remember(named), grant.issuedMs)) return true;
     return this.revocations.some(
-      (one) => reaches(one, grant.issuedMs) && ["", channel].includes(one.channel) && this.networkMs() < one.untilMs,
+      (one) => reaches(one, grant.issuedMs) && holdsIn(one, channel) && this.networkMs() < one.untilMs,
     );
   }
 
-  private remember({ exact, channel, ...dates }: WireBan): Revocation {
+  private remember({ exact, channel, prefix, ...dates }: WireBan): Revocation {
     const [throughMs, untilMs] = [Number(dates.throughMs), Number(dates.untilMs) || Infinity];
     const known = this.revocations.find(
-      (other) => other.throughMs === throughMs && other.exact === exact && other.channel === channel,
+      (other) =>
+        other.throughMs === throughMs && other.exact === exact && other.channel === channel && other.prefix === prefix,
     );
     if (known) return known;
-    const revocation = { throughMs, exact, channel, untilMs, afterCall: this.calls };
+    const revocation = { throughMs, exact, channel, prefix, untilMs, afterCall: this.calls };
     this.revocations = [revocation, ...this.revocations].slice(0, REMEMBERED_REVOCATIONS);
     if (this.ban) this.ban = { ...this.ban, afterCall: this.calls };
     return revocation;

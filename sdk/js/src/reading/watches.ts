@@ -218,7 +218,13 @@ export class Watches implements Watchlist {
     Object.assign(channel, { serial, review: channel.appeal.attempt() });
     this.appealed.delete(channel);
     const previewBytes = Math.max(0, ...interests.map(({ watcher }) => watcher.previewBytes));
-    const request = { channel: channel.name, number: channel.number, preview: previewBytes > 0, previewBytes, gapEnd: channel.gapEnd };
+    const request = {
+      channel: channel.name,
+      number: channel.number,
+      preview: previewBytes > 0,
+      previewBytes,
+      gapEnd: channel.gapEnd,
+    };
     // An empty channel's head counts too, and 0 would mean none.
     if (channel.asking) return { ...request, had: channel.head ? channel.stamp || 1n : 0n };
     return { ...request, has: channel.stamp, hasEpoch: channel.head?.epoch, stalled: channel.stall !== undefined };

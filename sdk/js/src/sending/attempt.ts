@@ -2,9 +2,13 @@ import { Kind } from "../gen/wire_pb.js";
 import type { Draft } from "../protocol/statements.js";
 import type { Terms } from "./decisions.js";
 
+/** A bridge below this feature level would take the post for the sender's own. */
+const ACTING_LEVEL = 2;
+
 /** The `Send` of one attempt, less its signature. All the terms but the routing are part of its content. */
-export function sendOf({ channel, key, salt, payload, deletion }: Draft, terms: Terms) {
+export function sendOf({ channel, key, salt, payload, deletion, keyed, as }: Draft, terms: Terms) {
   const { attempt, epoch, inDoubt, dueMs, ...logged } = terms;
-  const kind = deletion ? Kind.DELETION : Kind.POST;
-  return { attempt, epoch, inDoubt, dueMs, content: { kind, channel, key, salt, payload, ...logged } };
+  const kind = deletion ? Kind.DELETION : keyed ? Kind.STATE : Kind.POST;
+  const actor = as === undefined ? {} : { user: as, level: ACTING_LEVEL };
+  return { attempt, epoch, inDoubt, dueMs, content: { kind, channel, key, salt, payload, ...actor, ...logged } };
 }

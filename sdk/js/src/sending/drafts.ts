@@ -19,14 +19,17 @@ export const draftsIn = (after: number, through = Number.MAX_SAFE_INTEGER - 1): 
   to: draftKey(through + 1),
 });
 
-const checksum = ({ channel, key, salt, payload, deletion }: Draft) =>
-  sha256(utf8(channel), utf8(key), salt, payload, utf8(deletion ? "deletion" : ""));
+const checksum = ({ channel, key, salt, payload, deletion, keyed, as }: Draft) =>
+  sha256(utf8(channel), utf8(key), salt, payload, utf8(deletion ? "deletion" : keyed ? "state" : ""), utf8(as ?? ""));
 
-export function encodeDraft(draft: Draft): Uint8Array {
+/** `unsent` marks a write that was made offline and has had no attempt. */
+export type KeptDraft = Draft & { readonly unsent?: boolean };
+
+export function encodeDraft(draft: KeptDraft): Uint8Array {
   return toBinary(StoredDraftSchema, create(StoredDraftSchema, { ...draft, checksum: checksum(draft) }));
 }
 
-export function decodeDraft(stored: Uint8Array): Draft {
+export function decodeDraft(stored: Uint8Array): KeptDraft {
   const draft = ifSound(() => exactText(() => fromBinary(StoredDraftSchema, stored)));
   // The checksum is optional in format 1.
   if (!draft || (draft.checksum.length > 0 && !equal(draft.checksum, checksum(draft))))

@@ -5,7 +5,7 @@ import type { Draft } from "../protocol/statements.js";
 import { HomeClock } from "./clock.js";
 import type { Decisions, Moment } from "./decisions.js";
 import { conclude, type Exit, endSettled, fail } from "./ending.js";
-import { type Attempt, inDoubt, type Lane, oldest, type Slot, settled } from "./lane.js";
+import { type Attempt, inDoubt, type Lane, laneNameOf, oldest, type Slot, settled } from "./lane.js";
 import { ACK_ROUND_TRIPS, bytesOf, FARTHEST_MS, LEAST_FLIGHT_BYTES, Pace } from "./pace.js";
 
 const ATTEMPT_LIFE_MS = 15_000;
@@ -109,7 +109,7 @@ export class Home<T extends Draft, L> {
   /** Takes a lane that is new, or has a new post. */
   adopt(lane: Lane<T>): void {
     if (this.lanes.size === 0) [this.link, this.stall, this.reviewAt] = [undefined, undefined, 0];
-    this.lanes.set(lane.channel, lane);
+    this.lanes.set(lane.name, lane);
     this.takeTurn(lane);
     const error = lane.slots.at(-2)?.held;
     if (error) this.hold(lane, lane.slots.length - 1, error);
@@ -118,7 +118,7 @@ export class Home<T extends Draft, L> {
   /** Gives up a lane, with all that this home has said of it. */
   release(lane: Lane<T>): void {
     this.rewind(lane, 0);
-    this.lanes.delete(lane.channel);
+    this.lanes.delete(lane.name);
     [this.doubts, this.turns] = [this.doubts.filter((l) => l !== lane), this.turns.filter((l) => l !== lane)];
     Object.assign(lane, { inTurn: false, restsUntil: 0, most: Infinity, barrier: undefined });
     for (const slot of lane.slots) {
@@ -214,7 +214,7 @@ export class Home<T extends Draft, L> {
   }
 
   private slotOf(post: T): Slot<T> | undefined {
-    return this.lanes.get(post.channel)?.slots.find((slot) => slot.post === post);
+    return this.lanes.get(laneNameOf(post))?.slots.find((slot) => slot.post === post);
   }
 
   private takeTurn(lane: Lane<T>): void {
@@ -434,7 +434,7 @@ export class Home<T extends Draft, L> {
 
   private popSettled(lane: Lane<T>, now: number): void {
     endSettled(this.sender, lane, now);
-    if (lane.slots.length === 0 && !lane.barrier) this.lanes.delete(lane.channel);
+    if (lane.slots.length === 0 && !lane.barrier) this.lanes.delete(lane.name);
     this.takeTurn(lane);
   }
 }

@@ -61,7 +61,10 @@ export function oldest<T extends Draft>(flight: Attempt<T>[], after: number): At
   return flight[0];
 }
 
-/** One channel's unsettled posts. The first few of them are in flight. */
+/** Posts with the same name keep their order. One that is held back must delay no write to state, and no other user. */
+export const laneNameOf = ({ channel, keyed, as }: Draft) => JSON.stringify([channel, !!keyed, as]);
+
+/** One channel's unsettled posts, or its writes. The first few of them are in flight. */
 export class Lane<T extends Draft> {
   readonly slots: Slot<T>[] = [];
   sent = 0;
@@ -81,7 +84,12 @@ export class Lane<T extends Draft> {
   barrier?: Behind;
   barredUntil = 0;
 
-  constructor(readonly channel: string) {}
+  readonly channel: string;
+  readonly name: string;
+
+  constructor(first: Draft) {
+    [this.channel, this.name] = [first.channel, laneNameOf(first)];
+  }
 
   /** The post whose turn it would be. None passes one that has an error, which a restart would send again. */
   get next(): Slot<T> | undefined {

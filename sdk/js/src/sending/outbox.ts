@@ -1,38 +1,60 @@
 import { base64url } from "jose";
-import { Appeal, type Review } from "../access/appeal.js";
+import { Appeal, type Need, type Review } from "../access/appeal.js";
 import type { Link } from "../connection/link.js";
 import type { Uplink } from "../connection/uplink.js";
 import type { Writer } from "../device/writer.js";
 import { closedError, maybeSavedError, ShardlineError } from "../errors.js";
 import { type Ack, Code, type Problem } from "../gen/wire_pb.js";
-import { checkKind, checkName, MAX_PAYLOAD_BYTES } from "../limits.js";
+import { checkKind, checkName, MAX_PAYLOAD_BYTES, toBytes } from "../limits.js";
 import { withEnds } from "../protocol/cursor.js";
 import { epochAt, formatId, parseId, seqAt, timeAt } from "../protocol/id.js";
 import type { Identity } from "../protocol/identity.js";
 import type { PublicKey } from "../protocol/public-key.js";
 import { sha256 } from "../protocol/sha256.js";
 import { type Draft, sendStatement } from "../protocol/statements.js";
+import { WriteOrder } from "../state/order.js";
+import { encodeWrite, isShared, type StateOptions } from "../state/write.js";
 import { randomBytes, utf8, view } from "../util/bytes.js";
 import { sendOf } from "./attempt.js";
 import type { Decisions, Moment, Terms } from "./decisions.js";
 import { Doubts } from "./doubts.js";
-import { decodeDraft, draftKey, draftNumber, draftsIn, encodeDraft } from "./drafts.js";
+import { decodeDraft, draftKey, draftNumber, draftsIn, encodeDraft, type KeptDraft } from "./drafts.js";
 import { Failures } from "./failures.js";
-import { type Cancellation, Entry, entryBehind, isSamePost, nameOf, type Post, type PostState } from "./post.js";
+import {
+  type Cancellation,
+  Entry,
+  entryBehind,
+  isSamePost,
+  nameOf,
+  type Post,
+  type PostState,
+  type Receipt,
+} from "./post.js";
 import { Sender } from "./sender.js";
 
 const MAX_POSTS = 10_000;
 const MAX_BYTES = 64 << 20;
 /** How often a denied post is tried while the backend is asked for a new grant. */
 const APPEAL_MS = 250;
+const HOUR_MS = 3_600_000;
 
-const randomKey = () => base64url.encode(randomBytes(16));
+export const randomKey = () => base64url.encode(randomBytes(16));
 /** The same on all of a user's devices, and nothing that an app would choose for a post. */
 const deletionKey = (id: Uint8Array) => base64url.encode(sha256(utf8("shardline deletion key\0"), id).subarray(0, 16));
+
+function needOf({ channel, key, deletion, keyed, as }: Draft): Need {
+  if (keyed && isShared(key)) return { channel, rights: ["moderate"], as };
+  return { channel, rights: deletion && as === undefined ? ["post", "moderate"] : ["post"], as };
+}
+
 /** Posts that are not yet saved. Each is on disk before its first attempt, and keeps its send key across restarts. */
 export class Outbox implements Decisions<Entry, Link> {
   private readonly entries = new Map<string, Entry>();
   private readonly sender = new Sender(this, (channel) => this.homeOf(channel));
+  private readonly order = new WriteOrder();
+  /** Repeats of failed writes that wait for a later write's outcome. They are not stored meanwhile. */
+  private readonly held = new Set<Entry>();
+  private agesCheckedMs = -Infinity;
   private readonly doubts = new Doubts();
   private readonly failures = new Failures(this.doubts, {
     erase: (entry) => this.erase([entry.storedAs, ...entry.copies], true),
@@ -63,7 +85,7 @@ export class Outbox implements Decisions<Entry, Link> {
   private closed = false;
 
   constructor(
-    private readonly uplink: Pick<Uplink, "primary" | "standby" | "map" | "steadyMs" | "grants">,
+    private readonly uplink: Pick<Uplink, "primary" | "standby" | "map" | "steadyMs" | "networkMs" | "grants">,
     private readonly writer: Writer,
     private readonly signer: { identity: Identity; network: PublicKey },
     private readonly changed: (post: Post) => void,
@@ -106,31 +128,33 @@ export class Outbox implements Decisions<Entry, Link> {
         twin.copies.push(storedAs);
         this.doubts.add(twin.name);
       } else {
+        this.list(entry);
         this.admit(entry, undefined);
       }
     }
     await this.admitting;
   }
 
-  async add(channel: string, content: Uint8Array | string, key = randomKey()): Promise<Post> {
-    checkKind(
-      "the payload",
-      typeof content === "string" || content?.[Symbol.toStringTag] === "Uint8Array",
-      "a string or a Uint8Array",
-    );
-    return this.enter({ channel, key, payload: typeof content === "string" ? utf8(content) : new Uint8Array(content) });
+  async add(channel: string, content: Uint8Array | string, key = randomKey(), as?: string): Promise<Post> {
+    return this.enter({ channel, key, payload: toBytes("the payload", content), as });
   }
 
-  async addDeletion(channel: string, id: string): Promise<Post> {
+  async addWrite(channel: string, name: string, value: Uint8Array | undefined, options: StateOptions): Promise<Post> {
+    const { about, shared = false, key = randomKey(), as } = options;
+    return this.enter({ channel, ...encodeWrite({ name, about, shared, value }, key), keyed: true, as });
+  }
+
+  async addDeletion(channel: string, id: string, as?: string): Promise<Post> {
     checkKind("the ID", typeof id === "string", "a message's `id`");
     const payload = parseId(id);
-    return this.enter({ channel, key: deletionKey(payload), payload, deletion: true });
+    return this.enter({ channel, key: deletionKey(payload), payload, deletion: true, as });
   }
 
   private async enter(fields: Omit<Draft, "salt">): Promise<Post> {
     const { channel, key, payload } = fields;
     checkName("channel name", channel);
     checkName("send key", key);
+    if (fields.as !== undefined) checkName("user name", fields.as);
     if (payload.length > MAX_PAYLOAD_BYTES)
       throw new ShardlineError("too_large", "the payload is over the limit of 128 KiB");
     let entry = this.entries.get(nameOf(fields));
@@ -141,11 +165,13 @@ export class Outbox implements Decisions<Entry, Link> {
       const draft = {
         ...fields,
         salt: this.signer.identity.salts.for(fields, this.uplink.steadyMs(performance.now())),
+        unsent: fields.keyed && (!this.uplink.primary?.welcomed || this.seemsJustWoken()),
       };
       entry = this.newEntry(draftKey(++this.lastNumber), draft);
-      const change = { put: entry.storedAs, value: encodeDraft(draft) };
-      const write = () => this.writer.write([change], true);
-      this.admit(entry, this.leave?.()?.then(write) ?? write());
+      const repeats = this.order.hasFailed(entry);
+      this.list(entry);
+      if (repeats) this.holdRepeat(entry);
+      else this.store(entry);
     }
     await entry.admitted.catch((error) => {
       throw error.inDoubt ? maybeSavedError(error, key) : error;
@@ -153,13 +179,43 @@ export class Outbox implements Decisions<Entry, Link> {
     return entry.post;
   }
 
+  private store(entry: Entry): void {
+    const change = { put: entry.storedAs, value: encodeDraft(entry) };
+    const write = () => this.writer.write([change], true);
+    this.admit(entry, this.leave?.()?.then(write) ?? write());
+  }
+
+  private holdRepeat(entry: Entry): void {
+    this.held.add(entry);
+    this.reviewRepeat(entry);
+    if (this.held.has(entry)) this.changed(entry.post);
+  }
+
+  /** Once a later write has been saved, the repeat succeeds without writing, as if it had been saved just before. */
+  private reviewRepeat(entry: Entry): void {
+    const [receipt, later] = [this.order.overtakerOf(entry), this.order.openAfter(entry)];
+    if (receipt) this.drive(() => this.succeed(entry, receipt));
+    else if (later) {
+      void Promise.allSettled([later.admitted.then(() => later.saved)]).then(() => {
+        if (this.closed || !this.held.has(entry)) return;
+        this.reviewRepeat(entry);
+        entry.admitted.catch((error) => this.failures.add(entry, error, !!error.inDoubt));
+      });
+    } else {
+      this.held.delete(entry);
+      this.store(entry);
+    }
+  }
+
   async cancel(post: Post): Promise<Cancellation> {
     const entry = post && this.find(post);
     if (!entry) throw new ShardlineError("invalid", "the post is not in this client's outbox, and may have been saved");
     // A post that is with the sender is withdrawn within the call, so a `close` that follows comes too late to keep it.
-    if (!entry.signature) await entry.admitted;
+    if (!entry.signature && !this.held.has(entry)) await entry.admitted;
     if (this.closed) throw closedError();
-    this.drive((now) => this.sender.withdraw(entry, new ShardlineError("cancelled", "the post was cancelled"), now));
+    const cancelled = new ShardlineError("cancelled", "the post was cancelled");
+    if (this.held.has(entry)) this.failed(entry, cancelled, false);
+    else this.drive((now) => this.sender.withdraw(entry, cancelled, now));
     await this.failures.remove(entry);
     return entry.saved.then(
       () => "saved",
@@ -178,8 +234,24 @@ export class Outbox implements Decisions<Entry, Link> {
         if (denial) this.sender.withdraw(entry, denial, now);
       }
     }
+    if (primary?.welcomed) this.endOldWrites(now);
     this.failures.tick(now);
     this.drive(() => this.sender.tick(this.moment(now)));
+  }
+
+  private endOldWrites(now: number): void {
+    const networkMs = this.uplink.steadyMs(now);
+    if (Math.abs(networkMs - this.agesCheckedMs) < HOUR_MS) return;
+    this.agesCheckedMs = networkMs;
+    for (const entry of this.order.tooOld(networkMs)) {
+      const cause = "the write is over 29 days old, so repeating it could overwrite a newer value";
+      this.sender.withdraw(entry, new ShardlineError("cancelled", cause), now);
+    }
+  }
+
+  /** The steady clock stands still in a sleep, and only the next beat tells that from a step of the device's clock. */
+  private seemsJustWoken(): boolean {
+    return this.uplink.networkMs() - this.uplink.steadyMs(performance.now()) > 24 * HOUR_MS;
   }
 
   mapChanged(): void {
@@ -203,20 +275,28 @@ export class Outbox implements Decisions<Entry, Link> {
 
   attempt(entry: Entry, terms: Terms, link: Link): Review {
     const review = entry.appeal.attempt();
+    // A write would be dated before the sleep, and soon seem too old. So this attempt is as one that was lost.
+    const leaves = !entry.keyed || !this.seemsJustWoken();
+    if (leaves) this.order.attempted(entry, this.uplink.steadyMs(performance.now()));
     if (entry.state !== "sending") this.update(entry, "sending");
-    this.transmit(entry, terms, link);
+    if (leaves) this.transmit(entry, terms, link);
     // With this code only its own channel waits for the backend.
     return (problem, byHome) =>
       review(problem, byHome) === problem ? problem : { ...problem, code: Code.OUT_OF_ORDER, retryMs: APPEAL_MS };
   }
 
   saved(entry: Entry, { id, savedBy, ends }: Ack): void {
+    const data = view(id);
+    const cursor = withEnds({ seq: seqAt(data, 0), epoch: epochAt(data, 0), time: timeAt(data, 0) }, ends);
+    this.succeed(entry, { channel: entry.channel, id: formatId(id), ...cursor, savedBy });
+  }
+
+  private succeed(entry: Entry, receipt: Receipt): void {
+    entry.receipt = receipt;
     // If this write is lost the post is sent again, and its key gets the same answer.
     this.forget(entry);
     void this.erase([entry.storedAs, ...entry.copies], false);
-    const data = view(id);
-    const cursor = withEnds({ seq: seqAt(data, 0), epoch: epochAt(data, 0), time: timeAt(data, 0) }, ends);
-    entry.outcome.resolve({ channel: entry.channel, id: formatId(id), ...cursor, savedBy });
+    entry.outcome.resolve(receipt);
     this.update(entry, "saved");
   }
 
@@ -256,13 +336,14 @@ export class Outbox implements Decisions<Entry, Link> {
     const { salt, payload, signature } = entry;
     const unsigned = sendOf(entry, terms);
     const send = (signature?: Uint8Array) => link.send({ case: "send", value: { ...unsigned, signature } });
-    if (!entry.signsAnew && !this.signing) {
+    const dated = entry.unsent ? this.storeAsSent(entry) : undefined;
+    if (!entry.signsAnew && !this.signing && !dated) {
       send(signature);
       return;
     }
     const signed = entry.signsAnew ? identity.sign(sendStatement(network, entry)) : Promise.resolve(signature);
     this.signingBytes += payload.length;
-    const sent = Promise.allSettled([signed, this.signing])
+    const sent = Promise.allSettled([signed, this.signing, dated])
       .then(([result]) => {
         this.signingBytes -= payload.length;
         if (this.signing === sent) this.signing = undefined;
@@ -275,17 +356,28 @@ export class Outbox implements Decisions<Entry, Link> {
     this.signing = sent;
   }
 
+  /** The salt now has the network's time, by which the next client tells the write's age. */
+  private storeAsSent(entry: Entry): Promise<void> {
+    entry.unsent = false;
+    return this.writer.write([{ put: entry.storedAs, value: encodeDraft(entry) }], true);
+  }
+
+  private list(entry: Entry): void {
+    this.entries.set(entry.name, entry);
+    this.admitted.add(entry);
+    this.order.add(entry, this.restored.has(entry) && !entry.unsent);
+    this.bytes += entry.payload.length;
+  }
+
   /** Signing and storing run side by side, and posts still reach the sender in call order. */
   private admit(entry: Entry, written: Promise<void> | undefined): void {
     const signed = this.signer.identity.sign(sendStatement(this.signer.network, entry));
-    this.entries.set(entry.name, entry);
-    this.admitted.add(entry);
-    this.bytes += entry.payload.length;
     const earlier = this.admitting;
     entry.admitted = earlier
       .then(() => Promise.all([signed, written]))
       .then(([signature]) => {
         entry.signature = signature;
+        if (!written && entry.keyed) this.agesCheckedMs = -Infinity;
         this.drive((now) => this.sender.push(entry, !written, now));
         this.changed(entry.post);
       });
@@ -297,6 +389,8 @@ export class Outbox implements Decisions<Entry, Link> {
 
   private forget(entry: Entry): void {
     this.entries.delete(entry.name);
+    this.held.delete(entry);
+    this.order.settle(entry, entry.receipt);
     this.bytes -= entry.payload.length;
   }
 
@@ -319,9 +413,8 @@ export class Outbox implements Decisions<Entry, Link> {
     return { shard: map?.home(channel) ?? 0, epoch: map?.epochOf(channel) ?? 0 };
   }
 
-  private newEntry(storedAs: string, draft: Draft): Entry {
-    const rights = draft.deletion ? (["post", "moderate"] as const) : (["post"] as const);
-    return new Entry(storedAs, draft, new Appeal(this.uplink.grants, { channel: draft.channel, rights }));
+  private newEntry(storedAs: string, draft: KeptDraft): Entry {
+    return new Entry(storedAs, draft, new Appeal(this.uplink.grants, needOf(draft)));
   }
 
   private moment(now: number): Moment<Link> {

@@ -4,8 +4,10 @@ import type { ShardlineError } from "../errors.js";
 import { formatId } from "../protocol/id.js";
 import { sha256 } from "../protocol/sha256.js";
 import type { Draft } from "../protocol/statements.js";
+import { decodeWrite, type StateWrite } from "../state/write.js";
 import { Deferred } from "../util/deferred.js";
 import { handleFor } from "../util/handle.js";
+import type { KeptDraft } from "./drafts.js";
 
 /** The network's word that a post is on two bridges' disks. It is also the cursor just after the post. */
 export interface Receipt {
@@ -24,6 +26,13 @@ export type PostState = "queued" | "sending" | "waiting" | "saved" | "failed";
 /** "cancelled": it will never be saved. "maybe-saved": it is not sent again, but an earlier attempt may get through. */
 export type Cancellation = "cancelled" | "maybe-saved" | "saved";
 
+export interface SendOptions {
+  /** The send key, which is otherwise random. */
+  key?: string;
+  /** The user to post as. The grant needs `act_for`. */
+  as?: string;
+}
+
 export interface Post {
   readonly channel: string;
   /** The send key, which the saved message also carries. */
@@ -31,6 +40,10 @@ export interface Post {
   readonly payload: Uint8Array;
   /** Set if it is no post, but the deletion of the message with this ID. */
   readonly deletes?: string;
+  /** Set if it is no post, but a write to the channel's state. Its key, payload and receipt are then of no message. */
+  readonly writes?: StateWrite;
+  /** The user that it is sent as, if that is not the client's own. */
+  readonly as?: string;
   readonly state: PostState;
   /** Why it waits or has failed. */
   readonly error?: ShardlineError;
@@ -41,7 +54,19 @@ export interface Post {
 }
 
 const ENTRY = Symbol("entry");
-const FIELDS = ["channel", "key", "payload", "deletes", "state", "error", "maybeSaved", "saved", ENTRY] as const;
+const FIELDS = [
+  "channel",
+  "key",
+  "payload",
+  "deletes",
+  "writes",
+  "as",
+  "state",
+  "error",
+  "maybeSaved",
+  "saved",
+  ENTRY,
+] as const;
 
 /** A post as the outbox keeps it. */
 export class Entry implements Post, Draft {
@@ -57,11 +82,16 @@ export class Entry implements Post, Draft {
   readonly payload: Uint8Array;
   readonly deletion?: boolean;
   readonly deletes?: string;
+  readonly keyed?: boolean;
+  readonly writes?: StateWrite;
+  readonly as?: string;
+  unsent?: boolean;
   state: PostState = "queued";
   error?: ShardlineError;
   maybeSaved = false;
   /** Where else the storage has the same post. */
   readonly copies: string[] = [];
+  receipt?: Receipt;
   signature?: Uint8Array;
   /** Set while the signature is for an earlier salt. */
   signsAnew = false;
@@ -70,24 +100,29 @@ export class Entry implements Post, Draft {
 
   constructor(
     readonly storedAs: string,
-    draft: Draft,
+    draft: KeptDraft,
     readonly appeal: Appeal,
   ) {
     ({ channel: this.channel, key: this.key, salt: this.salt, payload: this.payload, deletion: this.deletion } = draft);
+    this.as = draft.as;
     this.name = nameOf(draft);
     if (draft.deletion) this.deletes = formatId(draft.payload);
+    this.keyed = draft.keyed;
+    this.unsent = draft.unsent;
+    if (draft.keyed) this.writes = decodeWrite(draft.key, draft.payload);
   }
 }
 
 /** Rivals for one key are both queued, since only the home knows which of them the key names. */
-export const nameOf = ({ channel, key, payload, deletion }: Omit<Draft, "salt">) =>
-  JSON.stringify([channel, key, !!deletion, base64url.encode(sha256(payload))]);
+export const nameOf = ({ channel, key, payload, deletion, keyed, as }: Omit<Draft, "salt">) =>
+  JSON.stringify([channel, key, !!deletion, !!keyed, as, base64url.encode(sha256(payload))]);
 
 /** The entry behind a post, or behind a proxy or copy of one. Serializing a post loses the way to it. */
 export const entryBehind = (post: Post): Entry | undefined => (post as Partial<Entry>)[ENTRY]?.();
 
 /** Compares contents. JSON turns a payload into an object with the same indexes. */
-export function isSamePost({ channel, key, deletes, payload }: Entry, post: Post): boolean {
-  if (post.channel !== channel || post.key !== key || post.deletes !== deletes || !post.payload) return false;
+export function isSamePost({ channel, key, deletes, as, payload }: Entry, post: Post): boolean {
+  if (post.channel !== channel || post.key !== key || post.deletes !== deletes || post.as !== as) return false;
+  if (!post.payload) return false;
   return post.payload[payload.length] === undefined && payload.every((byte, i) => post.payload[i] === byte);
 }

@@ -4,7 +4,7 @@ import type { Draft } from "../protocol/statements.js";
 import { randomBytes, view } from "../util/bytes.js";
 import type { Decisions, Moment } from "./decisions.js";
 import { Home, type Traffic } from "./home.js";
-import { type Attempt, Lane } from "./lane.js";
+import { type Attempt, Lane, laneNameOf } from "./lane.js";
 import { bytesOf, FARTHEST_MS, LEAST_FLIGHT_BYTES, MAX_WINDOW_BYTES } from "./pace.js";
 
 /** Keeps the attempts to all homes inside a bridge's bound for a link. */
@@ -50,7 +50,7 @@ export class Sender<T extends Draft, L> implements Traffic<T, L> {
   /** `restored`: an earlier run of the program may have sent it. */
   push(post: T, restored: boolean, now: number): void {
     const home = this.homeFor(post.channel);
-    const lane = home.lanes.get(post.channel) ?? new Lane(post.channel);
+    const lane = home.lanes.get(laneNameOf(post)) ?? new Lane(post);
     lane.slots.push({ post, lane, addedAt: now, open: [], lost: false, inheritsDoubt: restored, expiresMs: 0 });
     home.adopt(lane);
   }
@@ -82,7 +82,7 @@ export class Sender<T extends Draft, L> implements Traffic<T, L> {
     if (now - this.woken.at < MAP_SPREAD_MS) return;
     for (const lane of this.woken.lanes) {
       const home = this.homeFor(lane.channel);
-      if (home.lanes.get(lane.channel) === lane) home.retryRefused(lane);
+      if (home.lanes.get(lane.name) === lane) home.retryRefused(lane);
     }
     this.woken = undefined;
   }

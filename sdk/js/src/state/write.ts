@@ -54,12 +54,14 @@ export function encodeWrite({ name, about, shared, value }: StateWrite, sendKey:
 /** The part of a write's send key that names its entry. */
 export const entryOf = (key: string): string => key.slice(0, -HASH_CHARS);
 
+export const isShared = (key: string): boolean => key.startsWith("s");
+
 export function decodeWrite(key: string, payload: Uint8Array): StateWrite {
   const valueAt = 2 + (payload[1] ?? 0);
   return {
     name: fromUtf8(payload.subarray(2, valueAt)),
     about: key.slice(1, -2 * HASH_CHARS) || undefined,
-    shared: key.startsWith("s"),
+    shared: isShared(key),
     value: payload[0] ? undefined : payload.subarray(valueAt),
   };
 }

@@ -167,11 +167,6 @@ export class Model implements Stage {
     this.apart = { bridges, at: performance.now() };
   }
 
-  /** Each channel, once for every link that has joined it. */
-  get joins(): string[] {
-    return this.sessions.flatMap(({ joined }) => [...joined.keys()]);
-  }
-
   /** From now on the first two bridges do not reach the other two. */
   split(): void {
     this.splitAt = performance.now();
