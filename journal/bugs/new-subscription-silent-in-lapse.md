@@ -1,11 +1,17 @@
 # A TypeScript subscription that begins while its backend is down is not told so
 
-**State:** open
+**State:** partly fixed
 
 **Found** by a model-run tester. It takes a lapsed grant, and a channel with no cursor. `ready` stays pending, so promise 7 holds, but no `stalled` comes.
 
 **Cause.** `stalled` fixes a subscription's start, which needs the network's time.
 
-**Left.** No fix was built. Without a link the client has two estimates. The device's clock can be ahead, and would skip posts. Its steady clock stops during a sleep, which is when grants lapse, and would replay hours of history.
+**The difficulty.** Without a link the client has two estimates. The device's clock can be ahead, and would skip posts. Its steady clock stops during a sleep, which is when grants lapse, and would replay hours of history.
 
-**Test.** "a subscription that begins while the grant has lapsed is stalled", in `held-grants.test.ts`, is expected to fail.
+**Fix.** The start is first fixed by the steady clock, which is never ahead, and stored. The next link tells the time, and before its first read the start moves up to that time less what has passed since. The longer of the two clocks' measures counts, so a second sleep or a step of the device's clock makes it early and not late.
+
+**Cost.** As in any stall, the start is 15 s early. If the app ends before that link, the next client starts from before the sleep.
+
+**Left.** A client that no bridge has told the time since it was opened still gets no `stalled` for such a channel. It has only the device's clock. `ready` stays pending, and `status.error` names the backend.
+
+**Tests.** "a subscription that begins while the grant has lapsed is stalled, and misses nothing", in `held-grants.test.ts`, and "a start that is fixed in a lapse after a sleep is neither ahead nor as old as the sleep", in `anchor.test.ts`. Both failed first. What is left has no test.

@@ -125,8 +125,7 @@ test("a subscription is stalled while the grant has lapsed and the backend is do
   expect(reader.others.filter(({ kind }) => kind === "stalled")).toHaveLength(1);
 });
 
-// journal/bugs/new-subscription-silent-in-lapse.md
-test.fails("a subscription that begins while the grant has lapsed is stalled", async () => {
+test("a subscription that begins while the grant has lapsed is stalled, and misses nothing", async () => {
   const { backend, client } = await lapsing("ned");
   const first = listen(client, "ned-first");
   await first.ready;
@@ -134,4 +133,8 @@ test.fails("a subscription that begins while the grant has lapsed is stalled", a
   await expect.poll(() => first.others.map(({ kind }) => kind), { timeout: 12_000 }).toContain("stalled");
   const reader = listen(client, "ned");
   await expect.poll(() => reader.others.map(({ kind }) => kind), { timeout: 6000 }).toContain("stalled");
+  await say(await network.client("neighbour"), "ned", ["meanwhile"]);
+  backend.answer = (key) => grant("ned", key);
+  await client.refreshGrant();
+  await expect.poll(() => reader.texts).toContain("meanwhile");
 });

@@ -21,6 +21,7 @@ test.each(["retention", "a force"])("a catch-up's progress ends when %s takes th
     primary: { welcomed: true, send } as Link,
     map: mapOf(0),
     grants: {} as never,
+    knowsTime: true,
     steadyMs: Date.now,
     watchdog: new Watchdog(),
   };

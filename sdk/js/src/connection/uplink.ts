@@ -55,6 +55,8 @@ export class Uplink implements LinkOwner {
   map?: NetworkMap;
   user?: string;
   error?: Error;
+  /** A bridge has told the time, so `steadyMs` is not ahead. */
+  knowsTime = false;
   readonly watchdog = new Watchdog();
   readonly dialler: Dialler;
   readonly grants: Grants;
@@ -99,6 +101,7 @@ export class Uplink implements LinkOwner {
   }
 
   private setClock(timeMs: bigint): void {
+    this.knowsTime = true;
     [this.clockOffsetMs, this.steadyOffsetMs] = [Number(timeMs) - Date.now(), Number(timeMs) - performance.now()];
   }
 

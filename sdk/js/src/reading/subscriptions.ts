@@ -43,6 +43,8 @@ interface Channel {
   epoch?: number;
   /** The network's time at the first answer that had a problem, and what the home had committed by those answers. */
   unanswered?: { ms: number; committed: bigint };
+  /** When that time was reckoned without a link, by both of the device's clocks. */
+  reckoned?: { at: number; wallMs: number };
   /** The read that is serving the channel, and how far it goes. */
   read?: { reader: Reader; through: number; review: Review };
   /** The read whose credit its last page holds. */
@@ -71,7 +73,10 @@ export class Subscriptions {
   private promoted = false;
 
   constructor(
-    private readonly uplink: Pick<Uplink, "primary" | "standby" | "watchdog" | "map" | "grants" | "steadyMs">,
+    private readonly uplink: Pick<
+      Uplink,
+      "primary" | "standby" | "watchdog" | "map" | "grants" | "steadyMs" | "knowsTime"
+    >,
     private readonly reads: Reads,
     private readonly archive: Archive,
     private readonly client: {
@@ -184,10 +189,7 @@ export class Subscriptions {
   tick(now: number): void {
     const { primary, map } = this.uplink;
     const stall = primary?.welcomed ? undefined : this.uplink.grants.stall;
-    for (const { follower, delivery } of stall ? this.channels.values() : []) {
-      // A stall would fix a floating start, for which the time may not be known.
-      if (stall && !follower.floats) delivery.answered(stall);
-    }
+    if (stall) for (const channel of this.channels.values()) this.stallWithoutLink(channel, stall, now);
     // Channels that were added together wait for each other, to share one request.
     if (!primary || !map || this.loading > 0) return;
     // A screenful that left with the Hello gets a round trip's start, or pages would come between its own.
@@ -198,7 +200,8 @@ export class Subscriptions {
     for (const channel of this.channels.values()) {
       // Its pages would use up the credit of the other channels in the read, so they go on without it.
       if (channel.delivery.congested) this.cancelReads(channel);
-      if (!channel.loaded || now < channel.backoff.notBefore) continue;
+      if (primary.welcomed) this.correctStart(channel, now);
+      if (!channel.loaded || channel.reckoned || now < channel.backoff.notBefore) continue;
       if (!channel.joined) unjoined.push(channel);
       if (!channel.read && channel.follower.needsRead) behind.push(channel);
     }
@@ -316,6 +319,28 @@ export class Subscriptions {
     const { ms, committed } = unanswered;
     follower.anchor = { stamp: committed ? committed + 1n : stampAt(ms - COMMIT_REACH_MS), guessed: !committed };
     delivery.anchored(follower.anchor);
+  }
+
+  /** A stall fixes a floating start, so that needs a time which is sure not to be ahead. */
+  private stallWithoutLink(channel: Channel, stall: ShardlineError, now: number): void {
+    if (channel.follower.floats && !channel.unanswered) {
+      if (!channel.loaded || !this.uplink.knowsTime) return;
+      channel.unanswered = { ms: this.uplink.steadyMs(now), committed: 0n };
+      channel.reckoned = { at: now, wallMs: Date.now() };
+    }
+    channel.delivery.answered(stall);
+  }
+
+  /** A time that was reckoned after a sleep is behind by its length, which only the next link shows. */
+  private correctStart(channel: Channel, now: number): void {
+    const { reckoned, unanswered, follower } = channel;
+    if (!reckoned || !unanswered) return;
+    channel.reckoned = undefined;
+    const elapsedMs = Math.max(now - reckoned.at, Date.now() - reckoned.wallMs);
+    unanswered.ms = Math.max(unanswered.ms, this.uplink.steadyMs(now) - elapsedMs);
+    if (!follower.anchor) return;
+    follower.anchor = undefined;
+    this.anchor(channel);
   }
 
   private holdSuccessor(name: string, work: Promise<void>): void {
