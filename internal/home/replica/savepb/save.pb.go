@@ -286,7 +286,9 @@ type Progress struct {
 	// The index of the first entry of term. It holds once an entry that begins a term has been applied.
 	TermStart uint64 `protobuf:"varint,40,opt,name=term_start,json=termStart,proto3" json:"term_start,omitempty"`
 	// The committed feature level.
-	Level         uint32 `protobuf:"varint,50,opt,name=level,proto3" json:"level,omitempty"`
+	Level uint32 `protobuf:"varint,50,opt,name=level,proto3" json:"level,omitempty"`
+	// From level 2, the stamps at which the latest ages of the state logs began, oldest first. See apply.Horizon.
+	Ages          []uint64 `protobuf:"fixed64,51,rep,packed,name=ages,proto3" json:"ages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -396,6 +398,13 @@ func (x *Progress) GetLevel() uint32 {
 		return x.Level
 	}
 	return 0
+}
+
+func (x *Progress) GetAges() []uint64 {
+	if x != nil {
+		return x.Ages
+	}
+	return nil
 }
 
 // The shard has every message of an epoch that was stamped up to here.
@@ -1041,10 +1050,13 @@ type Packet struct {
 	//	*Packet_Inquiry
 	//	*Packet_Recollection
 	//	*Packet_Merge
-	//	*Packet_Stranded
 	//	*Packet_Vouch
 	//	*Packet_Verdict
-	Kind          isPacket_Kind `protobuf_oneof:"kind"`
+	//	*Packet_Questions
+	//	*Packet_Answers
+	Kind isPacket_Kind `protobuf_oneof:"kind"`
+	// Goes with a following backup's inquiry: the highest feature level that its release has.
+	ReleaseLevel  uint32 `protobuf:"varint,50,opt,name=release_level,json=releaseLevel,proto3" json:"release_level,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1192,15 +1204,6 @@ func (x *Packet) GetMerge() *Merge {
 	return nil
 }
 
-func (x *Packet) GetStranded() *StrandedPosts {
-	if x != nil {
-		if x, ok := x.Kind.(*Packet_Stranded); ok {
-			return x.Stranded
-		}
-	}
-	return nil
-}
-
 func (x *Packet) GetVouch() *Vouch {
 	if x != nil {
 		if x, ok := x.Kind.(*Packet_Vouch); ok {
@@ -1217,6 +1220,31 @@ func (x *Packet) GetVerdict() string {
 		}
 	}
 	return ""
+}
+
+func (x *Packet) GetQuestions() *Questions {
+	if x != nil {
+		if x, ok := x.Kind.(*Packet_Questions); ok {
+			return x.Questions
+		}
+	}
+	return nil
+}
+
+func (x *Packet) GetAnswers() *Answers {
+	if x != nil {
+		if x, ok := x.Kind.(*Packet_Answers); ok {
+			return x.Answers
+		}
+	}
+	return nil
+}
+
+func (x *Packet) GetReleaseLevel() uint32 {
+	if x != nil {
+		return x.ReleaseLevel
+	}
+	return 0
 }
 
 type isPacket_Kind interface {
@@ -1274,11 +1302,6 @@ type Packet_Merge struct {
 	Merge *Merge `protobuf:"bytes,70,opt,name=merge,proto3,oneof"`
 }
 
-type Packet_Stranded struct {
-	// Follows a recollection that takes them. An empty one answers that they are saved.
-	Stranded *StrandedPosts `protobuf:"bytes,80,opt,name=stranded,proto3,oneof"`
-}
-
 type Packet_Vouch struct {
 	// Opens a link of its own to a holder. Each Marks that follows is answered by a verdict.
 	Vouch *Vouch `protobuf:"bytes,42,opt,name=vouch,proto3,oneof"`
@@ -1287,6 +1310,15 @@ type Packet_Vouch struct {
 type Packet_Verdict struct {
 	// A channel in which the holder lacks something of the copy, or "".
 	Verdict string `protobuf:"bytes,43,opt,name=verdict,proto3,oneof"`
+}
+
+type Packet_Questions struct {
+	// Follow a Vouch that sifts, which gets empty answers.
+	Questions *Questions `protobuf:"bytes,200,opt,name=questions,proto3,oneof"`
+}
+
+type Packet_Answers struct {
+	Answers *Answers `protobuf:"bytes,201,opt,name=answers,proto3,oneof"`
 }
 
 func (*Packet_Envelope) isPacket_Kind() {}
@@ -1311,11 +1343,13 @@ func (*Packet_Recollection) isPacket_Kind() {}
 
 func (*Packet_Merge) isPacket_Kind() {}
 
-func (*Packet_Stranded) isPacket_Kind() {}
-
 func (*Packet_Vouch) isPacket_Kind() {}
 
 func (*Packet_Verdict) isPacket_Kind() {}
+
+func (*Packet_Questions) isPacket_Kind() {}
+
+func (*Packet_Answers) isPacket_Kind() {}
 
 // A bridge without a seat asks a holder whether it has all that the bridge's copy has.
 type Vouch struct {
@@ -1323,7 +1357,11 @@ type Vouch struct {
 	// The shard's epoch in the asker's map.
 	Epoch uint32 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The holder need not have messages that were stamped before this, if it has expired them.
-	MayExpire     uint64 `protobuf:"fixed64,2,opt,name=may_expire,json=mayExpire,proto3" json:"may_expire,omitempty"`
+	MayExpire uint64 `protobuf:"fixed64,2,opt,name=may_expire,json=mayExpire,proto3" json:"may_expire,omitempty"`
+	// Questions follow, and no marks.
+	Sifts bool `protobuf:"varint,200,opt,name=sifts,proto3" json:"sifts,omitempty"`
+	// The asker is a seat that is about to refill, so the epoch's survivor may answer without a quorum.
+	Alone         bool `protobuf:"varint,201,opt,name=alone,proto3" json:"alone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1372,11 +1410,201 @@ func (x *Vouch) GetMayExpire() uint64 {
 	return 0
 }
 
+func (x *Vouch) GetSifts() bool {
+	if x != nil {
+		return x.Sifts
+	}
+	return false
+}
+
+func (x *Vouch) GetAlone() bool {
+	if x != nil {
+		return x.Alone
+	}
+	return false
+}
+
+// Whether a holder has some posts, and the heads of some marks.
+type Questions struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Posts         []*PostQuestion        `protobuf:"bytes,1,rep,name=posts,proto3" json:"posts,omitempty"`
+	Heads         []*Mark                `protobuf:"bytes,2,rep,name=heads,proto3" json:"heads,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Questions) Reset() {
+	*x = Questions{}
+	mi := &file_home_replica_savepb_save_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Questions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Questions) ProtoMessage() {}
+
+func (x *Questions) ProtoReflect() protoreflect.Message {
+	mi := &file_home_replica_savepb_save_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Questions.ProtoReflect.Descriptor instead.
+func (*Questions) Descriptor() ([]byte, []int) {
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Questions) GetPosts() []*PostQuestion {
+	if x != nil {
+		return x.Posts
+	}
+	return nil
+}
+
+func (x *Questions) GetHeads() []*Mark {
+	if x != nil {
+		return x.Heads
+	}
+	return nil
+}
+
+type PostQuestion struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Channel string                 `protobuf:"bytes,1,opt,name=channel,proto3" json:"channel,omitempty"`
+	// The post's erased record.
+	Erased []byte `protobuf:"bytes,2,opt,name=erased,proto3" json:"erased,omitempty"`
+	// The SHA-256 of its payload.
+	PayloadHash []byte `protobuf:"bytes,3,opt,name=payload_hash,json=payloadHash,proto3" json:"payload_hash,omitempty"`
+	// Its sender may have been told the record's ID.
+	Due bool `protobuf:"varint,4,opt,name=due,proto3" json:"due,omitempty"`
+	// It is a write that clears an entry of the channel's state.
+	Clears        bool `protobuf:"varint,50,opt,name=clears,proto3" json:"clears,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PostQuestion) Reset() {
+	*x = PostQuestion{}
+	mi := &file_home_replica_savepb_save_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PostQuestion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PostQuestion) ProtoMessage() {}
+
+func (x *PostQuestion) ProtoReflect() protoreflect.Message {
+	mi := &file_home_replica_savepb_save_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PostQuestion.ProtoReflect.Descriptor instead.
+func (*PostQuestion) Descriptor() ([]byte, []int) {
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *PostQuestion) GetChannel() string {
+	if x != nil {
+		return x.Channel
+	}
+	return ""
+}
+
+func (x *PostQuestion) GetErased() []byte {
+	if x != nil {
+		return x.Erased
+	}
+	return nil
+}
+
+func (x *PostQuestion) GetPayloadHash() []byte {
+	if x != nil {
+		return x.PayloadHash
+	}
+	return nil
+}
+
+func (x *PostQuestion) GetDue() bool {
+	if x != nil {
+		return x.Due
+	}
+	return false
+}
+
+func (x *PostQuestion) GetClears() bool {
+	if x != nil {
+		return x.Clears
+	}
+	return false
+}
+
+// One for each post, and then for each head.
+type Answers struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Held          []bool                 `protobuf:"varint,1,rep,packed,name=held,proto3" json:"held,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Answers) Reset() {
+	*x = Answers{}
+	mi := &file_home_replica_savepb_save_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Answers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Answers) ProtoMessage() {}
+
+func (x *Answers) ProtoReflect() protoreflect.Message {
+	mi := &file_home_replica_savepb_save_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Answers.ProtoReflect.Descriptor instead.
+func (*Answers) Descriptor() ([]byte, []int) {
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Answers) GetHeld() []bool {
+	if x != nil {
+		return x.Held
+	}
+	return nil
+}
+
 // What a bridge knows of a shard, in which it need have no seat.
 type Recollection struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Set by the shard's leader, for a bridge that the last force has not heard.
-	TakesStranded *Progress `protobuf:"bytes,80,opt,name=takes_stranded,json=takesStranded,proto3" json:"takes_stranded,omitempty"`
 	// A mark of each of the shard's latest terms.
 	Terms []*ShardMark `protobuf:"bytes,81,rep,name=terms,proto3" json:"terms,omitempty"`
 	Mark  *ShardMark   `protobuf:"bytes,1,opt,name=mark,proto3" json:"mark,omitempty"`
@@ -1392,7 +1620,7 @@ type Recollection struct {
 
 func (x *Recollection) Reset() {
 	*x = Recollection{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[12]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1404,7 +1632,7 @@ func (x *Recollection) String() string {
 func (*Recollection) ProtoMessage() {}
 
 func (x *Recollection) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[12]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1417,14 +1645,7 @@ func (x *Recollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recollection.ProtoReflect.Descriptor instead.
 func (*Recollection) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{12}
-}
-
-func (x *Recollection) GetTakesStranded() *Progress {
-	if x != nil {
-		return x.TakesStranded
-	}
-	return nil
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Recollection) GetTerms() []*ShardMark {
@@ -1475,7 +1696,7 @@ type ShardMark struct {
 
 func (x *ShardMark) Reset() {
 	*x = ShardMark{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[13]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1487,7 +1708,7 @@ func (x *ShardMark) String() string {
 func (*ShardMark) ProtoMessage() {}
 
 func (x *ShardMark) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[13]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1500,7 +1721,7 @@ func (x *ShardMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardMark.ProtoReflect.Descriptor instead.
 func (*ShardMark) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{13}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ShardMark) GetEpoch() uint32 {
@@ -1547,7 +1768,7 @@ type Mend struct {
 
 func (x *Mend) Reset() {
 	*x = Mend{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[14]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1559,7 +1780,7 @@ func (x *Mend) String() string {
 func (*Mend) ProtoMessage() {}
 
 func (x *Mend) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[14]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1572,7 +1793,7 @@ func (x *Mend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mend.ProtoReflect.Descriptor instead.
 func (*Mend) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{14}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Mend) GetEpoch() uint32 {
@@ -1632,7 +1853,7 @@ type Merge struct {
 
 func (x *Merge) Reset() {
 	*x = Merge{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[15]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1644,7 +1865,7 @@ func (x *Merge) String() string {
 func (*Merge) ProtoMessage() {}
 
 func (x *Merge) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[15]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1657,7 +1878,7 @@ func (x *Merge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merge.ProtoReflect.Descriptor instead.
 func (*Merge) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{15}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Merge) GetEpoch() uint32 {
@@ -1716,112 +1937,6 @@ func (x *Merge) GetGapsEpoch() uint32 {
 	return 0
 }
 
-// Posts of a history that a force has left behind, each channel's in their order.
-type StrandedPosts struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The epoch that is to save them again.
-	Epoch         uint32          `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	All           []*StrandedPost `protobuf:"bytes,2,rep,name=all,proto3" json:"all,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *StrandedPosts) Reset() {
-	*x = StrandedPosts{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[16]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *StrandedPosts) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*StrandedPosts) ProtoMessage() {}
-
-func (x *StrandedPosts) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[16]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use StrandedPosts.ProtoReflect.Descriptor instead.
-func (*StrandedPosts) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{16}
-}
-
-func (x *StrandedPosts) GetEpoch() uint32 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *StrandedPosts) GetAll() []*StrandedPost {
-	if x != nil {
-		return x.All
-	}
-	return nil
-}
-
-type StrandedPost struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Channel       string                 `protobuf:"bytes,1,opt,name=channel,proto3" json:"channel,omitempty"`
-	Record        []byte                 `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *StrandedPost) Reset() {
-	*x = StrandedPost{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[17]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *StrandedPost) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*StrandedPost) ProtoMessage() {}
-
-func (x *StrandedPost) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[17]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use StrandedPost.ProtoReflect.Descriptor instead.
-func (*StrandedPost) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{17}
-}
-
-func (x *StrandedPost) GetChannel() string {
-	if x != nil {
-		return x.Channel
-	}
-	return ""
-}
-
-func (x *StrandedPost) GetRecord() []byte {
-	if x != nil {
-		return x.Record
-	}
-	return nil
-}
-
 // Keys of the store in order, and their values.
 type Pairs struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1833,7 +1948,7 @@ type Pairs struct {
 
 func (x *Pairs) Reset() {
 	*x = Pairs{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[18]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1845,7 +1960,7 @@ func (x *Pairs) String() string {
 func (*Pairs) ProtoMessage() {}
 
 func (x *Pairs) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[18]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1858,7 +1973,7 @@ func (x *Pairs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pairs.ProtoReflect.Descriptor instead.
 func (*Pairs) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{18}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Pairs) GetKeys() [][]byte {
@@ -1934,7 +2049,7 @@ type Envelope struct {
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[19]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1946,7 +2061,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[19]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1959,7 +2074,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{19}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Envelope) GetAssignment() uint64 {
@@ -2296,7 +2411,7 @@ type Application struct {
 
 func (x *Application) Reset() {
 	*x = Application{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[20]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2308,7 +2423,7 @@ func (x *Application) String() string {
 func (*Application) ProtoMessage() {}
 
 func (x *Application) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[20]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2321,7 +2436,7 @@ func (x *Application) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Application.ProtoReflect.Descriptor instead.
 func (*Application) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{20}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Application) GetApplied() uint64 {
@@ -2356,7 +2471,7 @@ type Point struct {
 
 func (x *Point) Reset() {
 	*x = Point{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[21]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2368,7 +2483,7 @@ func (x *Point) String() string {
 func (*Point) ProtoMessage() {}
 
 func (x *Point) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[21]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2381,7 +2496,7 @@ func (x *Point) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Point.ProtoReflect.Descriptor instead.
 func (*Point) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{21}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Point) GetMark() *ShardMark {
@@ -2412,7 +2527,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[22]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2424,7 +2539,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[22]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2437,7 +2552,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{22}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Call) GetLastTerm() uint64 {
@@ -2514,7 +2629,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[23]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2526,7 +2641,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[23]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2539,7 +2654,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{23}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Answer) GetTerm() uint64 {
@@ -2688,7 +2803,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[24]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2700,7 +2815,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[24]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2713,7 +2828,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{24}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Copy) GetEpoch() uint32 {
@@ -2762,7 +2877,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[25]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2774,7 +2889,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[25]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2787,7 +2902,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{25}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Mark) GetChannel() string {
@@ -2843,7 +2958,7 @@ type Marks struct {
 
 func (x *Marks) Reset() {
 	*x = Marks{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[26]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2855,7 +2970,7 @@ func (x *Marks) String() string {
 func (*Marks) ProtoMessage() {}
 
 func (x *Marks) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[26]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2868,7 +2983,7 @@ func (x *Marks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Marks.ProtoReflect.Descriptor instead.
 func (*Marks) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{26}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Marks) GetMarks() []*Mark {
@@ -2896,7 +3011,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[27]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2908,7 +3023,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[27]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2921,7 +3036,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{27}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Manifest) GetProgress() *Progress {
@@ -2959,7 +3074,7 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\vseat_record\x18\f \x01(\v2\x1d.shardline.save.v1.SeatRecordR\n" +
 	"seatRecord\x12\x16\n" +
 	"\x06erased\x18F \x03(\rR\x06erased\x12\x14\n" +
-	"\x05level\x182 \x01(\rR\x05level\"\xa5\x02\n" +
+	"\x05level\x182 \x01(\rR\x05level\"\xb9\x02\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -2974,7 +3089,8 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\x04ends\x18\a \x03(\v2\x16.shardline.save.v1.EndR\x04ends\x12\x1d\n" +
 	"\n" +
 	"term_start\x18( \x01(\x04R\ttermStart\x12\x14\n" +
-	"\x05level\x182 \x01(\rR\x05level\"\xb1\x01\n" +
+	"\x05level\x182 \x01(\rR\x05level\x12\x12\n" +
+	"\x04ages\x183 \x03(\x06R\x04ages\"\xb1\x01\n" +
 	"\x03End\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x06R\x05stamp\x12\x18\n" +
@@ -3032,7 +3148,7 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\bdeletion\x18\x03 \x01(\fR\bdeletion\"<\n" +
 	"\n" +
 	"Tombstones\x12.\n" +
-	"\x03all\x18\x01 \x03(\v2\x1c.shardline.save.v1.TombstoneR\x03all\"\xab\x05\n" +
+	"\x03all\x18\x01 \x03(\v2\x1c.shardline.save.v1.TombstoneR\x03all\"\x8e\x06\n" +
 	"\x06Packet\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x129\n" +
 	"\benvelope\x18\x02 \x01(\v2\x1b.shardline.save.v1.EnvelopeH\x00R\benvelope\x123\n" +
@@ -3045,24 +3161,38 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\x05pairs\x18\t \x01(\v2\x18.shardline.save.v1.PairsH\x00R\x05pairs\x12\x1a\n" +
 	"\ainquiry\x18( \x01(\bH\x00R\ainquiry\x12E\n" +
 	"\frecollection\x18) \x01(\v2\x1f.shardline.save.v1.RecollectionH\x00R\frecollection\x120\n" +
-	"\x05merge\x18F \x01(\v2\x18.shardline.save.v1.MergeH\x00R\x05merge\x12>\n" +
-	"\bstranded\x18P \x01(\v2 .shardline.save.v1.StrandedPostsH\x00R\bstranded\x120\n" +
+	"\x05merge\x18F \x01(\v2\x18.shardline.save.v1.MergeH\x00R\x05merge\x120\n" +
 	"\x05vouch\x18* \x01(\v2\x18.shardline.save.v1.VouchH\x00R\x05vouch\x12\x1a\n" +
-	"\averdict\x18+ \x01(\tH\x00R\averdictB\x06\n" +
-	"\x04kind\"<\n" +
+	"\averdict\x18+ \x01(\tH\x00R\averdict\x12=\n" +
+	"\tquestions\x18\xc8\x01 \x01(\v2\x1c.shardline.save.v1.QuestionsH\x00R\tquestions\x127\n" +
+	"\aanswers\x18\xc9\x01 \x01(\v2\x1a.shardline.save.v1.AnswersH\x00R\aanswers\x12#\n" +
+	"\rrelease_level\x182 \x01(\rR\freleaseLevelB\x06\n" +
+	"\x04kindJ\x04\bP\x10Q\"j\n" +
 	"\x05Vouch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x1d\n" +
 	"\n" +
-	"may_expire\x18\x02 \x01(\x06R\tmayExpire\"\xad\x02\n" +
-	"\fRecollection\x12B\n" +
-	"\x0etakes_stranded\x18P \x01(\v2\x1b.shardline.save.v1.ProgressR\rtakesStranded\x122\n" +
+	"may_expire\x18\x02 \x01(\x06R\tmayExpire\x12\x15\n" +
+	"\x05sifts\x18\xc8\x01 \x01(\bR\x05sifts\x12\x15\n" +
+	"\x05alone\x18\xc9\x01 \x01(\bR\x05alone\"q\n" +
+	"\tQuestions\x125\n" +
+	"\x05posts\x18\x01 \x03(\v2\x1f.shardline.save.v1.PostQuestionR\x05posts\x12-\n" +
+	"\x05heads\x18\x02 \x03(\v2\x17.shardline.save.v1.MarkR\x05heads\"\x8d\x01\n" +
+	"\fPostQuestion\x12\x18\n" +
+	"\achannel\x18\x01 \x01(\tR\achannel\x12\x16\n" +
+	"\x06erased\x18\x02 \x01(\fR\x06erased\x12!\n" +
+	"\fpayload_hash\x18\x03 \x01(\fR\vpayloadHash\x12\x10\n" +
+	"\x03due\x18\x04 \x01(\bR\x03due\x12\x16\n" +
+	"\x06clears\x182 \x01(\bR\x06clears\"\x1d\n" +
+	"\aAnswers\x12\x12\n" +
+	"\x04held\x18\x01 \x03(\bR\x04held\"\xef\x01\n" +
+	"\fRecollection\x122\n" +
 	"\x05terms\x18Q \x03(\v2\x1c.shardline.save.v1.ShardMarkR\x05terms\x120\n" +
 	"\x04mark\x18\x01 \x01(\v2\x1c.shardline.save.v1.ShardMarkR\x04mark\x12>\n" +
 	"\vseat_record\x18\x02 \x01(\v2\x1d.shardline.save.v1.SeatRecordR\n" +
 	"seatRecord\x12\x12\n" +
 	"\x04wall\x18\x03 \x01(\x06R\x04wall\x12\x1f\n" +
 	"\vrolled_back\x18\x04 \x01(\bR\n" +
-	"rolledBack\"j\n" +
+	"rolledBackJ\x04\bP\x10Q\"j\n" +
 	"\tShardMark\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -3087,13 +3217,7 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"wants_gaps\x18Z \x01(\bR\twantsGaps\x12\x12\n" +
 	"\x04gaps\x18[ \x03(\x06R\x04gaps\x12\x1d\n" +
 	"\n" +
-	"gaps_epoch\x18\\ \x01(\rR\tgapsEpoch\"X\n" +
-	"\rStrandedPosts\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x121\n" +
-	"\x03all\x18\x02 \x03(\v2\x1f.shardline.save.v1.StrandedPostR\x03all\"@\n" +
-	"\fStrandedPost\x12\x18\n" +
-	"\achannel\x18\x01 \x01(\tR\achannel\x12\x16\n" +
-	"\x06record\x18\x02 \x01(\fR\x06record\"3\n" +
+	"gaps_epoch\x18\\ \x01(\rR\tgapsEpoch\"3\n" +
 	"\x05Pairs\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\fR\x06values\"\xfb\b\n" +
@@ -3222,38 +3346,39 @@ func file_home_replica_savepb_save_proto_rawDescGZIP() []byte {
 }
 
 var file_home_replica_savepb_save_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_home_replica_savepb_save_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_home_replica_savepb_save_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_home_replica_savepb_save_proto_goTypes = []any{
-	(Fitness)(0),          // 0: shardline.save.v1.Fitness
-	(Space)(0),            // 1: shardline.save.v1.Space
-	(*Batch)(nil),         // 2: shardline.save.v1.Batch
-	(*Progress)(nil),      // 3: shardline.save.v1.Progress
-	(*End)(nil),           // 4: shardline.save.v1.End
-	(*Hard)(nil),          // 5: shardline.save.v1.Hard
-	(*SeatRecord)(nil),    // 6: shardline.save.v1.SeatRecord
-	(*Move)(nil),          // 7: shardline.save.v1.Move
-	(*Holder)(nil),        // 8: shardline.save.v1.Holder
-	(*Tenure)(nil),        // 9: shardline.save.v1.Tenure
-	(*Tombstone)(nil),     // 10: shardline.save.v1.Tombstone
-	(*Tombstones)(nil),    // 11: shardline.save.v1.Tombstones
-	(*Packet)(nil),        // 12: shardline.save.v1.Packet
-	(*Vouch)(nil),         // 13: shardline.save.v1.Vouch
-	(*Recollection)(nil),  // 14: shardline.save.v1.Recollection
-	(*ShardMark)(nil),     // 15: shardline.save.v1.ShardMark
-	(*Mend)(nil),          // 16: shardline.save.v1.Mend
-	(*Merge)(nil),         // 17: shardline.save.v1.Merge
-	(*StrandedPosts)(nil), // 18: shardline.save.v1.StrandedPosts
-	(*StrandedPost)(nil),  // 19: shardline.save.v1.StrandedPost
-	(*Pairs)(nil),         // 20: shardline.save.v1.Pairs
-	(*Envelope)(nil),      // 21: shardline.save.v1.Envelope
-	(*Application)(nil),   // 22: shardline.save.v1.Application
-	(*Point)(nil),         // 23: shardline.save.v1.Point
-	(*Call)(nil),          // 24: shardline.save.v1.Call
-	(*Answer)(nil),        // 25: shardline.save.v1.Answer
-	(*Copy)(nil),          // 26: shardline.save.v1.Copy
-	(*Mark)(nil),          // 27: shardline.save.v1.Mark
-	(*Marks)(nil),         // 28: shardline.save.v1.Marks
-	(*Manifest)(nil),      // 29: shardline.save.v1.Manifest
+	(Fitness)(0),         // 0: shardline.save.v1.Fitness
+	(Space)(0),           // 1: shardline.save.v1.Space
+	(*Batch)(nil),        // 2: shardline.save.v1.Batch
+	(*Progress)(nil),     // 3: shardline.save.v1.Progress
+	(*End)(nil),          // 4: shardline.save.v1.End
+	(*Hard)(nil),         // 5: shardline.save.v1.Hard
+	(*SeatRecord)(nil),   // 6: shardline.save.v1.SeatRecord
+	(*Move)(nil),         // 7: shardline.save.v1.Move
+	(*Holder)(nil),       // 8: shardline.save.v1.Holder
+	(*Tenure)(nil),       // 9: shardline.save.v1.Tenure
+	(*Tombstone)(nil),    // 10: shardline.save.v1.Tombstone
+	(*Tombstones)(nil),   // 11: shardline.save.v1.Tombstones
+	(*Packet)(nil),       // 12: shardline.save.v1.Packet
+	(*Vouch)(nil),        // 13: shardline.save.v1.Vouch
+	(*Questions)(nil),    // 14: shardline.save.v1.Questions
+	(*PostQuestion)(nil), // 15: shardline.save.v1.PostQuestion
+	(*Answers)(nil),      // 16: shardline.save.v1.Answers
+	(*Recollection)(nil), // 17: shardline.save.v1.Recollection
+	(*ShardMark)(nil),    // 18: shardline.save.v1.ShardMark
+	(*Mend)(nil),         // 19: shardline.save.v1.Mend
+	(*Merge)(nil),        // 20: shardline.save.v1.Merge
+	(*Pairs)(nil),        // 21: shardline.save.v1.Pairs
+	(*Envelope)(nil),     // 22: shardline.save.v1.Envelope
+	(*Application)(nil),  // 23: shardline.save.v1.Application
+	(*Point)(nil),        // 24: shardline.save.v1.Point
+	(*Call)(nil),         // 25: shardline.save.v1.Call
+	(*Answer)(nil),       // 26: shardline.save.v1.Answer
+	(*Copy)(nil),         // 27: shardline.save.v1.Copy
+	(*Mark)(nil),         // 28: shardline.save.v1.Mark
+	(*Marks)(nil),        // 29: shardline.save.v1.Marks
+	(*Manifest)(nil),     // 30: shardline.save.v1.Manifest
 }
 var file_home_replica_savepb_save_proto_depIdxs = []int32{
 	6,  // 0: shardline.save.v1.Batch.seat_record:type_name -> shardline.save.v1.SeatRecord
@@ -3262,44 +3387,45 @@ var file_home_replica_savepb_save_proto_depIdxs = []int32{
 	6,  // 3: shardline.save.v1.Hard.seat_record:type_name -> shardline.save.v1.SeatRecord
 	8,  // 4: shardline.save.v1.SeatRecord.holders:type_name -> shardline.save.v1.Holder
 	10, // 5: shardline.save.v1.Tombstones.all:type_name -> shardline.save.v1.Tombstone
-	21, // 6: shardline.save.v1.Packet.envelope:type_name -> shardline.save.v1.Envelope
-	21, // 7: shardline.save.v1.Packet.offer:type_name -> shardline.save.v1.Envelope
-	28, // 8: shardline.save.v1.Packet.marks:type_name -> shardline.save.v1.Marks
+	22, // 6: shardline.save.v1.Packet.envelope:type_name -> shardline.save.v1.Envelope
+	22, // 7: shardline.save.v1.Packet.offer:type_name -> shardline.save.v1.Envelope
+	29, // 8: shardline.save.v1.Packet.marks:type_name -> shardline.save.v1.Marks
 	3,  // 9: shardline.save.v1.Packet.end:type_name -> shardline.save.v1.Progress
-	16, // 10: shardline.save.v1.Packet.mend:type_name -> shardline.save.v1.Mend
-	20, // 11: shardline.save.v1.Packet.pairs:type_name -> shardline.save.v1.Pairs
-	14, // 12: shardline.save.v1.Packet.recollection:type_name -> shardline.save.v1.Recollection
-	17, // 13: shardline.save.v1.Packet.merge:type_name -> shardline.save.v1.Merge
-	18, // 14: shardline.save.v1.Packet.stranded:type_name -> shardline.save.v1.StrandedPosts
-	13, // 15: shardline.save.v1.Packet.vouch:type_name -> shardline.save.v1.Vouch
-	3,  // 16: shardline.save.v1.Recollection.takes_stranded:type_name -> shardline.save.v1.Progress
-	15, // 17: shardline.save.v1.Recollection.terms:type_name -> shardline.save.v1.ShardMark
-	15, // 18: shardline.save.v1.Recollection.mark:type_name -> shardline.save.v1.ShardMark
-	6,  // 19: shardline.save.v1.Recollection.seat_record:type_name -> shardline.save.v1.SeatRecord
-	11, // 20: shardline.save.v1.Merge.tombstones:type_name -> shardline.save.v1.Tombstones
-	19, // 21: shardline.save.v1.StrandedPosts.all:type_name -> shardline.save.v1.StrandedPost
-	0,  // 22: shardline.save.v1.Envelope.fitness:type_name -> shardline.save.v1.Fitness
-	1,  // 23: shardline.save.v1.Envelope.space:type_name -> shardline.save.v1.Space
-	6,  // 24: shardline.save.v1.Envelope.seat_record:type_name -> shardline.save.v1.SeatRecord
-	7,  // 25: shardline.save.v1.Envelope.move:type_name -> shardline.save.v1.Move
-	24, // 26: shardline.save.v1.Envelope.call:type_name -> shardline.save.v1.Call
-	25, // 27: shardline.save.v1.Envelope.answer:type_name -> shardline.save.v1.Answer
-	22, // 28: shardline.save.v1.Envelope.application:type_name -> shardline.save.v1.Application
-	23, // 29: shardline.save.v1.Application.point:type_name -> shardline.save.v1.Point
-	15, // 30: shardline.save.v1.Point.mark:type_name -> shardline.save.v1.ShardMark
-	23, // 31: shardline.save.v1.Call.point:type_name -> shardline.save.v1.Point
-	15, // 32: shardline.save.v1.Answer.mark:type_name -> shardline.save.v1.ShardMark
-	23, // 33: shardline.save.v1.Answer.point:type_name -> shardline.save.v1.Point
-	26, // 34: shardline.save.v1.Answer.copy:type_name -> shardline.save.v1.Copy
-	27, // 35: shardline.save.v1.Marks.marks:type_name -> shardline.save.v1.Mark
-	3,  // 36: shardline.save.v1.Marks.as_of:type_name -> shardline.save.v1.Progress
-	3,  // 37: shardline.save.v1.Manifest.progress:type_name -> shardline.save.v1.Progress
-	27, // 38: shardline.save.v1.Manifest.marks:type_name -> shardline.save.v1.Mark
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	19, // 10: shardline.save.v1.Packet.mend:type_name -> shardline.save.v1.Mend
+	21, // 11: shardline.save.v1.Packet.pairs:type_name -> shardline.save.v1.Pairs
+	17, // 12: shardline.save.v1.Packet.recollection:type_name -> shardline.save.v1.Recollection
+	20, // 13: shardline.save.v1.Packet.merge:type_name -> shardline.save.v1.Merge
+	13, // 14: shardline.save.v1.Packet.vouch:type_name -> shardline.save.v1.Vouch
+	14, // 15: shardline.save.v1.Packet.questions:type_name -> shardline.save.v1.Questions
+	16, // 16: shardline.save.v1.Packet.answers:type_name -> shardline.save.v1.Answers
+	15, // 17: shardline.save.v1.Questions.posts:type_name -> shardline.save.v1.PostQuestion
+	28, // 18: shardline.save.v1.Questions.heads:type_name -> shardline.save.v1.Mark
+	18, // 19: shardline.save.v1.Recollection.terms:type_name -> shardline.save.v1.ShardMark
+	18, // 20: shardline.save.v1.Recollection.mark:type_name -> shardline.save.v1.ShardMark
+	6,  // 21: shardline.save.v1.Recollection.seat_record:type_name -> shardline.save.v1.SeatRecord
+	11, // 22: shardline.save.v1.Merge.tombstones:type_name -> shardline.save.v1.Tombstones
+	0,  // 23: shardline.save.v1.Envelope.fitness:type_name -> shardline.save.v1.Fitness
+	1,  // 24: shardline.save.v1.Envelope.space:type_name -> shardline.save.v1.Space
+	6,  // 25: shardline.save.v1.Envelope.seat_record:type_name -> shardline.save.v1.SeatRecord
+	7,  // 26: shardline.save.v1.Envelope.move:type_name -> shardline.save.v1.Move
+	25, // 27: shardline.save.v1.Envelope.call:type_name -> shardline.save.v1.Call
+	26, // 28: shardline.save.v1.Envelope.answer:type_name -> shardline.save.v1.Answer
+	23, // 29: shardline.save.v1.Envelope.application:type_name -> shardline.save.v1.Application
+	24, // 30: shardline.save.v1.Application.point:type_name -> shardline.save.v1.Point
+	18, // 31: shardline.save.v1.Point.mark:type_name -> shardline.save.v1.ShardMark
+	24, // 32: shardline.save.v1.Call.point:type_name -> shardline.save.v1.Point
+	18, // 33: shardline.save.v1.Answer.mark:type_name -> shardline.save.v1.ShardMark
+	24, // 34: shardline.save.v1.Answer.point:type_name -> shardline.save.v1.Point
+	27, // 35: shardline.save.v1.Answer.copy:type_name -> shardline.save.v1.Copy
+	28, // 36: shardline.save.v1.Marks.marks:type_name -> shardline.save.v1.Mark
+	3,  // 37: shardline.save.v1.Marks.as_of:type_name -> shardline.save.v1.Progress
+	3,  // 38: shardline.save.v1.Manifest.progress:type_name -> shardline.save.v1.Progress
+	28, // 39: shardline.save.v1.Manifest.marks:type_name -> shardline.save.v1.Mark
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_home_replica_savepb_save_proto_init() }
@@ -3319,11 +3445,12 @@ func file_home_replica_savepb_save_proto_init() {
 		(*Packet_Inquiry)(nil),
 		(*Packet_Recollection)(nil),
 		(*Packet_Merge)(nil),
-		(*Packet_Stranded)(nil),
 		(*Packet_Vouch)(nil),
 		(*Packet_Verdict)(nil),
+		(*Packet_Questions)(nil),
+		(*Packet_Answers)(nil),
 	}
-	file_home_replica_savepb_save_proto_msgTypes[19].OneofWrappers = []any{
+	file_home_replica_savepb_save_proto_msgTypes[20].OneofWrappers = []any{
 		(*Envelope_Raft)(nil),
 		(*Envelope_Call)(nil),
 		(*Envelope_Challenge)(nil),
@@ -3340,7 +3467,7 @@ func file_home_replica_savepb_save_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_home_replica_savepb_save_proto_rawDesc), len(file_home_replica_savepb_save_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
