@@ -71,7 +71,8 @@ def grant() -> str:
         },
         "moderate": {"prefixes": ["club/"] if user in MODERATORS else [], "except": excluded[user, "post"]},
     }
-    return jwt.encode(claims, ISSUER_KEY, algorithm="EdDSA")
+    # Without this header, a bridge of an earlier release would take the grant and ignore its exceptions.
+    return jwt.encode(claims, ISSUER_KEY, algorithm="EdDSA", headers={"crit": ["except"], "except": True})
 
 
 def shut_out(user: str, rights: list[Right], kind: Literal["channel", "prefix"], name: str) -> None:

@@ -93,12 +93,13 @@ export class Network implements Stage {
   ): Promise<string> {
     const issuer = await importPKCS8(await readFile(join(this.dir, "issuer.pem"), "utf8"), "EdDSA");
     const scope = { prefixes: [prefix] };
+    const excepts = JSON.stringify(claims ?? {}).includes('"except"');
     return new SignJWT({ identity, read: scope, post: scope, moderate: moderates ? scope : undefined, ...claims })
-      .setProtectedHeader({ alg: "EdDSA" })
+      .setProtectedHeader({ alg: "EdDSA", ...(excepts && { crit: ["except"], except: true }) })
       .setSubject(user)
       .setIssuedAt(Math.floor(Date.now() / 1000) + ahead)
       .setExpirationTime(`${seconds}s`)
-      .sign(issuer);
+      .sign(issuer, { crit: { except: true } });
   }
 
   async client(user: string, options: Partial<Options> = {}): Promise<Client> {
