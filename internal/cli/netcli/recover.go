@@ -107,7 +107,7 @@ func (f recoverFlags) show(posts []operate.StrandedPost) {
 	type row struct{ user, channel, fate string }
 	rows := map[row][]time.Time{}
 	for _, post := range posts {
-		of := row{post.User(), post.Channel, f.fateOf(post)}
+		of := row{post.User(), wire.ShownName(post.Channel), f.fateOf(post)}
 		rows[of] = append(rows[of], post.Record.FirstID().Time().UTC())
 	}
 	t := cli.NewTable(cli.Stdout)

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 // mostNamed is how many of each kind Busiest names.
@@ -38,7 +40,7 @@ func (a accounts[T]) loads(now time.Duration, of func(*T) *account) (loads []Loa
 	for i, name := range a.Keys() {
 		const noticeable = 0.5
 		if use, refusals := of(values[i]).use.value(now), of(values[i]).refusals.value(now); max(use, refusals) > noticeable {
-			loads = append(loads, Load{shownName(name), use / useLife.Seconds(), refusals / useLife.Seconds()})
+			loads = append(loads, Load{wire.ShownName(name), use / useLife.Seconds(), refusals / useLife.Seconds()})
 		}
 	}
 	return loads

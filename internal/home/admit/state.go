@@ -177,11 +177,3 @@ func accountOf(user, log string) string {
 	}
 	return user
 }
-
-// shownName is that of a user's or a channel's account, for an operator.
-func shownName(account string) string {
-	if wire.IsStateLog(account) {
-		return wire.ChannelOf(account) + " (state)"
-	}
-	return account
-}

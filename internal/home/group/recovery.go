@@ -12,6 +12,7 @@ import (
 	"github.com/shardline/shardline/internal/home/store"
 	"github.com/shardline/shardline/internal/home/stranded"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/keyed"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -133,7 +134,7 @@ func (r Recovery) lead(ctx context.Context) (*seat, Confirmation, error) {
 // judge returns the send that saves a missing post again.
 func (r Recovery) judge(s *seat, post *wire.Stranded) (send *wire.Content, verdict wire.Recovered_Verdict, _ error) {
 	record, err := chain.NextRecord(post.Record)
-	if err = cmp.Or(err, chain.CheckChannel(post.Channel)); err != nil {
+	if err = cmp.Or(err, chain.CheckChannel(wire.ChannelOf(post.Channel))); err != nil {
 		return nil, 0, wire.Problemf(wire.Code_CODE_INVALID, "a stranded post is malformed: %v", err)
 	} else if r.host.netmap.Load().Home(post.Channel) != r.shard {
 		return nil, 0, wire.Problemf(wire.Code_CODE_INVALID, "a stranded post is not of shard %d", r.shard)
@@ -141,6 +142,11 @@ func (r Recovery) judge(s *seat, post *wire.Stranded) (send *wire.Content, verdi
 	var outcome apply.Outcome
 	problem := s.read(r.epoch, func() (err error) {
 		judge := apply.Judge{Find: s.disk.Find, Tombstones: s.disk.Tombstones, Cutoff: chain.Stamp(s.disk.Cutoff()), Epoch: r.epoch}
+		if judge.Horizon = s.disk.Horizon(); wire.IsStateLog(post.Channel) {
+			if outdated, err := s.outdates(post.Channel, record, keyed.IsClearing(record)); outdated || err != nil {
+				return err
+			}
+		}
 		if send, err = judge.SendAgain(post.Channel, record); send == nil || err != nil {
 			return err
 		}
@@ -177,6 +183,9 @@ func (r Recovery) save(s *seat, send *wire.Content, was chain.Record) (wire.Reco
 		return wire.Recovered_VERDICT_SAVED, r.host.withOpenStore(func(s *store.Store) error { return s.Deletions(r.shard).Add(aliases...) })
 	case problem.Code == wire.Code_CODE_KEY_REUSED || len(problem.Deleted) > 0:
 		return wire.Recovered_VERDICT_KEY_TAKEN, nil
+	case problem.Code == wire.Code_CODE_INVALID && send.Kind == wire.Kind_KIND_STATE:
+		// Its message is still stranded, or a later write has just come.
+		return wire.Recovered_VERDICT_MISSING, nil
 	default:
 		return 0, problem
 	}

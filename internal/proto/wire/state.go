@@ -20,6 +20,14 @@ func IsStateLog(name string) bool { return strings.HasPrefix(name, StateLogPrefi
 // ChannelOf returns the channel to which a log belongs.
 func ChannelOf(log string) string { return strings.TrimPrefix(log, StateLogPrefix) }
 
+// ShownName is a channel's or a state log's name, for an operator.
+func ShownName(log string) string {
+	if IsStateLog(log) {
+		return ChannelOf(log) + " (state)"
+	}
+	return log
+}
+
 // HasText reports whether a record of the kind holds what a user wrote, which a purge may have to take off the disks.
 func (k Kind) HasText() bool { return k == Kind_KIND_POST || k == Kind_KIND_STATE }
 
