@@ -27,6 +27,8 @@ type clock struct {
 	elapsed time.Duration
 	wall    chain.Stamp
 	samples [netmap.Seats]sample
+	drifts  [netmap.Seats]drift
+	leading bool
 	// slept is how long this host has slept in all, and missed how much of that the times have yet to make up.
 	slept, missed chain.Stamp
 	wokeAt        time.Duration
@@ -38,6 +40,8 @@ type clock struct {
 	// trusted is the wall time that two seats agree on. It judges grants, and can go back.
 	trusted  chain.Stamp
 	doubting bool
+	// seconded is a time that two wall clocks have reached, when this seat last led.
+	seconded chain.Stamp
 	// doubtedAt is when the wall clocks left it, and levelAt when group time was last up with it.
 	doubtedAt, levelAt time.Duration
 
@@ -129,11 +133,12 @@ func (c *clock) consider(wall chain.Stamp) {
 }
 
 func (c *clock) advance(elapsed time.Duration, wall chain.Stamp, leading bool) {
-	step := span(elapsed) - span(c.elapsed)
-	if passed := elapsed - c.elapsed; passed < agreement {
+	passed := elapsed - c.elapsed
+	if passed < agreement {
 		c.awake += passed
 	}
-	c.elapsed, c.wall = elapsed, wall
+	step := span(elapsed) - span(c.elapsed+c.holdBack(passed))
+	c.elapsed, c.wall, c.leading = elapsed, wall, leading
 	for _, t := range [...]*chain.Stamp{&c.trusted, &c.now, &c.aged, &c.kept} {
 		if *t != 0 {
 			*t += step
@@ -156,13 +161,15 @@ func (c *clock) followWalls(step chain.Stamp) {
 	agreed, ok := c.agreed(walls)
 	agreed, ok = c.overrule(walls, agreed, ok)
 	if ok {
+		c.seconded = agreed
 		c.makeUp(c.missedUntil(agreed))
 		if c.consider(agreed); c.split && agreed > c.trusted {
 			c.outvotedUntil = c.elapsed + sampleAge
 		}
 	} else {
 		c.makeUp(c.proven)
-		agreed = c.trusted
+		agreed, c.seconded = c.trusted, walls[0]
+		c.unexplained = c.unexplained || c.driftsApart()
 	}
 	c.reviewTie(ok, len(walls))
 	if c.trusted == 0 || c.awaitsOutsiders() || !c.running && c.awaitsSlowest(walls[0]) {

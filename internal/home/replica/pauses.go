@@ -59,9 +59,13 @@ func awakeOf(e *savepb.Envelope) time.Duration { return time.Duration(e.AwakeMs)
 
 // makeUp moves the times on by a part of what they have missed.
 func (c *clock) makeUp(part chain.Stamp) {
-	c.trusted += part
-	c.now = max(c.now, min(c.now+part, c.trusted))
+	c.leap(part)
 	c.forgetMissed(part)
+}
+
+func (c *clock) leap(by chain.Stamp) {
+	c.trusted += by
+	c.now = max(c.now, min(c.now+by, c.trusted))
 }
 
 func (c *clock) forgetMissed(part chain.Stamp) {

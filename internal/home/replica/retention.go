@@ -36,7 +36,7 @@ func (ps *peers) longestRetention(own time.Duration) time.Duration {
 }
 
 // aging is the time that retention goes by. Whatever the wall clocks do, no message expires early:
-// its stamp is never behind aged, and aged never runs faster than the monotonic clock.
+// its stamp is never behind aged, and aged never runs faster than the monotonic clocks of the leader and one follower.
 //
 // So a sleep, an outage or a step of the clocks leaves aged behind. It makes that up in one leap, once
 // the messages from before have had their whole time, since the later ones are all stamped that far ahead of it.
@@ -117,7 +117,7 @@ func (c *clock) date(batch *savepb.Batch, retention time.Duration) {
 	c.aged, c.dating = cmp.Or(c.aged, min(c.now, c.trusted)), true
 	c.makeUpLag(keep)
 	batch.Aged, batch.Lag, batch.LagSince, batch.SlowSince = uint64(c.aged), uint64(c.lag), uint64(c.lagSince), uint64(c.slowSince)
-	switch reached := min(c.aged, c.present()); {
+	switch reached := min(c.aged, c.present(), c.seconded); {
 	case c.slowSince != 0 && c.now >= c.slowSince+keep/2:
 		// These messages are stamped ahead of any true time. Half as much group time has passed as real.
 		batch.Cutoff = uint64(c.now - keep/2)

@@ -25,8 +25,10 @@ type sample struct {
 }
 
 func (c *clock) sample(seat int, e *savepb.Envelope) {
-	c.noticePause(c.samples[seat], e)
+	last := c.samples[seat]
+	c.noticePause(last, e)
 	c.samples[seat] = sample{wall: chain.Stamp(e.Wall), roundTrip: c.roundTrip(e), at: c.elapsed, lead: c.leadOver(e), awake: awakeOf(e)}
+	c.compareSpeed(seat, last, e)
 	if c.trusted == 0 {
 		c.kept = max(c.kept, chain.Stamp(min(e.Stamp, e.Trusted)))
 	}
@@ -50,7 +52,9 @@ func (c *clock) longestRoundTrip() (longest chain.Stamp) {
 	return longest
 }
 
-func agree(a, b chain.Stamp) bool { return max(a, b)-min(a, b) <= span(agreement) }
+func distance(a, b chain.Stamp) chain.Stamp { return max(a, b) - min(a, b) }
+
+func agree(a, b chain.Stamp) bool { return distance(a, b) <= span(agreement) }
 
 // walls returns the wall clocks of this seat and those in touch, slowest first.
 func (c *clock) walls() []chain.Stamp {
@@ -77,7 +81,7 @@ func (c *clock) agreed(walls []chain.Stamp) (chain.Stamp, bool) {
 		return walls[1], !c.running || c.woken() || agree(walls[0], walls[1]) || agree(walls[1], walls[2])
 	case len(walls) == 2 && agree(walls[0], walls[1]):
 		// The time so far stands in for the third.
-		return min(max(c.trusted, walls[0]), walls[1]), true
+		return min(max(c.trusted+c.proven, walls[0]), walls[1]), true
 	case len(walls) == 2 && !c.running && c.kept != 0:
 		// One holder starts beside a vacant seat, and the other knows the time so far.
 		return min(max(c.kept, walls[0]), walls[1]), true

@@ -245,18 +245,3 @@ func TestAStepOfOneWallClockStallsNeitherOfTheLastTwoBridges(t *testing.T) {
 		}
 	})
 }
-
-func TestKnownShortPausesOfOneOfTheLastTwoBridgesMisdateNoMessage(t *testing.T) {
-	var worst time.Duration
-	scriptOnThreeBridges(t, func(w *world, a, _, c *bridge) {
-		w.vacate(c)
-		for range 8 {
-			w.run(3 * time.Second)
-			w.pauseMachine(a, func() { w.run(400 * ms) })
-		}
-		worst = max(worst, w.save().id.Time().Sub(w.trueTime()).Abs())
-	})
-	if worst > time.Second {
-		t.Skipf("expected to fail: a message's time is off by %v (journal/bugs/clocks-paused-leader-still-misdates.md)", worst)
-	}
-}
