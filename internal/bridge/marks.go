@@ -43,6 +43,7 @@ func (b *Bridge) noteUndone(shard uint32, lost marks.Mark) {
 // noteMark needs the hub's lock. It believes only the seat that feeds this bridge, since a false mark would stall the shard.
 func (b *Bridge) noteMark(now time.Duration, from string, fresh *wire.Fresh) {
 	if m := b.netmap.Load(); isOfEpoch(m, fresh.Shard, fresh.Epoch) && from == b.feeds.Source(fresh.Shard) {
+		b.pastGaps.add(fresh.Shard, fresh.Epoch, nil)
 		b.takeMark(now, m, fresh, feed.CheckedAfter(fresh))
 		b.takeTime(now, m, fresh, feed.CheckedAfter(fresh))
 	}
@@ -55,15 +56,10 @@ func (b *Bridge) noteGaps(from string, news *wire.Summaries) {
 	if !isOfEpoch(m, news.Shard, news.Epoch) || !m.HasSeat(from, news.Shard) {
 		return
 	}
+	b.pastGaps.add(news.Shard, news.Epoch, news.Gaps)
 	if reached := b.marks.TimeOf(news.Shard); reached.Epoch == news.Epoch && follow.Gaps(news.Gaps).Hold(reached.Stamp) {
 		b.proveByMark(m, news.Shard, b.marks.Of(news.Shard))
 	}
-}
-
-func (b *Bridge) heardGaps(shard uint32) (follow.Gaps, uint32) {
-	b.hub.LockBehind()
-	defer b.hub.Unlock()
-	return b.feeds.Gaps(shard)
 }
 
 func (b *Bridge) proveByMark(m *netmap.Map, shard uint32, lost marks.Mark) {

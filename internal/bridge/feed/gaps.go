@@ -11,7 +11,7 @@ import (
 // commitTime is allowed for a message that has its stamp, and that a quorum's word does not have yet.
 const commitTime = time.Second
 
-// heardGaps are the latest gaps that any of a home's seats has told. They outlast their epoch, since its force asks for them.
+// heardGaps are the latest gaps that any of a home's seats has told.
 type heardGaps struct {
 	epoch uint32
 	ended follow.Gaps
@@ -55,10 +55,4 @@ func (r *Reader) GapsSince(sinceMs int64) (recent []*wire.Gap) {
 		}
 	}
 	return recent
-}
-
-// Gaps returns the last that a home has told, and their epoch.
-func (r *Reader) Gaps(shard uint32) (follow.Gaps, uint32) {
-	heard := r.homes[shard].gaps
-	return heard.ended, heard.epoch
 }

@@ -60,6 +60,26 @@ func (g Gaps) Ended() (ended follow.Gaps) {
 	return ended
 }
 
+// FirstMissing returns the first of some told gaps that begins between two stamps, and that this history, which runs through
+// both, cannot have had. It returns zeros if there is none. Only whole milliseconds count, as in follow.Gaps.Hold.
+func (g Gaps) FirstMissing(told follow.Gaps, from, end chain.Stamp) (after, until chain.Stamp) {
+	// It has all of its own gaps only from here on.
+	whole := unended
+	if len(g) > 0 {
+		whole = max(from, g[max(len(g)-maxGaps/2, 0)].After)
+	}
+	for i := 1; i < len(told); i += 2 {
+		after, until = chain.Stamp(told[i-1]), chain.Stamp(told[i])
+		same := func(gap Gap) bool {
+			return gap.After.UnixMilli() == after.UnixMilli() && (gap.Until == unended || gap.Until.UnixMilli() == until.UnixMilli())
+		}
+		if told[i-1 : i+1].Hold(end) || after >= whole && after < until && after.UnixMilli() < end.UnixMilli() && !slices.ContainsFunc(g, same) {
+			return after, until
+		}
+	}
+	return 0, 0
+}
+
 func (g Gaps) withRoom() Gaps {
 	if len(g) < maxGaps {
 		return slices.Clip(g)

@@ -67,7 +67,7 @@ type Config struct {
 	Terms func(shard uint32) []marks.Mark
 	// RolledBack reports whether the bridge has proof that a shard was rolled back in its present epoch. It may be nil.
 	RolledBack func(shard uint32) bool
-	// HeardGaps returns the last gaps that the bridge's feed has had from a shard, and their epoch. It may be nil.
+	// HeardGaps returns the gaps that the bridge remembers of a shard, and their epoch. It may be nil.
 	HeardGaps func(shard uint32) (follow.Gaps, uint32)
 	// Undone reports a committed entry that a shard has gone on without. It must return quickly, and may be nil.
 	Undone func(shard uint32, lost marks.Mark)

@@ -1,13 +1,9 @@
 package replica
 
 import (
-	"maps"
-	"slices"
-
 	"github.com/shardline/shardline/internal/home/marks"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
-	"github.com/shardline/shardline/internal/proto/follow"
 )
 
 // A shard that went on after a rollback has two histories in one epoch, and a backup or a former seat can have the lost one.
@@ -63,18 +59,6 @@ func (h *history) excludes(encoded *savepb.Point) bool {
 // differs reports whether an answer is from a seat with another history.
 func (h *history) differs(answer *savepb.Answer) bool {
 	return answer.OtherHistory || h.excludes(answer.Point)
-}
-
-// findFork returns the gap in which another holder's history lost the end of a survivor's copy, or zeros.
-// That history is about to be given up, and its readers must go back to where the two parted. Its gaps outlast its forces.
-func (rc *rollCall) findFork() (forked, replaced chain.Stamp) {
-	for _, answer := range slices.AppendSeq(slices.Clone(rc.answers[:]), maps.Values(rc.hearsay.gaps)) {
-		after, until := follow.Gaps(answer.GetGaps()).Around(chain.Stamp(rc.disk.progress.Stamp))
-		if until != 0 && answer.GapsEpoch >= rc.disk.hard.Epoch && (replaced == 0 || after < forked || after == forked && until < replaced) {
-			forked, replaced = after, until
-		}
-	}
-	return forked, replaced
 }
 
 // standsApart reports whether the answers keep this seat from taking part. Of two histories, the one that is running goes on.

@@ -3,16 +3,51 @@ package replica
 import (
 	"testing"
 
+	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/identity"
 )
 
+const minute = 1 << 32
+
+// survivorOf has a copy of epoch 1 that ends at minute 500, with a gap from 100 to 110.
+func survivorOf(backup bool) *rollCall {
+	d := &disk{hard: &savepb.Hard{Epoch: 1, ClearedAt: 1}, progress: &savepb.Progress{Stamp: 500 * minute}, tail: Position{Term: 3, Index: 50}}
+	if backup {
+		d.hard.ClearedAt = 0
+	}
+	return &rollCall{disk: d, config: &Config{Gaps: func() apply.Gaps { return apply.Gaps{{After: 100 * minute, Until: 110 * minute}} }}}
+}
+
 func TestASurvivorFindsTheForkThoughTheOtherHistoryHasBeenForcedSince(t *testing.T) {
-	for theirEpoch, want := range []chain.Stamp{0, 200 << 32, 200 << 32} {
-		rc := rollCall{disk: &disk{hard: &savepb.Hard{Epoch: 1}, progress: &savepb.Progress{Stamp: 500 << 32}}}
-		rc.answers[1] = &savepb.Answer{Gaps: []uint64{200 << 32, 600 << 32}, GapsEpoch: uint32(theirEpoch)}
+	for theirEpoch, want := range []chain.Stamp{0, 200 * minute, 200 * minute} {
+		rc := survivorOf(false)
+		rc.answers[1] = &savepb.Answer{Gaps: []uint64{200 * minute, 600 * minute}, GapsEpoch: uint32(theirEpoch)}
 		if forked, _ := rc.findFork(); forked != want {
 			t.Errorf("the gaps of epoch %d put the fork at %d, not %d", theirEpoch, forked, want)
+		}
+	}
+}
+
+func TestWhereABackupPutsTheFork(t *testing.T) {
+	const pastEnd = 500*minute + 1
+	for name, c := range map[string]struct {
+		heard            []uint64
+		forked, replaced chain.Stamp
+	}{
+		"no bridge remembers the shard":  {nil, 0, pastEnd},
+		"one has heard no gap":           {[]uint64{0, 0}, 0, 0},
+		"one has heard the same history": {[]uint64{100 * minute, 110 * minute, 500 * minute, 700 * minute}, 0, 0},
+		"the clocks went back too":       {[]uint64{100 * minute, 110 * minute, 200 * minute, 201 * minute}, 200 * minute, 201 * minute},
+		"a second rollback came since":   {[]uint64{100 * minute, 110 * minute, 200 * minute, 900 * minute}, 200 * minute, pastEnd},
+	} {
+		rc := survivorOf(true)
+		// A holder that has been given the same backup knows no more than the survivor.
+		rc.answers[1] = &savepb.Answer{Gaps: []uint64{100 * minute, 110 * minute}, GapsEpoch: 1, Copy: CopyOf(rc.disk.hard, rc.disk.tail).encode()}
+		rc.hearsay.gaps = map[identity.Key]*savepb.Answer{{4}: {Gaps: c.heard, GapsEpoch: 1}}
+		if forked, replaced := rc.findFork(); forked != c.forked || replaced != c.replaced {
+			t.Errorf("%s: places from %d go back to %d, and not from %d to %d", name, replaced, forked, c.replaced, c.forked)
 		}
 	}
 }

@@ -50,9 +50,12 @@ func TestARestoreOfWhatARollbackLostResetsAReaderToTheFork(t *testing.T) {
 	}
 }
 
-func TestARestoreResetsAReaderToTheForkThoughNoSeatHasItsHistory(t *testing.T) {
-	s := restoredLoss(t, &replica.Rebuild{Found: true})
-	if got := s.locate(t, afterCursor(6, stampOf(100))); got > "reset to 2" {
-		t.Skipf("expected to fail: the reader gets a %s (journal/bugs/watches-K8-restore-after-rollback-resets-too-little.md)", got)
+func TestARestoreThatNobodyRemembersResetsWhoeverIsAheadToTheStart(t *testing.T) {
+	s := restoredLoss(t, &replica.Rebuild{Found: true, Replaced: stampOf(6)})
+	if got := s.locate(t, afterCursor(6, stampOf(100))); got != "reset to 0" {
+		t.Errorf("a reader that is ahead gets %q", got)
+	}
+	if got := s.locate(t, afterCursor(4, stampOf(4))); got != "4" {
+		t.Errorf("a reader whose place the copy has gets %q", got)
 	}
 }
