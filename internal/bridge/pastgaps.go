@@ -19,6 +19,8 @@ const (
 	gapsNote = "gaps.1"
 	// keptGaps is twice what a shard keeps, since these may be of several histories.
 	keptGaps = 512
+	// gapsPause lets the shards that one fault has struck share a write.
+	gapsPause = 200 * time.Millisecond
 )
 
 // pastGaps has the gaps that each shard has told this bridge in its latest epoch, in all the histories that rollbacks have
@@ -107,17 +109,17 @@ func (p *pastGaps) encode() (text []byte) {
 
 // keep needs the data folder's lock.
 func (p *pastGaps) keep(ctx context.Context, notes notebook, logger *slog.Logger) {
-	for ctx.Err() == nil {
+	for ctx.Err() == nil || len(p.changed) > 0 {
 		select {
 		case <-p.changed:
 		case <-ctx.Done():
-			return
+			continue
 		}
 		if err := notes.write(gapsNote, p.encode()); err != nil {
 			logger.Warn("the shards' gaps cannot be stored", "error", err)
 		}
 		select {
-		case <-time.After(termsDelay):
+		case <-time.After(gapsPause):
 		case <-ctx.Done():
 		}
 	}

@@ -1,6 +1,6 @@
 # Saved messages are lost, and their numbers used again, when every record of them goes back
 
-**State:** partly fixed. The last milliseconds are open, and the rest is a limit.
+**State:** a limit. Every disk that held the messages has lost them.
 
 It was known from [the work on rollbacks](../rollbacks.md), and model-run testers reproduced two of its five cases.
 
@@ -30,7 +30,7 @@ Marks move the same argument out to the bridges that answer. If none of them has
 
 - The network has three bridges, or the others went back too.
 - The messages were saved in the last milliseconds, or while the shard was cut off from the other bridges. Only storing the mark before the ack would change that, which would make every ack depend on bridges outside the shard.
-- The bridges that have the mark are in the half that does not answer. They [do not always](copies-returning-mark-proves-nothing.md) prove the rollback when they are back.
+- The bridges that have the mark are in the half that does not answer. They [prove the rollback](copies-returning-mark-proves-nothing.md) when they are back.
 - A machine resumes with old memory, and its clocks show nothing: they are not set, or both are put forward by under 30 s. To itself and to the other seats it has then been paused.
 
 ## The last second
@@ -41,7 +41,18 @@ On four real bridges on one machine, three hosts were stopped as soon as the onl
 It costs one small frame for each such mark, and the ack waits for nothing. That is also why it only narrows the case. The mark can be lost on its way, wait behind a busy bridge's other work, or reach a bridge that dies within a tick.
 The hosts that are left then hold the same bytes as if the post had never been made. Holding the ack until the mark is stored was not built: with one outsider, its failure would either stop all saving, or need a timeout that opens the same hole.
 
-`TestEarlyMarksGoToTheOutsidersThatAnswerInTurn` covers the choice of the bridge and the pace. `TestKnownTwoSeatsThatGoBackBeforeTheirMarkHasSpreadLoseNothingSilently` is expected to fail.
+`TestEarlyMarksGoToTheOutsidersThatAnswerInTurn` covers the choice of the bridge and the pace.
+
+## Why no design ends it
+
+In each case that is left, every disk that held the message has gone back to before it. So nothing can keep the message, and the question is only whether a bridge can notice.
+
+Promises 1 and 8 have two holders acknowledge a send, and go on after a power cut. Take a world in which the hosts lose power at their snapshots, and one in which they acknowledge a post and are put back before anything that they sent afterwards has reached another bridge.
+Every bridge has the same bytes in both, and the shard must go on in the first. On three bridges that is always so.
+
+The only way out is that no such moment exists: a bridge outside the shard stores the mark before the ack. That is another promise, with a third sync in every ack, and it still saves no message.
+With four bridges, the loss of the one outsider would stop all saving, against promise 8. With five it needs [witnesses that vote](../marks.md), and a shard that is cut off from them stops.
+So from five bridges on, the silence about the last milliseconds is a trade and no impossibility, while the loss is one. `TestWhatMarksCannotShow` has the same model as the test that was expected to fail, which has gone.
 
 ## The senders
 

@@ -1,6 +1,6 @@
 # After a rollback, a relay handed a peer a lost message from just before that peer joined
 
-**State:** partly fixed
+**State:** fixed, but for a limit that no design can end
 
 It was a documented exception, and a model-run tester of the core reproduced it with an honest relay (`core-K7-relay-replays-lost-message`). The `reset` followed.
 
@@ -19,8 +19,14 @@ A second reader, a model, proposed to refuse older messages only after a home's 
 So a welcome now lists the gaps of the last 10 s, and the peer takes nothing of such a time from a relay. For a gap that has not ended, the bridge goes by the new term's first word, less a second.
 That costs about 20 bytes in a welcome for each shard that has just had an election. It was shown on the cores alone, and not on real processes.
 
-**Left.** If the hosts' clocks went back too, the lost message lies in no gap. `TestNoRelayBringsAMessageThatWasLostWithTheClocks` is expected to fail.
-A bridge can also welcome a peer in the second in which it has yet to miss the home. It then knows no more than it would if the hosts were only paused, and the message sound. The peer gets its `reset`, as one does that read the message just before the rollback.
+**If the hosts' clocks went back too,** the lost message lies in no gap. But a bridge that had heard that far has proof of the rollback by its mark. It now lists a gap without bounds for that home until the shard is forced,
+so its peers take nothing from a relay that is older than their welcome. Sound shards pay nothing.
+
+**The limit.** A bridge can welcome a peer before it has proof. Take a world in which the three hosts are paused or cut off just after they have saved a message, and one in which they are put back to before it.
+Until the hosts answer again, every other bridge and every relay has the same bytes in both. The peer could hold back each relayed message until the home vouches for it again, but the hosts can go back just after that word too.
+Any delivery comes after the last word from the home, so no design keeps a lost message from every reader. The peer gets its `reset`, as one does that read the message just before the rollback, and promise 11 holds.
+A lost message that is dated after the welcome, by clocks that have since gone back, ends in that `reset` too.
 
 **Tests.** `TestOnlyTheBridgeBringsWhatIsFromBeforeItStarted`, `TestAYoungBridgeSaysWhenItStarted`, `TestThreeHostsThatGoBackWholeStallUntilTheyAreForced`. `TestARelayBringsWhatWasInFlightAtAJoin` has the other side.
 The gaps have `TestNoRelayBringsAMessageFromAGapOfItsHome`, `TestAWelcomeHasTheGapsThatThePeersJoinDoesNotShutOut` and `TestABridgeKnowsAHomesGapBeforeAndAfterItEnds`.
+`TestAllTimesOfAHomeThatWasRolledBackAreAGapUntilItIsForced` fails without the last fix. `TestNoRelayBringsAMessageThatWasLostWithTheClocks` was expected to fail for a gap that shows no rollback, and now gives the peer that welcome.

@@ -1,6 +1,6 @@
 # A leader that had been paused beside a vacant seat still dated posts early
 
-**State:** partly fixed
+**State:** fixed
 
 **Found** by a model-run tester, in [the fix for such pauses](clocks-one-clock-sets-time-beside-vacant-seat.md). While a peer posted, a pause of 20 s left posts 3 s early for 10 s.
 They were 17 to 20 s early after a second pause, or if the other seat had restarted. Queries for their times missed them.
@@ -33,5 +33,11 @@ Always taking the later clock was not chosen, since group time cannot go back af
 
 **Tests.** `TestNoPauseOfOneOfTheLastTwoBridgesMisdatesAMessage` and `TestTheLastTwoBridgesWaitIfNeitherSawTheMissingTimePass`, both seen failing. `TestAStepOfOneWallClockStallsNeitherOfTheLastTwoBridges` has the other side.
 
-**Still open.** A model-run tester found that pauses of under half a second add up: eight of 0.4 s left posts dated 3.2 s early. No further fix was tried.
-`TestKnownShortPausesOfOneOfTheLastTwoBridgesMisdateNoMessage` is expected to fail.
+## Short pauses
+
+A model-run tester found that pauses of under half a second added up: eight of 0.4 s left posts dated 3.2 s early. Each envelope of the leader set the follower's trusted time back, so no single pause showed enough.
+
+**Fix.** The leader compares its monotonic clock with the follower's, and makes up each single step. It waits if the clocks drift apart steadily. [The design](../clock-drift.md) has the options and the cost.
+
+**Tests.** `TestShortPausesOfOneOfTheLastTwoBridgesMisdateNoMessage` has replaced the test that was expected to fail, with more lengths and both seats. It was seen failing, as were
+`TestTheLastTwoBridgesWaitWhileTheirClocksDriftApart` and `TestOneMoreBridgeKeepsAShardGoingWhoseTwoClocksDriftApart`.

@@ -1,6 +1,6 @@
 # A bridge that missed a cold start came back, and its mark proved nothing
 
-**State:** partly fixed
+**State:** fixed
 
 A model-run tester rolled four of five hosts back while the fifth was cut off, and saved 60 posts. When the fifth returned, `network check` passed, though 20 saved posts were gone.
 
@@ -13,9 +13,18 @@ A seat now also asks an added bridge four more times for its proof, since that b
 
 **What failed.** Letting two marks contradict each other if they give one term different starts was not enough. Both histories may begin a term at the same index, and a further election hides the difference.
 
-**Left.** If the hosts' clocks went back with their disks and have passed the kept time again, it lies in no gap, and only the numbers can show the rollback. A mark that 0.8.2 stored has no time until the shard's next word.
-Nothing that is stored can mend those. In one run, the bridge leaves with the mark (term 2, index 50, time T), and the shard saves on to index 100. In another, the hosts resume from index 30 with their memory and clocks, and reach index 50 at T and then index 100 with other posts.
-Every mark, time and gap is the same, but only the second run has lost posts. A digest of the log in each mark would tell them apart, if seats kept one for every past index. That was not built.
+**With the clocks.** If the hosts' clocks went back with their disks and have passed the kept time again, it lies in no gap. Every mark, time and gap can then be the same as in a shard that lost nothing.
+
+| option | |
+| --- | --- |
+| A digest of the log in each mark | Seats would have to keep one for every past index. |
+| A random name for each term | It misses machines that resume with their memory, and go on in the same term. |
+| The ID of the shard's last message | The home must search all its channels for it, for every bridge, just after a fault. |
+| That ID and its channel | Built. The store already has every message, and judges cursors by them. |
+
+Each word and early mark names the newest message that the seat has applied, and `marks.1` keeps it. After its start, or a silence of 2 s, a bridge asks the home about it as a reader with that cursor would, before it keeps a later one.
+A `reset` in the same epoch is proof (`bridge/lastmessages.go`). A seat of 0.8.4 names no message but answers the question, and a bridge of 0.8.4 ignores both new parts. A message that has expired since proves nothing, and is not missed either.
+It costs about 22 bytes and a channel's name in each word and for each shard in the file, and one lookup for each shard after a silence. A seat that has applied no message since its start names none, so the bridge keeps the last that it had heard of.
 
 **Early marks.** A leader's early mark, which is all that a bridge has of the last tick, had no time either. It now has, at 9 more bytes. `TestABridgeOutsideTheShardHasAPostsMarkAsSoonAsItsSenderHasTheAck` fails without that.
 
@@ -23,4 +32,4 @@ Every mark, time and gap is the same, but only the second run has lost posts. A 
 
 **Tests.** `TestAReturningMarkProvesTheRollbackAfterMorePostsAndAnotherElection` runs real processes. It has replaced the test that was expected to fail, which wanted a verdict from two marks' numbers alone, though one sound log can have both.
 The parts have `TestAFollowerThatWatchesNothingGetsEachNewGapAheadOfTheWord`, `TestTimesOutlastARestartAndTheWritesOfAReleaseThatKnowsNone` and `TestAnAddedBridgeThatFindsItsProofAfterItsAnswerStillStopsTheShard`.
-`TestAReturningMarkProvesARollbackThatTookTheClocksBack` is expected to fail.
+`TestAReturningMarkProvesARollbackThatTookTheClocksBack` now runs five bridges in one process, in place of made-up marks, and fails if the bridge does not ask. `TestAReturningMarkProvesNothingAgainstAShardThatHasOnlyRestarted` has the other side.

@@ -13,14 +13,23 @@ A model-run tester then forced the second history before restoring the first, as
 
 If the copies replaced the data of all three holders, no seat told of the second history. Every bridge now remembers the last gaps that its feed has had, and tells the survivor along with its deletions.
 
-**Left.** Readers are still reset too little if the clocks went back too, so that the copy ends in no gap, or if a second rollback has lost their history. The tester showed both on real processes.
-They are also if all three holders are restored and no other bridge has kept running, as on three bridges. Every bridge is then in the same state whether the reader's message 6 followed the copy's 5 or another 5,
-and the cursor has only its own number, time and hash. Only a reset to the channel's start is right in both, and every ordinary restore would then replay all history.
-A cursor could carry its home's last gaps, as it does its ends. That was not built: a live message brings no gaps, so a reader that stayed connected would carry old ones, and a bare ID carries none.
+Three more cases were mended later, in `replica/fork.go` and `bridge/pastgaps.go`.
+
+- Bridges forgot the gaps at a restart. They now store them, also among their notes, and keep those of every history that they have heard in the epoch.
+- If the clocks went back too, the copy ends in no gap. A gap from before the copy's end that the copy lacks now shows the fork too. A place inside the gap, which a second rollback has lost, also goes back to the fork.
+- If the survivor's copy is a backup and no bridge that answers remembers the shard, whoever is past its end is reset to the start. Without the stored gaps, every restore on three bridges would have done that.
+
+**What was not built.** A bridge counts as remembering once it has heard the shard at all. Demanding that it has heard past the copy's end would send readers to the start whenever the bridges died within a tick of the backup.
+
+**Left.** Readers are reset too little if no bridge that answers has heard their history, and yet the hosts do not look restored: three whole hosts, notes included, are put back to copies of what an earlier rollback lost. A bridge that was away for all of that history looks the same.
+Take a reader whose message 6 followed the copy's 5, and one whose 6 followed another 5. Every bridge has the same bytes in both worlds, and a cursor or an ID has only its own number and time. So no bridge can find the right place.
+A design could still be right in both, by resetting to the start after every rollback and every force. That would replay all history in the ordinary cases, and was not built.
+A cursor could carry its home's last gaps, as it does its ends. But a live message brings no gaps, so a reader that stayed connected would carry old ones, and a bare ID carries none.
 
 **Cost.** Store format 10, which rewrites nothing, but which older releases refuse. 20 bytes in the end of such an epoch, and up to 4 KiB in an answer to a force's roll call.
 
 **Tests.** `TestAForceBackToWhatARollbackLostResetsReadersToTheFork` runs real processes, and `TestARestoreOfWhatARollbackLostResetsAReaderToTheFork` has each kind of place.
 `TestTheOtherBridgesShowTheForkOnceAllHoldersAreRestored` runs real processes too, and failed with a reset to 8 where 3 is right.
 `TestASurvivorFindsTheForkThoughTheOtherHistoryHasBeenForcedSince` has the force in between.
-`TestARestoreResetsAReaderToTheForkThoughNoSeatHasItsHistory` is expected to fail.
+`TestTheNotesShowTheForkThoughNoBridgeHasKeptRunning` and `TestARestoreThatNoBridgeRemembersResetsAReaderWhoIsAheadToTheStart` run real processes, and `TestWhereABackupPutsTheFork` has each case. All three were seen failing.
+They have replaced the test that was expected to fail, which gave the store no word of a fork, though only the roll call can find one.

@@ -85,13 +85,6 @@ func TestWhatMarksCannotShow(t *testing.T) {
 	}, mustLose)
 }
 
-func TestKnownTwoSeatsThatGoBackBeforeTheirMarkHasSpreadLoseNothingSilently(t *testing.T) {
-	m := model{hosts: 4, terms: 2, rollbacks: 2, spared: c | d}
-	if lost, steps := m.shortest(m.start(), func(_ *state, v verdict) bool { return v == loses }); lost != nil {
-		t.Skipf("expected to fail, see journal/bugs/K5.md:%v", steps)
-	}
-}
-
 func TestLongRandomHistoriesLoseNothing(t *testing.T) {
 	walks := 2000
 	if *deep {

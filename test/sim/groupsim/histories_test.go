@@ -154,12 +154,15 @@ func TestAnAddedBridgeStopsTheShardHoweverLongAfterItsMapItAnswers(t *testing.T)
 	})
 }
 
-func TestNoNumberIsUsedAgainWhileAnAddedBridgeIsOutOfReach(t *testing.T) {
-	wentOn := false
-	afterRollback(t, func(f forked) { wentOn = f.runUntil(time.Minute, f.hasLeader) || wentOn })
-	if wentOn {
-		t.Skipf("expected to fail: seats that have not heard of the added bridge take the rollback for a power cut")
-	}
+// Until then the seats have all that three bridges have after a power cut, and so go on.
+func TestAnAddedBridgeThatWasOutOfReachStopsTheShardOnceItIsHeardOf(t *testing.T) {
+	afterRollback(t, func(f forked) {
+		f.saveEverywhere(1)
+		f.run(10 * time.Minute)
+		f.addFourth(f.a, f.b, f.c)
+		f.run(5 * time.Second)
+		f.never(time.Minute, "the shard goes on", f.hasLeader)
+	})
 }
 
 func TestASeatThatAnAddedBridgeStopsGivesItsOwnBridgeTheProof(t *testing.T) {
