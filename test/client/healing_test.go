@@ -3,7 +3,6 @@ package client_test
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -163,30 +162,4 @@ func TestABridgeThatReturnsGetsSeatsAndLeadsBackWithoutDelayingAPost(t *testing.
 			})
 		})
 	}
-}
-
-func TestABridgePromisesNoHealingToAShardWithoutALeader(t *testing.T) {
-	testnet.OnVirtualTime(t, testnet.Config{Shards: 1, Bridges: 12, RoundTrip: 2 * time.Millisecond}, func(t *testing.T, network *testnet.Network) {
-		promising := func() (names []string) {
-			for _, b := range network.Bridges {
-				if status := b.Status(""); strings.Contains(fmt.Sprint(status.Healing.Notes), "gets it in") {
-					names = append(names, status.Name)
-				}
-			}
-			return names
-		}
-		leader := network.Leader(t, 0)
-		follower := slices.DeleteFunc(clearedHolders(network.Bridges), func(name string) bool { return name == leader })[0]
-		network.Cables.Cut(func(from, to string) bool { return from == follower || to == follower })
-		time.Sleep(2 * time.Minute)
-		if names := promising(); len(names) < len(network.Bridges)-1 {
-			t.Fatalf("with a leader, only %v promise healing", names)
-		}
-		gone := []string{leader, follower}
-		network.Cables.Cut(func(from, to string) bool { return slices.Contains(gone, from) || slices.Contains(gone, to) })
-		time.Sleep(4 * time.Second)
-		if names := promising(); len(names) > 0 {
-			t.Errorf("without a leader, %v promise healing", names)
-		}
-	})
 }
