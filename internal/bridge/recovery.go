@@ -9,6 +9,7 @@ import (
 	"github.com/shardline/shardline/internal/home/group"
 	"github.com/shardline/shardline/internal/home/stranded"
 	"github.com/shardline/shardline/internal/link"
+	"github.com/shardline/shardline/internal/proto/access"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -102,7 +103,7 @@ func (r recovery) judge(shard group.Recovery, posts []*wire.Stranded) ([]wire.Re
 // postedUnder reports whether a well-formed post may have been made with a grant that a ban had already voided.
 func postedUnder(ban *wire.Ban, post *wire.Stranded) bool {
 	record := chain.Record(post.Record)
-	if ban.User != string(record.User()) || ban.Channel != "" && ban.Channel != post.Channel {
+	if ban.User != string(record.User()) || !access.HoldsIn(ban, wire.ChannelOf(post.Channel)) {
 		return false
 	}
 	postedMs := record.FirstID().Time().UnixMilli()

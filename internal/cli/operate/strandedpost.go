@@ -21,7 +21,7 @@ type StrandedPost struct {
 
 func parseStranded(listed *wire.Stranded) (StrandedPost, error) {
 	record, err := chain.NextRecord(listed.Record)
-	return StrandedPost{Channel: listed.Channel, Record: record, Doubtful: listed.Doubtful}, cmp.Or(err, chain.CheckChannel(listed.Channel))
+	return StrandedPost{Channel: listed.Channel, Record: record, Doubtful: listed.Doubtful}, cmp.Or(err, chain.CheckChannel(wire.ChannelOf(listed.Channel)))
 }
 
 // User returns the post's author.

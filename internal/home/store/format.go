@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
@@ -61,7 +62,24 @@ func (s *Store) claim(m *netmap.Map) error {
 	case label[0] == 2:
 		return s.upgrade(m)
 	case label[0] < Format:
+		if err := s.checkReleased(label[0]); err != nil {
+			return err
+		}
 		return s.stepUpFrom(label[0], m)
+	}
+	return nil
+}
+
+// checkReleased refuses the formats 8 and 9 of a build that was never released, which have other keys under those numbers.
+// Its shards were above feature level 0 from their first election, and no release's were before format 11.
+func (s *Store) checkReleased(format byte) error {
+	for number := range uint32(len(s.parts)) {
+		var progress savepb.Progress
+		if err := s.shard(number).read(s.db, kindProgress, &progress); err != nil {
+			return err
+		} else if (format == 8 || format == 9) && progress.Level > 0 {
+			return fmt.Errorf("it has the storage format %d of an unreleased build, which this release cannot read: export its messages with that build", format)
+		}
 	}
 	return nil
 }

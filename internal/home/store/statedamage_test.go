@@ -1,13 +1,17 @@
 package store
 
 import (
+	"bytes"
+	"errors"
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/internal/proto/feature"
 	"github.com/shardline/shardline/internal/proto/keyed"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -69,5 +73,23 @@ func TestASpareWithAnOldValueThatAForceHasLostIsNotRedundant(t *testing.T) {
 	must(s.Rebuild(&replica.Write{Rebuild: &replica.Rebuild{}, Hard: &savepb.Hard{Epoch: 1, Version: 1}}))
 	if err := s.CheckSpareRedundant(t.Context(), afterAll); err == nil || !strings.Contains(err.Error(), "the force has lost") {
 		t.Errorf("the check gave %v", err)
+	}
+}
+
+func TestAFolderOfTheUnreleasedBuildIsRefusedAsItIs(t *testing.T) {
+	t.Parallel()
+	files := vfs.NewMem()
+	s := &stateSeat{seat: open(t, files, "/data"), level: feature.State}
+	s.setTopic("chess")
+	label := must(s.store.get(s.store.db, labelKey))
+	label[0] = 9
+	ok(s.store.db.Set(labelKey, label, pebble.Sync))
+	for range 2 {
+		if err := s.store.claim(network); err == nil || !strings.Contains(err.Error(), "unreleased") || errors.Is(err, ErrDamaged) {
+			t.Errorf("claiming it gave %v", err)
+		}
+	}
+	if now := must(s.store.get(s.store.db, labelKey)); !bytes.Equal(now, label) {
+		t.Errorf("the label has become %x", now)
 	}
 }
