@@ -42,6 +42,7 @@ func TestAForcePassesOverALaterBackupOnlyWhenToldTo(t *testing.T) {
 	awaitAnswers(t, c.Bridges...)
 	wantFailure(t, networkIn(t, c.Dir, "force", "0", "--survivor", older.Name, "--yes"), newer.Name+" holds a later copy of shard 0")
 	c.Operate("network", "force", "0", "--survivor", older.Name, "--empty", "--yes")
+	wantText(t, recoverIn(c, "--give-up", "--yes"), "gave up 1 stranded post")
 	c.AwaitHealthy()
 	if post := ledger.Post(c.Peers[0], "talk"); post.Ack.Seq != 2 {
 		t.Errorf("after the older backup's one message came #%d", post.Ack.Seq)

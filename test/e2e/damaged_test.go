@@ -27,7 +27,7 @@ func TestAForceFromAnOlderBackupKeepsThePostsInDamagedFolders(t *testing.T) {
 	must(os.CopyFS(survivor.Dir+"/db", os.DirFS(backup+"/db")))
 	eachNode(c.Bridges, (*cluster.Node).StartHeld)
 	c.Operate("network", "force", "0", "--survivor", survivor.Name, "--yes")
-	cluster.Eventually(t, func() error { return containing(c.Operate("export"), `"last"`) })
+	wantText(t, recoverIn(c, "--yes"), "saved 2 stranded posts")
 	var texts []string
 	for message, err := range c.Open(c.Options("reader")).History(patient(t), shardline.Query{Channel: "talk"}).Messages() {
 		if must(err); len(message.Payload) > 0 {

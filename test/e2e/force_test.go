@@ -92,9 +92,10 @@ func TestRivalForcesStopTheirShardWhenTheyMeet(t *testing.T) {
 		})
 	}
 	c.Operate("network", "force", "0", "--survivor", "bridge-0,bridge-2,one", "--yes")
+	recoverIn(c, "--yes")
 	c.AwaitHealthy()
 	wantText(t, c.Operate("export"), "on side 0")
-	cluster.Eventually(t, func() error { return containing(c.Operate("export"), "on side 1") })
+	wantText(t, c.Operate("export"), "on side 1")
 	// Both sides have had an epoch 1.
 	wantTheChannelOnReturn(t, c, absentees...)
 }

@@ -222,19 +222,23 @@ func TestAShardThatRunsOnBothSidesOfAForceGoesOnWithOne(t *testing.T) {
 			c.Operate("network", "force", "0", "--survivor", b[0].Name, "--replace", "bridge-1=one,bridge-2=other", "--yes")
 			postOnce(t, c, "on the forced side")
 			eachNode(otherSide, (*cluster.Node).Launch)
+			wantText(t, recoverIn(c, "--yes"), "saved 1 stranded post")
 			c.AwaitHealthy()
 
-			kept, epoch := "on the forced side", uint32(1)
+			epoch := uint32(1)
 			if !keepForced {
 				c.Operate("network", "force", "0", "--survivor", "bridge-1,bridge-2", "--move", "0:one=bridge-1", "--move", "0:other=bridge-2", "--empty", "--yes")
-				kept, epoch = "on the other side", 2
+				wantText(t, recoverIn(c, "--yes"), "saved 1 stranded post")
+				epoch = 2
 			}
 			c.AwaitHealthy()
 			c.Peers[0].Start()
 			if post := ledger.Post(c.Peers[0], "talk"); post.Ack.ID.Epoch() != epoch {
 				t.Errorf("the next post got %+v, from %v", post.Ack, c.Map().Shards[0].Seats)
 			}
-			wantText(t, c.Operate("export"), kept)
+			for _, text := range []string{"on the forced side", "on the other side"} {
+				wantText(t, c.Operate("export"), text)
+			}
 			ledger.Check(c.Peers...)
 		})
 	}
