@@ -131,7 +131,7 @@ func (a *asker) save(shard uint32, send *wire.Send) {
 		answer := &wire.Ack{
 			Attempt: attempt, Route: route, Via: via, Shard: shard,
 			Problem: ack.Problem, Id: ack.Id, SavedBy: ack.SavedBy, Ends: ack.Ends, TimeMs: ack.TimeMs, Term: ack.Term, Leader: ack.Leader,
-			Window: ack.Window, Held: ack.Held, ByAnother: ack.ByAnother,
+			Window: ack.Window, Held: ack.Held,
 		}
 		if ack.Problem != nil {
 			answer.Channel = channel

@@ -24,7 +24,7 @@ func AttemptOf(send *wire.Send, user string, sender []byte, route wire.LinkID) *
 	send.Content.User, send.Content.Sender = user, sender
 	return &wire.Send{
 		Attempt: send.Attempt, Content: send.Content, Epoch: send.Epoch, Term: send.Term, InDoubt: send.InDoubt, DueMs: send.DueMs,
-		FormerId: send.FormerId[:min(len(send.FormerId), len(chain.ID{}))], Route: uint64(route),
+		FormerId: send.FormerId[:min(len(send.FormerId), len(chain.ID{}))], ToldMs: send.ToldMs, AliveMs: send.AliveMs, Route: uint64(route),
 	}
 }
 

@@ -37,6 +37,8 @@ type homeTime struct {
 	recounted, withheld bool
 	// silent is set from a recount that it has not answered until it next tells the time. It has no vote meanwhile.
 	silent bool
+	// skew is that of clock against the network's.
+	skew recentLeast
 }
 
 func (h *homeTime) votes() bool { return h.clock != 0 && !h.silent }
@@ -125,6 +127,9 @@ func (r *Reader) reviewTime(now time.Duration) {
 		h := &r.homes[shard]
 		if h.clock != 0 && h.silent {
 			h.clock = r.clock
+		}
+		if h.votes() {
+			h.skew.note(now, h.clock-r.clock)
 		}
 		if ends {
 			r.endRecount(now, h)

@@ -112,6 +112,7 @@ func (ts *Trunks) Forward(now time.Duration, feeds *Reader, shard uint32, hedge 
 		ts.effects.AnswerPeer(wire.LinkID(send.Route), late)
 		return true
 	}
+	send.AliveMs, send.ToldMs = feeds.aliveMs(shard, send), 0
 	to := Destination{Shard: shard, Leader: ts.effects.LeaderOf(shard)}
 	return ts.pass(ts.To(feeds.Route(shard, to.Leader, hedge, ts.hearing(now)), wire.Role_ROLE_FEED), to, send)
 }

@@ -25,8 +25,8 @@ type boots struct {
 
 // runs is what is known of a user's boots in a channel.
 type runs struct {
-	// last has the two that began last. One of them is another than the attempt's.
-	last [2]boot
+	// last goes by the senders' estimates of the time, and lastAtHome by the home's time alone.
+	last, lastAtHome lastTwo
 	// awaited has every boot whose repeat is due. If they had to take turns, the farthest would always miss its own.
 	awaited []repeat
 }
@@ -46,25 +46,41 @@ const (
 )
 
 type boot struct {
-	id                   uint64
-	beganMs, homeBeganMs int64
+	id      uint64
+	beganMs int64
+}
+
+// lastTwo has the two boots that began last. One of them is another than an attempt's.
+type lastTwo [2]boot
+
+func (l *lastTwo) note(seen boot) {
+	replaced := &l[1]
+	if l[0].id == seen.id {
+		replaced = &l[0]
+	}
+	if seen.beganMs > replaced.beganMs {
+		*replaced = seen
+	}
+	if l[1].beganMs > l[0].beganMs {
+		l[0], l[1] = l[1], l[0]
+	}
+}
+
+// beganMsBeside returns when the last boot began that is not a given one, or 0.
+func (l *lastTwo) beganMsBeside(id uint64) int64 {
+	if l[0].id == id {
+		return l[1].beganMs
+	}
+	return l[0].beganMs
 }
 
 func (b *boots) note(seen apply.Boot) {
 	if _, oldest, _ := b.latest.GetOldest(); b.latest.Len() == maxAccounts {
 		b.knownFromMs = max(b.knownFromMs, oldest.last[0].beganMs)
 	}
-	latest := &b.latest.open(userIn(seen.User, seen.Channel)).last
-	replaced := &latest[1]
-	if latest[0].id == seen.ID {
-		replaced = &latest[0]
-	}
-	if seen.BeganMs > replaced.beganMs {
-		*replaced = boot{seen.ID, seen.BeganMs, seen.HomeBeganMs}
-	}
-	if latest[1].beganMs > latest[0].beganMs {
-		latest[0], latest[1] = latest[1], latest[0]
-	}
+	known := b.latest.open(userIn(seen.User, seen.Channel))
+	known.last.note(boot{seen.ID, seen.BeganMs})
+	known.lastAtHome.note(boot{seen.ID, seen.HomeBeganMs})
 }
 
 func (b *boots) learn(changes *apply.Changes) {
@@ -86,7 +102,8 @@ func (b *boots) learn(changes *apply.Changes) {
 }
 
 // overtaken decides an attempt that a later boot may have overtaken. The time in the answer lets the next one pass.
-func (b *boots) overtaken(send *wire.Content, now chain.Stamp) apply.Outcome {
+func (b *boots) overtaken(attempt *wire.Send, now chain.Stamp) apply.Outcome {
+	send := attempt.Content
 	if send.Boot == 0 {
 		return apply.Outcome{}
 	}
@@ -94,25 +111,34 @@ func (b *boots) overtaken(send *wire.Content, now chain.Stamp) apply.Outcome {
 	if !ok {
 		known = new(runs)
 	}
-	nowMs, sinceMs := now.UnixMilli(), b.knownFromMs
-	var homeSinceMs int64
-	for _, other := range known.last {
-		if other.id != send.Boot {
-			sinceMs, homeSinceMs = max(sinceMs, other.beganMs), max(homeSinceMs, other.homeBeganMs)
-		}
-	}
+	nowMs := now.UnixMilli()
+	mayBeOlder, passesMs := b.mayBeOlder(attempt, known, nowMs)
 	known.forget(func(due repeat) bool { return nowMs >= due.untilMs })
 	detail := "the attempt may be older than the user's latest sends"
 	switch {
-	case b.fast.madeBefore(send, homeSinceMs, nowMs) || send.MadeMs < sinceMs:
-		known.await(send, nowMs, max(nowMs, sinceMs))
+	case mayBeOlder:
+		known.await(send, nowMs, passesMs)
 	case known.wouldOvertake(send, now):
 		detail = "another of the user's devices goes first"
 	default:
 		known.forget(func(due repeat) bool { return due.boot == send.Boot })
 		return apply.Outcome{}
 	}
-	return apply.Outcome{Problem: wire.Problemf(wire.Code_CODE_EXPIRED, "%s", detail), TimeMs: max(nowMs, sinceMs)}
+	return apply.Outcome{Problem: wire.Problemf(wire.Code_CODE_EXPIRED, "%s", detail), TimeMs: passesMs}
+}
+
+// mayBeOlder reports whether an attempt may be from before another boot, and returns a time with which its repeat would not.
+// Only if it proves nothing of its sender's life does the sender's own estimate of the time count.
+func (b *boots) mayBeOlder(attempt *wire.Send, known *runs, nowMs int64) (_ bool, passesMs int64) {
+	send := attempt.Content
+	homeSinceMs := known.lastAtHome.beganMsBeside(send.Boot)
+	if attempt.AliveMs != 0 {
+		// A boot that was older than an attempt's lifetime at its first send to the channel is not known.
+		sinceMs := max(b.knownFromMs, homeSinceMs, nowMs-apply.MaxLifetime.Milliseconds())
+		return attempt.AliveMs < sinceMs, max(nowMs, sinceMs)
+	}
+	sinceMs := max(b.knownFromMs, known.last.beganMsBeside(send.Boot))
+	return b.fast.madeBefore(send, homeSinceMs, nowMs) || send.MadeMs < sinceMs, max(nowMs, sinceMs)
 }
 
 // await gives a boot that may live the time for one repeat. Without it, a steady stream of short runs would

@@ -13,11 +13,19 @@ const startMs = 1_800_000_000_000
 
 // try offers one user's attempt to the leader, and reports whether it passes.
 func (b *boots) try(boot uint64, beganMs, madeMs, nowMs int64) bool {
+	return b.tryAlive(boot, beganMs, madeMs, 0, nowMs)
+}
+
+// tryAlive is try with a time at which the sender is proved to have run, or with 0.
+func (b *boots) tryAlive(boot uint64, beganMs, madeMs, aliveMs, nowMs int64) bool {
+	if aliveMs != 0 {
+		aliveMs += startMs
+	}
 	send := &wire.Content{
 		User: "bot", Channel: "club", Boot: boot, AgeMs: uint64(madeMs - beganMs), MadeMs: startMs + madeMs, ExpiresMs: startMs + madeMs + 15_000,
 	}
 	now, _ := chain.StampsIn(startMs + nowMs)
-	if b.overtaken(send, now).Decided() {
+	if b.overtaken(&wire.Send{Content: send, AliveMs: aliveMs}, now).Decided() {
 		return false
 	}
 	if seen, young := apply.BootOf(send, now); young {
@@ -105,10 +113,33 @@ func TestALeapOfTheHomesTimeKeepsNoLiveRunOutForLong(t *testing.T) {
 
 func TestAClockThatWasAheadLetsNoDeadRunsAttemptPass(t *testing.T) {
 	b := &boots{latest: newAccounts[runs]()}
-	b.try(2, 500, 500, 500)
+	if !b.tryAlive(2, 500, 500, 490, 500) {
+		t.Fatal("the first attempt of a run was turned away")
+	}
 	// The dead run made this one at 400, by a clock that was 500 ahead.
-	if b.try(1, 900, 900, 1000) {
-		t.Skipf("expected to fail: the leader goes by the sender's clock (journal/bugs/K4.md)")
+	if b.tryAlive(1, 900, 900, 400, 1000) {
+		t.Error("the dead run's attempt passed")
+	}
+	if !b.tryAlive(1, 900, 1510, 1000, 1020) {
+		t.Error("the repeat of a run that lives was turned away")
+	}
+}
+
+func TestRunsWhoseClocksWereAheadDoNotHideALaterOne(t *testing.T) {
+	const aheadMs = 10_000
+	b := &boots{latest: newAccounts[runs]()}
+	if !b.tryAlive(1, aheadMs, aheadMs, 1, 10) || !b.tryAlive(2, aheadMs+100, aheadMs+100, 100, 110) || !b.tryAlive(3, 500, 500, 500, 510) {
+		t.Fatal("the first attempt of a run was turned away")
+	}
+	if b.tryAlive(2, aheadMs+100, aheadMs+400, 400, 1000) {
+		t.Error("an attempt from before the third run passed")
+	}
+}
+
+func TestADeadRunsAttemptDoesNotPassARunThatIsTooOldToBeKnown(t *testing.T) {
+	b := &boots{latest: newAccounts[runs]()}
+	if !b.tryAlive(2, 500, 40_000, 40_000, 40_010) || b.tryAlive(1, 40_400, 40_400, 400, 41_000) {
+		t.Error("want the successor's send saved, and the attempt that was held up for 40 s turned away")
 	}
 }
 

@@ -112,7 +112,7 @@ func (d *Desk) take(t *ticket, judge apply.Judge) (*flight, error) {
 		outcome.Problem = CheckLevel(d.log.Progress().Level, send)
 	}
 	if !outcome.Decided() {
-		outcome = d.boots.overtaken(send, judge.Now)
+		outcome = d.boots.overtaken(t.Send, judge.Now)
 	}
 	if !outcome.Decided() {
 		outcome = d.charge(t)

@@ -41,6 +41,8 @@ type home struct {
 	lanesMade int
 	// When the home last told its time, that was skewMs ahead of network time, and clockMs ahead of the driver's.
 	skewMs, clockMs int64
+	// aliveMs is the last time that it has told in an answer, which proves that this run has outlasted it.
+	aliveMs int64
 	// doubts and turns are the lanes that wait for room: those whose next send has an attempt open, and the rest.
 	doubts, turns []*lane
 	// flying is the size of the flight. The leader holds the attempts up to held, and unheld has the rest.
@@ -178,6 +180,7 @@ func (h *home) attempt(now time.Duration, l *lane, link wire.LinkID, inDoubt boo
 	content.Boot, content.AgeMs, content.MadeMs = h.Boot, uint64((now - h.beganAt).Milliseconds()), h.groupMs(now)
 	h.links.Send(link, &wire.Send{
 		Attempt: made.number, Content: content, Epoch: h.Epoch, Term: h.term, InDoubt: inDoubt, DueMs: dueMs,
+		ToldMs: h.ToldMs(now, link), AliveMs: h.aliveMs,
 	})
 	return made
 }
@@ -235,6 +238,7 @@ func (h *home) take(now time.Duration, made *attempt, ack *wire.Ack) {
 	send, problem, awaited := made.send, ack.Problem, made == made.send.flying
 	h.term = cmp.Or(ack.Term, h.term)
 	if problem == nil || problem.Code == wire.Code_CODE_EXPIRED {
+		h.aliveMs = cmp.Or(ack.TimeMs, h.aliveMs)
 		h.correctClock(now, made, ack.TimeMs)
 	}
 	if problem.Overdue() && now < made.dueAt {

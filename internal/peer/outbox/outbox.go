@@ -90,6 +90,8 @@ type Outbox struct {
 	Salts *chain.Salts
 	// Backlog returns the bytes that wait to leave over a link.
 	Backlog func(wire.LinkID) int
+	// ToldMs returns the time as a link's bridge has told it, or 0.
+	ToldMs  func(now time.Duration, link wire.LinkID) int64
 	beganAt time.Duration
 	// endedUnknown counts the sends that have, since the last TakeUnknown.
 	endedUnknown uint32
@@ -127,8 +129,8 @@ type linkState struct {
 func New(links wire.Links, uplink Uplink) *Outbox {
 	return &Outbox{
 		links: links, uplink: uplink, homeOf: func(string) Home { return Home{} },
-		Backlog: func(wire.LinkID) int { return 0 },
-		homes:   map[uint32]*home{}, attempts: map[uint64]*attempt{},
+		Backlog: func(wire.LinkID) int { return 0 }, ToldMs: func(time.Duration, wire.LinkID) int64 { return 0 },
+		homes: map[uint32]*home{}, attempts: map[uint64]*attempt{},
 	}
 }
 

@@ -66,6 +66,8 @@ export class Link {
   /** The bridge has answered the dial with its challenge. */
   proved = false;
   welcomed = false;
+  /** The time that its bridge last told, less `performance.now()` when that arrived. */
+  toldOffsetMs = 0;
   private lagMs = 0;
   /** Whether its Hello asked a bridge that is short of links to make room. */
   urgent = false;

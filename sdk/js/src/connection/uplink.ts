@@ -336,7 +336,9 @@ export class Uplink implements LinkOwner {
   }
 
   private takeWelcome(link: Link, welcome: Welcome): void {
-    this.setClock(welcome.timeMs);
+    link.toldOffsetMs = Number(welcome.timeMs) - performance.now();
+    // Attempts expire by this time, and only the primary keeps it right.
+    if (link === this.primary || !this.primary?.welcomed) this.setClock(welcome.timeMs);
     link.welcomed = true;
     if (!link.target.key) return void this.endVisit(link, performance.now());
     this.dialler.welcomed(performance.now(), link === this.primary);
@@ -377,6 +379,7 @@ export class Uplink implements LinkOwner {
   private takeBeat(link: Link, beat: Beat): void {
     const now = performance.now();
     const { primary, watchdog } = this;
+    link.toldOffsetMs = Number(beat.timeMs) - now;
     if (beat.echo > 0n && link.grant) this.grants.noteRead(link.grant);
     // The standby is judged by the same requests as the primary was, though they may have ended since.
     const awaited = (home: number) =>

@@ -16,6 +16,8 @@ export interface Terms {
   boot: bigint;
   ageMs: bigint;
   madeMs: bigint;
+  /** The last time that the home has told in an answer, which proves that this run has outlasted it, or 0. */
+  aliveMs: bigint;
 }
 
 /** What a sender needs to know of the bridges at one moment. It only compares links. */

@@ -314,6 +314,7 @@ export class Home<T extends Draft, L> {
       boot: this.sender.boot,
       ageMs: BigInt(Math.floor(now - this.sender.beganAt)),
       madeMs: BigInt(madeMs),
+      aliveMs: BigInt(this.clock.lastToldMs),
     };
     const terms = { attempt: BigInt(number), epoch: this.epoch, expiresMs: BigInt(expiresMs), inDoubt: doubted, dueMs };
     const review = this.sender.out.attempt(slot.post, { ...terms, ...run, behind: slot.lane.behind }, link);

@@ -254,7 +254,7 @@ export class Outbox implements Decisions<Entry, Link> {
     const renewed = identity.salts.renew(entry, Number(terms.madeMs));
     if (renewed) [entry.salt, entry.signsAnew] = [renewed, true];
     const { salt, payload, signature } = entry;
-    const unsigned = sendOf(entry, terms);
+    const unsigned = { ...sendOf(entry, terms), toldMs: BigInt(Math.floor(performance.now() + link.toldOffsetMs)) };
     const send = (signature?: Uint8Array) => link.send({ case: "send", value: { ...unsigned, signature } });
     if (!entry.signsAnew && !this.signing) {
       send(signature);
