@@ -34,8 +34,6 @@ type Request struct {
 	Done    func(*wire.Ack)
 	// Paid is set for a post that an earlier epoch has admitted. No rate holds it back, and it uses up none.
 	Paid bool
-	// Logged is set by the Desk, once it has proposed this very attempt.
-	Logged bool
 	// Fence makes it no attempt. It is called, and must not block, once all earlier attempts have their answers.
 	Fence func()
 }

@@ -157,7 +157,7 @@ func (d *Desk) join(f *flight, t *ticket) {
 func (d *Desk) launch(t *ticket, target apply.Name, now chain.Stamp) *flight {
 	send, name := t.Send.Content, apply.NameOf(t.Send.Content)
 	f := &flight{Content: send, tickets: []*ticket{t}, inReserve: d.logBytes >= d.budgetFor(t.user), target: target}
-	if t.Logged = true; !target.ID.IsZero() {
+	if !target.ID.IsZero() {
 		d.deleting[target] = f
 	}
 	if boot, young := apply.BootOf(send, now); young {

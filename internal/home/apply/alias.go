@@ -20,28 +20,22 @@ const maxAliases = 64
 // AliasesOf returns those that lead from a copy of a post, by its ID and its first ID, to the ID that the post has now.
 func AliasesOf(channel string, post chain.Record, now chain.ID) (aliases []Tombstone) {
 	if id := post.ID(); id != now {
-		aliases = append(aliases, NewAlias(channel, "", id, now))
+		aliases = append(aliases, newAlias(channel, id, now))
 	}
 	if first := post.FirstID(); first != now && first != post.ID() {
-		aliases = append(aliases, NewAlias(channel, "", first, now))
+		aliases = append(aliases, newAlias(channel, first, now))
 	}
 	return aliases
 }
 
-// NewAlias returns one. If only the post's sender vouches for the former ID, claimant is that user, and
-// no other's deletion follows the alias. It is empty for a bridge's word.
-func NewAlias(channel, claimant string, former, now chain.ID) Tombstone {
-	fields := chain.Fields{ID: chain.NewID(now.Stamp(), now.Shard(), now.Epoch(), 0), User: nobody, Key: aliasKey(channel, claimant, former)}
+func newAlias(channel string, former, now chain.ID) Tombstone {
+	fields := chain.Fields{ID: chain.NewID(now.Stamp(), now.Shard(), now.Epoch(), 0), User: nobody, Key: aliasKey(channel, "", former)}
 	copy(fields.Sender[:], now[:])
 	return NewTombstone("", chain.AppendRecord(nil, fields), nil)
 }
 
-// NewAliasReceipt notes that a message has an alias from an epoch. No deletion follows it, since it is nobody's.
-func NewAliasReceipt(channel string, formerEpoch uint32, now chain.ID) Tombstone {
-	return NewAlias(channel, nobody, inEpoch(now, formerEpoch), now)
-}
-
-// aliasKey is longer than any fingerprint.
+// aliasKey is longer than any fingerprint. Releases 0.8.3 and 0.8.4 also stored aliases for which only a
+// post's sender vouched. Their claimant is that user, and no other's deletion follows them.
 func aliasKey(channel, claimant string, former chain.ID) string {
 	sum := sha256.Sum256(slices.Concat(former[:], []byte{byte(len(channel))}, []byte(channel), []byte(claimant)))
 	return "=" + base64.RawURLEncoding.EncodeToString(sum[:16])

@@ -145,6 +145,9 @@ func (j Judge) Deletion(send *wire.Content) (Outcome, error) {
 	switch {
 	case err != nil:
 		return Outcome{}, err
+	case target == nil && chain.IDFromBytes(send.Payload).Epoch() < j.Epoch:
+		const detail = "the channel keeps no message with that ID: if a force has stranded it, delete it again once it is recovered"
+		return Outcome{Problem: wire.Problemf(wire.Code_CODE_INVALID, detail)}, nil
 	case target == nil || feature.Of(target.Kind()).Retention != feature.UntilExpiredOrDeleted:
 		return Outcome{Problem: wire.Problemf(wire.Code_CODE_INVALID, "the channel keeps no message with that ID")}, nil
 	case !send.Moderates && string(target.User()) != send.User:

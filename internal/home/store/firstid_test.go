@@ -1,6 +1,7 @@
 package store
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -155,5 +156,25 @@ func TestAPostponedPostHasItsLoggedIDAsItsFirst(t *testing.T) {
 		if post := posts.Record(seq); post.FirstID() != want || s.followAliases(want) != post.ID() {
 			t.Errorf("post %d has the first ID %v, and not %v, or that does not lead to it", seq, post.FirstID(), want)
 		}
+	}
+}
+
+func TestAnUpgradeRefilesTheTombstoneOfARecoveredPost(t *testing.T) {
+	t.Parallel()
+	s := open(t, vfs.NewMem(), "/data")
+	post := s.strandedAt(0, "k")
+	tombstone := apply.NewTombstone("club", post.Displace(chain.NewID(stampOf(5), s.number, 1, 1)), nil)
+	key, value := s.tombstonePair(tombstone)
+	withSuffix := hashName(apply.Name{Channel: "club", User: "ada", Key: fmt.Sprintf("%-129s", "k first_id="+post.ID().String())})
+	copy(key[prefixBytes:], withSuffix[:])
+	ok(s.store.db.Set(key, value, nil))
+	if must(s.judge().SendAgain("club", post)) == nil {
+		t.Fatal("the tombstone is not misfiled")
+	}
+	for _, step := range stepsTo[11] {
+		ok(step(s.store))
+	}
+	if must(s.judge().SendAgain("club", post)) != nil {
+		t.Error("the deleted post would be saved again")
 	}
 }

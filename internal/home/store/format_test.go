@@ -49,6 +49,9 @@ func sample(t *testing.T, files vfs.FS, dir string) *seat {
 	ok(must(former, err).Write([]*replica.Write{{Entries: []*raftpb.Entry{s.entry(1, 1, "gone", "a", []byte("expired"))}}}))
 	ok(s.store.EraseInFormerSeat(t.Context(), s.number+1, stampOf(2), func(step func() error) error { return step() }))
 	sampleSeatsAndDamage(t, s.store, s.number-1)
+	other, _, err := s.store.Load(s.number - 2)
+	recovering := &seat{Shard: must(other, err)}
+	recovering.saveAgain(recovering.strandedAt(0, "recovered"))
 	return s
 }
 
@@ -111,6 +114,18 @@ func TestEveryFormatsSeatsAndDamageStillRead(t *testing.T) {
 		}
 		if _, marked := first.content()[string(s.setKey(kindCursor, fromSpareCursor))]; !marked {
 			t.Errorf("format %d has lost the mark of a spare that was taken back", format)
+		}
+	}
+}
+
+func TestEveryFormatsRecoveredPostStillReads(t *testing.T) {
+	for format := 11; format <= Format; format++ {
+		first := open(t, vfs.Default, copyOf(t, fixture(format)))
+		shard, _, err := first.store.Load(first.number - 2)
+		s := &seat{Shard: must(shard, err)}
+		post, stranded := must(s.Page("club", 0, 1)).Record(1), s.strandedAt(0, "recovered")
+		if !post.Displaced() || string(post.AsFirst()) != string(stranded) || s.followAliases(stranded.ID()) != post.ID() {
+			t.Errorf("format %d has %q, or no alias that leads there", format, post)
 		}
 	}
 }

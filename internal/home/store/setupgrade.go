@@ -8,6 +8,8 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/shardline/shardline/internal/home/apply"
 )
 
 // Formats 6 and 7 kept all the tombstones of a name as a list under one key, where repeats could multiply.
@@ -33,6 +35,25 @@ func splitSets(s *Store) error {
 	}
 	// No baton would show the loss of a write-ahead log with the sets.
 	return s.db.Flush()
+}
+
+// refileDisplaced writes the sets again if one has the tombstone of a recovered post. A bridge of an earlier
+// release can have merged that from an upgraded one, and has then taken the first ID for a part of the send key.
+func refileDisplaced(s *Store) error {
+	misfiled := false
+	for number := range uint32(len(s.parts)) {
+		err := s.shard(number).EachTombstone(func(t apply.Tombstone) error {
+			misfiled = misfiled || t.Message.Displaced()
+			return nil
+		})
+		if err != nil && !errors.Is(err, ErrRotten) {
+			return err
+		}
+	}
+	if !misfiled {
+		return nil
+	}
+	return splitSets(s)
 }
 
 // splitSet also takes the keys that an earlier try, or an earlier step, has written.

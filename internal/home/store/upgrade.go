@@ -47,9 +47,10 @@ func (s *Store) upgrade(m *netmap.Map) error {
 
 // stepsTo has, for each format from 6, what rewrites the format before it. A step can be cut short, and then runs again at the next start.
 var stepsTo = map[byte][]func(*Store) error{
-	6: {harvestDeletions},
-	7: {countPosts},
-	8: {splitSets, dropHalfSpares},
+	6:  {harvestDeletions},
+	7:  {countPosts},
+	8:  {splitSets, dropHalfSpares},
+	11: {refileDisplaced},
 }
 
 // labelOnTheWay returns the label of a store that this release has brought as far as a format.

@@ -311,3 +311,16 @@ func TestALeadersDenialSettlesADeletionThatNoAttemptCouldMake(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAttemptEchoesItsLinksTimeAndTheLastThatItsHomeHasTold(t *testing.T) {
+	r := newRig(0, true)
+	r.ToldMs = func(_ time.Duration, link wire.LinkID) int64 { return 5000 + int64(link) }
+	r.post("c")
+	if first := r.last(); first.ToldMs != 5000+int64(first.link) || first.AliveMs != 0 {
+		t.Errorf("the first attempt is %v", first)
+	}
+	r.Ack(r.now, &wire.Ack{Attempt: r.last().Attempt, Term: 1, TimeMs: 77, Problem: &wire.Problem{Code: wire.Code_CODE_EXPIRED}})
+	if r.pass(time.Second); r.last().AliveMs != 77 {
+		t.Errorf("its repeat is %v", r.last())
+	}
+}

@@ -1,8 +1,11 @@
-import { afterAll, beforeAll, expect, test, vi } from "vitest";
+import { afterAll, beforeAll, expect, onTestFinished, test, vi } from "vitest";
 import { WebSocket } from "ws";
+import type { Link } from "../src/connection/link.js";
 import { Uplink } from "../src/connection/uplink.js";
+import type { Welcome } from "../src/gen/wire_pb.js";
 import { type Client, MemoryStorage, type Options, type Post } from "../src/index.js";
 import { decodeFrames } from "../src/protocol/frames.js";
+import { HomeClock } from "../src/sending/clock.js";
 import { Outbox } from "../src/sending/outbox.js";
 import { Network } from "./support/network.js";
 import { until } from "./support/one-fault.js";
@@ -106,6 +109,39 @@ test("a post of a run without a storage is not saved behind the next run's", asy
   await say(second, "runs", ["3"]);
   await path.release();
   expect(await network.texts("runs")).toEqual(["1", "3"]);
+});
+
+test("nor is it if its run's time was ahead of the home's", async () => {
+  const path = slowPath();
+  const first = await network.client("carla", path.options);
+  await say(first, "ahead", ["1"]);
+  path.hold();
+  const clock = vi.spyOn(HomeClock.prototype, "at").mockImplementation((time, { now }) => {
+    return Math.round(Date.now() + time - now + 12_000);
+  });
+  const late = await first.send("ahead", "2");
+  await until(() => late.state === "sending");
+  await first.close();
+  clock.mockRestore();
+  const second = await network.client("carla");
+  await say(second, "ahead", ["3"]);
+  await path.release();
+  expect(await network.texts("ahead")).toEqual(["1", "3"]);
+});
+
+test("a client with a primary takes no time from another bridge's welcome", async () => {
+  const uplinks = Uplink.prototype as unknown as { takeWelcome(this: Uplink, link: Link, welcome: Welcome): void };
+  const { takeWelcome } = uplinks;
+  const aheadMs: number[] = [];
+  const spy = vi.spyOn(uplinks, "takeWelcome").mockImplementation(function (this: Uplink, link, welcome) {
+    const isOther = this.primary?.welcomed && link !== this.primary;
+    takeWelcome.call(this, link, isOther ? { ...welcome, timeMs: welcome.timeMs + 600_000n } : welcome);
+    if (isOther) aheadMs.push(this.steadyMs(performance.now()) - Date.now());
+  });
+  onTestFinished(() => spy.mockRestore());
+  await network.client("carol");
+  await until(() => aheadMs.length > 0);
+  expect(Math.max(...aheadMs)).toBeLessThan(300_000);
 });
 
 test("a step of the device's clock puts no attempt's expiry ahead", async () => {
