@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
@@ -36,8 +37,6 @@ func (c *cluster) force(noting *node) {
 	note := func() string { text, _ := os.ReadFile(noting.dir + "/db/epochs.1"); return string(text) }
 	c.await("the first note", func() bool { return note() != "" })
 	before := note()
-	// An ack needs only two seats, and a survivor that holds nothing would wait for the operator.
-	c.history(c.nodes[0], "club")
 	c.publish(func(m *netmap.Map) { m.Shards[0].Epoch, m.Shards[0].Survivor = m.Shards[0].Epoch+1, "bridge-0" })
 	c.awaitCleared(c.nodes...)
 	c.await("the next note", func() bool { return note() != before && note() != "" })
@@ -76,7 +75,8 @@ func TestDataThatIsDamagedAfterAForceGoes(t *testing.T) {
 	c := startOnDisk(t, 3)
 	victim := c.nodes[2]
 	c.served.Store(true)
-	c.save("club", "k", nil)
+	// An ack needs only two seats, and a survivor that holds nothing would wait for the operator.
+	c.wantHistory("club", []chain.ID{c.save("club", "k", nil)}, c.nodes...)
 	c.force(victim)
 	c.stop(victim)
 	victim.wreck()
