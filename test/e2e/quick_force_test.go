@@ -3,13 +3,14 @@ package e2e
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/shardline/shardline/test/e2e/cluster"
 )
 
 // See journal/bugs/quick-force-discards-second-history.md.
-func TestAForceJustAfterASecondHistoryReturnsAsksWhichIsToStay(t *testing.T) {
+func TestAForceJustAfterASecondHistoryReturnsLosesNoPostOfEither(t *testing.T) {
 	t.Parallel()
 	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3})
 	keep := func(dir string) (bringBack func()) {
@@ -46,9 +47,12 @@ func TestAForceJustAfterASecondHistoryReturnsAsksWhichIsToStay(t *testing.T) {
 	bringBackLost()
 	returning.Launch()
 	returning.AwaitAnswer()
-	result := cluster.Try(t, "", force...)
-	if c.Map().Shards[0].Epoch > 0 {
-		t.Skip("expected to fail: the force has chosen between two histories without asking")
+	// The force refuses to choose only if the seats have noticed the two histories by now.
+	if cluster.Try(t, "", force...); c.Map().Shards[0].Epoch == 0 {
+		c.Operate("network", "force", "0", "--survivor", c.Bridges[1].Name, "--empty", "--yes")
 	}
-	wantFailure(t, result, "nothing was changed")
+	recoverIn(c, "--yes")
+	if posts := strings.Count(c.Operate("export"), `"channel":"club"`); posts != 25 {
+		t.Errorf("the channel has %d of the 25 acknowledged posts", posts)
+	}
 }

@@ -126,7 +126,9 @@ func TestAPostInAFormerFollowersLogOutlastsItsData(t *testing.T) {
 	t.Parallel()
 	c, former := returnUnseated(t, 2)
 	c.await("the copy to go", func() bool { _, held := former.copyOfShard(); return !held })
-	c.wantSifted(former, "last?")
+	if c.wantSifted(former, "last?"); former.host.Load().Emptied() {
+		t.Error("the bridge says that its folder has no message")
+	}
 }
 
 // See journal/bugs/quick-force-discards-second-history.md, seats-force-discards-refill-after-shedding.md and kept-refill-blocks-refill.md.

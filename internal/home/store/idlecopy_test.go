@@ -2,6 +2,8 @@ package store
 
 import (
 	"errors"
+	"maps"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -196,5 +198,48 @@ func TestOnlyATableWithoutDamageIsWhole(t *testing.T) {
 		if whole != (strings.HasSuffix(file.Path, ".sst") && file.Path != tables[0]) {
 			t.Errorf("%s passes for a whole table: %v", file.Path, whole)
 		}
+	}
+}
+
+func TestEveryFormatIsSiftedAsACopyAndAsAFolder(t *testing.T) {
+	t.Parallel()
+	for format := 1; format <= Format; format++ {
+		dir := copyOf(t, fixture(format))
+		ok(os.CopyFS(dir+"/damaged-1", os.DirFS(fixture(format)+"/db")))
+		s := open(t, vfs.Default, dir)
+		inCopy, inFolder := map[string]bool{}, map[string]bool{}
+		note := func(due map[string]bool, post stranded.Post) {
+			if text := string(post.Record.Payload()); post.Channel == "club" {
+				due[text] = due[text] || post.Due()
+			}
+		}
+		ok(s.store.IdleCopy(s.number, Commits{Epoch: 2}).EachPost(t.Context(), func(post stranded.Post) error { note(inCopy, post); return nil }))
+		folders := s.store.IdleFolders(network)
+		for _, file := range must(folders.Files()) {
+			must(folders.EachPost(t.Context(), file, func(_ uint32, post stranded.Post) { note(inFolder, post) }))
+		}
+		if want := map[string]bool{"hello": true, "again": true, "only in the log": true}; !maps.Equal(inCopy, want) {
+			t.Errorf("format %d: the copy has %v", format, inCopy)
+		}
+		if want := map[string]bool{"hello": true, "again": true, "only in the log": false}; !maps.Equal(inFolder, want) {
+			t.Errorf("format %d: the folder has %v", format, inFolder)
+		}
+	}
+}
+
+func TestADamagedCopyIsSetAsideWithTheLogThatStillHasItsPosts(t *testing.T) {
+	t.Parallel()
+	c := newOnlyCopy(t)
+	c.post(3, "club")
+	ok(c.store.db.Flush())
+	c.crash()
+	c.spoilRecord("club", 2)
+	c.restart()
+	if err := c.store.IdleCopy(c.number, Commits{Epoch: 1}).EachPost(t.Context(), func(stranded.Post) error { return nil }); err == nil {
+		t.Fatal("a copy with a damaged table passes for sifted")
+	}
+	must(c.store.SetAsideForSifting(c.number))
+	if records, payloads := c.inFolders(); len(records) == 3 || len(payloads) != 3 {
+		t.Errorf("the folder has %d records and %d posts", len(records), len(payloads))
 	}
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -79,12 +80,13 @@ func (s *Store) fillNewAside(fill func(dir string) error) (string, error) {
 func (s *Shard) linkTables(dir string) error {
 	var progress savepb.Progress
 	held, err := s.store.Copy(s.number)
-	if err = errors.Join(err, s.read(s.store.db, kindProgress, &progress)); err != nil {
+	rots, rotsErr := s.Rots()
+	if err = errors.Join(err, rotsErr, s.read(s.store.db, kindProgress, &progress)); err != nil {
 		return err
 	}
 	kinds := []byte{kindRecord}
-	// The log shares its tables with other shards, whose deletions would not reach them.
-	if held.Index > progress.Index {
+	// The log shares its tables with other shards, so it is taken only if it can have a post that the records lack.
+	if held.Index > progress.Index || slices.ContainsFunc(rots, Rot.HasRecords) {
 		kinds = append(kinds, kindLog)
 	}
 	var tables []pebble.SSTableInfo

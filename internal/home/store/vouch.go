@@ -95,9 +95,3 @@ func (s *Shard) restOfLog() (applied marks.Mark, rest []replica.Position, err er
 	})
 	return marks.Of(epoch, &progress), rest, err
 }
-
-// Keeps reports whether the seat has a message under its ID, deleted or not.
-func (s *Shard) Keeps(channel string, id chain.ID) (bool, error) {
-	record, _, err := s.recordInPlaceOf(channel, id)
-	return record != nil && record.ID() == id && !record.Lost(), err
-}
