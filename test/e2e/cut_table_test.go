@@ -16,7 +16,6 @@ func TestPostsThatOnlyTheLogOfADamagedCopyHasComeBackOnRequest(t *testing.T) {
 	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1})
 	peer, survivor := c.Peers[0], c.Leader(0)
 	sendSurely(t, peer, "talk", "1", "in no log")
-	user := c.Status(peer).User
 	// A purge drops the log.
 	purged := sendSurely(t, peer, "aside", "key", "purged text")
 	cluster.Eventually(t, func() error { return peer.Client.Delete(patient(t), "aside", purged.ID) })
@@ -24,14 +23,15 @@ func TestPostsThatOnlyTheLogOfADamagedCopyHasComeBackOnRequest(t *testing.T) {
 	second := sendSurely(t, peer, "talk", "2", "only logged")
 	sendSurely(t, peer, "talk", "3", "logged last")
 	survivor.Terminate()
-	survivor.Start() // Opening turns the write-ahead log into tables.
-	survivor.Terminate()
-	eachNode(c.Nodes(), (*cluster.Node).Kill)
+	peer.Kill()
 	for _, bridge := range c.Bridges {
 		if bridge != survivor {
+			bridge.Kill()
 			bridge.Wipe()
 		}
 	}
+	survivor.StartHeld() // Opening turns the write-ahead log into tables.
+	survivor.Terminate()
 	for _, name := range cluster.Must(filepath.Glob(survivor.Dir + "/db/0*")) {
 		if data := cluster.Must(os.ReadFile(name)); bytes.Contains(data, second.ID[:]) || bytes.Contains(data, []byte("in no log")) {
 			must(os.Remove(name))
@@ -41,7 +41,7 @@ func TestPostsThatOnlyTheLogOfADamagedCopyHasComeBackOnRequest(t *testing.T) {
 	c.Operate("network", "force", "0", "--survivor", survivor.Name, "--empty", "--yes")
 	wantText(t, recoverIn(c, "--yes"), "doubtful")
 	wantNoText(t, c.Operate("export"), "only logged")
-	wantText(t, recoverIn(c, "--yes", "--also", user), "saved 2 stranded posts")
+	wantText(t, recoverIn(c, "--yes", "--also", peer.Name), "saved 2 stranded posts")
 	for _, text := range []string{"only logged", "logged last"} {
 		wantText(t, c.Operate("export"), text)
 	}
