@@ -1,6 +1,6 @@
 # A force from an older backup gave up the posts in newer damaged folders
 
-**State:** partly fixed
+**State:** fixed
 
 **Found** by a model-run tester. Two seats had set their databases aside, and the third had a sound older backup. Only that seat could be the survivor, and the force lost 154 posts that the folders had.
 
@@ -17,6 +17,7 @@ A folder now counts by its own epoch, and not by that of each post, so it also s
 **Cost.** The posts get new IDs and times. One whose deletion no bridge and no folder knows any more comes back, as it would from a later backup.
 Each start of a named bridge reads its folders again until they are deleted. A named seat that also has an old copy keeps that in one more folder.
 
-**Still open.** Each folder is handed in by itself, so a post is missed if one folder has only its logged send and another only its send key.
-`TestAPostIsHandedInWhoseSendAndKeyLieInTwoFolders` is expected to fail: one folder hands in 3 of 3 posts, and the same tables in two folders none. All 3 come if the channel's head lies with the log. No fix has been tried.
-Of 28 random runs after the fix, one lost a post that a sound part of a folder had. It lay at the edge of damage in a write-ahead log, so it probably had [no send key left](operator-cut-table-loses-posts-that-log-has.md).
+**Second fix.** Each folder was handed in by itself, so a post was missed if one folder had only its logged send and another only its send key. Of 28 random runs after the first fix, one also lost a post that probably had [no send key left](operator-cut-table-loses-posts-that-log-has.md).
+[Sifting](../sifting.md) has replaced the hand-in, and with it the rules above for which bridges a force names. It reads every folder whatever the force, and keeps every logged post that the shard lacks. It puts each folder together with all the others as sources, to learn which of those are due.
+
+**Test.** `TestAPostIsDueWhoseSendAndKeyLieInTwoFolders`. Before the fix, the two folders gave 0 of 3 posts. The 28 random runs were not repeated.

@@ -1,6 +1,6 @@
 # A restore with a table cut short gave up posts that its log had
 
-**State:** partly fixed
+**State:** fixed
 
 **Found** by a model-run tester, who cut the only backup's table of records in half. 72 of 100 posts became lost records, while the backup's log had them all.
 
@@ -18,4 +18,8 @@
 Failing that, the sends get the IDs that their order in the log implies, and count if the hashes then lead to the next record or the head.
 `TestARecoveryWithoutSendKeysCostsNoMessageThatTheLogStillHas` was expected to fail, and passes. `TestAFailedAttemptGetsNoIDFromItsPlaceInTheLog` shows that a wrong guess is refused.
 
-**Still open.** With no send keys anywhere, a hole is given up if the log has only part of it, or a failed attempt within it. No hash can prove a part. `TestARecoveryWithoutSendKeysKeepsThePartOfAHoleThatTheLogHas` is expected to fail.
+**Third fix.** With no send keys anywhere, a hole was given up if the log had only part of it, or a failed attempt within it. No hash can prove a part, and a saved send leaves the same log as a failed one whose `seq` another took. So those places still get lost records.
+But the posts are no longer lost. [Sifting](../sifting.md) keeps them as doubtful, the force counts them, and `network recover --also USER` saves them. A copy with damaged records is now set aside with its log, which the force would otherwise have cleared.
+
+**Tests.** `TestARecoveryWithoutSendKeysKeepsThePartOfAHoleThatTheLogHas` failed before, and wanted the posts in their old places. `TestSiftingFindsThePartOfAHoleThatOnlyTheLogHas` replaces it.
+`TestPostsThatOnlyTheLogOfADamagedCopyHasComeBackOnRequest` runs the real programs, and `TestADamagedCopyIsSetAsideWithTheLogThatStillHasItsPosts` covers the log.

@@ -1,6 +1,6 @@
 # A force deleted what its survivor had refilled, although that was the last copy
 
-**State:** partly fixed
+**State:** fixed
 
 **Found** by a model-run tester of [the shedding of a damaged folder](disks-damaged-folder-blocks-own-refill.md), which caused it. A bridge shed its folder's tables on a short disk, and both other holders died during the refill.
 A force with `--empty` kept 0 of 3,000 posts, though the bridge had refilled 93 of 345 MB. If the folder's logs had no entry, the force failed.
@@ -24,5 +24,8 @@ That was passed over: a refill's channels end at different times, the epoch woul
 **Third fix.** A seat that was not the survivor discarded its staged records, even if the force had named it to hand its posts in. It now sets them aside as it does a whole copy, and its hand-in waits for that. The operator has one more folder to delete.
 The case "a force in mid-refill" of `TestStrandedPostsOutlastTheCopyThatHadThem` lost both its posts before.
 
-**Open.** A force names no seat that answers it and has no `damaged-N` folder, since a status does not tell of staged records. Such a seat lends them up to the survivor's end, and discards any later ones.
-`TestASeatThatTheForceHasNotNamedKeepsItsUnfinishedRefill` is expected to fail. No fix for that has been tried.
+**Fourth fix.** A force named no seat that answered it and had no `damaged-N` folder, so such a seat still discarded the staged records past the survivor's end. Forces now name nobody, and the hand-in of the second and third fixes is gone.
+Every seat [sifts](../sifting.md) its staged records before it discards them. One that gives a refill up, for its spare or for a damaged table, first links them into a folder that is sifted later.
+
+**Tests.** `TestASeatThatTheForceHasNotNamedKeepsItsUnfinishedRefill` failed before that fix. `TestASeatKeepsOfTheCopyThatAForceReplacesWhatTheSurvivorLacksAndNoMore` replaces it, and checks the very posts that are kept.
+`TestARefillThatIsGivenUpIsKeptUntilItHasBeenSifted` and `TestASurvivorWithNothingButAnUnfinishedRefillHasThatSifted` cover the other ways in which a refill ends.
