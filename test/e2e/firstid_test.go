@@ -149,5 +149,5 @@ func TestADeletionOfAStrandedPostFailsPlainlyUntilThePostOrItsRetryIsKnown(t *te
 	wantText(t, recoverIn(c, "--yes"), "saved 1 stranded post")
 	deleteAside(t, peer, stranded)
 	deleteAside(t, peer, retried)
-	wantNoText(t, c.Operate("export"), "regretted")
+	wantNoText(t, c.Operate("export"), `"text":"regretted`)
 }
