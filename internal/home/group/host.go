@@ -60,8 +60,6 @@ type Host struct {
 	cutoffs sync.Map
 	// setsCut counts the damaged tables that have been cut out of sets of deletions.
 	setsCut atomic.Uint32
-	// handedIn is replaced, never changed.
-	handedIn atomic.Pointer[map[uint32]uint32]
 
 	ctx      context.Context
 	cancel   context.CancelFunc
