@@ -45,7 +45,10 @@ func (h homes) locate(ctx context.Context, queries []*wire.Query) []history.Loca
 	for shard, indices := range byHome {
 		own := make([]*wire.Query, len(indices))
 		for n, i := range indices {
-			own[n] = queries[i]
+			if own[n] = queries[i]; own[n].BeforeIsGuess {
+				own[n] = proto.CloneOf(own[n])
+				own[n].AskedMs = b.feeds.NetworkMs(now)
+			}
 		}
 		if !m.HasSeat(b.name, shard) {
 			// If pages are to follow, their link is dialled while the ranges are found.

@@ -24,6 +24,14 @@ func (n notebook) openMarks(m *netmap.Map) *markbook.Book {
 	return markbook.Open(inside, outside, m.Network, len(m.Shards), n.logger)
 }
 
+// recallShards reads what the bridge remembers of every shard's history. It comes after the feeds.
+func (b *Bridge) recallShards(config Config, notes notebook) {
+	m := config.Map
+	b.pastTerms, b.pastGaps = recallPastTerms(notes, m.Network), recallPastGaps(notes, m.Network)
+	b.rollbacks, b.marks = newRollbackSigns(config, notes, b.metrics.registry), notes.openMarks(m)
+	b.lastApplied, b.messageChecks = make(lastApplied, len(m.Shards)), b.newMessageChecks(len(m.Shards))
+}
+
 // keepMarks needs the data folder's lock.
 func (b *Bridge) keepMarks() {
 	b.marks.Keep(b.hub.Context(), func() time.Duration { return b.netmap.Load().Limits.Tick() })
@@ -46,6 +54,7 @@ func (b *Bridge) noteMark(now time.Duration, from string, fresh *wire.Fresh) {
 		b.pastGaps.add(fresh.Shard, fresh.Epoch, nil)
 		b.takeMark(now, m, fresh, feed.CheckedAfter(fresh))
 		b.takeTime(now, m, fresh, feed.CheckedAfter(fresh))
+		b.messageChecks.hearWord(now, m.Limits.Tick(), fresh)
 	}
 }
 
@@ -62,13 +71,24 @@ func (b *Bridge) noteGaps(from string, news *wire.Summaries) {
 	}
 }
 
+func (b *Bridge) newMessageChecks(shards int) *messageChecks {
+	return &messageChecks{book: b.marks, locate: b.feeds.Locate, byShard: make([]messageCheck, shards), prove: func(shard uint32) {
+		if m := b.netmap.Load(); b.marks.MessageOf(shard).ID.Epoch() == m.Shards[shard].Epoch {
+			b.proveByMark(m, shard, b.marks.Of(shard))
+		}
+	}}
+}
+
+// proveByMark needs the hub's lock.
 func (b *Bridge) proveByMark(m *netmap.Map, shard uint32, lost marks.Mark) {
+	b.feeds.NoteRollback(shard)
 	b.hub.Go(func() { b.rollbacks.byMarks(m, shard, lost) })
 }
 
 func (b *Bridge) tellEarlyMark(shard uint32, mark marks.Mark, reached chain.Stamp) {
 	if m := b.netmap.Load(); len(m.Bridges) > netmap.Seats {
 		word := &wire.Fresh{Shard: shard, Epoch: mark.Epoch, Term: mark.Term, Index: mark.Index, TermStart: mark.TermStart, Committed: uint64(reached)}
+		b.lastApplied.addTo(word)
 		b.soon(func(now time.Duration) { b.trunks.TellMark(now, m, word) })
 	}
 }
@@ -80,6 +100,7 @@ func (b *Bridge) hearEarlyMark(from identity.Key, fresh *wire.Fresh) {
 	if holder := m.WithKey(from); holder != nil && isOfEpoch(m, fresh.Shard, fresh.Epoch) && m.HasSeat(holder.Name, fresh.Shard) {
 		b.takeMark(now, m, fresh, 0)
 		b.takeTime(now, m, fresh, 0)
+		b.messageChecks.take(now, m.Limits.Tick(), fresh)
 	}
 }
 

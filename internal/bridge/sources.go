@@ -138,6 +138,7 @@ func (s seat) Confirm(check *feed.Check) {
 	s.host.Confirm(s.shard, func(c group.Confirmation, problem *wire.Problem) {
 		word := &wire.Fresh{Shard: s.shard, TimeMs: c.TimeMs, Leader: c.Leader, Epoch: c.Epoch, Committed: uint64(s.host.Committed(s.shard))}
 		word.Term, word.Index, word.TermStart = c.Mark.Term, c.Mark.Index, c.Mark.TermStart
+		s.lastApplied.addTo(word)
 		end := func(now time.Duration, source *feed.Source) {
 			source.Expire(chain.Stamp(c.Cutoff))
 			check.Gaps = c.Gaps.Ended()
@@ -153,6 +154,7 @@ func (s seat) Confirm(check *feed.Check) {
 }
 
 func (b *Bridge) applied(shard, epoch uint32, runs []group.ChannelRun) {
+	b.lastApplied.note(shard, runs)
 	for _, saved := range runs {
 		b.history.NoteRun(saved.Channel, saved.Run)
 	}

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"math"
 	"time"
 
 	"github.com/shardline/shardline/internal/proto/chain"
@@ -19,6 +20,9 @@ type heardGaps struct {
 	term        uint64
 	idleFrom    chain.Stamp
 	idleUntilMs int64
+	// rolledBack is set once the bridge has proof of a rollback in the epoch rolledBackIn.
+	rolledBack   bool
+	rolledBackIn uint32
 }
 
 func (g *heardGaps) hear(frame *wire.Summaries) {
@@ -35,7 +39,14 @@ func (g *heardGaps) hearWord(fresh *wire.Fresh) {
 	}
 }
 
-// GapsSince returns all homes' gaps that reach past a time.
+// NoteRollback takes proof that a home has lost messages in its present epoch.
+func (r *Reader) NoteRollback(shard uint32) {
+	gaps := &r.homes[shard].gaps
+	gaps.rolledBack, gaps.rolledBackIn = true, r.netmap.Shards[shard].Epoch
+}
+
+// GapsSince returns all homes' gaps that reach past a time. A home that was rolled back has one without bounds, since its
+// clocks may have gone back too.
 func (r *Reader) GapsSince(sinceMs int64) (recent []*wire.Gap) {
 	for shard := range r.homes {
 		h := &r.homes[shard]
@@ -44,6 +55,10 @@ func (r *Reader) GapsSince(sinceMs int64) (recent []*wire.Gap) {
 				recent = append(recent, &wire.Gap{Shard: h.shard, AfterMs: after.UnixMilli(), UntilMs: untilMs})
 			}
 			return untilMs > sinceMs
+		}
+		if h.gaps.rolledBack && h.gaps.rolledBackIn == r.netmap.Shards[shard].Epoch {
+			add(0, math.MaxInt64)
+			continue
 		}
 		if h.committed == h.gaps.idleFrom {
 			add(h.gaps.idleFrom, h.gaps.idleUntilMs)

@@ -2,6 +2,8 @@ package feed
 
 import (
 	"fmt"
+	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -34,4 +36,20 @@ func TestABridgeKnowsAHomesGapBeforeAndAfterItEnds(t *testing.T) {
 	word(2, 4500, 4800)
 	want(500, "1000-4500")
 	want(5000, "")
+}
+
+// Its clocks may have gone back too, so that the lost messages lie in no gap.
+func TestAllTimesOfAHomeThatWasRolledBackAreAGapUntilItIsForced(t *testing.T) {
+	b := farReader(newNetwork(4, 1, 2*time.Millisecond))
+	b.NoteRollback(0)
+	if gaps := b.GapsSince(5000); len(gaps) != 1 || gaps[0].AfterMs != 0 || gaps[0].UntilMs != math.MaxInt64 {
+		t.Errorf("the gaps are %v", gaps)
+	}
+	forced := *b.Reader.netmap
+	forced.Shards = slices.Clone(forced.Shards)
+	forced.Shards[0].Epoch++
+	b.SetMap(&forced)
+	if gaps := b.GapsSince(5000); len(gaps) != 0 {
+		t.Errorf("after a force the gaps are %v", gaps)
+	}
 }

@@ -20,16 +20,17 @@ type Book struct {
 	main, spare *file
 	changed     chan struct{}
 
-	mu      sync.Mutex
-	byShard []marks.Mark
-	times   []Time
+	mu       sync.Mutex
+	byShard  []marks.Mark
+	times    []Time
+	messages []Message
 }
 
 // Open reads both files, and writes neither.
 func Open(main, spare Place, network identity.Key, shards int, logger *slog.Logger) *Book {
 	b := &Book{
 		network: network, main: &file{Place: main, synced: true, logger: logger}, spare: &file{Place: spare, logger: logger},
-		changed: make(chan struct{}, 1), byShard: make([]marks.Mark, shards), times: make([]Time, shards),
+		changed: make(chan struct{}, 1), byShard: make([]marks.Mark, shards), times: make([]Time, shards), messages: make([]Message, shards),
 	}
 	inMain, inSpare := b.main.read(), b.spare.read()
 	for shard := range uint32(shards) {
@@ -38,6 +39,8 @@ func Open(main, spare Place, network identity.Key, shards int, logger *slog.Logg
 		b.times[shard] = b.decodeTime(inMain, shard)
 		b.NoteTime(shard, b.decodeTime(inSpare, shard))
 	}
+	b.takeMessages(inMain)
+	b.takeMessages(inSpare)
 	return b
 }
 
@@ -98,7 +101,7 @@ func (b *Book) Keep(ctx context.Context, pause func() time.Duration) {
 }
 
 func (b *Book) store() {
-	content := b.appendTimes(encode(b.All(), b.network))
+	content := b.appendMessages(b.appendTimes(encode(b.All(), b.network)))
 	b.spare.write(content)
 	b.main.write(content)
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/shardline/shardline/internal/home/marks"
+	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/identity"
 )
 
@@ -156,5 +157,27 @@ func BenchmarkStoring128Shards(b *testing.B) {
 			book.Note(shard, at(index))
 		}
 		book.store()
+	}
+}
+
+func TestMessagesOutlastARestartAndNoDamageMakesOneUp(t *testing.T) {
+	disk, saved := vfs.NewMem(), Message{Channel: "club", ID: chain.NewID(500, 127, 1, 7)}
+	b := open(disk, vfs.NewMem())
+	b.NoteMessage(3, Message{Channel: "a much longer name", ID: chain.NewID(9, 3, 0, 1)})
+	for _, heard := range []Message{saved, {"club", chain.NewID(400, 127, 1, 6)}, {"club", chain.NewID(900, 127, 0, 9)}, {"", chain.NewID(900, 127, 1, 9)}} {
+		b.NoteMessage(127, heard)
+	}
+	b.store()
+	if got := open(disk, vfs.NewMem()).MessageOf(127); got != saved {
+		t.Fatalf("after a restart it has %v", got)
+	}
+	sound := b.main.read()
+	for i := len(b.appendTimes(encode(b.All(), network))); i < len(sound); i++ {
+		damaged := slices.Clone(sound)
+		damaged[i] ^= 0x40
+		b.main.write(damaged)
+		if got := open(disk, vfs.NewMem()).MessageOf(127); got != saved && got != (Message{}) {
+			t.Fatalf("damage in byte %d gives %v", i, got)
+		}
 	}
 }

@@ -73,7 +73,7 @@ func (g Gaps) FirstMissing(told follow.Gaps, from, end chain.Stamp) (after, unti
 		same := func(gap Gap) bool {
 			return gap.After.UnixMilli() == after.UnixMilli() && (gap.Until == unended || gap.Until.UnixMilli() == until.UnixMilli())
 		}
-		if told[i-1 : i+1].Hold(end) || after >= whole && after < until && after.UnixMilli() < end.UnixMilli() && !slices.ContainsFunc(g, same) {
+		if told[i-1:i+1].Hold(end) || after >= whole && after < until && after.UnixMilli() < end.UnixMilli() && !slices.ContainsFunc(g, same) {
 			return after, until
 		}
 	}

@@ -7,39 +7,65 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/shardline/shardline/internal/home/apply"
+	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/follow"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
-// lateCommit is the last stall of the present term: from a message's stamp until the seat applied it. Seats that are
-// frozen together go on without an election, so no gap shows that.
-type lateCommit struct{ stall atomic.Pointer[apply.Gap] }
+// lateCommit is what a subscription's guessed start must be moved back past. Seats that are frozen or paused together go on
+// without an election, so no gap shows that.
+type lateCommit struct {
+	// own is the last stall of the present term as this seat saw it, which can be before its leader tells of it.
+	own    atomic.Pointer[apply.Gap]
+	shared atomic.Pointer[replica.Stalls]
+}
 
-func (l *lateCommit) note(steps []apply.Step, now chain.Stamp) {
+// note takes what the seat has just applied, and passes each stall on.
+func (l *lateCommit) note(steps []apply.Step, now chain.Stamp, tell func(apply.Gap)) {
 	for _, step := range steps {
 		if step.BeginsTerm {
-			l.stall.Store(nil)
+			l.own.Store(nil)
 		}
 		if step.Saves && now.Time().Sub(step.To.Time()) > follow.CommitReach {
-			l.stall.Store(&apply.Gap{After: step.To, Until: now})
+			stall := apply.Gap{After: step.To, Until: now}
+			l.own.Store(&stall)
+			tell(stall)
 		}
 	}
 }
 
-// correctGuesses moves the guessed starts of subscriptions back past the stall. It leaves its argument as it is.
-func (l *lateCommit) correctGuesses(queries []*wire.Query) []*wire.Query {
-	stall := l.stall.Load()
-	if stall == nil {
+func (l *lateCommit) share(stalls replica.Stalls) {
+	if shared := l.shared.Load(); shared == nil || *shared != stalls {
+		l.shared.Store(new(stalls))
+	}
+}
+
+// correctGuesses moves the guessed starts among some queries back, at a group time. It leaves its argument as it is.
+func (l *lateCommit) correctGuesses(queries []*wire.Query, nowMs int64) []*wire.Query {
+	if !slices.ContainsFunc(queries, (*wire.Query).GetBeforeIsGuess) {
 		return queries
 	}
 	queries = slices.Clone(queries)
 	for i, query := range queries {
 		if query.BeforeIsGuess && len(query.BeforeId) > 0 {
-			before := chain.NewID(apply.Gaps{*stall}.SurelyCommitted(chain.IDFromBytes(query.BeforeId).Stamp()), 0, 0, 0)
+			before := chain.NewID(l.correct(chain.IDFromBytes(query.BeforeId).Stamp(), query.AskedMs, nowMs), 0, 0, 0)
 			queries[i] = proto.CloneOf(query)
 			queries[i].BeforeId = before[:]
 		}
 	}
 	return queries
+}
+
+func (l *lateCommit) correct(guess chain.Stamp, askedMs, nowMs int64) chain.Stamp {
+	// The guess is in network time, which a shard that was paused with its clocks has yet to reach.
+	behind, _ := chain.StampsIn(max(max(askedMs, guess.UnixMilli()+follow.CommitReach.Milliseconds())-nowMs, 0))
+	guess -= min(guess, behind)
+	if shared := l.shared.Load(); shared != nil {
+		guess = shared.SurelyCommitted(guess)
+	}
+	if own := l.own.Load(); own != nil {
+		guess = apply.Gaps{*own}.SurelyCommitted(guess)
+	}
+	return guess
 }

@@ -9,36 +9,43 @@ import (
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
-// skippedByGuess saves a post, and tells a seat that the commit took so long by its clock. It reports whether
-// a subscription misses the post, which began in that stall and guessed its start to be 5 s after the post's stamp.
-func skippedByGuess(t *testing.T, took time.Duration, since ...apply.Step) bool {
+// By the seats' clocks the commit was prompt, and the call is still to come.
+func TestAGuessedStartGoesBackPastAPauseOfAllThreeMachines(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1)
-	id, n := c.save("club", "held", nil), c.nodes[0]
-	c.locate(n, &wire.Query{Channel: "club"})
-	s, noted := n.host.Load().seat(0), make(chan struct{})
-	s.do(func() {
-		s.lateCommit.note(append([]apply.Step{{To: id.Stamp(), Saves: true}}, since...), chain.StampAt(id.Time().Add(took)))
-		close(noted)
-	})
-	<-noted
-	guess := chain.NewID(chain.StampAt(id.Time().Add(5*time.Second)), 0, 0, 0)
-	span := c.locate(n, &wire.Query{Channel: "club", Newest: true, Limit: new(uint64(0)), BeforeId: guess[:], BeforeIsGuess: true})
-	return span.After.GetSeq() >= id.Seq()
+	id := c.save("club", "held", nil)
+	guess := chain.NewID(chain.StampAt(id.Time().Add(30*time.Minute)), 0, 0, 0)
+	query := &wire.Query{Channel: "club", Newest: true, Limit: new(uint64(0)), BeforeId: guess[:], BeforeIsGuess: true, AskedMs: id.Time().Add(time.Hour).UnixMilli()}
+	if c.locate(c.nodes[0], query).After.GetSeq() >= id.Seq() {
+		t.Error("the subscription misses the post")
+	}
+}
+
+func TestAGuessedStartGoesBackByWhatItsHomeIsBehind(t *testing.T) {
+	const second = 1000 << 16
+	for askedMs, want := range map[int64]chain.Stamp{0: 900 * second, 1_000_000: 900 * second, 1_060_000: 840 * second} {
+		if got := new(lateCommit).correct(900*second, askedMs, 1_000_000); got != want {
+			t.Errorf("asked at %d ms, the start is %d ms", askedMs, got.UnixMilli())
+		}
+	}
+	if got := new(lateCommit).correct(1020*second, 0, 1_000_000); got != 985*second {
+		t.Errorf("a call that is ahead of the home starts at %d ms", got.UnixMilli())
+	}
 }
 
 func TestAGuessedStartGoesBackPastALateCommitWithoutAnElection(t *testing.T) {
-	t.Parallel()
-	if skippedByGuess(t, 25*time.Second) {
+	const second = 1000 << 16
+	const stamp, guess, applied = 100 * second, 105 * second, 125 * second
+	var l lateCommit
+	var told []apply.Gap
+	tell := func(stall apply.Gap) { told = append(told, stall) }
+	if l.note([]apply.Step{{To: stamp, Saves: true}}, applied, tell); l.correct(guess, 0, 125_000) >= stamp {
 		t.Error("the subscription misses the post")
 	}
-	if !skippedByGuess(t, 25*time.Second, apply.Step{BeginsTerm: true}) {
-		t.Error("a seat that has only caught up with an earlier term replays its last post")
+	if len(told) != 1 || told[0] != (apply.Gap{After: stamp, Until: applied}) {
+		t.Errorf("the core was told of %v", told)
 	}
-}
-
-func TestAGuessedStartGoesBackPastAPauseOfAllThreeMachines(t *testing.T) {
-	t.Parallel()
-	if skippedByGuess(t, 0) {
-		t.Skip("expected to fail: by the seats' clocks the commit was prompt (journal/bugs/K3.md)")
+	if l.note([]apply.Step{{BeginsTerm: true}}, applied, tell); l.correct(guess, 0, 125_000) != guess {
+		t.Error("a seat that has only caught up with an earlier term replays its last post")
 	}
 }

@@ -86,6 +86,7 @@ func (s *seat) release(now time.Duration) {
 	confirmation := Confirmation{Epoch: status.Epoch, TimeMs: s.core.Trusted().UnixMilli(), Leader: status.Leader, groupMs: s.core.Now().UnixMilli()}
 	confirmation.Mark, confirmation.Cutoff = marks.Of(status.Epoch, s.core.Progress()), s.core.Progress().Cutoff
 	confirmation.Gaps = s.disk.Gaps()
+	s.lateCommit.share(s.core.Stalls())
 	s.confirmedMs.Store(confirmation.groupMs)
 	s.waiters = slices.DeleteFunc(s.waiters, func(w waiter) bool {
 		var problem *wire.Problem
@@ -162,7 +163,7 @@ func (h *Host) Resolve(ctx context.Context, shard uint32, confirmation Confirmat
 			return err
 		}
 		defer view.Close()
-		spans, err = view.Spans(s.lateCommit.correctGuesses(queries))
+		spans, err = view.Spans(s.lateCommit.correctGuesses(queries, s.confirmedMs.Load()))
 		return err
 	})
 	if problem != nil {

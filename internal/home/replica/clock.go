@@ -51,6 +51,8 @@ type clock struct {
 	// proposed is the last stamp that this seat put in the log.
 	proposed chain.Stamp
 
+	stalls Stalls
+
 	aging
 	outsideClocks
 	pauses
@@ -66,6 +68,9 @@ func (c *clock) tell(seat int, e *savepb.Envelope) {
 	e.AwakeMs, e.TimeTied = uint64(c.awake.Milliseconds()), c.unexplained
 	if c.aging.tell(e); c.disputed() {
 		e.Stamp = 0
+	}
+	if c.leading {
+		c.stalls.tell(e, c.now)
 	}
 	if s := c.samples[seat]; s.wall != 0 {
 		e.WallLead = proto.Int64(s.lead)
@@ -84,6 +89,7 @@ func (c *clock) passed(progress *savepb.Progress) {
 // told takes in the leader's times. The leader has done the doubting, and this seat may have slept.
 func (c *clock) told(e *savepb.Envelope) {
 	c.aging.told(e)
+	c.stalls.told(e.Stalls)
 	stamp, trusted := cmp.Or(chain.Stamp(e.Stamp), c.now), chain.Stamp(e.Trusted)
 	if trusted == 0 {
 		c.now = stamp
@@ -196,6 +202,9 @@ func (c *clock) steer(goal, step chain.Stamp) {
 	case goal < c.now:
 		c.now, c.levelAt = max(goal, c.now-step/2), c.elapsed
 	case !c.running || agree(c.now, goal) || span(c.elapsed-c.levelAt) >= (goal-c.now)/leapShare:
+		if c.running && !agree(c.now, goal) {
+			c.stalls.noteLeap(c.now, goal)
+		}
 		c.now, c.levelAt = goal, c.elapsed
 	}
 	if c.now <= c.trusted+span(agreement) {

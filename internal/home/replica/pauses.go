@@ -3,8 +3,10 @@ package replica
 import (
 	"time"
 
+	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/follow"
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
@@ -64,8 +66,11 @@ func (c *clock) makeUp(part chain.Stamp) {
 }
 
 func (c *clock) leap(by chain.Stamp) {
+	before := c.now
 	c.trusted += by
-	c.now = max(c.now, min(c.now+by, c.trusted))
+	if c.now = max(c.now, min(c.now+by, c.trusted)); c.now > before+span(follow.CommitReach) {
+		c.stalls.noteLate(apply.Gap{After: before, Until: c.now})
+	}
 }
 
 func (c *clock) forgetMissed(part chain.Stamp) {

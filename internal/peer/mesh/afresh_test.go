@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -94,8 +95,9 @@ func takenDespite(t *testing.T, gap *wire.Gap) bool {
 }
 
 func TestNoRelayBringsAMessageThatWasLostWithTheClocks(t *testing.T) {
-	if takenDespite(t, &wire.Gap{AfterMs: savedMs - 300, UntilMs: savedMs - 100}) {
-		t.Skip("expected to fail: the gap ends before the lost message (journal/bugs/K7.md)")
+	// A bridge that has proof of the rollback gives the home a gap without bounds.
+	if takenDespite(t, &wire.Gap{UntilMs: math.MaxInt64}) {
+		t.Error("the peer has taken it")
 	}
 }
 

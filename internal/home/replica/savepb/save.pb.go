@@ -1980,6 +1980,8 @@ type Envelope struct {
 	AwakeMs uint64 `protobuf:"varint,90,opt,name=awake_ms,json=awakeMs,proto3" json:"awake_ms,omitempty"`
 	// Time is missing between two seats' clocks, and nothing has yet shown which is right.
 	TimeTied bool `protobuf:"varint,91,opt,name=time_tied,json=timeTied,proto3" json:"time_tied,omitempty"`
+	// From a leader, for an hour after the latest.
+	Stalls *Stalls `protobuf:"bytes,230,opt,name=stalls,proto3" json:"stalls,omitempty"`
 	// From a leader under retention: what it would put in a Batch now.
 	Aged     uint64 `protobuf:"fixed64,70,opt,name=aged,proto3" json:"aged,omitempty"`
 	Lag      uint64 `protobuf:"fixed64,71,opt,name=lag,proto3" json:"lag,omitempty"`
@@ -2111,6 +2113,13 @@ func (x *Envelope) GetTimeTied() bool {
 		return x.TimeTied
 	}
 	return false
+}
+
+func (x *Envelope) GetStalls() *Stalls {
+	if x != nil {
+		return x.Stalls
+	}
+	return nil
 }
 
 func (x *Envelope) GetAged() uint64 {
@@ -2370,6 +2379,77 @@ func (*Envelope_Receipt) isEnvelope_Kind() {}
 
 func (*Envelope_Offer) isEnvelope_Kind() {}
 
+// When a shard last committed messages long after their stamps, with no election to show it.
+type Stalls struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From such a stamp until the commit.
+	LateAfter uint64 `protobuf:"fixed64,1,opt,name=late_after,json=lateAfter,proto3" json:"late_after,omitempty"`
+	LateUntil uint64 `protobuf:"fixed64,2,opt,name=late_until,json=lateUntil,proto3" json:"late_until,omitempty"`
+	// Group time had been behind by leapt, before it leapt to leapt_to.
+	LeaptTo       uint64 `protobuf:"fixed64,3,opt,name=leapt_to,json=leaptTo,proto3" json:"leapt_to,omitempty"`
+	Leapt         uint64 `protobuf:"fixed64,4,opt,name=leapt,proto3" json:"leapt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stalls) Reset() {
+	*x = Stalls{}
+	mi := &file_home_replica_savepb_save_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stalls) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stalls) ProtoMessage() {}
+
+func (x *Stalls) ProtoReflect() protoreflect.Message {
+	mi := &file_home_replica_savepb_save_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stalls.ProtoReflect.Descriptor instead.
+func (*Stalls) Descriptor() ([]byte, []int) {
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Stalls) GetLateAfter() uint64 {
+	if x != nil {
+		return x.LateAfter
+	}
+	return 0
+}
+
+func (x *Stalls) GetLateUntil() uint64 {
+	if x != nil {
+		return x.LateUntil
+	}
+	return 0
+}
+
+func (x *Stalls) GetLeaptTo() uint64 {
+	if x != nil {
+		return x.LeaptTo
+	}
+	return 0
+}
+
+func (x *Stalls) GetLeapt() uint64 {
+	if x != nil {
+		return x.Leapt
+	}
+	return 0
+}
+
 // A learner, which the map wants in a seat and the record does not name, tells every holder how far it is.
 type Application struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2384,7 +2464,7 @@ type Application struct {
 
 func (x *Application) Reset() {
 	*x = Application{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[21]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2396,7 +2476,7 @@ func (x *Application) String() string {
 func (*Application) ProtoMessage() {}
 
 func (x *Application) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[21]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2409,7 +2489,7 @@ func (x *Application) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Application.ProtoReflect.Descriptor instead.
 func (*Application) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{21}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Application) GetApplied() uint64 {
@@ -2444,7 +2524,7 @@ type Point struct {
 
 func (x *Point) Reset() {
 	*x = Point{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[22]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2456,7 +2536,7 @@ func (x *Point) String() string {
 func (*Point) ProtoMessage() {}
 
 func (x *Point) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[22]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2469,7 +2549,7 @@ func (x *Point) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Point.ProtoReflect.Descriptor instead.
 func (*Point) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{22}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Point) GetMark() *ShardMark {
@@ -2500,7 +2580,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[23]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2512,7 +2592,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[23]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2525,7 +2605,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{23}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Call) GetLastTerm() uint64 {
@@ -2602,7 +2682,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[24]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2614,7 +2694,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[24]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2627,7 +2707,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{24}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Answer) GetTerm() uint64 {
@@ -2776,7 +2856,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[25]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2788,7 +2868,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[25]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2801,7 +2881,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{25}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Copy) GetEpoch() uint32 {
@@ -2850,7 +2930,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[26]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2862,7 +2942,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[26]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2875,7 +2955,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{26}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Mark) GetChannel() string {
@@ -2931,7 +3011,7 @@ type Marks struct {
 
 func (x *Marks) Reset() {
 	*x = Marks{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[27]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2943,7 +3023,7 @@ func (x *Marks) String() string {
 func (*Marks) ProtoMessage() {}
 
 func (x *Marks) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[27]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2956,7 +3036,7 @@ func (x *Marks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Marks.ProtoReflect.Descriptor instead.
 func (*Marks) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{27}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Marks) GetMarks() []*Mark {
@@ -2984,7 +3064,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[28]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2996,7 +3076,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[28]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3009,7 +3089,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{28}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Manifest) GetProgress() *Progress {
@@ -3190,7 +3270,7 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"gaps_epoch\x18\\ \x01(\rR\tgapsEpoch\"3\n" +
 	"\x05Pairs\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
-	"\x06values\x18\x02 \x03(\fR\x06values\"\xfb\b\n" +
+	"\x06values\x18\x02 \x03(\fR\x06values\"\xaf\t\n" +
 	"\bEnvelope\x12\x1e\n" +
 	"\n" +
 	"assignment\x18\x01 \x01(\x06R\n" +
@@ -3202,7 +3282,8 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\atrusted\x18\x19 \x01(\x06R\atrusted\x12 \n" +
 	"\twall_lead\x18\x1a \x01(\x12H\x01R\bwallLead\x88\x01\x01\x12\x19\n" +
 	"\bawake_ms\x18Z \x01(\x04R\aawakeMs\x12\x1b\n" +
-	"\ttime_tied\x18[ \x01(\bR\btimeTied\x12\x12\n" +
+	"\ttime_tied\x18[ \x01(\bR\btimeTied\x122\n" +
+	"\x06stalls\x18\xe6\x01 \x01(\v2\x19.shardline.save.v1.StallsR\x06stalls\x12\x12\n" +
 	"\x04aged\x18F \x01(\x06R\x04aged\x12\x10\n" +
 	"\x03lag\x18G \x01(\x06R\x03lag\x12\x1b\n" +
 	"\tlag_since\x18H \x01(\x06R\blagSince\x12+\n" +
@@ -3234,7 +3315,14 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\x05offer\x18! \x01(\x04H\x00R\x05offerB\x06\n" +
 	"\x04kindB\f\n" +
 	"\n" +
-	"_wall_lead\"q\n" +
+	"_wall_lead\"w\n" +
+	"\x06Stalls\x12\x1d\n" +
+	"\n" +
+	"late_after\x18\x01 \x01(\x06R\tlateAfter\x12\x1d\n" +
+	"\n" +
+	"late_until\x18\x02 \x01(\x06R\tlateUntil\x12\x19\n" +
+	"\bleapt_to\x18\x03 \x01(\x06R\aleaptTo\x12\x14\n" +
+	"\x05leapt\x18\x04 \x01(\x06R\x05leapt\"q\n" +
 	"\vApplication\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\x04R\aapplied\x12\x18\n" +
 	"\areaches\x18\x02 \x01(\rR\areaches\x12.\n" +
@@ -3316,7 +3404,7 @@ func file_home_replica_savepb_save_proto_rawDescGZIP() []byte {
 }
 
 var file_home_replica_savepb_save_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_home_replica_savepb_save_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_home_replica_savepb_save_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_home_replica_savepb_save_proto_goTypes = []any{
 	(Fitness)(0),         // 0: shardline.save.v1.Fitness
 	(Space)(0),           // 1: shardline.save.v1.Space
@@ -3341,14 +3429,15 @@ var file_home_replica_savepb_save_proto_goTypes = []any{
 	(*Merge)(nil),        // 20: shardline.save.v1.Merge
 	(*Pairs)(nil),        // 21: shardline.save.v1.Pairs
 	(*Envelope)(nil),     // 22: shardline.save.v1.Envelope
-	(*Application)(nil),  // 23: shardline.save.v1.Application
-	(*Point)(nil),        // 24: shardline.save.v1.Point
-	(*Call)(nil),         // 25: shardline.save.v1.Call
-	(*Answer)(nil),       // 26: shardline.save.v1.Answer
-	(*Copy)(nil),         // 27: shardline.save.v1.Copy
-	(*Mark)(nil),         // 28: shardline.save.v1.Mark
-	(*Marks)(nil),        // 29: shardline.save.v1.Marks
-	(*Manifest)(nil),     // 30: shardline.save.v1.Manifest
+	(*Stalls)(nil),       // 23: shardline.save.v1.Stalls
+	(*Application)(nil),  // 24: shardline.save.v1.Application
+	(*Point)(nil),        // 25: shardline.save.v1.Point
+	(*Call)(nil),         // 26: shardline.save.v1.Call
+	(*Answer)(nil),       // 27: shardline.save.v1.Answer
+	(*Copy)(nil),         // 28: shardline.save.v1.Copy
+	(*Mark)(nil),         // 29: shardline.save.v1.Mark
+	(*Marks)(nil),        // 30: shardline.save.v1.Marks
+	(*Manifest)(nil),     // 31: shardline.save.v1.Manifest
 }
 var file_home_replica_savepb_save_proto_depIdxs = []int32{
 	6,  // 0: shardline.save.v1.Batch.seat_record:type_name -> shardline.save.v1.SeatRecord
@@ -3359,7 +3448,7 @@ var file_home_replica_savepb_save_proto_depIdxs = []int32{
 	10, // 5: shardline.save.v1.Tombstones.all:type_name -> shardline.save.v1.Tombstone
 	22, // 6: shardline.save.v1.Packet.envelope:type_name -> shardline.save.v1.Envelope
 	22, // 7: shardline.save.v1.Packet.offer:type_name -> shardline.save.v1.Envelope
-	29, // 8: shardline.save.v1.Packet.marks:type_name -> shardline.save.v1.Marks
+	30, // 8: shardline.save.v1.Packet.marks:type_name -> shardline.save.v1.Marks
 	3,  // 9: shardline.save.v1.Packet.end:type_name -> shardline.save.v1.Progress
 	19, // 10: shardline.save.v1.Packet.mend:type_name -> shardline.save.v1.Mend
 	21, // 11: shardline.save.v1.Packet.pairs:type_name -> shardline.save.v1.Pairs
@@ -3369,33 +3458,34 @@ var file_home_replica_savepb_save_proto_depIdxs = []int32{
 	14, // 15: shardline.save.v1.Packet.questions:type_name -> shardline.save.v1.Questions
 	16, // 16: shardline.save.v1.Packet.answers:type_name -> shardline.save.v1.Answers
 	15, // 17: shardline.save.v1.Questions.posts:type_name -> shardline.save.v1.PostQuestion
-	28, // 18: shardline.save.v1.Questions.heads:type_name -> shardline.save.v1.Mark
+	29, // 18: shardline.save.v1.Questions.heads:type_name -> shardline.save.v1.Mark
 	18, // 19: shardline.save.v1.Recollection.terms:type_name -> shardline.save.v1.ShardMark
 	18, // 20: shardline.save.v1.Recollection.mark:type_name -> shardline.save.v1.ShardMark
 	6,  // 21: shardline.save.v1.Recollection.seat_record:type_name -> shardline.save.v1.SeatRecord
 	11, // 22: shardline.save.v1.Merge.tombstones:type_name -> shardline.save.v1.Tombstones
-	0,  // 23: shardline.save.v1.Envelope.fitness:type_name -> shardline.save.v1.Fitness
-	1,  // 24: shardline.save.v1.Envelope.space:type_name -> shardline.save.v1.Space
-	6,  // 25: shardline.save.v1.Envelope.seat_record:type_name -> shardline.save.v1.SeatRecord
-	7,  // 26: shardline.save.v1.Envelope.move:type_name -> shardline.save.v1.Move
-	25, // 27: shardline.save.v1.Envelope.call:type_name -> shardline.save.v1.Call
-	26, // 28: shardline.save.v1.Envelope.answer:type_name -> shardline.save.v1.Answer
-	23, // 29: shardline.save.v1.Envelope.application:type_name -> shardline.save.v1.Application
-	24, // 30: shardline.save.v1.Application.point:type_name -> shardline.save.v1.Point
-	18, // 31: shardline.save.v1.Point.mark:type_name -> shardline.save.v1.ShardMark
-	24, // 32: shardline.save.v1.Call.point:type_name -> shardline.save.v1.Point
-	18, // 33: shardline.save.v1.Answer.mark:type_name -> shardline.save.v1.ShardMark
-	24, // 34: shardline.save.v1.Answer.point:type_name -> shardline.save.v1.Point
-	27, // 35: shardline.save.v1.Answer.copy:type_name -> shardline.save.v1.Copy
-	28, // 36: shardline.save.v1.Marks.marks:type_name -> shardline.save.v1.Mark
-	3,  // 37: shardline.save.v1.Marks.as_of:type_name -> shardline.save.v1.Progress
-	3,  // 38: shardline.save.v1.Manifest.progress:type_name -> shardline.save.v1.Progress
-	28, // 39: shardline.save.v1.Manifest.marks:type_name -> shardline.save.v1.Mark
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	23, // 23: shardline.save.v1.Envelope.stalls:type_name -> shardline.save.v1.Stalls
+	0,  // 24: shardline.save.v1.Envelope.fitness:type_name -> shardline.save.v1.Fitness
+	1,  // 25: shardline.save.v1.Envelope.space:type_name -> shardline.save.v1.Space
+	6,  // 26: shardline.save.v1.Envelope.seat_record:type_name -> shardline.save.v1.SeatRecord
+	7,  // 27: shardline.save.v1.Envelope.move:type_name -> shardline.save.v1.Move
+	26, // 28: shardline.save.v1.Envelope.call:type_name -> shardline.save.v1.Call
+	27, // 29: shardline.save.v1.Envelope.answer:type_name -> shardline.save.v1.Answer
+	24, // 30: shardline.save.v1.Envelope.application:type_name -> shardline.save.v1.Application
+	25, // 31: shardline.save.v1.Application.point:type_name -> shardline.save.v1.Point
+	18, // 32: shardline.save.v1.Point.mark:type_name -> shardline.save.v1.ShardMark
+	25, // 33: shardline.save.v1.Call.point:type_name -> shardline.save.v1.Point
+	18, // 34: shardline.save.v1.Answer.mark:type_name -> shardline.save.v1.ShardMark
+	25, // 35: shardline.save.v1.Answer.point:type_name -> shardline.save.v1.Point
+	28, // 36: shardline.save.v1.Answer.copy:type_name -> shardline.save.v1.Copy
+	29, // 37: shardline.save.v1.Marks.marks:type_name -> shardline.save.v1.Mark
+	3,  // 38: shardline.save.v1.Marks.as_of:type_name -> shardline.save.v1.Progress
+	3,  // 39: shardline.save.v1.Manifest.progress:type_name -> shardline.save.v1.Progress
+	29, // 40: shardline.save.v1.Manifest.marks:type_name -> shardline.save.v1.Mark
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_home_replica_savepb_save_proto_init() }
@@ -3437,7 +3527,7 @@ func file_home_replica_savepb_save_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_home_replica_savepb_save_proto_rawDesc), len(file_home_replica_savepb_save_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

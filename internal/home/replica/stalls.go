@@ -1,0 +1,72 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/shardline/shardline/internal/home/apply"
+	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/internal/proto/chain"
+)
+
+const (
+	// stallsMerge is how close two stalls or leaps must be to count as one. Otherwise the later replaces the earlier.
+	stallsMerge = 10 * time.Minute
+	// stallsTold is for how long a leader tells of the last one.
+	stallsTold = time.Hour
+)
+
+// Stalls are the latest times at which the shard committed messages long after their stamps, although no gap shows that.
+// Leaders note them, and tell the other seats, which may have restarted or have had those messages in a snapshot.
+type Stalls struct {
+	// late lasted from a stamp until the leader applied it, or until the leader made up a pause.
+	late apply.Gap
+	// Group time had been behind by leapt, before it leapt to leaptTo.
+	leaptTo, leapt chain.Stamp
+}
+
+// SurelyCommitted moves a guess at the committed time back past them.
+func (s Stalls) SurelyCommitted(guess chain.Stamp) chain.Stamp {
+	if guess <= s.leaptTo {
+		guess -= min(guess, s.leapt)
+	}
+	return apply.Gaps{s.late}.SurelyCommitted(guess)
+}
+
+func (s *Stalls) noteLate(stall apply.Gap) {
+	if s.late.Until+span(stallsMerge) >= stall.After {
+		stall.After = min(stall.After, s.late.After)
+	}
+	s.late = stall
+}
+
+func (s *Stalls) noteLeap(from, to chain.Stamp) {
+	if s.leaptTo+span(stallsMerge) < from {
+		s.leapt = 0
+	}
+	s.leaptTo, s.leapt = to, s.leapt+to-from
+}
+
+func (s Stalls) tell(e *savepb.Envelope, now chain.Stamp) {
+	if last := max(s.late.Until, s.leaptTo); last != 0 && now < last+span(stallsTold) {
+		e.Stalls = &savepb.Stalls{LateAfter: uint64(s.late.After), LateUntil: uint64(s.late.Until), LeaptTo: uint64(s.leaptTo), Leapt: uint64(s.leapt)}
+	}
+}
+
+func (s *Stalls) told(theirs *savepb.Stalls) {
+	if until := chain.Stamp(theirs.GetLateUntil()); until > s.late.Until {
+		s.late = apply.Gap{After: chain.Stamp(theirs.LateAfter), Until: until}
+	}
+	if to := chain.Stamp(theirs.GetLeaptTo()); to > s.leaptTo {
+		s.leaptTo, s.leapt = to, chain.Stamp(theirs.Leapt)
+	}
+}
+
+// NoteLateCommit takes the time from a message's stamp until this seat applied it. Only a leader's is a stall of the shard.
+func (r *Replica) NoteLateCommit(stall apply.Gap) {
+	if r.Leads() {
+		r.clock.stalls.noteLate(stall)
+	}
+}
+
+// Stalls returns those that this seat knows of.
+func (r *Replica) Stalls() Stalls { return r.clock.stalls }
