@@ -139,6 +139,7 @@ func (s seat) Confirm(check *feed.Check) {
 		word := &wire.Fresh{Shard: s.shard, TimeMs: c.TimeMs, Leader: c.Leader, Epoch: c.Epoch, Committed: uint64(s.host.Committed(s.shard))}
 		word.Term, word.Index, word.TermStart = c.Mark.Term, c.Mark.Index, c.Mark.TermStart
 		word.Level = c.Level
+		s.lastApplied.addTo(word)
 		end := func(now time.Duration, source *feed.Source) {
 			source.Expire(chain.Stamp(c.Cutoff))
 			check.Gaps = c.Gaps.Ended()
@@ -154,6 +155,7 @@ func (s seat) Confirm(check *feed.Check) {
 }
 
 func (b *Bridge) applied(shard, epoch uint32, runs []group.ChannelRun) {
+	b.lastApplied.note(shard, runs)
 	for _, saved := range runs {
 		b.history.NoteRun(saved.Channel, saved.Run)
 	}

@@ -36,8 +36,6 @@ type Request struct {
 	Paid bool
 	// Renews is set for a current value that the leader saves again, so that its state log can be trimmed.
 	Renews bool
-	// Logged is set by the Desk, once it has proposed this very attempt.
-	Logged bool
 	// Fence makes it no attempt. It is called, and must not block, once all earlier attempts have their answers.
 	Fence func()
 }

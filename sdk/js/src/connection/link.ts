@@ -80,6 +80,8 @@ export class Link {
   welcomed = false;
   /** The one that the challenge named, or 0. */
   sendersPort = 0;
+  /** The time that its bridge last told, less `performance.now()` when that arrived. */
+  toldOffsetMs = 0;
   private lagMs = 0;
   /** Whether its Hello asked a bridge that is short of links to make room. */
   urgent = false;
