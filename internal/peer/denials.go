@@ -81,7 +81,7 @@ func rightFor(send *wire.Content, denial *wire.Problem) func(*access.Grant, stri
 	user := send.ActsFor()
 	switch {
 	case keyed.SendsShared(send):
-		return (*access.Grant).MayModerate
+		return func(g *access.Grant, channel string) bool { return user == "" && g.MayModerate(channel) }
 	case user == "":
 		return (*access.Grant).MayPost
 	}
