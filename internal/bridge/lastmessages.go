@@ -23,14 +23,16 @@ type lastApplied []atomic.Pointer[markbook.Message]
 func (l lastApplied) note(shard uint32, runs []group.ChannelRun) {
 	var last markbook.Message
 	for _, saved := range runs {
-		if saved.Run.Len() == 0 {
+		if saved.Run.Len() == 0 || wire.IsStateLog(saved.Channel) {
 			continue
 		}
 		if next := (markbook.Message{Channel: saved.Channel, ID: saved.Run.Record(saved.Run.Through()).ID()}); next.After(last) {
 			last = next
 		}
 	}
-	l[shard].Store(&last)
+	if !last.ID.IsZero() {
+		l[shard].Store(&last)
+	}
 }
 
 func (l lastApplied) addTo(word *wire.Fresh) {
