@@ -102,11 +102,24 @@ func (b *Bridge) inForce(rights access.Rights) access.Rights {
 	return rights
 }
 
+// checkOperator trusts the bridge's own clock only for a guest that has the issuer's key, and so gains nothing by an expired grant.
+func (b *Bridge) checkOperator(rights access.Rights, issuerPresent bool) *wire.Problem {
+	_, knowsTime := b.networkTime()
+	switch {
+	case b.inForce(rights).OperateUntil() <= b.guestClock().UnixMilli():
+		return wire.Problemf(wire.Code_CODE_DENIED, "inspecting a bridge needs an operator's grant")
+	case !knowsTime && !issuerPresent:
+		return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%s has not reached a quorum yet, so it cannot tell whether the grant has ended", b.name).WithRetry(startingWait)
+	}
+	return nil
+}
+
 func (b *Bridge) serveGuest(l *link.Link, hello *wire.Hello) {
 	now := b.guestClock()
 	rights, _ := b.rightsOf(l.Remote, hello.Grants, now, new(strangeGrants))
 	mandated := access.Mandated(hello.Grants, b.notary.Network, l.Remote)
-	if mandated || b.inForce(rights).OperateUntil() > now.UnixMilli() {
+	present := rights.OperateUntil() > 0 && access.IssuerPresent(hello.Grants, b.heard.Load().Issuers, l.Remote)
+	if mandated || b.checkOperator(rights, present) == nil {
 		l.Trust()
 	}
 	l.Send(&wire.Welcome{TimeMs: now.UnixMilli(), User: rights.User})
@@ -129,8 +142,8 @@ func (b *Bridge) serveGuest(l *link.Link, hello *wire.Hello) {
 		case *wire.Frame_Revoke:
 			l.Send(b.revoke(kind.Revoke))
 		case *wire.Frame_Inspect:
-			if !mandated && b.inForce(rights).OperateUntil() <= b.guestClock().UnixMilli() {
-				return wire.Problemf(wire.Code_CODE_DENIED, "inspecting a bridge needs an operator's grant")
+			if problem := b.checkOperator(rights, present); !mandated && problem != nil {
+				return problem
 			}
 			report, err := json.Marshal(b.inspect(l, mandated, kind.Inspect))
 			l.Send(wire.Report(report))

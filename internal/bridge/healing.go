@@ -2,6 +2,7 @@ package bridge
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"slices"
 	"sync"
 	"time"
@@ -30,8 +31,8 @@ type healing struct {
 	begun, givenUp prometheus.Counter
 }
 
-func newHealing(name string, m *netmap.Map, notes notebook, registry prometheus.Registerer) *healing {
-	h := &healing{core: healer.New(name, m, notes.recallHolders(m.Network)), news: make(chan struct{}, 1), unstored: make(chan struct{}, 1)}
+func newHealing(name string, key ed25519.PrivateKey, m *netmap.Map, notes notebook, registry prometheus.Registerer) *healing {
+	h := &healing{core: healer.New(name, key, m, notes.recallHolders(m.Network)), news: make(chan struct{}, 1), unstored: make(chan struct{}, 1)}
 	factory := promauto.With(registry)
 	h.begun = factory.NewCounter(prometheus.CounterOpts{Name: "shardline_healing_moves_total", Help: "Moves of seats that this bridge has begun as a leader."})
 	h.givenUp = factory.NewCounter(prometheus.CounterOpts{Name: "shardline_healing_moves_given_up_total", Help: "Moves of seats that this bridge has given up as a leader."})
@@ -158,6 +159,8 @@ func (b *Bridge) heal() {
 		out := b.healing.core.Tick(time.Since(began), own)
 		b.healing.mu.Unlock()
 		nudge(b.healing.news)
+		// A word can be news without changing the holders.
+		nudge(b.healing.unstored)
 		b.performHealing(out)
 		select {
 		case <-ticker.C:

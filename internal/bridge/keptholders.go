@@ -30,7 +30,7 @@ func (n notebook) recallHolders(network identity.Key) *wire.Vitals {
 	for _, text := range [][]byte{inside, outside} {
 		body, kept := text[min(len(text), sha256.Size):], new(wire.Vitals)
 		if err := kept.UnmarshalVTUnsafe(body); err == nil && bytes.Equal(text, withChecksum(network, body)) {
-			memory.Healed = append(memory.Healed, kept.Healed...)
+			memory.Healed, memory.Words = append(memory.Healed, kept.Healed...), append(memory.Words, kept.Words...)
 		}
 	}
 	return memory

@@ -37,12 +37,15 @@ func (b *Bridge) answerBans(query *wire.BanQuery) *wire.BanAnswer {
 }
 
 // signReceipt returns nil if the bridge may have lost a map that lists more bridges, and cannot have got it back.
+// Any start may be from an old copy, until a quorum or every holder has been heard.
 func (b *Bridge) signReceipt(m *netmap.Map, pending *wire.Ban) *wire.BanReceipt {
+	seatings := b.seatings()
 	now := b.hub.LockBehind()
 	cutOff, blank := len(b.feeds.Stale(now)) > 0, !b.bans.recovery.Vouched(b.name) && !b.caughtUp.Load()
+	unproven := !b.feeds.KnowsTime() && !b.bans.recovery.HeardFromAll(b.netmap.Load(), seatings)
 	b.hub.Unlock()
 	switch {
-	case cutOff && blank:
+	case cutOff && (blank || unproven):
 		return nil
 	case cutOff:
 		return access.SignBoundReceipt(m, b.name, b.config.Key, pending)

@@ -25,11 +25,11 @@ func TestASlowBridgeWithoutAQuorumRefusesAnOperatorsExpiredGrant(t *testing.T) {
 	check(err)
 	endpoint, err := link.NewEndpoint(key, nil)
 	check(err)
-	inspects := func() bool {
+	inspects := func(tokens ...string) bool {
 		l, err := endpoint.Dial(t.Context(), to.Address, to.Key)
 		check(err)
 		defer l.Close()
-		l.Queue(&wire.Hello{Version: wire.Version, Network: n.Map.Network[:], Role: wire.Role_ROLE_GUEST, Grants: []string{grant}})
+		l.Queue(&wire.Hello{Version: wire.Version, Network: n.Map.Network[:], Role: wire.Role_ROLE_GUEST, Grants: append(tokens, grant)})
 		for l.Send(&wire.Inspect{}); ; {
 			frame, err := l.ReadWithin(testnet.Patience)
 			check(err)
@@ -38,13 +38,20 @@ func TestASlowBridgeWithoutAQuorumRefusesAnOperatorsExpiredGrant(t *testing.T) {
 			}
 		}
 	}
-	if inspects() {
+	vouched := access.SignPresence(n.Issuer, identity.Of(key))
+	if inspects() || inspects(vouched) {
 		t.Fatal("the grant is taken though the bridge knows the time")
 	}
 	for _, b := range n.Bridges {
 		check(b.Close())
 	}
 	if n.Restart(t, 0); inspects() {
-		t.Skip("expected to fail: the bridge has judged the grant by its own clock")
+		t.Error("the bridge has judged the grant by its own clock")
+	}
+	if inspects(access.SignPresence(key, identity.Of(key))) || inspects(access.SignPresence(n.Issuer, to.Key)) {
+		t.Error("a stranger's word counts, or one for another link")
+	}
+	if !inspects(vouched) {
+		t.Error("whoever has the issuer's key cannot look at a stalled network")
 	}
 }

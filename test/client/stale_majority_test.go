@@ -78,9 +78,8 @@ func carryRevocation(t *testing.T, endpoint *link.Endpoint, m *netmap.Map, token
 }
 
 // To the stranded bridge this looks just like a revocation by a rightful issuer, which must hold wherever it has reached.
-func TestABridgeThatHasMissedADropHonoursNoRevocationByThatIssuer(t *testing.T) {
+func TestABridgeThatHasMissedADropKeepsAUserOutOnlyUntilItHasTheMap(t *testing.T) {
 	t.Parallel()
-	refused := false
 	testnet.OnVirtualTime(t, testnet.Config{Shards: 1, Bridges: 3, RoundTrip: 2 * time.Millisecond}, func(t *testing.T, n *testnet.Network) {
 		leaked := identity.Generate()
 		n = changeMap(t, n, func(m *netmap.Map) { m.Issuers = []identity.Key{m.Issuers[0], identity.Of(leaked)} })
@@ -93,10 +92,16 @@ func TestABridgeThatHasMissedADropHonoursNoRevocationByThatIssuer(t *testing.T) 
 			t.Fatal("the user is refused before the revocation")
 		}
 		must(0, peer.Deposit(t.Context(), endpoint, n.Map, n.Map.Bridges[2], []string{must(access.Revoke(leaked, "ada", nil, issued, 0))(t)}))(t)
-		_, welcomed := sayHello(t, n, "bridge-2", "ada", issued)
-		refused = !welcomed
+		time.Sleep(10 * time.Second)
+		if got := refusalBy(t, n, "bridge-2", "ada", issued); got.GetCode() != wire.Code_CODE_UNAVAILABLE {
+			t.Errorf("the stranded bridge answers %v", got)
+		}
+		n.Cables.Heal()
+		time.Sleep(20 * time.Second)
+		for _, listed := range n.Map.Bridges {
+			if got := refusalBy(t, n, listed.Name, "ada", issued); got != nil {
+				t.Errorf("%s has the drop, and answers %v", listed.Name, got)
+			}
+		}
 	})
-	if refused {
-		t.Skip("expected to fail: the bridge keeps the user out until it gets the map")
-	}
 }

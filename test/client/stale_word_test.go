@@ -1,9 +1,12 @@
 package client_test
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardline/shardline/internal/bridge"
 	"github.com/shardline/shardline/internal/link"
@@ -98,9 +101,26 @@ func TestAStrandedBridgeDeniesAnOpenLinkOnlyByAFinalBan(t *testing.T) {
 	})
 }
 
+// loss is what befalls the second former holder's data.
+type loss int
+
+const (
+	noLoss loss = iota
+	emptied
+	rolledBack
+)
+
+// copyData returns a change that copies a stopped bridge's data folder.
+func copyData(t *testing.T, to string) func(*bridge.Config) {
+	return func(config *bridge.Config) {
+		disk := cmp.Or(config.FS, vfs.Default)
+		must(vfs.Clone(disk, disk, config.Dir, to))(t)
+	}
+}
+
 // lastsAfterGrowth heals two holders away, of which the first has never heard of the bridges that took their seats.
 // It reports whether a dropped issuer's revocation at those two then binds the others.
-func lastsAfterGrowth(t *testing.T, emptySecond bool) (lasts bool) {
+func lastsAfterGrowth(t *testing.T, second loss) (lasts bool) {
 	healingNetwork(t, 5, func(t *testing.T, n *testnet.Network) {
 		isolate := func(names ...string) {
 			n.Cables.Cut(func(from, to string) bool {
@@ -120,6 +140,12 @@ func lastsAfterGrowth(t *testing.T, emptySecond bool) (lasts bool) {
 			small.Restart(t, i, empty)
 		}
 		awaitHeldBy(t, n.Bridges[:3])
+		snapshot := t.TempDir()
+		if second == rolledBack {
+			time.Sleep(5 * time.Second)
+			small.Restart(t, 1, copyData(t, snapshot))
+			awaitHeldBy(t, n.Bridges[:3])
+		}
 		isolate(former[0])
 		n = changeMap(t, &small, func(m *netmap.Map) { m.Bridges = all })
 		n.Restart(t, 3, empty)
@@ -129,8 +155,8 @@ func lastsAfterGrowth(t *testing.T, emptySecond bool) (lasts bool) {
 			awaitHeldBy(t, n.Bridges[i+1:])
 		}
 		signers := len(former)
-		if emptySecond {
-			small.Restart(t, 1, empty)
+		if second != noLoss {
+			small.Restart(t, 1, func(config *bridge.Config) { config.Dir = snapshot })
 			signers--
 		}
 		restartWithAnotherIssuer(t, n, 2)
@@ -148,13 +174,19 @@ func lastsAfterGrowth(t *testing.T, emptySecond bool) (lasts bool) {
 }
 
 func TestADroppedIssuerRevokesNobodyThroughAHolderThatMissedNewBridges(t *testing.T) {
-	if lastsAfterGrowth(t, false) {
+	if lastsAfterGrowth(t, noLoss) {
 		t.Error("every bridge has the drop, and the user is still refused")
 	}
 }
 
 func TestADroppedIssuerRevokesNobodyThroughAHolderThatForgotNewBridges(t *testing.T) {
-	if lastsAfterGrowth(t, true) {
+	if lastsAfterGrowth(t, emptied) {
+		t.Error("two of the three bridges of an old map have made a ban final")
+	}
+}
+
+func TestADroppedIssuerRevokesNobodyThroughAHolderThatWentBackToBeforeNewBridges(t *testing.T) {
+	if lastsAfterGrowth(t, rolledBack) {
 		t.Error("two of the three bridges of an old map have made a ban final")
 	}
 }

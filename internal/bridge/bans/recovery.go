@@ -50,7 +50,12 @@ func (r *Recovery) holders(m *netmap.Map, own access.Seatings) access.Seatings {
 
 // HeardFromMost counts a bridge that has lost its own bans only if every holder of a seat has answered.
 func (r *Recovery) HeardFromMost(m *netmap.Map, own access.Seatings) bool {
-	return r.vouching.Most(m) || r.fetched.All(r.holders(m, own))
+	return r.vouching.Most(m) || r.HeardFromAll(m, own)
+}
+
+// HeardFromAll reports whether every holder of a seat has answered.
+func (r *Recovery) HeardFromAll(m *netmap.Map, own access.Seatings) bool {
+	return r.fetched.All(r.holders(m, own))
 }
 
 // Review takes the shards in which the bridge's seat is cleared, and reports whether it is now in step.

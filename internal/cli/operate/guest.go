@@ -17,13 +17,15 @@ type guest struct {
 	tokens   []string
 }
 
-// newGuest shows what the folder's keys can sign: a mandate, a grant with the given rights, or both.
+// newGuest shows what the folder's keys can sign: a mandate or else the issuer's presence, and a grant with the given rights.
 func (n *Network) newGuest(rights access.Grant, lifetime time.Duration) (g guest, err error) {
 	own := identity.Generate()
 	g.network, rights.Identity = n.Map.Network, identity.Of(own)
 	key, noMandate := n.networkKey()
 	if noMandate == nil {
 		g.tokens = append(g.tokens, access.SignMandate(key, rights.Identity))
+	} else if issuer, err := n.issuer(); err == nil {
+		g.tokens = append(g.tokens, access.SignPresence(issuer, rights.Identity))
 	}
 	grant, noGrant := n.Grant(access.OperatorUser, rights, lifetime)
 	if noGrant == nil {

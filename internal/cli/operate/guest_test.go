@@ -72,3 +72,18 @@ func TestAMandateCountsOnlyFromTheNetworksKeyAndOnItsOwnLink(t *testing.T) {
 		t.Error("a mandate for another key let the link inspect")
 	}
 }
+
+func TestAFolderWithOnlyTheIssuersKeySeesABridgeThatHasNoQuorum(t *testing.T) {
+	t.Parallel()
+	running := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 3})
+	n := folderOf(t, running)
+	check(t, os.Remove(filepath.Join(n.Dir, NetworkKeyFile)))
+	for _, b := range running.Bridges {
+		check(t, b.Close())
+	}
+	running.Restart(t, 0)
+	survey, err := n.Survey(t.Context(), "")
+	if check(t, err); survey[0].Status == nil || survey[0].Status.Admitting {
+		t.Errorf("the bridge reports %+v", survey[0])
+	}
+}

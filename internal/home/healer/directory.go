@@ -1,6 +1,7 @@
 package healer
 
 import (
+	"crypto/ed25519"
 	"slices"
 
 	"github.com/shardline/shardline/internal/home/placement"
@@ -11,16 +12,18 @@ import (
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
-// directory is the newest seat record that a bridge has heard of for each shard. It believes a bridge that it knows to
-// have a part in the shard, or else two that agree. So one stolen key cannot take another shard over.
+// mostWords fit a frame beside the records of all shards.
+const mostWords = 4000
+
+// directory is the newest seat record that a bridge has heard of for each shard. It believes only a bridge that it knows to
+// have a part in the shard, on its own link or by its signed word. So the keys of other bridges cannot take the shard over.
 type directory struct {
 	records []replica.Record
-	// claims are the newer records that only one bridge each has told of.
-	claims []map[identity.Key]replica.Record
+	words   []words
 }
 
 func newDirectory(shards int) directory {
-	return directory{records: make([]replica.Record, shards), claims: make([]map[identity.Key]replica.Record, shards)}
+	return directory{records: make([]replica.Record, shards), words: make([]words, shards)}
 }
 
 // of returns the zero Record until the seats have changed in the map's epoch.
@@ -40,27 +43,70 @@ func (d *directory) take(m *netmap.Map, shard uint32, record replica.Record) boo
 	if !d.isNews(m, shard, record) {
 		return false
 	}
-	d.records[shard], d.claims[shard] = record, nil
+	_, d.records[shard] = d.words[shard].trail(m, shard, record)
 	return true
 }
 
-// hear is take for another bridge's word.
+// hear is take for what another bridge says on its link.
 func (d *directory) hear(m *netmap.Map, from *netmap.Bridge, shard uint32, record replica.Record) bool {
-	if !d.isNews(m, shard, record) {
-		return false
+	return d.isNews(m, shard, record) && hasPart(m, shard, d.of(m, shard), from.Key) && d.take(m, shard, record)
+}
+
+// hearWords reports whether they have led to a newer record.
+func (d *directory) hearWords(m *netmap.Map, from identity.Key, heard []*wire.HoldersWord) (news bool) {
+	for _, w := range heard {
+		if added := false; int(w.Shard) < len(m.Shards) {
+			if d.words[w.Shard], added = d.words[w.Shard].hear(m, from, w); added {
+				news = d.followWords(m, w.Shard) || news
+			}
+		}
 	}
-	believed := m.HasSeat(from.Name, shard) || d.of(m, shard).Names(from.Key)
-	for other, claim := range d.claims[shard] {
-		believed = believed || other != from.Key && claim == record
+	return news
+}
+
+// followWords goes from the signed seats too, since the words that were passed on may skip all the holders that this bridge knows.
+func (d *directory) followWords(m *netmap.Map, shard uint32) (news bool) {
+	for _, from := range []replica.Record{{}, d.of(m, shard)} {
+		_, end := d.words[shard].trail(m, shard, from)
+		news = d.take(m, shard, end) || news
 	}
-	if believed {
-		return d.take(m, shard, record)
+	return news
+}
+
+func (d *directory) setMap(m *netmap.Map) {
+	for shard := range uint32(len(m.Shards)) {
+		d.words[shard] = d.words[shard].standing(m, shard)
+		d.followWords(m, shard)
 	}
-	if d.claims[shard] == nil {
-		d.claims[shard] = map[identity.Key]replica.Record{}
+}
+
+// proof returns the words that lead from a shard's signed seats to the latest record.
+func (d *directory) proof(m *netmap.Map, shard uint32) []*wire.HoldersWord {
+	trail, _ := d.words[shard].trail(m, shard, replica.Record{})
+	return trail
+}
+
+func (d *directory) proofs(m *netmap.Map) (all []*wire.HoldersWord) {
+	for shard := range uint32(len(m.Shards)) {
+		all = append(all, d.proof(m, shard)...)
 	}
-	d.claims[shard][from.Key] = record
-	return false
+	return all[:min(len(all), mostWords)]
+}
+
+// vouch returns this bridge's word for the record of one of its seats, with those that lead to it if the signed map does not.
+func (d *directory) vouch(m *netmap.Map, key ed25519.PrivateKey, shard uint32, record replica.Record) (told []*wire.HoldersWord) {
+	d.words[shard] = d.words[shard].sign(m, key, shard, record)
+	own := d.words[shard].of(identity.Of(key))
+	if own.signed == nil {
+		return nil
+	}
+	if !hasPart(m, shard, replica.Record{}, own.signer) {
+		told = d.proof(m, shard)
+	}
+	if !slices.Contains(told, own.signed) {
+		told = append(told, own.signed)
+	}
+	return told
 }
 
 // healed returns the records that the signed map is no guide to.

@@ -6,6 +6,7 @@
 package healer
 
 import (
+	"crypto/ed25519"
 	"time"
 
 	"github.com/shardline/shardline/internal/home/placement"
@@ -72,6 +73,7 @@ type Output struct {
 // Healer is for one goroutine at a time.
 type Healer struct {
 	name string
+	key  ed25519.PrivateKey
 	// netmap has the real holders, unless outdated is set.
 	netmap    *netmap.Map
 	outdated  bool
@@ -94,18 +96,21 @@ type Healer struct {
 }
 
 // New takes what Memory last returned, or nil.
-func New(name string, m *netmap.Map, memory *wire.Vitals) *Healer {
-	h := &Healer{name: name, netmap: m, outdated: true, directory: newDirectory(len(m.Shards)), fellows: fellows{}, shards: make([]care, len(m.Shards))}
+func New(name string, key ed25519.PrivateKey, m *netmap.Map, memory *wire.Vitals) *Healer {
+	h := &Healer{name: name, key: key, netmap: m, outdated: true, directory: newDirectory(len(m.Shards)), fellows: fellows{}, shards: make([]care, len(m.Shards))}
 	for _, kept := range memory.GetHealed() {
 		if record, sound := replica.ParseRecord(kept.Record); sound && int(kept.Shard) < len(m.Shards) {
 			h.directory.take(m, kept.Shard, record)
 		}
 	}
+	h.directory.hearWords(m, identity.Key{}, memory.GetWords())
 	return h
 }
 
-// Memory returns the records of the shards that have healed themselves. A bridge stores it, and opens each link of another with it.
-func (h *Healer) Memory() *wire.Vitals { return &wire.Vitals{Healed: h.directory.healed()} }
+// Memory returns the records of the shards that have healed themselves, with their proofs. A bridge stores it, and opens each link of another with it.
+func (h *Healer) Memory() *wire.Vitals {
+	return &wire.Vitals{Healed: h.directory.healed(), Words: h.directory.proofs(h.netmap)}
+}
 
 // SetMap follows a newer signed map.
 func (h *Healer) SetMap(m *netmap.Map) {
@@ -113,6 +118,7 @@ func (h *Healer) SetMap(m *netmap.Map) {
 		h.disturbedAt = h.now
 	}
 	h.fellows.forgetRetired(m)
+	h.directory.setMap(m)
 	h.netmap, h.outdated = m, true
 }
 
@@ -126,6 +132,7 @@ func (h *Healer) Map() *netmap.Map {
 
 // Hear takes another bridge's word, and reports whether Map has news.
 func (h *Healer) Hear(from *netmap.Bridge, vitals *wire.Vitals) bool {
+	h.outdated = h.directory.hearWords(h.netmap, from.Key, vitals.Words) || h.outdated
 	for _, seat := range readSeats(h.netmap, vitals.Healed) {
 		h.hearRecord(from, seat)
 	}

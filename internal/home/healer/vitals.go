@@ -86,13 +86,14 @@ func (h *Healer) describe(own Condition) *wire.Vitals {
 			v.Lost, v.Barred = c.lost(h.netmap), c.barredNames()
 		}
 		vitals.Seats = append(vitals.Seats, v)
+		vitals.Words = append(vitals.Words, h.directory.vouch(h.netmap, h.key, seat.Shard, seat.Record)...)
 	}
 	return vitals
 }
 
 // sameNews leaves out the sizes, which always change.
 func sameNews(a, b *wire.Vitals) bool {
-	return b != nil && a.Full == b.Full && a.Closed == b.Closed && slices.Equal(a.Kept, b.Kept) && slices.EqualFunc(a.Seats, b.Seats, func(a, b *wire.SeatVitals) bool {
+	return b != nil && a.Full == b.Full && a.Closed == b.Closed && slices.Equal(a.Kept, b.Kept) && len(a.Words) == len(b.Words) && slices.EqualFunc(a.Seats, b.Seats, func(a, b *wire.SeatVitals) bool {
 		return a.Shard == b.Shard && bytes.Equal(a.Record, b.Record) && a.Cleared == b.Cleared && a.Leads == b.Leads && a.Lost == b.Lost && a.MoveTo == b.MoveTo
 	})
 }

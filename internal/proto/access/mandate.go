@@ -29,13 +29,22 @@ func SignMandate(network ed25519.PrivateKey, holder identity.Key) string {
 
 // Mandated reports whether a Hello's grants begin with a mandate for its link's key.
 func Mandated(tokens []string, network, holder identity.Key) bool {
+	signature := leadingSignature(tokens, mandatePrefix)
+	return signature != nil && network.Verify(mandateStatement(holder), signature)
+}
+
+// leadingSignature returns nil unless the first token is a prefix and a signature.
+func leadingSignature(tokens []string, prefix string) []byte {
 	if len(tokens) == 0 {
-		return false
+		return nil
 	}
-	text, isMandate := strings.CutPrefix(tokens[0], mandatePrefix)
-	if !isMandate || len(text) != base64.RawURLEncoding.EncodedLen(ed25519.SignatureSize) {
-		return false
+	text, found := strings.CutPrefix(tokens[0], prefix)
+	if !found || len(text) != base64.RawURLEncoding.EncodedLen(ed25519.SignatureSize) {
+		return nil
 	}
 	signature, err := base64.RawURLEncoding.DecodeString(text)
-	return err == nil && network.Verify(mandateStatement(holder), signature)
+	if err != nil {
+		return nil
+	}
+	return signature
 }

@@ -31,7 +31,7 @@ func (n *Network) Visit(t T, name string) Visit {
 	l, err := endpoint.Dial(ctx, to.Address, to.Key)
 	check(t, err)
 	t.Cleanup(l.Close)
-	l.Send(&wire.Hello{Version: wire.Version, Network: n.Map.Network[:], Role: wire.Role_ROLE_GUEST, Grants: []string{grant}})
+	l.Send(&wire.Hello{Version: wire.Version, Network: n.Map.Network[:], Role: wire.Role_ROLE_GUEST, Grants: []string{access.SignPresence(n.Issuer, identity.Of(key)), grant}})
 	l.Send(wire.SignedMap(n.Map.Signed))
 	return Visit{l}
 }

@@ -283,15 +283,15 @@ func TestWhatAnOperatorHasMovedStaysMoved(t *testing.T) {
 	w.checkWhole()
 }
 
-func TestOneOutsidersWordMovesNoShard(t *testing.T) {
+func TestOutsidersWordsMoveNoShard(t *testing.T) {
 	w := twelve(t)
 	outsiders := slices.DeleteFunc(slices.Clone(w.bridges), func(b *bridge) bool { return w.shards[0].record.Names(b.Key) })
 	claim := w.shards[0].record
 	claim.Holders[0], claim.Entry.Index, claim.HeedsFrom = outsiders[1].Key, 100, 1
 	word, listener := &wire.Vitals{Healed: []*wire.SeatVitals{{Record: savepb.Encode(claim.Encode())}, {Shard: 99}, {Record: []byte("garbled")}}}, outsiders[0].healer
-	for i, from := range []*bridge{outsiders[1], outsiders[1], outsiders[2]} {
+	for i, from := range []*bridge{outsiders[1], outsiders[1], outsiders[2], outsiders[3], w.withKey(claim.Holders[1])} {
 		listener.Hear(&from.Bridge, word)
-		if believed := listener.Map().HasSeat(outsiders[1].Name, 0); believed != (i == 2) {
+		if believed := listener.Map().HasSeat(outsiders[1].Name, 0); believed != (i == 4) {
 			t.Fatalf("after word %d, it is believed: %t", i, believed)
 		}
 	}

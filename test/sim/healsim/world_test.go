@@ -1,6 +1,7 @@
 package healsim
 
 import (
+	"crypto/ed25519"
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
@@ -28,6 +29,7 @@ type world struct {
 	agenda  agenda.Of[func()]
 	netmap  *netmap.Map
 	bridges []*bridge
+	byKey   map[identity.Key]*bridge
 	shards  []*shard
 	// apart, if set, reports whether no copy gets from one bridge to another.
 	apart func(from, to *bridge) bool
@@ -38,6 +40,7 @@ type world struct {
 type bridge struct {
 	kept []uint32
 	netmap.Bridge
+	private ed25519.PrivateKey
 	// healer is nil while the bridge is down.
 	healer *healer.Healer
 	memory *wire.Vitals
@@ -54,11 +57,13 @@ type bridge struct {
 
 // newWorld seats the shards on the first few of its bridges, which take turns among three zones.
 func newWorld(t *testing.T, seed uint64, bridges, seated, shards int) *world {
-	w := &world{t: t, rand: rand.New(rand.NewPCG(seed, 0)), netmap: &netmap.Map{Limits: netmap.DefaultLimits()}}
+	w := &world{t: t, byKey: map[identity.Key]*bridge{}, rand: rand.New(rand.NewPCG(seed, 0)), netmap: &netmap.Map{Limits: netmap.DefaultLimits()}}
 	w.netmap.Limits.HealAfterSeconds = int64(healAfter.Seconds())
 	for i := range bridges {
 		b := &bridge{Bridge: netmap.Bridge{Name: fmt.Sprintf("%c%d", 'a'+i%3, i/3), Zone: string(rune('a' + i%3))}, diskBytes: 1000 * gigabyte}
-		binary.BigEndian.PutUint16(b.Key[:], uint16(i+1))
+		b.private = ed25519.NewKeyFromSeed(binary.BigEndian.AppendUint16(make([]byte, ed25519.SeedSize-2), uint16(i)))
+		b.Key = identity.Of(b.private)
+		w.byKey[b.Key] = b
 		w.bridges, w.netmap.Bridges = append(w.bridges, b), append(w.netmap.Bridges, b.Bridge)
 	}
 	var err error
@@ -110,12 +115,7 @@ func (w *world) settle() time.Duration {
 }
 
 // withKey returns nil for the zero key.
-func (w *world) withKey(key identity.Key) *bridge {
-	if number := binary.BigEndian.Uint16(key[:]); number > 0 {
-		return w.bridges[number-1]
-	}
-	return nil
-}
+func (w *world) withKey(key identity.Key) *bridge { return w.byKey[key] }
 
 func (w *world) zone(name string) []*bridge {
 	return slices.DeleteFunc(slices.Clone(w.bridges), func(b *bridge) bool { return b.Zone != name })
@@ -133,7 +133,7 @@ func (w *world) kill(bridges ...*bridge) {
 
 func (w *world) start(bridges ...*bridge) {
 	for _, b := range bridges {
-		process, began := healer.New(b.Name, w.netmap, b.memory), w.now
+		process, began := healer.New(b.Name, b.private, w.netmap, b.memory), w.now
 		b.healer = process
 		w.everySecond(func() bool {
 			if b.healer == process {
