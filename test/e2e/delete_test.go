@@ -177,6 +177,8 @@ func TestARestoreErasesAgainWhatWasErasedSinceItsBackup(t *testing.T) {
 	sendSurely(t, c.Peers[0], "club", "first", "kept")
 	cluster.Run(t, "backup", "--admin", survivor.Admin, "--key", filepath.Join(c.Dir, "config", survivor.Name+".pem"), backup)
 	c.Operate("erase", "ada", "--yes")
+	// A check would also repeat the erasure by its posts' IDs, and this is about the order itself.
+	must(os.Remove(filepath.Join(c.Dir, "network.map.erased.1")))
 	restore()
 	wantTexts("kept")
 
