@@ -50,6 +50,7 @@ test.each(merges)("a guest stays until it has the facts that only a whole map sh
     const { map: merged } = await theirs.receive(One);
     const uplink = new Uplink(settings, profile.identity, profile, {
       wake() {},
+      sending: () => false,
       mapChanged() {},
     } as unknown as UplinkUser);
     for (let ticks = 0; ticks < 80; ticks++, await sleep(100)) uplink.tick(performance.now());
