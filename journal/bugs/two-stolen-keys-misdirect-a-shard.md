@@ -1,12 +1,20 @@
 # Two stolen bridge keys can misdirect a shard
 
-**State:** open
+**State:** fixed
 
 **Found** when [healing](../healing.md) was designed.
 
 **Cause.** A bridge believes any two bridges that agree on a shard's holders. It cannot tell two histories apart: the shard has healed itself onto those two while this bridge was away, or their keys have been stolen.
 
-**Why it was not fixed.** No attempt has been built. The histories would differ if the former holders signed each change, and every bridge kept that chain. That changes the rules of seats, the log and the wire, and shards that have already healed have no such chain.
-Ignoring outsiders while a known holder leads would only make the thief wait for an election or a restart.
+**Fix.** Holders [sign the records of a healed shard](../signed-holders.md), and the rule of two is gone. A bridge believes only a chain of signatures that begins at the signed map's seats, or at holders that it already knows.
+So the keys of bridges that have had no part in the shard cannot move it, however many they are.
 
-**Test.** `TestStolenKeysOfSparesCannotMisdirectAShard` is expected to fail.
+**What no design can do.** The key of a holder is that holder. With one, a thief can sign any record that the holder could have signed, and two are a quorum that can commit one. Asking for two signatures would not stop those, and would strand a bridge whenever one of a pair had died before it signed.
+A former holder's key can likewise fool a bridge that has not heard that it left, since to that bridge the two histories are the same.
+
+**What the manual's trust covers.** Bridges are trusted not to lie, and a bridge's key also signs seals, so a thief who has one can forge messages for the peers that reach them. Those peers also take that bridge's word on the holders, as does a command that finds the thief at the bridge's address,
+and a seat whose roll call has found no log at all. This fix does not make bridges safe against each other. It ends the case in which outsiders' keys alone, from anywhere, sent every honest bridge astray.
+
+**Cost.** The design's entry has it.
+
+**Tests.** `TestStolenKeysOfSparesCannotMisdirectAShard`, which was expected to fail and now uses six keys, and the others in its file. `TestOutsidersWordsMoveNoShard` replaces a simulated scene that wanted two outsiders believed.
