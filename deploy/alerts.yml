@@ -17,7 +17,7 @@ groups:
         expr: shardline_ready == 0
         for: 10m
         labels: { severity: page }
-        annotations: { summary: "{{ $labels.instance }} is not cleared in all its shards. Its /readyz says what it waits for." }
+        annotations: { summary: "{{ $labels.instance }} is not cleared in all its shards, or has no certificate. Its /readyz says what it waits for." }
       - alert: ShardlineFeedLags
         expr: shardline_feed_lag_seconds > 3
         for: 1m

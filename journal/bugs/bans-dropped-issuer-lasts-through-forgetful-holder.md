@@ -1,6 +1,6 @@
 # A dropped issuer's revocation lasts if two former holders both go by a map from before the network grew
 
-**State:** fixed
+**State:** fixed, apart from a limit
 
 **Found** by reading, while [the plainer case](bans-dropped-issuer-lasts-after-growth.md) was mended, and then shown in a test. The second former holder also loses its data folder and its notes, and starts with the first map.
 A dropped issuer's revocation at the two then binds every bridge. By reading, the same happens if the second runs 0.8.1.

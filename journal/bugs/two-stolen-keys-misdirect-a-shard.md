@@ -1,6 +1,6 @@
 # Two stolen bridge keys can misdirect a shard
 
-**State:** fixed
+**State:** fixed, apart from a limit
 
 **Found** when [healing](../healing.md) was designed.
 

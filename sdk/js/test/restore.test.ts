@@ -15,7 +15,7 @@ test("a client outlives a map from an old copy of the operator's folder, and sho
   await say(client, "talk", ["kept"]);
   await cp(map, `${map}.old`);
   for (const range of ["10.0.0.0/8", "10.1.0.0/16", "127.0.0.0/8,10.2.0.0/16"]) {
-    await network.command("network", "set", `--dial-range=${range}`);
+    await network.command("network", "set", `--dial-range=${range}`, "--yes");
   }
   await say(client, "talk", ["last"]);
 
