@@ -1,6 +1,6 @@
 # Deleted text outlasted its 5 minutes in data that a bridge had set aside, or whose seat it had lost
 
-**State:** partly fixed
+**State:** fixed, but for the limits below
 
 **Found** in the design.
 
@@ -30,9 +30,13 @@ So the bridge now follows the structure of every sound block and batch. It searc
 **Behind a backup.** A purge waited for the whole of a backup, though it only must not empty a log that has yet to be copied. It now goes on once the backup has its files, and so beside the check of every table.
 On the bridge's own file system those files are links. `TestAPurgeDoesNotWaitForABackupThatHasAllItsFiles` failed first. A copy to another disk still holds the purge up, since it needs the old tables.
 
-**Still open.** On a bridge that runs, text also outlasts its 5 minutes while the bridge refills or is too full to take entries, and in [a spare's damaged table](spare-keeps-deleted-text.md). Only the last has a test that is expected to fail.
+**In a seat that cannot catch up.** A deletion reached a seat only through its log or at the end of its refill, which can take hours, and never while its disk was too full for entries. Its set and the other seats' cutoff reach it within seconds.
+So a seat that has lagged for 10 s now erases those messages where they lie, with the code of a former seat, whose data can already be given back. It stays out of a force, and a restored backup expires nothing before its refill has begun.
+Three things differ from a former seat. Its log is being written, so a lock keeps the purge from putting back an entry that has just been replaced. Its place in the set is not stored, since the log can still bring a post that a passed tombstone covers.
+And a page of the refill can arrive behind its tombstone, so each page is checked against the set's index of stamps, with one iterator. A lookup by name for each record would have been simpler, and opens an iterator each time. We did not measure either.
+`TestDeletedAndExpiredTextLeavesASeatThatCannotCatchUp` failed first in all three of its cases. [A spare's damaged table](spare-keeps-deleted-text.md) is mended too.
 
-**The limits.** No fix can reach a disk that is not running. Nor can a bridge tell that text is deleted if damage has taken the ID, user or send key that lay with it:
+**The limits.** No fix can reach a disk that is not running. A purge writes new files before it deletes the old ones, so it needs room, and a seat erases ahead of its log only while 256 MiB are free. Nor can a bridge tell that text is deleted if damage has taken the ID, user or send key that lay with it:
 those bytes are the same as those of a message that was not deleted, and may be its only copy.
 
 **Tests.** `TestDeletedTextLeavesTheDataThatABridgeHasSetAside`, `TestDeletedAndExpiredTextLeavesDamagedDataThatStays`, `TestDeletedTextLeavesAFormerSeatThatCanStillBeForcedFrom` and `TestAPurgedFolderOpensWithAllElseThatItHad`.

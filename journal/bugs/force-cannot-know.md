@@ -1,31 +1,41 @@
 # What a force cannot know from the disks that are left
 
-**State:** partly fixed
+**State:** fixed, but for the limits below, which no design can mend
 
-**Found** by model-run testers, as N20, as N21, and beside [N1](clocks-N1-force-drops-post-behind-expired.md) and [old backups](operator-old-backup-changes-counts.md). In each case two histories leave the same bytes.
+**Found** by model-run testers, as N20, as N21, and beside [N1](clocks-N1-force-drops-post-behind-expired.md) and [old backups](operator-old-backup-changes-counts.md).
+We first argued that in each of four cases two histories leave the same bytes. A second tester showed that only one of those arguments held in full.
 
-**A post that had failed is saved (N1, N20).** A `damaged-N` folder has post A, whose salt the purge has zeroed, and an unapplied post B that names A's key and a salt.
-In one history that was A's salt, and B was acknowledged. In the other it was not, and B failed. A's chain hash cannot tell, since it also covers the text that has gone. Dropping B would lose an acknowledged post, so it is kept, with or without its own text.
-A purge that kept a hash of the salt would settle this for later folders. That needs a new format for them, since zeros are what marks a purged post, and has not been tried.
-`TestAFailedPostBehindAnExpiredOneStaysFailedInARecovery` is expected to fail.
+## What has been fixed
 
-**A deletion that was never committed is carried out (N20).** The old leader's log ends with a deletion, and the other two disks are gone. In one history a follower had synced it, was elected, and acknowledged the sender's repeat. In the other it never left the leader.
-Its sender had the right to delete, and [is told that the outcome is unknown](disks-N11-invalid-deletion-removes-retry.md). So carrying it out contradicts no answer, where dropping it could bring deleted text back.
+**A post that had failed was saved.** A `damaged-N` folder has post A, whose salt the purge had zeroed, and an unapplied post B that names A's key and a salt. Nothing showed whether that was A's salt, so B was kept.
+The purge now leaves the salt's tag in the salt's second half. That is the same 8 bytes of its hash that an erased record keeps, so it reveals no more. The recovery makes an erased record with that tag, and the ordinary rule then decides B.
+An acknowledged deletion behind an expired post is now carried out too. The purge also leaves alone a logged post that is erased already, since it used to wipe that one's tag.
+Where the purge only searches damaged bytes it still writes zeros, since a find there may be a piece of another message, and no recovery reads it.
+One cost remains during an upgrade: a survivor of 0.8.4 does not know a tagged post in a log that it borrows for a purged one. So upgrade a survivor before a force with `--empty`.
+`TestAFailedPostBehindAnExpiredOneStaysFailedInARecovery` failed first.
 
-**Lost first messages pass for expired under retention (N21).** A channel's head and first records are destroyed, and the next is from after the cutoff. In one history the destroyed ones were from before the cutoff, and in the other from after it.
-In the same way, only the head says how many expired records were deletions, and a lost record's time is known only between its neighbours'.
-The index of send keys has those times if it has survived. A recovery now reads it, and takes the messages themselves from any other source. `TestLostFirstMessagesDoNotPassForExpiredUnderRetention` and `TestARecoveryTakesFirstMessagesThatWouldPassForExpired` failed first.
-A key does not name its channel, so an expired message can now pass for lost if another channel has lost one with the same seq. The case stays open where no source has the keys.
+**Lost first messages passed for expired.** A channel's head and first records are destroyed. A recovery already took the messages from any other source, and their times from the send keys.
+It now also reads the channel's index of periods, which shows that a `seq` lay in a later period than the cutoff. And if the copy's cutoff is destroyed too, it asks the map: without a retention there, and with no channel that has lost anything to one, the messages are lost ones.
+That errs toward "lost" if a retention has since been turned off. `TestThePeriodsOfAChannelShowThatItsLostFirstMessagesHadNotExpired` and `TestNothingPassesForExpiredInANetworkWithoutRetention` failed first.
 
-**A backup from before 0.8.0 counts other posts on a new host.** In one history the network was upgraded before a deletion in the backup expired, and in the other after. The backup, the map and the new host are the same in both.
-Releases 0.8.0 and 0.8.1 noted the cutoff nowhere, so the same goes for every network that they upgraded. For later upgrades, a fact in the map could carry it to new hosts.
-`TestABackupFromBeforeTheUpgradeKeepsItsCountsOnANewHost` is expected to fail.
+The plan was to put the present cutoff in the map for this. That would not help. The copy nearly always knows its cutoff, and what is missing is the time of the destroyed messages.
 
-**A second opinion.** A model-run tester who had not written these arguments checked them. Only one holds in full, and each of the others leaves a fix to try.
+**A backup from before 0.8.0 counted other posts on a new host.** Deletions that had expired by the upgrade count as posts, and only the old hosts' notes had the cutoff of that moment.
+Each seat now reports it, `network check` records it in the map as `uncounted/SHARD`, and a survivor reads it there.
+`TestABackupFromBeforeTheUpgradeKeepsItsCountsOnANewHost` fails without the map's fact, and `TestACheckRecordsTheLastCutoffOfAReleaseThatCountedNoPosts` runs the check on bridges.
+The first of these had the restored copy apply an entry of the new format before its force, which no backup from before the upgrade can have done. That entry is now in the force's own write, as in the test of the notes.
 
-| Argument | Verdict | Not yet tried |
-|---|---|---|
-| A failed post is saved | It holds for folders that have been purged already, but not for later ones. | Keeping a hash of the salt. |
-| An uncommitted deletion is carried out | It holds. | |
-| Lost first messages pass for expired | It does not hold while the index of send keys survives. That case has been fixed. | |
-| An old backup's counts | It holds for networks that 0.8.0 or 0.8.1 upgraded, but not for later upgrades. | A fact in the map. |
+## What no design can tell
+
+Each case has two histories that need different answers, and that leave the same bytes on every disk that is left.
+
+1. **Whether a channel's destroyed first messages had expired.** The channel's first record that is left has `seq` n, and is later than the cutoff. Its head and the earlier records are destroyed, and no source has their send keys, their log entries or an index entry of a period after the cutoff.
+   In one history `seq` n−1 was saved just before the cutoff and has expired. In the other it was saved just after it. The cutoff is the same in both, so a map that had it would be too. Record n's hash differs, but covers the destroyed text and salt, so nobody can test a guess of the time against it.
+   A further index would only be one more thing that has to be destroyed. Every disk that held those messages has lost them in either history, so only the word for the gap is in doubt. The reader gets `expired`, since the other word would take one lost record for each `seq` that the channel has ever had.
+   The same goes for the count of posts, since only the head said how many of those records were deletions.
+2. **Whether a send had failed behind a post that a release up to 0.8.4 has purged.** In one history the send names that post's salt and was acknowledged, and in the other it names another and failed. The salt is zeros, the post has expired without a tombstone, and its chain hash covers the text that has gone.
+   Dropping the send would lose an acknowledged post, so it is kept. No later release can bring back what that purge has overwritten.
+3. **How an old backup's posts were counted, if nothing has the cutoff of the upgrade.** In one history the network was upgraded before a deletion in the backup expired, and in the other after. The backup is older than both.
+   Releases 0.8.0 and 0.8.1 noted that cutoff nowhere. After a later upgrade it is lost if every seat loses its notes before a `network check` has run.
+4. **Whether a deletion at the end of a dead leader's log was committed.** The other two disks are gone. In one history a follower had synced it, was elected, and acknowledged the sender's repeat. In the other it never left the leader.
+   Its sender had the right to delete, and [is told that the outcome is unknown](disks-N11-invalid-deletion-removes-retry.md). So carrying it out contradicts no answer, where dropping it could bring deleted text back.

@@ -12,7 +12,7 @@ A send behind a repeat of that post names another salt. It fails as out of order
 
 **Fix.** The post's tombstone has a hash of its salt, and the replay now asks that. A recovery's posts go through the same code.
 
-**The limit.** A post that the purge has overwritten because it expired, because its user was erased, or because a later repeat of it was deleted, may have no tombstone of its own. Nothing then shows its salt.
+**The limit,** for folders that a release up to 0.8.4 has purged, since [later ones keep the salt's tag](force-cannot-know.md). A post that the purge has overwritten because it expired, because its user was erased, or because a later repeat of it was deleted, may have no tombstone of its own. Nothing then shows its salt.
 The replay drops the unapplied sends behind it, so a force from that folder can lose some that were acknowledged, and does not count them among its losses.
 A post that is itself overwritten keeps its place as an erased record, even if it had failed. Dropping it would change the IDs of other users' later posts, and void their deletions.
 

@@ -1,6 +1,6 @@
 # Deleted text stayed in a spare while its seat was refilled
 
-**State:** partly fixed
+**State:** fixed
 
 **Found** by a model-run tester who read the code. It was first listed as a limit, though it was only costly to mend.
 
@@ -12,6 +12,8 @@ A table is read again only if a new tombstone or the cutoff can reach it.
 
 An erased record without a tombstone is later taken for a deleted one. So before it erases anything that has only expired, the bridge adds the cutoff to the spare.
 
-**Limit.** A table of the spare that is damaged keeps its text until the refill ends, and the bridge warns of it. Rewriting it would hide the damage from the checks that follow when the spare is taken back.
+**A damaged spare** kept its text until the refill ended, since rewriting a table would hide its damage from the checks that follow when the spare is taken back. One whose note was garbled was not purged at all.
+The bridge now tries the purge of a `damaged-N` folder on a copy of such tables in memory. If that would take any text out, it moves the whole spare into such a folder, and starts the seat again without one.
+Setting every damaged spare aside would be simpler, but a force from a folder needs `--empty`, and one from a spare may not. Moving only the table would leave a spare that lacks a file, which sets the whole database aside.
 
-**Test.** `TestDeletedTextLeavesASpareThatCanStillBeTakenBack` failed first. `TestDeletedTextLeavesADamagedTableOfASpare` shows the limit, and is expected to fail.
+**Tests.** `TestDeletedTextLeavesASpareThatCanStillBeTakenBack`, `TestDeletedTextLeavesADamagedTableOfASpare` and `TestASeatRefillsAfterItsDamagedSpareIsSetAside` failed first.

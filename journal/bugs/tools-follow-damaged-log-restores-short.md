@@ -8,7 +8,7 @@
 
 **Fix.** `Close` flushes first. It does not if the disk lacks room, since a failed flush ends the process, or if the flush would wait for a compaction. A database that is being set aside is closed as it is, so that a recovery has its logs.
 
-**Not covered.** The newest log of a process that was killed, or closed without that flush, is still read as after a power cut. A running backup still scrubs only its tables. The tester also proposed a note of each shard's index outside the log, which was not tried.
+**Not covered.** The newest log of a bridge that was killed, or closed without that flush, is still read as after a power cut. A following backup [now notices that loss](killed-backup-restores-short.md). A running one still scrubs only its tables.
 
 **Cost.** A stop writes out the memtables, which the next start used to do.
 

@@ -168,6 +168,8 @@ func (h *Host) cutoffOf(shard uint32) chain.Stamp {
 	// A seat that is being refilled has none of its own yet.
 	if told, ok := h.cutoffs.Load(shard); ok && own == 0 && told.(toldCutoff).epoch == epoch {
 		return told.(toldCutoff).cutoff
+	} else if s := h.seat(shard); ok && s != nil && s.lags() {
+		return max(own, h.toldCutoffOf(shard))
 	}
 	return own
 }
@@ -243,5 +245,10 @@ func (s *seat) takeAllDeletions() error {
 	if err != nil {
 		return err
 	}
-	return s.disk.AddErased(s.ctx, erasures)
+	if err := s.disk.AddErased(s.ctx, erasures); err != nil {
+		return err
+	}
+	// The leader goes on with what this leaves, also for damage.
+	_, _ = s.disk.TraceSearch().Run(s.ctx, firstTraceSearchTurn)
+	return s.ctx.Err()
 }

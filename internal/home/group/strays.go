@@ -3,6 +3,7 @@ package group
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/home/replica"
@@ -10,7 +11,7 @@ import (
 	"github.com/shardline/shardline/internal/proto/chain"
 )
 
-// Stray text is what no shard's log reaches: the data of a seat that the bridge has lost, spares, damaged-N folders and stranded posts.
+// Stray text is what no shard's log reaches: the data of a seat that lags or that the bridge has lost, spares, damaged-N folders and stranded posts.
 // Each can be the only copy of something, so it stays, and the sets of deletions and the shards' cutoffs are carried out in it.
 
 // A pass is followed by strayRests times as long a rest, within these bounds.
@@ -28,6 +29,7 @@ type strayPurge struct {
 	done map[uint32]purgedBy
 	// strandedDone says the same of each shard's stranded posts.
 	strandedDone map[uint32]strandedPurge
+	laggards     laggards
 }
 
 type purgedBy struct {
@@ -41,7 +43,7 @@ type strandedPurge struct {
 }
 
 func newStrayPurge(h *Host, s *store.Store) *strayPurge {
-	return &strayPurge{host: h, store: s, asides: s.AsidePurge(), done: map[uint32]purgedBy{}, strandedDone: map[uint32]strandedPurge{}}
+	return &strayPurge{host: h, store: s, asides: s.AsidePurge(), done: map[uint32]purgedBy{}, strandedDone: map[uint32]strandedPurge{}, laggards: laggards{}}
 }
 
 func (h *Host) keepPurgingStrays(ctx context.Context, s *store.Store) {
@@ -71,17 +73,19 @@ func (p *strayPurge) run(ctx context.Context) error {
 			former = append(former, shard)
 		}
 	}
-	p.publish(former)
+	lagging := p.laggards.survey(h)
+	p.publish(former, lagging)
+	for _, shard := range lagging {
+		failures = errors.Join(failures, p.laggards[shard].purge(ends[shard]))
+	}
 	for _, shard := range former {
 		failures = errors.Join(failures, p.purgeFormerSeat(ctx, shard, purgedBy{ends[shard], h.cutoffOf(shard)}))
 	}
-	for shard := range uint32(len(m.Shards)) {
-		if h.seat(shard) != nil {
-			failures = errors.Join(failures, p.store.PurgeSpare(ctx, shard, h.cutoffOf(shard)))
-		}
+	for _, s := range *h.seats.Load() {
+		failures = errors.Join(failures, s.purgeSpare(ctx))
 	}
 	failures = errors.Join(failures, p.purgeAsides(ctx), p.purgeStranded())
-	p.publish(former)
+	p.publish(former, lagging)
 	// Tombstones go last, once the cutoff has taken their messages out of everything here.
 	for shard := range ends {
 		for more := h.cutoffOf(shard) > 0; more && failures == nil && ctx.Err() == nil; {
@@ -92,9 +96,9 @@ func (p *strayPurge) run(ctx context.Context) error {
 }
 
 // publish says of which shards the bridge needs the deletions, for the sake of stray text.
-func (p *strayPurge) publish(former []uint32) {
+func (p *strayPurge) publish(former, lagging []uint32) {
 	shards := p.asides.Shards()
-	for _, shard := range former {
+	for _, shard := range slices.Concat(former, lagging) {
 		shards[shard] = true
 	}
 	for shard, files := range p.host.sifter.files {
@@ -134,6 +138,18 @@ func (p *strayPurge) purgeAsides(ctx context.Context) error {
 		p.host.sifter.folders.Load().purgedFrom.Store(&began)
 	}
 	return err
+}
+
+// purgeSpare has the seat started again if its spare has gone, since it must not count on that.
+func (s *seat) purgeSpare(ctx context.Context) error {
+	err := s.store.PurgeSpare(ctx, s.shard, s.host.cutoffOf(s.shard))
+	if !errors.Is(err, store.ErrSpareSetAside) {
+		return err
+	}
+	s.logger.Warn("the seat has no spare from before the force any more", "because", err)
+	s.outdated.Store(true)
+	signal(s.host.newMap)
+	return nil
 }
 
 func (p *strayPurge) purgeFormerSeat(ctx context.Context, shard uint32, by purgedBy) error {

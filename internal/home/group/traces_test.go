@@ -3,6 +3,7 @@ package group
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/proto/chain"
@@ -60,4 +61,41 @@ func TestALiveBridgeKeepsTheDeletionsInPlaceOfADeadKeeper(t *testing.T) {
 	c.await("the stand-in to let go", func() bool {
 		return slices.ContainsFunc(c.nodes, func(n *node) bool { return len(n.tombstones()) == 0 })
 	})
+}
+
+func TestALeaderDeletesTheFirstCopyOfARetryThatLeftAnOldTrace(t *testing.T) {
+	t.Parallel()
+	for name, late := range map[string]bool{"at the force": false, "after the force": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 1)
+			survivor := c.nodes[0]
+			c.wantHistory("club", []chain.ID{c.save("club", "deleted", []byte("1")), c.save("club", "kept", []byte("2"))}, survivor)
+			first := c.history(survivor, "club")[0]
+			// Another history had lost the post, saved its retry with a fresh salt in epoch 1, and deleted that.
+			retry := chain.Fields{
+				ID: chain.NewID(chain.StampAt(first.ID().Time().Add(time.Minute)), 0, 1, 1), User: "ada", Key: "deleted", Payload: first.Payload(), Salt: first.Salt(),
+			}
+			for salt := range chain.Redated(first.Salt(), retry.ID.Stamp()) {
+				retry.Salt = salt
+			}
+			trace := apply.NewTombstone("club", chain.AppendRecord(nil, retry), nil).Under(retry.ID.Stamp() + 1).Message
+			tell := func() {
+				old := chain.AppendRecord(nil, chain.Fields{ID: trace.ID(), User: string(trace.User()), Key: string(trace.Key())})
+				must(0, survivor.host.Load().store.Deletions(0).Add(apply.NewTombstone("", old, nil)))
+			}
+			if !late {
+				tell()
+			}
+			c.stop(c.nodes...)
+			c.publish(func(m *netmap.Map) { m.Shards[0].Epoch = 1 })
+			if c.forceOnto(c.nodes...); late {
+				tell()
+				c.await("the deletion", func() bool { return len(c.history(survivor, "club")) == 3 })
+			}
+			if got := c.history(survivor, "club"); len(got) != 3 || !got[0].Erased() || got[1].Erased() {
+				t.Errorf("the channel has %q", got)
+			}
+		})
+	}
 }

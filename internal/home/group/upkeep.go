@@ -39,6 +39,7 @@ func (h *Host) startUpkeep(s *store.Store) (stop func()) {
 	running.Go(func() { h.keepSpreadingDeletions(ctx, s) })
 	running.Go(func() { h.keepPurgingStrays(ctx, s) })
 	running.Go(func() { h.sifter.keepSifting(ctx, s) })
+	running.Go(func() { h.keepSearchingTraces(ctx) })
 	running.Go(func() { h.keepScrubbing(ctx, s) })
 	running.Go(func() { h.keepMending(ctx, s, mended) })
 	running.Go(func() { h.keepAuditing(ctx, mended) })

@@ -20,7 +20,17 @@ type asideChooser struct {
 	merges   bool
 	clues    *clues
 	kept     stampsByShard
-	err      error
+	traces   tracesByShard
+	// fresh has the shards whose traces have caught up for this file.
+	fresh map[uint32]bool
+	err   error
+}
+
+type tracesByShard map[uint32]*unexpiredTraces
+
+// newChooser returns one that adds nothing of the file's own tombstones to the sets.
+func (s *Store) newChooser(m *netmap.Map, cutoffOf func(shard uint32) chain.Stamp, traces tracesByShard) *asideChooser {
+	return &asideChooser{store: s, netmap: m, cutoffOf: cutoffOf, kept: stampsByShard{}, traces: traces, fresh: map[uint32]bool{}}
 }
 
 // Pair adds the file's tombstones to the bridge's sets, since no other copy may have them.
@@ -54,8 +64,16 @@ func (c *asideChooser) Record(key []byte, record chain.Record) bool {
 	if id.Stamp() < c.cutoffOf(id.Shard()) || covered(append(all, c.erasuresOf(shard, string(record.User()))...), erased) {
 		return true
 	}
-	if _, channel, _, err := parseRecordKey(key); err == nil && covered(c.tombstonesOf(shard, apply.NameOfRecord(channel, record)), record) {
+	_, channel, _, keyErr := parseRecordKey(key)
+	if keyErr == nil && covered(c.tombstonesOf(shard, apply.NameOfRecord(channel, record)), record) {
 		// A force has lost it, and its retry has been deleted.
+		return true
+	}
+	if c.tracesOf(shard).Covers(channel, record, id.Stamp()) {
+		if keyErr == nil {
+			// A recovery takes a blanked post without a tombstone for expired.
+			c.err = cmp.Or(c.err, c.store.Deletions(shard.number).Add(apply.NewTombstone(channel, record, nil)))
+		}
 		return true
 	}
 	c.keep(id.Shard(), id.Stamp(), id.Stamp(), id)
@@ -74,12 +92,22 @@ func (c *asideChooser) Logged(post *wire.Content) bool {
 		leftMs := post.ExpiresMs - t.Stamp().UnixMilli()
 		return leftMs >= 0 && leftMs <= apply.MaxLifetime.Milliseconds()
 	})
-	if !doomed {
+	if doomed = doomed || c.tracesOf(shard).CoversSend(post); !doomed {
 		// An attempt can have been saved from its making on, and its retry at any later time.
 		first, _ := chain.StampsIn(post.ExpiresMs - apply.MaxLifetime.Milliseconds())
 		c.keep(shard.number, first, math.MaxUint64, chain.ID{})
 	}
 	return doomed
+}
+
+func (c *asideChooser) tracesOf(shard *Shard) *unexpiredTraces {
+	if c.traces[shard.number] == nil {
+		c.traces[shard.number] = new(unexpiredTraces)
+	}
+	if !c.fresh[shard.number] {
+		c.err, c.fresh[shard.number] = cmp.Or(c.err, c.traces[shard.number].catchUp(Deletions{shard}, c.cutoffOf(shard.number))), true
+	}
+	return c.traces[shard.number]
 }
 
 func (c *asideChooser) erasuresOf(shard *Shard, user string) []apply.Tombstone {

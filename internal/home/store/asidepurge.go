@@ -35,7 +35,8 @@ type AsidePurge struct {
 	// merged has the files whose own tombstones the sets have had.
 	merged map[string]bool
 	// clues has those of each folder.
-	clues map[string]*clues
+	clues  map[string]*clues
+	traces tracesByShard
 	// badSince has the files that cannot be read whole.
 	badSince map[string]badSectors
 	patience time.Duration
@@ -67,7 +68,7 @@ func (s textStamps) mayBeRetriedIn(epoch uint32, own *savepb.Progress) bool {
 
 // AsidePurge returns one for a single goroutine.
 func (s *Store) AsidePurge() *AsidePurge {
-	return &AsidePurge{store: s, merged: map[string]bool{}, clues: map[string]*clues{}, badSince: map[string]badSectors{}, patience: sectorPatience}
+	return &AsidePurge{store: s, merged: map[string]bool{}, clues: map[string]*clues{}, traces: tracesByShard{}, badSince: map[string]badSectors{}, patience: sectorPatience}
 }
 
 // Shards returns those of which the last Run has left text.
@@ -88,6 +89,7 @@ func (p *AsidePurge) Run(ctx context.Context, m *netmap.Map, cutoffOf func(shard
 		p.files = nil
 		clear(p.merged)
 		clear(p.clues)
+		clear(p.traces)
 		return nil
 	}
 	ends, err := p.store.DeletionEnds()
@@ -110,7 +112,8 @@ func (p *AsidePurge) Run(ctx context.Context, m *netmap.Map, cutoffOf func(shard
 			p.files[path] = known[path]
 			continue
 		}
-		chooser := &asideChooser{store: p.store, netmap: m, cutoffOf: cutoffOf, clues: p.clues[dir], kept: stampsByShard{}}
+		chooser := p.store.newChooser(m, cutoffOf, p.traces)
+		chooser.clues = p.clues[dir]
 		if ctx.Err() != nil {
 			return ctx.Err()
 		} else if err := p.purgeFile(path, chooser); err != nil {

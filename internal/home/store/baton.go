@@ -28,6 +28,8 @@ const (
 type part struct {
 	// changing is held for any change of the state.
 	changing sync.Mutex
+	// logging keeps a purge of the log from bringing back an entry that a Write replaces. It comes before changing.
+	logging sync.Mutex
 	// sparing keeps a purge out of a spare that is being dropped or taken back. It guards sparePurge, which goes with the spare.
 	sparing    sync.Mutex
 	sparePurge *sparePurge
@@ -43,6 +45,7 @@ type part struct {
 	swap atomic.Pointer[chan struct{}]
 
 	recounts recounts
+	traces   sharedTraces
 }
 
 func batonKey(shard uint32, w writer, number uint64) []byte {

@@ -241,6 +241,8 @@ var (
 	purgedCursor = []byte("purged")
 	// expiredCursor is the stamp before which a former seat has erased all its messages.
 	expiredCursor = []byte("expired")
+	// searchedCursor is the place through which a TraceSearch has tried every post.
+	searchedCursor = []byte("searched")
 	// fromSpareCursor has no value. It says that the copy is a spare that has been taken back.
 	fromSpareCursor = []byte("spare")
 )
@@ -251,7 +253,7 @@ func (s *Shard) cursor(name []byte) (Place, error) {
 }
 
 func (s *Shard) clearCopyCursors(batch *pebble.Batch) {
-	for _, name := range [][]byte{honouredCursor, purgedCursor, expiredCursor, fromSpareCursor} {
+	for _, name := range [][]byte{honouredCursor, purgedCursor, expiredCursor, searchedCursor, fromSpareCursor} {
 		_ = batch.Delete(s.setKey(kindCursor, name), nil)
 	}
 }

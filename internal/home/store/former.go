@@ -40,9 +40,16 @@ func (s *Store) EraseInFormerSeat(ctx context.Context, number uint32, cutoff cha
 	if err == nil {
 		err = shard.eraseExpired(step, cutoff)
 	}
-	for next := shard.logKey(0); err == nil && next != nil; {
+	if err != nil {
+		return err
+	}
+	return shard.eraseInLog(cutoff, step)
+}
+
+func (s *Shard) eraseInLog(cutoff chain.Stamp, step stepper) (err error) {
+	for next := s.logKey(0); err == nil && next != nil; {
 		err = step(func(batch *pebble.Batch) (err error) {
-			next, err = shard.eraseLogged(batch, next, cutoff)
+			next, err = s.eraseLogged(batch, next, cutoff)
 			return err
 		})
 	}
@@ -52,16 +59,30 @@ func (s *Store) EraseInFormerSeat(ctx context.Context, number uint32, cutoff cha
 // stepper commits what fill puts in a batch.
 type stepper func(fill func(*pebble.Batch) error) error
 
-// eraseCovered goes from where the last pass ended to the end of the set. unmet picks the erasures that may have missed
-// some posts of a copy in an epoch. A trace counts unless the cutoff takes its message anyway.
-func (s *Shard) eraseCovered(ctx context.Context, step stepper, cutoff chain.Stamp, unmet func(epoch uint32, all []apply.Tombstone) []apply.Tombstone) error {
+// unmetErasures picks those that may have missed some posts of a copy in an epoch.
+type unmetErasures func(epoch uint32, all []apply.Tombstone) []apply.Tombstone
+
+// eraseCovered goes from where the last pass ended to the end of the set.
+func (s *Shard) eraseCovered(ctx context.Context, step stepper, cutoff chain.Stamp, unmet unmetErasures) error {
 	purged, err := s.cursor(purgedCursor)
 	honoured, honouredErr := s.cursor(honouredCursor)
-	epoch, _, epochErr := s.store.Holds(s.number)
-	if err = errors.Join(err, honouredErr, epochErr); err != nil {
+	if err = errors.Join(err, honouredErr); err != nil {
 		return err
 	}
-	for place := cmp.Or(purged, honoured); ; {
+	return s.eraseCoveredAfter(ctx, cmp.Or(purged, honoured), cutoff, unmet, func(page []apply.Tombstone, through Place) error {
+		return step(func(batch *pebble.Batch) error {
+			return errors.Join(s.erasePage(batch, page), batch.Set(s.setKey(kindCursor, purgedCursor), through[:], nil))
+		})
+	})
+}
+
+// eraseCoveredAfter passes erase each page that follows a place. A trace counts unless the cutoff takes its message anyway.
+func (s *Shard) eraseCoveredAfter(ctx context.Context, place Place, cutoff chain.Stamp, unmet unmetErasures, erase func([]apply.Tombstone, Place) error) error {
+	epoch, _, err := s.store.Holds(s.number)
+	if err != nil {
+		return err
+	}
+	for {
 		page, through, err := Deletions{s}.After(place)
 		if err != nil || through == (Place{}) {
 			return err
@@ -70,10 +91,7 @@ func (s *Shard) eraseCovered(ctx context.Context, step stepper, cutoff chain.Sta
 		if err := s.AddErased(ctx, append(traces, unmet(epoch, page)...)); err != nil {
 			return err
 		}
-		err = step(func(batch *pebble.Batch) error {
-			return errors.Join(s.erasePage(batch, page), batch.Set(s.setKey(kindCursor, purgedCursor), through[:], nil))
-		})
-		if err != nil {
+		if err := erase(page, through); err != nil {
 			return err
 		}
 		place = through

@@ -155,15 +155,9 @@ func (s *Shard) AddErased(ctx context.Context, erasures []apply.Tombstone) error
 	if len(erasures) == 0 {
 		return nil
 	}
-	byUser, byStamp := map[string][]apply.Tombstone{}, map[chain.Stamp][]apply.Tombstone{}
-	byClue := map[apply.Clue][]apply.Tombstone{}
+	byUser, traces := map[string][]apply.Tombstone{}, apply.NewTraceIndex()
 	for _, t := range erasures {
-		if clue := t.Clue(); clue != (apply.Clue{}) {
-			byClue[clue] = append(byClue[clue], t)
-		}
-		if t.IsTrace() {
-			byStamp[t.Stamp()] = append(byStamp[t.Stamp()], t)
-		} else {
+		if traces.Add(t); t.IsErasure() {
 			byUser[t.Name().User] = append(byUser[t.Name().User], t)
 		}
 	}
@@ -179,13 +173,7 @@ func (s *Shard) AddErased(ctx context.Context, erasures []apply.Tombstone) error
 		}
 		logged := asLogged(record.FirstID(), ends, postponed)
 		reaches := func(erasure apply.Tombstone) bool { return erasure.Reaches(logged) }
-		traces := func(trace apply.Tombstone) bool { return trace.Traces(record) }
-		deleted := slices.ContainsFunc(byUser[string(record.User())], reaches) ||
-			slices.ContainsFunc(byStamp[record.FirstID().Stamp()], traces) || slices.ContainsFunc(byStamp[logged.Stamp()], traces)
-		if !deleted && len(byClue) > 0 {
-			deleted = slices.ContainsFunc(byClue[apply.ClueTo(channel, record)], func(trace apply.Tombstone) bool { return trace.TracesRetryOf(record) })
-		}
-		if !deleted {
+		if !slices.ContainsFunc(byUser[string(record.User())], reaches) && !traces.Covers(channel, record, logged.Stamp()) {
 			return nil
 		}
 		return Deletions{s}.Add(apply.NewTombstone(channel, record, nil))

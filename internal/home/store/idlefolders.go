@@ -152,5 +152,8 @@ func eachDueIn(ctx context.Context, assembled IdleCopy, found *remains, visit fu
 
 // IsGone reports whether the set covers a post, or a cutoff has passed it.
 func (d Deletions) IsGone(post stranded.Post, cutoff chain.Stamp) (bool, error) {
-	return post.IsGone(cutoff, d.shard.Tombstones)
+	if gone, err := post.IsGone(cutoff, d.shard.Tombstones); gone || err != nil || post.Record.Erased() {
+		return gone, err
+	}
+	return d.shard.traces.cover(d, cutoff, post.Channel, post.Record)
 }

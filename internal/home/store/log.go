@@ -94,6 +94,8 @@ func (s *Shard) read(from reader, kind byte, into interface{ UnmarshalVTUnsafe([
 
 // Write performs writes, none of which has a Rebuild, with at most one sync.
 func (s *Shard) Write(writes []*replica.Write) error {
+	s.logging.Lock()
+	defer s.logging.Unlock()
 	batch := s.store.db.NewBatch()
 	defer batch.Close()
 	options := pebble.NoSync

@@ -40,7 +40,9 @@ func (s *Shard) Stage(epoch uint32, name string, run chain.Run) error {
 		}
 		return errors.Join(differs, s.commitState(batch, pebble.NoSync))
 	}
-	run = run.Since(c.head.ID.Seq())
+	if run, err = s.withoutLateText(name, run.Since(c.head.ID.Seq())); err != nil {
+		return err
+	}
 	current := periodOf(run.Record(run.After() + 1).ID().Stamp())
 	first, err := s.store.get(s.store.db, s.stretchKey(name, current))
 	if err != nil {

@@ -36,6 +36,7 @@ type sparePurge struct {
 	clean   map[string]stampRange
 	seen    Place
 	expired chain.Stamp
+	traces  unexpiredTraces
 	// redundantIn has, for some tables, the epoch that has been found to have all their posts.
 	redundantIn map[string]uint32
 }
@@ -47,20 +48,31 @@ func (r *stampRange) include(first, last chain.Stamp) {
 }
 
 // PurgeSpare erases in a shard's spare, if it has one, what its set covers and what lies before a cutoff. It is for a single goroutine.
-func (s *Store) PurgeSpare(ctx context.Context, number uint32, cutoff chain.Stamp) (failures error) {
-	p, names, failures := s.shard(number).beginSparePurge()
+// An error that is ErrSpareSetAside calls for a new start of the seat.
+func (s *Store) PurgeSpare(ctx context.Context, number uint32, cutoff chain.Stamp) error {
+	shard := s.shard(number)
+	return shard.setSpareAsideFor(shard.purgeSpare(ctx, cutoff), cutoff)
+}
+
+func (s *Shard) purgeSpare(ctx context.Context, cutoff chain.Stamp) (failures error) {
+	p, names, failures := s.beginSparePurge()
 	if p == nil {
 		return failures
 	}
-	if err := p.forgetReached(cutoff); err != nil {
+	if err := cmp.Or(p.forgetReached(cutoff), p.traces.catchUp(Deletions{s}, cutoff)); err != nil {
 		return err
 	}
 	for _, name := range names {
-		if _, clean := p.clean[name]; !clean && ctx.Err() == nil {
+		if !p.isClean(name) && ctx.Err() == nil {
 			failures = cmp.Or(failures, p.purgeTable(name, cutoff))
 		}
 	}
 	return cmp.Or(failures, ctx.Err())
+}
+
+func (p *sparePurge) isClean(name string) bool {
+	_, clean := p.clean[name]
+	return clean
 }
 
 // beginSparePurge also returns the names of the spare's tables. Those can be purged even if others are missing.
@@ -108,7 +120,8 @@ func (p *sparePurge) forgetReached(cutoff chain.Stamp) error {
 			reaches := func(t apply.Tombstone) bool {
 				// A retry is later than its message, and a post that the force has postponed was earlier.
 				id := t.Message.ID()
-				return t.IsErasure() || !t.IsTrace() && (id.Stamp() <= text.last || id.Epoch() > p.copyEpoch && id.Seq() <= p.heads[t.Channel])
+				return t.IsErasure() || t.TracesAMessage() && id.Stamp() >= cutoff ||
+					!t.IsTrace() && (id.Stamp() <= text.last || id.Epoch() > p.copyEpoch && id.Seq() <= p.heads[t.Channel])
 			}
 			if text.first < cutoff || text.last > 0 && slices.ContainsFunc(page, reaches) {
 				delete(p.clean, name)
@@ -182,7 +195,7 @@ func (p *sparePurge) eraseRecord(key, value []byte, cutoff chain.Stamp, left *st
 	return chain.AppendErased(mark.Hash[:], record), nil
 }
 
-// checkDeleted also adds a tombstone for a post that only an erasure covers.
+// checkDeleted also adds a tombstone for a post that only an erasure or a trace covers.
 func (p *sparePurge) checkDeleted(channel string, record chain.Record) (bool, error) {
 	own, err := p.Tombstones(apply.NameOfRecord(channel, record))
 	// Once retention has freed the key, the same text under it is a new post.
@@ -190,8 +203,9 @@ func (p *sparePurge) checkDeleted(channel string, record chain.Record) (bool, er
 	if err != nil || covered(own, record) {
 		return err == nil, err
 	}
-	erased, err := p.erasureReaches(string(record.User()), asLogged(record.FirstID(), p.copyProgress.Ends, p.postponed))
-	if !erased {
+	logged := asLogged(record.FirstID(), p.copyProgress.Ends, p.postponed)
+	erased, err := p.erasureReaches(string(record.User()), logged)
+	if !erased && !p.traces.Covers(channel, record, logged.Stamp()) {
 		return false, err
 	}
 	return true, Deletions{p.Shard}.Add(apply.NewTombstone(channel, record, nil))
@@ -214,6 +228,7 @@ func (p *sparePurge) eraseEntry(value []byte, cutoff chain.Stamp, left *stampRan
 		if err == nil && !doomed {
 			doomed, err = p.erasureReaches(post.User, latest)
 		}
+		doomed = doomed || p.traces.CoversSend(post)
 		if expiry, _ := chain.StampsIn(post.ExpiresMs); !doomed {
 			left.include(expiry, math.MaxUint64)
 		}

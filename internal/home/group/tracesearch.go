@@ -1,0 +1,44 @@
+package group
+
+import (
+	"context"
+	"maps"
+	"time"
+
+	"github.com/shardline/shardline/internal/home/store"
+)
+
+// A search by old traces takes turns as long as its rests, and so half a core. A force's survivor has one long turn first.
+const traceSearchTurn, firstTraceSearchTurn = time.Second, 5 * time.Second
+
+// keepSearchingTraces leaves each forced shard to its leader, which deletes what is found.
+func (h *Host) keepSearchingTraces(ctx context.Context) {
+	searches := map[*seat]*store.TraceSearch{}
+	for rest(ctx, traceSearchTurn) {
+		maps.DeleteFunc(searches, func(s *seat, _ *store.TraceSearch) bool { return s.ctx.Err() != nil })
+		for _, s := range *h.seats.Load() {
+			if status := s.status(); !status.leads || status.Epoch == 0 {
+				continue
+			}
+			if searches[s] == nil {
+				searches[s] = s.disk.TraceSearch()
+			}
+			if more, err := s.searchTraces(ctx, searches[s]); more {
+				rest(ctx, traceSearchTurn)
+			} else if err != nil && ctx.Err() == nil {
+				s.logger.Debug("the search for posts whose retries were deleted has to wait", "error", err)
+			}
+		}
+	}
+}
+
+func (s *seat) searchTraces(ctx context.Context, search *store.TraceSearch) (more bool, _ error) {
+	if _, running := s.enter(); !running {
+		return false, nil
+	}
+	defer s.users.Done()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(s.ctx, cancel)()
+	return search.Run(ctx, traceSearchTurn)
+}
