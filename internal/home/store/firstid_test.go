@@ -178,3 +178,21 @@ func TestAnUpgradeRefilesTheTombstoneOfARecoveredPost(t *testing.T) {
 		t.Error("the deleted post would be saved again")
 	}
 }
+
+func TestAPostponedPostIsMadeAgainFromItsLoggedEntry(t *testing.T) {
+	t.Parallel()
+	s := open(t, vfs.NewMem(), "/data")
+	s.saveAgain(s.strandedAt(0, "raises the level"))
+	logged, postponed := s.entry(1, 2, "club", "k", []byte("text")), s.entry(1, 10, "club", "k", []byte("text"))
+	postponed.Index = logged.Index
+	must(s.Rebuild(&replica.Write{Hard: &savepb.Hard{Epoch: 1, BaseTerm: 2, BaseIndex: 10}, Rebuild: &replica.Rebuild{
+		Found: true, Tail: []*raftpb.Entry{postponed}, Logged: uint64(stampOf(2) + 1), LoggedStamps: []chain.Stamp{stampOf(2)},
+	}}))
+	s.save("club", "next", nil)
+	post, holes := must(s.Page("club", 1, 2)).Record(2), []Hole{{leg{"club", periodOf(stampOf(10)), 2, 2}}}
+	g := s.newGleaning(holes, func(nameKey []byte) ([]byte, error) { return s.store.get(s.store.db, nameKey) })
+	ok(g.takeEntry(s.logKey(2), append(make([]byte, 8), logged.Data...)))
+	if got := must(g.finish(holes, new(offers)))[slot{"club", 2}]; !post.Displaced() || string(got) != string(post) {
+		t.Errorf("the post %q is gleaned as %q", post, got)
+	}
+}

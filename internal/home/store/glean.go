@@ -15,6 +15,7 @@ import (
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 // A copy's send keys still say which ID each message of a hole had. So a logged send makes its record again, and another copy's
@@ -262,12 +263,31 @@ func (g *gleaning) hashWhole(h Hole) (hashes []chain.Hash, fits bool, _ error) {
 	if hashes != nil && leadsTo(end, next, nextMark) {
 		return hashes, true, nil
 	}
-	guessed := g.log.guess(h, last.ID, nextMark.ID)
-	if hashes, end := guessed.hash(h, last); hashes != nil && leadsTo(end, next, nextMark) {
-		maps.Copy(g.found, guessed)
-		return hashes, true, nil
+	for _, guessed := range []Gleaned{g.withFirstIDs(h), g.log.guess(h, last.ID, nextMark.ID)} {
+		if hashes, end := guessed.hash(h, last); hashes != nil && leadsTo(end, next, nextMark) {
+			maps.Copy(g.found, guessed)
+			return hashes, true, nil
+		}
 	}
 	return hashes, false, nil
+}
+
+// withFirstIDs returns what has been found of a hole, as it is if the force that postponed its posts gave them first IDs.
+func (g *gleaning) withFirstIDs(h Hole) Gleaned {
+	// Without these two, the guess only fails.
+	var progress savepb.Progress
+	_ = g.read(g.store.db, kindProgress, &progress)
+	postponed, _ := g.readPostponements(g.store.db)
+	guessed := Gleaned{}
+	for seq := h.first; seq <= h.through; seq++ {
+		at := slot{h.name, seq}
+		record := g.found[at]
+		if record != nil && record.Kind() == wire.Kind_KIND_POST && postponed.loggedAt(record.ID().Stamp()) != record.ID().Stamp() {
+			record = chain.Record(chain.AppendWithID(nil, record, asLogged(record.ID(), progress.Ends, postponed))).Displace(record.ID())
+		}
+		guessed[at] = record
+	}
+	return guessed
 }
 
 // hash goes through a hole from the mark before it. It returns no hashes if it lacks a record.

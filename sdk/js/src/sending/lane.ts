@@ -100,6 +100,19 @@ export class Lane<T extends Draft> {
     [this.restsUntil, this.refused] = [0, undefined];
   }
 
+  /**
+   * Puts the deletions from a place on before the posts, and reports whether any has moved. It waits until none
+   * of them is in doubt, since an attempt that is behind a deletion could then overtake the post before that.
+   */
+  putDeletionsFirst(from: number): boolean {
+    const rest = this.slots.slice(from);
+    const deletions = rest.filter(({ post }) => post.deletion);
+    if (deletions.length === 0 || rest[0]?.post.deletion || rest.some((slot) => inDoubt(slot) || settled(slot)))
+      return false;
+    this.slots.splice(from, Infinity, ...deletions, ...rest.filter(({ post }) => !post.deletion));
+    return true;
+  }
+
   /** Keeps later posts behind one that leaves in doubt. */
   bar({ post, expiresMs }: Slot<T>, now: number): void {
     const lapsesMs = BigInt(Math.max(expiresMs, Number(this.barrier?.lapsesMs ?? 0)));
