@@ -45,7 +45,7 @@ func aliasKey(channel, claimant string, former chain.ID) string {
 // A restore can bring the message back under any ID that it has had. Only the leader asks, before the log.
 func (j Judge) FollowAliases(deletion *wire.Content, ends []*savepb.End) error {
 	ids := []chain.ID{chain.IDFromBytes(deletion.Payload)}
-	for i := 0; i < min(len(ids), maxAliases); i++ {
+	for i := 0; i < len(ids) && i < maxAliases; i++ {
 		id := ids[i]
 		if message, err := j.Retarget(&wire.Content{Channel: deletion.Channel, Payload: id[:]}, ends); message != nil || err != nil {
 			if i > 0 {

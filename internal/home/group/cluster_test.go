@@ -22,6 +22,7 @@ import (
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/feature"
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -108,7 +109,21 @@ func startCluster(t testing.TB, shards int) *cluster {
 	c := newCluster(t, 3, shards)
 	c.start(c.nodes[:3]...)
 	c.awaitCleared(c.nodes[:3]...)
+	c.awaitLevel()
 	return c
+}
+
+// awaitLevel waits for the entry that raises a new shard's feature level, after which an idle shard logs nothing.
+func (c *cluster) awaitLevel() {
+	c.t.Helper()
+	for _, n := range c.nodes[:3] {
+		for shard := range uint32(len(c.netmap.Shards)) {
+			c.await(n.name+" to reach the feature level", func() bool {
+				s, level := n.host.Load().seat(shard), make(chan uint32, 1)
+				return s != nil && s.do(func() { level <- s.core.Progress().Level }) && <-level == feature.Level
+			})
+		}
+	}
 }
 
 // startCrashable gives the nodes disks that know what has been synced, and are slow with large files.

@@ -216,7 +216,11 @@ func TestEveryFormatIsSiftedAsACopyAndAsAFolder(t *testing.T) {
 		ok(s.store.IdleCopy(s.number, Commits{Epoch: 2}).EachPost(t.Context(), func(post stranded.Post) error { note(inCopy, post); return nil }))
 		folders := s.store.IdleFolders(network)
 		for _, file := range must(folders.Files()) {
-			must(folders.EachPost(t.Context(), file, func(_ uint32, post stranded.Post) { note(inFolder, post) }))
+			must(folders.EachPost(t.Context(), file, func(shard uint32, post stranded.Post) {
+				if shard == s.number {
+					note(inFolder, post)
+				}
+			}))
 		}
 		if want := map[string]bool{"hello": true, "again": true, "only in the log": true}; !maps.Equal(inCopy, want) {
 			t.Errorf("format %d: the copy has %v", format, inCopy)

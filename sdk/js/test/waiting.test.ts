@@ -62,6 +62,7 @@ class Rig {
   private link(frozen: () => boolean) {
     const link = {
       welcomed: true,
+      toldOffsetMs: 0,
       upload: new Upload(),
       rttMs: 2,
       send: (frame: Outgoing) => {
