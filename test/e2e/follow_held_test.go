@@ -99,6 +99,9 @@ func TestDeletedAndExpiredTextLeavesAFollowingBackupThatARollbackHolds(t *testin
 	sendSurely(t, c.Peers[0], "club", "d", "new")
 	history, _ := cluster.History(t, c.Peers[0], url.Values{"channel": {"club"}})
 	wantText(t, outline(history), "deleted, "+old+", deleted, ", " deletes 1, ", " deletes 3, ")
+	// The backup also had a post from after the rollback.
+	recoverIn(c, "--yes")
+	wantText(t, c.Operate("export"), "the peer is back")
 }
 
 func TestFollowingBackupsOfSomeShardsEachRestoreTheNetworkTogether(t *testing.T) {

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -42,6 +43,15 @@ func recoverIn(c *cluster.Cluster, flags ...string) string {
 	return c.Operate(append([]string{"network", "recover", "0"}, flags...)...)
 }
 
+// awaitNoneStranded waits until `network check` passes.
+func awaitNoneStranded(t *testing.T, c *cluster.Cluster) {
+	t.Helper()
+	cluster.Eventually(t, func() error {
+		result := networkIn(t, c.Dir, "check")
+		return holds(result.Err == nil, result.Stderr)
+	})
+}
+
 func wantNoText(t *testing.T, output, text string) {
 	t.Helper()
 	if strings.Contains(output, text) {
@@ -73,7 +83,7 @@ func TestStrandedPostsAreShownEverywhereAndKeepTheirBridgesInTheMap(t *testing.T
 
 	wantText(t, recoverIn(c, "--yes"), "saved 1 stranded post")
 	wantText(t, recoverIn(c, "--yes"), "saved no stranded posts")
-	c.AwaitHealthy()
+	awaitNoneStranded(t, c)
 	for _, old := range unseated {
 		wantText(t, cluster.Must(old.Get("/metrics")), `shardline_stranded_posts{shard="0"} 0`)
 		c.Operate("network", "remove", old.Name)
@@ -101,7 +111,7 @@ func TestARecoveryAfterASecondForceWaitsForEveryBridgeThatIsNotLeftOut(t *testin
 	wantText(t, recoverIn(c, "--yes", "--without", "bridge-2"), "saved 1 stranded post")
 	unseated[1].Launch()
 	wantText(t, recoverIn(c, "--yes"), "saved no stranded posts")
-	c.AwaitHealthy()
+	awaitNoneStranded(t, c)
 	kept := c.Operate("export")
 	wantText(t, kept, "on the far side")
 	wantText(t, kept, "on the near side")
@@ -152,11 +162,11 @@ func TestPostsThatAreGivenUpStayOutAfterARestart(t *testing.T) {
 	c, unseated, _ := forceWithoutAPost(t)
 	eachNode(unseated, (*cluster.Node).Launch)
 	wantText(t, recoverIn(c, "--give-up"), "nothing was changed")
-	wantFailure(t, networkIn(t, c.Dir, "check"), "1 stranded post")
+	cluster.Eventually(t, func() error { return containing(networkIn(t, c.Dir, "check").Stderr, "1 stranded post") })
 	wantText(t, recoverIn(c, "--give-up", "--yes"), "gave up 1 stranded post")
 	eachNode(unseated, (*cluster.Node).Kill)
 	eachNode(unseated, (*cluster.Node).Launch)
-	c.AwaitHealthy()
+	awaitNoneStranded(t, c)
 	wantText(t, recoverIn(c, "--yes"), "saved no stranded posts")
 	wantNoText(t, c.Operate("export"), "on the far side")
 }
@@ -183,7 +193,7 @@ func TestAPostWhoseKeyNamesAnotherStaysAndIsListed(t *testing.T) {
 		wantText(t, said, text)
 	}
 	wantNoText(t, said, "\u202e")
-	wantFailure(t, networkIn(t, c.Dir, "check"), "1 stranded post")
+	cluster.Eventually(t, func() error { return containing(networkIn(t, c.Dir, "check").Stderr, "1 stranded post") })
 	kept := c.Operate("export")
 	wantText(t, kept, "behind it")
 	wantNoText(t, kept, "the key's first")
@@ -284,7 +294,57 @@ func TestAFailedPostStaysOutIfOnlyAnotherReturningBridgeKnowsThat(t *testing.T) 
 	kept := c.Operate("export")
 	wantText(t, kept, "under the successor")
 	wantNoText(t, kept, "stranded")
-	c.AwaitHealthy()
+	awaitNoneStranded(t, c)
 	wantText(t, recoverIn(c, "--yes", "--also", "ada"), "saved 1 stranded post")
 	wantText(t, c.Operate("export"), "stranded")
+}
+
+func TestALargeRecoveryKeepsItsOrderThoughItsLeaderIsKilled(t *testing.T) {
+	t.Parallel()
+	const count = 300
+	payloadOf := func(i int) []byte {
+		if i%25 == 0 {
+			return bytes.Repeat([]byte{byte(i)}, shardline.MaxPayloadBytes)
+		}
+		return fmt.Append(nil, i)
+	}
+	var acked []shardline.ID
+	c, unseated, seats := forceWithout(t, func(c *cluster.Cluster) {
+		peers := []*shardline.Peer{c.Open(c.Options("ada")), c.Open(c.Options("bob")), c.Open(c.Options("cy"))}
+		for i := range count {
+			cluster.Eventually(t, func() error {
+				ack, err := peers[i%len(peers)].Send(patient(t), "aside", payloadOf(i), shardline.WithKey(fmt.Sprint(i)))
+				acked = append(acked[:i], ack.ID)
+				return err
+			})
+		}
+	})
+	eachNode(unseated, (*cluster.Node).Launch)
+	wantText(t, recoverIn(c), "has 300 stranded posts")
+	reader, leader := c.Open(c.Options("reader")), c.Leader(0)
+	subscription := cluster.Must(reader.Subscribe(patient(t), map[string]shardline.Position{"aside": shardline.Start()}))
+	first := make(chan cluster.Result, 1)
+	go func() { first <- networkIn(t, c.Dir, "recover", "0", "--yes") }()
+	for event, err := range subscription.Events(patient(t)) {
+		if must(err); event.Kind == shardline.EventMessage {
+			break
+		}
+	}
+	leader.Kill()
+	leader.Launch()
+	// That run may have failed, if the bridge was slow to return.
+	t.Log(<-first)
+	eachNode(seats, (*cluster.Node).AwaitReady)
+	recoverIn(c, "--yes")
+	awaitNoneStranded(t, c)
+	var got []shardline.ID
+	for message, err := range reader.History(patient(t), shardline.Query{Channel: "aside"}).Messages() {
+		if must(err); !bytes.Equal(message.Payload, payloadOf(len(got))) {
+			t.Fatalf("#%d has the key %s, and %d bytes", message.Seq, message.Key, len(message.Payload))
+		}
+		got = append(got, message.FirstID)
+	}
+	if !slices.Equal(got, acked) {
+		t.Errorf("the first IDs of %d messages are not those of the %d acks", len(got), len(acked))
+	}
 }

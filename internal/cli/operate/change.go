@@ -34,7 +34,7 @@ func (n *Network) Change(ctx context.Context, edit Edit, say func(string)) error
 func (n *Network) change(ctx context.Context, edit Edit, say func(string)) (Survey, error) {
 	opened := n.Map
 	before, moves, err := n.amend(ctx, deciding, edit, say)
-	for deadline := time.Now().Add(GraceTime); errors.Is(err, errUnsound) && n.Map == opened && time.Now().Before(deadline); {
+	for began := time.Now(); n.Map == opened && time.Since(began) < patienceWith(err); {
 		time.Sleep(pollTime)
 		before, moves, err = n.amend(ctx, deciding, edit, say)
 	}
@@ -42,6 +42,17 @@ func (n *Network) change(ctx context.Context, edit Edit, say func(string)) (Surv
 		return nil, err
 	}
 	return before, n.awaitMoves(ctx, before, moves, say)
+}
+
+// patienceWith returns how long a change is tried again after a refusal, which may pass by itself.
+func patienceWith(refusal error) time.Duration {
+	switch {
+	case errors.Is(refusal, errUnsound):
+		return GraceTime
+	case errors.Is(refusal, errSifting):
+		return siftingWait
+	}
+	return 0
 }
 
 // List is Change for an edit that only adds bridges or says where they are, however few answer.

@@ -11,8 +11,10 @@ import (
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
-// siftingWait is how long a force waits for the bridges' counts of stranded posts.
+// siftingWait is how long a force or a retirement waits for the bridges' counts of stranded posts.
 const siftingWait = 5 * time.Second
+
+var errSifting = errors.New("wait for that, and repeat the command")
 
 // CountPosts says how many posts of some kind there are.
 func CountPosts(count int, kind string) string {
@@ -111,7 +113,9 @@ func (s Survey) checkNoneStranded(m, draft *netmap.Map) error {
 				reasons = append(reasons, report.Name+" keeps a copy from before a force, and is too old to say what is stranded in it: upgrade it")
 			}
 		}
-		if len(reasons) > 0 {
+		if waits := (Survey{report}).eachStranded(Report.unsiftedEnded); len(waits) > 0 {
+			return fmt.Errorf("nothing was changed: %s: %w", waits[0], errSifting)
+		} else if len(reasons) > 0 {
 			return errors.New("nothing was changed: " + reasons[0])
 		}
 	}

@@ -352,14 +352,14 @@ var tales = []tale{
 	}},
 	{"a recovered post that nobody had seen", "", func(s *story) { s.recoverBoth(); s.hideFourth() }},
 	{"a post that a force postpones", "", func(s *story) { s.postponeFourth() }},
-	{"a recovery that leaves a post out", check.Survives, func(s *story) { s.strand("p"); s.bringBack(3, 20.1) }},
+	{"a recovery that leaves a post out", check.Survives, func(s *story) { s.strand(); s.bringBack(3, 20.1) }},
 	{"a returned post without its mark", check.SenderOrder, func(s *story) { s.recoverBoth(firstID("")) }},
 	{"the same, behind another device's later one", check.SenderOrder, func(s *story) {
 		s.recoverBoth(firstID(""))
 		s.Posts[4].Attempts[0].Peer = "q"
 	}},
 	{"a post that was not stranded, behind a later one", check.SenderOrder, func(s *story) { s.recoverBoth(); s.Posts[0].N, s.Posts[1].N = 1, 0 }},
-	{"one recovery's posts in the wrong order", check.SenderOrder, func(s *story) { s.strand("p"); s.bringBack(4, 20.1); s.bringBack(3, 20.2) }},
+	{"one recovery's posts in the wrong order", check.SenderOrder, func(s *story) { s.strand(); s.bringBack(4, 20.1); s.bringBack(3, 20.2) }},
 	{"a first ID that sorts after a later post", check.SenderOrder, func(s *story) {
 		s.recoverBoth(firstID(message(4, 0, 10.5, "").ID))
 		s.hideFourth()
@@ -380,7 +380,7 @@ var tales = []tale{
 		s.save(message(6, 1, 20.5, "k6"))
 		s.mark("k6", message(6, 0, 20.4, "").ID)
 	}},
-	{"a marked post that returns without a recovery", check.Displaced, func(s *story) { s.strand("p"); s.bringBack(3, 15); s.bringBack(4, 20.1) }},
+	{"a marked post that returns without a recovery", check.Displaced, func(s *story) { s.strand(); s.bringBack(3, 15); s.bringBack(4, 20.1) }},
 	{"a recovered post that is delivered late", check.OnTime, func(s *story) { s.recoverBoth(); s.events[len(s.events)-1].At = at(26.5) }},
 	{"a rollback, and its reset", "", func(s *story) { s.rollBack(3) }},
 	{"a rollback with no reset", check.Reset, func(s *story) { s.rollBack() }},

@@ -68,10 +68,16 @@ func (c *checker) checkMarks(ch *channel) {
 		sightings[m.post] = append(sightings[m.post], m)
 	}
 	for _, m := range ch.byID {
-		if m.marked() && m.post != nil {
-			if fault := c.falseMark(ch, m, sightings[m.post]); fault != "" {
-				c.breach(Displaced, "%s #%d (%s) has the first ID %s, %s", m.Channel, m.Seq, m.Key, m.FirstID, fault)
-			}
+		if !m.marked() || m.post == nil {
+			continue
+		}
+		switch fault := c.falseMark(ch, m, sightings[m.post]); {
+		case fault != "":
+			c.breach(Displaced, "%s #%d (%s) has the first ID %s, %s", m.Channel, m.Seq, m.Key, m.FirstID, fault)
+		case c.recoveryOf(m) != nil:
+			c.report.Recovered++
+		default:
+			c.report.Postponed++
 		}
 	}
 }

@@ -20,8 +20,10 @@ type Report struct {
 	Saved              int
 	Attempts           map[record.Outcome]int
 	Deliveries, Resets int
-	Deletions, Bans    int
-	Gaps, Heads        int
+	// Recovered and Postponed count the messages that are marked with a first ID.
+	Recovered, Postponed int
+	Deletions, Bans      int
+	Gaps, Heads          int
 
 	record *record.Record
 	// delays are those of the deliveries that nothing excused.
@@ -71,6 +73,9 @@ func (r *Report) String() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "  %d posts saved, %d deliveries, %d resets, %d queries, %d calls for heads, %d watched heads; attempts %v\n  %s\n",
 		r.Saved, r.Deliveries, r.Resets, len(r.record.Queries), len(r.record.Heads), r.Heads, r.Attempts, r.waits(0, never))
+	if r.Recovered+r.Postponed > 0 {
+		fmt.Fprintf(&text, "  %d posts recovered, and %d postponed by a force\n", r.Recovered, r.Postponed)
+	}
 	lapses := 0
 	for _, w := range r.record.Windows {
 		switch w.Kind {

@@ -271,13 +271,12 @@ func (s *story) stray() {
 	s.window(record.Stall, 4, 9)
 }
 
-// strand has a force miss the last two posts, and save a later one from a device. From second 20 to 21 a recovery runs.
-func (s *story) strand(peer string) {
+// strand has a force miss the last two posts, and save a later one. From second 20 to 21 a recovery runs.
+func (s *story) strand() {
 	s.events = append(s.events, &record.Event{Kind: record.EventReset, At: at(9), Channel: "c", Seq: 2})
 	s.window(record.Forced, 2.5, 9).Returned = true
 	s.window(record.Stall, 4, 9)
 	s.save(message(3, 1, 10, "k5"))
-	s.Posts[4].Attempts[0].Peer = peer
 	s.window(record.Recovery, 20, 21)
 }
 
@@ -294,7 +293,7 @@ func (s *story) bringBack(n int, seconds float64, changes ...func(*record.Messag
 
 // recoverBoth strands two posts and brings them back, with some changes to the second.
 func (s *story) recoverBoth(changes ...func(*record.Message)) {
-	s.strand("p")
+	s.strand()
 	s.bringBack(3, 20.1)
 	s.bringBack(4, 20.2, changes...)
 }

@@ -16,6 +16,7 @@ func strays(r *rig) {
 	for range 6 {
 		bridges := r.shuffled()
 		r.forceWithStrays(bridges[0], bridges[1])
+		r.giveUpStranded()
 		r.rest(outage)
 		r.load.Touch()
 	}
@@ -52,7 +53,7 @@ func (r *rig) forceWithStrays(survivor, holder *node) {
 	r.rest(time.Second)
 	holder.set(fault.Conditions{})
 	finish()
-	r.awaitHealth()
+	r.awaitFullStrength()
 }
 
 // interrupted cuts the power while an operator is half way.

@@ -50,6 +50,25 @@ func (r *rig) awaitHealth() {
 	await("network check", func() error { return attempt(func() { r.operate("network", "check") }) })
 }
 
+// awaitFullStrength is awaitHealth, but lets bridges have stranded posts.
+func (r *rig) awaitFullStrength() {
+	await("network check", func() error {
+		err := attempt(func() { r.operate("network", "check", "--wait", "0") })
+		if err != nil && strings.Contains(err.Error(), "the network runs, but posts may be missing") {
+			return nil
+		}
+		return err
+	})
+}
+
+// giveUpStranded follows a force that was meant to undo posts.
+func (r *rig) giveUpStranded() {
+	for shard := range shards {
+		r.operate("network", "recover", fmt.Sprint(shard), "--give-up", "--yes")
+	}
+	r.awaitHealth()
+}
+
 func replaceInStall(r *rig) {
 	dead := r.busiest()
 	restarted := r.others(dead)[0]

@@ -127,11 +127,14 @@ func (c *Cluster) Operate(args ...string) string {
 	return Run(c.t, append(args, "--dir", c.Dir)...)
 }
 
-// AwaitHealthy waits until `network check` passes.
+// AwaitHealthy waits until `network check` passes. After a force it may still find stranded posts, since whether
+// a survivor lacked the last one is a matter of timing.
 func (c *Cluster) AwaitHealthy() {
 	c.t.Helper()
 	Eventually(c.t, func() error {
-		if result := Try(c.t, "", "network", "check", "--dir", c.Dir); result.Err != nil {
+		result := Try(c.t, "", "network", "check", "--dir", c.Dir)
+		onlyStranded := strings.Contains(result.Stderr, "the network runs, but") && !strings.Contains(result.Stderr, "has yet to compare")
+		if result.Err != nil && (!onlyStranded || !slices.ContainsFunc(c.Map().Shards, func(shard netmap.Shard) bool { return shard.Epoch > 0 })) {
 			return fmt.Errorf("%w: %s", result.Err, result.Stderr)
 		}
 		return nil
