@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -26,6 +27,7 @@ const (
 func (h *Host) keepErasing(ctx context.Context, s *store.Store) {
 	var warned []string
 	var shrinkAt, eraseAt time.Time
+	spent := map[string]*netmap.Map{}
 	for pause := time.Duration(0); rest(ctx, pause); {
 		m := h.netmap.Load()
 		if err := h.noteContents(s, m); err != nil {
@@ -36,14 +38,13 @@ func (h *Host) keepErasing(ctx context.Context, s *store.Store) {
 			h.config.Logger.Warn("keeping damaged data that may have what a force has lost, or a rollback: delete it once you need nothing of it", "folders", doubtful)
 		}
 		pause, warned = asideInterval, doubtful
-		if began := time.Now(); len(current)+len(doubtful) > 0 && h.DiskLow() && began.After(shrinkAt) {
-			if err := h.shrinkAsides(ctx, s, m, slices.Concat(current, doubtful)); err != nil && ctx.Err() == nil {
+		all := slices.Concat(current, doubtful)
+		maps.DeleteFunc(spent, func(name string, _ *netmap.Map) bool { return !slices.Contains(all, name) })
+		if began := time.Now(); len(all) > 0 && h.DiskLow() && began.After(shrinkAt) {
+			if err := h.shrinkAsides(ctx, s, m, all, spent); err != nil && ctx.Err() == nil {
 				h.config.Logger.Warn("damaged data stays on a short disk, until the other holders vouch for it", "error", err)
 			}
-			// The folders that wait for the operator can stay for months.
-			if shrinkAt = time.Now().Add(max(shrinkRest, restsPerReading*time.Since(began))); len(current) == 0 {
-				shrinkAt = shrinkAt.Add(strayRests * time.Since(began))
-			}
+			shrinkAt = time.Now().Add(max(shrinkRest, restsPerReading*time.Since(began)))
 		}
 		if began := time.Now(); len(current) > 0 && h.looksWhole(m) && began.After(eraseAt) {
 			if err := h.eraseAsides(ctx, s, m, current); err != nil && ctx.Err() == nil {
@@ -72,19 +73,27 @@ func (h *Host) judgeAside(ctx context.Context, s *store.Store, m *netmap.Map, na
 }
 
 // shrinkAsides makes room for a refill out of the tables that have been sifted. In a damaged one, sifting may have missed a post.
-func (h *Host) shrinkAsides(ctx context.Context, s *store.Store, m *netmap.Map, names []string) (failures error) {
+// spent has the folders with nothing more to give under a map. They can stay for months, and are not read again.
+func (h *Host) shrinkAsides(ctx context.Context, s *store.Store, m *netmap.Map, names []string, spent map[string]*netmap.Map) (failures error) {
 	if err := checkMended(s); err != nil {
 		return err
 	}
 	for _, name := range names {
+		if spent[name] == m {
+			continue
+		}
 		proof, err := h.judgeAside(ctx, s, m, name)
 		whole := h.sifter.folders.Load().siftedFiles(m)
-		tables := slices.DeleteFunc(proof.provenTables(), func(table store.AsideTable) bool { return !whole[table.Path] })
+		tables := slices.DeleteFunc(proof.provenTables(), func(table store.AsideTable) bool { isWhole, sifted := whole[table.Path]; return sifted && !isWhole })
+		if errors.Is(err, errUnique) || err == nil && proof.failure() == nil && len(tables) == 0 {
+			spent[name] = m
+		}
+		tables = slices.DeleteFunc(tables, func(table store.AsideTable) bool { return !whole[table.Path] })
 		h.asideMu.Lock()
 		if err == nil && len(tables) > 0 && h.netmap.Load() == m {
 			var deleted int
 			deleted, err = h.folder.Shed(tables)
-			h.config.Logger.Info("deleting damaged data that the other holders have, since the disk is short", "folder", name, "tables", deleted)
+			h.config.Logger.Info("deleting damaged data that has been sifted, since the disk is short", "folder", name, "tables", deleted)
 		}
 		h.asideMu.Unlock()
 		failures = errors.Join(failures, err, proof.failure())

@@ -225,12 +225,11 @@ func (s *seat) siftBeforeRebuild(w *replica.Write) bool {
 	const tries = 4
 	for try, pause := 1, time.Duration(0); rest(s.ctx, pause); try, pause = try+1, leastSiftRest {
 		holders := &panel{host: s.host, ctx: s.ctx, netmap: s.host.netmap.Load(), shard: s.shard, alone: true}
-		began := time.Now()
 		failure := s.host.sifter.siftCopy(s.store, holders)
 		if failure == nil {
 			return true
-		} else if quick := time.Since(began) < leastSiftRest; s.ctx.Err() != nil || quick && try < tries && holders.failure != nil {
-			// The survivor tells of its epoch a moment before its disk has that.
+		} else if s.ctx.Err() != nil || try < tries && holders.failure != nil {
+			// The survivor tells of its epoch a moment before its disk has that. Without a holder no refill could begin anyway.
 			continue
 		}
 		aside, err := s.store.SetAsideForSifting(s.shard)

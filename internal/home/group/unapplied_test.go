@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
@@ -42,6 +43,7 @@ func (c *cluster) logPost(n *node, text string) chain.ID {
 	shard, saved, release := c.openShard(n)
 	defer release()
 	send := newSend("club", text, []byte(text)).Content
+	send.ExpiresMs = chain.Stamp(saved.Progress.Stamp).Time().Add(time.Second).UnixMilli()
 	batch := &savepb.Batch{Sends: [][]byte{savepb.Encode(send)}, Stamp: saved.Progress.Stamp + 1}
 	index := saved.Hard.BaseIndex + uint64(len(saved.Entries)) + 1
 	entry := &raftpb.Entry{Term: &saved.Hard.Term, Index: &index, Data: savepb.Encode(batch)}

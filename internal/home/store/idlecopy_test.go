@@ -209,7 +209,7 @@ func TestEveryFormatIsSiftedAsACopyAndAsAFolder(t *testing.T) {
 		s := open(t, vfs.Default, dir)
 		inCopy, inFolder := map[string]bool{}, map[string]bool{}
 		note := func(due map[string]bool, post stranded.Post) {
-			if text := string(post.Record.Payload()); post.Channel == "club" {
+			if text := string(post.Record.Payload()); post.Channel == "club" && !post.Record.Displaced() {
 				due[text] = due[text] || post.Due()
 			}
 		}
