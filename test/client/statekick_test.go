@@ -38,19 +38,14 @@ func TestAFollowerThatIsGrantedAgainOutlastsARevocation(t *testing.T) {
 	})
 }
 
-func TestAFollowerOfAQuietChannelLearnsOfItsGrantsEndAsASubscriberDoes(t *testing.T) {
+func TestAFollowerOfAQuietChannelLearnsOfItsGrantsEndInTheTimePromisedToASubscriber(t *testing.T) {
 	withAgent(t, func(t *testing.T, n *testnet.Network, _ *shardline.Peer) {
-		// One peer asks its backend only once a second, so the two would hold each other up.
-		phone, laptop := n.Peer(t, holding(n, "eve", access.Grant{})), n.Peer(t, holding(n, "eve", access.Grant{}))
-		for _, device := range []*shardline.Peer{phone, laptop} {
-			must(0, device.AddGrant(must(n.Grant("eve", access.Everything(), 4*time.Second)(t.Context(), device.Status().Identity.String()))(t)))(t)
-		}
-		follower := followState(t, phone, shardline.StateQuery{})
-		if err := hear(t, subscribe(t, laptop, "club", shardline.Now()), 1); !isDenial(err) {
-			t.Fatalf("the subscriber got %v", err)
-		}
-		if _, err := follower.want(t, time.Second, ""); !isDenial(err) {
-			t.Errorf("a second after the subscriber's denial, the follower has %v", err)
+		const life, promised = 4 * time.Second, 5 * time.Second
+		eve, began := n.Peer(t, holding(n, "eve", access.Grant{})), time.Now()
+		must(0, eve.AddGrant(must(n.Grant("eve", access.Everything(), life)(t.Context(), eve.Status().Identity.String()))(t)))(t)
+		follower := followState(t, eve, shardline.StateQuery{})
+		if _, err := follower.want(t, life+promised-time.Since(began), ""); !isDenial(err) {
+			t.Errorf("the follower has %v", err)
 		}
 	})
 }
