@@ -24,6 +24,14 @@ func (n notebook) openMarks(m *netmap.Map) *markbook.Book {
 	return markbook.Open(inside, outside, m.Network, len(m.Shards), n.logger)
 }
 
+// recallShards reads what the bridge remembers of every shard's history. It comes after the feeds.
+func (b *Bridge) recallShards(config Config, notes notebook) {
+	m := config.Map
+	b.pastTerms, b.pastGaps = recallPastTerms(notes, m.Network), recallPastGaps(notes, m.Network)
+	b.rollbacks, b.marks = newRollbackSigns(config, notes, b.metrics.registry), notes.openMarks(m)
+	b.lastApplied, b.messageChecks = make(lastApplied, len(m.Shards)), b.newMessageChecks(len(m.Shards))
+}
+
 // keepMarks needs the data folder's lock.
 func (b *Bridge) keepMarks() {
 	b.marks.Keep(b.hub.Context(), func() time.Duration { return b.netmap.Load().Limits.Tick() })
@@ -43,8 +51,10 @@ func (b *Bridge) noteUndone(shard uint32, lost marks.Mark) {
 // noteMark needs the hub's lock. It believes only the seat that feeds this bridge, since a false mark would stall the shard.
 func (b *Bridge) noteMark(now time.Duration, from string, fresh *wire.Fresh) {
 	if m := b.netmap.Load(); isOfEpoch(m, fresh.Shard, fresh.Epoch) && from == b.feeds.Source(fresh.Shard) {
+		b.pastGaps.add(fresh.Shard, fresh.Epoch, nil)
 		b.takeMark(now, m, fresh, feed.CheckedAfter(fresh))
 		b.takeTime(now, m, fresh, feed.CheckedAfter(fresh))
+		b.messageChecks.hearWord(now, m.Limits.Tick(), fresh)
 	}
 }
 
@@ -55,24 +65,30 @@ func (b *Bridge) noteGaps(from string, news *wire.Summaries) {
 	if !isOfEpoch(m, news.Shard, news.Epoch) || !m.HasSeat(from, news.Shard) {
 		return
 	}
+	b.pastGaps.add(news.Shard, news.Epoch, news.Gaps)
 	if reached := b.marks.TimeOf(news.Shard); reached.Epoch == news.Epoch && follow.Gaps(news.Gaps).Hold(reached.Stamp) {
 		b.proveByMark(m, news.Shard, b.marks.Of(news.Shard))
 	}
 }
 
-func (b *Bridge) heardGaps(shard uint32) (follow.Gaps, uint32) {
-	b.hub.LockBehind()
-	defer b.hub.Unlock()
-	return b.feeds.Gaps(shard)
+func (b *Bridge) newMessageChecks(shards int) *messageChecks {
+	return &messageChecks{book: b.marks, locate: b.feeds.Locate, byShard: make([]messageCheck, shards), prove: func(shard uint32) {
+		if m := b.netmap.Load(); b.marks.MessageOf(shard).ID.Epoch() == m.Shards[shard].Epoch {
+			b.proveByMark(m, shard, b.marks.Of(shard))
+		}
+	}}
 }
 
+// proveByMark needs the hub's lock.
 func (b *Bridge) proveByMark(m *netmap.Map, shard uint32, lost marks.Mark) {
+	b.feeds.NoteRollback(shard)
 	b.hub.Go(func() { b.rollbacks.byMarks(m, shard, lost) })
 }
 
 func (b *Bridge) tellEarlyMark(shard uint32, mark marks.Mark, reached chain.Stamp) {
 	if m := b.netmap.Load(); len(m.Bridges) > netmap.Seats {
 		word := &wire.Fresh{Shard: shard, Epoch: mark.Epoch, Term: mark.Term, Index: mark.Index, TermStart: mark.TermStart, Committed: uint64(reached)}
+		b.lastApplied.addTo(word)
 		b.soon(func(now time.Duration) { b.trunks.TellMark(now, m, word) })
 	}
 }
@@ -84,6 +100,7 @@ func (b *Bridge) hearEarlyMark(from identity.Key, fresh *wire.Fresh) {
 	if holder := m.WithKey(from); holder != nil && isOfEpoch(m, fresh.Shard, fresh.Epoch) && m.HasSeat(holder.Name, fresh.Shard) {
 		b.takeMark(now, m, fresh, 0)
 		b.takeTime(now, m, fresh, 0)
+		b.messageChecks.take(now, m.Limits.Tick(), fresh)
 	}
 }
 

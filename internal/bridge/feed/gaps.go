@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"math"
 	"time"
 
 	"github.com/shardline/shardline/internal/proto/chain"
@@ -11,7 +12,7 @@ import (
 // commitTime is allowed for a message that has its stamp, and that a quorum's word does not have yet.
 const commitTime = time.Second
 
-// heardGaps are the latest gaps that any of a home's seats has told. They outlast their epoch, since its force asks for them.
+// heardGaps are the latest gaps that any of a home's seats has told.
 type heardGaps struct {
 	epoch uint32
 	ended follow.Gaps
@@ -19,6 +20,9 @@ type heardGaps struct {
 	term        uint64
 	idleFrom    chain.Stamp
 	idleUntilMs int64
+	// rolledBack is set once the bridge has proof of a rollback in the epoch rolledBackIn.
+	rolledBack   bool
+	rolledBackIn uint32
 }
 
 func (g *heardGaps) hear(frame *wire.Summaries) {
@@ -35,7 +39,14 @@ func (g *heardGaps) hearWord(fresh *wire.Fresh) {
 	}
 }
 
-// GapsSince returns all homes' gaps that reach past a time.
+// NoteRollback takes proof that a home has lost messages in its present epoch.
+func (r *Reader) NoteRollback(shard uint32) {
+	gaps := &r.homes[shard].gaps
+	gaps.rolledBack, gaps.rolledBackIn = true, r.netmap.Shards[shard].Epoch
+}
+
+// GapsSince returns all homes' gaps that reach past a time. A home that was rolled back has one without bounds, since its
+// clocks may have gone back too.
 func (r *Reader) GapsSince(sinceMs int64) (recent []*wire.Gap) {
 	for shard := range r.homes {
 		h := &r.homes[shard]
@@ -44,6 +55,10 @@ func (r *Reader) GapsSince(sinceMs int64) (recent []*wire.Gap) {
 				recent = append(recent, &wire.Gap{Shard: h.shard, AfterMs: after.UnixMilli(), UntilMs: untilMs})
 			}
 			return untilMs > sinceMs
+		}
+		if h.gaps.rolledBack && h.gaps.rolledBackIn == r.netmap.Shards[shard].Epoch {
+			add(0, math.MaxInt64)
+			continue
 		}
 		if h.committed == h.gaps.idleFrom {
 			add(h.gaps.idleFrom, h.gaps.idleUntilMs)
@@ -55,10 +70,4 @@ func (r *Reader) GapsSince(sinceMs int64) (recent []*wire.Gap) {
 		}
 	}
 	return recent
-}
-
-// Gaps returns the last that a home has told, and their epoch.
-func (r *Reader) Gaps(shard uint32) (follow.Gaps, uint32) {
-	heard := r.homes[shard].gaps
-	return heard.ended, heard.epoch
 }

@@ -119,7 +119,7 @@ func (d *Desk) take(t *ticket, judge apply.Judge) (*flight, error) {
 		}
 	}
 	if !outcome.Decided() {
-		outcome = d.boots.overtaken(send, judge.Now)
+		outcome = d.boots.overtaken(t.Send, judge.Now)
 	}
 	if !outcome.Decided() {
 		outcome = d.charge(t)
@@ -165,7 +165,7 @@ func (d *Desk) launch(t *ticket, target apply.Name, write *recentWrite, now chai
 	send, name := t.Send.Content, apply.NameOf(t.Send.Content)
 	f := &flight{Content: send, tickets: []*ticket{t}, inReserve: d.logBytes >= d.budgetFor(t.user), target: target, write: write}
 	d.state.note(send.Channel, write)
-	if t.Logged = true; !target.ID.IsZero() {
+	if !target.ID.IsZero() {
 		d.deleting[target] = f
 	}
 	if boot, young := apply.BootOf(send, now); young {

@@ -136,7 +136,7 @@ func (d *Desk) judgeOldWrite(t *ticket, slot keyed.Slot, judge apply.Judge) (app
 	log, first := t.Send.Content.Channel, chain.IDFromBytes(t.Send.Content.FirstId)
 	latest, known, err := d.state.ledger.LatestWrite(log, slot)
 	inFlight := slices.ContainsFunc(*d.state.recentOf(log, slot), func(w *recentWrite) bool {
-		return w.seq == 0 && !w.failed && w.slot.MayBe(slot)
+		return w.seq == 0 && !w.failed && w.slot.Same(slot)
 	})
 	if err != nil {
 		return apply.Outcome{}, err
@@ -176,12 +176,4 @@ func accountOf(user, log string) string {
 		return wire.StateLogPrefix + user
 	}
 	return user
-}
-
-// shownName is that of a user's or a channel's account, for an operator.
-func shownName(account string) string {
-	if wire.IsStateLog(account) {
-		return wire.ChannelOf(account) + " (state)"
-	}
-	return account
 }

@@ -151,6 +151,9 @@ func (j Judge) Deletion(send *wire.Content) (Outcome, error) {
 	case wire.IsStateLog(send.Channel) && chain.IDFromBytes(send.Payload).Stamp() < j.Horizon:
 		// Only a leader deletes there. Each seat trims such a record in its own time, once it has been replaced.
 		return Outcome{}, nil
+	case target == nil && chain.IDFromBytes(send.Payload).Epoch() < j.Epoch:
+		const detail = "the channel keeps no message with that ID: if a force has stranded it, delete it again once it is recovered"
+		return Outcome{Problem: wire.Problemf(wire.Code_CODE_INVALID, detail)}, nil
 	case target == nil || feature.Of(target.Kind()).Retention == feature.UntilExpired:
 		return Outcome{Problem: wire.Problemf(wire.Code_CODE_INVALID, "the channel keeps no message with that ID")}, nil
 	case !send.Moderates && string(target.User()) != send.User:

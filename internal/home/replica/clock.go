@@ -27,6 +27,8 @@ type clock struct {
 	elapsed time.Duration
 	wall    chain.Stamp
 	samples [netmap.Seats]sample
+	drifts  [netmap.Seats]drift
+	leading bool
 	// slept is how long this host has slept in all, and missed how much of that the times have yet to make up.
 	slept, missed chain.Stamp
 	wokeAt        time.Duration
@@ -38,6 +40,8 @@ type clock struct {
 	// trusted is the wall time that two seats agree on. It judges grants, and can go back.
 	trusted  chain.Stamp
 	doubting bool
+	// seconded is a time that two wall clocks have reached, when this seat last led.
+	seconded chain.Stamp
 	// doubtedAt is when the wall clocks left it, and levelAt when group time was last up with it.
 	doubtedAt, levelAt time.Duration
 
@@ -46,6 +50,8 @@ type clock struct {
 	now, slowSince chain.Stamp
 	// proposed is the last stamp that this seat put in the log.
 	proposed chain.Stamp
+
+	stalls Stalls
 
 	aging
 	outsideClocks
@@ -62,6 +68,9 @@ func (c *clock) tell(seat int, e *savepb.Envelope) {
 	e.AwakeMs, e.TimeTied = uint64(c.awake.Milliseconds()), c.unexplained
 	if c.aging.tell(e); c.disputed() {
 		e.Stamp = 0
+	}
+	if c.leading {
+		c.stalls.tell(e, c.now)
 	}
 	if s := c.samples[seat]; s.wall != 0 {
 		e.WallLead = proto.Int64(s.lead)
@@ -80,6 +89,7 @@ func (c *clock) passed(progress *savepb.Progress) {
 // told takes in the leader's times. The leader has done the doubting, and this seat may have slept.
 func (c *clock) told(e *savepb.Envelope) {
 	c.aging.told(e)
+	c.stalls.told(e.Stalls)
 	stamp, trusted := cmp.Or(chain.Stamp(e.Stamp), c.now), chain.Stamp(e.Trusted)
 	if trusted == 0 {
 		c.now = stamp
@@ -129,11 +139,12 @@ func (c *clock) consider(wall chain.Stamp) {
 }
 
 func (c *clock) advance(elapsed time.Duration, wall chain.Stamp, leading bool) {
-	step := span(elapsed) - span(c.elapsed)
-	if passed := elapsed - c.elapsed; passed < agreement {
+	passed := elapsed - c.elapsed
+	if passed < agreement {
 		c.awake += passed
 	}
-	c.elapsed, c.wall = elapsed, wall
+	step := span(elapsed) - span(c.elapsed+c.holdBack(passed))
+	c.elapsed, c.wall, c.leading = elapsed, wall, leading
 	for _, t := range [...]*chain.Stamp{&c.trusted, &c.now, &c.aged, &c.kept} {
 		if *t != 0 {
 			*t += step
@@ -156,13 +167,15 @@ func (c *clock) followWalls(step chain.Stamp) {
 	agreed, ok := c.agreed(walls)
 	agreed, ok = c.overrule(walls, agreed, ok)
 	if ok {
+		c.seconded = agreed
 		c.makeUp(c.missedUntil(agreed))
 		if c.consider(agreed); c.split && agreed > c.trusted {
 			c.outvotedUntil = c.elapsed + sampleAge
 		}
 	} else {
 		c.makeUp(c.proven)
-		agreed = c.trusted
+		agreed, c.seconded = c.trusted, walls[0]
+		c.unexplained = c.unexplained || c.driftsApart()
 	}
 	c.reviewTie(ok, len(walls))
 	if c.trusted == 0 || c.awaitsOutsiders() || !c.running && c.awaitsSlowest(walls[0]) {
@@ -189,6 +202,9 @@ func (c *clock) steer(goal, step chain.Stamp) {
 	case goal < c.now:
 		c.now, c.levelAt = max(goal, c.now-step/2), c.elapsed
 	case !c.running || agree(c.now, goal) || span(c.elapsed-c.levelAt) >= (goal-c.now)/leapShare:
+		if c.running && !agree(c.now, goal) {
+			c.stalls.noteLeap(c.now, goal)
+		}
 		c.now, c.levelAt = goal, c.elapsed
 	}
 	if c.now <= c.trusted+span(agreement) {

@@ -3,8 +3,10 @@ package replica
 import (
 	"time"
 
+	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/follow"
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
@@ -59,9 +61,16 @@ func awakeOf(e *savepb.Envelope) time.Duration { return time.Duration(e.AwakeMs)
 
 // makeUp moves the times on by a part of what they have missed.
 func (c *clock) makeUp(part chain.Stamp) {
-	c.trusted += part
-	c.now = max(c.now, min(c.now+part, c.trusted))
+	c.leap(part)
 	c.forgetMissed(part)
+}
+
+func (c *clock) leap(by chain.Stamp) {
+	before := c.now
+	c.trusted += by
+	if c.now = max(c.now, min(c.now+by, c.trusted)); c.now > before+span(follow.CommitReach) {
+		c.stalls.noteLate(apply.Gap{After: before, Until: c.now})
+	}
 }
 
 func (c *clock) forgetMissed(part chain.Stamp) {

@@ -5,13 +5,14 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
 // Format is the version of all that is stored: the keys in keys.go, their values, the log's entries and spares.
 // Any change of those raises it. Otherwise the older data would pass for damage, and be set aside.
-const Format = 10
+const Format = 11
 
 // labelKey holds the format (1), the network's key (32) and, from format 2, the number of shards (2). During a migration
 // the format is already the new one, which older releases refuse, and one more byte has the format that has been reached.
@@ -61,7 +62,24 @@ func (s *Store) claim(m *netmap.Map) error {
 	case label[0] == 2:
 		return s.upgrade(m)
 	case label[0] < Format:
+		if err := s.checkReleased(label[0]); err != nil {
+			return err
+		}
 		return s.stepUpFrom(label[0], m)
+	}
+	return nil
+}
+
+// checkReleased refuses the formats 8 and 9 of a build that was never released, which have other keys under those numbers.
+// Its shards were above feature level 0 from their first election, and no release's were before format 11.
+func (s *Store) checkReleased(format byte) error {
+	for number := range uint32(len(s.parts)) {
+		var progress savepb.Progress
+		if err := s.shard(number).read(s.db, kindProgress, &progress); err != nil {
+			return err
+		} else if (format == 8 || format == 9) && progress.Level > 0 {
+			return fmt.Errorf("it has the storage format %d of an unreleased build, which this release cannot read: export its messages with that build", format)
+		}
 	}
 	return nil
 }

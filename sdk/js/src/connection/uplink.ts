@@ -57,6 +57,8 @@ export class Uplink implements LinkOwner {
   map?: NetworkMap;
   user?: string;
   error?: Error;
+  /** A bridge has told the time, so `steadyMs` is not ahead. */
+  knowsTime = false;
   readonly watchdog = new Watchdog();
   readonly dialler: Dialler;
   readonly grants: Grants;
@@ -103,6 +105,7 @@ export class Uplink implements LinkOwner {
   }
 
   private setClock(timeMs: bigint): void {
+    this.knowsTime = true;
     [this.clockOffsetMs, this.steadyOffsetMs] = [Number(timeMs) - Date.now(), Number(timeMs) - performance.now()];
   }
 
@@ -367,7 +370,9 @@ export class Uplink implements LinkOwner {
   }
 
   private takeWelcome(link: Link, welcome: Welcome): void {
-    this.setClock(welcome.timeMs);
+    link.toldOffsetMs = Number(welcome.timeMs) - performance.now();
+    // Attempts expire by this time, and only the primary keeps it right.
+    if (link === this.primary || !this.primary?.welcomed) this.setClock(welcome.timeMs);
     link.welcomed = true;
     if (!link.target.key) return void this.endVisit(link, performance.now());
     this.dialler.welcomed(performance.now(), link === this.primary);
@@ -409,6 +414,7 @@ export class Uplink implements LinkOwner {
   private takeBeat(link: Link, beat: Beat): void {
     const now = performance.now();
     const { primary, watchdog } = this;
+    link.toldOffsetMs = Number(beat.timeMs) - now;
     if (beat.echo > 0n && link.grant) this.grants.noteRead(link.grant);
     // The standby is judged by the same requests as the primary was, though they may have ended since.
     const awaited = (home: number) =>
