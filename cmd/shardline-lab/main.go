@@ -1,3 +1,5 @@
+//go:build linux
+
 // Command shardline-lab plays traces on real nodes and checks Shardline's promises.
 package main
 

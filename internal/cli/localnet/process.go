@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"syscall"
 	"time"
 )
 
@@ -46,8 +45,7 @@ func (p *Process) PID() int { return p.cmd.Process.Pid }
 
 // Stop ends the process without draining it, even if it is paused, and waits for that.
 func (p *Process) Stop() {
-	_ = p.cmd.Process.Signal(syscall.SIGINT)
-	_ = p.cmd.Process.Signal(syscall.SIGCONT)
+	interrupt(p.cmd.Process)
 	select {
 	case <-p.Ended:
 	case <-time.After(stopTime):

@@ -5,7 +5,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/google/renameio/v2"
+	"github.com/shardline/shardline/internal/base/durable"
 )
 
 const (
@@ -38,5 +38,5 @@ func copyProgram(source, target string) error {
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(target, program, 0o700)
+	return durable.WriteFile(target, program, 0o700)
 }

@@ -1,3 +1,5 @@
+//go:build linux
+
 // Package floors measures the least that this machine can spend on each part of delivering a
 // message. It uses none of the product, so that a change to the product cannot move its own floor.
 package floors

@@ -1,3 +1,5 @@
+//go:build linux
+
 // Package play plays one machine's share of a trace on real nodes, and returns the record of it.
 package play
 

@@ -1,3 +1,5 @@
+//go:build linux
+
 // Package rig plays a trace on hosts of one machine that fail as real ones do. Each host is a network
 // namespace with a link of so many packets a second and a part of a processor, which every packet draws on.
 package rig

@@ -1,3 +1,5 @@
+//go:build linux
+
 package rig
 
 // schedule says what each host has in each second of the trace. Seconds before its start are negative.

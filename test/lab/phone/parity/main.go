@@ -1,3 +1,5 @@
+//go:build linux
+
 // Command parity holds the lab's phones against the real TypeScript client. It takes a crowd of each through the same
 // phases on one network, counts their frames and packets at the bridges, and fails where the counts differ.
 // Run it from the repository's root, after `npm ci` in sdk/js.
