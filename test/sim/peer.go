@@ -159,6 +159,9 @@ func (p *peer) Send(id wire.LinkID, message wire.Message) {
 		}
 		p.resting = standing.Resting
 	}
+	if _, refusal := message.(*wire.Prune); refusal && p.resting {
+		p.region.count().Rejoins++
+	}
 	switch e := p.ends.Get(id); {
 	case e == nil:
 	case p.liar != nil:

@@ -31,7 +31,7 @@ type Figures struct {
 	// bridges' moves to another seat.
 	Failovers, Handovers, FeedMoves uint64
 	ReadsTurnedAway                 uint64
-	// Rejoins counts the meshes that peers have come back to after a rest.
+	// Rejoins counts the meshes that peers have come back to after a rest, and the tries of its children to come back during it.
 	Rejoins uint64
 	// Displaced counts the peers that a full shard turned away although they held its pass.
 	Displaced uint64
