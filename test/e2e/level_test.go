@@ -198,3 +198,19 @@ func wantSkippedByEveryRead(t *testing.T, c *cluster.Cluster, head uint64) {
 		}
 	}
 }
+
+func TestABackupThatLacksTheShardsLevelWaitsForItsUpgrade(t *testing.T) {
+	t.Parallel()
+	u := newUpgrade(t, 1)
+	follower := newFollower(t, u.Cluster, "--tail")
+	follower.Start()
+	for _, bridge := range u.Bridges {
+		u.restart(bridge, u.next)
+		bridge.AwaitReady()
+		u.AwaitHealthy()
+	}
+	u.saveLaterKind()
+	cluster.Eventually(t, func() error { return containing(string(cluster.Must(os.ReadFile(follower.Log))), "upgrade the backup") })
+	u.restart(follower, u.next)
+	awaitFollowed(t, follower)
+}
