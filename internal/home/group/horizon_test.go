@@ -12,7 +12,6 @@ import (
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/home/store"
 	"github.com/shardline/shardline/internal/proto/chain"
-	"github.com/shardline/shardline/internal/proto/feature"
 	"github.com/shardline/shardline/internal/proto/keyed"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -155,9 +154,4 @@ func TestOnlyAValueThatIsStillTheLatestIsSavedAgain(t *testing.T) {
 	if head := must(first.Head(log)); head.ID.Seq() != 8 {
 		t.Errorf("the log has %d records", head.ID.Seq())
 	}
-}
-
-func (c *cluster) awaitLevel() {
-	c.t.Helper()
-	c.await("the feature level to rise", func() bool { return c.awaitLeader().host.Load().seat(0).disk.Level() == feature.Level })
 }

@@ -30,6 +30,9 @@ func (s *Shard) EraseAheadOfLog(ctx context.Context, after Place, cutoff chain.S
 	if err == nil {
 		err = s.eraseExpired(step, cutoff)
 	}
+	if err == nil {
+		err = endedValues{s, cutoff}.erase(ctx, step)
+	}
 	if err != nil {
 		return err
 	}

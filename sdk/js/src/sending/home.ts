@@ -407,8 +407,8 @@ export class Home<T extends Draft, L> {
     this.rest(lane, from, now + Math.max(problem.retryMs, SETBACK_MS), 1, 1);
     lane.refused = slot;
     this.hold(lane, from, fromProblem(problem));
-    // A disk that is too low for posts still takes the deletions that make room on it.
-    if (problem.code === Code.DISK_FULL && lane.putDeletionsFirst(from)) lane.wake();
+    // Slow mode holds no deletion, and a disk that is too low for posts still takes those that make room on it.
+    if (lane.putDeletionsFirst(from)) lane.wake();
   }
 
   /** Tells the app that a post waits, and with it all those that can only be saved behind it. */
