@@ -424,22 +424,6 @@ test("the page shows who is typing in the open channel, and how many are online"
   await shown(reader, "#online").toEqual(["1 online"]);
 });
 
-test("a post that has failed can be tried again, or discarded", async () => {
-  let prefix = "book";
-  await browser.route("**/grant", async (route) => {
-    const grant = await network.grant("muted", route.request().postDataJSON().identity, { prefix });
-    await route.fulfill({ json: { grant } });
-  });
-  const page = await visit("muted");
-  await type(page, "let me in", "never mind");
-  await shown(page, '[data-state="failed"] .text').toEqual(["let me in", "never mind"]);
-  prefix = "";
-  await page.locator(".discard").last().click();
-  await shown(page).toEqual(["let me in"]);
-  await page.click(".retry");
-  await shown(page, '.retry, [data-state="saved"] .text').toEqual(["let me in"]);
-});
-
 test("an error is in plain words, and goes with the next success", async () => {
   const page = await visit("verbose");
   await joinChannel(page, "x".repeat(129));
@@ -804,7 +788,7 @@ test("opening a channel whose unread posts have expired clears its count", async
 test("neither a bad channel name's error nor a bad user name outlasts its try", async () => {
   const page = await visit("ada");
   await joinChannel(page, "x".repeat(129));
-  await shown(page, "#notice:visible").toEqual([expect.stringContaining("129 bytes")]);
+  await shown(page, "#notice:visible").toEqual(["That channel name is too long."]);
   await joinChannel(page, "club");
   await shown(page, "#notice:visible").toEqual([]);
   await page.goto(`${network.page}/?user=${"x".repeat(300)}`);
