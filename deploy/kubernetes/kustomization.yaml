@@ -10,4 +10,4 @@ resources:
 images:
   - name: shardline
     newName: registry.example.org/shardline
-    newTag: 0.8.4
+    newTag: 0.9.0
