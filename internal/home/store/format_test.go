@@ -19,6 +19,7 @@ import (
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/keyed"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -52,7 +53,25 @@ func sample(t *testing.T, files vfs.FS, dir string) *seat {
 	other, _, err := s.store.Load(s.number - 2)
 	recovering := &seat{Shard: must(other, err)}
 	recovering.saveAgain(recovering.strandedAt(0, "recovered"))
+	sampleState(s.store, s.number-3)
 	return s
+}
+
+// sampleState leaves a replaced value, a cleared one, a shared one and one about a message.
+func sampleState(store *Store, number uint32) {
+	shard, _, err := store.Load(number)
+	s := &stateSeat{seat: &seat{Shard: must(shard, err)}, level: 2}
+	message := s.send("ada", &wire.Content{Channel: "club", Key: "a"}).ID
+	for _, w := range []keyed.Write{
+		{Name: "mood", Value: []byte("replaced")},
+		{Name: "mood", Value: []byte("glad")},
+		{Name: "away", Value: []byte("cleared")},
+		{Name: "away", Clears: true},
+		{Name: "topic", Shared: true, Value: []byte("chess")},
+		{Name: "like", About: message, Value: []byte("yes")},
+	} {
+		s.write("ada", w)
+	}
 }
 
 func sampleHard() *savepb.Hard {
@@ -130,6 +149,27 @@ func TestEveryFormatsRecoveredPostStillReads(t *testing.T) {
 	}
 }
 
+func TestEveryFormatsStateStillReads(t *testing.T) {
+	for format := 11; format <= Format; format++ {
+		first := open(t, vfs.Default, copyOf(t, fixture(format)))
+		shard, _, err := first.store.Load(first.number - 3)
+		s := &stateSeat{seat: &seat{Shard: must(shard, err)}}
+		message := must(s.Head("club")).ID
+		got, _, _ := s.readAll(&wire.StateQuery{})
+		about, _, _ := s.readAll(&wire.StateQuery{About: [][]byte{message[:]}})
+		maps.Copy(got, about)
+		want := picture{{name: "mood", owner: "ada"}: "glad", {name: "topic"}: "chess", {about: message, name: "like", owner: "ada"}: "yes"}
+		if !maps.Equal(got, want) {
+			t.Errorf("format %d has the state %v", format, got)
+		}
+		away := must(s.Page(clubLog, 2, 3)).Record(3)
+		slot, _ := keyed.SlotOfRecord(away)
+		if !must(apply.Judge{Tombstones: s.Tombstones}.Cleared(clubLog, slot, away.ID())) {
+			t.Errorf("format %d has forgotten that a value was cleared", format)
+		}
+	}
+}
+
 // Each fixture is a data folder. Every later release must still read it.
 func TestEveryFormatStillOpens(t *testing.T) {
 	if *writeFixture {
@@ -193,7 +233,7 @@ func TestWhatIsStoredIsStillItsFormat(t *testing.T) {
 	for _, stored := range []proto.Message{new(savepb.Batch), new(savepb.Progress), new(savepb.End), new(savepb.Hard), new(savepb.Tenure), new(savepb.SeatRecord), new(savepb.Holder)} {
 		fields = append(fields, stored.ProtoReflect().Descriptor().Fields().Len())
 	}
-	if want := []int{12, 11, 7, 14, 1, 7, 2}; !slices.Equal(fields, want) {
+	if want := []int{12, 12, 7, 14, 1, 7, 2}; !slices.Equal(fields, want) {
 		t.Errorf("the stored messages have %v fields, and those of format %d have %v", fields, Format, want)
 	}
 }
