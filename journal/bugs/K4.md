@@ -1,6 +1,6 @@
 # A sender's posts were saved out of order across its restart
 
-**State:** partly fixed
+**State:** fixed
 
 It was a documented exception, which model-run testers then showed in [Go](record-K4-order-across-restart.md) and [TypeScript](phones-K4-order-across-restart.md). A post is held up on its way, its process is killed, the next run posts, and the first arrives: history has `0 2 1`.
 
@@ -14,7 +14,7 @@ Holding a new run's first sends until the old attempts have lapsed would have br
 
 **The first version** dated a run by the home's time alone. Senders go by the network's, so at a home with slow clocks the old attempt still looked new. A run is dated by the later of the two.
 
-**What is left.** The old attempt passes only if its sender's time was ahead of both the home's and the next run's, by more than the restart took, and the leader has not seen that in the last minute. Senders, bridges and leaders of release 0.3.0 do not take part.
+**What that left.** The old attempt passes only if its sender's time was ahead of both the home's and the next run's, by more than the restart took, and the leader has not seen that in the last minute. Senders, bridges and leaders of release 0.3.0 do not take part.
 
 **A second fix was tried and undone** (fa80687a). Each attempt named the latest time that its sender had had from the home, and passed only if that was not from before another run's beginning. That needs no sender's clock.
 But a new run has heard no time, so its first attempt was turned away, and a model-run tester showed that the repeat uploads the payload again. After a plain restart, 120 KB at 140 kbit/s ended unknown, where it had been saved in 7.2 s.
@@ -27,4 +27,16 @@ A leap of the home's own time would make a live run's repeats look old, so a sig
 
 For a run that the leader has not seen, no rule of the leader's alone can work. An attempt dated 900 that arrives at 1,000 may be a live device's first, or a dead run's from 400 by a clock that was 500 ahead. Only asking the sender again tells them apart, and that was the second fix.
 
-**Tests.** `TestARunThatWasSeenToBeAheadIsJudgedByTheHomesTime` fails without the third fix. `TestAClockThatWasAheadLetsNoDeadRunsAttemptPass` is expected to fail. The others are `TestAnEarlierRunsAttemptIsNotSavedBehindTheNextRunsSend`, `TestEveryLeaderTurnsAwayAnEarlierRunsAttempt`, `TestAHomeWhoseClocksAreBehindTurnsAwayAnEarlierRunsAttempt`, and `keys.test.ts`.
+**The fourth fix** takes the sender's estimate out of the decision. An attempt echoes the last time that its link's bridge has told, plus what the sender's steady clock has counted since (`told_ms`). That proves that the sender was running then, however long the attempt is held up afterwards.
+The bridge adds the home's offset from network time, and takes the least offset of the last minute or two, in case either time has been set. The leader turns the attempt away if that (`alive_ms`) is before another run's beginning by the home's own time.
+
+That is the second fix's proof, but a new run has it from its `Welcome`, so a plain restart costs no round trip and no second upload. A sender that is turned away gives the time in that answer with its repeat, so it passes at once.
+It also closes the second fix's two holes. A restarted leader compares `alive_ms` with the time from which it knows the runs. And an attempt whose proof is over 30 s old is turned away, since a run of that age is not noted.
+The leader now keeps the last two runs by the home's time as well. By the senders' times alone, two runs whose clocks were ahead hid a third.
+
+**Passed over.** Fetching the home's time before every first attempt adds a round trip to each run's first send to each shard. Dating by the link's age needs no beats, but two steady clocks drift by seconds in a day.
+
+**Its cost.** An attempt has up to 16 more bytes. One that comes through a bridge which has no word from the home is turned away once. Clients and bridges of 0.8.4 and before give no proof, so the third fix stays for them.
+
+**Tests.** "nor is it if its run's time was ahead of the home's", in `keys.test.ts`, runs on real bridges, and gave `1 3 2` without the fix. The others are `TestAClockThatWasAheadLetsNoDeadRunsAttemptPass`, `TestRunsWhoseClocksWereAheadDoNotHideALaterOne`,
+`TestADeadRunsAttemptDoesNotPassARunThatIsTooOldToBeKnown`, `TestAnAttemptIsDatedNoLaterThanItsHomesTimeWhenItWasMade`, `TestAnEarlierRunsAttemptIsNotSavedBehindTheNextRunsSend` and `TestEveryLeaderTurnsAwayAnEarlierRunsAttempt`.

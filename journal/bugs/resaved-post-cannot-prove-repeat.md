@@ -1,6 +1,6 @@
 # A device cannot prove its repeat of a deleted post that was saved again after a force
 
-**State:** open
+**State:** fixed
 
 **Found** by a model-run tester. A force came 50 s after a post that it stranded. The sender repeated the post, and it was deleted. A retry under its key then got `key_deleted`, and not the ack. Nothing is lost or saved twice.
 
@@ -14,4 +14,6 @@ By reading, the same goes for TypeScript's repeats, a bridge's hand-in, and a po
 
 Keeping the tick in the erased record would settle it, and needs a new format.
 
-**Test.** `TestItsDeviceCanProveWhatAPostHeldThatWasSavedAgainMuchLater` is expected to fail.
+**Fix.** An erased record [keeps its first ID](../first-id.md), and `Record.Held` tries the ticks around that. The search costs what it did. A post that 0.8.4 or a shard at level 0 saved again has no first ID, and stays as it was.
+
+**Tests.** `TestItsDeviceCanProveWhatAPostHeldThatWasSavedAgainMuchLater`, and the retries in `TestAPostThatTwoForcesStrandAnswersToItsKeyAndToEveryIDThatItHasHad`.

@@ -1,6 +1,6 @@
 # A device does not repeat a post that another device's attempt had saved
 
-**State:** open
+**State:** fixed
 
 **Found** by a model-run tester, who also showed that it is the audit's `sender-order` with seed 3. A laptop sent A. A phone retried A under its key, and then sent B. A force stranded both, and the phone sent C.
 The history was B, C, A. If the laptop never sent again, A stayed lost.
@@ -12,4 +12,6 @@ The tester saw it in 7 of 15 runs of `force-alive` and 1 of 15 of `force`, with 
 One run of `force-alive` reported that three times. Worse, the phone's repeat had the phone's salt, so a deletion that only the unheard holders knew never covered it.
 When the phone sends, only the laptop and those holders have the earlier post. So one of the two orders must break, unless the phone waits for nodes that may never return.
 
-**Test.** `TestADeviceRepeatsAPostThatAnothersAttemptHadSaved` is expected to fail.
+**The last fix.** Senders [no longer repeat](../first-id.md) acknowledged posts, and the code above is gone. It no longer matters which device has an ack: the post returns once, with its first ID.
+
+**Test.** `TestEveryInterfaceMarksARecoveredPostAndNoOther`, in which a phone retries a laptop's post.

@@ -1,6 +1,6 @@
 # A post that is saved again after a force can follow its sender's later one
 
-**State:** partly fixed
+**State:** fixed
 
 **Found** by the audit's scenario `force-alive`, once [cut-off bridges handed their posts in](operator-N2-cut-off-bridges-ack-lost-posts.md). Of 9,638 saved posts, it reported `sender-order` 95 times, and nothing else. Its checker is unchanged, so that scenario now fails.
 
@@ -35,7 +35,7 @@ The checker now also reports, as `survives`, any acknowledged post that is missi
 | Before | 70 | 0 |
 | After | 14 | 0 |
 
-**What is left.** In each of those 14, the later post was saved by another device of the user than the earlier one. The audit moves a post to any device after a refusal, and still wants its order, which the promises do not give.
+**What that left.** In each of those 14, the later post was saved by another device of the user than the earlier one. The audit moves a post to any device after a refusal, and still wants its order, which the promises do not give.
 `force` could fail in the same way (2 reports with seed 1), since senders bring back posts that it used to lose for good.
 A model-run tester who had not written the fix judged the checker wrong. It now lets a stranded post follow one that may be from a device which had no ack for it, and it compares all pairs in place of neighbours. Both scenarios then held with seeds 1 and 2.
 With seed 3, each reported `sender-order` once. That was [a bug of its own](retried-post-left-out-of-repeats.md).
@@ -53,5 +53,8 @@ In all these cases A may be only on nodes that are out of reach, so the first ar
 **Cost.** A sender holds that much text in memory. Its first send to a channel after such a force waits for the repeats, and those that are saved count against its limits and slow mode. `Send` and `Ack` each have one more field, which 0.8.2 ignores.
 So a bridge or leader of 0.8.2 takes a repeat for a plain retry, and would save one that has expired or been erased. Only a force by the commands of 0.8.3 makes clients repeat, and [only if no such bridge answers it](old-bridge-saves-erased-repeat.md).
 
-**Tests.** `TestStrandedPostsComeBeforeTheirSendersLaterOnes`, `TestAcknowledgedPostsThatAForceMayHaveStrandedGoBeforeTheNext`, `TestAPostThatItsSenderRepeatsObeysTheRulesOfOneThatIsHandedIn` and `stranded.test.ts`.
-`TestAStrandedPostComesBeforeALaterOneOfASenderThatHasForgottenIt` is expected to fail.
+**The last fix.** Senders [no longer repeat](../first-id.md) acknowledged posts, and the code above is gone. A stranded post returns only by `network recover`. It is marked with its first ID, which sorts before its sender's later posts. By `seq` it still follows them, for the reason in the first argument, and the promises now say so.
+
+**Its cost.** An app that wants the order of writing must sort by the first ID. That order is wrong if the two sides' clocks differed by more than the time between two posts.
+
+**Tests.** `TestRecoveredPostsAreMarkedAndSortBeforeTheirSendersLaterOnes`, `TestEveryInterfaceMarksARecoveredPostAndNoOther` and `stranded.test.ts`.

@@ -1,6 +1,6 @@
 # A post that two forces strand loses its first ID
 
-**State:** open
+**State:** fixed
 
 **Found** by a model-run tester, on the real programs, in Go, HTTP and TypeScript. A force stranded a post, and its sender repeated it. A second force stranded that repeat, and the sender repeated it again.
 The post was then served, but a deletion by the ID of its only ack got `invalid`. That does not happen if two bridges outside the shard were running, or once the first holders return. The history has the post's present ID.
@@ -10,7 +10,8 @@ The post was then served, but a deletion by the ID of its only ack got `invalid`
 **What was tried.** The Go peer was changed to name the first ID in every repeat. The tester's script then passed for Go and HTTP, in one run, and the unchanged TypeScript client still failed.
 But no repeat then names the second ID, as the test below showed. That is the ID that readers and moderators had last, so the change only moves the bug to them. It was not kept.
 
-**Not tried.** A repeat could carry all the post's IDs, which needs a field on the wire and a bound on the aliases that one send may add.
-Or the sender could repeat the post once for each ID. But the leader judges each repeat by its own ID, so it could save under one a post that it has turned away under another.
+**Fix.** The record itself [keeps the first ID](../first-id.md), and every seat that stores it adds the alias. A second recovery adds one from the ID in between. The leader tries every ID that the aliases lead to, and not only the latest.
 
-**Test.** `TestAPostThatIsStrandedTwiceIsRepeatedUnderBothItsIDs` is expected to fail.
+**Cost.** Up to 164 bytes for the key of a recovered post, and an alias for each of its IDs.
+
+**Tests.** `TestAPostThatTwoForcesStrandAnswersToItsKeyAndToEveryIDThatItHasHad`, on real processes, and `TestAPostThatTwoForcesStrandKeepsItsFirstID`.

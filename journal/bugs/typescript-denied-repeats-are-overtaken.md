@@ -1,6 +1,6 @@
 # A TypeScript client's denied repeats are overtaken by its later posts
 
-**State:** partly fixed
+**State:** fixed
 
 **Found** by a model-run tester, on the real programs. A force stranded a client's posts, and its backend took the right to post away and gave it back while the client repeated them.
 A post that was made during the backend's call came before all the stranded ones, in 5 of 5 cases. With 800 stranded posts and a new grant in their midst, the last 324 came before the first 476. Nothing was lost.
@@ -13,6 +13,8 @@ They keep their appeals, since new ones would each ask the backend for yet anoth
 
 **Cost.** The waiting posts are sent once more, behind the repeats.
 
-**Still open.** A post that [leaves just before the next grant](typescript-grant-passes-waiting-posts.md) can overtake them.
+**What that left open.** A post that [leaves just before the next grant](typescript-grant-passes-waiting-posts.md) can overtake them.
 
-**Test.** "a post that outlasts the denial of the repeats before it stays behind them", in `stranded.test.ts`.
+**The last fix.** Senders [no longer repeat](../first-id.md) acknowledged posts, and the code above is gone. A recovery needs no grant of the sender's, and its posts are marked.
+
+**Test.** "recovered posts are marked, sort by their first IDs, and answer to their keys and first IDs", in `stranded.test.ts`. The client loses its right to post across the force, and gets it back.

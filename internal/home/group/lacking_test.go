@@ -2,6 +2,7 @@ package group
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/shardline/shardline/internal/proto/chain"
@@ -32,6 +33,10 @@ func TestARecoveryBringsBackWhatAForceGaveUpForDamage(t *testing.T) {
 		copies := map[string]int{}
 		for _, record := range c.history(c.survivor, channel) {
 			copies[string(record.Payload())]++
+			// A reader that had the post before the damage knows it by that ID.
+			if first := record.FirstID(); !record.Lost() && !slices.Contains(c.ids[channel], first) {
+				t.Errorf("%s has a post with the first ID %v, which none was saved under", channel, first)
+			}
 		}
 		for seq := 1; seq <= 12; seq++ {
 			if got := copies[string(textOf(channel, seq))]; got != 1 {
