@@ -11,7 +11,7 @@ We first argued that in each of four cases two histories leave the same bytes. A
 The purge now leaves the salt's tag in the salt's second half. That is the same 8 bytes of its hash that an erased record keeps, so it reveals no more. The recovery makes an erased record with that tag, and the ordinary rule then decides B.
 An acknowledged deletion behind an expired post is now carried out too. The purge also leaves alone a logged post that is erased already, since it used to wipe that one's tag.
 Where the purge only searches damaged bytes it still writes zeros, since a find there may be a piece of another message, and no recovery reads it.
-One cost remains during an upgrade: a survivor of 0.8.4 does not know a tagged post in a log that it borrows for a purged one. So upgrade a survivor before a force with `--empty`.
+A bridge takes the tags out of a log that it lends, since a survivor of 0.8.4 would take a tagged post for a sound one. `TestALentLogHasOnlyZerosForAPurgedPost` failed without that.
 `TestAFailedPostBehindAnExpiredOneStaysFailedInARecovery` failed first.
 
 **Lost first messages passed for expired.** A channel's head and first records are destroyed. A recovery already took the messages from any other source, and their times from the send keys.

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/internal/home/store/blank"
 	"github.com/shardline/shardline/internal/home/store/rawfile"
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
@@ -119,6 +120,10 @@ func (l *loan) addFile(ctx context.Context, path string) error {
 	return l.readFile(path, func(w rawfile.Write) error {
 		inSpan := l.span.spans(w.Key) || bytes.Equal(l.span.Lower, w.Key)
 		if inSpan && (w.Op == rawfile.Set || w.Op == rawfile.Merge) && (!l.span.HasRecords() || isIntact(w.Value)) {
+			if w.Key[0] == kindLog {
+				// The borrower may be of an earlier release, and needs no tag.
+				blank.ClearTags(w.Value)
+			}
 			return l.add(w.Key, w.Value)
 		}
 		return ctx.Err()
