@@ -1,7 +1,12 @@
 # The journal
 
-Each entry is one design decision: the problem, the options with their numbers, the choice, and what failed. An entry describes the code of
-its day, so later ones can overrule it. [The manual](../README.md#documentation) describes the present. [Bugs](bugs/README.md) have entries of their own, and [the leads](leads.md) have their results.
+Each entry is one design decision: the problem, the options with their numbers, the choice, and what failed. An entry
+describes the code of its day, so later ones can overrule it. [The manual](../docs/README.md) describes the present.
+[Bugs](bugs/README.md) have entries of their own, and [the leads](leads.md) have their results.
+
+Some entries come from [a line of work that was never released](unreleased-work.md). [The port](port.md) brought most of
+that back, and [state was redone](state-on-main.md). Entries marked **not in** describe code that is not in the product
+yet, and those marked **replaced** describe code that another design has replaced.
 
 ## Saving and storage
 
@@ -15,16 +20,19 @@ its day, so later ones can overrule it. [The manual](../README.md#documentation)
 | [The online force](online-force.md) | A map only stops an epoch, and an order begins the next |
 | [One set of deletions](deletions.md) | How a deletion outlasts a force |
 | [Lost records](lost-records.md) | Damage in an only copy costs only its own messages |
+| [Sifting](sifting.md) | A bridge proves that the shard has a post before it deletes its own copy |
+| [The first ID](first-id.md), [the recover command](recover-command.md) | A displaced post keeps one identity; the operator brings stranded posts back |
 | [Record kinds](record-kinds.md) | Adding features without breaking the wire |
 | [Transfers](transfers.md) | Each has an ID, and is cancelled when its term or receiver changes |
 | [Rollbacks](rollbacks.md) | How readers notice a loss that the seats miss |
 | [Refills](refills.md) | Refills that survive damage and leave room for live traffic |
-| [The save path](save-path.md) | A busy leader gathers sends, and what a post still costs |
-| [Aged stores](aged-stores.md), [forced copies](forced-copies.md) | Work that grew with a store's age; a force sends only what differs |
-| [Many channels](many-channels.md), [background checks](background-checks.md) | Comparing seats by pages; a pass in a day |
-| [State](state.md), [its horizon](state-horizon.md) | It is a second channel with a derived index; forgetting old writes |
+| [The save path](save-path.md) | A busy leader gathers sends, and what a post still costs (**not in**) |
+| [Aged stores](aged-stores.md), [forced copies](forced-copies.md) | Work that grew with a store's age; a force sends only what differs (**not in**, but for retention and reads) |
+| [Many channels](many-channels.md), [background checks](background-checks.md) | Comparing seats by pages (**replaced**); a pass in a day (**not in**) |
+| [State](state.md), [its horizon](state-horizon.md) | It is a second channel with a derived index; forgetting old writes (their tombstones are **replaced**) |
+| [State on the released store](state-on-main.md) | Replaced values get no tombstone, and a clearing gets one for good |
 | [Purge](purge.md) | Getting deleted text off the disks |
-| [Wrong clocks](wrong-clocks.md) | Group time when all the clocks are wrong |
+| [Wrong clocks](wrong-clocks.md), [drift](clock-drift.md) | Group time when all the clocks are wrong; when only two are left |
 
 ## Overload
 
@@ -49,7 +57,6 @@ its day, so later ones can overrule it. [The manual](../README.md#documentation)
 | --- | --- |
 | [Rounds](rounds.md) | Busy channels wait for a tick, under one signature |
 | [Calm](calm.md), [keyed tags](seal-tags.md) | What a calm network costs; checking a seal without its signature |
-| [Sliced pages](sliced-pages.md) | Live messages pass a catch-up on a slow link |
 | [Workers for phones](phone-workers.md) | Using all of a bridge's cores |
 | [Beats](beats.md) | How seldom a bridge can speak, and the hint of a silent seat |
 | [The mesh's cost](mesh-cost.md) | Wide trees, paced offers, and the rules that went |
@@ -73,6 +80,7 @@ its day, so later ones can overrule it. [The manual](../README.md#documentation)
 | [Revocations](revocations.md) | How a ban spreads |
 | [The map's facts](map-facts.md), [map forks](map-forks.md) | Changes that merge, and the design that they replace |
 | [Healing](healing.md) | Seats move without an operator |
+| [Signed holders](signed-holders.md), [past ranges](past-ranges.md) | Who may say where a shard is; knowing which dial ranges were dropped |
 | [Safe to stop](safe-to-stop.md), [a following backup](following-backup.md) | When a bridge may go; a copy that stays seconds behind |
 
 ## Clients
@@ -83,13 +91,13 @@ its day, so later ones can overrule it. [The manual](../README.md#documentation)
 | [What a phone costs a bridge](phone-costs.md), [quiet phones](quiet-phones.md) | The WebSocket path; letting a radio sleep |
 | [Watching](watching.md), [compressed pages](compressed-pages.md), [pages in slices](sliced-pages.md) | Unread counts without messages; smaller catch-ups, which live messages can pass |
 | [Tabs](tabs.md), [where clients run](where-clients-run.md) | One client for all of a user's tabs; frameworks and engines |
-| [Go's outbox](go-outbox.md), [lanes for deletions](deletion-lanes.md) | Unsent posts on disk; what waits for what |
+| [Go's outbox](go-outbox.md), [lanes for deletions](deletion-lanes.md) | Unsent posts on disk; what waits for what (**not in**) |
 | [Signals](signals.md) | Typing and presence, unsaved |
 | [The subscription core](subscription-core.md) | The product and the simulator run one subscription |
 | [Transcripts for reconnecting](reconnect-transcripts.md) | Go and TypeScript replay the same scenes |
 | [The peer's process](peer-process.md) | Its size and threads |
 | [History's output](history-output.md), [event ids](event-ids.md) | History through HTTP and commands; a stream's cursor |
-| [The tail](tail.md), [asking ahead](tail-ahead.md) | It merges channels, and stores no index; its speed |
+| [The tail](tail.md), [asking ahead](tail-ahead.md) | It merges channels, and stores no index; its speed (**not in**) |
 
 ## Testing
 
@@ -107,5 +115,4 @@ its day, so later ones can overrule it. [The manual](../README.md#documentation)
 | [Restores](audit-restores.md) | What a copy of a disk may bring back |
 | [Real machines](audit-machines.md), [seeds](audit-seeds.md) | Merging records; what each seed found |
 | [The last check](last-check.md) | Every run that checked 0.8.4, and what the fixes cost |
-| [The unreleased work](unreleased-work.md) | What followed 0.8.0, and which of its fixes main has |
-| [A thirty-second](thirty-second.md), [the climb](climb.md) | That work's runs on real machines |
+| [The unreleased work](unreleased-work.md), [its port](port.md) | What followed 0.8.0; how it came back, and what did not |

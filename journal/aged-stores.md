@@ -1,5 +1,7 @@
 # Work that grew with a store's age
 
+> **Partly not in.** Parcels and merged tables belong to [the unreleased work](unreleased-work.md), and are not in the product yet. The figures are of that work.
+
 ## The problem
 
 Nothing is deleted by default, so every network ages. A model-run tester gave bridges a year's past, written through the store's own `Apply`, and found these:

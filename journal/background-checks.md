@@ -1,5 +1,7 @@
 # Checking a year's store in a day
 
+> **Not in.** This pacing belongs to [the unreleased work](unreleased-work.md), and is not in the product yet.
+
 **The problem.** The checksums and the audit each read 1 MiB a second, so a year's store took 6 to 17 days, by arithmetic. Damage that lies unseen for that long has time to meet damage on a second seat.
 
 **The pace** now follows the store's size, so that a pass takes 16 hours. That is 19 MB a second for a tebibyte, where one core audits about 160.

@@ -1,5 +1,7 @@
 # A force that sends only what differs
 
+> **Not in.** Thin spares belong to [the unreleased work](unreleased-work.md), and are not in the product yet.
+
 ## The problem
 
 A model-run tester forced a shard from two seats whose copies were the same. It saved nothing for 21 s with 1.5 GB, and for 99 s with 3.2 GB. Three steps each took time in proportion to the shard:

@@ -1,27 +1,27 @@
 # Leads
 
-Model-run testers left these suspicions, and others tried them on the real programs. The proved bugs are in [the known issues](../README.md#known-issues) and [the entries' index](bugs/README.md).
-[Promises](../docs/promises.md) has what to test against, and [the audit's README](../test/audit/README.md) maps each promise to its checks.
+Model-run testers left these suspicions, and others tried them on the real programs. The proved bugs are in
+[the entries' index](bugs/README.md). [Promises](../docs/promises.md) has what to test against, and
+[the audit's README](../test/audit/README.md) maps each promise to its checks.
 
 ## Reproduced, with no entry or test
 
-- If release 0.7.0 itself signed a higher map from an old folder, bridges that have lost their maps expire posts by its retention. One run showed that.
-- Beside a vacant seat, a leader whose monotonic clock runs at twice the speed expired posts after 53 s of a retention of 100.
-- Two of 114 damaged following backups restored without their last posts, and without a word. Each had been killed and had a cut or missing write-ahead log, which looks like a power cut.
-- A twin with the leader's key cut posts from 57 to under 20 a second. `network check` failed only later, and `status` names no twin.
+- A twin with the leader's key cut posts from 57 to under 20 a second. That lasts until the twin is stopped.
 - Three bridges with 1,024 shards filled four cores, and admitted no peer in 100 s.
-- A TypeScript client took its time from a guest link to a bridge whose clock was ahead. A post behind a cancelled one then waited up to 55 s in place of 15.
-- A TypeScript deletion that is in flight across a force ends `invalid` with `maybeSaved`, while its post is gone. Over HTTP that would not show in 23 forces.
-- A TypeScript deletion waits behind a post to its channel that a low disk refuses. Erasing 124,000 small posts took 60 to 70 MiB of disk, and posts were still refused 40 s later.
+- Erasing 124,000 small posts took 60 to 70 MiB of disk, and posts were still refused 40 s later.
 - With a limit of 64 files a bridge exits. Nothing was lost.
-- A force does not say what its survivor has expired. Hung notes keep later bans out of the data folder too, and `revoke` says so.
-- On a low disk, 1,699 posts waited to be handed in while `network check` passed. `network remove` neither waits for a bridge to delete its copy, nor warns of it.
+- A force does not say what its survivor has expired, if that has only a spare. Hung notes keep later bans out of the
+  data folder too, and `revoke` says so.
 - A bridge with damaged large blocks can be silent for over 7 s at its start, while Pebble searches for a flipped bit. Once it took over 30 s.
-- `shardline_ready` stays 1 while a bridge has no certificate. A Go `Subscribe` that begins after its grant's end waits 12 s for a hanging backend.
+- For some seconds after a shard has lost its leader, `status` still says that another bridge gets a vacant seat.
 
 ## Reproduced, and harmless
 
 - `expired_through` can lie outside the range that was asked for, as the manual allows.
+- A TypeScript deletion that is in flight across a force ends `invalid` with `maybeSaved` while its post is stranded.
+  That is the true answer, and the manual gives it.
+- A Go `Subscribe` that begins after its grant's end waits 12 s for a hanging backend, so that it is
+  [not denied too soon](bugs/history-denied-late.md).
 - A wide stream that resumes across an expiry has `seq: 0` in its `ready`, and then gets the right `expired`.
 - TypeScript's `subscribe` can be ready before its place is stored. No later post was missed.
 - A following backup reads `--map` once. A lost history in one seat puts both sound seats in doubt. The manual says both.
@@ -51,8 +51,9 @@ Model-run testers left these suspicions, and others tried them on the real progr
 - In a 34-minute run of commands, healing, erasures and retention, one bridge grew from 177 to 211 MB in the last 14 minutes. No bridge has run under a real cap on memory.
 - A seat that dies before its leader has compared with it can be replaced. A returning bridge may narrowly lose its proof of a rollback.
 - Healing can keep a spare reserved for a leader that is cut off from it, and overlooks absences of under four reports. Once a seat healed after 5 s, under `--heal-after 10s`.
-- A force does not ask for the posts of holders that the cut-off side gains by healing. A stolen key that says it has posts to hand in keeps `network remove` from retiring it.
-- An interrupted force just before a rollback may let a bridge hand in the copy that was given up. The latest alias may hide an earlier one that a restore has made right again.
+- A force does not ask for the posts of holders that the cut-off side gains by healing. A stolen key that says it has
+  stranded posts keeps `network remove` from retiring it.
+- The latest alias may hide an earlier one that a restore has made right again.
 - Beside bridges of 0.8.0 under retention, steps of an upgrade took 30 to 74 s.
 - At 400 kbit/s a Go peer changes bridges again and again. Below about 270 kbit/s a follower may keep losing its seat. With trunks of 250 kbit/s, 143 of 13,366 deliveries were once late.
 - After a clock's leap, a readmitted user gets no relays for as long as the leap. Refusals vouch by a committed time that does not move in a quiet shard.

@@ -1,5 +1,7 @@
 # A shard with millions of channels
 
+> **Replaced.** This describes [the unreleased work](unreleased-work.md). The product has the paged comparison of the releases instead.
+
 ## The problem
 
 Direct messages make a channel for each pair of users, and a channel's head is kept for ever. With 700,000 channels and `--memory 512MiB`, one restart took all three bridges to 787–876 MiB.

@@ -1,5 +1,7 @@
 # The save path: fewer entries, sorted lookups, and what is left
 
+> **Not in.** Gathering belongs to [the unreleased work](unreleased-work.md), and is not in the product yet.
+
 ## The problem
 
 The targets are 400 µs of processor time for a post on three bridges at 3,000 posts a second, an ack's p99 of 10 ms, and twice JetStream's highest rate.

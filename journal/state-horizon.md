@@ -1,5 +1,7 @@
 # State logs forget old writes without retention
 
+> **Partly replaced.** [State was redone](state-on-main.md), so what this says of the values' tombstones, and its figures for disk, no longer hold.
+
 ## The problem
 
 Each overwrite of a value left about 650 bytes on every seat: a stub, a send key and a tombstone. Only retention trimmed those, and there is none by default. Read markers are overwritten all day, so the store grew with nothing to show for it.

@@ -1,5 +1,7 @@
 # State is a second channel with a derived index
 
+> **Partly replaced.** [State was redone](state-on-main.md), so what this says of the values' tombstones, and its figures for disk, no longer hold.
+
 ## The problem
 
 A model-run app team built a chat on messages alone. Finding one message's edit cost 22 MB, counting 5,000 reactions cost 598 KB, retention erased the topic, and 250 reactions a second made 40 of 480 posts late.

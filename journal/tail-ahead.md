@@ -1,5 +1,7 @@
 # A tail asks ahead, and what holds history back
 
+> **Not in.** Asking ahead belongs to [the unreleased work](unreleased-work.md), and is not in the product yet.
+
 **The problem.** `export` of one large channel ran at two fifths of the speed of `history`. Each request names where the last answer ended, so reading the disk, the quorum's word and the way to the peer all took turns.
 
 Each change was added to the one before it. The figures are `BenchmarkExport` on four cores of a busy machine, as a share of `history` in the same run.

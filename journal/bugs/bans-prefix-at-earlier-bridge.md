@@ -1,5 +1,7 @@
 # During an upgrade, a revocation under a prefix could ban the user from everything
 
+> **Replaced.** [The port](../port.md) added a feature level to this fix, and ended its limit with the `crit` header.
+
 **State:** fixed
 
 **Found** by a model-run tester, who ran `revoke --prefix` eight times while two of five bridges had 0.8.0. Twice the user was revoked in all channels. The other six calls reported success on five bridges, of which two had taken the prefix for one channel's name.

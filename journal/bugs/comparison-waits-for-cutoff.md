@@ -1,5 +1,7 @@
 # Under retention, a wrong seat was never found out
 
+> **Replaced.** This describes [the unreleased work](../unreleased-work.md). The product has the paged comparison of the releases instead.
+
 **State:** fixed before any release had it
 
 **Found** by a model-run tester who read the code, and then reproduced. A seat whose history differed from the others' had fallen behind the log. Each snapshot failed on the difference, and the seat never set its data aside, so the shard stayed on two copies.

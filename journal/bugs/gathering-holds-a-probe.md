@@ -1,5 +1,7 @@
 # A busy leader kept a returning follower waiting
 
+> **Not in.** Gathering belongs to [the unreleased work](../unreleased-work.md), and is not in the product yet.
+
 **State:** fixed before any release had it
 
 **Found** by a model-run tester who traced the slow runs of `BenchmarkRefill`. Eight refills of ten took under 5 s, and the others 14 and 28 s. In the one that was logged, the transfer was as quick as ever, and began 11 s late. The shard had only two copies meanwhile.

@@ -1,5 +1,7 @@
 # Copying a value forward erased it in data that a force could begin from
 
+> **Partly replaced.** [State was redone](../state-on-main.md), so what this says of the values' tombstones, and its figures for disk, no longer hold.
+
 **State:** fixed
 
 **Found** by a model-run tester who read the code, and reproduced with a force from a former seat. An entry that nobody had touched for nine weeks had no value afterwards.

@@ -1,5 +1,7 @@
 # A force saved a deletion for every value that had ever been replaced
 
+> **Partly replaced.** [State was redone](../state-on-main.md), so what this says of the values' tombstones, and its figures for disk, no longer hold.
+
 **State:** fixed
 
 **Found** by a model-run tester, who timed forces after many overwrites of read markers. With 50,000 the shard took no post for 17 s, and with 150,000 for 39 s. The first guess was a backlog of merges, but idle bridges were as slow.

@@ -1,5 +1,7 @@
 # Overwritten state took room for good
 
+> **Partly replaced.** [State was redone](../state-on-main.md), so what this says of the values' tombstones, and its figures for disk, no longer hold.
+
 **State:** fixed
 
 **Found** by a model-run tester, who overwrote entries 150,000 times. Each write left about 650 bytes on every seat, and lengthened a force.

@@ -1,5 +1,7 @@
 # A restore brought back a value that had been cleared or erased
 
+> **Partly replaced.** [State was redone](../state-on-main.md), so what this says of the values' tombstones, and its figures for disk, no longer hold.
+
 **State:** fixed
 
 **Found** by reading the code, and reproduced by a model-run tester in two ways.

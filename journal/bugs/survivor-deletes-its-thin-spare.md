@@ -1,5 +1,7 @@
 # A survivor deleted the spare that held its copy
 
+> **Not in.** Thin spares belong to [the unreleased work](../unreleased-work.md), and are not in the product yet.
+
 **State:** fixed before any release had it
 
 **Found** by a model-run tester who read the code, and then reproduced. A seat was refilling after a force, beside a thin spare. The survivor then lost its disk, and a second force named this seat. It deleted its spare, which was the shard's only copy.

@@ -1,5 +1,7 @@
 # A tail that asked ahead could be sent back to the start
 
+> **Not in.** Asking ahead belongs to [the unreleased work](../unreleased-work.md), and is not in the product yet.
+
 **State:** fixed before any release had it
 
 **Found** by a model-run tester who read the code, and then reproduced at a seat. A tail got a `reset` to its shard's start, though nothing had been lost.

@@ -1,5 +1,7 @@
 # One bad block beside a thin spare stopped its bridge
 
+> **Not in.** Thin spares belong to [the unreleased work](../unreleased-work.md), and are not in the product yet.
+
 **State:** fixed before any release had it
 
 **Found** by a model-run tester who read the code, and then reproduced. A seat had kept some messages through a force, and one of their blocks was damaged. A second force had it take its spare back, and its bridge stopped. The shard then waited for that seat for ever.

@@ -1,5 +1,7 @@
 # Replacing a damaged table dropped records that a thin spare needed
 
+> **Not in.** Thin spares belong to [the unreleased work](../unreleased-work.md), and are not in the product yet.
+
 **State:** fixed before any release had it
 
 **Found** by a model-run tester who read the code. In the test, one bad block cost 11 of a channel's 12 messages, and left no mark in their place. That mattered if the survivor was then lost too.
