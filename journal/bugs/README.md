@@ -3,6 +3,9 @@
 Each entry says who found a bug, how it showed, its cause, the fix, what that cost, and its test. The testers are models, and had not written the code.
 A name begins with its tester's part. A K number is a bug that the project had known of.
 
+Two reports have no entry. Among 192 bridges on one machine, [one peer of 1,536 never finished subscribing](../ten-million.md), and the cause is unknown.
+With read markers and typing, [a frozen zone delayed deliveries by 60 s](../../docs/performance.md#phones), and nobody has traced that.
+
 ## Open
 
 | entry | what goes wrong |
@@ -25,15 +28,10 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [frozen-lone-url-holds-browsers](frozen-lone-url-holds-browsers.md) | When a shard's only bridge with a URL freezes, its browsers take up to 40 s to leave |
 | [frozen-subscribers-fill-kernel-buffers](frozen-subscribers-fill-kernel-buffers.md) | The kernel's buffers for frozen subscribers lie outside a bridge's `--memory` |
 | [inflating-frames-burst-memory](inflating-frames-burst-memory.md) | One user's malformed frames take a bridge far past its `--memory` |
-| [kept-refill-blocks-refill](kept-refill-blocks-refill.md) | The refill that a seat keeps after a force can leave no room for its next one |
-| [new-subscription-silent-in-lapse](new-subscription-silent-in-lapse.md) | A TypeScript subscription that begins while its backend is down is not told so |
 | [proxy-hides-dead-bridge](proxy-hides-dead-bridge.md) | Behind a TCP proxy, a dead bridge's seat is vacated only after 30 s |
-| [quick-force-discards-second-history](quick-force-discards-second-history.md) | A force just after a second history returns discards it, and reports no loss |
-| [relay-lies-about-its-path](relay-lies-about-its-path.md) | A relay that lies about its path hides depth and cycles |
 | [resaved-post-cannot-prove-repeat](resaved-post-cannot-prove-repeat.md) | A device cannot prove its repeat of a deleted post that was saved again after a force |
 | [retried-post-left-out-of-repeats](retried-post-left-out-of-repeats.md) | A device does not repeat a post that another device's attempt had saved |
 | [seats-death-during-a-move-stalls-shard](seats-death-during-a-move-stalls-shard.md) | One death stalls a shard while another seat changes hands |
-| [shedding-deletes-last-sound-copy](shedding-deletes-last-sound-copy.md) | A bridge that is short of disk can delete the last sound copy of a message |
 | [sleeper-searches-for-healed-shard](sleeper-searches-for-healed-shard.md) | A peer that was away while healing replaced all three of its bridges is slow to return |
 | [slow-bridge-takes-expired-operator-grant](slow-bridge-takes-expired-operator-grant.md) | A slow bridge without a quorum takes an operator's expired grant |
 | [split-stalls-watches](split-stalls-watches.md) | In a split, a watch of homes on both sides stalls for one side |
@@ -43,14 +41,12 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [two-stolen-keys-misdirect-a-shard](two-stolen-keys-misdirect-a-shard.md) | Two stolen bridge keys can misdirect a shard |
 | [typescript-grant-passes-waiting-posts](typescript-grant-passes-waiting-posts.md) | A post that leaves just before a new grant still overtakes denied repeats |
 | [write-waits-when-near-peers-vanish](write-waits-when-near-peers-vanish.md) | A write waits 1.5 s when all of a bridge's near peers vanish |
-| [ws-path-shortens-answers](ws-path-shortens-answers.md) | Over `ws://`, whoever is on the path can cut messages out of an answer |
 
 ## Partly fixed
 
 | entry | what goes wrong |
 | --- | --- |
 | [K13](K13.md) | Deleted text outlasted its 5 minutes in data that a bridge had set aside, or whose seat it had lost |
-| [K2](K2.md) | FileStorage's lock did not reach across machines |
 | [K21](K21.md) | A send can go unanswered for over 13 s on a starved peer |
 | [K22](K22.md) | A kill while the bridges are short of packets collapses the shard |
 | [K23](K23.md) | A TypeScript post waits without bound while the network is over its budget |
@@ -58,66 +54,71 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [K26](K26.md) | Overload is accepted and delivered late, where it should be refused |
 | [K27](K27.md) | A crowd that returns at once makes deliveries late |
 | [K28](K28.md) | Peers on a host that is short of packets or processor time fall far behind |
-| [K3](K3.md) | A channel that was stalled at subscription missed a post that was logged long before and committed afterwards |
 | [K33](K33.md) | Deliveries are late when four bridges split two and two |
 | [K35](K35.md) | Several tests had been loosened, or could not fail for what they name |
 | [K4](K4.md) | A sender's posts were saved out of order across its restart |
-| [K5](K5.md) | Saved messages are lost, and their numbers used again, when every record of them goes back |
-| [K7](K7.md) | After a rollback, a relay handed a peer a lost message from just before that peer joined |
 | [apps-tail-of-many-shards-late](apps-tail-of-many-shards-late.md) | A live tail of many shards is late over long round trips |
 | [bans-dropped-issuer-lasts-through-forgetful-holder](bans-dropped-issuer-lasts-through-forgetful-holder.md) | A dropped issuer's revocation lasts if two former holders both go by a map from before the network grew |
 | [channels-compare-bursts-memory](channels-compare-bursts-memory.md) | With many channels, one restart takes all three bridges over their memory at once |
 | [clocks-one-shard-ahead-beside-one-down](clocks-one-shard-ahead-beside-one-down.md) | With one shard down, another whose time leaps ahead ends current grants |
-| [clocks-paused-leader-still-misdates](clocks-paused-leader-still-misdates.md) | A leader that had been paused beside a vacant seat still dated posts early |
-| [copies-returning-mark-proves-nothing](copies-returning-mark-proves-nothing.md) | A bridge that missed a cold start came back, and its mark proved nothing |
 | [delivery-catch-up-delays-live](delivery-catch-up-delays-live.md) | On a slow link a catch-up makes other channels' live messages 12 s late |
 | [flaky-on-a-starved-machine](flaky-on-a-starved-machine.md) | Four tests failed once each on a starved machine |
 | [flaky-typescript-reads](flaky-typescript-reads.md) | The TypeScript test of reads through one fault failed beside other tests |
 | [force-cannot-know](force-cannot-know.md) | What a force cannot know from the disks that are left |
-| [force-drops-post-under-later-grant](force-drops-post-under-later-grant.md) | An acknowledged post under a later grant was not saved again after a force |
-| [force-follower-keeps-back-last-posts](force-follower-keeps-back-last-posts.md) | A follower that returned alone after a force kept back the last acknowledged posts |
-| [force-from-backup-ignores-newer-folder](force-from-backup-ignores-newer-folder.md) | A force from an older backup gave up the posts in newer damaged folders |
 | [force-returned-post-escapes-deletion](force-returned-post-escapes-deletion.md) | A post that is saved again after a force cannot be deleted by the ID of its ack |
-| [former-seats-log-deleted-uncompared](former-seats-log-deleted-uncompared.md) | A former seat's data was deleted although its log had posts that the holders lacked |
 | [jammed-trunks-delay-peers](jammed-trunks-delay-peers.md) | Deliveries are late when a queue grows on the way from the other bridges to one |
 | [lead-alerts-miss-restarts](lead-alerts-miss-restarts.md) | Two alerts never fired for a process that restarts |
+| [new-subscription-silent-in-lapse](new-subscription-silent-in-lapse.md) | A TypeScript subscription that begins while its backend is down is not told so |
 | [old-bridge-saves-erased-repeat](old-bridge-saves-erased-repeat.md) | A force during an upgrade brought erased and expired posts back |
-| [old-list-relists-dropped-range](old-list-relists-dropped-range.md) | An old list brought back a dial range that a colleague had dropped |
-| [operator-cut-table-loses-posts-that-log-has](operator-cut-table-loses-posts-that-log-has.md) | A restore with a table cut short gave up posts that its log had |
 | [operator-rollback-undoes-noted-erasure](operator-rollback-undoes-noted-erasure.md) | After an unseen rollback, an erased user's text is back, and `network check` passes |
 | [phones-busy-channel-hides-deaf-bridge](phones-busy-channel-hides-deaf-bridge.md) | Live messages of over 8 KiB hid a deaf bridge |
 | [repeat-republishes-deleted-post](repeat-republishes-deleted-post.md) | A sender's repeat can publish a deleted post again |
 | [restore-trace-misses-first-copy-of-retry](restore-trace-misses-first-copy-of-retry.md) | An expired deletion does not cover the first copy of a retried post |
-| [seats-force-discards-refill-after-shedding](seats-force-discards-refill-after-shedding.md) | A force deleted what its survivor had refilled, although that was the last copy |
-| [seats-rollback-skips-bridge-added-since](seats-rollback-skips-bridge-added-since.md) | Hosts that went back to before a bridge was added ignored its mark |
 | [slow-readers-pass-memory](slow-readers-pass-memory.md) | Slow readers still take a small bridge past its `--memory` |
 | [spare-keeps-deleted-text](spare-keeps-deleted-text.md) | Deleted text stayed in a spare while its seat was refilled |
 | [store-full-disk-behind-log-stops-reads](store-full-disk-behind-log-stops-reads.md) | Beside a full disk that was behind the log, the loss of a second bridge stopped reads |
 | [stranded-posts-return-out-of-order](stranded-posts-return-out-of-order.md) | A post that is saved again after a force can follow its sender's later one |
 | [surges-flooders-doubts-are-late](surges-flooders-doubts-are-late.md) | A flooder's sends that a fault puts in doubt are late, or end unknown |
 | [typescript-denied-repeats-are-overtaken](typescript-denied-repeats-are-overtaken.md) | A TypeScript client's denied repeats are overtaken by its later posts |
-| [watch-adopts-lost-marker-clocks-back](watch-adopts-lost-marker-clocks-back.md) | After a rollback that took the clocks back too, a watch took a lost marker unchecked |
 | [watches-K8-restore-after-rollback-resets-too-little](watches-K8-restore-after-rollback-resets-too-little.md) | Restoring what an unnoticed rollback lost resets readers too little |
-| [wide-stream-future-after-skips](wide-stream-future-after-skips.md) | A wide HTTP stream that began after a future ID skipped messages when it resumed |
+
+## Limits
+
+These are limits of the design, or are fixed except for such a limit. Each entry says what is left and why, and [the manual](../../docs/limits.md) states the limits.
+
+| entry | what went wrong |
+| --- | --- |
+| [K10](K10.md) | A browser loses unsent posts without a word |
+| [K15](K15.md) | `shardline revoke` succeeded and the user stayed, if the backend's clock was ahead |
+| [K16](K16.md) | A relay served a dropped issuer's user for ten minutes, and likewise a user whose revocation it had not heard |
+| [K17](K17.md) | A banned user's post could end unknown or refused instead of denied |
+| [K18](K18.md) | Nothing withstood a flood of connections, and over `ws://` a receipt can be forged |
+| [K5](K5.md) | Saved messages are lost, and their numbers used again, when every record of them goes back |
+| [K6](K6.md) | After a rollback, a reader that resumed after another shard's ID got no `reset` |
+| [K7](K7.md) | After a rollback, a relay handed a peer a lost message from just before that peer joined |
+| [K9](K9.md) | Wrong clocks expired messages early, and two that are wrong alike give messages wrong times |
+| [bans-lost-bans-count-as-most](bans-lost-bans-count-as-most.md) | A bridge that had lost its bans counted towards the "most" that a starting bridge must hear |
+| [core-K9-two-fast-clocks-at-start](core-K9-two-fast-clocks-at-start.md) | Two clocks that were ahead for a moment at a restart left messages' times ahead for a day |
+| [emptied-holders-fail-a-revocation](emptied-holders-fail-a-revocation.md) | A revocation failed beside two emptied holders, though every bridge had saved it |
+| [force-follower-keeps-back-last-posts](force-follower-keeps-back-last-posts.md) | A follower that returned alone after a force kept back the last acknowledged posts |
+| [former-holders-confirm-revocation](former-holders-confirm-revocation.md) | Bridges without a seat could confirm a revocation |
+| [late-force-bad-block-takes-whole-shard](late-force-bad-block-takes-whole-shard.md) | One bad block on a force's survivor stalled the whole shard, and left its messages only in `damaged-N` |
+| [relay-lies-about-its-path](relay-lies-about-its-path.md) | A relay that lies about its path hides depth and cycles |
+| [seats-rollback-skips-bridge-added-since](seats-rollback-skips-bridge-added-since.md) | Hosts that went back to before a bridge was added ignored its mark |
 
 ## Fixed
 
 | entry | what went wrong |
 | --- | --- |
-| [K10](K10.md) | A browser loses unsent posts without a word |
 | [K11](K11.md) | After a cut, the TypeScript client said `connected` to a bridge that had died during it |
 | [K12](K12.md) | A force or restore from an older copy brought deleted text back, and could save a send that had failed for its key |
 | [K14](K14.md) | Two copies of the operator's folder could fork the map while most bridges were down |
-| [K15](K15.md) | `shardline revoke` succeeded and the user stayed, if the backend's clock was ahead |
-| [K16](K16.md) | A relay served a dropped issuer's user for ten minutes, and likewise a user whose revocation it had not heard |
-| [K17](K17.md) | A banned user's post could end unknown or refused instead of denied |
-| [K18](K18.md) | Nothing withstood a flood of connections, and over `ws://` a receipt can be forged |
+| [K2](K2.md) | FileStorage's lock did not reach across machines |
 | [K20](K20.md) | A lab test once hung after two of three bridges were killed and restarted |
+| [K3](K3.md) | A channel that was stalled at subscription missed a post that was logged long before and committed afterwards |
 | [K30](K30.md) | The repeat of a send that ended unknown just as its cut healed is late |
 | [K37](K37.md) | Earlier releases' documented examples, and the suite on two cores, had never been run |
-| [K6](K6.md) | After a rollback, a reader that resumed after another shard's ID got no `reset` |
 | [K8](K8.md) | After a second force, resets went back to the start, and all that had survived came again |
-| [K9](K9.md) | Wrong clocks expired messages early, and two that are wrong alike give messages wrong times |
 | [N7](N7.md) | A change of the map succeeded though only one bridge had taken it |
 | [a-table-is-cut-out-during-its-salvage](a-table-is-cut-out-during-its-salvage.md) | A table was cut out while a force's survivor was salvaging it |
 | [aborted-read-is-unhandled](aborted-read-is-unhandled.md) | A read that the browser aborted left an unhandled rejection in the page |
@@ -164,6 +165,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [apps-ts-slow-uplink-jams-outbox](apps-ts-slow-uplink-jams-outbox.md) | On a slow uplink, pictures to many shards jam a TypeScript client's outbox |
 | [audit-freeze-is-not-instant](audit-freeze-is-not-instant.md) | The audit took a bridge for frozen before it had stopped |
 | [audit-late-envelope-sets-time-back](audit-late-envelope-sets-time-back.md) | A bridge that was paused, and then led, dated messages and judged grants by the time of its pause |
+| [backup-earlier-release-spoils-its-folder](backup-earlier-release-spoils-its-folder.md) | A following backup of an earlier release spoilt its own folder |
 | [backup-follows-lossy-force](backup-follows-lossy-force.md) | A following backup gave up the only copy of what a force had lost |
 | [backup-held-copy-keeps-deleted-text](backup-held-copy-keeps-deleted-text.md) | A following backup that could not advance kept deleted text |
 | [backup-into-own-folder-vanishes](backup-into-own-folder-vanishes.md) | A backup into one of the data folder's own parts was deleted at the next start |
@@ -175,9 +177,9 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [bans-failed-revoke-spares-fast-backend](bans-failed-revoke-spares-fast-backend.md) | While one shard was silent, `shardline revoke` spared a fast backend's grants in every shard |
 | [bans-file-never-trimmed](bans-file-never-trimmed.md) | The files of revocations only grew |
 | [bans-hung-notes-confirm-a-drop](bans-hung-notes-confirm-a-drop.md) | A drop was confirmed by a bridge whose notes hung or failed, and one lost disk undid it |
-| [bans-lost-bans-count-as-most](bans-lost-bans-count-as-most.md) | A bridge that had lost its bans counted towards the "most" that a starting bridge must hear |
 | [bans-one-stale-bridge-denies-for-all](bans-one-stale-bridge-denies-for-all.md) | One stranded bridge's word ended a peer that the others would have admitted |
 | [bans-opened-backup-counts-as-whole](bans-opened-backup-counts-as-whole.md) | A restored bridge that was started twice vouched for its backup's revocations |
+| [bans-prefix-at-earlier-bridge](bans-prefix-at-earlier-bridge.md) | During an upgrade, a revocation under a prefix could ban the user from everything |
 | [bans-read-only-notes-confirm-a-drop](bans-read-only-notes-confirm-a-drop.md) | A change is confirmed by a bridge whose read-only notes keep an older map |
 | [bans-rejecting-firewall-excuses-shard](bans-rejecting-firewall-excuses-shard.md) | `revoke` succeeded while a running shard behind a rejecting firewall went on serving the user |
 | [bans-revoke-skips-needed-bridges](bans-revoke-skips-needed-bridges.md) | A revocation failed though its caller could reach every bridge |
@@ -187,6 +189,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [behind-ignores-closed-peer](behind-ignores-closed-peer.md) | `Behind` ignored a send that a closed peer had turned away |
 | [behind-overtakes-denied-send](behind-overtakes-denied-send.md) | A Go send with `Behind` could overtake the retry of one that was denied |
 | [blanked-post-disproves-earlier-messages](blanked-post-disproves-earlier-messages.md) | A recovery gave up the messages before a deleted one |
+| [browser-may-evict-unsent-posts](browser-may-evict-unsent-posts.md) | A browser could evict unsent posts |
 | [cached-grant-keeps-client-out](cached-grant-keeps-client-out.md) | A backend that caches grants kept a TypeScript client out for up to 18 s |
 | [ci-example-misses-interrupt](ci-example-misses-interrupt.md) | The manual's first TypeScript example could die of an interrupt |
 | [ci-post-crosses-goodbye](ci-post-crosses-goodbye.md) | A post that crossed a bridge's goodbye ended unknown, not denied |
@@ -228,12 +231,14 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [clocks-device-step-hides-stalled-posts](clocks-device-step-hides-stalled-posts.md) | A step of a device's clock made a TypeScript subscription to a stalled channel miss posts |
 | [clocks-down-shard-keeps-wrong-time](clocks-down-shard-keeps-wrong-time.md) | A shard that was down kept network time ahead after the clocks had been corrected |
 | [clocks-fast-device-drops-added-grant](clocks-fast-device-drops-added-grant.md) | A Go peer whose clock was ahead dropped a grant that was added before it connected |
+| [clocks-fast-leader-expires-early](clocks-fast-leader-expires-early.md) | A leader whose clock ran fast expired posts early |
 | [clocks-flipped-bit-keeps-deleted-text](clocks-flipped-bit-keeps-deleted-text.md) | One flipped bit in a logged post kept its deleted text in a `damaged-N` folder |
 | [clocks-force-invents-deletions-of-expired](clocks-force-invents-deletions-of-expired.md) | A force from a `damaged-N` folder saved deletions for posts that had only expired |
 | [clocks-history-since-goes-by-device](clocks-history-since-goes-by-device.md) | `history --since 10m` went by the device's clock |
 | [clocks-new-leader-expires-early](clocks-new-leader-expires-early.md) | A new leader could expire messages early while the clocks were behind |
 | [clocks-one-clock-sets-time-beside-vacant-seat](clocks-one-clock-sets-time-beside-vacant-seat.md) | Beside a vacant seat, one bridge's wrong clock dated all posts and judged grants |
 | [clocks-paused-leader-saves-under-expired-grant](clocks-paused-leader-saves-under-expired-grant.md) | Beside a vacant seat, a leader that had been paused saved posts under expired grants |
+| [clocks-paused-leader-still-misdates](clocks-paused-leader-still-misdates.md) | A leader that had been paused beside a vacant seat still dated posts early |
 | [clocks-read-error-deletes-spare](clocks-read-error-deletes-spare.md) | One passing read error made a bridge delete its spare, the last copy |
 | [clocks-resumed-bridge-serves-expired-grant](clocks-resumed-bridge-serves-expired-grant.md) | A bridge whose virtual machine resumed gave new messages to expired grants |
 | [clocks-resumed-bridge-takes-expired-grant](clocks-resumed-bridge-takes-expired-grant.md) | A bridge whose virtual machine resumed had posts saved under expired grants |
@@ -242,6 +247,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [clocks-stamps-ahead-hide-pause](clocks-stamps-ahead-hide-pause.md) | After clocks that were ahead had been corrected, a resumed bridge again served expired grants |
 | [clocks-woken-peer-counts-its-sleep-twice](clocks-woken-peer-counts-its-sleep-twice.md) | A peer that had slept dated its attempts ahead by the length of the sleep |
 | [closed-peer-tail-waits](closed-peer-tail-waits.md) | `Tail` on a closed peer that never had a map waited 12 s |
+| [comparison-waits-for-cutoff](comparison-waits-for-cutoff.md) | Under retention, a wrong seat was never found out |
 | [connectors-export-never-ends](connectors-export-never-ends.md) | `export` never ended if its output was slower than the network's posts |
 | [connectors-failed-deletes-use-up-limit](connectors-failed-deletes-use-up-limit.md) | Deletions that failed were sent again and again, and used up the user's limit |
 | [connectors-key-of-deleted-message-swallows-post](connectors-key-of-deleted-message-swallows-post.md) | New text under a deleted message's key was acknowledged and dropped |
@@ -252,7 +258,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [copies-damaged-erasure-keeps-others-back](copies-damaged-erasure-keeps-others-back.md) | One damaged erasure let a restore bring back every erased user |
 | [copies-larger-network-skips-added-bridge](copies-larger-network-skips-added-bridge.md) | A network of over three bridges does not wait for one that was added since its snapshots |
 | [copies-restart-forgets-proven-rollback](copies-restart-forgets-proven-rollback.md) | A restart made the network forget a rollback that an added bridge had shown |
-| [core-K9-two-fast-clocks-at-start](core-K9-two-fast-clocks-at-start.md) | Two clocks that were ahead for a moment at a restart left messages' times ahead for a day |
+| [copies-returning-mark-proves-nothing](copies-returning-mark-proves-nothing.md) | A bridge that missed a cold start came back, and its mark proved nothing |
 | [core-leader-clock-under-a-second](core-leader-clock-under-a-second.md) | A leader's clock that was wrong by under a second disturbed queries by time |
 | [core-posts-after-sleep-expire-early](core-posts-after-sleep-expire-early.md) | Posts that were saved just after the hosts woke were deleted after half the retention |
 | [core-restart-with-skew-stays-behind](core-restart-with-skew-stays-behind.md) | After an outage, clocks that were 1.2 s apart left a shard behind by the whole outage |
@@ -277,6 +283,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [devices-history-after-message-false-reset](devices-history-after-message-false-reset.md) | A history after another channel's message reported a false reset |
 | [devices-repeated-post-cancelled-yet-saved](devices-repeated-post-cancelled-yet-saved.md) | After a `maybe-saved`, cancelling the post's repeat answered "cancelled" |
 | [devices-tail-gets-erased-text](devices-tail-gets-erased-text.md) | After a successful `erase`, a resumed tail got the user's text |
+| [disk-failure-in-backup-panics](disk-failure-in-backup-panics.md) | A disk that failed during a backup ended the bridge with a panic |
 | [disks-N11-invalid-deletion-removes-retry](disks-N11-invalid-deletion-removes-retry.md) | A deletion that was answered as invalid later removed a saved message |
 | [disks-N15-upgrade-counts-differ](disks-N15-upgrade-counts-differ.md) | Damage on one bridge at the upgrade gave it wrong counts of posts for good |
 | [disks-damaged-folder-blocks-own-refill](disks-damaged-folder-blocks-own-refill.md) | A bridge whose messages took half of its disk never refilled after damage |
@@ -293,7 +300,6 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [disks-unstored-map-keeps-expiring](disks-unstored-map-keeps-expiring.md) | A bridge that could not store a new map went on by the old one |
 | [dropped-issuer-revokes-through-healed-holders](dropped-issuer-revokes-through-healed-holders.md) | A dropped issuer could revoke a user through holders that healing had replaced |
 | [dropped-issuer-revokes-through-stale-bridge](dropped-issuer-revokes-through-stale-bridge.md) | A dropped issuer can revoke a user through a bridge that has missed the new map |
-| [emptied-holders-fail-a-revocation](emptied-holders-fail-a-revocation.md) | A revocation failed beside two emptied holders, though every bridge had saved it |
 | [empty-disk-ends-doubt](empty-disk-ends-doubt.md) | A seat that came back empty ended the doubt that it had caused |
 | [erase-takes-invalid-for-expiry](erase-takes-invalid-for-expiry.md) | `erase` took any invalid deletion for a message that had expired |
 | [fact-passed-off-as-old-map](fact-passed-off-as-old-map.md) | A signed fact can be passed off as a map of an earlier format |
@@ -313,6 +319,8 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [follow-runs-on-with-damaged-spare](follow-runs-on-with-damaged-spare.md) | A following backup ran on with a damaged spare |
 | [force-back-after-split-undoes-deletion](force-back-after-split-undoes-deletion.md) | A force back to the other side of a split undid a deletion that a seat had |
 | [force-bad-log-block-crash-loop](force-bad-log-block-crash-loop.md) | One bad block in the log's table made a bridge exit at every start |
+| [force-drops-post-under-later-grant](force-drops-post-under-later-grant.md) | An acknowledged post under a later grant was not saved again after a force |
+| [force-from-backup-ignores-newer-folder](force-from-backup-ignores-newer-folder.md) | A force from an older backup gave up the posts in newer damaged folders |
 | [force-gives-up-sound-messages](force-gives-up-sound-messages.md) | A force gave up messages of which a sound copy was at hand |
 | [force-gives-up-what-a-lenders-log-has](force-gives-up-what-a-lenders-log-has.md) | A force gives up messages that another seat's log has |
 | [force-hides-rollback-from-other-shards](force-hides-rollback-from-other-shards.md) | A later force hid a rollback from readers after that shard's ID |
@@ -327,7 +335,9 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [format3-damaged-folder-crashes-start](format3-damaged-folder-crashes-start.md) | A bridge with a `damaged-N` folder panicked at every start |
 | [format3-erased-text-served-during-slow-repeat](format3-erased-text-served-during-slow-repeat.md) | After a restore, erased text was served for as long as one pass for each erased user took |
 | [format3-erasure-not-noted-by-older-leader](format3-erasure-not-noted-by-older-leader.md) | An `erase` during a rolling upgrade was not repeated after a restore |
-| [former-holders-confirm-revocation](former-holders-confirm-revocation.md) | Bridges without a seat could confirm a revocation |
+| [former-seats-log-deleted-uncompared](former-seats-log-deleted-uncompared.md) | A former seat's data was deleted although its log had posts that the holders lacked |
+| [gathering-holds-a-probe](gathering-holds-a-probe.md) | A busy leader kept a returning follower waiting |
+| [go-outbox-posts-as-the-next-user](go-outbox-posts-as-the-next-user.md) | A Go outbox saved one user's post as another's |
 | [grants-bad-renewal-costs-posts](grants-bad-renewal-costs-posts.md) | A renewal that bridges had turned down cost a TypeScript client its stored posts |
 | [grants-bad-renewal-denies-unasked](grants-bad-renewal-denies-unasked.md) | After a revocation and a bad renewal, a Go peer denied posts without asking its backend |
 | [grants-ended-added-grant-denied-unasked](grants-ended-added-grant-denied-unasked.md) | A Go or HTTP peer denied the channel of an expired added grant without asking its backend |
@@ -342,9 +352,11 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [higher-version-taken-for-newer-map](higher-version-taken-for-newer-map.md) | A map with a higher version is taken to have every earlier change |
 | [history-denied-late](history-denied-late.md) | A Go peer's history was denied 12 s after its grant had ended |
 | [hosts-file-drops-options](hosts-file-drops-options.md) | `network add` dropped a known bridge's URL and zone |
+| [invalid-deletion-takes-effect](invalid-deletion-takes-effect.md) | A deletion that had ended as invalid could still remove a retry of its message |
 | [joins-over-budget-block-link](joins-over-budget-block-link.md) | A join that waits for its user's budget holds up the sends on its link |
 | [keep-purge-outgrows-ample-disk](keep-purge-outgrows-ample-disk.md) | A purge needed a whole period's room, and without it filled the disk every 12 s |
 | [keep-second-give-up-frees-held-key](keep-second-give-up-frees-held-key.md) | A second force that gave up damage freed the key that the first one held |
+| [kept-refill-blocks-refill](kept-refill-blocks-refill.md) | The refill that a seat keeps after a force can leave no room for its next one |
 | [key-reused-after-force-hides-doubt](key-reused-after-force-hides-doubt.md) | A TypeScript post that got `key_reused` after a force failed without `maybeSaved` |
 | [lab-clock-before-the-send](lab-clock-before-the-send.md) | The lab timed a slow delivery from before its post was sent, and its report could panic |
 | [last-go-void-grants-end-stream-late](last-go-void-grants-end-stream-late.md) | A Go subscription reported a revocation after up to 10 s, if each new grant was different and still void |
@@ -352,7 +364,6 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [last-ts-void-grants-never-denied](last-ts-void-grants-never-denied.md) | TypeScript never denied a revoked user's posts if each new grant was different and still void |
 | [lasting-key-saved-after-pause](lasting-key-saved-after-pause.md) | A post that had failed as `key_reused` was saved by a leader that had been paused |
 | [late-album-to-one-shard-jams-slow-uplink](late-album-to-one-shard-jams-slow-uplink.md) | On a slow uplink, pictures to one shard jammed a Go peer's sends |
-| [late-force-bad-block-takes-whole-shard](late-force-bad-block-takes-whole-shard.md) | One bad block on a force's survivor stalled the whole shard, and left its messages only in `damaged-N` |
 | [late-tail-quiet-shards-delay-live](late-tail-quiet-shards-delay-live.md) | A tail's catch-up made live messages 10 s late if some shards were quiet |
 | [late-ts-album-blocks-texts](late-ts-album-blocks-texts.md) | In TypeScript, pictures to one shard over a slow uplink were sent two or three times, and held texts up for a minute |
 | [lead-closed-subscription-forgets-places](lead-closed-subscription-forgets-places.md) | After `Close`, a Go subscription's `Positions` and `Cursors` were empty |
@@ -415,11 +426,15 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [mending-brings-back-swept-records](mending-brings-back-swept-records.md) | A mending brought expired records back to the disk |
 | [mismatched-certificate-stops-bridge](mismatched-certificate-stops-bridge.md) | A certificate that did not match its key ended the bridge at its next start |
 | [move-and-rollback-lose-message](move-and-rollback-lose-message.md) | A move and one host that went back lost an acknowledged message |
+| [moved-watcher-gets-deleted-preview](moved-watcher-gets-deleted-preview.md) | A watcher that changed its bridge could be shown a text that had long been deleted |
 | [network-made-again-with-old-key](network-made-again-with-old-key.md) | A network that is made again with its old key takes over the old one's retention |
 | [notes-read-only-are-not-read](notes-read-only-are-not-read.md) | Notes that had become read-only were not read |
 | [notifier-ignores-reset-and-expired](notifier-ignores-reset-and-expired.md) | The notifier example ignored `reset` and `expired` |
 | [numeric-jti-spoils-grant](numeric-jti-spoils-grant.md) | A grant or revocation with a numeric `jti` or `iss` was malformed |
+| [offline-write-dropped-as-too-old](offline-write-dropped-as-too-old.md) | A TypeScript write that was never sent was dropped as too old to repeat |
 | [old-leader-takes-repeat-from-before-restore](old-leader-takes-repeat-from-before-restore.md) | A leader of 0.8.3 takes a repeat from before a restore |
+| [old-list-relists-dropped-range](old-list-relists-dropped-range.md) | An old list brought back a dial range that a colleague had dropped |
+| [old-release-map-ends-wait-for-lost-map](old-release-map-ends-wait-for-lost-map.md) | A higher map that release 0.7.0 had signed in an old folder passed for a lost one |
 | [open-send-saved-as-the-next-user](open-send-saved-as-the-next-user.md) | An open send was saved as the next user's |
 | [operator-N2-cut-off-bridges-ack-lost-posts](operator-N2-cut-off-bridges-ack-lost-posts.md) | Bridges that a force unseated went on acknowledging posts, which were then lost without a choice |
 | [operator-N3-upgrade-takes-old-retention](operator-N3-upgrade-takes-old-retention.md) | Bridges that lost their map files at an upgrade deleted messages by an old retention |
@@ -429,6 +444,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [operator-check-passes-full-newcomer](operator-check-passes-full-newcomer.md) | `network check` passed with an added bridge's disk full, and `replace` retired a sound bridge for it |
 | [operator-check-passes-shards-cut](operator-check-passes-shards-cut.md) | `network check` passed while no message could cross between two shards |
 | [operator-cut-force-with-move-cannot-repeat](operator-cut-force-with-move-cannot-repeat.md) | A force with `--move` could not be repeated once it was cut short |
+| [operator-cut-table-loses-posts-that-log-has](operator-cut-table-loses-posts-that-log-has.md) | A restore with a table cut short gave up posts that its log had |
 | [operator-damaged-backup-restores-short](operator-damaged-backup-restores-short.md) | A backup with one bad bit in its manifest restored short, and nothing said so |
 | [operator-damaged-revocation-lets-user-back](operator-damaged-revocation-lets-user-back.md) | A flipped bit in the folder's revocations let a banned user back after a restore |
 | [operator-empty-seat-keeps-damaged-data](operator-empty-seat-keeps-damaged-data.md) | A bridge that had started afresh with a map from before a force never deleted damaged data |
@@ -476,9 +492,11 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [page-counts-scrolling-and-deleted-text](page-counts-scrolling-and-deleted-text.md) | The chat page showed deleted text and wrong counts, and stopped scrolling at deletions |
 | [page-double-click-deletes-two](page-double-click-deletes-two.md) | On the chat page, a double click on Delete also deleted the message above |
 | [page-keeps-deleted-text-after-force](page-keeps-deleted-text-after-force.md) | After a force, the chat page kept text that was deleted in a closed channel |
+| [page-loses-denied-post](page-loses-denied-post.md) | The chat page lost the text of a post that was denied later |
 | [page-marker-never-learns-count](page-marker-never-learns-count.md) | The chat page counted deletions as unread |
 | [page-name-and-double-click](page-name-and-double-click.md) | The chat page forgot a chosen name, and a double click passed its question |
 | [page-uncounted-marker-counts-deletions](page-uncounted-marker-counts-deletions.md) | The chat page counted deletions as unread behind a marker that had no count (N16) |
+| [paused-tab-misses-messages](paused-tab-misses-messages.md) | A tab that had been paused reordered other tabs' posts |
 | [peers-frozen-bridge-delays-tail-denial](peers-frozen-bridge-delays-tail-denial.md) | With its primary frozen, a lapsed Go peer's tail was denied after 11 to 13 s |
 | [peers-pause-in-appeal-denies](peers-pause-in-appeal-denies.md) | A Go peer that was suspended for 5 to 10 s just after its grant's end was denied 3 s after it woke |
 | [peers-tail-burst-delays-live](peers-tail-burst-delays-live.md) | A burst in many shards made a tailing peer's live messages 9 to 12 s late at 2 Mbit/s |
@@ -506,6 +524,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [purge-costs-other-messages](purge-costs-other-messages.md) | Purging a `damaged-N` folder cost messages that nobody had deleted |
 | [purged-salt-lets-failed-send-pass](purged-salt-lets-failed-send-pass.md) | A send that had failed could pass in the replay of a purged folder |
 | [queued-reads-fail-behind-empty-answers](queued-reads-fail-behind-empty-answers.md) | Reads that waited for a place failed while others were being answered |
+| [quick-force-discards-second-history](quick-force-discards-second-history.md) | A force just after a second history returns discards it, and reports no loss |
 | [quiet-bridge-stalls-behind-vanished-callers](quiet-bridge-stalls-behind-vanished-callers.md) | A quiet bridge holds all writes and handshakes behind peers that acknowledge nothing |
 | [read-fails-in-two-elections](read-fails-in-two-elections.md) | A read of several shards failed for one that elected twice |
 | [read-waits-for-a-cut-off-bridges-beat](read-waits-for-a-cut-off-bridges-beat.md) | A read took over 2.5 s on a bridge that was cut off from the others |
@@ -520,6 +539,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [readers-tails-evict-each-other](readers-tails-evict-each-other.md) | Eight tails that catch up through one bridge get a twentieth of what four get |
 | [readers-wide-stream-id-too-long](readers-wide-stream-id-too-long.md) | A wide stream begins behind the documented nginx recipe, but cannot resume there |
 | [reads-queued-read-fails-at-first-fault](reads-queued-read-fails-at-first-fault.md) | A Go read that has queued for 12 s fails at its first setback |
+| [ready-metric-ignores-certificate](ready-metric-ignores-certificate.md) | `shardline_ready` stayed 1 while a bridge had no certificate |
 | [receipts-are-checked-one-by-one](receipts-are-checked-one-by-one.md) | A burst of signed receipts held up the frames behind it |
 | [record-K19-down-and-restart-stalls](record-K19-down-and-restart-stalls.md) | One bridge down while a second restarts stalls the shard, with two sound disks up (K19) |
 | [record-K24-flooder-gets-others-refused](record-K24-flooder-gets-others-refused.md) | One user who floods many channels gets light users refused (K24) |
@@ -582,6 +602,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [review-lost-syn-ack-freezes-bridge](review-lost-syn-ack-freezes-bridge.md) | One caller's lost SYN-ACK later stopped all of a bridge's writes |
 | [review-upgrade-with-spare-exits](review-upgrade-with-spare-exits.md) | A bridge with a spare exited at its first start after the upgrade |
 | [rollback-undone-by-named-bridge](rollback-undone-by-named-bridge.md) | A bridge that an earlier force had named undid a rollback |
+| [seats-force-discards-refill-after-shedding](seats-force-discards-refill-after-shedding.md) | A force deleted what its survivor had refilled, although that was the last copy |
 | [seats-half-copy-counts-against-spare](seats-half-copy-counts-against-spare.md) | A spare that restarted in mid-copy was never chosen again |
 | [seats-healing-picks-unmovable-seat](seats-healing-picks-unmovable-seat.md) | Beside a full disk, healing picked a seat that could not move |
 | [seats-healing-undoes-hand-move](seats-healing-undoes-hand-move.md) | Healing moved a seat that the operator had placed by hand |
@@ -604,6 +625,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [sends-reused-key-hangs-in-quiet-shard](sends-reused-key-hangs-in-quiet-shard.md) | A reused key held up its channel for as long as the shard was quiet |
 | [sends-watch-appeal-panics](sends-watch-appeal-panics.md) | A Go peer panicked when it asked again for several denied channels of a watch |
 | [shard-goes-on-after-two-emptied-disks](shard-goes-on-after-two-emptied-disks.md) | A shard went on after two of its disks were emptied |
+| [shedding-deletes-last-sound-copy](shedding-deletes-last-sound-copy.md) | A bridge that is short of disk can delete the last sound copy of a message |
 | [slices-serve-deleted-text](slices-serve-deleted-text.md) | The rest of a sliced page had a text that was deleted meanwhile |
 | [slow-link-fails-over](slow-link-fails-over.md) | Behind a burst of live messages, a TypeScript client on a slow link left a sound bridge |
 | [slow-newcomer-replaces-sound-holder](slow-newcomer-replaces-sound-holder.md) | A newcomer that was too slow for the load replaced a sound holder |
@@ -613,6 +635,13 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [spare-refounding-undoes-deletions](spare-refounding-undoes-deletions.md) | An epoch that was begun a second time lacked the spares' deletions |
 | [spare-stays-after-going-back](spare-stays-after-going-back.md) | Going back to 0.5.0 during a refill left a spare with deleted text |
 | [stale-copy-stops-hand-in-of-folders](stale-copy-stops-hand-in-of-folders.md) | A former holder's old copy kept a recovery from taking later posts |
+| [state-copy-erases-former-seats-value](state-copy-erases-former-seats-value.md) | Copying a value forward erased it in data that a force could begin from |
+| [state-damaged-index-costs-the-store](state-damaged-index-costs-the-store.md) | One bad block in the index of the state set the whole database aside |
+| [state-force-deletes-replaced-values](state-force-deletes-replaced-values.md) | A force saved a deletion for every value that had ever been replaced |
+| [state-old-values-taken-for-expired](state-old-values-taken-for-expired.md) | Values older than the retention were taken for expired |
+| [state-overwrites-pile-up](state-overwrites-pile-up.md) | Overwritten state took room for good |
+| [state-restore-revives-cleared-value](state-restore-revives-cleared-value.md) | A restore brought back a value that had been cleared or erased |
+| [state-retry-of-unsaved-write-wins](state-retry-of-unsaved-write-wins.md) | The retry of an unsaved write overwrote a later one |
 | [store-bad-sector-crash-loop](store-bad-sector-crash-loop.md) | A table that gave read errors put its bridge in a crash loop |
 | [store-deleted-text-returns-after-pause](store-deleted-text-returns-after-pause.md) | After a pause of 4 s, a seat served deleted messages' text for good |
 | [store-erase-on-full-disks-blames-lead](store-erase-on-full-disks-blames-lead.md) | `erase` on full disks says that a bridge does not lead |
@@ -642,9 +671,15 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [stress-user-places-failover](stress-user-places-failover.md) | A failover took a connected device's place, and locked it out while one bridge was down |
 | [surges-neighbours-pay-for-doubts-and-large-posts](surges-neighbours-pay-for-doubts-and-large-posts.md) | Beside a flood, a light user's large post starves, and the flooder's sends in doubt get neighbours refused |
 | [surges-restarted-leader-knows-no-habits](surges-restarted-leader-knows-no-habits.md) | A bridge that restarts in a surge and then leads refuses light users |
+| [survivor-deletes-its-thin-spare](survivor-deletes-its-thin-spare.md) | A survivor deleted the spare that held its copy |
 | [survivor-export-fails-after-giving-up](survivor-export-fails-after-giving-up.md) | Once a force had given up a bad block, no `export` finished |
 | [survivor-one-bad-seat-stalls-forced-shard](survivor-one-bad-seat-stalls-forced-shard.md) | After a force, one dead or slow bridge stalled the shard beside two sound ones |
 | [suspected-wrong-answers](suspected-wrong-answers.md) | A watch had no reset, and the chat page could count deletions as unread |
+| [tabs-differ-from-a-plain-client](tabs-differ-from-a-plain-client.md) | Tabs that shared a client kept deleted text, dropped a deletion, and stayed stalled |
+| [tag-key-outlives-its-link](tag-key-outlives-its-link.md) | Whoever had once held a device's key could forge messages to that device |
+| [tail-ahead-false-reset](tail-ahead-false-reset.md) | A tail that asked ahead could be sent back to the start |
+| [thin-spare-beside-damage](thin-spare-beside-damage.md) | One bad block beside a thin spare stopped its bridge |
+| [thin-spare-loses-pinned-records](thin-spare-loses-pinned-records.md) | Replacing a damaged table dropped records that a thin spare needed |
 | [tombstone-deletes-another-message](tombstone-deletes-another-message.md) | A tombstone could delete a message that nobody had deleted |
 | [tools-check-passes-unready-newcomer](tools-check-passes-unready-newcomer.md) | `network check` passed with an added bridge cut off from the others, and `replace` retired a sound bridge for it |
 | [tools-erase-skips-unswept](tools-erase-skips-unswept.md) | `erase` exited 0 while history still returned the user's text |
@@ -658,6 +693,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [tools-restore-from-stale-folder](tools-restore-from-stale-folder.md) | A restore from a colleague's copy of the folder trusted a dropped issuer key again |
 | [tools-up-peers-join-other-copy](tools-up-peers-join-other-copy.md) | While a copy of its folder ran, `up`'s peers saved their posts in the copy |
 | [ts-rival-turns-away-saved-payload](ts-rival-turns-away-saved-payload.md) | The TypeScript client said `key_reused` of the payload that the key did name |
+| [twin-goes-unnamed](twin-goes-unnamed.md) | `status` did not name a second process with a bridge's key |
 | [typescript-K3-stalled-start-moves](typescript-K3-stalled-start-moves.md) | A TypeScript subscription from "now" that was told `stalled` missed what was saved before its next read |
 | [typescript-K6-history-after-other-homes-id](typescript-K6-history-after-other-homes-id.md) | After a rollback, a TypeScript `history` call after one ID reset only the channels of that ID's home |
 | [typescript-background-cuts-progress](typescript-background-cuts-progress.md) | In the background, the TypeScript client drops its links after 15 s of progress |
@@ -673,6 +709,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [typescript-history-fails-on-slow-link](typescript-history-fails-on-slow-link.md) | On a slow link, `history` failed with "no answer" while the answer was arriving |
 | [typescript-indexeddb-cut-off-request](typescript-indexeddb-cut-off-request.md) | A read or write failed if the browser closed its connection meanwhile |
 | [typescript-indexeddb-half-commit](typescript-indexeddb-half-commit.md) | A failed IndexedDB write could commit its first changes |
+| [typescript-level-rollback-noticed-late](typescript-level-rollback-noticed-late.md) | A TypeScript client noticed a rollback up to 20 s late |
 | [typescript-reads-fail-behind-pages](typescript-reads-fail-behind-pages.md) | In TypeScript, screenfuls that queue on a slow link fail while pages arrive |
 | [typescript-rejected-send-is-published](typescript-rejected-send-is-published.md) | A post that `send` had rejected for a full disk was published at the next start |
 | [typescript-restart-forgets-maybe-saved](typescript-restart-forgets-maybe-saved.md) | After a restart, cancelling the repeat of a post that may be saved answered `cancelled` |
@@ -682,6 +719,8 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [typescript-upgraded-indexeddb-never-opens](typescript-upgraded-indexeddb-never-opens.md) | A browser's 0.1.0 storage opened once after the upgrade and never again |
 | [typescript-wrapped-objects](typescript-wrapped-objects.md) | In a Vue app, `cancel` did nothing, and the cancelled post was published |
 | [unbegun-restore-stops-repeats](unbegun-restore-stops-repeats.md) | A restore that never began stops senders' repeats |
+| [unproved-suspicions](unproved-suspicions.md) | Seven faults that readers of the code suspected |
+| [upgrade-beside-damage-miscounts-posts](upgrade-beside-damage-miscounts-posts.md) | A seat that met damage during its upgrade counted deletions as posts |
 | [upgrade-two-at-once-beside-empty-stalls](upgrade-two-at-once-beside-empty-stalls.md) | Two bridges that were upgraded from 0.3.0 at once stalled beside an empty one of that release |
 | [verdicts-that-span-a-force](verdicts-that-span-a-force.md) | Two more sends can be reported as failed across a force, and still take effect |
 | [vouching-is-slow-over-long-round-trips](vouching-is-slow-over-long-round-trips.md) | A former holder kept its copies for long over long round trips |
@@ -690,17 +729,26 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [watch-N13-banned-typescript-watch-never-ends](watch-N13-banned-typescript-watch-never-ends.md) | A banned TypeScript user's watch never ended |
 | [watch-N8-head-goes-back](watch-N8-head-goes-back.md) | After a bridge froze, a watched head went back, or a first head was old |
 | [watch-N9-force-hides-unread-posts](watch-N9-force-hides-unread-posts.md) | After a force, a watch counted unread posts as none |
+| [watch-adopts-lost-marker-clocks-back](watch-adopts-lost-marker-clocks-back.md) | After a rollback that took the clocks back too, a watch took a lost marker unchecked |
+| [watch-banned-user-never-ends](watch-banned-user-never-ends.md) | A banned TypeScript user's watch never ended |
 | [watch-deletion-stalls-reads](watch-deletion-stalls-reads.md) | Deletions during a read stopped a catch-up for 30 s |
 | [watch-expired-preview-returns](watch-expired-preview-returns.md) | A longer retention brought an expired post's preview back |
+| [watch-force-hides-unread-posts](watch-force-hides-unread-posts.md) | After a force, an unread count was too low |
 | [watch-forgets-marker-ahead](watch-forgets-marker-ahead.md) | A watch gave no `reset` for a lost marker that had been ahead of its head |
 | [watch-go-busy-channel-starves-others](watch-go-busy-channel-starves-others.md) | A slow Go watcher heard only of its busiest channel |
 | [watch-go-denied-while-backend-grants](watch-go-denied-while-backend-grants.md) | A Go watch was denied a channel that the backend went on granting |
 | [watch-go-events-ignore-cancel](watch-go-events-ignore-cancel.md) | A Go watch's loop outlived its context |
+| [watch-head-goes-back](watch-head-goes-back.md) | Watchers got wrong heads while their bridges collapsed |
 | [watch-new-streams-silence-running-watch](watch-new-streams-silence-running-watch.md) | New watches silenced a running watch of the same channels |
+| [watch-overlooks-overtaken-rollback](watch-overlooks-overtaken-rollback.md) | A running watch overlooked a rollback that new posts had made up for |
 | [watch-preview-outlives-late-cutoff](watch-preview-outlives-late-cutoff.md) | A post that expired just as the retention grew kept its preview |
 | [watch-quiet-phone-late-head](watch-quiet-phone-late-head.md) | Any frame prolonged a quiet phone's wait for a beat |
 | [watch-repeated-add-starves-heads](watch-repeated-add-starves-heads.md) | Adding a watched channel again kept its heads away |
+| [watch-reset-counts-too-few](watch-reset-counts-too-few.md) | After a force with deletions on both sides, an unread count was too high |
+| [watch-reset-sets-a-good-marker-back](watch-reset-sets-a-good-marker-back.md) | A watch's reset set back a marker that was past the loss |
 | [watches-head-goes-back-without-reset](watches-head-goes-back-without-reset.md) | A watched head goes back without a reset if a later marker comes first |
 | [watches-many-markers-stall-sidebar](watches-many-markers-stall-sidebar.md) | A Go or HTTP watch checked each stored marker with a read of its own |
 | [watches-slow-reader-misses-reset](watches-slow-reader-misses-reset.md) | A slow watcher got no reset for a marker that was lost after its check |
 | [welcome-from-ahead-shuts-out-relays](welcome-from-ahead-shuts-out-relays.md) | A peer that was welcomed while the clocks were ahead took nothing from its relays |
+| [wide-stream-future-after-skips](wide-stream-future-after-skips.md) | A wide HTTP stream that began after a future ID skipped messages when it resumed |
+| [ws-path-shortens-answers](ws-path-shortens-answers.md) | Over `ws://`, whoever is on the path can cut messages out of an answer |

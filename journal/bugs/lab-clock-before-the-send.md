@@ -9,7 +9,7 @@ That is the home's clock, which can be behind the lab's. The checker then starte
 2.5 s before the run began, the step was negative. By reading, nothing else gives a negative step, and a record with such an ID panics on the same line.
 
 **Why the home's clock was behind is not known.** That run kept no record, and the same trace held when it was played again. A minute of bridges paused at random, for up to 3.5 s each, put no ID more than 1.5 s off.
-A pause of the whole virtual machine between the bridges' start and the first post would do it, since [group time](../../docs/storage.md#group-time) follows a step of the wall clock only after 10 s.
+A pause of the whole virtual machine between the bridges' start and the first post would do it, since [group time](../../docs/replication.md#time) follows a step of the wall clock only after 10 s.
 
 **Fix.** No clock is moved to before the attempt that saved the post. The report now has a note whenever an ID's time is over 1.5 s from its send, so a lagging home will show by itself.
 
