@@ -209,14 +209,18 @@ func TestEveryFormatIsSiftedAsACopyAndAsAFolder(t *testing.T) {
 		s := open(t, vfs.Default, dir)
 		inCopy, inFolder := map[string]bool{}, map[string]bool{}
 		note := func(due map[string]bool, post stranded.Post) {
-			if text := string(post.Record.Payload()); post.Channel == "club" {
+			if text := string(post.Record.Payload()); post.Channel == "club" && !post.Record.Displaced() {
 				due[text] = due[text] || post.Due()
 			}
 		}
 		ok(s.store.IdleCopy(s.number, Commits{Epoch: 2}).EachPost(t.Context(), func(post stranded.Post) error { note(inCopy, post); return nil }))
 		folders := s.store.IdleFolders(network)
 		for _, file := range must(folders.Files()) {
-			must(folders.EachPost(t.Context(), file, func(_ uint32, post stranded.Post) { note(inFolder, post) }))
+			must(folders.EachPost(t.Context(), file, func(shard uint32, post stranded.Post) {
+				if shard == s.number {
+					note(inFolder, post)
+				}
+			}))
 		}
 		if want := map[string]bool{"hello": true, "again": true, "only in the log": true}; !maps.Equal(inCopy, want) {
 			t.Errorf("format %d: the copy has %v", format, inCopy)

@@ -156,5 +156,8 @@ func (d Deletions) IsGone(post stranded.Post, cutoff chain.Stamp) (bool, error) 
 	if wire.IsStateLog(post.Channel) {
 		return endedValues{d.shard, cutoff}.hasRecord(post.Channel, post.Record)
 	}
-	return post.IsGone(cutoff, d.shard.Tombstones)
+	if gone, err := post.IsGone(cutoff, d.shard.Tombstones); gone || err != nil || post.Record.Erased() {
+		return gone, err
+	}
+	return d.shard.traces.cover(d, cutoff, post.Channel, post.Record)
 }
