@@ -3,8 +3,9 @@
 Each entry says who found a bug, how it showed, its cause, the fix, what that cost, and its test. The testers are models, and had not written the code.
 A name begins with its tester's part. A K number is a bug that the project had known of.
 
-Two reports have no entry. Among 192 bridges on one machine, [one peer of 1,536 never finished subscribing](../ten-million.md), and the cause is unknown.
+Three reports have no entry. Among 192 bridges on one machine, [one peer of 1,536 never finished subscribing](../ten-million.md), and the cause is unknown.
 With read markers and typing, [a frozen zone delayed deliveries by 60 s](../../docs/performance.md#phones), and nobody has traced that.
+After a rollback that no bridge notices, Raft can overwrite a post that a seated follower had logged and not applied.
 
 ## Open
 
@@ -23,22 +24,20 @@ With read markers and typing, [a frozen zone delayed deliveries by 60 s](../../d
 | [crowd-blinks](crowd-blinks.md) | When most peers return after a moment away, their first posts are late |
 | [dead-bridge-counts-in-cold-starts](dead-bridge-counts-in-cold-starts.md) | A dead bridge holds up a cold start, although healing has replaced it |
 | [downloads-starve-subscription](downloads-starve-subscription.md) | On a bridge that is full of reads, two downloads shut a TypeScript client's subscription out |
-| [dropped-issuer-revokes-at-bridge-without-map](dropped-issuer-revokes-at-bridge-without-map.md) | A bridge that has missed a drop honours that issuer's revocations |
 | [emptied-holder-waits-for-two-witnesses](emptied-holder-waits-for-two-witnesses.md) | A holder that has lost all its files waits for two bridges that know of the healing |
 | [frozen-lone-url-holds-browsers](frozen-lone-url-holds-browsers.md) | When a shard's only bridge with a URL freezes, its browsers take up to 40 s to leave |
 | [frozen-subscribers-fill-kernel-buffers](frozen-subscribers-fill-kernel-buffers.md) | The kernel's buffers for frozen subscribers lie outside a bridge's `--memory` |
 | [inflating-frames-burst-memory](inflating-frames-burst-memory.md) | One user's malformed frames take a bridge far past its `--memory` |
+| [old-salt-cannot-prove-repeat](old-salt-cannot-prove-repeat.md) | The repeat of a deleted post that a release before 0.4.0 sent gets `key_deleted` |
 | [proxy-hides-dead-bridge](proxy-hides-dead-bridge.md) | Behind a TCP proxy, a dead bridge's seat is vacated only after 30 s |
 | [resaved-post-cannot-prove-repeat](resaved-post-cannot-prove-repeat.md) | A device cannot prove its repeat of a deleted post that was saved again after a force |
 | [retried-post-left-out-of-repeats](retried-post-left-out-of-repeats.md) | A device does not repeat a post that another device's attempt had saved |
 | [seats-death-during-a-move-stalls-shard](seats-death-during-a-move-stalls-shard.md) | One death stalls a shard while another seat changes hands |
 | [sleeper-searches-for-healed-shard](sleeper-searches-for-healed-shard.md) | A peer that was away while healing replaced all three of its bridges is slow to return |
-| [slow-bridge-takes-expired-operator-grant](slow-bridge-takes-expired-operator-grant.md) | A slow bridge without a quorum takes an operator's expired grant |
 | [split-stalls-watches](split-stalls-watches.md) | In a split, a watch of homes on both sides stalls for one side |
 | [split-unfollowed-home-unreached](split-unfollowed-home-unreached.md) | In a split, a peer cannot reach a home that it does not follow |
 | [stress-many-shards-overload-unknown](stress-many-shards-overload-unknown.md) | With 128 shards on three bridges, an overload ends many sends unknown |
 | [two-forces-lose-first-id](two-forces-lose-first-id.md) | A post that two forces strand loses its first ID |
-| [two-stolen-keys-misdirect-a-shard](two-stolen-keys-misdirect-a-shard.md) | Two stolen bridge keys can misdirect a shard |
 | [typescript-grant-passes-waiting-posts](typescript-grant-passes-waiting-posts.md) | A post that leaves just before a new grant still overtakes denied repeats |
 | [write-waits-when-near-peers-vanish](write-waits-when-near-peers-vanish.md) | A write waits 1.5 s when all of a bridge's near peers vanish |
 
@@ -46,7 +45,6 @@ With read markers and typing, [a frozen zone delayed deliveries by 60 s](../../d
 
 | entry | what goes wrong |
 | --- | --- |
-| [K13](K13.md) | Deleted text outlasted its 5 minutes in data that a bridge had set aside, or whose seat it had lost |
 | [K21](K21.md) | A send can go unanswered for over 13 s on a starved peer |
 | [K22](K22.md) | A kill while the bridges are short of packets collapses the shard |
 | [K23](K23.md) | A TypeScript post waits without bound while the network is over its budget |
@@ -58,24 +56,19 @@ With read markers and typing, [a frozen zone delayed deliveries by 60 s](../../d
 | [K35](K35.md) | Several tests had been loosened, or could not fail for what they name |
 | [K4](K4.md) | A sender's posts were saved out of order across its restart |
 | [apps-tail-of-many-shards-late](apps-tail-of-many-shards-late.md) | A live tail of many shards is late over long round trips |
-| [bans-dropped-issuer-lasts-through-forgetful-holder](bans-dropped-issuer-lasts-through-forgetful-holder.md) | A dropped issuer's revocation lasts if two former holders both go by a map from before the network grew |
 | [channels-compare-bursts-memory](channels-compare-bursts-memory.md) | With many channels, one restart takes all three bridges over their memory at once |
 | [clocks-one-shard-ahead-beside-one-down](clocks-one-shard-ahead-beside-one-down.md) | With one shard down, another whose time leaps ahead ends current grants |
 | [delivery-catch-up-delays-live](delivery-catch-up-delays-live.md) | On a slow link a catch-up makes other channels' live messages 12 s late |
 | [flaky-on-a-starved-machine](flaky-on-a-starved-machine.md) | Four tests failed once each on a starved machine |
 | [flaky-typescript-reads](flaky-typescript-reads.md) | The TypeScript test of reads through one fault failed beside other tests |
-| [force-cannot-know](force-cannot-know.md) | What a force cannot know from the disks that are left |
 | [force-returned-post-escapes-deletion](force-returned-post-escapes-deletion.md) | A post that is saved again after a force cannot be deleted by the ID of its ack |
 | [jammed-trunks-delay-peers](jammed-trunks-delay-peers.md) | Deliveries are late when a queue grows on the way from the other bridges to one |
 | [lead-alerts-miss-restarts](lead-alerts-miss-restarts.md) | Two alerts never fired for a process that restarts |
 | [new-subscription-silent-in-lapse](new-subscription-silent-in-lapse.md) | A TypeScript subscription that begins while its backend is down is not told so |
 | [old-bridge-saves-erased-repeat](old-bridge-saves-erased-repeat.md) | A force during an upgrade brought erased and expired posts back |
-| [operator-rollback-undoes-noted-erasure](operator-rollback-undoes-noted-erasure.md) | After an unseen rollback, an erased user's text is back, and `network check` passes |
 | [phones-busy-channel-hides-deaf-bridge](phones-busy-channel-hides-deaf-bridge.md) | Live messages of over 8 KiB hid a deaf bridge |
 | [repeat-republishes-deleted-post](repeat-republishes-deleted-post.md) | A sender's repeat can publish a deleted post again |
-| [restore-trace-misses-first-copy-of-retry](restore-trace-misses-first-copy-of-retry.md) | An expired deletion does not cover the first copy of a retried post |
 | [slow-readers-pass-memory](slow-readers-pass-memory.md) | Slow readers still take a small bridge past its `--memory` |
-| [spare-keeps-deleted-text](spare-keeps-deleted-text.md) | Deleted text stayed in a spare while its seat was refilled |
 | [store-full-disk-behind-log-stops-reads](store-full-disk-behind-log-stops-reads.md) | Beside a full disk that was behind the log, the loss of a second bridge stopped reads |
 | [stranded-posts-return-out-of-order](stranded-posts-return-out-of-order.md) | A post that is saved again after a force can follow its sender's later one |
 | [surges-flooders-doubts-are-late](surges-flooders-doubts-are-late.md) | A flooder's sends that a fault puts in doubt are late, or end unknown |
@@ -89,6 +82,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | entry | what went wrong |
 | --- | --- |
 | [K10](K10.md) | A browser loses unsent posts without a word |
+| [K13](K13.md) | Deleted text outlasted its 5 minutes in data that a bridge had set aside, or whose seat it had lost |
 | [K15](K15.md) | `shardline revoke` succeeded and the user stayed, if the backend's clock was ahead |
 | [K16](K16.md) | A relay served a dropped issuer's user for ten minutes, and likewise a user whose revocation it had not heard |
 | [K17](K17.md) | A banned user's post could end unknown or refused instead of denied |
@@ -97,14 +91,18 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [K6](K6.md) | After a rollback, a reader that resumed after another shard's ID got no `reset` |
 | [K7](K7.md) | After a rollback, a relay handed a peer a lost message from just before that peer joined |
 | [K9](K9.md) | Wrong clocks expired messages early, and two that are wrong alike give messages wrong times |
+| [bans-dropped-issuer-lasts-through-forgetful-holder](bans-dropped-issuer-lasts-through-forgetful-holder.md) | A dropped issuer's revocation lasts if two former holders both go by a map from before the network grew |
 | [bans-lost-bans-count-as-most](bans-lost-bans-count-as-most.md) | A bridge that had lost its bans counted towards the "most" that a starting bridge must hear |
 | [core-K9-two-fast-clocks-at-start](core-K9-two-fast-clocks-at-start.md) | Two clocks that were ahead for a moment at a restart left messages' times ahead for a day |
+| [dropped-issuer-revokes-at-bridge-without-map](dropped-issuer-revokes-at-bridge-without-map.md) | A bridge that has missed a drop honours that issuer's revocations |
 | [emptied-holders-fail-a-revocation](emptied-holders-fail-a-revocation.md) | A revocation failed beside two emptied holders, though every bridge had saved it |
+| [force-cannot-know](force-cannot-know.md) | What a force cannot know from the disks that are left |
 | [force-follower-keeps-back-last-posts](force-follower-keeps-back-last-posts.md) | A follower that returned alone after a force kept back the last acknowledged posts |
 | [former-holders-confirm-revocation](former-holders-confirm-revocation.md) | Bridges without a seat could confirm a revocation |
 | [late-force-bad-block-takes-whole-shard](late-force-bad-block-takes-whole-shard.md) | One bad block on a force's survivor stalled the whole shard, and left its messages only in `damaged-N` |
 | [relay-lies-about-its-path](relay-lies-about-its-path.md) | A relay that lies about its path hides depth and cycles |
 | [seats-rollback-skips-bridge-added-since](seats-rollback-skips-bridge-added-since.md) | Hosts that went back to before a bridge was added ignored its mark |
+| [two-stolen-keys-misdirect-a-shard](two-stolen-keys-misdirect-a-shard.md) | Two stolen bridge keys can misdirect a shard |
 
 ## Fixed
 
@@ -358,6 +356,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [keep-second-give-up-frees-held-key](keep-second-give-up-frees-held-key.md) | A second force that gave up damage freed the key that the first one held |
 | [kept-refill-blocks-refill](kept-refill-blocks-refill.md) | The refill that a seat keeps after a force can leave no room for its next one |
 | [key-reused-after-force-hides-doubt](key-reused-after-force-hides-doubt.md) | A TypeScript post that got `key_reused` after a force failed without `maybeSaved` |
+| [killed-backup-restores-short](killed-backup-restores-short.md) | A killed following backup restored without its last posts, and without a word |
 | [lab-clock-before-the-send](lab-clock-before-the-send.md) | The lab timed a slow delivery from before its post was sent, and its report could panic |
 | [last-go-void-grants-end-stream-late](last-go-void-grants-end-stream-late.md) | A Go subscription reported a revocation after up to 10 s, if each new grant was different and still void |
 | [last-ts-repeated-revoke-drops-posts](last-ts-repeated-revoke-drops-posts.md) | Three revocations a second apart cost a TypeScript client its posts, though the backend grants at every call |
@@ -481,6 +480,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [operator-restored-copy-acks-unwritten-posts](operator-restored-copy-acks-unwritten-posts.md) | A restored copy that was ahead of its shard acknowledged posts that it never wrote |
 | [operator-revoke-prefix-bans-nothing](operator-revoke-prefix-bans-nothing.md) | `revoke --channel 'club/*'` succeeded and left the user in every club |
 | [operator-revoke-skips-running-shard](operator-revoke-skips-running-shard.md) | `revoke` succeeded while a running shard had not saved it, and the user went on posting there |
+| [operator-rollback-undoes-noted-erasure](operator-rollback-undoes-noted-erasure.md) | After an unseen rollback, an erased user's text is back, and `network check` passes |
 | [operator-seatless-backup-succeeds](operator-seatless-backup-succeeds.md) | `backup` of a bridge without seats said "backed up" |
 | [operator-second-replace-succeeds-for-wrong-bridge](operator-second-replace-succeeds-for-wrong-bridge.md) | The loser of two `network replace` commands exited 0, though its bridge got no seat |
 | [operator-stop-waits-for-backup](operator-stop-waits-for-backup.md) | A bridge that was stopped during a backup stayed until the copy ended |
@@ -596,6 +596,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [restore-repeated-force-resets-too-far](restore-repeated-force-resets-too-far.md) | After a restore's force was cut short and repeated, a reader is reset to its channel's start |
 | [restore-trace-damages-older-seat](restore-trace-damages-older-seat.md) | A trace made a seat of an earlier release set its sound database aside |
 | [restore-trace-leaves-text-in-former-seat](restore-trace-leaves-text-in-former-seat.md) | A former seat kept deleted text of which it had only the trace |
+| [restore-trace-misses-first-copy-of-retry](restore-trace-misses-first-copy-of-retry.md) | An expired deletion does not cover the first copy of a retried post |
 | [reused-key-holds-later-posts](reused-key-holds-later-posts.md) | A reused key with a lost attempt held a TypeScript sender's later posts for 15 s |
 | [review-drain-ignores-sigint](review-drain-ignores-sigint.md) | A draining bridge ignored SIGINT, if a script had started it in the background |
 | [review-failed-sync-in-copy-hangs-bridge](review-failed-sync-in-copy-hangs-bridge.md) | A sync that failed during a copy hung the bridge for good |
@@ -627,11 +628,13 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [shard-goes-on-after-two-emptied-disks](shard-goes-on-after-two-emptied-disks.md) | A shard went on after two of its disks were emptied |
 | [shedding-deletes-last-sound-copy](shedding-deletes-last-sound-copy.md) | A bridge that is short of disk can delete the last sound copy of a message |
 | [slices-serve-deleted-text](slices-serve-deleted-text.md) | The rest of a sliced page had a text that was deleted meanwhile |
+| [slow-bridge-takes-expired-operator-grant](slow-bridge-takes-expired-operator-grant.md) | A slow bridge without a quorum takes an operator's expired grant |
 | [slow-link-fails-over](slow-link-fails-over.md) | Behind a burst of live messages, a TypeScript client on a slow link left a sound bridge |
 | [slow-newcomer-replaces-sound-holder](slow-newcomer-replaces-sound-holder.md) | A newcomer that was too slow for the load replaced a sound holder |
 | [spare-drain-finds-no-heir](spare-drain-finds-no-heir.md) | A drain found no heir beside a sound first seat |
 | [spare-fills-disk-refill-never-ends](spare-fills-disk-refill-never-ends.md) | A spare took the room that the refill needed, so a forced shard stayed stalled |
 | [spare-given-up-before-spare-is-back](spare-given-up-before-spare-is-back.md) | A second force with `--empty` gave up messages that both spares held |
+| [spare-keeps-deleted-text](spare-keeps-deleted-text.md) | Deleted text stayed in a spare while its seat was refilled |
 | [spare-refounding-undoes-deletions](spare-refounding-undoes-deletions.md) | An epoch that was begun a second time lacked the spares' deletions |
 | [spare-stays-after-going-back](spare-stays-after-going-back.md) | Going back to 0.5.0 during a refill left a spare with deleted text |
 | [stale-copy-stops-hand-in-of-folders](stale-copy-stops-hand-in-of-folders.md) | A former holder's old copy kept a recovery from taking later posts |
