@@ -28,7 +28,8 @@ out. Each of these entries says so in its first lines:
 ## Its fixes of bugs that 0.8.0 has
 
 The releases 0.8.1 to 0.8.4 mended these too. Where both lines have a fix, the released one is in the product, so an
-entry from this line may name code or tests that are gone.
+entry from this line may name code or tests that are gone. Its `docs/performance.md` also has the figures for saving and
+for old stores, which rest on the code that is not in.
 
 | on main | bugs |
 | --- | --- |
