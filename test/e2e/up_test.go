@@ -17,10 +17,12 @@ import (
 
 	"github.com/shardline/shardline/internal/cli/localnet"
 	"github.com/shardline/shardline/test/e2e/cluster"
+	"github.com/shardline/shardline/test/rig/slow"
 )
 
+// This is the one network of real processes among the quick tests.
 func TestUpPrintsCommandsThatWorkAndReportsDeaths(t *testing.T) {
-	t.Parallel()
+	t.Setenv(slow.Variable, "1")
 	c := cluster.Up(t, cluster.Size{Shards: 2, Bridges: 3, Peers: 2})
 	if info := cluster.Must(os.Stat(filepath.Join(c.Dir, localnet.NodesFile))); info.Mode().Perm() != 0o600 {
 		t.Errorf("nodes.json has mode %v", info.Mode())

@@ -26,6 +26,7 @@ import (
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
+	"github.com/shardline/shardline/test/rig/slow"
 )
 
 // patience bounds every wait. No test depends on being faster.
@@ -78,6 +79,7 @@ func generousLimits() netmap.Limits {
 
 // newCluster starts nothing. Each node has a file system in memory.
 func newCluster(t testing.TB, nodes, shards int) *cluster {
+	slow.Test(t)
 	// The first call registers the removal of all the test's folders, which must come after the nodes have stopped.
 	t.TempDir()
 	c := &cluster{t: t, network: identity.Generate()}
