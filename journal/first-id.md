@@ -50,6 +50,8 @@ The walk through aliases used to take the one of the latest epoch. A restore can
 - Level 1 is the first that a real shard reaches, so every new shard logs one more entry. That broke a test which expects an idle shard to log nothing; its setup now waits for the level.
 - The same entry made seed 1 of `TestAShardWithTwoFullDisksConfirmsReadsWhoeverLeads` fail. The first guess was that the test only counted entries. But at level 0, at least 10 of 200 seeds failed too.
   After a power cut, the leader's unsynced commit index made a lagging full follower look current. The leader now also asks whether the third seat is ahead, and all 200 seeds pass.
+- It also moved the simulator's random draws, so that a failover cost 2.67 handshakes against a limit of 2.5. That test assumed as many standbys as primaries on the dead seat, which now had 142 and 90.
+  Over eight seeds the handshakes were 1.03 to 1.11 times the links that the seat had. The test now divides by those links, with a limit of 1.15, where the old one amounted to 1.25. Its seed and its other limits are unchanged.
 - A postponed post's record is no longer what its logged entry alone gives, so a recovery from damage could not make it again. It now also tries the record with its first ID (`TestAPostponedPostIsMadeAgainFromItsLoggedEntry`, which failed first).
 - Format 11 was meant to rewrite nothing. But a bridge of 0.8.4 outside the shard can merge a recovered post's tombstone, and files it under the long key. The upgrade looks for that.
 
