@@ -47,8 +47,9 @@ func TestAForceJustAfterASecondHistoryReturnsLosesNoPostOfEither(t *testing.T) {
 	bringBackLost()
 	returning.Launch()
 	returning.AwaitAnswer()
-	// The force refuses to choose only if the seats have noticed the two histories by now.
-	if cluster.Try(t, "", force...); c.Map().Shards[0].Epoch == 0 {
+	// The force refuses to choose only if the seats have noticed the two histories, before or after it has raised the epoch.
+	if result := cluster.Try(t, "", force...); result.Err != nil {
+		t.Log(result.Stderr)
 		c.Operate("network", "force", "0", "--survivor", c.Bridges[1].Name, "--empty", "--yes")
 	}
 	recoverIn(c, "--yes")
