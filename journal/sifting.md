@@ -36,6 +36,7 @@ Assembly only promotes those, and runs only for a forced shard that has some. Th
 **Remember nothing about what has been sifted.** A note would have to outlast rollbacks of the disk and of the holders. The price is that each start reads the copies that stay, and has the holders read as much.
 
 **The questions ride on `Vouch`.** A bridge of 0.8.4 takes a first packet of an unknown kind for a partner's new Raft link, and closes the real one. It answers an unknown field of `Vouch` with a verdict, which the asker recognises as no answer.
+In a run with the released 0.8.4, two upgraded bridges with copies from before a force stayed unsifted beside old holders, and `network check` said so. After the holders' upgrade, `network recover` saved their post.
 
 **Plain files, not the database.** Stranded posts must outlast the database being set aside. The checksums begin with the file's random name, so that after damage no user's text passes for an entry.
 
