@@ -333,7 +333,9 @@ func TestALargeRecoveryKeepsItsOrderThoughItsLeaderIsKilled(t *testing.T) {
 	leader.Kill()
 	leader.Launch()
 	// That run may have failed, if the bridge was slow to return.
-	t.Log(<-first)
+	if result := <-first; result.Err == nil {
+		wantText(t, result.Stdout, "saved 300 stranded posts")
+	}
 	eachNode(seats, (*cluster.Node).AwaitReady)
 	recoverIn(c, "--yes")
 	awaitNoneStranded(t, c)

@@ -109,6 +109,8 @@ func (r Recovery) Save(ctx context.Context, posts []*wire.Stranded) (verdicts []
 		if verdict == wire.Recovered_VERDICT_MISSING {
 			send.ExpiresMs = now.groupMs + recoveryLife.Milliseconds()
 			verdict, err = r.save(s, send, post.Record)
+		} else if verdict == wire.Recovered_VERDICT_SETTLED && r.hasRecovered(s, post) {
+			verdict = wire.Recovered_VERDICT_SAVED
 		}
 		if err != nil {
 			return verdicts, err
@@ -116,6 +118,16 @@ func (r Recovery) Save(ctx context.Context, posts []*wire.Stranded) (verdicts []
 		verdicts = append(verdicts, verdict)
 	}
 	return verdicts, nil
+}
+
+// hasRecovered reports whether an earlier call has saved a well-formed post. Its answer may have been lost with a leader.
+func (r Recovery) hasRecovered(s *seat, post *wire.Stranded) (recovered bool) {
+	record := chain.Record(post.Record)
+	return s.read(r.epoch, func() error {
+		kept, err := s.disk.Find(apply.NameOfRecord(post.Channel, record))
+		recovered = kept != nil && kept.Displaced() && kept.FirstID() == record.FirstID()
+		return err
+	}) == nil && recovered
 }
 
 // lead returns the leader's seat, once its copy is current.
