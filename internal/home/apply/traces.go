@@ -1,7 +1,6 @@
 package apply
 
 import (
-	"context"
 	"maps"
 	"slices"
 
@@ -92,8 +91,8 @@ func NewOldTraces(traces []Tombstone) OldTraces {
 	return old
 }
 
-// CoverRetryOf reports whether a later epoch's copy of a post with its text has been deleted.
-func (o OldTraces) CoverRetryOf(ctx context.Context, post chain.Record) (bool, error) {
+// CoverRetryOf reports whether a later epoch's copy of a post with its text has been deleted. It gives up once stopped fails.
+func (o OldTraces) CoverRetryOf(post chain.Record, stopped func() error) (bool, error) {
 	epoch := post.FirstID().Epoch()
 	if epoch >= o.lastEpoch {
 		return false, nil
@@ -104,7 +103,7 @@ func (o OldTraces) CoverRetryOf(ctx context.Context, post chain.Record) (bool, e
 		chain.Redate(salt, date)
 		if slices.ContainsFunc(o.byPrint[fingerprint(retry)], func(t Tombstone) bool { return epoch < t.Message.ID().Epoch() }) {
 			return true, nil
-		} else if err := ctx.Err(); err != nil {
+		} else if err := stopped(); err != nil {
 			return false, err
 		}
 	}

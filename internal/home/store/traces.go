@@ -145,7 +145,7 @@ func (x *TraceSearch) try(ctx context.Context, key, value []byte) error {
 	if err = cmp.Or(keyErr, err); err != nil || !hasText(post) || post.Lost() {
 		return err
 	}
-	if deleted, err := x.traces.CoverRetryOf(ctx, post); !deleted {
+	if deleted, err := x.traces.CoverRetryOf(post, ctx.Err); !deleted {
 		return err
 	}
 	return Deletions{x.shard}.Add(apply.NewTombstone(channel, post, nil))
