@@ -7,9 +7,11 @@ import (
 	"testing"
 
 	"github.com/shardline/shardline/test/lab/check"
+	"github.com/shardline/shardline/test/rig/slow"
 )
 
 func TestPeersAndPhonesKeepReadMarkersBesideTheirPosts(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	played := partitioned()
 	for i := 0; i < len(played.Peers); i += 2 {

@@ -19,6 +19,7 @@ import (
 	"github.com/shardline/shardline/test/lab/check"
 	"github.com/shardline/shardline/test/lab/record"
 	"github.com/shardline/shardline/test/lab/trace"
+	"github.com/shardline/shardline/test/rig/slow"
 )
 
 // asCommand makes the test binary run as shardline-lab. The nodes that it starts inherit that.
@@ -117,6 +118,7 @@ func expectFaultlessReport(t *testing.T, text []byte, processes int) (report che
 }
 
 func TestRunWithABridgeKilled(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	folder := t.TempDir()
 	small := writeTrace(t,
@@ -138,6 +140,7 @@ func TestRunWithABridgeKilled(t *testing.T) {
 }
 
 func TestThreeMachinesPlayOneTrace(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	var setUp time.Duration
 	t.Run("once all have joined", func(t *testing.T) {
@@ -242,6 +245,7 @@ func TestInterruptLeavesNothingBehind(t *testing.T) {
 }
 
 func TestFloorsAreAllMeasured(t *testing.T) {
+	slow.Test(t)
 	out, err := lab(t, "floors", "--time", "1s", "--peers", "30", "--peers-per-process", "10", "--processes", "10").Output()
 	if text := string(out); err != nil || strings.Count(text, " µs\n") != 11 || strings.Contains(text, " 0.00 µs") {
 		t.Errorf("%v\n%s", err, text)

@@ -11,9 +11,11 @@ import (
 
 	"github.com/shardline/shardline/test/lab/check"
 	"github.com/shardline/shardline/test/lab/trace"
+	"github.com/shardline/shardline/test/rig/slow"
 )
 
 func TestPhonesPlayEveryOpOnThreeMachines(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	played := partitioned()
 	for i := range played.Peers {
@@ -38,6 +40,7 @@ func playGenerated(t *testing.T, spec trace.Spec) (report check.Report) {
 }
 
 func TestCommonhallInSmall(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	report := playGenerated(t, trace.Spec{Scenario: "commonhall", Peers: 40, Shards: 2, Duration: 15 * time.Second, RateFactor: 0.5})
 	if frozen := report.Faults[0].Bridges; report.Phones != 32 || len(frozen) != 2 || frozen[1] != frozen[0]+trace.Zones || report.HistoryMS.Count == 0 {
@@ -54,6 +57,7 @@ func TestCommonhallInSmall(t *testing.T) {
 }
 
 func TestASeatsChannelsWaitByTheirTrueAudiences(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	report := playGenerated(t, trace.Spec{Scenario: "seat", Peers: 40, Duration: 5 * time.Second})
 	// The median wait for a round is half a tick.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/shardline/shardline/test/lab/check"
 	"github.com/shardline/shardline/test/lab/trace"
+	"github.com/shardline/shardline/test/rig/slow"
 )
 
 const postsAroundTheKill = 20
@@ -43,6 +44,7 @@ func killTwo(t *testing.T, disk trace.Disk, flags ...string) (report check.Repor
 }
 
 func TestANewShardOutlivesTwoBridgesThatKeepTheirDisks(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	report := killTwo(t, trace.DiskKept)
 	// With two bridges down, the 5 s are not promised.
@@ -53,6 +55,7 @@ func TestANewShardOutlivesTwoBridgesThatKeepTheirDisks(t *testing.T) {
 
 // The two may have been the only ones with a saved message, so the shard must not go on by itself.
 func TestARunWithTwoDisksLostEndsAndSaysWhy(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	report := killTwo(t, trace.DiskEmpty, "--patience", "4s")
 	if report.Held || report.Sends.Saved == postsAroundTheKill || !strings.Contains(strings.Join(report.Notes, "\n"), "an operator: two seats are new") {

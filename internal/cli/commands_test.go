@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/test/rig/slow"
 	"github.com/shardline/shardline/test/rig/testnet"
 )
 
@@ -57,6 +58,7 @@ func TestKeyFailsIfItCannotPrint(t *testing.T) {
 }
 
 func TestASendThatRunsOutOfTimeNamesThePeersLastAnswer(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	var answered atomic.Bool
 	dir := mockPeer(t, func(w http.ResponseWriter, r *http.Request) {
@@ -70,6 +72,7 @@ func TestASendThatRunsOutOfTimeNamesThePeersLastAnswer(t *testing.T) {
 }
 
 func TestOneSignalEndsACommandWhoseOutputIsNotRead(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	message := `{"channel":"a","text":"` + strings.Repeat("x", 1<<20) + `"}`
 	for command, answer := range map[string]string{"history": message + "\n", "tail": "event: message\ndata: " + message + "\n\n"} {

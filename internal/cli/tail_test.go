@@ -19,6 +19,7 @@ import (
 	"github.com/shardline/shardline/internal/cli/apiclient"
 	"github.com/shardline/shardline/internal/proto/access"
 	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/test/rig/slow"
 	"github.com/shardline/shardline/test/rig/testnet"
 )
 
@@ -160,6 +161,7 @@ func endlessTail(t *testing.T, textBytes int) string {
 }
 
 func TestATailIntoASlowReaderEndsWithWholeLinesAndTheirCursor(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	for _, textBytes := range []int{1000, 10_000} {
 		p := newProgram(t, "tail", "--all", "--json", "--peer", endlessTail(t, textBytes))

@@ -12,6 +12,7 @@ import (
 	"github.com/shardline/shardline/internal/link/schedule"
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/wire"
+	"github.com/shardline/shardline/test/rig/slow"
 )
 
 const callsPerTurn = 8
@@ -140,6 +141,7 @@ func TestCallersThatHangUpWhileTheyWaitGetNoHandshake(t *testing.T) {
 }
 
 func TestSilentConnectionsDoNotKeepABridgeOut(t *testing.T) {
+	slow.Test(t)
 	d := newStuckDoor(t, 10)
 	for range 12 {
 		conn, err := net.Dial("tcp", d.address)

@@ -12,6 +12,7 @@ import (
 	"github.com/shardline/shardline/internal/link/schedule"
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/wire"
+	"github.com/shardline/shardline/test/rig/slow"
 )
 
 // dropArrivals makes a caller deaf, as a phone is that has lost its signal.
@@ -24,6 +25,7 @@ func dropArrivals(conn net.Conn) (err error) {
 }
 
 func TestCallersThatVanishInTheirHandshakesDoNotShutTheDoor(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	// Scouts alone would take over half a minute to let them in.
 	const callers = 200

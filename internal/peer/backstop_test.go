@@ -8,10 +8,12 @@ import (
 
 	"github.com/shardline/shardline/internal/peer/outbox"
 	"github.com/shardline/shardline/internal/proto/wire"
+	"github.com/shardline/shardline/test/rig/slow"
 )
 
 // A goroutine that is kept from running can hold the lock for as long.
 func TestASendIsAnsweredInTimeWhileThePeersLockIsHeld(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	const promised = 13 * time.Second
 	p := startOffline(t)

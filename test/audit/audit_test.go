@@ -4,9 +4,11 @@ import (
 	"testing"
 
 	"github.com/shardline/shardline/test/audit/rig"
+	"github.com/shardline/shardline/test/rig/slow"
 )
 
 func TestThePromisesHoldThroughTheQuickScenario(t *testing.T) {
+	slow.Test(t)
 	options := rig.Options{Bin: t.TempDir(), Seed: 1, Rate: 50}
 	if err := rig.Build(options.Bin); err != nil {
 		t.Fatal(err)

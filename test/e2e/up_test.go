@@ -102,6 +102,7 @@ func containing(text, part string) error {
 }
 
 func TestNodesEndWithGoRun(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux tells a process of its parent's death")

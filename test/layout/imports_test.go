@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/shardline/shardline/test/rig/slow"
 )
 
 const (
@@ -61,6 +63,7 @@ func TestEachRoomImportsOnlyThoseBelowIt(t *testing.T) {
 }
 
 func TestAPeerBuildsForOtherSystems(t *testing.T) {
+	slow.Test(t)
 	if testing.Short() {
 		t.Skip("it compiles the standard library twice")
 	}

@@ -1,7 +1,7 @@
 // Package model checks the rules by which one shard acknowledges messages, clears its seats and changes them.
 // It shares no code with the product. Change a rule here, and see the deep tier pass, before changing it there:
 //
-//	go test ./test/model -deep -timeout 2h -v
+//	SHARDLINE_ALL_TESTS=1 go test ./test/model -deep -timeout 2h -v
 //
 // A request and its reply are one step, and acting on the reply is a later one. Any step may be put off for ever,
 // which covers cuts, pauses and deaths. Reads, forces, timers, writes that are not yet synced and requests that

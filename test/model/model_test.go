@@ -4,6 +4,8 @@ import (
 	"flag"
 	"math/rand/v2"
 	"testing"
+
+	"github.com/shardline/shardline/test/rig/slow"
 )
 
 var (
@@ -43,6 +45,7 @@ func mustLose(t *testing.T, m *model) {
 }
 
 func TestTheRulesLoseNothing(t *testing.T) {
+	slow.Test(t)
 	each(t, map[string]model{
 		"a rollback and a restart":               {hosts: 3, terms: 2, posts: 1, restarts: 1, rollbacks: 1},
 		"a rollback while a seat returns":        {hosts: 3, terms: 2, posts: 1, changes: 2, rollbacks: 1},
@@ -74,10 +77,14 @@ var weakened = map[string]model{
 	"a copy is installed after the fill":  {flaw: copyOutlastsFill, hosts: 3, terms: 2, posts: 1, changes: 2, copies: 1},
 }
 
-func TestEachWeakenedRuleLoses(t *testing.T) { each(t, weakened, mustLose) }
+func TestEachWeakenedRuleLoses(t *testing.T) {
+	slow.Test(t)
+	each(t, weakened, mustLose)
+}
 
 // These are the limits that docs/promises.md states.
 func TestWhatMarksCannotShow(t *testing.T) {
+	slow.Test(t)
 	each(t, map[string]model{
 		"two seats go back before the mark has spread": {hosts: 4, terms: 2, rollbacks: 2, spared: c | d},
 		"the bridge that answers has gone back too":    {hosts: 5, terms: 2, rollbacks: 3, spared: c | e, markedOnly: true},
@@ -86,6 +93,7 @@ func TestWhatMarksCannotShow(t *testing.T) {
 }
 
 func TestLongRandomHistoriesLoseNothing(t *testing.T) {
+	slow.Test(t)
 	walks := 2000
 	if *deep {
 		walks *= 250

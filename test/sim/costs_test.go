@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"testing"
 	"time"
+
+	"github.com/shardline/shardline/test/rig/slow"
 )
 
 // costOf returns what an event adds to a calm run, for each peer that it moves or brings back.
@@ -36,6 +38,7 @@ func (c eventCost) over(limit eventCost) bool {
 // The simulated bridge does not gather its first answer, so a return costs it four segments more than a real one.
 // About eight more are the reports on new edges of the mesh. BenchmarkReturn in test/e2e counts real segments.
 func TestWhatReturnsAndFailoversCostTheBridges(t *testing.T) {
+	slow.Test(t)
 	const away = 20 * time.Second
 	for name, c := range map[string]struct {
 		script        func(w *world, at time.Duration, endedLinks *float64)

@@ -4,11 +4,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/test/rig/slow"
 	"github.com/shardline/shardline/test/sim"
 )
 
 // In these seeds no routine ping falls soon after the fault.
 func TestAFarSenderLeavesABridgeThatDoesNotHearIt(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	for _, seed := range []int64{3, 14} {
 		report := run(t, sim.Config{

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/test/rig/slow"
 	"github.com/shardline/shardline/test/sim"
 )
 
@@ -45,6 +46,7 @@ func TestKnownLateness(t *testing.T) {
 
 // Most peers return at once, at target load, and nothing wrong may be saved or delivered.
 func TestCrowds(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	crowd := func(peers int, roundTrip time.Duration) *sim.Report {
 		report := run(t, sim.Config{

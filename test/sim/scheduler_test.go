@@ -4,11 +4,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/test/rig/slow"
 	"github.com/shardline/shardline/test/sim"
 )
 
 // A handshake takes these bridges a tenth of a second, so no fixed pace would suit them (K27).
 func TestACrowdDelaysNobodyOnSmallBridges(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	for _, seed := range []int64{1, 3, 5, 9, 10} {
 		report := run(t, sim.Config{

@@ -7,12 +7,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/test/rig/slow"
 	"github.com/shardline/shardline/test/sim"
 )
 
 var allSidebars = flag.Bool("all-sidebars", false, "play every scenario with sidebars")
 
 func TestSidebars(t *testing.T) {
+	slow.Test(t)
 	usual := []string{"calm", "bridge-killed", "bridge-frozen", "bridge-cut-from-some", "bridge-slow-disk", "epoch-forced", "paths-broken", "storm", "chaos"}
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		for _, scenario := range sim.Scenarios {

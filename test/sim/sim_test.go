@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/test/rig/slow"
 	"github.com/shardline/shardline/test/sim"
 )
 
@@ -25,6 +26,7 @@ func run(t *testing.T, config sim.Config) *sim.Report {
 }
 
 func TestScenarios(t *testing.T) {
+	slow.Test(t)
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		for _, scenario := range sim.Scenarios {
 			for _, roundTrip := range []time.Duration{2 * time.Millisecond, 300 * time.Millisecond} {
@@ -45,6 +47,7 @@ func TestScenarios(t *testing.T) {
 }
 
 func TestASeedReplays(t *testing.T) {
+	slow.Test(t)
 	config := sim.Config{Scenario: "chaos", Seed: 3, Peers: 100, RoundTrip: 2 * time.Millisecond, Duration: 20 * time.Second, Regions: 3}
 	first, second := run(t, config), run(t, config)
 	if first.Timeline() != second.Timeline() || first.String() != second.String() {

@@ -5,10 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/test/rig/slow"
 	"github.com/shardline/shardline/test/sim"
 )
 
 func TestFaultsBetweenBridgesDelayNobody(t *testing.T) {
+	slow.Test(t)
 	const near, far = 2 * time.Millisecond, 300 * time.Millisecond
 	for _, c := range []struct {
 		scenario  string

@@ -9,6 +9,7 @@ import (
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
+	"github.com/shardline/shardline/test/rig/slow"
 )
 
 func (r *rig) post(user, channel string, bytes int, inDoubt bool) *outcome {
@@ -35,6 +36,7 @@ func TestOrdinaryUseIsNeverRefused(t *testing.T) {
 }
 
 func TestAFloodIsHeldToItsLimitAndRefusedBeforeItsNeighbours(t *testing.T) {
+	slow.Test(t)
 	for name, c := range map[string]struct {
 		users, bytes, audience int
 		inDoubt                bool

@@ -13,9 +13,11 @@ import (
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/home/store"
 	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/test/rig/slow"
 )
 
 func TestAFollowingBackupEndsOnADamagedSpare(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	for name, damage := range map[string]func(path string) error{"missing": os.Remove, "cut": func(path string) error { return os.Truncate(path, 100) }} {
 		t.Run(name, func(t *testing.T) {

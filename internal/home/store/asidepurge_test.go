@@ -21,6 +21,7 @@ import (
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/test/rig/slow"
 )
 
 // aside is a store beside a copy of another, which has half its posts in tables and half in its write-ahead log.
@@ -160,6 +161,7 @@ func TestAnErasureReachesAFolder(t *testing.T) {
 
 // The bytes of an entry's stamp can pass for the head of a long record, which would hide the texts behind it, or take them along.
 func TestNoOtherBytesPassForAMessage(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	for name, spoil := range map[string]func(table []byte) []byte{
 		"sound files": slices.Clone[[]byte],

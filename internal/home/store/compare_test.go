@@ -13,6 +13,7 @@ import (
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/test/rig/slow"
 )
 
 // Marks returns the Mark of every channel.
@@ -44,6 +45,7 @@ func (s *seat) compareWith(other *seat) apply.Difference {
 
 // A false alarm would stop a sound seat, or set its data aside.
 func TestSoundSeatsPassEveryCheckWhereverEachIs(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	for seed := range uint64(12) {
 		random := rand.New(rand.NewPCG(seed, 2))

@@ -14,6 +14,7 @@ import (
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/test/rig/slow"
 )
 
 func (s *seat) forgetLog() {
@@ -124,6 +125,7 @@ func (l life) survive(harms ...harm) error {
 }
 
 func TestNoHarmToItsFilesGivesAStoreAStateThatItNeverHad(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	l, random := live(t), rand.New(rand.NewPCG(1, 2))
 	if logs := slices.DeleteFunc(must(l.now.List("/data/db")), func(name string) bool { return !strings.HasSuffix(name, ".log") }); len(logs) < 2 {

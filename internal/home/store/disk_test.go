@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/shardline/shardline/internal/base/abrupt"
+	"github.com/shardline/shardline/test/rig/slow"
 )
 
 func TestABackupSharesNoFileWithTheStore(t *testing.T) {
@@ -143,6 +144,7 @@ func (f reservingFile) Preallocate(_, length int64) error {
 }
 
 func TestLogsLeaveASmallDiskItsRoom(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	dir, files := t.TempDir(), &smallDisk{FS: vfs.Default}
 	s := open(t, files, dir)

@@ -22,6 +22,7 @@ import (
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/wire"
+	"github.com/shardline/shardline/test/rig/slow"
 )
 
 // applySends commits one entry, with a post to each of some channels.
@@ -189,6 +190,7 @@ func runUntil(files *vfs.MemFS, syncs int32, work func(*seat)) (*vfs.MemFS, int3
 }
 
 func TestABacklogGoesWhereverThePowerFails(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	files := vfs.NewCrashableMem()
 	s := open(t, files, "/data")

@@ -17,6 +17,7 @@ import (
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/keyed"
 	"github.com/shardline/shardline/internal/proto/wire"
+	"github.com/shardline/shardline/test/rig/slow"
 )
 
 var clubLog = wire.StateLog("club")
@@ -226,6 +227,7 @@ func (s *stateSeat) storedValues() (values, records int) {
 }
 
 func TestEverySeatReadsTheLatestValuesAndKeepsNoOthers(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	for seed := range uint64(20) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

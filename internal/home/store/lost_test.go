@@ -19,6 +19,7 @@ import (
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
+	"github.com/shardline/shardline/test/rig/slow"
 )
 
 // perBlock is the most messages of an onlyCopy that a table's block or a log's page reaches.
@@ -184,6 +185,7 @@ func (c *onlyCopy) span(query *wire.Query) *wire.Span {
 }
 
 func TestBadBlocksCostOnlyTheirOwnMessages(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	for seed := range uint64(2) {
 		random, c := rand.New(rand.NewPCG(seed, 0)), newOnlyCopy(t)
@@ -227,6 +229,7 @@ func TestADamagedIndexCostsNoMessage(t *testing.T) {
 }
 
 func TestAGiveUpThatIsCutShortGoesOnAfterARestart(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	for _, rechained := range []bool{false, true} {
 		c := newOnlyCopy(t)

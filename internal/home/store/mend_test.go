@@ -24,6 +24,7 @@ import (
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/test/rig/slow"
 )
 
 func readFile(files vfs.FS, path string) []byte {
@@ -275,6 +276,7 @@ func TestAMendingThatCanNeverBeFlushedDoesNotHangTheStart(t *testing.T) {
 }
 
 func TestADamagedTableOfADiscardedShardHoldsUpNoPurge(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	p := newPair(t)
 	ok(p.Write([]*replica.Write{{Hard: &savepb.Hard{Version: 1}}}))

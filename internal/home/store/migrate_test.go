@@ -14,6 +14,7 @@ import (
 
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/test/rig/slow"
 )
 
 // Release 0.1.0 wrote this folder. It applied the first 30 of agedHistory's entries and swept, and was
@@ -53,6 +54,7 @@ func wantMigrated(t *testing.T, s *seat) {
 }
 
 func TestAMigrationThatIsCutShortLosesNothing(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	memory := vfs.NewCrashableMem()
 	must(vfs.Clone(vfs.Default, memory, agedFixture, "/data", vfs.CloneSync))

@@ -15,6 +15,7 @@ import (
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/wire"
+	"github.com/shardline/shardline/test/rig/slow"
 )
 
 var clubs = [...]string{"club", "chess", "go"}
@@ -83,6 +84,7 @@ func (s *seat) refillFrom(leader *seat, runs int) {
 
 // Two seats sweep at their own times. A third gets by turns the log, and snapshots of either that may be cut short.
 func TestSweepsSnapshotsAndTheLogInAnyOrder(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	for seed := range uint64(12) {
 		random := rand.New(rand.NewPCG(seed, 1))

@@ -10,9 +10,11 @@ import (
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/wire"
+	"github.com/shardline/shardline/test/rig/slow"
 )
 
 func TestABadBlockCostsNoMessageThatTheLogStillHas(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	c := newOnlyCopy(t)
 	c.post(10, "ants", "bees", "ants")

@@ -11,6 +11,7 @@ import (
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/test/rig/slow"
 )
 
 func erasureAt(index uint64) apply.Tombstone {
@@ -74,6 +75,7 @@ func TestTheUpgradeShrinksASetThatHasGrown(t *testing.T) {
 }
 
 func TestTheUpgradeCutsOutADamagedTableOfTheSet(t *testing.T) {
+	slow.Test(t)
 	files := grownFolder()
 	for _, name := range must(files.List("/data/db")) {
 		if path := "/data/db/" + name; bytes.HasSuffix([]byte(name), []byte(".sst")) {

@@ -13,6 +13,7 @@ import (
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/wire"
+	"github.com/shardline/shardline/test/rig/slow"
 )
 
 // tailer is a client of Tail.
@@ -71,6 +72,7 @@ func (s *seat) postBatch(random *rand.Rand, count int) (ids []chain.ID) {
 }
 
 func TestATailHasEachMessageOnceWhateverItsPaceAndSeat(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	random := rand.New(rand.NewPCG(1, 1))
 	seats := []*seat{open(t, vfs.NewMem(), "/data"), open(t, vfs.NewMem(), "/data")}

@@ -12,6 +12,7 @@ import (
 	"github.com/shardline/shardline/internal/proto/feature"
 	"github.com/shardline/shardline/internal/proto/keyed"
 	"github.com/shardline/shardline/internal/proto/wire"
+	"github.com/shardline/shardline/test/rig/slow"
 )
 
 const oneDay = 24 * time.Hour
@@ -45,6 +46,7 @@ func (s *stateSeat) storedBytes() (bytes int) {
 }
 
 func TestTheRoomOfOverwrittenStateLevelsOffWithoutRetention(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	w := worldWithoutRetention(t, 0)
 	w.leader.write("ada", keyed.Write{Name: "topic", Shared: true, Value: []byte("chess")})
@@ -100,6 +102,7 @@ func TestAWritesKeyLastsItsTimeThoughTheClocksLeap(t *testing.T) {
 }
 
 func TestTrimmingWithoutRetentionChangesNoAnswer(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	for seed := range uint64(10) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

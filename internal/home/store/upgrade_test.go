@@ -11,6 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/shardline/shardline/test/rig/slow"
 )
 
 func inMemory(folder string) *vfs.MemFS {
@@ -53,6 +55,7 @@ func cutsOfAStart(t *testing.T, memory *vfs.MemFS) (cuts []*vfs.MemFS, whole map
 }
 
 func TestACutMigrationLeavesTheOldFormatOrOneThatOlderReleasesRefuse(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	for format := 2; format < Format; format++ {
 		t.Run(fmt.Sprint(format), func(t *testing.T) {

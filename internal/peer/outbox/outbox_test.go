@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/proto/wire"
+	"github.com/shardline/shardline/test/rig/slow"
 )
 
 const (
@@ -161,6 +162,7 @@ func TestASendAfterAnUnknownOneWaitsBehindIt(t *testing.T) {
 
 // Forty peers, each busy in hundreds of channels, offer twice what their bridge can check.
 func TestACrowdDoesNotDrownItsBridge(t *testing.T) {
+	slow.Test(t)
 	const peers, channels, perMs, seconds = 40, 300, 2, 30
 	type queued struct {
 		sentAttempt

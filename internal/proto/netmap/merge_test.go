@@ -12,6 +12,7 @@ import (
 
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/test/rig/slow"
 )
 
 var networkKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
@@ -210,6 +211,7 @@ func firstMap(t *testing.T, legacy bool) *netmap.Map {
 }
 
 func TestAnyOrderOfAnyFactsGivesOneMapThatNobodyHasToRegret(t *testing.T) {
+	slow.Test(t)
 	for seed := range uint64(100) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))

@@ -14,6 +14,7 @@ import (
 	"github.com/shardline/shardline/test/lab/record"
 	"github.com/shardline/shardline/test/lab/site"
 	"github.com/shardline/shardline/test/lab/trace"
+	"github.com/shardline/shardline/test/rig/slow"
 )
 
 // recordOf makes up the record of a machine whose peers all got everything, some of it slowly.
@@ -71,6 +72,7 @@ func recordOf(t *trace.Trace, p *plan) *record.Record {
 }
 
 func TestTheMillionsRecordsAreSmall(t *testing.T) {
+	slow.Test(t)
 	if testing.Short() {
 		t.Skip("it generates the million")
 	}
@@ -94,6 +96,7 @@ func TestTheMillionsRecordsAreSmall(t *testing.T) {
 }
 
 func TestATraceForOneHostGivesItTheSamePlanAndIsRefusedByOthers(t *testing.T) {
+	slow.Test(t)
 	layout := &site.Site{Peers: 1000, Bridges: 3, BridgeHosts: 1, Hosts: make([]netip.Addr, 4)}
 	for _, scenario := range []string{"million", "commonhall", "commonhall-outages", "stand-in"} {
 		planOf := func(forHost *int, index int) *plan {

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/shardline/shardline/test/rig/slow"
 )
 
 // faultsOf lists the lines that name a bridge or a crowd, and counts the posts that absent peers queue.
@@ -67,6 +69,7 @@ func TestTheSliceKeepsEveryPost(t *testing.T) {
 }
 
 func TestMixedSeedsAreNearTargetLoadWithOneBridgeFaultAtATime(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	var names []string
 	for seed := range int64(60) {

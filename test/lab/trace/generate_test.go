@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/shardline/shardline/test/rig/slow"
 )
 
 func generate(t testing.TB, spec Spec) *Trace {
@@ -50,6 +52,7 @@ func near(t *testing.T, what string, got, want, tolerance float64) {
 }
 
 func TestModelMeetsItsTable(t *testing.T) {
+	slow.Test(t)
 	for _, row := range []struct {
 		spec            Spec
 		shards, bridges int
@@ -114,6 +117,7 @@ func TestPartitionOfHighNumbersCutsThroughChannels(t *testing.T) {
 }
 
 func TestEveryScenarioIsRepeatableAndPlayable(t *testing.T) {
+	slow.Test(t)
 	for _, scenario := range Scenarios {
 		for _, peers := range []int{1, 7, 400} {
 			spec := Spec{Scenario: scenario.Name, Peers: peers, Seed: 3, Duration: 5 * time.Second}

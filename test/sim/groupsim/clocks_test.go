@@ -3,6 +3,8 @@ package groupsim
 import (
 	"testing"
 	"time"
+
+	"github.com/shardline/shardline/test/rig/slow"
 )
 
 func (w *world) wantStampWithin(limit time.Duration) {
@@ -44,6 +46,7 @@ func TestClocksThatAllDisagreeAfterAnOutageGiveTheMiddleTime(t *testing.T) {
 
 // The log of an idle shard is too old to refute a slow clock.
 func TestAHolderThatRestartsBesideAVacantSeatKeepsItsPartnersTime(t *testing.T) {
+	slow.Test(t)
 	for _, skew := range []time.Duration{-2 * time.Minute, -20 * time.Second, 2 * time.Minute} {
 		for wrong := range 2 {
 			scene := func(w *world, a, b, c *bridge) {

@@ -12,6 +12,7 @@ import (
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/test/rig/slow"
 )
 
 const hostsWentBack = "its hosts have gone back"
@@ -296,6 +297,7 @@ func TestAnOutsiderWithANewerSeatRecordStopsTheHoldersOfAnOldOne(t *testing.T) {
 
 // Whole hosts go back in any number, at any time, under the other faults. Each time the marks have spread first.
 func TestRandomHostsThatGoBackBehindTheirMarksLoseNothingSilently(t *testing.T) {
+	slow.Test(t)
 	stalled := 0
 	for seed := range *runs / 2 {
 		w := newWorld(seed, fair)

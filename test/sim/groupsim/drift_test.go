@@ -7,9 +7,11 @@ import (
 
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/test/rig/slow"
 )
 
 func TestShortPausesOfOneOfTheLastTwoBridgesMisdateNoMessage(t *testing.T) {
+	slow.Test(t)
 	for _, pauses := range [][]time.Duration{{400 * ms}, {150 * ms}, {700 * ms}, {400 * ms, 5 * time.Second, 250 * ms, 600 * ms}} {
 		for paused := range 2 {
 			t.Run(fmt.Sprint(pauses, " of b", paused), func(t *testing.T) {
@@ -63,6 +65,7 @@ func (w *world) wantNoMisdating(d, tolerance time.Duration) (saved int) {
 
 // One clock that gains looks like another that loses, and so does a run of very short pauses.
 func TestTheLastTwoBridgesWaitWhileTheirClocksDriftApart(t *testing.T) {
+	slow.Test(t)
 	for _, speed := range []float64{0.6, 0.95, 1.05, 2, 4} {
 		for wrong := range 2 {
 			t.Run(fmt.Sprintf("b%d at %v", wrong, speed), func(t *testing.T) {
@@ -84,6 +87,7 @@ func TestTheLastTwoBridgesWaitWhileTheirClocksDriftApart(t *testing.T) {
 }
 
 func TestOneMoreBridgeKeepsAShardGoingWhoseTwoClocksDriftApart(t *testing.T) {
+	slow.Test(t)
 	for _, speed := range []float64{0.6, 2} {
 		for wrong := range 2 {
 			t.Run(fmt.Sprintf("b%d at %v", wrong, speed), func(t *testing.T) {
@@ -123,6 +127,7 @@ func (w *world) wantNoEarlyExpiry(meanwhile func()) {
 }
 
 func TestALeadersFastClockExpiresNothingEarly(t *testing.T) {
+	slow.Test(t)
 	for _, speed := range []float64{2, 4} {
 		for _, wall := range []bool{true, false} {
 			for _, vacant := range []bool{true, false} {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/test/rig/slow"
 )
 
 // beginMove gives the leader a healer's order.
@@ -65,6 +66,7 @@ func (w *world) awaitSeat(b *bridge) {
 }
 
 func TestAShardReplacesAllThreeHoldersByItselfAndKeepsThem(t *testing.T) {
+	slow.Test(t)
 	script(t, fair, func(w *world, a, b, c *bridge) {
 		defer w.keepPosting()()
 		for i, dead := range []*bridge{a, b, c} {
@@ -81,6 +83,7 @@ func TestAShardReplacesAllThreeHoldersByItselfAndKeepsThem(t *testing.T) {
 }
 
 func TestTheNextLeaderCarriesAMoveOn(t *testing.T) {
+	slow.Test(t)
 	script(t, fair, func(w *world, a, _, _ *bridge) {
 		w.transferTime = 15 * time.Second
 		defer w.keepPosting()()
@@ -163,6 +166,7 @@ func (s *storm) requestMove() {
 }
 
 func TestRandomFaultsWhileLeadersMoveSeats(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	first, last, healed := uint64(1), *runs/3, uint64(0)
 	if *oneSeed != 0 {

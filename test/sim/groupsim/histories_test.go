@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/home/replica"
+	"github.com/shardline/shardline/test/rig/slow"
 	"github.com/shardline/shardline/test/sim/seat"
 )
 
@@ -156,6 +157,7 @@ func TestAnAddedBridgeStopsTheShardHoweverLongAfterItsMapItAnswers(t *testing.T)
 
 // Until then the seats have all that three bridges have after a power cut, and so go on.
 func TestAnAddedBridgeThatWasOutOfReachStopsTheShardOnceItIsHeardOf(t *testing.T) {
+	slow.Test(t)
 	afterRollback(t, func(f forked) {
 		f.saveEverywhere(1)
 		f.run(10 * time.Minute)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/test/rig/slow"
 )
 
 // congest lets a queue of up to 8 s grow on each link for as long as it is overloaded, and drain afterwards. Nothing is lost.
@@ -34,6 +35,7 @@ func (w *world) highestTerm() (term uint64) {
 }
 
 func TestALeaderBehindAnOverloadedLinkIsReplaced(t *testing.T) {
+	slow.Test(t)
 	for name, overloaded := range map[string]func(narrow, from, to *bridge) bool{
 		"inwards":   func(narrow, _, to *bridge) bool { return to == narrow },
 		"outwards":  func(narrow, from, _ *bridge) bool { return from == narrow },
@@ -205,6 +207,7 @@ func TestALeaderThatSendsCannotReachIsReplaced(t *testing.T) {
 }
 
 func TestSlowSendsDoNotKeepLeadersChanging(t *testing.T) {
+	slow.Test(t)
 	far := fair
 	far.delay = 150 * ms
 	for name, test := range map[string]struct {

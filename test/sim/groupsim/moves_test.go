@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/test/rig/slow"
 )
 
 // move publishes a map that asks for a seat to move. Bridges that are down stay so.
@@ -119,6 +120,7 @@ func TestAHolderThatRestartsWhileItsSuccessorCopiesIsFilledBack(t *testing.T) {
 }
 
 func TestAHostThatGoesBackAtAnyMomentOfAHandoverLosesNothing(t *testing.T) {
+	slow.Test(t)
 	for victim := range 4 {
 		for _, delay := range []time.Duration{0, 2 * ms, 4 * ms} {
 			for _, change := range []string{"Vacate", "Fill"} {

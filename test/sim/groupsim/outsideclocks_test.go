@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/test/rig/slow"
 )
 
 // wantTimeUnderEachLeader checks the time for longer than a leader takes to follow a step of a night.
@@ -23,6 +24,7 @@ func (w *world) wantTimeUnderEachLeader() {
 }
 
 func TestTwoClocksThatStayAheadAfterAStartLeaveNoTimeAhead(t *testing.T) {
+	slow.Test(t)
 	for right := range 3 {
 		script(t, fair, func(w *world, _, _, _ *bridge) {
 			// That leaves four, five or six bridges.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/shardline/shardline/internal/home/marks"
 	"github.com/shardline/shardline/internal/home/replica"
+	"github.com/shardline/shardline/test/rig/slow"
 	"github.com/shardline/shardline/test/sim/seat"
 )
 
@@ -33,6 +34,7 @@ func (w *world) play(script func()) (failure string) {
 }
 
 func TestRandomFaults(t *testing.T) {
+	slow.Test(t)
 	if *oneSeed != 0 {
 		w, failure := randomRun(*oneSeed)
 		if t.Log("\n" + strings.Join(w.story, "\n")); failure != "" {

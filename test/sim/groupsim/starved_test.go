@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/test/rig/slow"
 )
 
 // starving is the wait for a processor that was usual with six test runs on two cores.
@@ -153,6 +154,7 @@ func TestASeatClearedDuringAnElectionDoesNotUpsetIt(t *testing.T) {
 }
 
 func TestTheFirstLeaderOfASlowStartStays(t *testing.T) {
+	slow.Test(t)
 	// Each of these rare seeds once found another way for a rival to upset the election.
 	seeds := []uint64{4237, 9212, 29256, 49163}
 	for seed := range 10 * *runs {
@@ -177,6 +179,7 @@ func TestTheFirstLeaderOfASlowStartStays(t *testing.T) {
 }
 
 func TestRandomFaultsWhileStarved(t *testing.T) {
+	slow.Test(t)
 	for seed := range *runs / 5 {
 		_, failure := randomRun(seed, func(s *storm) {
 			s.every(time.Second, func() { setLag(pick(s.world, 0, 0, 50*ms, starving, time.Minute), s.victim()) })

@@ -14,6 +14,7 @@ import (
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
+	"github.com/shardline/shardline/test/rig/slow"
 )
 
 var (
@@ -65,6 +66,7 @@ func TestNoSeatGoesToABridgeThatKeepsAnOldCopyOfTheShard(t *testing.T) {
 }
 
 func TestNothingMovesWhileHealingIsOff(t *testing.T) {
+	slow.Test(t)
 	w := twelve(t)
 	w.publish(func(m *netmap.Map) { m.Limits.HealAfterSeconds = -1 })
 	w.kill(w.bridges[0])
@@ -88,6 +90,7 @@ func TestALostZoneMovesNothingEvenIfItReturnsBridgeByBridge(t *testing.T) {
 }
 
 func TestBridgesThatDiedOneByOneDoNotPauseHealing(t *testing.T) {
+	slow.Test(t)
 	w := twelve(t)
 	w.publish(func(m *netmap.Map) { m.Limits.ShardPeers = 1000 })
 	for _, b := range w.bridges[:6] {
@@ -123,6 +126,7 @@ func TestTwoSeatsInOneZoneAreALastResortAndArePartedLater(t *testing.T) {
 }
 
 func TestAFullDiskGivesUpOnlyWhatItMustAndGetsNothingBack(t *testing.T) {
+	slow.Test(t)
 	w := twelve(t)
 	full := w.bridges[0]
 	full.diskBytes = 0
@@ -172,6 +176,7 @@ func TestANewcomerThatCannotCopyIsPassedOver(t *testing.T) {
 }
 
 func TestAFlappingBridgeSoonMovesNoMoreData(t *testing.T) {
+	slow.Test(t)
 	for _, cycle := range [][2]time.Duration{{5 * time.Second, 20 * time.Second}, {40 * time.Second, 10 * time.Second}, {3 * healAfter, 3 * healAfter}, {10 * healAfter, 3 * healAfter}} {
 		t.Run(fmt.Sprint("up and down for ", cycle), func(t *testing.T) {
 			w := twelve(t)
@@ -198,6 +203,7 @@ func TestAFlappingBridgeSoonMovesNoMoreData(t *testing.T) {
 }
 
 func TestGrowingFromThreeToTwelveEvensOutSeatsAndLeaders(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	w := newWorld(t, 1, 12, 3, 24)
 	w.publish(func(m *netmap.Map) { m.Limits.ShardPeers = 1000 })
@@ -214,6 +220,7 @@ func TestGrowingFromThreeToTwelveEvensOutSeatsAndLeaders(t *testing.T) {
 }
 
 func TestALargeFleetSettles(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	w := newWorld(t, 1, *large, *large/2, *large*2/3)
 	expect := func(what string, fewest int) {
@@ -233,6 +240,7 @@ func TestALargeFleetSettles(t *testing.T) {
 }
 
 func TestAfterRandomFaultsEveryShardEndsInThreeZones(t *testing.T) {
+	slow.Test(t)
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -310,6 +318,7 @@ func TestAnEmptyBridgeGetsNoSeatsWhileACommandsCopyRuns(t *testing.T) {
 }
 
 func TestABridgeThatDiesInEveryRefillLosesItsSeats(t *testing.T) {
+	slow.Test(t)
 	w := twelve(t)
 	crashing := w.bridges[0]
 	crashing.refilling = true
@@ -323,6 +332,7 @@ func TestABridgeThatDiesInEveryRefillLosesItsSeats(t *testing.T) {
 }
 
 func TestABridgeThatRefillsForLongKeepsItsSeats(t *testing.T) {
+	slow.Test(t)
 	w := twelve(t)
 	w.bridges[0].refilling = true
 	w.kill(w.bridges[0])

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/test/rig/slow"
 	"github.com/shardline/shardline/test/sim"
 )
 
@@ -39,6 +40,7 @@ func TestKnownACrowdThatWasBrieflyAwayPostsInTime(t *testing.T) {
 
 // Only one run in 30 to 90 meets each of these. So one that passes after a change of protocol needs a new seed, and is not fixed.
 func TestKnownShortages(t *testing.T) {
+	slow.Test(t)
 	const near, far = 2 * time.Millisecond, 300 * time.Millisecond
 	for bug, config := range map[string]sim.Config{
 		"K22": {Scenario: "full-bridge-killed", Seed: 69, Bridges: 3, RoundTrip: near},

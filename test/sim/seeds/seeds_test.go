@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/test/rig/slow"
 	"github.com/shardline/shardline/test/sim"
 )
 
@@ -31,35 +32,41 @@ func run(t *testing.T, config sim.Config) *sim.Report {
 
 // In these runs relays with subtrees take deeper parents as a cut heals.
 func TestTreesStayShallowThroughACut(t *testing.T) {
+	slow.Test(t)
 	runFar(t, "mesh-split", 12000, 1200)
 	runFar(t, "partition", 12037, 1200)
 }
 
 // In these runs a sender's hedge reaches its bridge just before that hears of the new leader.
 func TestAFarSenderFindsTheNewLeaderInTime(t *testing.T) {
+	slow.Test(t)
 	runFar(t, "bridge-power-cut", 30087, 1200)
 	runFar(t, "bridge-frozen", 30039, 1200)
 }
 
 func TestFarPeersLeaveADeafBridgeInTime(t *testing.T) {
+	slow.Test(t)
 	runFar(t, "bridge-deaf", 40019, 300)
 	runFar(t, "bridge-deaf", 40022, 300)
 }
 
 // A queue outlasts its cause in only some runs, so one seed shows little.
 func TestASharedLinkRecoversFromAFailover(t *testing.T) {
+	slow.Test(t)
 	for seed := int64(1); seed <= 8; seed++ {
 		runSeed(t, "congested-bridge-frozen", seed, 300, 2*time.Millisecond)
 	}
 }
 
 func TestTheMachineThatIsStarvedKeepsItsOwnPeersOnTime(t *testing.T) {
+	slow.Test(t)
 	for _, seed := range []int64{1, 3} {
 		runSeed(t, "starved-peers-timed", seed, 160, 2*time.Millisecond)
 	}
 }
 
 func TestBridgesThatAreNearlyFullOutliveTheLossOfOne(t *testing.T) {
+	slow.Test(t)
 	for _, seed := range []int64{9, 10, 25, 27} {
 		for _, scenario := range []string{"full-bridges", "full-bridge-killed"} {
 			t.Run(fmt.Sprint(scenario, "/", seed), func(t *testing.T) {
@@ -78,6 +85,7 @@ func TestBridgesThatAreNearlyFullOutliveTheLossOfOne(t *testing.T) {
 
 // In these runs an election's backlog meets the dials of a failover in one queue.
 func TestAFarSharedLinkCarriesAnElectionsBacklogInTime(t *testing.T) {
+	slow.Test(t)
 	for _, seed := range []int64{59, 79, 114} {
 		runFar(t, "congested-bridge-frozen", seed, 300)
 	}
@@ -97,12 +105,14 @@ func runFull(t *testing.T, scenario string) *sim.Report {
 
 // In a shard this small they all arrive in one instant, so each seat hands out the whole 5% of slack.
 func TestMembersWhosePlacesAreTakenMoveOn(t *testing.T) {
+	slow.Test(t)
 	if report := runFull(t, "places-taken"); int(report.ShardPeers.Max) > report.ShardCap*115/100 {
 		t.Error(report)
 	}
 }
 
 func TestAFaultDisplacesNoMemberOfAFullShard(t *testing.T) {
+	slow.Test(t)
 	for _, scenario := range []string{"partition", "bridge-killed", "bridge-frozen", "bridge-cut-from-peers", "churn"} {
 		t.Run(scenario, func(t *testing.T) {
 			t.Parallel()
@@ -115,6 +125,7 @@ func TestAFaultDisplacesNoMemberOfAFullShard(t *testing.T) {
 
 // With every shard full, the default limits too leave room for only seven standbys in ten.
 func TestAKillDisplacesNoMemberThatHasNoStandby(t *testing.T) {
+	slow.Test(t)
 	report := run(t, sim.Config{
 		Scenario: "bridge-killed", Seed: 2, Peers: 900, Shards: 1, Bridges: 3, Full: true, LinkLimit: 510,
 		RoundTrip: 2 * time.Millisecond, Warmup: 15 * time.Second, Duration: time.Minute,
@@ -142,6 +153,7 @@ func runSeed(t *testing.T, scenario string, seed int64, peers int, roundTrip tim
 }
 
 func TestPeersWithoutAStandbyOutliveASilentBridge(t *testing.T) {
+	slow.Test(t)
 	for scenario, roundTrips := range map[string][]int{
 		"bridge-frozen": {2, 300}, "bridge-replaced": {2, 300}, "bridge-cut-from-bridges": {2}, "bridge-deaf-to-peers": {2},
 	} {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardline/shardline/internal/proto/surge"
 	"github.com/shardline/shardline/test/lab/trace"
+	"github.com/shardline/shardline/test/rig/slow"
 )
 
 // playFlooder has 400 peers in 40 channels. Sixty post once in 6 s, and after half a minute peer 0 floods them all.
@@ -32,6 +33,7 @@ func playFlooder(shards int, seed uint64) *network {
 }
 
 func TestOneUsersFloodOfManyChannelsGetsNobodyElseRefused(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	for _, shards := range []int{1, 4, 16} {
 		for seed := range uint64(8) {

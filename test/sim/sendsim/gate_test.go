@@ -3,6 +3,8 @@ package sendsim
 import (
 	"testing"
 	"time"
+
+	"github.com/shardline/shardline/test/rig/slow"
 )
 
 // floodSlowBridge floods a bridge whose processor takes so long for each attempt.
@@ -22,6 +24,7 @@ func starve(t *testing.T, cost time.Duration) time.Duration {
 
 // The floods are 7 to 21 times what the bridge can take. At the most, the senders' first flights alone take it seconds.
 func TestAFloodThatFillsABridgesProcessorIsRefusedOrOnTime(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	for _, cost := range []time.Duration{ms, 3 * ms / 2, 2 * ms, 3 * ms} {
 		if took := starve(t, cost); took > 5*second {

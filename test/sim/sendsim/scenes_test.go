@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/proto/wire"
+	"github.com/shardline/shardline/test/rig/slow"
 )
 
 const (
@@ -168,6 +169,7 @@ var scenes = map[string]scene{
 }
 
 func TestScenes(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	for name, s := range scenes {
 		t.Run(name, func(t *testing.T) {
@@ -191,6 +193,7 @@ func TestScenes(t *testing.T) {
 }
 
 func TestAnOverloadedDiskIsKeptBusy(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	for _, s := range []scene{heavy, crowd} {
 		polite, rest := play(s, 2, func(*world) {}).check(t)
@@ -203,6 +206,7 @@ func TestAnOverloadedDiskIsKeptBusy(t *testing.T) {
 
 // Only the outcomes' truth is checked here, since many faults at once may make posts late or unknown.
 func TestOutcomesAreTrueUnderRandomFaults(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	for seed := range uint64(24) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

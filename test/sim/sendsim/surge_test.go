@@ -15,6 +15,7 @@ import (
 	"github.com/shardline/shardline/internal/proto/surge"
 	"github.com/shardline/shardline/internal/proto/wire"
 	"github.com/shardline/shardline/test/lab/trace"
+	"github.com/shardline/shardline/test/rig/slow"
 )
 
 var surgePeers = flag.Int("surge-peers", 50_000, "the size of the network in the tests of surges")
@@ -177,6 +178,7 @@ const recordBytes = 130
 var payloads = make([]byte, chain.MaxPayloadBytes)
 
 func TestASurgeInAllChannelsIsHeldToTheBudget(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	for _, scenario := range []string{"overload", "overload-30"} {
 		n := playSurge(t, scenario, nil)
@@ -196,6 +198,7 @@ func TestASurgeInAllChannelsIsHeldToTheBudget(t *testing.T) {
 }
 
 func TestASurgeSparesTheChannelsThatAreNotFlooded(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	// Clubs are cheap, and the largest channels keep to their habits. The bursts of those between may be refused.
 	for name, floods := range map[string]func(n *network, channel string) (flooded, spared bool){
@@ -220,6 +223,7 @@ func TestASurgeSparesTheChannelsThatAreNotFlooded(t *testing.T) {
 }
 
 func TestPostsThatHaveWaitedAreNoSurge(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	const returnMS = 35_000
 	for name, wait := range map[string]func(n *network, post *trace.Event){
