@@ -108,7 +108,7 @@ func (w *worker) remove(id wire.LinkID) {
 // crew is a hub's workers. It needs the hub's lock.
 type crew struct {
 	workers []*worker
-	// drafting is whether this turn, which has sent so many frames, may have letters.
+	// drafting is whether this turn, which has sent so many frames, may have letters or encoded runs.
 	drafting bool
 	sent     int
 	// split is set while the workers send at the same time.
@@ -149,6 +149,7 @@ func (c *crew) send(id wire.LinkID, message wire.Message) *link.Link {
 func (c *crew) queue(w *worker, l *link.Link, message wire.Message) (first bool) {
 	const largeRun = 16 << 10
 	if run, isRun := message.(*wire.Run); isRun && len(run.Records) > largeRun {
+		c.drafting = true
 		return l.QueueShared(c.encode(w, run))
 	}
 	return l.Queue(message)

@@ -109,3 +109,19 @@ func readInOrder(t *testing.T, l *link.Link) (count int) {
 		last = frame.GetRun().After
 	}
 }
+
+func TestALargeRunForOneLinkIsNotKeptPastItsTurn(t *testing.T) {
+	h := New(idle{})
+	defer h.Shutdown()
+	near, _ := link.Pipe(identity.Key{})
+	h.Lock()
+	id := h.Add(near)
+	h.ServeInBackground(id, near, func(wire.LinkID, *wire.Frame) error { return nil }, func() {})
+	h.Send(id, &wire.Run{Records: make([]byte, 100_000)})
+	h.Unlock()
+	h.Lock()
+	defer h.Unlock()
+	if kept := len(h.crew.runs) + len(h.crew.of(id).runs); kept > 0 {
+		t.Errorf("%d encodings are kept", kept)
+	}
+}
