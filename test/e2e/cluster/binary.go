@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/test/rig/launch"
+	"github.com/shardline/shardline/test/rig/slow"
 )
 
 // Patience bounds every wait. It is far more than any promise, so that only a hang reaches it.
@@ -58,6 +59,7 @@ var build = sync.OnceValues(func() (_ string, err error) {
 // Binary returns the path of the shardline command, built once.
 func Binary(t testing.TB) string {
 	t.Helper()
+	slow.Test(t)
 	binary, err := build()
 	if err != nil {
 		t.Fatal(err)
@@ -68,6 +70,7 @@ func Binary(t testing.TB) string {
 // Build compiles another program for one test, and returns its path.
 func Build(t testing.TB, pkg string) string {
 	t.Helper()
+	slow.Test(t)
 	folder := t.TempDir()
 	if err := launch.Build(t.Context(), folder, pkg); err != nil {
 		t.Fatal(err)

@@ -14,6 +14,7 @@ import (
 	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/test/rig/shape"
+	"github.com/shardline/shardline/test/rig/slow"
 )
 
 // Cables are TCP in memory. With them a whole network runs on synctest's clock, so a test can hold
@@ -35,6 +36,7 @@ type cut struct {
 // OnVirtualTime runs a test on a network with a RoundTrip, whose clock moves only while all of it waits.
 // Under the race detector the test runs in a process of its own, so all its checks belong inside this call.
 func OnVirtualTime(t *testing.T, config Config, test func(*testing.T, *Network)) {
+	slow.Test(t)
 	if ranApart(t) {
 		return
 	}

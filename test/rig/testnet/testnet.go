@@ -19,6 +19,7 @@ import (
 	"github.com/shardline/shardline/internal/proto/access"
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/test/rig/slow"
 )
 
 // Patience bounds every wait. It is long because tests check answers, not speed.
@@ -95,6 +96,7 @@ func listenAt(t T, address string) (listener net.Listener) {
 // Start starts the bridges, and waits until all are ready.
 func Start(t T, config Config) *Network {
 	t.Helper()
+	slow.Test(t)
 	n := &Network{Key: identity.Generate(), Issuer: identity.Generate(), Bridges: make([]*bridge.Bridge, config.Bridges)}
 	if config.RoundTrip > 0 {
 		n.Cables = newCables(config.RoundTrip, config.WindowBytes)
