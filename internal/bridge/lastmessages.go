@@ -83,7 +83,8 @@ func (c *messageChecks) take(now, tick time.Duration, word *wire.Fresh) {
 func (c *messageChecks) ask(now time.Duration, shard uint32, kept markbook.Message) {
 	check := &c.byShard[shard]
 	check.asking = true
-	query := &wire.Query{Channel: kept.Channel, After: chain.CursorAt(kept.ID), BeforeSeq: kept.ID.Seq() + 1}
+	// A cursor has only the millisecond, in which a sender on a timer can post again.
+	query := &wire.Query{Channel: kept.Channel, AfterId: kept.ID[:], BeforeSeq: kept.ID.Seq() + 1}
 	c.locate(now, shard, []*wire.Query{query}, func(answer feed.Answer) {
 		if check.asking = false; answer.Problem != nil {
 			return

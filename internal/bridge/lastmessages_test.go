@@ -51,7 +51,8 @@ func returnAfter(t *testing.T, n *testnet.Network, goBack bool) bool {
 	})
 	post(20)
 	check(n.Bridges[keeper].Close())
-	back := time.Since(takenAt)
+	// Virtual time moves by whole milliseconds, and would give both histories the very same IDs, as no real clock does.
+	back := time.Since(takenAt) - 137*time.Microsecond
 	restart(func(c *bridge.Config) {
 		if goBack {
 			check(os.RemoveAll(c.Dir))

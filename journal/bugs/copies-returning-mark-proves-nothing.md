@@ -22,8 +22,9 @@ A seat now also asks an added bridge four more times for its proof, since that b
 | The ID of the shard's last message | The home must search all its channels for it, for every bridge, just after a fault. |
 | That ID and its channel | Built. The store already has every message, and judges cursors by them. |
 
-Each word and early mark names the newest message that the seat has applied, and `marks.1` keeps it. After its start, or a silence of 2 s, a bridge asks the home about it as a reader with that cursor would, before it keeps a later one.
+Each word and early mark names the newest message that the seat has applied, and `marks.1` keeps it. After its start, or a silence of 2 s, a bridge asks the home about it as a reader after that ID would, before it keeps a later one.
 A `reset` in the same epoch is proof (`bridge/lastmessages.go`). A seat of 0.8.4 names no message but answers the question, and a bridge of 0.8.4 ignores both new parts. A message that has expired since proves nothing, and is not missed either.
+It first asked with a cursor, which has only the millisecond. The test then failed in 7 of 32 runs, in which its sender gave the same number the same millisecond again. An ID has the time to 15 ns.
 It costs about 22 bytes and a channel's name in each word and for each shard in the file, and one lookup for each shard after a silence. A seat that has applied no message since its start names none, so the bridge keeps the last that it had heard of.
 
 **Early marks.** A leader's early mark, which is all that a bridge has of the last tick, had no time either. It now has, at 9 more bytes. `TestABridgeOutsideTheShardHasAPostsMarkAsSoonAsItsSenderHasTheAck` fails without that.
