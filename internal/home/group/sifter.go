@@ -32,6 +32,8 @@ type Sifter struct {
 	folders atomic.Pointer[folderSifting]
 	// foundings has the last founding of some shards.
 	foundings sync.Map
+	// unasked has the shards with posts that were kept without a question to the holders.
+	unasked sync.Map
 }
 
 func newSifter(h *Host) *Sifter {
@@ -113,6 +115,9 @@ func (s *Sifter) keepSifting(ctx context.Context, db *store.Store) {
 	all.Go(func() { s.repeat(ctx, "damaged data cannot be sifted yet", func() error { return folders.run(ctx) }) })
 	all.Go(func() {
 		s.repeat(ctx, "a former seat's data cannot be sifted yet", func() error { return s.siftLeftovers(ctx, db) })
+	})
+	all.Go(func() {
+		s.repeat(ctx, "cannot ask about the posts of replaced log entries yet", func() error { return s.askAboutReplaced(ctx) })
 	})
 	for rest(ctx, askAgainRest) {
 		for shard := range uint32(len(s.files)) {
@@ -220,7 +225,7 @@ func (s *Sifter) keep(shard uint32, posts []stranded.Post) error {
 // that is sifted later. It reports false if the seat has stopped first.
 func (s *seat) siftBeforeRebuild(w *replica.Write) bool {
 	if w.Rebuild.Found || w.Rebuild.Manifest != nil {
-		return true
+		return s.keepReplaced(w)
 	}
 	const tries = 4
 	for try, pause := 1, time.Duration(0); rest(s.ctx, pause); try, pause = try+1, leastSiftRest {

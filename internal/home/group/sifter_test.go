@@ -224,3 +224,35 @@ func TestAShortDiskKeepsARecordThatHasRottedAtBothOtherHolders(t *testing.T) {
 		}
 	}
 }
+
+// The disks are as after a rollback of the two others to just before the post. See journal/bugs/raft-overwrites-logged-post.md.
+func TestALoggedPostOutlastsTheHistoryThatReplacesItsEntry(t *testing.T) {
+	t.Parallel()
+	for _, bySnapshot := range []bool{false, true} {
+		t.Run(fmt.Sprint("by a snapshot: ", bySnapshot), func(t *testing.T) {
+			t.Parallel()
+			c := startOnDisk(t, 3)
+			ids := []chain.ID{c.save("club", "shared", nil)}
+			c.wantHistory("club", ids, c.nodes...)
+			n := c.awaitLeader()
+			c.stop(n)
+			c.logPost(n, "overwritten")
+			c.logPost(n, "retried")
+			ids = append(ids, c.save("club", "other", nil), c.save("club", "retried", []byte("retried")))
+			for _, other := range c.followers(n) {
+				c.wantHistory("club", ids, other)
+				if s := other.host.Load().seat(0); bySnapshot {
+					applied := s.status().Applied
+					c.await("the log to be dropped", func() bool { return s.forgetLog(applied) })
+				}
+			}
+			c.start(n)
+			c.awaitCleared(n)
+			c.wantHistory("club", ids, n)
+			if kept := n.strandedTexts(); !slices.Contains(kept, "overwritten?") {
+				t.Fatalf("it keeps %q", kept)
+			}
+			c.await("the retried post to be settled", func() bool { return slices.Equal(n.strandedTexts(), []string{"overwritten?"}) })
+		})
+	}
+}

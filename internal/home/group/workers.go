@@ -45,6 +45,9 @@ func (s *seat) writeLog() {
 				plain = len(writes)
 			}
 			began := time.Now()
+			if !s.keepReplaced(writes[:plain]...) {
+				return
+			}
 			if err := s.disk.Write(writes[:plain]); err != nil {
 				s.host.fail(err)
 				return
