@@ -48,6 +48,6 @@ In a run with the released 0.8.4, two upgraded bridges with copies from before a
 
 ## What it does not cover
 
-- A copy that gets a seat again within its epoch is not idle. After a rollback that nobody notices, Raft can overwrite its unapplied entries.
+- A running seat is not idle, so it does not sift first. It [keeps the posts of replaced entries](bugs/raft-overwrites-logged-post.md) without asking, and asks afterwards.
 - Backups and following backups do not copy `stranded/`.
 - A folder with a post of the present epoch that the holders lack is never shed, since the operator may want to force from it.

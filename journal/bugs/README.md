@@ -3,9 +3,8 @@
 Each entry says who found a bug, how it showed, its cause, the fix, what that cost, and its test. The testers are models, and had not written the code.
 A name begins with its tester's part. A K number is a bug that the project had known of.
 
-Three reports have no entry. Among 192 bridges on one machine, [one peer of 1,536 never finished subscribing](../ten-million.md), and the cause is unknown.
+Two reports have no entry. Among 192 bridges on one machine, [one peer of 1,536 never finished subscribing](../ten-million.md), and the cause is unknown.
 With read markers and typing, [a frozen zone delayed deliveries by 60 s](../../docs/performance.md#phones), and nobody has traced that.
-After a rollback that no bridge notices, Raft can overwrite a post that a seated follower had logged and not applied.
 
 ## Open
 
@@ -519,6 +518,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [queued-reads-fail-behind-empty-answers](queued-reads-fail-behind-empty-answers.md) | Reads that waited for a place failed while others were being answered |
 | [quick-force-discards-second-history](quick-force-discards-second-history.md) | A force just after a second history returns discards it, and reports no loss |
 | [quiet-bridge-stalls-behind-vanished-callers](quiet-bridge-stalls-behind-vanished-callers.md) | A quiet bridge holds all writes and handshakes behind peers that acknowledge nothing |
+| [raft-overwrites-logged-post](raft-overwrites-logged-post.md) | After a rollback that nobody noticed, Raft overwrote the last copy of a post |
 | [read-fails-in-two-elections](read-fails-in-two-elections.md) | A read of several shards failed for one that elected twice |
 | [read-waits-for-a-cut-off-bridges-beat](read-waits-for-a-cut-off-bridges-beat.md) | A read took over 2.5 s on a bridge that was cut off from the others |
 | [readers-behind-chain-breaks](readers-behind-chain-breaks.md) | A send that failed by itself broke a `Behind` chain, so the next overtook a refused one |

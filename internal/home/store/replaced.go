@@ -32,7 +32,7 @@ func (s *Shard) ReplacedBy(writes ...*replica.Write) (posts []stranded.Post, _ e
 	if from > s.last {
 		return nil, nil
 	}
-	stays := map[loggedSend]bool{}
+	stays := map[sendContent]bool{}
 	for _, entry := range staying {
 		for channel, record := range apply.LoggedRecords(entry.Data) {
 			stays[sendOf(channel, record)] = true
@@ -47,12 +47,12 @@ func (s *Shard) ReplacedBy(writes ...*replica.Write) (posts []stranded.Post, _ e
 	}), err
 }
 
-// loggedSend stays the same when a force postpones its entry.
-type loggedSend struct {
+// sendContent stays the same when a force postpones its entry.
+type sendContent struct {
 	name    apply.Name
 	payload string
 }
 
-func sendOf(channel string, record chain.Record) loggedSend {
-	return loggedSend{apply.NameOfRecord(channel, record), string(record.Payload())}
+func sendOf(channel string, record chain.Record) sendContent {
+	return sendContent{apply.NameOfRecord(channel, record), string(record.Payload())}
 }
