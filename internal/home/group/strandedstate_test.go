@@ -1,0 +1,71 @@
+package group
+
+import (
+	"testing"
+
+	"github.com/shardline/shardline/internal/proto/keyed"
+)
+
+func (c *cluster) writeUnder(key string, w keyed.Write) {
+	c.t.Helper()
+	send, content := newSend("club", "", nil), w.Content("club", key)
+	send.Epoch, send.Content.User = c.netmap.Shards[0].Epoch, "ada"
+	send.Content.Kind, send.Content.Key, send.Content.Payload = content.Kind, content.Key, content.Payload
+	if ack := c.send(send); ack.Problem != nil {
+		c.t.Fatal(ack.Problem)
+	}
+}
+
+func (c *cluster) awaitNoneStranded(nodes ...*node) {
+	c.t.Helper()
+	for _, n := range nodes {
+		c.await(n.name+" to drop its stranded posts", func() bool {
+			sifter := n.host.Load().Sifter()
+			return sifter.AskAgain(c.t.Context(), 0) == nil && !sifter.State(0).Unsifted && sifter.Files(0).IsEmpty()
+		})
+	}
+}
+
+func TestTheRepeatOfAStrandedWriteThatHasBeenReplacedOrClearedWritesNothing(t *testing.T) {
+	t.Parallel()
+	names := []string{"cleared there", "cleared when stranded", "replaced since", "replaced there"}
+	writeFirst := func(c *cluster) {
+		for _, name := range names {
+			c.writeUnder("first", keyed.Write{Name: name, Value: []byte("first")})
+		}
+	}
+	c, away := strand(t, func(c *cluster) {
+		writeFirst(c)
+		c.write("ada", keyed.Write{Name: "cleared there", Clears: true})
+		c.set("ada", "replaced there", "second")
+		c.wantState("cleared when stranded/ada=first replaced since/ada=first replaced there/ada=second", c.nodes[1:3]...)
+	})
+	c.set("ada", "replaced since", "second")
+	c.start(away...)
+	for _, n := range away {
+		c.await(n.name+" to sift", func() bool { return !n.host.Load().Sifter().Files(0).IsEmpty() })
+	}
+	c.write("ada", keyed.Write{Name: "cleared when stranded", Clears: true})
+	c.recover(away...)
+	c.awaitNoneStranded(away...)
+	c.recover(away...)
+	writeFirst(c)
+	c.wantState("replaced since/ada=second replaced there/ada=second", c.nodes[3])
+}
+
+func TestStrandedEntriesGoWithTheirMessage(t *testing.T) {
+	t.Parallel()
+	c, away := strand(t, func(c *cluster) {
+		for _, user := range []string{"eve", "ada"} {
+			c.write("bob", keyed.Write{Name: "like", About: c.saveAs(user, "by "+user), Value: []byte("yes")})
+		}
+	})
+	c.erase("eve")
+	retry := c.saveAs("ada", "by ada")
+	if ack := c.tryDeleting(retry, "ada"); ack.Problem != nil {
+		t.Fatal(ack.Problem)
+	}
+	c.start(away...)
+	c.recover(away...)
+	c.awaitNoneStranded(away...)
+}

@@ -1,0 +1,84 @@
+package store
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/shardline/shardline/internal/home/apply"
+	"github.com/shardline/shardline/internal/home/replica"
+	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/internal/home/stranded"
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/keyed"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+func (s *stateSeat) lastWrite() (chain.Record, keyed.Slot) {
+	write := must(s.Find(apply.Name{Channel: clubLog, ID: must(s.Head(clubLog)).ID}))
+	slot, _ := keyed.SlotOfRecord(write)
+	return write, slot
+}
+
+// wantWithdrawn checks both a copy that runs and one that is idle.
+func (s *stateSeat) wantWithdrawn(t *testing.T, value chain.Record) {
+	t.Helper()
+	if gone := must(Deletions{s.Shard}.IsGone(stranded.Post{Channel: clubLog, Record: value}, 0)); !gone {
+		t.Error("an idle copy would keep the value")
+	}
+	ok(s.AddWithdrawn(t.Context()))
+	if !covered(must(s.Tombstones(apply.NameOfRecord(clubLog, value))), value) {
+		t.Error("the shard would keep the value")
+	}
+}
+
+// editOfADisplacedMessage leaves a copy from before the message was recovered, which has heard of that.
+func editOfADisplacedMessage(t *testing.T) (s *stateSeat, recovered chain.ID) {
+	s = &stateSeat{seat: open(t, vfs.NewMem(), "/data"), level: 2}
+	id := s.send("ada", &wire.Content{Channel: "club", Key: "a"}).ID
+	s.write("ada", keyed.Write{Name: "edit", About: id, Value: []byte("text")})
+	recovered = chain.NewID(stampOf(1000), s.number, 1, 5)
+	ok(Deletions{s.Shard}.Add(apply.AliasesOf("club", must(s.Find(apply.Name{Channel: "club", ID: id})), recovered)...))
+	return s, recovered
+}
+
+func TestAClearingReachesAValueThatAForceHasTakenFromTheLog(t *testing.T) {
+	t.Parallel()
+	s := &stateSeat{seat: open(t, vfs.NewMem(), "/data"), level: 2}
+	s.send("ada", &wire.Content{Channel: "club", Key: "a"})
+	logged, stamp := s.entryOf("ada", keyed.Write{Name: "phone", Value: []byte("secret")}.Content(clubLog, "k")), s.now()
+	force := &replica.Rebuild{Found: true, Logged: uint64(stamp) + 1, Tail: []*raftpb.Entry{logged}, LoggedStamps: []chain.Stamp{stamp}}
+	must(s.Rebuild(&replica.Write{Hard: &savepb.Hard{Epoch: 1, BaseTerm: 1, BaseIndex: s.last + 2}, Rebuild: force}))
+	value, slot := s.lastWrite()
+	if value.FirstID().Epoch() != 1 {
+		t.Fatalf("the force has left the value as %v", value.FirstID())
+	}
+	ok(Deletions{s.Shard}.Add(apply.NewClearing(clubLog, slot, chain.NewID(stampOf(1000), s.number, 0, 2))))
+	s.wantWithdrawn(t, value)
+}
+
+func TestAClearingReachesAValueThatNamesAnEarlierIDOfItsMessage(t *testing.T) {
+	t.Parallel()
+	s, recovered := editOfADisplacedMessage(t)
+	value, slot := s.lastWrite()
+	slot.About = recovered
+	ok(Deletions{s.Shard}.Add(apply.NewClearing(clubLog, slot, chain.NewID(stampOf(2000), s.number, 1, 2))))
+	s.wantWithdrawn(t, value)
+}
+
+func TestAValueAboutARecoveredMessageEndsWithItsLatestID(t *testing.T) {
+	t.Parallel()
+	s, recovered := editOfADisplacedMessage(t)
+	value, _ := s.lastWrite()
+	isGone := func(cutoff chain.Stamp) bool {
+		return must(Deletions{s.Shard}.IsGone(stranded.Post{Channel: clubLog, Record: value}, cutoff))
+	}
+	if isGone(recovered.Stamp()) || !isGone(recovered.Stamp()+1) {
+		t.Error("the value does not expire with the recovered message")
+	}
+	ok(Deletions{s.Shard}.Add(apply.NewTombstone("club", chain.AppendRecord(nil, chain.Fields{ID: recovered, User: "ada", Key: "a"}), nil)))
+	if !isGone(0) {
+		t.Error("the value outlasts the deletion of the recovered message")
+	}
+}
