@@ -41,3 +41,7 @@ those bytes are the same as those of a message that was not deleted, and may be 
 
 **Tests.** `TestDeletedTextLeavesTheDataThatABridgeHasSetAside`, `TestDeletedAndExpiredTextLeavesDamagedDataThatStays`, `TestDeletedTextLeavesAFormerSeatThatCanStillBeForcedFrom` and `TestAPurgedFolderOpensWithAllElseThatItHad`.
 `TestPiecesOfTextLeaveTheEndsOfFiles` and `TestNoOtherBytesPassForAMessage` failed first. `internal/home/group/aside_test.go` has the cases in which a folder must stay.
+
+**A second reader,** a model, agrees for a disk that is not running, and for text whose ID, user or key is destroyed: the same bytes must go in one history and stay in the other.
+The other three limits are delays that a design could shorten, so the excuse does not cover them: a backup to another disk, a disk without room, and a folder of over 45 GB. A key for each message would end all three, since a deletion would then destroy only the key. That is a new format of the whole store.
+In those cases the text is not served, and it goes once the purge can finish.

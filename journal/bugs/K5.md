@@ -1,6 +1,6 @@
 # Saved messages are lost, and their numbers used again, when every record of them goes back
 
-**State:** a limit. Every disk that held the messages has lost them.
+**State:** a limit where every disk that held the messages has lost them. One case, at the end, is open.
 
 It was known from [the work on rollbacks](../rollbacks.md), and model-run testers reproduced two of its five cases.
 
@@ -66,3 +66,7 @@ Tests: `TestThreeHostsThatGoBackWholeStallUntilTheyAreForced`, `TestABridgeThatM
 
 **Cost of 0.8.2's fixes together,** against 0.8.0, in three runs each in turn. `BenchmarkSaveFlatOut` saved 40,800 to 42,400 posts a second, against 36,200 to 42,700. In `BenchmarkSaveAt3000` the 99th percentile of acks was 5.2 to 7.7 ms, against 5.9 to 6.0.
 Those benchmarks run seats without bridges, so they leave out the sending of early marks, and signed receipts.
+
+**A second reader,** a model, checked the argument again for 0.9.0, by reading. It holds wherever every disk with the message has gone back, and the entry rightly calls the silence about the last milliseconds a trade.
+It fails in one case that the entry leaves out. A seated follower that did not go back can have the post in its log, unapplied, and the new history [then overwrites it](../sifting.md#what-it-does-not-cover). That disk had not lost it.
+A design would help: before a seat replaces entries, it keeps their posts as doubtful, as sifting does for a former seat. That is a guessed 60 to 100 lines, and has not been built. So that case is an open bug, and no limit.

@@ -30,3 +30,5 @@ A lost message that is dated after the welcome, by clocks that have since gone b
 **Tests.** `TestOnlyTheBridgeBringsWhatIsFromBeforeItStarted`, `TestAYoungBridgeSaysWhenItStarted`, `TestThreeHostsThatGoBackWholeStallUntilTheyAreForced`. `TestARelayBringsWhatWasInFlightAtAJoin` has the other side.
 The gaps have `TestNoRelayBringsAMessageFromAGapOfItsHome`, `TestAWelcomeHasTheGapsThatThePeersJoinDoesNotShutOut` and `TestABridgeKnowsAHomesGapBeforeAndAfterItEnds`.
 `TestAllTimesOfAHomeThatWasRolledBackAreAGapUntilItIsForced` fails without the last fix. `TestNoRelayBringsAMessageThatWasLostWithTheClocks` was expected to fail for a gap that shows no rollback, and now gives the peer that welcome.
+
+**A second reader,** a model, agrees. Every delivery follows the home's last word, and the hosts can go back between the two, so no design keeps a lost message from every reader. The message was truly saved when the relay got it, every disk has since lost it, and the `reset` follows.

@@ -24,3 +24,5 @@ Keeping it costs its user a new grant, and dropping it would let a banned user i
 A bridge of 0.8.4 or earlier still signs after a rollback, until it is upgraded.
 
 **Tests.** `TestADroppedIssuerRevokesNobodyThroughAHolderThatForgotNewBridges` and `TestADroppedIssuerRevokesNobodyThroughAHolderThatWentBackToBeforeNewBridges`, which both failed first.
+
+**A second reader,** a model, agrees, also for the pair that a force has unseated. Naming the receipts' epoch in the ban would not help, since that pair can as well have confirmed it after the force and before the drop, and then it must hold. Only a clock could order the two, and keeping the ban is the safe side.

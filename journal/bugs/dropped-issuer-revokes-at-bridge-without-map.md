@@ -24,3 +24,5 @@ C has had the same frames at the same times in both, so it gives the same answer
 So the answer that is safe in both is "unavailable", which is what C gives. Ada is not denied, goes to the other bridges, and is let in at C too once it has the map.
 
 **Test.** `TestABridgeThatHasMissedADropKeepsAUserOutOnlyUntilItHasTheMap` checks that, in place of one that was expected to fail.
+
+**A second reader,** a model, agrees. The bridge has the same frames in both histories, and one of them needs the user kept out. Its answer is "unavailable", which is true, so this costs only time.

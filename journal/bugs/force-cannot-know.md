@@ -39,3 +39,6 @@ Each case has two histories that need different answers, and that leave the same
    Releases 0.8.0 and 0.8.1 noted that cutoff nowhere. After a later upgrade it is lost if every seat loses its notes before a `network check` has run.
 4. **Whether a deletion at the end of a dead leader's log was committed.** The other two disks are gone. In one history a follower had synced it, was elected, and acknowledged the sender's repeat. In the other it never left the leader.
    Its sender had the right to delete, and [is told that the outcome is unknown](disks-N11-invalid-deletion-removes-retry.md). So carrying it out contradicts no answer, where dropping it could bring deleted text back.
+
+**A second reader,** a model, agrees with all four. In the first, every disk has lost the messages, and only the word for the gap can be wrong. In the second and third, the only bytes that told the histories apart were overwritten or never written by an earlier release, and the operator knows no more than the disks do.
+The fourth gives no wrong answer at all, since its sender was told that the outcome is unknown.

@@ -25,3 +25,5 @@ The client never asks, since the far side never tells it to renew. So every brid
 **Cost.** The command also asks about a user who was revoked long before the cut and has had a new grant since, if that revocation has no end. A revocation with an end is forgotten a day after it, and a post that is recovered later than that returns without the question.
 
 **Tests.** `TestPostsFromAfterARevocationReturnOnlyIfTheOperatorSaysSo` replaces `TestAPostUnderAGrantFromAfterARevocationIsSavedAgain`, whose subtest for the void grant was expected to fail.
+
+**A second reader,** a model, agrees. No bridge can know what the backend would have said, and the command loses nothing while it asks. The last sentence under "Cost" is no impossibility, since a bridge could keep an ended revocation for longer. It saves an acknowledged post of a user whose ban is over, and the manual now says so.

@@ -28,3 +28,7 @@ Only a second sync on the leader before each ack could tell the two apart, and i
 Saving is the lesser harm, and the promises allow it: a send that ended unknown may be saved. The post is marked, the operator sees it counted before `--yes`, and it stays out if its key names another payload in the new epoch.
 
 **Tests.** `TestAFailedPostStaysOutIfOnlyAnotherReturningBridgeKnowsThat` now has the deposed leader return first.
+
+**A second reader,** a model, agrees for the two runs above, in which the survivor is older than the entry. The sender's attempt stays open through the change of term, so its send ended unknown, and may be saved.
+But the limit is wider than the argument. The second rule under "Fix" went with the hand-in: an entry is now due even if the survivor had applied a later time, unless a mark of the very next term is left. That rule could tell those histories apart.
+Its loss breaks no promise, and putting it back could keep back a post that a rollback or damage had taken from the survivor.

@@ -48,3 +48,5 @@ The argument does not cover the time after such a bridge has returned and before
 A TypeScript deletion that was under way during the force ends `invalid` with `maybeSaved`. That is right too. If the cut-off bridges saved it, the post does not return, and otherwise it does.
 
 **Tests.** `TestADeletionOfAStrandedPostFailsPlainlyUntilThePostOrItsRetryIsKnown`, and "a deletion that is under way across a force says that it may be saved, and works once its post is back" in `stranded.test.ts`.
+
+**A second reader,** a model, agrees. While the post's bridges are away, an ack would be false in one of two histories that look the same. Once one is back, a design could do better, as the entry says. In both cases the deletion gets a true error and no text is served, so this is neither a loss nor a wrong answer.

@@ -20,3 +20,5 @@ A liar can therefore delay only the peers that it could delay by withholding, an
 
 **Tests.** `TestAHiddenCycleEndsAfterTwoRepairs` hides a cycle, and shows that the relay asks its bridge for each message, gets it, and leaves the parent. The simulator's `relays-lie` includes false paths, and checks every promise.
 `TestAParentCannotHideACycle` was expected to fail, and is gone. It at first used one key, and a model-run tester showed that refusing the parent's own key made it pass. That would not stop a liar with two.
+
+**A second reader,** a model, agrees. What a peer delivers rests on its own chain and its bridge's beats, and never on a path. So the lie causes no loss, wrong answer or leak, and needs no excuse.

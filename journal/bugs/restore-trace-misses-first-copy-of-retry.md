@@ -21,3 +21,6 @@ Making the force wait for it would stall a large shard for days.
 
 **Test.** `TestTheTraceOfARetryCoversThePostsFirstCopy` now runs a store's pass, with five traces that must not match. It used to ask about a first copy that was already erased, which has no text to serve and no salt to try.
 `TestAnOldTraceOfARetryCoversThePostsFirstCopy`, `TestALeaderDeletesTheFirstCopyOfARetryThatLeftAnOldTrace` and `TestTracesReachSparesAndDamagedFolders` cover the rest.
+
+**A second reader,** a model, agrees that no design shortens the search, but not that the text must be served meanwhile. The force could wait for the search, and let the operator choose to go on without it. That is a guessed 40 lines, and costs time in place of a leak.
+So this is a trade, and stays an open bug. It takes a trace of 0.8.2 or 0.8.3, a forced shard, and a restore that undoes a retention.

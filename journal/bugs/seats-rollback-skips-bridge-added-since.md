@@ -17,3 +17,5 @@ Posts that are saved before the fourth is heard use numbers again. The late stop
 
 **Tests.** `TestAColdStartWaitsToHearOfABridgeThatWasAddedSince`, `TestABridgeThatIsHeardOfAfterTheColdStartStillStopsTheShard` and `TestAddingABridgeAfterAColdStartCostsNoElection`.
 `TestAnAddedBridgeThatWasOutOfReachStopsTheShardOnceItIsHeardOf` has what is promised, in place of the test that was expected to fail.
+
+**A second reader,** a model, agrees. All three disks have lost the posts, and nothing that the seats hold names the fourth bridge. Storing the late stop would keep a shard stopped through a restart, but would save no post.

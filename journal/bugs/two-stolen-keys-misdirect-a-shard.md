@@ -18,3 +18,7 @@ and a seat whose roll call has found no log at all. This fix does not make bridg
 **Cost.** The design's entry has it.
 
 **Tests.** `TestStolenKeysOfSparesCannotMisdirectAShard`, which was expected to fail and now uses six keys, and the others in its file. `TestOutsidersWordsMoveNoShard` replaces a simulated scene that wanted two outsiders believed.
+
+**A second reader,** a model, agrees only because the promises trust bridges. Three seats cannot outvote a liar, but a protocol with four could outvote one, so this is a limit of this design and not of every one.
+The entry also understates the case of a former holder. While the signed map still seats it, [its key is believed](../signed-holders.md) even by a bridge that has heard that it left, which 0.8.4 did not do. `network check` ends that.
+A design would help there: the map could record the place in the log of its seats, so that a bridge can tell which is the later. That is a guessed 40 lines and a new fact in the map.

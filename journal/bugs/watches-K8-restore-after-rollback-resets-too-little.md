@@ -33,3 +33,6 @@ A cursor could carry its home's last gaps, as it does its ends. But a live messa
 `TestASurvivorFindsTheForkThoughTheOtherHistoryHasBeenForcedSince` has the force in between.
 `TestTheNotesShowTheForkThoughNoBridgeHasKeptRunning` and `TestARestoreThatNoBridgeRemembersResetsAReaderWhoIsAheadToTheStart` run real processes, and `TestWhereABackupPutsTheFork` has each case. All three were seen failing.
 They have replaced the test that was expected to fail, which gave the store no word of a fork, though only the roll call can find one.
+
+**A second reader,** a model, does not agree that what is left is a limit. No bridge can find the exact place, but a reset to the start is a right answer in both worlds, as the entry says itself. Until then a reader keeps three wrong messages, and misses three that the disks have.
+The design is the one under "What was not built": reset to the start whoever is past the end of the copy, unless a bridge has heard that history go on. That is a guessed 20 to 40 lines in `replica/fork.go`, and costs such readers a full replay. So this is a trade, and stays an open bug.

@@ -103,6 +103,9 @@ func Check(r *record.Record, slack time.Duration) *Report {
 	if c.report.Resets == 0 && slices.ContainsFunc(r.Windows, func(w *record.Window) bool { return w.SameEpoch }) {
 		c.breach(Evidence, "hosts went back, and no subscriber was reset")
 	}
+	if c.report.Recovered == 0 && slices.ContainsFunc(r.Windows, func(w *record.Window) bool { return w.Kind == record.Recovery }) {
+		c.breach(Evidence, "a recovery ran, and no post was recovered")
+	}
 	if c.report.Gaps == 0 && slices.ContainsFunc(r.Streams, func(stream *record.Stream) bool { return stream.Newest > 0 }) {
 		c.breach(Evidence, "no subscriber that wants only the newest had a gap")
 	}

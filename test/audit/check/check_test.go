@@ -353,6 +353,25 @@ var tales = []tale{
 	{"a recovered post that nobody had seen", "", func(s *story) { s.recoverBoth(); s.hideFourth() }},
 	{"a post that a force postpones", "", func(s *story) { s.postponeFourth() }},
 	{"a recovery that leaves a post out", check.Survives, func(s *story) { s.strand(); s.bringBack(3, 20.1) }},
+	{"a recovery that leaves out a post which was read and not acknowledged", check.Survives, func(s *story) {
+		s.strand()
+		s.bringBack(3, 20.1)
+		s.loseFourthAck()
+	}},
+	{"one that leaves out a post which nobody had seen", "", func(s *story) { s.strand(); s.bringBack(3, 20.1); s.hideFourth() }},
+	{"a recovery that has nothing to save", check.Evidence, func(s *story) { s.window(record.Recovery, 20, 21).Channels = []string{"c"} }},
+	{"a returned post without its mark, and with no later post", check.Displaced, func(s *story) {
+		s.recoverBoth(firstID(""))
+		s.Posts[4].Lane = "another"
+	}},
+	{"a post that returns unmarked because its sender had no ack", "", func(s *story) {
+		s.recoverBoth(firstID(""))
+		s.Posts[4].Lane = "another"
+		s.loseFourthAck()
+		s.alsoTry(3, "p", call(20.2, record.OK))
+		s.Posts[3].Attempts[1].ID, s.Posts[3].Attempts[1].Seq, s.Posts[3].Attempts[1].SavedBy = s.messages[6].ID, 5, []string{"a", "b"}
+	}},
+	{"a first ID with the right time and another seq", check.Displaced, func(s *story) { s.recoverBoth(firstID(message(9, 0, 4, "").ID)) }},
 	{"a returned post without its mark", check.SenderOrder, func(s *story) { s.recoverBoth(firstID("")) }},
 	{"the same, behind another device's later one", check.SenderOrder, func(s *story) {
 		s.recoverBoth(firstID(""))
@@ -379,6 +398,11 @@ var tales = []tale{
 		s.recoverBoth()
 		s.save(message(6, 1, 20.5, "k6"))
 		s.mark("k6", message(6, 0, 20.4, "").ID)
+	}},
+	{"the same, while the force runs", check.Displaced, func(s *story) {
+		s.postponeFourth()
+		s.save(message(5, 1, 8.9, "k6"))
+		s.mark("k6", message(5, 0, 8.85, "").ID)
 	}},
 	{"a marked post that returns without a recovery", check.Displaced, func(s *story) { s.strand(); s.bringBack(3, 15); s.bringBack(4, 20.1) }},
 	{"a recovered post that is delivered late", check.OnTime, func(s *story) { s.recoverBoth(); s.events[len(s.events)-1].At = at(26.5) }},

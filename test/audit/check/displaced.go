@@ -61,13 +61,16 @@ func (c *checker) checkFirstIDs(l *log) {
 	}
 }
 
-// checkMarks wants a force to have displaced every marked message, from the very ID that it shows.
+// checkMarks wants a force to have displaced every marked message, from the very ID that it shows, and no other to have come back.
 func (c *checker) checkMarks(ch *channel) {
 	sightings := map[*record.Post][]*saved{}
 	for _, m := range ch.byID {
 		sightings[m.post] = append(sightings[m.post], m)
 	}
 	for _, m := range ch.byID {
+		if m.post != nil && !m.marked() && c.cameBack(ch, m) {
+			c.breach(Displaced, "%s #%d (%s) was saved again after a force, by no send, and has no first ID", m.Channel, m.Seq, m.Key)
+		}
 		if !m.marked() || m.post == nil {
 			continue
 		}
@@ -82,12 +85,23 @@ func (c *checker) checkMarks(ch *channel) {
 	}
 }
 
+// cameBack reports whether a message is later than its epoch's force, though every send of its post had been saved in an earlier epoch.
+func (c *checker) cameBack(ch *channel, m *saved) bool {
+	mayBeItsSend := func(a record.Attempt) bool {
+		return a.MayHaveSaved() && (a.Outcome != record.OK || ch.byID[a.ID].epoch >= m.epoch)
+	}
+	return m.post.Acked() && !slices.ContainsFunc(m.post.Attempts, mayBeItsSend) && ch.logOf(m).begun < m.Time.Add(-clockError-c.slack)
+}
+
 // falseMark takes all the messages that anyone saw of the post.
 func (c *checker) falseMark(ch *channel, m *saved, sightings []*saved) string {
 	first, err := shardline.ParseID(m.FirstID)
 	earlier := slices.DeleteFunc(slices.Clone(sightings), func(other *saved) bool { return other.epoch >= m.epoch })
 	// A force may also move a post to its own epoch without a mark. That changes its ID, and not its time.
-	hadIt := func(other *saved) bool { return other.firstTime() == m.firstTime() }
+	hadIt := func(other *saved) bool {
+		theirs, _ := shardline.ParseID(other.firstID())
+		return theirs == first || theirs.Epoch() != first.Epoch() && other.firstTime() == m.firstTime()
+	}
 	forcedSince := func(a record.Attempt) bool {
 		return (a.MayHaveSaved() || c.tookRivalsPlace(m, a)) && a.Began <= m.firstTime().Add(clockError+c.slack) &&
 			slices.ContainsFunc(c.windows(record.Forced, m.Channel), func(w *record.Window) bool {
@@ -107,6 +121,8 @@ func (c *checker) falseMark(ch *channel, m *saved, sightings []*saved) string {
 		return "and was not sent before any force"
 	case c.recoveryOf(m) == nil && !c.postponed(m):
 		return "and was saved neither by a force nor by a recovery"
+	case c.recoveryOf(m) == nil && c.epochKnown(m).Add(c.slack) < m.post.Attempts[0].Began:
+		return "and was first sent when its epoch had begun"
 	}
 	return ""
 }
@@ -116,4 +132,17 @@ func (c *checker) postponed(m *saved) bool {
 	return slices.ContainsFunc(c.windows(record.Forced, m.Channel), func(w *record.Window) bool {
 		return m.Time.Add(-clockError-c.slack) <= w.To && m.firstTime() <= m.Time && c.outageOf(w, m.Channel) <= m.known().Add(c.slack)
 	})
+}
+
+// epochKnown returns when anyone first knew a message of this one's shard and epoch.
+func (c *checker) epochKnown(m *saved) record.Time {
+	first := m.known()
+	for _, ch := range c.channels {
+		for _, other := range ch.byID {
+			if other.epoch == m.epoch && other.known() < first && other.shard() == m.shard() {
+				first = other.known()
+			}
+		}
+	}
+	return first
 }

@@ -39,7 +39,7 @@ func (c *checker) checkChannel(ch *channel) {
 	}
 }
 
-// checkRecovered wants every acknowledged post in the end, if the bridges that each force gave up have come back.
+// checkRecovered wants every post in the end that was acknowledged or read, if the bridges that each force gave up have come back.
 func (c *checker) checkRecovered(ch *channel) {
 	forces := c.windows(record.Forced, ch.name)
 	if len(forces) == 0 || slices.ContainsFunc(forces, func(w *record.Window) bool { return !w.Returned }) {
@@ -50,8 +50,8 @@ func (c *checker) checkRecovered(ch *channel) {
 		kept[m.post] = true
 	}
 	for _, m := range ch.byID {
-		if m.acked != never && !kept[m.post] {
-			c.breach(Survives, "%s #%d was acknowledged at %v, and was not recovered when its bridges had returned", ch.name, m.Seq, m.acked)
+		if !kept[m.post] {
+			c.breach(Survives, "%s #%d was known to be saved at %v, and was not recovered when its bridges had returned", ch.name, m.Seq, m.known())
 		}
 	}
 }

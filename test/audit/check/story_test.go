@@ -300,10 +300,14 @@ func (s *story) recoverBoth(changes ...func(*record.Message)) {
 
 func firstID(id string) func(*record.Message) { return func(m *record.Message) { m.FirstID = id } }
 
-// hideFourth has nobody see the fourth post before the force: its sender gave up, and the subscriber had yet to get it.
-func (s *story) hideFourth() {
+func (s *story) loseFourthAck() {
 	s.Posts[3].Attempts[0] = record.Attempt{Call: call(4, record.Unknown)}
 	s.Posts[3].Attempts[0].Hint = time.Second
+}
+
+// hideFourth has nobody see the fourth post before the force: its sender gave up, and the subscriber had yet to get it.
+func (s *story) hideFourth() {
+	s.loseFourthAck()
 	s.events = slices.Delete(s.events, 4, 5)
 }
 
