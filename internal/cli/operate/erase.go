@@ -114,8 +114,9 @@ func (n *Network) GiveErasures(ctx context.Context, m *netmap.Map, to func(shard
 // eraseIn stays with a seat for as long as that makes progress.
 func (e *eraser) eraseIn(ctx context.Context, order *wire.Erase) (done *wire.Erasure, _ error) {
 	shard, seats := order.Shard, e.Map.Seated(order.Shard)
-	// epoch is the one in which everything before order.From has been deleted.
+	// Everything before order.From has been deleted in this epoch, and this seat has let no recovery add more.
 	var epoch uint32
+	var leader int
 	// refusal is the leader's latest since the last progress. The other seats say only that they do not lead.
 	var refusal error
 	for seat, movedAt := 0, time.Now(); ; {
@@ -126,9 +127,9 @@ func (e *eraser) eraseIn(ctx context.Context, order *wire.Erase) (done *wire.Era
 		}
 		if err == nil {
 			e.covered[shard] = append(e.covered[shard], answer.Posts...)
-			forced := len(order.From) > 0 && answer.Done.GetEpoch() != epoch
-			order.From, epoch = answer.Next, answer.Done.GetEpoch()
-			if forced {
+			changed := len(order.From) > 0 && (answer.Done.GetEpoch() != epoch || seat != leader)
+			order.From, epoch, leader = answer.Next, answer.Done.GetEpoch(), seat
+			if changed {
 				order.From = nil
 			} else if len(answer.Next) == 0 {
 				return answer.Done, nil

@@ -143,6 +143,9 @@ func (d *Desk) judgeKey(send *wire.Content, judge apply.Judge) (apply.Outcome, e
 	if err == nil && !outcome.Decided() {
 		outcome, err = judge.HeldKey(apply.NameOf(send))
 	}
+	if err == nil && !outcome.Decided() {
+		outcome, err = judge.HeldWrite(send)
+	}
 	// A deleted message may have been this very send, so nothing shows that its other attempts were not saved.
 	if outcome.Problem.GetCode() == wire.Code_CODE_KEY_REUSED && len(outcome.Problem.Deleted) == 0 {
 		outcome.TimeMs = d.unsavedThroughMs()

@@ -33,9 +33,18 @@ func AliasesOf(channel string, post chain.Record, now chain.ID) (aliases []Tombs
 }
 
 func newAlias(channel string, former, now chain.ID) Tombstone {
-	fields := chain.Fields{ID: chain.NewID(now.Stamp(), now.Shard(), now.Epoch(), 0), User: nobody, Key: aliasKey(channel, "", former)}
-	copy(fields.Sender[:], now[:])
+	return pointerTo(now, aliasKey(channel, "", former))
+}
+
+func pointerTo(id chain.ID, key string) Tombstone {
+	fields := chain.Fields{ID: chain.NewID(id.Stamp(), id.Shard(), id.Epoch(), 0), User: nobody, Key: key}
+	copy(fields.Sender[:], id[:])
 	return NewTombstone("", chain.AppendRecord(nil, fields), nil)
+}
+
+func (t Tombstone) pointee() chain.ID {
+	held := t.Message.Sender()
+	return chain.ID(held[:])
 }
 
 // aliasKey is longer than any fingerprint. Releases 0.8.3 and 0.8.4 also stored aliases for which only a
@@ -70,6 +79,19 @@ func (j Judge) FollowAliases(deletion *wire.Content, ends []*savepb.End) error {
 	return nil
 }
 
+// IDsSince returns a message's ID, and all that it has been given since. It reads no record.
+func (j Judge) IDsSince(channel string, id chain.ID, ends []*savepb.End) ([]chain.ID, error) {
+	ids := []chain.ID{id}
+	for i := 0; i < len(ids) && i < maxAliases; i++ {
+		later, err := j.laterIDs(&wire.Content{Channel: channel}, ids[i], ends)
+		if err != nil {
+			return nil, err
+		}
+		ids = append(ids, slices.DeleteFunc(later, func(next chain.ID) bool { return slices.Contains(ids, next) })...)
+	}
+	return ids, nil
+}
+
 // postponedID returns the ID that a force gave a message which it saved later than it was logged, or zero.
 func (j Judge) postponedID(id chain.ID, ends []*savepb.End) (chain.ID, error) {
 	end, next := j.forceOver(id, ends)
@@ -86,14 +108,13 @@ func (j Judge) postponedID(id chain.ID, ends []*savepb.End) (chain.ID, error) {
 // laterIDs returns those to which a deletion's user may go on from an ID.
 func (j Judge) laterIDs(deletion *wire.Content, id chain.ID, ends []*savepb.End) (later []chain.ID, _ error) {
 	for _, former := range slices.Compact([]chain.ID{id, j.renamed(id, ends)}) {
-		for _, claimant := range []string{"", deletion.User} {
+		for _, claimant := range slices.Compact([]string{"", deletion.User}) {
 			aliases, err := j.Tombstones(Name{User: nobody, Key: aliasKey(deletion.Channel, claimant, former)})
 			if err != nil {
 				return nil, err
 			}
 			for _, alias := range aliases {
-				held := alias.Message.Sender()
-				later = append(later, chain.ID(held[:]))
+				later = append(later, alias.pointee())
 			}
 		}
 	}

@@ -1,6 +1,7 @@
 package group
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -40,10 +41,17 @@ func (n *node) tombstones() (all []apply.Tombstone) {
 	}
 }
 
+// awaitTombstones counts the erasures of one user in one epoch once, since erasing adds one at each end.
 func (c *cluster) awaitTombstones(count int, nodes ...*node) {
 	c.t.Helper()
+	byName := func(a, b apply.Tombstone) int {
+		return cmp.Or(cmp.Compare(a.Channel, b.Channel), cmp.Compare(a.Name().User, b.Name().User), cmp.Compare(a.Message.ID().Epoch(), b.Message.ID().Epoch()))
+	}
+	isOneErasure := func(a, b apply.Tombstone) bool { return a.IsErasure() && byName(a, b) == 0 }
 	for _, n := range nodes {
-		c.await(fmt.Sprint(n.name, " to have ", count, " tombstones"), func() bool { return len(n.tombstones()) == count })
+		c.await(fmt.Sprint(n.name, " to have ", count, " tombstones"), func() bool {
+			return len(slices.CompactFunc(slices.SortedFunc(slices.Values(n.tombstones()), byName), isOneErasure)) == count
+		})
 	}
 }
 

@@ -27,8 +27,10 @@ func (h *Host) Erase(ctx context.Context, by string, order *wire.Erase) *wire.Er
 	if len(order.Again) > 0 {
 		return s.eraseAgain(ctx, by, order.Again)
 	}
-	if len(order.From) == 0 && !s.settle(ctx) {
-		return &wire.Erased{Problem: unavailable("shard %d is still saving posts from before the order", order.Shard)}
+	if len(order.From) == 0 {
+		if problem := s.beginErasure(ctx, order.User); problem != nil {
+			return &wire.Erased{Problem: problem}
+		}
 	}
 	now, problem := s.await(ctx, 0, confirmTime)
 	var posts []store.UsersPost
@@ -52,6 +54,18 @@ func (h *Host) Erase(ctx context.Context, by string, order *wire.Erase) *wire.Er
 		answer.Problem = s.noteErasure(ctx, answer.Done)
 	}
 	return answer
+}
+
+// beginErasure keeps any more of a user's posts out. A revocation stops neither those in the queue, nor a recovery.
+func (s *seat) beginErasure(ctx context.Context, user string) *wire.Problem {
+	now, problem := s.await(ctx, 0, confirmTime)
+	if problem == nil {
+		problem = s.noteErasure(ctx, &wire.Erasure{User: user, Shard: s.shard, Epoch: now.Epoch, ThroughMs: now.groupMs})
+	}
+	if problem == nil && !s.settle(ctx) {
+		problem = unavailable("shard %d is still saving posts from before the order", s.shard)
+	}
+	return problem
 }
 
 func (h *Host) deletionBy(moderator, channel string, id chain.ID) *wire.Content {

@@ -241,7 +241,8 @@ func (h *Host) answererOf(shard uint32, opening *savepb.Vouch) (answerer, error)
 
 // holds says yes to a head only if the seat has just read all its records.
 func (s *seat) holds(q *savepb.Questions, justChecked bool) (*savepb.Answers, error) {
-	answers, holder := new(savepb.Answers), stranded.Holder{Find: s.disk.Find, Outdates: s.outdates, Cutoff: chain.Stamp(s.disk.Cutoff())}
+	answers := new(savepb.Answers)
+	holder := stranded.Holder{Find: s.disk.Find, Outdates: s.outdates, Cutoff: chain.Stamp(s.disk.Cutoff()), Horizon: s.disk.Horizon()}
 	var aliases []apply.Tombstone
 	for _, post := range q.GetPosts() {
 		held, some, err := holder.Has(post)

@@ -59,7 +59,7 @@ func (s *seat) honour() error {
 			if s.mayKeepTraced(t) && t.Message.ID().Epoch() != epoch {
 				erasures = append(erasures, t)
 			}
-			mayEndValues = mayEndValues || (t.IsClearing() || t.IsErasure()) && t.Message.ID().Epoch() != epoch
+			mayEndValues = mayEndValues || (t.IsClearing() || t.IsErasure() || t.IsAlias()) && t.Message.ID().Epoch() != epoch
 		}
 	}
 	if err == nil && mayEndValues {

@@ -100,7 +100,7 @@ func (s *Sifter) doubtReplaced(ctx context.Context, m *netmap.Map, shard uint32)
 func (s *Sifter) purge(db *store.Store, shard uint32) (failure error) {
 	cutoff := s.host.cutoffOf(shard)
 	err := s.files[shard].Drop(func(post stranded.Post) bool {
-		gone, err := db.Deletions(shard).IsGone(post, cutoff)
+		gone, err := db.Deletions(shard).Settle(post, cutoff)
 		failure = cmp.Or(failure, err)
 		return gone
 	})
@@ -201,7 +201,7 @@ func (s *Sifter) sieve(db *store.Store, holders *panel) *stranded.Sieve {
 	return &stranded.Sieve{
 		Ask: holders.holdsPosts,
 		IsGone: func(post stranded.Post) (bool, error) {
-			return db.Deletions(shard).IsGone(post, s.host.cutoffOf(shard))
+			return db.Deletions(shard).Settle(post, s.host.cutoffOf(shard))
 		},
 		Keep: func(posts []stranded.Post) error { return s.keep(shard, posts) },
 	}

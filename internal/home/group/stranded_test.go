@@ -219,3 +219,32 @@ func TestStrandedPostsOutlastTheCopyThatHadThem(t *testing.T) {
 		})
 	}
 }
+
+func TestAnErasureBesideARecoveryLeavesNoPost(t *testing.T) {
+	t.Parallel()
+	c, away := strand(t, func(c *cluster) {
+		for i := range 300 {
+			c.saveAs("eve", fmt.Sprint("post ", i))
+		}
+	})
+	c.start(away...)
+	var posts []*wire.Stranded
+	c.await("the posts to be stranded", func() bool {
+		posts, _, _ = away[0].host.Load().Recovery(0, 1).List(nil)
+		return len(posts) == 300
+	})
+	// Otherwise they would add a tombstone for each post that they still keep.
+	c.stop(away...)
+	leader, saved := c.awaitLeader().host.Load(), make(chan struct{})
+	go func() {
+		defer close(saved)
+		for len(posts) > 0 && t.Context().Err() == nil {
+			verdicts, _ := c.awaitLeader().host.Load().Recovery(0, 1).Save(t.Context(), posts)
+			posts = posts[len(verdicts):]
+		}
+	}()
+	c.await("the recovery to begin", func() bool { return must(leader.seat(0).disk.Head("club")).ID.Seq() > 1 })
+	c.erase("eve")
+	<-saved
+	c.awaitTexts("shared")
+}

@@ -3,6 +3,7 @@ package group
 import (
 	"testing"
 
+	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/keyed"
 )
 
@@ -55,14 +56,18 @@ func TestTheRepeatOfAStrandedWriteThatHasBeenReplacedOrClearedWritesNothing(t *t
 
 func TestStrandedEntriesGoWithTheirMessage(t *testing.T) {
 	t.Parallel()
+	post := func(c *cluster) chain.ID {
+		send := newSend("club", "retried", []byte("deleted"))
+		send.Epoch, send.Content.Salt = c.netmap.EpochOf("club"), make([]byte, chain.SaltBytes)
+		return chain.IDFromBytes(c.send(send).Id)
+	}
 	c, away := strand(t, func(c *cluster) {
-		for _, user := range []string{"eve", "ada"} {
-			c.write("bob", keyed.Write{Name: "like", About: c.saveAs(user, "by "+user), Value: []byte("yes")})
+		for _, id := range []chain.ID{c.saveAs("eve", "erased"), post(c)} {
+			c.write("bob", keyed.Write{Name: "like", About: id, Value: []byte("yes")})
 		}
 	})
 	c.erase("eve")
-	retry := c.saveAs("ada", "by ada")
-	if ack := c.tryDeleting(retry, "ada"); ack.Problem != nil {
+	if ack := c.tryDeleting(post(c), "ada"); ack.Problem != nil {
 		t.Fatal(ack.Problem)
 	}
 	c.start(away...)

@@ -14,6 +14,7 @@ import (
 	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 // A holder vouches for a copy if it has the same history, and every message of that copy. That takes a link of its own:
@@ -93,7 +94,7 @@ func (h *Host) askToVouch(ctx context.Context, holder *netmap.Bridge, shard uint
 		return marks.each(func(page []*savepb.Mark) error {
 			channel, err := st.askVerdict(marksPacket(page))
 			if channel != "" {
-				return fmt.Errorf("%w, as in channel %.80q", errUnique, channel)
+				return fmt.Errorf("%w, as in channel %.80q", errUnique, wire.ShownName(channel))
 			}
 			return err
 		})

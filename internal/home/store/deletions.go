@@ -164,6 +164,12 @@ func (s *Shard) noticeRetry(batch *pebble.Batch, name apply.Name, record chain.R
 			return s.place(batch, t)
 		}
 	}
+	// A recovery can overtake the start of an erasure, which then looks no further.
+	if record.Displaced() && err == nil {
+		if known, err = s.Tombstones(apply.Name{User: name.User}); slices.ContainsFunc(known, func(t apply.Tombstone) bool { return t.Covers(record) }) {
+			return s.addTombstone(batch, apply.NewTombstone(name.Channel, record, nil))
+		}
+	}
 	if errors.Is(err, ErrRotten) {
 		return nil // The table's tombstones get new places when they are merged again.
 	}

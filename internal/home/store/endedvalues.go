@@ -27,26 +27,70 @@ func hasValue(record chain.Record) bool {
 	return record.Kind() == wire.Kind_KIND_STATE && !record.Erased() && !keyed.IsClearing(record)
 }
 
-// withdrawn reports whether a write's entry has been cleared since, or its user erased.
-func (e endedValues) withdrawn(log string, slot keyed.Slot, first chain.ID) (bool, error) {
-	cleared, err := apply.Judge{Tombstones: e.set.Tombstones}.Cleared(log, slot, first)
-	if cleared || err != nil || slot.Owner == "" {
-		return cleared, err
-	}
-	erasures, err := e.set.Tombstones(apply.Name{User: slot.Owner})
-	return slices.ContainsFunc(erasures, func(t apply.Tombstone) bool { return t.Reaches(first) }), err
+// judged is a write as the set knows it: by the ID that it had in the log, and by every ID that its message has had since.
+type judged struct {
+	log   string
+	slot  keyed.Slot
+	first chain.ID
+	about []chain.ID
 }
 
-// ended also counts the values about a message that has been deleted or has expired.
+func (e endedValues) judge(log string, slot keyed.Slot, first chain.ID) (judged, error) {
+	s, w := e.set, judged{log, slot, first, []chain.ID{slot.About}}
+	var progress savepb.Progress
+	err := unlessRotten(s.read(s.store.db, kindProgress, &progress))
+	if w.first = asLogged(first, progress.Ends, nil); err != nil || slot.About.IsZero() {
+		return w, err
+	}
+	judge := apply.Judge{Tombstones: s.Tombstones, PostponedTo: s.PostponedTo}
+	if len(progress.Ends) > 0 {
+		if judge.Epoch, _, err = s.store.Holds(s.number); err != nil {
+			return w, err
+		}
+	}
+	w.about, err = judge.IDsSince(wire.ChannelOf(log), slot.About, progress.Ends)
+	return w, err
+}
+
+// withdrawn reports whether a write's entry has been cleared since, or its user erased.
+func (e endedValues) withdrawn(log string, slot keyed.Slot, first chain.ID) (bool, error) {
+	w, err := e.judge(log, slot, first)
+	if err != nil {
+		return false, err
+	}
+	return e.isWithdrawn(w)
+}
+
+func (e endedValues) isWithdrawn(w judged) (bool, error) {
+	for _, w.slot.About = range w.about {
+		if cleared, err := (apply.Judge{Tombstones: e.set.Tombstones}).Cleared(w.log, w.slot, w.first); cleared || err != nil {
+			return cleared, err
+		}
+	}
+	if w.slot.Owner == "" {
+		return false, nil
+	}
+	erasures, err := e.set.Tombstones(apply.Name{User: w.slot.Owner})
+	return slices.ContainsFunc(erasures, func(t apply.Tombstone) bool { return t.Reaches(w.first) }), err
+}
+
+// ended also counts the values about a message that has been deleted under any of its IDs, or has expired under all.
 func (e endedValues) ended(log string, slot keyed.Slot, first chain.ID) (bool, error) {
-	if about := slot.About; !about.IsZero() {
-		deletions, err := e.set.tombstonesAt(about.Stamp())
-		deletes := func(t apply.Tombstone) bool { return t.Channel == wire.ChannelOf(log) }
-		if about.Stamp() < e.cutoff || slices.ContainsFunc(deletions, deletes) || err != nil {
+	w, err := e.judge(log, slot, first)
+	if err != nil {
+		return false, err
+	} else if slot.About.IsZero() {
+		return e.isWithdrawn(w)
+	} else if !slices.ContainsFunc(w.about, func(id chain.ID) bool { return id.Stamp() >= e.cutoff }) {
+		return true, nil
+	}
+	for _, id := range w.about {
+		deletions, err := e.set.tombstonesAt(id.Stamp())
+		if err != nil || slices.ContainsFunc(deletions, func(t apply.Tombstone) bool { return t.Channel == wire.ChannelOf(log) }) {
 			return err == nil, err
 		}
 	}
-	return e.withdrawn(log, slot, first)
+	return e.isWithdrawn(w)
 }
 
 // hasRecord is false for any record without a value.
@@ -103,22 +147,12 @@ func (e endedValues) erase(ctx context.Context, step stepper) error {
 // AddWithdrawn adds a tombstone for each value of the copy that has been cleared or erased, so that the shard deletes it.
 // That takes a pass through the state logs.
 func (s *Shard) AddWithdrawn(ctx context.Context) error {
-	v, err := s.View()
-	if err != nil {
-		return err
-	}
-	defer v.Close()
 	visit := func(log string, record chain.Record) error {
 		slot, isWrite := keyed.SlotOfRecord(record)
 		if !isWrite || !hasValue(record) {
 			return nil
 		}
 		withdrawn, err := endedValues{set: s}.withdrawn(log, slot, record.FirstID())
-		if named := slot.About; !withdrawn && err == nil {
-			if slot.About, err = v.presentID(log, named); err == nil && slot.About != named {
-				withdrawn, err = endedValues{set: s}.withdrawn(log, slot, record.FirstID())
-			}
-		}
 		if !withdrawn {
 			return unlessRotten(err)
 		}

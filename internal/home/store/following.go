@@ -14,6 +14,7 @@ import (
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 // followingNote is the text of a following backup's mark. That of a backup from one moment is empty.
@@ -84,7 +85,7 @@ func (r *Refill) ToOutsider() { r.toOutsider = true }
 
 func (r *Refill) dispute(name string, seq uint64) error {
 	if r.toOutsider {
-		return fmt.Errorf("the copy has seq %d of channel %.80q, which the shard lacks: its hosts may have been rolled back", seq, name)
+		return fmt.Errorf("the copy has seq %d of channel %.80q, which the shard lacks: its hosts may have been rolled back", seq, wire.ShownName(name))
 	}
 	return r.shard.dispute(name, seq)
 }

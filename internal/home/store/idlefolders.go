@@ -13,6 +13,7 @@ import (
 	"github.com/shardline/shardline/internal/home/store/rawfile"
 	"github.com/shardline/shardline/internal/home/stranded"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/keyed"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -149,6 +150,15 @@ func eachDueIn(ctx context.Context, assembled IdleCopy, found *remains, visit fu
 		}
 		return visit(post)
 	})
+}
+
+// Settle is IsGone, and first adds what has to outlast such a post.
+func (d Deletions) Settle(post stranded.Post, cutoff chain.Stamp) (bool, error) {
+	gone, err := d.IsGone(post, cutoff)
+	if gone && err == nil && post.Record.ID().Stamp() >= keyed.CutoffIn(post.Channel, cutoff) {
+		err = d.Add(post.Remains()...)
+	}
+	return gone && err == nil, err
 }
 
 // IsGone reports whether the set covers a post, or a cutoff has passed it.

@@ -10,6 +10,7 @@ import (
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/keyed"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 // CheckSpareRedundant fails if the shard has a spare with a post, from a cutoff on, that its stored and staged records lack.
@@ -25,7 +26,7 @@ func (s *Shard) CheckSpareRedundant(ctx context.Context, cutoff chain.Stamp) err
 		}
 		lower, upper := s.bounds(kindRecord)
 		err := p.scanTable(name, lower, upper, func(key, value []byte) error {
-			return cmp.Or(ctx.Err(), s.checkSurvived(key, value, cutoff))
+			return cmp.Or(ctx.Err(), s.checkSurvived(ctx, key, value, cutoff))
 		})
 		if err != nil {
 			return err
@@ -38,7 +39,7 @@ func (s *Shard) CheckSpareRedundant(ctx context.Context, cutoff chain.Stamp) err
 // SpareFolder returns where the shard's spare lies, if it has one.
 func (s *Shard) SpareFolder() string { return s.store.sparePath(s.number, "") }
 
-func (s *Shard) checkSurvived(key, value []byte, cutoff chain.Stamp) error {
+func (s *Shard) checkSurvived(ctx context.Context, key, value []byte, cutoff chain.Stamp) error {
 	_, channel, seq, keyErr := parseRecordKey(key)
 	post, mark, err := decodeRecord(value)
 	if err = cmp.Or(keyErr, err); err != nil || !hasText(post) || post.Lost() || mark.ID.Stamp() < keyed.CutoffIn(channel, cutoff) {
@@ -59,5 +60,10 @@ func (s *Shard) checkSurvived(key, value []byte, cutoff chain.Stamp) error {
 			return err
 		}
 	}
-	return fmt.Errorf("the force has lost messages that this backup has, such as seq %d of channel %.80q", seq, channel)
+	if wire.IsStateLog(channel) {
+		if outdated, err := s.Outdates(ctx, channel, post, keyed.IsClearing(post)); outdated || err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("the force has lost messages that this backup has, such as seq %d of channel %.80q", seq, wire.ShownName(channel))
 }

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
@@ -63,7 +65,7 @@ func TestADamagedTableCostsNoValueAndLetsNoRetryOverwriteOne(t *testing.T) {
 	}
 }
 
-func TestASpareWithAnOldValueThatAForceHasLostIsNotRedundant(t *testing.T) {
+func TestASpareWithAValueThatAForceHasLostIsRedundantOnceThatIsReplaced(t *testing.T) {
 	t.Parallel()
 	s := &stateSeat{seat: open(t, vfs.NewMem(), "/data")}
 	ok(s.Write([]*replica.Write{{Hard: &savepb.Hard{Version: 1}}}))
@@ -71,8 +73,16 @@ func TestASpareWithAnOldValueThatAForceHasLostIsNotRedundant(t *testing.T) {
 	afterAll := s.now()
 	must(s.WriteSpare(t.Context()))
 	must(s.Rebuild(&replica.Write{Rebuild: &replica.Rebuild{}, Hard: &savepb.Hard{Epoch: 1, Version: 1}}))
-	if err := s.CheckSpareRedundant(t.Context(), afterAll); err == nil || !strings.Contains(err.Error(), "the force has lost") {
+	if err := s.CheckSpareRedundant(t.Context(), afterAll); err == nil || !strings.Contains(err.Error(), `"club (state)"`) {
 		t.Errorf("the check gave %v", err)
+	}
+	s.passed = time.Hour
+	entry := s.entryOf("ada", keyed.Write{Name: "topic", Value: []byte("later")}.Content(clubLog, "later"))
+	entry.Index, s.last = new(uint64(1)), 0
+	ok(s.Write([]*replica.Write{{Entries: []*raftpb.Entry{entry}}}))
+	must(s.Apply(replica.Apply{Epoch: 1, Entries: []*raftpb.Entry{entry}}))
+	if err := s.CheckSpareRedundant(t.Context(), afterAll); err != nil {
+		t.Errorf("once the value has been replaced, the check gave %v", err)
 	}
 }
 

@@ -80,7 +80,7 @@ func (s *Shard) TrimState(from []byte) (due []OldValue, next []byte, err error) 
 		return nil, nil, err
 	}
 	return st.due, st.next, s.repair(func(batch *pebble.Batch) error {
-		if begun.checkCopy() != nil || s.chosen {
+		if isSameCopy := begun.checkCopy() == nil; !isSameCopy || s.chosen {
 			return nil
 		}
 		return s.trim(batch, v, st.ended)

@@ -8,9 +8,11 @@ import (
 	"crypto/sha256"
 	"slices"
 
+	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/home/marks"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/feature"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 // Standing says what is known of a post. Of two for one post, the higher counts.
@@ -58,8 +60,22 @@ func (p Post) InDoubt() Post {
 }
 
 // HasContent reports whether a record has something of a user's that could be lost. A deletion lives on in its tombstone.
+// Of a replaced write, that is its send key.
 func HasContent(record chain.Record) bool {
-	return !record.Erased() && record.Deletes().IsZero() && feature.Of(record.Kind()).Right != feature.Nobody
+	return (!record.Erased() || record.Kind() == wire.Kind_KIND_STATE) && record.Deletes().IsZero() && feature.Of(record.Kind()).Right != feature.Nobody
+}
+
+// Remains returns what the set keeps of a post that has ended without being recovered.
+// A message's tombstone ends the entries about it, and a write's key stops a repeat.
+func (p Post) Remains() []apply.Tombstone {
+	switch {
+	case !p.Due():
+		return nil
+	case wire.IsStateLog(p.Channel):
+		return []apply.Tombstone{apply.HoldKeyOf(p.Channel, p.Record)}
+	default:
+		return []apply.Tombstone{apply.NewTombstone(p.Channel, p.Record, nil)}
+	}
 }
 
 // digest is the same for a post under any ID, and with or without its text.

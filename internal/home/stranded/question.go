@@ -14,27 +14,28 @@ import (
 // Question asks a holder about the post, without its text.
 func (p Post) Question() *savepb.PostQuestion {
 	sum := sha256.Sum256(p.Record.Payload())
-	return &savepb.PostQuestion{Channel: p.Channel, Erased: chain.AppendErased(nil, p.Record), PayloadHash: sum[:], Due: p.Due(), Clears: keyed.IsClearing(p.Record)}
+	return &savepb.PostQuestion{
+		Channel: p.Channel, Erased: chain.AppendErased(nil, p.Record), PayloadHash: sum[:], Due: p.Due(),
+		Clears: keyed.IsClearing(p.Record), Replaced: p.Record.Erased(),
+	}
 }
 
 // Holder answers from one seat's records.
 type Holder struct {
 	Find func(apply.Name) (chain.Record, error)
 	// Outdates reports whether a write to a state log would change nothing any more.
-	Outdates func(log string, write chain.Record, clears bool) (bool, error)
-	Cutoff   chain.Stamp
+	Outdates        func(log string, write chain.Record, clears bool) (bool, error)
+	Cutoff, Horizon chain.Stamp
 }
 
 // Has says yes if the post has expired, or once it has read the same record, or the same payload under the same send key.
-// Of a write, it says yes once it has read the record of that value or a later one, or if the entry has gone.
 // The aliases lead from the IDs that a due post has had to the one that it has here, so that either deletes it.
 func (h Holder) Has(q *savepb.PostQuestion) (_ bool, aliases []apply.Tombstone, _ error) {
 	asked, err := chain.NextRecord(q.Erased)
 	if err != nil {
 		return false, nil, err
 	} else if wire.IsStateLog(q.Channel) {
-		outdated, err := h.Outdates(q.Channel, asked, q.Clears)
-		return outdated, nil, err
+		return h.hasWrite(q, asked)
 	} else if asked.ID().Stamp() < h.Cutoff {
 		return true, nil, nil
 	}
@@ -48,12 +49,29 @@ func (h Holder) Has(q *savepb.PostQuestion) (_ bool, aliases []apply.Tombstone, 
 	if err != nil || own == nil || own.ID().Stamp() < h.Cutoff || own.Kind() != asked.Kind() {
 		return false, nil, err
 	}
+	sum := sha256.Sum256(own.Payload())
+	same := bytes.Equal(sum[:], q.PayloadHash)
 	if own.Erased() {
-		return Post{Record: own}.digest() == Post{Record: asked}.digest(), nil, nil
-	} else if sum := sha256.Sum256(own.Payload()); !bytes.Equal(sum[:], q.PayloadHash) {
-		return false, nil, nil
-	} else if !q.Due {
-		return true, nil, nil
+		same = Post{Record: own}.digest() == Post{Record: asked}.digest()
+	}
+	if !same || !q.Due {
+		return same, nil, nil
 	}
 	return true, apply.AliasesOf(q.Channel, asked, own.ID()), nil
+}
+
+// hasWrite says yes once it has read the record of that value or a later one, or if the entry has gone. It says yes to any
+// write without a value. If it lacks the send key of a due one, it returns what holds that key.
+func (h Holder) hasWrite(q *savepb.PostQuestion, asked chain.Record) (outdated bool, held []apply.Tombstone, err error) {
+	if outdated = q.Replaced; !outdated {
+		outdated, err = h.Outdates(q.Channel, asked, q.Clears)
+	}
+	if err != nil || !outdated || !q.Due || asked.ID().Stamp() < h.Horizon {
+		return outdated, nil, err
+	}
+	own, err := h.Find(apply.NameOfRecord(q.Channel, asked))
+	if own == nil && err == nil {
+		held = append(held, apply.HoldKeyOf(q.Channel, asked))
+	}
+	return err == nil, held, err
 }

@@ -1487,7 +1487,9 @@ type PostQuestion struct {
 	// Its sender may have been told the record's ID.
 	Due bool `protobuf:"varint,4,opt,name=due,proto3" json:"due,omitempty"`
 	// It is a write that clears an entry of the channel's state.
-	Clears        bool `protobuf:"varint,50,opt,name=clears,proto3" json:"clears,omitempty"`
+	Clears bool `protobuf:"varint,50,opt,name=clears,proto3" json:"clears,omitempty"`
+	// It is a write whose value the copy has erased.
+	Replaced      bool `protobuf:"varint,51,opt,name=replaced,proto3" json:"replaced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1553,6 +1555,13 @@ func (x *PostQuestion) GetDue() bool {
 func (x *PostQuestion) GetClears() bool {
 	if x != nil {
 		return x.Clears
+	}
+	return false
+}
+
+func (x *PostQuestion) GetReplaced() bool {
+	if x != nil {
+		return x.Replaced
 	}
 	return false
 }
@@ -3256,13 +3265,14 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\x05alone\x18\xc9\x01 \x01(\bR\x05alone\"q\n" +
 	"\tQuestions\x125\n" +
 	"\x05posts\x18\x01 \x03(\v2\x1f.shardline.save.v1.PostQuestionR\x05posts\x12-\n" +
-	"\x05heads\x18\x02 \x03(\v2\x17.shardline.save.v1.MarkR\x05heads\"\x8d\x01\n" +
+	"\x05heads\x18\x02 \x03(\v2\x17.shardline.save.v1.MarkR\x05heads\"\xa9\x01\n" +
 	"\fPostQuestion\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x16\n" +
 	"\x06erased\x18\x02 \x01(\fR\x06erased\x12!\n" +
 	"\fpayload_hash\x18\x03 \x01(\fR\vpayloadHash\x12\x10\n" +
 	"\x03due\x18\x04 \x01(\bR\x03due\x12\x16\n" +
-	"\x06clears\x182 \x01(\bR\x06clears\"\x1d\n" +
+	"\x06clears\x182 \x01(\bR\x06clears\x12\x1a\n" +
+	"\breplaced\x183 \x01(\bR\breplaced\"\x1d\n" +
 	"\aAnswers\x12\x12\n" +
 	"\x04held\x18\x01 \x03(\bR\x04held\"\xef\x01\n" +
 	"\fRecollection\x122\n" +

@@ -1286,6 +1286,18 @@ func (m *PostQuestion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Replaced {
+		i--
+		if m.Replaced {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.Clears {
 		i--
 		if m.Clears {
@@ -3367,6 +3379,9 @@ func (m *PostQuestion) SizeVT() (n int) {
 		n += 2
 	}
 	if m.Clears {
+		n += 3
+	}
+	if m.Replaced {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -6872,6 +6887,26 @@ func (m *PostQuestion) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Clears = bool(v != 0)
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Replaced", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Replaced = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
