@@ -10,6 +10,7 @@ import (
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/store"
 	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 // Each seat compares its heads with the other two's, and judges only itself. One that may be wrong is in doubt,
@@ -111,7 +112,7 @@ func (s *seat) judge(epoch uint32, results []comparison) error {
 		outdone, exceeds = outdone && c.Outdone(), exceeds && c.Exceeds != ""
 		if channel := c.Against(); channel != "" {
 			doubt = fmt.Sprintf("%s%s has messages in channel %q that this seat lacks, so keep a copy of each bridge's folder, and force the shard from the best",
-				replica.WaitingForOperator, c.with.Name, channel)
+				replica.WaitingForOperator, c.with.Name, wire.ShownName(channel))
 		}
 	}
 	if doubt != "" || whole {
@@ -121,7 +122,7 @@ func (s *seat) judge(epoch uint32, results []comparison) error {
 	}
 	switch {
 	case outdone && !s.standsApart() && s.othersAreSound(epoch):
-		return fmt.Errorf("%w: both other seats of shard %d have messages in channel %q that this one lacks", store.ErrDamaged, s.shard, results[0].Lacks)
+		return fmt.Errorf("%w: both other seats of shard %d have messages in channel %q that this one lacks", store.ErrDamaged, s.shard, wire.ShownName(results[0].Lacks))
 	case exceeds:
 		// It may have saved a repeat whose send key it had lost.
 		return s.disk.Audit(s.ctx, true)

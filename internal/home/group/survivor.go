@@ -11,6 +11,7 @@ import (
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/home/store"
 	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 // A force's survivor reads all of its copy before it begins the epoch, while the other seats still have theirs.
@@ -159,7 +160,7 @@ func (c *check) fill(holes []store.Hole) ([]store.Hole, error) {
 	}
 	reason := fmt.Sprintf("%sthe survivor's copy is damaged, and no other seat has that part, so restore a copy on another seat's bridge, "+
 		"or force the shard again with --empty to give up %d messages, the first of them in channel %q",
-		replica.WaitingForOperator, messages, holes[0].Channel())
+		replica.WaitingForOperator, messages, wire.ShownName(holes[0].Channel()))
 	m := c.host.netmap.Load()
 	if shard := m.Shards[c.shard]; !shard.Empty || shard.Epoch != c.epoch {
 		c.withhold(reason)

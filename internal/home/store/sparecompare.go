@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/proto/chain"
@@ -20,13 +21,14 @@ func (s *Shard) CheckSpareRedundant(ctx context.Context, cutoff chain.Stamp) err
 	if err != nil {
 		return err
 	}
+	latest := sync.OnceValues(func() (latestWrites, error) { return s.readLatestWrites(ctx) })
 	for _, name := range names {
 		if p.redundantIn[name] == s.Epoch() {
 			continue
 		}
 		lower, upper := s.bounds(kindRecord)
 		err := p.scanTable(name, lower, upper, func(key, value []byte) error {
-			return cmp.Or(ctx.Err(), s.checkSurvived(ctx, key, value, cutoff))
+			return cmp.Or(ctx.Err(), s.checkSurvived(key, value, cutoff, latest))
 		})
 		if err != nil {
 			return err
@@ -39,7 +41,7 @@ func (s *Shard) CheckSpareRedundant(ctx context.Context, cutoff chain.Stamp) err
 // SpareFolder returns where the shard's spare lies, if it has one.
 func (s *Shard) SpareFolder() string { return s.store.sparePath(s.number, "") }
 
-func (s *Shard) checkSurvived(ctx context.Context, key, value []byte, cutoff chain.Stamp) error {
+func (s *Shard) checkSurvived(key, value []byte, cutoff chain.Stamp, latest func() (latestWrites, error)) error {
 	_, channel, seq, keyErr := parseRecordKey(key)
 	post, mark, err := decodeRecord(value)
 	if err = cmp.Or(keyErr, err); err != nil || !hasText(post) || post.Lost() || mark.ID.Stamp() < keyed.CutoffIn(channel, cutoff) {
@@ -60,10 +62,37 @@ func (s *Shard) checkSurvived(ctx context.Context, key, value []byte, cutoff cha
 			return err
 		}
 	}
-	if wire.IsStateLog(channel) {
-		if outdated, err := s.Outdates(ctx, channel, post, keyed.IsClearing(post)); outdated || err != nil {
+	if slot, isWrite := keyed.SlotOfRecord(post); isWrite {
+		all, err := latest()
+		write, judgeErr := endedValues{set: s}.judge(channel, slot, post.FirstID())
+		if err = cmp.Or(err, judgeErr); err != nil || all.outdate(write) {
 			return err
 		}
 	}
 	return fmt.Errorf("the force has lost messages that this backup has, such as seq %d of channel %.80q", seq, wire.ShownName(channel))
+}
+
+// latestWrites has the first stamp of the last write to each entry. The index cannot tell, since it knows no staged record.
+type latestWrites map[writtenEntry]chain.Stamp
+
+type writtenEntry struct {
+	log, nameHash, owner string
+	about                chain.Stamp
+}
+
+func (s *Shard) readLatestWrites(ctx context.Context) (latestWrites, error) {
+	all := latestWrites{}
+	return all, s.eachRecordFrom(ctx, s.periodKey(statePeriods, 0), func(log string, record chain.Record) error {
+		if slot, isWrite := keyed.SlotOfRecord(record); isWrite {
+			e := writtenEntry{log, slot.NameHash, slot.Owner, slot.About.Stamp()}
+			all[e] = max(all[e], record.FirstID().Stamp())
+		}
+		return nil
+	})
+}
+
+func (l latestWrites) outdate(w judged) bool {
+	return slices.ContainsFunc(w.about, func(about chain.ID) bool {
+		return l[writtenEntry{w.log, w.slot.NameHash, w.slot.Owner, about.Stamp()}] > w.first.Stamp()
+	})
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
@@ -76,11 +75,9 @@ func TestASpareWithAValueThatAForceHasLostIsRedundantOnceThatIsReplaced(t *testi
 	if err := s.CheckSpareRedundant(t.Context(), afterAll); err == nil || !strings.Contains(err.Error(), `"club (state)"`) {
 		t.Errorf("the check gave %v", err)
 	}
-	s.passed = time.Hour
-	entry := s.entryOf("ada", keyed.Write{Name: "topic", Value: []byte("later")}.Content(clubLog, "later"))
-	entry.Index, s.last = new(uint64(1)), 0
-	ok(s.Write([]*replica.Write{{Entries: []*raftpb.Entry{entry}}}))
-	must(s.Apply(replica.Apply{Epoch: 1, Entries: []*raftpb.Entry{entry}}))
+	shard := &stateSeat{seat: open(t, vfs.NewMem(), "/data"), passed: time.Hour}
+	shard.setTopic("later")
+	ok(s.Stage(1, clubLog, must(shard.Page(clubLog, 0, 1))))
 	if err := s.CheckSpareRedundant(t.Context(), afterAll); err != nil {
 		t.Errorf("once the value has been replaced, the check gave %v", err)
 	}

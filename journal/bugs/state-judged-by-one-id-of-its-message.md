@@ -1,0 +1,11 @@
+# An entry was judged by only one ID of its recovered message
+
+**State:** fixed
+
+**Found** by a model-run tester, before the release. A backup revived a cleared entry. Under retention, a stalled seat erased the edits and reactions of a message that had not expired, which was a loss.
+
+**Cause.** A write names its message by the ID that its sender knew. The index followed aliases, but the rules for copies that no log reaches did not.
+
+**Fix.** They follow aliases in the set, which needs no record. A clearing or a deletion under any of the IDs ends the value, and expiry must have passed all of them. That costs a lookup for each value about a message in a pass through an idle copy.
+
+**Test.** `TestAClearingReachesAValueThatNamesAnEarlierIDOfItsMessage` and `TestAValueAboutARecoveredMessageEndsWithItsLatestID`, seen failing first.
