@@ -1,6 +1,6 @@
 # Saved messages are lost, and their numbers used again, when every record of them goes back
 
-**State:** a limit where every disk that held the messages has lost them. One case, at the end, is open.
+**State:** a limit. Every disk that held the messages has lost them.
 
 It was known from [the work on rollbacks](../rollbacks.md), and model-run testers reproduced two of its five cases.
 
@@ -68,5 +68,4 @@ Tests: `TestThreeHostsThatGoBackWholeStallUntilTheyAreForced`, `TestABridgeThatM
 Those benchmarks run seats without bridges, so they leave out the sending of early marks, and signed receipts.
 
 **A second reader,** a model, checked the argument again for 0.9.0, by reading. It holds wherever every disk with the message has gone back, and the entry rightly calls the silence about the last milliseconds a trade.
-It fails in one case that the entry leaves out. A seated follower that did not go back can have the post in its log, unapplied, and the new history [then overwrites it](../sifting.md#what-it-does-not-cover). That disk had not lost it.
-A design would help: before a seat replaces entries, it keeps their posts as doubtful, as sifting does for a former seat. That is a guessed 60 to 100 lines, and has not been built. So that case is an open bug, and no limit.
+It did not cover a follower that had logged the post and had not gone back, since the new history overwrote that copy. [That has been fixed](raft-overwrites-logged-post.md).

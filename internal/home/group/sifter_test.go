@@ -121,6 +121,19 @@ func TestACopyCountsAsUnsiftedWhileFewerThanTwoHoldersAnswer(t *testing.T) {
 	c.wantSifted(n, "later")
 }
 
+// Or else `network remove` would retire a bridge that has not looked.
+func TestAClosedStoreCountsAsUnsifted(t *testing.T) {
+	t.Parallel()
+	c, away, _ := leaveBehind(t)
+	n := away[0]
+	c.start(n)
+	c.wantSifted(n)
+	sifter := n.host.Load().sifter
+	if c.stop(n); !sifter.State(0).UnsiftedEnded {
+		t.Errorf("its state is %+v", sifter.State(0))
+	}
+}
+
 // The disks are as after a rollback to just before the post. See journal/bugs/former-seats-log-deleted-uncompared.md.
 func TestAPostInAFormerFollowersLogOutlastsItsData(t *testing.T) {
 	t.Parallel()

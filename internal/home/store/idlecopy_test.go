@@ -79,10 +79,11 @@ func TestADeposedLeadersFailedPostsStayOutOfAShardThatIsForcedFromAnOlderCopy(t 
 	}
 }
 
-func TestADeposedLeadersFailedPostsStayOutIfNoBridgeRemembersItsSuccessor(t *testing.T) {
+// The disk is the same as that of a leader which acknowledged them and then lost power.
+func TestALeadersLastPostsAreDueIfNoBridgeRemembersASuccessor(t *testing.T) {
 	t.Parallel()
-	if got := dueKeys(t, Commits{Epoch: 1, Witnessed: replica.Witnessed{Term: 1, Index: 1}}); got != "a" {
-		t.Skipf("expected to fail: %q are due", got)
+	if got := dueKeys(t, Commits{Epoch: 1, Witnessed: replica.Witnessed{Term: 1, Index: 1}}); got != "abc" {
+		t.Errorf("%q are due", got)
 	}
 }
 

@@ -68,3 +68,18 @@ func TestALeafGivesUpOnAParentThatStaysAway(t *testing.T) {
 		t.Errorf("it dialled %d times", dials)
 	}
 }
+
+// The simulation excuses each refusal by a resting parent, so only this test bounds their number.
+func TestALeafGivesUpOnAParentThatKeepsRefusing(t *testing.T) {
+	d, tries := newDialler(), 0
+	refuse := func() { d.FromNeighbour(d.now, d.last, wire.Wrap(&wire.Prune{Channel: "club"})) }
+	for refuse(); d.now < time.Hour; d.beat() {
+		if d.channels.Get("club").grafting != nil {
+			tries++
+			refuse()
+		}
+	}
+	if tries == 0 || tries > 4 {
+		t.Errorf("it asked %d times", tries)
+	}
+}

@@ -1,0 +1,76 @@
+# Are the replaced tests as strict?
+
+A second reader, a model that wrote none of 0.9.0, compared the tests of 0.8.4 (265ea11b) with those of 9a6f4e13. It listed the 68 names that had gone, and read the changed assertions.
+A verdict rests on reading unless it names a run. Of the lab, it read only the checks and the tests of faults.
+
+## The audit's `force-alive`
+
+The checker already failed a lost acknowledged post, an unmarked post that was repeated or out of order, one first ID twice, and most false marks. Five faults were planted in small records and passed. Each fails now, and has a case in `check_test.go`.
+
+| fault that passed | what the checker now wants |
+| --- | --- |
+| A post that a subscriber had read, but whose ack was lost, is not recovered | Every post that anybody saw is in the final history. |
+| A post comes back without its mark, and its sender has no later one | A post that is saved after the force has a mark, or a send that can have saved it. |
+| A first ID has the right time and another `seq` | Within one epoch, the IDs are equal. |
+| A post from just after the force is marked, and passes for a postponed one | It was first sent before anything of its epoch was known. |
+| The scenario strands nothing, and so proves nothing | A recovery saves at least one post. |
+
+`force`, `force-alive` and `strays` were then run once each, with seed 1 and 80 posts a second on three cores. Their records hold under the stricter checker. `force-alive` recovered 77 posts, and `strays` postponed 5. The other scenarios with forces have not been run under it.
+Faults were also planted in that record of `force-alive`, one at a time:
+
+| planted | caught |
+| --- | --- |
+| A recovered post is lost | 9 of 9 |
+| It has no mark | 9 of 9 |
+| It is there twice, once unmarked | 9 of 9 |
+| Two have one first ID | 9 of 9 |
+| A post from after the force is marked | 17 of 17, of which 8 were from the force's last seconds |
+
+The checker still cannot catch a false mark on a post that was sent during the outage, and that nobody saw before the force. The survivor's log may truly have had it.
+
+## Where strictness was lost, and is back
+
+- **The simulation's `settlingFrames`.** The change is right: a leaf's tries to go back to a resting parent are the design of 0.8.4. The traffic must still end within `settleTime`, and is then judged with no allowance.
+  But each refusal now earns its own allowance, so nothing bounded their number. With `maxReturns` at 100 in place of 4, the runs of K29 still passed. `TestALeafGivesUpOnAParentThatKeepsRefusing` fails then.
+- **`TestABridgeIsNotRetiredWhileItHasPostsToHandIn`** had a case for a closed store, and its successor has none. The sifter now answers for that. `TestAClosedStoreCountsAsUnsifted` covers it, and fails without the rule.
+- **`TestADeposedLeadersFailedPostsStayOutIfNoBridgeRemembersItsSuccessor`** was still expected to fail, though it asked for what [no design can give](bugs/force-follower-keeps-back-last-posts.md). `TestALeadersLastPostsAreDueIfNoBridgeRemembersASuccessor` asserts the limit.
+
+## Less strict, since the product has changed
+
+| test | what is no longer wanted |
+| --- | --- |
+| `TestStrandedPostsIncludeTheLoggedOnesThatAreNotKnownToBeReplaced` | That a logged post stays out if the survivor had applied a later time. The rule went with the hand-in, so a recovery can save more sends that ended unknown. The promises allow that. |
+| `TestNoBridgeMayHoldAClubsTalkOrAPostAfterSilence` | That a large channel's first post after a silence is never held. [That was chosen](headroom.md). |
+| `TestARestoreFromAnOldFolderKeepsItsRunningPeers` | A reset to the fork. No bridge remembers the shard there, so it now wants one to the start, and checks what follows. |
+| `TestAForceJustAfterASecondHistoryReturnsAsksWhichIsToStay` | That the force asks, which was expected to fail. Its successor wants all 25 posts of both histories. |
+| The lab's excuse for a peer that returns | That a delivery is timed while the peer still waits to be subscribed, for up to 30 s. The wait counts as catch-up, and the report counts the deliveries that only this excuses. |
+| The limit on a failover's handshakes | See below. |
+
+A failover's limit was 2.5 handshakes for each peer that moved, and is 1.15 for each link that ended. Over eight seeds, 0.8.4 took 1.06 to 1.14 for each link, and today's tree 1.00 to 1.08. The old limit amounts to about 1.25, so the new one is tighter on average.
+It would not notice standbys piling up on one seat, which `spares_test.go` covers. All eight of today's runs also keep the old limit.
+
+## As strict, or stricter
+
+| test | why |
+| --- | --- |
+| "over ws:// a changed span hides no message" | It was expected to fail. The client now refuses such a URL, and the new tests show that it dials none. |
+| The lock of a clone | It was expected to fail. The new tests pause the holder before each call, and want no confirmed write lost. |
+| `TestAParentCannotHideACycle` | It was expected to fail, for a limit. The test beside it now also wants the cycle to form, and each message to come. |
+| `TestABackupFromBeforeTheUpgradeKeepsItsCountsOnANewHost` | It asserts what it used to skip. Its setup had an entry that no such backup can have. |
+| `TestDeletedTextLeavesADamagedTableOfASpare` | It asserts what it used to skip, for two kinds of damage, and wants the other posts kept. |
+| `TestOutsidersWordsMoveNoShard` | The old one wanted two outsiders believed. Now three are not, and a holder is. |
+| `TestABridgeThatHasMissedADropKeepsAUserOutOnlyUntilItHasTheMap` | The old one was expected to fail, for a limit. This wants "unavailable", and then a welcome from every bridge. |
+| `TestARestoreErasesAgainWhatWasErasedSinceItsBackup` | No assertion changed. It removes the new note of erased IDs, which would have let it pass another way. |
+| `restore.test.ts`, `TestDataThatIsDamagedAfterAForceGoes` | Only their setup changed, by a `--yes` and by a wait for the third seat. |
+| `TestTheNewestWebCallerGoesFirst…` | Its rate is doubled since a web handshake now costs two. The door lets in the same ten callers a second, and the limits are unchanged. |
+| `TestAQueueLowersWhatASeatSendsAndAllows` | Its case of another seat's queue is now in `TestStandbysGoAtThePaceOfTheSeatThatTakesThem`. |
+| `TestKnownCrowds`, `TestKnownShortPauses…`, `TestAShortDiskKeepsARecord…` | They assert what they used to skip. |
+| Kept copies: unfinished refills, two folders, a former follower's log | Each has a successor in `sifter_test.go` or `idlecopy_test.go`, which wants the posts themselves. |
+| Hand-ins: order, limits, deletions, erasures, damage, a second force | Each has a successor that runs the recovery. Those in `group` run it twice, and want nothing added. |
+
+## Gone with their feature
+
+- **Senders' repeats:** `recent_test.go`, `admit/repeats_test.go`, and their tests in `group`, `outbox`, `e2e` and `stranded.test.ts`. Tests of both clients now want no repeat, and `TestAnOlderClientsRepeatOfAnAcknowledgedPostSavesNothing` covers old clients.
+  Their promise, that a stranded post precedes its sender's later ones by `seq`, now goes by first ID.
+- **The force's guesses at who hands in:** most of `unheard_test.go` and `operate/damaged_test.go`. Every bridge now sifts, and `TestPostsThatAreGivenUpStayOutAfterARestart` covers a deliberate restore.
+- **The refusal of a second tab,** since tabs now share a client.
