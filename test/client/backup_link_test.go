@@ -9,6 +9,7 @@ import (
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/proto/access"
+	"github.com/shardline/shardline/internal/proto/feature"
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -26,7 +27,7 @@ func followAsBackup(t *testing.T, n *testnet.Network, lifetime time.Duration) *l
 		Version: wire.Role_ROLE_BACKUP.Version(), Network: n.Map.Network[:], Role: wire.Role_ROLE_BACKUP, Grants: []string{grant},
 		Bans: &wire.BanQuery{Buckets: new(bans.Set).Buckets()},
 	})
-	l.Send(wire.Group(savepb.Encode(&savepb.Packet{Kind: &savepb.Packet_Inquiry{Inquiry: true}})))
+	l.Send(wire.Group(savepb.Encode(&savepb.Packet{Kind: &savepb.Packet_Inquiry{Inquiry: true}, ReleaseLevel: feature.Level})))
 	l.Send(wire.Group(savepb.Encode(&savepb.Packet{Kind: &savepb.Packet_End{End: new(savepb.Progress)}})))
 	takeRound(t, l)
 	return l

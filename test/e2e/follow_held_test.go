@@ -12,6 +12,7 @@ import (
 	"github.com/shardline/shardline/internal/base/keyfile"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/link"
+	"github.com/shardline/shardline/internal/proto/feature"
 	"github.com/shardline/shardline/internal/proto/wire"
 	"github.com/shardline/shardline/test/e2e/cluster"
 )
@@ -148,7 +149,8 @@ func TestARevokedBackupIsToldOfNoMoreDeletions(t *testing.T) {
 			}
 		}
 	}
-	if !answered(&savepb.Packet{Kind: &savepb.Packet_Inquiry{Inquiry: true}}, &savepb.Packet{Kind: &savepb.Packet_End{End: new(savepb.Progress)}}) {
+	inquiry := &savepb.Packet{Kind: &savepb.Packet_Inquiry{Inquiry: true}, ReleaseLevel: feature.Level}
+	if !answered(inquiry, &savepb.Packet{Kind: &savepb.Packet_End{End: new(savepb.Progress)}}) {
 		t.Fatal("it is not served even before its revocation")
 	}
 	c.Operate("revoke", "backup")
