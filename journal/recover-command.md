@@ -34,3 +34,21 @@ These were reasoned about, and none was built.
 
 `force-alive` now runs the command twice for each forced shard, once the lost bridges have woken. The checker lost its excuse for a post that returned behind another device's, and holds unmarked posts to the promises by `seq` as before.
 A marked post may follow later ones only if it was saved during the command, and must still sort before them by first ID. The checker also fails one first ID twice, and a mark that no force explains.
+
+## What was measured
+
+Each of these is one run on four cores of a busy machine.
+
+| build | scenario and seed | result |
+| --- | --- | --- |
+| 0.8.4 | `force-alive`, 9401 | One sender's order was broken. |
+| With the command | `force-alive`, 9401 and 66 | Every promise held, with 326 and 312 posts recovered. |
+| With the command | `force`, `strays`, `procedures`, `rival-keys`, `interrupted`, `tails-forced`, `restore` and `all-emptied`, 9401 | Every promise held. |
+| Both | `rollbacks-fed`, 9401 | Deliveries were late, 6,803 times on 0.8.4 and 4,062 times with the command, and nothing else broke. The scenario asks for six cores. |
+
+## What surprised us
+
+- A test that had always passed was losing a post. A following backup had kept a history from before a rollback, and a restore from it dropped the one post from after. The new `network check` found that post, and the test now recovers it.
+- The first version said "saved 297" of 300 when its leader was killed, since the next leader found three posts already there. The leader now counts a post that it has under the same first ID.
+- Whether a survivor lacks the last post is often a matter of timing. So after a force, the tests' `AwaitHealthy` accepts a check that fails only for stranded posts, and the tests of recovery use a strict wait of their own.
+- A force now waits up to 5 s for the bridges' counts. In the audit that time lies inside the force's stall, which excuses waits.
