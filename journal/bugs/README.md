@@ -27,7 +27,6 @@ With read markers and typing, [a frozen zone delayed deliveries by 60 s](../../d
 | [frozen-lone-url-holds-browsers](frozen-lone-url-holds-browsers.md) | When a shard's only bridge with a URL freezes, its browsers take up to 40 s to leave |
 | [frozen-subscribers-fill-kernel-buffers](frozen-subscribers-fill-kernel-buffers.md) | The kernel's buffers for frozen subscribers lie outside a bridge's `--memory` |
 | [inflating-frames-burst-memory](inflating-frames-burst-memory.md) | One user's malformed frames take a bridge far past its `--memory` |
-| [old-salt-cannot-prove-repeat](old-salt-cannot-prove-repeat.md) | The repeat of a deleted post that a release before 0.4.0 sent gets `key_deleted` |
 | [proxy-hides-dead-bridge](proxy-hides-dead-bridge.md) | Behind a TCP proxy, a dead bridge's seat is vacated only after 30 s |
 | [seats-death-during-a-move-stalls-shard](seats-death-during-a-move-stalls-shard.md) | One death stalls a shard while another seat changes hands |
 | [sleeper-searches-for-healed-shard](sleeper-searches-for-healed-shard.md) | A peer that was away while healing replaced all three of its bridges is slow to return |
@@ -90,6 +89,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [force-returned-post-escapes-deletion](force-returned-post-escapes-deletion.md) | A post that is saved again after a force cannot be deleted by the ID of its ack |
 | [former-holders-confirm-revocation](former-holders-confirm-revocation.md) | Bridges without a seat could confirm a revocation |
 | [late-force-bad-block-takes-whole-shard](late-force-bad-block-takes-whole-shard.md) | One bad block on a force's survivor stalled the whole shard, and left its messages only in `damaged-N` |
+| [old-salt-cannot-prove-repeat](old-salt-cannot-prove-repeat.md) | The repeat of a deleted post that a release before 0.4.0 sent gets `key_deleted` |
 | [relay-lies-about-its-path](relay-lies-about-its-path.md) | A relay that lies about its path hides depth and cycles |
 | [seats-rollback-skips-bridge-added-since](seats-rollback-skips-bridge-added-since.md) | Hosts that went back to before a bridge was added ignored its mark |
 | [two-stolen-keys-misdirect-a-shard](two-stolen-keys-misdirect-a-shard.md) | Two stolen bridge keys can misdirect a shard |
@@ -559,6 +559,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [record-ts-second-ban-never-denied](record-ts-second-ban-never-denied.md) | A TypeScript user who was revoked in two channels was denied in only one |
 | [record-two-bad-renewals-lose-good-grant](record-two-bad-renewals-lose-good-grant.md) | Two bad renewals with no link cost a Go peer its good grant |
 | [record-unbanned-post-denied-unasked](record-unbanned-post-denied-unasked.md) | A revoked user whom the backend had let back in had a post denied |
+| [recover-erase-misses-recovering-post](recover-erase-misses-recovering-post.md) | `erase` beside `network recover` left some of the posts served |
 | [recovery-drops-channels-without-heads](recovery-drops-channels-without-heads.md) | A recovery dropped whole channels that other seats had |
 | [recovery-fork-drops-added-issuer](recovery-fork-drops-added-issuer.md) | A fork of the map locks out the users of an issuer that an older release had added |
 | [recovery-older-map-wrong-port](recovery-older-map-wrong-port.md) | A bridge that is given an older map listens at that map's port |
@@ -634,13 +635,18 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [spare-refounding-undoes-deletions](spare-refounding-undoes-deletions.md) | An epoch that was begun a second time lacked the spares' deletions |
 | [spare-stays-after-going-back](spare-stays-after-going-back.md) | Going back to 0.5.0 during a refill left a spare with deleted text |
 | [stale-copy-stops-hand-in-of-folders](stale-copy-stops-hand-in-of-folders.md) | A former holder's old copy kept a recovery from taking later posts |
+| [state-clearing-misses-logged-value](state-clearing-misses-logged-value.md) | A late clearing missed a value that a force had taken from the log |
 | [state-copy-erases-former-seats-value](state-copy-erases-former-seats-value.md) | Copying a value forward erased it in data that a force could begin from |
 | [state-damaged-index-costs-the-store](state-damaged-index-costs-the-store.md) | One bad block in the index of the state set the whole database aside |
+| [state-following-backup-waits-for-replaced-value](state-following-backup-waits-for-replaced-value.md) | A following backup waited for good for a value that had been replaced since a force |
 | [state-force-deletes-replaced-values](state-force-deletes-replaced-values.md) | A force saved a deletion for every value that had ever been replaced |
+| [state-judged-by-one-id-of-its-message](state-judged-by-one-id-of-its-message.md) | An entry was judged by only one ID of its recovered message |
 | [state-old-values-taken-for-expired](state-old-values-taken-for-expired.md) | Values older than the retention were taken for expired |
 | [state-overwrites-pile-up](state-overwrites-pile-up.md) | Overwritten state took room for good |
+| [state-repeat-overwrites-after-recovery](state-repeat-overwrites-after-recovery.md) | After a complete recovery, the repeat of a saved write overwrote a newer value |
 | [state-restore-revives-cleared-value](state-restore-revives-cleared-value.md) | A restore brought back a value that had been cleared or erased |
 | [state-retry-of-unsaved-write-wins](state-retry-of-unsaved-write-wins.md) | The retry of an unsaved write overwrote a later one |
+| [state-stranded-entries-outlast-their-message](state-stranded-entries-outlast-their-message.md) | Stranded entries about an erased message stayed, and failed `network check` |
 | [store-bad-sector-crash-loop](store-bad-sector-crash-loop.md) | A table that gave read errors put its bridge in a crash loop |
 | [store-deleted-text-returns-after-pause](store-deleted-text-returns-after-pause.md) | After a pause of 4 s, a seat served deleted messages' text for good |
 | [store-erase-on-full-disks-blames-lead](store-erase-on-full-disks-blames-lead.md) | `erase` on full disks says that a bridge does not lead |

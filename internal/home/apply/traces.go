@@ -61,7 +61,9 @@ func (x *TraceIndex) CoversSend(send *wire.Content) bool {
 }
 
 // TracesAMessage tells a trace from an alias or a clearing, which have the same form.
-func (t Tombstone) TracesAMessage() bool { return t.IsTrace() && t.Message.ID().Seq() > 0 && !t.IsClearing() }
+func (t Tombstone) TracesAMessage() bool {
+	return t.IsTrace() && t.Message.ID().Seq() > 0 && !t.IsClearing()
+}
 
 // LacksClue reports whether this is a trace from a forced shard that a release up to 0.8.3 has made.
 func (t Tombstone) LacksClue() bool {
