@@ -43,6 +43,12 @@ A wrong guess: my first test of the expiry wanted the follower denied within a s
 ## Tried against the released 0.8.4 (three bridges, one run)
 With no bridge or two of three upgraded, `revoke --prefix` failed after 12 s with "upgrade all the bridges", and status showed no ban. With all three it took 0.4 s. A grant with `--except` was denied by the 0.8.4 bridges for its `crit` header. After the upgrade it posted to `general` and was denied `staff`.
 
+## A leak that the merge made
+`TestABridgeKeepsToItsMemoryBudget` failed three times of three, with 427 to 497 MiB against 256. Main shares a large run's encoding even among a few links. f05bfba8's workers forgot their encodings only after a turn that had letters. Together they kept every large post. Both hunks looked right alone. After the fix the most was 211 MiB. `TestALargeRunForOneLinkIsNotKeptPastItsTurn` fails without it.
+
+## Tests with a backup of their own
+Two tests in `backup_link_test.go` failed once seats turned away a backup that lacks the shard's level, because their hand-made inquiry named none. They and `TestARevokedBackupIsToldOfNoMoreDeletions` now name it. No assertion changed.
+
 ## TypeScript and the page
 The same rule held: where both lines had mended one bug, main's version stayed. That covers sending, denials and the page's refused posts.
 Tabs, the stored outbox's writes, state, signals, `except` and `act_for` came back. A lane is what it is in Go.

@@ -22,5 +22,5 @@ A lead about one user's many clients was [another bug](senders-many-runs-take-tu
 **Still open.** With 160 peers, whose bridges take a tenth of a second for a handshake, one seed in 16 had 17 refusals. Six were [for their age](../send-age.md), and the rest for waiting in their senders' lines.
 Those sends had really waited, so the remaining fault is the bridges' delay. It has not been run again on real machines.
 
-**Test.** `TestKnownCrowds/K25` in `test/sim`, which must pass, has the case of 600 peers.
+**Test.** `TestCrowds/K25` in `test/sim`, which must pass, has the case of 600 peers.
 With 160 peers in 0.8.3, one of 58 seeds has one send that is not served. `TestKnownShortages/K25` plays it, and is expected to fail.
