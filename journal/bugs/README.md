@@ -480,6 +480,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [ops-erasure-note-blocks-upgrade](ops-erasure-note-blocks-upgrade.md) | After `erase` and a force on bridges of 0.4.0, `network check` blocked the upgrade |
 | [ops-unmarked-files-lock-out-sound-shard](ops-unmarked-files-lock-out-sound-shard.md) | One bridge that was down at the first start after 0.4.0 locked every peer out |
 | [overload-large-sidebar-escapes-audience](overload-large-sidebar-escapes-audience.md) | A user's 65th channel counted toward no audience |
+| [page-calls-waiting-post-unsent](page-calls-waiting-post-unsent.md) | Closing a second tab made the chat page show a waiting post as not sent |
 | [page-counts-and-blank-channel](page-counts-and-blank-channel.md) | The chat page took deletion records for messages |
 | [page-counts-scrolling-and-deleted-text](page-counts-scrolling-and-deleted-text.md) | The chat page showed deleted text and wrong counts, and stopped scrolling at deletions |
 | [page-double-click-deletes-two](page-double-click-deletes-two.md) | On the chat page, a double click on Delete also deleted the message above |
@@ -624,6 +625,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [sends-watch-appeal-panics](sends-watch-appeal-panics.md) | A Go peer panicked when it asked again for several denied channels of a watch |
 | [shard-goes-on-after-two-emptied-disks](shard-goes-on-after-two-emptied-disks.md) | A shard went on after two of its disks were emptied |
 | [shedding-deletes-last-sound-copy](shedding-deletes-last-sound-copy.md) | A bridge that is short of disk can delete the last sound copy of a message |
+| [sifting-keeps-text-of-deleted-retry](sifting-keeps-text-of-deleted-retry.md) | After one leader's death, a deleted post's text stayed among the stranded ones |
 | [slices-serve-deleted-text](slices-serve-deleted-text.md) | The rest of a sliced page had a text that was deleted meanwhile |
 | [slow-bridge-takes-expired-operator-grant](slow-bridge-takes-expired-operator-grant.md) | A slow bridge without a quorum takes an operator's expired grant |
 | [slow-link-fails-over](slow-link-fails-over.md) | Behind a burst of live messages, a TypeScript client on a slow link left a sound bridge |

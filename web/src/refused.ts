@@ -30,16 +30,14 @@ export class Refused {
     private readonly client: Client,
     private readonly memoryKey: string,
   ) {
-    const inOutbox = new Set(client.outbox.map(({ key }) => key));
-    this.keep((recall(memoryKey, parse) ?? []).filter(({ key }) => !inOutbox.has(key)));
+    this.keep(this.recalled());
     for (const post of client.outbox) this.track(post);
     client.on("post", (post) => this.track(post));
     // The user may retry or dismiss one in another tab.
     addEventListener("storage", ({ key }) => {
-      if (key === memoryKey && this.stored) this.all = recall(memoryKey, parse) ?? [];
+      if (key === memoryKey && this.stored) this.all = this.recalled();
     });
     // The client removes a post before it tells of the failure, and the page can end between the two.
-    // The next page drops those that are still in the outbox.
     addEventListener("pagehide", () => {
       const open = [...this.unsettled.values()].map((post) => ({ ...refusalOf(post), maybeSaved: true }));
       if (open.length > 0) remember(memoryKey, JSON.stringify([...this.all, ...open]));
@@ -69,6 +67,12 @@ export class Refused {
   /** Drops those that got through after all. */
   noteShown(messages: readonly Message[]): void {
     for (const message of messages) if (message.sender === this.client.identity) this.dismiss(message);
+  }
+
+  /** A page that ends also stores the posts that are still in the outbox. */
+  private recalled(): Refusal[] {
+    const inOutbox = new Set(this.client.outbox.map(({ key }) => key));
+    return (recall(this.memoryKey, parse) ?? []).filter(({ key }) => !inOutbox.has(key));
   }
 
   private track(post: Post): void {

@@ -68,7 +68,7 @@ func (f recoverFlags) run(ctx context.Context, network *operate.Network, shard u
 			say(fmt.Sprintf("warning: --also names %q, who has no stranded post", user))
 		}
 	}
-	returning := slices.DeleteFunc(slices.Clone(posts), func(post operate.StrandedPost) bool { return !post.Returns(f.also) })
+	returning := f.returning(posts)
 	switch {
 	case f.yes && f.giveUp:
 		if err := recovery.GiveUp(ctx); err != nil {
@@ -76,7 +76,7 @@ func (f recoverFlags) run(ctx context.Context, network *operate.Network, shard u
 		}
 		say("gave up " + operate.CountPosts(len(posts), "stranded"))
 	case f.yes:
-		return save(ctx, recovery, shard, returning)
+		return f.save(ctx, recovery, shard, returning)
 	case f.giveUp && len(posts) > 0:
 		say("nothing was changed: repeat this with --yes to erase them for good")
 	case len(returning) > 0:
@@ -85,7 +85,11 @@ func (f recoverFlags) run(ctx context.Context, network *operate.Network, shard u
 	return nil
 }
 
-func save(ctx context.Context, recovery *operate.Recovery, shard uint32, posts []operate.StrandedPost) error {
+func (f recoverFlags) returning(posts []operate.StrandedPost) []operate.StrandedPost {
+	return slices.DeleteFunc(slices.Clone(posts), func(post operate.StrandedPost) bool { return !post.Returns(f.also) })
+}
+
+func (f recoverFlags) save(ctx context.Context, recovery *operate.Recovery, shard uint32, posts []operate.StrandedPost) error {
 	err := recovery.Save(ctx, posts)
 	saved := slices.DeleteFunc(posts, func(post operate.StrandedPost) bool { return post.Verdict != wire.Recovered_VERDICT_SAVED })
 	say("saved " + operate.CountPosts(len(saved), "stranded"))
@@ -95,6 +99,10 @@ func save(ctx context.Context, recovery *operate.Recovery, shard uint32, posts [
 	left, err := recovery.Remaining(ctx)
 	if err != nil {
 		return fmt.Errorf("not every bridge has confirmed that, so repeat the command: %w", err)
+	}
+	// An entry can name its message by the ID of a retry, which leads nowhere until that message is saved.
+	if again := f.returning(left); len(saved) > 0 && len(again) > 0 {
+		return f.save(ctx, recovery, shard, again)
 	}
 	if len(left) > 0 {
 		say(fmt.Sprintf("shard %d still has %s: decide on them with --also USER, or with --give-up", shard, operate.CountPosts(len(left), "stranded")))
@@ -130,7 +138,7 @@ func (f recoverFlags) fateOf(post operate.StrandedPost) string {
 	case post.Returns(f.also):
 		return "saved"
 	case post.Verdict == wire.Recovered_VERDICT_KEY_TAKEN:
-		return "kept back: its send key names another message"
+		return "kept back: its send key names another message, or a deleted one"
 	case post.Verdict == wire.Recovered_VERDICT_REVOKED:
 		return "kept back: posted after the user was revoked; see --also"
 	}

@@ -52,7 +52,8 @@ func (h Holder) Has(q *savepb.PostQuestion) (_ bool, aliases []apply.Tombstone, 
 	sum := sha256.Sum256(own.Payload())
 	same := bytes.Equal(sum[:], q.PayloadHash)
 	if own.Erased() {
-		same = Post{Record: own}.digest() == Post{Record: asked}.digest()
+		// Another device's retry cannot be told from another text. No recovery could save either, and only a due post gets the operator's eye.
+		same = !q.Due || Post{Record: own}.digest() == Post{Record: asked}.digest()
 	}
 	if !same || !q.Due {
 		return same, nil, nil

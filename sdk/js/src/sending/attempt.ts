@@ -10,5 +10,12 @@ export function sendOf({ channel, key, salt, payload, deletion, keyed, as }: Dra
   const { attempt, epoch, inDoubt, dueMs, aliveMs, ...logged } = terms;
   const kind = deletion ? Kind.DELETION : keyed ? Kind.STATE : Kind.POST;
   const actor = as === undefined ? {} : { user: as, level: ACTING_LEVEL };
-  return { attempt, epoch, inDoubt, dueMs, aliveMs, content: { kind, channel, key, salt, payload, ...actor, ...logged } };
+  return {
+    attempt,
+    epoch,
+    inDoubt,
+    dueMs,
+    aliveMs,
+    content: { kind, channel, key, salt, payload, ...actor, ...logged },
+  };
 }
