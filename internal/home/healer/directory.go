@@ -2,6 +2,7 @@ package healer
 
 import (
 	"crypto/ed25519"
+	"maps"
 	"slices"
 
 	"github.com/shardline/shardline/internal/home/placement"
@@ -17,13 +18,47 @@ const mostWords = 4000
 
 // directory is the newest seat record that a bridge has heard of for each shard. It believes only a bridge that it knows to
 // have a part in the shard, on its own link or by its signed word. So the keys of other bridges cannot take the shard over.
+//
+// A bridge that the signed seats lead to, but that the known record does not name, may have left for good. Or it may have
+// got a seat while this bridge was away. So it is believed only if a second bridge agrees. See journal/signed-holders.md.
 type directory struct {
 	records []replica.Record
-	words   []words
+	// heard has everybody's words, and believed those that may be stored and passed on.
+	heard, believed []words
+	claims          []claims
 }
 
 func newDirectory(shards int) directory {
-	return directory{records: make([]replica.Record, shards), words: make([]words, shards)}
+	d := directory{records: make([]replica.Record, shards), heard: make([]words, shards), believed: make([]words, shards)}
+	for range shards {
+		d.claims = append(d.claims, claims{})
+	}
+	return d
+}
+
+// recall believes what memory has returned before.
+func (d *directory) recall(m *netmap.Map, memory *wire.Vitals) {
+	for _, seat := range readSeats(m, memory.GetHealed()) {
+		d.take(m, seat.shard, seat.record)
+	}
+	d.hearWords(m, identity.Key{}, memory.GetWords())
+	for shard, heard := range d.heard {
+		d.believed[shard] = slices.Clone(heard)
+	}
+}
+
+func (d *directory) memory(m *netmap.Map) *wire.Vitals {
+	var proofs, seconds []*wire.HoldersWord
+	for shard := range uint32(len(m.Shards)) {
+		trail, end := d.believed[shard].trail(m, shard, replica.Record{})
+		proofs = append(proofs, trail.signed()...)
+		// With a second word, this bridge alone can convince one that takes the last signer for a former holder.
+		if i := slices.IndexFunc(d.believed[shard], func(w word) bool { return w.record == end && !slices.Contains(trail, w) }); i >= 0 {
+			seconds = append(seconds, d.believed[shard][i].signed)
+		}
+	}
+	all := append(proofs, seconds...)
+	return &wire.Vitals{Healed: d.healed(), Words: all[:min(len(all), mostWords)]}
 }
 
 // of returns the zero Record until the seats have changed in the map's epoch.
@@ -43,70 +78,105 @@ func (d *directory) take(m *netmap.Map, shard uint32, record replica.Record) boo
 	if !d.isNews(m, shard, record) {
 		return false
 	}
-	_, d.records[shard] = d.words[shard].trail(m, shard, record)
+	d.records[shard] = record
+	d.follow(m, shard)
 	return true
 }
 
 // hear is take for what another bridge says on its link.
 func (d *directory) hear(m *netmap.Map, from *netmap.Bridge, shard uint32, record replica.Record) bool {
-	return d.isNews(m, shard, record) && hasPart(m, shard, d.of(m, shard), from.Key) && d.take(m, shard, record)
+	if !d.isNews(m, shard, record) {
+		return false
+	}
+	if hasPart(m, shard, d.of(m, shard), from.Key) {
+		return d.take(m, shard, record)
+	}
+	d.claims[shard].note(from.Key, record)
+	return d.follow(m, shard)
 }
 
 // hearWords reports whether they have led to a newer record.
 func (d *directory) hearWords(m *netmap.Map, from identity.Key, heard []*wire.HoldersWord) (news bool) {
 	for _, w := range heard {
 		if added := false; int(w.Shard) < len(m.Shards) {
-			if d.words[w.Shard], added = d.words[w.Shard].hear(m, from, w); added {
-				news = d.followWords(m, w.Shard) || news
+			if d.heard[w.Shard], added = d.heard[w.Shard].hear(m, from, w); added {
+				signer := identity.Key(w.Signer)
+				d.claims[w.Shard].note(signer, d.heard[w.Shard].of(signer).record)
+				news = d.follow(m, w.Shard) || news
 			}
 		}
 	}
 	return news
 }
 
-// followWords goes from the signed seats too, since the words that were passed on may skip all the holders that this bridge knows.
-func (d *directory) followWords(m *netmap.Map, shard uint32) (news bool) {
-	for _, from := range []replica.Record{{}, d.of(m, shard)} {
-		_, end := d.words[shard].trail(m, shard, from)
-		news = d.take(m, shard, end) || news
+// follow goes as far as the words and claims lead, and reports whether that is to a newer record.
+func (d *directory) follow(m *netmap.Map, shard uint32) (news bool) {
+	for {
+		d.believeProof(m, shard)
+		trail, next := d.heard[shard].trail(m, shard, d.of(m, shard))
+		if d.believed[shard] = d.believed[shard].withLater(trail...); len(trail) == 0 {
+			next = d.secondedFromMap(m, shard)
+		}
+		if !d.isNews(m, shard, next) {
+			break
+		}
+		d.records[shard], news = next, true
 	}
+	maps.DeleteFunc(d.claims[shard], func(_ identity.Key, claim replica.Record) bool { return !d.isNews(m, shard, claim) })
 	return news
+}
+
+// believeProof believes the words for the known record, and those that lead to it from the signed seats.
+func (d *directory) believeProof(m *netmap.Map, shard uint32) {
+	known := d.of(m, shard)
+	if trail, end := d.heard[shard].trail(m, shard, replica.Record{}); end == known {
+		d.believed[shard] = d.believed[shard].withLater(trail...)
+	}
+	for _, w := range d.heard[shard] {
+		if w.record == known {
+			d.believed[shard] = d.believed[shard].withLater(w)
+		}
+	}
+}
+
+// secondedFromMap returns the latest record on which two bridges agree, if the signed seats lead to it or to one of the two.
+func (d *directory) secondedFromMap(m *netmap.Map, shard uint32) (latest replica.Record) {
+	_, end := d.heard[shard].trail(m, shard, replica.Record{})
+	for by, claim := range d.claims[shard] {
+		ledTo := claim == end || end.Names(by) || hasPart(m, shard, replica.Record{}, by)
+		if ledTo && claim.Newer(latest) && d.claims[shard].seconded(claim) {
+			latest = claim
+		}
+	}
+	return latest
 }
 
 func (d *directory) setMap(m *netmap.Map) {
 	for shard := range uint32(len(m.Shards)) {
-		d.words[shard] = d.words[shard].standing(m, shard)
-		d.followWords(m, shard)
+		d.heard[shard], d.believed[shard] = d.heard[shard].standing(m, shard), d.believed[shard].standing(m, shard)
+		maps.DeleteFunc(d.claims[shard], func(by identity.Key, claim replica.Record) bool {
+			return m.WithKey(by) == nil || !d.isNews(m, shard, claim)
+		})
+		d.follow(m, shard)
 	}
-}
-
-// proof returns the words that lead from a shard's signed seats to the latest record.
-func (d *directory) proof(m *netmap.Map, shard uint32) []*wire.HoldersWord {
-	trail, _ := d.words[shard].trail(m, shard, replica.Record{})
-	return trail
-}
-
-func (d *directory) proofs(m *netmap.Map) (all []*wire.HoldersWord) {
-	for shard := range uint32(len(m.Shards)) {
-		all = append(all, d.proof(m, shard)...)
-	}
-	return all[:min(len(all), mostWords)]
 }
 
 // vouch returns this bridge's word for the record of one of its seats, with those that lead to it if the signed map does not.
-func (d *directory) vouch(m *netmap.Map, key ed25519.PrivateKey, shard uint32, record replica.Record) (told []*wire.HoldersWord) {
-	d.words[shard] = d.words[shard].sign(m, key, shard, record)
-	own := d.words[shard].of(identity.Of(key))
+func (d *directory) vouch(m *netmap.Map, key ed25519.PrivateKey, shard uint32, record replica.Record) []*wire.HoldersWord {
+	d.believed[shard] = d.believed[shard].sign(m, key, shard, record)
+	own := d.believed[shard].of(identity.Of(key))
 	if own.signed == nil {
 		return nil
 	}
+	d.heard[shard] = d.heard[shard].withLater(own)
+	var told words
 	if !hasPart(m, shard, replica.Record{}, own.signer) {
-		told = d.proof(m, shard)
+		told, _ = d.believed[shard].trail(m, shard, replica.Record{})
 	}
-	if !slices.Contains(told, own.signed) {
-		told = append(told, own.signed)
+	if !slices.Contains(told, own) {
+		told = append(told, own)
 	}
-	return told
+	return told.signed()
 }
 
 // healed returns the records that the signed map is no guide to.
@@ -135,15 +205,20 @@ func (d *directory) over(m *netmap.Map) *netmap.Map {
 	return m
 }
 
-// seatsUnder returns the three bridges that a healed shard's peers and feeds should go to.
-func seatsUnder(m *netmap.Map, listed netmap.Shard, record replica.Record) (seats [netmap.Seats]string) {
+// obeys reports whether a shard is working towards the signed seats, which then are no former holders.
+func obeys(m *netmap.Map, shard netmap.Shard, record replica.Record) bool {
 	seated := 0
-	for _, name := range listed.Seats {
+	for _, name := range shard.Listed() {
 		if record.SeatOf(m.Named(name).Key) != replica.Nobody {
 			seated++
 		}
 	}
-	if record.Heeds(listed.Asked()) && seated > netmap.Seats/2 {
+	return record.Heeds(shard.Asked()) && seated > netmap.Seats/2
+}
+
+// seatsUnder returns the three bridges that a healed shard's peers and feeds should go to.
+func seatsUnder(m *netmap.Map, listed netmap.Shard, record replica.Record) (seats [netmap.Seats]string) {
+	if obeys(m, listed, record) {
 		return listed.Seats
 	}
 	for seat, key := range record.Members() {

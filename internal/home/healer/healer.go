@@ -98,18 +98,13 @@ type Healer struct {
 // New takes what Memory last returned, or nil.
 func New(name string, key ed25519.PrivateKey, m *netmap.Map, memory *wire.Vitals) *Healer {
 	h := &Healer{name: name, key: key, netmap: m, outdated: true, directory: newDirectory(len(m.Shards)), fellows: fellows{}, shards: make([]care, len(m.Shards))}
-	for _, kept := range memory.GetHealed() {
-		if record, sound := replica.ParseRecord(kept.Record); sound && int(kept.Shard) < len(m.Shards) {
-			h.directory.take(m, kept.Shard, record)
-		}
-	}
-	h.directory.hearWords(m, identity.Key{}, memory.GetWords())
+	h.directory.recall(m, memory)
 	return h
 }
 
 // Memory returns the records of the shards that have healed themselves, with their proofs. A bridge stores it, and opens each link of another with it.
 func (h *Healer) Memory() *wire.Vitals {
-	return &wire.Vitals{Healed: h.directory.healed(), Words: h.directory.proofs(h.netmap)}
+	return h.directory.memory(h.netmap)
 }
 
 // SetMap follows a newer signed map.

@@ -39,6 +39,23 @@ func (ws words) with(w word) words {
 	return append(slices.DeleteFunc(ws, func(other word) bool { return other.signer == w.signer }), w)
 }
 
+// withLater adds those words that are their signers' latest.
+func (ws words) withLater(more ...word) words {
+	for _, w := range more {
+		if w.record.Newer(ws.of(w.signer).record) {
+			ws = ws.with(w)
+		}
+	}
+	return ws
+}
+
+func (ws words) signed() (all []*wire.HoldersWord) {
+	for _, w := range ws {
+		all = append(all, w.signed)
+	}
+	return all
+}
+
 // sign adds this bridge's own word, unless it has given a later one.
 func (ws words) sign(m *netmap.Map, key ed25519.PrivateKey, shard uint32, record replica.Record) words {
 	self := identity.Of(key)
@@ -78,7 +95,7 @@ func (ws words) standing(m *netmap.Map, shard uint32) words {
 }
 
 // trail returns the words that lead on from a record, each the latest by a bridge with a part in the shard by then, and where they end.
-func (ws words) trail(m *netmap.Map, shard uint32, from replica.Record) (trail []*wire.HoldersWord, end replica.Record) {
+func (ws words) trail(m *netmap.Map, shard uint32, from replica.Record) (trail words, end replica.Record) {
 	for end = from; ; {
 		next := word{record: end}
 		for _, w := range ws {
@@ -89,7 +106,7 @@ func (ws words) trail(m *netmap.Map, shard uint32, from replica.Record) (trail [
 		if next.signed == nil {
 			return trail, end
 		}
-		trail, end = append(trail, next.signed), next.record
+		trail, end = append(trail, next), next.record
 	}
 }
 
@@ -97,11 +114,11 @@ func isHealed(m *netmap.Map, shard uint32, record replica.Record) bool {
 	return record.HeedsFrom > 0 && record.Epoch == m.Shards[shard].Epoch
 }
 
-// hasPart reports whether a record or the signed map names a bridge in a shard. Either may be the later.
+// hasPart reports whether a record names a bridge, or the signed map seats it in a shard that has not gone its own way since.
 func hasPart(m *netmap.Map, shard uint32, record replica.Record, bridge identity.Key) bool {
 	if record.Names(bridge) {
 		return true
 	}
 	listed, seats := m.WithKey(bridge), m.Shards[shard].Listed()
-	return listed != nil && slices.Contains(seats[:], listed.Name)
+	return listed != nil && slices.Contains(seats[:], listed.Name) && (record.HeedsFrom == 0 || obeys(m, m.Shards[shard], record))
 }
