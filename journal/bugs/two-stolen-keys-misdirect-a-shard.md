@@ -20,5 +20,10 @@ and a seat whose roll call has found no log at all. This fix does not make bridg
 **Tests.** `TestStolenKeysOfSparesCannotMisdirectAShard`, which was expected to fail and now uses six keys, and the others in its file. `TestOutsidersWordsMoveNoShard` replaces a simulated scene that wanted two outsiders believed.
 
 **A second reader,** a model, agrees only because the promises trust bridges. Three seats cannot outvote a liar, but a protocol with four could outvote one, so this is a limit of this design and not of every one.
-The entry also understates the case of a former holder. While the signed map still seats it, [its key is believed](../signed-holders.md) even by a bridge that has heard that it left, which 0.8.4 did not do. `network check` ends that.
-A design would help there: the map could record the place in the log of its seats, so that a bridge can tell which is the later. That is a guessed 40 lines and a new fact in the map.
+
+**A step back, since mended.** That reader also found that a former holder's key was believed even by a bridge that had heard that it left, until `network check`. That was not so in 0.8.4.
+The cause was that every bridge followed the words from the map's seats, whatever it knew. Such a word now [needs a second bridge to agree](../signed-holders.md#former-holders), and is not passed on before that.
+The reader's idea, that the map records the place in the log of its seats, would have stranded a returning bridge once healing gave a seat back to a former holder.
+`TestAFormerHoldersKeyCannotMisdirectABridgeThatKnowsItLeft` failed first, for each of six keys. The other tests in its file cover returning bridges and holders that sign nothing.
+
+**What is left of it.** A former holder's key and a second bridge that agrees still mislead an informed bridge, as in 0.8.4. Retiring the key ends that. A design could help, and the design's entry names it.
