@@ -116,3 +116,4 @@ yet, and those marked **replaced** describe code that another design has replace
 | [Real machines](audit-machines.md), [seeds](audit-seeds.md) | Merging records; what each seed found |
 | [The last check](last-check.md) | Every run that checked 0.8.4, and what the fixes cost |
 | [The unreleased work](unreleased-work.md), [its port](port.md) | What followed 0.8.0; how it came back, and what did not |
+| [Replaced tests](replaced-tests.md) | A second reader's check of each test that 0.9.0 changed or deleted |

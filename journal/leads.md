@@ -14,6 +14,7 @@ Model-run testers left these suspicions, and others tried them on the real progr
   data folder too, and `revoke` says so.
 - A bridge with damaged large blocks can be silent for over 7 s at its start, while Pebble searches for a flipped bit. Once it took over 30 s.
 - For some seconds after a shard has lost its leader, `status` still says that another bridge gets a vacant seat.
+- In Go, a deletion waits behind its sender's post that slow mode or a low disk holds back. In TypeScript it passes.
 
 ## Reproduced, and harmless
 
@@ -46,6 +47,8 @@ Model-run testers left these suspicions, and others tried them on the real progr
 
 ## Not tried
 
+- `network recover` holds all stranded posts in memory, and nobody has tried a very large recovery or one on a full disk.
+- The trimming of state after 35 days has run only in tests with a moved clock.
 - Near 4,096 shards, `force all` may overflow the map, and `revoke` the decoder's limit. Bridges with so many never answered on four cores.
 - These may be outside the memory budget: a relay's answers to `map`, a feed's catch-up, waiting call-backs, each link's room for tails and sends, and heads behind a slow link.
 - In a 34-minute run of commands, healing, erasures and retention, one bridge grew from 177 to 211 MB in the last 14 minutes. No bridge has run under a real cap on memory.

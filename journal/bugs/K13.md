@@ -1,6 +1,6 @@
 # Deleted text outlasted its 5 minutes in data that a bridge had set aside, or whose seat it had lost
 
-**State:** fixed, but for the limits below
+**State:** partly fixed
 
 **Found** in the design.
 

@@ -39,6 +39,7 @@ With read markers and typing, [a frozen zone delayed deliveries by 60 s](../../d
 
 | entry | what goes wrong |
 | --- | --- |
+| [K13](K13.md) | Deleted text outlasted its 5 minutes in data that a bridge had set aside, or whose seat it had lost |
 | [K21](K21.md) | A send can go unanswered for over 13 s on a starved peer |
 | [K22](K22.md) | A kill while the bridges are short of packets collapses the shard |
 | [K23](K23.md) | A TypeScript post waits without bound while the network is over its budget |
@@ -70,7 +71,6 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | entry | what went wrong |
 | --- | --- |
 | [K10](K10.md) | A browser loses unsent posts without a word |
-| [K13](K13.md) | Deleted text outlasted its 5 minutes in data that a bridge had set aside, or whose seat it had lost |
 | [K15](K15.md) | `shardline revoke` succeeded and the user stayed, if the backend's clock was ahead |
 | [K16](K16.md) | A relay served a dropped issuer's user for ten minutes, and likewise a user whose revocation it had not heard |
 | [K17](K17.md) | A banned user's post could end unknown or refused instead of denied |
