@@ -8,4 +8,6 @@
 
 **Fix.** They follow aliases in the set, which needs no record. A clearing or a deletion under any of the IDs ends the value, and expiry must have passed all of them. That costs a lookup for each value about a message in a pass through an idle copy.
 
-**Test.** `TestAClearingReachesAValueThatNamesAnEarlierIDOfItsMessage` and `TestAValueAboutARecoveredMessageEndsWithItsLatestID`, seen failing first.
+Another tester then stranded a post under two IDs, with a value about one and its clearing about the other. Aliases lead only forward, so the two never met, and `recover` brought the value back. A stranded clearing now waits for its message, and is then noted under that message's present ID.
+
+**Test.** `TestAStrandedClearingWaitsForItsMessage`, `TestAStrandedClearingWithNothingToClearHoldsUnderItsMessagesNewID`, `TestAClearingReachesAValueThatNamesAnEarlierIDOfItsMessage` and `TestAValueAboutARecoveredMessageEndsWithItsLatestID`, seen failing first.

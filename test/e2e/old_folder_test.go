@@ -101,6 +101,7 @@ func TestAnOldListDoesNotBringBackARangeThatItsFolderHadLearnt(t *testing.T) {
 	for _, folder := range []string{old, old, blind} {
 		wantFailure(t, networkIn(t, folder, "set", wider), "this would list it again")
 	}
+	wantFailure(t, networkIn(t, old, "set", "--dial-range=127.0.0.0/8,198.51.100.5/24"), "this would list it again")
 	cluster.Run(t, "network", "set", wider, "--yes", "--dir", old)
 	cluster.Run(t, "network", "set", wider+",203.0.113.0/24", "--dir", blind)
 }

@@ -3,6 +3,7 @@ package netcli
 import (
 	"errors"
 	"fmt"
+	"net/netip"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -93,7 +94,7 @@ func checkUnsurprising(seen operate.Lists, opened, current, draft *netmap.Map) e
 		}
 	}
 	for _, listed := range without(draft.DialRanges, seen.DialRanges) {
-		if slices.Contains(dropped, listed) {
+		if slices.ContainsFunc(dropped, func(past netip.Prefix) bool { return past.Masked() == listed.Masked() }) {
 			surprises = append(surprises, fmt.Errorf("the dial range %s has been dropped, and this would list it again", listed))
 		}
 	}

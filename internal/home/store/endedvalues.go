@@ -74,23 +74,29 @@ func (e endedValues) isWithdrawn(w judged) (bool, error) {
 	return slices.ContainsFunc(erasures, func(t apply.Tombstone) bool { return t.Reaches(w.first) }), err
 }
 
-// ended also counts the values about a message that has been deleted under any of its IDs, or has expired under all.
+// ended also counts the values about a message that has gone.
 func (e endedValues) ended(log string, slot keyed.Slot, first chain.ID) (bool, error) {
 	w, err := e.judge(log, slot, first)
 	if err != nil {
 		return false, err
-	} else if slot.About.IsZero() {
-		return e.isWithdrawn(w)
-	} else if !slices.ContainsFunc(w.about, func(id chain.ID) bool { return id.Stamp() >= e.cutoff }) {
-		return true, nil
+	} else if gone, err := e.hasLostMessage(w); gone || err != nil {
+		return gone, err
+	}
+	return e.isWithdrawn(w)
+}
+
+// hasLostMessage reports whether a write is about one that has been deleted under any of its IDs, or has expired under all.
+func (e endedValues) hasLostMessage(w judged) (bool, error) {
+	if w.slot.About.IsZero() {
+		return false, nil
 	}
 	for _, id := range w.about {
 		deletions, err := e.set.tombstonesAt(id.Stamp())
-		if err != nil || slices.ContainsFunc(deletions, func(t apply.Tombstone) bool { return t.Channel == wire.ChannelOf(log) }) {
+		if err != nil || slices.ContainsFunc(deletions, func(t apply.Tombstone) bool { return t.Channel == wire.ChannelOf(w.log) }) {
 			return err == nil, err
 		}
 	}
-	return e.isWithdrawn(w)
+	return !slices.ContainsFunc(w.about, func(id chain.ID) bool { return id.Stamp() >= e.cutoff }), nil
 }
 
 // hasRecord is false for any record without a value.

@@ -82,3 +82,35 @@ func TestAValueAboutARecoveredMessageEndsWithItsLatestID(t *testing.T) {
 		t.Error("the value outlasts the deletion of the recovered message")
 	}
 }
+
+func TestAStrandedClearingWaitsForItsMessage(t *testing.T) {
+	t.Parallel()
+	far := &stateSeat{seat: open(t, vfs.NewMem(), "/data"), level: 2}
+	id := far.send("ada", &wire.Content{Channel: "club", Key: "a"}).ID
+	far.write("bob", keyed.Write{Name: "like", About: id, Clears: true})
+	clearing, _ := far.lastWrite()
+	s := open(t, vfs.NewMem(), "/data")
+	if must(s.Outdates(t.Context(), clubLog, clearing, true)) {
+		t.Error("it is dropped, though a value that names another ID of the message may yet be recovered")
+	}
+	ok(Deletions{s.Shard}.Add(apply.NewTombstone("club", must(far.Find(apply.Name{Channel: "club", ID: id})), nil)))
+	if !must(s.Outdates(t.Context(), clubLog, clearing, true)) {
+		t.Error("it outlasts its message")
+	}
+}
+
+func TestAStrandedClearingWithNothingToClearHoldsUnderItsMessagesNewID(t *testing.T) {
+	t.Parallel()
+	s := open(t, vfs.NewMem(), "/data")
+	s.found(1)
+	message := s.strandedAt(0, "k")
+	recovered := s.saveAgain(message)
+	send := keyed.Write{Name: "like", About: message.ID(), Clears: true}.Content(clubLog, "k")
+	first := chain.NewID(message.ID().Stamp()+2, s.number, 0, 2)
+	clearing := chain.AppendRecord(nil, chain.Fields{ID: first, Kind: send.Kind, User: "bob", Key: send.Key, Payload: send.Payload})
+	slot, _ := keyed.SlotOfRecord(clearing)
+	slot.About = recovered.ID()
+	if !must(s.Outdates(t.Context(), clubLog, clearing, true)) || !must(s.judge().Cleared(clubLog, slot, first)) {
+		t.Error("a value that names a third ID of the message could still be recovered")
+	}
+}
