@@ -9,6 +9,7 @@ import (
 	"github.com/shardline/shardline/internal/bridge/feed"
 	"github.com/shardline/shardline/internal/bridge/markbook"
 	"github.com/shardline/shardline/internal/home/marks"
+	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/follow"
 	"github.com/shardline/shardline/internal/proto/identity"
@@ -35,6 +36,15 @@ func (b *Bridge) recallShards(config Config, notes notebook) {
 // keepMarks needs the data folder's lock.
 func (b *Bridge) keepMarks() {
 	b.marks.Keep(b.hub.Context(), func() time.Duration { return b.netmap.Load().Limits.Tick() })
+}
+
+// heardOf is for a force's survivor. A time counts only with its epoch's gaps, which say what history it is of.
+func (b *Bridge) heardOf(shard uint32) (heard replica.Heard) {
+	reached := b.marks.TimeOf(shard)
+	if heard.Gaps, heard.Epoch = b.pastGaps.of(shard); heard.Epoch == reached.Epoch {
+		heard.Until = reached.Stamp
+	}
+	return heard
 }
 
 func (b *Bridge) rolledBack(shard uint32) bool {

@@ -38,6 +38,7 @@ func forceCommand() *cobra.Command {
 	flags.StringToStringVar(&f.replacements, "replace", nil, "also give the seats of a dead bridge in these shards to an added one, as `OLD=NEW`")
 	flags.StringArrayVar(&f.moves, "move", nil, "also move one seat, such as back to the bridge that has its backup, as `SHARD:FROM=TO`")
 	flags.BoolVar(&f.empty, "empty", false, "begin a shard even if its survivor holds nothing of it, not the latest copy, or a damaged one")
+	skipsSearch := flags.Bool("skip-search", false, "do not wait for a search for posts that release 0.8.2 or 0.8.3 has deleted; they are then served until they are found")
 	yes := flags.Bool("yes", false, "accept the loss")
 	cli.Require(cmd, "survivor")
 	return withNetwork(cmd, func(network *operate.Network, args []string) error {
@@ -51,6 +52,7 @@ func forceCommand() *cobra.Command {
 		if !*yes {
 			return errors.New("nothing was changed: if the other bridges can come back, start them instead; if not, repeat this with --yes")
 		}
+		network.SkipsSearch = *skipsSearch
 		choice := operate.Choice{Accepted: plan.survey, Edit: f.edit(plan.survey, plan.shards), Survivors: f.survivors}
 		if err := network.ForceBest(cmd.Context(), choice, say); err != nil {
 			return err

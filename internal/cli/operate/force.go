@@ -65,6 +65,7 @@ func (n *Network) stopAndOrder(ctx context.Context, accepted Survey, draft *netm
 		return err
 	}
 	f := forcing{Network: &Network{Dir: n.Dir, Map: signed}, shards: forcedBy(signed), accepted: accepted, say: say, waits: map[uint32]wait{}}
+	f.SkipsSearch = n.SkipsSearch
 	if f.stopped, err = f.visitAll(ctx, signed.Bridges, visit{publish: true}); err != nil {
 		return err
 	}
@@ -198,7 +199,7 @@ func (f *forcing) order(seats Survey) (signed string, err error) {
 	for _, number := range f.shards {
 		shard := f.Map.Shards[number]
 		end, _ := seats.copyAt(shard.Survivor, number)
-		order.Shards[number] = replica.Order{Epoch: shard.Epoch, LogEnd: end, Marks: f.stopped.termsOf(number, end)}
+		order.Shards[number] = replica.Order{Epoch: shard.Epoch, LogEnd: end, Marks: f.stopped.termsOf(number, end), SkipsSearch: f.SkipsSearch}
 	}
 	key, err := f.networkKey()
 	if err != nil {

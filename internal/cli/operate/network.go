@@ -41,6 +41,8 @@ type Network struct {
 	Unnoted error
 	// DiscardsCopies lets a move overwrite a copy from before a force.
 	DiscardsCopies bool
+	// SkipsSearch is as in the replica.Order of a force.
+	SkipsSearch bool
 }
 
 // unlessReadOnly takes the error of writing a note. A folder that is meant to be read-only fails no command,

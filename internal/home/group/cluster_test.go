@@ -36,6 +36,8 @@ const patience = 60 * time.Second
 type cluster struct {
 	// outsidersMark, if set, is what a force is told of its shard.
 	outsidersMark atomic.Pointer[marks.Mark]
+	// skipsSearch is as in every order.
+	skipsSearch atomic.Bool
 
 	t       testing.TB
 	network ed25519.PrivateKey
@@ -241,7 +243,7 @@ func (c *cluster) config(n *node) Config {
 		Order: func(shard uint32) (order replica.Order) {
 			if h := n.host.Load(); h != nil {
 				copies, _ := h.Copies()
-				order = replica.Order{Epoch: h.netmap.Load().Shards[shard].Epoch, LogEnd: copies[shard]}
+				order = replica.Order{Epoch: h.netmap.Load().Shards[shard].Epoch, LogEnd: copies[shard], SkipsSearch: c.skipsSearch.Load()}
 			}
 			if mark := c.outsidersMark.Load(); mark != nil {
 				order.Marks = []marks.Mark{*mark}

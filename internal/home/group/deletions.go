@@ -9,11 +9,11 @@ import (
 	"sync"
 
 	"github.com/shardline/shardline/internal/home/apply"
+	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/home/store"
 	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/proto/chain"
-	"github.com/shardline/shardline/internal/proto/follow"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -31,15 +31,15 @@ type merger struct {
 	link  *link.Link
 	// onlyTakes is set if this end gives nothing of its own.
 	onlyTakes bool
-	// hearGaps, if set, gets the last gaps that the other end has had from the shard.
-	hearGaps func(gaps follow.Gaps, epoch uint32)
+	// hear, if set, gets what the other end remembers of the shard's histories.
+	hear func(replica.Heard)
 }
 
 // merge is for the end that has dialled. It returns the place through which the other then has this bridge's set.
 func (m merger) merge(shard uint32) (store.Place, error) {
 	ours, err := m.opening(shard, 0)
 	for first := true; err == nil; first = false {
-		ours.WantsGaps = first && m.hearGaps != nil
+		ours.WantsGaps = first && m.hear != nil
 		m.send(shard, ours)
 		var packet *savepb.Packet
 		if packet, err = readPacket(m.link, stallTime); err != nil {
@@ -50,7 +50,7 @@ func (m merger) merge(shard uint32) (store.Place, error) {
 			return store.Place{}, errors.New("its answer is of another kind")
 		}
 		if ours.WantsGaps {
-			m.hearGaps(theirs.Gaps, theirs.GapsEpoch)
+			m.hear(replica.Heard{Epoch: theirs.GapsEpoch, Gaps: theirs.Gaps, Until: chain.Stamp(theirs.HeardUntil)})
 		}
 		ours, err = m.answer(shard, theirs)
 		if err == nil && len(theirs.Through)+len(ours.Through) == 0 {
@@ -120,16 +120,15 @@ func (h *Host) serveMerge(l *link.Link, packet *savepb.Packet) error {
 	if m := h.netmap.Load(); packet.GetMerge() == nil || int(packet.Shard) >= len(m.Shards) || m.WithKey(l.Remote) == nil {
 		return errors.New("that is no merge of this network")
 	}
-	var gaps follow.Gaps
-	var gapsEpoch uint32
-	if packet.GetMerge().WantsGaps && h.config.HeardGaps != nil {
-		gaps, gapsEpoch = h.config.HeardGaps(packet.Shard)
+	var heard replica.Heard
+	if packet.GetMerge().WantsGaps && h.config.Heard != nil {
+		heard = h.config.Heard(packet.Shard)
 	}
 	return h.withOpenStore(func(s *store.Store) error {
 		m := merger{host: h, store: s, link: l}
 		ours, err := m.answer(packet.Shard, packet.GetMerge())
 		if err == nil {
-			ours.Gaps, ours.GapsEpoch = gaps, gapsEpoch
+			ours.Gaps, ours.GapsEpoch, ours.HeardUntil = heard.Gaps, heard.Epoch, uint64(heard.Until)
 			m.send(packet.Shard, ours)
 		}
 		return err
@@ -181,8 +180,8 @@ func (s *seat) takeDeletions(from *netmap.Bridge) error {
 		return errors.New("the map no longer has that bridge")
 	}
 	return s.consult(from, func(t transfer) error {
-		hearGaps := func(gaps follow.Gaps, epoch uint32) { s.do(func() { s.core.HearGaps(from.Key, gaps, epoch) }) }
-		_, err := merger{host: s.host, store: s.store, link: t.link, onlyTakes: true, hearGaps: hearGaps}.merge(s.shard)
+		hear := func(heard replica.Heard) { s.do(func() { s.core.Hear(from.Key, heard) }) }
+		_, err := merger{host: s.host, store: s.store, link: t.link, onlyTakes: true, hear: hear}.merge(s.shard)
 		return err
 	})
 }
@@ -197,6 +196,9 @@ func (s *seat) gatherDeletions() {
 		return
 	}
 	s.gathering = true
+	if heard := s.host.config.Heard; heard != nil {
+		s.core.Hear(s.host.self, heard(s.shard))
+	}
 	go func() {
 		defer s.users.Done()
 		err := s.takeAllDeletions()
@@ -249,7 +251,5 @@ func (s *seat) takeAllDeletions() error {
 	if err := cmp.Or(s.disk.AddErased(s.ctx, erasures), s.disk.AddWithdrawn(s.ctx)); err != nil {
 		return err
 	}
-	// The leader goes on with what this leaves, also for damage.
-	_, _ = s.disk.TraceSearch().Run(s.ctx, firstTraceSearchTurn)
-	return s.ctx.Err()
+	return s.searchBeforeEpoch()
 }

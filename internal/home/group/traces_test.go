@@ -1,11 +1,13 @@
 package group
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/shardline/shardline/internal/home/apply"
+	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -72,18 +74,7 @@ func TestALeaderDeletesTheFirstCopyOfARetryThatLeftAnOldTrace(t *testing.T) {
 			survivor := c.nodes[0]
 			c.wantHistory("club", []chain.ID{c.save("club", "deleted", []byte("1")), c.save("club", "kept", []byte("2"))}, survivor)
 			first := c.history(survivor, "club")[0]
-			// Another history had lost the post, saved its retry with a fresh salt in epoch 1, and deleted that.
-			retry := chain.Fields{
-				ID: chain.NewID(chain.StampAt(first.ID().Time().Add(time.Minute)), 0, 1, 1), User: "ada", Key: "deleted", Payload: first.Payload(), Salt: first.Salt(),
-			}
-			for salt := range chain.Redated(first.Salt(), retry.ID.Stamp()) {
-				retry.Salt = salt
-			}
-			trace := apply.NewTombstone("club", chain.AppendRecord(nil, retry), nil).Under(retry.ID.Stamp() + 1).Message
-			tell := func() {
-				old := chain.AppendRecord(nil, chain.Fields{ID: trace.ID(), User: string(trace.User()), Key: string(trace.Key())})
-				must(0, survivor.host.Load().store.Deletions(0).Add(apply.NewTombstone("", old, nil)))
-			}
+			tell := func() { must(0, survivor.host.Load().store.Deletions(0).Add(oldTraceOfRetry(first, time.Minute))) }
 			if !late {
 				tell()
 			}
@@ -97,5 +88,58 @@ func TestALeaderDeletesTheFirstCopyOfARetryThatLeftAnOldTrace(t *testing.T) {
 				t.Errorf("the channel has %q", got)
 			}
 		})
+	}
+}
+
+// oldTraceOfRetry is what 0.8.3 kept if another history had lost a post, saved its retry with a fresh salt in epoch 1, and deleted that.
+func oldTraceOfRetry(first chain.Record, later time.Duration) apply.Tombstone {
+	retry := chain.Fields{
+		ID: chain.NewID(chain.StampAt(first.ID().Time().Add(later)), 0, 1, 1), User: "ada", Key: string(first.Key()), Payload: first.Payload(), Salt: first.Salt(),
+	}
+	for salt := range chain.Redated(first.Salt(), retry.ID.Stamp()) {
+		retry.Salt = salt
+	}
+	trace := apply.NewTombstone("club", chain.AppendRecord(nil, retry), nil).Under(retry.ID.Stamp() + 1).Message
+	return apply.NewTombstone("", chain.AppendRecord(nil, chain.Fields{ID: trace.ID(), User: string(trace.User()), Key: string(trace.Key())}), nil)
+}
+
+// forceBeforeASearch forces a shard whose oldest post has old traces. The search hashes 400 MB for each later post, and tries those first.
+func forceBeforeASearch(t *testing.T, laterPosts int) *cluster {
+	c := startCluster(t, 1)
+	survivor, ids := c.nodes[0], []chain.ID{c.save("club", "deleted", []byte("1"))}
+	for i := range laterPosts {
+		ids = append(ids, c.save("club", fmt.Sprint(i), make([]byte, 15_000)))
+	}
+	c.wantHistory("club", ids, survivor)
+	first := c.history(survivor, "club")[0]
+	for i := range time.Duration(20) {
+		must(0, survivor.host.Load().store.Deletions(0).Add(oldTraceOfRetry(first, time.Minute+i*time.Hour)))
+	}
+	c.stop(c.nodes...)
+	c.publish(func(m *netmap.Map) {
+		m.Shards[0].Epoch, m.Shards[0].Survivor, m.Shards[0].Empty = 2, survivor.name, true
+	})
+	c.start(c.nodes...)
+	return c
+}
+
+func TestAForceWaitsForTheSearchByOldTracesUnlessItsOrderSkipsThat(t *testing.T) {
+	t.Parallel()
+	c := forceBeforeASearch(t, 300)
+	status := func() Status { return c.nodes[0].host.Load().seat(0).status() }
+	c.await("the survivor to wait or begin", func() bool { return status().Cleared || status().Waiting == replica.WaitingForTraceSearch })
+	if status().Cleared {
+		t.Fatalf("the epoch has begun, and serves %q", c.history(c.nodes[0], "club")[0].Payload())
+	}
+	c.skipsSearch.Store(true)
+	c.awaitCleared(c.nodes...)
+}
+
+func TestAnEpochBeginsWithoutTheTextThatASearchOfSeveralTurnsHasFound(t *testing.T) {
+	t.Parallel()
+	c := forceBeforeASearch(t, 6)
+	c.awaitCleared(c.nodes...)
+	if got := c.history(c.nodes[0], "club"); !got[0].Erased() || got[1].Erased() {
+		t.Errorf("the first post is erased: %v, and the second: %v", got[0].Erased(), got[1].Erased())
 	}
 }

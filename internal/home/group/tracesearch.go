@@ -2,14 +2,32 @@ package group
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"time"
 
 	"github.com/shardline/shardline/internal/home/store"
 )
 
-// A search by old traces takes turns as long as its rests, and so half a core. A force's survivor has one long turn first.
-const traceSearchTurn, firstTraceSearchTurn = time.Second, 5 * time.Second
+// A search by old traces takes turns as long as its rests, and so half a core.
+const traceSearchTurn = time.Second
+
+// searchBeforeEpoch is a survivor's search, which takes no rests. The epoch would serve the text that it has yet to find,
+// so only the operator's order leaves the rest to the leader.
+func (s *seat) searchBeforeEpoch() error {
+	for search := s.disk.TraceSearch(); ; {
+		_, err := search.Run(s.ctx, traceSearchTurn)
+		if order := s.host.config.Order; !search.UnderWay() || order != nil && order(s.shard).SkipsSearch {
+			return s.ctx.Err()
+		}
+		s.do(func() { s.core.SearchesTraces() })
+		if err != nil {
+			return err
+		} else if s.check.Load() == nil {
+			return errors.New("this seat is no longer the survivor")
+		}
+	}
+}
 
 // keepSearchingTraces leaves each forced shard to its leader, which deletes what is found.
 func (h *Host) keepSearchingTraces(ctx context.Context) {

@@ -16,7 +16,6 @@ import (
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/proto/chain"
-	"github.com/shardline/shardline/internal/proto/follow"
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -59,7 +58,7 @@ type Config struct {
 	Served func(shard uint32) bool
 	// Whole reports whether three holders of a shard have lately said that they are cleared. It may be nil.
 	Whole func(shard uint32) bool
-	// Order returns the order that is in effect for a shard. It is asked in the loop of a survivor, and may be nil.
+	// Order returns the order that is in effect for a shard. It must return quickly, and may be nil.
 	Order func(shard uint32) replica.Order
 	// Mark returns how far the bridge knows any shard to have committed. It may be nil.
 	Mark func(shard uint32) marks.Mark
@@ -67,8 +66,8 @@ type Config struct {
 	Terms func(shard uint32) []marks.Mark
 	// RolledBack reports whether the bridge has proof that a shard was rolled back in its present epoch. It may be nil.
 	RolledBack func(shard uint32) bool
-	// HeardGaps returns the gaps that the bridge remembers of a shard, and their epoch. It may be nil.
-	HeardGaps func(shard uint32) (follow.Gaps, uint32)
+	// Heard returns what the bridge remembers of a shard's histories. It may be nil.
+	Heard func(shard uint32) replica.Heard
 	// Undone reports a committed entry that a shard has gone on without. It must return quickly, and may be nil.
 	Undone func(shard uint32, lost marks.Mark)
 	// Fatal reports an error for which the Host has closed itself.

@@ -49,8 +49,8 @@ type Rebuild struct {
 	LoggedStamps []chain.Stamp
 	// Now is the time of the force, by the seats' clocks.
 	Now chain.Stamp
-	// Forked and Replaced are as in a savepb.End.
-	Forked, Replaced chain.Stamp
+	// Forked, Replaced and Unheard are as in a savepb.End.
+	Forked, Replaced, Unheard chain.Stamp
 }
 
 // disk is what the seat has stored, and the work that is on its way there.

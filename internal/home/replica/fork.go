@@ -32,6 +32,20 @@ func (rc *rollCall) findFork() (forked, replaced chain.Stamp) {
 	return forked, replaced
 }
 
+// leastRollbackPause is how long a cold start waits, and so the least time between one history and the next.
+const leastRollbackPause = stragglerTicks * TickInterval
+
+// firstUnheard returns the first place that may be of a history which no answer tells of, or zero. Such a history can have left
+// this copy's anywhere, so its readers go back to the start. See journal/unheard-histories.md.
+func (rc *rollCall) firstUnheard() chain.Stamp {
+	end := chain.Stamp(rc.endOfLog().Stamp)
+	if rc.presentSince != 0 && rc.presentSince <= end && !rc.disk.hard.Leftover {
+		// This process has seen the copy's end written, and no seat can have started since without its answer.
+		return 0
+	}
+	return max(end, rc.hearsay.reached) + span(leastRollbackPause)
+}
+
 // partingFrom returns where the history of some gaps left this copy's, and the earliest place that can be of it, or zeros.
 func (rc *rollCall) partingFrom(other *savepb.Answer) (forked, replaced chain.Stamp) {
 	gaps, end := follow.Gaps(other.Gaps), chain.Stamp(rc.disk.progress.Stamp)

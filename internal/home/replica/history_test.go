@@ -51,3 +51,31 @@ func TestWhereABackupPutsTheFork(t *testing.T) {
 		}
 	}
 }
+
+func TestWhoMayHaveHadAHistoryThatNoBridgeTellsOf(t *testing.T) {
+	pause := span(leastRollbackPause)
+	heard := func(epoch uint32, until chain.Stamp) Heard {
+		return Heard{Epoch: epoch, Gaps: []uint64{0, 0}, Until: until}
+	}
+	for name, c := range map[string]struct {
+		presentSince chain.Stamp
+		heard        Heard
+		want         chain.Stamp
+	}{
+		"the survivor has kept running":            {400 * minute, Heard{}, 0},
+		"it has restarted":                         {0, heard(1, 499*minute), 500*minute + pause},
+		"it has been cleared again, and no more":   {600 * minute, Heard{}, 500*minute + pause},
+		"a bridge has heard the shard go on":       {0, heard(1, 700*minute), 700*minute + pause},
+		"one has heard a later epoch":              {0, heard(2, 700*minute), 700*minute + pause},
+		"one has heard only an earlier epoch":      {0, heard(0, 700*minute), 500*minute + pause},
+		"one has a time, and has lost the history": {0, Heard{Epoch: 1, Until: 700 * minute}, 500*minute + pause},
+	} {
+		rc := survivorOf(false)
+		r := &Replica{roll: *rc, disk: *rc.disk}
+		rc = &r.roll
+		rc.presentSince, rc.disk.log = c.presentSince, new(log)
+		if r.Hear(identity.Key{4}, c.heard); rc.firstUnheard() != c.want {
+			t.Errorf("%s: places from %d go back to the start, and not from %d", name, rc.firstUnheard(), c.want)
+		}
+	}
+}

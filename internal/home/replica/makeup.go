@@ -19,23 +19,46 @@ import (
 // WaitingForDeletions is Status.Waiting while WantedDeletions is not nil.
 const WaitingForDeletions = "the other bridges to tell their deletions"
 
+// WaitingForTraceSearch takes its place once the driver has called SearchesTraces.
+const WaitingForTraceSearch = "its search for posts that release 0.8.2 or 0.8.3 has deleted, which can take days in a large shard. " +
+	"A force with --skip-search goes on at once, and serves such posts until they are found"
+
 // hearsay is what a survivor learns in one roll call of the copies that its epoch will replace.
 type hearsay struct {
 	// asksDeletions is set until hasDeletions is.
 	asksDeletions, hasDeletions bool
 	// gaps are those that other bridges have last heard from the shard.
 	gaps map[identity.Key]*savepb.Answer
+	// reached is the latest time through which one of those has heard the copy's epoch, or a later one.
+	reached chain.Stamp
+	// searches is set once the deletions have turned out to need a long search.
+	searches bool
 }
 
-// HearGaps takes the last gaps that a bridge has had from the shard. They come with its deletions, and may be all
-// that is left of a history whose holders have been restored.
-func (r *Replica) HearGaps(from identity.Key, gaps follow.Gaps, epoch uint32) {
+// Heard is what a bridge remembers of a shard's histories in the latest epoch that it knows.
+type Heard struct {
+	Epoch uint32
+	// Gaps is empty only if the bridge has never heard the shard.
+	Gaps follow.Gaps
+	// Until is the latest time that the shard is known to have committed.
+	Until chain.Stamp
+}
+
+// Hear takes what a bridge remembers. That comes with its deletions, and may be all that is left of a history whose
+// holders have been restored.
+func (r *Replica) Hear(from identity.Key, told Heard) {
 	heard := &r.roll.hearsay
 	if heard.gaps == nil {
 		heard.gaps = map[identity.Key]*savepb.Answer{}
 	}
-	heard.gaps[from] = &savepb.Answer{Gaps: gaps, GapsEpoch: epoch}
+	heard.gaps[from] = &savepb.Answer{Gaps: told.Gaps, GapsEpoch: told.Epoch}
+	if len(told.Gaps) > 0 && told.Epoch >= r.disk.hard.Epoch {
+		heard.reached = max(heard.reached, told.Until)
+	}
 }
+
+// SearchesTraces says why the WantedDeletions are not done yet.
+func (r *Replica) SearchesTraces() { r.roll.hearsay.searches = true }
 
 // awaitedBeforeFounding says what a seat that could begin the epoch must hear first, or "".
 func (rc *rollCall) awaitedBeforeFounding(t tally) (awaited string) {
@@ -50,7 +73,9 @@ func (rc *rollCall) awaitedBeforeFounding(t tally) (awaited string) {
 		}
 	}
 	heard.asksDeletions = !heard.hasDeletions
-	if heard.asksDeletions {
+	if heard.asksDeletions && heard.searches {
+		return WaitingForTraceSearch
+	} else if heard.asksDeletions {
 		return WaitingForDeletions
 	}
 	return awaited

@@ -15,6 +15,8 @@ type Order struct {
 	LogEnd Copy `json:"log_end"`
 	// Marks are what the bridges remember of that copy's epoch.
 	Marks []marks.Mark `json:"marks"`
+	// SkipsSearch lets the epoch begin during WaitingForTraceSearch, and so serve deleted text until its leader has found that.
+	SkipsSearch bool `json:"skips_search,omitempty"`
 }
 
 // WantsOrder reports whether this seat is a survivor that may have to begin its epoch.

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
@@ -56,6 +57,9 @@ type rollCall struct {
 	cold     *coldStart
 	added    *addedBridges
 	drain    func()
+
+	// presentSince is when the seat was first cleared, by its wall clock. It is zero until then, and again after a jump of that.
+	presentSince chain.Stamp
 
 	attempt
 }
@@ -326,5 +330,6 @@ func (rc *rollCall) checkFloor() {
 
 func (rc *rollCall) clear() {
 	rc.cleared, rc.waiting = true, ""
+	rc.presentSince = cmp.Or(rc.presentSince, rc.clock.wall)
 	rc.vote.campaignIfDue()
 }

@@ -115,6 +115,7 @@ func (rc *rollCall) changeEpoch(t tally) *Rebuild {
 	rebuild := &Rebuild{Found: true, Unbegun: rc.members.layout.Unbegun, Logged: rc.endOfLog().Stamp}
 	rebuild.Now, _ = rc.clock.agreed(rc.clock.walls())
 	rebuild.Forked, rebuild.Replaced = rc.findFork()
+	rebuild.Unheard = rc.firstUnheard()
 	rc.disk.hard.Term++
 	rc.enterEpoch(Position{rc.disk.hard.Term, rc.disk.tail.Index + 1})
 	return rebuild

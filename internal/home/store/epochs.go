@@ -13,6 +13,7 @@ import (
 // withEnd returns the ends of earlier epochs, and that of the epoch which stops at progress.
 func withEnd(progress, founded *savepb.Progress, epoch uint32, force *replica.Rebuild) []*savepb.End {
 	end := &savepb.End{Epoch: epoch, Stamp: progress.Stamp, Unbegun: force.Unbegun, Forked: uint64(force.Forked), Replaced: uint64(force.Replaced)}
+	end.Unheard = uint64(force.Unheard)
 	if force.Logged > progress.Stamp {
 		end.Logged, end.Founded = force.Logged, founded.Stamp
 	}
@@ -48,9 +49,13 @@ func (v *View) endOf(epoch uint32) (end chain.Stamp, had bool) {
 }
 
 // forkBefore returns where a reader's history left the shard's within an epoch, if its place is of one that went on
-// after a rollback, and the shard was then forced back to what that had lost. Otherwise it returns the greatest stamp.
+// after a rollback, and the shard was then forced back to what that had lost. It returns zero if the place may be of such a history
+// that no bridge has told of, and otherwise the greatest stamp.
 func (v *View) forkBefore(epoch uint32, place chain.Stamp) chain.Stamp {
 	for _, cut := range v.Progress.Ends {
+		if cut.Epoch == epoch && cut.Unheard != 0 && uint64(place) >= cut.Unheard {
+			return 0
+		}
 		if cut.Epoch == epoch && cut.Replaced != 0 && uint64(place) >= cut.Replaced {
 			return chain.Stamp(cut.Forked)
 		}

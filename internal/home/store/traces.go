@@ -103,6 +103,9 @@ func (x *TraceSearch) Run(ctx context.Context, turn time.Duration) (more bool, e
 	}
 }
 
+// UnderWay reports whether the last Run has left posts untried.
+func (x *TraceSearch) UnderWay() bool { return x.before != nil }
+
 func (x *TraceSearch) begin() error {
 	s := x.shard
 	x.before, x.clearings = nil, s.clearings.Load()

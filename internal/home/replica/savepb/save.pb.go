@@ -418,8 +418,10 @@ type End struct {
 	Logged  uint64 `protobuf:"fixed64,61,opt,name=logged,proto3" json:"logged,omitempty"`
 	Founded uint64 `protobuf:"fixed64,62,opt,name=founded,proto3" json:"founded,omitempty"`
 	// The epoch had a second history, which lost all after `forked` in a rollback and went on from `replaced`. Both are 0 if none is known.
-	Forked        uint64 `protobuf:"fixed64,70,opt,name=forked,proto3" json:"forked,omitempty"`
-	Replaced      uint64 `protobuf:"fixed64,71,opt,name=replaced,proto3" json:"replaced,omitempty"`
+	Forked   uint64 `protobuf:"fixed64,70,opt,name=forked,proto3" json:"forked,omitempty"`
+	Replaced uint64 `protobuf:"fixed64,71,opt,name=replaced,proto3" json:"replaced,omitempty"`
+	// A reader whose place is from here on may have had a history that no bridge has told of. It is 0 if no reader can have.
+	Unheard       uint64 `protobuf:"fixed64,290,opt,name=unheard,proto3" json:"unheard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -499,6 +501,13 @@ func (x *End) GetForked() uint64 {
 func (x *End) GetReplaced() uint64 {
 	if x != nil {
 		return x.Replaced
+	}
+	return 0
+}
+
+func (x *End) GetUnheard() uint64 {
+	if x != nil {
+		return x.Unheard
 	}
 	return 0
 }
@@ -1853,9 +1862,11 @@ type Merge struct {
 	Tombstones *Tombstones `protobuf:"bytes,4,opt,name=tombstones,proto3" json:"tombstones,omitempty"`
 	Through    []byte      `protobuf:"bytes,5,opt,name=through,proto3" json:"through,omitempty"`
 	// A force's survivor asks for the last gaps that the receiver has heard from the shard. The answer has those, and their epoch.
-	WantsGaps     bool     `protobuf:"varint,90,opt,name=wants_gaps,json=wantsGaps,proto3" json:"wants_gaps,omitempty"`
-	Gaps          []uint64 `protobuf:"fixed64,91,rep,packed,name=gaps,proto3" json:"gaps,omitempty"`
-	GapsEpoch     uint32   `protobuf:"varint,92,opt,name=gaps_epoch,json=gapsEpoch,proto3" json:"gaps_epoch,omitempty"`
+	WantsGaps bool     `protobuf:"varint,90,opt,name=wants_gaps,json=wantsGaps,proto3" json:"wants_gaps,omitempty"`
+	Gaps      []uint64 `protobuf:"fixed64,91,rep,packed,name=gaps,proto3" json:"gaps,omitempty"`
+	GapsEpoch uint32   `protobuf:"varint,92,opt,name=gaps_epoch,json=gapsEpoch,proto3" json:"gaps_epoch,omitempty"`
+	// The time through which it has heard the shard commit in that epoch.
+	HeardUntil    uint64 `protobuf:"fixed64,290,opt,name=heard_until,json=heardUntil,proto3" json:"heard_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1942,6 +1953,13 @@ func (x *Merge) GetGaps() []uint64 {
 func (x *Merge) GetGapsEpoch() uint32 {
 	if x != nil {
 		return x.GapsEpoch
+	}
+	return 0
+}
+
+func (x *Merge) GetHeardUntil() uint64 {
+	if x != nil {
+		return x.HeardUntil
 	}
 	return 0
 }
@@ -3179,7 +3197,7 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\n" +
 	"term_start\x18( \x01(\x04R\ttermStart\x12\x14\n" +
 	"\x05level\x182 \x01(\rR\x05level\x12\x12\n" +
-	"\x04ages\x183 \x03(\x06R\x04ages\"\xb1\x01\n" +
+	"\x04ages\x183 \x03(\x06R\x04ages\"\xcc\x01\n" +
 	"\x03End\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x06R\x05stamp\x12\x18\n" +
@@ -3187,7 +3205,8 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\x06logged\x18= \x01(\x06R\x06logged\x12\x18\n" +
 	"\afounded\x18> \x01(\x06R\afounded\x12\x16\n" +
 	"\x06forked\x18F \x01(\x06R\x06forked\x12\x1a\n" +
-	"\breplaced\x18G \x01(\x06R\breplaced\"\xb7\x03\n" +
+	"\breplaced\x18G \x01(\x06R\breplaced\x12\x19\n" +
+	"\aunheard\x18\xa2\x02 \x01(\x06R\aunheard\"\xb7\x03\n" +
 	"\x04Hard\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -3294,7 +3313,7 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\x05lower\x18\x02 \x01(\fR\x05lower\x12\x14\n" +
 	"\x05upper\x18\x03 \x01(\fR\x05upper\x12\x19\n" +
 	"\bheads_at\x18\x04 \x01(\x06R\aheadsAt\x12\x19\n" +
-	"\bany_copy\x18\x05 \x01(\bR\aanyCopy\"\xf4\x01\n" +
+	"\bany_copy\x18\x05 \x01(\bR\aanyCopy\"\x96\x02\n" +
 	"\x05Merge\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x16\n" +
 	"\x06cutoff\x18\x02 \x01(\x06R\x06cutoff\x12\x12\n" +
@@ -3307,7 +3326,9 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"wants_gaps\x18Z \x01(\bR\twantsGaps\x12\x12\n" +
 	"\x04gaps\x18[ \x03(\x06R\x04gaps\x12\x1d\n" +
 	"\n" +
-	"gaps_epoch\x18\\ \x01(\rR\tgapsEpoch\"3\n" +
+	"gaps_epoch\x18\\ \x01(\rR\tgapsEpoch\x12 \n" +
+	"\vheard_until\x18\xa2\x02 \x01(\x06R\n" +
+	"heardUntil\"3\n" +
 	"\x05Pairs\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\fR\x06values\"\xaf\t\n" +

@@ -299,6 +299,14 @@ func (m *End) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Unheard != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Unheard))
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0x91
+	}
 	if m.Replaced != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Replaced))
@@ -1624,6 +1632,14 @@ func (m *Merge) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HeardUntil != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HeardUntil))
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0x91
+	}
 	if m.GapsEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GapsEpoch))
 		i--
@@ -2935,6 +2951,9 @@ func (m *End) SizeVT() (n int) {
 	if m.Replaced != 0 {
 		n += 10
 	}
+	if m.Unheard != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3512,6 +3531,9 @@ func (m *Merge) SizeVT() (n int) {
 	}
 	if m.GapsEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.GapsEpoch))
+	}
+	if m.HeardUntil != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4667,6 +4689,16 @@ func (m *End) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Replaced = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 290:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unheard", wireType)
+			}
+			m.Unheard = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Unheard = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -7773,6 +7805,16 @@ func (m *Merge) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 290:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeardUntil", wireType)
+			}
+			m.HeardUntil = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HeardUntil = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
