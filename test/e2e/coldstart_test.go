@@ -78,6 +78,8 @@ func TestThreeHostsThatGoBackWholeStallUntilTheyAreForced(t *testing.T) {
 	r.post("lost", func(string) int { return lostPosts })
 	r.await([]*localCopy{held})
 	elsewhere := cluster.Must(r.writer.Send(patient(t), localnet.ChannelIn(r.Map(), 1, "elsewhere"), nil)).ID
+	// The marks vouch for that ID only if they show the shard to have gone on until then.
+	cluster.Must(r.writer.Send(patient(t), localnet.ChannelIn(r.Map(), 0, "other"), nil))
 	index := awaitMarks(t, r.Cluster, 0)
 
 	// One mark is enough, and it comes from a disk.

@@ -92,6 +92,7 @@ func TestARestoreWhoseForceWasCutShortSendsNoReaderBackToTheStart(t *testing.T) 
 	backup := mustBackUp(t, c, survivor)
 	postSurely(t, writer, channels[0])
 	lost := postSurely(t, writer, channels[1])
+	awaitHeard(t, c, postSurely(t, writer, channels[0]), c.Bridges...)
 	putBack(c, map[*cluster.Node]string{survivor: backup})
 	startWithTheMap(c)
 	for range 2 {

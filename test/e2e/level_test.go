@@ -144,6 +144,7 @@ func TestARestoreFromBeforeALevelWaitsForEveryBridgeAgain(t *testing.T) {
 	u.saveLaterKind()
 	ledger.Post(peer, "talk")
 	before, _ := cluster.History(t, peer, url.Values{"channel": {"talk"}})
+	awaitHeard(t, u.Cluster, before[1].ID, u.Bridges...)
 	for _, bridge := range u.Bridges {
 		bridge.Kill()
 		bridge.Wipe()

@@ -131,7 +131,8 @@ func TestARestoredBackupStartsANewEpoch(t *testing.T) {
 	cluster.Run(t, "backup", "--admin", survivor.Admin, "--key", key, backup)
 	wantFailure(t, cluster.Try(t, "", "backup", "--admin", survivor.Admin, "--key", key, backup), "is not empty")
 	for i := range 5 {
-		cluster.Must(writer.Client.Send(patient(t), "talk", fmt.Sprint("lost-", i), nil))
+		lost := cluster.Must(writer.Client.Send(patient(t), "talk", fmt.Sprint("lost-", i), nil))
+		awaitHeard(t, c, lost.ID, c.Bridges...)
 	}
 	awaitDeliveries(t, reader, 25)
 

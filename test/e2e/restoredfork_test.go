@@ -31,6 +31,8 @@ func TestTheNotesShowTheForkThoughNoBridgeHasKeptRunning(t *testing.T) {
 		for _, bridge := range r.Bridges {
 			awaitNotedGap(t, filepath.Join(r.Dir, "config", bridge.Name+".map.gaps.1"), lost)
 		}
+		saved := r.saved[r.channels[0]]
+		awaitHeard(t, r.Cluster, saved[len(saved)-1], r.outsiders...)
 		eachNode(r.seats, (*cluster.Node).Pause)
 		eachNode(r.outsiders, (*cluster.Node).Kill)
 		eachNode(r.outsiders, (*cluster.Node).Launch)

@@ -2,12 +2,16 @@ package e2e
 
 import (
 	"fmt"
+	"log/slog"
 	"net/url"
 	"os"
 	"path/filepath"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/bridge/markbook"
 	"github.com/shardline/shardline/internal/cli/httpapi"
 	"github.com/shardline/shardline/test/e2e/cluster"
 )
@@ -42,10 +46,12 @@ func TestAForceResetsAReaderToTheStartIfNoBridgeHasHeardItsHistory(t *testing.T)
 		}
 		return last
 	}
-	post("shared", 2)
+	shared := post("shared", 1)
+	// Later entries store that the first is committed, so the force keeps its ID.
+	post("also shared", 1)
 	backToShared := snapshotHosts(t, c)
 	eachNode(c.Bridges, (*cluster.Node).Launch)
-	first := post("first", 3)
+	post("first", 3)
 	backToFirst := snapshotHosts(t, c)
 	backToShared()
 	eachNode(c.Bridges, (*cluster.Node).Launch)
@@ -56,11 +62,27 @@ func TestAForceResetsAReaderToTheStartIfNoBridgeHasHeardItsHistory(t *testing.T)
 	c.Operate("network", "force", "0", "--survivor", c.Bridges[0].Name, "--survivor", c.Bridges[1].Name, "--survivor", c.Bridges[2].Name, "--yes")
 	post("after", 1)
 
-	for after, want := range map[shardline.ID]struct{ resets, first uint64 }{first: {0, 6}, second: {1, 1}} {
+	for after, want := range map[shardline.ID]struct{ resets, first uint64 }{shared: {0, 2}, second: {1, 1}} {
 		reader := cluster.NewReader(t, c.Peers[0], url.Values{"channel": {"talk"}, "after": {after.String()}})
 		awaitDeliveries(t, reader, 1)
 		if resets := reader.Notices(httpapi.EventReset); uint64(len(resets)) != want.resets || reader.Deliveries()[0].Seq != want.first {
 			t.Errorf("after #%d: want %+v, got %+v and %+v", after.Seq(), want, resets, reader.Deliveries())
 		}
+	}
+}
+
+// awaitHeard waits until the note of every one of some bridges has the time of a post, and so vouches for its readers.
+func awaitHeard(t *testing.T, c *cluster.Cluster, post shardline.ID, bridges ...*cluster.Node) {
+	t.Helper()
+	m := c.Map()
+	for _, bridge := range bridges {
+		note := markbook.Place{FS: vfs.Default, Path: filepath.Join(c.Dir, "config", bridge.Name+".map."+marksFile), ReadOnly: true}
+		cluster.Eventually(t, func() error {
+			book := markbook.Open(markbook.Place{FS: vfs.NewMem(), Path: marksFile}, note, m.Network, len(m.Shards), slog.New(slog.DiscardHandler))
+			if heard := book.TimeOf(post.Shard()).Stamp; heard.UnixMilli() < post.Time().UnixMilli() {
+				return fmt.Errorf("%s has noted only %v", bridge.Name, heard.Time())
+			}
+			return nil
+		})
 	}
 }
