@@ -25,6 +25,7 @@ yet, and those marked **replaced** describe code that another design has replace
 | [Record kinds](record-kinds.md) | Adding features without breaking the wire |
 | [Transfers](transfers.md) | Each has an ID, and is cancelled when its term or receiver changes |
 | [Rollbacks](rollbacks.md) | How readers notice a loss that the seats miss |
+| [Unheard histories](unheard-histories.md) | Which readers a force resets to the start |
 | [Refills](refills.md) | Refills that survive damage and leave room for live traffic |
 | [The save path](save-path.md) | A busy leader gathers sends, and what a post still costs (**not in**) |
 | [Aged stores](aged-stores.md), [forced copies](forced-copies.md) | Work that grew with a store's age; a force sends only what differs (**not in**, but for retention and reads) |

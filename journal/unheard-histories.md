@@ -22,7 +22,7 @@ None of these was measured. They were weighed by the cases above.
 **What it costs.** These readers now replay their channels, where a reset to the copy's end would have been right:
 
 - All bridges that had heard the reader's last message are lost or rolled back, the survivor has restarted, and that message is over 2 s newer than anything that is left. A network of three whose hosts all go back to snapshots, and are held and forced, is such a case. No bridge can tell it from the bug's.
-- The survivor has restarted, and the reader resumes after another shard's ID from the time in which this shard was down.
+- The survivor has restarted, and the reader resumes after another shard's ID that is over 2 s newer than this shard's last entry. An idle shard's time stands still, so this also strikes a quiet shard.
 
 An epoch's end takes 10 more bytes. The field is part of store format 11, which was not yet released.
 
@@ -32,3 +32,6 @@ An epoch's end takes 10 more bytes. The field is part of store format 11, which 
 - Hosts that are put back and go on, without a force or before one, leave the unheard history in an ordinary gap. Its readers go back only to the start of that gap.
 
 Resetting to the start would be right in both. The first needs the option "Only the first proof", and the second needs that reset after every unnoticed rollback. Neither was built.
+
+**Tests that it changed.** With the 2 s set to nothing, seven older end-to-end tests, one of the group and three of the TypeScript client failed. They expected an exact reset of a reader whose last post no bridge need have heard, and would have failed on a slow machine.
+They now wait until the bridges have heard that post, and assert what they did before. One of them waited for that already.

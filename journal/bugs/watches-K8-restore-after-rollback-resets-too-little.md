@@ -19,11 +19,12 @@ Three more cases were mended later, in `replica/fork.go` and `bridge/pastgaps.go
 - If the clocks went back too, the copy ends in no gap. A gap from before the copy's end that the copy lacks now shows the fork too. A place inside the gap, which a second rollback has lost, also goes back to the fork.
 - If the survivor's copy is a backup and no bridge that answers remembers the shard, whoever is past its end is reset to the start. Without the stored gaps, every restore on three bridges would have done that.
 
-**What was not built.** A bridge counts as remembering once it has heard the shard at all. Demanding that it has heard past the copy's end would send readers to the start whenever the bridges died within a tick of the backup.
+If no bridge that answered had heard the readers' history, and the hosts did not look restored, they were still reset too little. That is so when three whole hosts, notes included, are put back to copies of what a rollback lost.
+This entry called that a limit, since every bridge has the same bytes as after an ordinary loss. A second reader, a model, objected that a reset to the start is right in both worlds.
+A force now does that to whoever is over 2 s past all that the bridges have heard, unless the survivor has kept running. [The design and its cost](../unheard-histories.md) have their own entry.
 
-**Left.** Readers are reset too little if no bridge that answers has heard their history, and yet the hosts do not look restored: three whole hosts, notes included, are put back to copies of what an earlier rollback lost. A bridge that was away for all of that history looks the same.
-Take a reader whose message 6 followed the copy's 5, and one whose 6 followed another 5. Every bridge has the same bytes in both worlds, and a cursor or an ID has only its own number and time. So no bridge can find the right place.
-A design could still be right in both, by resetting to the start after every rollback and every force. That would replay all history in the ordinary cases, and was not built.
+**Left.** Readers of a history that no bridge has heard are still reset too little in two cases. The hosts' clocks went back with their disks, so that this history has times which the bridges vouch for. Or the hosts that were put back went on without being held and forced.
+A reset to the start after every restore and every unnoticed rollback would be right in both. It would replay all history in the ordinary cases, and was not built. So this is a trade, and stays an open bug.
 A cursor could carry its home's last gaps, as it does its ends. But a live message brings no gaps, so a reader that stayed connected would carry old ones, and a bare ID carries none.
 
 **Cost.** Store format 10, which rewrites nothing, but which older releases refuse. 20 bytes in the end of such an epoch, and up to 4 KiB in an answer to a force's roll call.
@@ -33,6 +34,4 @@ A cursor could carry its home's last gaps, as it does its ends. But a live messa
 `TestASurvivorFindsTheForkThoughTheOtherHistoryHasBeenForcedSince` has the force in between.
 `TestTheNotesShowTheForkThoughNoBridgeHasKeptRunning` and `TestARestoreThatNoBridgeRemembersResetsAReaderWhoIsAheadToTheStart` run real processes, and `TestWhereABackupPutsTheFork` has each case. All three were seen failing.
 They have replaced the test that was expected to fail, which gave the store no word of a fork, though only the roll call can find one.
-
-**A second reader,** a model, does not agree that what is left is a limit. No bridge can find the exact place, but a reset to the start is a right answer in both worlds, as the entry says itself. Until then a reader keeps three wrong messages, and misses three that the disks have.
-The design is the one under "What was not built": reset to the start whoever is past the end of the copy, unless a bridge has heard that history go on. That is a guessed 20 to 40 lines in `replica/fork.go`, and costs such readers a full replay. So this is a trade, and stays an open bug.
+`TestAForceResetsAReaderToTheStartIfNoBridgeHasHeardItsHistory` puts three real hosts back twice, and failed with a reset to 5. `TestWhoMayHaveHadAHistoryThatNoBridgeTellsOf` has each proof.

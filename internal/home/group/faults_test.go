@@ -253,6 +253,7 @@ func TestARestoredBackupBeginsANewEpoch(t *testing.T) {
 	}
 	lost := c.save("club", "c", []byte("after the backup"))
 	c.wantHistory("club", append(kept[:2:2], lost), c.nodes...)
+	c.heardUntil.Store(uint64(lost.Stamp()))
 	oldDisk := c.nodes[2].copyDisk(0)
 	c.losePower(0, survivor)
 	survivor.dir = "/backups/one"

@@ -8,6 +8,7 @@ import { afterEach, beforeEach, expect, test } from "vitest";
 import { WebSocket } from "ws";
 import type { Client, Marker, Post } from "../src/index.js";
 import { FileStorage } from "../src/node.js";
+import { stopOnceHeard } from "./support/backup.js";
 import { Network, run } from "./support/network.js";
 import { Shaper } from "./support/shaper.js";
 import { incompressible, listen, numbered, say } from "./support/talk.js";
@@ -136,7 +137,7 @@ test("a shard that is forced back resets the cursor to the last common message",
   await network.kill(survivor);
   await say(client, "rewound", numbered("lost", 2));
   await expect.poll(() => heard.texts.length).toBe(kept.length + 2);
-  for (const name of others) await network.kill(name);
+  await stopOnceHeard(network, others);
   await force(survivor, others);
   await say(client, "rewound", numbered("new", 3));
   const final = [...keptTexts, ...numbered("new", 3)];
@@ -176,7 +177,7 @@ test("a watch resets a read marker that a force has lost, also for a client that
   const asleep = await follow(sleeper);
   const lost = asleep.last;
   sleeper.background();
-  for (const name of others) await network.kill(name);
+  await stopOnceHeard(network, others);
   await force(survivor, others);
   await say(author, "marks", numbered("new", 3));
   const shared = (await author.history("marks")).messages[2]?.id === synced?.id ? 3 : 2;
@@ -306,7 +307,7 @@ test("a watch resets a read marker that a force has lost, also for a client that
   const asleep = await follow(sleeper);
   const lost = asleep.last;
   sleeper.background();
-  for (const name of others) await network.kill(name);
+  await stopOnceHeard(network, others);
   await force(survivor, others);
   await say(author, "marks", numbered("new", 3));
   const shared = (await author.history("marks")).messages[2]?.id === synced?.id ? 3 : 2;
