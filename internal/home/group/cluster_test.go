@@ -36,6 +36,10 @@ const patience = 60 * time.Second
 type cluster struct {
 	// outsidersMark, if set, is what a force is told of its shard.
 	outsidersMark atomic.Pointer[marks.Mark]
+	// heardUntil, unless it is zero, is how far every bridge has heard the first epoch.
+	heardUntil atomic.Uint64
+	// skipsSearch is as in every order.
+	skipsSearch atomic.Bool
 
 	t       testing.TB
 	network ed25519.PrivateKey
@@ -241,12 +245,18 @@ func (c *cluster) config(n *node) Config {
 		Order: func(shard uint32) (order replica.Order) {
 			if h := n.host.Load(); h != nil {
 				copies, _ := h.Copies()
-				order = replica.Order{Epoch: h.netmap.Load().Shards[shard].Epoch, LogEnd: copies[shard]}
+				order = replica.Order{Epoch: h.netmap.Load().Shards[shard].Epoch, LogEnd: copies[shard], SkipsSearch: c.skipsSearch.Load()}
 			}
 			if mark := c.outsidersMark.Load(); mark != nil {
 				order.Marks = []marks.Mark{*mark}
 			}
 			return order
+		},
+		Heard: func(uint32) (heard replica.Heard) {
+			if until := c.heardUntil.Load(); until != 0 {
+				heard = replica.Heard{Gaps: []uint64{0, 0}, Until: chain.Stamp(until)}
+			}
+			return heard
 		},
 		Rebuilt: func(uint32) {
 			n.rebuilt.Add(1)
