@@ -33,18 +33,9 @@ func AliasesOf(channel string, post chain.Record, now chain.ID) (aliases []Tombs
 }
 
 func newAlias(channel string, former, now chain.ID) Tombstone {
-	return pointerTo(now, aliasKey(channel, "", former))
-}
-
-func pointerTo(id chain.ID, key string) Tombstone {
-	fields := chain.Fields{ID: chain.NewID(id.Stamp(), id.Shard(), id.Epoch(), 0), User: nobody, Key: key}
-	copy(fields.Sender[:], id[:])
+	fields := chain.Fields{ID: chain.NewID(now.Stamp(), now.Shard(), now.Epoch(), 0), User: nobody, Key: aliasKey(channel, "", former)}
+	copy(fields.Sender[:], now[:])
 	return NewTombstone("", chain.AppendRecord(nil, fields), nil)
-}
-
-func (t Tombstone) pointee() chain.ID {
-	held := t.Message.Sender()
-	return chain.ID(held[:])
 }
 
 // aliasKey is longer than any fingerprint. Releases 0.8.3 and 0.8.4 also stored aliases for which only a
@@ -114,7 +105,8 @@ func (j Judge) laterIDs(deletion *wire.Content, id chain.ID, ends []*savepb.End)
 				return nil, err
 			}
 			for _, alias := range aliases {
-				later = append(later, alias.pointee())
+				held := alias.Message.Sender()
+				later = append(later, chain.ID(held[:]))
 			}
 		}
 	}

@@ -60,9 +60,9 @@ func (x *TraceIndex) CoversSend(send *wire.Content) bool {
 		slices.ContainsFunc(x.byClue[ClueTo(send.Channel, post)], func(t Tombstone) bool { return isLater(t) && t.TracesRetryOf(post) })
 }
 
-// TracesAMessage tells a trace from an alias or a clearing, which have the same form.
+// TracesAMessage tells a trace from an alias, a clearing or a held send key, which have the same form.
 func (t Tombstone) TracesAMessage() bool {
-	return t.IsTrace() && t.Message.ID().Seq() > 0 && !t.IsClearing()
+	return t.IsTrace() && !t.IsAlias() && !t.IsClearing() && !t.holdsAWrite()
 }
 
 // LacksClue reports whether this is a trace from a forced shard that a release up to 0.8.3 has made.

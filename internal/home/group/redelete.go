@@ -77,7 +77,7 @@ func (s *seat) honour() error {
 
 // mayKeepTraced reports whether a tombstone is the trace of a message that has not expired in this seat's copy.
 func (s *seat) mayKeepTraced(t apply.Tombstone) bool {
-	return t.IsTrace() && !t.IsClearing() && t.Stamp() >= chain.Stamp(s.disk.Cutoff())
+	return t.TracesAMessage() && t.Stamp() >= chain.Stamp(s.disk.Cutoff())
 }
 
 // redelete judges some tombstones by a copy that is current, with no retry of their messages left in the leader's log.

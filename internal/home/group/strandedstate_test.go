@@ -5,16 +5,15 @@ import (
 
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/keyed"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
-func (c *cluster) writeUnder(key string, w keyed.Write) {
+func (c *cluster) writeUnder(key string, w keyed.Write) *wire.Problem {
 	c.t.Helper()
 	send, content := newSend("club", "", nil), w.Content("club", key)
-	send.Epoch, send.Content.User = c.netmap.Shards[0].Epoch, "ada"
+	send.Epoch, send.Content.Salt = c.netmap.Shards[0].Epoch, make([]byte, chain.SaltBytes)
 	send.Content.Kind, send.Content.Key, send.Content.Payload = content.Kind, content.Key, content.Payload
-	if ack := c.send(send); ack.Problem != nil {
-		c.t.Fatal(ack.Problem)
-	}
+	return c.send(send).Problem
 }
 
 func (c *cluster) awaitNoneStranded(nodes ...*node) {
@@ -32,7 +31,9 @@ func TestTheRepeatOfAStrandedWriteThatHasBeenReplacedOrClearedWritesNothing(t *t
 	names := []string{"cleared there", "cleared when stranded", "replaced since", "replaced there"}
 	writeFirst := func(c *cluster) {
 		for _, name := range names {
-			c.writeUnder("first", keyed.Write{Name: name, Value: []byte("first")})
+			if problem := c.writeUnder("first", keyed.Write{Name: name, Value: []byte("first")}); problem != nil {
+				t.Fatal(problem)
+			}
 		}
 	}
 	c, away := strand(t, func(c *cluster) {
@@ -51,6 +52,9 @@ func TestTheRepeatOfAStrandedWriteThatHasBeenReplacedOrClearedWritesNothing(t *t
 	c.awaitNoneStranded(away...)
 	c.recover(away...)
 	writeFirst(c)
+	if problem := c.writeUnder("first", keyed.Write{Name: "replaced there", Value: []byte("another")}); problem.GetCode() != wire.Code_CODE_KEY_REUSED {
+		t.Errorf("another value under the key got %v", problem)
+	}
 	c.wantState("replaced since/ada=second replaced there/ada=second", c.nodes[3])
 }
 

@@ -91,7 +91,7 @@ func (s *Shard) eraseCoveredAfter(ctx context.Context, place Place, cutoff chain
 		if err != nil || through == (Place{}) {
 			return err
 		}
-		traces := slices.DeleteFunc(slices.Clone(page), func(t apply.Tombstone) bool { return !t.IsTrace() || t.IsClearing() || t.Stamp() < cutoff })
+		traces := slices.DeleteFunc(slices.Clone(page), func(t apply.Tombstone) bool { return !t.TracesAMessage() || t.Stamp() < cutoff })
 		if err := s.AddErased(ctx, append(traces, unmet(epoch, page)...)); err != nil {
 			return err
 		}

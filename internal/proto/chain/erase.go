@@ -55,6 +55,12 @@ func AppendErased(dst []byte, r Record) []byte {
 	return append(append(dst, salted[:]...), tag[:tagBytes]...)
 }
 
+// AppendErasedAs appends an erased record that has some fields, and the hashes of another record's text.
+func AppendErasedAs(dst []byte, r Record, f Fields) []byte {
+	dst, erased := AppendErased(dst, AppendRecord(nil, f)), AppendErased(nil, r)
+	return append(dst[:len(dst)-erasedBytes], erased[len(erased)-erasedBytes:]...)
+}
+
 // Deleted returns the messages that the run's deletions name.
 func (r Run) Deleted() (ids []ID) {
 	for seq := r.after + 1; seq <= r.Through(); seq++ {
