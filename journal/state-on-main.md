@@ -31,7 +31,7 @@ The cost is that a replaced value stays in idle copies until its entry is cleare
 ## The unreleased folders
 
 f05bfba8 numbered its stores 8 and 9, as main later did for other things. Its shards all reached a feature level above 0,
-and no released store before 11 has one. So a folder of format 8 or 9 with a level is refused unchanged.
+and no released store before 11 has one. So a folder of format 8 or 9 with a level is refused, with no key changed. Pebble has by then rewritten some files, and f05bfba8 still opens it.
 
 ## Left out
 

@@ -39,7 +39,7 @@ class Device {
       if (frame.case === "send") this.attempts++;
     };
     const uplink = {
-      primary: { welcomed: true, upload: new Upload(), rttMs: 2, send },
+      primary: { welcomed: true, upload: new Upload(), rttMs: 2, toldOffsetMs: 0, send },
       steadyMs: (now: number) => now + this.steadyOffsetMs,
       networkMs: () => performance.now() + this.clockOffsetMs,
       grants: {},

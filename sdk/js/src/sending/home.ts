@@ -110,6 +110,7 @@ export class Home<T extends Draft, L> {
   adopt(lane: Lane<T>): void {
     if (this.lanes.size === 0) [this.link, this.stall, this.reviewAt] = [undefined, undefined, 0];
     this.lanes.set(lane.name, lane);
+    if (lane.refused && lane.putDeletionsFirst(lane.slots.indexOf(lane.refused))) lane.wake();
     this.takeTurn(lane);
     const error = lane.slots.at(-2)?.held;
     if (error) this.hold(lane, lane.slots.length - 1, error);
