@@ -15,6 +15,11 @@ Model-run testers left these suspicions, and others tried them on the real progr
 - A bridge with damaged large blocks can be silent for over 7 s at its start, while Pebble searches for a flipped bit. Once it took over 30 s.
 - For some seconds after a shard has lost its leader, `status` still says that another bridge gets a vacant seat.
 - In Go, a deletion waits behind its sender's post that slow mode or a low disk holds back. In TypeScript it passes.
+- During an upgrade, healing tries a spare of 0.8.4 for an upgraded shard, and `status` says only that it is copying. Through
+  such a bridge a watch gets no count of online users, and no error.
+- A client behind a path that drops large packets stalls, and a proxy that compresses holds events back.
+- `TestOneBridgesFaultCostsAReadNoMoreThanADelivery` once had a read of 2.33 s against its 2.2 s, for a leader that no bridge
+  heard. 26 more runs took 1.5 to 1.8 s, as in 0.8.4.
 
 ## Reproduced, and harmless
 

@@ -74,3 +74,9 @@ It would not notice standbys piling up on one seat, which `spares_test.go` cover
   Their promise, that a stranded post precedes its sender's later ones by `seq`, now goes by first ID.
 - **The force's guesses at who hands in:** most of `unheard_test.go` and `operate/damaged_test.go`. Every bridge now sifts, and `TestPostsThatAreGivenUpStayOutAfterARestart` covers a deliberate restore.
 - **The refusal of a second tab,** since tabs now share a client.
+
+## Changed after that check
+
+- `TestAFewLargeMessagesCostADescendingReadFewRoundTrips` allowed exactly the ten round trips that its read takes, in 0.8.4 too, so a timer of 3 ms once failed it. It now allows 20 ms more, and an eleventh round trip still fails.
+- The group's `awaitTombstones` counts one user's erasures in an epoch once, since `erase` now adds one at each end.
+- [Some tests of restores](unheard-histories.md) wait until the bridges have heard the lost post.

@@ -343,6 +343,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [history-denied-late](history-denied-late.md) | A Go peer's history was denied 12 s after its grant had ended |
 | [hosts-file-drops-options](hosts-file-drops-options.md) | `network add` dropped a known bridge's URL and zone |
 | [invalid-deletion-takes-effect](invalid-deletion-takes-effect.md) | A deletion that had ended as invalid could still remove a retry of its message |
+| [issuers-lead-lost-at-turn-of-period](issuers-lead-lost-at-turn-of-period.md) | An issuer's lead was not stored if it was seen just before a five-minute period ended |
 | [joins-over-budget-block-link](joins-over-budget-block-link.md) | A join that waits for its user's budget holds up the sends on its link |
 | [keep-purge-outgrows-ample-disk](keep-purge-outgrows-ample-disk.md) | A purge needed a whole period's room, and without it filled the disk every 12 s |
 | [keep-second-give-up-frees-held-key](keep-second-give-up-frees-held-key.md) | A second force that gave up damage freed the key that the first one held |
@@ -418,6 +419,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [mismatched-certificate-stops-bridge](mismatched-certificate-stops-bridge.md) | A certificate that did not match its key ended the bridge at its next start |
 | [move-and-rollback-lose-message](move-and-rollback-lose-message.md) | A move and one host that went back lost an acknowledged message |
 | [moved-watcher-gets-deleted-preview](moved-watcher-gets-deleted-preview.md) | A watcher that changed its bridge could be shown a text that had long been deleted |
+| [narrow-link-vacates-waiting-seat](narrow-link-vacates-waiting-seat.md) | A seat that was catching up behind a narrow link was vacated, and sent its entries again |
 | [network-made-again-with-old-key](network-made-again-with-old-key.md) | A network that is made again with its old key takes over the old one's retention |
 | [notes-read-only-are-not-read](notes-read-only-are-not-read.md) | Notes that had become read-only were not read |
 | [notifier-ignores-reset-and-expired](notifier-ignores-reset-and-expired.md) | The notifier example ignored `reset` and `expired` |

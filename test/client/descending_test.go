@@ -17,9 +17,11 @@ func TestAFewLargeMessagesCostADescendingReadFewRoundTrips(t *testing.T) {
 		stock(t, sender, mixed, 126, 50)
 		stock(t, sender, even, 100, 5000)
 		peer := n.Peer(t, inShard(1))
+		// The bridges' own timers can add some milliseconds to whole round trips.
+		const mostTrips, timers = 10, 20 * time.Millisecond
 		for channel, limit := range map[string]int{mixed: 128, even: 50} {
 			began := time.Now()
-			if wantHistory(t, peer, shardline.Query{Channel: channel, Limit: limit, Descending: true}, limit); time.Since(began) > 3*time.Second {
+			if wantHistory(t, peer, shardline.Query{Channel: channel, Limit: limit, Descending: true}, limit); time.Since(began) > mostTrips*300*time.Millisecond+timers {
 				t.Errorf("%s took %v", channel, time.Since(began))
 			}
 		}

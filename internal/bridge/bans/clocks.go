@@ -25,14 +25,16 @@ func (c *Clocks) AheadMs(networkMs int64) int64 {
 	return max(c.this, c.before)
 }
 
-// Notes returns this period's lead, in whole seconds, as a ban of nobody. So it is stored and passed on as bans are,
+// Notes returns the leads of this period and the last, in whole seconds, as bans of nobody. So each is stored and passed on as bans are,
 // ends when Clocks would forget it, and is the same from every bridge that has seen as much.
-func (c *Clocks) Notes(networkMs int64) []*wire.Ban {
-	if c.turn(networkMs); c.this < 1000 {
-		return nil
+func (c *Clocks) Notes(networkMs int64) (notes []*wire.Ban) {
+	c.turn(networkMs)
+	for i, leadMs := range []int64{c.before, c.this} {
+		if untilMs := (c.period + 1 + int64(i)) * access.IssuerSkew.Milliseconds(); leadMs >= 1000 {
+			notes = append(notes, &wire.Ban{UntilMs: untilMs, ThroughMs: untilMs + (leadMs+999)/1000*1000})
+		}
 	}
-	untilMs := (c.period + 2) * access.IssuerSkew.Milliseconds()
-	return []*wire.Ban{{UntilMs: untilMs, ThroughMs: untilMs + (c.this+999)/1000*1000}}
+	return notes
 }
 
 // NotedAheadMs returns the most that any bridge's Notes say.

@@ -20,3 +20,13 @@ func TestANotedLeadEndsWhenItsBridgeWouldForgetIt(t *testing.T) {
 		}
 	}
 }
+
+func TestALeadThatWasSeenInAPeriodsLastMomentIsNoted(t *testing.T) {
+	const turnMs = 1_800_000_000_000
+	var clocks Clocks
+	var set Set
+	clocks.Note(turnMs+59_000, turnMs-1000)
+	if set.Add(clocks.Notes(turnMs), turnMs); set.NotedAheadMs(turnMs) != 60_000 {
+		t.Errorf("the lead is %d ms", set.NotedAheadMs(turnMs))
+	}
+}

@@ -66,7 +66,7 @@ func (rs *reseater) takeAttendance() {
 		a, held := rs.attendance[member], seat != record.Vacancy()
 		p := &rs.peers.of[seat]
 		if a.unanswered = 0; held {
-			a.unanswered = rs.pace.ticks - max(p.repliedAt, rs.since)
+			a.unanswered = rs.pace.ticks - max(p.repliedAt, p.heldUpAt, rs.since)
 		}
 		// Only a cleared seat speaks, by asking for votes, while nothing reaches it.
 		if held && p.last.GetCleared() {

@@ -14,7 +14,9 @@ type peer struct {
 	nonce  uint64
 
 	heardAt int
-	last    *savepb.Envelope
+	// heldUpAt is when it last said that it is working through a queue from this bridge.
+	heldUpAt int
+	last     *savepb.Envelope
 	// repliedAt is the tick of its last reply to a heartbeat or an append, which shows that it hears this seat. One that
 	// is not cleared may not run Raft yet, so any word from it counts.
 	repliedAt int

@@ -134,10 +134,13 @@ func (rc *rollCall) tick() {
 	rc.callGuests()
 }
 
-// HeldUp reports that a seat's link is bringing data, with more queued behind it. A new roll call would void all that.
+// HeldUp reports that a seat's link is bringing data, with more queued behind it. A new roll call would void all that,
+// and so would a leader that took this seat for dead.
 func (r *Replica) HeldUp(from identity.Key) {
 	if r.members.record.SeatOf(from) != Nobody {
-		r.roll.heldUpAt = r.pace.ticks
+		if r.roll.heldUpAt = r.pace.ticks; !r.roll.reached && r.members.seated() {
+			r.reseat.sender.sendTo(from, 0, &savepb.Envelope{HeldUp: true})
+		}
 	}
 }
 

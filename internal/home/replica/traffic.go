@@ -22,6 +22,8 @@ func (r *Replica) Receive(from identity.Key, e *savepb.Envelope) {
 		if seat != Nobody && e.GetRaft() != nil && e.Boot == r.peers.of[seat].boot && e.ToBoot == r.roll.boot {
 			r.hear(seat, e)
 		}
+	case seat != Nobody && e.HeldUp:
+		r.peers.of[seat].heldUpAt = r.pace.ticks
 	case seat != Nobody && r.members.seated():
 		r.receiveFromSeat(seat, e)
 	case seat != Nobody:

@@ -2071,7 +2071,9 @@ type Envelope struct {
 	//	*Envelope_Application
 	//	*Envelope_Receipt
 	//	*Envelope_Offer
-	Kind          isEnvelope_Kind `protobuf_oneof:"kind"`
+	Kind isEnvelope_Kind `protobuf_oneof:"kind"`
+	// The sender is catching up, and data from this bridge is reaching it. Its answer may be queued behind other shards' entries.
+	HeldUp        bool `protobuf:"varint,270,opt,name=held_up,json=heldUp,proto3" json:"held_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2367,6 +2369,13 @@ func (x *Envelope) GetOffer() uint64 {
 		}
 	}
 	return 0
+}
+
+func (x *Envelope) GetHeldUp() bool {
+	if x != nil {
+		return x.HeldUp
+	}
+	return false
 }
 
 type isEnvelope_Kind interface {
@@ -3331,7 +3340,7 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"heardUntil\"3\n" +
 	"\x05Pairs\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
-	"\x06values\x18\x02 \x03(\fR\x06values\"\xaf\t\n" +
+	"\x06values\x18\x02 \x03(\fR\x06values\"\xc9\t\n" +
 	"\bEnvelope\x12\x1e\n" +
 	"\n" +
 	"assignment\x18\x01 \x01(\x06R\n" +
@@ -3373,7 +3382,8 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\x05pulse\x18\x11 \x01(\x04H\x00R\x05pulse\x12B\n" +
 	"\vapplication\x18\x1f \x01(\v2\x1e.shardline.save.v1.ApplicationH\x00R\vapplication\x12\x1a\n" +
 	"\areceipt\x18  \x01(\bH\x00R\areceipt\x12\x16\n" +
-	"\x05offer\x18! \x01(\x04H\x00R\x05offerB\x06\n" +
+	"\x05offer\x18! \x01(\x04H\x00R\x05offer\x12\x18\n" +
+	"\aheld_up\x18\x8e\x02 \x01(\bR\x06heldUpB\x06\n" +
 	"\x04kindB\f\n" +
 	"\n" +
 	"_wall_lead\"w\n" +
