@@ -62,3 +62,6 @@ Tabs, the stored outbox's writes, state, signals, `except` and `act_for` came ba
 ## Quick tests
 The rigs that start a network skip their test unless `SHARDLINE_ALL_TESTS` is set, so a new test of that kind needs no mark. Other slow tests call `slow.Test`.
 `-short` was not used, since the race job already gives it another meaning.
+
+## What it cost the saving of posts
+`BenchmarkSaveFlatOut` with 500,000 posts on 32 cores, three runs each in turn: 30,700 to 33,800 posts a second in 0.8.4, and 33,200 to 34,500 with the port and the new recovery. That is no difference. The gains in crowds were not measured again.

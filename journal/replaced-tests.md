@@ -78,5 +78,7 @@ It would not notice standbys piling up on one seat, which `spares_test.go` cover
 ## Changed after that check
 
 - `TestAFewLargeMessagesCostADescendingReadFewRoundTrips` allowed exactly the ten round trips that its read takes, in 0.8.4 too, so a timer of 3 ms once failed it. It now allows 20 ms more, and an eleventh round trip still fails.
-- The group's `awaitTombstones` counts one user's erasures in an epoch once, since `erase` now adds one at each end.
+- The group's `awaitTombstones` leaves out the erasure with which `erase` now begins.
 - [Some tests of restores](unheard-histories.md) wait until the bridges have heard the lost post.
+
+A third reader, a model, found the first as strict as before. It found that my first `awaitTombstones` was content with the opening erasure, and that one restore test had lost its reader in the restored history. Both are mended.

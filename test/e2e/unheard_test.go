@@ -51,18 +51,19 @@ func TestAForceResetsAReaderToTheStartIfNoBridgeHasHeardItsHistory(t *testing.T)
 	post("also shared", 1)
 	backToShared := snapshotHosts(t, c)
 	eachNode(c.Bridges, (*cluster.Node).Launch)
-	post("first", 3)
+	first := post("first", 3)
+	post("also first", 1)
 	backToFirst := snapshotHosts(t, c)
 	backToShared()
 	eachNode(c.Bridges, (*cluster.Node).Launch)
-	second := post("second", 4)
+	second := post("second", 5)
 	eachNode(c.Bridges, (*cluster.Node).Kill)
 	backToFirst()
 	eachNode(c.Bridges, (*cluster.Node).StartHeld)
 	c.Operate("network", "force", "0", "--survivor", c.Bridges[0].Name, "--survivor", c.Bridges[1].Name, "--survivor", c.Bridges[2].Name, "--yes")
 	post("after", 1)
 
-	for after, want := range map[shardline.ID]struct{ resets, first uint64 }{shared: {0, 2}, second: {1, 1}} {
+	for after, want := range map[shardline.ID]struct{ resets, first uint64 }{shared: {0, 2}, first: {0, 6}, second: {1, 1}} {
 		reader := cluster.NewReader(t, c.Peers[0], url.Values{"channel": {"talk"}, "after": {after.String()}})
 		awaitDeliveries(t, reader, 1)
 		if resets := reader.Notices(httpapi.EventReset); uint64(len(resets)) != want.resets || reader.Deliveries()[0].Seq != want.first {

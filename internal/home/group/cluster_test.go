@@ -50,6 +50,7 @@ type cluster struct {
 	// served stands in for a bridge's feeds.
 	served atomic.Bool
 	memory memory.Budget
+	erased []*wire.Erasure
 }
 
 type node struct {

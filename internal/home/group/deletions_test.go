@@ -1,7 +1,6 @@
 package group
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -41,17 +40,16 @@ func (n *node) tombstones() (all []apply.Tombstone) {
 	}
 }
 
-// awaitTombstones counts the erasures of one user in one epoch once, since erasing adds one at each end.
+// awaitTombstones leaves out the erasure with which an erase begins, so it takes the one that ends it.
 func (c *cluster) awaitTombstones(count int, nodes ...*node) {
 	c.t.Helper()
-	byName := func(a, b apply.Tombstone) int {
-		return cmp.Or(cmp.Compare(a.Channel, b.Channel), cmp.Compare(a.Name().User, b.Name().User), cmp.Compare(a.Message.ID().Epoch(), b.Message.ID().Epoch()))
-	}
-	isOneErasure := func(a, b apply.Tombstone) bool { return a.IsErasure() && byName(a, b) == 0 }
-	for _, n := range nodes {
-		c.await(fmt.Sprint(n.name, " to have ", count, " tombstones"), func() bool {
-			return len(slices.CompactFunc(slices.SortedFunc(slices.Values(n.tombstones()), byName), isOneErasure)) == count
+	isOpening := func(t apply.Tombstone) bool {
+		return t.IsErasure() && slices.ContainsFunc(c.erased, func(done *wire.Erasure) bool {
+			return done.User == t.Name().User && done.Epoch == t.Message.ID().Epoch() && t.Stamp().UnixMilli() < done.ThroughMs
 		})
+	}
+	for _, n := range nodes {
+		c.await(fmt.Sprint(n.name, " to have ", count, " tombstones"), func() bool { return len(slices.DeleteFunc(n.tombstones(), isOpening)) == count })
 	}
 }
 
@@ -191,7 +189,11 @@ func TestABridgeThatIsUnseatedInMidRefillKeepsItsDeletions(t *testing.T) {
 
 func (c *cluster) erase(user string) {
 	c.await("the erasure", func() bool {
-		return c.awaitLeader().host.Load().Erase(c.t.Context(), "operator", &wire.Erase{User: user}).Problem == nil
+		answer := c.awaitLeader().host.Load().Erase(c.t.Context(), "operator", &wire.Erase{User: user})
+		if answer.Problem == nil {
+			c.erased = append(c.erased, answer.Done)
+		}
+		return answer.Problem == nil
 	})
 }
 

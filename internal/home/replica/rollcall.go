@@ -138,7 +138,7 @@ func (rc *rollCall) tick() {
 // and so would a leader that took this seat for dead.
 func (r *Replica) HeldUp(from identity.Key) {
 	if r.members.record.SeatOf(from) != Nobody {
-		if r.roll.heldUpAt = r.pace.ticks; !r.roll.reached && r.members.seated() {
+		if r.roll.heldUpAt = r.pace.ticks; r.roll.raft.node != nil && !r.roll.reached && !r.members.dormant {
 			r.reseat.sender.sendTo(from, 0, &savepb.Envelope{HeldUp: true})
 		}
 	}
