@@ -20,8 +20,13 @@ var (
 	ErrTooLarge = chain.ErrPayloadTooLarge
 	// ErrKeyReused marks a send key that already names another payload.
 	ErrKeyReused = errors.New("the send key already names another payload")
+	// ErrSuperseded marks a write to state whose send key names a saved write that has since been replaced, cleared or erased.
+	// The bridges can no longer tell whether that had the same value. Nothing was written, and a new key would overwrite what came later.
+	ErrSuperseded = errors.New("the send key names a write whose value has since been replaced or removed, and may have been this one")
 	// ErrUnavailable marks a read that no bridge could answer in full. Try it again.
 	ErrUnavailable = peer.ErrUnavailable
+	// ErrNotFound marks an ID that names no message of the channel, or one that retention has removed.
+	ErrNotFound = errors.New("the channel has no message with that ID")
 	// ErrClosed marks a use of a closed peer or subscription.
 	ErrClosed = peer.ErrClosed
 )
@@ -111,6 +116,9 @@ func publicError(err error) error {
 		}
 		return ErrKeyReused
 	case wire.Code_CODE_INVALID, wire.Code_CODE_INCOMPATIBLE:
+		if problem.Superseded {
+			return ErrSuperseded
+		}
 		return invalid(errors.New(problem.Detail))
 	}
 	return &RefusedError{Reason: problem.Detail, RetryAfter: max(problem.Retry(), time.Millisecond)}

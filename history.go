@@ -92,6 +92,36 @@ func (p *Peer) History(ctx context.Context, query Query) *History {
 	return &History{ctx: ctx, node: p.node, query: query}
 }
 
+// Message reads one message, or returns [ErrNotFound]. One that has been deleted comes with Deleted set.
+// A recovered post is also found by its FirstID.
+func (p *Peer) Message(ctx context.Context, channel string, id ID) (Message, error) {
+	if err := checkChannels([]string{channel}); err != nil {
+		return Message{}, err
+	}
+	var found Message
+	var ends string
+	query := &wire.Query{Channel: channel, MessageId: id[:], BeforeSeq: id.Seq() + 1, Newest: true, Limit: new(uint64(1))}
+	err := p.node.Fetch(ctx, peer.Download{Patience: readPatience, Request: reading.Request{
+		Queries: []*wire.Query{query},
+		Span: func(_ int, span *wire.Span) error {
+			if ends = span.Ends; span.Problem != nil {
+				return span.Problem
+			}
+			return nil
+		},
+		Run: func(_ int, run chain.Run) error {
+			if record := run.Record(run.Through()); record.Shown() && (record.ID().Names(id) || record.FirstID().Names(id)) {
+				found = messageOf(channel, record, ends)
+			}
+			return nil
+		},
+	}})
+	if err == nil && found.ID.IsZero() {
+		err = ErrNotFound
+	}
+	return found, publicError(err)
+}
+
 // End is valid once a loop over Messages has finished with no error but an [*ExpiredError]. Its Reset,
 // and its ExpiredThrough as far as the loop has come, are valid from the first message on.
 func (h *History) End() End { return h.end }

@@ -165,7 +165,7 @@ func (p *Peer) Send(ctx context.Context, channel string, payload []byte, options
 // and delivered as a message is, and has the same outcomes. A repeat saves nothing, and gets the same [Ack].
 // If another user has deleted the message, the Ack may name the message itself. [WithKey] has no effect.
 func (p *Peer) Delete(ctx context.Context, channel string, id ID, options ...SendOption) (Ack, error) {
-	if id.Seq() == 0 {
+	if id.IsZero() {
 		return Ack{}, invalid(fmt.Errorf("no message has the ID %v", id))
 	}
 	asDeletion := func(pending *Pending) { pending.kind, pending.key = wire.Kind_KIND_DELETION, chain.DeletionKey(id) }

@@ -8,10 +8,13 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -19,7 +22,9 @@ import (
 	"unicode"
 
 	"github.com/shardline/shardline/internal/base/logqueue"
+	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/peer"
+	"github.com/shardline/shardline/internal/proto/access"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -39,7 +44,14 @@ type Options struct {
 	// Network is the network's public key, in text form.
 	Network string
 	// Bridges are host:port addresses of bridges, any one of which can supply the map.
+	//
+	// If they are wss:// URLs instead, the peer reaches every bridge at its URL in the map, as a browser does. That is for
+	// networks where only port 443 is open. It heeds HTTPS_PROXY unless Dial is set, and cannot relay. Give the URLs at every start.
 	Bridges []string
+	// RootCAs vouch for the certificates of wss:// URLs. The default is the system's.
+	RootCAs *x509.CertPool
+	// TrustedNetwork allows ws:// URLs of other machines. Anyone on such a path can read messages, and cut some out of an answer.
+	TrustedNetwork bool
 	// Grant returns a JWT for the peer's identity, from the app's backend. It is called at the
 	// start, before each grant expires, and when a bridge denies the last one. It must return once ctx
 	// ends. A call whose ctx has ended may overlap the next, or outlast Close.
@@ -61,6 +73,9 @@ type Options struct {
 	// Relays carry most of a large channel's deliveries in the bridges' place (journal/mesh.md). Without
 	// one the peer is a leaf, since relaying costs upload and an open port: set it on servers and desktops.
 	Listener net.Listener
+	// ForwardedPort is for a peer behind NAT, whose router forwards a port of another number to the Listener.
+	// Others then connect to that port, at the address from which the peer calls. [Status.Relay] says whether they can.
+	ForwardedPort int
 	// MaxChildren caps how many copies a relay sends, over all its channels, and with that its upload.
 	// Zero means 96. A relay whose link or processor lags takes no more, whatever the cap.
 	MaxChildren int
@@ -94,7 +109,7 @@ type Peer struct {
 // then on the peer reconnects by itself until Close.
 func Open(ctx context.Context, options Options) (*Peer, error) {
 	p := &Peer{key: options.Identity}
-	if err := p.start(options); err != nil {
+	if err := p.start(options, access.CheckerOf(ctx)); err != nil {
 		if options.Listener != nil {
 			_ = options.Listener.Close()
 		}
@@ -109,7 +124,7 @@ func Open(ctx context.Context, options Options) (*Peer, error) {
 	return p, nil
 }
 
-func (p *Peer) start(options Options) (err error) {
+func (p *Peer) start(options Options, checker access.Checker) (err error) {
 	if p.network, err = identity.Parse(options.Network); err != nil {
 		return invalid(fmt.Errorf("network key: %w", err))
 	}
@@ -132,7 +147,10 @@ func (p *Peer) start(options Options) (err error) {
 	config := peer.Config{
 		Key: p.key, Network: p.network, Seeds: options.Bridges, Channels: options.Channels, Grant: options.Grant,
 		Listener: options.Listener, MaxChildren: options.MaxChildren, Dial: options.Dial, Folder: p.folder,
-		Logger: slog.New(p.log),
+		ForwardedPort: options.ForwardedPort, Checker: checker, Logger: slog.New(p.log),
+	}
+	if options.onWeb() {
+		config.Web = &peer.Web{Roots: options.RootCAs, TrustedNetwork: options.TrustedNetwork}
 	}
 	if options.Shard != nil {
 		config.Shard = new(uint32(*options.Shard))
@@ -141,19 +159,29 @@ func (p *Peer) start(options Options) (err error) {
 	return err
 }
 
+func (o *Options) onWeb() bool { return slices.ContainsFunc(o.Bridges, link.IsURL) }
+
 func (o *Options) check() error {
 	switch {
 	case o.Grant == nil:
 		return errors.New("Options.Grant is not set")
 	case o.Identity != nil && len(o.Identity) != ed25519.PrivateKeySize:
 		return errors.New("Options.Identity is not an Ed25519 private key")
+	case o.onWeb() && o.Listener != nil:
+		return errors.New("a peer whose bridges are URLs cannot relay, so it takes no address to listen at")
+	case !o.onWeb() && (o.RootCAs != nil || o.TrustedNetwork):
+		return errors.New("certificate authorities and a trusted network are only for bridges that are given as URLs")
+	case o.ForwardedPort < 0 || o.ForwardedPort > math.MaxUint16:
+		return fmt.Errorf("the forwarded port %d is not a number from 1 to 65535", o.ForwardedPort)
+	case o.ForwardedPort != 0 && o.Listener == nil:
+		return errors.New("a forwarded port needs an address to listen at")
 	case o.MaxChildren < 0:
 		return errors.New("the cap on children is negative")
 	case o.Shard != nil && (*o.Shard < 0 || *o.Shard >= chain.MaxShards):
 		return fmt.Errorf("there is no shard %d", *o.Shard)
 	}
 	for _, address := range o.Bridges {
-		if err := checkAddress(address); err != nil {
+		if err := o.checkBridge(address); err != nil {
 			return fmt.Errorf("bridge %w", err)
 		}
 	}
@@ -163,6 +191,14 @@ func (o *Options) check() error {
 		}
 	}
 	return nil
+}
+
+func (o *Options) checkBridge(address string) error {
+	if !o.onWeb() {
+		return checkAddress(address)
+	}
+	_, err := link.ParseURL(address, o.TrustedNetwork)
+	return err
 }
 
 func checkAddress(address string) error {

@@ -23,7 +23,28 @@ const (
 	StateStale = uplink.Stale
 )
 
+// RelayState is whether a peer relays. In each of them it sends and receives as usual.
+type RelayState = mesh.RelayState
+
+// The states of a relay.
+const (
+	// RelayOn has been reached by a bridge, which sends it children as its channels need them.
+	RelayOn = mesh.Relaying
+	// RelayLeaf has no [Options.Listener].
+	RelayLeaf = mesh.Leaf
+	// RelayUntested has yet to hear from a bridge whether it can be reached.
+	RelayUntested = mesh.Untested
+	// RelayUnreachable is most likely behind NAT or a firewall. Its bridge tries again after 20 s, and then ever more seldom.
+	RelayUnreachable = mesh.Unreachable
+	// RelayForbidden has an address that the network's operator does not let nodes connect to.
+	RelayForbidden = mesh.Forbidden
+	// RelayOverloaded takes no children for now, since its own link or processor is full.
+	RelayOverloaded = mesh.Overloaded
+)
+
 type (
+	// RelayStatus says whether a peer relays, and if not, why.
+	RelayStatus = mesh.RelayStatus
 	// Neighbour is a link to another peer of the shard.
 	Neighbour = mesh.Neighbour
 	// ChannelStatus is the peer's place in one channel's mesh.
@@ -51,6 +72,7 @@ type Status struct {
 	Warning string `json:"warning,omitempty"`
 	// Links counts all connections, to bridges and to peers.
 	Links      int             `json:"links"`
+	Relay      RelayStatus     `json:"relay"`
 	Neighbours []Neighbour     `json:"neighbours"`
 	Channels   []ChannelStatus `json:"channels"`
 	Counters   Counters        `json:"counters"`
@@ -61,7 +83,7 @@ func (p *Peer) Status() (status Status) {
 	p.node.Inspect(func(core *peercore.Core, state State, links int) {
 		status = Status{
 			Identity: identity.Of(p.key), User: core.Uplink.User, Shard: int(core.Uplink.Membership.Shard), State: state, Links: links,
-			Neighbours: core.Mesh.Neighbours(), Channels: core.Mesh.Channels(), Counters: Counters{core.Mesh.Counters, core.Uplink.Tally},
+			Relay: core.Mesh.Relay(), Neighbours: core.Mesh.Neighbours(), Channels: core.Mesh.Channels(), Counters: Counters{core.Mesh.Counters, core.Uplink.Tally},
 		}
 		status.Bridge, status.Standby = core.Uplink.Bridges()
 	})

@@ -63,6 +63,7 @@ func (s *Subscription) Close() {
 // error. Only one loop may run at a time; a later one goes on where the last stopped.
 func (s *Subscription) Events(ctx context.Context) iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {
+		defer context.AfterFunc(ctx, s.signal)()
 		for {
 			event, err := s.next(ctx)
 			if !yield(event, err) || err != nil {

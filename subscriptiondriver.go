@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardline/shardline/internal/peer"
@@ -16,13 +17,19 @@ type driver struct {
 	peer   *Peer
 	ctx    context.Context
 	cancel context.CancelFunc
-	wake   chan struct{}
+	// wake is all that the reader waits on, since each further channel would cost it several cache misses a wait.
+	// The flags say what for.
+	wake             chan struct{}
+	wantsPoll, ended atomic.Bool
+	// polled is whether the reader has last taken from the live windows, and not from a catch-up.
+	polled bool
 	// results carries what the catch-ups bring to the reader, so that they go no faster than it does.
 	results chan func()
 
 	// mu guards the core, so that taking an event does not need the peer's lock. That lock is taken first.
 	mu   sync.Mutex
 	core *reading.Subscription
+	live watchedLive
 	// holdsBoth is set, under the peer's lock, while its holder has mu too. The peer may then call the watcher back.
 	holdsBoth bool
 }
@@ -30,11 +37,28 @@ type driver struct {
 func (d *driver) start(ctx context.Context, p *Peer) {
 	d.peer, d.wake, d.results = p, make(chan struct{}, 1), make(chan func(), 4)
 	d.ctx, d.cancel = context.WithCancel(ctx)
-	d.core = reading.NewSubscription(d.signal, d.fetchAfter(nil))
+	d.core = reading.NewSubscription(d.askForPoll, d.fetchAfter(nil))
+	forget := p.node.AfterClose(d.end)
+	context.AfterFunc(d.ctx, func() {
+		forget()
+		d.end()
+	})
 	p.node.Locked(func(live *peer.Live) {
+		d.live = watchedLive{live, watcher{d}}
 		live.WatchState(watcher{d})
 		watcher{d}.StateChanged(live.State())
 	})
+}
+
+func (d *driver) askForPoll() {
+	if !d.wantsPoll.Swap(true) {
+		d.signal()
+	}
+}
+
+func (d *driver) end() {
+	d.ended.Store(true)
+	d.signal()
 }
 
 func (d *driver) signal() {
@@ -45,16 +69,18 @@ func (d *driver) signal() {
 }
 
 func (d *driver) withLive(use func(reading.Live)) {
-	d.peer.node.Locked(func(live *peer.Live) {
+	d.peer.node.Locked(func(*peer.Live) {
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		d.holdsBoth = true
-		use(watchedLive{live, watcher{d}})
+		d.live.OnlyChannels()
+		use(&d.live)
 		d.holdsBoth = false
 	})
 }
 
 // next waits for an event. It gives the core more to do only when all that was ready has been taken.
+// Its caller must have the end of ctx signalled.
 func (d *driver) next(ctx context.Context) (Event, error) {
 	for ctx.Err() == nil {
 		d.mu.Lock()
@@ -63,18 +89,20 @@ func (d *driver) next(ctx context.Context) (Event, error) {
 		if ok {
 			return eventOf(&event), nil
 		}
-		select {
-		case <-d.wake:
-			d.withLive(d.core.Poll)
-		case take := <-d.results:
+		switch {
+		case d.ended.Load():
+			return Event{}, ErrClosed
+		case len(d.results) > 0 && (d.polled || !d.wantsPoll.Load()):
+			d.polled = false
+			take := <-d.results
 			d.mu.Lock()
 			take()
 			d.mu.Unlock()
-		case <-ctx.Done():
-		case <-d.ctx.Done():
-			return Event{}, ErrClosed
-		case <-d.peer.node.Done():
-			return Event{}, ErrClosed
+		case d.wantsPoll.Swap(false):
+			d.polled = true
+			d.withLive(d.core.Poll)
+		default:
+			<-d.wake
 		}
 	}
 	return Event{}, ctx.Err()
@@ -148,6 +176,7 @@ func (d *driver) fetchAfter(early *peer.Early) reading.Fetch {
 func (d *driver) hand(result func()) error {
 	select {
 	case d.results <- result:
+		d.signal()
 		return nil
 	case <-d.ctx.Done():
 		return context.Cause(d.ctx)

@@ -10,6 +10,7 @@ import (
 	"github.com/shardline/shardline/internal/peer"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/keyed"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -18,16 +19,19 @@ const tailStallTime = 1500 * time.Millisecond
 
 // TailEvent is one step of a [Tail]. Its kinds are those of a subscription, for a shard in place of a channel:
 // EventMessage, EventProgress, EventReset, EventExpired, EventStalled and EventResumed. EventCaughtUp comes once, when
-// the tail has had all that was acknowledged before it began.
+// the tail has had all that was acknowledged before it began. A tail [WithState] also has EventState and EventStateExpired.
 type TailEvent struct {
 	Kind    EventKind
 	Message Message
+	Change  StateChange
 	Shard   int
 	// Through is set with EventReset and EventExpired. The shard goes on with the messages whose IDs sort after it.
 	Through ID
 	// GivenUp is set with EventExpired if the messages were lost to damage in a force, so that no tail can have them.
-	GivenUp  bool
-	Progress Progress
+	GivenUp bool
+	// OwnRetention is set with EventExpired if the messages were only of channels that have a shorter retention than the network.
+	OwnRetention bool
+	Progress     Progress
 	// Err is the cause of EventStalled.
 	Err error
 }
@@ -40,6 +44,9 @@ type Tail struct {
 	ctx     context.Context
 	stop    context.CancelCauseFunc
 	answers chan tailAnswer
+	// state is nil in a tail of messages alone.
+	state     *wire.EntryFilter
+	fromStart bool
 	// places are each replaced whole, and never changed.
 	places []*wire.TailPlace
 	shards []tailedShard
@@ -58,8 +65,8 @@ type tailAnswer struct {
 
 // onlyMovesCursor reports whether the answer's next step has no event.
 func (a tailAnswer) onlyMovesCursor() bool {
-	_, record, _, _ := chain.NextNamed(a.Messages)
-	return !a.Undone && !a.Expired && (record == nil || !record.Shown())
+	log, record, _, _ := chain.NextNamed(a.Messages)
+	return !a.Undone && !a.Expired && (record == nil || !record.Shown() && !wire.IsStateLog(string(log)))
 }
 
 type tailedShard struct {
@@ -68,23 +75,31 @@ type tailedShard struct {
 	left                        uint64
 	// goal is the shard's committed time at its first answer, or at its last reset.
 	goal uint64
+	// trimmed is the stamp up to which the caller knows that clearings can be missing.
+	trimmed uint64
 }
 
 // Tail follows all channels that there are or will be, if a grant has the right to. ctx bounds only the
 // call. From [TailNow] it needs an answer from every shard, and nothing that is acknowledged afterwards is missed.
-func (p *Peer) Tail(ctx context.Context, from TailCursor) (*Tail, error) {
+func (p *Peer) Tail(ctx context.Context, from TailCursor, options ...TailOption) (*Tail, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, readPatience, fmt.Errorf("%w for the tail's shards", ErrUnavailable))
 	defer cancel()
-	if p.node.Shards() == 0 {
-		if err := p.node.Connected(ctx); err != nil {
-			return nil, publicError(err)
-		}
+	t := &Tail{node: p.node, network: p.network, answers: make(chan tailAnswer), fromStart: from == TailStart}
+	for _, option := range options {
+		option(t)
 	}
-	places, err := from.decode(p.network, p.node.Shards())
+	if err := keyed.CheckFilter(t.state); err != nil {
+		return nil, invalid(err)
+	}
+	shards, err := p.shards(ctx)
 	if err != nil {
 		return nil, err
 	}
-	t := &Tail{node: p.node, network: p.network, answers: make(chan tailAnswer), places: places, shards: make([]tailedShard, len(places))}
+	places, err := from.decode(p.network, shards)
+	if err != nil {
+		return nil, err
+	}
+	t.places, t.shards = places, make([]tailedShard, shards)
 	t.ctx, t.stop = context.WithCancelCause(context.Background())
 	go func() {
 		select {
@@ -107,9 +122,19 @@ func (p *Peer) Tail(ctx context.Context, from TailCursor) (*Tail, error) {
 	return t, nil
 }
 
+// shards waits for the peer's first map.
+func (p *Peer) shards(ctx context.Context) (int, error) {
+	if p.node.Shards() == 0 {
+		if err := p.node.Connected(ctx); err != nil {
+			return 0, publicError(err)
+		}
+	}
+	return p.node.Shards(), nil
+}
+
 // follow also sends the shard's first answer to placed.
 func (t *Tail) follow(p *Peer, shard int, after *wire.TailPlace, placed chan<- tailAnswer) {
-	t.stop(publicError(p.node.Tail(t.ctx, uint32(shard), after, func(answer *wire.Tailed, err error) {
+	t.stop(publicError(p.node.Tail(t.ctx, uint32(shard), after, t.state, func(answer *wire.Tailed, err error) {
 		if placed != nil && err == nil {
 			placed <- tailAnswer{Tailed: answer, shard: shard}
 			placed = nil
@@ -207,6 +232,11 @@ func (t *Tail) take(answer tailAnswer) {
 		if shard.stalled {
 			t.told = append(t.told, TailEvent{Kind: EventResumed, Shard: answer.shard})
 		}
+		// A tail from the start has had no value that a trimmed write could have cleared.
+		if answer.TrimmedThrough > shard.trimmed && !t.fromStart {
+			shard.trimmed = answer.TrimmedThrough
+			t.told = append(t.told, TailEvent{Kind: EventStateExpired, Shard: answer.shard, Through: chain.NewID(chain.Stamp(shard.trimmed)+1, 0, 0, 0)})
+		}
 		shard.failingSince, shard.stalled = time.Time{}, false
 		t.queue = append(t.queue, answer)
 	case shard.failingSince.IsZero():
@@ -225,16 +255,18 @@ func (t *Tail) step() TailEvent {
 	case answer.Undone:
 		event.Kind, event.Through = EventReset, through
 	case answer.Expired:
-		event.Kind, event.Through, event.GivenUp = EventExpired, through, answer.GivenUp
+		event.Kind, event.Through, event.GivenUp, event.OwnRetention = EventExpired, through, answer.GivenUp, answer.OwnRetention
 	case len(answer.Messages) > 0:
 		channel, record, rest, _ := chain.NextNamed(answer.Messages)
 		answer.Messages = rest
 		t.done++
-		if record.Shown() {
-			event.Kind, event.Message = EventMessage, messageOf(string(channel), record, endsOf(answer.Next))
+		if log := string(channel); wire.IsStateLog(log) {
+			event.Kind, event.Change = EventState, changeOf(log, record)
+		} else if record.Shown() {
+			event.Kind, event.Message = EventMessage, messageOf(log, record, endsOf(answer.Next))
 		}
 		if len(rest) > 0 {
-			t.places[answer.shard] = &wire.TailPlace{Stamp: uint64(record.ID().Stamp()), Epoch: next.Epoch, Ends: next.Ends}
+			t.places[answer.shard] = placeWithin(answer.Tailed, record.ID().Stamp())
 			return event
 		}
 	}

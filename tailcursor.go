@@ -36,19 +36,35 @@ func tailChecksum(network identity.Key, data []byte) uint32 {
 }
 
 // encodeTailCursor writes each stamp as its distance from the one before, since every event of a stream carries them all.
+// After the places comes each Merged that is still ahead, with its shard for an epoch.
 func encodeTailCursor(network identity.Key, places []*wire.TailPlace) TailCursor {
 	data, previous := make([]byte, 0, 512), uint64(0)
 	write := func(place *wire.TailPlace, ends int) {
 		data = binary.AppendVarint(data, int64(place.Stamp-previous))
 		data, previous = binary.AppendUvarint(data, uint64(place.Epoch)+uint64(ends)*endsFollow), place.Stamp
 	}
-	for _, place := range places {
-		write(place, len(place.Ends))
-		for _, end := range place.Ends {
+	for _, place := range slices.Concat(places, mergedOf(places)) {
+		ends := place.Ends
+		if place.Term != 0 {
+			// It goes as an end of the place's own epoch, which earlier releases pass over. No release reads more than MaxEnds.
+			term := &wire.TailPlace{Stamp: place.Stamp + uint64(place.Term), Epoch: place.Epoch}
+			ends = append([]*wire.TailPlace{term}, ends[max(len(ends)+1-chain.MaxEnds, 0):]...)
+		}
+		write(place, len(ends))
+		for _, end := range ends {
 			write(end, 0)
 		}
 	}
 	return TailCursor(base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(data, tailChecksum(network, data))))
+}
+
+func mergedOf(places []*wire.TailPlace) (merged []*wire.TailPlace) {
+	for shard, place := range places {
+		if place.IsBehindMerged() {
+			merged = append(merged, &wire.TailPlace{Stamp: place.Merged.Stamp, Term: place.Merged.Term, Epoch: uint32(shard)})
+		}
+	}
+	return merged
 }
 
 // decode returns places that have begun, unless the cursor is one of the two first ones. So a tail that had nothing
@@ -66,21 +82,31 @@ func (c TailCursor) decode(network identity.Key, shards int) (places []*wire.Tai
 	for data = data[:end]; len(data) > 0; {
 		distance, first := binary.Varint(data)
 		epoch, second := binary.Uvarint(data[max(first, 0):])
-		if first <= 0 || second <= 0 {
+		if first <= 0 || second <= 0 || epoch/endsFollow > chain.MaxEnds {
 			return nil, errBadTailCursor
 		}
 		stamp, data = stamp+uint64(distance), data[first+second:]
 		if place := (&wire.TailPlace{Stamp: stamp, Epoch: uint32(epoch % endsFollow)}); endsLeft > 0 {
 			last := places[len(places)-1]
-			last.Ends, endsLeft = append(last.Ends, place), endsLeft-1
+			if endsLeft--; place.Epoch == last.Epoch {
+				last.Term = uint32(place.Stamp - last.Stamp)
+			} else {
+				last.Ends = append(last.Ends, place)
+			}
 		} else {
 			place.Begun, places, endsLeft = true, append(places, place), epoch/endsFollow
 		}
 	}
-	if len(places) != shards || endsLeft > 0 {
+	if len(places) < shards || endsLeft > 0 {
 		return nil, errBadTailCursor
 	}
-	return places, nil
+	for _, merged := range places[shards:] {
+		if int(merged.Epoch) >= shards {
+			return nil, errBadTailCursor
+		}
+		places[merged.Epoch].Merged = &wire.TailPlace{Stamp: merged.Stamp, Term: merged.Term}
+	}
+	return places[:shards], nil
 }
 
 // endsOf returns a place's ends as a channel's cursor carries them.
@@ -90,4 +116,13 @@ func endsOf(place *wire.TailPlace) string {
 		ends = append(ends, chain.End{Epoch: end.GetEpoch(), Stamp: chain.Stamp(end.GetStamp())})
 	}
 	return chain.FormatEnds(ends)
+}
+
+// placeWithin returns the place after one of an answer's messages.
+func placeWithin(answer *wire.Tailed, stamp chain.Stamp) *wire.TailPlace {
+	place := &wire.TailPlace{Stamp: uint64(stamp), Epoch: answer.Next.Epoch, Ends: answer.Next.Ends, Merged: answer.Next.Merged}
+	if begun, _ := slices.BinarySearch(answer.TermStarts, place.Stamp); begun > 0 {
+		place.Term = chain.TermTag(chain.Stamp(answer.TermStarts[begun-1]))
+	}
+	return place
 }

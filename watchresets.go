@@ -10,6 +10,7 @@ import (
 	"github.com/shardline/shardline/internal/peer/reading"
 	"github.com/shardline/shardline/internal/peer/watching"
 	"github.com/shardline/shardline/internal/proto/follow"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 const (
@@ -51,9 +52,9 @@ func (w *Watch) startChecks() {
 
 // check asks the homes whether they still have some places.
 func (w *Watch) check(ctx context.Context, checks []watching.Check) {
-	channels, places := make([]string, len(checks)), map[string]reading.Position{}
+	queries := make([]*wire.Query, len(checks))
 	for i, check := range checks {
-		channels[i], places[check.Channel] = check.Channel, reading.At(reading.CursorAt(check.Place.ID, check.Place.Ends))
+		queries[i] = check.Query()
 	}
 	open := slices.Clone(checks)
 	late := time.AfterFunc(checkStallTime, func() {
@@ -64,8 +65,7 @@ func (w *Watch) check(ctx context.Context, checks []watching.Check) {
 		})
 	})
 	defer late.Stop()
-	found := reading.NewSearch(channels, places)
-	found.CountPosts()
+	found := reading.NewSearchOf(queries)
 	_ = w.peer.locate(ctx, found, nil) // A channel that fails has no span.
 	w.peer.node.Locked(func(*peer.Live) {
 		open = nil

@@ -1,5 +1,6 @@
 # Example Prometheus rules. They expect the bridges' admin addresses in a job named "shardline",
-# and a following backup's in one named "shardline-backup". docs/runbooks.md says what to do about each alert.
+# the gateways' in one named "shardline-gateway", and a following backup's in one named "shardline-backup".
+# docs/runbooks.md says what to do about each alert.
 groups:
   - name: shardline
     rules:
@@ -18,6 +19,16 @@ groups:
         for: 10m
         labels: { severity: page }
         annotations: { summary: "{{ $labels.instance }} is not cleared in all its shards, or has no certificate. Its /readyz says what it waits for." }
+      - alert: ShardlineGatewayDown
+        expr: up{job="shardline-gateway"} == 0 or shardline_gateway_ready == 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "The gateway {{ $labels.instance }} is down or not ready. Its /readyz says what it waits for." }
+      - alert: ShardlineNoGatewayIsReady
+        expr: count(up{job="shardline-gateway"}) unless max(shardline_gateway_ready) == 1
+        for: 30s
+        labels: { severity: page }
+        annotations: { summary: "No gateway takes phones and browsers. Their /readyz and logs say why." }
       - alert: ShardlineFeedLags
         expr: shardline_feed_lag_seconds > 3
         for: 1m
@@ -124,7 +135,7 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "The bridges hold different maps. Run shardline network publish." }
       - alert: ShardlineDescriptorsLow
-        expr: process_open_fds{job="shardline"} / process_max_fds > 0.9
+        expr: process_open_fds{job=~"shardline(-gateway)?"} / process_max_fds > 0.9
         for: 5m
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.instance }} is near its limit of open files." }

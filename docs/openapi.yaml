@@ -55,9 +55,10 @@ paths:
         "503": { $ref: "#/components/responses/Unsettled" }
     get:
       operationId: history
-      summary: Read a range of a channel's saved messages
+      summary: Read a range of a channel's saved messages, or one of them
       parameters:
         - $ref: "#/components/parameters/channel"
+        - { name: id, in: query, description: Only the message with this ID or first_id. No other parameter but channel goes with it., schema: { $ref: "#/components/schemas/ID" } }
         - $ref: "#/components/parameters/after"
         - { name: before, in: query, description: Only messages before this ID., schema: { $ref: "#/components/schemas/ID" } }
         - { name: since, in: query, description: Only messages of this time or later., schema: { type: string, format: date-time } }
@@ -80,6 +81,11 @@ paths:
         "400": { $ref: "#/components/responses/Invalid" }
         "401": { $ref: "#/components/responses/Unauthorized" }
         "403": { $ref: "#/components/responses/Forbidden" }
+        "404":
+          description: With id, the channel has no such message.
+          content:
+            application/problem+json:
+              schema: { $ref: "#/components/schemas/Problem" }
         "429": { $ref: "#/components/responses/Refused" }
         "503": { $ref: "#/components/responses/Unsettled" }
   /v1/events:
@@ -136,6 +142,12 @@ paths:
       summary: Follow every channel that there is or will be
       parameters:
         - { name: after, in: query, description: "`start`, or an event's id.", schema: { type: string } }
+        - { name: state, in: query, description: "Also send `state` events, whose data is a StateChange, and `state_expired`, whose data is a Notice.", schema: { type: boolean } }
+        - { name: state_prefix, in: query, description: Only the entries whose names begin with this., schema: { type: string, maxLength: 128 } }
+        - name: state_except
+          in: query
+          description: Leave out the entries whose names begin with any of these.
+          schema: { type: array, maxItems: 16, items: { type: string, minLength: 1, maxLength: 128 } }
         - $ref: "#/components/parameters/lastEventID"
         - $ref: "#/components/parameters/lastEventIDInQuery"
       responses:
@@ -165,6 +177,7 @@ paths:
         "400": { $ref: "#/components/responses/Invalid" }
         "401": { $ref: "#/components/responses/Unauthorized" }
         "403": { $ref: "#/components/responses/Forbidden" }
+        "409": { $ref: "#/components/responses/Superseded" }
         "413": { $ref: "#/components/responses/TooLarge" }
         "422": { $ref: "#/components/responses/KeyReused" }
         "429": { $ref: "#/components/responses/Refused" }
@@ -184,6 +197,7 @@ paths:
         "400": { $ref: "#/components/responses/Invalid" }
         "401": { $ref: "#/components/responses/Unauthorized" }
         "403": { $ref: "#/components/responses/Forbidden" }
+        "409": { $ref: "#/components/responses/Superseded" }
         "413": { $ref: "#/components/responses/TooLarge" }
         "422": { $ref: "#/components/responses/KeyReused" }
         "429": { $ref: "#/components/responses/Refused" }
@@ -240,6 +254,32 @@ paths:
         "400": { $ref: "#/components/responses/Invalid" }
         "401": { $ref: "#/components/responses/Unauthorized" }
         "403": { $ref: "#/components/responses/Forbidden" }
+        "429": { $ref: "#/components/responses/Refused" }
+        "503": { $ref: "#/components/responses/Unsettled" }
+  /v1/presence:
+    post:
+      operationId: presence
+      summary: Tell which users are online
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [users]
+              properties:
+                users: { type: array, maxItems: 1000, items: { type: string, minLength: 1, maxLength: 128 } }
+      responses:
+        "200":
+          description: JSON Lines, a Presence for each user, in their order.
+          content:
+            application/x-ndjson:
+              schema: { type: string }
+        "400": { $ref: "#/components/responses/Invalid" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "413": { $ref: "#/components/responses/TooLarge" }
         "429": { $ref: "#/components/responses/Refused" }
         "503": { $ref: "#/components/responses/Unsettled" }
   /v1/heads:
@@ -464,6 +504,9 @@ components:
     KeyReused:
       description: "`key_reused`: the send key already names another payload. `key_deleted`: it names a message that has been deleted, and this peer cannot prove that it sent that one with this payload."
       content: *problem
+    Superseded:
+      description: "`superseded`: the send key names a saved write whose value has since been replaced or removed, and may have been this one. Nothing was written. A new key would overwrite what came later."
+      content: *problem
     Refused:
       description: "`refused`: this request saved nothing and never will. Repeat it after the hint."
       headers: &retry
@@ -584,6 +627,35 @@ components:
         text: { type: string, description: "The value, if it is UTF-8." }
         base64: { type: string, format: byte, description: Any other value. }
         cleared: { type: boolean, description: "Among changes: the entry no longer has a value." }
+    Presence:
+      type: object
+      additionalProperties: false
+      required: [user, online, devices]
+      properties:
+        user: { type: string }
+        online: { type: boolean, nullable: true, description: "It is null, and unknown is set, if a server that may have the user has not answered." }
+        unknown: { type: boolean }
+        devices: { type: array, maxItems: 16, items: { $ref: "#/components/schemas/Identity" } }
+    StateChange:
+      type: object
+      additionalProperties: false
+      required: [id, channel, time, sender, name, user, key]
+      properties:
+        id: { $ref: "#/components/schemas/ID" }
+        channel: { $ref: "#/components/schemas/Channel" }
+        time: { type: string, format: date-time }
+        sender: { $ref: "#/components/schemas/Identity" }
+        name: { type: string }
+        user: { type: string, description: Empty in a shared entry. }
+        shared: { type: boolean }
+        by: { type: string, description: Who wrote a shared entry. }
+        key: { type: string, description: A hash of the send key. }
+        about: { $ref: "#/components/schemas/ID" }
+        first_id: { $ref: "#/components/schemas/ID" }
+        deletes: { $ref: "#/components/schemas/ID" }
+        text: { type: string, description: "The value, if it is UTF-8." }
+        base64: { type: string, format: byte, description: Any other value. }
+        cleared: { type: boolean }
     StateCount:
       type: object
       additionalProperties: false
@@ -643,7 +715,7 @@ components:
         title: { type: string }
         code:
           type: string
-          enum: [invalid, unauthorized, denied, foreign_origin, not_found, method_not_allowed, too_large, key_reused, key_deleted, refused, unknown, unavailable]
+          enum: [invalid, unauthorized, denied, foreign_origin, not_found, method_not_allowed, too_large, key_reused, key_deleted, superseded, refused, unknown, unavailable]
         detail: { type: string }
         retry_after_ms: { type: integer, minimum: 1 }
         key: { type: string, description: The send key with which to repeat a send. }
@@ -653,7 +725,7 @@ components:
     Status:
       type: object
       additionalProperties: false
-      required: [identity, user, shard, bridge, state, links, neighbours, channels, counters]
+      required: [identity, user, shard, bridge, state, links, relay, neighbours, channels, counters]
       properties:
         identity: { $ref: "#/components/schemas/Identity" }
         user: { type: string }
@@ -664,6 +736,15 @@ components:
         warning: { type: string }
         state: { $ref: "#/components/schemas/State" }
         links: { $ref: "#/components/schemas/Count" }
+        relay:
+          type: object
+          additionalProperties: false
+          required: [state]
+          description: Whether the peer relays to other peers, and if not, why.
+          properties:
+            state: { type: string, enum: [relaying, leaf, untested, unreachable, forbidden, overloaded] }
+            address: { type: string, description: "Where others would connect to the peer, as its bridge sees it." }
+            reason: { type: string }
         neighbours:
           type: array
           items:

@@ -25,14 +25,20 @@ yet, and those marked **replaced** describe code that another design has replace
 | [Record kinds](record-kinds.md) | Adding features without breaking the wire |
 | [Transfers](transfers.md) | Each has an ID, and is cancelled when its term or receiver changes |
 | [Rollbacks](rollbacks.md) | How readers notice a loss that the seats miss |
-| [Unheard histories](unheard-histories.md) | Which readers a force resets to the start |
+| [Unheard histories](unheard-histories.md) | Which readers are reset to the start |
 | [Refills](refills.md) | Refills that survive damage and leave room for live traffic |
 | [The save path](save-path.md) | A busy leader gathers sends, and what a post still costs (**not in**) |
+| [Import](import.md) | Loading a history through the logs, with its dates |
+| [Moved keys](moved-keys.md) | Turning repeats away after an export and an import |
+| [Retention by prefix](retention-by-prefix.md) | A cutoff for each scope, and where it must reach |
 | [Aged stores](aged-stores.md), [forced copies](forced-copies.md) | Work that grew with a store's age; a force sends only what differs (**not in**, but for retention and reads) |
 | [Many channels](many-channels.md), [background checks](background-checks.md) | Comparing seats by pages (**replaced**); a pass in a day (**not in**) |
 | [State](state.md), [its horizon](state-horizon.md) | It is a second channel with a derived index; forgetting old writes (their tombstones are **replaced**) |
+| [Cheap markers](cheap-markers.md) | Occasional writes share their work and give way to posts; why a frozen zone collapsed |
+| [Prints of replaced values](state-prints.md) | A repeat is told from another value by a hash that dies with the entry |
 | [State on the released store](state-on-main.md) | Replaced values get no tombstone, and a clearing gets one for good |
 | [Purge](purge.md) | Getting deleted text off the disks |
+| [Purge order](purge-order.md) | Deleted posts and cleared values go before replaced markers |
 | [Wrong clocks](wrong-clocks.md), [drift](clock-drift.md) | Group time when all the clocks are wrong; when only two are left |
 
 ## Overload
@@ -40,11 +46,21 @@ yet, and those marked **replaced** describe code that another design has replace
 | entry | decision |
 | --- | --- |
 | [One queue](one-queue.md) | The present design for sends |
+| [A gate for floods](send-gate.md), [kept payloads](kept-payloads.md) | Refusing over all shards together; an upload that outlasts its attempt |
+| [One deadline](one-deadline.md) | Fixed limits on silence, and one budget for all holds |
+| [Turning rules off](rule-ablation.md) | What made `freeze` slower, and which tests guard 23 older rules |
+| [Seats judge seats](seats-judge-seats.md) | Work leaves a bridge that is far slower than its fellows |
+| [Weak bridges](weak-bridges.md) | A bridge whose time is stolen, beside a fault or a crowd |
+| [The open door](open-door.md), [one flight](one-flight.md), [patient dials](patient-dials.md) | A crowd is no longer held back; a token, and a join in place of a read; keeping a dial that waits |
+| [Returns on real hosts](returns-on-real-hosts.md) | What those gained where packets are dear |
 | [A send's age](send-age.md), [a leader's path](leaders-path.md) | Refusing what is really late; replacing a leader that sends cannot reach |
 | [The scheduler](scheduler.md) | A full bridge keeps its queue in the process |
 | [Slow is not dead](slow-is-not-dead.md), [cheap returns](cheap-returns.md) | When a peer leaves its bridge; what a return costs |
-| [A thirty-second on real machines](thirty-second.md), [the climb](climb.md) | Each question that needed them, and every run |
-| [Spread returns](spread-returns.md), [the senders' port](senders-port.md) | A crowd's senders go first, among native peers and among phones |
+| [A thirty-second on real machines](thirty-second.md), [the climb](climb.md), [an eighth](an-eighth.md) | Each question that needed them, and every run |
+| [The million](the-million.md), [its tables](the-million-tables.md) | The full-size run, where its time goes, and what stands in the way |
+| [What grows with size](what-grows-with-size.md) | Why a crowd returns more slowly among 192 bridges |
+| [The packets of a crowd](packets-of-a-crowd.md) | Where the phones' packets go, and what did not help |
+| [Spread returns](spread-returns.md), [the senders' port](senders-port.md) | A crowd's senders go first, among native peers and among phones (the spreads are **replaced**) |
 | [Standbys](standbys.md), [full processors](full-processors.md) | Seats invite standbys; keeping the door open for a failover |
 | [Headroom](headroom.md) | Writing to each phone every other tick |
 | [Patient phones](patient-phones.md), [the lock's convoy](lock-convoy.md), [the senders' reserve](senders-reserve.md) | Why crowds of phones collapsed; a way past a shut door, which lost |
@@ -58,7 +74,11 @@ yet, and those marked **replaced** describe code that another design has replace
 | --- | --- |
 | [Rounds](rounds.md) | Busy channels wait for a tick, under one signature |
 | [Calm](calm.md), [keyed tags](seal-tags.md) | What a calm network costs; checking a seal without its signature |
+| [Calm native peers](calm-peers.md) | Rounds at every second tick in large networks; edges that must be earned |
+| [Desktops behind NAT](forwarded-ports.md) | A forwarded port, and telling a peer whether it relays |
+| [Idle seats](idle-seats.md) | Sharing packets among a bridge's seats, which gained too little |
 | [Workers for phones](phone-workers.md) | Using all of a bridge's cores |
+| [Polled links](polled-links.md), [own records](own-records.md), [a link's memory](link-memory.md), [gathered posts](gathered-posts.md) | Serving phones for two thirds of Centrifuge's time, and why not half |
 | [Beats](beats.md) | How seldom a bridge can speak, and the hint of a silent seat |
 | [The mesh's cost](mesh-cost.md) | Wide trees, paced offers, and the rules that went |
 | [The million](million.md), [ten million](ten-million.md) | The largest runs; what grows faster than the peers |
@@ -69,6 +89,8 @@ yet, and those marked **replaced** describe code that another design has replace
 | [Placement](placement.md) | A peer's shard, by its smallest channel or by hash |
 | [Transport](transport.md), [the door](the-door.md) | What carries frames; letting a crowd in |
 | [Starting bridges](starting-bridges.md) | A newcomer is held for a moment, and not refused |
+| [A bridge's two halves](two-halves.md), [its ranked lock](ranked-lock.md) | Serving apart from seats; look-ups take no lock |
+| [Gateways](gateways.md) | One shared key; each picks its own partners; limits are added up afterwards |
 | [The roster's parts](roster-parts.md) | How a bridge's view of its peers is split |
 | [Catch-up](catch-up.md), [returning crowds](returning-crowds.md) | History beside live traffic; a fifth of the network returns |
 
@@ -96,9 +118,14 @@ yet, and those marked **replaced** describe code that another design has replace
 | [Signals](signals.md) | Typing and presence, unsaved |
 | [The subscription core](subscription-core.md) | The product and the simulator run one subscription |
 | [Transcripts for reconnecting](reconnect-transcripts.md) | Go and TypeScript replay the same scenes |
+| [Clients through gateways](clients-through-gateways.md) | Whom a client dials behind a balancer, and when it falls back on bridges |
+| [Go peers on WebSockets](web-peers.md) | One core for both transports, which also drives the lab's phones |
 | [The peer's process](peer-process.md) | Its size and threads |
 | [History's output](history-output.md), [event ids](event-ids.md) | History through HTTP and commands; a stream's cursor |
 | [The tail](tail.md), [asking ahead](tail-ahead.md) | It merges channels, and stores no index; its speed (**not in**) |
+| [The package mobile](mobile.md) | One Go peer for both phones, which is closed to rest and opened to return |
+| [Presence](presence.md) | Ask every server, and hail a silent phone only then |
+| [State in tails and exports](state-in-tails.md) | A tail reads the state logs, and an export the index; one message by its seq |
 
 ## Testing
 
@@ -116,5 +143,11 @@ yet, and those marked **replaced** describe code that another design has replace
 | [Restores](audit-restores.md) | What a copy of a disk may bring back |
 | [Real machines](audit-machines.md), [seeds](audit-seeds.md) | Merging records; what each seed found |
 | [The last check](last-check.md) | Every run that checked 0.8.4, and what the fixes cost |
+| [The last check of 0.11.0](the-last-check.md) | Each promise, what checked it, and what was not checked |
+| [The last sweep](the-last-sweep.md) | Old finds, power cuts, upgrades, fuzzing and installs, checked on 0.11.0 |
+| [The lab's table](phase-table.md) | How a run shows where its time goes |
+| [A second reading](second-reading-of-changed-tests.md) | Whether changed tests are as strict as before |
+| [The last audit](the-last-audit.md) | The whole audit of 0.11.0, on a new seed |
+| [The last comparison](the-last-comparison.md) | 0.11.0 against earlier releases and other systems, and each feature's times |
 | [The unreleased work](unreleased-work.md), [its port](port.md) | What followed 0.8.0; how it came back, and what did not |
-| [Replaced tests](replaced-tests.md) | A second reader's check of each test that 0.9.0 changed or deleted |
+| [Replaced tests](replaced-tests.md) | A second reader's check of each test that a release changed or deleted |

@@ -73,7 +73,7 @@ These are the [baselines'](../docs/baselines.md) rows. Each is three runs in tur
 | 16,000 phones, equal batching | 10.3; 13.2 | **0.78** | **37.5** | 0.75 |
 | A sidebar, equal batching | 5.8–7.1; 10.4–11.4 | **0.51, 0.64, 0.62** | 28.5–29.4 | 0.5 |
 
-[Sizing](../docs/sizing.md#phones) says how many phones bridges carry through a failover.
+[A later section](#phones-at-one-bridge) says how many phones bridges carry through a failover.
 
 ## Real machines
 
@@ -227,3 +227,133 @@ The rows against JetStream ran once at cd45af48, on a quiet machine, in turn wit
 | `PeerProcess`: resident size of `shardline-peer`; of `shardline peer`, which also holds the bridge | 16–17; **28–30 MB** | 16–17; 27–28 | 20 MB |
 | Its idle CPU | 222–310 µs a second | 385–453 | |
 | `RollingRestart`: its length; the slowest delivery | 8.5–9.4 s; 397–438 ms | 6.5–6.8; 61–100 | 1 s: met |
+
+## Native peers before 0.9.0
+
+Times are the slowest delivery, in seconds, unless a row says otherwise.
+
+| | `million` | `million`, in regions | `stand-in` | `million` | target |
+| --- | --- | --- | --- | --- | --- |
+| Peers; shards; bridges | 31,250; 4; 6 | 31,250; 4; 6 | 50,000; 16; 12 | 125,000; 16; 24 | |
+| Commit | 1e531424 | 1e531424 | 870b0830 | 44852497 | |
+| Deliveries | 20 million | 20 million | 21 million | 114 million | |
+| Late | 0, 0 | **1,** 0 | 0 | **7,845** | 0 |
+| Sends refused at first | 0, 0 | 0, 0 | **39** | 0 | 0 |
+| All peers have started | 10.3, 11.9 | 11.5, 11.3 | 13.2 | 15.4 | 12 for 31,250 |
+| No fault | **1.4, 1.8** | **1.7,** 1.4 | **1.03** | **2.5** | 1 |
+| A bridge is killed | 1.4, **1.9** | 1.9, **2.1** | 1.0 | **2.1** | 1.5 |
+| A bridge is frozen | **2.9, 3.0** | **5.06, 3.2** | **2.3** | **2.1** | 2 |
+| A fifth leave | 1.8, 1.3 | 2.7, 2.0 | **3.9** | 2.4 | 3 |
+| They return | 4.9, 3.7 | 3.4, 3.9 | 4.5 | **7.5** | 5 |
+| Those who stayed, meanwhile | **3.6, 3.3** | 3.1, 3.3 | 2.5 | **5.05** | 3 |
+| All have caught up | 8.5, 9.8 | 9.5, 9.7 | 4.4 | 10.1 | 15 |
+| No fault, under 100 members: median, ms | 24, 27 | | 16 | 22 | 30 |
+| The same: p99, ms | **250, 205** | | 53 | **279** | 150 |
+| No fault, 1,000 members or more: p99, ms | **655, 606** | | 467 | **672** | 550 |
+| No fault: a bridge's cores | **0.57, 0.57** | **0.63, 0.57** | **0.40** | **0.45** | 0.2 |
+| Deliveries that peers carried | 90, 91% | **81, 82%** | 94% | 93% | 90% |
+
+Across regions, each target for a delivery but the 5 s is 0.5 s longer. Relays also take about a minute to be found
+there. After that warm-up, peers have carried 94%.
+
+The 125,000 peers also ran with real faults. A zone's eight bridges were cut off for 20 s, and later lost power and
+restarted. The cut took **7.5 s,** and made **242** of 140 million deliveries late, all on two full hosts of peers. The
+power loss took 3.2 s, and nothing was refused.
+
+On two-core bridges in regions, whose hosts were 82% busy before any fault, the freeze took **10.1 s,** and **27** sends
+were refused.
+
+The last run of a million peers used release 0.3.0. It lost none of 906 million deliveries, but **0.5% were late, by up
+to 28 s.** [The journal](ten-million.md) says which costs grow faster than the peers, and what ten million
+would need.
+
+## Phones before 0.9.0
+
+This is `commonhall` in regions at 870b0830, with 31,250 peers, 4 shards and 6 bridges. Each run had its own hosts. That
+build has [one rule](lock-convoy.md#phones-with-no-standby) more than f05bfba8, which made no difference.
+
+| | three traces | with `--markers 30s --typing` | target |
+| --- | --- | --- | --- |
+| Late deliveries and heads, beside 40 million deliveries | **198, 545, 311** | **217,087** | 0 |
+| Sends refused; with an unknown outcome | **4,** 0, 0; none | **1,227; 69** | 0 |
+| All peers have started | **17.9, 18.0, 17.5** | **16.4** | 12 |
+| How busy the bridges' hosts are, with no fault | 63, 56, 56% | 76% | |
+| A zone is frozen | **6.2, 6.3, 6.1** | **60** | 3 |
+| A fifth return | 4.99, 3.0, 3.1 | **8.8** | 5 |
+| They have caught up | 12.0, 10.3, 11.0 | 12.0 | 15 |
+| Four in five return | 3.5, 3.4, 3.3 | **8.1** | 5 |
+| They have caught up | 20.9, 16.6, 16.6 | **32.6** | 30 |
+
+About 2,000 phones in each of the first three runs were dropped again while they still waited to connect. The lab
+[counts such phones as away](cut-short-returns.md). Otherwise, another 100,000 to 160,000 deliveries and
+heads in each run would be late.
+
+## Crowds on a small network
+
+This is `commonhall` without markers and typing, on three bridges, with development builds of 0.10.0. On one machine it has
+7,500 peers, one core for each bridge and 70 ms round trips, and plays only the two returns. In regions it has 15,625
+peers. Times are the slowest, in seconds. A return that the next absence cuts short counts for as long as it had waited.
+
+| | one machine | regions | regions, with much stolen time | target |
+| --- | --- | --- | --- | --- |
+| Commit | 1a74d8ab | a5bbb3b1 | bcb7b515 | |
+| Most stolen from a bridge's host | 0% | 26, 7% | 29, 21% | |
+| A fifth is back | 3.1, 3.2, 2.9 | **6.3,** 4.4 | **6.6, 7.3** | 4 |
+| Four in five are back | **5.9, 5.04, 5.2** | **7.7, 8.2** | **11.1, 14.1** | 5 |
+| Deliveries between those who stayed | 1.9, 1.9, 1.8 | 2.8, 3.0 | **3.6,** 3.0 | 3 |
+| A read of the newest 50 | **5.3, 4.5, 4.5** | **6.8, 7.2** | **9.5, 12.6** | 3 |
+| Late deliveries and heads | 0, **2,** 0 | 0, **1** | **82, 43** | 0 |
+
+A phone's return costs a bridge **0.85 to 0.98 ms** in `BenchmarkReturn`, against a target of 0.7.
+[The journal](returns-on-real-hosts.md) has every run, and where the time goes.
+
+## Slow machines
+
+These are from [the rig](../docs/lab.md#hosts-that-are-nearly-full), with `--regions --short-of processor`, on three seeds.
+Commit 78637748 is a build of 0.10.0.
+
+| the slowest delivery, in seconds | 0.9.0 | 78637748 | target |
+| --- | --- | --- | --- |
+| One bridge has a third of the processor time that it needs | **9.3,** 3.5, **10.7** | 3.5, 2.8, 3.1 | 5 |
+| One bridge loses 12% of its packets | 3.8, 3.0, 3.1 | 3.0, 2.2, 2.0 | 5 |
+
+From 10 s after either fault, the slowest took 1.2 to 1.5 s. These harder cases are from three other seeds:
+
+| the slowest delivery, in seconds | 0.10.0 | c1f8114d | target |
+| --- | --- | --- | --- |
+| A bridge freezes while another loses 60% of its time | **12.6, 6.0, 5.7** | 4.0, 4.0, 3.9 | 5 |
+| A bridge freezes, and each has only 0.47 cores | 4.7, 5.0, **7.9** | **5.8,** 3.3, 5.0 | 5 |
+| The rig's `choke` | **27.0, 19.7, 25.1** | **14.6, 13.4, 12.6** | 5 |
+
+A freeze beside a bridge that cannot carry even its own share takes **9 to 13 s.**
+[The journal](weak-bridges.md) has the causes.
+
+## Apps and saving before 0.9.0
+
+These ran on one busy machine, most of them once.
+
+| measure | measured |
+| --- | --- |
+| An app starts after two days, over 80 ms round trips, and shows 200 unread counts and 50 messages | 0.4 s |
+| It then fetches 146 MB of chat over 100 Mbit/s | 5.9 s |
+| A sidebar of 200 channels at 30 posts a second: watched; subscribed | 1.4; about 150 MB an hour |
+| A revocation stops a user who posts 200 times a second | 54 ms |
+| A deleted post is off the disks | 2.2 s |
+| The slowest delivery in a rolling restart | 0.44 s |
+
+A build from before 0.9.0 caught up at 503 to 587 MB/s, and JetStream at 272 to 327.
+
+## Phones at one bridge
+
+The first three rows were [measured](polled-links.md) on loopback, and all but the first with releases before 0.11.0. Italics are arithmetic.
+
+| phones at the bridge | cores used | memory | egress | writes a second |
+| --- | --- | --- | --- | --- |
+| 8,000, and as many standbys | 0.4 to 0.6 | 0.35 GB | 69 MB/s | 9,000 |
+| The same, with one channel open and the others watched | 0.3 to 0.6 | 0.6 GB | 16 MB/s | 7,600 to 8,400 |
+| 16,000, and hardly any standbys | 1.1 | *0.7 GB* | *130 MB/s* | *28,000* |
+| 4,200, and 1,000 other peers, on real hosts | 0.7 to 0.8 | Up to 1.4 GB | 38 MB/s | 5,900 |
+
+The last row's hosts had three cores each, were in three regions, and were 56 to 63% busy. Each phone watched 50 more
+channels, and 1% of the phones reconnected every second. The memory is the peak while many reconnected at once.
+With one core each, three bridges have carried 21,000 phones through one bridge's freeze on time, and were late with 24,000.

@@ -1,5 +1,7 @@
 # Phones, zones and one seat in the lab
 
+The phone described here has since been replaced by the Go peer itself: see [web-peers.md](web-peers.md).
+
 ## The problem
 
 Most members of a real community are phones on `wss://`, but every figure for peers that do not relay came from native Go peers. So the bridge's WebSocket path was never under load,

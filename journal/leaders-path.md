@@ -19,6 +19,8 @@ A trunk that has a MiB of sends answered during one ping is overloaded and not f
 
 Slow sends do not keep leaders changing. In six simulated minutes, a follower with no working trunk began no term, nor did sends that took 1.2 s everywhere. Such a leader cost one term, and a jam of every trunk cost three.
 
+[Seats judge seats](seats-judge-seats.md) has since replaced the fixed limits, and takes these pings as an input.
+
 **What stays.** Two older rules remain: a first seat that twice goes silent is passed over, and a leader that must go takes a late heir if it finds no other.
 A path that drops only packets of over 9 KiB may not be found. The whole-network simulator times its trunks, but does not tell its seats.
 

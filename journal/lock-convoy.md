@@ -17,7 +17,7 @@ The scheduler times that same line as its delay for a processor, so it also held
 | A channel lines them up | 2,896; 114; 2,998; 10 |
 | One goroutine does the jobs of all who wait, for 1 ms at a time | 48; 23; 82; 72 |
 
-The last was built, as `DoBehind`. A caller with nobody ahead does its own job, so calm pays for no other goroutine. A turn lasts up to 5 ms, which is what it can add to a round or an ack.
+The last was built, as `DoBehind`, which is now a rank of [one queue](ranked-lock.md). A caller with nobody ahead does its own job, so calm pays for no other goroutine. A turn lasts up to 5 ms, which is what it can add to a round or an ack.
 Rare jobs still line up one at a time.
 
 On the same real hosts, a first form of this with turns of 5 ms took the frozen zone from 67 s to 7.4, and the late deliveries from 199,000 to 64,000.

@@ -82,3 +82,48 @@ It would not notice standbys piling up on one seat, which `spares_test.go` cover
 - [Some tests of restores](unheard-histories.md) wait until the bridges have heard the lost post.
 
 A third reader, a model, found the first as strict as before. It found that my first `awaitTombstones` was content with the opening erasure, and that one restore test had lost its reader in the restored history. Both are mended.
+
+## The changes of 0.10.0
+
+A model-run reader, which wrote none of 0.10.0, read every change to an existing test, transcript or checker from 0.9.0 (a5f5841e) to 7f5d7d96.
+It left out 8bb2296e, which another reader had, and tests that were only moved or follow a new signature. The verdicts rest on reading alone.
+
+| test | change | verdict |
+| --- | --- | --- |
+| The simulation's `checkCosts` (9ba4063d) | If the warm-up's last second had a handover, those of the next second are excused. | **Loosened without cause in the product.** It was changed after 17 of 40 seeds failed, and it excuses any handover in that second, whenever it began. A longer warm-up would do the same, so the loss is small. Its new check that no seat is found slow is stricter. |
+| `TestALeaderDeletesTheFirstCopyOfARetry…` (d5db9230) | It polls for two posts in place of one. | **Loosened without cause.** While the second is withheld, it no longer sees whether the first is served with its text. It can ask for both pages. |
+| `TestOnlyASeatThatHearsTheThirdWarns…` | A small shard's peers are told at 2 s, not 1.6 s. | Looser on purpose: the wait is fixed now, and shorter for a large shard. |
+| `TestAStandbyHasAPeerStayOnly…`, `TestAChokedSeatHintsOnly…` | Only a standby that is far behind keeps a peer. | Changed on purpose, with more cases. |
+| `stall.txt` | A large send's first repeat comes 1.5 s later. | Looser on purpose, to spare a narrow link its copies. |
+| `partition.txt`, `partition-sending.txt`, `TestAQuietPeerHedgesOnly…` | A Go peer may dial 20 to 24 times in 20 s of a cut, not 5 to 9, and hedges across it. | Looser on purpose. It must now be attached in 1.4 s, not 4.1 s. |
+| `TestANewGrantEndsTheWaitAfterADenial` | Its setup adds a refusal. | As strict. A dial that timed out no longer causes the wait. |
+| `spread_test.go`, `webspread_test.go`, `TestTheNewestWebCallerGoesFirst…` | A crowd is neither held still nor spread out, and web callers go in order. | Gone with their feature. `crowd_test.go` wants senders first, and a short queue for the processor. |
+| `TestRepeatedCrowdsHoldALoneCaller…` | A caller waits for those before it, not for at most one spread. | Looser on purpose: the wait now grows with the crowd. Its successor has one size of crowd in place of two, and tighter limits. |
+| The lab's returns (cc15f56d) | One that is cut short is timed until the next absence, not until the next return is complete. | The figure is smaller by design, and cannot be compared with 0.9.0's. The old one is reported beside it. The check is stricter, since a slow return now fails the run. |
+| The lab's `phone/frames_test.go` | It is deleted. | Gone with its reader. Phones use the link's own. |
+| `TestDeletedAndExpiredTextLeavesASeat…`, `TestALinksKernelQueueIsShort…` | The full disk has 100 MiB free, not 400, and a read's queue at most 32 KiB, not 64. | As strict, or stricter. |
+| `TestFailoverTimesWhileStarved`, `TestALostStandbyIsDialledAgain…`, `dialler.test.ts` | The limits fall from 6.5 to 2.85 s, from 3.9 to 3.5 s, and from 7 to 6 dials. | Stricter. |
+| The roster's posts in `erase_test.go`, `meshless_test.go` and `cadence_test.go` | They bear the present time. | As strict. An old post would no longer be held. |
+| `wide.test.ts` | Its runner allows 300 s. | As strict. Its limits are in virtual time. |
+| `jammed-leader`, the sleeper, two downloads, frozen readers, packed lists, a leaping home and a frozen lone URL | They were expected to fail, and now assert. | Stricter. The read beside two downloads gets three tries, and a grant between two disputed times need only not be denied. |
+
+### The chat page's tests
+
+Their author wrote these verdicts, and no second reader has checked them yet.
+
+| test | change | verdict |
+| --- | --- | --- |
+| "a stored read marker that the network has lost…" | It is two cases, which want exactly 3 and exactly 5 unread posts. | As strict. It forged a marker at post 4 with the time of post 2. That cannot continue the survivor's log, so since 8bb2296e it goes to the channel's start: 5 unread, and none hidden. A marker with a later time still gives 3. |
+| "opening a channel whose unread posts have expired…" | It removes the marker that the page has saved for other devices, before it forges the local one. | As strict, and it now wants that marker saved. The page saved it only if a post or a second head happened to come, and the saved marker then rightly corrected the forged one. It now always saves it. |
+| The second copies of the first, and of "a marker without a count…" | They are deleted. | They were the same, letter for letter. |
+
+## The later changes of 0.10.0
+
+The same model-run reader that compared the tests up to 7f5d7d96 then read the changes up to 6c6bd54b. None is loosened without cause.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `checkCosts`, `TestALeaderDeletesTheFirstCopyOfARetry…` and `TestOnlyASeatThatHearsTheThirdWarns…` | Their earlier checks and limits are back. | As strict as before. |
+| `TestAFirstAnswerWaitsOnlyForWhatWasAskedWithIt` | A send behind a read no longer ends the wait, and that case's read now answers. | Looser on purpose: a return is one write. No case is left for a send behind a read whose home is electing. |
+| `TestOnlyAQueueOfItsOwnThatStands…` | One late parent can make a peer rest, unless its bridge answers at once. | Changed on purpose. A new test has both cases. |
+| The tests of a Go peer that was cut off | The missed posts come in several runs, and the peer must report its progress. | Stricter. |

@@ -14,7 +14,8 @@ for target; do
 	mkdir -p "dist/$name"
 	CGO_ENABLED=0 GOOS=$os GOARCH=$arch go build -trimpath -o "dist/$name/" \
 		-ldflags "-s -w -X github.com/shardline/shardline/internal/cli.release=$version" ./cmd/shardline ./cmd/shardline-peer
-	git ls-files docs deploy ':(glob)*.md' 'LICENSE*' | tar -cf - -T - | tar -C "dist/$name" -xf -
+	# The manual links to examples, tests, the journal and the source, which together add 4 MB.
+	git ls-files -z | tar -cf - --null -T - | tar -C "dist/$name" -xf -
 	tar -C dist -czf "dist/$name.tar.gz" "$name"
 	rm -r "dist/$name"
 	echo "dist/$name.tar.gz"

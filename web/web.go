@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -33,11 +34,11 @@ var built embed.FS
 type Config struct {
 	// Network is the network's public key, in text form.
 	Network string
-	// Bridges are the bridges' ws:// URLs.
-	Bridges []string
+	// Bridges are the bridges' ws:// URLs. The page prefers Gateways, if there are any.
+	Bridges, Gateways []string
 	// Grant issues a grant to whoever asks from this machine, under any name.
 	Grant func(user string, holder identity.Key) (string, error)
-	// Admins are the bridges' admin URLs, for the picture of the network.
+	// Admins are the bridges' and the gateways' admin URLs, for the picture of the network.
 	Admins []string
 }
 
@@ -45,17 +46,21 @@ type Config struct {
 // addressed to loopback, and no other site's page can get a grant from it.
 func Handler(config Config) http.Handler {
 	page, _ := fs.Sub(built, "dist") // Fails only for a malformed name.
+	first := config.Bridges
+	if len(config.Gateways) > 0 {
+		first = config.Gateways
+	}
 	mux := http.NewServeMux()
 	mux.Handle("GET /", http.FileServerFS(page))
 	mux.HandleFunc("GET /config", func(w http.ResponseWriter, _ *http.Request) {
-		reply(w, map[string]any{"network": config.Network, "bridges": config.Bridges})
+		reply(w, map[string]any{"network": config.Network, "bridges": first})
 	})
 	mux.HandleFunc("POST /grant", config.serveGrant)
 	mux.HandleFunc("GET /bridges", config.serveBridges)
 	guarded := http.NewCrossOriginProtection().Handler(mux)
 
 	policy := "default-src 'none'; script-src 'self' 'wasm-unsafe-eval'; style-src 'self'; img-src 'self'; " +
-		"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; connect-src 'self' " + strings.Join(config.Bridges, " ")
+		"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; connect-src 'self' " + strings.Join(slices.Concat(config.Bridges, config.Gateways), " ")
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// A foreign name that resolves to 127.0.0.1 would pass for the same origin.
 		if !namesLoopback(r.Host) {

@@ -6,6 +6,7 @@ import (
 	"bufio"
 	"encoding/json"
 	"fmt"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -16,7 +17,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/base/ports"
 	"github.com/shardline/shardline/test/lab/check"
+	"github.com/shardline/shardline/test/lab/phases"
 	"github.com/shardline/shardline/test/lab/record"
 	"github.com/shardline/shardline/test/lab/trace"
 	"github.com/shardline/shardline/test/rig/slow"
@@ -114,6 +117,11 @@ func expectFaultlessReport(t *testing.T, text []byte, processes int) (report che
 		report.StayedMS.Count == 0 || report.StayedMS.Count >= report.DeliveryMS.Count || report.WorstHost.DeliveryMS.Max != report.DeliveryMS.Max {
 		t.Errorf("a rate, a host or a kind of wait is missing:\n%s", text)
 	}
+	// The stages of a start come from the peer's log, whose wording may change.
+	if start := report.Table.Phases[0]; len(start.Waits) != 1 || start.Bridges.Finish.Machines == 0 ||
+		!slices.ContainsFunc(report.Table.Phases, func(p phases.Phase) bool { return p.Bridges.Use.Computing > 0 && p.Bridges.Spent.Syncs > 0 }) {
+		t.Errorf("the table lacks the stages of the start, or what the bridges did:\n%s", report.Table.Markdown())
+	}
 	return report
 }
 
@@ -177,11 +185,21 @@ func partitioned() *trace.Trace {
 	return played
 }
 
+// ownSubnet returns the first three bytes of loopback addresses that no other test uses, since they spell a reserved port.
+func ownSubnet(t *testing.T) string {
+	address, release, err := ports.Reserve("")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = release.Close() })
+	port := netip.MustParseAddrPort(address).Port()
+	return fmt.Sprintf("127.%d.%d.", 128+port/256, port%256)
+}
+
 // playOnThreeMachines returns when the trace's clock started.
 func playOnThreeMachines(t *testing.T, played *trace.Trace, flags ...string) time.Time {
 	folder, small := t.TempDir(), saveTrace(t, played)
-	// Addresses of this process's own keep two test runs apart.
-	prefix := fmt.Sprintf("127.%d.%d.", 200+os.Getpid()>>8%50, os.Getpid()%256)
+	prefix := ownSubnet(t)
 	var machines []*exec.Cmd
 	for index := range 3 {
 		machine := lab(t, "run", small, "--hosts", prefix+"1,"+prefix+"2,"+prefix+"3", "--index", strconv.Itoa(index),

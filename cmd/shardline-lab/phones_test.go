@@ -21,15 +21,15 @@ func TestPhonesPlayEveryOpOnThreeMachines(t *testing.T) {
 	for i := range played.Peers {
 		played.Peers[i].Phone, played.Peers[i].Reachable = true, false
 	}
-	playOnThreeMachines(t, played, "--port", "7500", "--warm-up", "0s")
+	playOnThreeMachines(t, played, "--warm-up", "0s")
 }
 
-func playGenerated(t *testing.T, spec trace.Spec) (report check.Report) {
+func playGenerated(t *testing.T, spec trace.Spec, flags ...string) (report check.Report) {
 	generated, err := trace.Generate(spec)
 	if err != nil {
 		t.Fatal(err)
 	}
-	text, err := lab(t, "run", saveTrace(t, generated), "--peers-per-process", "100", "--warm-up", "1s").Output()
+	text, err := lab(t, append([]string{"run", saveTrace(t, generated), "--peers-per-process", "100", "--warm-up", "1s"}, flags...)...).Output()
 	if err != nil {
 		t.Fatalf("%v\n%s", err, text)
 	}
@@ -53,6 +53,24 @@ func TestCommonhallInSmall(t *testing.T) {
 	if each.WritesByKind["run"] == 0 || each.WritesByKind["echo"] == 0 || each.Segments.Mean < each.WritesToPeers.Mean || each.Handshakes.Mean == 0 ||
 		!slices.ContainsFunc(report.Timeline, func(step check.Step) bool { return step.Handshakes > 0 }) {
 		t.Errorf("a figure of the bridges is missing: %+v", each)
+	}
+}
+
+func TestPhonesUseOnlyGatewaysWhichFreezeWithTheirZone(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	spec := trace.Spec{Scenario: "commonhall", Peers: 20, Shards: 1, Bridges: 3, Duration: 10 * time.Second, RateFactor: 0.5}
+	report := playGenerated(t, spec, "--gateways", "3")
+	if frozen := report.Faults[0].Bridges; len(frozen) != 2 || frozen[1] != frozen[0]+spec.Bridges {
+		t.Errorf("the servers %v froze", frozen)
+	}
+	links := map[bool]int64{}
+	for _, server := range report.Bridges {
+		links[server.Gateway] += server.Links
+	}
+	// Each machine's observer is a peer too.
+	if others := int64(report.Peers - report.Phones + 1); links[true] == 0 || links[false] > 2*others || report.Cost.GatewayCores == 0 {
+		t.Errorf("gateways have %d links and use %v cores, and bridges have %d", links[true], report.Cost.GatewayCores, links[false])
 	}
 }
 

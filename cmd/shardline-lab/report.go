@@ -12,18 +12,25 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/shardline/shardline/test/lab/check"
 	"github.com/shardline/shardline/test/lab/page"
 	"github.com/shardline/shardline/test/lab/record"
 )
 
-const reportUsage = "write the report as JSON to `FILE`, and as a page beside it (default: JSON on standard output)"
+// outputs are the files to which a report goes.
+type outputs struct{ report, table string }
+
+func (o *outputs) addFlags(flags *pflag.FlagSet) {
+	flags.StringVar(&o.report, "report", "", "write the report as JSON to `FILE`, and as a page beside it (default: JSON on standard output)")
+	flags.StringVar(&o.table, "table", "", "write where the time went, as Markdown, to `FILE`")
+}
 
 var errBroken = errors.New("a promise was broken")
 
 func reportCommand() *cobra.Command {
-	var reportFile string
+	var files outputs
 	command := &cobra.Command{
 		Use:   "report FOLDER",
 		Short: "Merge and check the records of a run, and exit 0 only if the promises held",
@@ -33,15 +40,15 @@ func reportCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return publish(cmd.OutOrStdout(), records, reportFile)
+			return publish(cmd.OutOrStdout(), records, files)
 		},
 	}
-	command.Flags().StringVar(&reportFile, "report", "", reportUsage)
+	files.addFlags(command.Flags())
 	return command
 }
 
 // publish checks records and writes the report.
-func publish(out io.Writer, records []*record.Record, file string) error {
+func publish(out io.Writer, records []*record.Record, files outputs) error {
 	report, err := check.Records(records)
 	if err != nil {
 		return err
@@ -50,7 +57,13 @@ func publish(out io.Writer, records []*record.Record, file string) error {
 	if err != nil {
 		return err
 	}
-	if text = append(text, '\n'); file == "" {
+	if files.table != "" {
+		if err := os.WriteFile(files.table, []byte(report.Table.Markdown()), 0o644); err != nil {
+			return err
+		}
+	}
+	text = append(text, '\n')
+	if file := files.report; file == "" {
 		_, err = out.Write(text)
 	} else {
 		var html bytes.Buffer

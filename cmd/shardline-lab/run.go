@@ -19,7 +19,8 @@ import (
 
 func runCommand() *cobra.Command {
 	var options play.Options
-	var reportFile, recordsDir string
+	var files outputs
+	var recordsDir string
 	var startUnix int64
 	command := &cobra.Command{
 		Use:   "run TRACE",
@@ -29,18 +30,18 @@ func runCommand() *cobra.Command {
 		Args: cobra.ExactArgs(1),
 	}
 	flags := command.Flags()
-	flags.StringVar(&reportFile, "report", "", reportUsage)
+	files.addFlags(flags)
 	flags.StringVar(&recordsDir, "records", "", "write this machine's record in `FOLDER`")
 	flags.Int64Var(&startUnix, "start", 0, "with --hosts: when the trace's clock starts, in Unix `SECONDS` (default: once all have joined)")
-	bridgeCores := flags.Int("bridge-cores", 0, "give each bridge `N` cores of its own, and the peers the rest")
+	bridgeCores := flags.Int("bridge-cores", 0, "give each bridge and gateway `N` cores of its own, and the peers the rest")
 	addOptionFlags(flags, &options)
 	command.RunE = func(cmd *cobra.Command, args []string) error {
 		shared := len(options.Hosts) > 0
-		if shared && (recordsDir == "" || reportFile != "") {
-			return errors.New("--hosts needs --records and takes no --report: run the report command on all the machines' records")
+		if shared && (recordsDir == "" || files != outputs{}) {
+			return errors.New("--hosts needs --records and takes no --report or --table: run the report command on all the machines' records")
 		}
 		// A run takes minutes, so find out now whether its results can be kept.
-		for _, folder := range []string{filepath.Dir(reportFile), filepath.Clean(recordsDir), filepath.Clean(options.Dir)} {
+		for _, folder := range []string{filepath.Dir(files.report), filepath.Dir(files.table), filepath.Clean(recordsDir), filepath.Clean(options.Dir)} {
 			if err := os.MkdirAll(folder, 0o755); err != nil {
 				return err
 			}
@@ -57,7 +58,7 @@ func runCommand() *cobra.Command {
 			options.Start = time.Unix(startUnix, 0)
 		}
 		if *bridgeCores != 0 {
-			if err := shareCores(&options, t.Network.Bridges, *bridgeCores); err != nil {
+			if err := shareCores(&options, t.Network.Bridges+max(options.Gateways, 0), *bridgeCores); err != nil {
 				return err
 			}
 		}
@@ -74,13 +75,14 @@ func runCommand() *cobra.Command {
 		if err != nil || shared {
 			return err
 		}
-		return publish(cmd.OutOrStdout(), []*record.Record{kept}, reportFile)
+		return publish(cmd.OutOrStdout(), []*record.Record{kept}, files)
 	}
 	return command
 }
 
 func addOptionFlags(flags *pflag.FlagSet, o *play.Options) {
 	flags.IntVar(&o.PeersPerProcess, "peers-per-process", 1, "pack up to `N` peers in each process")
+	flags.IntVar(&o.Gateways, "gateways", 0, "run `N` gateways on the bridges' hosts, and have the phones use only those")
 	flags.IntVar(&o.TickMs, "tick-ms", 0, "put `N` ms between a bridge's rounds (default: as in a new network)")
 	flags.IntVar(&o.ShardPeers, "shard-peers", 0, "cap a shard at `N` peers (default: 1.25 times the mean)")
 	flags.BoolVar(&o.Zones, "zones", false, "put bridge b in zone b mod 3, with a seat of every shard in each (default: if the trace names a zone)")
@@ -90,8 +92,8 @@ func addOptionFlags(flags *pflag.FlagSet, o *play.Options) {
 	flags.Float64Var(&o.Withhold, "withhold", 0, "the `SHARE` of relays that stop serving their children a third into the run")
 	flags.BoolVar(&o.Unlimited, "unlimited", false, "lift the map's rate limits for users and channels")
 	flags.IntVar(&o.Screenful, "screenful", 0, "a returning peer also asks for the newest `N` messages of up to 20 channels")
-	flags.DurationVar(&o.MarkerGap, "markers", 0, "each peer writes a read marker about this often, and reads its markers when it returns")
-	flags.BoolVar(&o.Typing, "typing", false, "each peer signals twice before a post, and listens in one of its channels")
+	flags.DurationVar(&o.MarkerGap, "markers", 0, "each peer writes a read marker about this often, and reads its markers when it returns (default: as in the trace)")
+	flags.BoolVar(&o.Typing, "typing", false, "each peer signals twice before a post, and listens in one of its channels (default: as in the trace)")
 	flags.IntVar(&o.JoinRate, "join-rate", 0, "start `N` peers a second (default: all at once)")
 	flags.DurationVar(&o.WarmUp, "warm-up", 3*time.Second, "without --start: the wait between the last join and the start")
 	flags.DurationVar(&o.Settle, "settle", 0, "before the warm-up, wait up to this long for the peers to dial their standbys")

@@ -5,8 +5,6 @@ package main
 import (
 	"bufio"
 	"bytes"
-	"fmt"
-	"os"
 	"strings"
 	"syscall"
 	"testing"
@@ -18,7 +16,7 @@ import (
 func TestAMachineThatIsStoppedLeavesItsRecord(t *testing.T) {
 	endless, folder := smallTrace(trace.Event{AtMS: 500, Op: trace.OpPause, Peers: []int{1}}), t.TempDir()
 	endless.Network.DurationMS = 3_600_000
-	host := fmt.Sprintf("127.%d.%d.9", 200+os.Getpid()>>8%50, os.Getpid()%256)
+	host := ownSubnet(t) + "1"
 	cmd, verdict := lab(t, "run", saveTrace(t, endless), "--hosts", host, "--records", folder, "--warm-up", "0s", "--peers-per-process", "20"), new(bytes.Buffer)
 	cmd.Stdout, cmd.Stderr = verdict, nil
 	progress, err := cmd.StderrPipe()

@@ -7,7 +7,9 @@ spec:
   serviceName: bridges
   # No bridge is ready until the others of its shards have started.
   podManagementPolicy: Parallel
-  minReadySeconds: 10
+  # A rolling update ignores the disruption budget, and with Parallel would stop a second bridge while one is down.
+  # So a new template reaches a pod only when you evict it, as docs/containers.md shows.
+  updateStrategy: { type: OnDelete }
   selector:
     matchLabels: { app.kubernetes.io/name: shardline-bridge }
   template:
@@ -29,9 +31,17 @@ spec:
       topologySpreadConstraints:
         - topologyKey: topology.kubernetes.io/zone
           maxSkew: 1
+          # With fewer zones a bridge stays pending, where it would otherwise share a zone without a word.
+          minDomains: 3
           whenUnsatisfiable: DoNotSchedule
           labelSelector:
             matchLabels: { app.kubernetes.io/name: shardline-bridge }
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector:
+                matchLabels: { app.kubernetes.io/name: shardline-bridge }
       containers:
         - name: bridge
           image: shardline
@@ -59,7 +69,7 @@ spec:
             httpGet: { path: /livez, port: admin }
             timeoutSeconds: 5
             failureThreshold: 6
-          # This paces rolling updates and evictions. The Services ignore it.
+          # This paces evictions. The Services ignore it.
           readinessProbe:
             httpGet: { path: /readyz, port: admin }
             periodSeconds: 2

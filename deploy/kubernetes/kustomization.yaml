@@ -5,9 +5,11 @@ namespace: shardline
 resources:
   - bridges.yaml
   - services.yaml
+  # For many phones and browsers.
+  # - gateways.yaml
   # Best in another cluster, since it guards against the loss of this one.
   # - backup.yaml
 images:
   - name: shardline
     newName: registry.example.org/shardline
-    newTag: 0.9.0
+    newTag: 0.11.0

@@ -1,10 +1,10 @@
-// Notifier tails the network, and queues a notification for each message that has an @mention.
+// Notifier tails the network, queues a notification for each message that has an @mention, and pushes it if the user is absent.
 //
 // The queue is a file of JSON Lines, standing in for a table of the app's database. Each line holds the tail's cursor
 // too, so a crash at any moment neither loses nor repeats a notification.
 //
-//	shardline grant notifier --tail --identity "$(shardline key notifier/identity.pem)" > notifier/grant
-//	go run ./examples/notifier -dir notifier -network KEY -bridge HOST:PORT
+//	shardline grant notifier --tail --presence --identity "$(shardline key notifier/identity.pem)" > notifier/grant
+//	go run ./examples/notifier -dir notifier -network KEY -bridge HOST:PORT -push http://127.0.0.1:7421
 package main
 
 import (
@@ -16,6 +16,8 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/shardline/shardline"
 )
@@ -74,16 +76,27 @@ func openQueue(path string) (*os.File, shardline.TailCursor, error) {
 	return queue, last.Cursor, queue.Truncate(int64(len(text)))
 }
 
-func run(ctx context.Context, options shardline.Options) error {
+func run(ctx context.Context, options shardline.Options, pushURL string) error {
 	peer, err := shardline.Open(ctx, options)
 	if err != nil {
 		return err
 	}
 	defer peer.Close()
-	file, cursor, err := openQueue(filepath.Join(options.Dir, "queue.jsonl"))
+	path := filepath.Join(options.Dir, "queue.jsonl")
+	file, cursor, err := openQueue(path)
 	if err != nil {
 		return err
 	}
+	defer file.Close()
+	both, ctx := errgroup.WithContext(ctx)
+	both.Go(func() error { return fillQueue(ctx, peer, cursor, file) })
+	if pushURL != "" {
+		both.Go(func() error { return pusher{peer, pushURL, path, filepath.Join(options.Dir, "pushed")}.run(ctx) })
+	}
+	return both.Wait()
+}
+
+func fillQueue(ctx context.Context, peer *shardline.Peer, cursor shardline.TailCursor, file *os.File) error {
 	tail, err := peer.Tail(ctx, cursor)
 	if err != nil {
 		return err
@@ -108,6 +121,7 @@ func main() {
 	dir := flag.String("dir", "notifier", "the folder of its key, grant and queue")
 	network := flag.String("network", "", "the network's key")
 	bridge := flag.String("bridge", "", "a bridge's address")
+	pushURL := flag.String("push", "", "the URL of the push service; without one it only fills the queue")
 	flag.Parse()
 	log.Fatal(run(context.Background(), shardline.Options{
 		Dir: *dir, Network: *network, Bridges: []string{*bridge},
@@ -115,5 +129,5 @@ func main() {
 			grant, err := os.ReadFile(filepath.Join(*dir, "grant"))
 			return string(bytes.TrimSpace(grant)), err
 		},
-	}))
+	}, *pushURL))
 }

@@ -72,7 +72,7 @@ func (b *Bridge) AwaitTurnToStop(ctx context.Context) error {
 
 // stopRisks asks the other holders afresh, since what a seat has last heard of them can be seconds old.
 func (b *Bridge) stopRisks() ([]stopRisk, canvass) {
-	own, m := b.Status(""), b.netmap.Load()
+	own, m := b.Status(""), b.server.Maps.Current()
 	answers, silent := make([]*Status, len(m.Bridges)), make([]bool, len(m.Bridges))
 	var visits sync.WaitGroup
 	for i, other := range m.Bridges {
@@ -95,9 +95,9 @@ func (b *Bridge) stopRisks() ([]stopRisk, canvass) {
 
 // askStatus returns nil if the other bridge does not answer.
 func (b *Bridge) askStatus(m *netmap.Map, other netmap.Bridge) (status *Status) {
-	ctx, cancel := context.WithTimeout(b.hub.Context(), fellowTime)
+	ctx, cancel := context.WithTimeout(b.server.Hub.Context(), fellowTime)
 	defer cancel()
-	l, err := b.endpoint.Dial(ctx, other.Address, other.Key)
+	l, err := b.server.Endpoint.Dial(ctx, other.Address, other.Key)
 	if err != nil {
 		return nil
 	}

@@ -1,7 +1,10 @@
 package bridge
 
 import (
+	"time"
+
 	"github.com/shardline/shardline/internal/bridge/history"
+	"github.com/shardline/shardline/internal/link/hub"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -10,24 +13,27 @@ import (
 func (b *Bridge) Served(shard uint32) bool { return b.served(shard) }
 
 // Homes is the history server's way to the homes.
-func (b *Bridge) Homes() history.Home { return homes{b, b.notary} }
+func (b *Bridge) Homes() history.Home { return b.server.Homes() }
 
 // MoveFeed has the bridge follow a home from another seat, as that seat's word does, which may be a moment old.
 func (b *Bridge) MoveFeed(shard uint32, to string) {
-	now := b.hub.Lock()
-	defer b.hub.Unlock()
-	b.feeds.LinkDown(now, b.feeds.Source(shard))
-	b.feeds.Fresh(now, to, &wire.Fresh{Shard: shard, Echo: uint64(now), Checked: int64(now)})
-	b.reviewStay(shard)
+	b.server.Hub.Do(hub.Live, func(now time.Duration) {
+		b.server.Feeds.LinkDown(now, b.server.Feeds.Source(shard))
+		b.server.Feeds.Fresh(now, to, &wire.Fresh{Shard: shard, Echo: uint64(now), Checked: int64(now)})
+		b.server.ReviewStay(shard)
+	})
 }
 
 // TimeOf is the latest time that the bridge knows a shard to have committed.
-func (b *Bridge) TimeOf(shard uint32) chain.Stamp { return b.marks.TimeOf(shard).Stamp }
+func (b *Bridge) TimeOf(shard uint32) chain.Stamp { return b.marks.book.TimeOf(shard).Stamp }
 
 // RevokeAtLevel hands a revocation to a bridge that has just heard a shard's level from a seat.
 func (b *Bridge) RevokeAtLevel(request *wire.Revoke, seat string, shard, level uint32) *wire.Revoked {
-	now := b.hub.Lock()
-	b.feeds.Fresh(now, seat, &wire.Fresh{Shard: shard, Checked: int64(now), Level: level})
-	b.hub.Unlock()
-	return b.revoke(request)
+	b.server.Hub.Do(hub.Live, func(now time.Duration) {
+		b.server.Feeds.Fresh(now, seat, &wire.Fresh{Shard: shard, Checked: int64(now), Level: level})
+	})
+	return b.revoker.revoke(request)
 }
+
+// Waits counts the waits for the bridge's lock.
+func (b *Bridge) Waits() uint64 { return b.server.Hub.Waits() }

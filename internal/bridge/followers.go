@@ -5,7 +5,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shardline/shardline/internal/bridge/serving"
 	"github.com/shardline/shardline/internal/link"
+	"github.com/shardline/shardline/internal/link/hub"
 	"github.com/shardline/shardline/internal/proto/access"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -19,7 +21,7 @@ const followerPoll = 250 * time.Millisecond
 
 // backupLink is a following backup's link to this bridge. Beside its shard it gets the map and the revocations.
 type backupLink struct {
-	*Bridge
+	bridge *Bridge
 	link   *link.Link
 	rights access.Rights
 	// showing guards shownMap and shownBans, which are what it has.
@@ -30,20 +32,20 @@ type backupLink struct {
 
 // serveBackup needs the right to tail, which reads every message too.
 func (b *Bridge) serveBackup(l *link.Link, hello *wire.Hello, m *netmap.Map) {
-	now, known := b.networkTime()
-	if !known || !b.bans.inStep.Load() {
+	now, known := b.server.NetworkTime()
+	if !known || !b.server.Bans.InStep() {
 		l.Refuse(wire.Problemf(wire.Code_CODE_UNAVAILABLE, "the bridge is starting"))
 		return
 	}
-	f := &backupLink{Bridge: b, link: l, shownBans: hello.Bans}
-	f.rights, _ = b.rightsOf(l.Remote, hello.Grants, now, new(strangeGrants))
+	f := &backupLink{bridge: b, link: l, shownBans: hello.Bans}
+	f.rights = b.server.GuestRights(l.Remote, hello.Grants, now)
 	if problem := f.checkRights(); problem != nil {
 		l.Refuse(problem)
 		return
 	}
 	l.Trust()
-	l.SetQueueLimit(trunkQueueBytes)
-	l.CountAgainst(b.backlogs)
+	l.SetQueueLimit(serving.TrunkQueueBytes)
+	l.CountAgainst(b.server.Backlogs)
 	if m.Is(hello.MapVersion, hello.MapDigest) {
 		f.shownMap = m.Signed
 	}
@@ -51,14 +53,14 @@ func (b *Bridge) serveBackup(l *link.Link, hello *wire.Hello, m *netmap.Map) {
 	if holders := m.Holders(); holders != nil {
 		l.Send(holders)
 	}
-	ctx, cancel := context.WithCancel(b.hub.Context())
+	ctx, cancel := context.WithCancel(b.server.Hub.Context())
 	defer cancel()
 	go f.keepInformed(ctx)
 	b.host.ServeFollower(l, f.rights.User, f.checkRights, f.sendNews)
 }
 
 func (f *backupLink) checkRights() *wire.Problem {
-	return f.inForce(f.rights).CheckTail(f.guestClock().UnixMilli())
+	return f.bridge.server.Judge(f.bridge.server.GuestClock(), f.bridge.server.InForce(f.rights).CheckTail)
 }
 
 func (f *backupLink) keepInformed(ctx context.Context) {
@@ -78,18 +80,19 @@ func (f *backupLink) keepInformed(ctx context.Context) {
 func (f *backupLink) sendNews() {
 	f.showing.Lock()
 	defer f.showing.Unlock()
-	if signed := f.heard.Load().Signed; signed != f.shownMap {
+	if signed := f.bridge.server.Maps.Heard().Signed; signed != f.shownMap {
 		f.link.Send(wire.SignedMap(signed))
 		f.shownMap = signed
 	}
-	if f.shownBans.GetDigest() == f.bans.digest.Load() {
+	if f.shownBans.GetDigest() == f.bridge.server.Bans.Digest() {
 		return
 	}
-	f.hub.LockBehind()
-	lacking := f.roster.Bans.Lacking(f.shownBans.GetBuckets())
-	f.shownBans = &wire.BanQuery{Digest: f.roster.Bans.Digest(), Buckets: f.roster.Bans.Buckets()}
-	f.hub.Unlock()
-	for _, news := range banNews(lacking) {
+	var lacking []*wire.Ban
+	f.bridge.server.Hub.Do(hub.Live, func(time.Duration) {
+		lacking = f.bridge.server.Roster.Bans.Lacking(f.shownBans.GetBuckets())
+		f.shownBans = &wire.BanQuery{Digest: f.bridge.server.Roster.Bans.Digest(), Buckets: f.bridge.server.Roster.Bans.Buckets()}
+	})
+	for _, news := range serving.BanNews(lacking) {
 		f.link.Send(news)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/shardline/shardline/internal/home/healer"
+	"github.com/shardline/shardline/internal/link/hub"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -96,33 +97,26 @@ func (b *Bridge) hearVitals(other *netmap.Bridge, vitals *wire.Vitals) {
 	}
 }
 
-// showHolders needs the hub's lock. It is for a bridge that has just dialled, and may have been away.
-func (b *Bridge) showHolders(id wire.LinkID) {
-	if memory := b.healing.memory(); len(memory.Healed) > 0 {
-		b.hub.Send(id, memory)
-	}
-}
-
 // startHealing needs the data folder's lock. Following the holders has a goroutine that never waits for the disk.
 func (b *Bridge) startHealing() {
-	b.hub.Go(b.heal)
+	b.server.Hub.Go(b.heal)
 	b.onEach(b.healing.news, b.followHolders)
 	var stored []byte
 	b.onEach(b.healing.unstored, func() {
 		memory := b.healing.memory()
-		if text := holdersText(b.notary.Network, memory); len(memory.Healed) > 0 && !bytes.Equal(text, stored) {
+		if text := holdersText(b.network, memory); len(memory.Healed) > 0 && !bytes.Equal(text, stored) {
 			stored = b.notes.keepHolders(text)
 		}
 	})
 }
 
 func (b *Bridge) onEach(signal <-chan struct{}, do func()) {
-	b.hub.Go(func() {
+	b.server.Hub.Go(func() {
 		for {
 			select {
 			case <-signal:
 				do()
-			case <-b.hub.Context().Done():
+			case <-b.server.Hub.Context().Done():
 				return
 			}
 		}
@@ -139,10 +133,10 @@ func (b *Bridge) heal() {
 		}
 		return sizes[shard]
 	}
-	for b.hub.Context().Err() == nil {
+	for b.server.Hub.Context().Err() == nil {
 		own := b.host.Condition()
-		own.PeerLinks = b.peerLinks
-		own.Closed = own.Closed || b.config.Held || b.departure.stopping.Load() || !b.bans.inStep.Load()
+		own.PeerLinks = b.server.PeerLinks
+		own.Closed = own.Closed || b.config.Held || b.departure.stopping.Load() || !b.server.Bans.InStep()
 		if time.Since(weighedAt) >= weighEvery {
 			sizes, weighedAt = map[uint32]uint64{}, time.Now()
 		}
@@ -166,13 +160,13 @@ func (b *Bridge) heal() {
 		case <-ticker.C:
 		case <-b.host.Reseated():
 			time.Sleep(newsGap)
-		case <-b.hub.Context().Done():
+		case <-b.server.Hub.Context().Done():
 		}
 	}
 }
 
 func (b *Bridge) performHealing(out healer.Output) {
-	m := b.netmap.Load()
+	m := b.server.Maps.Current()
 	for _, order := range out.Orders {
 		if from, to := m.WithKey(order.From), m.WithKey(order.To); !order.Begins() {
 			b.healing.givenUp.Inc()
@@ -186,33 +180,24 @@ func (b *Bridge) performHealing(out healer.Output) {
 	if out.Vitals == nil {
 		return
 	}
-	b.hub.Lock()
-	defer b.hub.Unlock()
-	for _, other := range m.Bridges {
-		if other.Name != b.name {
-			b.trunks.Tell(other.Name, out.Vitals)
+	b.server.Hub.Do(hub.Live, func(time.Duration) {
+		for _, other := range m.Bridges {
+			if other.Name != b.name {
+				b.server.Trunks.Tell(other.Name, out.Vitals)
+			}
 		}
-	}
+	})
 }
 
 // followHolders has the bridge go by the holders that the healer has heard of.
 func (b *Bridge) followHolders() {
-	b.adopting.Lock()
-	defer b.adopting.Unlock()
+	b.server.Maps.Adopting.Lock()
+	defer b.server.Maps.Adopting.Unlock()
 	b.healing.mu.Lock()
 	m := b.healing.core.Map()
 	b.healing.mu.Unlock()
-	old := b.netmap.Load()
-	if slices.Equal(m.Shards, old.Shards) {
-		return
-	}
-	b.netmap.Store(m)
-	b.host.SetMap(b.mapForSeats(m))
-	nudge(b.healing.unstored)
-	if !slices.EqualFunc(m.Shards, old.Shards, func(a, b netmap.Shard) bool { return a.Seats == b.Seats && a.Healed() == b.Healed() }) {
-		b.hub.Lock()
-		defer b.hub.Unlock()
-		b.feeds.SetMap(m)
-		b.roster.SetHolders(m)
+	if !slices.Equal(m.Shards, b.server.Maps.Current().Shards) {
+		b.server.Maps.FollowHolders(m)
+		nudge(b.healing.unstored)
 	}
 }

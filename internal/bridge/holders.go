@@ -10,7 +10,7 @@ import (
 
 // seatings returns who holds each shard's seats, as far as this bridge knows. Call it without the lock.
 func (b *Bridge) seatings() access.Seatings {
-	m := b.netmap.Load()
+	m := b.server.Maps.Current()
 	all := access.SeatingsIn(m)
 	for shard := range uint32(len(m.Shards)) {
 		held, known := b.host.Holders(shard)

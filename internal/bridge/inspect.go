@@ -5,8 +5,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/bridge/serving"
+	"github.com/shardline/shardline/internal/home/group"
 	"github.com/shardline/shardline/internal/home/marks"
 	"github.com/shardline/shardline/internal/link"
+	"github.com/shardline/shardline/internal/link/hub"
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/expiry"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -16,8 +21,8 @@ const probePoll = 5 * time.Millisecond
 type Inspection struct {
 	Status
 	// Taken is set if the bridge could not be reserved, since another command has.
-	Taken bool        `json:"taken,omitempty"`
-	User  *UserStatus `json:"user,omitempty"`
+	Taken bool                `json:"taken,omitempty"`
+	User  *serving.UserStatus `json:"user,omitempty"`
 	// Refusal says why the order that came with the question is not in effect.
 	Refusal string `json:"refusal,omitempty"`
 	// PastTerms has, for each shard, what the bridge knows to be committed besides Status.Marks.
@@ -38,34 +43,40 @@ type Inspection struct {
 	NotesFrozen bool `json:"notes_frozen,omitempty"`
 	// ExpiredBefore has, for each copy in which messages have expired, the time before which it keeps none.
 	ExpiredBefore map[uint32]time.Time `json:"expired_before,omitempty"`
+	// Expiring answers the question of that name, for each shard that the bridge leads.
+	Expiring map[uint32]group.Expiring `json:"expiring,omitempty"`
 }
 
 // inspect reserves first, so that the status is of a map that no other command is replacing.
 // Only a link with a mandate can reserve, or a leaked issuer could keep every command waiting.
 func (b *Bridge) inspect(l *link.Link, mandated bool, request *wire.Inspect) Inspection {
-	taken := request.Reserve && mandated && !b.reserver.CompareAndSwap(nil, l)
+	taken := request.Reserve && mandated && !b.maps.reserver.CompareAndSwap(nil, l)
 	if request.Order != "" {
 		return b.obey(l, request.Order)
 	}
+	var expiring map[uint32]group.Expiring
+	if before := chain.Stamp(request.ExpiringBefore); before != 0 && chain.CheckChannel(request.Channel) == nil {
+		expiring = b.host.CountExpiring(b.server.Hub.Context(), expiry.Scope{Name: request.Channel, Prefix: request.Prefix}, before)
+	}
 	unreached := b.probeBridges()
-	answer := Inspection{Status: b.provenStatus(request.Channel, askedSyncTime, askedSyncTime), Taken: taken, AwaitedMap: b.awaited.Load()}
+	answer := Inspection{Status: b.provenStatus(request.Channel, askedSyncTime, askedSyncTime), Taken: taken, AwaitedMap: b.maps.awaited.Load()}
 	answer.Unlinked = slices.Compact(slices.Sorted(slices.Values(append(answer.Unlinked, unreached...))))
 	answer.Copies, answer.Purging = b.host.Copies()
-	answer.Stranded = recovery{b}.states()
+	answer.Stranded, answer.Expiring = recovery{b}.states(), expiring
 	answer.Heard, answer.Emptied, answer.ExpiredBefore = b.heardRecords(), b.host.Emptied(), b.host.ExpiredBefore()
 	if request.User != "" {
-		answer.User = b.userStatus(request.User)
+		answer.User = b.server.UserStatus(request.User)
 	}
-	ctx, cancel := context.WithTimeout(b.hub.Context(), startingWait)
+	ctx, cancel := context.WithTimeout(b.server.Hub.Context(), serving.StartingWait)
 	defer cancel()
 	answer.Busiest, answer.InDoubt = b.host.Busiest(ctx), b.host.Doubts()
-	answer.PastTerms, answer.MapDigest = b.marksBesides(answer.Marks), b.signed.Load().Digest
-	answer.NotesBehind, answer.NotesFrozen = b.notes.staysBehind(mapsNote), b.notes.unwritable && b.recalled.outside
+	answer.PastTerms, answer.MapDigest = b.marksBesides(answer.Marks), b.server.Maps.Signed().Digest
+	answer.NotesBehind, answer.NotesFrozen = b.notes.staysBehind(mapsNote), b.notes.unwritable && b.maps.recalled.outside
 	return answer
 }
 
 func (b *Bridge) heardRecords() map[uint32][]byte {
-	m, records := b.netmap.Load(), map[uint32][]byte{}
+	m, records := b.server.Maps.Current(), map[uint32][]byte{}
 	for number, shard := range m.Shards {
 		if shard.Healed() {
 			records[uint32(number)] = []byte(shard.Real.Record)
@@ -77,8 +88,8 @@ func (b *Bridge) heardRecords() map[uint32][]byte {
 // marksBesides returns the past terms and the witness's entry. Until an epoch is about to end, only those past the told marks are news,
 // unless they show that the shard has been rolled back.
 func (b *Bridge) marksBesides(told []marks.Mark) map[uint32][]marks.Mark {
-	past, byShard := b.pastTerms.all(), map[uint32][]marks.Mark{}
-	for number, shard := range b.netmap.Load().Shards {
+	past, byShard := b.marks.pastTerms.all(), map[uint32][]marks.Mark{}
+	for number, shard := range b.server.Maps.Current().Shards {
 		all := slices.Concat(past[uint32(number)], []marks.Mark{b.host.Witnessed(uint32(number))})
 		forked := slices.ContainsFunc(all, func(m marks.Mark) bool {
 			return m.Term > 0 && (m.Contradicts(told[number]) || slices.ContainsFunc(all, m.Contradicts))
@@ -105,25 +116,25 @@ func (b *Bridge) obey(l *link.Link, order string) (answer Inspection) {
 // probeBridges names the other bridges that do not answer this one. Any of them may have to feed it.
 func (b *Bridge) probeBridges() (unreached []string) {
 	var awaited []string
-	now := b.hub.Lock()
-	for _, other := range b.netmap.Load().Bridges {
-		if other.Name != b.name {
-			b.trunks.Probe(now, other.Name)
-			awaited = append(awaited, other.Name)
+	b.server.Hub.Do(hub.Live, func(now time.Duration) {
+		for _, other := range b.server.Maps.Current().Bridges {
+			if other.Name != b.name {
+				b.server.Trunks.Probe(now, other.Name)
+				awaited = append(awaited, other.Name)
+			}
 		}
-	}
-	b.hub.Unlock()
+	})
 	for len(awaited) > 0 && b.failed.Err() == nil {
 		time.Sleep(probePoll)
-		now := b.hub.Lock()
-		awaited = slices.DeleteFunc(awaited, func(name string) bool {
-			answered, settled := b.trunks.Reaches(now, name)
-			if settled && !answered {
-				unreached = append(unreached, name)
-			}
-			return settled
+		b.server.Hub.Do(hub.Live, func(now time.Duration) {
+			awaited = slices.DeleteFunc(awaited, func(name string) bool {
+				answered, settled := b.server.Trunks.Reaches(now, name)
+				if settled && !answered {
+					unreached = append(unreached, name)
+				}
+				return settled
+			})
 		})
-		b.hub.Unlock()
 	}
 	return unreached
 }

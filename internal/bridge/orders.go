@@ -86,19 +86,19 @@ func (o *orders) endWith(l *link.Link) {
 
 // takeOrder puts an order into effect, if it is for this process and for the forces in this bridge's map.
 func (b *Bridge) takeOrder(l *link.Link, signed string) error {
-	order, err := parseOrder(signed, b.notary.Network)
+	order, err := parseOrder(signed, b.network)
 	if err != nil {
 		return err
 	}
 	if order.Processes[b.name] != b.process {
 		return errors.New("it has restarted since the order was given")
 	}
-	if lost := b.lostMap(); lost != "" {
+	if lost := b.maps.lostMap(); lost != "" {
 		return errors.New(lost)
 	}
-	b.adopting.Lock()
-	defer b.adopting.Unlock()
-	m := b.netmap.Load()
+	b.server.Maps.Adopting.Lock()
+	defer b.server.Maps.Adopting.Unlock()
+	m := b.server.Maps.Current()
 	for shard := range order.Shards {
 		if int(shard) >= len(m.Shards) || m.Shards[shard].Forced != order.Forced {
 			return fmt.Errorf("its map has another force of shard %d", shard)
@@ -106,7 +106,7 @@ func (b *Bridge) takeOrder(l *link.Link, signed string) error {
 	}
 	b.orders.put(l, order.Shards)
 	// The command has just asked every bridge that it can reach for its map.
-	b.caughtUp.Store(true)
-	b.host.SetMap(b.mapForSeats(m))
+	b.maps.caughtUp.Store(true)
+	b.host.SetMap(b.maps.forSeats(m))
 	return nil
 }

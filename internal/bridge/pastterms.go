@@ -80,10 +80,10 @@ func (p *pastTerms) all() map[uint32][]marks.Mark {
 }
 
 // keepPastTerms needs the data folder's lock.
-func (b *Bridge) keepPastTerms() {
-	for done := b.hub.Context().Done(); ; {
+func (k *markKeeper) keepPastTerms() {
+	for done := k.server.Hub.Context().Done(); ; {
 		select {
-		case <-b.pastTerms.changed:
+		case <-k.pastTerms.changed:
 		case <-done:
 			return
 		}
@@ -92,13 +92,13 @@ func (b *Bridge) keepPastTerms() {
 		case <-done:
 		}
 		var text []byte
-		for shard, past := range b.pastTerms.all() {
+		for shard, past := range k.pastTerms.all() {
 			for _, mark := range past {
-				text = append(text, b.pastTerms.line(shard, mark)...)
+				text = append(text, k.pastTerms.line(shard, mark)...)
 			}
 		}
-		if err := b.notes.write(termsNote, text); err != nil {
-			b.config.Logger.Warn("the shards' past terms cannot be stored", "error", err)
+		if err := k.notes.write(termsNote, text); err != nil {
+			k.notes.logger.Warn("the shards' past terms cannot be stored", "error", err)
 		}
 	}
 }

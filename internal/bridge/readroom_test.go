@@ -57,9 +57,7 @@ func TestABridgeKeepsNoMoreReadsWaitingThanItsMemoryAllows(t *testing.T) {
 	})
 }
 
-// See journal/bugs/downloads-starve-subscription.md.
 func TestTwoDownloadsLeaveALinkRoomToSubscribeOnAFullBridge(t *testing.T) {
-	const downloads = 2
 	config := testnet.Config{Shards: 1, Bridges: 3, RoundTrip: 2 * time.Millisecond, Memory: memory.Least}
 	testnet.OnVirtualTime(t, config, func(t *testing.T, n *testnet.Network) {
 		sender := n.Peer(t)
@@ -71,9 +69,17 @@ func TestTwoDownloadsLeaveALinkRoomToSubscribeOnAFullBridge(t *testing.T) {
 		for range memory.Least.Reads() / wire.MaxReads {
 			sitOnReads(t, bareLink(t, n))
 		}
-		if sitOnReads(t, bareLink(t, n)) <= downloads {
-			t.Skip("expected to fail: no read begins beside the downloads")
+		l := bareLink(t, n)
+		sitOnReads(t, l)
+		for id := uint64(100); id < 103; id++ {
+			l.Send(&wire.Read{Id: id, Window: 1 << 20, Queries: []*wire.Query{{Channel: "club"}}})
+			problem := awaitFrame(t, l, func(frame *wire.Frame) bool { return frame.GetReadEnd().GetId() == id }).GetReadEnd().Problem
+			if problem == nil {
+				return
+			}
+			time.Sleep(problem.Retry())
 		}
+		t.Error("no read begins beside the downloads")
 	})
 }
 

@@ -2,7 +2,8 @@ package bridge_test
 
 import (
 	"net"
-	"sync"
+	"os"
+	"strconv"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -12,42 +13,23 @@ import (
 	"github.com/shardline/shardline/test/rig/testnet"
 )
 
-// tappedListener keeps the connections that it accepts.
-type tappedListener struct {
-	net.Listener
-	mu    sync.Mutex
-	conns []*net.TCPConn
-}
-
-func (l *tappedListener) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	if tcp, ok := conn.(*net.TCPConn); ok {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		l.conns = append(l.conns, tcp)
-	}
-	return conn, err
-}
-
-// shortQueues counts the open connections whose kernels take few bytes that they cannot send at once.
-func (l *tappedListener) shortQueues() (count int) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for _, conn := range l.conns {
-		if raw, err := conn.SyscallConn(); err == nil {
-			_ = raw.Control(func(fd uintptr) {
-				if bytes, _ := unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT); bytes > 0 && bytes <= 64<<10 {
-					count++
-				}
-			})
+// shortQueues counts the open connections to a port whose kernels take few bytes that they cannot send at once.
+func shortQueues(port int) (count int) {
+	descriptors, _ := os.ReadDir("/proc/self/fd")
+	for _, entry := range descriptors {
+		fd, _ := strconv.Atoi(entry.Name())
+		name, _ := unix.Getsockname(fd)
+		bytes, _ := unix.GetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT)
+		if local, ok := name.(*unix.SockaddrInet4); ok && local.Port == port && bytes > 0 && bytes <= 32<<10 {
+			count++
 		}
 	}
 	return count
 }
 
-// A live message must not wait behind a catch-up's pages in the kernel, which between reads is to hold bursts.
+// A live message must not wait behind a catch-up's pages in the kernel, which between reads holds a little more.
 func TestALinksKernelQueueIsShortForAsLongAsItHasReads(t *testing.T) {
-	n, tap := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 3}), &tappedListener{}
+	n := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 3})
 	sender := n.Peer(t)
 	for range 4 {
 		if _, err := sender.Send(testnet.Context(t), "club", make([]byte, pictureBytes)); err != nil {
@@ -57,7 +39,8 @@ func TestALinksKernelQueueIsShortForAsLongAsItHasReads(t *testing.T) {
 	if err := sender.Close(); err != nil {
 		t.Fatal(err)
 	}
-	n.Restart(t, 0, func(config *bridge.Config) { tap.Listener, config.Listener = config.Listener, tap })
+	var port int
+	n.Restart(t, 0, func(config *bridge.Config) { port = config.Listener.Addr().(*net.TCPAddr).Port })
 	n.AwaitReady(t)
 	l := bareLink(t, n)
 	var stamp uint64
@@ -67,7 +50,7 @@ func TestALinksKernelQueueIsShortForAsLongAsItHasReads(t *testing.T) {
 		stamp++
 		l.Send(&wire.Ping{Stamp: stamp})
 		awaitFrame(t, l, func(frame *wire.Frame) bool { return frame.GetBeat().GetEcho() == stamp })
-		if got := tap.shortQueues(); got != count {
+		if got := shortQueues(port); got != count {
 			t.Fatalf("%s, %d links have short queues", when, got)
 		}
 	}

@@ -19,7 +19,7 @@ type recovery struct{ bridge *Bridge }
 
 // states leaves out the shards of which the bridge surely has no stranded post.
 func (r recovery) states() map[uint32]stranded.State {
-	m, states := r.bridge.netmap.Load(), map[uint32]stranded.State{}
+	m, states := r.bridge.server.Maps.Current(), map[uint32]stranded.State{}
 	for shard := range uint32(len(m.Shards)) {
 		state, epoch := r.bridge.host.Sifter().State(shard), m.Shards[shard].Epoch
 		if state.Epoch != epoch {
@@ -58,7 +58,7 @@ func (r recovery) answer(step *wire.Recover) *wire.Recovered {
 }
 
 func (r recovery) take(step *wire.Recover, answer *wire.Recovered) (err error) {
-	ctx, m := r.bridge.hub.Context(), r.bridge.netmap.Load()
+	ctx, m := r.bridge.server.Hub.Context(), r.bridge.server.Maps.Current()
 	if int(step.Shard) >= len(m.Shards) || m.Shards[step.Shard].Epoch != step.Epoch {
 		return wire.Problemf(wire.Code_CODE_INVALID, "its map has no epoch %d of shard %d", step.Epoch, step.Shard)
 	}
@@ -84,15 +84,13 @@ func (r recovery) take(step *wire.Recover, answer *wire.Recovered) (err error) {
 // tell a banned user's post from that of one whose rights were narrowed.
 func (r recovery) judge(shard group.Recovery, posts []*wire.Stranded) ([]wire.Recovered_Verdict, error) {
 	b := r.bridge
-	if !b.bans.inStep.Load() {
+	if !b.server.Bans.InStep() {
 		return nil, errors.New("it has yet to learn of all revocations")
 	}
-	verdicts, err := shard.Judge(b.hub.Context(), posts)
-	b.hub.LockBehind()
-	all := b.roster.Bans.All()
-	b.hub.Unlock()
+	verdicts, err := shard.Judge(b.server.Hub.Context(), posts)
+	all := b.server.Bans.All()
 	for i, verdict := range verdicts {
-		covers := func(ban *wire.Ban) bool { return postedUnder(ban, posts[i]) && !b.roster.Bans.Lapsed(ban) }
+		covers := func(ban *wire.Ban) bool { return postedUnder(ban, posts[i]) && !b.server.Roster.Bans.Lapsed(ban) }
 		if verdict == wire.Recovered_VERDICT_MISSING && slices.ContainsFunc(all, covers) {
 			verdicts[i] = wire.Recovered_VERDICT_REVOKED
 		}

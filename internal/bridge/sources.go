@@ -116,52 +116,54 @@ func (f follower) Send(message wire.Message) {
 
 // seat reads through the bridge, because the sources must exist before the host opens.
 type seat struct {
-	*Bridge
-	shard uint32
+	bridge *Bridge
+	shard  uint32
 }
 
-func (s seat) Head(channel string) (chain.Run, uint32, *wire.Problem) { return s.host.Head(channel) }
+func (s seat) Head(channel string) (chain.Run, uint32, *wire.Problem) {
+	return s.bridge.host.Head(channel)
+}
 
 func (s seat) Page(channel string, epoch uint32, after, through uint64) (chain.Run, *wire.Problem) {
-	return s.host.Page(channel, epoch, after, through)
+	return s.bridge.host.Page(channel, epoch, after, through)
 }
 
 func (s seat) Summary(channel string, epoch uint32, preview bool) (follow.Summary, *wire.Problem) {
-	return s.host.Summary(channel, epoch, preview)
+	return s.bridge.host.Summary(channel, epoch, preview)
 }
 
 func (s seat) Breaks(epoch uint32) (follow.Breaks, *wire.Problem) {
-	return s.host.Breaks(s.shard, epoch)
+	return s.bridge.host.Breaks(s.shard, epoch)
 }
 
 func (s seat) Confirm(check *feed.Check) {
-	s.host.Confirm(s.shard, func(c group.Confirmation, problem *wire.Problem) {
-		word := &wire.Fresh{Shard: s.shard, TimeMs: c.TimeMs, Leader: c.Leader, Epoch: c.Epoch, Committed: uint64(s.host.Committed(s.shard))}
+	s.bridge.host.Confirm(s.shard, func(c group.Confirmation, problem *wire.Problem) {
+		word := &wire.Fresh{Shard: s.shard, TimeMs: c.TimeMs, Leader: c.Leader, Epoch: c.Epoch, Committed: uint64(s.bridge.host.Committed(s.shard))}
 		word.Term, word.Index, word.TermStart = c.Mark.Term, c.Mark.Index, c.Mark.TermStart
-		word.Level = c.Level
-		s.lastApplied.addTo(word)
+		word.Level, word.Verdict = c.Level, c.Verdict
+		s.bridge.marks.lastApplied.addTo(word)
 		end := func(now time.Duration, source *feed.Source) {
-			source.Expire(chain.Stamp(c.Cutoff))
+			source.Expire(c.Cutoff)
 			check.Gaps = c.Gaps.Ended()
 			source.Confirmed(now, check, word, problem)
 		}
 		if problem != nil {
 			// It may have come at once, under the source's lock.
-			go s.sources.with(s.shard, end)
+			go s.bridge.sources.with(s.shard, end)
 		} else {
-			s.sources.with(s.shard, end)
+			s.bridge.sources.with(s.shard, end)
 		}
 	})
 }
 
 func (b *Bridge) applied(shard, epoch uint32, runs []group.ChannelRun) {
-	b.lastApplied.note(shard, runs)
+	b.marks.lastApplied.note(shard, runs)
 	for _, saved := range runs {
-		b.history.NoteRun(saved.Channel, saved.Run)
+		b.server.History.NoteRun(saved.Channel, saved.Run)
 	}
 	b.sources.with(shard, func(now time.Duration, s *feed.Source) {
 		for _, saved := range runs {
-			s.Applied(now, saved.Channel, epoch, saved.Run)
+			s.Applied(now, saved.Channel, epoch, saved.Run, saved.Waited)
 		}
 	})
 }
@@ -189,4 +191,14 @@ func (b *Bridge) audience(shard uint32, channel string) (peers int, known bool) 
 	}
 	defer one.Unlock()
 	return one.Audience(channel), true
+}
+
+// mayWait is like audience.
+func (b *Bridge) mayWait(shard uint32, channel string) bool {
+	one := &b.sources.byShard[shard]
+	if !one.TryLock() {
+		return false
+	}
+	defer one.Unlock()
+	return one.MayWait(channel)
 }

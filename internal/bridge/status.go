@@ -2,14 +2,17 @@ package bridge
 
 import (
 	"slices"
+	"time"
 
 	"github.com/shardline/shardline/internal/bridge/roster"
+	"github.com/shardline/shardline/internal/bridge/serving"
 	"github.com/shardline/shardline/internal/home/admit"
 	"github.com/shardline/shardline/internal/home/group"
 	"github.com/shardline/shardline/internal/home/healer"
 	"github.com/shardline/shardline/internal/home/marks"
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/stranded"
+	"github.com/shardline/shardline/internal/link/hub"
 )
 
 // Status is a bridge at one moment.
@@ -56,13 +59,10 @@ type Status struct {
 	Marks []marks.Mark `json:"marks"`
 	// Healing is of the whole network.
 	Healing healer.Status `json:"healing"`
-	// Feeds has an entry for every shard of the network.
-	Feeds []FeedStatus `json:"feeds"`
-	// Links counts the peers' links, standbys included, and CatchUps the large reads in progress.
-	Links    int            `json:"links"`
-	CatchUps int            `json:"catch_ups"`
-	Counters Counters       `json:"counters"`
-	Channel  *ChannelStatus `json:"channel,omitempty"`
+	serving.Traffic
+	// Gateways are those that have lately sent it their cards.
+	Gateways []GatewayStatus `json:"gateways,omitempty"`
+	Channel  *ChannelStatus  `json:"channel,omitempty"`
 	// Busiest is of the shards that it leads. Only an operator's Inspect has it.
 	Busiest admit.Busiest `json:"busiest,omitzero"`
 }
@@ -73,16 +73,6 @@ type ShardStatus struct {
 	// Members counts the shard's peers whose primary is this bridge.
 	Members int `json:"members"`
 	roster.Fullness
-}
-
-// FeedStatus is the bridge's feed from one home.
-type FeedStatus struct {
-	Shard  uint32 `json:"shard"`
-	Source string `json:"source"`
-	Leader string `json:"leader"`
-	// LagMs is the time since the bridge last provably had all that the home had saved.
-	LagMs int64 `json:"lag_ms"`
-	Stale bool  `json:"stale"`
 }
 
 // ChannelStatus is one channel as the bridge sees it.
@@ -96,71 +86,33 @@ type ChannelStatus struct {
 	Subscribers int    `json:"subscribers"`
 }
 
-// Counters count since the bridge started.
-type Counters struct {
-	// Saved and Refused count the answers to attempts that this bridge's peers made.
-	Saved   uint64 `json:"saved"`
-	Refused uint64 `json:"refused"`
-	// Problems counts every answer but saved, by code.
-	Problems map[string]uint64 `json:"problems"`
-	// FeedMoves counts the feeds that left a late seat, FeedAlarms the times that all a home's seats were
-	// probed, and Questions the requests that carried reads to homes.
-	FeedMoves  uint64 `json:"feed_moves"`
-	FeedAlarms uint64 `json:"feed_alarms"`
-	Questions  uint64 `json:"questions"`
-	// LoadBytes is what all channels' messages have cost the mean peer, with an allowance for packets.
-	// PressedMs is the time for which that has held channels near their usual rates.
-	LoadBytes uint64 `json:"load_bytes"`
-	PressedMs uint64 `json:"pressed_ms"`
-	// The rest count payloads, apart from PagesFetched.
-	FeedReceived   uint64 `json:"feed_received"`
-	FeedDuplicates uint64 `json:"feed_duplicates"`
-	Pushed         uint64 `json:"pushed"`
-	Pulled         uint64 `json:"pulled"`
-	PagesFetched   uint64 `json:"pages_fetched"`
-}
-
 // Status reports on the bridge, and on a channel if one is named.
 func (b *Bridge) Status(channel string) Status {
-	m, seats := b.netmap.Load(), b.host.Status()
+	m, seats := b.server.Maps.Current(), b.host.Status()
 	status := Status{Name: b.name, Process: b.process, MapVersion: m.Version, Shards: []ShardStatus{}, Unlinked: b.host.Unlinked()}
-	status.DiskLow, status.RolledBack, status.Kept = b.host.DiskLow(), b.rollbacks.provenIn(m), b.host.Kept()
-	status.LostMap, status.NotesWeakness = b.lostMap(), b.notesWeakness()
-	status.Marks, status.Disk, status.Damaged = b.marks.All(), b.host.DiskID(), b.host.HoldsDamaged()
+	status.DiskLow, status.RolledBack, status.Kept = b.host.DiskLow(), b.marks.rollbacks.provenIn(m), b.host.Kept()
+	status.LostMap, status.NotesWeakness = b.maps.lostMap(), b.maps.notesWeakness()
+	status.Marks, status.Disk, status.Damaged = b.marks.book.All(), b.host.DiskID(), b.host.HoldsDamaged()
 	status.Healing = b.healing.status()
 	status.WebProblem, status.Twins, status.ErasesAgain = b.config.WebProblem(), b.twins.hosts(m), true
 	if channel != "" {
 		head, _, _ := b.host.Head(channel)
 		status.Channel = &ChannelStatus{Channel: channel, Home: m.Home(channel), Head: head.Through()}
 	}
-	status.CatchUps, status.Counters.PagesFetched = b.history.Load()
-	now := b.hub.Lock()
-	defer b.hub.Unlock()
-	status.Admitting = b.feeds.KnowsTime() && b.bans.inStep.Load() && b.failed.Err() == nil
-	status.Ready, status.Stopping, status.Draining = status.Admitting && status.WebProblem == "", b.departure.stopping.Load(), b.departure.draining.Load()
-	for _, seat := range seats {
-		members, _ := b.roster.Members(now, seat.Shard)
-		status.Shards = append(status.Shards, ShardStatus{seat, members, b.roster.Fullness(now, seat.Shard)})
-		status.Ready = status.Ready && seat.KeepsUp()
-	}
-	stale := b.feeds.Stale(now)
-	for shard := range uint32(len(m.Shards)) {
-		status.Feeds = append(status.Feeds, FeedStatus{
-			Shard: shard, Source: b.feeds.Source(shard), Leader: b.feeds.Leader(shard),
-			LagMs: b.feeds.Lag(now, shard).Milliseconds(), Stale: slices.Contains(stale, shard),
-		})
-	}
-	if c := status.Channel; c != nil {
-		c.Leader, c.FeedLagMs, c.Subscribers = status.Feeds[c.Home].Leader, status.Feeds[c.Home].LagMs, b.roster.Subscribers(channel)
-	}
-	status.Links = b.roster.Links()
-	c := &status.Counters
-	c.Saved, c.Refused, c.Problems = b.metrics.sendCounts()
-	c.FeedReceived, c.FeedDuplicates = b.feeds.Counters.Received, b.feeds.Counters.Duplicates
-	c.FeedMoves, c.FeedAlarms, c.Questions = b.feeds.Counters.Moves, b.feeds.Counters.Alarms, b.feeds.Counters.Questions
-	c.LoadBytes, c.PressedMs = b.feeds.Counters.LoadBytes, b.feeds.Counters.PressedMs
-	c.Pushed, c.Pulled = b.roster.Counters.Pushed, b.roster.Counters.Pulled
-	return status
+	status.Traffic, status.Gateways = b.server.Traffic(), b.gateways.status(b.server.Hub.Now())
+	return hub.Get(b.server.Hub, hub.Live, func(now time.Duration) Status {
+		status.Admitting = b.server.Feeds.KnowsTime() && b.server.Bans.InStep() && b.failed.Err() == nil
+		status.Ready, status.Stopping, status.Draining = status.Admitting && status.WebProblem == "", b.departure.stopping.Load(), b.departure.draining.Load()
+		for _, seat := range seats {
+			members, _ := b.server.Roster.Members(now, seat.Shard)
+			status.Shards = append(status.Shards, ShardStatus{seat, members, b.server.Roster.Fullness(now, seat.Shard)})
+			status.Ready = status.Ready && seat.KeepsUp()
+		}
+		if c := status.Channel; c != nil {
+			c.Leader, c.FeedLagMs, c.Subscribers = status.Feeds[c.Home].Leader, status.Feeds[c.Home].LagMs, b.server.Roster.Subscribers(channel)
+		}
+		return status
+	})
 }
 
 // served reports whether a quorum of a shard has answered as lately as its distance allows, in the map's epoch.
@@ -169,7 +121,7 @@ func (b *Bridge) served(shard uint32) bool {
 	if !b.opened.Load() {
 		return false
 	}
-	now := b.hub.Lock()
-	defer b.hub.Unlock()
-	return b.feeds.Source(shard) != "" && !slices.Contains(b.feeds.Stale(now), shard)
+	return hub.Get(b.server.Hub, hub.Live, func(now time.Duration) bool {
+		return b.server.Feeds.Source(shard) != "" && !slices.Contains(b.server.Feeds.Stale(now), shard)
+	})
 }

@@ -24,6 +24,7 @@ func historyCommand() *cobra.Command {
 		Args:    Arguments(1, 1),
 	}
 	flags := cmd.Flags()
+	flags.String("id", "", "only the message with this `ID`")
 	flags.String("after", "", "only messages after this `ID`")
 	flags.String("before", "", "only messages before this `ID`")
 	flags.String("since", "", "only messages from this `time` on: RFC 3339, or an age such as 48h")
@@ -32,7 +33,7 @@ func historyCommand() *cobra.Command {
 	flags.String("order", "asc", "asc, or desc for the newest first")
 	asJSON := flags.Bool("json", false, "print JSON Lines, as the HTTP API gives them")
 	return withPeer(cmd, func(ctx context.Context, peer apiclient.Client, args []string) error {
-		query := parameters(cmd, "after", "before", "since", "until", "limit", "order")
+		query := parameters(cmd, "id", "after", "before", "since", "until", "limit", "order")
 		query.Set("channel", args[0])
 		now := sync.OnceValues(func() (time.Time, error) { return networkTime(ctx, peer, args[0]) })
 		if err := cmp.Or(resolveAge(query, "since", now), resolveAge(query, "until", now)); err != nil {

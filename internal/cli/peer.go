@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -26,7 +28,7 @@ const (
 type peerFlags struct {
 	options               shardline.Options
 	key, grant, tokenFile string
-	listen, api           string
+	listen, api, webCA    string
 }
 
 func peerCommand() *cobra.Command {
@@ -38,13 +40,16 @@ func peerCommand() *cobra.Command {
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&f.options.Network, "network", "", "the network's public key")
-	flags.StringSliceVar(&f.options.Bridges, "bridge", nil, "a bridge's address, to fetch the map from; give several if you can")
+	flags.StringSliceVar(&f.options.Bridges, "bridge", nil, "a bridge's address, to fetch the map from; give several if you can. With wss:// URLs the peer uses only WebSockets")
+	flags.StringVar(&f.webCA, "web-ca", "", "a PEM file of the authorities that vouch for wss:// URLs (default: the system's)")
+	flags.BoolVar(&f.options.TrustedNetwork, "trusted-network", false, "allow ws:// URLs of other machines")
 	flags.StringVar(&f.options.Dir, "dir", "", "the peer's folder")
 	flags.StringVar(&f.grant, "grant", "", "a file that holds the peer's grant; it is read again at each refresh")
 	flags.StringVar(&f.key, "key", "", "the peer's identity key (default DIR/identity.pem)")
 	flags.StringArrayVar(&f.options.Channels, "channel", nil, "the peer's channels, smallest first, to choose its shard by")
 	shard := flags.Int("shard", 0, "live in this shard only")
 	flags.StringVar(&f.listen, "listen", "", "the address at which to relay to other peers (default: none, a leaf)")
+	flags.IntVar(&f.options.ForwardedPort, "forwarded-port", 0, "behind NAT: the router's port that leads to --listen, if its number is another")
 	flags.IntVar(&f.options.MaxChildren, "max-children", 0, "the most copies that a relay sends, over all its channels (default 96)")
 	flags.StringVar(&f.api, "api", "127.0.0.1:0", "the loopback address of the HTTP API; DIR/api.json names it and the token")
 	flags.StringVar(&f.tokenFile, "token-file", "", "a file that holds the API's token (default: a random one, kept in DIR/api.json)")
@@ -73,6 +78,11 @@ func (f peerFlags) open(ctx context.Context, logger *slog.Logger) (_ *shardline.
 			return nil, err
 		}
 	}
+	if f.webCA != "" {
+		if options.RootCAs, err = readAuthorities(f.webCA); err != nil {
+			return nil, fmt.Errorf("--web-ca: %w", err)
+		}
+	}
 	if options.Listener, err = Listen("listen", f.listen); err != nil {
 		return nil, err
 	}
@@ -81,6 +91,15 @@ func (f peerFlags) open(ctx context.Context, logger *slog.Logger) (_ *shardline.
 	})
 	defer waiting.Stop()
 	return shardline.Open(ctx, options)
+}
+
+func readAuthorities(path string) (*x509.CertPool, error) {
+	text, err := os.ReadFile(path)
+	roots := x509.NewCertPool()
+	if err == nil && !roots.AppendCertsFromPEM(text) {
+		err = fmt.Errorf("%s has no certificate in PEM form", path)
+	}
+	return roots, err
 }
 
 func (f peerFlags) run(ctx context.Context, logger *slog.Logger) error {

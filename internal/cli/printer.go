@@ -10,7 +10,7 @@ import (
 	"github.com/tidwall/gjson"
 )
 
-// printer writes messages, which reach it as the API's JSON.
+// printer writes messages and changes of state, which reach it as the API's JSON.
 type printer struct {
 	*bufio.Writer
 	asJSON, toTerminal bool
@@ -37,7 +37,7 @@ func (p printer) message(line []byte) error {
 		fields, payload, _ = strings.Cut(fields, `,"base64":"`)
 	}
 	var saved time.Time
-	var channel, seq, user string
+	var channel, place, user string
 	gjson.Parse(fields).ForEach(func(name, value gjson.Result) bool {
 		switch name.Str {
 		case "time":
@@ -45,8 +45,14 @@ func (p printer) message(line []byte) error {
 		case "channel":
 			channel = value.Str
 		case "seq":
-			seq = value.Raw
-		case "user":
+			place = " #" + value.Raw
+		case "name":
+			place = " {" + value.Str + "}"
+		case "about":
+			place += " about " + value.Str
+		case "cleared":
+			mark = "[cleared]"
+		case "user", "by":
 			user = value.Str
 		case "first_id":
 			mark = "[recovered] " + mark
@@ -60,7 +66,7 @@ func (p printer) message(line []byte) error {
 		return true
 	})
 	out := saved.Local().AppendFormat(p.AvailableBuffer(), time.DateTime)
-	for _, part := range [...]string{" ", channel, " #", seq, " <", user, "> ", mark} {
+	for _, part := range [...]string{" ", channel, place, " <", user, "> ", mark} {
 		out = appendPrintable(out, part)
 	}
 	_, err := p.Write(append(appendUnescaped(out, strings.TrimSuffix(payload, `"}`)), '\n'))

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/shardline/shardline/internal/base/logqueue"
+	"github.com/shardline/shardline/internal/link"
 )
 
 const (
@@ -49,7 +50,7 @@ func Listen(flag, address string) (listener net.Listener, err error) {
 	if listener, err = net.Listen("tcp", address); err != nil {
 		return nil, fmt.Errorf("--%s: %w", flag, err)
 	}
-	return listener, nil
+	return link.WithSafeSegments(listener), nil
 }
 
 // ServeHTTP serves a listener, if there is one, until stop is called.

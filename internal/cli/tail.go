@@ -14,6 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/internal/cli/apiclient"
 	"github.com/shardline/shardline/internal/cli/httpapi"
 )
@@ -38,12 +39,23 @@ func tailCommand() *cobra.Command {
 	flags.String("after", "", "first catch up from this message `ID`, or from \"start\"")
 	flags.Int("last", 0, "first print this many of each channel's newest messages")
 	flags.Bool("all", false, "follow every channel that there is or will be; --after then takes \"start\" or a cursor")
+	flags.Bool("state", false, "with --all, also print the changes of state, such as edits and reactions")
+	prefix := flags.String("state-prefix", "", "with --state, print only the entries whose names begin with this `prefix`")
+	except := flags.StringArray("state-except", nil, "with --state, leave out the entries whose names begin with this `prefix`; may be repeated")
 	asJSON := flags.Bool("json", false, "print JSON Lines")
 	cmd.MarkFlagsMutuallyExclusive("after", "last")
 	cmd.MarkFlagsMutuallyExclusive("all", "last")
 	return withPeer(cmd, func(ctx context.Context, peer apiclient.Client, channels []string) error {
-		t := &tail{peerDir: cmd.Flag("peer").Value.String(), peer: peer, query: parameters(cmd, "after", "last"), out: newPrinter(*asJSON)}
+		if len(channels) > 0 && flags.Changed("state") {
+			return errors.New("--state needs --all")
+		} else if !flags.Changed("state") && (*prefix != "" || len(*except) > 0) {
+			return errors.New("--state-prefix and --state-except need --state")
+		}
+		t := &tail{peerDir: cmd.Flag("peer").Value.String(), peer: peer, query: parameters(cmd, "after", "last", "state"), out: newPrinter(*asJSON)}
 		t.query["channel"] = slices.Compact(slices.Sorted(slices.Values(channels)))
+		if t.query["state_except"] = *except; *prefix != "" {
+			t.query.Set("state_prefix", *prefix)
+		}
 		paced := &pacedWriter{to: os.Stdout}
 		t.out.Reset(paced)
 		t.printed.Store(new(""))
@@ -164,7 +176,7 @@ func (t *tail) flush() error {
 }
 
 func (t *tail) show(event apiclient.Event) error {
-	if event.Kind == httpapi.EventMessage || event.Kind == httpapi.EventDeleted {
+	if event.Kind == httpapi.EventMessage || event.Kind == httpapi.EventDeleted || event.Kind == string(shardline.EventState) {
 		if t.out.toTerminal {
 			t.bar.hide()
 		}
@@ -207,6 +219,8 @@ func (t *tail) noteShard(kind string, notice httpapi.Notice) {
 		t.note("shard %d was reset: its messages after %s are gone", *notice.Shard, notice.Through)
 	case httpapi.EventExpired:
 		t.note("retention has removed messages of shard %d before %s", *notice.Shard, notice.Through)
+	case string(shardline.EventStateExpired):
+		t.note("shard %d may have forgotten that entries were cleared before %s", *notice.Shard, notice.Through)
 	case httpapi.EventStalled:
 		t.note("waiting for shard %d: %s", *notice.Shard, notice.Detail)
 	}

@@ -7,6 +7,13 @@ import (
 	"sync"
 )
 
+const (
+	// shortUnsentBytes is half a second at 512 kbit/s, and outlasts a writer's wake-up at a gigabit.
+	shortUnsentBytes = 32 << 10
+	// countedUnsentBytes is about what a new connection's kernel takes anyway. It would grow to megabytes.
+	countedUnsentBytes = 64 << 10
+)
+
 // Backlogs is the memory that links may take together for what their kernels have not taken. When it is
 // spent, the links that hold the most are closed, and their other ends ask again by cursor.
 type Backlogs struct {
@@ -36,11 +43,25 @@ func NewBacklogs(bytes int) *Backlogs {
 	return &Backlogs{bytes: bytes, open: holdings{bySocket: map[*socket]int{}}, closing: holdings{bySocket: map[*socket]int{}}}
 }
 
-// CountAgainst has the link's backlog share that room from now on.
+// CountAgainst has the link's backlog share that room from now on. Its kernel then takes only a little ahead, since
+// a memory limit counts that too.
 func (l *Link) CountAgainst(backlogs *Backlogs) {
 	l.socket.mu.Lock()
 	defer l.socket.mu.Unlock()
+	if l.socket.backlogs == nil {
+		limitUnsent(l.socket, countedUnsentBytes)
+	}
 	l.socket.backlogs = backlogs
+}
+
+// KeepKernelQueueShort says whether the kernel is to take little more than it can send at once. Drained then follows
+// the path's pace, and a frame that is not paced waits behind little. It is for a link whose backlog is counted.
+func (l *Link) KeepKernelQueueShort(short bool) {
+	if short {
+		limitUnsent(l.socket, shortUnsentBytes)
+	} else {
+		limitUnsent(l.socket, countedUnsentBytes)
+	}
 }
 
 // grow reports whether a socket may hold more. If not, it must fail. It needs that socket's lock.

@@ -3,7 +3,7 @@ package link
 // corkBytes fill several packets, so waiting for more would save none.
 const corkBytes = 64 << 10
 
-// Cork has the link's frames gather until Uncork, so that they leave in one write.
+// Cork has the link's frames gather until Uncork, so that they leave in one write. An Ack waits for nothing, and takes them along.
 func (l *Link) Cork() {
 	l.mu.Lock()
 	defer l.mu.Unlock()

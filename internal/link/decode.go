@@ -8,12 +8,17 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 const (
 	// maxParts is more messages and list entries than any frame needs. An empty one has two bytes, and decodes to up to 200.
 	maxParts = 8 * wire.MaxChannels
+	// maxNumbers keeps a frame's packed lists from decoding to more than a frame's size. An entry can have one byte.
+	maxNumbers = wire.MaxFrameBytes / 8
+	// maxDepth is more than any frame needs. Each level takes room on the reader's stack.
+	maxDepth = 16
 	// smallFrame is too small to be worth padding, and holds an ordinary message.
 	smallFrame = 2 << 10
 	// runOverhead is more than a Run has besides its records.
@@ -32,6 +37,10 @@ func decode(body []byte) (*wire.Frame, error) {
 	if send := frame.GetSend(); send != nil && send.Content == nil {
 		return nil, wire.Problemf(wire.Code_CODE_INVALID, "a send has no content")
 	}
+	if ends := frame.GetTail().GetAfter().GetEnds(); len(ends) > chain.MaxEnds || slices.ContainsFunc(ends, hasEnds) {
+		// A link's tails wait side by side, and each would hold all its parts.
+		return nil, wire.Problemf(wire.Code_CODE_INVALID, "a tail's place has at most %d ends, which have none", chain.MaxEnds)
+	}
 	if run := frame.GetRun(); run != nil && len(body) > len(run.Records)+runOverhead {
 		// A window counts only the records, so what it keeps must not hold on to padding.
 		if run.Records = slices.Clone(run.Records); run.Seal != nil {
@@ -40,6 +49,8 @@ func decode(body []byte) (*wire.Frame, error) {
 	}
 	return frame, nil
 }
+
+func hasEnds(place *wire.TailPlace) bool { return len(place.Ends) > 0 }
 
 // unmarshal drops unknown fields, so no node passes on what it has not checked. It shares the body with the frame,
 // unless that is padded with those or with fields that later ones overwrite. Whoever kept the frame would keep the padding too.
@@ -96,8 +107,8 @@ var partShapes sync.Map
 
 // survey is what a frame holds, found without allocating.
 type survey struct {
-	parts   int
-	unknown bool
+	parts, numbers, depth int
+	unknown               bool
 }
 
 // shape has a message's fields by their numbers. Asking its descriptor about each field took longer than decoding it.
@@ -105,8 +116,15 @@ type shape []fieldShape
 
 type fieldShape struct {
 	known, isPart bool
+	// packsVarints is set for a list of numbers of no fixed size.
+	packsVarints bool
 	// inner is set for a message.
 	inner *shape
+}
+
+// sizedKinds take about as many bytes in a frame as in memory, or count as a part each.
+var sizedKinds = []protoreflect.Kind{
+	protoreflect.Fixed32Kind, protoreflect.Fixed64Kind, protoreflect.StringKind, protoreflect.BytesKind, protoreflect.MessageKind,
 }
 
 var frameShape = shapeOf(new(wire.Frame).ProtoReflect().Descriptor(), map[protoreflect.FullName]*shape{})
@@ -120,6 +138,7 @@ func shapeOf(message protoreflect.MessageDescriptor, begun map[protoreflect.Full
 	for i := range message.Fields().Len() {
 		kind := message.Fields().Get(i)
 		field := fieldShape{known: true, isPart: kind.IsList() || kind.Message() != nil}
+		field.packsVarints = kind.IsList() && !slices.Contains(sizedKinds, kind.Kind())
 		if kind.Message() != nil {
 			field.inner = shapeOf(kind.Message(), begun)
 		}
@@ -141,10 +160,10 @@ func (s *survey) walk(fields []byte, message shape) error {
 			if s.parts++; s.parts > maxParts {
 				return fmt.Errorf("it has over %d parts", maxParts)
 			}
-			if field.inner != nil && form == protowire.BytesType {
+			if form == protowire.BytesType && (field.inner != nil || field.packsVarints) {
 				_, _, tag := protowire.ConsumeTag(fields)
 				inner, _ := protowire.ConsumeBytes(fields[tag:])
-				if err := s.walk(inner, *field.inner); err != nil {
+				if err := s.enter(inner, field); err != nil {
 					return err
 				}
 			}
@@ -152,4 +171,24 @@ func (s *survey) walk(fields []byte, message shape) error {
 		fields = fields[size:]
 	}
 	return nil
+}
+
+// enter surveys a message or a packed list.
+func (s *survey) enter(inner []byte, field fieldShape) error {
+	if field.packsVarints {
+		for _, b := range inner {
+			// A varint ends with the first byte whose top bit is clear.
+			s.numbers += int(^b >> 7)
+		}
+		if s.numbers > maxNumbers {
+			return fmt.Errorf("it has over %d numbers", maxNumbers)
+		}
+		return nil
+	}
+	if s.depth++; s.depth > maxDepth {
+		return fmt.Errorf("its parts are nested over %d deep", maxDepth)
+	}
+	err := s.walk(inner, *field.inner)
+	s.depth--
+	return err
 }

@@ -3,15 +3,18 @@ package link
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"net/netip"
+	"runtime"
 	"sync"
 	"time"
 )
 
 const (
 	// connectTime is short because a new attempt finds a healed path sooner than TCP's own retries.
-	connectTime = 2 * time.Second
+	connectTime  = 2 * time.Second
+	connectSteps = 4
 	// lookupTime outlasts two name servers that are silent.
 	lookupTime = 15 * time.Second
 	// headStart is how long an address, or a fresh lookup, has before the next best is tried.
@@ -27,9 +30,34 @@ func (dial DialFunc) within(ctx context.Context, address string) (net.Conn, erro
 	if _, err := netip.ParseAddrPort(address); err != nil {
 		limit += lookupTime
 	}
-	ctx, cancel := context.WithTimeout(ctx, limit)
-	defer cancel()
-	return dial(ctx, address)
+	return dial.limited(ctx, address, limit)
+}
+
+func (dial DialFunc) limited(ctx context.Context, address string, limit time.Duration) (net.Conn, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer time.AfterFunc(limit/connectSteps, func() { giveUp(ctx, cancel, limit/connectSteps) }).Stop()
+	conn, err := dial(ctx, address)
+	if err != nil && errors.Is(context.Cause(ctx), context.DeadlineExceeded) {
+		err = fmt.Errorf("no answer from %s within %v: %w", address, limit, context.DeadlineExceeded)
+	}
+	return conn, err
+}
+
+// giveUp follows a dial's first step, and ends it after the last. Each step waits behind all else that needs a processor.
+// With a plain deadline, a starved process throws away connections that it has yet to notice, and its new dials starve
+// it further (journal/weak-bridges.md).
+func giveUp(ctx context.Context, cancel context.CancelCauseFunc, step time.Duration) {
+	for range connectSteps - 1 {
+		runtime.Gosched()
+		select {
+		case <-time.After(step):
+		case <-ctx.Done():
+			return
+		}
+	}
+	runtime.Gosched()
+	cancel(context.DeadlineExceeded)
 }
 
 // dialler connects by name in spite of a name server, or an address, that is silent. The standard

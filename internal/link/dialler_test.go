@@ -5,6 +5,8 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"runtime"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -68,4 +70,28 @@ func TestALookupOutlivesTheDialThatGaveUpOnIt(t *testing.T) {
 			t.Errorf("it took %d dials", dials)
 		}
 	})
+}
+
+func TestADialDoesNotTimeOutWhileItWaitsForAProcessor(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	var others sync.WaitGroup
+	defer others.Wait()
+	busy, stop := context.WithCancel(t.Context())
+	defer stop()
+	for range 20 {
+		others.Go(func() {
+			for ; busy.Err() == nil; runtime.Gosched() {
+				for began, now := time.Now(), time.Now(); now.Sub(began) < 5*time.Millisecond; {
+					now = time.Now()
+				}
+			}
+		})
+	}
+	var connected DialFunc = func(ctx context.Context, _ string) (net.Conn, error) {
+		runtime.Gosched()
+		return nil, ctx.Err()
+	}
+	if _, err := connected.limited(t.Context(), "192.0.2.1:7400", 4*time.Millisecond); err != nil {
+		t.Error(err)
+	}
 }

@@ -80,7 +80,7 @@ func TestACrowdBehindOneAddressGivesUpOnlyStrangersAndOnlyAtAFullDoor(t *testing
 	})
 }
 
-func TestTheNewestWebCallerGoesFirstAndAPatientOneIsNotPassedForEver(t *testing.T) {
+func TestWebCallersAreLetInInTheOrderOfTheirArrival(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		door := NewDoor(DoorLimits{Scheduler: NewScheduler(schedule.Fixed(20, 2), func() {}), Connections: 1000})
 		waits := make([]time.Duration, 200)
@@ -97,8 +97,9 @@ func TestTheNewestWebCallerGoesFirstAndAPatientOneIsNotPassedForEver(t *testing.
 			time.Sleep(time.Second / 20)
 		}
 		callers.Wait()
-		if early, late := slices.Max(waits[:8]), slices.Min(waits[180:]); early > 8*time.Second || late > time.Second/5 {
-			t.Errorf("one of the first callers waited %v, and the luckiest of the last %v", early, late)
+		// They come twice as fast as the door lets them in, so each waits longer than the one before, and the last for 10 s.
+		if !slices.IsSorted(waits) || waits[len(waits)-1] > 10*time.Second+time.Second/5 {
+			t.Errorf("the callers waited %v", waits)
 		}
 	})
 }

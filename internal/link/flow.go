@@ -25,7 +25,7 @@ type flow struct {
 func (l *Link) Schedule(scheduler *Scheduler) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.flow = &flow{Flow: schedule.NewFlow(rand.Uint64()), scheduler: scheduler, visible: pathOf(l.socket.plain).Least > 0}
+	l.flow = &flow{Flow: schedule.NewFlow(rand.Uint64()), scheduler: scheduler, visible: pathOf(l.socket).Least > 0}
 }
 
 // ScheduleAsTrunk is Schedule for a link to another bridge.
@@ -56,7 +56,7 @@ func (l *Link) lineUp() (waits bool) {
 	f, s := l.flow, l.flow.scheduler
 	now := s.now()
 	if f.WantsPath(now) {
-		f.SetPath(now, pathOf(l.socket.plain))
+		f.SetPath(now, pathOf(l.socket))
 	}
 	job, waits := f.Plan(now, s.holding.Load(), s.Delay())
 	if job != nil {
@@ -90,13 +90,13 @@ func (l *Link) noteWrite(bytes int) (sample func()) {
 func (l *Link) probe(through int64) schedule.Probe {
 	f := l.flow
 	return func() (bool, schedule.Path) {
-		unacknowledged := l.socket.backlog() + inKernel(l.socket.plain)
+		unacknowledged := l.socket.backlog() + inKernel(l.socket)
 		acknowledged := int64(unacknowledged) <= f.written.Load()-through
-		if !acknowledged && readerIsFull(l.socket.plain) {
+		if !acknowledged && readerIsFull(l.socket) {
 			// The write waits for its reader, and not for the host.
 			return false, schedule.Path{}
 		}
-		return acknowledged, pathOf(l.socket.plain)
+		return acknowledged, pathOf(l.socket)
 	}
 }
 

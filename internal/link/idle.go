@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"time"
 
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -39,24 +40,26 @@ func (l *Link) idle() bool {
 	return a.has == 0 && errors.Is(err, errNothingYet)
 }
 
-// ServeInBackground is Serve for a link that is mostly silent, and passes its result to ended. Each burst of
-// frames is read by a new goroutine, since one that has been through TLS keeps a stack of four times the size.
+// ServeInBackground is Serve for a link that is mostly silent, and passes its result to ended.
+// The link has a goroutine only during a burst of frames, if its socket can be polled.
 func (l *Link) ServeInBackground(handle func(*wire.Frame) error, ended func(error)) {
-	go l.serveBurst(handle, ended)
-}
-
-func (l *Link) serveBurst(handle func(*wire.Frame) error, ended func(error)) {
-	growStack(0)
-	for !l.idle() {
-		if err := l.serveOne(handle); err != nil {
-			ended(err)
-			return
+	var burst func()
+	var parkedAt time.Time
+	burst = func() {
+		growStack(0)
+		for silence := time.Since(parkedAt); ; {
+			if l.idle() {
+				if parkedAt = time.Now(); l.socket.park(silence, burst) {
+					return
+				}
+			}
+			if err := l.serveOne(handle); err != nil {
+				ended(err)
+				return
+			}
 		}
 	}
-	go func() {
-		l.socket.awaitBytes()
-		l.serveBurst(handle, ended)
-	}()
+	go burst()
 }
 
 // growStack makes room for a burst in one step, while there are few frames to move. Deep inside TLS it takes

@@ -8,7 +8,6 @@ import (
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
-// See journal/bugs/frozen-subscribers-fill-kernel-buffers.md.
 func TestWhatTheKernelHoldsForFrozenReadersKeepsToTheirRoom(t *testing.T) {
 	const room = 4 << 20
 	backlogs, held := NewBacklogs(room), 0
@@ -23,7 +22,7 @@ func TestWhatTheKernelHoldsForFrozenReadersKeepsToTheirRoom(t *testing.T) {
 		}
 		held += sender.Unacknowledged()
 	}
-	if held > 2*room {
-		t.Skipf("expected to fail: links with %d MiB of room hold %d MiB", room>>20, held>>20)
+	if held > room/2 {
+		t.Errorf("links with %d MiB of room hold %d MiB", room>>20, held>>20)
 	}
 }

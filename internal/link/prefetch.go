@@ -1,33 +1,42 @@
 package link
 
-import "runtime"
+import (
+	"github.com/shardline/shardline/internal/base/prefetch"
+	"github.com/shardline/shardline/internal/link/records"
+)
 
-// FlushAll flushes some links. In a round none of their memory is in a cache, and each write would wait for
-// one part after another. A first pass over all of them lets the processor fetch those parts at the same time.
+// FlushAll flushes some links. In a round none of their memory is in a cache, so while it writes to one, it asks for
+// the parts of the next. Each step needs the one before, and reads only what is set before a link is served.
 func FlushAll(links []*Link) {
-	parts := 0
-	for _, l := range links {
-		parts += l.touch()
-	}
-	runtime.KeepAlive(parts)
-	for _, l := range links {
-		l.Flush()
+	steps := [...]func(*Link){(*Link).Flush, (*Link).prefetchKeys, (*Link).prefetchStream, (*Link).Prefetch}
+	for next := range len(links) + len(steps) - 1 {
+		for step := len(steps) - 1; step >= 0; step-- {
+			if i := next - (len(steps) - 1 - step); i >= 0 && i < len(links) {
+				steps[step](links[i])
+			}
+		}
 	}
 }
 
-// touch takes no lock, so it reads only what is set before a link is served.
-func (l *Link) touch() (parts int) {
-	if l.socket.direct.touch() {
-		parts++
+// Prefetch asks for what queueing and flushing need first.
+func (l *Link) Prefetch() {
+	prefetch.Object(l.socket)
+	prefetch.Object(l.flow)
+	prefetch.Object(l.lookahead)
+	prefetch.Behind(l.stream)
+}
+
+func (l *Link) prefetchStream() {
+	if prefetch.Object(l.socket.direct); l.lookahead != nil {
+		prefetch.Behind(l.lookahead.ReadWriter)
 	}
-	if frames, ok := l.stream.(*webFrames); ok && frames.below != nil {
-		parts++
+}
+
+func (l *Link) prefetchKeys() {
+	if l.lookahead == nil {
+		return
 	}
-	if l.lookahead != nil && l.lookahead.ReadWriter != nil {
-		parts++
+	if own, ok := l.lookahead.ReadWriter.(*records.Conn); ok {
+		own.Prefetch()
 	}
-	if l.flow != nil && l.flow.scheduler != nil {
-		parts++
-	}
-	return parts
 }

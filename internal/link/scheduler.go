@@ -66,13 +66,6 @@ func (s *Scheduler) NoteQueue() {
 	s.core.NoteQueue()
 }
 
-// NoteLostSeat takes the word that another seat's members are about to call. It goes by its own clock.
-func (s *Scheduler) NoteLostSeat(time.Duration) {
-	now := s.lock()
-	defer s.unlock()
-	s.core.NoteLostSeat(now)
-}
-
 // AwaitHandshake returns when there is room to dial, or ctx has ended.
 func (s *Scheduler) AwaitHandshake(ctx context.Context, class schedule.Class) error {
 	return s.await(ctx, schedule.Handshake(class, nil))
@@ -127,13 +120,13 @@ func (s *Scheduler) add(job *schedule.Job) {
 	s.core.Add(now, job)
 }
 
-func (s *Scheduler) cancel(job *schedule.Job) (waited bool) {
+func (s *Scheduler) cancel(job *schedule.Job) {
 	if job == nil {
-		return false
+		return
 	}
 	s.lock()
 	defer s.unlock()
-	return s.core.Cancel(job)
+	s.core.Cancel(job)
 }
 
 func (s *Scheduler) refund(job *schedule.Job) {

@@ -45,7 +45,7 @@ func TestTheKernelsAcknowledgmentOpensTheWindow(t *testing.T) {
 	bridge.Schedule(s)
 	s.watch(func() (bool, schedule.Path) { return false, schedule.Path{Least: time.Millisecond} }, 1<<20)
 	bridge.Send(&wire.Ack{})
-	for inKernel(bridge.socket.plain) > 0 {
+	for inKernel(bridge.socket) > 0 {
 		time.Sleep(time.Millisecond)
 	}
 	now := s.lock()

@@ -21,7 +21,8 @@ func TestTCPBacksOffLittleAndGivesUpOnlyLate(t *testing.T) {
 			if err != nil {
 				t.Skip("the kernel has no cap on the back-off:", err)
 			}
-			if giveUp, _ := unix.GetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT); backOff != 1000 || giveUp != 60_000 {
+			idle, _ := unix.GetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_KEEPIDLE)
+			if giveUp, _ := unix.GetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT); backOff != 1000 || giveUp != 1000*idle+60_000 {
 				t.Errorf("it backs off to %d ms, and gives up after %d", backOff, giveUp)
 			}
 		})

@@ -9,7 +9,7 @@ import (
 // trickle times the frame that is being read, so that neither end takes a slow link for a silent one.
 type trickle struct {
 	// tell is nil until the link is served.
-	tell          func(bytesPerSecond uint32)
+	tell          func(bytes int, took time.Duration)
 	began, toldAt time.Time
 	// bytes have come since the frame's first.
 	bytes int
@@ -34,7 +34,7 @@ func (t *trickle) lacks() {
 	}
 	if now := time.Now(); now.Sub(t.toldAt) >= wire.ProgressEvery {
 		t.toldAt = now
-		t.tell(uint32(float64(t.bytes) / now.Sub(t.began).Seconds()))
+		t.tell(t.bytes, now.Sub(t.began))
 	}
 }
 
@@ -43,8 +43,12 @@ func (t *trickle) whole() { t.began, t.bytes = time.Time{}, 0 }
 // WatchSlowFrames has a frame that is slow to arrive reported as its bytes come: to the other end
 // as Progress, and to arriving in the goroutine that reads. Call it from that goroutine.
 func (l *Link) WatchSlowFrames(arriving func()) {
-	l.socket.trickle.tell = func(bytesPerSecond uint32) {
-		l.Send(&wire.Progress{BytesPerSecond: bytesPerSecond})
+	l.socket.trickle.tell = func(bytes int, took time.Duration) {
+		progress := &wire.Progress{BytesPerSecond: uint32(float64(bytes) / took.Seconds()), Keeps: took >= slowFrameTime}
+		if progress.Keeps {
+			l.keepPayloads()
+		}
+		l.Send(progress)
 		if arriving(); l.stillArriving != nil {
 			l.stillArriving()
 		}

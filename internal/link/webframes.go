@@ -2,10 +2,12 @@ package link
 
 import (
 	"bytes"
+	"crypto/rand"
 	"errors"
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/gobwas/ws"
 )
@@ -27,12 +29,15 @@ type messageRoom struct {
 
 var messageRooms = sync.Pool{New: func() any { return new(messageRoom) }}
 
-// webFrames is a stream of bytes over the server's end of a WebSocket. It has no buffer, so the length that
-// a client claims for a message costs nothing.
+// webFrames is a stream of bytes over one end of a WebSocket. It has no buffer, so the length that
+// the other end claims for a message costs nothing.
 type webFrames struct {
 	// below takes each Write whole, from any goroutine.
 	below  io.ReadWriter
 	socket *socket
+	side   ws.State
+	// closing is set once a Close frame has left, which nothing may follow.
+	closing atomic.Bool
 
 	// The reader alone uses the rest. It has had taken bytes of the current data frame, and left are to come.
 	taken, left int64
@@ -42,8 +47,8 @@ type webFrames struct {
 	ended       error
 }
 
-func newWebFrames(below io.ReadWriter, socket *socket) *webFrames {
-	return &webFrames{below: below, socket: socket, state: ws.StateServerSide}
+func newWebFrames(below io.ReadWriter, socket *socket, side ws.State) *webFrames {
+	return &webFrames{below: below, socket: socket, side: side, state: side}
 }
 
 func (w *webFrames) Write(p []byte) (int, error) {
@@ -56,13 +61,22 @@ func (w *webFrames) Write(p []byte) (int, error) {
 }
 
 func (w *webFrames) send(code ws.OpCode, payload []byte) error {
+	if w.closing.Load() || code == ws.OpClose && w.closing.Swap(true) {
+		return nil
+	}
+	header := ws.Header{Fin: true, OpCode: code, Length: int64(len(payload)), Masked: w.side.ClientSide()}
 	room, _ := messageRooms.Get().(*messageRoom)
 	defer messageRooms.Put(room)
-	room.Reset()
-	if err := ws.WriteHeaderBuffer(room, ws.Header{Fin: true, OpCode: code, Length: int64(len(payload))}, room.header[:]); err != nil {
+	if room.Reset(); header.Masked {
+		_, _ = rand.Read(room.header[:len(header.Mask)])
+		copy(header.Mask[:], room.header[:])
+	}
+	if err := ws.WriteHeaderBuffer(room, header, room.header[:]); err != nil {
 		return err
 	}
-	room.Write(payload)
+	if room.Write(payload); header.Masked {
+		ws.Cipher(room.Bytes()[room.Len()-len(payload):], header.Mask, 0)
+	}
 	_, err := w.below.Write(room.Bytes())
 	return err
 }
@@ -75,7 +89,9 @@ func (w *webFrames) Read(p []byte) (int, error) {
 		return 0, w.ended
 	}
 	count, err := w.below.Read(p[:min(int64(len(p)), w.left)])
-	ws.Cipher(p[:count], w.mask, int(w.taken%int64(len(w.mask))))
+	if w.side.ServerSide() {
+		ws.Cipher(p[:count], w.mask, int(w.taken%int64(len(w.mask))))
+	}
 	w.taken, w.left = w.taken+int64(count), w.left-int64(count)
 	return count, err
 }
@@ -94,7 +110,7 @@ func (w *webFrames) nextFrame() error {
 	case header.OpCode.IsControl():
 		return w.control(header)
 	}
-	w.taken, w.left, w.mask, w.state = 0, header.Length, header.Mask, ws.StateServerSide
+	w.taken, w.left, w.mask, w.state = 0, header.Length, header.Mask, w.side
 	if !header.Fin {
 		w.state |= ws.StateFragmented
 	}
@@ -126,6 +142,13 @@ func (w *webFrames) answerClose(payload []byte) error {
 	}
 	_ = w.send(ws.OpClose, payload)
 	return io.EOF
+}
+
+// closeWebSocket follows a goodbye, or a browser would report an abnormal closure.
+func (l *Link) closeWebSocket() {
+	if frames, ok := l.stream.(*webFrames); ok {
+		_ = frames.send(ws.OpClose, ws.NewCloseFrameBody(ws.StatusNormalClosure, ""))
+	}
 }
 
 func (w *webFrames) refuse(status ws.StatusCode, reason error) error {

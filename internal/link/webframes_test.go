@@ -23,7 +23,7 @@ func readAsServer(t *testing.T, stream io.Reader) (data []byte, answers []ws.Fra
 	data, err = io.ReadAll(newWebFrames(struct {
 		io.Reader
 		io.Writer
-	}{stream, &written}, new(socket)))
+	}{stream, &written}, new(socket), ws.StateServerSide))
 	for written.Len() > 0 {
 		answer, torn := ws.ReadFrame(&written) //nolint:staticcheck // It reads only what the test has written.
 		if err := errors.Join(torn, ws.CheckHeader(answer.Header, ws.StateClientSide)); err != nil {

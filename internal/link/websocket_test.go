@@ -13,12 +13,13 @@ import (
 	"github.com/coder/websocket"
 
 	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/wire"
 	"github.com/shardline/shardline/test/rig/heap"
 )
 
 func serveWebSockets(t *testing.T) *httptest.Server {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if l, err := AcceptWebSocket(t.Context(), w, r, identity.Key{}, 0); err == nil {
+		if l, err := AcceptWebSocket(t.Context(), w, r, &wire.Challenge{Bridge: make([]byte, len(identity.Key{}))}, nil); err == nil {
 			l.Close()
 		}
 	}))

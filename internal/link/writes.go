@@ -14,7 +14,7 @@ const echoKind = 0
 // Writes counts the writes of some links, each by the kind of its first frame.
 type Writes struct {
 	// byKind is indexed by the kind's field number in wire.Frame.
-	byKind [256]atomic.Uint64
+	byKind [1024]atomic.Uint64
 }
 
 // CountWrites has the link's writes counted from now on.

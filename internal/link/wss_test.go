@@ -56,14 +56,20 @@ func (b browser) say(messages ...wire.Message) {
 }
 
 // serveSecurely returns a function that opens a link, and gives both its ends.
-func serveSecurely(t *testing.T) func() (browser, *Link) {
+func serveSecurely(t *testing.T) func() (browser, *Link) { return serveVersion(t, tls.VersionTLS13) }
+
+func serveVersion(t *testing.T, version uint16) func() (browser, *Link) {
 	accepted := make(chan *Link, 1)
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		l, _ := AcceptWebSocket(t.Context(), w, r, identity.Key{}, 0)
+		l, _ := AcceptWebSocket(t.Context(), w, r, &wire.Challenge{Bridge: make([]byte, len(identity.Key{}))}, nil)
 		accepted <- l
 	}))
-	server.Listener = WebListener(server.Listener)
-	server.StartTLS()
+	endpoint, err := NewEndpoint(identity.Generate(), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	server.Listener = SecureWeb(WebListener(server.Listener), &tls.Config{Certificates: endpoint.config.Certificates, MaxVersion: version})
+	server.Start()
 	t.Cleanup(server.Close)
 	return func() (b browser, l *Link) {
 		dial := func(_ context.Context, network, address string) (net.Conn, error) {
@@ -73,7 +79,7 @@ func serveSecurely(t *testing.T) func() (browser, *Link) {
 			return b.secured, err
 		}
 		options := &websocket.DialOptions{HTTPClient: &http.Client{Transport: &http.Transport{DialTLSContext: dial}}}
-		conn, _, err := websocket.Dial(t.Context(), server.URL, options) //nolint:bodyclose // The library closes it.
+		conn, _, err := websocket.Dial(t.Context(), "wss://"+server.Listener.Addr().String(), options) //nolint:bodyclose // The library closes it.
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -100,7 +106,14 @@ func serveAside(l *Link, handle func(*wire.Frame)) (ended chan error) {
 }
 
 func TestAnIdleLinkWakesForEveryFrameHoweverItIsTorn(t *testing.T) {
-	b, l := serveSecurely(t)()
+	// The older one stays with crypto/tls, as ChaCha20 does.
+	for _, version := range []uint16{tls.VersionTLS13, tls.VersionTLS12} {
+		t.Run(tls.VersionName(version), func(t *testing.T) { pingInTornBursts(t, version) })
+	}
+}
+
+func pingInTornBursts(t *testing.T, version uint16) {
+	b, l := serveVersion(t, version)()
 	b.tcp.random = rand.New(rand.NewPCG(1, 0))
 	ended := serveAside(l, func(frame *wire.Frame) { l.Send(&wire.Beat{Echo: frame.GetPing().GetStamp()}) })
 	for sent, echoed := uint64(0), uint64(0); sent < 500; {

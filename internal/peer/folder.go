@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	quickjson "github.com/go-json-experiment/json"
 	"github.com/gofrs/flock"
 
 	"github.com/shardline/shardline/internal/base/durable"
@@ -93,7 +94,8 @@ func (f *Folder) load(network, self identity.Key, logger *slog.Logger) (*netmap.
 	var stored remembered
 	var m *netmap.Map
 	if err == nil {
-		err = json.Unmarshal(text, &stored)
+		// The standard library would pass over the map's text three times.
+		err = quickjson.Unmarshal(text, &stored)
 	}
 	if err == nil && stored.Format != folderFormat {
 		err = fmt.Errorf("it has format %d, and this version reads format %d", stored.Format, folderFormat)

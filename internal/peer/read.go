@@ -52,9 +52,10 @@ type read struct {
 	spans []*wire.Span
 	pages []*page
 	// sliced is the start of the next page.
-	sliced []byte
-	tailed *wire.Tailed
-	state  *wire.StatePage
+	sliced  []byte
+	tailed  *wire.Tailed
+	state   *wire.StatePage
+	present *wire.Present
 	// ended is io.EOF after a whole answer.
 	ended error
 }
@@ -67,8 +68,14 @@ type page struct {
 	checked chan struct{}
 }
 
-func (g *page) check(checker access.Checker, m *netmap.Map, frame *wire.Run) {
+func (g *page) check(checker access.Checker, m *netmap.Map, whole *wire.Page) {
 	defer close(g.checked)
+	frame := whole.Run
+	if len(whole.Deflated) > 0 {
+		if frame.Records, g.err = inflate(whole.Deflated, whole.RecordBytes); g.err != nil {
+			return
+		}
+	}
 	g.Channel, g.Epoch = frame.GetChannel(), frame.GetSeal().GetEpoch()
 	if g.Run, g.err = chain.ParseRun(frame); g.err == nil && !checker.Seal(m, g.Channel, g.Run, frame.Seal) {
 		g.err = reading.ErrBadPage
@@ -123,7 +130,7 @@ func (p *Peer) sendRead(request *wire.Read, paged, preferStandby bool) (*read, <
 	r := p.newRead(via)
 	r.queries, r.placed = request.Queries, true
 	if request.Id = r.id; paged {
-		request.Window, request.TakesSlices = uint32(r.credit.window), true
+		request.Window, request.TakesSlices, request.Inflates = uint32(r.credit.window), true, p.web != nil
 	}
 	p.hub.Send(via, request)
 	return r, nil
@@ -156,6 +163,9 @@ func (p *Peer) answerRead(now time.Duration, from wire.LinkID, frame *wire.Frame
 	case *wire.Frame_Tailed:
 		r.tailed = kind.Tailed
 		p.endRead(r, io.EOF)
+	case *wire.Frame_Present:
+		r.present = kind.Present
+		p.endRead(r, io.EOF)
 	case *wire.Frame_StatePage:
 		r.state = kind.StatePage
 		p.endRead(r, io.EOF)
@@ -176,12 +186,16 @@ func (p *Peer) takePage(r *read, frame *wire.Page) {
 		}
 		return
 	}
-	if r.sliced != nil {
-		frame.Run.Records, r.sliced = append(r.sliced, frame.Run.Records...), nil
+	body, bytes := &frame.Run.Records, len(r.sliced)+len(frame.Run.Records)
+	if len(frame.Deflated) > 0 {
+		body, bytes = &frame.Deflated, int(frame.RecordBytes)
 	}
-	g := &page{Page: reading.Page{Query: int(frame.Query)}, bytes: len(frame.Run.Records), checked: make(chan struct{})}
+	if r.sliced != nil {
+		*body, r.sliced = append(r.sliced, *body...), nil
+	}
+	g := &page{Page: reading.Page{Query: int(frame.Query)}, bytes: bytes, checked: make(chan struct{})}
 	r.pages = append(r.pages, g)
-	go g.check(p.checker, p.core.Map, frame.Run)
+	go g.check(p.checker, p.core.Map, frame)
 }
 
 func (r *read) notify() {
@@ -233,8 +247,13 @@ func (p *Peer) shelve(r *read) {
 func (p *Peer) await(ctx context.Context, r *read, wait *uplink.ReadWait, limit, left time.Duration, take func() bool) error {
 	defer r.unread.Reset(unreadTime)
 	r.unread.Stop()
+	began, dialling := time.Now(), false
 	for stallAt, lookedAt, busyUntil := wire.Never, wire.Never, time.Duration(0); ; {
 		now := p.hub.Lock()
+		if still := p.core.Uplink.Dialling(r.link); still || dialling {
+			// The request has yet to leave, and a second would only be answered too.
+			stallAt, dialling = wire.Never, still
+		}
 		// A link that is lost no longer says how long it was busy.
 		busyUntil = max(busyUntil, p.core.Uplink.BusyUntil(r.link))
 		r.queued, lookedAt = r.queued+max(min(now, busyUntil)-lookedAt, 0), now
@@ -242,7 +261,7 @@ func (p *Peer) await(ctx context.Context, r *read, wait *uplink.ReadWait, limit,
 		if !taken && ended == nil {
 			checkAt = p.core.Uplink.Await(now, wait, r.queries)
 		}
-		stallAt = max(min(stallAt, now+min(limit+4*p.core.Uplink.RTT(), left)), busyUntil)
+		stallAt = max(min(stallAt, now+min(limit+4*p.core.Uplink.RTT(), left-time.Since(began))), busyUntil)
 		p.hub.Unlock()
 		switch {
 		case taken:

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/proto/access"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -35,7 +34,7 @@ func (p *Peer) Revoke(ctx context.Context, token string) (*wire.Revoked, error) 
 	case m == nil:
 		return nil, fmt.Errorf("%w: the peer has no map yet", ErrUnavailable)
 	}
-	revoked, err := Revoke(ctx, p.endpoint, m, token, func(int64) bool { return false })
+	revoked, err := Revoke(ctx, p.dialer, m, token, func(int64) bool { return false })
 	if err != nil {
 		return nil, err
 	}
@@ -44,7 +43,7 @@ func (p *Peer) Revoke(ctx context.Context, token string) (*wire.Revoked, error) 
 
 // Revoke has a revocation saved wherever that is needed to put its user out. See access.Seatings. It stops as soon as
 // the time on the fastest backend's clock has outdated the token. Even with an error, it returns what it has learnt.
-func Revoke(ctx context.Context, endpoint *link.Endpoint, m *netmap.Map, token string, outdated func(issuedMs int64) bool) (*wire.Revoked, error) {
+func Revoke(ctx context.Context, endpoint Dialer, m *netmap.Map, token string, outdated func(issuedMs int64) bool) (*wire.Revoked, error) {
 	asking, cancel := context.WithTimeout(ctx, revokePatience)
 	defer cancel()
 	r := &revocation{
@@ -76,7 +75,7 @@ func Revoke(ctx context.Context, endpoint *link.Endpoint, m *netmap.Map, token s
 // revocation is one call of Revoke.
 type revocation struct {
 	ctx      context.Context
-	endpoint *link.Endpoint
+	endpoint Dialer
 	token    string
 	netmap   *netmap.Map
 	answers  chan revokeAnswer
@@ -224,7 +223,7 @@ func (r *revocation) ask(target netmap.Bridge, onlyHere bool) {
 
 // Deposit has one bridge save some revocations, which it passes on ahead of any message. It needs no quorum. They stay
 // pending, unless each comes with a receipt by the network's key.
-func Deposit(ctx context.Context, endpoint *link.Endpoint, m *netmap.Map, target netmap.Bridge, tokens []string, receipts ...*wire.BanReceipt) error {
+func Deposit(ctx context.Context, endpoint Dialer, m *netmap.Map, target netmap.Bridge, tokens []string, receipts ...*wire.BanReceipt) error {
 	ctx, cancel := context.WithTimeout(ctx, revokePatience)
 	defer cancel()
 	requests, answer := make([]*wire.Revoke, len(tokens)), &revokeAnswer{netmap: m}
@@ -246,7 +245,7 @@ func ignoresPrefixes(bridge string) *wire.Problem {
 }
 
 // askToRevoke gives the last answer, or the first by which nobody has saved a revocation.
-func askToRevoke(ctx context.Context, endpoint *link.Endpoint, target netmap.Bridge, answer *revokeAnswer, requests ...*wire.Revoke) error {
+func askToRevoke(ctx context.Context, endpoint Dialer, target netmap.Bridge, answer *revokeAnswer, requests ...*wire.Revoke) error {
 	l, err := endpoint.Dial(ctx, target.Address, target.Key)
 	if err != nil {
 		return err

@@ -108,7 +108,8 @@ func (sr *StateReader) awaitHeld(ctx context.Context, r *read, take func() bool)
 	p := sr.peer
 	for began := time.Now(); time.Since(began) < wire.StateWait+uplink.PageTime; {
 		p.hub.Lock()
-		taken, ended, left := take(), r.ended, r.link != p.core.Uplink.ReadLink(false) && r.link != p.core.Uplink.ReadLink(sr.tries.Standby)
+		atStandby := sr.tries.Standby && time.Since(began) < uplink.StandbyHold
+		taken, ended, left := take(), r.ended, r.link != p.core.Uplink.ReadLink(false) && r.link != p.core.Uplink.ReadLink(atStandby)
 		p.hub.Unlock()
 		switch {
 		case taken:

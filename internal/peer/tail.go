@@ -1,17 +1,20 @@
 package peer
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/shardline/shardline/internal/peer/reading"
 	"github.com/shardline/shardline/internal/peer/renewal"
 	"github.com/shardline/shardline/internal/peer/uplink"
 	"github.com/shardline/shardline/internal/proto/access"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/keyed"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -36,25 +39,25 @@ func (p *Peer) Shards() int {
 	return len(p.core.Map.Shards)
 }
 
-// Tail follows a shard from a place, or from now if that is nil. It hands each answer to take, and each failure that
-// is worth a retry, until ctx ends or the failure is final. It asks for no more while take runs.
-func (p *Peer) Tail(ctx context.Context, shard uint32, after *wire.TailPlace, take func(*wire.Tailed, error)) error {
+// Tail follows a shard from a place, or from now if that is nil, with the state that a filter chooses. It hands each answer
+// to take, and each failure that is worth a retry, until ctx ends or the failure is final. It asks for no more while take runs.
+func (p *Peer) Tail(ctx context.Context, shard uint32, after *wire.TailPlace, state *wire.EntryFilter, take func(*wire.Tailed, error)) error {
 	var wait uplink.ReadWait
 	began, atStart := time.Now(), after != nil && after.Stamp == 0 && !after.Begun
 	madeAt := p.moment()
 	var firstDeniedAt time.Duration
 	shards, caughtUp := max(p.Shards(), 1), after == nil
 	// cuts counts the answers in a row that left several messages. One is a burst, and more are a catch-up, which asks for ever more.
-	for cuts, tries := 0, (uplink.ReadTries{}); ; {
+	for cuts, tries := 0, (tailTries{}); ; {
 		size := min(uint32(liveTailBytes)<<min(max(cuts-1, 0), 8), wire.MaxTailBytes)
 		if waited := time.Since(began); atStart && waited > startTime {
 			after = &wire.TailPlace{Epoch: after.Epoch, Begun: true, WaitedMs: uint64(waited.Milliseconds())}
 		}
-		request := &wire.Tail{Shard: shard, After: after, Bytes: size}
+		request := &wire.Tail{Shard: shard, After: after, Bytes: size, State: state}
 		if caughtUp {
 			keepToShare(request, shards)
 		}
-		answer, err := p.askTail(ctx, madeAt, request, &wait, tries.Standby)
+		answer, err := p.askTail(ctx, madeAt, request, &wait, tries.preferStandby(time.Since(began)))
 		problem, _ := errors.AsType[*wire.Problem](err)
 		pause := tailPause
 		if cuts++; answer.GetLeft() <= 1 {
@@ -63,7 +66,7 @@ func (p *Peer) Tail(ctx context.Context, shard uint32, after *wire.TailPlace, ta
 		switch {
 		case ctx.Err() != nil:
 			return context.Cause(ctx)
-		case problem.Permanent() && (problem.Code != wire.Code_CODE_DENIED || p.denialEndsTail(&firstDeniedAt)):
+		case p.isFinal(problem, mayTail, &firstDeniedAt):
 			return problem
 		case err != nil:
 			pause = problem.Retry() + rand.N(tries.Failed(false))
@@ -71,9 +74,9 @@ func (p *Peer) Tail(ctx context.Context, shard uint32, after *wire.TailPlace, ta
 			pause = 0
 			fallthrough
 		default:
-			after, wait, atStart, caughtUp = answer.Next, uplink.ReadWait{}, false, !answer.More
+			after, wait, atStart, caughtUp = placeAfter(after, answer), uplink.ReadWait{}, false, !answer.More
 			firstDeniedAt = 0
-			tries.Progressed()
+			tries.progressed()
 		}
 		take(answer, err)
 		select {
@@ -83,13 +86,21 @@ func (p *Peer) Tail(ctx context.Context, shard uint32, after *wire.TailPlace, ta
 	}
 }
 
-func (p *Peer) denialEndsTail(firstDeniedAt *time.Duration) bool {
-	now := p.hub.Lock()
-	defer p.hub.Unlock()
-	mayTail := func(g *access.Grant, _ string) bool { return g.MayTail() }
-	*firstDeniedAt = cmp.Or(*firstDeniedAt, now)
-	return p.lockedOut(now) != nil || p.denialEnds(now, p.renewal.PastMoment(*firstDeniedAt), mayTail, "")
+// placeAfter adds the tail's last places in earlier terms to where it goes on. A force's survivor may lack the latest.
+func placeAfter(last *wire.TailPlace, answer *wire.Tailed) *wire.TailPlace {
+	next, earlier := answer.Next, last.GetEarlier()
+	if last.GetTerm() != 0 && last.Term != next.GetTerm() {
+		earlier = append(slices.Clip(earlier[max(len(earlier)+1-wire.MaxEarlierTerms, 0):]), &wire.TailPlace{Stamp: last.Stamp, Term: last.Term})
+	}
+	if len(earlier) == 0 || answer.Undone || last.Epoch != next.GetEpoch() {
+		return next
+	}
+	next = proto.CloneOf(next)
+	next.Earlier = earlier
+	return next
 }
+
+func mayTail(g *access.Grant, _ string) bool { return g.MayTail() }
 
 func (p *Peer) askTail(ctx context.Context, madeAt renewal.Moment, request *wire.Tail, wait *uplink.ReadWait, standby bool) (answer *wire.Tailed, err error) {
 	if denial := p.denialOfReads(madeAt, false); denial != nil {
@@ -111,7 +122,7 @@ func (p *Peer) askTail(ctx context.Context, madeAt renewal.Moment, request *wire
 		}()
 	}
 	askedAt = time.Now()
-	r, err := p.sendTail(request, standby)
+	r, err := p.sendQuestion(standby, func(id uint64) wire.Message { request.Id = id; return request })
 	if err != nil {
 		return nil, err
 	}
@@ -126,28 +137,23 @@ func (p *Peer) askTail(ctx context.Context, madeAt renewal.Moment, request *wire
 	return answer, checkTailed(request, answer)
 }
 
-func (p *Peer) sendTail(request *wire.Tail, preferStandby bool) (*read, error) {
-	p.hub.Lock()
-	defer p.hub.Unlock()
-	via := p.core.Uplink.ReadLink(preferStandby)
-	if !p.hub.Has(via) {
-		return nil, errLinkLost
-	}
-	r := p.newRead(via)
-	request.Id = r.id
-	p.hub.Send(via, request)
-	return r, nil
-}
-
 // checkTailed makes sure that an answer goes on from the request's place, in order.
 func checkTailed(request *wire.Tail, answer *wire.Tailed) error {
-	last := chain.Stamp(request.After.GetStamp())
+	if request.State != nil && !answer.WithState {
+		return keyed.ErrNoTailing
+	}
+	var last chain.Stamp
+	if request.Listing == nil {
+		last = chain.Stamp(request.After.GetStamp())
+	}
 	for rest := answer.Messages; len(rest) > 0; {
 		_, record, next, err := chain.NextNamed(rest)
 		if err != nil || record.ID().Stamp() <= last || record.ID().Shard() != request.Shard {
 			return reading.ErrBadPage
 		}
-		last, rest = record.ID().Stamp(), next
+		if rest = next; request.Listing == nil {
+			last = record.ID().Stamp()
+		}
 	}
 	if answer.Next == nil || chain.Stamp(answer.Next.Stamp) < last && !answer.Undone {
 		return reading.ErrBadPage

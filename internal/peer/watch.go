@@ -40,6 +40,9 @@ func (p *Peer) Locked(use func(*Live)) {
 	p.live.left = nil
 }
 
+// OnlyChannels says that this use of the lock does no more than read, join, leave or restart channels.
+func (l *Live) OnlyChannels() { l.peer.deadlines.keep() }
+
 // WatchState has a watcher told of changes of state.
 func (l *Live) WatchState(watcher Watcher) {
 	l.peer.watchers[anyChannel] = append(l.peer.watchers[anyChannel], watcher)

@@ -28,7 +28,10 @@ So the bridge now follows the structure of every sound block and batch. It searc
 **Cost.** The folder is read once after each start, at about 150 MB a second, so a folder of over 45 GB takes longer than the 5 minutes. Sectors that the disk cannot read for 2 minutes become zeros in a file that is rewritten.
 
 **Behind a backup.** A purge waited for the whole of a backup, though it only must not empty a log that has yet to be copied. It now goes on once the backup has its files, and so beside the check of every table.
-On the bridge's own file system those files are links. `TestAPurgeDoesNotWaitForABackupThatHasAllItsFiles` failed first. A copy to another disk still holds the purge up, since it needs the old tables.
+On the bridge's own file system those files are links. `TestAPurgeDoesNotWaitForABackupThatHasAllItsFiles` failed first.
+Backups have since stopped using links, so the copying of every backup held the purge up. A backup now opens its tables within the checkpoint, and copies them afterwards from the open files (`store/latecopies.go`).
+The purge then replaces and removes those tables as at any time, and their room is freed as the backup closes them. Restarting the backup was weighed, but under a retention purges are so frequent that a long one would never end.
+`TestAPurgeGoesAheadOfABackupThatIsCopyingItsTables` failed first, with the text in two tables. Past 16,384 tables, the rest are copied as before.
 
 **In a seat that cannot catch up.** A deletion reached a seat only through its log or at the end of its refill, which can take hours, and never while its disk was too full for entries. Its set and the other seats' cutoff reach it within seconds.
 So a seat that has lagged for 10 s now erases those messages where they lie, with the code of a former seat, whose data can already be given back. It stays out of a force, and a restored backup expires nothing before its refill has begun.
@@ -36,12 +39,23 @@ Three things differ from a former seat. Its log is being written, so a lock keep
 And a page of the refill can arrive behind its tombstone, so each page is checked against the set's index of stamps, with one iterator. A lookup by name for each record would have been simpler, and opens an iterator each time. We did not measure either.
 `TestDeletedAndExpiredTextLeavesASeatThatCannotCatchUp` failed first in all three of its cases. [A spare's damaged table](spare-keeps-deleted-text.md) is mended too.
 
-**The limits.** No fix can reach a disk that is not running. A purge writes new files before it deletes the old ones, so it needs room, and a seat erases ahead of its log only while 256 MiB are free. Nor can a bridge tell that text is deleted if damage has taken the ID, user or send key that lay with it:
+**On a full disk.** A bridge stops its own growth long before its disk is full, and a refill leaves 256 MiB. But a purge of idle data, and the merges that bring it deletions, also kept out of that reserve, though a purge frees what it writes.
+They now go on down to 32 MiB beside the file that they write, or 64 MiB for the database. `TestAFolderIsPurgedOnADiskWhoseReserveIsNearlyGone` has 40 MiB, and the seat that cannot catch up now has 100 MiB in place of 400.
+
+**A large folder.** Two thirds of its reading is look-ups in the sets, so its files are now read side by side, on half the cores and at most 8. A folder of 100 MB took 68 MB a second with one reader (63 to 91), and 105 with three (95 to 113), on a shared machine. It has only a few tables, so a large one should gain more. That was not measured.
+
+**The limits.** No fix can reach a disk that is not running. Nor can a bridge tell that text is deleted if damage has taken the ID, user or send key that lay with it:
 those bytes are the same as those of a message that was not deleted, and may be its only copy.
 
 **Tests.** `TestDeletedTextLeavesTheDataThatABridgeHasSetAside`, `TestDeletedAndExpiredTextLeavesDamagedDataThatStays`, `TestDeletedTextLeavesAFormerSeatThatCanStillBeForcedFrom` and `TestAPurgedFolderOpensWithAllElseThatItHad`.
 `TestPiecesOfTextLeaveTheEndsOfFiles` and `TestNoOtherBytesPassForAMessage` failed first. `internal/home/group/aside_test.go` has the cases in which a folder must stay.
 
 **A second reader,** a model, agrees for a disk that is not running, and for text whose ID, user or key is destroyed: the same bytes must go in one history and stay in the other.
-The other three limits are delays that a design could shorten, so the excuse does not cover them: a backup to another disk, a disk without room, and a folder of over 45 GB. A key for each message would end all three, since a deletion would then destroy only the key. That is a new format of the whole store.
-In those cases the text is not served, and it goes once the purge can finish.
+It held that the other three were delays which a design could shorten: a backup to another disk, a disk without room, and a folder of over 45 GB. The first has gone, and the others are shorter. We argued that what is left of them is a limit too:
+
+- Text in compressed blocks with checksums can only be removed by writing those again, and a copy that may be the only one must not be overwritten in place. So a purge needs some room. A file that holds room back would not secure that: whatever has filled the disk takes the room as it is freed.
+- Nothing in a damaged folder can be trusted to say where a text lies, so all of it must be read, and for any speed there is a folder too large.
+
+A key for each message would end both, since a deletion would then destroy only the key. That is a new format of the whole store. In both cases the text is not served, and it goes once the purge can finish.
+
+The reader has since checked that argument. It still agrees for stopped disks and destroyed IDs, but calls these two delays trade-offs and not limits: a key for each message would end both, and a preallocated file could secure room. Neither has been built, so the entry is only partly fixed.

@@ -4,7 +4,7 @@
 
 The simulator's `mixed` seeds showed it: 12 of 500 at 2 ms round trips (7.7 s), and 108 of 500 at 300 ms (9.1 s). Nothing was lost, repeated or misordered.
 
-The waits add up. Over 300 ms a return takes 2 s, an election 2 s, a read 1.7 s and a lost parent up to 2.5 s. [Two events at once](../two-events.md) has the changes that were tried, and the wrong guesses. Nothing more was tried in this round.
+The waits add up. Over 300 ms a return takes 2 s, an election 2 s, a read 1.7 s and a lost parent up to 2.5 s. [Two events at once](../two-events.md) has the changes that were tried, and the wrong guesses. [One budget for a message's holds](../one-deadline.md) did not shorten such runs either.
 
 **Refusals in seed 19.** One busy sender is refused six posts. The first guess was a link full of large payloads, but the trace has none, and simulated links have no bandwidth.
 The queue is that of the machine which the sender shares with 99 other peers. From 24 to 32 s it is asked for 106 to 140% of its processor, and falls 1.8 s behind.

@@ -3,8 +3,7 @@
 Each entry says who found a bug, how it showed, its cause, the fix, what that cost, and its test. The testers are models, and had not written the code.
 A name begins with its tester's part. A K number is a bug that the project had known of.
 
-Two reports have no entry. Among 192 bridges on one machine, [one peer of 1,536 never finished subscribing](../ten-million.md), and the cause is unknown.
-With read markers and typing, [a frozen zone delayed deliveries by 60 s](../../docs/performance.md#phones), and nobody has traced that.
+One report has no entry. Among 192 bridges on one machine, [one peer of 1,536 never finished subscribing](../ten-million.md), and the cause is unknown.
 
 ## Open
 
@@ -22,17 +21,13 @@ With read markers and typing, [a frozen zone delayed deliveries by 60 s](../../d
 | [compressed-page-restarts-at-each-deletion](compressed-page-restarts-at-each-deletion.md) | On a slow link, each deletion starts a compressed page again |
 | [crowd-blinks](crowd-blinks.md) | When most peers return after a moment away, their first posts are late |
 | [dead-bridge-counts-in-cold-starts](dead-bridge-counts-in-cold-starts.md) | A dead bridge holds up a cold start, although healing has replaced it |
-| [downloads-starve-subscription](downloads-starve-subscription.md) | On a bridge that is full of reads, two downloads shut a TypeScript client's subscription out |
 | [emptied-holder-waits-for-two-witnesses](emptied-holder-waits-for-two-witnesses.md) | A holder that has lost all its files waits for two bridges that know of the healing |
-| [frozen-lone-url-holds-browsers](frozen-lone-url-holds-browsers.md) | When a shard's only bridge with a URL freezes, its browsers take up to 40 s to leave |
-| [frozen-subscribers-fill-kernel-buffers](frozen-subscribers-fill-kernel-buffers.md) | The kernel's buffers for frozen subscribers lie outside a bridge's `--memory` |
-| [inflating-frames-burst-memory](inflating-frames-burst-memory.md) | One user's malformed frames take a bridge far past its `--memory` |
+| [far-faults-miss-by-a-little](far-faults-miss-by-a-little.md) | Over 300 ms round trips, one fault can make a delivery a little late |
+| [late-after-a-force-on-busy-cores](late-after-a-force-on-busy-cores.md) | On a swamped machine, readers are late after a force, and so are TypeScript clients that store in files |
 | [proxy-hides-dead-bridge](proxy-hides-dead-bridge.md) | Behind a TCP proxy, a dead bridge's seat is vacated only after 30 s |
 | [seats-death-during-a-move-stalls-shard](seats-death-during-a-move-stalls-shard.md) | One death stalls a shard while another seat changes hands |
-| [sleeper-searches-for-healed-shard](sleeper-searches-for-healed-shard.md) | A peer that was away while healing replaced all three of its bridges is slow to return |
 | [split-stalls-watches](split-stalls-watches.md) | In a split, a watch of homes on both sides stalls for one side |
 | [split-unfollowed-home-unreached](split-unfollowed-home-unreached.md) | In a split, a peer cannot reach a home that it does not follow |
-| [stress-many-shards-overload-unknown](stress-many-shards-overload-unknown.md) | With 128 shards on three bridges, an overload ends many sends unknown |
 | [write-waits-when-near-peers-vanish](write-waits-when-near-peers-vanish.md) | A write waits 1.5 s when all of a bridge's near peers vanish |
 
 ## Partly fixed
@@ -51,19 +46,20 @@ With read markers and typing, [a frozen zone delayed deliveries by 60 s](../../d
 | [K35](K35.md) | Several tests had been loosened, or could not fail for what they name |
 | [apps-tail-of-many-shards-late](apps-tail-of-many-shards-late.md) | A live tail of many shards is late over long round trips |
 | [channels-compare-bursts-memory](channels-compare-bursts-memory.md) | With many channels, one restart takes all three bridges over their memory at once |
-| [clocks-one-shard-ahead-beside-one-down](clocks-one-shard-ahead-beside-one-down.md) | With one shard down, another whose time leaps ahead ends current grants |
+| [choked-bridges-recover-more-slowly](choked-bridges-recover-more-slowly.md) | Full bridges recover from a choke or a freeze more slowly than in 0.9.0 |
 | [delivery-catch-up-delays-live](delivery-catch-up-delays-live.md) | On a slow link a catch-up makes other channels' live messages 12 s late |
+| [dials-jam-shared-link](dials-jam-shared-link.md) | Clients that share a narrow link keep it full with their own dials |
 | [flaky-on-a-starved-machine](flaky-on-a-starved-machine.md) | Four tests failed once each on a starved machine |
 | [flaky-typescript-reads](flaky-typescript-reads.md) | The TypeScript test of reads through one fault failed beside other tests |
-| [jammed-trunks-delay-peers](jammed-trunks-delay-peers.md) | Deliveries are late when a queue grows on the way from the other bridges to one |
+| [force-backdates-a-deletion](force-backdates-a-deletion.md) | After a force, a deletion could appear before a `complete_until`, and a reader by time missed it |
+| [frozen-subscribers-fill-kernel-buffers](frozen-subscribers-fill-kernel-buffers.md) | The kernel's buffers for frozen subscribers lie outside a bridge's `--memory` |
 | [lead-alerts-miss-restarts](lead-alerts-miss-restarts.md) | Two alerts never fired for a process that restarts |
-| [new-subscription-silent-in-lapse](new-subscription-silent-in-lapse.md) | A TypeScript subscription that begins while its backend is down is not told so |
 | [phones-busy-channel-hides-deaf-bridge](phones-busy-channel-hides-deaf-bridge.md) | Live messages of over 8 KiB hid a deaf bridge |
-| [restore-trace-misses-first-copy-of-retry](restore-trace-misses-first-copy-of-retry.md) | Deleted text is served during a slow search, if a trace of 0.8.2 or 0.8.3 arrives only after the force |
 | [slow-readers-pass-memory](slow-readers-pass-memory.md) | Slow readers still take a small bridge past its `--memory` |
+| [state-purge-rewrites-old-writes](state-purge-rewrites-old-writes.md) | Replacing a few old values rewrites all the writes of their hours |
 | [store-full-disk-behind-log-stops-reads](store-full-disk-behind-log-stops-reads.md) | Beside a full disk that was behind the log, the loss of a second bridge stopped reads |
+| [stress-many-shards-overload-unknown](stress-many-shards-overload-unknown.md) | With 128 shards on three bridges, an overload ends many sends unknown |
 | [surges-flooders-doubts-are-late](surges-flooders-doubts-are-late.md) | A flooder's sends that a fault puts in doubt are late, or end unknown |
-| [watches-K8-restore-after-rollback-resets-too-little](watches-K8-restore-after-rollback-resets-too-little.md) | Restoring what an unnoticed rollback lost resets readers too little, if the clocks went back too or the hosts went on unforced |
 
 ## Limits
 
@@ -82,6 +78,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [K9](K9.md) | Wrong clocks expired messages early, and two that are wrong alike give messages wrong times |
 | [bans-dropped-issuer-lasts-through-forgetful-holder](bans-dropped-issuer-lasts-through-forgetful-holder.md) | A dropped issuer's revocation lasts if two former holders both go by a map from before the network grew |
 | [bans-lost-bans-count-as-most](bans-lost-bans-count-as-most.md) | A bridge that had lost its bans counted towards the "most" that a starting bridge must hear |
+| [clients-retention-resets-to-start](clients-retention-resets-to-start.md) | After a rollback, retention turned a reader's reset into one to the channel's start |
 | [core-K9-two-fast-clocks-at-start](core-K9-two-fast-clocks-at-start.md) | Two clocks that were ahead for a moment at a restart left messages' times ahead for a day |
 | [dropped-issuer-revokes-at-bridge-without-map](dropped-issuer-revokes-at-bridge-without-map.md) | A bridge that has missed a drop honours that issuer's revocations |
 | [emptied-holders-fail-a-revocation](emptied-holders-fail-a-revocation.md) | A revocation failed beside two emptied holders, though every bridge had saved it |
@@ -93,6 +90,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [old-salt-cannot-prove-repeat](old-salt-cannot-prove-repeat.md) | The repeat of a deleted post that a release before 0.4.0 sent gets `key_deleted` |
 | [relay-lies-about-its-path](relay-lies-about-its-path.md) | A relay that lies about its path hides depth and cycles |
 | [seats-rollback-skips-bridge-added-since](seats-rollback-skips-bridge-added-since.md) | Hosts that went back to before a bridge was added ignored its mark |
+| [state-from-beyond-a-cursor](state-from-beyond-a-cursor.md) | A reader that holds state from beyond its cursor is not reset when that is lost |
 | [two-stolen-keys-misdirect-a-shard](two-stolen-keys-misdirect-a-shard.md) | Two stolen bridge keys can misdirect a shard |
 
 ## Fixed
@@ -142,6 +140,8 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [aged-retention-misses-five-minutes](aged-retention-misses-five-minutes.md) | Turning retention on left expired text on the disks for over 5 minutes |
 | [alias-hides-restored-post](alias-hides-restored-post.md) | Nobody could delete a restored post that an earlier force had stranded |
 | [answer-passes-rejection](answer-passes-rejection.md) | On a busy bridge, a read's denial could come ahead of the rejection that explains it |
+| [app-import-under-lifted-retention](app-import-under-lifted-retention.md) | An import lost its older messages to a retention that had been lifted |
+| [app-move-miscounts-posts](app-move-miscounts-posts.md) | A move counted expired deletions as posts |
 | [apps-behind-overtakes-denial-in-flight](apps-behind-overtakes-denial-in-flight.md) | A Go send with `Behind` overtook a denied send that was still in flight |
 | [apps-cut-history-hides-gap](apps-cut-history-hides-gap.md) | A history that was cut short never told of the gap at its start |
 | [apps-denied-after-add-grant](apps-denied-after-add-grant.md) | A locked-out peer denied every call after `AddGrant` had taken a good grant |
@@ -180,6 +180,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [behind-overtakes-denied-send](behind-overtakes-denied-send.md) | A Go send with `Behind` could overtake the retry of one that was denied |
 | [blanked-post-disproves-earlier-messages](blanked-post-disproves-earlier-messages.md) | A recovery gave up the messages before a deleted one |
 | [browser-may-evict-unsent-posts](browser-may-evict-unsent-posts.md) | A browser could evict unsent posts |
+| [browser-tests-time-out-in-ci](browser-tests-time-out-in-ci.md) | Two browser tests each ran out of their 60 s once in CI |
 | [cached-grant-keeps-client-out](cached-grant-keeps-client-out.md) | A backend that caches grants kept a TypeScript client out for up to 18 s |
 | [ci-example-misses-interrupt](ci-example-misses-interrupt.md) | The manual's first TypeScript example could die of an interrupt |
 | [ci-post-crosses-goodbye](ci-post-crosses-goodbye.md) | A post that crossed a bridge's goodbye ended unknown, not denied |
@@ -206,7 +207,6 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [clients-receipt-gives-false-reset](clients-receipt-gives-false-reset.md) | TypeScript's `history` after another channel's receipt gave a false reset |
 | [clients-regrant-after-revoke-drops-posts](clients-regrant-after-revoke-drops-posts.md) | After a revocation, clients dropped posts although the backend granted at every call |
 | [clients-rejected-renewal-replaces-good-grant](clients-rejected-renewal-replaces-good-grant.md) | A renewal that bridges turned down replaced a good grant |
-| [clients-retention-resets-to-start](clients-retention-resets-to-start.md) | After a rollback, retention turned a reader's reset into one to the channel's start |
 | [clients-stream-on-stale-peer-never-told](clients-stream-on-stale-peer-never-told.md) | A subscription that opened on a stale peer was never told so |
 | [clients-tail-bursts-go-in-single-file](clients-tail-bursts-go-in-single-file.md) | One picture in each shard made a live tail 8 s late |
 | [clients-tail-denied-after-32s](clients-tail-denied-after-32s.md) | With its backend down, a Go peer's tail and posts were denied 32 s after the grant's end |
@@ -227,6 +227,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [clocks-history-since-goes-by-device](clocks-history-since-goes-by-device.md) | `history --since 10m` went by the device's clock |
 | [clocks-new-leader-expires-early](clocks-new-leader-expires-early.md) | A new leader could expire messages early while the clocks were behind |
 | [clocks-one-clock-sets-time-beside-vacant-seat](clocks-one-clock-sets-time-beside-vacant-seat.md) | Beside a vacant seat, one bridge's wrong clock dated all posts and judged grants |
+| [clocks-one-shard-ahead-beside-one-down](clocks-one-shard-ahead-beside-one-down.md) | With one shard down, another whose time leaps ahead ends current grants |
 | [clocks-paused-leader-saves-under-expired-grant](clocks-paused-leader-saves-under-expired-grant.md) | Beside a vacant seat, a leader that had been paused saved posts under expired grants |
 | [clocks-paused-leader-still-misdates](clocks-paused-leader-still-misdates.md) | A leader that had been paused beside a vacant seat still dated posts early |
 | [clocks-read-error-deletes-spare](clocks-read-error-deletes-spare.md) | One passing read error made a bridge delete its spare, the last copy |
@@ -288,6 +289,8 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [disks-tombstones-multiply-stall-shard](disks-tombstones-multiply-stall-shard.md) | After a repeated erase, tombstones multiplied at each new bridge until seats hung |
 | [disks-two-bad-tables-wedge-bridge](disks-two-bad-tables-wedge-bridge.md) | Two damaged tables wedged a bridge, which then no longer started |
 | [disks-unstored-map-keeps-expiring](disks-unstored-map-keeps-expiring.md) | A bridge that could not store a new map went on by the old one |
+| [doubtful-first-id-deletes-nothing](doubtful-first-id-deletes-nothing.md) | The first ID of a post that was recovered in doubt deleted nothing |
+| [downloads-starve-subscription](downloads-starve-subscription.md) | On a bridge that is full of reads, two downloads shut a TypeScript client's subscription out |
 | [dropped-issuer-revokes-through-healed-holders](dropped-issuer-revokes-through-healed-holders.md) | A dropped issuer could revoke a user through holders that healing had replaced |
 | [dropped-issuer-revokes-through-stale-bridge](dropped-issuer-revokes-through-stale-bridge.md) | A dropped issuer can revoke a user through a bridge that has missed the new map |
 | [empty-disk-ends-doubt](empty-disk-ends-doubt.md) | A seat that came back empty ended the doubt that it had caused |
@@ -298,11 +301,14 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [final-reseated-copy-drops-deletions](final-reseated-copy-drops-deletions.md) | A second force that seated the first one's unseated bridges again discarded their deletions |
 | [final-star-matches-nothing](final-star-matches-nothing.md) | `network limit 'club/*'` and `grant --member 'dm/*'` succeeded, and matched nothing |
 | [final-unseated-spare-keeps-deletions](final-unseated-spare-keeps-deletions.md) | A bridge that is unseated in mid-refill never returned the deletions in its spare |
+| [firefox-slow-to-reconnect](firefox-slow-to-reconnect.md) | In Firefox, a client stayed cut off for 20 s after an outage |
 | [first-deletion-after-force-republishes](first-deletion-after-force-republishes.md) | Deleting one's own stranded post can publish it again, and fail as invalid |
 | [flaky-crowd-test](flaky-crowd-test.md) | The test of a crowd at one bridge failed under the race detector |
 | [flaky-grant-added-by-hand](flaky-grant-added-by-hand.md) | A grant that came during a dial could wait out the old grant's back-off |
 | [flaky-mesh-test](flaky-mesh-test.md) | The deep mesh's test failed on a busy machine |
 | [flaky-mixed-seeds](flaky-mixed-seeds.md) | The simulator's check for leftover traffic failed on seats that were evening out |
+| [flaky-ports](flaky-ports.md) | Jobs on one machine took each other's ports |
+| [flaky-publish-behind-a-wall](flaky-publish-behind-a-wall.md) | `network publish` gave up on a bridge that was only slow |
 | [flaky-rollback-of-two-hosts](flaky-rollback-of-two-hosts.md) | The test of a rollback of two hosts stalled once on an overloaded machine |
 | [flaky-set-ups](flaky-set-ups.md) | Tests failed now and then because of their set-up |
 | [folder-keeps-only-deletion](folder-keeps-only-deletion.md) | A deletion that existed only in a `damaged-N` folder could be lost |
@@ -326,8 +332,14 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [format3-erased-text-served-during-slow-repeat](format3-erased-text-served-during-slow-repeat.md) | After a restore, erased text was served for as long as one pass for each erased user took |
 | [format3-erasure-not-noted-by-older-leader](format3-erasure-not-noted-by-older-leader.md) | An `erase` during a rolling upgrade was not repeated after a restore |
 | [former-seats-log-deleted-uncompared](former-seats-log-deleted-uncompared.md) | A former seat's data was deleted although its log had posts that the holders lacked |
+| [frozen-lone-url-holds-browsers](frozen-lone-url-holds-browsers.md) | When a shard's only bridge with a URL freezes, its browsers take up to 40 s to leave |
+| [gate-balancer-waits-behind-a-dead-group](gate-balancer-waits-behind-a-dead-group.md) | A client whose gateways had all gone tried its balancer too seldom |
+| [gate-cut-off-gateway-keeps-phones](gate-cut-off-gateway-keeps-phones.md) | A gateway that has lost the bridges keeps its phones, unless a partner is better off |
+| [gate-presence-forgets-cut-gateway](gate-presence-forgets-cut-gateway.md) | Presence called a connected user offline, once their gateway had been cut off from shard 0 for 30 s |
+| [gate-revoke-ignores-gateways](gate-revoke-ignores-gateways.md) | A backend that reached only gateways could not revoke |
 | [gathering-holds-a-probe](gathering-holds-a-probe.md) | A busy leader kept a returning follower waiting |
 | [go-outbox-posts-as-the-next-user](go-outbox-posts-as-the-next-user.md) | A Go outbox saved one user's post as another's |
+| [go-peer-slow-after-no-route](go-peer-slow-after-no-route.md) | A Go peer was slow to return after its dials had failed at once |
 | [grants-bad-renewal-costs-posts](grants-bad-renewal-costs-posts.md) | A renewal that bridges had turned down cost a TypeScript client its stored posts |
 | [grants-bad-renewal-denies-unasked](grants-bad-renewal-denies-unasked.md) | After a revocation and a bad renewal, a Go peer denied posts without asking its backend |
 | [grants-ended-added-grant-denied-unasked](grants-ended-added-grant-denied-unasked.md) | A Go or HTTP peer denied the channel of an expired added grant without asking its backend |
@@ -338,12 +350,20 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [grants-unbanned-read-denied-unasked](grants-unbanned-read-denied-unasked.md) | A Go or HTTP peer denied history to a user whom the backend had let back into a channel |
 | [half-deleted-spare-stalls-backup](half-deleted-spare-stalls-backup.md) | A spare that 0.8.0 had half deleted stalled a following backup after its upgrade |
 | [healing-misjudges-leaving-and-small-bridges](healing-misjudges-leaving-and-small-bridges.md) | Healing overlooked a holder that was leaving, and a host that was too small |
+| [healing-shuns-copy-with-empty-entries](healing-shuns-copy-with-empty-entries.md) | Healing never takes a bridge whose copy from before a force ends in an entry without records |
 | [healing-takes-last-url](healing-takes-last-url.md) | Healing could leave browsers no bridge at all, for good |
+| [healthy-start-reports-unavailable](healthy-start-reports-unavailable.md) | A healthy TypeScript start briefly reported `unavailable` |
 | [higher-version-taken-for-newer-map](higher-version-taken-for-newer-map.md) | A map with a higher version is taken to have every earlier change |
 | [history-denied-late](history-denied-late.md) | A Go peer's history was denied 12 s after its grant had ended |
 | [hosts-file-drops-options](hosts-file-drops-options.md) | `network add` dropped a known bridge's URL and zone |
+| [import-and-force](import-and-force.md) | A force in the middle of an import closed the network for good, or brought deleted text back |
+| [import-forgets-keys-of-replaced-writes](import-forgets-keys-of-replaced-writes.md) | After a move to a new network, the repeat of a replaced write overwrites the later value |
+| [import-old-ids-repeat-or-skip](import-old-ids-repeat-or-skip.md) | After an import, an ID or a place from the old network repeated or skipped messages |
+| [import-takes-repeated-names](import-takes-repeated-names.md) | An import took two messages with one ID or one send key |
+| [inflating-frames-burst-memory](inflating-frames-burst-memory.md) | One user's malformed frames take a bridge far past its `--memory` |
 | [invalid-deletion-takes-effect](invalid-deletion-takes-effect.md) | A deletion that had ended as invalid could still remove a retry of its message |
 | [issuers-lead-lost-at-turn-of-period](issuers-lead-lost-at-turn-of-period.md) | An issuer's lead was not stored if it was seen just before a five-minute period ended |
+| [jammed-trunks-delay-peers](jammed-trunks-delay-peers.md) | Deliveries are late when a queue grows on the way from the other bridges to one |
 | [joins-over-budget-block-link](joins-over-budget-block-link.md) | A join that waits for its user's budget holds up the sends on its link |
 | [keep-purge-outgrows-ample-disk](keep-purge-outgrows-ample-disk.md) | A purge needed a whole period's room, and without it filled the disk every 12 s |
 | [keep-second-give-up-frees-held-key](keep-second-give-up-frees-held-key.md) | A second force that gave up damage freed the key that the first one held |
@@ -419,8 +439,10 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [mismatched-certificate-stops-bridge](mismatched-certificate-stops-bridge.md) | A certificate that did not match its key ended the bridge at its next start |
 | [move-and-rollback-lose-message](move-and-rollback-lose-message.md) | A move and one host that went back lost an acknowledged message |
 | [moved-watcher-gets-deleted-preview](moved-watcher-gets-deleted-preview.md) | A watcher that changed its bridge could be shown a text that had long been deleted |
+| [mtu-hole-stalls-clients](mtu-hole-stalls-clients.md) | A path that silently drops full-size packets stopped all deliveries |
 | [narrow-link-vacates-waiting-seat](narrow-link-vacates-waiting-seat.md) | A seat that was catching up behind a narrow link was vacated, and sent its entries again |
 | [network-made-again-with-old-key](network-made-again-with-old-key.md) | A network that is made again with its old key takes over the old one's retention |
+| [new-subscription-silent-in-lapse](new-subscription-silent-in-lapse.md) | A TypeScript subscription that begins while its backend is down is not told so |
 | [notes-read-only-are-not-read](notes-read-only-are-not-read.md) | Notes that had become read-only were not read |
 | [notifier-ignores-reset-and-expired](notifier-ignores-reset-and-expired.md) | The notifier example ignored `reset` and `expired` |
 | [numeric-jti-spoils-grant](numeric-jti-spoils-grant.md) | A grant or revocation with a numeric `jti` or `iss` was malformed |
@@ -429,6 +451,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [old-leader-takes-repeat-from-before-restore](old-leader-takes-repeat-from-before-restore.md) | A leader of 0.8.3 takes a repeat from before a restore |
 | [old-list-relists-dropped-range](old-list-relists-dropped-range.md) | An old list brought back a dial range that a colleague had dropped |
 | [old-release-map-ends-wait-for-lost-map](old-release-map-ends-wait-for-lost-map.md) | A higher map that release 0.7.0 had signed in an old folder passed for a lost one |
+| [one-lost-probe-ends-idle-link](one-lost-probe-ends-idle-link.md) | One lost probe ended an idle link between peers |
 | [open-send-saved-as-the-next-user](open-send-saved-as-the-next-user.md) | An open send was saved as the next user's |
 | [operator-N2-cut-off-bridges-ack-lost-posts](operator-N2-cut-off-bridges-ack-lost-posts.md) | Bridges that a force unseated went on acknowledging posts, which were then lost without a choice |
 | [operator-N3-upgrade-takes-old-retention](operator-N3-upgrade-takes-old-retention.md) | Bridges that lost their map files at an upgrade deleted messages by an old retention |
@@ -517,6 +540,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [phones-standby-without-pass](phones-standby-without-pass.md) | A TypeScript client whose first welcome was slow lost its place in a full shard at its first failover |
 | [phones-watch-silent-on-deaf-bridge](phones-watch-silent-on-deaf-bridge.md) | A channel that was added on a deaf bridge got no event for 35 s |
 | [postponed-post-has-no-alias](postponed-post-has-no-alias.md) | A post that a force had saved at the present time could not be deleted by the ID of its ack |
+| [prefix-expiry-goes-untold](prefix-expiry-goes-untold.md) | An export ended whole, and a tail was not told, after a prefix's retention had overtaken it |
 | [purge-costs-other-messages](purge-costs-other-messages.md) | Purging a `damaged-N` folder cost messages that nobody had deleted |
 | [purged-salt-lets-failed-send-pass](purged-salt-lets-failed-send-pass.md) | A send that had failed could pass in the replay of a purged folder |
 | [queued-reads-fail-behind-empty-answers](queued-reads-fail-behind-empty-answers.md) | Reads that waited for a place failed while others were being answered |
@@ -557,6 +581,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [record-restore-tails-deleted-text](record-restore-tails-deleted-text.md) | After a restore under retention, a tail got the text of a deleted post |
 | [record-retention-hides-reset](record-retention-hides-reset.md) | Under retention, a reader of a message that a force had lost got no `reset` |
 | [record-retention-resets-to-start](record-retention-resets-to-start.md) | Under retention, one force reset an absent reader to the channel's start |
+| [record-tail-skips-revived-value](record-tail-skips-revived-value.md) | A tail or a follower of state missed a value that a force or a rollback made current again |
 | [record-ts-cancelled-post-overtaken](record-ts-cancelled-post-overtaken.md) | A repeated key lifted a cancelled post's barrier, so a TypeScript client's posts were saved out of order |
 | [record-ts-denied-delete-holds-posts](record-ts-denied-delete-holds-posts.md) | A deletion that was denied during a bridge's fault held up or gave up the channel's posts |
 | [record-ts-repeats-stall-posts](record-ts-repeats-stall-posts.md) | Every repeated key in a TypeScript outbox stopped the posts behind it for a round |
@@ -580,9 +605,11 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [repeats-pay-limits-again](repeats-pay-limits-again.md) | After a force, a sender's repeats pay slow mode and its rate a second time |
 | [repeats-that-stay-out-hold-up-sends](repeats-that-stay-out-hold-up-sends.md) | Expired and erased posts held up their sender's next one after a force |
 | [replace-waits-for-a-purges-rest](replace-waits-for-a-purges-rest.md) | A purge that had waited for its disk put the next off by up to two minutes |
+| [reports-compressing-proxy-holds-events](reports-compressing-proxy-holds-events.md) | Behind a proxy that compresses, an event stream delivered nothing |
 | [reports-expired-posts-stay-unread](reports-expired-posts-stay-unread.md) | The chat page could not clear the count of posts that had expired |
 | [reports-gateway-frame-limit-jams-client](reports-gateway-frame-limit-jams-client.md) | Behind a gateway with a frame limit, one large post jammed a TypeScript client |
 | [reports-healing-strands-browsers](reports-healing-strands-browsers.md) | Healing left a shard one bridge that browsers could reach |
+| [reports-history-crawls-behind-queue](reports-history-crawls-behind-queue.md) | Once round trips passed 1.5 s, history came at under 40 kbit/s |
 | [reports-idle-hung-disk-passes-safe-to-stop](reports-idle-hung-disk-passes-safe-to-stop.md) | `/safe-to-stop` said 200 beside a hung disk in a quiet shard |
 | [reports-next-server-never-connects](reports-next-server-never-connects.md) | In a Next.js 15 production build, the client never connected from the server |
 | [reports-nginx-recipe-refuses-post](reports-nginx-recipe-refuses-post.md) | Behind the documented nginx recipe, a page's `POST /v1/events` was refused as foreign |
@@ -590,13 +617,16 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [reports-partial-webcrypto-cannot-open](reports-partial-webcrypto-cannot-open.md) | With a `crypto.subtle` that lacks Ed25519, the client could not open |
 | [reports-polyfill-cannot-resume](reports-polyfill-cannot-resume.md) | With `event-source-polyfill`, a stream ended for good at its first reconnection |
 | [reports-scratch-map-undoes-changes](reports-scratch-map-undoes-changes.md) | Bridges whose map's folder did not last went back to an old map |
+| [reports-slow-uplink-resends-for-ever](reports-slow-uplink-resends-for-ever.md) | On a very slow uplink, a large post was uploaded again and again |
 | [resaved-post-cannot-prove-repeat](resaved-post-cannot-prove-repeat.md) | A device cannot prove its repeat of a deleted post that was saved again after a force |
 | [restart-beside-vacancy-takes-slow-clock](restart-beside-vacancy-takes-slow-clock.md) | One slow clock could set a shard's time after a restart beside a vacant seat |
 | [restore-change-keeps-check-from-revoking](restore-change-keeps-check-from-revoking.md) | A change of the map kept the first check from giving its folder's revocations |
 | [restore-repeated-force-resets-too-far](restore-repeated-force-resets-too-far.md) | After a restore's force was cut short and repeated, a reader is reset to its channel's start |
 | [restore-trace-damages-older-seat](restore-trace-damages-older-seat.md) | A trace made a seat of an earlier release set its sound database aside |
 | [restore-trace-leaves-text-in-former-seat](restore-trace-leaves-text-in-former-seat.md) | A former seat kept deleted text of which it had only the trace |
+| [restore-trace-misses-first-copy-of-retry](restore-trace-misses-first-copy-of-retry.md) | Deleted text is served during a slow search, if a trace of 0.8.2 or 0.8.3 arrives only after the force |
 | [retried-post-left-out-of-repeats](retried-post-left-out-of-repeats.md) | A device does not repeat a post that another device's attempt had saved |
+| [return-takes-unchecked-run](return-takes-unchecked-run.md) | A TypeScript client that returned after a rollback kept lost messages, and got no reset |
 | [reused-key-holds-later-posts](reused-key-holds-later-posts.md) | A reused key with a lost attempt held a TypeScript sender's later posts for 15 s |
 | [review-drain-ignores-sigint](review-drain-ignores-sigint.md) | A draining bridge ignored SIGINT, if a script had started it in the background |
 | [review-failed-sync-in-copy-hangs-bridge](review-failed-sync-in-copy-hangs-bridge.md) | A sync that failed during a copy hung the bridge for good |
@@ -628,8 +658,10 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [shard-goes-on-after-two-emptied-disks](shard-goes-on-after-two-emptied-disks.md) | A shard went on after two of its disks were emptied |
 | [shedding-deletes-last-sound-copy](shedding-deletes-last-sound-copy.md) | A bridge that is short of disk can delete the last sound copy of a message |
 | [sifting-keeps-text-of-deleted-retry](sifting-keeps-text-of-deleted-retry.md) | After one leader's death, a deleted post's text stayed among the stranded ones |
+| [sleeper-searches-for-healed-shard](sleeper-searches-for-healed-shard.md) | A peer that was away while healing replaced all three of its bridges is slow to return |
 | [slices-serve-deleted-text](slices-serve-deleted-text.md) | The rest of a sliced page had a text that was deleted meanwhile |
 | [slow-bridge-takes-expired-operator-grant](slow-bridge-takes-expired-operator-grant.md) | A slow bridge without a quorum takes an operator's expired grant |
+| [slow-leader-stays-after-slow-follower](slow-leader-stays-after-slow-follower.md) | A slow leader stays if a follower was slow in the last minute |
 | [slow-link-fails-over](slow-link-fails-over.md) | Behind a burst of live messages, a TypeScript client on a slow link left a sound bridge |
 | [slow-newcomer-replaces-sound-holder](slow-newcomer-replaces-sound-holder.md) | A newcomer that was too slow for the load replaced a sound holder |
 | [spare-drain-finds-no-heir](spare-drain-finds-no-heir.md) | A drain found no heir beside a sound first seat |
@@ -642,14 +674,17 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [state-clearing-misses-logged-value](state-clearing-misses-logged-value.md) | A late clearing missed a value that a force had taken from the log |
 | [state-copy-erases-former-seats-value](state-copy-erases-former-seats-value.md) | Copying a value forward erased it in data that a force could begin from |
 | [state-damaged-index-costs-the-store](state-damaged-index-costs-the-store.md) | One bad block in the index of the state set the whole database aside |
+| [state-follower-stays-on-standby](state-follower-stays-on-standby.md) | A follower of state waits at a silent standby |
 | [state-following-backup-waits-for-replaced-value](state-following-backup-waits-for-replaced-value.md) | A following backup waited for good for a value that had been replaced since a force |
 | [state-force-deletes-replaced-values](state-force-deletes-replaced-values.md) | A force saved a deletion for every value that had ever been replaced |
 | [state-judged-by-one-id-of-its-message](state-judged-by-one-id-of-its-message.md) | An entry was judged by only one ID of its recovered message |
 | [state-old-values-taken-for-expired](state-old-values-taken-for-expired.md) | Values older than the retention were taken for expired |
 | [state-overwrites-pile-up](state-overwrites-pile-up.md) | Overwritten state took room for good |
+| [state-pages-span-a-rollback](state-pages-span-a-rollback.md) | A read of state could mix pages from before and after a rollback |
 | [state-repeat-overwrites-after-recovery](state-repeat-overwrites-after-recovery.md) | After a complete recovery, the repeat of a saved write overwrote a newer value |
 | [state-restore-revives-cleared-value](state-restore-revives-cleared-value.md) | A restore brought back a value that had been cleared or erased |
 | [state-retry-of-unsaved-write-wins](state-retry-of-unsaved-write-wins.md) | The retry of an unsaved write overwrote a later one |
+| [state-reused-key-of-replaced-write](state-reused-key-of-replaced-write.md) | Another device's different value under the send key of a replaced write is acknowledged and dropped |
 | [state-stranded-entries-outlast-their-message](state-stranded-entries-outlast-their-message.md) | Stranded entries about an erased message stayed, and failed `network check` |
 | [store-bad-sector-crash-loop](store-bad-sector-crash-loop.md) | A table that gave read errors put its bridge in a crash loop |
 | [store-deleted-text-returns-after-pause](store-deleted-text-returns-after-pause.md) | After a pause of 4 s, a seat served deleted messages' text for good |
@@ -674,11 +709,15 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [stress-joins-burst-memory](stress-joins-burst-memory.md) | Subscriptions within the stated limit took a bridge past its `--memory`, and none was refused |
 | [stress-limited-channel-flooder-wins](stress-limited-channel-flooder-wins.md) | In a channel with a small limit, one flooder gets every post |
 | [stress-locked-out-beside-free-places](stress-locked-out-beside-free-places.md) | Peers that named their channel were locked out for good while its home had free places |
+| [stress-lossy-bridge-delays-posts](stress-lossy-bridge-delays-posts.md) | One bridge that loses 12% of its packets made posts late and sends fail |
+| [stress-malloc-arenas-pass-memory](stress-malloc-arenas-pass-memory.md) | With no fault, a bridge built with cgo grew past its `--memory` |
 | [stress-picture-crowd-stalls-shard](stress-picture-crowd-stalls-shard.md) | 4,000 pictures at once close the bridges' own links, where they should be refused |
 | [stress-refill-on-narrow-links-late](stress-refill-on-narrow-links-late.md) | A refill over narrow links makes some subscribers 10 to 14 s late |
 | [stress-slow-readers-burst-memory](stress-slow-readers-burst-memory.md) | A few hundred slow readers of history took a bridge to twice its `--memory` |
 | [stress-steady-load-refused](stress-steady-load-refused.md) | With 2,000 peers that get 6 lone posts a second, a quarter of the sends are refused for good |
+| [stress-tail-stays-on-standby](stress-tail-stays-on-standby.md) | After a brief loss of its links, a tail stayed on the standby bridge |
 | [stress-user-places-failover](stress-user-places-failover.md) | A failover took a connected device's place, and locked it out while one bridge was down |
+| [stuck-leader-shuns-both-heirs](stuck-leader-shuns-both-heirs.md) | A leader with a stuck disk kept the lead, because both followers had lately been slow |
 | [surges-neighbours-pay-for-doubts-and-large-posts](surges-neighbours-pay-for-doubts-and-large-posts.md) | Beside a flood, a light user's large post starves, and the flooder's sends in doubt get neighbours refused |
 | [surges-restarted-leader-knows-no-habits](surges-restarted-leader-knows-no-habits.md) | A bridge that restarts in a surge and then leads refuses light users |
 | [survivor-deletes-its-thin-spare](survivor-deletes-its-thin-spare.md) | A survivor deleted the spare that held its copy |
@@ -688,6 +727,10 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [tabs-differ-from-a-plain-client](tabs-differ-from-a-plain-client.md) | Tabs that shared a client kept deleted text, dropped a deletion, and stayed stalled |
 | [tag-key-outlives-its-link](tag-key-outlives-its-link.md) | Whoever had once held a device's key could forge messages to that device |
 | [tail-ahead-false-reset](tail-ahead-false-reset.md) | A tail that asked ahead could be sent back to the start |
+| [tail-blanks-live-post](tail-blanks-live-post.md) | Tails and exports gave a live post as deleted |
+| [tail-cursor-refused-after-four-forces](tail-cursor-refused-after-four-forces.md) | After a shard's fourth force, no tail could resume |
+| [tail-gets-expired-post-without-entries](tail-gets-expired-post-without-entries.md) | A tail of state could get a post without its edit, and no `expired` |
+| [tail-keeps-erased-entry](tail-keeps-erased-entry.md) | A tail of state kept an erased user's earlier value |
 | [thin-spare-beside-damage](thin-spare-beside-damage.md) | One bad block beside a thin spare stopped its bridge |
 | [thin-spare-loses-pinned-records](thin-spare-loses-pinned-records.md) | Replacing a damaged table dropped records that a thin spare needed |
 | [tombstone-deletes-another-message](tombstone-deletes-another-message.md) | A tombstone could delete a message that nobody had deleted |
@@ -759,6 +802,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [watch-repeated-add-starves-heads](watch-repeated-add-starves-heads.md) | Adding a watched channel again kept its heads away |
 | [watch-reset-counts-too-few](watch-reset-counts-too-few.md) | After a force with deletions on both sides, an unread count was too high |
 | [watch-reset-sets-a-good-marker-back](watch-reset-sets-a-good-marker-back.md) | A watch's reset set back a marker that was past the loss |
+| [watches-K8-restore-after-rollback-resets-too-little](watches-K8-restore-after-rollback-resets-too-little.md) | Restoring what an unnoticed rollback lost resets readers too little, if the clocks went back too or the hosts went on unforced |
 | [watches-head-goes-back-without-reset](watches-head-goes-back-without-reset.md) | A watched head goes back without a reset if a later marker comes first |
 | [watches-many-markers-stall-sidebar](watches-many-markers-stall-sidebar.md) | A Go or HTTP watch checked each stored marker with a read of its own |
 | [watches-slow-reader-misses-reset](watches-slow-reader-misses-reset.md) | A slow watcher got no reset for a marker that was lost after its check |

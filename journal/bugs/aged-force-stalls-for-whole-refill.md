@@ -4,6 +4,8 @@
 
 **Found** by a model-run tester of old stores, on the real programs. No post was saved for 0.8 s with 10 MB, 17 s with 1 GB and 99 s with 3.2 GB, although both survivors had the same copy. Nothing was lost.
 
+With 0.11.0 and 1 GB that had been imported with a year's dates, it was [103 s, and a refill ran at about 20 MB/s](../the-last-comparison.md). Why that store is slower was not traced.
+
 **Cause.** The chosen survivor first reads all of its copy twice, which took 21 of the 99 s. The other seats then discard their copies, equal or not, and nothing commits until one of them has been refilled from nothing.
 
 **Not tried.** A seat could keep the records whose hashes lead to the survivor's heads. That needs a new stored step, which turns a copy into staged records and outlasts a crash. Spares and the recovery of damaged folders would have to understand it.

@@ -1,13 +1,15 @@
 # After a rollback, retention turned a reader's reset into one to the channel's start
 
-**State:** fixed
+**State:** limit
 
 **Found** by a model-run tester. The reader had six messages, of which only the last was lost.
 
 **Cause.** The sweep kept a channel's last ID of each epoch, but not its last before a gap, so the fork could not be found among removed messages.
 
-**Fix.** The sweep also keeps the last ID before each of the channel's latest 16 gaps, in the same list. A fork before those goes back to an earlier epoch's end or to the start, as before. Keeping all 256 could have made a channel's state 4 KB. IDs that were swept before this release cannot be brought back.
+**The fix that was taken out.** The sweep also kept the last ID before each of the channel's latest 16 gaps, and the reader went back to the one before its lost message.
+That was an inference from times. A copy that was put back can have left the reader's history anywhere, so it could reset a reader too little, and leave it with wrong messages. [Only proofs](../unheard-histories.md#only-proofs) count now.
 
-**Test.** `TestALostCursorIsResetThoughRetentionHasPassedIt` had demanded the reset to 0, and was seen failing with the right answer. `TestManyElectionsLeaveAChannelItsEpochsEndAndOnlyTheLatestGaps` covers the bound.
+**The limit.** A stored cursor or ID that is lost proves nothing, so its reader is reset to the channel's start, with or without retention. Under retention, a reader that obeys drops sound messages which no bridge can give back.
+The tester's script [shows that again](../the-last-sweep.md). An archive should set such messages aside, and not delete them.
 
-**Cost.** Up to 256 bytes for a channel under retention. The encoding is unchanged.
+**Test.** `TestALostCursorIsResetThoughRetentionHasPassedIt` demands the reset to the start.

@@ -1,12 +1,16 @@
 # The kernel's buffers for frozen subscribers lie outside a bridge's `--memory`
 
-**State:** open
+**State:** partly fixed
 
 **Found** by a model-run tester, on the real programs. 400 TypeScript subscribers froze while their channel got 65 KB a second. After 24 s, the sockets of each bridge with `--memory 256MiB` held over 200 MiB, beside its own 63 MiB.
 That is 1.5 MiB for each subscriber. It was all free again after 33 s. A cgroup counts this memory, but no run had one.
 
 **Cause.** A link's backlog counts only what the kernel has not taken, and the kernel's queue is kept short only during reads and tails.
 
-**No fix was tried.**
+**Fix.** The kernel takes only 64 KiB ahead on any link whose backlog is counted, so the rest is within the budget. A link that is cut off as too slow is reset, so the kernel frees its share at once.
 
-**Test.** `TestWhatTheKernelHoldsForFrozenReadersKeepsToTheirRoom` is expected to fail.
+**Cost.** A frozen subscriber is cut off sooner, and asks again by cursor.
+
+**Still open.** Those 64 KiB, and up to a packet more, are not counted. Charging them to the backlogs would cut off sound phones in a burst of pictures. No run has had a cgroup.
+
+**Test.** `TestWhatTheKernelHoldsForFrozenReadersKeepsToTheirRoom` failed first: eight links held 29 MiB, and must now hold under 2.

@@ -1,6 +1,6 @@
 # One user's malformed frames take a bridge far past its `--memory`
 
-**State:** open
+**State:** fixed
 
 **Found** by a model-run tester, on real bridges with `--memory 256MiB`. One user's links sent one frame again and again for 3 s. Each figure is a bridge's peak in one run.
 
@@ -13,6 +13,6 @@
 
 **Cause.** `survey.walk` counts a packed list as one part, although each of its bytes can decode to eight. `startTail` passes a place on without checking its `ends`, of which a true one has four at most.
 
-**No fix was tried.** A bound on packed entries must leave room for the lists that true frames have.
+**Fix.** A frame has at most 262,144 packed varints, which decode to no more than a frame's size, and its parts nest at most 16 deep. A `Tail` has at most four ends, which have none. All are checked as a frame is decoded. The tester's runs were not repeated.
 
-**Test.** `TestAPackedListsEntriesCountAsParts` is expected to fail. The tail's case has none.
+**Test.** `TestAFrameThatWouldSwellInMemoryIsRefusedAndTheFullestTrueOneIsNot` failed first, for each of its four bad frames.

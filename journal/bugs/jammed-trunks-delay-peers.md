@@ -1,6 +1,6 @@
 # Deliveries are late when a queue grows on the way from the other bridges to one
 
-**State:** partly fixed
+**State:** fixed
 
 A model-run tester found it by reading, and reproduced it in the simulator. All that the other bridges send to one bridge waits in a queue, which grows by a second each second, up to 6 s. Its links to peers are sound.
 These are the slowest deliveries with 160 peers and four bridges, on four seeds for 0.7.0, nine before the fix, and nine or twelve after it.
@@ -36,7 +36,10 @@ So a jam now begins only once a home is stale at the bridge, and only while it h
 Of 28 seeds of that scenario none is now late or refuses a post, where one broke a promise before any of this.
 Twelve seeds each give 2.6 to 4.4 s for a jammed leader over 2 ms, 2.5 to 3.2 s for a follower over 300 ms, and **4.8 to 5.8 s** for a leader over 300 ms, of which seven are late.
 
-**What is left.** Followers replace a leader once its answers have taken 2 s, which over 300 ms is about 5 s into the jam. With 1.25 s, beside the dropped row, the mean was 4.8 s and the worst 5.4 s.
+**What that left.** Followers replaced a leader once its answers have taken 2 s, which over 300 ms is about 5 s into the jam. With 1.25 s, beside the dropped row, the mean was 4.8 s and the worst 5.4 s.
 That was not chosen. It still misses, and a leader that is only busy in a storm would be replaced sooner too, which no run has tried.
 
-**Tests.** `TestFaultsBetweenBridgesDelayNobody` in `test/sim`. `TestKnownLateness/jammed-leader` has the last row of the first table, and is expected to fail. None of this was run on real processes.
+**The rest.** [Seats now judge seats](../seats-judge-seats.md), and find the jammed one about 2 s into the jam. Twelve seeds of a jammed leader over 300 ms take 3.6 to 4.9 s, so there is little to spare: the election and the repeated send take most of the rest.
+Just before the last change, seven seeds gave 1.2 to 1.6 s for a leader over 2 ms, and 2.4 to 2.7 s for a follower over 300 ms.
+
+**Tests.** `TestFaultsBetweenBridgesDelayNobody` in `test/sim`. It now has the last row of the first table too. None of this was run on real processes.

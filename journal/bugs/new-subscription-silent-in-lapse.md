@@ -1,6 +1,6 @@
 # A TypeScript subscription that begins while its backend is down is not told so
 
-**State:** partly fixed
+**State:** fixed
 
 **Found** by a model-run tester. It takes a lapsed grant, and a channel with no cursor. `ready` stays pending, so promise 7 holds, but no `stalled` comes.
 
@@ -12,6 +12,6 @@
 
 **Cost.** As in any stall, the start is 15 s early. If the app ends before that link, the next client starts from before the sleep.
 
-**Left.** A client that no bridge has told the time since it was opened still gets no `stalled` for such a channel. It has only the device's clock. `ready` stays pending, and `status.error` names the backend.
+**A client that starts in the lapse** has only the device's clock, and with a stored map it dialled nobody. It now visits a bridge as a guest, which takes no grant and tells the time. That costs one handshake. Storing a start by the device's clock was rejected, since a clock that is ahead would skip posts. A client that can reach no bridge either is simply offline, as its status says. One that has a storage and no `user` may not read that storage before a grant, so its subscriptions wait, as the manual says.
 
-**Tests.** "a subscription that begins while the grant has lapsed is stalled, and misses nothing", in `held-grants.test.ts`, and "a start that is fixed in a lapse after a sleep is neither ahead nor as old as the sleep", in `anchor.test.ts`. Both failed first. What is left has no test.
+**Tests.** "a subscription that begins while the grant has lapsed is stalled, and misses nothing", in `held-grants.test.ts`, and "a start that is fixed in a lapse after a sleep is neither ahead nor as old as the sleep", in `anchor.test.ts`. "A client that starts while its backend is down tells a new subscription so, and misses nothing" is in `held-grants.test.ts`. All failed first.

@@ -1,6 +1,6 @@
 # An expired deletion does not cover the first copy of a retried post
 
-**State:** partly fixed
+**State:** fixed
 
 **Found** by a model-run tester. A restore lost a post, whose retry was saved and deleted. A second restore undid a retention, from a backup with the first copy, and served its text.
 
@@ -16,9 +16,12 @@ A post that was handed in or repeated has kept its salt, so one hash of each pos
 No design can shorten that, since the trace is one hash over the post and its unknown date. So a survivor finishes the search before it begins the epoch, newest posts first, and the force says what it waits for.
 The search leaves out traces that have expired in the copy, and those whose history the copy has, so it runs only after a restore has undone a retention in a shard that those releases had forced. It begins again if its bridge restarts.
 At first the survivor searched for only 5 s, and the text was served until the leader had found it. A second reader, a model, objected that the force could wait, which costs time in place of a leak.
-Now only `network force --skip-search` leaves the rest to the leader, which goes on with half a core. A force without such traces makes the same one pass over its deletions as before.
+Now only `network force --skip-search` leaves the rest to the seats, which go on with half a core. A force without such traces makes the same one pass over its deletions as before.
 
-**Left.** A bridge that was away during the force can bring such a trace later. The shard has been serving that text, as with any deletion that only an absent bridge knows of, and does so until the leader has found the post. To stop that, a running shard would have to refuse all older history for as long. That was not built.
+**A late trace.** A bridge that was away during the force can bring such a trace later, and the text was then served until the leader had found it. Now every seat searches, and withholds the posts of earlier epochs that it has yet to try, from the moment that its set has the trace (`store/withheld.go`).
+Pages and tails of those fail as unavailable, and a preview is left out. A post that it has found stays withheld until the log deletes it. Pages that bridges have cached are dropped when the search begins, within about a second.
+That costs each seat the search that only the leader made. A seat that was refilled after the force makes it again, and its reads go to the survivor meanwhile. A read of posts from before a force takes one more look at the end of the set, and any other read none.
+`TestOnlyTextThatALateTraceMayCoverIsWithheldUntilItHasBeenTried` has each stage.
 
 **Idle copies.** Spares and `damaged-N` folders heeded no traces at all, and stranded posts only a trace with their own salt. All three now go by the same index.
 

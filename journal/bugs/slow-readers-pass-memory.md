@@ -19,10 +19,12 @@ Stacks and live heap together were over the collector's limit, so it ran about 1
 | 600 readers of 4 KB posts, one run | 264 MiB | 225 MiB |
 | 3,600 readers for 10 s, one run | not run | **261 MiB** |
 
-**Cost.** On a bridge that is full of reads, a peer's two long downloads hold up its other reads, also those of its subscriptions. The clients ask again by themselves, and a read of history fails as overloaded after 12 s.
+**Cost.** On a bridge that is full of reads, a peer's two long downloads hold up its other reads, which then take turns with them. The clients ask again by themselves, and a read of history fails as overloaded after 12 s.
 
-**Still open.** Each link's first two reads are let in whatever the count, so that slow readers keep nobody out. Thousands of slow links therefore still pass the smallest budget; that run was not profiled. The frozen subscribers' case was not run again, and no test shows it.
+With [the trim of malloc's heaps](stress-malloc-arenas-pass-memory.md), and [reads that take turns](downloads-starve-subscription.md), 3,600 readers took a bridge to 253 MiB in one run. That leaves next to no room.
+
+**Still open.** Each link's first two reads are let in whatever the count, so that slow readers keep nobody out. Thousands of slow links can therefore still pass the smallest budget; no such run was profiled. The frozen subscribers' case was not run again, and no test shows it.
 
 **Not measured.** No bridge was run under a cgroup's limit, which also counts the kernel's socket buffers. `prlimit --data` at 256 MiB is no stand-in: it counts memory that is only reserved, and a bridge died of it before any peer came.
 
-**Test.** `TestABridgeKeepsNoMoreReadsWaitingThanItsMemoryAllows` fails without the fix. The check of this name in `test/known` runs `TestSlowReadersKeepABridgeToItsMemoryBudget` with 900 readers, and now holds. With `-slow-readers 3600` that test is expected to fail.
+**Test.** `TestABridgeKeepsNoMoreReadsWaitingThanItsMemoryAllows` fails without the fix. The check of this name in `test/known` runs `TestSlowReadersKeepABridgeToItsMemoryBudget` with 900 readers, and now holds.

@@ -1,6 +1,6 @@
 # With 128 shards on three bridges, an overload ends many sends unknown
 
-**State:** open
+**State:** partly fixed
 
 **Found** by a model-run tester. 900 users each sent ten posts a second, a third of them pictures, to three bridges with one core each. A quarter of the sends ended unknown, and none did with one shard.
 
@@ -31,6 +31,9 @@ And at 1,500 posts of 2 KB a second, two stalls of all disks for 2 s got 4,210 o
 
 **Test.** `TestFarHomesThatWereCrowdedForAMomentGetNothingRefused` and `TestSilentHomesHoldUpNoOther` in `internal/peer/outbox`, and `TestASeatTakesOnlyItsShareOfABridgeThatOthersHaveFilled` and `TestAShortStallOfTheDisksAtTargetLoadRefusesNothing` in `internal/home/admit`.
 
-**What is left.** The first flights of a whole crowd still starve a bridge, as in [K26](K26.md). The readers of its links to other bridges then wait for the hub's lock, and those links are ended as silent. The light user is still not served.
+**Second fix.** [A gate at the first bridge](../send-gate.md) refuses a crowd's flood over all shards together. In a like run of the lab, 287 sends ended unknown, where 4,763 and 6,545 had. The slowest still took 14.6 s, and a second seed on a busier machine ended 2,826 unknown.
+Its tests are `TestACrowdsFloodIsRefusedAtTheGateAndALightLinkIsNot`, `TestTheGateRefusesNothingWithoutACrowdsFlood` and `TestAHedgeThatWaitsForAFullLogIsRefusedLikeTheAttemptThatItRepeats`.
+
+**What is left.** The first flights of a whole crowd still starve a bridge, as in [K26](K26.md). The readers of its links to other bridges then wait for the hub's lock, and those links are ended as silent. Whether the light user is now served was not measured.
 The log's reserve for light users, and the accounts of users' use, are still each shard's own.
 Tests, expected to fail: `TestKnownSendsThatAreSpreadOverCrowdedHomesAreRefusedAndNotUnknown` and `TestKnownABurstOverManyCrowdedHomesIsRefusedAndNotUnknown`.

@@ -1,12 +1,12 @@
 # Restoring what an unnoticed rollback lost resets readers too little
 
-**State:** partly fixed
+**State:** fixed
 
 **Found** by a model-run tester. Three hosts went back and lost posts 3 to 5. Others took those numbers, and the operator then forced the shard from copies with the first ones. A subscriber and a watch were reset to 5, and kept the wrong three. [K8](K8.md) had this only by reading.
 
 **Cause.** A home took each message of the cursor's epoch that is older than the cursor for shared.
 
-**Fix.** The other holders tell the survivor their gaps in its roll call. If its copy ends inside one, that holder has a second history, which parted from it where the gap began. The epoch's end records that gap.
+**First fix, since deleted.** The other holders tell the survivor their gaps in its roll call. If its copy ends inside one, that holder has a second history, which parted from it where the gap began. The epoch's end records that gap.
 A place from after the gap goes back to its start. That serves cursors, heads, bare IDs and tails alike, and no client changes.
 
 A model-run tester then forced the second history before restoring the first, as `network check` advises. Readers were reset to 5 again, since only gaps of the copy's own epoch counted. Those of later epochs now count too.
@@ -23,15 +23,25 @@ If no bridge that answered had heard the readers' history, and the hosts did not
 This entry called that a limit, since every bridge has the same bytes as after an ordinary loss. A second reader, a model, objected that a reset to the start is right in both worlds.
 A force now does that to whoever is over 2 s past all that the bridges have heard, unless the survivor has kept running. [The design and its cost](../unheard-histories.md) have their own entry.
 
-**Left.** Readers of a history that no bridge has heard are still reset too little in two cases. The hosts' clocks went back with their disks, so that this history has times which the bridges vouch for. Or the hosts that were put back went on without being held and forced.
-A reset to the start after every restore and every unnoticed rollback would be right in both. It would replay all history in the ordinary cases, and was not built. So this is a trade, and stays an open bug.
-A cursor could carry its home's last gaps, as it does its ends. But a live message brings no gaps, so a reader that stayed connected would carry old ones, and a bare ID carries none.
+That still left two cases: hosts whose clocks went back with their disks, and hosts that were put back and went on unforced.
 
-**Cost.** Store format 10, which rewrites nothing, but which older releases refuse. 20 bytes in the end of such an epoch, and up to 4 KiB in an answer to a force's roll call.
+**Fix.** A reader whose place is not in the shard's history now goes back only as far as [something proves](../unheard-histories.md) is shared, and otherwise to the start. The gaps that bridges stored and told a survivor are gone.
+A tail's cursor names its term, since a stamp alone cannot show another history whose clocks went back. A watch checks a marker from before the loss again, so that a reset to the start does not set that back.
 
-**Tests.** `TestAForceBackToWhatARollbackLostResetsReadersToTheFork` runs real processes, and `TestARestoreOfWhatARollbackLostResetsAReaderToTheFork` has each kind of place.
-`TestTheOtherBridgesShowTheForkOnceAllHoldersAreRestored` runs real processes too, and failed with a reset to 8 where 3 is right.
-`TestASurvivorFindsTheForkThoughTheOtherHistoryHasBeenForcedSince` has the force in between.
-`TestTheNotesShowTheForkThoughNoBridgeHasKeptRunning` and `TestARestoreThatNoBridgeRemembersResetsAReaderWhoIsAheadToTheStart` run real processes, and `TestWhereABackupPutsTheFork` has each case. All three were seen failing.
-They have replaced the test that was expected to fail, which gave the store no word of a fork, though only the roll call can find one.
-`TestAForceResetsAReaderToTheStartIfNoBridgeHasHeardItsHistory` puts three real hosts back twice, and failed with a reset to 5. `TestWhoMayHaveHadAHistoryThatNoBridgeTellsOf` has each proof.
+**Two cases stayed,** and this entry called both limits. Both need a rollback that nobody noticed, and clocks that went back with it.
+
+1. The shard is later forced in the usual way, the lost place is past the survivor's end, and its reader has been away throughout. That reader is reset only to the survivor's end, like one whom only the force cut off.
+2. A reader resumes after another shard's ID, whose time this shard has passed again outside any gap, and the shard has not been restored since. Its home has no sign that it went back, as in [K6](K6.md).
+
+**A second reader,** a model, agrees that the second is a limit. It does not agree for the first, since a cursor that named its term or history would tell the two readers apart.
+
+**The first was then narrowed.** A survivor that kept running stopped vouching for a place over 30 s later than the next epoch's first stamp. A lost place within that span was still reset too little.
+
+**It is now mended.** A survivor vouches for no place past its end. A running reader proves what it shares by [its earlier places](../unheard-histories.md#footprints), and any other goes back to the end of an earlier epoch or to the start.
+The same goes for another shard's ID of the time of a force, and for a cursor whose earlier epoch ended elsewhere than the shard's. Both were judged by times.
+
+**Cost.** Readers who resume from a stored place that a force, a restore or a rollback has lost read their channels again. A tail's cursor grows by 5 bytes for each shard. No format changes.
+
+**Tests.** `TestAReaderOfAnotherHistoryGoesBackToTheStart` has six such histories, each with a cursor, an ID and a tail, and with a reader who must get no reset. `TestAReaderPastTheEndOfACopyKeepsOnlyWhatIsProved` has the proofs.
+`TestEveryKindOfReaderStartsAgainIfHostsGoOnFromWhatARollbackHadLost` runs real processes, also with a marker and a state's cursor. `TestAResetToTheStartSparesAMarkerFromBeforeTheLoss` has a twin in TypeScript.
+`TestAPlaceThatAnOrdinaryForceDoesNotProveGoesBackToTheStart` failed first for a cursor, an ID and a tail.

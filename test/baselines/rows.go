@@ -50,8 +50,9 @@ var (
 	// Where most peers are behind NATs, the reachable ones prune them, which a wide mesh avoids at a price.
 	wideByChannel = system{name: "GossipSub, wide", player: []string{"gossipsub", "run", "--max-degree", "40"}}
 	wideByShard   = system{name: "GossipSub, shard topics, wide", player: []string{"gossipsub", "run", "--max-degree", "40", "--topic-per-shard"}}
-	// A bridge with many phones writes to each at every other tick, so Centrifuge may gather for as long.
-	everyOtherTick = system{name: centrifuge.name, player: []string{"centrifuge", "run", "--batch", "800ms"}}
+	// A bridge with many phones writes to each at every other tick, and a post may first wait 50 ms for others to be saved with.
+	// So Centrifuge may gather for as long.
+	everyOtherTick = system{name: centrifuge.name, player: []string{"centrifuge", "run", "--batch", "850ms"}}
 
 	oneStream   = jetStream("JetStream, 1 stream", 1, nil)
 	fourStreams = jetStream("JetStream, 4 streams", storeShards, nil)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/proto/access"
 	"github.com/shardline/shardline/test/rig/testnet"
 )
 
@@ -28,11 +29,56 @@ func TestAHistoryAfterALostIDGoesOnFromItsResetWithinItsTimes(t *testing.T) {
 		between := time.Now()
 		time.Sleep(time.Second)
 		post(t, peer, "club", 5, 5)
-		for since, want := range map[time.Time][]uint64{{}: {4, 5}, kept[0].ID.Time(): {4, 5}, between: {5}} {
+		for since, want := range map[time.Time][]uint64{{}: {1, 2, 3, 4, 5}, kept[1].ID.Time(): {2, 3, 4, 5}, between: {5}} {
 			history := peer.History(t.Context(), shardline.Query{Channel: "club", After: lost, Since: since})
-			if got, reset := seqs(t, history), history.End().Reset; !slices.Equal(got, want) || reset == nil || reset.Seq != 3 {
+			if got, reset := seqs(t, history), history.End().Reset; !slices.Equal(got, want) || reset == nil || reset.Seq != 0 {
 				t.Errorf("since %v: got %v, and the reset %v", since, got, reset)
 			}
 		}
 	})
+}
+
+func TestAConnectedReaderGoesBackLittleFurtherThanAForceHasLost(t *testing.T) {
+	t.Parallel()
+	for lost, furthest := range map[int]uint64{7: 300, 100: 250} {
+		testnet.OnVirtualTime(t, testnet.Config{Shards: 1, Bridges: 3, RoundTrip: 2 * time.Millisecond}, func(t *testing.T, n *testnet.Network) {
+			peer := n.Peer(t)
+			subscription := must(peer.Subscribe(t.Context(), map[string]shardline.Position{"club": shardline.Start()}))(t)
+			grant := access.Grant{Identity: peer.Status().Identity, Tail: true}
+			must(0, peer.AddGrant(must(access.Issue(n.Issuer, peer.Status().User, grant, time.Now(), time.Hour))(t)))(t)
+			tail := must(peer.Tail(t.Context(), shardline.TailStart))(t)
+			post(t, peer, "club", 1, 300)
+			time.Sleep(time.Second)
+			isolate(n, "bridge-0")
+			time.Sleep(5 * time.Second)
+			last := post(t, peer, "club", 301, 300+lost)[lost-1].ID
+			for event, err := range subscription.Events(t.Context()) {
+				if must(0, err)(t); event.Message.ID == last {
+					break
+				}
+			}
+			for event, err := range tail.Events(t.Context()) {
+				if must(0, err)(t); event.Message.ID == last {
+					break
+				}
+			}
+			force(t, n, 0, "bridge-0")
+			for event, err := range subscription.Events(t.Context()) {
+				if must(0, err)(t); event.Kind == shardline.EventReset {
+					if to := event.Cursor.Seq; to < furthest || to > 300 {
+						t.Errorf("after a loss of %d, the subscription is reset to #%d", lost, to)
+					}
+					break
+				}
+			}
+			for event, err := range tail.Events(t.Context()) {
+				if must(0, err)(t); event.Kind == shardline.EventMessage || event.Kind == shardline.EventReset {
+					if event.Kind != shardline.EventReset || event.Through.Stamp() <= 1 {
+						t.Errorf("after a loss of %d, the tail gets %+v", lost, event)
+					}
+					break
+				}
+			}
+		})
+	}
 }

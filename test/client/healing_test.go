@@ -78,7 +78,7 @@ func sleepThroughHealing(t *testing.T, network *testnet.Network) (*shardline.Sub
 	return sleeper, c
 }
 
-func TestKnownAPeerThatSleptThroughHealingIsBackInTime(t *testing.T) {
+func TestAPeerThatSleptThroughHealingIsBackInTime(t *testing.T) {
 	t.Parallel()
 	const roundTrip = 300 * time.Millisecond
 	testnet.OnVirtualTime(t, testnet.Config{Shards: 1, Bridges: 6, RoundTrip: roundTrip, Limits: healingSoon}, func(t *testing.T, network *testnet.Network) {
@@ -86,7 +86,7 @@ func TestKnownAPeerThatSleptThroughHealingIsBackInTime(t *testing.T) {
 		connected := time.Now().Add(3*time.Second + 3*roundTrip)
 		expect(t, sleeper, "room", 1, 1)
 		if wait := time.Since(connected); wait > 5*time.Second {
-			t.Skipf("expected to fail: its first message came %v after it should have been connected (journal/bugs/sleeper-searches-for-healed-shard.md)", wait)
+			t.Errorf("its first message came %v after it should have been connected", wait)
 		}
 	})
 }

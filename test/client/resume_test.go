@@ -31,6 +31,8 @@ type holder struct {
 
 	readyAt       time.Time
 	held, dropped map[shardline.ID]string
+	// unproved marks what it dropped in a reset to the start, as a reader must that resumes from a lost place.
+	unproved map[shardline.ID]bool
 	// place is the seq of its last message or reset, and told the last of a gap, in each channel.
 	place, told  map[string]uint64
 	expiredUntil map[int]shardline.ID
@@ -39,7 +41,7 @@ type holder struct {
 func newHolder(name string, channels []string, s session) *holder {
 	return &holder{
 		name: name, channels: channels, session: s, wants: func(shardline.ID) bool { return false },
-		held: map[shardline.ID]string{}, dropped: map[shardline.ID]string{},
+		held: map[shardline.ID]string{}, dropped: map[shardline.ID]string{}, unproved: map[shardline.ID]bool{},
 		place: map[string]uint64{}, told: map[string]uint64{}, expiredUntil: map[int]shardline.ID{},
 	}
 }
@@ -64,6 +66,7 @@ func (h *holder) take(t *testing.T, e heard) {
 			if channel == e.channel && id.Seq() > e.seq || e.channel == "" && int(id.Shard()) == e.shard && id.Compare(e.id) > 0 {
 				delete(h.held, id)
 				h.dropped[id], h.place[channel] = channel, e.seq
+				h.unproved[id] = e.channel != "" && e.seq == 0 || e.channel == "" && e.id.Stamp() <= 1
 			}
 		}
 		h.told[e.channel] = min(h.told[e.channel], e.seq)
@@ -97,7 +100,7 @@ func (h *holder) check(t *testing.T, w *readersWorld) {
 			t.Errorf("%s lacks %s #%d, and was not told", h.name, channel, id.Seq())
 		}
 		// Among removed messages, nothing shows where a chain forked.
-		if _, dropped := h.dropped[id]; dropped && w.Map.Limits.RetentionSeconds == 0 {
+		if _, dropped := h.dropped[id]; dropped && (!h.unproved[id] || h == w.witness) && w.Map.Limits.RetentionSeconds == 0 {
 			t.Errorf("%s had to drop %s #%d, which was not lost", h.name, channel, id.Seq())
 		}
 	}
@@ -295,7 +298,7 @@ func playReaders(t *testing.T, w *readersWorld) {
 		}
 	}
 	t.Logf("%d messages were kept, and the witness saw %d lost", len(w.witness.held), len(w.witness.dropped))
-	for _, h := range readers {
+	for _, h := range append(readers, w.witness) {
 		h.check(t, w)
 	}
 }

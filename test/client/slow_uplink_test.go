@@ -108,3 +108,23 @@ func TestALonePictureCrossesASlowUplinkOnce(t *testing.T) {
 		})
 	}
 }
+
+// A send ends unknown after 12 s, and the app repeats it.
+func TestAPictureThatOutlastsItsAttemptsIsSavedAfterOneCrossing(t *testing.T) {
+	t.Parallel()
+	const bytes = 128 << 10
+	for _, kbit := range []int{64, 32, 16} {
+		testnet.OnVirtualTime(t, testnet.Config{Shards: 1, Bridges: 3, RoundTrip: 20 * time.Millisecond}, func(t *testing.T, n *testnet.Network) {
+			peer := n.Peer(t, narrowUplink(float64(kbit)))
+			time.Sleep(5 * time.Second)
+			began, least := time.Now(), time.Duration(bytes*8/kbit)*time.Millisecond
+			var err error
+			for again := true; again; again = err != nil && time.Since(began) < 2*least {
+				_, err = peer.Send(t.Context(), "club", make([]byte, bytes), shardline.WithKey("k"))
+			}
+			if err != nil || time.Since(began) > least*5/4+5*time.Second {
+				t.Errorf("%d kbit/s: after %v, where the link needs %v: %v", kbit, time.Since(began), least, err)
+			}
+		})
+	}
+}

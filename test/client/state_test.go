@@ -97,18 +97,29 @@ func (f *stateFollower) want(t *testing.T, after time.Duration, want string) (an
 func TestTheLastWriteWinsAndARetryWritesNothing(t *testing.T) {
 	withAgent(t, func(t *testing.T, n *testnet.Network, agent *shardline.Peer) {
 		ada, mood := n.Peer(t, holding(n, "ada", memberRights)), shardline.StateKey{Name: "mood"}
+		wantUnderK := func(device *shardline.Peer, value string, want error, options ...shardline.SendOption) {
+			t.Helper()
+			if err := device.SetState(t.Context(), "club", mood, []byte(value), append(options, shardline.WithKey("k"))...); !errors.Is(err, want) {
+				t.Errorf("%q under the used key gave %v, not %v", value, err, want)
+			}
+		}
 		set(t, ada, mood, "first", shardline.WithKey("k"))
+		set(t, ada, mood, "between")
 		set(t, ada, mood, "second")
 		for _, wait := range []time.Duration{0, time.Second} {
 			time.Sleep(wait)
 			set(t, ada, mood, "first", shardline.WithKey("k"))
 			set(t, agent, mood, "first", shardline.WithKey("k"), shardline.As("ada"))
-			if err := ada.SetState(t.Context(), "club", mood, []byte("other"), shardline.WithKey("k")); !errors.Is(err, shardline.ErrKeyReused) {
-				t.Errorf("another value under the key gave %v", err)
-			}
+			wantUnderK(ada, "other", shardline.ErrKeyReused)
+			wantUnderK(agent, "other", shardline.ErrKeyReused, shardline.As("ada"))
 			wantState(t, agent, shardline.StateQuery{}, "0 mood ada=second")
 		}
 		must(0, ada.ClearState(t.Context(), "club", mood, shardline.WithKey("c")))(t)
+		time.Sleep(time.Second)
+		wantUnderK(ada, "first", nil)
+		wantUnderK(ada, "other", shardline.ErrKeyReused)
+		wantUnderK(agent, "first", shardline.ErrSuperseded, shardline.As("ada"))
+		wantUnderK(agent, "other", shardline.ErrSuperseded, shardline.As("ada"))
 		wantState(t, agent, shardline.StateQuery{}, "")
 		set(t, ada, mood, "")
 		must(0, ada.ClearState(t.Context(), "club", mood, shardline.WithKey("c")))(t)
@@ -327,6 +338,8 @@ func TestAFloodOfReactionsComesAsMergedCountsAndDelaysNoPost(t *testing.T) {
 			}
 		})
 		follower := followState(t, metered, shardline.StateQuery{Count: true})
+		// A lead may go to its shard's first seat after 5 s, which holds a post up with or without a flood.
+		time.Sleep(7 * time.Second)
 		received.Store(0)
 		var writers sync.WaitGroup
 		for i := range 2500 {

@@ -5,6 +5,7 @@ import (
 	"crypto/elliptic"
 	"crypto/rand"
 	"crypto/x509"
+	"crypto/x509/pkix"
 	"encoding/pem"
 	"fmt"
 	"net"
@@ -19,7 +20,7 @@ import (
 // issueCertificate writes a self-signed one for an IP address into a folder, and returns its text.
 func issueCertificate(dir, ip string, end time.Time) string {
 	key := cluster.Must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
-	template := &x509.Certificate{NotBefore: time.Now().Add(-48 * time.Hour), NotAfter: end, IPAddresses: []net.IP{net.ParseIP(ip)}}
+	template := &x509.Certificate{Subject: pkix.Name{CommonName: "test"}, NotBefore: time.Now().Add(-48 * time.Hour), NotAfter: end, IPAddresses: []net.IP{net.ParseIP(ip)}}
 	signed := cluster.Must(x509.CreateCertificate(rand.Reader, template, template, key.Public(), key))
 	text := string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: signed}))
 	cluster.WriteFile(filepath.Join(dir, "cert.pem"), text)

@@ -102,7 +102,7 @@ func TestThreeHostsThatGoBackWholeStallUntilTheyAreForced(t *testing.T) {
 	r.post("new", func(kind string) int { return newPosts[kind] })
 	r.await([]*localCopy{held}, keptPosts)
 	// Without the force, an ID that its own shard still has would get no reset.
-	if _, end := cluster.History(t, r.Peers[0], url.Values{"channel": r.channels[:1], "after": {elsewhere.String()}}); end.Reset == nil || end.Reset.Seq != keptPosts {
+	if _, end := cluster.History(t, r.Peers[0], url.Values{"channel": r.channels[:1], "after": {elsewhere.String()}}); end.Reset == nil || end.Reset.Seq != 0 {
 		t.Errorf("a reader after another shard's ID has the reset %+v", end.Reset)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/test/e2e/cluster"
 )
 
@@ -45,4 +46,14 @@ func TestPostsThatOnlyTheLogOfADamagedCopyHasComeBackOnRequest(t *testing.T) {
 	for _, text := range []string{"only logged", "logged last"} {
 		wantText(t, c.Operate("export"), text)
 	}
+	author := c.Open(c.Options(peer.Name))
+	var firstIDs []shardline.ID
+	for message, err := range author.History(patient(t), shardline.Query{Channel: "talk"}).Messages() {
+		if must(err); !message.FirstID.IsZero() {
+			firstIDs = append(firstIDs, message.FirstID)
+		}
+	}
+	cluster.Must(author.Delete(patient(t), "talk", firstIDs[0]))
+	wantNoText(t, c.Operate("export"), "only logged")
+	wantText(t, c.Operate("export"), "logged last")
 }

@@ -67,6 +67,9 @@ func TestAPostThatTwoForcesStrandAnswersToItsKeyAndToEveryIDThatItHasHad(t *test
 		if post.FirstID != first[text] || post.ID.Epoch() != 2 || post.Deleted != (text != "kept") {
 			t.Errorf("the post that was first %v is %+v", first[text], post)
 		}
+		if linked, err := peer.Message(patient(t), "aside", first[text]); err != nil || linked.ID != post.ID {
+			t.Errorf("the first ID of %q finds %v, and not %v: %v", text, linked.ID, post.ID, err)
+		}
 		if retry := postAside(t, peer, text); retry.ID != post.ID {
 			t.Errorf("the retry of %q got %v, and not %v", text, retry.ID, post.ID)
 		}

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/internal/cli/operate"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/test/e2e/cluster"
@@ -100,12 +101,13 @@ func TestRivalForcesStopTheirShardWhenTheyMeet(t *testing.T) {
 	wantTheChannelOnReturn(t, c, absentees...)
 }
 
-// The ID stands for a time. Had the epoch between begun, a reader after it could hold anything, and would go back to the start.
-func TestAForceThatWasCutShortSendsNoReaderBackToTheStart(t *testing.T) {
+// Another shard's ID stands for a time, which proves nothing. The channel's own ID is one that the shard has.
+func TestAForceThatWasCutShortSendsOnlyAReaderWithoutProofBackToTheStart(t *testing.T) {
 	t.Parallel()
 	c, ledger := cluster.Up(t, cluster.Size{Shards: 2, Bridges: 3, Peers: 1}), cluster.NewLedger(t)
 	channels := c.Channels("talk")
-	ledger.Post(c.Peers[0], channels[0])
+	kept := ledger.Post(c.Peers[0], channels[0]).Ack
+	ledger.Check(c.Peers...)
 	survivor := c.Leader(0).Name
 	elsewhere := c.Options("ada")
 	elsewhere.Shard = new(1)
@@ -115,8 +117,11 @@ func TestAForceThatWasCutShortSendsNoReaderBackToTheStart(t *testing.T) {
 	meanwhile := cluster.Must(c.Open(elsewhere).Send(patient(t), channels[1], nil))
 	c.Operate("network", "force", "0", "--survivor", survivor, "--yes")
 	ledger.Post(c.Peers[0], channels[0])
-	if history, _ := cluster.History(t, c.Peers[0], url.Values{"channel": channels[:1], "after": {meanwhile.ID.String()}}); len(history) != 1 {
-		t.Errorf("want only the post since the force, got %+v", history)
+	for after, want := range map[shardline.ID]int{kept.ID: 1, meanwhile.ID: 2} {
+		history, end := cluster.History(t, c.Peers[0], url.Values{"channel": channels[:1], "after": {after.String()}})
+		if len(history) != want || (end.Reset != nil) != (want == 2) {
+			t.Errorf("after %v, want %d posts, got %+v and the reset %+v", after, want, history, end.Reset)
+		}
 	}
 }
 

@@ -39,7 +39,7 @@ func TestARollbackResetsEveryChannelOfAReaderAfterOneShardsID(t *testing.T) {
 	r.subscribe(direct, r.writer)
 	r.subscribe(stored, r.writer)
 	streamed, _ := r.stream("a stream", r.Peers[0], held, last.String())
-	r.await([]*localCopy{direct, stored, streamed}, keptPosts)
+	r.await([]*localCopy{direct, stored, streamed}, 0)
 
 	// This names no channel of the ID's own home.
 	wantReset := func(when string) {
@@ -49,7 +49,7 @@ func TestARollbackResetsEveryChannelOfAReaderAfterOneShardsID(t *testing.T) {
 			must(err)
 			ids = append(ids, message.ID)
 		}
-		if reset := history.End().Reset; reset == nil || reset.Seq != keptPosts || !slices.Equal(ids, r.saved[r.channels[0]][keptPosts:]) {
+		if reset := history.End().Reset; reset == nil || reset.Seq != 0 || !slices.Equal(ids, r.saved[r.channels[0]]) {
 			t.Errorf("%s, a history after the other shard's ID got %v, and the reset %v", when, ids, reset)
 		}
 	}
@@ -79,12 +79,12 @@ func TestAForceThatCutsAnIDOffHidesNoRollbackOfAnotherShard(t *testing.T) {
 	r.Operate("network", "force", "1", "--survivor", survivor, "--empty", "--yes")
 	r.post("new", func(string) int { return 1 })
 	history, end := cluster.History(t, c.Peers[0], url.Values{"channel": r.channels[:1], "after": {last.String()}})
-	if end.Reset == nil || len(history) != 1 {
+	if end.Reset == nil || end.Reset.Seq != 0 || len(history) != keptPosts+1 {
 		t.Errorf("a history after the other shard's lost ID got %d messages, and the reset %v", len(history), end.Reset)
 	}
 }
 
-func TestARestoreWhoseForceWasCutShortSendsNoReaderBackToTheStart(t *testing.T) {
+func TestARestoreWhoseForceWasCutShortResetsAReaderAfterAnotherShardsLostID(t *testing.T) {
 	t.Parallel()
 	c := cluster.Up(t, cluster.Size{Shards: 2, Bridges: 3, Peers: 1})
 	channels, writer, survivor := c.Channels("talk"), c.Open(c.Options("ada")), c.Leader(0)
@@ -92,7 +92,7 @@ func TestARestoreWhoseForceWasCutShortSendsNoReaderBackToTheStart(t *testing.T) 
 	backup := mustBackUp(t, c, survivor)
 	postSurely(t, writer, channels[0])
 	lost := postSurely(t, writer, channels[1])
-	awaitHeard(t, c, postSurely(t, writer, channels[0]), c.Bridges...)
+	postSurely(t, writer, channels[0])
 	putBack(c, map[*cluster.Node]string{survivor: backup})
 	startWithTheMap(c)
 	for range 2 {
@@ -104,7 +104,7 @@ func TestARestoreWhoseForceWasCutShortSendsNoReaderBackToTheStart(t *testing.T) 
 	c.Operate("network", "force", "0", "1", "--survivor", survivor.Name, "--yes")
 	postSurely(t, writer, channels[0])
 	history, end := cluster.History(t, c.Peers[0], url.Values{"channel": channels[:1], "after": {lost.String()}})
-	if end.Reset == nil || len(history) != 1 {
-		t.Errorf("want a reset and only the post since the force, got %v and %+v", end.Reset, history)
+	if end.Reset == nil || end.Reset.Seq != 0 || len(history) != 2 {
+		t.Errorf("want a reset to the start, the backup's post and the one since the force, got %v and %+v", end.Reset, history)
 	}
 }

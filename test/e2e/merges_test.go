@@ -295,12 +295,11 @@ func TestARestoreFromAnOldFolderKeepsItsRunningPeers(t *testing.T) {
 		}
 	})
 	c.AwaitHealthy()
-	// No bridge remembers the shard, so the reader goes back to the start.
 	post := cluster.NewLedger(t).Post(c.Peers[0], "talk")
-	awaitDeliveries(t, reader, 4)
+	awaitDeliveries(t, reader, 3)
 	resets, got := reader.Notices(httpapi.EventReset), reader.Deliveries()
-	if len(resets) != 1 || resets[0].Cursor.Seq != 0 || got[2].ID != got[0].ID || got[3].ID != post.Ack.ID || got[3].Seq != 2 {
-		t.Errorf("want a reset to #0, the kept post and then %v, got %+v and %+v", post.Ack.ID, resets, got)
+	if len(resets) != 1 || resets[0].Cursor.Seq != 1 || got[2].ID != post.Ack.ID || got[2].Seq != 2 {
+		t.Errorf("want a reset to #1 and then %v, got %+v and %+v", post.Ack.ID, resets, got)
 	}
 	if c.AwaitHealthy(); c.Map().Limits.UserMessageRate != 302 {
 		t.Errorf("the peer has not brought the changes back: %+v", c.Map().Limits)

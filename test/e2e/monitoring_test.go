@@ -14,7 +14,7 @@ import (
 
 func TestEveryMetricOfTheAlertsAndTheDashboardExists(t *testing.T) {
 	t.Parallel()
-	c, dir := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1}), t.TempDir()
+	c, dir := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Gateways: 1, Peers: 1}), t.TempDir()
 	issueCertificate(dir, "127.0.0.1", time.Now().Add(time.Hour))
 	restartWithCertificate(c.Bridges[0], dir)
 	follower := newFollower(t, c, "--tail")
@@ -22,7 +22,7 @@ func TestEveryMetricOfTheAlertsAndTheDashboardExists(t *testing.T) {
 	if err := containing(cluster.Must(follower.Get("/metrics")), "process_start_time_seconds"); err != nil {
 		t.Error(err)
 	}
-	metrics := cluster.Must(c.Bridges[0].Get("/metrics")) + cluster.Must(follower.Get("/metrics"))
+	metrics := cluster.Must(c.Bridges[0].Get("/metrics")) + cluster.Must(c.Gateways[0].Get("/metrics")) + cluster.Must(follower.Get("/metrics"))
 	for _, file := range []string{"alerts.yml", "dashboard.json"} {
 		used := regexp.MustCompile(`\b(shardline|process)_\w+`).FindAllString(string(cluster.Must(os.ReadFile("../../deploy/"+file))), -1)
 		if len(used) < 5 {

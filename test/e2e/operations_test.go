@@ -131,8 +131,7 @@ func TestARestoredBackupStartsANewEpoch(t *testing.T) {
 	cluster.Run(t, "backup", "--admin", survivor.Admin, "--key", key, backup)
 	wantFailure(t, cluster.Try(t, "", "backup", "--admin", survivor.Admin, "--key", key, backup), "is not empty")
 	for i := range 5 {
-		lost := cluster.Must(writer.Client.Send(patient(t), "talk", fmt.Sprint("lost-", i), nil))
-		awaitHeard(t, c, lost.ID, c.Bridges...)
+		cluster.Must(writer.Client.Send(patient(t), "talk", fmt.Sprint("lost-", i), nil))
 	}
 	awaitDeliveries(t, reader, 25)
 
@@ -153,10 +152,10 @@ func TestARestoredBackupStartsANewEpoch(t *testing.T) {
 		t.Errorf("the first post after the restore got %+v", post.Ack)
 	}
 	kept.Check(c.Peers...)
-	awaitDeliveries(t, reader, 26)
+	awaitDeliveries(t, reader, 25+1)
 	resets := reader.Notices(httpapi.EventReset)
-	if last := reader.Deliveries()[25]; len(resets) != 1 || resets[0].Cursor.Seq != 20 || last.Seq != 21 {
-		t.Errorf("want a reset to #20 and then #21, got %+v and #%d", resets, last.Seq)
+	if all := reader.Deliveries(); len(resets) != 1 || resets[0].Cursor.Seq != 20 || all[25].Seq != 21 {
+		t.Errorf("want a reset to #20 and then #21, got %+v and %+v", resets, all[25:])
 	}
 }
 

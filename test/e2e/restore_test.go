@@ -53,8 +53,8 @@ func TestRestoredBackupsWaitToBeForcedAndResetWhoeverIsAhead(t *testing.T) {
 		reader := cluster.NewReader(t, c.Peers[0], url.Values{"channel": {"talk"}, "after": {after.String()}})
 		awaitDeliveries(t, reader, 1)
 		resets := reader.Notices(httpapi.EventReset)
-		if len(resets) != wantResets || wantResets > 0 && resets[0].Cursor.Seq != 1 || reader.Deliveries()[0].Seq != 2 {
-			t.Errorf("after #%d: want %d resets to #1 and then #2, got %+v and %+v", after.Seq(), wantResets, resets, reader.Deliveries())
+		if len(resets) != wantResets || wantResets > 0 && resets[0].Cursor.Seq != 0 || reader.Deliveries()[0].Seq != uint64(2-wantResets) {
+			t.Errorf("after #%d: want %d resets to the start and then what follows, got %+v and %+v", after.Seq(), wantResets, resets, reader.Deliveries())
 		}
 	}
 }

@@ -6,52 +6,21 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/internal/cli/httpapi"
-	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/test/e2e/cluster"
 )
 
 func TestAForceBackToWhatARollbackLostResetsReadersToTheFork(t *testing.T) {
 	t.Parallel()
-	restoreWhatARollbackLost(t, 1, func(*rollback, shardline.ID) {})
-}
-
-func TestTheOtherBridgesShowTheForkOnceAllHoldersAreRestored(t *testing.T) {
-	t.Parallel()
-	restoreWhatARollbackLost(t, 3, func(*rollback, shardline.ID) {})
-}
-
-func TestTheNotesShowTheForkThoughNoBridgeHasKeptRunning(t *testing.T) {
-	t.Parallel()
-	restoreWhatARollbackLost(t, 3, func(r *rollback, lost shardline.ID) {
-		for _, bridge := range r.Bridges {
-			awaitNotedGap(t, filepath.Join(r.Dir, "config", bridge.Name+".map.gaps.1"), lost)
-		}
-		saved := r.saved[r.channels[0]]
-		awaitHeard(t, r.Cluster, saved[len(saved)-1], r.outsiders...)
-		eachNode(r.seats, (*cluster.Node).Pause)
-		eachNode(r.outsiders, (*cluster.Node).Kill)
-		eachNode(r.outsiders, (*cluster.Node).Launch)
-		eachNode(r.outsiders, (*cluster.Node).AwaitAnswer)
-	})
-}
-
-// awaitNotedGap waits for a note to have a gap of shard 0 that holds a post's time.
-func awaitNotedGap(t *testing.T, note string, lost shardline.ID) {
-	cluster.Eventually(t, func() error {
-		text, _ := os.ReadFile(note)
-		for line := range strings.Lines(string(text)) {
-			var after, until chain.Stamp
-			if _, err := fmt.Sscanf(line, "0 0 %d %d", &after, &until); err == nil && after.Time().Before(lost.Time()) && until.Time().After(lost.Time()) {
-				return nil
-			}
-		}
-		return fmt.Errorf("%s has only:\n%s", note, text)
-	})
+	for _, holders := range []int{1, 3} {
+		t.Run(fmt.Sprint(holders, " restored"), func(t *testing.T) {
+			t.Parallel()
+			restoreWhatARollbackLost(t, holders)
+		})
+	}
 }
 
 // The reader may have had any history, since nothing is left of the network but a backup.
@@ -83,7 +52,7 @@ func TestARestoreThatNoBridgeRemembersResetsAReaderWhoIsAheadToTheStart(t *testi
 	}
 }
 
-func restoreWhatARollbackLost(t *testing.T, holders int, beforeRestore func(r *rollback, lost shardline.ID)) {
+func restoreWhatARollbackLost(t *testing.T, holders int) {
 	r := newRollback(t)
 	r.channels = r.channels[:1]
 	restored := r.seats[:holders]
@@ -91,7 +60,6 @@ func restoreWhatARollbackLost(t *testing.T, holders int, beforeRestore func(r *r
 	r.post("kept", func(string) int { return keptPosts })
 	r.snapshot(len(r.seats))
 	r.post("lost", func(string) int { return lostPosts })
-	lost := r.saved[channel][keptPosts+lostPosts-1]
 	awaitMarks(t, r.Cluster, 0)
 	eachNode(r.seats, (*cluster.Node).Kill)
 	eachNode(restored, func(n *cluster.Node) { must(os.CopyFS(filepath.Join(first, n.Name), os.DirFS(n.Dir))) })
@@ -103,13 +71,19 @@ func restoreWhatARollbackLost(t *testing.T, holders int, beforeRestore func(r *r
 	r.await([]*localCopy{reader})
 
 	awaitMarks(t, r.Cluster, 0)
-	beforeRestore(r, lost)
 	eachNode(restored, (*cluster.Node).Kill)
 	eachNode(restored, (*cluster.Node).Wipe)
 	eachNode(restored, func(n *cluster.Node) { must(os.CopyFS(n.Dir, os.DirFS(filepath.Join(first, n.Name)))) })
 	eachNode(restored, (*cluster.Node).Launch)
 	eachNode(restored, (*cluster.Node).AwaitAnswer)
-	r.Operate("network", "force", "0", "--survivor", survivor.Name, "--empty", "--yes")
+	force := []string{"network", "force", "0", "--survivor", survivor.Name, "--empty", "--yes", "--dir", r.Dir}
+	// Two seats that still run can log an election after the command's count. It then stops the shard, and asks to be repeated.
+	if holders == len(r.seats) {
+		cluster.Run(t, force...)
+	} else if first := cluster.Try(t, "", force...); first.Err != nil {
+		wantFailure(t, first, "are stopped until you force them again")
+		cluster.Run(t, force...)
+	}
 	var resets []uint64
 	cluster.Eventually(t, func() error {
 		reader.mu.Lock()
@@ -120,6 +94,6 @@ func restoreWhatARollbackLost(t *testing.T, holders int, beforeRestore func(r *r
 		return nil
 	})
 	if resets[0] != keptPosts {
-		t.Errorf("the reader was reset to %v, though the histories share only %d posts", resets, keptPosts)
+		t.Errorf("the reader was reset to %v, though the histories part after #%d", resets, keptPosts)
 	}
 }

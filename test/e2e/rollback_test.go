@@ -370,15 +370,17 @@ func testRollback(r *rollback, hosts int, away bool) {
 		r.wantAlarm("peer", r.Node(peer.Status().Bridge))
 	}
 	reader.Resume(r.Peers[1])
-	r.await(slices.Concat(running, resumed), keptPosts)
+	r.await(running, keptPosts)
+	r.await(resumed, 0)
 	if err := r.faults([]*localCopy{r.readHistory("history after", farPeers[0])}, nil); err != nil {
 		r.t.Error(err)
 	}
 	r.checkReadsAfter(lastLost)
 	resumed = append(resumed, r.resumeByID(held)...)
-	r.await(resumed, keptPosts)
+	r.await(resumed, 0)
 	r.post("later", func(string) int { return lostPosts + 1 })
-	r.await(slices.Concat(running, resumed), keptPosts)
+	r.await(running, keptPosts)
+	r.await(resumed, 0)
 	for name := range fed {
 		r.wantAlarm("feed", r.Node(name))
 	}
@@ -408,9 +410,11 @@ func (r *rollback) resumeByID(held map[string][]shardline.ID) []*localCopy {
 // checkReadsAfter goes on in the first channel from the ID of a lost message.
 func (r *rollback) checkReadsAfter(lost shardline.ID) {
 	channel := r.channels[0]
-	kept, fresh := r.saved[channel][keptPosts-1], r.saved[channel][keptPosts:]
-	fork := shardline.CursorAt(kept)
-	for id, want := range map[shardline.ID]*shardline.Cursor{lost: &fork, kept: nil} {
+	for id, want := range map[shardline.ID]*shardline.Cursor{lost: {}, r.saved[channel][keptPosts-1]: nil} {
+		fresh := r.saved[channel]
+		if want == nil {
+			fresh = fresh[keptPosts:]
+		}
 		lines, end := cluster.History(r.t, r.Peers[0], url.Values{"channel": {channel}, "after": {id.String()}})
 		if !slices.EqualFunc(lines, fresh, func(m httpapi.Message, id shardline.ID) bool { return m.ID == id }) || !reflect.DeepEqual(end.Reset, want) {
 			r.t.Errorf("history after %v has %+v and the reset %v, not %v and %v", id, lines, end.Reset, fresh, want)
@@ -424,7 +428,7 @@ func (r *rollback) checkReadsAfter(lost shardline.ID) {
 		}
 	}
 	printed := cluster.Try(r.t, "", "history", channel, "--peer", r.Peers[0].Dir, "--after", lost.String())
-	wantText(r.t, printed.Stderr, fmt.Sprint("reset to #", keptPosts))
+	wantText(r.t, printed.Stderr, "reset to #0")
 	partial := shardline.At(shardline.Cursor{Seq: lost.Seq(), Epoch: lost.Epoch()})
 	if _, err := r.writer.Subscribe(patient(r.t), map[string]shardline.Position{channel: partial}); !errors.Is(err, shardline.ErrInvalid) || !strings.Contains(err.Error(), "time_ms") {
 		r.t.Errorf("a cursor without its time: got %v", err)
@@ -435,7 +439,7 @@ func (r *rollback) checkReadsAfter(lost shardline.ID) {
 	for lines := bufio.NewScanner(response.Body); !strings.Contains(events, httpapi.EventCaughtUp) && lines.Scan(); {
 		events += lines.Text() + "\n"
 	}
-	wantText(r.t, events, "event: reset", fmt.Sprintf(`"cursor":{"seq":%d,`, keptPosts), r.saved[channel][keptPosts].String())
+	wantText(r.t, events, "event: reset", `"cursor":{"seq":0,`, r.saved[channel][0].String())
 }
 
 func (r *rollback) request(method, path, body string) *http.Response {
@@ -502,7 +506,7 @@ func TestALongAnswerAfterARollbackHasItsResetInAHeader(t *testing.T) {
 	})
 	response := r.request(http.MethodGet, fmt.Sprintf("/v1/messages?channel=%s&after=%v", channel, lost), "")
 	defer response.Body.Close()
-	if got := response.Header.Get("Shardline-Reset"); got != fmt.Sprint(keptPosts) {
+	if got := response.Header.Get("Shardline-Reset"); got != "0" {
 		t.Errorf("%s, with a reset to %q", response.Status, got)
 	}
 }
@@ -599,9 +603,11 @@ func TestARollbackOfUnderASecondGivesNoNewReaderALostMessage(t *testing.T) {
 		newcomers = append(newcomers, newCopy(fmt.Sprint("new subscription on peer ", i)))
 		r.subscribe(newcomers[i], peer)
 	}
-	running = append(running, r.resumeByID(held)...)
+	resumed := r.resumeByID(held)
 	r.await(running, keptPosts)
+	r.await(resumed, 0)
 	r.post("new", func(kind string) int { return newPosts[kind] })
 	r.await(running, keptPosts)
+	r.await(resumed, 0)
 	r.await(newcomers)
 }

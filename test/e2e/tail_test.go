@@ -173,7 +173,6 @@ func TestATailIsResetByARestoreThatUndoesWhatItHasSeen(t *testing.T) {
 	cluster.Run(t, "backup", "--admin", survivor.Admin, "--key", filepath.Join(c.Dir, "config", survivor.Name+".pem"), backup)
 	lost := sendSurely(t, peer, "talk", "lost", "lost")
 	wantText(t, next(httpapi.EventMessage)+next(httpapi.EventMessage), `"text":"kept"`, `"text":"lost"`)
-	awaitHeard(t, c, lost.ID, c.Bridges...)
 	for _, bridge := range c.Bridges {
 		bridge.Kill()
 		bridge.Wipe()

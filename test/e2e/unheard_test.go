@@ -1,17 +1,14 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
-	"log/slog"
 	"net/url"
 	"os"
 	"path/filepath"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/shardline/shardline"
-	"github.com/shardline/shardline/internal/bridge/markbook"
 	"github.com/shardline/shardline/internal/cli/httpapi"
 	"github.com/shardline/shardline/test/e2e/cluster"
 )
@@ -72,18 +69,69 @@ func TestAForceResetsAReaderToTheStartIfNoBridgeHasHeardItsHistory(t *testing.T)
 	}
 }
 
-// awaitHeard waits until the note of every one of some bridges has the time of a post, and so vouches for its readers.
-func awaitHeard(t *testing.T, c *cluster.Cluster, post shardline.ID, bridges ...*cluster.Node) {
-	t.Helper()
-	m := c.Map()
-	for _, bridge := range bridges {
-		note := markbook.Place{FS: vfs.Default, Path: filepath.Join(c.Dir, "config", bridge.Name+".map."+marksFile), ReadOnly: true}
+func TestEveryKindOfReaderStartsAgainIfHostsGoOnFromWhatARollbackHadLost(t *testing.T) {
+	t.Parallel()
+	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1})
+	peer, state := c.Open(c.Options("reader")), shardline.StateQuery{Channel: "talk"}
+	post := func(name string, posts int) (last shardline.ID) {
+		c.AwaitHealthy()
 		cluster.Eventually(t, func() error {
-			book := markbook.Open(markbook.Place{FS: vfs.NewMem(), Path: marksFile}, note, m.Network, len(m.Shards), slog.New(slog.DiscardHandler))
-			if heard := book.TimeOf(post.Shard()).Stamp; heard.UnixMilli() < post.Time().UnixMilli() {
-				return fmt.Errorf("%s has noted only %v", bridge.Name, heard.Time())
-			}
-			return nil
+			return peer.SetState(patient(t), "talk", shardline.StateKey{Name: name}, []byte("set"), shardline.WithKey(name))
 		})
+		for i := range posts {
+			last = sendSurely(t, c.Peers[0], "talk", fmt.Sprint(name, i), name).ID
+		}
+		return last
 	}
+	shared := post("shared", 2)
+	backToShared := snapshotHosts(t, c)
+	eachNode(c.Bridges, (*cluster.Node).Launch)
+	post("first", 3)
+	backToFirst := snapshotHosts(t, c)
+	backToShared()
+	eachNode(c.Bridges, (*cluster.Node).Launch)
+	second := post("second", 4)
+	head := cluster.Must(peer.Heads(patient(t), []string{"talk"}))[0]
+	stateCursor := cluster.Must(peer.State(patient(t), state)).Cursor
+	eachNode(c.Bridges, (*cluster.Node).Kill)
+	backToFirst()
+	eachNode(c.Bridges, (*cluster.Node).Launch)
+	post("after", 2)
+
+	peer = c.Open(c.Options("reader"))
+	for name, from := range map[string]shardline.Position{"an ID": shardline.AfterID(second), "a cursor": shardline.At(shardline.CursorAt(second))} {
+		if event := firstChange(t, peer, from); event.Kind != shardline.EventReset || event.Cursor.Seq != 0 {
+			t.Errorf("%s of the second history gets %s at #%d", name, event.Kind, event.Cursor.Seq)
+		}
+	}
+	if event := firstChange(t, peer, shardline.AfterID(shared)); event.Kind != shardline.EventMessage || event.Cursor.Seq != 3 {
+		t.Errorf("an ID that the shard has gets %s at #%d", event.Kind, event.Cursor.Seq)
+	}
+	watch := cluster.Must(peer.Watch([]string{"talk"}, shardline.WatchOptions{}))
+	must(watch.Mark(head))
+	for event, err := range watch.Events(patient(t)) {
+		if must(err); event.Kind == shardline.EventReset {
+			if event.Head.Posts != 0 {
+				t.Errorf("a marker keeps %d posts", event.Head.Posts)
+			}
+			break
+		}
+	}
+	for _, err := range peer.FollowState(patient(t), state, stateCursor) {
+		if !errors.Is(err, shardline.ErrStateReset) {
+			t.Errorf("a follower of the state gets %v", err)
+		}
+		break
+	}
+}
+
+func firstChange(t *testing.T, peer *shardline.Peer, from shardline.Position) shardline.Event {
+	subscription := cluster.Must(peer.Subscribe(patient(t), map[string]shardline.Position{"talk": from}))
+	defer subscription.Close()
+	for event, err := range subscription.Events(patient(t)) {
+		if must(err); event.Kind == shardline.EventReset || event.Kind == shardline.EventMessage {
+			return event
+		}
+	}
+	return shardline.Event{}
 }

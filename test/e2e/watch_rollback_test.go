@@ -38,5 +38,5 @@ func TestARunningWatchIsResetByARollbackThatNewPostsHaveOvertaken(t *testing.T) 
 	r.restore(3)
 	r.post("new", func(kind string) int { return newPosts[kind] })
 	r.offline.Store(false)
-	wantUntilHead("reset 3", "head 11")
+	wantUntilHead("reset 0", "head 11")
 }

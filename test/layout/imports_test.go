@@ -27,9 +27,9 @@ func TestCoresImportNoIO(t *testing.T) {
 	t.Parallel()
 	banned := []string{"net", "net/http", "os", "sync", "context", "crypto/rand", "math/rand", "log", "log/slog", "link", "link/hub", "home/store"}
 	cores := []string{
-		"proto/follow", "link/schedule",
-		"home/admit", "home/apply", "home/healer", "home/marks", "home/placement", "home/replica",
-		"bridge/crowd", "bridge/feed", "bridge/roster", "bridge/signals",
+		"proto/follow", "proto/token", "link/schedule",
+		"home/admit", "home/apply", "home/healer", "home/intake", "home/marks", "home/placement", "home/replica",
+		"bridge/crowd", "bridge/feed", "bridge/fleet", "bridge/roster", "bridge/signals",
 		"peer/listening", "peer/mesh", "peer/outbox", "peer/peercore", "peer/reading", "peer/renewal", "peer/uplink", "peer/watching",
 	}
 	for _, core := range cores {
@@ -82,6 +82,15 @@ func TestAppsDoNotLinkTheBridge(t *testing.T) {
 	for _, dependency := range list(t, `{{join .Deps " "}}`, module) {
 		if strings.Contains(dependency, "pebble") || strings.Contains(dependency, "raft") || strings.Contains(dependency, "prometheus") {
 			t.Errorf("package shardline depends on %s", dependency)
+		}
+	}
+}
+
+func TestTheHalfThatServesPeersLinksNeitherStoreNorConsensus(t *testing.T) {
+	t.Parallel()
+	for _, dependency := range list(t, `{{join .Deps " "}}`, internal+"gateway") {
+		if strings.Contains(dependency, "pebble") || strings.Contains(dependency, "raft") {
+			t.Errorf("package gateway, or package serving below it, depends on %s", dependency)
 		}
 	}
 }

@@ -72,6 +72,7 @@ func (b *bridge) tick() {
 	}
 	for s := range b.homes.All {
 		if s.process != nil {
+			b.feeds.SetOwnVerdict(s.shard, s.verdict())
 			s.process.Desk.SetSkew(b.trunks.Skew(s.shard))
 			s.process.Desk.SetPressure(b.clock(), b.feeds.Pressure())
 		}
@@ -189,7 +190,7 @@ func (b *bridge) adopt(m *netmap.Map) {
 }
 
 func (b *bridge) servePeer(from *end, message wire.Message) {
-	if _, attached := b.roster.Rights(from.id); !attached {
+	if _, attached := b.roster.Rights(b.clock(), from.id); !attached {
 		return
 	}
 	switch m := message.(type) {
@@ -254,8 +255,8 @@ func (b *bridge) save(from *end, send *wire.Send) {
 }
 
 // Deliver, Undo and Members complete feed.Effects.
-func (b *bridge) Deliver(now time.Duration, channel string, run chain.Run, held bool) {
-	b.roster.Deliver(now, channel, run, held)
+func (b *bridge) Deliver(now time.Duration, channel string, run chain.Run, held bool, waited time.Duration) {
+	b.roster.Deliver(now, channel, run, held, waited)
 }
 
 func (b *bridge) Undo(channel string) {

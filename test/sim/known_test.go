@@ -21,7 +21,6 @@ func TestKnownLateness(t *testing.T) {
 		{"K29", "mixed", far, 4, []int64{19, 20, 39}},
 		{"K32", "epoch-forced", far, 4, []int64{1}},
 		{"K33", "bridges-split", far, 4, []int64{3, 4, 6}},
-		{"jammed-leader", "leader-jammed", far, 4, []int64{2, 1, 4, 5, 12}},
 	} {
 		t.Run(known.bug, func(t *testing.T) {
 			t.Parallel()

@@ -214,7 +214,7 @@ func (h *home) Applied(job replica.Apply, changes *apply.Changes) {
 	b := h.bridge
 	for _, added := range changes.Runs {
 		b.region.request(0, func() { b.world.channels[added.Channel].note(job.Epoch, seat.MessagesOf(added.Run)) })
-		h.Source.Applied(b.clock(), added.Channel, job.Epoch, added.Run)
+		h.Source.Applied(b.clock(), added.Channel, job.Epoch, added.Run, added.Waited)
 	}
 }
 
@@ -244,11 +244,25 @@ func (h *home) Confirm(check *feed.Check) {
 		limit = confirmTime
 		h.Soon(0, func() {
 			p.Read(func() {
-				end(&wire.Fresh{Shard: h.shard, TimeMs: p.Core.Now().UnixMilli(), Leader: h.leader(), Epoch: h.status().Epoch}, nil)
+				end(&wire.Fresh{Shard: h.shard, TimeMs: p.Core.Now().UnixMilli(), Leader: h.leader(), Epoch: h.status().Epoch, Verdict: h.verdict()}, nil)
 			})
 		})
 	}
 	b.after(limit, func() { end(nil, errUnavailable) })
+}
+
+func (h *home) verdict() *wire.Verdict {
+	if h.process == nil {
+		return nil
+	}
+	seat, finding := h.process.Core.Verdict()
+	if finding == wire.Finding_FINDING_SOUND {
+		return nil
+	}
+	if h.bridge.world.scenario.calm {
+		h.bridge.region.violate("seat %d of shard %d was found slow, although nothing failed", seat, h.shard)
+	}
+	return &wire.Verdict{Bridge: h.NameOf(h.status().Holders[seat]), Finding: finding}
 }
 
 func (h *home) Head(name string) (chain.Run, uint32, *wire.Problem) {

@@ -20,6 +20,7 @@ func TestFaultsBetweenBridgesDelayNobody(t *testing.T) {
 		{"bridges-split", near, []int64{3, 4, 6}},
 		{"follower-jammed", far, []int64{1, 2, 4}},
 		{"leader-jammed", near, []int64{1, 2}},
+		{"leader-jammed", far, []int64{1, 2, 4, 5, 12}},
 	} {
 		for _, seed := range c.seeds {
 			t.Run(fmt.Sprintf("%s/%v/%d", c.scenario, c.roundTrip, seed), func(t *testing.T) {

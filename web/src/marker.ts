@@ -88,7 +88,9 @@ export class ReadMarker {
     const reaches = (seq: number) => shown.expiredThrough <= seq && seq <= shown.head && !shown.lacksAfter(seq);
     const from = [this.head, this].find((place) => place?.posts !== undefined && reaches(place.seq));
     this.posts = from && (from.posts ?? 0) + shown.rows.filter(({ seq }) => seq > from.seq).length;
-    this.origin = shown.messages.at(-1) ?? (shown.head === this.seq ? this.origin : undefined);
+    // If all has expired, only the watch's head tells which record that is.
+    const head = this.head?.seq === shown.head ? this.head : undefined;
+    this.origin = shown.messages.at(-1) ?? (shown.head === this.seq ? this.origin : head);
     this.seq = shown.head;
     this.own = this.own.filter(({ seq }) => seq > shown.head);
     this.postsAtMost = undefined;

@@ -8,10 +8,12 @@ const WIDTH = 320;
 const BOX = { height: 44, width: 96 };
 const COLUMN = { you: 16, bridge: 62, shard: WIDTH - BOX.width - 1 };
 
-/** What the page uses of a bridge's /status. */
+/** What the page uses of a bridge's or a gateway's /status. */
 interface Report {
   name: string;
-  shards: { shard: number; leader?: string; members: number }[] | null;
+  /** Only a gateway has them. */
+  partners?: string[];
+  shards?: { shard: number; leader?: string; members: number }[] | null;
   counters: { saved: number; pushed: number };
 }
 
@@ -104,7 +106,8 @@ export class NetworkView {
           up ? "bridge" : `bridge ${failed}`,
           COLUMN.bridge,
           bridgeY(row),
-          name,
+          // A gateway's name ends with its id.
+          name.replace(/#.*/, ""),
           up ? `${rate(savedRate)} saved/s` : noBridge,
         ),
       ];
@@ -131,7 +134,8 @@ export class NetworkView {
     const show = (figure: string, text: string) => find(figure).replaceChildren(this.blind ? "?" : text);
     show("#saved-rate", rate(total("savedRate")));
     show("#pushed-rate", rate(total("pushedRate")));
-    show("#bridges-up", `${bridges.filter(({ up }) => up).length}/${bridges.length}`);
+    const seated = bridges.filter(({ report }) => !report.partners);
+    show("#bridges-up", `${seated.filter(({ up }) => up).length}/${seated.length}`);
     const top = Math.max(...savedRates, 5);
     const points = savedRates
       .map((sample, i) => `${(i * WIDTH) / (SAMPLES - 1)},${42 - (sample / top) * 38}`)

@@ -73,7 +73,9 @@ func (b Budget) Keep() error {
 	if storeIsOffHeap {
 		// The allocator keeps much of what the cache has freed.
 		heap -= 2 * int64(b.Store())
+		go trimAbove(uint64(b) / 4 * 3)
 	}
+	FitSlack()
 	debug.SetMemoryLimit(min(heap, debug.SetMemoryLimit(-1)))
 	return nil
 }

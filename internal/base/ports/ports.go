@@ -1,4 +1,5 @@
-// Package ports keeps loopback ports for nodes that stop and start.
+// Package ports keeps loopback ports for nodes that stop and start. Every test that must know a port before it
+// listens gets it here, or from sdk/js/test/support/ports.ts, which keeps to the same scheme.
 package ports
 
 import (
@@ -7,6 +8,9 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"os"
+	"runtime"
+	"syscall"
 )
 
 // Ports come from below the ephemeral range, so that no outbound connection takes the port of a
@@ -37,6 +41,15 @@ func reserve(address string) (io.Closer, error) {
 	marker, err := net.ListenPacket("udp", address)
 	if err != nil {
 		return nil, err
+	}
+	if runtime.GOOS == "linux" {
+		// A process that is started meanwhile would keep a copy of the probe, and so the port, until it runs its program.
+		// Package os also starts one without the lock, to test for pidfds at its first use. So that comes first.
+		if self, err := os.FindProcess(os.Getpid()); err == nil {
+			_ = self.Release()
+		}
+		syscall.ForkLock.RLock()
+		defer syscall.ForkLock.RUnlock()
 	}
 	probe, err := net.Listen("tcp", address)
 	if err != nil {

@@ -1,7 +1,10 @@
 // Package uptime measures time through a host's sleep, in which Go's monotonic clock stands still.
 package uptime
 
-import "time"
+import (
+	"sync/atomic"
+	"time"
+)
 
 // leastStep is how far the wall clock must leave the monotonic one before a sleep is looked for.
 const leastStep = 50 * time.Millisecond
@@ -13,30 +16,43 @@ type Clocks interface {
 	SinceBoot() time.Duration
 }
 
-// Stopwatch is for one goroutine at a time.
+// Stopwatch is safe for concurrent use, and takes no lock.
 type Stopwatch struct {
 	clocks Clocks
-	// began is the time awake at the start. The leads are those of the other two clocks over that one.
-	began, bootLead, wallLead time.Duration
-	slept                     time.Duration
+	// began is the time awake at the start, and bootLead that of SinceBoot over it.
+	began, bootLead time.Duration
+	last            atomic.Pointer[look]
+	// first lies here to spare each reading a cache miss.
+	first look
 }
+
+// look is the last one for a sleep. wallLead is that of the wall clock over the time awake.
+type look struct{ wallLead, slept time.Duration }
 
 // Start returns a stopwatch at zero.
 func Start(clocks Clocks) *Stopwatch {
 	awake, wall := clocks.Now()
-	return &Stopwatch{clocks: clocks, began: awake, wallLead: wall - awake, bootLead: clocks.SinceBoot() - awake}
+	s := &Stopwatch{clocks: clocks, began: awake, bootLead: clocks.SinceBoot() - awake}
+	s.first.wallLead = wall - awake
+	s.last.Store(&s.first)
+	return s
 }
 
 // Read returns how long the host has been awake since the start, and how long asleep. Neither goes back.
 func (s *Stopwatch) Read() (awake, slept time.Duration) {
+	last := s.last.Load()
 	awake, wall := s.clocks.Now()
-	if (wall - awake - s.wallLead).Abs() >= leastStep {
+	if (wall - awake - last.wallLead).Abs() >= leastStep {
 		// In this order, a delay between the readings cannot pass for sleep.
 		sinceBoot := s.clocks.SinceBoot()
 		awake, wall = s.clocks.Now()
-		s.wallLead, s.slept = wall-awake, max(s.slept, sinceBoot-awake-s.bootLead)
+		next := &look{wall - awake, max(last.slept, sinceBoot-awake-s.bootLead)}
+		if !s.last.CompareAndSwap(last, next) {
+			return s.Read()
+		}
+		last = next
 	}
-	return awake - s.began, s.slept
+	return awake - s.began, last.slept
 }
 
 type system struct{ start time.Time }

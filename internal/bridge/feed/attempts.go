@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/base/ordered"
+	"github.com/shardline/shardline/internal/home/intake"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -25,6 +26,7 @@ func AttemptOf(send *wire.Send, user string, sender []byte, route wire.LinkID) *
 	return &wire.Send{
 		Attempt: send.Attempt, Content: send.Content, Epoch: send.Epoch, Term: send.Term, InDoubt: send.InDoubt, DueMs: send.DueMs,
 		FormerId: send.FormerId[:min(len(send.FormerId), len(chain.ID{}))], ToldMs: send.ToldMs, AliveMs: send.AliveMs, Route: uint64(route),
+		Patient: send.IsPatient(),
 	}
 }
 
@@ -36,6 +38,7 @@ type Attempts struct {
 
 	open  ordered.Map[attemptName, passed]
 	bytes int
+	gate  intake.Gate
 }
 
 type attemptName struct{ attempt, route, via uint64 }
@@ -71,14 +74,14 @@ func (a *Attempts) oldestAt() time.Duration {
 
 // Refusal returns the answer to an attempt for which the link has no room, or nil. Only a leader could refuse
 // it otherwise, once it has queued for so long that its sender is in doubt.
-func (a *Attempts) Refusal(send *wire.Send) *wire.Ack {
+func (a *Attempts) Refusal(now time.Duration, send *wire.Send, ofBusyLink bool) *wire.Ack {
 	room := openBytesForLarge
 	if send.HeldBytes() <= largeBytes {
 		room = openBytes
 	} else if send.PastRefusing() {
 		room *= 2
 	}
-	if a.bytes < room {
+	if a.gate.Admits(now, send, ofBusyLink, a.work()) && a.bytes < room {
 		return nil
 	}
 	// Those who were refused together must not come back together.
@@ -87,6 +90,8 @@ func (a *Attempts) Refusal(send *wire.Send) *wire.Ack {
 	problem := wire.Problemf(wire.Code_CODE_OVERLOADED, "%s has more sends on their way to %s than that can take", a.From, a.To)
 	return &wire.Ack{Attempt: send.Attempt, Route: send.Route, Via: send.Via, Channel: send.Content.Channel, Problem: problem.WithRetry(hint)}
 }
+
+func (a *Attempts) work() int { return a.open.Len()*intake.WorkOf(0) + a.bytes }
 
 func (a *Attempts) close(name attemptName) {
 	a.bytes -= a.open.Get(name).bytes

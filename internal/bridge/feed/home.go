@@ -65,6 +65,7 @@ type home struct {
 	// rtt includes a quorum check, and path does not.
 	rtt, path time.Duration
 	leader    string
+	verdicts
 	homeTime
 	// committed is the group time that a seat had applied, by the latest word.
 	committed chain.Stamp
@@ -112,6 +113,7 @@ func (r *Reader) Fresh(now time.Duration, from string, fresh *wire.Fresh) (rtt t
 		h.committed, h.level = chain.Stamp(fresh.Committed), fresh.Level
 		h.gaps.hearWord(fresh)
 	}
+	h.noteVerdict(from, fresh)
 	if from == h.source && h.backlog.advance(now, echo) {
 		// Probes that have waited behind the list date the source's checks too early.
 		if r.wantWord(h); from == h.chosen {
@@ -144,7 +146,8 @@ func (r *Reader) Fresh(now time.Duration, from string, fresh *wire.Fresh) (rtt t
 		h.detoured, h.trustedAt = false, checked
 	case from == h.source || echo <= h.opener && h.source != "":
 	// A follower's check takes a round trip more than the leader's, so the chosen seat need not be the fresher.
-	case h.source == "" || r.late(now, h) && echo > h.freshAt || from == h.chosen && r.mayGoHome(now, h) && rtt < 2*h.rtt+lateBy:
+	case h.source == "" || r.late(now, h) && echo > h.freshAt || r.relieves(h, from) ||
+		from == r.preferred(h) && r.mayGoHome(now, h) && rtt < 2*h.rtt+lateBy:
 		if h.freshAt >= h.since {
 			h.trustedAt = checked
 		}
@@ -193,7 +196,7 @@ func (r *Reader) move(now time.Duration, h *home, seat string) {
 func (r *Reader) settleAhead(now time.Duration, h *home) {
 	for c := range h.ahead.All {
 		r.undo(c)
-		r.take(now, c, chain.At(c.sent.Seq, c.sent.Hash), false)
+		r.take(now, c, chain.At(c.sent.Seq, c.sent.Hash), false, 0)
 	}
 }
 
@@ -235,9 +238,11 @@ func (r *Reader) watch(now time.Duration, h *home, renew bool) {
 		r.tellLeft(h)
 		h.peers = uint32(r.effects.Peers())
 		r.count(h, h.cursors.All, r.probe(now, h, false))
-		if h.source != h.chosen && r.mayGoHome(now, h) {
-			r.probeOther(now, h, h.chosen)
+		if seat := r.preferred(h); seat != h.source && r.mayGoHome(now, h) {
+			r.probeOther(now, h, seat)
 		}
+	default:
+		r.seekRelief(now, h)
 	}
 }
 

@@ -24,7 +24,8 @@ type network struct {
 	cut    func(from, to string) bool
 	heads  map[string]chain.Run
 	// clocks, if set, has the homes tell the time.
-	clocks []homeClocks
+	clocks  []homeClocks
+	verdict *wire.Verdict
 
 	now    time.Duration
 	events agenda.Of[func()]
@@ -216,7 +217,7 @@ func (*node) SpendOnPush(time.Duration, string) bool { return true }
 
 func (b *node) Members(channel string) int { return b.members[channel] }
 
-func (b *node) Deliver(_ time.Duration, channel string, run chain.Run, held bool) {
+func (b *node) Deliver(_ time.Duration, channel string, run chain.Run, held bool, _ time.Duration) {
 	if run.Len() > 0 {
 		b.delivered(b, channel, run, held)
 	}
@@ -248,7 +249,7 @@ func (s modelSeat) Confirm(check *Check) {
 		return
 	}
 	s.after(4*s.oneWay, func() {
-		word := &wire.Fresh{Shard: s.shard, TimeMs: 1 << 40}
+		word := &wire.Fresh{Shard: s.shard, TimeMs: 1 << 40, Verdict: s.verdict}
 		if s.clocks != nil {
 			word.TimeMs, word.Committed = (s.now + s.clocks[s.shard].trusted).Milliseconds(), uint64(s.stamp(s.shard))
 		}
@@ -264,7 +265,7 @@ func (n *network) post(channel string) {
 	n.heads[channel] = must(chain.NewRun(head.Through(), head.Hash(), chain.AppendRecord(nil, chain.Fields{ID: id})))
 	for _, seat := range n.netmap.Shards[shard].Seats {
 		b := n.nodes[seat]
-		b.sources[shard].Applied(b.time(), channel, 0, n.heads[channel])
+		b.sources[shard].Applied(b.time(), channel, 0, n.heads[channel], 0)
 		b.arm()
 	}
 }
@@ -321,7 +322,7 @@ func TestFeedsSpreadOverSeatsAndComeFromFewBridges(t *testing.T) {
 	m.Shards = must(netmap.Layout(m.Bridges, 128))
 	fed := map[string]int{}
 	for _, b := range m.Bridges {
-		chosen := chooseSeats(b.Name, m)
+		chosen := chooseSeats(b.Name, "", m)
 		for _, seat := range chosen {
 			fed[seat]++
 		}

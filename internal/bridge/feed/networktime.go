@@ -50,6 +50,9 @@ func (r *Reader) KnowsTime() bool { return r.clock != 0 }
 // neither expires grants nor prolongs them.
 func (r *Reader) NetworkMs(now time.Duration) int64 { return (now + r.clock).Milliseconds() }
 
+// EarliestMs is NetworkMs, unless no majority of clocks settles a dispute. Then it is the earlier of the two times.
+func (r *Reader) EarliestMs(now time.Duration) int64 { return (now + r.clock - r.doubt).Milliseconds() }
+
 // CheckDate takes the date of what a home has sent. It returns a problem if grants cannot be judged for that yet.
 func (r *Reader) CheckDate(now time.Duration, shard uint32, dateMs int64) *wire.Problem {
 	if !r.noteDate(now, &r.homes[shard], dateMs) {
@@ -117,8 +120,8 @@ func (r *Reader) reviewTime(now time.Duration) {
 			clocks = append(clocks, h.clock)
 		}
 	}
-	if clock, settled := r.elect(now, clocks); settled {
-		r.clock = clock
+	if early, late, heard := r.elect(now, clocks); heard {
+		r.clock, r.doubt = late, late-early
 	} else {
 		ends = false
 	}
@@ -141,19 +144,19 @@ func (r *Reader) reviewTime(now time.Duration) {
 }
 
 // elect returns the median of the homes' clocks. That is in dispute if it is ahead of another home or of the time so far,
-// unless most of the network's homes, and at least two, have reached it.
-func (r *Reader) elect(now time.Duration, clocks []time.Duration) (clock time.Duration, settled bool) {
-	if len(clocks) == 0 {
-		return r.clock, true
+// unless most of the network's homes, and at least two, have reached it. The two results differ if nothing settles that.
+func (r *Reader) elect(now time.Duration, clocks []time.Duration) (early, late time.Duration, heard bool) {
+	if early = r.clock - r.doubt; len(clocks) == 0 {
+		return early, r.clock, true
 	}
 	slices.Sort(clocks)
-	early, median := r.clock, clocks[len(clocks)/2]
+	median := clocks[len(clocks)/2]
 	behind, _ := slices.BinarySearch(clocks, median-leapBy)
 	if behind > 0 {
 		early = clocks[behind-1]
 	}
 	if early >= median-leapBy || len(clocks)-behind > max(len(r.homes)/2, 1) {
-		return median, true
+		return median, median, true
 	}
 	return r.settleDispute(now, early, median)
 }

@@ -207,9 +207,24 @@ func TestBridgesThatWerePausedTogetherNeedAMajorityToKeepTheirTime(t *testing.T)
 }
 
 func TestAHomeThatLeapsWithHalfOfAllClocksEndsNoGrant(t *testing.T) {
-	n, b, far := tiedNetwork(6, 2, 0)
-	n.leapHome(far, time.Hour)
-	if n.run(5 * time.Second); b.behindBy(far) < time.Minute {
-		t.Skip("expected to fail: the bridge has taken that home's time (journal/bugs/clocks-one-shard-ahead-beside-one-down.md)")
+	for _, shards := range []int{2, 1} {
+		n, b, far := tiedNetwork(6, shards, 0)
+		n.leapHome(far, time.Hour)
+		earliestIsOff := func() time.Duration {
+			return n.now + trueClock - time.Duration(b.EarliestMs(b.time()))*time.Millisecond
+		}
+		for range 600 {
+			if n.run(50 * time.Millisecond); earliestIsOff().Abs() > time.Second {
+				t.Fatalf("with %d shards, grants are denied by a time that is %v off", shards, earliestIsOff())
+			}
+		}
+		if b.behindBy(far).Abs() > time.Second {
+			t.Errorf("with %d shards, grants are served by a time that may be %v behind", shards, b.behindBy(far))
+		}
+		// One more clock makes a majority.
+		b.wall += time.Hour
+		if n.run(2 * witnessEvery); b.EarliestMs(b.time()) != b.NetworkMs(b.time()) || b.behindBy(far).Abs() > time.Second {
+			t.Errorf("with %d shards, four clocks of six have settled nothing", shards)
+		}
 	}
 }

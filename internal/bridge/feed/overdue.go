@@ -3,7 +3,7 @@ package feed
 import (
 	"time"
 
-	"github.com/shardline/shardline/internal/home/admit"
+	"github.com/shardline/shardline/internal/home/intake"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -16,7 +16,7 @@ func (r *Reader) groupMs(now time.Duration, shard uint32) int64 {
 // lock, so it can come before any work is spent on the send.
 func (ts *Trunks) Overdue(shard uint32, send *wire.Send) *wire.Ack {
 	if times := ts.groupTimes.Load(); times != nil {
-		return admit.Overdue((*times)[shard], send)
+		return intake.Overdue((*times)[shard], send)
 	}
 	return nil
 }

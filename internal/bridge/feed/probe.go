@@ -23,3 +23,13 @@ func (ts *Trunks) Reaches(now time.Duration, bridge string) (answered, settled b
 	answered = t.pingedAt == wire.Never
 	return answered, answered || now-doubtTime > t.pingedAt
 }
+
+// HeardSince reports whether any bridge has spoken after a time, on a trunk that is still open.
+func (ts *Trunks) HeardSince(since time.Duration) bool {
+	for t := range ts.All {
+		if t.Up && t.heardAt > since {
+			return true
+		}
+	}
+	return false
+}

@@ -25,7 +25,7 @@ func (*listener) SpendOnPush(time.Duration, string) bool { return true }
 func (*listener) Members(string) int                     { return 0 }
 func (l *listener) Undo(string)                          { l.got += "undo " }
 
-func (l *listener) Deliver(_ time.Duration, _ string, run chain.Run, _ bool) {
+func (l *listener) Deliver(_ time.Duration, _ string, run chain.Run, _ bool, _ time.Duration) {
 	l.got += fmt.Sprintf("%d-%d ", run.After(), run.Through())
 }
 

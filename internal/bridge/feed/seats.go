@@ -5,13 +5,16 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
 // chooseSeats returns the seat from which a bridge would read each home: its own, or else one in its zone, so that
 // another zone's loss moves none of its feeds. It takes as few bridges as it easily finds, since homes that come
 // from one bridge share their writes. Each bridge looks in an order of its own, which spreads the feeds over all seats.
-func chooseSeats(name string, m *netmap.Map) []string {
+// The zone is for a gateway, which the map does not list.
+func chooseSeats(name, zone string, m *netmap.Map) []string {
 	seated := map[string][]int{}
 	for shard, s := range m.Shards {
 		for _, seat := range s.Seats {
@@ -26,9 +29,12 @@ func chooseSeats(name string, m *netmap.Map) []string {
 		}
 	}
 	take(name, 1)
-	place := slices.IndexFunc(m.Bridges, func(b netmap.Bridge) bool { return b.Name == name })
-	order := rand.New(rand.NewPCG(uint64(place), 0)).Perm(len(m.Bridges))
-	near := slices.DeleteFunc(slices.Clone(order), func(i int) bool { return place < 0 || m.Bridges[i].Zone != m.Bridges[place].Zone })
+	seed := xxhash.Sum64String(name)
+	if place := slices.IndexFunc(m.Bridges, func(b netmap.Bridge) bool { return b.Name == name }); place >= 0 {
+		seed, zone = uint64(place), m.Bridges[place].Zone
+	}
+	order := rand.New(rand.NewPCG(seed, 0)).Perm(len(m.Bridges))
+	near := slices.DeleteFunc(slices.Clone(order), func(i int) bool { return m.Bridges[i].Zone != zone })
 	for _, candidates := range [][]int{near, order} {
 		for _, atLeast := range []int{2, 1} {
 			for _, i := range candidates {
@@ -37,6 +43,12 @@ func chooseSeats(name string, m *netmap.Map) []string {
 		}
 	}
 	return chosen
+}
+
+// SetZone says where a gateway is.
+func (r *Reader) SetZone(zone string) {
+	r.zone = zone
+	r.SetMap(r.netmap)
 }
 
 // Leader returns a home's leader as last heard, or "".

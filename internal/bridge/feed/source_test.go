@@ -69,7 +69,7 @@ func TestWhereAFeedBegins(t *testing.T) {
 		r := newRig(t, head)
 		s := NewSource(r)
 		for seq := range uint64(head) {
-			s.Applied(0, "c", 0, r.Slice(seq, seq+1))
+			s.Applied(0, "c", 0, r.Slice(seq, seq+1), 0)
 		}
 		if s.Follow(r, 0, &wire.Want{Channel: "c", After: c.after, Eager: c.eager}); r.got != c.want {
 			t.Errorf("%s: got %q, want %q", name, r.got, c.want)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardline/shardline/internal/base/ordered"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/expiry"
 	"github.com/shardline/shardline/internal/proto/follow"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -90,15 +91,15 @@ func (c *summarized) markUntold() {
 
 // Expire withdraws the previews from before the seat's logged cutoff. Followers hide them sooner, by their maps'
 // retention, but that may already be longer than the one by which the cutoff was logged.
-func (s *Source) Expire(cutoff chain.Stamp) {
-	if cutoff <= s.oldestPreview {
+func (s *Source) Expire(cutoff expiry.Cutoff) {
+	if cutoff.Latest() <= s.oldestPreview || cutoff == s.expired {
 		return
 	}
-	s.oldestPreview = math.MaxUint64
+	s.oldestPreview, s.expired = math.MaxUint64, cutoff
 	for f := range s.followers.All {
 		for in := range f.interests.All {
 			c := in.channel
-			if previewStamp(c.summary) < cutoff {
+			if previewStamp(c.summary) < cutoff.In(c.name) {
 				c.summary.Preview = nil
 				c.markUntold()
 			}

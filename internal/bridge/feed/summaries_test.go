@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/expiry"
 	"github.com/shardline/shardline/internal/proto/follow"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -98,10 +99,10 @@ func (r *previewRig) Send(message wire.Message) {
 func TestASeatWithdrawsAPreviewWhenItsCutoffPassesThePost(t *testing.T) {
 	r := &previewRig{rig: newRig(t, 1)}
 	s := NewSource(r)
-	s.Expire(50)
+	s.Expire(expiry.Cutoff{All: 50})
 	s.Watch(r, 0, &wire.Interest{Channel: "club", Preview: true})
 	for _, cutoff := range []chain.Stamp{99, 100, 101} {
-		s.Expire(cutoff)
+		s.Expire(expiry.Cutoff{All: cutoff})
 		s.Probe(0, r, &wire.Probe{Prompt: true})
 		if s.Confirmed(0, r.check, &wire.Fresh{}, nil); (r.last.Preview == nil) != (cutoff > 100) {
 			t.Errorf("at the cutoff %d the follower has %v", cutoff, r.last)

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/base/ordered"
-	"github.com/shardline/shardline/internal/home/admit"
+	"github.com/shardline/shardline/internal/home/intake"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -38,7 +38,7 @@ type Trunks struct {
 	byLink ordered.Map[wire.LinkID, *Trunk]
 
 	earlyMarks map[uint32]earlyMark
-	lateness   admit.Lateness
+	lateness   intake.Lateness
 	// groupTimes has each home's time at the last Watch, while late sends are being refused.
 	groupTimes atomic.Pointer[[]int64]
 	skews      atomic.Pointer[map[uint32]time.Duration]
@@ -108,13 +108,22 @@ func (ts *Trunks) hearing(now time.Duration) func(seat string) bool {
 
 // Forward passes a peer's attempt towards its home's leader, unless it is too late. It reports false if it reaches no seat.
 func (ts *Trunks) Forward(now time.Duration, feeds *Reader, shard uint32, hedge bool, send *wire.Send) bool {
+	return ts.forward(now, feeds, shard, hedge, false, send)
+}
+
+// ForwardUnlessFlooded is Forward for the attempt of a busy link, which a flood's gate may refuse.
+func (ts *Trunks) ForwardUnlessFlooded(now time.Duration, feeds *Reader, shard uint32, hedge bool, send *wire.Send) bool {
+	return ts.forward(now, feeds, shard, hedge, true, send)
+}
+
+func (ts *Trunks) forward(now time.Duration, feeds *Reader, shard uint32, hedge, ofBusyLink bool, send *wire.Send) bool {
 	if late := ts.lateness.Judge(now, feeds.groupMs(now, shard), ts.Skew(shard), send); late != nil {
 		ts.effects.AnswerPeer(wire.LinkID(send.Route), late)
 		return true
 	}
 	send.AliveMs, send.ToldMs = feeds.aliveMs(shard, send), 0
 	to := Destination{Shard: shard, Leader: ts.effects.LeaderOf(shard)}
-	return ts.pass(ts.To(feeds.Route(shard, to.Leader, hedge, ts.hearing(now)), wire.Role_ROLE_FEED), to, send)
+	return ts.pass(ts.To(feeds.Route(shard, to.Leader, hedge, ts.hearing(now)), wire.Role_ROLE_FEED), to, ofBusyLink, send)
 }
 
 // PassOn passes another bridge's attempt to the leader. It reports false if this seat is to answer it:
@@ -127,14 +136,14 @@ func (ts *Trunks) PassOn(from wire.LinkID, to Destination, send *wire.Send) bool
 	if t != nil {
 		send.Via = uint64(from)
 	}
-	return ts.pass(t, to, send)
+	return ts.pass(t, to, false, send)
 }
 
-func (ts *Trunks) pass(t *Trunk, to Destination, send *wire.Send) bool {
+func (ts *Trunks) pass(t *Trunk, to Destination, ofBusyLink bool, send *wire.Send) bool {
 	if t == nil {
 		return false
 	}
-	if refusal := t.Refusal(send); refusal != nil {
+	if refusal := t.Refusal(ts.Now, send, ofBusyLink); refusal != nil {
 		ts.sendBack(refusal)
 		return true
 	}
@@ -146,10 +155,11 @@ func (ts *Trunks) pass(t *Trunk, to Destination, send *wire.Send) bool {
 
 // Return sends each ack that came over a trunk one step back along the way of its attempt.
 func (ts *Trunks) Return(from *Trunk, acks ...*wire.Ack) {
-	before := from.bytes
+	before, work := from.bytes, from.work()
 	for _, ack := range acks {
 		from.Answer(ack)
 	}
+	from.gate.Answered(ts.Now, work-from.work())
 	from.passage.noteAck(ts.Now, before-from.bytes)
 	ts.sendAllBack(acks)
 }

@@ -165,7 +165,7 @@ func (r *Reader) takeVouched(now time.Duration, h *home, echo time.Duration) {
 
 func (r *Reader) parseSummary(now time.Duration, frame *wire.Summary) follow.Summary {
 	summary := follow.ParseSummary(frame)
-	if r.hasExpired(now, summary.Preview) {
+	if r.hasExpired(now, frame.Channel, summary.Preview) {
 		summary.Preview = nil
 	}
 	return summary
@@ -180,8 +180,8 @@ func (r *Reader) takeSummary(now time.Duration, w *Watched, frame *wire.Summary)
 	w.home.unvouched.Delete(w)
 }
 
-func (r *Reader) hasExpired(now time.Duration, preview *wire.Preview) bool {
-	kept := r.netmap.Limits.RetentionSeconds
+func (r *Reader) hasExpired(now time.Duration, channel string, preview *wire.Preview) bool {
+	kept := r.netmap.RetentionOf(channel)
 	return preview != nil && kept > 0 && (r.NetworkMs(now)-chain.IDFromBytes(preview.Id).Stamp().UnixMilli())/1000 >= kept
 }
 
@@ -230,7 +230,7 @@ func (r *Reader) tellWatchlist(now time.Duration, h *home) {
 // reviewWatchlist gives up the channels that have long had no watcher, and the previews that retention has reached.
 func (r *Reader) reviewWatchlist(now time.Duration, h *home) {
 	for w := range h.watched.All {
-		if r.hasExpired(now, w.Preview) {
+		if r.hasExpired(now, w.Channel, w.Preview) {
 			w.Preview = nil
 			w.Version++
 		}

@@ -58,9 +58,8 @@ func (r *Reader) pollWitnesses(now time.Duration) {
 	}
 }
 
-// settleDispute chooses between two clocks, or reports false while answers are due. The later one stands unless
-// most bridges agree on an earlier, since it gives nothing to a grant that has ended.
-func (r *Reader) settleDispute(now, early, late time.Duration) (clock time.Duration, settled bool) {
+// settleDispute returns twice the one of two clocks that most bridges back, or else both. It reports false while answers are due.
+func (r *Reader) settleDispute(now, early, late time.Duration) (_, _ time.Duration, heard bool) {
 	w := &r.witnesses
 	if w.byBridge == nil || now-w.askedAt > witnessEvery+recountTime {
 		r.callWitnesses(now)
@@ -72,18 +71,19 @@ func (r *Reader) settleDispute(now, early, late time.Duration) (clock time.Durat
 	for _, said := range w.byBridge {
 		clocks = append(clocks, said.clock)
 	}
-	voters := len(r.netmap.Bridges)
+	voters, unheard := len(r.netmap.Bridges), 0
 	closed := len(clocks) >= voters || now-w.since >= recountTime
 	if closed {
-		voters = len(clocks) + r.unheardSeats(late)
+		unheard = r.unheardSeats(late)
+		voters = len(clocks) + unheard
 	}
-	if agreed, backers := mostAgreed(clocks); 2*backers > voters {
-		if agreed < late-leapBy {
-			return max(agreed, early), true
-		}
-		return late, true
+	if agreed, backers := mostAgreed(clocks); 2*backers > voters && agreed < late-leapBy {
+		return max(agreed, early), max(agreed, early), true
 	}
-	return late, closed
+	if behind, _ := slices.BinarySearch(clocks, late-leapBy); 2*(len(clocks)-behind+unheard) > voters {
+		return late, late, true
+	}
+	return early, late, closed
 }
 
 // unheardSeats counts the bridges that have not answered, and whose home has reached a clock. They are taken to back it.

@@ -187,6 +187,9 @@ func (a *answer) take(ctx context.Context, want step) (run excerpt, problem *wir
 }
 
 func (a *answer) awaitCredit(ctx context.Context) *wire.Problem {
+	if len(a.begun) > 0 && a.Credit.recalled.Load() {
+		return errRecalled
+	}
 	if a.Credit.bytes.Load() > 0 {
 		return nil
 	}

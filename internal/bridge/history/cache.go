@@ -35,9 +35,16 @@ type Home interface {
 	// Fetch returns the records after a seq, up to through or to chain.RunBytes. It fails once the
 	// view's link has ended.
 	Fetch(view View, after, through uint64) (chain.Run, *wire.Problem)
-	// Recall returns those records at once if the bridge has them in memory, on the chain that ends in head.
-	Recall(view View, head chain.ID, after, through uint64) []chain.Run
+	// Recall returns at once each range's records, or nil if the bridge lacks some in memory. It takes one turn at the bridge's lock.
+	Recall(ranges ...Range) [][]chain.Run
 	Seal(channel string, epoch uint32, run chain.Run) *wire.Seal
+}
+
+// Range is the records after a seq and up to Through, on the chain that ends in Head.
+type Range struct {
+	View
+	Head           chain.ID
+	After, Through uint64
 }
 
 // Located is a span, and the link over which a seat gave it, or 0 for the bridge's own.
@@ -172,7 +179,7 @@ func (c *cache) grow(p *page, bytes int) {
 
 // recall returns the first records of a piece, sealed, if they need no load.
 func (c *cache) recall(want piece) (excerpt, bool) {
-	runs := c.home.Recall(want.View, want.head, want.after, want.through)
+	runs := c.home.Recall(Range{want.View, want.head, want.after, want.through})[0]
 	for i, bytes := 0, 0; i < len(runs); i++ {
 		if bytes += runs[i].Bytes(); bytes >= chain.RunBytes {
 			runs = runs[:i+1]

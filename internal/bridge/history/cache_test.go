@@ -18,7 +18,7 @@ func (evenHome) Locate(_ context.Context, queries []*wire.Query) (spans []Locate
 	return spans
 }
 
-func (evenHome) Recall(View, chain.ID, uint64, uint64) []chain.Run { return nil }
+func (evenHome) Recall(ranges ...Range) [][]chain.Run { return make([][]chain.Run, len(ranges)) }
 
 func (evenHome) Seal(string, uint32, chain.Run) *wire.Seal { return nil }
 

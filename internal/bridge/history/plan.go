@@ -36,8 +36,15 @@ func newPlan(read *wire.Read, spans []Located, home Home) plan {
 	if read.Most > 0 && p.messages() > uint64(read.Most) {
 		p.left = nil
 	}
+	if len(p.left) == 0 {
+		return p
+	}
+	firsts := make([]Range, len(p.left))
 	for i, s := range p.left {
-		p.left[i].recent = home.Recall(s.View, s.head, s.after, s.after+1) != nil
+		firsts[i] = Range{s.View, s.head, s.after, s.after + 1}
+	}
+	for i, runs := range home.Recall(firsts...) {
+		p.left[i].recent = runs != nil
 	}
 	slices.SortStableFunc(p.left, func(a, b step) int { return cmp.Compare(a.messages(), b.messages()) })
 	return p

@@ -20,6 +20,8 @@ const (
 	slowRate = 16 << 10
 	// stepLife is how long a step holds without a write. A phone may be on another network by then.
 	stepLife = 10 * time.Second
+	// After pairAfter late receipts, two steps leave together. Only then does the gap between their receipts show the link's rate.
+	pairAfter = 8
 )
 
 // slicer paces the pages of one link.
@@ -31,6 +33,11 @@ type slicer struct {
 	step, written int
 	wroteAt       time.Time
 	unreceipted   []sentStep
+	// receiptAt is the last receipt's time, and spaced the step that its distance from the one before has shown.
+	receiptAt time.Time
+	spaced    int
+	// lateReceipts counts those that may have waited for the round trip alone, since two steps last left together.
+	lateReceipts int
 }
 
 type sentStep struct {
@@ -45,7 +52,7 @@ func newSlicer() *slicer { return &slicer{received: make(chan struct{}), step: f
 func (s *slicer) await(ctx context.Context) error {
 	for ctx.Err() == nil {
 		s.mu.Lock()
-		full, received := len(s.unreceipted) >= 2, s.received
+		full, received := len(s.unreceipted) >= 2 || s.lateReceipts >= pairAfter, s.received
 		s.mu.Unlock()
 		if !full {
 			return nil
@@ -97,10 +104,23 @@ func (sh Share) Receipt() {
 		return
 	}
 	sent := s.unreceipted[0]
-	took := max(time.Since(sent.at), stepTime/64)
-	s.step, s.unreceipted = min(max(int(float64(sent.ahead)*stepTime.Seconds()/took.Seconds()), leastStep), mostStep), s.unreceipted[1:]
+	took, gap := time.Since(sent.at), time.Since(s.receiptAt)
+	// The wait includes the round trip, and the gap between two receipts does not. But a hitch can bunch them.
+	spaced := min(stepFor(sent.bytes, gap), 2*sent.bytes)
+	s.step = min(max(stepFor(sent.ahead, took), spaced, s.spaced, leastStep), mostStep)
+	s.unreceipted, s.receiptAt, s.spaced = s.unreceipted[1:], time.Now(), spaced
+	if len(s.unreceipted) == 0 {
+		s.lateReceipts = 0
+	} else if took > stepTime {
+		s.lateReceipts++
+	}
 	close(s.received)
 	s.received = make(chan struct{})
+}
+
+// stepFor returns the step of a link that carries so many bytes in so long.
+func stepFor(bytes int, took time.Duration) int {
+	return int(float64(bytes) * stepTime.Seconds() / max(took, stepTime/64).Seconds())
 }
 
 // cutAfter splits frames after so many bytes of pages. If any are left, the first part ends in a slice.

@@ -130,7 +130,7 @@ func TestAGrantThatWasCheckedBeforeItsIssuerWasDroppedIsNotTaken(t *testing.T) {
 	}
 	r.SetIssuers(before.Issuers[:1])
 	_ = r.Grant(r.now, 1, grant)
-	if rights, _ := r.Rights(1); rights.CheckPost("club", 5000) == nil || rights.CheckRead("club", 5000) != nil {
+	if rights, _ := r.Rights(r.now, 1); rights.CheckPost("club", 5000) == nil || rights.CheckRead("club", 5000) != nil {
 		t.Error("the link has the dropped issuer's rights, or has lost the other's")
 	}
 }

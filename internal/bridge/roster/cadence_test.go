@@ -26,6 +26,7 @@ type hallPhone struct {
 	has                  map[string]uint64
 	wroteAt, beatAt      time.Duration
 	writes, offTick      int
+	signals              int
 	slowest, longestBeat time.Duration
 }
 
@@ -48,7 +49,7 @@ func newHall(t *testing.T, phones int) *hall {
 		h.join(link, second)
 	}
 	for i := range hallChannels {
-		h.Deliver(0, fmt.Sprint(i), chain.Run{}, false)
+		h.Deliver(0, fmt.Sprint(i), chain.Run{}, false, 0)
 	}
 	h.wait(3 * wire.BeatEvery)
 	for i := range h.phones {
@@ -67,6 +68,8 @@ func (h *hall) Send(link wire.LinkID, message wire.Message) {
 	switch m := message.(type) {
 	case *wire.Beat:
 		p.longestBeat, p.beatAt = max(p.longestBeat, h.now-p.beatAt), h.now
+	case *wire.Heard:
+		p.signals += len(m.Boards[0].Signals)
 	case *wire.Run:
 		run, _ := chain.ParseRun(m)
 		if m.After != p.has[m.Channel] {
@@ -78,8 +81,8 @@ func (h *hall) Send(link wire.LinkID, message wire.Message) {
 }
 
 func (h *hall) post(channel string, held bool) {
-	h.heads[channel], h.postedAt[channel] = postAfter(h.heads[channel]), append(h.postedAt[channel], h.now)
-	h.Deliver(h.now, channel, h.heads[channel], held)
+	h.heads[channel], h.postedAt[channel] = postAfter(h.heads[channel], h.now), append(h.postedAt[channel], h.now)
+	h.Deliver(h.now, channel, h.heads[channel], held, 0)
 }
 
 // talk posts ten times a second, most in the first channels. One post in promptEvery does not wait for a tick.

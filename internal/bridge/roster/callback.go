@@ -47,3 +47,22 @@ func (tp *topology) calledBack(now time.Duration, link wire.LinkID, reachable bo
 		tp.introduce(now, m)
 	}
 }
+
+// newsOfReach returns nil unless the peer has yet to be told whether it can relay.
+func (tp *topology) newsOfReach(peer *member) *wire.Reach {
+	finding := peer.toldReach
+	switch {
+	case peer.Address.Port() == 0:
+	case peer.reachable:
+		finding = wire.Reach_FINDING_REACHED
+	case !tp.netmap.MayDial(peer.Address.String()):
+		finding = wire.Reach_FINDING_FORBIDDEN
+	case peer.calls > 0:
+		finding = wire.Reach_FINDING_UNREACHED
+	}
+	if finding == peer.toldReach {
+		return nil
+	}
+	peer.toldReach = finding
+	return &wire.Reach{Address: peer.Address.String(), Finding: finding}
+}

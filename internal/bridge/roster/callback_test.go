@@ -2,6 +2,7 @@ package roster
 
 import (
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -15,6 +16,7 @@ type caller struct {
 	*rig
 	calls int
 	pass  *wire.Ticket
+	told  []wire.Reach_Finding
 }
 
 func (c *caller) CallBack(wire.LinkID, string, identity.Key) { c.calls++ }
@@ -22,6 +24,9 @@ func (c *caller) CallBack(wire.LinkID, string, identity.Key) { c.calls++ }
 func (c *caller) Send(_ wire.LinkID, m wire.Message) {
 	if welcome, ok := m.(*wire.Welcome); ok {
 		c.pass = welcome.Pass
+	}
+	if beat, ok := m.(*wire.Beat); ok && beat.Reach != nil {
+		c.told = append(c.told, beat.Reach.Finding)
 	}
 }
 
@@ -53,6 +58,23 @@ func TestAPassSparesARelayTheCallBackAtTheSameAddress(t *testing.T) {
 	} {
 		if seen := visit(c.arrival, c.stay, false); seen.calls > 0 != c.called || seen.pass.User == reached == c.called {
 			t.Errorf("%s: %d call backs failed, and its pass names %x", name, seen.calls, seen.pass.User)
+		}
+	}
+}
+
+func TestAPeerIsToldOnceWhetherItCanRelay(t *testing.T) {
+	for _, c := range []struct {
+		address   string
+		reachable bool
+		want      []wire.Reach_Finding
+	}{
+		{"10.0.0.1:7400", true, []wire.Reach_Finding{wire.Reach_FINDING_REACHED}},
+		{"10.0.0.1:7400", false, []wire.Reach_Finding{wire.Reach_FINDING_UNREACHED}},
+		{"192.0.2.1:7400", true, []wire.Reach_Finding{wire.Reach_FINDING_FORBIDDEN}},
+		{"10.0.0.1:0", true, nil},
+	} {
+		if told := visit(Arrival{Address: netip.MustParseAddrPort(c.address)}, time.Minute, c.reachable).told; !slices.Equal(told, c.want) {
+			t.Errorf("at %s it was told %v, want %v", c.address, told, c.want)
 		}
 	}
 }

@@ -19,6 +19,9 @@ func (r *Roster) Admit(now time.Duration, link wire.LinkID, arrival Arrival, pri
 // Drain sends the peers away over the next second, and admits no more.
 func (r *Roster) Drain() { r.directory.draining = true }
 
+// SetCutOff has a gateway that hears no bridge ask its peers to look for a server that does better.
+func (r *Roster) SetCutOff(cutOff bool) { r.directory.cutOff = cutOff }
+
 // Peers returns how many have this bridge as their primary.
 func (r *Roster) Peers() (peers int) { return r.headcounts.peers() }
 
@@ -78,7 +81,8 @@ func (r *Roster) Recall(channel string, epoch uint32, head chain.ID, after, thro
 }
 
 // Rights returns what the peer on a link may do, and whether the link is a peer's at all.
-func (r *Roster) Rights(link wire.LinkID) (access.Rights, bool) {
+func (r *Roster) Rights(now time.Duration, link wire.LinkID) (access.Rights, bool) {
+	r.rights.reviewDispute(now)
 	if peer := r.directory.byLink[link]; peer != nil {
 		return peer.Rights, true
 	}
@@ -122,8 +126,8 @@ func (r *Roster) Subscribers(channel string) int {
 
 // Deliver takes a run from the channel's feed. It follows the last one, or else is a jump. A held one
 // waits for the tick.
-func (r *Roster) Deliver(now time.Duration, channel string, run chain.Run, held bool) {
-	r.fanout.deliver(now, channel, run, held)
+func (r *Roster) Deliver(now time.Duration, channel string, run chain.Run, held bool, waited time.Duration) {
+	r.fanout.deliver(now, channel, run, held, waited)
 }
 
 // SetRoom says where to look up how full the bridge's machine is. Without it, there is always room.

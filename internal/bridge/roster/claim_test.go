@@ -32,7 +32,7 @@ func TestAHeadThatIsOffTheChainCostsOnlyItsPeer(t *testing.T) {
 			r.admit(1+link, true, true)
 			r.join(1+link, "club")
 		}
-		r.Deliver(r.now, "club", head, false)
+		r.Deliver(r.now, "club", head, false, 0)
 		r.Receive(r.now, 2, wire.Wrap(c.says))
 		r.wait(2 * time.Second)
 		stale := len(r.denied)
@@ -48,7 +48,7 @@ func TestARollbackSendsBackThoseWhoJoinedBeforeItAndOffersNoneOfThem(t *testing.
 	r := newRig(netmap.Limits{ShardPeers: 100, BridgeLinks: 100})
 	r.admit(1, true, false)
 	r.join(1, "club")
-	r.Deliver(r.now, "club", chain.At(8, chain.Hash{1}), false)
+	r.Deliver(r.now, "club", chain.At(8, chain.Hash{1}), false, 0)
 	r.directory.byLink[1].reachable = true
 	r.Receive(r.now, 1, wire.Wrap(&wire.Standing{Channel: "club", Eager: true, Depth: 1, Room: 8, LeafRoom: 6}))
 	r.admit(2, true, false)
@@ -56,7 +56,7 @@ func TestARollbackSendsBackThoseWhoJoinedBeforeItAndOffersNoneOfThem(t *testing.
 		t.Fatalf("%d parents were offered before the rollback", r.offers)
 	}
 	r.Undo("club")
-	r.Deliver(r.now, "club", chain.At(3, chain.Hash{2}), false)
+	r.Deliver(r.now, "club", chain.At(3, chain.Hash{2}), false, 0)
 	r.admit(3, true, false)
 	r.join(3, "club")
 	if r.wait(2 * time.Second); r.offers != 1 || !slices.Equal(r.denied, []string{"club", "club"}) || r.directory.byLink[3].joined.Len() != 1 {

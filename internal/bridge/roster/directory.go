@@ -1,11 +1,15 @@
 package roster
 
 import (
+	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"golang.org/x/time/rate"
 
 	"github.com/shardline/shardline/internal/base/ordered"
+	"github.com/shardline/shardline/internal/base/prefetch"
+	"github.com/shardline/shardline/internal/proto/access"
 	"github.com/shardline/shardline/internal/proto/follow"
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/tags"
@@ -46,18 +50,33 @@ type member struct {
 	tagKey *tags.Key
 	// borrows is set on a standby from its first join.
 	borrows bool
+	// confirming is set while a join of its waits to be confirmed.
+	confirming bool
 
 	// reachable is whether a call back has succeeded, and calling whether one is under way.
 	reachable, calling bool
 	calls              int
 	callAt             time.Duration
+	toldReach          wire.Reach_Finding
 	// toldBans counts the roster's recent bans that it has been sent, and untold is whether it waits for more.
 	toldBans int
 	untold   bool
 	// asked is the seat that it was last asked to move to.
 	asked lighter
+	// published, if set, gets each new value of its rights.
+	published *atomic.Pointer[access.Rights]
+	// recallAt is when a standby may next be called away from a slow primary.
+	recallAt time.Duration
 	// passed is the highest of its attempts that may have gone to a home.
 	passed uint64
+}
+
+// lookAhead is how far ahead of itself a loop over many members asks for their memory.
+const lookAhead = 6
+
+// prefetch asks for what a round and a beat touch.
+func (peer *member) prefetch() {
+	prefetch.Start(peer, unsafe.Offsetof(peer.Arrival)+unsafe.Offsetof(Arrival{}.Rights))
 }
 
 // answerTime is the longest that a peer in good health goes without a ping.
@@ -74,6 +93,8 @@ type directory struct {
 	borrowers map[userInShard]int
 	// draining is set once they are all to leave.
 	draining bool
+	// cutOff is set while a gateway hears no bridge.
+	cutOff bool
 	// spareLinks is how many it may have before it turns standbys away, or 0 until one has come.
 	spareLinks int
 }

@@ -13,7 +13,7 @@ import (
 
 // secretAndDeletion returns a run of those two, and the deletion's ID.
 func secretAndDeletion(t *testing.T) (chain.Run, chain.ID) {
-	first, head := chain.NewID(1, 0, 0, 1), chain.NewID(2, 0, 0, 2)
+	first, head := chain.NewID(stampAt(2*wire.BeatEvery), 0, 0, 1), chain.NewID(stampAt(2*wire.BeatEvery)+1, 0, 0, 2)
 	records := chain.AppendRecord(nil, chain.Fields{ID: first, Payload: []byte("secret")})
 	all, err := chain.NewRun(0, chain.Hash{}, chain.AppendRecord(records, chain.Fields{ID: head, Payload: first[:], Kind: wire.Kind_KIND_DELETION}))
 	if err != nil {
@@ -27,9 +27,9 @@ func TestADeletedPayloadIsNotRecalledBeforeOrAfterTheRound(t *testing.T) {
 	r := newRig(netmap.DefaultLimits())
 	r.admit(1, true, false)
 	r.join(1, "club")
-	r.Deliver(r.now, "club", all.Slice(0, 1), false)
+	r.Deliver(r.now, "club", all.Slice(0, 1), false, 0)
 	r.wait(time.Second)
-	r.Deliver(r.now, "club", all.Since(1), true)
+	r.Deliver(r.now, "club", all.Since(1), true, 0)
 	for range 2 {
 		if runs := r.Recall("club", 0, head, 0, 1); len(runs) != 1 || !runs[0].Record(1).Erased() {
 			t.Errorf("at %v it recalls %v", r.now, runs)
@@ -68,17 +68,17 @@ func TestAPushThatWaitsLosesItsPayloadToADeletion(t *testing.T) {
 			r.Admit(r.now, link, Arrival{Key: [32]byte{byte(link), byte(link >> 8)}, Rights: rights, Meshless: true}, true)
 		}
 		r.join(1, "club")
-		r.Deliver(r.now, "club", chain.Run{}, false)
+		r.Deliver(r.now, "club", chain.Run{}, false, 0)
 		r.wait(2 * wire.BeatEvery)
 		r.directory.byLink[1].spacedUntil = r.now + netmap.DefaultTick + slotTime
-		r.Deliver(r.now, "club", all.Slice(0, 1), true)
+		r.Deliver(r.now, "club", all.Slice(0, 1), true, 0)
 		if c.postponed {
 			r.wait(netmap.DefaultTick + slotTime)
 		}
 		if r.through > 0 || len(r.fanout.cadence.postponed) > 0 != c.postponed {
 			t.Fatalf("the push does not wait %s", name)
 		}
-		r.Deliver(r.now, "club", all.Since(1), true)
+		r.Deliver(r.now, "club", all.Since(1), true, 0)
 		if r.wait(time.Second); !bytes.Equal(r.records, want) {
 			t.Errorf("a push that waited %s has %d bytes, not %d", name, len(r.records), len(want))
 		}

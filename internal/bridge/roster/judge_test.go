@@ -5,17 +5,17 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/timing"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 // fullRoom is a bridge whose writes wait.
 type fullRoom struct{}
 
-func (fullRoom) Spare() bool                { return false }
-func (fullRoom) SpareHandshakes() float64   { return 0 }
-func (fullRoom) NoteLostSeat(time.Duration) {}
-func (fullRoom) NoteQueue()                 {}
-func (fullRoom) Delay() time.Duration       { return time.Second }
+func (fullRoom) Spare() bool              { return false }
+func (fullRoom) SpareHandshakes() float64 { return 0 }
+func (fullRoom) NoteQueue()               {}
+func (fullRoom) Delay() time.Duration     { return time.Second }
 
 // hear has these counts come for some time.
 func (r *tape) hear(length time.Duration, counts map[string]*wire.Census) {
@@ -26,7 +26,8 @@ func (r *tape) hear(length time.Duration, counts map[string]*wire.Census) {
 	}
 }
 
-func (r *tape) standByFor(link wire.LinkID, primary identity.Key) *member {
+func (r *tape) standByFor(primary identity.Key) *member {
+	const link = 1
 	r.admit(link, false, true)
 	r.directory.byLink[link].Primary = primary.Signer()
 	return r.directory.byLink[link]
@@ -34,22 +35,23 @@ func (r *tape) standByFor(link wire.LinkID, primary identity.Key) *member {
 
 var atEase = map[string]*wire.Census{"b": {}, "c": {}}
 
-func TestAStandbyHasAPeerStayOnlyIfBothSeatsAreSlow(t *testing.T) {
+func TestAStandbyHasAPeerStayOnlyIfBothSeatsAreFarBehind(t *testing.T) {
 	slow := map[string]*wire.Census{"b": {Congested: true}, "c": {}}
 	for name, c := range map[string]struct {
 		room   Room
 		counts map[string]*wire.Census
 		stays  bool
 	}{
-		"both are":                    {fullRoom{}, slow, true},
+		"both are":                    {chokedRoom{}, slow, true},
+		"both are only full":          {fullRoom{}, slow, false},
 		"only the primary is":         {nil, slow, false},
-		"only the standby is":         {fullRoom{}, atEase, false},
-		"no seat hears the primary":   {fullRoom{}, map[string]*wire.Census{"c": {Unheard: []uint32{identity.Key{2}.Signer()}}}, false},
-		"only the standby is deaf":    {fullRoom{}, map[string]*wire.Census{"c": {}}, true},
-		"the standby can hear nobody": {fullRoom{}, nil, true},
+		"only the standby is":         {chokedRoom{}, atEase, false},
+		"no seat hears the primary":   {chokedRoom{}, map[string]*wire.Census{"c": {Unheard: []uint32{identity.Key{2}.Signer()}}}, false},
+		"only the standby is deaf":    {chokedRoom{}, map[string]*wire.Census{"c": {}}, true},
+		"the standby can hear nobody": {chokedRoom{}, nil, true},
 	} {
 		r := newTape()
-		peer := r.standByFor(1, identity.Key{2})
+		peer := r.standByFor(identity.Key{2})
 		r.hear(time.Second, atEase)
 		r.SetRoom(c.room)
 		r.hear(4*time.Second, c.counts)
@@ -106,15 +108,43 @@ type chokedRoom struct{ fullRoom }
 
 func (chokedRoom) Delay() time.Duration { return 5 * time.Second }
 
+func TestAFullSeatHintsAsSoonAsAnIdleOne(t *testing.T) {
+	gone := map[string]*wire.Census{"c": {Unheard: []uint32{identity.Key{2}.Signer()}}}
+	for _, room := range []Room{nil, fullRoom{}} {
+		r := newTape()
+		r.standByFor(identity.Key{2})
+		r.SetRoom(room)
+		r.hear(time.Second, map[string]*wire.Census{"b": {Members: 5000, Congested: true}, "c": {}})
+		r.hear(timing.SeatSilence-2*censusEvery, gone)
+		early := len(r.hints)
+		if r.hear(2*censusEvery, gone); early != 0 || len(r.hints) != 1 {
+			t.Errorf("with room %T the hints were %v", room, r.hints)
+		}
+	}
+}
+
+// A full host can stay congested for as long as its load lasts.
+func TestASeatHintsAgainAsSoonAsItsOwnWritesArePrompt(t *testing.T) {
+	r, gone := newTape(), map[string]*wire.Census{"c": {Unheard: []uint32{identity.Key{2}.Signer()}}}
+	r.standByFor(identity.Key{2})
+	r.hear(time.Second, atEase)
+	r.SetRoom(chokedRoom{})
+	r.hear(3*time.Second, gone)
+	r.SetRoom(nil)
+	if r.hear(censusEvery, gone); !r.strain.congested(r.now) || !r.headcounts.of(0).others[1].hinted {
+		t.Errorf("congested is %v, and hinted %v", r.strain.congested(r.now), r.headcounts.of(0).others[1].hinted)
+	}
+}
+
 func TestAChokedSeatHintsOnlyOnceItHasCaughtUp(t *testing.T) {
 	r, gone := newTape(), map[string]*wire.Census{"c": {Unheard: []uint32{identity.Key{2}.Signer()}}}
-	r.standByFor(1, identity.Key{2})
+	r.standByFor(identity.Key{2})
 	r.hear(time.Second, atEase)
-	for _, room := range []Room{chokedRoom{}, fullRoom{}} {
+	for _, room := range []Room{chokedRoom{}, fullRoom{}, nil} {
 		r.SetRoom(room)
 		r.hear(3*time.Second, gone)
-		if hinted := r.headcounts.of(0).others[1].hinted; hinted != (room == fullRoom{}) {
-			t.Errorf("%v behind, whether it has hinted is %v", room.Delay(), hinted)
+		if hinted := r.headcounts.of(0).others[1].hinted; hinted != (room == nil) {
+			t.Errorf("with room %T, whether it has hinted is %v", room, hinted)
 		}
 	}
 }

@@ -16,6 +16,8 @@ import (
 const (
 	// promptWrites in each slot come to 480 a second.
 	promptWrites = 12
+	// A bridge with many phones spends them only on channels with up to fewListeners here. Larger ones would use them all.
+	fewListeners = 4
 	// signalsPerWrite ends a write. The other channels wait for the next.
 	signalsPerWrite = 64
 	// refusalsPerFrame leaves room for problems that quote a channel and a grant at length.
@@ -58,13 +60,13 @@ func (r *Roster) ServeSignals(courier *signals.Courier) {
 	r.listeners.courier, r.listeners.byChannel = courier, map[*signals.Channel]*ordered.Map[*listening, *listening]{}
 }
 
-// ShedsSignals reports whether the bridge has no room for signals.
-func (r *Roster) ShedsSignals(now time.Duration) bool { return r.strain.congested(now) }
+// Congested reports whether the bridge has no room for signals, or for a crowd that uses state.
+func (r *Roster) Congested(now time.Duration) bool { return r.strain.congested(now) }
 
 // BoardChanged follows a seat's news of a channel.
 func (r *Roster) BoardChanged(channel *signals.Channel) {
 	ls := r.listeners
-	if channel.Crowded() {
+	if channel.Crowded() || r.fanout.cadence.on() && ls.byChannel[channel].Len() > fewListeners {
 		return
 	}
 	for l := range ls.byChannel[channel].All {

@@ -63,7 +63,7 @@ func TestALoanEndsWithItsGrant(t *testing.T) {
 		r.Admit(r.now, 1, Arrival{Rights: rights, Returning: true, Meshless: meshless}, false)
 		r.join(1, "club")
 		r.wait(4 * time.Second)
-		if r.Deliver(r.now, "club", chain.At(5, chain.Hash{}), false); r.pushes[1] != 0 || len(r.denied) != 1 {
+		if r.Deliver(r.now, "club", chain.At(5, chain.Hash{}), false, 0); r.pushes[1] != 0 || len(r.denied) != 1 {
 			t.Errorf("meshless %v: after the grant's end it got %d runs, and %v were denied", meshless, r.pushes[1], r.denied)
 		}
 	}

@@ -3,7 +3,9 @@ package roster
 import (
 	"sync/atomic"
 	"time"
+	"unsafe"
 
+	"github.com/shardline/shardline/internal/base/prefetch"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -16,6 +18,7 @@ type departure struct {
 	run     chain.Run
 	frame   *wire.Run
 	through uint64
+	sentAt  time.Duration
 	// undone is the topic's at the time.
 	undone int
 	// owed is set if a tick has passed over a member, and repeated once that tick has ended.
@@ -62,7 +65,9 @@ func (f *fanout) pushMeshless(now time.Duration, departures []*departure, spaced
 func (f *fanout) pushSection(now time.Duration, networkMs int64, s *section, departures []*departure, spaced bool) {
 	for _, d := range departures {
 		owed := false
-		for _, m := range d.topic.meshlessIn(s) {
+		members := d.topic.meshlessIn(s)
+		for i, m := range members {
+			prefetchAfter(members, i)
 			switch {
 			case d.repeated && m.placed && m.has >= d.through:
 			case spaced && now < m.peer.spacedUntil:
@@ -78,6 +83,15 @@ func (f *fanout) pushSection(now time.Duration, networkMs int64, s *section, dep
 		}
 	}
 	f.addRiders(now, s, spaced)
+}
+
+func prefetchAfter(members []*membership, i int) {
+	if i+2*lookAhead < len(members) {
+		prefetch.Start(members[i+2*lookAhead], unsafe.Offsetof(members[0].eager))
+	}
+	if i+lookAhead < len(members) {
+		members[i+lookAhead].peer.prefetch()
+	}
 }
 
 func (d *departure) continues(m *membership) bool {
@@ -136,7 +150,7 @@ func (h *heartbeats) noteRoutine(peer *member) {
 // isRoutine reports whether a member's beat can change nothing but that member.
 func (h *heartbeats) isRoutine(now time.Duration, peer *member) bool {
 	networkMs, watching := h.Feeds.NetworkMs(now), &peer.watchlist
-	return peer.routine.untilMs > networkMs && peer.routine.undos == h.channels.undos && !h.directory.draining &&
+	return peer.routine.untilMs > networkMs && peer.routine.undos == h.channels.undos && !h.directory.draining && !h.directory.cutOff &&
 		!peer.silent && (peer.answering(now) || !peer.primary && now-peer.heard <= wire.PeerSilence) &&
 		(len(watching.byNumber) == 0 || watching.allowedMs > networkMs)
 }
@@ -150,7 +164,7 @@ func (h *heartbeats) beatInSection(now time.Duration, peer *member, due time.Dur
 	h.wheel.schedule(peer, h.turnsToBeat(peer))
 	if peer.primary {
 		told := h.watches.tell(now, peer)
-		h.send(now, peer, h.beginBeat(now, peer, due), told || peer.quiet.pushedAt == now)
+		h.send(now, peer, h.beginBeat(now, peer, due, &peer.section.beats.draft), told || peer.quiet.pushedAt == now)
 	}
 }
 

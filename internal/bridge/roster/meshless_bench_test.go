@@ -27,6 +27,19 @@ func (*linkless) Uint64() uint64                             { return rand.Uint6
 func (*linkless) Deadline() time.Duration                    { return wire.Never }
 func (*linkless) LinkDown(time.Duration, wire.LinkID, error) {}
 
+// admitPhone has it join five channels.
+func (l *linkless) admitPhone(link wire.LinkID, meshless bool, anyChannel func() string) {
+	everything := grant("", math.MaxInt32)
+	everything.Read.Prefixes = []string{""}
+	rights, _ := access.Rights{}.With(everything, 0)
+	l.Admit(0, link, Arrival{Key: identity.Key{byte(link), byte(link >> 8), byte(link >> 16)}, Rights: rights, Meshless: meshless}, true)
+	for range 5 {
+		l.join(link, anyChannel())
+	}
+	// It never pings.
+	l.directory.byLink[link].heard = wire.Never
+}
+
 // BenchmarkLockTime reports for how much of each second 100,000 phones hold a bridge's lock.
 func BenchmarkLockTime(b *testing.B) {
 	for _, meshless := range []bool{false, true} {
@@ -47,17 +60,9 @@ func timeLock(b *testing.B, meshless bool) {
 	defer l.hub.Shutdown()
 	l.Roster = New(Config{Name: "a", Effects: l, Feeds: l, Notary: l.Notary, Rand: rand.New(l), Crew: l.hub}, l.netmap)
 	anyChannel := func() string { return fmt.Sprint(int(math.Pow(channels, random.Float64()))) }
-	everything := grant("", math.MaxInt32)
-	everything.Read.Prefixes = []string{""}
 	for link := wire.LinkID(1); link <= phones; link++ {
-		rights, _ := access.Rights{}.With(everything, 0)
 		l.hub.Lock()
-		l.Admit(0, link, Arrival{Key: identity.Key{byte(link), byte(link >> 8), byte(link >> 16)}, Rights: rights, Meshless: meshless}, true)
-		for range 5 {
-			l.join(link, anyChannel())
-		}
-		// It never pings.
-		l.directory.byLink[link].heard = wire.Never
+		l.admitPhone(link, meshless, anyChannel)
 		l.hub.Unlock()
 	}
 	l.hub.Lock()
@@ -75,8 +80,8 @@ func timeLock(b *testing.B, meshless bool) {
 		l.hub.Lock()
 		began := time.Now()
 		channel := anyChannel()
-		heads[channel] = postAfter(heads[channel])
-		l.Deliver(l.now, channel, heads[channel], true)
+		heads[channel] = postAfter(heads[channel], l.now)
+		l.Deliver(l.now, channel, heads[channel], true, 0)
 		l.wait(slotTime + 1)
 		held += time.Since(began)
 		l.hub.Unlock()

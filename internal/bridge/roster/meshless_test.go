@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -77,8 +78,9 @@ func (w *twin) take(link int) (frames []string) {
 	return frames
 }
 
-func postAfter(head chain.Run) chain.Run {
-	record := chain.AppendRecord(nil, chain.Fields{ID: chain.NewID(1, 0, 0, head.Through()+1), User: "ada", Key: "k"})
+// postAfter returns a post that is saved at some time.
+func postAfter(head chain.Run, at time.Duration) chain.Run {
+	record := chain.AppendRecord(nil, chain.Fields{ID: chain.NewID(stampAt(at), 0, 0, head.Through()+1), User: "ada", Key: "k"})
 	run, err := chain.NewRun(head.Through(), head.Hash(), record)
 	if err != nil {
 		panic(err)
@@ -86,12 +88,14 @@ func postAfter(head chain.Run) chain.Run {
 	return run
 }
 
+func stampAt(at time.Duration) chain.Stamp { return chain.StampAt(time.UnixMilli(at.Milliseconds())) }
+
 var twinChannels = []string{"square", "club", "den"}
 
 // act does one random thing with a link.
 func (w *twin) act(random *rand.Rand, link wire.LinkID) {
 	channel, soon := twinChannels[random.IntN(len(twinChannels))], int64(w.now.Seconds())+random.Int64N(50)
-	switch _, attached := w.Rights(link); {
+	switch _, attached := w.Rights(0, link); {
 	case !attached:
 		rights, _ := access.Rights{}.With(grant("square", soon+random.Int64N(2)*1000), 0)
 		arrival := Arrival{Key: identity.Key{byte(link), byte(link >> 8)}, Rights: rights, Meshless: w.Crew != nil}
@@ -125,8 +129,8 @@ func (w *twin) step(number int, heads map[string]chain.Run) {
 	}
 	for _, channel := range twinChannels {
 		if random.IntN(3) > 0 {
-			heads[channel] = postAfter(heads[channel])
-			w.Deliver(w.now, channel, heads[channel], random.IntN(4) > 0)
+			heads[channel] = postAfter(heads[channel], w.now)
+			w.Deliver(w.now, channel, heads[channel], random.IntN(4) > 0, 0)
 		}
 	}
 	if number == 60 {

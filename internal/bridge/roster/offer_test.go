@@ -16,7 +16,7 @@ func newCircle(members wire.LinkID) *tape {
 		r.admit(link+1, true, false)
 		r.join(link+1, "club")
 	}
-	r.Deliver(r.now, "club", chain.At(7, chain.Hash{1}), false)
+	r.Deliver(r.now, "club", chain.At(7, chain.Hash{1}), false, 0)
 	r.CalledBack(r.now, 1, true)
 	r.stand(1, &wire.Standing{Eager: true, Depth: 1, Room: wire.FanOut, LeafRoom: wire.FanOut})
 	return r
@@ -60,7 +60,7 @@ func TestOneChildsRepairWarnsItsSiblingsOnce(t *testing.T) {
 		r.answerOffers()
 	}
 	for i, want := range []int{4, 0} {
-		r.Deliver(r.now, "club", chain.At(uint64(10+i), chain.Hash{2}), false)
+		r.Deliver(r.now, "club", chain.At(uint64(10+i), chain.Hash{2}), false, 0)
 		r.fanout.sealDue(r.now + time.Second)
 		clear(r.beats)
 		r.Receive(r.now, 2, wire.Wrap(&wire.Pull{After: []*wire.Head{{Channel: "club", Seq: 7}}}))

@@ -107,7 +107,7 @@ func (out *outages) fickle(home uint32) bool {
 }
 
 func (peer *member) follows(homes []uint32) bool {
-	return slices.ContainsFunc(peer.joined.Values(), func(m *membership) bool { return slices.Contains(homes, m.topic.home) })
+	return len(homes) > 0 && slices.ContainsFunc(peer.joined.Values(), func(m *membership) bool { return slices.Contains(homes, m.topic.home) })
 }
 
 func (peer *member) mayUrge(now time.Duration) bool {

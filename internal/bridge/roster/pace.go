@@ -21,6 +21,8 @@ const (
 	trafficMemory = 10 * time.Second
 	// membersPerRate guesses the rate of a channel that has been silent so far: a message a second for so many.
 	membersPerRate = 96
+	// In a large network, a channel below worthyRate gets an edge only once the bridge has pushed worthyPushes in its place.
+	worthyRate, worthyPushes = 0.2, 20
 	// nearOffer is how long an offer takes between idle neighbours. Distant peers get more places in proportion.
 	nearOffer = 50 * time.Millisecond
 	// offerPatience frees a place in any case. It outlasts a handshake between full machines, or those would get as many as idle ones.
@@ -32,6 +34,8 @@ type offering struct {
 	underWay []*membership
 	// quickest is the least time that one has taken, or 0.
 	quickest time.Duration
+	// sawTraffic is set once any channel has been measured. From then on, one that stays silent is known to be quiet.
+	sawTraffic bool
 }
 
 // traffic is a channel's rate, in messages a second, as last seen at some head and time.
@@ -64,6 +68,17 @@ func (o *offering) mayOffer(now time.Duration, m *membership) bool {
 	rate := m.circle.rateOf(now, m.topic.window.Head)
 	places := fewPlaces + int((offerPlaces-fewPlaces)*rate/(rate+halfRate))
 	return len(o.underWay) < places*int(max(o.quickest, nearOffer))/int(nearOffer)
+}
+
+// earnsEdge reports whether a parent is worth its handshake to a member. Most edges of quiet channels would end
+// before they had saved as much (journal/calm-peers.md).
+func (o *offering) earnsEdge(now time.Duration, m *membership) bool {
+	head := m.topic.window.Head
+	rate := m.circle.rateOf(now, head)
+	if o.sawTraffic = o.sawTraffic || m.circle.traffic.measured; m.earnedAt == 0 {
+		m.earnedAt = head.Seq + worthyPushes
+	}
+	return !o.sawTraffic || rate >= worthyRate || head.Seq >= m.earnedAt
 }
 
 func (o *offering) beginOffer(now time.Duration, m *membership) {

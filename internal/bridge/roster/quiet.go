@@ -44,5 +44,5 @@ func (h *heartbeats) send(now time.Duration, peer *member, beat *wire.Beat, ride
 	if q.endsTurn = 0; mayBeQuiet && (!q.busy || q.pushedAt != now) {
 		q.endsTurn, beat.QuietMs = h.wheel.turns+int(q.asked/slotTime), uint32(q.asked.Milliseconds())
 	}
-	h.Effects.Send(peer.link, beat)
+	h.Effects.Send(peer.link, peer.section.beats.settle(beat))
 }

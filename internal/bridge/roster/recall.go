@@ -37,3 +37,25 @@ func (t *topic) next(after uint64) (chain.Run, bool) {
 	}
 	return chain.Run{}, false
 }
+
+// newest returns the last seq that has come, sealed or not.
+func (t *topic) newest() uint64 {
+	if n := len(t.unsealed); n > 0 {
+		return t.unsealed[n-1].Through()
+	}
+	return t.window.Head.Seq
+}
+
+// hashAt returns the chain hash at a seq, if all that has come after it is here too.
+func (t *topic) hashAt(seq uint64) (chain.Hash, bool) {
+	if len(t.unsealed) > 0 && t.unsealed[0].After() != t.window.Head.Seq {
+		// The feed has jumped.
+		return chain.Hash{}, false
+	}
+	for _, run := range t.unsealed {
+		if run.After() < seq && seq <= run.Through() {
+			return run.HashAt(seq), true
+		}
+	}
+	return t.window.HashAt(seq)
+}

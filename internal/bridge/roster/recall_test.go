@@ -22,9 +22,9 @@ func TestOnlyTheChainThatTheHomeNamedIsRecalled(t *testing.T) {
 	r.admit(1, true, false)
 	r.join(1, "club")
 	r.LinkDown(1)
-	r.Deliver(r.now, "club", all.Slice(2, 5), false)
+	r.Deliver(r.now, "club", all.Slice(2, 5), false, 0)
 	r.wait(time.Minute)
-	r.Deliver(r.now, "club", all.Slice(5, 8), true)
+	r.Deliver(r.now, "club", all.Slice(5, 8), true, 0)
 	for name, c := range map[string]struct {
 		epoch uint32
 		head  chain.ID

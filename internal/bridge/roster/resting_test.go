@@ -20,7 +20,7 @@ func TestAPeerThatRestsGetsEveryPostInFewWrites(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		r.Deliver(r.now, "club", run, false)
+		r.Deliver(r.now, "club", run, false, 0)
 		if r.wait(apart + 1); m.has > before {
 			writes++
 		}

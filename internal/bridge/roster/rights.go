@@ -3,6 +3,7 @@ package roster
 import (
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardline/shardline/internal/proto/access"
@@ -24,6 +25,7 @@ type rights struct {
 	// dropped are those that were once among the issuers.
 	issuers, dropped []identity.Key
 	banNews
+	disputes disputes
 }
 
 func (rs *rights) inForce(rights access.Rights) (access.Rights, []*wire.Rejected) {
@@ -32,20 +34,41 @@ func (rs *rights) inForce(rights access.Rights) (access.Rights, []*wire.Rejected
 	return rights, append(dropped, revoked...)
 }
 
-func (peer *member) setRights(rights access.Rights) { peer.Rights, peer.routine = rights, routine{} }
+func (peer *member) setRights(rights access.Rights) {
+	peer.Rights, peer.routine = rights, routine{}
+	peer.publish(&rights)
+}
+
+func (peer *member) publish(rights *access.Rights) {
+	if peer.published != nil {
+		peer.published.Store(rights)
+	}
+}
+
+// PublishRights keeps a link's rights where they can be read without the roster, and puts nil there when it leaves.
+func (r *Roster) PublishRights(link wire.LinkID, to *atomic.Pointer[access.Rights]) {
+	if peer := r.directory.byLink[link]; peer != nil {
+		peer.published = to
+		peer.publish(new(peer.Rights))
+	}
+}
 
 func (rs *rights) grant(now time.Duration, link wire.LinkID, grant *access.Grant) error {
 	peer := rs.directory.byLink[link]
 	if peer == nil {
 		return nil
 	}
-	rights, err := peer.Rights.With(grant, rs.Feeds.NetworkMs(now))
+	rights, err := peer.Rights.With(grant, rs.Feeds.EarliestMs(now))
 	rs.Clocks.Note(rights.IssuedMs(), rs.Feeds.NetworkMs(now))
 	if rs.CannotJudge(now, rights) {
 		rs.dismiss(peer, rs.Unconfirmed())
 		return nil
 	}
 	rights, rejected := rs.inForce(rights)
+	if problem := rs.checkDispute(now, rights); problem != nil {
+		rs.dismiss(peer, problem)
+		return nil
+	}
 	peer.setRights(rights)
 	if i := slices.IndexFunc(rejected, func(one *wire.Rejected) bool { return one.Grant == grant.Tag() }); i >= 0 {
 		rs.reject(link, rejected[i])

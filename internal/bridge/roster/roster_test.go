@@ -31,6 +31,7 @@ type rig struct {
 	// freshAt is when the feeds last had all that their homes had saved.
 	freshAt time.Duration
 	gauge   surge.Gauge
+	verdict *wire.Verdict
 }
 
 func (r *rig) Send(link wire.LinkID, m wire.Message) {
@@ -52,9 +53,12 @@ func (r *rig) CallBack(wire.LinkID, string, identity.Key)    {}
 func (r *rig) Follow(channel string, _ bool)                 { r.followed[channel] = true }
 func (r *rig) Unfollow(channel string)                       { delete(r.followed, channel) }
 func (r *rig) NetworkMs(now time.Duration) int64             { return now.Milliseconds() }
+func (r *rig) EarliestMs(now time.Duration) int64            { return r.Feeds.NetworkMs(now) }
 func (r *rig) GapsSince(int64) []*wire.Gap                   { return nil }
 func (r *rig) Doubtful(time.Duration) []uint32               { return nil }
 func (r *rig) Stale(time.Duration) []uint32                  { return nil }
+
+func (r *rig) Verdict(uint32) *wire.Verdict { return r.verdict }
 
 func (r *rig) Gauge() *surge.Gauge { return &r.gauge }
 
@@ -159,13 +163,13 @@ func TestANewEpochVoidsWhatAMeshedMemberWasToldAndSent(t *testing.T) {
 	pull := func() { r.Receive(r.now, 1, wire.Wrap(&wire.Pull{After: []*wire.Head{{Channel: "club", Seq: 5}}})) }
 	r.admit(1, true, true)
 	r.Receive(0, 1, wire.Wrap(&wire.Join{Wants: []*wire.Want{{Channel: "club", After: new(uint64(5))}}}))
-	r.Deliver(0, "club", chain.At(900, chain.Hash{}), false)
+	r.Deliver(0, "club", chain.At(900, chain.Hash{}), false, 0)
 	r.wait(2 * wire.BeatEvery)
 	pull()
 	restored := *r.netmap
 	restored.Shards = []netmap.Shard{{Seats: restored.Shards[0].Seats, Epoch: 1}}
 	r.SetMap(&restored)
-	r.Deliver(r.now, "club", chain.At(6, chain.Hash{}), false)
+	r.Deliver(r.now, "club", chain.At(6, chain.Hash{}), false, 0)
 	clear(r.pushes)
 	r.wait(2 * wire.BeatEvery)
 	if pull(); r.head != 6 || r.pushes[1] != 1 {

@@ -21,6 +21,7 @@ type section struct {
 	number int
 	// slots are its part of the wheel.
 	slots [beatSlots][]*member
+	beats sameBeats
 
 	// The rest is what a worker has done in one Split, and what it has left.
 	pushed   uint64

@@ -39,6 +39,7 @@ func TestStandbysGoAtThePaceOfTheSeatThatTakesThem(t *testing.T) {
 		"one has no room":              {inviting(0, 0), inviting(400, 0), leastSpare, 400},
 		"half of the members have one": {inviting(100, 500), inviting(200, 500), 200, 400},
 		"one has its share":            {inviting(400, 1200), inviting(100, 0), 2 * leastSpare, 250},
+		"one has no members":           {inviting(400, 300), &wire.Census{Invites: new(uint32(100))}, leastSpare, 100},
 		"an older bridge is at ease":   {&wire.Census{AtEase: true}, &wire.Census{}, easyInvites, leastSpare},
 	} {
 		s, counts := calmSeat(), map[string]*wire.Census{"b": c.b, "c": c.c}
@@ -64,7 +65,7 @@ func TestStandbysWaitOnlySoLongForALostSeat(t *testing.T) {
 
 func TestASeatSharesItsRoomByNeedAndHasNoneInACrowd(t *testing.T) {
 	r := newTape()
-	r.standByFor(1, identity.Key{2})
+	r.standByFor(identity.Key{2})
 	r.hear(time.Second, map[string]*wire.Census{"b": {Lacking: 299}, "c": {Lacking: 99}})
 	b, c := &r.headcounts.of(0).others[1], &r.headcounts.of(0).others[2]
 	if b.spares.guests != 1 || c.spares.guests != 0 {

@@ -49,7 +49,7 @@ func (s *seat) run(d time.Duration, queues map[string]time.Duration) (beats, all
 			peer.heard = s.now
 		}
 	}
-	return s.beats / int(d/time.Second), s.allowed / int(d/time.Second)
+	return int(float64(s.beats) / d.Seconds()), int(float64(s.allowed) / d.Seconds())
 }
 
 var noQueue = map[string]time.Duration{"b": 0, "c": 0}

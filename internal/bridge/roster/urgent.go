@@ -28,7 +28,7 @@ func (h *heartbeats) tellOutages(now time.Duration) {
 		h.fanout.pushLate(now, ended)
 	}
 	hasRoom := !h.strain.congested(now) || h.strain.jammed
-	for _, shard := range h.netmap.ShardsOf(h.Name) {
+	for _, shard := range h.ownShards() {
 		count := h.headcounts.of(shard)
 		told := without(before, count.everywhere)
 		count.everywhere = h.outages.staleEverywhere(now, shard, h.outages.stale)

@@ -147,6 +147,7 @@ func (ws *watches) change(now time.Duration, peer *member, request *wire.Watch) 
 	for _, number := range request.Drops {
 		list.drop(number)
 	}
+	list.byNumber = slices.Grow(list.byNumber, max(len(request.Interests)-len(list.byNumber), 0))
 	var refused []*wire.Unwatched
 	for _, interest := range request.Interests {
 		list.drop(interest.Number)

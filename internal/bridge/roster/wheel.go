@@ -69,6 +69,9 @@ func (w *wheel) at(slot int) iter.Seq[*member] {
 func (s *section) at(slot int) iter.Seq[*member] {
 	return func(yield func(*member) bool) {
 		for i := len(s.slots[slot]) - 1; i >= 0; i = min(i, len(s.slots[slot])) - 1 {
+			if i >= lookAhead {
+				s.slots[slot][i-lookAhead].prefetch()
+			}
 			if !yield(s.slots[slot][i]) {
 				return
 			}

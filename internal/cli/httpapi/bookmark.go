@@ -44,6 +44,9 @@ type bookmark struct {
 	// repeated counts the cursors that have been written since that level was made.
 	repeated int
 
+	// homes is what homesDigest gave for the network of its levels, or 0 if that is not known.
+	homes uint32
+
 	digest, scratch []byte
 	own             []int
 	// used are the levels of the text that was last written or read, in its order.

@@ -25,9 +25,7 @@ func AppendMessage(dst []byte, m shardline.Message) []byte {
 	dst = base64.RawURLEncoding.AppendEncode(append(dst, `","sender":"`...), m.Sender[:])
 	dst = appendString(append(dst, `","user":`...), []byte(m.User))
 	dst = appendString(append(dst, `,"key":`...), []byte(m.Key))
-	if !m.FirstID.IsZero() {
-		dst = append(append(append(dst, `,"first_id":"`...), m.FirstID.String()...), '"')
-	}
+	dst = appendIDIfSet(dst, "first_id", m.FirstID)
 	switch {
 	case m.Lost:
 		return append(dst, `,"deleted":true,"lost":true}`+"\n"...)
@@ -35,10 +33,46 @@ func AppendMessage(dst []byte, m shardline.Message) []byte {
 		return append(dst, `,"deleted":true}`+"\n"...)
 	case !m.Deletes.IsZero():
 		return append(append(append(dst, `,"deletes":"`...), m.Deletes.String()...), "\"}\n"...)
-	case utf8.Valid(m.Payload):
-		return append(appendString(append(dst, `,"text":`...), m.Payload), "}\n"...)
 	}
-	return append(base64.StdEncoding.AppendEncode(append(dst, `,"base64":"`...), m.Payload), "\"}\n"...)
+	return appendLastValue(dst, m.Payload)
+}
+
+// AppendStateChange appends a StateChange and a newline.
+func AppendStateChange(dst []byte, c shardline.StateChange) []byte {
+	dst = append(append(dst, `{"id":"`...), c.ID.String()...)
+	dst = appendString(append(dst, `","channel":`...), []byte(c.Channel))
+	dst = c.Time.AppendFormat(append(dst, `,"time":"`...), time.RFC3339Nano)
+	dst = base64.RawURLEncoding.AppendEncode(append(dst, `","sender":"`...), c.Sender[:])
+	dst = appendString(append(dst, `","name":`...), []byte(c.Name))
+	dst = appendString(append(dst, `,"user":`...), []byte(c.User))
+	if c.Shared {
+		dst = appendString(append(dst, `,"shared":true,"by":`...), []byte(c.By))
+	}
+	dst = appendString(append(dst, `,"key":`...), []byte(c.Key))
+	dst = appendIDIfSet(appendIDIfSet(appendIDIfSet(dst, "about", c.About), "first_id", c.FirstID), "deletes", c.Deletes)
+	if c.NameHash != "" {
+		dst = appendString(append(dst, `,"name_hash":`...), []byte(c.NameHash))
+	}
+	if c.Cleared {
+		return append(dst, `,"cleared":true}`+"\n"...)
+	}
+	return appendLastValue(dst, c.Value)
+}
+
+func appendIDIfSet(dst []byte, field string, id shardline.ID) []byte {
+	if id.IsZero() {
+		return dst
+	}
+	dst = append(append(append(dst, `,"`...), field...), `":"`...)
+	return append(append(dst, id.String()...), '"')
+}
+
+// appendLastValue appends a payload or a value, and ends the line.
+func appendLastValue(dst, value []byte) []byte {
+	if utf8.Valid(value) {
+		return append(appendString(append(dst, `,"text":`...), value), "}\n"...)
+	}
+	return append(base64.StdEncoding.AppendEncode(append(dst, `,"base64":"`...), value), "\"}\n"...)
 }
 
 // appendString appends UTF-8 as a JSON string.

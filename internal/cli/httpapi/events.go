@@ -83,7 +83,7 @@ func (r EventsRequest) sharedAfter() (id shardline.ID, shared bool) {
 }
 
 // startingPlaces lets Last-Event-ID win, since a client that reconnects repeats its first request.
-func (s *Server) startingPlaces(request EventsRequest, lastEventID string) (map[string]shardline.Position, *bookmark, error) {
+func (s *Server) startingPlaces(ctx context.Context, request EventsRequest, lastEventID string) (map[string]shardline.Position, *bookmark, error) {
 	if len(request.Channels) == 0 {
 		return nil, nil, problemf(CodeInvalid, "name at least one channel")
 	}
@@ -105,6 +105,12 @@ func (s *Server) startingPlaces(request EventsRequest, lastEventID string) (map[
 	if err := mark.parse(lastEventID, positions); err != nil {
 		return nil, nil, err
 	}
+	if mark.homes != 0 && mark.homes != mark.homesDigest(s.peer.Home) {
+		return nil, nil, problemf(CodeInvalid, "Last-Event-ID is from a network with another number of shards: resume each channel from its own cursor")
+	}
+	if err := mark.resetLevelsFromBeforeAnImport(ctx, s.peer); err != nil {
+		return nil, nil, err
+	}
 	for i, channel := range mark.channels {
 		positions[channel] = mark.position(i, s.peer.Home)
 	}
@@ -113,7 +119,7 @@ func (s *Server) startingPlaces(request EventsRequest, lastEventID string) (map[
 
 func (s *Server) events(w http.ResponseWriter, r *http.Request, request EventsRequest) error {
 	resumeAt := lastEventID(r)
-	positions, mark, err := s.startingPlaces(request, resumeAt)
+	positions, mark, err := s.startingPlaces(r.Context(), request, resumeAt)
 	if err != nil {
 		return err
 	}
@@ -136,6 +142,9 @@ func (s *Server) events(w http.ResponseWriter, r *http.Request, request EventsRe
 	if levelled {
 		mark.startAfter(after, s.peer.Home, subscription.Ends)
 		mark.lowerStart(after, earlier, subscription.Cursors(), s.peer.Home)
+	}
+	if len(positions) > fewChannels {
+		mark.homes = mark.homesDigest(s.peer.Home)
 	}
 	mark.begin(positions, subscription.Positions())
 	listener, err := s.listenerFor(request, mark.channels)

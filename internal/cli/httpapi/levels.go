@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"hash/crc32"
 	"maps"
 	"math/bits"
 	"slices"
@@ -74,8 +75,12 @@ func (b *bookmark) appendLevels(raw []byte, own []int) ([]byte, []int) {
 		}
 	}
 	raw = binary.AppendUvarint(raw, uint64(len(used)))
-	for _, one := range used {
-		raw = append(raw, one.raw...)
+	for i, one := range used {
+		if i == 0 && b.homes != 0 {
+			raw = one.appendWithHomes(raw, b.homes)
+		} else {
+			raw = append(raw, one.raw...)
+		}
 	}
 	width, start := widthFor(len(used)), len(raw)
 	raw = append(raw, make([]byte, (width*len(b.channels)+7)/8)...)
@@ -91,6 +96,25 @@ func (b *bookmark) appendLevels(raw []byte, own []int) ([]byte, []int) {
 	}
 	b.used = used
 	return raw, own
+}
+
+// homesDigest tells where the channels have their homes. Levels mean nothing in a network where those are others.
+func (b *bookmark) homesDigest(homeOf func(channel string) int) uint32 {
+	var homes []byte
+	for _, channel := range b.channels {
+		homes = binary.AppendVarint(homes, int64(homeOf(channel)))
+	}
+	return crc32.ChecksumIEEE(homes)%(chain.MaxShards*(chain.MaxEpoch+1)-1) + 1
+}
+
+// appendWithHomes writes the digest as the shard and epoch of one more ID, with no time or seq. A peer of 0.9.0, to which
+// a client may turn next, takes that for the start.
+func (l *level) appendWithHomes(raw []byte, homes uint32) []byte {
+	count, size := binary.Uvarint(l.raw)
+	for _, number := range []uint64{count + 1, 0, uint64(homes / (chain.MaxEpoch + 1)), uint64(homes % (chain.MaxEpoch + 1)), 0, 0} {
+		raw = binary.AppendUvarint(raw, number)
+	}
+	return append(raw, l.raw[size:]...)
 }
 
 func widthFor(levels int) int { return bits.Len(uint(max(levels-1, 0))) }
@@ -120,7 +144,7 @@ func (n *numbers) signed() int64 {
 	return number
 }
 
-func readLevel(from *numbers) *level {
+func (b *bookmark) readLevel(from *numbers) *level {
 	ids := map[int]shardline.ID{}
 	var stamp chain.Stamp
 	for range from.upTo(uint64(from.Len())) {
@@ -128,6 +152,9 @@ func readLevel(from *numbers) *level {
 		shard, epoch, seq := from.upTo(chain.MaxShards-1)^home, from.upTo(chain.MaxEpoch), from.upTo(chain.MaxSeq)
 		if stamp += chain.Stamp(from.signed()); from.err != nil {
 			break
+		} else if homes := uint32(shard*(chain.MaxEpoch+1) + epoch); stamp == 0 && seq == 0 && homes != 0 {
+			b.homes = homes
+			continue
 		}
 		ids[int(home)] = chain.NewID(stamp, uint32(shard), uint32(epoch), seq)
 	}
@@ -138,7 +165,7 @@ func readLevel(from *numbers) *level {
 func (b *bookmark) readLevels(from *numbers) (own []int) {
 	used := make([]*level, from.upTo(uint64(len(b.channels))))
 	for i := range used {
-		used[i] = readLevel(from)
+		used[i] = b.readLevel(from)
 	}
 	b.used = used
 	width := widthFor(len(used))

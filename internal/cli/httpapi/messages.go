@@ -78,7 +78,26 @@ func parseHistoryQuery(text string) (shardline.Query, error) {
 	return query, p.err
 }
 
+func (s *Server) message(w http.ResponseWriter, r *http.Request) error {
+	p := parseParams(r.URL.RawQuery, "channel", "id")
+	channel, id := p.one("channel"), p.id("id")
+	if p.err != nil {
+		return p.err
+	}
+	message, err := s.peer.Message(r.Context(), channel, id)
+	if err != nil {
+		return err
+	}
+	w.Header().Set("Content-Type", "application/x-ndjson")
+	_, _ = w.Write(AppendMessage(nil, message))
+	encodeLine(w, End{End: true, CompleteUntil: message.Time})
+	return nil
+}
+
 func (s *Server) history(w http.ResponseWriter, r *http.Request) error {
+	if r.URL.Query().Has("id") {
+		return s.message(w, r)
+	}
 	query, err := parseHistoryQuery(r.URL.RawQuery)
 	if err != nil {
 		return err

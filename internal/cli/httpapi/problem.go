@@ -24,6 +24,7 @@ const (
 	CodeTooLarge         Code = "too_large"
 	CodeKeyReused        Code = "key_reused"
 	CodeKeyDeleted       Code = "key_deleted"
+	CodeSuperseded       Code = "superseded"
 	CodeRefused          Code = "refused"
 	CodeUnknown          Code = "unknown"
 	CodeUnavailable      Code = "unavailable"
@@ -39,6 +40,7 @@ var statuses = map[Code]int{
 	CodeTooLarge:         http.StatusRequestEntityTooLarge,
 	CodeKeyReused:        http.StatusUnprocessableEntity,
 	CodeKeyDeleted:       http.StatusUnprocessableEntity,
+	CodeSuperseded:       http.StatusConflict,
 	CodeRefused:          http.StatusTooManyRequests,
 	CodeUnknown:          http.StatusServiceUnavailable,
 	CodeUnavailable:      http.StatusServiceUnavailable,
@@ -99,6 +101,10 @@ func problemOf(err error) *Problem {
 		return problemf(CodeTooLarge, "%v", err)
 	case errors.Is(err, shardline.ErrKeyReused):
 		return problemf(CodeKeyReused, "%v", err)
+	case errors.Is(err, shardline.ErrSuperseded):
+		return problemf(CodeSuperseded, "%v", err)
+	case errors.Is(err, shardline.ErrNotFound):
+		return problemf(CodeNotFound, "%v", err)
 	case errors.Is(err, shardline.ErrInvalid):
 		return problemf(CodeInvalid, "%v", err)
 	}

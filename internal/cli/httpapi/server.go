@@ -28,6 +28,7 @@ var routes = map[string]map[string]handler{
 	"/v1/events":        {http.MethodGet: (*Server).eventsByQuery, http.MethodPost: (*Server).eventsByBody},
 	"/v1/signals":       {http.MethodPost: (*Server).signal},
 	"/v1/tail":          {http.MethodGet: (*Server).tail},
+	"/v1/presence":      {http.MethodPost: withoutParams((*Server).presence)},
 	"/v1/heads":         {http.MethodPost: withoutParams((*Server).heads)},
 	"/v1/watch":         {http.MethodPost: withoutParams((*Server).watch)},
 	"/v1/state":         {http.MethodPut: (*Server).writeState, http.MethodDelete: (*Server).writeState, http.MethodGet: (*Server).readState},
@@ -60,7 +61,8 @@ func (s *Server) Attach(peer *shardline.Peer) {
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("X-Content-Type-Options", "nosniff")
-	w.Header().Set("Cache-Control", "no-store")
+	// A proxy that compresses a stream holds its events back.
+	w.Header().Set("Cache-Control", "no-store, no-transform")
 	if err := s.serve(w, r); err != nil {
 		discardBody(r)
 		if problem := problemOf(err); !retryLater(w, r, problem) {

@@ -80,3 +80,13 @@ func TestTheOpenAPIFileHasEveryRouteAndCode(t *testing.T) {
 		t.Errorf("the handlers have\n%s\nand the file\n%s", strings.Join(served, ", "), strings.Join(described, ", "))
 	}
 }
+
+func TestNoProxyMayCompressAStream(t *testing.T) {
+	for _, path := range []string{"/v1/events?channel=a", "/v1/messages?channel=a", "/v1/watch?channel=a", "/v1/tail"} {
+		request, answer := httptest.NewRequest(http.MethodGet, "http://localhost"+path, nil), httptest.NewRecorder()
+		request.Header = http.Header{"Authorization": {"Bearer secret"}, "Accept": {"text/event-stream"}}
+		if New("secret").ServeHTTP(answer, request); !strings.Contains(answer.Header().Get("Cache-Control"), "no-transform") {
+			t.Error(path, answer.Header())
+		}
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net/http"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"github.com/shardline/shardline"
@@ -27,6 +28,21 @@ type StateEntry struct {
 	Text    *string `json:"text,omitempty"`
 	Base64  []byte  `json:"base64,omitempty"`
 	Cleared bool    `json:"cleared,omitempty"`
+}
+
+// StateChange is a write to an entry, in a tail or an export.
+type StateChange struct {
+	ID      shardline.ID       `json:"id"`
+	Channel string             `json:"channel"`
+	Time    time.Time          `json:"time"`
+	Sender  shardline.Identity `json:"sender"`
+	StateEntry
+	// By wrote a shared entry.
+	By       string       `json:"by,omitempty"`
+	Key      string       `json:"key"`
+	FirstID  shardline.ID `json:"first_id,omitzero"`
+	Deletes  shardline.ID `json:"deletes,omitzero"`
+	NameHash string       `json:"name_hash,omitempty"`
 }
 
 // StateCount says how many entries have a name.

@@ -10,15 +10,15 @@ import (
 
 // tail lets Last-Event-ID win, since a client that reconnects repeats its first request.
 func (s *Server) tail(w http.ResponseWriter, r *http.Request) error {
-	p := parseStreamParams(r, "after")
-	after := p.one("after")
+	p := parseStreamParams(r, "after", "state", "state_prefix", "state_except")
+	after, options := p.one("after"), p.tailOptions()
 	if p.err != nil {
 		return p.err
 	}
 	if p.Has("after") && after == "" {
 		return problemf(CodeInvalid, "after is empty")
 	}
-	tail, err := s.peer.Tail(r.Context(), shardline.TailCursor(cmp.Or(lastEventID(r), after)))
+	tail, err := s.peer.Tail(r.Context(), shardline.TailCursor(cmp.Or(lastEventID(r), after)), options...)
 	if err != nil {
 		return err
 	}
@@ -35,6 +35,17 @@ func (s *Server) tail(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
+func (p *params) tailOptions() []shardline.TailOption {
+	filter := shardline.StateFilter{Prefix: p.one("state_prefix"), Except: p.Values["state_except"]}
+	if p.flag("state") {
+		return []shardline.TailOption{shardline.WithState(filter)}
+	}
+	if p.Has("state_prefix") || p.Has("state_except") {
+		p.failf("state_prefix and state_except need state=true")
+	}
+	return nil
+}
+
 // tailEvent is event for a tail.
 func (s *stream) tailEvent(event shardline.TailEvent, more bool) {
 	s.mu.Lock()
@@ -42,6 +53,10 @@ func (s *stream) tailEvent(event shardline.TailEvent, more bool) {
 	switch kind := string(event.Kind); event.Kind {
 	case shardline.EventMessage:
 		s.message(event.Message)
+	case shardline.EventState:
+		s.pending().Write(append(AppendStateChange(s.head(kind, true), event.Change), '\n'))
+	case shardline.EventStateExpired:
+		s.write(kind, false, Notice{Shard: new(event.Shard), Through: event.Through})
 	case EventReady, shardline.EventCaughtUp:
 		s.write(kind, true, Notice{})
 	case shardline.EventReset, shardline.EventExpired:

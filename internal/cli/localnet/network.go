@@ -19,7 +19,7 @@ import (
 
 // Network is a running local network.
 type Network struct {
-	// Nodes has the bridges, then the peers.
+	// Nodes has the bridges, then the gateways, then the peers.
 	Nodes []Node
 	// Page is the URL of the chat page.
 	Page string
@@ -70,8 +70,8 @@ func (n *Network) start(ctx context.Context) (err error) {
 	if err := n.servePage(pageAddress); err != nil {
 		return err
 	}
-	bridges, peers := n.Nodes[:n.plan.Bridges], n.Nodes[n.plan.Bridges:]
-	for _, nodes := range [][]Node{bridges, peers} {
+	bridges, others := n.Nodes[:n.plan.Bridges], n.Nodes[n.plan.Bridges:]
+	for _, nodes := range [][]Node{bridges, others} {
 		if err := n.launch(nodes); err != nil {
 			return err
 		}
@@ -90,6 +90,9 @@ func (n *Network) servePage(address string) error {
 	config := web.Config{Network: n.plan.network.Map.Network.String(), Grant: n.plan.grant}
 	for _, bridge := range n.Nodes[:n.plan.Bridges] {
 		config.Bridges, config.Admins = append(config.Bridges, bridge.Web), append(config.Admins, bridge.Admin)
+	}
+	for _, gateway := range n.Nodes[n.plan.Bridges:][:n.plan.Gateways] {
+		config.Gateways, config.Admins = append(config.Gateways, gateway.Web), append(config.Admins, gateway.Admin)
 	}
 	n.Page, n.page.Handler = "http://"+address, web.Handler(config)
 	go func() { _ = n.page.Serve(listener) }()

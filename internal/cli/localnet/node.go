@@ -15,8 +15,9 @@ const NodesFile = "nodes.json"
 
 // The roles of a Node.
 const (
-	RoleBridge = "bridge"
-	RolePeer   = "peer"
+	RoleBridge  = "bridge"
+	RoleGateway = "gateway"
+	RolePeer    = "peer"
 )
 
 // Node is an entry of NodesFile.

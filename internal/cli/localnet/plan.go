@@ -32,8 +32,11 @@ const (
 )
 
 const (
-	maxNodes = 5000
-	planFile = "local.json"
+	maxNodes    = 5000
+	maxGateways = 1000
+	// credentialName is that of the gateways.
+	credentialName = "up"
+	planFile       = "local.json"
 	// grantLifetime outlasts any run. Every start issues the grants anew.
 	grantLifetime = 10 * 365 * 24 * time.Hour
 )
@@ -41,16 +44,17 @@ const (
 // Options describe a local network. A nil size is the folder's own, or else the default.
 type Options struct {
 	// Held starts the bridges with --hold, and waits until every shard has been forced.
-	Held                   bool
-	Dir                    string
-	Shards, Bridges, Peers *int
+	Held                             bool
+	Dir                              string
+	Shards, Bridges, Gateways, Peers *int
 }
 
 // plan is what a folder remembers between runs, beside its keys and its map.
 type plan struct {
-	Shards  int `json:"shards"`
-	Bridges int `json:"bridges"`
-	Peers   int `json:"peers"`
+	Shards   int `json:"shards"`
+	Bridges  int `json:"bridges"`
+	Peers    int `json:"peers"`
+	Gateways int `json:"gateways,omitempty"`
 	// Addresses are by purpose, such as "peer-0 api", and Tokens by peer.
 	Addresses map[string]string `json:"addresses"`
 	Tokens    map[string]string `json:"tokens"`
@@ -80,7 +84,9 @@ func loadPlan(options Options) (*plan, error) {
 			p.dir, p.Shards, p.Bridges)
 	}
 	p.Shards, p.Bridges, p.Peers = shards, bridges, *cmp.Or(options.Peers, &p.Peers)
-	switch {
+	switch p.Gateways = *cmp.Or(options.Gateways, &p.Gateways); {
+	case p.Gateways < 0 || p.Gateways > maxGateways:
+		return nil, fmt.Errorf("--gateways must be 0 to %d", maxGateways)
 	case p.Shards < 1 || p.Shards > chain.MaxShards:
 		return nil, fmt.Errorf("--shards must be 1 to %d", chain.MaxShards)
 	case p.Bridges < netmap.Seats || p.Bridges > maxNodes:
@@ -143,8 +149,14 @@ func (p *plan) layOut() (nodes []Node, page string, err error) {
 	if err := p.openNetwork(bridges); err != nil {
 		return nil, "", err
 	}
+	if err := p.enrolGateways(); err != nil {
+		return nil, "", err
+	}
 	for _, bridge := range bridges {
 		nodes = append(nodes, p.bridge(bridge))
+	}
+	for i := range p.Gateways {
+		nodes = append(nodes, p.gateway(i))
 	}
 	for i := range p.Peers {
 		nodes = append(nodes, p.peer(fmt.Sprintf("peer-%d", i), uint32(i%p.Shards)))
@@ -219,6 +231,30 @@ func (p *plan) bridge(bridge netmap.Bridge) Node {
 	return node
 }
 
+// enrolGateways also makes up for a credential that has been revoked.
+func (p *plan) enrolGateways() error {
+	if p.Gateways == 0 || slices.ContainsFunc(p.network.Map.Credentials, func(c netmap.Credential) bool { return c.Name == credentialName }) {
+		return nil
+	}
+	return p.network.Sign(p.network.Enrol(credentialName))
+}
+
+// gateway has a folder, as every node does, but keeps nothing there.
+func (p *plan) gateway(number int) Node {
+	name := fmt.Sprintf("gateway-%d", number)
+	address, admin, web, mapFile := p.reserve(name, "link"), p.reserve(name, "admin"), p.reserve(name, "web"), p.config(name, ".map")
+	p.note(errors.Join(operate.WriteMap(mapFile, p.network.Map), os.MkdirAll(p.path(name), 0o700)))
+	return Node{
+		Name: name, Role: RoleGateway, Shards: []uint32{}, Dir: p.path(name), Address: address, Log: p.path("logs", name+".log"),
+		Admin: "http://" + admin, Web: "ws://" + web,
+		Argv: []string{
+			p.programs[RoleGateway], RoleGateway, "--credential=" + p.network.CredentialFile(credentialName), "--map=" + mapFile,
+			"--name=" + name, fmt.Sprint("--zone=zone-", number%netmap.Seats), "--listen=" + address, "--admin=" + admin,
+			"--web=" + web, "--web-url=ws://" + web, "--drain-delay=0s",
+		},
+	}
+}
+
 func (p *plan) peer(name string, shard uint32) Node {
 	grant, err := p.grant(name, p.key(name))
 	p.note(err)
@@ -238,7 +274,7 @@ func (p *plan) peer(name string, shard uint32) Node {
 func (p *plan) grant(user string, holder identity.Key) (string, error) {
 	grant := access.Grant{Identity: holder, Read: access.Everything(), Post: access.Everything()}
 	if user == "peer-0" {
-		grant.Moderate, grant.Tail, grant.ActFor = access.Everything(), true, true
+		grant.Moderate, grant.Tail, grant.ActFor, grant.Presence = access.Everything(), true, true, true
 	}
 	return p.network.Grant(user, grant, grantLifetime)
 }

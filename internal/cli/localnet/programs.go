@@ -17,7 +17,7 @@ const (
 // program for each role. Peers get the smaller one if the same version of it lies beside self.
 func copyPrograms(self, folder string) (map[string]string, error) {
 	whole := filepath.Join(folder, wholeProgram)
-	programs := map[string]string{RoleBridge: whole, RolePeer: whole}
+	programs := map[string]string{RoleBridge: whole, RoleGateway: whole, RolePeer: whole}
 	if small := filepath.Join(filepath.Dir(self), peerProgram); sameVersion(self, small) {
 		programs[RolePeer] = filepath.Join(folder, peerProgram)
 		if err := copyProgram(small, programs[RolePeer]); err != nil {

@@ -83,7 +83,7 @@ func (n Node) await(ctx context.Context, channels []string) error {
 	}
 }
 
-// probe returns nil if a bridge is cleared in all its shards, or a peer can read the channels' heads.
+// probe returns nil if a bridge is cleared in all its shards, a gateway is ready, or a peer can read the channels' heads.
 func (n Node) probe(ctx context.Context, channels []string) error {
 	if n.Role == RolePeer {
 		_, err := n.Client().Heads(ctx, channels...)

@@ -21,7 +21,7 @@ func onlyAs(names []string, next http.Handler) http.Handler {
 		host := hostOf(r.Host)
 		_, notAddress := netip.ParseAddr(host)
 		if notAddress != nil && strings.Contains(host, ".") && !slices.ContainsFunc(names, func(name string) bool { return hostOf(name) == host }) {
-			http.Error(w, fmt.Sprintf("the bridge is not known as %.80q: use its address, or start it with --admin-name", host), http.StatusForbidden)
+			http.Error(w, fmt.Sprintf("the server is not known as %.80q: use its address, or start it with --admin-name", host), http.StatusForbidden)
 			return
 		}
 		next.ServeHTTP(w, r)

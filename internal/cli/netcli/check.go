@@ -22,7 +22,7 @@ func checkCommand() *cobra.Command {
 		Short: "Check the map and every bridge in it; fail unless all is well",
 		Long: "Check the map's signature and layout, and that every bridge answers with its key, holds this map, is ready,\n" +
 			"has room on its disk, reaches every other bridge and has no stranded posts. Dial every address and web URL as a client would,\n" +
-			"with this machine's certificate authorities (or those in SSL_CERT_FILE), and see that the right bridge answers.\n" +
+			"with this machine's certificate authorities (or those in SSL_CERT_FILE), and see that the right bridge answers. Of gateways it only warns.\n" +
 			"The first check that passes in a new network or epoch records that in a new map, if the folder has the network's key.",
 		Args: cli.Arguments(0, 0),
 	}
@@ -32,6 +32,11 @@ func checkCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		gateways, err := network.SurveyGateways(cmd.Context(), survey, "", "")
+		if err != nil {
+			return err
+		}
+		warn(append(gatewayFaults(gateways), operate.ReachGateways(cmd.Context(), network.Map, gateways, net.DefaultResolver.LookupNetIP)...))
 		if err := network.ReinstateAfter(cmd.Context(), survey); err != nil {
 			faults = append(faults, err.Error())
 		}

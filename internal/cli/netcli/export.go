@@ -24,7 +24,9 @@ func exportCommand() *cobra.Command {
 		Example: "  shardline export --user ada > ada.jsonl",
 		Args:    cli.Arguments(0, 0),
 	}
-	user := cmd.Flags().String("user", "", "print only this `user`'s messages")
+	user := cmd.Flags().String("user", "", "print only this `user`'s messages and entries")
+	state := cmd.Flags().Bool("state", false, "also print each current entry of the channels' state; --user always does")
+	keys := cmd.Flags().Bool("keys", true, "with --state and no --user, also print the send keys of ended writes, which an import needs")
 	return withNetwork(cmd, func(network *operate.Network, _ []string) error {
 		if err := chain.CheckName("user name", *user); err != nil && cmd.Flag("user").Changed {
 			return err
@@ -34,15 +36,15 @@ func exportCommand() *cobra.Command {
 			return err
 		}
 		defer peer.Close()
-		return cli.Export(cmd.Context(), peer, *user)
+		return cli.Export(cmd.Context(), peer, cli.ExportOptions{User: *user, State: *state || *user != "", Keys: *keys && *state && *user == ""})
 	})
 }
 
-// openTailer joins the network as a peer that may only tail it.
+// openTailer joins the network as a peer that may only read it.
 func openTailer(ctx context.Context, network *operate.Network) (*shardline.Peer, error) {
 	key := identity.Generate()
 	options := shardline.Options{Network: network.Map.Network.String(), Identity: key, Grant: func(context.Context, string) (string, error) {
-		return network.Grant("export", access.Grant{Identity: identity.Of(key), Tail: true}, time.Hour)
+		return network.Grant("export", access.Grant{Identity: identity.Of(key), Tail: true, Read: access.Everything()}, time.Hour)
 	}}
 	for _, bridge := range network.Map.Bridges {
 		options.Bridges = append(options.Bridges, bridge.Address)

@@ -38,7 +38,7 @@ func forceCommand() *cobra.Command {
 	flags.StringToStringVar(&f.replacements, "replace", nil, "also give the seats of a dead bridge in these shards to an added one, as `OLD=NEW`")
 	flags.StringArrayVar(&f.moves, "move", nil, "also move one seat, such as back to the bridge that has its backup, as `SHARD:FROM=TO`")
 	flags.BoolVar(&f.empty, "empty", false, "begin a shard even if its survivor holds nothing of it, not the latest copy, or a damaged one")
-	skipsSearch := flags.Bool("skip-search", false, "do not wait for a search for posts that release 0.8.2 or 0.8.3 has deleted; they are then served until they are found")
+	skipsSearch := flags.Bool("skip-search", false, "do not wait for a search for posts that release 0.8.2 or 0.8.3 has deleted; older history is then unavailable until it has been searched")
 	yes := flags.Bool("yes", false, "accept the loss")
 	cli.Require(cmd, "survivor")
 	return withNetwork(cmd, func(network *operate.Network, args []string) error {
@@ -129,7 +129,7 @@ func (f forceFlags) edit(survey operate.Survey, shards []uint32) operate.Edit {
 			return err
 		}
 		for _, shard := range shards {
-			if m.Shards[shard].Empty = f.empty; m.Limits.RetentionSeconds > 0 {
+			if m.Shards[shard].Empty = f.empty; m.HasRetention() {
 				m.Shards[shard].ForcedMs = time.Now().UnixMilli()
 			}
 		}
@@ -176,6 +176,9 @@ func describeLoss(m *netmap.Map, survey operate.Survey, shard uint32, next netma
 	if keep := m.Limits.RetentionSeconds; keep > 0 {
 		say(fmt.Sprintf("  By this machine's clock, messages from before %s have expired. They are deleted if the bridges' clocks agree.",
 			time.Unix(max(next.ForcedMs/1000-keep, 0), 0).UTC().Format(time.RFC3339)))
+	}
+	for _, r := range m.Retentions {
+		say(fmt.Sprintf("  Messages that are older than %v are deleted from %s.", time.Duration(r.Seconds)*time.Second, describeScope(r.Scope)))
 	}
 	if cutoff := survey.ExpiredBefore(shard, next.Survivor); !cutoff.IsZero() {
 		say(fmt.Sprintf("  On that disk, messages from before %s have already expired, and the force does not bring them back.", cutoff.Format(time.RFC3339)))

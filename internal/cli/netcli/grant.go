@@ -34,10 +34,11 @@ func grantCommand() *cobra.Command {
 	flags.BoolVar(&grant.ActFor, "act-for", false, "allow posting as any user, in the channels of --post and --member")
 	flags.StringArrayVar((*[]string)(&grant.Readmit), "readmit", nil, "with --act-for, a `user` to act for in spite of earlier revocations")
 	flags.BoolVar(&grant.Tail, "tail", false, "allow tailing the network, which reads every channel")
+	flags.BoolVar(&grant.Presence, "presence", false, "allow asking which users are online")
 	flags.BoolVar(&grant.Operator, "operator", false, "allow inspecting bridges")
 	lifetime := flags.Duration("lifetime", 24*time.Hour, "how long the grant lasts")
 	cli.Require(cmd, "identity")
-	cmd.MarkFlagsOneRequired("read", "post", "moderate", "member", "tail", "operator")
+	cmd.MarkFlagsOneRequired("read", "post", "moderate", "member", "tail", "presence", "operator")
 	return withNetwork(cmd, func(network *operate.Network, args []string) (err error) {
 		if *lifetime < time.Second {
 			return errors.New("--lifetime must be at least 1s")

@@ -13,14 +13,17 @@ import (
 	"github.com/shardline/shardline/internal/cli"
 	"github.com/shardline/shardline/internal/cli/operate"
 	"github.com/shardline/shardline/internal/home/admit"
+	"github.com/shardline/shardline/internal/proto/expiry"
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
 func limitCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "limit CHANNEL", Short: "Give one channel, or each under a prefix, limits of its own", Args: cli.Arguments(1, 1),
-		Long: "Give one channel, or each under a prefix, limits of its own, in place of any that it had.\n" +
-			"What is left out is as for the network. A channel's own limits go before its longest prefix's.",
+		Long: "Give one channel, or each under a prefix, rates and a slow mode of its own, in place of any that it had.\n" +
+			"What is left out is as for the network. A channel's own limits go before its longest prefix's.\n" +
+			"A retention is set apart from those, and stays until you lift it. The shortest that covers a channel counts.",
+		Example: "  shardline network limit dm/ --prefix --retention 720h",
 	}
 	var given netmap.ChannelLimits
 	flags := cmd.Flags()
@@ -30,7 +33,9 @@ func limitCommand() *cobra.Command {
 	flags.IntVar(&given.ByteRate, "byte-rate", 0, "the limit on payload bytes a second, whatever the audience")
 	flags.IntVar(&given.ByteBurst, "byte-burst", 0, "the limit on payload bytes at once")
 	slow := flags.Duration("slow", 0, "slow mode: how long each user must wait between posts, such as 30s")
-	remove := flags.Bool("remove", false, "take its limits away")
+	retention := flags.Duration("retention", 0, "delete its messages after this time, which is shorter than the network's; 0 lifts it")
+	remove := flags.Bool("remove", false, "take its limits and its retention away")
+	yes := flags.Bool("yes", false, "accept that a shorter retention deletes messages for good")
 	return withNetwork(cmd, func(network *operate.Network, args []string) error {
 		if *slow%time.Second != 0 || *slow > 24*time.Hour {
 			return errors.New("--slow must be whole seconds, and 24h at most")
@@ -39,19 +44,32 @@ func limitCommand() *cobra.Command {
 			return errors.New("nothing was changed: to limit each channel under a prefix, leave out the final * and give --prefix")
 		}
 		given.Name, given.SlowSeconds = args[0], int(slow.Seconds())
-		if empty := given == (netmap.ChannelLimits{Name: given.Name, Prefix: given.Prefix}); empty != *remove {
+		hasRates, retains := given != (netmap.ChannelLimits{Name: given.Name, Prefix: given.Prefix}), flags.Changed("retention")
+		if (hasRates || retains) == *remove {
 			return errors.New("give either some limits or --remove (see `shardline network limit --help`)")
 		}
+		change := retentionChange{Scope: expiry.Scope{Name: given.Name, Prefix: given.Prefix}, keep: *retention, accepted: *yes}
+		if err := change.prepare(cmd.Context(), network); err != nil {
+			return err
+		}
 		return network.Change(cmd.Context(), func(m *netmap.Map) error {
-			others := slices.DeleteFunc(slices.Clone(m.OwnLimits), func(c netmap.ChannelLimits) bool {
-				return c.Name == given.Name && c.Prefix == given.Prefix
-			})
-			if !*remove {
-				others = append(others, given)
-			} else if len(others) == len(m.OwnLimits) {
+			before := len(m.OwnLimits) + len(m.Retentions)
+			if hasRates || *remove {
+				m.OwnLimits = slices.DeleteFunc(slices.Clone(m.OwnLimits), func(c netmap.ChannelLimits) bool {
+					return c.Name == given.Name && c.Prefix == given.Prefix
+				})
+			}
+			if hasRates {
+				m.OwnLimits = append(m.OwnLimits, given)
+			}
+			if retains || *remove {
+				if err := change.edit(m); err != nil {
+					return err
+				}
+			}
+			if (*remove || retains && !hasRates && *retention == 0) && len(m.OwnLimits)+len(m.Retentions) == before {
 				return fmt.Errorf("%q has no limits to remove (`shardline network show` lists them)", given.Name)
 			}
-			m.OwnLimits = others
 			return nil
 		}, say)
 	})

@@ -1,4 +1,4 @@
-// Package netcli is the commands that run bridges and operate a network.
+// Package netcli is the commands that run bridges and gateways, and operate a network.
 package netcli
 
 import (
@@ -10,6 +10,6 @@ import (
 // Commands returns them, for cli.Main.
 func Commands() cli.Group {
 	return cli.Group{Title: "Run and operate a network", Commands: []*cobra.Command{
-		upCommand(), bridgeCommand(), statusCommand(), networkCommand(), grantCommand(), revokeCommand(), backupCommand(), exportCommand(), eraseCommand(),
+		upCommand(), bridgeCommand(), gatewayCommand(), statusCommand(), networkCommand(), grantCommand(), revokeCommand(), backupCommand(), exportCommand(), importCommand(), eraseCommand(),
 	}}
 }

@@ -32,7 +32,8 @@ func networkCommand() *cobra.Command {
 		RunE:  func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
 	cmd.AddCommand(createCommand(), showCommand(), checkCommand(), publishCommand(), setCommand(), limitCommand(),
-		addCommand(), removeCommand(), replaceCommand(), moveCommand(), rebalanceCommand(), forceCommand(), recoverCommand())
+		addCommand(), removeCommand(), replaceCommand(), moveCommand(), rebalanceCommand(), forceCommand(), recoverCommand(),
+		addGatewaysCommand(), revokeGatewaysCommand())
 	return cmd
 }
 
@@ -138,10 +139,18 @@ func showMap(m *netmap.Map) {
 	t.Row("retention", describeRetention(m.Limits))
 	t.Row("heal-after", describeHealing(m.Limits))
 	showChannelLimits(t, m.OwnLimits)
+	showRetentions(t, m.Retentions)
 	t.Row()
 	t.Row("BRIDGE", "ADDRESS", "ZONE", "KEY", "SHARDS", "WEB")
 	for _, bridge := range m.Bridges {
 		t.Row(bridge.Name, bridge.Address, bridge.Zone, bridge.Key, m.ShardsOf(bridge.Name), bridge.Web)
+	}
+	if len(m.Credentials) > 0 {
+		t.Row()
+		t.Row("GATEWAYS", "KEY", "WEB")
+	}
+	for _, credential := range m.Credentials {
+		t.Row(credential.Name, credential.Key, credential.Web)
 	}
 	t.Row()
 	t.Row("SHARD", "EPOCH", "SEATS")

@@ -12,7 +12,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/shardline/shardline/internal/bridge"
+	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/bridge/serving"
 	"github.com/shardline/shardline/internal/cli"
 	"github.com/shardline/shardline/internal/cli/apiclient"
 	"github.com/shardline/shardline/internal/cli/operate"
@@ -58,20 +59,26 @@ func showSurvey(ctx context.Context, dir, channel, user string, asJSON bool) err
 	if err != nil {
 		return err
 	}
+	gateways, err := network.SurveyGateways(ctx, survey, channel, user)
+	if err != nil {
+		return err
+	}
 	m, t := survey.InForce(network.Map), cli.NewTable(os.Stdout)
 	switch {
 	case asJSON:
-		err = cli.PrintJSON(os.Stdout, map[string]any{"network": m.Network, "map_version": m.Version, "bridges": survey})
+		err = cli.PrintJSON(os.Stdout, map[string]any{"network": m.Network, "map_version": m.Version, "bridges": survey, "gateways": gateways})
 	case user != "":
-		showUser(t, survey, user)
+		showUser(t, survey, gateways, user)
 	case channel != "":
 		showChannel(t, m, survey, channel)
+		showChannelAtGateways(t, gateways, m.Home(channel))
 	default:
 		showNetwork(t, m, survey)
+		showGateways(t, gateways)
 		showHealing(t, survey)
 		showBusiest(t, survey)
 	}
-	if faults := slices.Concat(survey.Faults(network.Map), survey.Stranded(), survey.Doubtful()); len(faults) > 0 && !asJSON {
+	if faults := slices.Concat(survey.Faults(network.Map), survey.Stranded(), survey.Doubtful(), survey.SlowSeats(), gatewayFaults(gateways)); len(faults) > 0 && !asJSON {
 		t.Row()
 		for _, fault := range faults {
 			t.Row(fault)
@@ -93,12 +100,8 @@ func showNetwork(t cli.Table, m *netmap.Map, survey operate.Survey) {
 			t.Row(report.Name, "down", m.ShardsOf(report.Name), "-", "-", "-", "-", "-")
 			continue
 		}
-		var lagMs int64
-		for _, feed := range status.Feeds {
-			lagMs = max(lagMs, feed.LagMs)
-		}
 		t.Row(report.Name, map[bool]string{true: "ready", false: "not ready"}[status.Ready], m.ShardsOf(report.Name),
-			status.Links, status.CatchUps, fmt.Sprint(lagMs, " ms"), status.Counters.Saved, status.Counters.Refused)
+			status.Links, status.CatchUps, describeLag(status.Feeds), status.Counters.Saved, status.Counters.Refused)
 	}
 	t.Row()
 	t.Row("SHARD", "EPOCH", "LEADER", "SOUND", "PEERS", "MARK", "SEATS")
@@ -167,7 +170,7 @@ func showChannel(t cli.Table, m *netmap.Map, survey operate.Survey, channel stri
 	}
 }
 
-func describeProblems(counters bridge.Counters) string {
+func describeProblems(counters serving.Counters) string {
 	var parts []string
 	for _, code := range slices.Sorted(maps.Keys(counters.Problems)) {
 		parts = append(parts, fmt.Sprint(counters.Problems[code], " ", code))
@@ -197,6 +200,11 @@ func showPeer(ctx context.Context, dir string, asJSON bool) error {
 	t.Row("shard", status.Shard)
 	t.Row("bridge", cmp.Or(status.Bridge, "none"))
 	t.Row("standby", cmp.Or(status.Standby, "none"))
+	if relay := status.Relay; relay.State == shardline.RelayOn {
+		t.Row("relays", "yes, at "+relay.Address)
+	} else if relay.Reason != "" {
+		t.Row("relays", "no: "+relay.Reason)
+	}
 	t.Row("neighbours", len(status.Neighbours))
 	counters := status.Counters
 	t.Row("messages", fmt.Sprintf("%d from peers, %d from the bridge, %d from history", counters.FromPeers, counters.FromBridge, counters.FromHistory))

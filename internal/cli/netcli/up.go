@@ -24,6 +24,7 @@ func upCommand() *cobra.Command {
 	shards := flags.Int("shards", localnet.DefaultShards, "shards of a new network")
 	bridges := flags.Int("bridges", localnet.DefaultBridges, "bridges of a new network")
 	peers := flags.Int("peers", localnet.DefaultPeers, "peers, spread over the shards")
+	gateways := flags.Int("gateways", 0, "gateways, which the chat page then uses")
 	hold := flags.Bool("hold", false, "start the bridges, and save nothing until every shard has been forced")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if err := localnet.EndWithGoRun(); err != nil {
@@ -33,7 +34,7 @@ func upCommand() *cobra.Command {
 			say("The bridges are held. Run `shardline network force all --survivor BRIDGE` in another terminal, with a --survivor for each bridge.")
 		}
 		network, err := localnet.Start(cmd.Context(), localnet.Options{
-			Dir: *dir, Held: *hold,
+			Dir: *dir, Held: *hold, Gateways: cli.IfSet(cmd, "gateways", gateways),
 			Shards: cli.IfSet(cmd, "shards", shards), Bridges: cli.IfSet(cmd, "bridges", bridges), Peers: cli.IfSet(cmd, "peers", peers),
 		})
 		if err != nil {
@@ -55,13 +56,17 @@ func upCommand() *cobra.Command {
 
 func greet(dir string, network *localnet.Network) {
 	var peers []localnet.Node
+	counts, gateways := map[string]int{}, ""
 	for _, node := range network.Nodes {
-		if node.Role == localnet.RolePeer {
+		if counts[node.Role]++; node.Role == localnet.RolePeer {
 			peers = append(peers, node)
 		}
 	}
-	fmt.Fprintf(cli.Stdout, "Shardline is up: %d bridges and %d peers, listed in %s\n\nChat in a browser:\n  %s\n\nOr in another terminal:\n",
-		len(network.Nodes)-len(peers), len(peers), filepath.Join(dir, localnet.NodesFile), network.Page)
+	if count := counts[localnet.RoleGateway]; count > 0 {
+		gateways = fmt.Sprintf(", %d gateways", count)
+	}
+	fmt.Fprintf(cli.Stdout, "Shardline is up: %d bridges%s and %d peers, listed in %s\n\nChat in a browser:\n  %s\n\nOr in another terminal:\n",
+		counts[localnet.RoleBridge], gateways, len(peers), filepath.Join(dir, localnet.NodesFile), network.Page)
 	quoted := func(parts ...string) string { return cli.ShellWord(filepath.Join(append([]string{dir}, parts...)...)) }
 	program := quoted("bin", "shardline")
 	if len(peers) > 0 {

@@ -6,16 +6,21 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shardline/shardline/internal/bridge"
+	"github.com/shardline/shardline/internal/bridge/serving"
 	"github.com/shardline/shardline/internal/cli"
 	"github.com/shardline/shardline/internal/cli/operate"
 )
 
 const shownIncidents = 30
 
-func showUser(t cli.Table, survey operate.Survey, user string) {
+func showUser(t cli.Table, survey operate.Survey, gateways []operate.GatewayReport, user string) {
+	for _, gateway := range gateways {
+		if gateway.Status != nil {
+			survey = append(slices.Clip(survey), operate.Report{Name: gateway.Name, User: gateway.Status.User})
+		}
+	}
 	type incidentAt struct {
-		bridge.Incident
+		serving.Incident
 		at string
 	}
 	var links [][]any
@@ -26,8 +31,12 @@ func showUser(t cli.Table, survey operate.Survey, user string) {
 			continue
 		}
 		for _, link := range report.User.Links {
+			var shard any = link.Shard
+			if atGateway := report.Status == nil; atGateway {
+				shard = "-"
+			}
 			links = append(links, []any{
-				link.Device, report.Name, map[bool]string{true: "primary", false: "standby"}[link.Primary], link.Shard, link.Address, link.Channels,
+				link.Device, report.Name, map[bool]string{true: "primary", false: "standby"}[link.Primary], shard, link.Address, link.Channels,
 				(time.Duration(link.SilentMs) * time.Millisecond).Round(time.Second), timeOr(link.GrantsEnd, "void"),
 			})
 		}

@@ -60,6 +60,23 @@ func placesOf(bridge netmap.Bridge) ([]string, error) {
 	return []string{address, web}, nil
 }
 
+// CheckWebURL checks a flag's value, which may be empty.
+func CheckWebURL(flag, text string) error {
+	if _, err := canonicalURL(text); err != nil && text != "" {
+		return fmt.Errorf("%s: %.80q is not a ws:// or wss:// URL: %w", flag, text, err)
+	}
+	return nil
+}
+
+// CheckAddress is the same for HOST:PORT.
+func CheckAddress(flag, text string) error {
+	host, port, _ := net.SplitHostPort(text)
+	if _, err := canonicalAddress(host, port); err != nil && text != "" {
+		return fmt.Errorf("%s: %.80q is not HOST:PORT: %w", flag, text, err)
+	}
+	return nil
+}
+
 // canonicalURL keeps the path and the query, by which a proxy may tell bridges apart.
 func canonicalURL(text string) (string, error) {
 	web, err := url.Parse(text)
@@ -88,7 +105,7 @@ func canonicalAddress(host, port string) (string, error) {
 	case err != nil && !hostName.MatchString(host):
 		return "", errors.New("its host is neither an IP address nor a DNS name in ASCII")
 	case ip.IsUnspecified():
-		return "", errors.New("a bridge can listen there, but others need the host's own address")
+		return "", errors.New("a server can listen there, but others need the host's own address")
 	case ip.IsMulticast() || ip == netip.AddrFrom4([4]byte{255, 255, 255, 255}):
 		return "", errors.New("that address stands for many hosts")
 	case err == nil:

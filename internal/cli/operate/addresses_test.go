@@ -12,6 +12,7 @@ import (
 	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 func TestOnlyAddressesThatLeadToOneBridgeAreTaken(t *testing.T) {
@@ -53,7 +54,7 @@ func TestANameThatAlsoLeadsToAnotherBridgeFailsTheCheck(t *testing.T) {
 		_, port, _ = net.SplitHostPort(listener.Addr().String())
 		key := identity.Of(identity.Generate())
 		server := &http.Server{ReadHeaderTimeout: time.Minute, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			_, _ = link.AcceptWebSocket(t.Context(), w, r, key, 0)
+			_, _ = link.AcceptWebSocket(t.Context(), w, r, &wire.Challenge{Bridge: key[:]}, nil)
 		})}
 		go func() { _ = server.Serve(listener) }()
 		t.Cleanup(func() { _ = server.Close() })

@@ -167,7 +167,14 @@ func (n *Network) Publish(ctx context.Context) (Survey, error) {
 	if _, err := n.Survey(ctx, ""); err != nil {
 		return nil, err
 	}
-	return n.handOut(ctx)
+	// A bridge that must store the map and wait for fellows that it cannot reach has little of a visit left.
+	const visits = 3
+	for visit := 1; ; visit++ {
+		survey, err := n.handOut(ctx)
+		if err != nil || visit == visits || !slices.ContainsFunc(survey, func(r Report) bool { return r.late }) {
+			return survey, err
+		}
+	}
 }
 
 func (n *Network) handOut(ctx context.Context) (Survey, error) {

@@ -35,7 +35,7 @@ func namesIn(status *bridge.Status) []*string {
 	names, lists := []*string{&status.Name}, [][]string{status.Unlinked, status.Healing.Down}
 	for i := range status.Shards {
 		seat := &status.Shards[i]
-		names, lists = append(names, &seat.Leader, &seat.Vacating, &seat.Away, &seat.Newcomer), append(lists, seat.Holders[:])
+		names, lists = append(names, &seat.Leader, &seat.Vacating, &seat.Away, &seat.Newcomer, &seat.Slow), append(lists, seat.Holders[:])
 	}
 	for i := range status.Feeds {
 		names = append(names, &status.Feeds[i].Source, &status.Feeds[i].Leader)

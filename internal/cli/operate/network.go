@@ -142,7 +142,7 @@ func cloneOf(m *netmap.Map) *netmap.Map {
 	draft := *m
 	draft.Bridges, draft.Shards = slices.Clone(draft.Bridges), slices.Clone(draft.Shards)
 	draft.Issuers, draft.DialRanges = slices.Clone(draft.Issuers), slices.Clone(draft.DialRanges)
-	draft.Retired = slices.Clone(draft.Retired)
+	draft.Retired, draft.Credentials = slices.Clone(draft.Retired), slices.Clone(draft.Credentials)
 	return &draft
 }
 

@@ -15,6 +15,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/shardline/shardline/internal/bridge"
+	"github.com/shardline/shardline/internal/bridge/serving"
 	"github.com/shardline/shardline/internal/home/group"
 	"github.com/shardline/shardline/internal/home/placement"
 	"github.com/shardline/shardline/internal/home/replica"
@@ -228,7 +229,7 @@ func TestABridgeWithoutSeatsIsCheckedLikeAnyOther(t *testing.T) {
 		"b3 is short of disk":                     {Ready: true, DiskLow: true},
 		"b3 is not ready":                         {},
 		"b3 has no link to b1":                    {Ready: true, Unlinked: []string{"b1"}},
-		"b3 does not get the messages of shard 0": {Ready: true, Feeds: []bridge.FeedStatus{{Stale: true}}},
+		"b3 does not get the messages of shard 0": {Ready: true, Traffic: serving.Traffic{Feeds: []serving.FeedStatus{{Stale: true}}}},
 	} {
 		survey := Survey{{Name: "b3", Status: &status}}
 		for _, name := range m.Shards[0].Seats {

@@ -5,8 +5,13 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardline/shardline/internal/bridge"
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/test/rig/testnet"
@@ -61,6 +66,33 @@ func TestPublishHearsFromBridgesWhoseOldMapLacksTheFoldersIssuer(t *testing.T) {
 		if absent := survey.Absent(n.Map, listed.Name); absent != "" {
 			t.Error(absent)
 		}
+	}
+}
+
+// slowOnce is a disk that takes longer than a visit over one map.
+type slowOnce struct {
+	vfs.FS
+	armed atomic.Bool
+}
+
+func (d *slowOnce) Rename(from, to string) error {
+	if filepath.Base(to) == bridge.MapFileName && d.armed.Swap(false) {
+		time.Sleep(visitTime + time.Second)
+	}
+	return d.FS.Rename(from, to)
+}
+
+func TestPublishWaitsForABridgeThatIsSlowToStoreTheMap(t *testing.T) {
+	t.Parallel()
+	running, disk := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 3}), &slowOnce{FS: vfs.Default}
+	running.Restart(t, 0, func(config *bridge.Config) { config.FS = disk })
+	running.AwaitReady(t)
+	n := folderOf(t, running, func(m *netmap.Map) error { m.Limits.UserMessageBurst++; return nil })
+	disk.armed.Store(true)
+	survey, err := n.Publish(t.Context())
+	check(t, err)
+	if unkept := survey.Unkept(n.Map, "bridge-0"); unkept != "" || disk.armed.Load() {
+		t.Errorf("the disk was slow (%v), and the command says %q", !disk.armed.Load(), unkept)
 	}
 }
 

@@ -1,6 +1,7 @@
 package operate
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -52,18 +53,65 @@ func Reach(ctx context.Context, m *netmap.Map, resolve Resolver) (faults, warnin
 				return err
 			})
 		})
-		if web, err := url.Parse(bridge.Web); err != nil {
-			r.note(&r.faults, "clients cannot reach %s: %v", bridge.Name, err)
-		} else if bridge.Web != "" {
-			dials.Go(func() {
-				r.atEachAddress(ctx, bridge.Name, bridge.Web, web.Hostname(), func(ip string) error { return r.browse(ctx, m, bridge, ip) })
+		dials.Go(func() {
+			r.atURL(ctx, bridge.Name, bridge.Web, func(challenge *wire.Challenge) error {
+				return expectServer(m, challenge, bytes.Equal(challenge.GetBridge(), bridge.Key[:]))
 			})
-		}
+		})
 	}
 	dials.Wait()
 	slices.Sort(r.faults)
 	slices.Sort(r.warnings)
 	return r.faults, slices.Compact(r.warnings)
+}
+
+// ReachGateways does the same for the credentials' URLs and the gateways' own. It gives only warnings, since gateways come and go.
+func ReachGateways(ctx context.Context, m *netmap.Map, gateways []GatewayReport, resolve Resolver) (warnings []string) {
+	ctx, cancel := context.WithTimeout(ctx, visitTime)
+	defer cancel()
+	r := &reach{resolve: resolve}
+	var dials sync.WaitGroup
+	for _, credential := range m.Credentials {
+		dials.Go(func() {
+			r.atURL(ctx, "the gateways of "+credential.Name, credential.Web, func(challenge *wire.Challenge) error {
+				return expectServer(m, challenge, challenge.GetGateway() != nil)
+			})
+		})
+	}
+	for _, report := range gateways {
+		if report.Status == nil {
+			continue
+		}
+		dials.Go(func() {
+			r.atURL(ctx, report.Name, report.Status.Web, func(challenge *wire.Challenge) error {
+				return expectServer(m, challenge, challenge.GetGateway().GetName() == report.Name)
+			})
+		})
+	}
+	dials.Wait()
+	return slices.Compact(slices.Sorted(slices.Values(append(r.faults, r.warnings...))))
+}
+
+// expectServer names the server that has sent a challenge, unless it is of the network and is the right one.
+func expectServer(m *netmap.Map, challenge *wire.Challenge, isRight bool) error {
+	switch key, _ := identity.FromBytes(challenge.GetBridge()); {
+	case !m.Serves(key):
+		return errors.New("what answers there is no bridge of this network")
+	case isRight:
+		return nil
+	case m.WithKey(key) != nil:
+		return fmt.Errorf("%s answers there", m.WithKey(key).Name)
+	}
+	return fmt.Errorf("the gateway %.140q answers there", challenge.GetGateway().GetName())
+}
+
+// atURL does nothing for an empty one.
+func (r *reach) atURL(ctx context.Context, name, listed string, judge func(*wire.Challenge) error) {
+	if web, err := url.Parse(listed); err != nil {
+		r.note(&r.faults, "clients cannot reach %s: %v", name, err)
+	} else if listed != "" {
+		r.atEachAddress(ctx, name, listed, web.Hostname(), func(ip string) error { return r.browse(ctx, name, listed, ip, judge) })
+	}
 }
 
 type reach struct {
@@ -109,14 +157,14 @@ func clientsPassOver(err error) bool {
 }
 
 // browse opens a WebSocket as a browser does: it trusts this machine's authorities, and follows no redirect.
-func (r *reach) browse(ctx context.Context, m *netmap.Map, bridge netmap.Bridge, ip string) error {
+func (r *reach) browse(ctx context.Context, name, listed, ip string, judge func(*wire.Challenge) error) error {
 	transport := &http.Transport{DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
 		_, port, _ := net.SplitHostPort(address)
 		return new(net.Dialer).DialContext(ctx, network, net.JoinHostPort(ip, port))
 	}}
 	defer transport.CloseIdleConnections()
 	client := &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
-	socket, response, err := websocket.Dial(ctx, bridge.Web, &websocket.DialOptions{HTTPClient: client}) //nolint:bodyclose // Dial does.
+	socket, response, err := websocket.Dial(ctx, listed, &websocket.DialOptions{HTTPClient: client}) //nolint:bodyclose // Dial does.
 	if err != nil {
 		return err
 	}
@@ -125,15 +173,12 @@ func (r *reach) browse(ctx context.Context, m *netmap.Map, bridge netmap.Bridge,
 	if err != nil {
 		return fmt.Errorf("no bridge speaks there: %w", err)
 	}
-	key, _ := identity.FromBytes(frame.GetChallenge().GetBridge())
-	if other := m.WithKey(key); other == nil {
-		return errors.New("what answers there is no bridge of this network")
-	} else if key != bridge.Key {
-		return fmt.Errorf("%s answers there", other.Name)
+	if err := judge(frame.GetChallenge()); err != nil {
+		return err
 	}
 	if response.TLS != nil {
 		if end := trustedUntil(response.TLS); time.Until(end) < certificateNotice {
-			r.note(&r.warnings, "the certificate of %s at %s ends on %s", bridge.Name, bridge.Web, end.UTC().Format(time.RFC3339))
+			r.note(&r.warnings, "the certificate of %s at %s ends on %s", name, listed, end.UTC().Format(time.RFC3339))
 		}
 	}
 	return nil

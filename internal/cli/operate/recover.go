@@ -78,11 +78,29 @@ func (r *Recovery) awaitSifting(ctx context.Context) error {
 		}
 		for _, wait := range waits {
 			if !told[wait] && time.Since(began) > GraceTime {
+				if err := r.checkOpen(ctx); err != nil {
+					return err
+				}
 				told[wait] = true
 				r.say("waiting, since " + wait)
 			}
 		}
 	}
+}
+
+// checkOpen fails if the shard is closed for an import, since no copy can be compared with it then.
+func (r *Recovery) checkOpen(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, GraceTime)
+	defer cancel()
+	leaders, err := r.network.Leaders(ctx)
+	if err != nil {
+		return nil //nolint:nilerr // The next survey says what is wrong.
+	}
+	defer leaders.Close()
+	if state, _ := leaders.Ask(ctx, &wire.Import{Shard: r.shard, Step: wire.ImportStep_IMPORT_STEP_ASK}); state.GetClosed() {
+		return fmt.Errorf("nothing was changed, since shard %d has lost the end of its import: run `shardline import` again, and then this", r.shard)
+	}
+	return nil
 }
 
 // survey asks only the sources, since a bridge that is left out may be slow to fail.

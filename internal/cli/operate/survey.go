@@ -6,33 +6,46 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/shardline/shardline/internal/bridge"
+	"github.com/shardline/shardline/internal/bridge/serving"
+	"github.com/shardline/shardline/internal/home/group"
 	"github.com/shardline/shardline/internal/home/marks"
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/proto/access"
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/expiry"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
-// visitTime bounds the wait for one bridge's report.
-const visitTime = 5 * time.Second
+const (
+	// visitTime bounds the wait for one bridge's report.
+	visitTime     = 5 * time.Second
+	guestLifetime = time.Hour
+)
+
+var errLate = fmt.Errorf("no answer in %v", visitTime)
 
 // Report is what one bridge says of itself, or why it says nothing.
 type Report struct {
-	Name   string             `json:"name"`
-	Error  string             `json:"error,omitempty"`
-	Status *bridge.Status     `json:"status,omitempty"`
-	User   *bridge.UserStatus `json:"user,omitempty"`
+	Name   string              `json:"name"`
+	Error  string              `json:"error,omitempty"`
+	Status *bridge.Status      `json:"status,omitempty"`
+	User   *serving.UserStatus `json:"user,omitempty"`
 
 	// held is the bridge's map as the visit began, and digest that of its map as it answered.
 	held   *netmap.Map
 	digest uint64
+	// late is set if the bridge took the link, and then did not answer in time.
+	late bool
 	// The rest are as in bridge.Inspection.
 	refusal       string
+	expiring      map[uint32]group.Expiring
 	pastTerms     map[uint32][]marks.Mark
 	inDoubt       []uint32
 	awaitedMap    uint64
@@ -77,6 +90,20 @@ func (n *Network) SurveyUser(ctx context.Context, user string) (Survey, error) {
 	return n.survey(ctx, visit{user: user})
 }
 
+// CountExpiring returns how many of a scope's messages lie before a time, and whether every shard has counted all of its own.
+func (n *Network) CountExpiring(ctx context.Context, scope expiry.Scope, before time.Time) (messages uint64, whole bool, _ error) {
+	survey, err := n.survey(ctx, visit{channel: scope.Name, prefix: scope.Prefix, expiringBefore: max(chain.StampAt(before), 1)})
+	counts := map[uint32]group.Expiring{}
+	for _, report := range survey {
+		maps.Copy(counts, report.expiring)
+	}
+	whole = len(counts) == len(n.Map.Shards)
+	for _, count := range counts {
+		messages, whole = messages+count.Messages, whole && count.Whole
+	}
+	return messages, whole, err
+}
+
 func (n *Network) survey(ctx context.Context, v visit) (Survey, error) {
 	for {
 		asked := n.Map
@@ -100,6 +127,9 @@ func (n *Network) learnFrom(survey Survey) (err error) {
 type visit struct {
 	channel, user string
 	publish       bool
+	// expiringBefore, if set, asks for a count in the channel, or under it as a prefix.
+	expiringBefore chain.Stamp
+	prefix         bool
 	// order, if set, stays in effect at the bridge until the context ends.
 	order string
 	// giveUp, if set, makes the visit reserve its bridge until the context ends. It is called if another has.
@@ -110,7 +140,7 @@ type visit struct {
 }
 
 func (n *Network) visitAll(ctx context.Context, bridges []netmap.Bridge, v visit) (_ Survey, err error) {
-	if v.guest, err = n.newGuest(access.Grant{Operator: true}, time.Hour); err != nil {
+	if v.guest, err = n.newGuest(access.Grant{Operator: true}, guestLifetime); err != nil {
 		return nil, err
 	}
 	v.own = n.Map
@@ -125,7 +155,7 @@ func (n *Network) visitAll(ctx context.Context, bridges []netmap.Bridge, v visit
 				err = v.run(ctx, target, &survey[i])
 			}
 			if err != nil {
-				survey[i].Error, survey[i].Status = err.Error(), nil
+				survey[i].Error, survey[i].Status, survey[i].late = err.Error(), nil, errors.Is(err, errLate)
 			}
 			survey[i].useNamesOf(v.own)
 		})
@@ -134,37 +164,46 @@ func (n *Network) visitAll(ctx context.Context, bridges []netmap.Bridge, v visit
 	return survey, context.Cause(ctx)
 }
 
-func (v visit) run(outer context.Context, target netmap.Bridge, report *Report) error {
+func (v visit) run(ctx context.Context, target netmap.Bridge, report *Report) error {
+	answer, err := v.inspect(ctx, target, report)
+	if err != nil {
+		return err
+	}
+	return v.read(answer, report)
+}
+
+// inspect returns a bridge's or a gateway's answer, and notes its map in the report.
+func (v visit) inspect(outer context.Context, target netmap.Bridge, report *Report) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(outer, visitTime)
 	defer cancel()
 	l, err := v.endpoint.Dial(ctx, target.Address, target.Key)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	keepOpen := context.AfterFunc(ctx, l.Close)
 	l.Queue(v.hello())
 	if v.publish {
 		l.Queue(wire.SignedMap(v.own.Signed))
 	}
-	l.Send(&wire.Inspect{Channel: v.channel, User: v.user, Reserve: v.giveUp != nil, Order: v.order})
+	l.Send(&wire.Inspect{Channel: v.channel, User: v.user, Reserve: v.giveUp != nil, Order: v.order, Prefix: v.prefix, ExpiringBefore: uint64(v.expiringBefore)})
 	for {
 		frame, err := l.Read()
 		switch {
 		case ctx.Err() != nil:
-			return fmt.Errorf("no answer in %v", visitTime)
+			return nil, errLate
 		case err != nil:
-			return err
+			return nil, err
 		case frame.GetGoodbye() != nil:
-			return frame.GetGoodbye()
+			return nil, frame.GetGoodbye()
 		case frame.GetMap() != "" && report.held == nil:
 			if report.held, err = netmap.Parse(frame.GetMap(), v.own.Network); err != nil {
-				return err
+				return nil, err
 			}
 		case frame.GetReport() != nil:
 			if (v.giveUp != nil || v.order != "") && keepOpen() {
 				context.AfterFunc(outer, l.Close)
 			}
-			return v.read(frame.GetReport(), report)
+			return frame.GetReport(), nil
 		}
 	}
 }
@@ -180,6 +219,7 @@ func (v visit) read(text []byte, report *Report) error {
 	report.refusal, report.pastTerms, report.inDoubt, report.digest = answer.Refusal, answer.PastTerms, answer.InDoubt, answer.MapDigest
 	report.awaitedMap, report.emptied, report.heard = answer.AwaitedMap, answer.Emptied, map[uint32]replica.Record{}
 	report.notesBehind, report.notesFrozen, report.expiredBefore = answer.NotesBehind, answer.NotesFrozen, answer.ExpiredBefore
+	report.expiring = answer.Expiring
 	for shard, record := range answer.Heard {
 		report.heard[shard], _ = replica.ParseRecord(record)
 	}

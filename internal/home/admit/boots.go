@@ -87,7 +87,7 @@ func (b *boots) learn(changes *apply.Changes) {
 	if steps := changes.Steps; len(steps) > 0 {
 		if changes.Progress.Index-uint64(len(steps)) != b.index {
 			// The seat has restarted, or taken a snapshot.
-			b.knownFromMs, b.keeping = steps[0].From.UnixMilli(), 0
+			b.knownFromMs, b.keeping = steps[0].From.UnixMilli(), keeping{}
 		}
 		for _, step := range steps {
 			if b.keeping.leaps(step) {

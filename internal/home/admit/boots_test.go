@@ -6,6 +6,7 @@ import (
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/expiry"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -148,11 +149,11 @@ func TestASeatThatCatchesUpNoticesALeapWithinOneBatch(t *testing.T) {
 	entry := func(nowMs, cutoffMs int64) apply.Step {
 		now, _ := chain.StampsIn(startMs + nowMs)
 		cutoff, _ := chain.StampsIn(startMs + cutoffMs)
-		return apply.Step{To: now, Cutoff: cutoff}
+		return apply.Step{To: now, Cutoff: expiry.Cutoff{All: cutoff}}
 	}
 	learn := func(steps ...apply.Step) {
 		last := steps[len(steps)-1]
-		progress := &savepb.Progress{Index: b.index + uint64(len(steps)), Stamp: uint64(last.To), Cutoff: uint64(last.Cutoff)}
+		progress := &savepb.Progress{Index: b.index + uint64(len(steps)), Stamp: uint64(last.To), Cutoff: uint64(last.Cutoff.All)}
 		b.learn(&apply.Changes{Steps: steps, Progress: progress})
 	}
 	learn(entry(40_000, 0))

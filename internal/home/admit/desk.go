@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/home/apply"
+	"github.com/shardline/shardline/internal/home/intake"
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
@@ -84,15 +85,16 @@ type Desk struct {
 	ledger Ledger
 	names  [netmap.Seats]string
 
-	users    accounts[user]
-	channels accounts[channel]
-	rates    rates
-	boots    boots
-	state    stateWrites
-	queue    queue
-	budget   budget
-	lateness Lateness
-	skew     time.Duration
+	users     accounts[user]
+	channels  accounts[channel]
+	rates     rates
+	boots     boots
+	state     stateWrites
+	queue     queue
+	budget    budget
+	gathering gathering
+	lateness  intake.Lateness
+	skew      time.Duration
 	// senders counts the users with an attempt unanswered.
 	senders int
 	fences  fences
@@ -151,7 +153,7 @@ func (d *Desk) SetPressure(now time.Duration, pressure float64) {
 // Offer queues a request.
 func (d *Desk) Offer(now time.Duration, request Request) {
 	d.now = now
-	if request.Fence != nil {
+	if d.gathering.offer(request); request.Fence != nil {
 		d.fences.raise(request.Fence)
 		return
 	}
@@ -180,7 +182,10 @@ func (d *Desk) Serve(now time.Duration) (more bool, err error) {
 			// Wherever that queue is, windows move it to the senders.
 			d.budget.noteFull(now, d.budget.at(now, wire.MaxWindow))
 		}
-		more, err = d.fillEntry()
+		if !d.gathering.waits(now) {
+			more, err = d.fillEntry()
+			d.gathering.hurried = len(d.queue.waiting) > 0
+		}
 		d.refuseOverdue()
 		d.log.SetBudget(d.budget.bequest(now))
 	case status.Untimed:
@@ -208,7 +213,11 @@ func (d *Desk) TurnAway(why *wire.Problem) {
 func (d *Desk) fillEntry() (more bool, err error) {
 	judge := apply.Judge{
 		Find: d.ledger.Find, Tombstones: d.ledger.Tombstones, PostponedTo: d.ledger.PostponedTo,
-		Now: d.log.Now(), Cutoff: chain.Stamp(d.log.Progress().Cutoff), Horizon: apply.Horizon(d.log.Progress()), Epoch: d.epoch,
+		Now: d.log.Now(), Cutoff: apply.CutoffOf(d.log.Progress()), Horizon: apply.Horizon(d.log.Progress()), Epoch: d.epoch,
+		Import: d.log.Progress().Import,
+	}
+	if d.state.ledger != nil {
+		judge.CompareReplaced = d.state.ledger.CompareReplaced
 	}
 	var batch []*flight
 	defer func() { d.propose(batch) }()
@@ -270,7 +279,7 @@ func (d *Desk) refuseOverdue() {
 
 func (d *Desk) refuse(t *ticket) {
 	d.refusals++
-	hint := scattered(queueTime*time.Duration(min(1+t.Bytes()/hintBytes, 5)), d.refusals)
+	hint := intake.Scattered(queueTime*time.Duration(min(1+t.Bytes()/hintBytes, 5)), d.refusals)
 	d.answer(t, apply.Outcome{Problem: overloaded("the channel's shard is saving all that it can, and others have had less of it", hint)}, nil)
 }
 
@@ -287,10 +296,10 @@ func (d *Desk) tellHeld() {
 	told := map[way]int{}
 	for ; len(d.young) > 0 && (d.young[0].Send == nil || d.now-d.young[0].Arrived >= heldTime); d.young[0], d.young = nil, d.young[1:] {
 		t := d.young[0]
-		if t.queued && !t.Send.InDoubt {
+		if t.queued && !t.Send.PastRefusing() {
 			d.aging = append(d.aging, t)
 		}
-		if t.Send.GetRoute() == 0 || d.term == 0 {
+		if t.Send.GetRoute() == 0 || t.Send.Patient || d.term == 0 {
 			continue
 		}
 		by, held := way{t.user, t.Send.Route, t.Send.Via}, Reply{t.Request, &wire.Ack{Held: true, TimeMs: d.log.Now().UnixMilli(), Term: d.term, Window: d.window(t.user)}}

@@ -201,6 +201,18 @@ func TestAFollowerLearnsWhoFloods(t *testing.T) {
 	}
 }
 
+func TestAHedgeThatWaitsForAFullLogIsRefusedLikeTheAttemptThatItRepeats(t *testing.T) {
+	r := newRig(unlimited)
+	r.burst("mallory", 2500)
+	r.stall(step)
+	var answer *wire.Ack
+	content := &wire.Content{User: "mallory", Channel: "club", Key: "hedge", Salt: zeros[:chain.SaltBytes], Sender: zeros[:32], ExpiresMs: 1}
+	r.Offer(r.clock, Request{Send: &wire.Send{InDoubt: true, DueMs: 1, Content: content}, Arrived: r.clock, Done: func(ack *wire.Ack) { answer = ack }})
+	if r.stall(queueTime + 2*step); answer.GetProblem().GetCode() != wire.Code_CODE_OVERLOADED {
+		t.Errorf("it got %v", answer)
+	}
+}
+
 func TestClaimingDoubtGetsAFloodAheadOfNoLightUser(t *testing.T) {
 	r := newRig(unlimited)
 	for range 300 {
@@ -250,23 +262,6 @@ func TestTheQueueAndTheAccountsAreBounded(t *testing.T) {
 	r.follows = true
 	if r.serve(); r.queue.bytes != 0 || r.senders != 0 {
 		t.Errorf("a follower keeps %d bytes of %d senders", r.queue.bytes, r.senders)
-	}
-}
-
-func TestALinkIsRefusedOnlyPastAllItsWindows(t *testing.T) {
-	var in Intake
-	arrival, taken := Arrival{Send: &wire.Send{}, FrameBytes: 1 << 20}, 0
-	for wasIdle, refusal := in.Put(arrival); refusal == nil; wasIdle, refusal = in.Put(arrival) {
-		if taken++; wasIdle != (taken == 1) || taken > 100 {
-			t.Fatalf("before send %d it was idle: %v", taken, wasIdle)
-		}
-	}
-	turns := 1
-	for in.Done(in.Turn()) {
-		turns++
-	}
-	if taken<<20 < 2*wire.MaxWindow || turns != taken {
-		t.Errorf("it took %d MiB, and passed them on in %d turns", taken, turns)
 	}
 }
 

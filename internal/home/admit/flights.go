@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/home/apply"
+	"github.com/shardline/shardline/internal/home/intake"
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -110,7 +111,7 @@ func (d *Desk) take(t *ticket, judge apply.Judge) (*flight, error) {
 		return nil, err
 	}
 	if !outcome.Decided() {
-		outcome.Problem = CheckLevel(d.log.Progress().Level, send)
+		outcome.Problem = intake.CheckLevel(d.log.Progress().Level, send)
 	}
 	var write *recentWrite
 	if !outcome.Decided() && send.Kind == wire.Kind_KIND_STATE {
@@ -139,13 +140,7 @@ func (d *Desk) judgeKey(send *wire.Content, judge apply.Judge) (apply.Outcome, e
 			return apply.Outcome{}, err
 		}
 	}
-	outcome, err := judge.Repeat(send)
-	if err == nil && !outcome.Decided() {
-		outcome, err = judge.HeldKey(apply.NameOf(send))
-	}
-	if err == nil && !outcome.Decided() {
-		outcome, err = judge.HeldWrite(send)
-	}
+	outcome, err := judge.UsedKey(send)
 	// A deleted message may have been this very send, so nothing shows that its other attempts were not saved.
 	if outcome.Problem.GetCode() == wire.Code_CODE_KEY_REUSED && len(outcome.Problem.Deleted) == 0 {
 		outcome.TimeMs = d.unsavedThroughMs()
@@ -203,7 +198,7 @@ func (d *Desk) charge(t *ticket) apply.Outcome {
 func (d *Desk) unsavedThroughMs() int64 {
 	progress := d.log.Progress()
 	through := chain.Stamp(progress.Stamp).UnixMilli()
-	if through-chain.Stamp(progress.Cutoff).UnixMilli() < apply.MaxLifetime.Milliseconds() {
+	if through-apply.CutoffOf(progress).Latest().UnixMilli() < apply.MaxLifetime.Milliseconds() {
 		// Retention may have removed it already.
 		return 0
 	}
@@ -229,6 +224,7 @@ func (d *Desk) propose(batch []*flight) {
 	}
 	index, err := d.log.Propose(sends)
 	if err == nil {
+		d.gathering.proposed(d.now)
 		d.proposed = append(d.proposed, proposal{index, batch, d.now, d.logBytes})
 		return
 	}

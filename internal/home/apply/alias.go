@@ -24,16 +24,32 @@ func AliasesOf(channel string, post chain.Record, now chain.ID) (aliases []Tombs
 		return nil // Nobody names a write by its ID.
 	}
 	if id := post.ID(); id != now {
-		aliases = append(aliases, newAlias(channel, id, now))
+		aliases = append(aliases, newAlias(channel, "", id, now))
 	}
 	if first := post.FirstID(); first != now && first != post.ID() {
-		aliases = append(aliases, newAlias(channel, first, now))
+		aliases = append(aliases, newAlias(channel, "", first, now))
 	}
 	return aliases
 }
 
-func newAlias(channel string, former, now chain.ID) Tombstone {
-	fields := chain.Fields{ID: chain.NewID(now.Stamp(), now.Shard(), now.Epoch(), 0), User: nobody, Key: aliasKey(channel, "", former)}
+// ImportAlias leads from an exported ID to one with another stamp. Only reads follow it, since nobody is its claimant:
+// a write about the old ID would have another send key than it has in the new network.
+func ImportAlias(channel string, exported, now chain.ID) Tombstone {
+	return newAlias(channel, nobody, exported, now)
+}
+
+// MovedByImport returns the ID to which an ImportAlias leads, or else the one given.
+func MovedByImport(channel string, id chain.ID, tombstones func(Name) ([]Tombstone, error)) (chain.ID, error) {
+	aliases, err := tombstones(Name{User: nobody, Key: aliasKey(channel, nobody, id)})
+	if len(aliases) == 0 {
+		return id, err
+	}
+	now := aliases[0].Message.Sender()
+	return chain.ID(now[:]), err
+}
+
+func newAlias(channel, claimant string, former, now chain.ID) Tombstone {
+	fields := chain.Fields{ID: chain.NewID(now.Stamp(), now.Shard(), now.Epoch(), 0), User: nobody, Key: aliasKey(channel, claimant, former)}
 	copy(fields.Sender[:], now[:])
 	return NewTombstone("", chain.AppendRecord(nil, fields), nil)
 }
@@ -49,13 +65,22 @@ func aliasKey(channel, claimant string, former chain.ID) string {
 // A restore can bring the message back under any ID that it has had. Only the leader asks, before the log.
 func (j Judge) FollowAliases(deletion *wire.Content, ends []*savepb.End) error {
 	ids := []chain.ID{chain.IDFromBytes(deletion.Payload)}
+	var found chain.ID
 	for i := 0; i < len(ids) && i < maxAliases; i++ {
 		id := ids[i]
-		if message, err := j.Retarget(&wire.Content{Channel: deletion.Channel, Payload: id[:]}, ends); message != nil || err != nil {
-			if i > 0 {
-				deletion.Payload = id[:]
-			}
+		message, err := j.Retarget(&wire.Content{Channel: deletion.Channel, Payload: id[:]}, ends)
+		switch {
+		case err != nil || message != nil && i == 0:
 			return err
+		case message == nil:
+		case ids[0].Seq() > 0:
+			deletion.Payload = id[:]
+			return nil
+		case !found.IsZero() && found != message.ID():
+			// The first ID of a doubtful post is only a time, which two can share. It then names neither.
+			return nil
+		default:
+			found = message.ID()
 		}
 		later, err := j.laterIDs(deletion, id, ends)
 		if err != nil {
@@ -66,6 +91,9 @@ func (j Judge) FollowAliases(deletion *wire.Content, ends []*savepb.End) error {
 				ids = append(ids, next)
 			}
 		}
+	}
+	if !found.IsZero() {
+		deletion.Payload = found[:]
 	}
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/expiry"
 	"github.com/shardline/shardline/internal/proto/follow"
 )
 
@@ -22,7 +23,9 @@ type Step struct {
 	// Saves is whether it stamped messages, which follow To even if the leader's clock was behind From.
 	Saves bool
 	// Cutoff is retention's, once the entry has been applied.
-	Cutoff chain.Stamp
+	Cutoff expiry.Cutoff
+	// OnlyGap is set by an import, which fills all gaps but one from the start until this stamp.
+	OnlyGap chain.Stamp
 }
 
 // Gap is the time from the last stamp before a change of term to the first after it. The shard has
@@ -43,6 +46,9 @@ func (g Gaps) With(steps []Step) Gaps {
 			g = slices.Clone(g)
 			g[len(g)-1].Until = step.To
 		}
+		if step.OnlyGap != 0 {
+			g = Gaps{{Until: step.OnlyGap}}
+		}
 	}
 	return g
 }
@@ -60,25 +66,43 @@ func (g Gaps) Ended() (ended follow.Gaps) {
 	return ended
 }
 
-// FirstMissing returns the first of some told gaps that begins between two stamps, and that this history, which runs through
-// both, cannot have had. It returns zeros if there is none. Only whole milliseconds count, as in follow.Gaps.Hold.
-func (g Gaps) FirstMissing(told follow.Gaps, from, end chain.Stamp) (after, until chain.Stamp) {
-	// It has all of its own gaps only from here on.
-	whole := unended
-	if len(g) > 0 {
-		whole = max(from, g[max(len(g)-maxGaps/2, 0)].After)
-	}
-	for i := 1; i < len(told); i += 2 {
-		after, until = chain.Stamp(told[i-1]), chain.Stamp(told[i])
-		same := func(gap Gap) bool {
-			return gap.After.UnixMilli() == after.UnixMilli() && (gap.Until == unended || gap.Until.UnixMilli() == until.UnixMilli())
-		}
-		if told[i-1:i+1].Hold(end) || after >= whole && after < until && after.UnixMilli() < end.UnixMilli() && !slices.ContainsFunc(g, same) {
-			return after, until
+// TermAt returns the tag of the term in which the shard reached a stamp. It is 0 if the gap before that term may have been dropped.
+func (g Gaps) TermAt(stamp chain.Stamp) uint32 {
+	for _, gap := range slices.Backward(g.sure()) {
+		if gap.After < stamp {
+			return chain.TermTag(gap.Until)
 		}
 	}
-	return 0, 0
+	return 0
 }
+
+// EndOfTerm returns the last stamp of the term with a tag, or the greatest one if it has not ended.
+func (g Gaps) EndOfTerm(tag uint32) (end chain.Stamp, had bool) {
+	end = unended
+	for _, gap := range slices.Backward(g) {
+		if gap.Until != unended && chain.TermTag(gap.Until) == tag {
+			return end, true
+		}
+		end = gap.After
+	}
+	return 0, false
+}
+
+// TermsAcross returns the first stamps of the terms that have the stamps from after one through another, as far as TermAt knows them.
+func (g Gaps) TermsAcross(after, through chain.Stamp) (starts []uint64) {
+	for _, gap := range g.sure() {
+		if gap.After <= after {
+			starts = starts[:0]
+		}
+		if gap.After < through {
+			starts = append(starts, uint64(gap.Until))
+		}
+	}
+	return starts
+}
+
+// sure returns the latest, between which none is missing. That is so of twice as many, but a force takes some out.
+func (g Gaps) sure() Gaps { return g[max(len(g)-maxGaps/4, 0):] }
 
 func (g Gaps) withRoom() Gaps {
 	if len(g) < maxGaps {
@@ -92,9 +116,6 @@ func (g Gaps) withRoom() Gaps {
 func (g Gaps) Cover(first, last chain.Stamp) bool {
 	return slices.ContainsFunc(g, func(gap Gap) bool { return gap.After < first && last <= gap.Until })
 }
-
-// Touch reports whether a gap holds any of them.
-func (g Gaps) Touch(first, last chain.Stamp) bool { return g.Cover(last, first) }
 
 // SurelyCommitted moves a guess at the committed time back past each gap that it may lie in.
 func (g Gaps) SurelyCommitted(guess chain.Stamp) chain.Stamp {

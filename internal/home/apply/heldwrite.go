@@ -24,33 +24,69 @@ func HoldKeyOf(log string, write chain.Record) Tombstone {
 	return Tombstone{Message: chain.AppendErasedAs(nil, write, fields)}
 }
 
-func heldWriteName(write Name) Name {
-	sum := sha256.Sum256(slices.Concat([]byte{byte(len(write.Channel)), byte(len(write.User))}, []byte(write.Channel+write.User+write.Key)))
+// HoldHashedKey returns what holds a post's or a write's send key through a move. It has no sender, so it proves no repeat.
+func HoldHashedKey(hash string, id chain.ID) Tombstone {
+	return NewTombstone("", chain.AppendRecord(nil, chain.Fields{ID: id, User: nobody, Key: hash}), nil)
+}
+
+// KeyHash stands for the send key that a tombstone holds, with its channel and user.
+func (t Tombstone) KeyHash() string {
+	if t.HoldsAKey() {
+		return string(t.Message.Key())
+	}
+	return heldWriteName(t.Name()).Key
+}
+
+func heldWriteName(name Name) Name {
+	sum := sha256.Sum256(slices.Concat([]byte{byte(len(name.Channel)), byte(len(name.User))}, []byte(name.Channel+name.User+name.Key)))
 	return Name{User: nobody, Key: heldWriteLabel + base64.RawURLEncoding.EncodeToString(sum[:16])}
+}
+
+// heldPost decides a post under the key of a deleted one that a force has lost, in this network or before a move.
+func (j Judge) heldPost(name Name) (Outcome, error) {
+	outcome, err := j.HeldKey(name)
+	if err != nil || outcome.Decided() || !j.Import.GetHoldsKeys() {
+		return outcome, err
+	}
+	known, err := j.Tombstones(heldWriteName(name))
+	for _, t := range known {
+		if t.Stamp() >= j.Cutoff.In(name.Channel) {
+			return keyOfDeleted(t.Message.ID()), nil
+		}
+	}
+	return Outcome{}, err
 }
 
 func disguise(name Name, sender []byte) identity.Key {
 	return sha256.Sum256(slices.Concat(sender, []byte(name.Key)))
 }
 
-func (t Tombstone) holdsAWrite() bool {
+// HoldsAKey reports whether the tombstone came from HoldKeyOf or HoldHashedKey.
+func (t Tombstone) HoldsAKey() bool {
 	return t.IsTrace() && strings.HasPrefix(string(t.Message.Key()), heldWriteLabel)
 }
 
-// HeldWrite decides a peer's attempt under such a key, as Repeat would by the write's record. Only the leader asks, before the log.
-func (j Judge) HeldWrite(send *wire.Content) (outcome Outcome, _ error) {
-	if j.Epoch == 0 || send.Kind != wire.Kind_KIND_STATE || len(send.FirstId) > 0 {
-		return Outcome{}, nil
+// heldWrite decides a write under such a key, or under that of an erased value which a force has lost.
+func (j Judge) heldWrite(send *wire.Content) (Outcome, error) {
+	erased, err := j.heldBy(NameOf(send))
+	if erased != nil {
+		return j.outcomeOf(likenessBySalt(send, erased, sentBy(send, erased)), erased), nil
+	} else if err != nil || j.Epoch == 0 && !j.Import.GetHoldsKeys() || len(send.FirstId) > 0 {
+		return Outcome{}, err
 	}
 	name := heldWriteName(NameOf(send))
 	known, err := j.Tombstones(name)
+	var outcome Outcome
 	for _, t := range known {
-		switch {
-		case t.Stamp() < j.Horizon:
-		case t.Message.Sender() != disguise(name, send.Sender) || t.Message.Held(send.Salt, send.Payload):
+		if t.Stamp() < j.Horizon {
+			continue
+		}
+		// Two histories can each have stranded a write under the key. It is reused only if it is so for both.
+		switch likeness := likenessBySalt(send, t.Message, t.Message.Sender() == disguise(name, send.Sender)); {
+		case likeness == SameValue:
 			return Outcome{ID: t.Message.ID()}, nil
-		default:
-			outcome = keyOfDeleted(t.Message.ID())
+		case likeness == Incomparable || !outcome.Decided():
+			outcome = j.outcomeOf(likeness, t.Message)
 		}
 	}
 	return outcome, err

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/expiry"
 	"github.com/shardline/shardline/internal/proto/feature"
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/keyed"
@@ -35,29 +36,53 @@ func (o Outcome) Decided() bool { return o.Problem != nil || !o.ID.IsZero() }
 // consults them before the log, to turn away what cannot pass.
 type Judge struct {
 	Find func(Name) (chain.Record, error)
-	// Tombstones and PostponedTo are not needed to apply an entry.
-	Tombstones  func(Name) ([]Tombstone, error)
-	PostponedTo func(logged chain.Stamp, by *savepb.End) (chain.Stamp, error)
-	Now, Cutoff chain.Stamp
+	// Tombstones, PostponedTo and CompareReplaced are not needed to apply an entry.
+	CompareReplaced func(log string, write chain.Record, payload []byte) (Likeness, error)
+	Tombstones      func(Name) ([]Tombstone, error)
+	PostponedTo     func(logged chain.Stamp, by *savepb.End) (chain.Stamp, error)
+	Now             chain.Stamp
+	Cutoff          expiry.Cutoff
 	// Horizon is left at zero for Owed, which must find a value by its send key however old it is.
 	Horizon chain.Stamp
 	Epoch   uint32
+	Import  *savepb.Import
 }
 
-// Repeat decides an attempt whose send key has been used.
+// Repeat decides an attempt whose send key has been used, and any while an import may yet use its key.
 func (j Judge) Repeat(send *wire.Content) (Outcome, error) {
+	if j.Import.GetClosed() {
+		return Outcome{Problem: ProblemOfImport(j.Import)}, nil
+	}
 	record, err := j.kept(NameOf(send))
 	switch {
 	case record == nil:
 		return Outcome{}, err
-	case repeatsReplaced(send, record) || repeats(send, record):
+	case record.Erased() && send.Kind == wire.Kind_KIND_STATE:
+		return j.repeatOfEnded(send, record)
+	case repeats(send, record):
 		return Outcome{ID: record.ID()}, nil
 	case record.Erased():
 		return keyOfDeleted(record.ID()), nil
 	}
+	return j.keyReused(send.Channel, record.ID()), nil
+}
+
+func (j Judge) keyReused(log string, by chain.ID) Outcome {
 	problem := wire.Problemf(wire.Code_CODE_KEY_REUSED, "the send key already names another payload")
-	problem.KeyLasts = record.ID().Time().Sub(j.Cutoff.Time()) > MaxLifetime+CutoffLeap
-	return Outcome{Problem: problem}, nil
+	problem.KeyLasts = by.Time().Sub(max(j.Cutoff.All, j.Cutoff.In(log)).Time()) > MaxLifetime+CutoffLeap
+	return Outcome{Problem: problem}
+}
+
+// UsedKey is Repeat, also for a key that only a tombstone holds. Only the leader asks, before the log.
+func (j Judge) UsedKey(send *wire.Content) (Outcome, error) {
+	outcome, err := j.Repeat(send)
+	switch {
+	case err != nil || outcome.Decided():
+		return outcome, err
+	case send.Kind == wire.Kind_KIND_STATE:
+		return j.heldWrite(send)
+	}
+	return j.heldPost(NameOf(send))
 }
 
 // repeats reports whether a send provably is the one that made a record.
@@ -164,7 +189,7 @@ func (j Judge) Deletion(send *wire.Content) (Outcome, error) {
 
 // kept goes by the logged cutoff, not by what this seat has got round to deleting.
 func (j Judge) kept(name Name) (chain.Record, error) {
-	cutoff := keyed.CutoffIn(name.Channel, j.Cutoff)
+	cutoff := j.Cutoff.In(name.Channel)
 	if name.ID.IsZero() {
 		cutoff = keyed.KeyCutoffIn(name.Channel, j.Cutoff, j.Horizon)
 	}

@@ -1,8 +1,6 @@
 package apply
 
 import (
-	"bytes"
-
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/keyed"
@@ -16,6 +14,8 @@ type StateLedger interface {
 	// LatestWrite returns the first ID of the write that gave a slot its value, or zero if it has none.
 	// That is not known while the index has yet to take a record that may change it.
 	LatestWrite(log string, slot keyed.Slot) (first chain.ID, known bool, err error)
+	// CompareReplaced compares a payload with the one that an erased record had.
+	CompareReplaced(log string, write chain.Record, payload []byte) (Likeness, error)
 }
 
 // Holding is what one owner has in a state log up to a seq: how many entries, and which of some names.
@@ -36,11 +36,4 @@ func (j Judge) Subject(log string, about chain.ID, ends []*savepb.End) (chain.Re
 		return nil, err
 	}
 	return message, nil
-}
-
-// repeatsReplaced reports whether a write may be the one that made a record whose value has been replaced since. Only the
-// device that sent it could show otherwise, and a retry through another must neither fail nor write again.
-func repeatsReplaced(send *wire.Content, record chain.Record) bool {
-	sender := record.Sender()
-	return send.Kind == wire.Kind_KIND_STATE && record.Erased() && !bytes.Equal(sender[:], send.Sender)
 }

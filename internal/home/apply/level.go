@@ -25,7 +25,7 @@ func decodeBatch(data []byte) (*savepb.Batch, error) {
 		return nil, err
 	case batch.Level > feature.Level:
 		return nil, fmt.Errorf("%w: it raises the feature level to %d", ErrNotUnderstood, batch.Level)
-	case hasUnknownFields(batch):
+	case hasUnknownFields(batch) || batch.Import != nil && hasUnknownFields(batch.Import):
 		return nil, fmt.Errorf("%w: it has an unknown field", ErrNotUnderstood)
 	}
 	return batch, nil

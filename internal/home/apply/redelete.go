@@ -10,7 +10,6 @@ import (
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/identity"
-	"github.com/shardline/shardline/internal/proto/keyed"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -19,20 +18,25 @@ const standIn = "operator"
 
 // HeldKey decides an attempt under the key of a deleted message that a force has lost. Only the leader asks, before the log.
 func (j Judge) HeldKey(name Name) (Outcome, error) {
+	message, err := j.heldBy(name)
+	if message == nil {
+		return Outcome{}, err
+	}
+	return keyOfDeleted(message.ID()), nil
+}
+
+// heldBy returns the erased record of such a message, or nil.
+func (j Judge) heldBy(name Name) (chain.Record, error) {
 	if j.Epoch == 0 {
-		return Outcome{}, nil
+		return nil, nil
 	}
 	known, err := j.Tombstones(name)
 	for _, t := range known {
-		switch id := t.Message.ID(); {
-		case id.Epoch() == j.Epoch || id.Stamp() < keyed.CutoffIn(name.Channel, j.Cutoff):
-		case wire.IsStateLog(name.Channel):
-			return Outcome{ID: id}, nil
-		default:
-			return keyOfDeleted(id), nil
+		if id := t.Message.ID(); id.Epoch() != j.Epoch && id.Stamp() >= j.Cutoff.In(name.Channel) {
+			return t.Message, nil
 		}
 	}
-	return Outcome{}, err
+	return nil, err
 }
 
 // keyOfDeleted keeps a key in use, so that a retry does not bring the message back.
@@ -90,7 +94,7 @@ func (j Judge) Owed(t Tombstone) (*wire.Content, error) {
 // messageOf returns the message that the shard keeps and a tombstone covers, or nil. Stores of old
 // releases can have one key twice, so the ID comes first. In a state log, a value's latest copy does.
 func (j Judge) messageOf(t Tombstone) (chain.Record, error) {
-	if t.IsErasure() || t.IsTrace() || t.Stamp() < keyed.CutoffIn(t.Channel, j.Cutoff) {
+	if t.IsErasure() || t.IsTrace() || t.Stamp() < j.Cutoff.In(t.Channel) {
 		return nil, nil
 	}
 	names := []Name{{Channel: t.Channel, ID: t.Message.ID()}, t.Name()}
@@ -121,6 +125,8 @@ type Force struct {
 	Now chain.Stamp
 	// LoggedStamps has the stamp that each entry had in the log, for as many as came from there.
 	LoggedStamps []chain.Stamp
+	// Unapplied has the IDs that the rest of its log would have given to deletions, also in entries that the force drops.
+	Unapplied map[chain.ID]bool
 }
 
 // Found is Entries for the rest of a survivor's log, which it alone applies, in the epoch that a force begins. It then saves
@@ -137,6 +143,9 @@ func (o *overlay) redelete(survivor Survivor) error {
 		switch {
 		case owed == nil || o.deleted[target] || debts[target].dated:
 		case t.Deletion == nil:
+			debts[target] = debt{owed, o.force.Now, false}
+		case o.force.Unapplied[t.Deletion.ID()]:
+			// The force has dropped its entry, so no reader has had it under that stamp.
 			debts[target] = debt{owed, o.force.Now, false}
 		default:
 			debts[target] = debt{owed, t.Deletion.ID().Stamp(), true}

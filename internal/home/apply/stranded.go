@@ -5,7 +5,6 @@ import (
 
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/feature"
-	"github.com/shardline/shardline/internal/proto/keyed"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -14,7 +13,7 @@ import (
 // SendAgain returns the send that made a stranded post, or nil if that has expired or has been deleted.
 // It has the post's first ID, key and salt, so it is saved once at most, and a tombstone that comes later still covers it.
 func (j Judge) SendAgain(channel string, post chain.Record) (*wire.Content, error) {
-	if !post.Kind().HasText() || post.Erased() || post.ID().Stamp() < keyed.CutoffIn(channel, j.Cutoff) {
+	if !post.Kind().HasText() || post.Erased() || post.ID().Stamp() < j.Cutoff.In(channel) {
 		return nil, nil
 	}
 	name := NameOfRecord(channel, post)

@@ -62,7 +62,7 @@ func (x *TraceIndex) CoversSend(send *wire.Content) bool {
 
 // TracesAMessage tells a trace from an alias, a clearing or a held send key, which have the same form.
 func (t Tombstone) TracesAMessage() bool {
-	return t.IsTrace() && !t.IsAlias() && !t.IsClearing() && !t.holdsAWrite()
+	return t.IsTrace() && !t.IsAlias() && !t.IsClearing() && !t.HoldsAKey()
 }
 
 // LacksClue reports whether this is a trace from a forced shard that a release up to 0.8.3 has made.
@@ -81,16 +81,24 @@ type OldTraces struct {
 
 // NewOldTraces takes traces that lack a clue.
 func NewOldTraces(traces []Tombstone) OldTraces {
-	old, dates := OldTraces{byPrint: map[string][]Tombstone{}}, map[[chain.SaltBytes]byte]bool{}
+	old, dates := OldTraces{byPrint: map[string][]Tombstone{}, lastEpoch: LastEpochOf(traces)}, map[[chain.SaltBytes]byte]bool{}
 	for _, t := range traces {
 		key := string(t.Message.Key())
-		old.byPrint[key], old.lastEpoch = append(old.byPrint[key], t), max(old.lastEpoch, t.Message.ID().Epoch())
+		old.byPrint[key] = append(old.byPrint[key], t)
 		for date := range chain.Redated([chain.SaltBytes]byte{}, t.Stamp()) {
 			dates[date] = true
 		}
 	}
 	old.dates = slices.Collect(maps.Keys(dates))
 	return old
+}
+
+// LastEpochOf returns the latest epoch of some traces' messages, or 0.
+func LastEpochOf(traces []Tombstone) (last uint32) {
+	for _, t := range traces {
+		last = max(last, t.Message.ID().Epoch())
+	}
+	return last
 }
 
 // CoverRetryOf reports whether a later epoch's copy of a post with its text has been deleted. It gives up once stopped fails.

@@ -45,7 +45,7 @@ func TestAMomentOfWrongTimeDeletesNothing(t *testing.T) {
 				if span := c.locate(n, &wire.Query{Channel: "club"}); span.ExpiredThrough != 0 {
 					t.Errorf("%s has deleted the channel through seq %d", n.name, span.ExpiredThrough)
 				}
-				if cutoff := n.host.Load().seat(0).disk.Cutoff(); time.Since(time.UnixMilli(int64(cutoff>>16))) < 29*day {
+				if cutoff := uint64(n.host.Load().seat(0).disk.Cutoff().All); time.Since(time.UnixMilli(int64(cutoff>>16))) < 29*day {
 					t.Errorf("%s is about to delete what is under 29 days old", n.name)
 				}
 			}
@@ -62,8 +62,8 @@ func TestWrongClocksAtRetentionsFirstStartDeleteNothing(t *testing.T) {
 	c.stepClocks(365 * day)
 	c.start(c.nodes...)
 	for _, n := range c.nodes {
-		c.await(n.name+" to have a cutoff", func() bool { s := n.host.Load().seat(0); return s != nil && s.disk.Cutoff() != 0 })
-		if cutoff := n.host.Load().seat(0).disk.Cutoff(); time.Since(time.UnixMilli(int64(cutoff>>16))) < 29*day {
+		c.await(n.name+" to have a cutoff", func() bool { s := n.host.Load().seat(0); return s != nil && uint64(s.disk.Cutoff().All) != 0 })
+		if cutoff := uint64(n.host.Load().seat(0).disk.Cutoff().All); time.Since(time.UnixMilli(int64(cutoff>>16))) < 29*day {
 			t.Errorf("%s is about to delete what is under 29 days old", n.name)
 		}
 	}

@@ -46,7 +46,7 @@ func TestASnapshotAndAMendingThatNeedEachOtherEndInARefill(t *testing.T) {
 	c.publish(func(m *netmap.Map) { m.Limits.RetentionSeconds = retention })
 	c.await("a cutoff", func() bool {
 		c.save("busy", rand.Text(), nil)
-		return c.nodes[0].host.Load().seat(0).disk.Cutoff() > uint64(target.Stamp())
+		return uint64(c.nodes[0].host.Load().seat(0).disk.Cutoff().All) > uint64(target.Stamp())
 	})
 	c.publish(func(m *netmap.Map) { m.Limits.RetentionSeconds = 0 })
 	for _, n := range c.nodes[:2] {

@@ -9,11 +9,10 @@ import (
 	"sync"
 
 	"github.com/shardline/shardline/internal/home/apply"
-	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/home/store"
 	"github.com/shardline/shardline/internal/link"
-	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/expiry"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -31,15 +30,12 @@ type merger struct {
 	link  *link.Link
 	// onlyTakes is set if this end gives nothing of its own.
 	onlyTakes bool
-	// hear, if set, gets what the other end remembers of the shard's histories.
-	hear func(replica.Heard)
 }
 
 // merge is for the end that has dialled. It returns the place through which the other then has this bridge's set.
 func (m merger) merge(shard uint32) (store.Place, error) {
 	ours, err := m.opening(shard, 0)
-	for first := true; err == nil; first = false {
-		ours.WantsGaps = first && m.hear != nil
+	for err == nil {
 		m.send(shard, ours)
 		var packet *savepb.Packet
 		if packet, err = readPacket(m.link, stallTime); err != nil {
@@ -48,9 +44,6 @@ func (m merger) merge(shard uint32) (store.Place, error) {
 		theirs := packet.GetMerge()
 		if theirs == nil || packet.Shard != shard {
 			return store.Place{}, errors.New("its answer is of another kind")
-		}
-		if ours.WantsGaps {
-			m.hear(replica.Heard{Epoch: theirs.GapsEpoch, Gaps: theirs.Gaps, Until: chain.Stamp(theirs.HeardUntil)})
 		}
 		ours, err = m.answer(shard, theirs)
 		if err == nil && len(theirs.Through)+len(ours.Through) == 0 {
@@ -71,7 +64,8 @@ func (m merger) opening(shard, theirEpoch uint32) (*savepb.Merge, error) {
 		return nil, err
 	}
 	have, err := set.Have(m.link.Remote)
-	return &savepb.Merge{Epoch: epoch, Cutoff: uint64(m.host.ownCutoff(shard, epoch)), Have: have[:]}, err
+	cutoff := m.host.ownCutoff(shard, epoch)
+	return &savepb.Merge{Epoch: epoch, Cutoff: uint64(cutoff.All), OwnCutoffs: cutoff.Bytes(), Have: have[:]}, err
 }
 
 // answer stores the other end's turn, and returns this one's.
@@ -91,18 +85,18 @@ func (m merger) answer(shard uint32, theirs *savepb.Merge) (*savepb.Merge, error
 }
 
 func (m merger) take(shard uint32, theirs *savepb.Merge) error {
-	if theirs.Cutoff != 0 {
-		m.host.cutoffs.Store(shard, toldCutoff{theirs.Epoch, chain.Stamp(theirs.Cutoff)})
+	if cutoff := expiry.Of(theirs.Cutoff, theirs.OwnCutoffs); !cutoff.IsZero() {
+		m.host.cutoffs.Store(shard, toldCutoff{theirs.Epoch, cutoff})
 	}
 	page, err := apply.DecodeTombstones(theirs.Tombstones)
 	switch folder := m.host.folder; {
 	case err != nil || len(theirs.Through) == 0:
 		return err
-	case !m.onlyTakes && folder.Space() == savepb.Space_SPACE_EXHAUSTED && !folder.HasReserve():
+	case !m.onlyTakes && folder.Space() == savepb.Space_SPACE_EXHAUSTED && !folder.HasRoomToPurge(store.PurgeStepBytes):
 		return errors.New("the disk is full")
 	}
 	// Otherwise one that has expired here would get a new place, and go round again.
-	page = apply.AllUnder(m.host.cutoffOf(shard), page)
+	page = apply.AllUnder(m.host.cutoffOf(shard).All, page)
 	return m.store.Deletions(shard).Merge(m.link.Remote, page, store.PlaceFromBytes(theirs.Through))
 }
 
@@ -120,15 +114,10 @@ func (h *Host) serveMerge(l *link.Link, packet *savepb.Packet) error {
 	if m := h.netmap.Load(); packet.GetMerge() == nil || int(packet.Shard) >= len(m.Shards) || m.WithKey(l.Remote) == nil {
 		return errors.New("that is no merge of this network")
 	}
-	var heard replica.Heard
-	if packet.GetMerge().WantsGaps && h.config.Heard != nil {
-		heard = h.config.Heard(packet.Shard)
-	}
 	return h.withOpenStore(func(s *store.Store) error {
 		m := merger{host: h, store: s, link: l}
 		ours, err := m.answer(packet.Shard, packet.GetMerge())
 		if err == nil {
-			ours.Gaps, ours.GapsEpoch, ours.HeardUntil = heard.Gaps, heard.Epoch, uint64(heard.Until)
 			m.send(packet.Shard, ours)
 		}
 		return err
@@ -149,27 +138,27 @@ func (h *Host) withOpenStore(use func(*store.Store) error) error {
 // toldCutoff is what a seat of a shard has last said of its retention.
 type toldCutoff struct {
 	epoch  uint32
-	cutoff chain.Stamp
+	cutoff expiry.Cutoff
 }
 
 // ownCutoff is zero unless this bridge has a seat in that epoch of the shard.
-func (h *Host) ownCutoff(shard, epoch uint32) chain.Stamp {
+func (h *Host) ownCutoff(shard, epoch uint32) expiry.Cutoff {
 	if s := h.seat(shard); s != nil && s.disk.Epoch() == epoch {
-		return chain.Stamp(s.disk.Cutoff())
+		return s.disk.Cutoff()
 	}
-	return 0
+	return expiry.Cutoff{}
 }
 
 // cutoffOf returns a stamp before which a shard's present epoch keeps nothing. An earlier
 // epoch's does not count, since a restore may be meant to undo a retention that was too short.
-func (h *Host) cutoffOf(shard uint32) chain.Stamp {
+func (h *Host) cutoffOf(shard uint32) expiry.Cutoff {
 	epoch := h.netmap.Load().Shards[shard].Epoch
 	own := h.ownCutoff(shard, epoch)
 	// A seat that is being refilled has none of its own yet.
-	if told, ok := h.cutoffs.Load(shard); ok && own == 0 && told.(toldCutoff).epoch == epoch {
+	if told, ok := h.cutoffs.Load(shard); ok && own.IsZero() && told.(toldCutoff).epoch == epoch {
 		return told.(toldCutoff).cutoff
 	} else if s := h.seat(shard); ok && s != nil && s.lags() {
-		return max(own, h.toldCutoffOf(shard))
+		return own.Or(h.toldCutoffOf(shard))
 	}
 	return own
 }
@@ -180,8 +169,7 @@ func (s *seat) takeDeletions(from *netmap.Bridge) error {
 		return errors.New("the map no longer has that bridge")
 	}
 	return s.consult(from, func(t transfer) error {
-		hear := func(heard replica.Heard) { s.do(func() { s.core.Hear(from.Key, heard) }) }
-		_, err := merger{host: s.host, store: s.store, link: t.link, onlyTakes: true, hear: hear}.merge(s.shard)
+		_, err := merger{host: s.host, store: s.store, link: t.link, onlyTakes: true}.merge(s.shard)
 		return err
 	})
 }
@@ -196,9 +184,6 @@ func (s *seat) gatherDeletions() {
 		return
 	}
 	s.gathering = true
-	if heard := s.host.config.Heard; heard != nil {
-		s.core.Hear(s.host.self, heard(s.shard))
-	}
 	go func() {
 		defer s.users.Done()
 		err := s.takeAllDeletions()

@@ -253,7 +253,6 @@ func TestARestoredBackupBeginsANewEpoch(t *testing.T) {
 	}
 	lost := c.save("club", "c", []byte("after the backup"))
 	c.wantHistory("club", append(kept[:2:2], lost), c.nodes...)
-	c.heardUntil.Store(uint64(lost.Stamp()))
 	oldDisk := c.nodes[2].copyDisk(0)
 	c.losePower(0, survivor)
 	survivor.dir = "/backups/one"
@@ -276,7 +275,7 @@ func TestARestoredBackupBeginsANewEpoch(t *testing.T) {
 		c.wantHistory("club", kept, n)
 	}
 	span := c.locate(c.nodes[0], &wire.Query{Channel: "club", After: chain.CursorAt(lost)})
-	if span.ResetTo.GetSeq() != 2 || span.After.Seq != 2 || span.Through != 3 || span.Epoch != 1 {
+	if span.ResetTo == nil || span.ResetTo.Seq != 0 || span.After.Seq != 0 || span.Through != 3 || span.Epoch != 1 {
 		t.Errorf("a cursor at a lost message gives %v", span)
 	}
 	if _, problem := c.nodes[0].host.Load().Page("club", 0, 0, 1); problem.GetCode() != wire.Code_CODE_UNAVAILABLE {

@@ -106,7 +106,8 @@ func (t transfer) sendDeletions(mayRead func() *wire.Problem) error {
 		if err != nil {
 			return err
 		}
-		answer := &savepb.Merge{Tombstones: apply.EncodeTombstones(page...), Through: through[:], Cutoff: t.disk.Cutoff()}
+		cutoff := t.disk.Cutoff()
+		answer := &savepb.Merge{Tombstones: apply.EncodeTombstones(page...), Through: through[:], Cutoff: uint64(cutoff.All), OwnCutoffs: cutoff.Bytes()}
 		if err := t.send(&savepb.Packet{Kind: &savepb.Packet_Merge{Merge: answer}}); err != nil || through == (store.Place{}) {
 			return err
 		}

@@ -15,7 +15,7 @@ import (
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/home/store"
 	"github.com/shardline/shardline/internal/link"
-	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/expiry"
 	"github.com/shardline/shardline/internal/proto/feature"
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
@@ -121,7 +121,7 @@ func restAfterRound(ctx context.Context, began time.Time) {
 
 // hold follows a round that failed. One such is usually a bridge's fault, and the next bridge is asked at once.
 // After more the copy may stand still for long, so its deleted and expired messages are erased where they lie.
-func (c *followedCopy) hold(ctx context.Context, cutoff chain.Stamp, began time.Time) error {
+func (c *followedCopy) hold(ctx context.Context, cutoff expiry.Cutoff, began time.Time) error {
 	if !c.held {
 		c.held = true
 		return nil
@@ -195,24 +195,24 @@ func (f *Follower) keepMap() (version uint64, _ error) {
 }
 
 // takeDeletions also returns the seat's cutoff.
-func (c *followedCopy) takeDeletions(st stream) (chain.Stamp, error) {
+func (c *followedCopy) takeDeletions(st stream) (none expiry.Cutoff, _ error) {
 	for set := c.store.Deletions(st.of); ; {
 		have, err := set.Have(st.link.Remote)
 		if err != nil {
-			return 0, err
+			return none, err
 		}
 		_ = st.send(&savepb.Packet{Kind: &savepb.Packet_Merge{Merge: &savepb.Merge{Have: have[:]}}}) // As in greet.
 		answer, err := st.receive()
 		through := store.PlaceFromBytes(answer.GetMerge().GetThrough())
 		if err != nil || through == (store.Place{}) {
-			return chain.Stamp(answer.GetMerge().GetCutoff()), err
+			return expiry.Of(answer.GetMerge().GetCutoff(), answer.GetMerge().GetOwnCutoffs()), err
 		}
 		page, err := apply.DecodeTombstones(answer.GetMerge().Tombstones)
 		if err != nil {
-			return 0, err
+			return none, err
 		}
 		if err := set.Merge(st.link.Remote, page, through); err != nil {
-			return 0, err
+			return none, err
 		}
 	}
 }
@@ -234,7 +234,7 @@ func (c *followedCopy) takeSnapshot(st stream, record *savepb.SeatRecord) error 
 	if err := c.disk.CheckStaged(manifest.Marks); err != nil {
 		return err
 	}
-	if err := c.disk.CheckSpareRedundant(st.until, chain.Stamp(manifest.Progress.Cutoff)); err != nil {
+	if err := c.disk.CheckSpareRedundant(st.until, apply.CutoffOf(manifest.Progress)); err != nil {
 		return c.aboutSpare(err)
 	}
 	hard, err := c.hardAt(record, manifest.Progress)
@@ -286,22 +286,27 @@ func (f *Follower) keepScrubbing(ctx context.Context) error {
 }
 
 func (f *Follower) keepPurging(ctx context.Context) error {
-	swept := make([]uint64, len(f.copies))
+	swept := make([]expiry.Cutoff, len(f.copies))
+	pace := purgePace{store: f.store}
 	for pause := purgeNotice; rest(ctx, pause); {
 		if rots, _ := f.store.Rots(); len(rots) > 0 {
 			return fmt.Errorf("%w: a table of shard %d", store.ErrDamaged, rots[0].Shard)
 		}
-		earnedRest := timePurge(f.store)
-		if err := cmp.Or(f.sweep(ctx, swept), f.tendState(ctx), f.purge(ctx)); err != nil && ctx.Err() == nil {
+		pace.begin()
+		err := cmp.Or(f.sweep(ctx, swept), f.tendState(ctx))
+		unfinished, failure := f.purge(ctx)
+		if err = cmp.Or(err, failure); err != nil && ctx.Err() == nil {
 			f.config.Logger.Warn("deleted text stays on the disk for now", "error", err)
 		}
-		pause = max(earnedRest(), purgeNotice)
+		if pause = purgeNotice; !unfinished {
+			pause = max(pace.end(), purgeNotice)
+		}
 	}
 	return nil
 }
 
 // sweep takes the cutoff to which each shard has been swept, and moves it.
-func (f *Follower) sweep(ctx context.Context, swept []uint64) error {
+func (f *Follower) sweep(ctx context.Context, swept []expiry.Cutoff) error {
 	for shard, c := range f.copies {
 		cutoff := c.disk.Cutoff()
 		if cutoff == swept[shard] {
@@ -309,7 +314,7 @@ func (f *Follower) sweep(ctx context.Context, swept []uint64) error {
 		}
 		done, err := c.disk.Expire(ctx, staleKeysTurn/time.Duration(len(f.copies)))
 		for more := true; more && err == nil; {
-			more, err = f.store.Deletions(uint32(shard)).Expire(chain.Stamp(cutoff))
+			more, err = f.store.Deletions(uint32(shard)).Expire(cutoff.All)
 		}
 		if err != nil {
 			return err
@@ -320,10 +325,11 @@ func (f *Follower) sweep(ctx context.Context, swept []uint64) error {
 	return nil
 }
 
-func (f *Follower) purge(ctx context.Context) error {
+func (f *Follower) purge(ctx context.Context) (unfinished bool, _ error) {
 	residue, err := f.store.Residue()
 	if err == nil && len(residue.Logs) > 0 {
+		residue.Turn = purgeTurn
 		err = f.store.Purge(ctx, residue)
 	}
-	return cmp.Or(err, f.store.RetryRemovals())
+	return residue.Unfinished, cmp.Or(err, f.store.RetryRemovals())
 }

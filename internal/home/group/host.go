@@ -24,17 +24,18 @@ const spaceInterval = 250 * time.Millisecond
 
 // Host runs all of one bridge's seats on one store.
 type Host struct {
-	config     Config
-	self       identity.Key
-	started    time.Time
-	metrics    *metrics
-	links      *links
-	folder     *store.Folder
-	witness    *store.Witness
-	witnessing sync.WaitGroup
-	draining   atomic.Bool
-	backlogs   backlogs
-	sifter     *Sifter
+	config       Config
+	self         identity.Key
+	started      time.Time
+	metrics      *metrics
+	links        *links
+	folder       *store.Folder
+	witness      *store.Witness
+	witnessing   sync.WaitGroup
+	draining     atomic.Bool
+	backlogs     backlogs
+	sifter       *Sifter
+	sharedChecks sharedChecks
 
 	netmap atomic.Pointer[netmap.Map]
 	diskID atomic.Pointer[string]

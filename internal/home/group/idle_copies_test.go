@@ -12,6 +12,7 @@ import (
 
 	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/expiry"
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
@@ -107,7 +108,7 @@ func TestARestoredCopyDoesNotExpireByARetentionThatWasUndone(t *testing.T) {
 	h := former.host.Load()
 	c.await("the restored seat to stop", func() bool { return h.seat(0) == nil })
 	// The holders keep the cutoff of a retention that the map no longer has.
-	h.cutoffs.Store(uint32(0), toldCutoff{cutoff: ids[0].Stamp() + 1})
+	h.cutoffs.Store(uint32(0), toldCutoff{cutoff: expiry.Cutoff{All: ids[0].Stamp() + 1}})
 	purge := func(retention time.Duration) {
 		c.publish(func(m *netmap.Map) { m.Limits.RetentionSeconds = int64(retention.Seconds()) })
 		p := newStrayPurge(h, h.store)

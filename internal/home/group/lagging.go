@@ -9,7 +9,7 @@ import (
 
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/home/store"
-	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/expiry"
 )
 
 // lagPatience is how long a seat may fail to follow its log before its deleted text counts as stray.
@@ -62,7 +62,7 @@ func (l *laggard) purge(end store.Place) error {
 	by := purgedBy{end, s.host.toldCutoffOf(s.shard)}
 	if isBackup(held) && !s.status().Copying {
 		// It may be about to undo a retention that was too short.
-		by.cutoff = 0
+		by.cutoff = expiry.Cutoff{}
 	}
 	if err == nil && l.done.end == (store.Place{}) {
 		l.done.end, err = s.store.Deletions(s.shard).Honoured()
@@ -79,9 +79,9 @@ func (l *laggard) purge(end store.Place) error {
 }
 
 // toldCutoffOf returns what the other seats have last said of a shard's present epoch, as far as the map's retention accounts for it.
-func (h *Host) toldCutoffOf(shard uint32) chain.Stamp {
+func (h *Host) toldCutoffOf(shard uint32) expiry.Cutoff {
 	if told, ok := h.cutoffs.Load(shard); ok && told.(toldCutoff).epoch == h.netmap.Load().Shards[shard].Epoch {
-		return min(told.(toldCutoff).cutoff, h.cutoffByMap(shard))
+		return told.(toldCutoff).cutoff.Within(h.cutoffByMap(shard))
 	}
-	return 0
+	return expiry.Cutoff{}
 }

@@ -22,7 +22,7 @@ type fillable struct {
 
 func (f *fillable) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	if f.full.Load() {
-		return vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: 400 << 20}, nil
+		return vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: 100 << 20}, nil
 	}
 	return vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: 50 << 30}, nil
 }

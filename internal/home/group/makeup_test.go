@@ -195,7 +195,7 @@ func TestARestoreDoesNotServeWhatHasExpiredSinceItsBackup(t *testing.T) {
 			}
 			c.restoreFrom(survivor, "/backup", time.Now().Add(test.operator))
 			for _, n := range c.nodes {
-				if cutoff := chain.Stamp(n.host.Load().seat(0).disk.Cutoff()); cutoff > id.Stamp() != test.expired {
+				if cutoff := n.host.Load().seat(0).disk.Cutoff().All; cutoff > id.Stamp() != test.expired {
 					t.Errorf("%s has its cutoff %v after the message", n.name, cutoff.Time().Sub(id.Time()))
 				}
 			}

@@ -33,8 +33,15 @@ func newMetrics(h *Host) *metrics {
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts(counter("disk_space", "Free disk: 0 ample, 1 low, 2 exhausted.")),
 		func() float64 { return float64(h.folder.Space()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts(counter("disk_room_bytes", "What the disk can still take before it is low.")),
+		func() float64 { return float64(h.folder.Room()) })
+	attempts := factory.NewCounterVec(counter("attempts_total", "Attempts to save, by outcome."), []string{"outcome"})
+	// A rate would miss the count with which a series begins.
+	for _, outcome := range append(wire.ProblemLabels(), "saved") {
+		attempts.WithLabelValues(outcome)
+	}
 	return &metrics{
-		attempts:      factory.NewCounterVec(counter("attempts_total", "Attempts to save, by outcome."), []string{"outcome"}),
+		attempts:      attempts,
 		saveSeconds:   histogram("save_seconds", "Time from an attempt's arrival to its ack."),
 		writeSeconds:  histogram("log_write_seconds", "Time to write and sync a batch of the log."),
 		leaderChanges: factory.NewCounter(counter("leader_changes_total", "New leaders seen by this bridge's seats.")),
@@ -74,6 +81,9 @@ var seatGauges = []struct {
 	{seatGauge("applied_index", "The last log entry applied."), func(s Status) uint64 { return s.Applied }},
 }
 
+var slowSeat = prometheus.NewDesc("shardline_group_slow_seat", "1 for a bridge that this seat finds far slower than the other two, or lately has.",
+	[]string{"shard", "bridge", "finding"}, nil)
+
 func oneIf(condition bool) uint64 {
 	if condition {
 		return 1
@@ -85,6 +95,7 @@ func (seatCollector) Describe(descs chan<- *prometheus.Desc) {
 	for _, gauge := range seatGauges {
 		descs <- gauge.desc
 	}
+	descs <- slowSeat
 }
 
 func (c seatCollector) Collect(values chan<- prometheus.Metric) {
@@ -92,6 +103,9 @@ func (c seatCollector) Collect(values chan<- prometheus.Metric) {
 		for _, gauge := range seatGauges {
 			values <- prometheus.MustNewConstMetric(gauge.desc, prometheus.GaugeValue,
 				float64(gauge.value(status)), strconv.Itoa(int(status.Shard)))
+		}
+		if status.Slow != "" {
+			values <- prometheus.MustNewConstMetric(slowSeat, prometheus.GaugeValue, 1, strconv.Itoa(int(status.Shard)), status.Slow, status.Finding)
 		}
 	}
 }

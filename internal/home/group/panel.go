@@ -12,7 +12,6 @@ import (
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/home/stranded"
 	"github.com/shardline/shardline/internal/link"
-	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
@@ -242,7 +241,7 @@ func (h *Host) answererOf(shard uint32, opening *savepb.Vouch) (answerer, error)
 // holds says yes to a head only if the seat has just read all its records.
 func (s *seat) holds(q *savepb.Questions, justChecked bool) (*savepb.Answers, error) {
 	answers := new(savepb.Answers)
-	holder := stranded.Holder{Find: s.disk.Find, Outdates: s.outdates, Cutoff: chain.Stamp(s.disk.Cutoff()), Horizon: s.disk.Horizon()}
+	holder := stranded.Holder{Find: s.disk.Find, Outdates: s.outdates, Cutoff: s.disk.Cutoff(), Horizon: s.disk.Horizon()}
 	var aliases []apply.Tombstone
 	for _, post := range q.GetPosts() {
 		held, some, err := holder.Has(post)

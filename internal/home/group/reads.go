@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/home/marks"
 	"github.com/shardline/shardline/internal/home/store"
 	"github.com/shardline/shardline/internal/proto/chain"
@@ -84,8 +85,8 @@ func (s *seat) release(now time.Duration) {
 	}
 	status, committedMs := s.status(), chain.Stamp(s.core.Progress().Stamp).UnixMilli()
 	confirmation := Confirmation{Epoch: status.Epoch, TimeMs: s.core.Trusted().UnixMilli(), Leader: status.Leader, groupMs: s.core.Now().UnixMilli()}
-	confirmation.Level = s.core.Progress().Level
-	confirmation.Mark, confirmation.Cutoff = marks.Of(status.Epoch, s.core.Progress()), s.core.Progress().Cutoff
+	confirmation.Level, confirmation.Verdict = s.core.Progress().Level, s.verdict
+	confirmation.Mark, confirmation.Cutoff = marks.Of(status.Epoch, s.core.Progress()), apply.CutoffOf(s.core.Progress())
 	confirmation.Gaps = s.disk.Gaps()
 	s.lateCommit.share(s.core.Stalls())
 	s.confirmedMs.Store(confirmation.groupMs)
@@ -158,13 +159,16 @@ func (h *Host) Resolve(ctx context.Context, shard uint32, confirmation Confirmat
 			return nil, problem
 		}
 	}
-	problem = s.read(confirmation.Epoch, func() error {
+	problem = s.readForClient(confirmation.Epoch, func() error {
 		view, err := s.disk.View()
 		if err != nil {
 			return err
 		}
 		defer view.Close()
-		spans, err = view.Spans(s.lateCommit.correctGuesses(queries, s.confirmedMs.Load()))
+		placed, err := view.FollowMoved(s.lateCommit.correctGuesses(queries, s.confirmedMs.Load()))
+		if err == nil {
+			spans, err = view.Spans(placed)
+		}
 		return err
 	})
 	if problem != nil {
@@ -172,7 +176,12 @@ func (h *Host) Resolve(ctx context.Context, shard uint32, confirmation Confirmat
 	}
 	m := h.netmap.Load()
 	for i, query := range queries {
-		if problem := checkQuery(query, m.Home(query.Channel) == shard, confirmation.Epoch); problem != nil {
+		epoch := confirmation.Epoch
+		if query.After.GetTimeMs() < chain.Stamp(s.disk.Import().GetStamp()).UnixMilli() {
+			// The cursor may be from the network that was exported, which had epochs of its own.
+			epoch = chain.MaxEpoch
+		}
+		if problem := checkQuery(query, m.Home(query.Channel) == shard, epoch); problem != nil {
 			spans[i] = &wire.Span{Problem: problem}
 		}
 	}
@@ -202,7 +211,7 @@ func checkQuery(query *wire.Query, atHome bool, epoch uint32) *wire.Problem {
 	switch {
 	case !atHome:
 		return wire.Problemf(wire.Code_CODE_INVALID, "the channel has another home shard")
-	case !isID(query.AfterId) || !isID(query.BeforeId):
+	case !isID(query.AfterId) || !isID(query.BeforeId) || !isID(query.MessageId):
 		return wire.Problemf(wire.Code_CODE_INVALID, "a message ID has 16 bytes")
 	case query.After.GetEpoch() > epoch:
 		return unavailable("the cursor is of epoch %d, and this bridge's map has epoch %d", query.After.Epoch, epoch)
@@ -220,9 +229,16 @@ func (s *seat) read(epoch uint32, read func() error) *wire.Problem {
 	if !before.Cleared {
 		return unavailable("this bridge's seat in shard %d is waiting for %s", s.shard, before.Waiting)
 	}
+	imported := s.disk.Import()
+	if problem := apply.ProblemOfImport(imported); problem != nil {
+		return problem
+	}
 	err := read()
 	for until := time.Now().Add(mendWait); errors.Is(err, store.ErrRotten) && time.Now().Before(until) && rest(s.ctx, mendInterval/2); {
 		err = read()
+	}
+	if s.disk.Import() != imported {
+		return unavailable("an import into shard %d has begun", s.shard)
 	}
 	if now := s.host.netmap.Load().Shards[s.shard].Epoch; now != epoch || before.Epoch != epoch {
 		return unavailable("shard %d has epoch %d here, not %d", s.shard, now, epoch)
@@ -241,7 +257,7 @@ func (h *Host) Page(channel string, epoch uint32, after, through uint64) (run ch
 	if s == nil {
 		return run, notSeated(shard)
 	}
-	problem = s.read(epoch, func() (err error) {
+	problem = s.readForClient(epoch, func() (err error) {
 		run, err = s.disk.Page(channel, after, through)
 		return err
 	})
@@ -256,7 +272,7 @@ func (h *Host) Head(channel string) (run chain.Run, epoch uint32, problem *wire.
 	if epoch = m.Shards[shard].Epoch; s == nil {
 		return run, epoch, notSeated(shard)
 	}
-	problem = s.read(epoch, func() error {
+	problem = s.readForClient(epoch, func() error {
 		head, err := s.disk.Head(channel)
 		if err == nil {
 			run, err = chain.NewRun(head.ID.Seq(), head.Hash, nil)

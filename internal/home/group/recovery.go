@@ -153,7 +153,7 @@ func (r Recovery) judge(s *seat, post *wire.Stranded) (send *wire.Content, verdi
 	}
 	var outcome apply.Outcome
 	problem := s.read(r.epoch, func() (err error) {
-		judge := apply.Judge{Find: s.disk.Find, Tombstones: s.disk.Tombstones, Cutoff: chain.Stamp(s.disk.Cutoff()), Epoch: r.epoch}
+		judge := apply.Judge{Find: s.disk.Find, Tombstones: s.disk.Tombstones, Cutoff: s.disk.Cutoff(), Epoch: r.epoch}
 		if judge.Horizon = s.disk.Horizon(); wire.IsStateLog(post.Channel) {
 			if outdated, err := s.outdates(post.Channel, record, keyed.IsClearing(record)); outdated || err != nil {
 				return err
@@ -162,9 +162,8 @@ func (r Recovery) judge(s *seat, post *wire.Stranded) (send *wire.Content, verdi
 		if send, err = judge.SendAgain(post.Channel, record); send == nil || err != nil {
 			return err
 		}
-		if outcome, err = judge.Repeat(send); !outcome.Decided() && err == nil {
-			outcome, err = judge.HeldKey(apply.NameOf(send))
-		}
+		judge.CompareReplaced = s.disk.CompareReplaced
+		outcome, err = judge.UsedKey(send)
 		return err
 	})
 	switch {

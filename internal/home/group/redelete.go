@@ -6,7 +6,6 @@ import (
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/home/store"
 	"github.com/shardline/shardline/internal/proto/chain"
-	"github.com/shardline/shardline/internal/proto/keyed"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -40,6 +39,7 @@ func (s *seat) keepHonouring() {
 // honour goes from where the last pass ended to the end of the set.
 func (s *seat) honour() error {
 	set, epoch := s.store.Deletions(s.shard), s.disk.Epoch()
+	repays := s.mayOweSinceImport(epoch) && !s.disk.Import().GetClosed()
 	place, err := set.Honoured()
 	// Erasures and traces wait for the end, where one pass through the messages serves them all.
 	var erasures []apply.Tombstone
@@ -72,12 +72,19 @@ func (s *seat) honour() error {
 		return err
 	}
 	s.honoured.Store(place)
+	if repays && (mayEndValues || len(erasures) > 0) {
+		// Those may have added to the set.
+		signal(s.setGrew)
+	} else if repays {
+		s.repaidIn.Store(epoch)
+		s.host.config.Rebuilt(s.shard)
+	}
 	return nil
 }
 
 // mayKeepTraced reports whether a tombstone is the trace of a message that has not expired in this seat's copy.
 func (s *seat) mayKeepTraced(t apply.Tombstone) bool {
-	return t.TracesAMessage() && t.Stamp() >= chain.Stamp(s.disk.Cutoff())
+	return t.TracesAMessage() && t.Stamp() >= s.disk.Cutoff().All
 }
 
 // redelete judges some tombstones by a copy that is current, with no retry of their messages left in the leader's log.
@@ -90,7 +97,7 @@ func (s *seat) redelete(epoch uint32, page []apply.Tombstone) error {
 		return problem
 	}
 	var owed []*wire.Content
-	judge := apply.Judge{Find: s.disk.Find, Tombstones: s.disk.Tombstones, Cutoff: chain.Stamp(s.disk.Cutoff()), Epoch: epoch}
+	judge := apply.Judge{Find: s.disk.Find, Tombstones: s.disk.Tombstones, Cutoff: s.disk.Cutoff(), Epoch: epoch}
 	problem = s.read(epoch, func() error {
 		for _, t := range page {
 			if deletion, err := judge.Owed(t); err != nil {
@@ -134,7 +141,7 @@ func (s *seat) saveDeletions(now Confirmation, deletions []*wire.Content) (saved
 		switch r := <-results; {
 		case r.problem == nil:
 			saved++
-		case r.target.Stamp() >= keyed.CutoffIn(r.log, chain.Stamp(s.disk.Cutoff())): // Or else retention has taken it meanwhile.
+		case r.target.Stamp() >= s.disk.Cutoff().In(r.log): // Or else retention has taken it meanwhile.
 			failure = r.problem
 		}
 	}

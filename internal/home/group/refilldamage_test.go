@@ -36,7 +36,7 @@ func TestARefillThatMeetsDamageUnderRetentionCostsNoOtherData(t *testing.T) {
 	runs := map[string]chain.Run{"ants": must(c.survivor.host.Load().seat(0).disk.Page("ants", 0, 1))}
 	c.publish(func(m *netmap.Map) { m.Limits.RetentionSeconds = 1 })
 	for _, n := range c.nodes {
-		c.await(n.name+" to let it expire", func() bool { return n.host.Load().seat(0).disk.Cutoff() > uint64(old.Stamp()) })
+		c.await(n.name+" to let it expire", func() bool { return uint64(n.host.Load().seat(0).disk.Cutoff().All) > uint64(old.Stamp()) })
 		must(n.host.Load().seat(0).disk.Sweep(""))
 	}
 	c.publish(func(m *netmap.Map) { m.Limits.RetentionSeconds = 3600 })

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/home/admit"
+	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/store"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -28,6 +29,9 @@ func (s *seat) request(request admit.Request) bool {
 		return false
 	}
 	request.Arrived = time.Since(s.host.started)
+	if request.Send.GetPatient() {
+		return s.requests.putUnhurried(request, replica.TickInterval)
+	}
 	return s.requests.put(request)
 }
 
@@ -43,7 +47,7 @@ func (s *seat) serve(now time.Duration) error {
 		s.desk.SetSkew(paths.Skew(s.shard))
 	}
 	s.shareBacklog()
-	if s.offer(now); s.doubt.Load() != "" {
+	if s.offer(now, s.gather(now)); s.doubt.Load() != "" {
 		s.desk.TurnAway(unavailable("this bridge's seat in shard %d is waiting for %s", s.shard, s.doubt.Load()))
 	}
 	more, err := s.desk.Serve(now)
@@ -59,9 +63,24 @@ func (s *seat) serve(now time.Duration) error {
 
 func (s *seat) recall() { s.desk.Recall(time.Since(s.host.started), s.disk.PageFrom) }
 
-func (s *seat) offer(now time.Duration) {
+// gather returns the requests that are not to wait for others.
+func (s *seat) gather(now time.Duration) []admit.Request {
+	before := s.posts.Deadline()
+	requests := s.posts.Pass(now, s.requests.take())
+	if due := s.posts.Deadline(); due != before && due != wire.Never {
+		s.postsDue.Reset(due - now)
+	}
+	return requests
+}
+
+func (s *seat) mayWait(channel string) bool {
+	ask := s.host.config.MayWait
+	return ask != nil && s.core.Leads() && ask(s.shard, channel)
+}
+
+func (s *seat) offer(now time.Duration, requests []admit.Request) {
 	bytes := 0
-	for _, request := range s.requests.take() {
+	for _, request := range requests {
 		bytes += request.Bytes()
 		s.desk.Offer(now, request)
 	}

@@ -40,6 +40,8 @@ type seat struct {
 	// These belong to the loop.
 	core      *replica.Replica
 	desk      *admit.Desk
+	posts     admit.Gathering
+	postsDue  *time.Timer
 	backlog   admit.Backlog
 	netmap    *netmap.Map
 	layout    replica.Layout
@@ -47,6 +49,7 @@ type seat struct {
 	waiters   []waiter
 	unflushed []*link.Link
 	contact   contact
+	verdict   *wire.Verdict
 	// sending cancels the transfers that are under way, by their IDs.
 	sending map[uint64]context.CancelFunc
 	// gathering is set while the other bridges are asked for their deletions.
@@ -83,6 +86,8 @@ type seat struct {
 	// honoured is the store.Place through which the seat owes no deletion, and setGrew signals that there are more.
 	honoured atomic.Value
 	setGrew  chan struct{}
+	// repaidIn is the epoch in which the seat has honoured its whole set after an import's opening.
+	repaidIn atomic.Uint32
 	// receiving lets in one snapshot at a time.
 	receiving sync.Mutex
 	incoming  atomic.Pointer[link.Link]
@@ -123,6 +128,7 @@ func startSeat(h *Host, m *netmap.Map, shard uint32) (*seat, error) {
 		s.core.Drain()
 	}
 	s.desk = admit.NewDesk(s.core, disk, s.audience)
+	s.posts.MayWait, s.postsDue = s.mayWait, time.NewTimer(wire.Never)
 	s.desk.SetStateLedger(disk)
 	s.recall()
 	if err := s.showDoubt(waitingToCompare); err != nil {
@@ -188,7 +194,7 @@ func (s *seat) setMap(m *netmap.Map) {
 	s.nameHolders(s.seating.Load().Record)
 	s.reportRefusals()
 	s.desk.SetOwnLimits(m.OwnLimits)
-	s.retention.Store(int64(s.layout.Retention))
+	s.retention.Store(int64(s.layout.ShortestRetention()))
 }
 
 func (s *seat) loop() {
@@ -212,6 +218,7 @@ func (s *seat) loop() {
 			s.reportRefusals()
 			s.reportSendDelays()
 			s.core.Tick()
+			s.followVerdict()
 			s.noteFinished()
 			s.shareLog()
 			s.repeatWishes()
@@ -239,6 +246,7 @@ func (s *seat) awaitWork(ticks <-chan time.Time) bool {
 	case <-s.ctx.Done():
 	case <-s.events.ready:
 	case <-s.requests.ready:
+	case <-s.postsDue.C:
 	case <-ticks:
 		return true
 	}
@@ -298,6 +306,9 @@ func (s *seat) show() {
 	}
 	status.OutOfTouch = !s.keepContact() && core.Cleared
 	s.showHolders(&status)
+	if s.verdict != nil {
+		status.Slow, status.Finding = s.verdict.Bridge, s.verdict.Finding.Label()
+	}
 	if core.Leader != replica.Nobody {
 		status.Leader = s.names[core.Leader]
 	}
@@ -344,13 +355,14 @@ func (s *seat) answer() {
 
 // finish answers whoever still waits.
 func (s *seat) finish() {
+	s.setVerdict(nil)
 	s.events.close()
 	s.requests.close()
 	for _, event := range s.events.take() {
 		event()
 	}
 	now := time.Since(s.host.started)
-	s.offer(now)
+	s.offer(now, append(s.posts.Empty(), s.requests.take()...))
 	s.desk.Abandon()
 	s.desk.TurnAway(notSeated(s.shard))
 	s.reply(now)

@@ -3,8 +3,6 @@ package group
 import (
 	"cmp"
 	"context"
-	"errors"
-	"runtime"
 	"sync"
 	"time"
 
@@ -20,13 +18,12 @@ import (
 const (
 	// indexRest only bounds what a read finds left to index, and how long an old value waits for its purge.
 	indexRest = 250 * time.Millisecond
-	trimRest  = 10 * time.Minute
+	// A seat that finds manyLogs changed rests for longer, since a log costs less the more share its step.
+	manyLogs, busyIndexRest = 8, 4 * time.Second
+	trimRest                = 10 * time.Minute
 	// renewRest follows each value that is saved again, so that those leave the log to posts.
 	renewRest = time.Millisecond
 )
-
-// readingState leaves most processors to delivery.
-var readingState = make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 2))
 
 // State reads a channel's state, with every write that was acknowledged before the call.
 func (h *Host) State(ctx context.Context, query *wire.StateQuery) (page *wire.StatePage, problem *wire.Problem) {
@@ -38,23 +35,13 @@ func (h *Host) State(ctx context.Context, query *wire.StateQuery) (page *wire.St
 	if s == nil {
 		return nil, notSeated(shard)
 	}
-	now, problem := s.await(ctx, 0, confirmTime)
+	now, problem := s.confirmRead(ctx, query.Patient)
 	if problem != nil {
 		return nil, problem
 	}
-	problem = s.read(now.Epoch, func() (err error) {
+	problem = s.readForClient(now.Epoch, func() (err error) {
 		if s.disk.Level() < feature.Of(wire.Kind_KIND_STATE).Level {
 			return keyed.ErrNoState
-		}
-		// A log that takes long to index, as after a refill, must not keep the others' readers from their turns.
-		if err := s.disk.IndexState(ctx, query.Channel); err != nil {
-			return err
-		}
-		select {
-		case readingState <- struct{}{}:
-			defer func() { <-readingState }()
-		case <-ctx.Done():
-			return errors.New("this bridge is busy with other reads of state")
 		}
 		page, err = s.disk.State(ctx, query)
 		return err
@@ -72,7 +59,9 @@ func inItsLog(send *wire.Send) *wire.Send {
 
 func (s *seat) keepIndexing() {
 	for pause := indexRest; rest(s.ctx, pause); {
-		pause = indexRest
+		if pause = indexRest; s.disk.UnindexedLogs() >= manyLogs {
+			pause = busyIndexRest
+		}
 		if err := s.disk.TendIndex(s.ctx); err != nil && s.ctx.Err() == nil {
 			s.logger.Warn("old values of the state stay on the disk for now", "error", err)
 			pause = leastPurgeRest

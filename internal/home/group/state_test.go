@@ -112,7 +112,7 @@ func TestEraseReportsAFailureForAValueThatIsOlderThanTheRetention(t *testing.T) 
 	var answer *wire.Erased
 	c.await("a leader to answer once the cutoff has passed the value", func() bool {
 		host := c.awaitLeader().host.Load()
-		passed := host.seat(0).disk.Cutoff() > uint64(id.Stamp())
+		passed := uint64(host.seat(0).disk.Cutoff().All) > uint64(id.Stamp())
 		answer = host.Erase(t.Context(), strings.Repeat("x", chain.MaxNameBytes+1), &wire.Erase{User: "eve"})
 		return passed && (answer.Problem == nil || answer.Problem.Permanent())
 	})

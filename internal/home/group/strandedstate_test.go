@@ -1,6 +1,7 @@
 package group
 
 import (
+	"bytes"
 	"testing"
 
 	"github.com/shardline/shardline/internal/proto/chain"
@@ -54,6 +55,15 @@ func TestTheRepeatOfAStrandedWriteThatHasBeenReplacedOrClearedWritesNothing(t *t
 	writeFirst(c)
 	if problem := c.writeUnder("first", keyed.Write{Name: "replaced there", Value: []byte("another")}); problem.GetCode() != wire.Code_CODE_KEY_REUSED {
 		t.Errorf("another value under the key got %v", problem)
+	}
+	for _, name := range names {
+		send, content := newSend("club", "", nil), keyed.Write{Name: name, Value: []byte("another")}.Content("club", "first")
+		content.User, content.Salt, content.ExpiresMs = send.Content.User, bytes.Repeat([]byte{1}, chain.SaltBytes), send.Content.ExpiresMs
+		content.Sender = bytes.Repeat([]byte{2}, len(send.Content.Sender))
+		send.Epoch, send.Content = c.netmap.Shards[0].Epoch, content
+		if problem := c.send(send).Problem; !problem.GetSuperseded() {
+			t.Errorf("%s: another device's value under the key got %v", name, problem)
+		}
 	}
 	c.wantState("replaced since/ada=second replaced there/ada=second", c.nodes[3])
 }

@@ -4,11 +4,12 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/store"
-	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/expiry"
 )
 
 // Stray text is what no shard's log reaches: the data of a seat that lags or that the bridge has lost, spares, damaged-N folders and stranded posts.
@@ -34,7 +35,7 @@ type strayPurge struct {
 
 type purgedBy struct {
 	end    store.Place
-	cutoff chain.Stamp
+	cutoff expiry.Cutoff
 }
 
 type strandedPurge struct {
@@ -88,8 +89,8 @@ func (p *strayPurge) run(ctx context.Context) error {
 	p.publish(former, lagging)
 	// Tombstones go last, once the cutoff has taken their messages out of everything here.
 	for shard := range ends {
-		for more := h.cutoffOf(shard) > 0; more && failures == nil && ctx.Err() == nil; {
-			more, failures = p.store.Deletions(shard).Expire(h.cutoffOf(shard))
+		for more := h.cutoffOf(shard).All > 0; more && failures == nil && ctx.Err() == nil; {
+			more, failures = p.store.Deletions(shard).Expire(h.cutoffOf(shard).All)
 		}
 	}
 	return failures
@@ -127,12 +128,13 @@ func (p *strayPurge) purgeStranded() error {
 func (p *strayPurge) purgeAsides(ctx context.Context) error {
 	p.host.asideMu.Lock()
 	defer p.host.asideMu.Unlock()
-	cutoffs, began := map[uint32]chain.Stamp{}, time.Now()
-	err := p.asides.Run(ctx, p.host.netmap.Load(), func(shard uint32) chain.Stamp {
-		if _, known := cutoffs[shard]; !known {
-			cutoffs[shard] = p.host.cutoffOf(shard)
+	cutoffs, began := new(sync.Map), time.Now()
+	err := p.asides.Run(ctx, p.host.netmap.Load(), func(shard uint32) expiry.Cutoff {
+		cutoff, known := cutoffs.Load(shard)
+		if !known {
+			cutoff, _ = cutoffs.LoadOrStore(shard, p.host.cutoffOf(shard))
 		}
-		return cutoffs[shard]
+		return cutoff.(expiry.Cutoff)
 	})
 	if err == nil {
 		p.host.sifter.folders.Load().purgedFrom.Store(&began)
@@ -156,7 +158,7 @@ func (p *strayPurge) purgeFormerSeat(ctx context.Context, shard uint32, by purge
 	held, err := p.store.Copy(shard)
 	if err != nil || held.Restored {
 		// A backup may have been restored to undo a retention that was too short, whose cutoff the holders still have.
-		by.cutoff = min(by.cutoff, p.host.cutoffByMap(shard))
+		by.cutoff = by.cutoff.Within(p.host.cutoffByMap(shard))
 	}
 	if last, ok := p.done[shard]; ok && last == by {
 		return nil
@@ -179,10 +181,6 @@ func (p *strayPurge) purgeFormerSeat(ctx context.Context, shard uint32, by purge
 }
 
 // cutoffByMap is the latest cutoff that the present map's retention accounts for. It goes by one clock, so it may only lower another.
-func (h *Host) cutoffByMap(shard uint32) chain.Stamp {
-	retention := replica.LayoutOf(h.netmap.Load(), shard).Retention
-	if oldest := h.config.Clock().Add(-retention); retention > 0 && oldest.Unix() > 0 {
-		return chain.StampAt(oldest)
-	}
-	return 0
+func (h *Host) cutoffByMap(shard uint32) expiry.Cutoff {
+	return replica.LayoutOf(h.netmap.Load(), shard).CutoffAt(h.config.Clock())
 }

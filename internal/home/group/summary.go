@@ -12,7 +12,7 @@ func (h *Host) Summary(channel string, epoch uint32, preview bool) (summary foll
 	if s == nil {
 		return summary, notSeated(shard)
 	}
-	problem = s.read(epoch, func() (err error) {
+	problem = s.readForClient(epoch, func() (err error) {
 		summary, err = s.disk.Summary(channel, preview)
 		return err
 	})

@@ -31,8 +31,12 @@ func (h *Host) Tail(ctx context.Context, request *wire.Tail) (answer *wire.Taile
 			return nil, unavailable("this bridge is busy with other tails")
 		}
 	}
-	problem = s.read(now.Epoch, func() (err error) {
-		answer, err = s.disk.Tail(now.Epoch, request)
+	problem = s.readForClient(now.Epoch, func() (err error) {
+		if request.Listing != nil {
+			answer, err = s.disk.ListEntries(ctx, request)
+		} else {
+			answer, err = s.disk.Tail(ctx, now.Epoch, request)
+		}
 		return err
 	})
 	return answer, problem

@@ -82,7 +82,15 @@ func TestALeaderDeletesTheFirstCopyOfARetryThatLeftAnOldTrace(t *testing.T) {
 			c.publish(func(m *netmap.Map) { m.Shards[0].Epoch = 1 })
 			if c.forceOnto(c.nodes...); late {
 				tell()
-				c.await("the deletion", func() bool { return len(c.history(survivor, "club")) == 3 })
+				// Another seat can find the post before this one has tried the next.
+				c.await("the deletion", func() bool {
+					host := survivor.host.Load()
+					if run, problem := host.Page("club", host.seat(0).status().Epoch, 0, 1); problem == nil && !run.Record(1).Erased() {
+						t.Fatalf("it serves %q", run.Record(1).Payload())
+					}
+					_, problem := host.Page("club", host.seat(0).status().Epoch, 0, 2)
+					return problem == nil
+				})
 			}
 			if got := c.history(survivor, "club"); len(got) != 3 || !got[0].Erased() || got[1].Erased() {
 				t.Errorf("the channel has %q", got)
@@ -133,6 +141,15 @@ func TestAForceWaitsForTheSearchByOldTracesUnlessItsOrderSkipsThat(t *testing.T)
 	}
 	c.skipsSearch.Store(true)
 	c.awaitCleared(c.nodes...)
+	c.save("other", "new", []byte("new"))
+	for _, n := range c.nodes {
+		if got := c.history(n, "other"); len(got) != 1 {
+			t.Errorf("%s has %d posts of the new epoch", n.name, len(got))
+		}
+	}
+	if run, problem := c.nodes[0].host.Load().Page("club", 2, 0, 1); problem.GetCode() != wire.Code_CODE_UNAVAILABLE {
+		t.Errorf("the history that is still to be searched gives %d posts and %v", run.Len(), problem)
+	}
 }
 
 func TestAnEpochBeginsWithoutTheTextThatASearchOfSeveralTurnsHasFound(t *testing.T) {

@@ -12,8 +12,8 @@ import (
 // A search by old traces takes turns as long as its rests, and so half a core.
 const traceSearchTurn = time.Second
 
-// searchBeforeEpoch is a survivor's search, which takes no rests. The epoch would serve the text that it has yet to find,
-// so only the operator's order leaves the rest to the leader.
+// searchBeforeEpoch is a survivor's search, which takes no rests. The epoch would withhold the history that it has yet
+// to try, so only the operator's order leaves the rest until then.
 func (s *seat) searchBeforeEpoch() error {
 	for search := s.disk.TraceSearch(); ; {
 		_, err := search.Run(s.ctx, traceSearchTurn)
@@ -29,13 +29,13 @@ func (s *seat) searchBeforeEpoch() error {
 	}
 }
 
-// keepSearchingTraces leaves each forced shard to its leader, which deletes what is found.
+// keepSearchingTraces runs in every seat of a forced shard, since each withholds what it has not tried itself.
 func (h *Host) keepSearchingTraces(ctx context.Context) {
 	searches := map[*seat]*store.TraceSearch{}
 	for rest(ctx, traceSearchTurn) {
 		maps.DeleteFunc(searches, func(s *seat, _ *store.TraceSearch) bool { return s.ctx.Err() != nil })
 		for _, s := range *h.seats.Load() {
-			if status := s.status(); !status.leads || status.Epoch == 0 {
+			if status := s.status(); !status.Cleared || status.Epoch == 0 {
 				continue
 			}
 			if searches[s] == nil {

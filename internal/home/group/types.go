@@ -16,6 +16,7 @@ import (
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/expiry"
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -50,6 +51,8 @@ type Config struct {
 	Rebuilt func(shard uint32)
 	// Audience is asked for every send, in the seat's loop. It may be nil.
 	Audience func(shard uint32, channel string) (peers int, known bool)
+	// MayWait is asked likewise whether a channel's messages may wait for a round.
+	MayWait func(shard uint32, channel string) bool
 	// Pressure is asked at every turn of that loop. See surge.Gauge. It may be nil.
 	Pressure func() float64
 	// Paths may be nil.
@@ -66,8 +69,6 @@ type Config struct {
 	Terms func(shard uint32) []marks.Mark
 	// RolledBack reports whether the bridge has proof that a shard was rolled back in its present epoch. It may be nil.
 	RolledBack func(shard uint32) bool
-	// Heard returns what the bridge remembers of a shard's histories. It may be nil.
-	Heard func(shard uint32) replica.Heard
 	// Undone reports a committed entry that a shard has gone on without. It must return quickly, and may be nil.
 	Undone func(shard uint32, lost marks.Mark)
 	// Fatal reports an error for which the Host has closed itself.
@@ -100,9 +101,11 @@ type Confirmation struct {
 	// Mark is how far the seat had applied the log.
 	Mark marks.Mark
 	// Cutoff is the stamp before which that much of the log keeps no message.
-	Cutoff uint64
+	Cutoff expiry.Cutoff
 	// Level is the feature level of that much of the log.
 	Level uint32
+	// Verdict is nil while the seats find each other sound.
+	Verdict *wire.Verdict
 	// Gaps are those of at least that much of the log.
 	Gaps apply.Gaps
 
@@ -138,6 +141,9 @@ type Status struct {
 	Leaving bool `json:"leaving,omitempty"`
 	// DiskLow is set while free disk is below its first mark.
 	DiskLow bool `json:"disk_low,omitempty"`
+	// Slow names the bridge that is slower than the other two, or has lately been, and Finding says which.
+	Slow    string `json:"slow,omitempty"`
+	Finding string `json:"finding,omitempty"`
 	// Uncounted is what the map's netmap.Shard should have under that name.
 	Uncounted netmap.Cutoff `json:"uncounted,omitzero"`
 

@@ -15,6 +15,10 @@ const (
 	// sweep every 30 s, the longer leaves a purge two of the five minutes in which text must be gone.
 	purgeRests                    = 100
 	leastPurgeRest, mostPurgeRest = 10 * time.Second, 2 * time.Minute
+	// purgeTurn is how long a purge rewrites either sort of old state, before it looks for deleted posts again.
+	purgeTurn = 30 * time.Second
+	// mostPurgeRound bounds a long purge together with its rest.
+	mostPurgeRound = 3 * time.Minute
 	// rewriteOfAByte is that of a disk which writes 50 MB/s.
 	rewriteOfAByte = 20 * time.Nanosecond
 	// purgeNotice lets the other seats take the entries that a purge drops from the log.
@@ -59,6 +63,7 @@ func rest(ctx context.Context, d time.Duration) bool {
 }
 
 func (h *Host) keepPurging(ctx context.Context, s *store.Store) {
+	pace := purgePace{store: s}
 	for pause := purgeNotice; h.restWhileSeated(ctx, pause); {
 		if err := s.RetryRemovals(); err != nil {
 			h.config.Logger.Warn("deleted text may stay on the disk for now", "error", err)
@@ -68,12 +73,15 @@ func (h *Host) keepPurging(ctx context.Context, s *store.Store) {
 		if pause = purgeNotice; err == nil && (len(residue.Logs) == 0 || !rest(ctx, purgeNotice)) {
 			continue
 		}
-		earnedRest := timePurge(s)
-		if err == nil {
+		if pace.begin(); err == nil {
 			err = h.purge(ctx, s, residue)
 		}
-		if h.folder.Space() == savepb.Space_SPACE_AMPLE {
-			pause = max(earnedRest(), leastPurgeRest)
+		if err == nil && residue.Unfinished {
+			h.metrics.purges.Inc()
+			continue
+		}
+		if earned := pace.end(); h.folder.Space() == savepb.Space_SPACE_AMPLE {
+			pause = max(earned, leastPurgeRest)
 		}
 		switch {
 		case err == nil:
@@ -85,14 +93,26 @@ func (h *Host) keepPurging(ctx context.Context, s *store.Store) {
 	}
 }
 
-// timePurge goes before a purge, and the function that it returns says afterwards how long a rest that has earned.
-// Time beyond what its bytes take to write was a wait, and no work.
-func timePurge(s *store.Store) (earnedRest func() time.Duration) {
-	began, before := time.Now(), s.RewrittenBytes()
-	return func() time.Duration {
-		work := min(time.Since(began), time.Duration(s.RewrittenBytes()-before)*rewriteOfAByte)
-		return min(purgeRests*work, mostPurgeRest)
+// purgePace times a purge over all its turns.
+type purgePace struct {
+	store  interface{ RewrittenBytes() uint64 }
+	began  time.Time
+	before uint64
+}
+
+// begin goes before each turn.
+func (p *purgePace) begin() {
+	if p.began.IsZero() {
+		p.began, p.before = time.Now(), p.store.RewrittenBytes()
 	}
+}
+
+// end says how long a rest the purge has earned. Time beyond what its bytes take to write was a wait, and no work.
+func (p *purgePace) end() time.Duration {
+	took := time.Since(p.began)
+	p.began = time.Time{}
+	work := min(took, time.Duration(p.store.RewrittenBytes()-p.before)*rewriteOfAByte)
+	return min(purgeRests*work, mostPurgeRest, mostPurgeRound-took)
 }
 
 // restWhileSeated cuts a long rest short once the bridge has no seat. It then has no work to protect, and whoever replaces
@@ -112,6 +132,7 @@ func (h *Host) purge(ctx context.Context, s *store.Store, residue *store.Residue
 			return errLogNeeded
 		}
 	}
+	residue.Turn = purgeTurn
 	return s.Purge(ctx, residue)
 }
 

@@ -21,3 +21,32 @@ func TestAPurgesRestEndsEarlyOnlyOnABridgeThatHasLostItsSeats(t *testing.T) {
 		}
 	})
 }
+
+// steadyRewrites has written 50 MB in each second since some time.
+type steadyRewrites time.Time
+
+func (r steadyRewrites) RewrittenBytes() uint64 {
+	return uint64(time.Since(time.Time(r)) / rewriteOfAByte)
+}
+
+func TestAPurgeEarnsItsRestOverAllItsTurnsAndALongOneRestsLess(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pace := purgePace{store: steadyRewrites(time.Now())}
+		for _, purge := range []struct {
+			turns []time.Duration
+			rest  time.Duration
+		}{
+			{[]time.Duration{purgeTurn, time.Millisecond}, mostPurgeRest},
+			{[]time.Duration{200 * time.Millisecond}, 20 * time.Second},
+			{[]time.Duration{time.Minute, time.Minute}, time.Minute},
+		} {
+			for _, turn := range purge.turns {
+				pace.begin()
+				time.Sleep(turn)
+			}
+			if rest := pace.end(); rest != purge.rest {
+				t.Errorf("turns of %v earn a rest of %v", purge.turns, rest)
+			}
+		}
+	})
+}

@@ -1,18 +1,20 @@
 package group
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math"
 	"sync"
 
+	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/home/marks"
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/home/store"
 	"github.com/shardline/shardline/internal/link"
-	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/expiry"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -34,13 +36,17 @@ func (h *Host) gatherVouchers(ctx context.Context, s *store.Store, m *netmap.Map
 	}
 	defer view.Close()
 	question := &savepb.Vouch{Epoch: m.Shards[shard].Epoch, MayExpire: math.MaxUint64}
-	if held.Epoch > question.Epoch || held.Epoch < question.Epoch && held.Index > view.Progress.Index {
-		// Its heads say nothing of a spare, or of log entries that it has not applied.
+	if held.Epoch > question.Epoch {
 		return 0, errUnique
+	} else if held.Epoch < question.Epoch {
+		if more, err := s.HasMoreThanHeads(shard, held.Index); more || err != nil {
+			return 0, cmp.Or(err, errUnique)
+		}
 	}
 	if isBackup(held) {
 		// It may have been restored to undo a retention that was too short.
-		question.MayExpire = max(view.Progress.Cutoff, uint64(h.cutoffByMap(shard)))
+		mayExpire := apply.CutoffOf(view.Progress).Or(h.cutoffByMap(shard))
+		question.MayExpire, question.OwnMayExpire = uint64(mayExpire.All), mayExpire.Bytes()
 	}
 	witnessed := h.witness.Of(shard)
 	commits := []marks.Mark{h.config.Mark(shard), {Epoch: witnessed.Epoch, Term: witnessed.Term, Index: witnessed.Index}}
@@ -150,7 +156,7 @@ func (h *Host) vouch(l *link.Link, shard uint32, question *savepb.Vouch) {
 	for t, err := s.over(l), error(nil); err == nil; packet, err = t.receive() {
 		verdict := new(savepb.Packet_Verdict)
 		problem := s.read(question.Epoch, func() (err error) {
-			verdict.Verdict, err = s.disk.Lacks(packet.GetMarks().GetMarks(), chain.Stamp(question.MayExpire))
+			verdict.Verdict, err = s.disk.Lacks(packet.GetMarks().GetMarks(), expiry.Of(question.MayExpire, question.OwnMayExpire))
 			return err
 		})
 		if problem != nil || t.send(&savepb.Packet{Kind: verdict}) != nil {

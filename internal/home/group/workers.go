@@ -165,7 +165,7 @@ func (s *seat) run(job stateJob) error {
 	if err != nil {
 		return err
 	}
-	if len(changes.Runs) > 0 {
+	if s.hideImport(changes); len(changes.Runs) > 0 {
 		s.host.config.Applied(s.shard, job.apply.Epoch, changes.Runs)
 		if tell := s.host.config.Committed; tell != nil && s.status().leads {
 			tell(s.shard, marks.Of(job.apply.Epoch, changes.Progress), chain.Stamp(changes.Progress.Stamp))

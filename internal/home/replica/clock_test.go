@@ -41,7 +41,7 @@ func (k *keeper) run(d, step time.Duration) {
 		k.samples[1] = sample{wall: wall, at: k.elapsed + step}
 		k.advance(k.elapsed+step, wall, true)
 		batch := new(savepb.Batch)
-		if k.date(batch, k.retention); batch.Stamp < k.progress.Stamp {
+		if k.date(batch, Layout{Retention: k.retention}, k.retention, nil); batch.Stamp < k.progress.Stamp {
 			k.t.Fatalf("group time went back at %v", k.real)
 		}
 		k.progress = &savepb.Progress{Stamp: batch.Stamp, Cutoff: max(k.progress.Cutoff, batch.Cutoff), Aged: batch.Aged, SlowSince: batch.SlowSince}

@@ -41,16 +41,12 @@ type Rebuild struct {
 	// Found keeps the state for a new epoch, and applies Tail to it under that epoch.
 	Found bool
 	Tail  []*raftpb.Entry
-	// Unbegun is as in netmap.Shard.
-	Unbegun uint32
 	// Logged is the stamp at which Tail ended before any of it was postponed.
 	Logged uint64
 	// LoggedStamps has the stamp that each of Tail's entries had in the log, for as many as came from there.
 	LoggedStamps []chain.Stamp
 	// Now is the time of the force, by the seats' clocks.
 	Now chain.Stamp
-	// Forked, Replaced and Unheard are as in a savepb.End.
-	Forked, Replaced, Unheard chain.Stamp
 }
 
 // disk is what the seat has stored, and the work that is on its way there.
@@ -119,7 +115,7 @@ func (d *disk) afterWrites(then func()) {
 // Written reports the oldest Write done. For a Rebuild it gives the new progress, and else nil.
 func (r *Replica) Written(progress *savepb.Progress) {
 	w := r.disk.writing[0]
-	if w.Rebuild != nil {
+	if r.late.noteWritten(w); w.Rebuild != nil {
 		r.disk.log = &log{base: Position{w.Hard.BaseTerm, w.Hard.BaseIndex}}
 		r.disk.progress, r.disk.handed = progress, progress.Index
 	}

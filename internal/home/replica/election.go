@@ -10,11 +10,14 @@ import (
 
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/timing"
 )
 
 const (
 	// silenceTicks without word from the leader end its lease.
 	silenceTicks = 7
+	// However starved a seat is, it bears a leader's silence or its followers' only for longestSilence ticks of real time.
+	longestSilence = int(timing.Election / TickInterval)
 	// quorumTicks without word from either follower make a leader resign.
 	quorumTicks = 10
 	// electionTicks, and up to as many again, are left to an election under way.
@@ -62,8 +65,8 @@ type election struct {
 
 	// leaderAt is the last tick at which a leader was heard, or this seat led.
 	leaderAt int
-	// silentFor counts every tick since word from the leader, whatever the pace.
-	silentFor int
+	// silentFor counts every tick since word from the leader, whatever the pace, and unheardFor since any word to this leader.
+	silentFor, unheardFor int
 	// Having voted, a seat backs no equal rival before countingUntil, and does not stand before quietUntil.
 	countingUntil, quietUntil int
 	votedAt                   int
@@ -91,6 +94,23 @@ func (e *election) loseLeader(reason Reason) {
 	_ = e.raft.node.ForgetLeader()
 	e.leaderAt = e.pace.ticks
 	e.settle()
+}
+
+// tickAtFullPace also comes with the ticks that a starved seat skips.
+func (e *election) tickAtFullPace() {
+	e.silentFor, e.unheardFor = e.silentFor+1, e.unheardFor+1
+	switch {
+	case e.raft.node == nil || e.members.dormant:
+	case e.raft.leads():
+		if e.unheardFor > longestSilence {
+			e.resign(NoQuorum)
+		}
+	case e.raft.leader() != Nobody && e.silentFor > longestSilence:
+		e.loseLeader(Silent)
+		if e.health.fitness() != savepb.Fitness_FITNESS_UNFIT {
+			e.campaign()
+		}
+	}
 }
 
 func (e *election) tick() {
@@ -213,7 +233,11 @@ func (e *election) renewLease() {
 // eager reports whether the seat has left fitter ones enough time to stand.
 func (e *election) eager() bool {
 	wait := map[savepb.Fitness]int{savepb.Fitness_FITNESS_UNFIT: 20, savepb.Fitness_FITNESS_RELUCTANT: 2}
-	return e.pace.ticks-e.leaderAt >= wait[e.health.fitness()]
+	fitness := e.health.fitness()
+	if e.late.wouldLeadLate(e.peers.self) {
+		fitness = min(fitness, savepb.Fitness_FITNESS_RELUCTANT)
+	}
+	return e.pace.ticks-e.leaderAt >= wait[fitness]
 }
 
 func (e *election) campaignIfDue() {

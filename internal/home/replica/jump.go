@@ -29,7 +29,6 @@ func (r *Replica) restartAfterJump(elapsed time.Duration, wall chain.Stamp) {
 	r.config.Rand = rand.New(rand.NewPCG(r.config.Rand.Uint64(), uint64(wall)))
 	r.clock.advance(elapsed, wall, false)
 	r.clock.forgetOutsiders()
-	r.roll.presentSince = 0
 	if !r.members.dormant {
 		r.drain()
 		r.vote.noteLoss(ClockJumped)

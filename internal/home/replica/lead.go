@@ -28,14 +28,20 @@ func (r *Replica) Trusted() chain.Stamp {
 
 // Propose logs sends as one entry and returns its index. The seat must be Open.
 func (r *Replica) Propose(sends []*wire.Content) (uint64, error) {
-	// It may have settled since SetTime.
-	r.learnTimeFromLog()
-	stamp := r.Now()
 	batch := &savepb.Batch{Sends: make([][]byte, len(sends))}
 	for i, s := range sends {
 		batch.Sends[i] = savepb.Encode(s)
 	}
-	r.clock.date(batch, r.peers.longestRetention(r.members.layout.Retention))
+	return r.ProposeBatch(batch)
+}
+
+// ProposeBatch dates an entry, and is otherwise like Propose.
+func (r *Replica) ProposeBatch(batch *savepb.Batch) (uint64, error) {
+	// It may have settled since SetTime.
+	r.learnTimeFromLog()
+	stamp := r.Now()
+	layout := r.members.layout
+	r.clock.date(batch, layout, r.peers.longestRetention(layout.Retention), r.peers.agreedRetentions(layout, r.disk.progress))
 	if err := r.raft.node.Propose(savepb.Encode(batch)); err != nil {
 		return 0, err
 	}
@@ -71,7 +77,7 @@ func SweepInterval(retention time.Duration) time.Duration {
 // tickRetention keeps the cutoff moving on an idle shard.
 func (r *Replica) tickRetention() {
 	if r.members.layout.Retention > 0 && r.Leads() {
-		r.WantTime(r.Now().UnixMilli() - SweepInterval(r.members.layout.Retention).Milliseconds())
+		r.WantTime(r.Now().UnixMilli() - SweepInterval(r.members.layout.ShortestRetention()).Milliseconds())
 	}
 }
 

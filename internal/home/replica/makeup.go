@@ -8,8 +8,6 @@ import (
 
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
-	"github.com/shardline/shardline/internal/proto/follow"
-	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
@@ -21,40 +19,14 @@ const WaitingForDeletions = "the other bridges to tell their deletions"
 
 // WaitingForTraceSearch takes its place once the driver has called SearchesTraces.
 const WaitingForTraceSearch = "its search for posts that release 0.8.2 or 0.8.3 has deleted, which can take days in a large shard. " +
-	"A force with --skip-search goes on at once, and serves such posts until they are found"
+	"A force with --skip-search goes on at once, and leaves older history unavailable until it has been searched"
 
 // hearsay is what a survivor learns in one roll call of the copies that its epoch will replace.
 type hearsay struct {
 	// asksDeletions is set until hasDeletions is.
 	asksDeletions, hasDeletions bool
-	// gaps are those that other bridges have last heard from the shard.
-	gaps map[identity.Key]*savepb.Answer
-	// reached is the latest time through which one of those has heard the copy's epoch, or a later one.
-	reached chain.Stamp
 	// searches is set once the deletions have turned out to need a long search.
 	searches bool
-}
-
-// Heard is what a bridge remembers of a shard's histories in the latest epoch that it knows.
-type Heard struct {
-	Epoch uint32
-	// Gaps is empty only if the bridge has never heard the shard.
-	Gaps follow.Gaps
-	// Until is the latest time that the shard is known to have committed.
-	Until chain.Stamp
-}
-
-// Hear takes what a bridge remembers. That comes with its deletions, and may be all that is left of a history whose
-// holders have been restored.
-func (r *Replica) Hear(from identity.Key, told Heard) {
-	heard := &r.roll.hearsay
-	if heard.gaps == nil {
-		heard.gaps = map[identity.Key]*savepb.Answer{}
-	}
-	heard.gaps[from] = &savepb.Answer{Gaps: told.Gaps, GapsEpoch: told.Epoch}
-	if len(told.Gaps) > 0 && told.Epoch >= r.disk.hard.Epoch {
-		heard.reached = max(heard.reached, told.Until)
-	}
 }
 
 // SearchesTraces says why the WantedDeletions are not done yet.
@@ -99,14 +71,17 @@ func (r *Replica) WantedDeletions() (done func()) {
 func (rc *rollCall) makeUp(tail []*raftpb.Entry) []*raftpb.Entry {
 	end, last := rc.endOfLog(), rc.disk.log.at(rc.disk.handed+uint64(len(tail)))
 	rc.hearsay = hearsay{}
-	aged, cutoff := rc.ageAtForce(end)
+	aged, reached := rc.ageAtForce(end)
 	if end.Stamp == 0 || aged == 0 {
 		return tail
 	}
 	// Whatever the clocks do next, the epoch's own messages are stamped after the cutoff.
+	cutoffFor := func(keep chain.Stamp) chain.Stamp { return min(reached-min(keep, reached), chain.Stamp(end.Stamp)+1) }
+	layout := rc.members.layout
 	batch := &savepb.Batch{
-		Stamp: end.Stamp, Cutoff: min(uint64(cutoff), end.Stamp+1),
-		Aged: uint64(aged), SlowSince: end.SlowSince, Lag: end.Lag, LagSince: end.LagSince,
+		Stamp: end.Stamp, Cutoff: uint64(cutoffFor(span(rc.peers.longestRetention(layout.Retention)))),
+		OwnCutoffs: ownCutoffs(rc.peers.agreedRetentions(layout, rc.disk.progress), cutoffFor).Bytes(),
+		Aged:       uint64(aged), SlowSince: end.SlowSince, Lag: end.Lag, LagSince: end.LagSince,
 	}
 	return append(slices.Clip(tail), &raftpb.Entry{Index: new(last.Index + 1), Term: new(last.Term), Data: savepb.Encode(batch)})
 }
@@ -126,7 +101,7 @@ func (rc *rollCall) endOfLog() *savepb.Progress {
 
 // ageAtForce counts the time from the end of the log to the force as passed. The seats' clocks cannot prove that, nor can
 // the operator's, so it goes by the earlier. It returns zeros if this seat has itself seen that time pass.
-func (rc *rollCall) ageAtForce(end *savepb.Progress) (aged, cutoff chain.Stamp) {
+func (rc *rollCall) ageAtForce(end *savepb.Progress) (aged, reached chain.Stamp) {
 	wall, _ := rc.clock.agreed(rc.clock.walls())
 	until, since, keep := min(rc.members.layout.ForcedAt, wall), chain.Stamp(end.Stamp), span(rc.peers.longestRetention(rc.members.layout.Retention))
 	// Group time that ran at half speed does not say when the log ended.
@@ -136,6 +111,5 @@ func (rc *rollCall) ageAtForce(end *savepb.Progress) (aged, cutoff chain.Stamp) 
 	if aged = cmp.Or(chain.Stamp(end.Aged), since) + until - since; aged <= rc.clock.aged {
 		return 0, 0
 	}
-	reached := min(aged, until)
-	return aged, reached - min(keep, reached)
+	return aged, min(aged, until)
 }

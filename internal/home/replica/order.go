@@ -15,7 +15,7 @@ type Order struct {
 	LogEnd Copy `json:"log_end"`
 	// Marks are what the bridges remember of that copy's epoch.
 	Marks []marks.Mark `json:"marks"`
-	// SkipsSearch lets the epoch begin during WaitingForTraceSearch, and so serve deleted text until its leader has found that.
+	// SkipsSearch lets the epoch begin during WaitingForTraceSearch, and so withhold older history until its seats have searched that.
 	SkipsSearch bool `json:"skips_search,omitempty"`
 }
 

@@ -12,7 +12,7 @@ type Reason string
 // Why a leader goes, as a follower or the leader itself sees it.
 const (
 	Silent     Reason = "it has been silent"
-	Late       Reason = "sends take seconds longer through it than between the other two"
+	Late       Reason = "it is far slower than the other two"
 	LinkClosed Reason = "its link closed"
 	Restarted  Reason = "it restarted"
 	Resigned   Reason = "it resigned"

@@ -163,7 +163,7 @@ func (r *Replica) connectParts() {
 	}
 	r.late = lateWatch{
 		clock: &r.clock, pace: &r.pace, peers: &r.peers, raft: &r.raft, health: &r.health,
-		members: &r.members, sender: &r.sender, vote: &r.vote,
+		members: &r.members, disk: &r.disk, roll: &r.roll, vote: &r.vote, out: &r.out,
 	}
 	r.strain = strain{clock: &r.clock, pace: &r.pace, disk: &r.disk, peers: &r.peers, raft: &r.raft}
 	r.reads = reads{disk: &r.disk, raft: &r.raft, roll: &r.roll}
@@ -216,7 +216,10 @@ func (r *Replica) learnTimeFromLog() {
 
 // Tick marks the passing of TickInterval.
 func (r *Replica) Tick() {
-	r.vote.silentFor++
+	if !r.members.dormant {
+		r.late.exchangeTimings()
+	}
+	r.vote.tickAtFullPace()
 	if !r.pace.counts(r.clock.elapsed) {
 		// The followers' machines may keep full pace.
 		r.out.Messages = append(r.out.Messages, r.Pulses()...)

@@ -2,10 +2,14 @@ package replica
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/expiry"
+	"github.com/shardline/shardline/internal/proto/feature"
+	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
 const (
@@ -33,6 +37,54 @@ func (ps *peers) longestRetention(own time.Duration) time.Duration {
 		longest = century
 	}
 	return max(own, time.Duration(min(longest, century))*time.Second)
+}
+
+// agreedRetentions returns the channels' own, if the seats in touch have the same in their maps and there is such a seat.
+func (ps *peers) agreedRetentions(own Layout, progress *savepb.Progress) (agreed netmap.Retentions) {
+	if len(own.Own) == 0 || progress.Level < feature.OwnRetention {
+		return nil
+	}
+	for _, seat := range ps.others() {
+		if p := ps.of[seat]; p.last != nil && ps.pace.ticks-p.heardAt < quorumTicks {
+			if agreed = own.Own; p.last.Retentions != own.OwnDigest {
+				return nil
+			}
+		}
+	}
+	return agreed
+}
+
+// ShortestRetention is that of any channel, or 0.
+func (l Layout) ShortestRetention() time.Duration {
+	shortest := l.Retention
+	for _, r := range l.Own {
+		shortest = min(shortest, durationOf(r))
+	}
+	return shortest
+}
+
+func durationOf(r netmap.Retention) time.Duration {
+	return time.Duration(min(r.Seconds, century)) * time.Second
+}
+
+// ownCutoffs takes the cutoff for each length of time.
+func ownCutoffs(all netmap.Retentions, cutoffFor func(keep chain.Stamp) chain.Stamp) (cutoff expiry.Cutoff) {
+	for _, r := range all {
+		if stamp := cutoffFor(span(durationOf(r))); stamp > 0 {
+			cutoff.Own = cutoff.Own.With(r.Scope, stamp)
+		}
+	}
+	return cutoff
+}
+
+// CutoffAt is what the layout's retentions account for by one clock.
+func (l Layout) CutoffAt(now time.Time) expiry.Cutoff {
+	before := func(keep chain.Stamp) chain.Stamp { return chain.StampAt(now) - min(keep, chain.StampAt(now)) }
+	cutoff := ownCutoffs(l.Own, before)
+	if l.Retention > 0 {
+		cutoff.All = before(span(l.Retention))
+	}
+	return cutoff
 }
 
 // aging is the time that retention goes by. Whatever the wall clocks do, no message expires early:
@@ -107,7 +159,7 @@ func (c *clock) makeUpLag(keep chain.Stamp) {
 }
 
 // date gives an entry its times.
-func (c *clock) date(batch *savepb.Batch, retention time.Duration) {
+func (c *clock) date(batch *savepb.Batch, layout Layout, retention time.Duration, own netmap.Retentions) {
 	batch.Stamp = uint64(c.now)
 	keep := span(retention)
 	if keep == 0 {
@@ -115,13 +167,25 @@ func (c *clock) date(batch *savepb.Batch, retention time.Duration) {
 	}
 	// It has no start only while the log is empty.
 	c.aged, c.dating = cmp.Or(c.aged, min(c.now, c.trusted)), true
-	c.makeUpLag(keep)
-	batch.Aged, batch.Lag, batch.LagSince, batch.SlowSince = uint64(c.aged), uint64(c.lag), uint64(c.lagSince), uint64(c.slowSince)
-	switch reached := min(c.aged, c.present(), c.seconded); {
-	case c.slowSince != 0 && c.now >= c.slowSince+keep/2:
-		// These messages are stamped ahead of any true time. Half as much group time has passed as real.
-		batch.Cutoff = uint64(c.now - keep/2)
-	case keep < reached:
-		batch.Cutoff = uint64(reached - keep)
+	longest := keep
+	if len(own) > 0 && layout.Retention == century*time.Second {
+		longest = span(durationOf(slices.MaxFunc(own, func(a, b netmap.Retention) int { return cmp.Compare(a.Seconds, b.Seconds) })))
 	}
+	c.makeUpLag(longest)
+	batch.Aged, batch.Lag, batch.LagSince, batch.SlowSince = uint64(c.aged), uint64(c.lag), uint64(c.lagSince), uint64(c.slowSince)
+	batch.Cutoff, batch.OwnCutoffs = uint64(c.cutoffFor(keep)), ownCutoffs(own, c.cutoffFor).Bytes()
+}
+
+func (c *clock) cutoffFor(keep chain.Stamp) chain.Stamp {
+	if c.slowSince != 0 && c.now >= c.slowSince+keep/2 {
+		// These messages are stamped ahead of any true time. Half as much group time has passed as real.
+		return c.now - keep/2
+	}
+	aged := c.aged
+	if c.lag > span(agreement) && aged >= c.lagSince+keep {
+		// A shorter retention need not wait for the longest to make the lag up.
+		aged += c.lag
+	}
+	reached := min(aged, c.present(), c.seconded)
+	return reached - min(keep, reached)
 }

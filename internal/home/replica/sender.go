@@ -36,6 +36,7 @@ func (s *sender) address(to identity.Key, boot uint64, e *savepb.Envelope) Messa
 		s.clock.tell(seat, e)
 	}
 	e.RetentionSeconds = cmp.Or(int64(s.members.layout.Retention/time.Second), keepsAll)
+	e.Retentions = s.members.layout.OwnDigest
 	e.ReleaseLevel, e.ShardLevel = feature.Level, s.disk.progress.Level
 	e.Cleared, e.Fitness, e.Space = s.roll.cleared, s.health.fitness(), s.health.space
 	e.Recovered, e.Budget = s.health.recovered(), uint32(s.strain.currentBudget())

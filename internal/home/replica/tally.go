@@ -112,10 +112,8 @@ func (rc *rollCall) changeEpoch(t tally) *Rebuild {
 	}
 	// The tail is not known to be committed, and another history may have used its seqs. Under
 	// the new epoch's IDs, no cursor can mistake the one for the other.
-	rebuild := &Rebuild{Found: true, Unbegun: rc.members.layout.Unbegun, Logged: rc.endOfLog().Stamp}
+	rebuild := &Rebuild{Found: true, Logged: rc.endOfLog().Stamp}
 	rebuild.Now, _ = rc.clock.agreed(rc.clock.walls())
-	rebuild.Forked, rebuild.Replaced = rc.findFork()
-	rebuild.Unheard = rc.firstUnheard()
 	rc.disk.hard.Term++
 	rc.enterEpoch(Position{rc.disk.hard.Term, rc.disk.tail.Index + 1})
 	return rebuild

@@ -15,6 +15,10 @@ func (r *Replica) Receive(from identity.Key, e *savepb.Envelope) {
 	if r.members.dormant || from == r.members.self {
 		return
 	}
+	if e.GetTiming() != nil {
+		r.late.takeTiming(from, e)
+		return
+	}
 	r.compareRecords(from, e)
 	switch seat := r.members.record.SeatOf(from); {
 	case e.Assignment != r.members.assignment:
@@ -75,7 +79,7 @@ func (r *Replica) hear(from int, e *savepb.Envelope) {
 		return
 	}
 	p := &r.peers.of[from]
-	p.heardAt, p.last, p.refusedUntil = r.pace.ticks, e, 0
+	p.heardAt, p.last, p.refusedUntil, r.vote.unheardFor = r.pace.ticks, e, 0, 0
 	if !e.Cleared {
 		p.repliedAt = r.pace.ticks
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/expiry"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -16,7 +17,7 @@ import (
 type asideChooser struct {
 	store    *Store
 	netmap   *netmap.Map
-	cutoffOf func(shard uint32) chain.Stamp
+	cutoffOf func(shard uint32) expiry.Cutoff
 	merges   bool
 	clues    *clues
 	kept     stampsByShard
@@ -29,7 +30,7 @@ type asideChooser struct {
 type tracesByShard map[uint32]*unexpiredTraces
 
 // newChooser returns one that adds nothing of the file's own tombstones to the sets.
-func (s *Store) newChooser(m *netmap.Map, cutoffOf func(shard uint32) chain.Stamp, traces tracesByShard) *asideChooser {
+func (s *Store) newChooser(m *netmap.Map, cutoffOf func(shard uint32) expiry.Cutoff, traces tracesByShard) *asideChooser {
 	return &asideChooser{store: s, netmap: m, cutoffOf: cutoffOf, kept: stampsByShard{}, traces: traces, fresh: map[uint32]bool{}}
 }
 
@@ -43,7 +44,7 @@ func (c *asideChooser) Pair(key, value []byte) {
 		return
 	}
 	all, _ := apply.DecodeTombstones(&encoded) // What is garbled here says nothing about the database.
-	all = apply.AllUnder(c.cutoffOf(shardOf(key)), all)
+	all = apply.AllUnder(c.cutoffOf(shardOf(key)).All, all)
 	c.err = cmp.Or(c.err, c.store.Deletions(shardOf(key)).Add(all...))
 }
 
@@ -64,10 +65,11 @@ func (c *asideChooser) Record(key []byte, record chain.Record) bool {
 	c.err = cmp.Or(c.err, err)
 	// Its text may be damaged, so it is known by its ID, user and key alone.
 	erased := chain.AppendErased(nil, chain.AppendRecord(nil, chain.Fields{ID: id, User: string(record.User()), Key: string(record.Key()), FirstID: record.FirstID()}))
-	if id.Stamp() < c.cutoffOf(id.Shard()) || covered(append(all, c.erasuresOf(shard, string(record.User()))...), erased) {
+	// Without its key, only the cutoff of all channels can be known to reach it.
+	_, channel, _, keyErr := parseRecordKey(key)
+	if id.Stamp() < c.cutoffOf(id.Shard()).In(channel) || covered(append(all, c.erasuresOf(shard, string(record.User()))...), erased) {
 		return true
 	}
-	_, channel, _, keyErr := parseRecordKey(key)
 	if keyErr == nil && covered(c.tombstonesOf(shard, apply.NameOfRecord(channel, record)), record) {
 		// A force has lost it, and its retry has been deleted.
 		return true
@@ -123,7 +125,7 @@ func (c *asideChooser) tracesOf(shard *Shard) *unexpiredTraces {
 		c.traces[shard.number] = new(unexpiredTraces)
 	}
 	if !c.fresh[shard.number] {
-		c.err, c.fresh[shard.number] = cmp.Or(c.err, c.traces[shard.number].catchUp(Deletions{shard}, c.cutoffOf(shard.number))), true
+		c.err, c.fresh[shard.number] = cmp.Or(c.err, c.traces[shard.number].catchUp(Deletions{shard}, c.cutoffOf(shard.number).All)), true
 	}
 	return c.traces[shard.number]
 }
@@ -138,7 +140,9 @@ func (c *asideChooser) erasuresOf(shard *Shard, user string) []apply.Tombstone {
 func (c *asideChooser) tombstonesOf(shard *Shard, name apply.Name) []apply.Tombstone {
 	all, err := shard.Tombstones(name)
 	c.err = cmp.Or(c.err, err)
-	return slices.DeleteFunc(all, func(t apply.Tombstone) bool { return t.Stamp() < c.cutoffOf(shard.number) })
+	return slices.DeleteFunc(all, func(t apply.Tombstone) bool {
+		return t.Stamp() < c.cutoffOf(shard.number).Over(expiry.Scope{Name: name.Channel})
+	})
 }
 
 // keepValue notes one that a clearing or an erasure of any time can end, or the end of its message.

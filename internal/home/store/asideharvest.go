@@ -12,6 +12,7 @@ import (
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/expiry"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -78,8 +79,18 @@ func (c *clues) add(target chain.ID, more clue) {
 	c.targets[target] = clue{had.erased || more.erased, had.applied || more.applied, max(had.logged, more.logged)}
 }
 
+func (c *clues) merge(other *clues) {
+	c.format = max(c.format, other.format)
+	for shard, epoch := range other.epochs {
+		c.epochs[shard] = max(c.epochs[shard], epoch)
+	}
+	for target, more := range other.targets {
+		c.add(target, more)
+	}
+}
+
 // harvest adds to the sets what one folder's clues lead to.
-func (s *Store) harvest(ctx context.Context, m *netmap.Map, paths []string, c *clues, cutoffOf func(shard uint32) chain.Stamp) error {
+func (s *Store) harvest(ctx context.Context, m *netmap.Map, paths []string, c *clues, cutoffOf func(shard uint32) expiry.Cutoff) error {
 	wanted := map[uint32]map[chain.ID]bool{}
 	for id, clue := range c.targets {
 		if int(id.Shard()) >= len(m.Shards) {
@@ -93,7 +104,7 @@ func (s *Store) harvest(ctx context.Context, m *netmap.Map, paths []string, c *c
 		switch err = cmp.Or(err, passedErr); {
 		case err != nil:
 			return err
-		case id.Stamp() < cutoffOf(id.Shard()) || slices.ContainsFunc(known, func(t apply.Tombstone) bool { return t.Message.ID() == id }):
+		case id.Stamp() < cutoffOf(id.Shard()).All || slices.ContainsFunc(known, func(t apply.Tombstone) bool { return t.Message.ID() == id }):
 			delete(c.targets, id)
 		case !certain && (clue.logged == 0 || clue.logged < passed):
 			delete(c.targets, id)

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 
@@ -15,9 +16,10 @@ import (
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/home/store/rawfile"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/expiry"
 )
 
-func noCutoff(uint32) chain.Stamp { return 0 }
+func noCutoff(uint32) expiry.Cutoff { return expiry.Cutoff{} }
 
 // asideWithATable returns a copy that has been set aside, and the path of its one table of records.
 func asideWithATable(t *testing.T) (c *onlyCopy, records chain.Run, table string) {
@@ -109,8 +111,11 @@ func TestAPowerLossAtAnyStepOfAPurgeCostsNoOtherText(t *testing.T) {
 	t.Parallel()
 	c, before, table := asideWithATable(t)
 	var disks []*vfs.MemFS
+	var readers sync.Mutex
 	c.folder.fs = errorfs.Wrap(c.files, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if strings.Contains(op.Path, "damaged-1") {
+			readers.Lock()
+			defer readers.Unlock()
 			disks = append(disks, c.files.CrashClone(vfs.CrashCloneCfg{}))
 		}
 		return nil

@@ -8,10 +8,11 @@ import (
 
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/expiry"
 )
 
 func (a *aside) purgeOnce(t *testing.T) {
-	ok(a.purge.Run(t.Context(), network, func(uint32) chain.Stamp { return 0 }))
+	ok(a.purge.Run(t.Context(), network, func(uint32) expiry.Cutoff { return expiry.Cutoff{} }))
 }
 
 func TestDeletingARetryTakesTheLostPostsTextOutOfAFolder(t *testing.T) {

@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"runtime"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -16,6 +18,7 @@ import (
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/home/store/blank"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/expiry"
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
@@ -25,6 +28,9 @@ const draftSuffix = ".purging"
 // sectorPatience is how long a sector must be unreadable before a purge, which replaces its file, gives it up.
 const sectorPatience = 2 * time.Minute
 
+// maxAsideReaders each have one file in memory. Their work is nearly all look-ups in the sets, and they take half the processors.
+const maxAsideReaders = 8
+
 // AsidePurge takes deleted and expired text out of the databases that have been set aside, and nothing else. It remembers
 // which times each file has text of, and reads one again only for a tombstone or a cutoff that reaches those.
 type AsidePurge struct {
@@ -33,11 +39,17 @@ type AsidePurge struct {
 	files map[string]stampsByShard
 	// seen is the place in each shard's set through which those files are purged.
 	seen map[uint32]Place
+	// cutoffs has the one by which they are.
+	cutoffs map[uint32]expiry.Cutoff
+	// traces has those of each reader.
+	traces []tracesByShard
+
+	// mu guards files and the rest while the readers run. They write one file at a time, so that they need the room for only one.
+	mu sync.Mutex
 	// merged has the files whose own tombstones the sets have had.
 	merged map[string]bool
 	// clues has those of each folder.
-	clues  map[string]*clues
-	traces tracesByShard
+	clues map[string]*clues
 	// badSince has the files that cannot be read whole.
 	badSince map[string]badSectors
 	patience time.Duration
@@ -69,7 +81,8 @@ func (s textStamps) mayBeRetriedIn(epoch uint32, own *savepb.Progress) bool {
 
 // AsidePurge returns one for a single goroutine.
 func (s *Store) AsidePurge() *AsidePurge {
-	return &AsidePurge{store: s, merged: map[string]bool{}, clues: map[string]*clues{}, traces: tracesByShard{}, badSince: map[string]badSectors{}, patience: sectorPatience}
+	traces := make([]tracesByShard, min(max(runtime.GOMAXPROCS(0)/2, 1), maxAsideReaders))
+	return &AsidePurge{store: s, merged: map[string]bool{}, clues: map[string]*clues{}, traces: traces, badSince: map[string]badSectors{}, patience: sectorPatience}
 }
 
 // Shards returns those of which the last Run has left text.
@@ -83,8 +96,8 @@ func (p *AsidePurge) Shards() map[uint32]bool {
 	return shards
 }
 
-// Run purges every folder once, by the shards' sets and cutoffs.
-func (p *AsidePurge) Run(ctx context.Context, m *netmap.Map, cutoffOf func(shard uint32) chain.Stamp) (failures error) {
+// Run purges every folder once, by the shards' sets and cutoffs. It calls cutoffOf from several goroutines.
+func (p *AsidePurge) Run(ctx context.Context, m *netmap.Map, cutoffOf func(shard uint32) expiry.Cutoff) (failures error) {
 	paths := p.store.folder.asideFiles(m)
 	if len(paths) == 0 {
 		p.files = nil
@@ -94,15 +107,19 @@ func (p *AsidePurge) Run(ctx context.Context, m *netmap.Map, cutoffOf func(shard
 		return nil
 	}
 	ends, err := p.store.DeletionEnds()
+	cutoffs := map[uint32]expiry.Cutoff{}
+	for shard := range uint32(len(m.Shards)) {
+		cutoffs[shard] = cutoffOf(shard)
+	}
 	for shard := range p.Shards() {
-		err = cmp.Or(err, p.forgetReached(shard, cutoffOf(shard)))
+		err = cmp.Or(err, p.forgetReached(shard, cutoffs[shard]))
 	}
 	if err != nil {
 		return err
 	}
 	known := p.files
-	p.files, p.seen = map[string]stampsByShard{}, ends
-	byFolder := map[string][]string{}
+	p.files, p.seen, p.cutoffs = map[string]stampsByShard{}, ends, cutoffs
+	byFolder, unread := map[string][]string{}, make(chan string, len(paths))
 	for _, path := range paths {
 		dir := p.store.folder.fs.PathDir(path)
 		byFolder[dir] = append(byFolder[dir], path)
@@ -111,17 +128,13 @@ func (p *AsidePurge) Run(ctx context.Context, m *netmap.Map, cutoffOf func(shard
 		}
 		if known[path] != nil {
 			p.files[path] = known[path]
-			continue
+		} else {
+			unread <- path
 		}
-		chooser := p.store.newChooser(m, cutoffOf, p.traces)
-		chooser.clues = p.clues[dir]
-		if ctx.Err() != nil {
-			return ctx.Err()
-		} else if err := p.purgeFile(path, chooser); err != nil {
-			failures = cmp.Or(failures, err)
-			continue
-		}
-		p.files[path] = chooser.kept
+	}
+	close(unread)
+	if failures = p.purgeFiles(ctx, m, cutoffOf, unread); ctx.Err() != nil {
+		return ctx.Err()
 	}
 	for dir, paths := range byFolder {
 		failures = cmp.Or(failures, p.store.harvest(ctx, m, paths, p.clues[dir], cutoffOf))
@@ -130,7 +143,7 @@ func (p *AsidePurge) Run(ctx context.Context, m *netmap.Map, cutoffOf func(shard
 }
 
 // forgetReached has the files read again that may have text of a shard which must go by now.
-func (p *AsidePurge) forgetReached(shard uint32, cutoff chain.Stamp) error {
+func (p *AsidePurge) forgetReached(shard uint32, cutoff expiry.Cutoff) error {
 	var progress savepb.Progress
 	if err := p.store.shard(shard).read(p.store.db, kindProgress, &progress); err != nil {
 		return err
@@ -145,7 +158,7 @@ func (p *AsidePurge) forgetReached(shard uint32, cutoff chain.Stamp) error {
 				}
 				return !t.IsClearing() && own.first <= t.Stamp() && (t.Stamp() <= own.last || t.IsErasure() || own.mayBeRetriedIn(t.Message.ID().Epoch(), &progress))
 			}
-			if has && (own.first < cutoff || slices.ContainsFunc(page, reaches)) {
+			if has && (own.first < cutoff.All || cutoff.Passes(p.cutoffs[shard], own.first, own.last) || slices.ContainsFunc(page, reaches)) {
 				delete(p.files, path)
 			}
 		}
@@ -156,26 +169,54 @@ func (p *AsidePurge) forgetReached(shard uint32, cutoff chain.Stamp) error {
 	}
 }
 
+// purgeFiles reads them side by side, and returns one of their failures.
+func (p *AsidePurge) purgeFiles(ctx context.Context, m *netmap.Map, cutoffOf func(shard uint32) expiry.Cutoff, paths <-chan string) error {
+	failures := make([]error, len(p.traces))
+	var readers sync.WaitGroup
+	for i := range p.traces {
+		if p.traces[i] == nil {
+			p.traces[i] = tracesByShard{}
+		}
+		readers.Go(func() {
+			for path := range paths {
+				if ctx.Err() == nil {
+					failures[i] = cmp.Or(failures[i], p.purgeFile(path, p.store.newChooser(m, cutoffOf, p.traces[i])))
+				}
+			}
+		})
+	}
+	readers.Wait()
+	return cmp.Or(failures...)
+}
+
 // purgeFile replaces a file and never writes into it, since a backup or the database may have a link to it.
 func (p *AsidePurge) purgeFile(path string, chooser *asideChooser) error {
 	folder := p.store.folder
+	p.mu.Lock()
+	chooser.merges, chooser.clues = !p.merged[path], newClues()
+	p.mu.Unlock()
 	data, unread, err := readPastBadSectors(folder.fs, path)
+	var changed bool
+	if number, isLog := logNumber(folder.fs.PathBase(path)); err == nil && isLog {
+		changed = blank.Log(data, number, chooser)
+	} else if err == nil {
+		changed = blank.Table(data, p.store.tables.MakeReaderOptions(), chooser)
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	if err != nil {
 		delete(p.badSince, path)
 		return err
 	}
-	chooser.merges = !p.merged[path]
-	var changed bool
-	if number, isLog := logNumber(folder.fs.PathBase(path)); isLog {
-		changed = blank.Log(data, number, chooser)
-	} else {
-		changed = blank.Table(data, p.store.tables.MakeReaderOptions(), chooser)
-	}
+	p.clues[folder.fs.PathDir(path)].merge(chooser.clues)
 	p.merged[path] = p.merged[path] || chooser.err == nil && len(unread) == 0
-	if err := p.awaitSectors(path, unread); err != nil || !changed {
-		return cmp.Or(chooser.err, err)
+	if err = p.awaitSectors(path, unread); err == nil && changed {
+		err = folder.replaceFile(path, data, unread)
 	}
-	return errors.Join(chooser.err, folder.replaceFile(path, data, unread))
+	if err = errors.Join(chooser.err, err); err == nil {
+		p.files[path] = chooser.kept
+	}
+	return err
 }
 
 // awaitSectors fails until the same ones have been unreadable for long enough.
@@ -225,7 +266,7 @@ func readPastBadSectors(files vfs.FS, path string) (data []byte, unread []int, e
 
 // replaceFile gives up the sectors that were unread only if they still are once the disk has shown that it works.
 func (f *Folder) replaceFile(path string, data []byte, unread []int) error {
-	if !f.HasReserve() {
+	if !f.HasRoomToPurge(len(data)) {
 		return errNoRoom
 	}
 	draft := path + draftSuffix

@@ -21,6 +21,7 @@ import (
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/expiry"
 	"github.com/shardline/shardline/test/rig/slow"
 )
 
@@ -33,9 +34,11 @@ type aside struct {
 	purge  *AsidePurge
 }
 
-func newAside(t *testing.T) *aside {
+func newAside(t *testing.T) *aside { return newAsideOn(t, vfs.Default) }
+
+func newAsideOn(t *testing.T, disk vfs.FS) *aside {
 	root, sourceDir, random := t.TempDir(), t.TempDir(), rand.NewChaCha8([32]byte{})
-	a := &aside{seat: open(t, vfs.Default, root), source: open(t, vfs.Default, sourceDir), dir: filepath.Join(root, "damaged-1")}
+	a := &aside{seat: open(t, disk, root), source: open(t, vfs.Default, sourceDir), dir: filepath.Join(root, "damaged-1")}
 	for i := range 40 {
 		text := make([]byte, []int{32, 900, 70_000}[i%3])
 		must(random.Read(text))
@@ -52,10 +55,25 @@ func newAside(t *testing.T) *aside {
 	return a
 }
 
+func TestAFolderIsPurgedOnADiskWhoseReserveIsNearlyGone(t *testing.T) {
+	t.Parallel()
+	a := newAsideOn(t, nearlyFull{vfs.Default})
+	a.purge.traces = make([]tracesByShard, maxAsideReaders)
+	a.wantTexts(t, a.run(t))
+}
+
+type nearlyFull struct{ vfs.FS }
+
+func (nearlyFull) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: 40 << 20}, nil
+}
+
 // run deletes every fourth post and lets the first five expire, each after a purge that has seen all the files.
 func (a *aside) run(t *testing.T) (goes func(i int) bool) {
 	cutoff := chain.Stamp(0)
-	purge := func() { ok(a.purge.Run(t.Context(), network, func(uint32) chain.Stamp { return cutoff })) }
+	purge := func() {
+		ok(a.purge.Run(t.Context(), network, func(uint32) expiry.Cutoff { return expiry.Cutoff{All: cutoff} }))
+	}
 	purge()
 	for seq := uint64(1); seq <= 40; seq += 4 {
 		ok(Deletions{a.Shard}.Add(apply.NewTombstone("club", must(a.source.Page("club", seq-1, seq)).Record(seq), nil)))
@@ -155,7 +173,7 @@ func TestAnErasureReachesAFolder(t *testing.T) {
 	a := newAside(t)
 	goes := a.run(t)
 	ok(Deletions{a.Shard}.Add(apply.NewErasure("ada", chain.NewID(stampOf(31)-1, a.number, 1, 0))))
-	ok(a.purge.Run(t.Context(), network, func(uint32) chain.Stamp { return 0 }))
+	ok(a.purge.Run(t.Context(), network, func(uint32) expiry.Cutoff { return expiry.Cutoff{} }))
 	a.wantTexts(t, func(i int) bool { return goes(i) || i < 30 })
 }
 
@@ -198,7 +216,7 @@ func TestNoOtherBytesPassForAMessage(t *testing.T) {
 				data := spoil(must(os.ReadFile(table)))
 				ok(errors.Join(os.Remove(table), os.WriteFile(table, data, 0o600)))
 			}
-			ok(s.store.AsidePurge().Run(t.Context(), network, func(uint32) chain.Stamp { return 0 }))
+			ok(s.store.AsidePurge().Run(t.Context(), network, func(uint32) expiry.Cutoff { return expiry.Cutoff{} }))
 			var counts [2]int
 			for _, file := range must(filepath.Glob(dir + "/*")) {
 				for _, match := range regexp.MustCompile(`<text \d*(\d)>`).FindAllSubmatch(must(os.ReadFile(file)), -1) {

@@ -97,9 +97,7 @@ func (s *Store) draftBackup(ctx context.Context, draft string, finish []func(dra
 		return err
 	}
 	copied := files.PathJoin(draft, databaseName)
-	s.copying.Lock()
-	err := s.db.Checkpoint(copied, pebble.WithFlushedWAL())
-	s.copying.Unlock()
+	err := s.checkpoint(copied)
 	if err == nil {
 		err = s.checkCopy(ctx, copied)
 	}
@@ -114,6 +112,17 @@ func (s *Store) draftBackup(ctx context.Context, draft string, finish []func(dra
 		}
 	}
 	return err
+}
+
+// checkpoint holds a purge up only while it copies the logs.
+func (s *Store) checkpoint(dir string) error {
+	var tables lateCopies
+	s.copying.Lock()
+	s.disk.late.Store(&tables)
+	err := s.db.Checkpoint(dir, pebble.WithFlushedWAL())
+	s.disk.late.Store(nil)
+	s.copying.Unlock()
+	return tables.finish(s.disk, dir, err)
 }
 
 func publishBackup(files vfs.FS, draft, dir string) error {

@@ -6,7 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/shardline/shardline/internal/home/replica"
-	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/expiry"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -21,7 +21,7 @@ func TestARecoveryKeepsALoggedPostBehindOneThatHasExpired(t *testing.T) {
 	})
 	ok(c.Write([]*replica.Write{{Entries: []*raftpb.Entry{second}, Sync: true}}))
 	c.setAside()
-	ok(c.store.AsidePurge().Run(t.Context(), network, func(uint32) chain.Stamp { return first.ID().Stamp() + 1<<17 }))
+	ok(c.store.AsidePurge().Run(t.Context(), network, func(uint32) expiry.Cutoff { return expiry.Cutoff{All: first.ID().Stamp() + 1<<17} }))
 	c.force()
 	if got := must(c.Page("club", 1, 2)).Record(2); string(got.Key()) != label("club", 2)[1:] || got.Erased() {
 		t.Errorf("seq 2 is %.80q", got)

@@ -11,6 +11,7 @@ import (
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/expiry"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -31,7 +32,7 @@ func TestARecoveryInventsNoDeletionsOfPostsThatHaveExpiredInTheFolder(t *testing
 			c.ids["club"] = append(c.ids["club"], chain.ID{})
 		}
 		c.setAside()
-		ok(c.store.AsidePurge().Run(t.Context(), network, func(uint32) chain.Stamp { return stampOf(expired<<20 + 2) }))
+		ok(c.store.AsidePurge().Run(t.Context(), network, func(uint32) expiry.Cutoff { return expiry.Cutoff{All: stampOf(expired<<20 + 2)} }))
 		c.force()
 		c.wantOnlyExpired(expired, 4)
 	}
@@ -41,7 +42,7 @@ func TestASpareOfAFormerSeatRemembersWhatHadExpired(t *testing.T) {
 	t.Parallel()
 	c := newOnlyCopy(t)
 	c.post(3, "club")
-	ok(c.store.EraseInFormerSeat(t.Context(), c.number, c.ids["club"][2].Stamp(), unhindered))
+	ok(c.store.EraseInFormerSeat(t.Context(), c.number, expiry.Cutoff{All: c.ids["club"][2].Stamp()}, unhindered))
 	must(c.WriteSpare(t.Context()))
 	must(c.Rebuild(&replica.Write{Hard: &savepb.Hard{Version: 2, Epoch: 1}, Rebuild: &replica.Rebuild{}}))
 	must(c.store.SettleSpare(c.number, 2))

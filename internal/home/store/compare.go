@@ -24,6 +24,9 @@ func (v *View) HeadsAt(at chain.Stamp, after string) (marks []*savepb.Mark, err 
 
 // eachHeadAt goes on for as long as visit returns true. Where retention has taken a head, it gives the last one taken.
 func (v *View) eachHeadAt(at chain.Stamp, after string, visit func(name string, c channel) bool) error {
+	if uint64(at) < v.Progress.Import.GetStamp() {
+		return errImportedSince
+	}
 	lower, upper := v.shard.bounds(kindRecord)
 	iterator, err := v.moment.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 	if err != nil {

@@ -253,6 +253,8 @@ var (
 	purgedCursor = []byte("purged")
 	// expiredCursor is the stamp before which a former seat has erased all its messages.
 	expiredCursor = []byte("expired")
+	// These have the cutoffs of single scopes to which it has begun and finished doing so.
+	ownBegunCursor, ownDoneCursor = []byte("expired-own"), []byte("expired-own-done")
 	// searchedCursor is the place through which a TraceSearch has tried every post.
 	searchedCursor = []byte("searched")
 	// fromSpareCursor has no value. It says that the copy is a spare that has been taken back.
@@ -265,7 +267,7 @@ func (s *Shard) cursor(name []byte) (Place, error) {
 }
 
 func (s *Shard) clearCopyCursors(batch *pebble.Batch) {
-	for _, name := range [][]byte{honouredCursor, purgedCursor, expiredCursor, searchedCursor, fromSpareCursor} {
+	for _, name := range [][]byte{honouredCursor, purgedCursor, expiredCursor, ownBegunCursor, ownDoneCursor, searchedCursor, fromSpareCursor} {
 		_ = batch.Delete(s.setKey(kindCursor, name), nil)
 	}
 }

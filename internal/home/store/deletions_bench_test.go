@@ -13,6 +13,7 @@ import (
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/expiry"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -62,7 +63,7 @@ func BenchmarkDeletions(b *testing.B) {
 	b.Run("damaged folder", func(b *testing.B) {
 		b.SetBytes(posts * postBytes)
 		for b.Loop() {
-			ok(s.store.AsidePurge().Run(b.Context(), network, func(uint32) chain.Stamp { return 0 }))
+			ok(s.store.AsidePurge().Run(b.Context(), network, func(uint32) expiry.Cutoff { return expiry.Cutoff{} }))
 		}
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/expiry"
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -146,7 +147,7 @@ func TestAFormerSeatsLogGivesTheSameChainWithoutItsDeletedText(t *testing.T) {
 	}
 	ok(former.Write([]*replica.Write{{Entries: entries}}))
 	ok(Deletions{former.Shard}.Add(apply.NewTombstone("club", must(other.Page("club", 1, 2)).Record(2), nil)))
-	ok(former.store.EraseInFormerSeat(t.Context(), former.number, stampOf(2), func(step func() error) error { return step() }))
+	ok(former.store.EraseInFormerSeat(t.Context(), former.number, expiry.Cutoff{All: stampOf(2)}, func(step func() error) error { return step() }))
 	shard, saved, err := former.store.Load(former.number)
 	must(must(shard, err).Apply(replica.Apply{Entries: saved.Entries}))
 	got := must(shard.Page("club", 0, 3))
@@ -158,14 +159,14 @@ func TestAFormerSeatsLogGivesTheSameChainWithoutItsDeletedText(t *testing.T) {
 func TestWhatHasExpiredInAFormerSeatDoesNotPassForDeleted(t *testing.T) {
 	s := open(t, vfs.NewMem(), "/data")
 	ids := s.posts(2)
-	ok(s.store.EraseInFormerSeat(t.Context(), s.number, ids[1].Stamp(), func(step func() error) error { return step() }))
+	ok(s.store.EraseInFormerSeat(t.Context(), s.number, expiry.Cutoff{All: ids[1].Stamp()}, func(step func() error) error { return step() }))
 	if !s.erased(1) || s.erased(2) {
 		t.Fatal("the erasing does not go by the cutoff")
 	}
 	ok(s.Prove(t.Context()))
 	s.found(1)
-	if s.wantDeleted(t); chain.Stamp(s.Cutoff()) != ids[1].Stamp() || must(s.Head("club")).ID != ids[1] {
-		t.Errorf("the epoch begins with the cutoff %d and the head %v", s.Cutoff(), must(s.Head("club")).ID)
+	if s.wantDeleted(t); s.Cutoff().All != ids[1].Stamp() || must(s.Head("club")).ID != ids[1] {
+		t.Errorf("the epoch begins with the cutoff %d and the head %v", s.Cutoff().All, must(s.Head("club")).ID)
 	}
 }
 
@@ -173,7 +174,7 @@ func TestAnErasureReachesThePostsThatOnlyAFormerSeatHas(t *testing.T) {
 	s := open(t, vfs.NewMem(), "/data")
 	ids := s.posts(2)
 	ok(Deletions{s.Shard}.Add(apply.NewErasure("ada", chain.NewID(ids[0].Stamp(), s.number, 1, 0))))
-	ok(s.store.EraseInFormerSeat(t.Context(), s.number, 0, func(step func() error) error { return step() }))
+	ok(s.store.EraseInFormerSeat(t.Context(), s.number, expiry.Cutoff{}, func(step func() error) error { return step() }))
 	if !s.erased(1) || s.erased(2) {
 		t.Error("the erasing does not go by the erasure's time")
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/expiry"
 	"github.com/shardline/shardline/internal/proto/keyed"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -20,7 +21,7 @@ import (
 type endedValues struct {
 	set *Shard
 	// cutoff is that of the messages.
-	cutoff chain.Stamp
+	cutoff expiry.Cutoff
 }
 
 func hasValue(record chain.Record) bool {
@@ -96,7 +97,7 @@ func (e endedValues) hasLostMessage(w judged) (bool, error) {
 			return err == nil, err
 		}
 	}
-	return !slices.ContainsFunc(w.about, func(id chain.ID) bool { return id.Stamp() >= e.cutoff }), nil
+	return !slices.ContainsFunc(w.about, func(id chain.ID) bool { return id.Stamp() >= e.cutoff.In(wire.ChannelOf(w.log)) }), nil
 }
 
 // hasRecord is false for any record without a value.

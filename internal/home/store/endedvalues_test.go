@@ -11,6 +11,7 @@ import (
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/home/stranded"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/expiry"
 	"github.com/shardline/shardline/internal/proto/keyed"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -24,7 +25,7 @@ func (s *stateSeat) lastWrite() (chain.Record, keyed.Slot) {
 // wantWithdrawn checks both a copy that runs and one that is idle.
 func (s *stateSeat) wantWithdrawn(t *testing.T, value chain.Record) {
 	t.Helper()
-	if gone := must(Deletions{s.Shard}.IsGone(stranded.Post{Channel: clubLog, Record: value}, 0)); !gone {
+	if gone := must(Deletions{s.Shard}.IsGone(stranded.Post{Channel: clubLog, Record: value}, expiry.Cutoff{})); !gone {
 		t.Error("an idle copy would keep the value")
 	}
 	ok(s.AddWithdrawn(t.Context()))
@@ -72,7 +73,7 @@ func TestAValueAboutARecoveredMessageEndsWithItsLatestID(t *testing.T) {
 	s, recovered := editOfADisplacedMessage(t)
 	value, _ := s.lastWrite()
 	isGone := func(cutoff chain.Stamp) bool {
-		return must(Deletions{s.Shard}.IsGone(stranded.Post{Channel: clubLog, Record: value}, cutoff))
+		return must(Deletions{s.Shard}.IsGone(stranded.Post{Channel: clubLog, Record: value}, expiry.Cutoff{All: cutoff}))
 	}
 	if isGone(recovered.Stamp()) || !isGone(recovered.Stamp()+1) {
 		t.Error("the value does not expire with the recovered message")

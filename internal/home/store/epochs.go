@@ -12,8 +12,7 @@ import (
 
 // withEnd returns the ends of earlier epochs, and that of the epoch which stops at progress.
 func withEnd(progress, founded *savepb.Progress, epoch uint32, force *replica.Rebuild) []*savepb.End {
-	end := &savepb.End{Epoch: epoch, Stamp: progress.Stamp, Unbegun: force.Unbegun, Forked: uint64(force.Forked), Replaced: uint64(force.Replaced)}
-	end.Unheard = uint64(force.Unheard)
+	end := &savepb.End{Epoch: epoch, Stamp: progress.Stamp, Unheard: progress.Stamp + 1}
 	if force.Logged > progress.Stamp {
 		end.Logged, end.Founded = force.Logged, founded.Stamp
 	}
@@ -40,27 +39,18 @@ func (v *View) endOf(epoch uint32) (end chain.Stamp, had bool) {
 	if epoch == v.Epoch {
 		return math.MaxUint64, true
 	}
-	for _, cut := range slices.Backward(v.Progress.Ends) {
-		if cut.Epoch == epoch {
-			return chain.Stamp(cut.Stamp), true
-		}
-	}
-	return 0, false
+	cut := v.cutOf(epoch)
+	return chain.Stamp(cut.GetStamp()), cut != nil
 }
 
-// forkBefore returns where a reader's history left the shard's within an epoch, if its place is of one that went on
-// after a rollback, and the shard was then forced back to what that had lost. It returns zero if the place may be of such a history
-// that no bridge has told of, and otherwise the greatest stamp.
-func (v *View) forkBefore(epoch uint32, place chain.Stamp) chain.Stamp {
-	for _, cut := range v.Progress.Ends {
-		if cut.Epoch == epoch && cut.Unheard != 0 && uint64(place) >= cut.Unheard {
-			return 0
-		}
-		if cut.Epoch == epoch && cut.Replaced != 0 && uint64(place) >= cut.Replaced {
-			return chain.Stamp(cut.Forked)
+// cutOf returns the record of the force that ended an epoch, or nil.
+func (v *View) cutOf(epoch uint32) *savepb.End {
+	for _, cut := range slices.Backward(v.Progress.Ends) {
+		if cut.Epoch == epoch {
+			return cut
 		}
 	}
-	return math.MaxUint64
+	return nil
 }
 
 func (v *View) ends() []chain.End { return apply.EndsOf(v.Progress) }
@@ -88,16 +78,19 @@ func lastEndBefore(ends []chain.End, epoch uint32) (_ chain.End, found bool) {
 	return chain.End{}, false
 }
 
-// parting returns where a reader's history, which has these ends, left the shard's: in the latest epoch that both
-// descend from, at the earlier of the two ends. It is zero if no such epoch is known.
+// parting returns the latest point through which the shard is proved to have a reader's history, whose epochs had these ends.
+// It is zero if there is none. Times prove nothing, since a copy that was put back can have left that history anywhere.
 func (v *View) parting(theirs []chain.End) chain.End {
 	for _, end := range slices.Backward(theirs) {
-		if ours, had := v.endOf(end.Epoch); had && !v.mayBeRival(end.Epoch, theirs) {
-			return chain.End{Epoch: end.Epoch, Stamp: min(ours, end.Stamp, v.forkBefore(end.Epoch, end.Stamp))}
+		if cut := v.cutOf(end.Epoch); cut != nil && chain.Stamp(cut.Stamp) == end.Stamp && !v.mayBeRival(end.Epoch, theirs) {
+			return end
 		}
 	}
 	return chain.End{}
 }
+
+// insideGap reports whether a shard's time has passed over a stamp.
+func insideGap(gaps apply.Gaps, stamp chain.Stamp) bool { return gaps.Cover(stamp, stamp+1) }
 
 // EndOf returns the stamp through which the shard has an earlier epoch's messages, or 0 if it does not descend from that.
 func (s *Shard) EndOf(epoch uint32) chain.Stamp {

@@ -26,7 +26,7 @@ func TestAForceResetsNoReaderAfterAnIDThatItKept(t *testing.T) {
 		if got := s.locate(t, after(busy)); got != "1" {
 			t.Errorf("in epoch %d, after another channel's message that was kept: got %s", epoch, got)
 		}
-		if got := s.locate(t, after(lost)); got != "reset to 1" {
+		if got := s.locate(t, after(lost)); got != "reset to 0" {
 			t.Errorf("in epoch %d, after a message that was lost: got %s", epoch, got)
 		}
 	}
@@ -54,11 +54,12 @@ func (s *seat) force(epoch uint32) {
 
 func TestAResetKeepsWhatAQuietChannelHasFromEarlierEpochs(t *testing.T) {
 	s, lost := forcedTwice(t)
+	ends := chain.FormatEnds((&View{Progress: s.progress}).ends()[:1])
 	for name, c := range map[string]struct {
 		query *wire.Query
 		want  string
 	}{
-		"a cursor":                           {&wire.Query{After: &wire.Cursor{Seq: 4, Epoch: 1, TimeMs: lost.UnixMilli()}}, "reset to 2"},
+		"a cursor":                           {&wire.Query{After: &wire.Cursor{Seq: 4, Epoch: 1, TimeMs: lost.UnixMilli(), Ends: ends}}, "reset to 2"},
 		"an ID":                              {after(chain.NewID(lost, 7, 1, 4)), "reset to 2"},
 		"another channel's ID":               {after(chain.NewID(lost, 7, 1, 1)), "reset to 2"},
 		"an ID later than what replaced it":  {after(chain.NewID(stampOf(99), 7, 1, 4)), "reset to 2"},
@@ -67,6 +68,7 @@ func TestAResetKeepsWhatAQuietChannelHasFromEarlierEpochs(t *testing.T) {
 		"another home's ID from afterwards":  {after(chain.NewID(stampOf(99), 6, 5, 4)), "3"},
 		"a time":                             {after(chain.NewID(lost, 0, 0, 0)), "2"},
 	} {
+		c.query.AfterIdEnds = ends
 		if got := s.locate(t, c.query); got != c.want {
 			t.Errorf("%s: got %s, want %s", name, got, c.want)
 		}
@@ -93,7 +95,7 @@ func TestAnotherHomesIDIsResetThoughTheSurvivorsLogEndsWithATermsFirstPost(t *te
 		Hard: &savepb.Hard{Epoch: 1, BaseIndex: s.last + 5, BaseTerm: 3}, Rebuild: &replica.Rebuild{Found: true, Tail: tail},
 	}))
 	s.commit(s.entry(4, s.last+1, "club", "new", nil))
-	if got := s.locate(t, after(chain.NewID(stampOf(4), 6, 0, 4))); got != "reset to 1" {
+	if got := s.locate(t, after(chain.NewID(stampOf(4), 6, 0, 4))); got != "reset to 0" {
 		t.Errorf("got %s", got)
 	}
 }
@@ -119,12 +121,12 @@ func TestAReaderFromAnEpochThatTheShardSkippedKeepsWhatItsEndsVouchFor(t *testin
 	s.force(2)
 	s.saveInTerm()
 	leftAt := func(index uint64) string {
-		return chain.FormatEnds([]chain.End{{Epoch: 0, Stamp: stampOf(index+1) - 1}})
+		return chain.FormatEnds([]chain.End{{Epoch: 0, Stamp: stampOf(index) + 1}})
 	}
 	for name, c := range map[string]struct{ ends, want string }{
 		"began from the same backup":    {leftAt(2), "reset to 2"},
-		"began from an older backup":    {leftAt(1), "reset to 1"},
-		"began from a newer backup":     {leftAt(9), "reset to 2"},
+		"began from an older backup":    {leftAt(1), "reset to 0"},
+		"began from a newer backup":     {leftAt(9), "reset to 0"},
 		"says nothing of its beginning": {"", "reset to 0"},
 		"has ends that are garbled":     {leftAt(2)[1:], "reset to 0"},
 		"has only later epochs' ends":   {chain.FormatEnds([]chain.End{{Epoch: 2, Stamp: stampOf(9)}}), "reset to 0"},
@@ -157,7 +159,7 @@ func TestAReaderAfterALostIDGetsWhatOnlyTheSurvivorHad(t *testing.T) {
 			s.progress.Ends = nil
 		}
 		s.commit(s.entry(3, s.last+1, "club", "new", nil))
-		if got := s.locate(t, after(lost)); got != "reset to 2" {
+		if got := s.locate(t, after(lost)); got != "reset to 0" {
 			t.Errorf("with the end known (%v): got %s", endIsKnown, got)
 		}
 	}
@@ -178,7 +180,7 @@ func TestAReaderWhoseEpochBeganElsewhereThanTheShardsGoesBackToWhatBothShare(t *
 		"an ID":    after(chain.NewID(stampOf(99), 7, 1, 9)),
 	} {
 		query.AfterIdEnds = ends
-		if got := s.locate(t, query); got != "reset to 1" {
+		if got := s.locate(t, query); got != "reset to 0" {
 			t.Errorf("%s: got %s", kind, got)
 		}
 	}

@@ -32,7 +32,11 @@ func (r *revisions) of(channel string) uint64 { return r.base + r.count(channel)
 
 // record returns nil unless a stored record has the ID.
 func (s *Shard) record(name string, id chain.ID) (chain.Record, chain.Hash, error) {
-	value, err := s.store.get(s.store.db, s.keyOf(name, id))
+	return s.recordIn(s.store.db, name, id)
+}
+
+func (s *Shard) recordIn(from reader, name string, id chain.ID) (chain.Record, chain.Hash, error) {
+	value, err := s.store.get(from, s.keyOf(name, id))
 	if value == nil {
 		return nil, chain.Hash{}, err
 	}
@@ -78,6 +82,7 @@ func (s *Shard) commitState(batch *pebble.Batch, options *pebble.WriteOptions) e
 		s.revisions.count(name).Add(1)
 	}
 	s.revised = nil
+	s.shownImport.Store(s.progress.GetImport())
 	return err
 }
 

@@ -17,10 +17,11 @@ import (
 
 // events hears from Pebble.
 type events struct {
-	logger *slog.Logger
-	damage chan error
-	dying  sync.Once
-	halt   func(cause error)
+	logger   *slog.Logger
+	damage   chan error
+	dying    sync.Once
+	halt     func(cause error)
+	imported importedPeriods
 
 	// rotten has the file names of damaged tables that can be mended.
 	rotten sync.Map

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/shardline/shardline/internal/home/apply"
+	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -31,17 +32,18 @@ type expiration struct {
 	cutoff    chain.Stamp
 	epoch     uint32
 	clearings uint64
+	imported  *savepb.Import
 }
 
 func (s *Shard) beginExpiry() expiration {
 	s.changing.Lock()
 	defer s.changing.Unlock()
-	return expiration{s, chain.Stamp(s.progress.Cutoff), s.epoch, s.clearings.Load()}
+	return expiration{s, chain.Stamp(s.progress.Cutoff), s.epoch, s.clearings.Load(), s.Import()}
 }
 
 // checkCopy needs changing.
 func (e expiration) checkCopy() error {
-	if e.shard.epoch != e.epoch || e.shard.clearings.Load() != e.clearings {
+	if e.shard.epoch != e.epoch || e.shard.clearings.Load() != e.clearings || e.shard.Import() != e.imported {
 		return errCopyChanged
 	}
 	return nil
@@ -51,12 +53,19 @@ func (e expiration) checkCopy() error {
 // It spends about keysTurn on a backlog's send keys, and is not done while some are left for the next call.
 func (s *Shard) Expire(ctx context.Context, keysTurn time.Duration) (done bool, err error) {
 	e := s.beginExpiry()
+	if e.imported.GetClosed() {
+		// Its periods are still growing.
+		return false, nil
+	}
 	if err = e.dropBacklog(ctx); errors.Is(err, ErrRotten) {
 		err = nil // The sweep still gets as far as the damaged table.
 	}
-	for next, more := "", true; err == nil && more; more = next != "" {
+	for next, more := "", true; err == nil && more && e.cutoff > 0; more = next != "" {
 		next, err = s.Sweep(next)
 		err = cmp.Or(err, ctx.Err())
+	}
+	if err == nil {
+		err = e.sweepOwn(ctx, s.Cutoff().Own)
 	}
 	for began, more := time.Now(), true; err == nil && more; more = !done && ctx.Err() == nil && time.Since(began) < keysTurn {
 		done, err = e.forgetKeys()
@@ -138,9 +147,8 @@ func (e expiration) giveUpPeriods(after string) (last string, err error) {
 // sweptBefore returns a channel as a sweep of its records before a stamp would leave it.
 func (v *View) sweptBefore(name string, c channel, end chain.Stamp) (channel, error) {
 	s := v.shard
-	gaps, err := s.readGaps(v.moment)
-	if err != nil || c.head.ID.Seq() <= c.gone.ID.Seq() {
-		return c, err
+	if c.head.ID.Seq() <= c.gone.ID.Seq() {
+		return c, nil
 	}
 	lower, upper := s.bounds(kindRecord)
 	iterator, err := v.moment.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
@@ -148,7 +156,7 @@ func (v *View) sweptBefore(name string, c channel, end chain.Stamp) (channel, er
 		return c, err
 	}
 	defer iterator.Close()
-	f := &finder{channel: c, name: name, gaps: gaps, view: v, iterator: iterator}
+	f := &finder{channel: c, name: name, view: v, iterator: iterator}
 	last := f.lastBefore(end)
 	forks := f.forkPointsBefore(last)
 	if f.err != nil || last == c.gone.ID {

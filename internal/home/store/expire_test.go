@@ -105,7 +105,7 @@ func oldestText(files vfs.FS) period {
 func (s *seat) awaitNoExpiredText(t *testing.T) {
 	t.Helper()
 	// Pebble deletes files in the background.
-	await(t, "expired text to leave the disk", func() bool { return oldestText(s.store.folder.fs) >= periodOf(chain.Stamp(s.Cutoff())) })
+	await(t, "expired text to leave the disk", func() bool { return oldestText(s.store.folder.fs) >= periodOf(s.Cutoff().All) })
 }
 
 func TestDroppingPeriodsLeavesWhatSweepingThemWould(t *testing.T) {

@@ -14,13 +14,13 @@ import (
 
 // expiredAcrossForces has club #1 and #2 of epoch 0, #3 and #4 of epoch 1, and #5 and #6 of epoch 2, which have all expired.
 // A reader of each of the first two epochs got one more before its force.
-func expiredAcrossForces(t *testing.T, files vfs.FS) (s *seat, lost []chain.ID) {
+func expiredAcrossForces(t *testing.T, files vfs.FS) (s *seat, lost []*wire.Query) {
 	s = open(t, files, "/data")
 	for epoch := range uint32(3) {
 		s.saveInTerm()
 		s.saveInTerm()
 		if epoch < 2 {
-			lost = append(lost, chain.NewID(stampOf(s.last+1), s.number, epoch, uint64(2*epoch+3)))
+			lost = append(lost, passing(must(s.Head("club")).ID, chain.NewID(stampOf(s.last+1), s.number, epoch, uint64(2*epoch+3))))
 			s.found(epoch + 1)
 		}
 	}
@@ -29,12 +29,10 @@ func expiredAcrossForces(t *testing.T, files vfs.FS) (s *seat, lost []chain.ID) 
 	return s, lost
 }
 
-func (s *seat) wantResets(t *testing.T, when string, lost []chain.ID) {
+func (s *seat) wantResets(t *testing.T, when string, lost []*wire.Query) {
 	for i, want := range []string{"reset to 2", "reset to 4"} {
-		for _, query := range []*wire.Query{{After: chain.CursorAt(lost[i])}, after(lost[i])} {
-			if got := s.locate(t, query); got != want {
-				t.Errorf("%s, %v: got %s, want %s", when, query, got, want)
-			}
+		if got := s.locate(t, lost[i]); got != want {
+			t.Errorf("%s, %v: got %s, want %s", when, lost[i], got, want)
 		}
 	}
 }
@@ -65,7 +63,7 @@ func TestAResetKeepsWhatAForceKeptThoughThatHasExpired(t *testing.T) {
 func TestALostCursorIsResetThoughTheSurvivorsLogPassedItsTime(t *testing.T) {
 	s := open(t, vfs.NewMem(), "/data")
 	s.saveInTerm()
-	lost := chain.NewID(stampOf(3), s.number, 0, 2)
+	lost := passing(must(s.Head("club")).ID, chain.NewID(stampOf(3), s.number, 0, 2))
 	tick := &raftpb.Entry{Term: new(uint64(1)), Index: new(s.last + 1), Data: savepb.Encode(&savepb.Batch{Stamp: uint64(stampOf(5))})}
 	must(s.Rebuild(&replica.Write{Hard: &savepb.Hard{Epoch: 1, BaseTerm: 2, BaseIndex: 9}, Rebuild: &replica.Rebuild{Found: true, Tail: []*raftpb.Entry{tick}}}))
 	s.saveInTerm()
@@ -73,7 +71,7 @@ func TestALostCursorIsResetThoughTheSurvivorsLogPassedItsTime(t *testing.T) {
 	s.cutoff = stampOf(s.last + 1)
 	s.saveInTerm()
 	s.sweep()
-	if got := s.locate(t, &wire.Query{After: chain.CursorAt(lost)}); got != "reset to 1" {
+	if got := s.locate(t, lost); got != "reset to 1" {
 		t.Errorf("got %s", got)
 	}
 }

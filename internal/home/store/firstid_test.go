@@ -85,6 +85,21 @@ func TestAPostThatTwoForcesStrandKeepsItsFirstID(t *testing.T) {
 	}
 }
 
+func TestADoubtfulPostsFirstIDLeadsToItUnlessAnotherHasTheSame(t *testing.T) {
+	t.Parallel()
+	s := open(t, vfs.NewMem(), "/data")
+	s.found(1)
+	first := chain.NewID(stampOf(0)+1, s.number, 0, 0)
+	post := s.saveAgain(chain.AppendWithID(nil, s.strandedAt(0, "k"), first))
+	if got := s.followAliases(first); got != post.ID() {
+		t.Errorf("it leads to %v, and not to %v", got, post.ID())
+	}
+	s.saveAgain(chain.AppendWithID(nil, s.strandedAt(0, "other"), first))
+	if got := s.followAliases(first); got != first {
+		t.Errorf("it leads to %v, which is one of two", got)
+	}
+}
+
 func TestAliasesLeadToWhicheverCopyARestoreBringsBack(t *testing.T) {
 	t.Parallel()
 	s := open(t, vfs.NewMem(), "/data")

@@ -13,7 +13,7 @@ import (
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
-	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/expiry"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -73,7 +73,7 @@ func (s *Shard) Advance(manifest *savepb.Manifest, hard *savepb.Hard) error {
 
 // EraseInHeldCopy does for a backup's copy that cannot advance what EraseInFormerSeat does. After a rollback,
 // even an erasure of the copy's own epoch has missed some of its posts.
-func (s *Shard) EraseInHeldCopy(ctx context.Context, cutoff chain.Stamp) error {
+func (s *Shard) EraseInHeldCopy(ctx context.Context, cutoff expiry.Cutoff) error {
 	erasures := func(_ uint32, all []apply.Tombstone) []apply.Tombstone {
 		return slices.DeleteFunc(slices.Clone(all), func(t apply.Tombstone) bool { return !t.IsErasure() })
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/home/store/rawfile"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/expiry"
 )
 
 const asideLog = "/data/damaged-1/000009.log"
@@ -75,7 +76,7 @@ func TestAPayloadThatLooksLikeALongRecordHidesNoDeletedText(t *testing.T) {
 			log[0]++
 			c := besideLog(t, log)
 			ok(Deletions{c.Shard}.Add(apply.NewTombstone("club", deleted, nil)))
-			ok(c.store.AsidePurge().Run(t.Context(), network, func(uint32) chain.Stamp { return stampOf(2) }))
+			ok(c.store.AsidePurge().Run(t.Context(), network, func(uint32) expiry.Cutoff { return expiry.Cutoff{All: stampOf(2)} }))
 			if bytes.Contains(readFile(c.files, asideLog), []byte("secret")) {
 				t.Errorf("the text stays behind a payload of %v that claims %d of its bytes", stamp, reach)
 			}

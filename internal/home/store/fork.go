@@ -1,15 +1,21 @@
 package store
 
 import (
+	"cmp"
 	"slices"
+	"sort"
 
 	"github.com/shardline/shardline/internal/home/apply"
+	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 // onChain takes a cursor among removed or lost messages on trust.
 func (f *finder) onChain(cursor *wire.Cursor) bool {
+	if f.precedesImport(cursor) {
+		return true
+	}
 	if cursor.Seq < f.gone.ID.Seq() {
 		return f.mayPrecede(cursor, f.gone.ID)
 	}
@@ -28,29 +34,69 @@ func (f *finder) mayPrecede(cursor *wire.Cursor, id chain.ID) bool {
 	return cursor.Epoch <= id.Epoch() && !f.gaps.Cover(first, last) && (!had || first <= end)
 }
 
-// fork returns the last seq that the chain is known to share with a cursor that is off it. What has
-// replaced the cursor's messages is of a later epoch or, after a rollback, of a later time.
+// fork returns the last seq that the chain is proved to share with a cursor that is off it.
 func (f *finder) fork(cursor *wire.Cursor) uint64 {
-	_, last := chain.StampsIn(cursor.TimeMs)
-	forked := f.view.forkBefore(cursor.Epoch, last)
-	shared := f.count(func(id chain.ID) bool {
-		return id.Seq() <= cursor.Seq && id.Epoch() <= cursor.Epoch && id.Stamp() <= forked && (cursor.TimeMs == 0 || id.Stamp().UnixMilli() <= cursor.TimeMs)
+	if cut := f.view.cutOf(cursor.Epoch); cut != nil && !f.mayBeRival(cursor.Epoch, cursor.Ends) {
+		kept := f.keptThrough(chain.End{Epoch: cut.Epoch, Stamp: chain.Stamp(cut.Stamp)})
+		isPast := cursor.TimeMs == 0 || cursor.TimeMs >= chain.Stamp(cut.Stamp).UnixMilli()
+		if kept < cursor.Seq && isPast && f.hasUnderNewID(cursor) {
+			return kept
+		}
+	}
+	if shared := f.inherited(cursor.Ends, cursor.Epoch); shared < cursor.Seq {
+		return shared
+	}
+	return 0
+}
+
+// lastShared returns the last of a reader's earlier places before a seq that the chain has, or 0.
+func (f *finder) lastShared(earlier []byte, before uint64) uint64 {
+	epoch, places := chain.ParseFootprints(earlier)
+	places = slices.DeleteFunc(places, func(place chain.Footprint) bool {
+		isEnd := slices.ContainsFunc(f.epochEnds, func(end chain.ID) bool { return end.Seq() == place.Seq })
+		return place.Seq >= before || place.Seq > f.head.ID.Seq() || place.Seq < f.gone.ID.Seq() && !isEnd
 	})
-	// Within an epoch, only a gap at the cursor's time shows that the clocks did not go back too.
-	timeTells := cursor.Epoch < f.epoch || cursor.TimeMs != 0 && f.gaps.Touch(chain.StampsIn(cursor.TimeMs))
-	// An epoch that this shard never had may have left an earlier one anywhere, and only the cursor can say where.
-	if _, had := f.view.endOf(cursor.Epoch); !had && f.idAt(shared).Epoch() != cursor.Epoch || f.mayBeRival(cursor.Epoch, cursor.Ends) {
-		shared = min(shared, f.inherited(cursor.Ends, cursor.Epoch))
-	}
-	if cursor.Epoch == f.epoch && timeTells {
-		// A chain that had the cursor's seq by its time has forked before that gap.
-		timeTells = f.count(func(id chain.ID) bool { return id.Stamp().UnixMilli() <= cursor.TimeMs }) < cursor.Seq
-	}
-	if shared == cursor.Seq || !timeTells {
-		// Nothing says where the cursor's chain forked.
+	shared := sort.Search(len(places), func(i int) bool {
+		id := f.idAt(places[i].Seq)
+		return id.Epoch() != epoch || id.Stamp().UnixMilli() != places[i].TimeMs
+	})
+	if shared == 0 {
 		return 0
 	}
-	return shared
+	return places[shared-1].Seq
+}
+
+// hasUnderNewID reports whether a force has saved a cursor's own message from the rest of its survivor's log.
+func (f *finder) hasUnderNewID(cursor *wire.Cursor) bool {
+	if cursor.Seq < f.gone.ID.Seq() || cursor.Seq > f.head.ID.Seq() {
+		return false
+	}
+	postponed, err := f.view.shard.readPostponements(f.view.moment)
+	f.err = cmp.Or(f.err, err)
+	logged := asLogged(f.idAt(cursor.Seq), f.view.Progress.Ends, postponed)
+	return logged.Epoch() == cursor.Epoch && logged.Stamp().UnixMilli() == cursor.TimeMs
+}
+
+// savedAnew is hasUnderNewID for an ID of any of the shard's channels, which lies past its epoch's end.
+func (f *finder) savedAnew(id chain.ID, cut *savepb.End) bool {
+	if uint64(id.Stamp()) > cut.Logged {
+		return false
+	}
+	postponed, err := f.view.shard.PostponedTo(id.Stamp(), cut)
+	f.err = cmp.Or(f.err, err)
+	return !f.inNoChannel(chain.NewID(cmp.Or(postponed, id.Stamp()), id.Shard(), f.epochAfter(cut), id.Seq()))
+}
+
+func (f *finder) epochAfter(cut *savepb.End) uint32 {
+	ends := f.view.Progress.Ends
+	if next := slices.Index(ends, cut) + 1; next < len(ends) {
+		return ends[next].Epoch
+	}
+	return f.epoch
+}
+
+func (f *finder) keptThrough(end chain.End) uint64 {
+	return f.count(func(id chain.ID) bool { return id.Epoch() <= end.Epoch && id.Stamp() <= end.Stamp })
 }
 
 func (f *finder) mayBeRival(epoch uint32, endsText string) bool {
@@ -67,75 +113,64 @@ func (f *finder) has(id chain.ID) bool {
 func (f *finder) inherited(endsText string, epoch uint32) uint64 {
 	// Ends that make no sense vouch for nothing.
 	ends, _ := chain.ParseEnds(endsText)
-	parting := f.view.parting(slices.DeleteFunc(ends, func(end chain.End) bool { return end.Epoch >= epoch }))
-	return f.count(func(id chain.ID) bool { return id.Epoch() <= parting.Epoch && id.Stamp() <= parting.Stamp })
+	return f.keptThrough(f.view.parting(slices.DeleteFunc(ends, func(end chain.End) bool { return end.Epoch >= epoch })))
 }
 
-// mayHaveLost reports whether an ID is another home's, and of a time that a rollback may have taken from this one.
+// mayHaveLost reports whether an ID is another home's, and of a time that a rollback or a force may have taken from this one,
+// or from the network that was exported.
 func (f *finder) mayHaveLost(id chain.ID) bool {
-	return id.Seq() > 0 && id.Shard() != f.view.shard.number && (f.gaps.Cover(id.Stamp(), id.Stamp()) || id.Stamp() > f.now)
+	forcedSince := func(cut *savepb.End) bool { return uint64(id.Stamp()) <= cut.Stamp }
+	return id.Seq() > 0 && id.Shard() != f.view.shard.number &&
+		(f.gaps.Cover(id.Stamp(), id.Stamp()) || id.Stamp() > f.now || f.view.predatesImport(id) || slices.ContainsFunc(f.view.Progress.Ends, forcedSince))
 }
 
-// lost reports whether a reader after an ID, which has some messages before it, may hold one that this
-// shard has lost, and where the chain then forked. The ID may be another channel's, or stand for a time.
-func (f *finder) lost(id chain.ID, ends string, before uint64) (fork uint64, lost bool) {
-	if id.Seq() == 0 || f.isLost(id.Seq()) && f.idAt(id.Seq()) == id {
+// lost reports whether a reader after an ID may hold a message that this shard has lost, and how many it is then proved
+// to share. The ID may be another channel's, or stand for a time.
+func (f *finder) lost(id chain.ID, ends string) (shared uint64, lost bool) {
+	switch {
+	case id.Seq() == 0 || f.isLost(id.Seq()) && f.idAt(id.Seq()) == id:
 		return 0, false
+	case id.Shard() != f.view.shard.number:
+		return f.cutAt(id.Stamp(), ends)
+	case id.Epoch() > f.epoch:
+		return 0, f.view.predatesImport(id)
+	case f.mayBeRival(id.Epoch(), ends) && !f.has(id):
+		return f.inherited(ends, id.Epoch()), true
 	}
-	own := id.Shard() == f.view.shard.number
-	if own && f.mayBeRival(id.Epoch(), ends) && !f.has(id) {
-		return min(before, f.inherited(ends, id.Epoch())), true
+	cut := f.view.cutOf(id.Epoch())
+	isPast := cut != nil && uint64(id.Stamp()) > cut.Stamp
+	if isPast && f.savedAnew(id, cut) {
+		return f.keptThrough(chain.End{Epoch: cut.Epoch, Stamp: chain.Stamp(cut.Stamp)}), true
 	}
-	if end, skipped, cut := f.cutBefore(id); cut {
-		if skipped {
-			// The reader may have had the epoch that this shard skipped, which can have left this chain anywhere.
-			before = min(before, f.inherited(ends, f.epoch))
-		}
-		return min(before, f.count(func(kept chain.ID) bool { return kept.Stamp() <= end })), true
+	// If the clocks went back too, the shard has yet to reach the ID's time, or has passed it without that ID.
+	if isPast || cut == nil && f.skippedEpochOf(id) || f.gaps.Cover(id.Stamp(), id.Stamp()) || id.Stamp() > f.now || f.inNoChannel(id) {
+		return f.inherited(ends, id.Epoch()), true
 	}
-	// Any election makes a gap, in which another home's ID may lie.
-	if !own || id.Epoch() > f.epoch {
-		return 0, false
-	}
+	return 0, false
+}
+
+// skippedEpochOf is for an ID whose epoch has no recorded end. Early releases did not keep them all.
+func (f *finder) skippedEpochOf(id chain.ID) bool {
 	// With its time, every ID of another channel would be off the chain.
-	untimed := &wire.Cursor{Seq: id.Seq(), Epoch: id.Epoch()}
-	if _, had := f.view.endOf(id.Epoch()); !had && !f.onChain(untimed) {
-		// A fork after the ID's time shows that no force undid it.
-		if fork = f.fork(untimed); fork <= before {
-			return max(fork, min(before, f.inherited(ends, id.Epoch()))), true
-		}
+	if id.Epoch() == f.epoch || f.onChain(&wire.Cursor{Seq: id.Seq(), Epoch: id.Epoch()}) {
+		return false
 	}
-	if f.gaps.Cover(id.Stamp(), id.Stamp()) {
-		// A survivor's last messages keep their times, in the next epoch.
-		return min(before, f.count(func(kept chain.ID) bool { return kept.Epoch() <= id.Epoch() })), true
-	}
-	// If the shard has yet to reach that time, or has passed it without that ID, its clocks went back too. Nothing says how far.
-	return 0, id.Stamp() > f.now || f.inNoChannel(id)
+	last := f.count(func(kept chain.ID) bool { return kept.Epoch() <= id.Epoch() })
+	return last == 0 || f.idAt(last).Epoch() != id.Epoch()
 }
 
-// cutBefore reports whether a force has cut off the time at which an ID was saved, and where. skipped is whether
-// the shard then passed over an epoch, or a rival may have had one at that time.
-func (f *finder) cutBefore(id chain.ID) (end chain.Stamp, skipped, cut bool) {
-	if id.Shard() == f.view.shard.number {
-		end, had := f.view.endOf(id.Epoch())
-		return min(end, f.view.forkBefore(id.Epoch(), id.Stamp())), false, had && id.Stamp() > end
-	}
-	ends := f.view.Progress.Ends
-	for n, force := range ends {
+// cutAt is lost for the time of another home's ID. Only a force counts, since any election makes a gap in which that may lie.
+func (f *finder) cutAt(stamp chain.Stamp, ends string) (shared uint64, lost bool) {
+	rivalled := f.view.shard.rivalled.Load()
+	for _, cut := range f.view.Progress.Ends {
 		// The first gap from there lasts until the next epoch began to save.
-		end = chain.Stamp(force.Stamp)
+		end := chain.Stamp(cut.Stamp)
 		i := slices.IndexFunc(f.gaps, func(gap apply.Gap) bool { return gap.After >= end })
-		beforeNext, rivalled := i < 0 || id.Stamp() <= f.gaps[i].Until, f.view.shard.rivalled.Load()
-		if beforeNext && rivalled > 0 && force.Epoch <= rivalled && id.Stamp() > chain.Stamp(ends[0].Stamp) {
-			return end, true, true
+		hadRival := rivalled > 0 && cut.Epoch <= rivalled && uint64(stamp) > f.view.Progress.Ends[0].Stamp
+		if i >= 0 && stamp > f.gaps[i].Until || !hadRival && stamp <= end {
+			continue
 		}
-		if beforeNext && id.Stamp() > end {
-			next := f.epoch
-			if n+1 < len(ends) {
-				next = ends[n+1].Epoch
-			}
-			return min(end, f.view.forkBefore(force.Epoch, id.Stamp())), next > force.Epoch+force.Unbegun+1, true
-		}
+		return min(f.count(func(kept chain.ID) bool { return kept.Stamp() <= end }), f.inherited(ends, f.epoch)), true
 	}
-	return 0, false, false
+	return 0, false
 }

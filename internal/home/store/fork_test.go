@@ -59,17 +59,17 @@ func (s *seat) locate(t *testing.T, query *wire.Query) string {
 
 func after(id chain.ID) *wire.Query { return &wire.Query{AfterId: id[:]} }
 
-func TestACursorThatARollbackLeftBehindIsResetToNoMoreThanItShares(t *testing.T) {
+func TestACursorThatARollbackLeftBehindIsResetToTheStart(t *testing.T) {
 	s, lostMs := rolledBack(t, vfs.NewMem()), stampOf(4).UnixMilli()
 	for name, c := range map[string]struct {
 		cursor *wire.Cursor
 		want   string
 	}{
 		"on the chain":                      {&wire.Cursor{Seq: 4, TimeMs: stampOf(5).UnixMilli()}, "4"},
-		"ahead":                             {&wire.Cursor{Seq: 9, TimeMs: lostMs}, "reset to 3"},
-		"level":                             {&wire.Cursor{Seq: 5, TimeMs: lostMs}, "reset to 3"},
-		"overtaken":                         {&wire.Cursor{Seq: 4, TimeMs: lostMs}, "reset to 3"},
-		"of the last kept millisecond":      {&wire.Cursor{Seq: 4, TimeMs: stampOf(3).UnixMilli()}, "reset to 3"},
+		"ahead":                             {&wire.Cursor{Seq: 9, TimeMs: lostMs}, "reset to 0"},
+		"level":                             {&wire.Cursor{Seq: 5, TimeMs: lostMs}, "reset to 0"},
+		"overtaken":                         {&wire.Cursor{Seq: 4, TimeMs: lostMs}, "reset to 0"},
+		"of the last kept millisecond":      {&wire.Cursor{Seq: 4, TimeMs: stampOf(3).UnixMilli()}, "reset to 0"},
 		"ahead, with no time":               {&wire.Cursor{Seq: 9}, "reset to 0"},
 		"with clocks that went back":        {&wire.Cursor{Seq: 5, TimeMs: stampOf(99).UnixMilli()}, "reset to 0"},
 		"ahead, with clocks that went back": {&wire.Cursor{Seq: 9, TimeMs: stampOf(99).UnixMilli()}, "reset to 0"},
@@ -88,9 +88,9 @@ func TestOnlyTheIDOfALostMessageIsReset(t *testing.T) {
 		id   chain.ID
 		want string
 	}{
-		"lost":                             {chain.NewID(lost, 7, 0, 8), "reset to 3"},
-		"lost from another channel":        {chain.NewID(lost, 7, 0, 1), "reset to 3"},
-		"the first that can be lost":       {chain.NewID(stampOf(3)+2, 7, 0, 4), "reset to 3"},
+		"lost":                             {chain.NewID(lost, 7, 0, 8), "reset to 0"},
+		"lost from another channel":        {chain.NewID(lost, 7, 0, 1), "reset to 0"},
+		"the first that can be lost":       {chain.NewID(stampOf(3)+2, 7, 0, 4), "reset to 0"},
 		"the last that was kept":           {chain.NewID(stampOf(3)+1, 7, 0, 3), "3"},
 		"the first of the new term":        {chain.NewID(stampOf(5)+1, 7, 0, 4), "4"},
 		"of no channel":                    {chain.NewID(stampOf(5)+2, 7, 0, 99), "reset to 0"},
@@ -106,7 +106,7 @@ func TestOnlyTheIDOfALostMessageIsReset(t *testing.T) {
 		}
 	}
 	s.elect()
-	if got := s.locate(t, after(chain.NewID(stampOf(7), 7, 0, 6))); got != "reset to 5" {
+	if got := s.locate(t, after(chain.NewID(stampOf(7), 7, 0, 6))); got != "reset to 0" {
 		t.Errorf("before the new term has stamped anything: got %s", got)
 	}
 }
@@ -133,7 +133,7 @@ func TestALostCursorIsResetThoughRetentionHasPassedIt(t *testing.T) {
 	s.cutoff = stampOf(s.last + 1)
 	s.saveInTerm()
 	s.sweep()
-	for index, want := range map[uint64]string{4: "reset to 3", 5: "5"} {
+	for index, want := range map[uint64]string{4: "reset to 0", 5: "5"} {
 		if got := s.locate(t, &wire.Query{After: &wire.Cursor{Seq: 4, TimeMs: stampOf(index).UnixMilli()}}); got != want {
 			t.Errorf("with the time of entry %d: got %s, want %s", index, got, want)
 		}
@@ -155,7 +155,7 @@ func TestGapsOutlastARestartAndComeWithASnapshot(t *testing.T) {
 	for name, s := range map[string]*seat{"refilled": refilled, "restarted": restarted} {
 		s.elect()
 		s.saveInTerm()
-		if got := s.locate(t, after(chain.NewID(stampOf(4), 7, 0, 8))); got != "reset to 3" {
+		if got := s.locate(t, after(chain.NewID(stampOf(4), 7, 0, 8))); got != "reset to 0" {
 			t.Errorf("%s: got %s", name, got)
 		}
 	}

@@ -7,14 +7,12 @@ import (
 	"github.com/shardline/shardline/internal/proto/chain"
 )
 
-func TestManyElectionsLeaveAChannelItsEpochsEndAndOnlyTheLatestGaps(t *testing.T) {
-	const posts = 100
+func TestAChannelKeepsOnlyTheEndsOfItsEpochsAmongWhatIsGone(t *testing.T) {
 	var c channel
-	for seq := uint64(1); seq <= posts; seq++ {
-		id := chain.NewID(stampOf(seq), 0, uint32(min(seq-1, 1)), seq)
-		c.raiseGone(apply.Mark{ID: id}, apply.Gaps{{After: stampOf(seq - 1), Until: stampOf(seq)}})
+	for seq := uint64(1); seq <= 100; seq++ {
+		c.raiseGone(apply.Mark{ID: chain.NewID(stampOf(seq), 0, uint32(seq/40), seq)})
 	}
-	if ends := c.epochEnds; len(ends) != 1+keptGapEnds || ends[0].Seq() != 1 || ends[1].Seq() != posts-keptGapEnds {
+	if ends := c.epochEnds; len(ends) != 2 || ends[0].Seq() != 39 || ends[1].Seq() != 79 {
 		t.Errorf("it keeps %v", ends)
 	}
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"flag"
 	"fmt"
@@ -18,6 +19,7 @@ import (
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/expiry"
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/keyed"
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -48,12 +50,16 @@ func sample(t *testing.T, files vfs.FS, dir string) *seat {
 	// The data of a former seat, whose one logged post has expired.
 	former, _, err := s.store.Load(s.number + 1)
 	ok(must(former, err).Write([]*replica.Write{{Entries: []*raftpb.Entry{s.entry(1, 1, "gone", "a", []byte("expired"))}}}))
-	ok(s.store.EraseInFormerSeat(t.Context(), s.number+1, stampOf(2), func(step func() error) error { return step() }))
+	ok(s.store.EraseInFormerSeat(t.Context(), s.number+1, expiry.Cutoff{All: stampOf(2)}, func(step func() error) error { return step() }))
 	sampleSeatsAndDamage(t, s.store, s.number-1)
 	other, _, err := s.store.Load(s.number - 2)
 	recovering := &seat{Shard: must(other, err)}
 	recovering.saveAgain(recovering.strandedAt(0, "recovered"))
 	sampleState(s.store, s.number-3)
+	importing, _, err := s.store.Load(s.number - 4)
+	imported := &seat{Shard: must(importing, err)}
+	imported.importAged()
+	imported.logCutoff(under("dm/", stampOf(1)))
 	return s
 }
 
@@ -72,6 +78,10 @@ func sampleState(store *Store, number uint32) {
 	} {
 		s.write("ada", w)
 	}
+	// An index that is begun by itself has a random generation.
+	root := indexRoot{Generation: 1}
+	ok(s.repair(func(batch *pebble.Batch) error { return batch.Set(s.setKey(kindIndex), root.encode(), nil) }))
+	ok(s.TendIndex(context.Background()))
 }
 
 func sampleHard() *savepb.Hard {
@@ -93,7 +103,7 @@ func sampleSeatsAndDamage(t *testing.T, store *Store, number uint32) {
 	ok(s.GiveUp(t.Context(), []Hole{hole}, nil))
 	postponed := s.entry(1, 4, "damaged", "c", []byte("postponed"))
 	postponed.Index = new(s.last + 1)
-	force := &replica.Rebuild{Found: true, Unbegun: 1, Logged: uint64(stampOf(3)), Tail: []*raftpb.Entry{postponed}, LoggedStamps: []chain.Stamp{stampOf(3)}}
+	force := &replica.Rebuild{Found: true, Logged: uint64(stampOf(3)), Tail: []*raftpb.Entry{postponed}, LoggedStamps: []chain.Stamp{stampOf(3)}}
 	must(s.Rebuild(&replica.Write{Hard: sampleHard(), Rebuild: force}))
 	for _, batch := range []*savepb.Batch{{SeatRecord: sampleHard().SeatRecord}, {Level: 1}} {
 		entry := &raftpb.Entry{Term: new(uint64(1)), Index: new(s.last + 1), Data: savepb.Encode(batch)}
@@ -125,6 +135,9 @@ func TestEveryFormatsSeatsAndDamageStillRead(t *testing.T) {
 		}
 		founded := must(s.Page("damaged", 2, 3)).Record(3).ID().Stamp()
 		end := &savepb.End{Stamp: uint64(run.Record(2).ID().Stamp()), Unbegun: 1, Logged: uint64(stampOf(3)), Founded: uint64(founded)}
+		if format >= 12 {
+			end.Unbegun, end.Unheard = 0, end.Stamp+1
+		}
 		if ends := s.progress.Ends; len(ends) != 1 || !proto.Equal(ends[0], end) {
 			t.Errorf("format %d has the ends %v, not %v", format, ends, end)
 		}
@@ -230,10 +243,10 @@ func TestWhatIsStoredIsStillItsFormat(t *testing.T) {
 		t.Errorf("this build stores\n%q\nand format %d is\n%q", now, Format, then)
 	}
 	var fields []int
-	for _, stored := range []proto.Message{new(savepb.Batch), new(savepb.Progress), new(savepb.End), new(savepb.Hard), new(savepb.Tenure), new(savepb.SeatRecord), new(savepb.Holder)} {
+	for _, stored := range []proto.Message{new(savepb.Batch), new(savepb.Progress), new(savepb.End), new(savepb.Hard), new(savepb.Tenure), new(savepb.SeatRecord), new(savepb.Holder), new(savepb.Import), new(savepb.ImportStep)} {
 		fields = append(fields, stored.ProtoReflect().Descriptor().Fields().Len())
 	}
-	if want := []int{12, 12, 8, 14, 1, 7, 2}; !slices.Equal(fields, want) {
+	if want := []int{14, 14, 8, 14, 1, 7, 2, 5, 7}; !slices.Equal(fields, want) {
 		t.Errorf("the stored messages have %v fields, and those of format %d have %v", fields, Format, want)
 	}
 }

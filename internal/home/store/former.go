@@ -14,7 +14,7 @@ import (
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
-	"github.com/shardline/shardline/internal/proto/keyed"
+	"github.com/shardline/shardline/internal/proto/expiry"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -25,7 +25,7 @@ import (
 type Alone func(step func() error) error
 
 // EraseInFormerSeat erases what the shard's set covers, and what lies before a cutoff. A purge then takes the text off the disk.
-func (s *Store) EraseInFormerSeat(ctx context.Context, number uint32, cutoff chain.Stamp, alone Alone) error {
+func (s *Store) EraseInFormerSeat(ctx context.Context, number uint32, cutoff expiry.Cutoff, alone Alone) error {
 	shard := s.shard(number)
 	step := func(fill func(*pebble.Batch) error) error {
 		return alone(func() error { return shard.repair(fill) })
@@ -50,7 +50,7 @@ func (s *Store) EraseInFormerSeat(ctx context.Context, number uint32, cutoff cha
 	return shard.eraseInLog(cutoff, step)
 }
 
-func (s *Shard) eraseInLog(cutoff chain.Stamp, step stepper) (err error) {
+func (s *Shard) eraseInLog(cutoff expiry.Cutoff, step stepper) (err error) {
 	for next := s.logKey(0); err == nil && next != nil; {
 		err = step(func(batch *pebble.Batch) (err error) {
 			next, err = s.eraseLogged(batch, next, cutoff)
@@ -67,7 +67,7 @@ type stepper func(fill func(*pebble.Batch) error) error
 type unmetErasures func(epoch uint32, all []apply.Tombstone) []apply.Tombstone
 
 // eraseCovered goes from where the last pass ended to the end of the set.
-func (s *Shard) eraseCovered(ctx context.Context, step stepper, cutoff chain.Stamp, unmet unmetErasures) error {
+func (s *Shard) eraseCovered(ctx context.Context, step stepper, cutoff expiry.Cutoff, unmet unmetErasures) error {
 	purged, err := s.cursor(purgedCursor)
 	honoured, honouredErr := s.cursor(honouredCursor)
 	if err = errors.Join(err, honouredErr); err != nil {
@@ -81,7 +81,7 @@ func (s *Shard) eraseCovered(ctx context.Context, step stepper, cutoff chain.Sta
 }
 
 // eraseCoveredAfter passes erase each page that follows a place. A trace counts unless the cutoff takes its message anyway.
-func (s *Shard) eraseCoveredAfter(ctx context.Context, place Place, cutoff chain.Stamp, unmet unmetErasures, erase func([]apply.Tombstone, Place) error) error {
+func (s *Shard) eraseCoveredAfter(ctx context.Context, place Place, cutoff expiry.Cutoff, unmet unmetErasures, erase func([]apply.Tombstone, Place) error) error {
 	epoch, _, err := s.store.Holds(s.number)
 	if err != nil {
 		return err
@@ -91,7 +91,7 @@ func (s *Shard) eraseCoveredAfter(ctx context.Context, place Place, cutoff chain
 		if err != nil || through == (Place{}) {
 			return err
 		}
-		traces := slices.DeleteFunc(slices.Clone(page), func(t apply.Tombstone) bool { return !t.TracesAMessage() || t.Stamp() < cutoff })
+		traces := slices.DeleteFunc(slices.Clone(page), func(t apply.Tombstone) bool { return !t.TracesAMessage() || t.Stamp() < cutoff.All })
 		if err := s.AddErased(ctx, append(traces, unmet(epoch, page)...)); err != nil {
 			return err
 		}
@@ -110,7 +110,7 @@ func (s *Shard) erasePage(batch *pebble.Batch, page []apply.Tombstone) error {
 	for _, t := range slices.DeleteFunc(page, func(t apply.Tombstone) bool { return t.IsErasure() || t.IsTrace() }) {
 		retry, err := s.Find(t.Name())
 		// Once retention has freed the key, the same text under it is a new post.
-		if err == nil && retry != nil && retry.ID() != t.Message.ID() && t.Stamp() >= keyed.CutoffIn(t.Channel, chain.Stamp(progress.Cutoff)) {
+		if err == nil && retry != nil && retry.ID() != t.Message.ID() && t.Stamp() >= apply.CutoffOf(&progress).In(t.Channel) {
 			err = s.eraseIfCovered(batch, t, retry.ID())
 		}
 		if err = cmp.Or(err, s.eraseIfCovered(batch, t, t.Message.ID())); err != nil {
@@ -134,7 +134,7 @@ func (s *Shard) eraseIfCovered(batch *pebble.Batch, t apply.Tombstone, id chain.
 }
 
 // eraseLogged takes some entries, and returns the key at which to go on, or nil.
-func (s *Shard) eraseLogged(batch *pebble.Batch, from []byte, cutoff chain.Stamp) (next []byte, err error) {
+func (s *Shard) eraseLogged(batch *pebble.Batch, from []byte, cutoff expiry.Cutoff) (next []byte, err error) {
 	const stepBytes = 4 << 20
 	size := 0
 	err = s.store.scan(s.store.db, from, s.logKey(math.MaxUint64), func(key, value []byte) (bool, error) {
@@ -147,7 +147,7 @@ func (s *Shard) eraseLogged(batch *pebble.Batch, from []byte, cutoff chain.Stamp
 		erased, err := apply.EraseSends(value[8:], func(post *wire.Content) (bool, error) { return s.doomed(post, logged, cutoff) })
 		if erased != nil {
 			put(batch, key, value[:8], erased)
-			s.noteResidue(batch, periodOf(cutoff))
+			s.noteResidue(batch, periodOf(cutoff.Latest()))
 		}
 		return true, err
 	})
@@ -156,11 +156,11 @@ func (s *Shard) eraseLogged(batch *pebble.Batch, from []byte, cutoff chain.Stamp
 
 // doomed reports whether a logged post has been deleted, or would have expired by a cutoff if it was saved.
 // logged is the stamp of its entry, or zero if that is not known.
-func (s *Shard) doomed(post *wire.Content, logged, cutoff chain.Stamp) (bool, error) {
+func (s *Shard) doomed(post *wire.Content, logged chain.Stamp, cutoff expiry.Cutoff) (bool, error) {
 	if post.Kind == wire.Kind_KIND_STATE {
 		return endedValues{s, cutoff}.hasSend(post, logged)
 	}
-	if post.ExpiresMs < cutoff.UnixMilli() {
+	if post.ExpiresMs < cutoff.In(post.Channel).UnixMilli() {
 		return true, nil
 	}
 	all, err := s.Tombstones(apply.NameOf(post))
@@ -182,22 +182,26 @@ func (s *Shard) expiredRange() (begun, done chain.Stamp, err error) {
 	return chain.Stamp(binary.BigEndian.Uint64(both[:])), chain.Stamp(binary.BigEndian.Uint64(both[8:])), err
 }
 
-func (s *Shard) eraseExpired(step stepper, cutoff chain.Stamp) error {
+func (s *Shard) eraseExpired(step stepper, all expiry.Cutoff) error {
+	cutoff := all.All
 	begun, done, err := s.expiredRange()
 	for next := s.periodKey(periodOf(done), 0); err == nil && done < cutoff; {
 		err = step(func(batch *pebble.Batch) (err error) {
-			if next, err = s.eraseBefore(batch, next, cutoff); next == nil {
+			if next, err = s.eraseBefore(batch, next, cutoff, nil); next == nil {
 				done = cutoff
 			}
 			both := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(max(begun, cutoff))), uint64(done))
 			return errors.Join(err, batch.Set(s.setKey(kindCursor, expiredCursor), both, nil))
 		})
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return s.eraseOwnExpired(step, all)
 }
 
-// eraseBefore takes some records, and returns the key at which to go on, or nil.
-func (s *Shard) eraseBefore(batch *pebble.Batch, from []byte, cutoff chain.Stamp) (next []byte, err error) {
+// eraseBefore takes some records, or only those of the chosen channels, and returns the key at which to go on, or nil.
+func (s *Shard) eraseBefore(batch *pebble.Batch, from []byte, cutoff chain.Stamp, chosen func(channel string) bool) (next []byte, err error) {
 	const stepRecords = 4096
 	steps, periods := 0, map[period]bool{}
 	err = s.store.scan(s.store.db, from, s.periodKey(periodOf(cutoff)+1, 0), func(key, value []byte) (bool, error) {
@@ -206,6 +210,9 @@ func (s *Shard) eraseBefore(batch *pebble.Batch, from []byte, cutoff chain.Stamp
 			return false, nil
 		}
 		steps++
+		if _, name, _, err := parseRecordKey(key); err != nil || chosen != nil && !chosen(name) {
+			return err == nil, err
+		}
 		record, mark, err := decodeRecord(value)
 		if err == nil && mark.ID.Stamp() < cutoff && hasText(record) {
 			put(batch, key, mark.Hash[:], chain.AppendErased(nil, record))

@@ -1,12 +1,15 @@
 package store
 
 import (
+	"errors"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/expiry"
 )
 
 // survivor is the copy from which a force begins an epoch. The state stands still while it is used.
@@ -14,10 +17,12 @@ type survivor struct {
 	apply.Ledger
 	shard *Shard
 	force *replica.Rebuild
+
+	unapplied map[chain.ID]bool
 }
 
 func (s survivor) Force() apply.Force {
-	return apply.Force{LogEpoch: s.shard.epoch, Now: s.force.Now, LoggedStamps: s.force.LoggedStamps}
+	return apply.Force{LogEpoch: s.shard.epoch, Now: s.force.Now, LoggedStamps: s.force.LoggedStamps, Unapplied: s.unapplied}
 }
 
 func (s survivor) EachTombstone(visit func(apply.Tombstone) error) error {
@@ -76,11 +81,28 @@ func (s *Shard) remembered(name apply.Name) (newest chain.Record, err error) {
 	return newest, err
 }
 
+// unappliedDeletions returns the IDs of those that AddLogged takes from the log.
+func (s *Shard) unappliedDeletions(before uint32) (map[chain.ID]bool, error) {
+	runs, err := s.unapplied(before)
+	ids := map[chain.ID]bool{}
+	for _, added := range runs {
+		for seq := added.Run.After() + 1; seq <= added.Run.Through(); seq++ {
+			if record := added.Run.Record(seq); !record.Deletes().IsZero() {
+				ids[record.ID()] = true
+			}
+		}
+	}
+	return ids, err
+}
+
 // foundEpoch is the apply.Func for the rest of a survivor's log.
 func (s survivor) foundEpoch(ledger apply.Ledger, shard, epoch uint32, from *savepb.Progress, entries []*raftpb.Entry) (*apply.Changes, error) {
 	s.Ledger = ledger
 	expired, err := s.shard.expiredBefore()
 	if err != nil {
+		return nil, err
+	}
+	if s.unapplied, err = s.shard.unappliedDeletions(epoch); err != nil && !errors.Is(err, ErrRotten) {
 		return nil, err
 	}
 	changes, err := apply.Found(s, shard, epoch, from, entries)
@@ -90,6 +112,11 @@ func (s survivor) foundEpoch(ledger apply.Ledger, shard, epoch uint32, from *sav
 	// What the copy lost to retention while it had no seat must not pass for deleted.
 	progress := changes.Progress
 	progress.Cutoff = max(progress.Cutoff, min(uint64(expired), progress.Stamp+1))
+	own, err := s.shard.ownCursor(ownBegunCursor)
+	if err != nil {
+		return nil, err
+	}
+	progress.OwnCutoffs = apply.CutoffOf(progress).Or(own.Within(expiry.Cutoff{All: chain.Stamp(progress.Stamp) + 1})).Bytes()
 	uncounted := s.shard.store.uncounted.of(shard, s.shard.epoch)
 	changes.UncountedCutoff = max(changes.UncountedCutoff, min(uncounted, chain.Stamp(progress.Cutoff)))
 	return changes, nil

@@ -12,8 +12,7 @@ import (
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/home/store/rawfile"
 	"github.com/shardline/shardline/internal/home/stranded"
-	"github.com/shardline/shardline/internal/proto/chain"
-	"github.com/shardline/shardline/internal/proto/keyed"
+	"github.com/shardline/shardline/internal/proto/expiry"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -145,7 +144,7 @@ func eachDueIn(ctx context.Context, assembled IdleCopy, found *remains, visit fu
 		if !post.Due() || onlyEntries && post.Standing == stranded.Logged {
 			return nil
 		}
-		if deleted, err := post.IsGone(0, assembled.shard.Tombstones); deleted || err != nil {
+		if deleted, err := post.IsGone(expiry.Cutoff{}, assembled.shard.Tombstones); deleted || err != nil {
 			return err
 		}
 		return visit(post)
@@ -153,21 +152,21 @@ func eachDueIn(ctx context.Context, assembled IdleCopy, found *remains, visit fu
 }
 
 // Settle is IsGone, and first adds what has to outlast such a post.
-func (d Deletions) Settle(post stranded.Post, cutoff chain.Stamp) (bool, error) {
+func (d Deletions) Settle(post stranded.Post, cutoff expiry.Cutoff) (bool, error) {
 	gone, err := d.IsGone(post, cutoff)
-	if gone && err == nil && post.Record.ID().Stamp() >= keyed.CutoffIn(post.Channel, cutoff) {
+	if gone && err == nil && post.Record.ID().Stamp() >= cutoff.In(post.Channel) {
 		err = d.Add(post.Remains()...)
 	}
 	return gone && err == nil, err
 }
 
 // IsGone reports whether the set covers a post, or a cutoff has passed it.
-func (d Deletions) IsGone(post stranded.Post, cutoff chain.Stamp) (bool, error) {
+func (d Deletions) IsGone(post stranded.Post, cutoff expiry.Cutoff) (bool, error) {
 	if wire.IsStateLog(post.Channel) {
 		return endedValues{d.shard, cutoff}.hasRecord(post.Channel, post.Record)
 	}
 	if gone, err := post.IsGone(cutoff, d.shard.Tombstones); gone || err != nil || post.Record.Erased() {
 		return gone, err
 	}
-	return d.shard.traces.cover(d, cutoff, post.Channel, post.Record)
+	return d.shard.traces.cover(d, cutoff.All, post.Channel, post.Record)
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"sync"
 
+	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -54,8 +55,8 @@ type idSearch struct {
 
 // inNoChannel reports whether the shard is shown to lack one of its own IDs, whose time it has passed.
 func (f *finder) inNoChannel(id chain.ID) bool {
-	shard, search := f.view.shard, f.search
-	if id.Stamp() < chain.Stamp(f.view.Progress.Cutoff) || f.has(id) || shard.plausible.has(id) {
+	shard, search, cutoff := f.view.shard, f.search, apply.CutoffOf(f.view.Progress)
+	if id.Stamp() < cutoff.All || id.Stamp() < cutoff.Latest() && !f.view.predatesImport(id) || f.has(id) || shard.plausible.has(id) {
 		return false
 	}
 	if lost, searched := search.lost[id]; searched {
@@ -117,7 +118,8 @@ func (v *View) eachQueriedAfter(id chain.ID, queries []*wire.Query, visit func(n
 func (f *finder) mayHaveSaved(id chain.ID) (_ bool, steps int) {
 	switch {
 	case id.Seq() <= f.gone.ID.Seq():
-		return id.Stamp() <= f.gone.ID.Stamp(), 1
+		// The exported network's IDs get no benefit of the doubt, or any channel with a short retention would vouch for them all.
+		return id == f.gone.ID || id.Stamp() <= f.gone.ID.Stamp() && !f.view.predatesImport(id), 1
 	// A lost record, which only a force makes, can have an earlier time than its message had.
 	case id.Seq() > f.head.ID.Seq() || id.Stamp() > f.head.ID.Stamp() && id.Epoch() == f.epoch:
 		return false, 1

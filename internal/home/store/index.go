@@ -26,11 +26,13 @@ var errIndexDropped = errors.New("the index of the state is being built afresh")
 type indexStep struct {
 	*Shard
 	view *View
-	// rows reads through to the database.
-	rows      *pebble.Batch
-	root      indexRoot
+	rows stepRows
+	root indexRoot
+	// taken counts the records.
+	taken     uint64
 	ended     []Post
 	clearings []apply.Tombstone
+	endings   []ending
 }
 
 func (s *Shard) stepIndex(fill func(*indexStep) error) error {
@@ -45,13 +47,17 @@ func (s *Shard) stepIndex(fill func(*indexStep) error) error {
 		return err
 	}
 	defer view.Close()
-	step := &indexStep{Shard: s, view: view, rows: s.store.db.NewIndexedBatch(), root: root}
-	defer step.rows.Close()
-	if err := fill(step); err != nil || step.rows.Empty() && step.root == root {
+	view.moment = view.moment.forManyReads()
+	step := &indexStep{Shard: s, view: view, rows: stepRows{view.moment, map[string][]byte{}}, root: root}
+	if err := fill(step); err != nil || len(step.rows.changed) == 0 && step.root == root {
 		return err
 	}
-	_ = step.rows.Set(s.setKey(kindIndex), step.root.encode(), nil)
-	return s.repair(step.commit)
+	step.rows.set(s.setKey(kindIndex), step.root.encode())
+	if err := s.repair(step.commit); err != nil {
+		return err
+	}
+	s.store.order.hear(s.number, step.endings)
+	return nil
 }
 
 // openIndex begins an empty index, unless there is one of this epoch. A force can have changed any record.
@@ -76,9 +82,23 @@ func (st *indexStep) commit(batch *pebble.Batch) error {
 	if err := st.addTombstones(batch, st.clearings); err != nil {
 		return err
 	}
+	st.rows.putIn(batch)
+	return st.eraseEnded(batch)
+}
+
+// eraseEnded reads the records afresh, since a trim or a snapshot may have overtaken the step.
+func (st *indexStep) eraseEnded(batch *pebble.Batch) error {
+	if len(st.ended) == 0 {
+		return nil
+	}
+	now, err := st.freeze()
+	if err != nil {
+		return err
+	}
+	defer now.close()
 	periods := map[period]bool{}
 	for _, ended := range st.ended {
-		record, hash, err := st.record(ended.Channel, ended.ID)
+		record, hash, err := st.recordIn(now, ended.Channel, ended.ID)
 		if err != nil {
 			return err
 		} else if record != nil && !record.Erased() {
@@ -89,7 +109,7 @@ func (st *indexStep) commit(batch *pebble.Batch) error {
 	for p := range periods {
 		st.noteResidue(batch, p)
 	}
-	return batch.Apply(st.rows, nil)
+	return nil
 }
 
 // indexThrough brings the index of one log at least as far as a seq.
@@ -103,14 +123,41 @@ func (s *Shard) indexThrough(ctx context.Context, log string, seq uint64) (err e
 	return err
 }
 
+// indexTogether takes the first of some logs to their heads in one step, and returns how many.
+func (s *Shard) indexTogether(logs []string) (done int, _ error) {
+	err := s.stepIndex(func(st *indexStep) error {
+		for ; done < len(logs); done++ {
+			c, err := st.channel(st.view.moment, logs[done])
+			if err != nil {
+				return err
+			}
+			if reached, err := st.followTo(logs[done], c, c.head.ID.Seq()); err != nil || reached < c.head.ID.Seq() {
+				return err
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return 0, err
+	}
+	return done, nil
+}
+
 // follow takes the log's next records, and returns the seq that it has reached.
 func (st *indexStep) follow(log string, wanted uint64) (uint64, error) {
 	c, err := st.channel(st.view.moment, log)
-	mark, markErr := st.indexedThrough(st.rows, log)
+	if err != nil {
+		return 0, err
+	}
+	return st.followTo(log, c, wanted)
+}
+
+func (st *indexStep) followTo(log string, c channel, wanted uint64) (uint64, error) {
+	mark, err := st.indexedThrough(st.rows, log)
 	head, gone, after := c.head.ID.Seq(), c.gone.ID.Seq(), mark.Seq()
 	switch {
-	case err != nil || markErr != nil || after >= wanted:
-		return after, cmp.Or(err, markErr)
+	case err != nil || after >= wanted || st.taken == indexSteps:
+		return after, err
 	case head < wanted:
 		return after, errIndexDropped
 	case after > 0 && after < gone:
@@ -119,11 +166,27 @@ func (st *indexStep) follow(log string, wanted uint64) (uint64, error) {
 	case after < gone:
 		mark, after = c.gone.ID, gone
 	}
-	run, err := st.page(st.view.moment, log, after, min(after+indexSteps, head))
-	for seq := after + 1; err == nil && seq <= run.Through(); seq++ {
-		mark, err = run.Record(seq).ID(), st.take(log, run.Record(seq))
+	records, err := st.recordsAfter(log, c, after)
+	for i := 0; err == nil && i < len(records); i++ {
+		mark, err = records[i].ID(), st.take(log, records[i])
 	}
-	return mark.Seq(), cmp.Or(err, st.rows.Set(st.markKey(log), mark[:], nil))
+	st.taken += uint64(len(records))
+	st.rows.set(st.markKey(log), mark[:])
+	return mark.Seq(), err
+}
+
+// recordsAfter returns as many as the step has room for. Most logs have gained only one, which needs no search.
+func (st *indexStep) recordsAfter(log string, c channel, after uint64) (records []chain.Record, _ error) {
+	if c.head.ID.Seq() == after+1 {
+		if head, err := st.view.recordAt(log, c.head.ID); head != nil || err != nil {
+			return []chain.Record{head}, err
+		}
+	}
+	run, err := st.page(st.view.moment, log, after, min(after+indexSteps-st.taken, c.head.ID.Seq()))
+	for seq := after + 1; err == nil && seq <= run.Through(); seq++ {
+		records = append(records, run.Record(seq))
+	}
+	return records, err
 }
 
 func (st *indexStep) take(log string, record chain.Record) error {
@@ -134,33 +197,48 @@ func (st *indexStep) take(log string, record chain.Record) error {
 	if !isWrite || err != nil {
 		return err // A lost record's force has ended every cursor.
 	}
-	id := record.ID()
-	last, name, err := st.latestIn(st.rows, log, slot)
-	e := entry{log, slot.About, name, slot.Owner}
-	write, garbled := keyed.Parse(string(record.Key()), record.Payload())
-	if !last.IsZero() {
-		err = st.remove(e, last)
+	last, err := st.heldIn(st.rows, log, slot)
+	if err != nil {
+		return err
 	}
+	e := entry{log, slot.About, last.name, slot.Owner}
+	write, garbled := keyed.Parse(string(record.Key()), record.Payload())
 	if garbled == nil {
 		e.name = write.Name
 	}
-	if err == nil && e.name != "" {
-		err = st.rows.Set(st.changeKey(log, id.Seq()), e.encode(), nil)
+	if e.name != "" {
+		st.rows.set(st.changeKey(log, record.ID().Seq()), e.encode())
 	}
 	if write.Clears && write.About.Stamp() != slot.About.Stamp() {
 		st.clearings = append(st.clearings, apply.NewClearing(log, slot, record.FirstID()))
 	}
-	if err != nil || garbled != nil || write.Clears {
-		return err
+	if garbled == nil && !write.Clears {
+		fate, err := st.view.fateOf(log, slot.About)
+		if st.root.Unplaced = st.root.Unplaced || fate == messageUnknown; err != nil {
+			return err
+		} else if fate != messageGone {
+			return st.setValue(e, slot, last, record)
+		}
+		st.ended = append(st.ended, Post{log, record.ID()})
+		st.noteEnding(e, record.ID(), withdrawnValues)
 	}
-	fate, err := st.view.fateOf(log, slot.About)
-	if st.root.Unplaced = st.root.Unplaced || fate == messageUnknown; err != nil || fate == messageGone {
-		st.ended = append(st.ended, Post{log, id})
-		return err
+	if last.id.IsZero() {
+		return nil
 	}
-	_ = st.rows.Set(st.entryKey(e), id[:], nil)
-	_ = st.rows.Set(st.slotKey(log, slot), append(id[:], e.name...), nil)
-	return st.count(e, +1)
+	return st.remove(e, last.id)
+}
+
+func (st *indexStep) setValue(e entry, slot keyed.Slot, last slotValue, record chain.Record) (err error) {
+	held := slotValue{id: record.ID(), name: e.name}
+	if last.id.IsZero() {
+		err = st.count(e, +1)
+	} else {
+		st.end(e, last.id, replacedValues)
+		held.locked, err = st.keepPrint(e.log, last, record)
+	}
+	st.rows.set(st.entryKey(e), held.id[:])
+	st.rows.set(st.slotKey(e.log, slot), held.encode())
+	return err
 }
 
 // takeDeletion follows the erasure of a user, or a force that has lost the clearing of an entry.
@@ -176,20 +254,31 @@ func (st *indexStep) takeDeletion(log string, deletion chain.Record) error {
 		return err
 	case last.IsZero():
 		// The value was erased before it was indexed here, and another seat may have served it.
-		return st.rows.Set(change, nil, nil)
+		st.rows.set(change, []byte{})
+		st.noteEnding(e, deletion.Deletes(), withdrawnValues)
 	case last == deletion.Deletes():
-		return cmp.Or(st.remove(e, last), st.rows.Set(change, e.encode(), nil))
+		st.rows.set(change, e.encode())
+		return st.remove(e, last)
 	}
 	return nil
 }
 
 // remove takes an entry out, and ends its value.
 func (st *indexStep) remove(e entry, value chain.ID) error {
-	_ = st.rows.Delete(st.entryKey(e), nil)
-	_ = st.rows.Delete(st.slotKey(e.log, e.slot()), nil)
-	_ = st.rows.Delete(st.changeKey(e.log, value.Seq()), nil)
-	st.ended = append(st.ended, Post{e.log, value})
+	st.rows.delete(st.entryKey(e))
+	st.rows.delete(st.slotKey(e.log, e.slot()))
+	st.end(e, value, withdrawnValues)
 	return st.count(e, -1)
+}
+
+func (st *indexStep) end(e entry, value chain.ID, how purgeQueue) {
+	st.rows.delete(st.changeKey(e.log, value.Seq()))
+	st.ended = append(st.ended, Post{e.log, value})
+	st.noteEnding(e, value, how)
+}
+
+func (st *indexStep) noteEnding(e entry, value chain.ID, how purgeQueue) {
+	st.endings = append(st.endings, ending{hashEntry(st.entryKey(e)), periodOf(value.Stamp()).in(e.log), how})
 }
 
 func (st *indexStep) count(e entry, change int64) error {
@@ -198,9 +287,9 @@ func (st *indexStep) count(e entry, change int64) error {
 		if err != nil {
 			return err
 		} else if count += uint64(change); count == 0 {
-			_ = st.rows.Delete(key, nil)
+			st.rows.delete(key)
 		} else {
-			_ = st.rows.Set(key, binary.BigEndian.AppendUint64(nil, count), nil)
+			st.rows.set(key, binary.BigEndian.AppendUint64(nil, count))
 		}
 	}
 	return nil

@@ -15,6 +15,7 @@ import (
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/expiry"
 	"github.com/shardline/shardline/internal/proto/keyed"
 	"github.com/shardline/shardline/internal/proto/wire"
 	"github.com/shardline/shardline/test/rig/slow"
@@ -133,7 +134,7 @@ func (w *stateWorld) writeSomething(user string) {
 }
 
 func (w *stateWorld) hasGone(message chain.ID) bool {
-	return uint64(message.Stamp()) < w.leader.Cutoff() || must(w.leader.Find(apply.Name{Channel: "club", ID: message})).Erased()
+	return uint64(message.Stamp()) < uint64(w.leader.Cutoff().All) || must(w.leader.Find(apply.Name{Channel: "club", ID: message})).Erased()
 }
 
 func (w *stateWorld) trim(s *stateSeat) {
@@ -172,7 +173,9 @@ func (w *stateWorld) step(t *testing.T) {
 		}
 		w.leader.passed += keyed.KeyLife / 3
 		w.leader.send("author", &wire.Content{Channel: "other", Key: fmt.Sprint(w.leader.last)})
-		w.forget(func(e entry) bool { return !e.about.IsZero() && uint64(e.about.Stamp()) < w.leader.Cutoff() })
+		w.forget(func(e entry) bool {
+			return !e.about.IsZero() && uint64(e.about.Stamp()) < uint64(w.leader.Cutoff().All)
+		})
 	case draw < 17:
 		ok(either.TendIndex(t.Context()))
 	case draw < 19:
@@ -287,6 +290,33 @@ func TestPagesOfEntriesAndOfChangesJoin(t *testing.T) {
 	}
 }
 
+func TestAFollowerBetweenTwoPagesIsResetIfARollbackLosesAWriteThatItMerged(t *testing.T) {
+	t.Parallel()
+	read, rolledBack := &stateSeat{seat: open(t, vfs.NewMem(), "/data")}, &stateSeat{seat: open(t, vfs.NewMem(), "/data")}
+	_, start, _ := read.readAll(&wire.StateQuery{})
+	for _, s := range []*stateSeat{read, rolledBack} {
+		for i := range 40 {
+			s.write("ada", keyed.Write{Name: fmt.Sprint(i), Value: make([]byte, keyed.MaxValueBytes)})
+		}
+	}
+	after := func(s *stateSeat, cursor []byte) *wire.StatePage {
+		return must(s.State(t.Context(), &wire.StateQuery{Channel: "club", After: cursor}))
+	}
+	before := after(read, start)
+	read.write("ada", keyed.Write{Name: "0", Value: []byte("lost")})
+	merged := after(read, start)
+	rolledBack.passed = time.Second
+	for range 2 {
+		if !before.More || after(rolledBack, before.Cursor).Lost || after(read, merged.Cursor).Lost {
+			t.Error("a follower that has merged nothing lost is reset")
+		}
+		if !after(rolledBack, merged.Cursor).Lost {
+			t.Error("a follower goes on without the value that it skipped")
+		}
+		rolledBack.write("ada", keyed.Write{Name: "later"})
+	}
+}
+
 func TestAFormerSeatKeepsAValueUntilItsEntryIsCleared(t *testing.T) {
 	t.Parallel()
 	s := &stateSeat{seat: open(t, vfs.NewMem(), "/data")}
@@ -295,7 +325,7 @@ func TestAFormerSeatKeepsAValueUntilItsEntryIsCleared(t *testing.T) {
 	slot, _ := keyed.SlotOfRecord(must(s.Find(apply.Name{Channel: clubLog, ID: id})))
 	for cleared, clearing := range []chain.ID{before, chain.NewID(s.now(), s.number, 0, 5)} {
 		ok(Deletions{s.Shard}.Add(apply.NewClearing(clubLog, slot, clearing)))
-		ok(s.store.EraseInFormerSeat(t.Context(), s.number, s.now(), func(step func() error) error { return step() }))
+		ok(s.store.EraseInFormerSeat(t.Context(), s.number, expiry.Cutoff{All: s.now()}, func(step func() error) error { return step() }))
 		if values, _ := s.storedValues(); values != 1-cleared {
 			t.Errorf("after clearing %d, the copy has %d values", cleared, values)
 		}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 	"strings"
@@ -17,7 +18,8 @@ const (
 	rowMark   = 'm' // log → the ID of the last record that has been indexed
 	rowTotal  = 't' // log → how many entries it has (8)
 	rowName   = 'n' // group, name → how many entries have it (8)
-	rowOwner  = 'o' // group, owner after its length → how many entries it has (8); and then the name's hash → the record's ID, name
+	rowOwner  = 'o' // group, owner after its length → how many entries it has (8); and then the name's hash → slotValue
+	rowPrint  = 'p' // log, seq (8) → the print of a replaced value
 )
 
 // indexRoot says what the index belongs to, and how far it has followed the messages that are gone.
@@ -60,6 +62,10 @@ func (s *Shard) indexedThrough(from reader, log string) (chain.ID, error) {
 
 func (s *Shard) changeKey(log string, seq uint64) []byte {
 	return binary.BigEndian.AppendUint64(appendName(s.setKey(kindIndex, []byte{rowChange}), log), seq)
+}
+
+func (s *Shard) printKey(log string, seq uint64) []byte {
+	return binary.BigEndian.AppendUint64(appendName(s.setKey(kindIndex, []byte{rowPrint}), log), seq)
 }
 
 // stampKey sorts before the rows about the message with a stamp. That alone names it here, since a force can change its epoch.
@@ -112,11 +118,32 @@ func (s *Shard) slotKey(log string, slot keyed.Slot) []byte {
 
 // latestIn returns the record that has a slot's value, or zero, and the entry's name.
 func (s *Shard) latestIn(from reader, log string, slot keyed.Slot) (id chain.ID, name string, err error) {
+	held, err := s.heldIn(from, log, slot)
+	return held.id, held.name, err
+}
+
+// slotValue is stored as the record's ID and the entry's name. Once a value has been replaced, 0 and the locked secret follow.
+type slotValue struct {
+	id     chain.ID
+	name   string
+	locked []byte
+}
+
+func (v slotValue) encode() []byte {
+	if v.locked == nil {
+		return append(v.id[:], v.name...)
+	}
+	return slices.Concat(v.id[:], []byte(v.name), []byte{0}, v.locked)
+}
+
+// heldIn returns the zero value for a slot that has none.
+func (s *Shard) heldIn(from reader, log string, slot keyed.Slot) (slotValue, error) {
 	value, err := s.store.get(from, s.slotKey(log, slot))
 	if len(value) < idBytes {
-		return id, "", err
+		return slotValue{}, err
 	}
-	return chain.ID(value), string(value[idBytes:]), nil
+	name, locked, _ := bytes.Cut(value[idBytes:], []byte{0})
+	return slotValue{chain.ID(value), string(name), locked}, nil
 }
 
 func (s *Shard) countAt(from reader, key []byte) (uint64, error) {

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"runtime"
 	"slices"
 	"strings"
 
@@ -27,12 +28,6 @@ func (s *Shard) Level() uint32 {
 	return s.progress.Level
 }
 
-// IndexState brings the index up to the head of a channel's state log.
-func (s *Shard) IndexState(ctx context.Context, channel string) error {
-	_, err := s.indexToHead(ctx, wire.StateLog(channel))
-	return err
-}
-
 func (s *Shard) indexToHead(ctx context.Context, log string) (head uint64, err error) {
 	v, err := s.View()
 	if err != nil {
@@ -47,22 +42,38 @@ func (s *Shard) indexToHead(ctx context.Context, log string) (head uint64, err e
 	return head, s.indexThrough(ctx, log, head)
 }
 
+// readingState leaves most processors to delivery. A log that takes long to index, as after a refill, holds no turn meanwhile.
+var readingState = make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 2))
+
+// unindexedError has the head that the index of a log has yet to reach.
+type unindexedError struct{ head uint64 }
+
+func (unindexedError) Error() string { return "the index of the state is behind its log" }
+
 // State answers a query that has passed keyed.CheckQuery, with all that has been applied.
-func (s *Shard) State(ctx context.Context, query *wire.StateQuery) (page *wire.StatePage, err error) {
+func (s *Shard) State(ctx context.Context, query *wire.StateQuery) (*wire.StatePage, error) {
 	log := wire.StateLog(query.Channel)
 	for {
-		head, err := s.indexToHead(ctx, log)
-		if err == nil {
-			page, err = s.statePage(log, head, query)
+		page, err := s.statePage(ctx, log, pastLastSeq, query)
+		if behind, ok := errors.AsType[unindexedError](err); ok {
+			if err = s.indexThrough(ctx, log, behind.head); err == nil {
+				page, err = s.statePage(ctx, log, behind.head, query)
+			}
 		}
-		if ctx.Err() != nil || !errors.Is(err, errValueEnded) && !errors.Is(err, errIndexDropped) {
+		if ctx.Err() != nil || !errors.Is(err, errValueEnded) && !errors.Is(err, errIndexDropped) && !errors.As(err, new(unindexedError)) {
 			return page, err
 		}
 	}
 }
 
-// statePage fails unless the index has reached a seq.
-func (s *Shard) statePage(log string, seq uint64, query *wire.StateQuery) (*wire.StatePage, error) {
+// statePage fails unless the index has reached a seq, or the head.
+func (s *Shard) statePage(ctx context.Context, log string, seq uint64, query *wire.StateQuery) (*wire.StatePage, error) {
+	select {
+	case readingState <- struct{}{}:
+		defer func() { <-readingState }()
+	case <-ctx.Done():
+		return nil, errors.New("this bridge is busy with other reads of state")
+	}
 	v, err := s.View()
 	if err != nil {
 		return nil, err
@@ -70,13 +81,18 @@ func (s *Shard) statePage(log string, seq uint64, query *wire.StateQuery) (*wire
 	defer v.Close()
 	c, err := s.channel(v.moment, log)
 	mark, markErr := v.indexed(log)
-	if err = cmp.Or(err, markErr); err != nil || mark.Seq() < seq {
-		return nil, cmp.Or(err, errIndexDropped)
+	if err = cmp.Or(err, markErr); err != nil || mark.Seq() < min(seq, c.head.ID.Seq()) {
+		return nil, cmp.Or[error](err, unindexedError{c.head.ID.Seq()})
 	}
-	r := &stateRead{View: v, query: query, log: log, page: &wire.StatePage{Cursor: v.cursorAt(mark), KnowsAuthors: true}, authors: map[chain.ID]string{}}
+	r := &stateRead{View: v, query: query, log: log, page: &wire.StatePage{Cursor: v.cursorAt(mark.Stamp(), mark.Seq()), KnowsAuthors: true}, authors: map[chain.ID]string{}}
+	r.asked = map[chain.ID]chain.ID{}
+	held, err := r.holdsReader(c, mark)
 	switch {
+	case err != nil:
+	case !held:
+		r.page = &wire.StatePage{Lost: true}
 	case len(query.After) > 0:
-		err = r.changes(c, mark.Seq())
+		err = r.changes(mark)
 	case mark.Seq() > 0:
 		err = r.entries()
 	}
@@ -95,9 +111,20 @@ func (v *View) indexed(log string) (chain.ID, error) {
 	return v.shard.indexedThrough(v.moment, log)
 }
 
-func (v *View) cursorAt(id chain.ID) []byte {
-	cursor := chain.NewID(id.Stamp(), v.shard.number, v.Epoch, id.Seq())
+// cursorAt takes the stamp of the last write that the reader's pages have merged. Between two pages, that lies past the seq.
+// None is earlier than an import, which numbers the writes afresh, so no cursor of the exported network passes for one.
+func (v *View) cursorAt(merged chain.Stamp, seq uint64) []byte {
+	cursor := chain.NewID(max(merged, chain.Stamp(v.Progress.Import.GetStamp())), v.shard.number, v.Epoch, seq)
 	return cursor[:]
+}
+
+// hasCursor reports whether a cursor is of this epoch, and the log still has all the writes that it has merged.
+func (v *View) hasCursor(log *finder, cursor chain.ID) bool {
+	merged := log.idAt(cursor.Seq()).Stamp()
+	if merged < cursor.Stamp() {
+		merged = log.idAt(log.count(func(id chain.ID) bool { return id.Stamp() <= cursor.Stamp() })).Stamp()
+	}
+	return bytes.Equal(v.cursorAt(merged, cursor.Seq()), cursor[:])
 }
 
 // stateRead fills one page.
@@ -108,6 +135,28 @@ type stateRead struct {
 	page        *wire.StatePage
 	rows, bytes int
 	authors     map[chain.ID]string
+	// asked has the query's own ID for each message that an import has renamed.
+	asked map[chain.ID]chain.ID
+}
+
+// holdsReader reports whether the log still has all that the reader's earlier pages had.
+func (r *stateRead) holdsReader(c channel, indexed chain.ID) (bool, error) {
+	s, raw := r.shard, r.query.After
+	if len(raw) == 0 {
+		raw = r.query.Since
+	}
+	if len(raw) == 0 {
+		return true, nil
+	}
+	lower, upper := s.bounds(kindRecord)
+	iterator, err := r.moment.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	if err != nil {
+		return false, err
+	}
+	defer iterator.Close()
+	log, cursor := &finder{channel: c, name: r.log, view: r.View, iterator: iterator}, chain.IDFromBytes(raw)
+	held := cursor.Seq() >= c.gone.ID.Seq() && cursor.Seq() <= indexed.Seq() && r.hasCursor(log, cursor)
+	return held, s.store.events.check(log.err)
 }
 
 // authorOf returns the user who posted a message, or "" if there is none.
@@ -134,7 +183,14 @@ func (r *stateRead) entries() error {
 	if len(r.query.About) > 0 {
 		messages = messages[:0]
 		for _, raw := range r.query.About {
-			messages = append(messages, chain.IDFromBytes(raw))
+			asked := chain.IDFromBytes(raw)
+			about, err := r.importedAs(r.query.Channel, asked)
+			if err != nil {
+				return err
+			}
+			if messages = append(messages, about); about != asked {
+				r.asked[about] = asked
+			}
 		}
 	}
 	slices.SortFunc(messages, chain.ID.Compare)
@@ -157,6 +213,9 @@ func (r *stateRead) entriesAbout(about chain.ID) error {
 		}
 		first.name, first.owner = from.name, from.owner
 	}
+	if !r.query.Count && !r.query.Author && !keyed.NamesOwner(r.query) {
+		return r.allEntriesFrom(first)
+	}
 	nameAt, checked := len(s.groupKey(rowName, r.log, about)), false
 	return s.store.scan(r.moment, s.countKey(first), upper, func(key, value []byte) (bool, error) {
 		if !checked {
@@ -178,6 +237,26 @@ func (r *stateRead) entriesAbout(about chain.ID) error {
 		}
 		err := r.entriesFrom(e)
 		return !r.page.More, err
+	})
+}
+
+// allEntriesFrom serves a query that wants every entry with its prefix, and so need not go by the names.
+func (r *stateRead) allEntriesFrom(e entry) error {
+	s, checked := r.shard, false
+	group := s.groupKey(rowEntry, e.log, e.about)
+	return s.store.scan(r.moment, s.entryKey(e), pastNames(append(slices.Clip(group), r.query.Prefix...)), func(key, id []byte) (bool, error) {
+		if !checked {
+			if fate, err := r.fateOf(e.log, e.about); fate != messageKept || err != nil {
+				return false, err
+			}
+			checked = true
+		}
+		if r.full() {
+			r.page.Next = slices.Clone(key)
+			return false, nil
+		}
+		e.name, e.owner, _ = strings.Cut(string(key[len(group):]), "\x00")
+		return true, r.addEntry(e, id)
 	})
 }
 
@@ -217,7 +296,7 @@ func (r *stateRead) addIfSet(e entry) error {
 
 // addEntry takes the ID of the record with the value, or nil for an entry that has been cleared.
 func (r *stateRead) addEntry(e entry, id []byte) error {
-	added := &wire.StateEntry{About: aboutBytes(e.about), Name: e.name, User: e.owner, Cleared: id == nil}
+	added := &wire.StateEntry{About: r.aboutBytes(e.about), Name: e.name, User: e.owner, Cleared: id == nil}
 	if id != nil {
 		record, err := r.recordAt(r.log, chain.IDFromBytes(id))
 		if record == nil || record.Erased() {
@@ -230,48 +309,38 @@ func (r *stateRead) addEntry(e entry, id []byte) error {
 }
 
 func (r *stateRead) addCount(e entry, count uint64) *wire.StateCount {
-	added := &wire.StateCount{About: aboutBytes(e.about), Name: e.name, Count: count}
+	added := &wire.StateCount{About: r.aboutBytes(e.about), Name: e.name, Count: count}
 	r.page.Counts, r.bytes = append(r.page.Counts, added), r.bytes+added.SizeVT()
 	return added
 }
 
-func aboutBytes(about chain.ID) []byte {
-	if about.IsZero() {
+func (r *stateRead) aboutBytes(about chain.ID) []byte {
+	if about = cmp.Or(r.asked[about], about); about.IsZero() {
 		return nil
 	}
 	return about[:]
 }
 
 // changes adds each entry that has changed after the query's cursor, as it is now, and its name's count.
-func (r *stateRead) changes(c channel, indexed uint64) error {
-	s, cursor := r.shard, chain.IDFromBytes(r.query.After)
-	lower, upper := s.bounds(kindRecord)
-	iterator, err := r.moment.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
-	if err != nil {
-		return err
-	}
-	defer iterator.Close()
-	log, after := &finder{channel: c, name: r.log, view: r.View, iterator: iterator}, cursor.Seq()
-	lost := after < c.gone.ID.Seq() || after > indexed || !bytes.Equal(r.cursorAt(log.idAt(after)), r.query.After)
+func (r *stateRead) changes(indexed chain.ID) error {
+	s, after, lost := r.shard, chain.IDFromBytes(r.query.After).Seq(), false
 	told := toldChanges{map[entry]*wire.StateEntry{}, map[entry]*wire.StateCount{}, map[chain.ID]fate{}}
-	if !lost {
-		err = s.store.scan(r.moment, s.changeKey(r.log, after+1), s.changeKey(r.log, pastLastSeq), func(key, value []byte) (bool, error) {
-			seq := decodeCount(key[len(key)-8:])
-			if r.full() {
-				r.page.Cursor = r.cursorAt(log.idAt(seq - 1))
-				return false, nil
-			}
-			e, known := decodeEntry(r.log, value)
-			if lost = !known; lost || !strings.HasPrefix(e.name, r.query.Prefix) {
-				return !lost, nil
-			}
-			return true, r.addChange(e, seq, told)
-		})
-	}
+	err := s.store.scan(r.moment, s.changeKey(r.log, after+1), s.changeKey(r.log, pastLastSeq), func(key, value []byte) (bool, error) {
+		seq := decodeCount(key[len(key)-8:])
+		if r.full() {
+			r.page.Cursor = r.cursorAt(indexed.Stamp(), seq-1)
+			return false, nil
+		}
+		e, known := decodeEntry(r.log, value)
+		if lost = !known; lost || !strings.HasPrefix(e.name, r.query.Prefix) {
+			return !lost, nil
+		}
+		return true, r.addChange(e, seq, told)
+	})
 	if lost {
 		r.page = &wire.StatePage{Lost: true}
 	}
-	return cmp.Or(err, s.store.events.check(log.err))
+	return err
 }
 
 // toldChanges is what a page has already.

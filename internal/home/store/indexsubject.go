@@ -22,10 +22,10 @@ const (
 )
 
 func (v *View) fateOf(log string, about chain.ID) (fate, error) {
-	channel, cutoff := wire.ChannelOf(log), chain.Stamp(v.Progress.Cutoff)
+	channel, cutoff := wire.ChannelOf(log), apply.CutoffOf(v.Progress)
 	if about.IsZero() {
 		return messageKept, nil
-	} else if about.Stamp() < cutoff {
+	} else if about.Stamp() < cutoff.In(channel) {
 		return messageGone, nil
 	}
 	message, err := v.recordAt(channel, about)

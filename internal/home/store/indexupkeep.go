@@ -14,18 +14,13 @@ import (
 // TendIndex indexes what the state logs have gained, and removes the entries about messages that have gone. It is for one goroutine.
 // After an error, the next call takes up what is left.
 func (s *Shard) TendIndex(ctx context.Context) error {
-	logs, used, err := s.unindexedLogs()
+	logs, used, err := s.takeUnindexed()
 	if err != nil || !used {
 		return err
 	}
-	for _, log := range logs {
-		head, failure := s.Head(log)
-		if failure = cmp.Or(failure, s.indexThrough(ctx, log, head.ID.Seq())); failure != nil {
-			s.changing.Lock()
-			s.noteStateLog(log)
-			s.changing.Unlock()
-			err = failure
-		}
+	slices.Sort(logs)
+	for some := range slices.Chunk(logs, indexSteps) {
+		err = cmp.Or(s.indexLogs(ctx, some), err)
 	}
 	if err = errors.Join(err, s.removeDeleted(ctx), s.removeExpired(ctx)); errors.Is(err, errIndexDropped) {
 		return nil
@@ -33,8 +28,35 @@ func (s *Shard) TendIndex(ctx context.Context) error {
 	return err
 }
 
-// unindexedLogs takes those that have changed, or all if the index is new to this process. It reports whether the shard has any state.
-func (s *Shard) unindexedLogs() (logs []string, used bool, err error) {
+// indexLogs lets logs share their steps. After a failure it takes them one by one, so that a damaged log holds up no other.
+func (s *Shard) indexLogs(ctx context.Context, logs []string) (err error) {
+	for together := true; len(logs) > 0; logs = logs[1:] {
+		if together && ctx.Err() == nil {
+			done, failure := s.indexTogether(logs)
+			if logs, together = logs[done:], failure == nil; len(logs) == 0 {
+				break
+			}
+		}
+		head, failure := s.Head(logs[0])
+		if failure = cmp.Or(failure, s.indexThrough(ctx, logs[0], head.ID.Seq())); failure != nil {
+			s.changing.Lock()
+			s.noteStateLog(logs[0])
+			s.changing.Unlock()
+			err = failure
+		}
+	}
+	return err
+}
+
+// UnindexedLogs counts the state logs that have changed since the index was last tended.
+func (s *Shard) UnindexedLogs() int {
+	s.changing.Lock()
+	defer s.changing.Unlock()
+	return len(s.unindexed)
+}
+
+// takeUnindexed takes those that have changed, or all if the index is new to this process. It reports whether the shard has any state.
+func (s *Shard) takeUnindexed() (logs []string, used bool, err error) {
 	s.changing.Lock()
 	logs, epoch := slices.Collect(maps.Keys(s.unindexed)), s.epoch
 	clear(s.unindexed)
@@ -71,7 +93,7 @@ func (s *Shard) removeDeleted(ctx context.Context) error {
 				return cmp.Or(s.dropIndex(), errIndexDropped)
 			} else if err == nil && t.Expires() {
 				group := s.groupKey(rowEntry, wire.StateLog(t.Channel), t.Message.ID())
-				err = s.removeEntries(ctx, group, pastNames(group))
+				err = s.removeEntries(ctx, group, pastNames(group), nil)
 			}
 		}
 		if err != nil {
@@ -85,11 +107,15 @@ func (s *Shard) removeDeleted(ctx context.Context) error {
 
 func (s *Shard) removeExpired(ctx context.Context) error {
 	root, err := s.readRoot(s.store.db)
-	cutoff := chain.Stamp(s.Cutoff())
+	all := s.Cutoff()
+	if err == nil {
+		err = s.removeOwnExpired(ctx, root, all)
+	}
+	cutoff := all.All
 	if err != nil || cutoff <= max(root.ExpiredBefore, 1) {
 		return err
 	}
-	if err := s.removeEntries(ctx, s.stampKey(rowEntry, max(root.ExpiredBefore, 1)), s.stampKey(rowEntry, cutoff)); err != nil {
+	if err := s.removeEntries(ctx, s.stampKey(rowEntry, max(root.ExpiredBefore, 1)), s.stampKey(rowEntry, cutoff), nil); err != nil {
 		return err
 	}
 	return s.moveRoot(root, func(next *indexRoot) { next.ExpiredBefore = cutoff })
@@ -108,8 +134,8 @@ func (s *Shard) moveRoot(was indexRoot, move func(*indexRoot)) error {
 // pastNames returns a key after all that continue another with UTF-8.
 func pastNames(key []byte) []byte { return append(slices.Clip(key), 0xff) }
 
-// removeEntries removes those in a range of keys. It notes no change, since their readers drop them with the message.
-func (s *Shard) removeEntries(ctx context.Context, from, upper []byte) (err error) {
+// removeEntries removes those in a range of keys, or only the chosen ones. It notes no change, since their readers drop them with the message.
+func (s *Shard) removeEntries(ctx context.Context, from, upper []byte, chosen func(entry) bool) (err error) {
 	for err == nil && from != nil {
 		err = cmp.Or(ctx.Err(), s.stepIndex(func(st *indexStep) error {
 			lower, steps := from, 0
@@ -120,8 +146,8 @@ func (s *Shard) removeEntries(ctx context.Context, from, upper []byte) (err erro
 					return false, nil
 				}
 				e, err := parseEntryKey(key)
-				if err != nil {
-					return false, err
+				if err != nil || chosen != nil && !chosen(e) {
+					return err == nil, err
 				}
 				return true, st.remove(e, chain.IDFromBytes(value))
 			})

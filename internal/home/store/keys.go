@@ -145,7 +145,8 @@ type channel struct {
 	// once the log has overwritten some, which may have given one its payload back.
 	staged      apply.Mark
 	stagedAfter uint64
-	// epochEnds are the last IDs of the epochs before gone's, and before the latest gaps, oldest first. A reset goes back to one of them.
+	// epochEnds are the last IDs of the epochs before gone's, oldest first. A reset goes back to one of them.
+	// Releases up to 0.9.0 also kept some from before elections.
 	epochEnds []chain.ID
 	tally     tally
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/expiry"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -25,7 +26,7 @@ func TestAFailedPostBehindAnExpiredOneStaysFailedInARecovery(t *testing.T) {
 			})
 			ok(c.Write([]*replica.Write{{Entries: []*raftpb.Entry{failed}, Sync: true}}))
 			c.setAside()
-			ok(c.store.AsidePurge().Run(t.Context(), network, func(uint32) chain.Stamp { return cutoff }))
+			ok(c.store.AsidePurge().Run(t.Context(), network, func(uint32) expiry.Cutoff { return expiry.Cutoff{All: cutoff} }))
 			if c.force(); must(c.Head("club")).ID.Seq() != 1 {
 				t.Error("a post that was out of order has been saved")
 			}

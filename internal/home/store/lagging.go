@@ -10,15 +10,16 @@ import (
 
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/expiry"
 )
 
 // A seat that is being refilled, or whose disk is too full for entries, hears of deletions and of the cutoff long before
 // its log brings them. It erases those messages where they lie, as a former seat does, and can still catch up.
 
 // EraseAheadOfLog does that in a running seat. It goes on after a place in the set.
-func (s *Shard) EraseAheadOfLog(ctx context.Context, after Place, cutoff chain.Stamp) error {
+func (s *Shard) EraseAheadOfLog(ctx context.Context, after Place, cutoff expiry.Cutoff) error {
 	step := func(fill func(*pebble.Batch) error) error {
-		if !s.store.folder.HasReserve() {
+		if !s.store.folder.HasRoomToPurge(PurgeStepBytes) {
 			return errors.New("the disk is too full to erase it")
 		}
 		return cmp.Or(s.repair(fill), ctx.Err())

@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardline/shardline/internal/home/apply"
+	"github.com/shardline/shardline/internal/proto/expiry"
 )
 
 func TestAPostThatArrivesBehindItsTombstoneOrTheCutoffIsStagedWithoutItsText(t *testing.T) {
@@ -16,7 +17,7 @@ func TestAPostThatArrivesBehindItsTombstoneOrTheCutoffIsStagedWithoutItsText(t *
 	ids := leader.posts(5)
 	run := must(leader.Page("club", 0, 5))
 	ok(Deletions{behind.Shard}.Add(apply.NewTombstone("club", run.Record(4), nil), apply.NewTombstone("other", run.Record(3), nil)))
-	ok(behind.EraseAheadOfLog(t.Context(), Place{}, ids[1].Stamp()))
+	ok(behind.EraseAheadOfLog(t.Context(), Place{}, expiry.Cutoff{All: ids[1].Stamp()}))
 	ok(behind.Stage(0, "club", run))
 	var erased []uint64
 	for _, id := range ids {

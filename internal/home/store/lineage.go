@@ -5,22 +5,24 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
-	"github.com/shardline/shardline/internal/proto/keyed"
+	"github.com/shardline/shardline/internal/proto/expiry"
 )
 
 // lineage says which messages a recovered copy has had. Other sources can also have later ones, and those that an earlier force gave up.
 type lineage struct {
-	epoch           uint32
-	ends            []*savepb.End
-	cutoff, through chain.Stamp
+	epoch   uint32
+	ends    []*savepb.End
+	cutoff  expiry.Cutoff
+	through chain.Stamp
 }
 
 // has takes the message's channel, or "" if that is not known.
 func (l lineage) has(channel string, id chain.ID) bool {
 	within := func(end *savepb.End) bool { return end.Epoch == id.Epoch() && uint64(id.Stamp()) <= end.Stamp }
-	return id.Seq() > 0 && keyed.CutoffIn(channel, l.cutoff) <= id.Stamp() && id.Stamp() <= l.through &&
+	return id.Seq() > 0 && l.cutoff.In(channel) <= id.Stamp() && id.Stamp() <= l.through &&
 		(id.Epoch() == l.epoch || id.Epoch() < l.epoch && slices.ContainsFunc(l.ends, within))
 }
 
@@ -28,7 +30,7 @@ func (l lineage) has(channel string, id chain.ID) bool {
 func (s *Shard) lineageOf(r *reconciliation, from []Fetch) (lineage, error) {
 	hard, progress := new(savepb.Hard), new(savepb.Progress)
 	err := errors.Join(s.read(s.store.db, kindHard, hard), s.read(s.store.db, kindProgress, progress))
-	l := lineage{max(hard.Epoch, r.newest.Epoch()), progress.Ends, chain.Stamp(progress.Cutoff), max(chain.Stamp(progress.Stamp), r.newest.Stamp())}
+	l := lineage{max(hard.Epoch, r.newest.Epoch()), progress.Ends, apply.CutoffOf(progress), max(chain.Stamp(progress.Stamp), r.newest.Stamp())}
 	lacksEnds := chain.Stamp(progress.Stamp) < l.through
 	lacksEpoch := hard.Version == 0 && r.newest.IsZero() || slices.ContainsFunc(l.ends, func(end *savepb.End) bool { return end.Epoch >= l.epoch })
 	for i := 0; err == nil && lacksEpoch && i < len(from); i++ {

@@ -36,6 +36,12 @@ type Shard struct {
 	plausible  plausibleIDs
 	indexing   indexing
 	shownGaps  atomic.Pointer[apply.Gaps]
+	shownEpoch atomic.Uint32
+	// shownImport closes before the state shows a record of the import, and opens after it shows the last.
+	shownImport atomic.Pointer[savepb.Import]
+	// lateImport is as in ImportedSinceForce.
+	lateImport atomic.Bool
+	searching  searchProgress
 
 	// changing guards the rest.
 	epoch    uint32
@@ -71,6 +77,10 @@ func (s *Store) Load(number uint32) (*Shard, replica.Saved, error) {
 	shard.base, shard.last = saved.Hard.BaseIndex, saved.Hard.BaseIndex
 	shard.progress, shard.gaps, shard.epoch = saved.Progress, gaps, saved.Hard.Epoch
 	shard.shownGaps.Store(&gaps)
+	shard.shownEpoch.Store(shard.epoch)
+	shard.shownImport.Store(saved.Progress.Import)
+	shard.lateImport.Store(importsAfterForce(saved.Progress))
+	s.events.imported.note(number, saved.Progress.Import)
 	shard.uncountedBefore = chain.Stamp(saved.Progress.Cutoff)
 	shard.tails.restart(shard.epoch, saved.Progress)
 	err = s.scan(s.db, shard.logKey(shard.base+1), shard.logKey(math.MaxUint64), func(key, value []byte) (bool, error) {

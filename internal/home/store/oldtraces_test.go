@@ -2,7 +2,10 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
+	"errors"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -14,6 +17,8 @@ import (
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/home/stranded"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/expiry"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 // traceOfRetry returns what retention leaves of the deletion of a post's copy in epoch 1.
@@ -74,6 +79,41 @@ func TestAnOldTraceOfARetryCoversThePostsFirstCopy(t *testing.T) {
 	}
 }
 
+func TestOnlyTextThatALateTraceMayCoverIsWithheldUntilItHasBeenTried(t *testing.T) {
+	t.Parallel()
+	s := open(t, vfs.NewMem(), "/data")
+	ids := s.posts(3)
+	first := must(s.Find(apply.Name{Channel: "club", ID: ids[1]}))
+	s.force(2)
+	s.posts(1)
+	want := func(when, served string) {
+		t.Helper()
+		got := ""
+		for seq := range uint64(4) {
+			if _, err := s.Page("club", seq, seq+1); err == nil {
+				got += fmt.Sprint(seq + 1)
+			} else if !errors.Is(err, errUnsearched) {
+				t.Fatal(err)
+			}
+		}
+		_, err := s.Tail(context.Background(), s.epoch, &wire.Tail{After: new(wire.TailPlace), Bytes: 1 << 20})
+		if got != served || (err == nil) != (served == "1234") {
+			t.Errorf("%s it serves %s, not %s, and a tail gets %v", when, got, served, err)
+		}
+	}
+	want("without a trace", "1234")
+	ok(Deletions{s.Shard}.Add(withoutClue(traceOfRetry(first, redate))))
+	want("once the trace has come", "4")
+	search := s.TraceSearch()
+	must(search.Run(t.Context(), 0))
+	must(search.Run(t.Context(), 0))
+	want("when the two newest have been tried", "34")
+	for must(search.Run(t.Context(), 0)) {
+		continue
+	}
+	want("until the log deletes what was found", "134")
+}
+
 func TestAnAliasSetsOffNoSearch(t *testing.T) {
 	t.Parallel()
 	s := open(t, vfs.NewMem(), "/data")
@@ -91,7 +131,7 @@ func TestTheTraceOfARetryCoversAStrandedFirstCopy(t *testing.T) {
 	posts, set := must(s.Page("club", 0, 2)), Deletions{s.Shard}
 	ok(set.Add(traceOfRetry(posts.Record(1), redate)))
 	for seq, want := range map[uint64]bool{1: true, 2: false} {
-		if gone := must(set.IsGone(stranded.Post{Channel: "club", Record: posts.Record(seq), Standing: stranded.Saved}, 0)); gone != want {
+		if gone := must(set.IsGone(stranded.Post{Channel: "club", Record: posts.Record(seq), Standing: stranded.Saved}, expiry.Cutoff{})); gone != want {
 			t.Errorf("seq %d is gone: %v", seq, gone)
 		}
 	}
@@ -116,8 +156,8 @@ func TestTracesReachSparesAndDamagedFolders(t *testing.T) {
 		}
 		asides := c.store.AsidePurge()
 		wantAfterPurge := func(want ...int) {
-			ok(c.store.PurgeSpare(t.Context(), c.number, 0))
-			ok(asides.Run(t.Context(), forced(), func(uint32) chain.Stamp { return 0 }))
+			ok(c.store.PurgeSpare(t.Context(), c.number, expiry.Cutoff{}))
+			ok(asides.Run(t.Context(), forced(), func(uint32) expiry.Cutoff { return expiry.Cutoff{} }))
 			if got := left(); !slices.Equal(got, want) {
 				t.Errorf("the texts %v are left, and not %v (in a spare: %v)", got, want, inSpare)
 			}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"sync"
 
+	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/proto/chain"
 )
 
@@ -50,7 +51,7 @@ func (f *finder) postsAt(seq uint64, allowance *uint64) *uint64 {
 		return &seq
 	case seq == head:
 		return new(f.posts())
-	case seq < f.gone.ID.Seq() || f.idAt(seq+1).Stamp() < chain.Stamp(f.view.Progress.Cutoff):
+	case seq < f.gone.ID.Seq() || f.idAt(seq+1).Stamp() < apply.CutoffOf(f.view.Progress).In(f.name):
 		return nil
 	}
 	place := f.idAt(seq)

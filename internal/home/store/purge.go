@@ -8,10 +8,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -38,24 +40,28 @@ func (s *Shard) noteResidue(batch *pebble.Batch, p period) {
 type Residue struct {
 	// Logs has, for each shard with any, the index through which its log must be dropped before the purge.
 	Logs map[uint32]uint64
+	// Turn, unless it is zero, is how long a purge goes on with either queue of state. See purgeOrder.
+	Turn time.Duration
+	// Unfinished is set by a purge whose turn has ended first. The next one goes on from there.
+	Unfinished bool
 
-	notes   [][]byte
-	periods map[uint32][]period
+	notes map[shardPeriod][][]byte
+	// steps is how many the order had heard of before the notes were read.
+	steps uint64
 }
 
 // Residue returns what there is to purge.
 func (s *Store) Residue() (*Residue, error) {
-	r := &Residue{Logs: map[uint32]uint64{}, periods: map[uint32][]period{}}
+	r := &Residue{Logs: map[uint32]uint64{}, notes: map[shardPeriod][][]byte{}, steps: s.order.stepsSoFar()}
 	err := s.scan(s.db, []byte{kindResidue}, []byte{kindResidue + 1}, func(key, _ []byte) (bool, error) {
 		if len(key) < prefixBytes+periodBytes {
 			return false, damaged("a note of residue has %d bytes", len(key))
 		}
-		shard := shardOf(key)
-		r.notes = append(r.notes, slices.Clone(key))
-		r.periods[shard] = append(r.periods[shard], period(binary.BigEndian.Uint32(key[prefixBytes:])))
+		at := shardPeriod{shardOf(key), period(binary.BigEndian.Uint32(key[prefixBytes:]))}
+		r.notes[at], r.Logs[at.shard] = append(r.notes[at], slices.Clone(key)), 0
 		return true, nil
 	})
-	for number := range r.periods {
+	for number := range r.Logs {
 		var progress savepb.Progress
 		err = errors.Join(err, (&Shard{store: s, number: number}).read(s.db, kindProgress, &progress))
 		r.Logs[number] = progress.Index
@@ -63,32 +69,40 @@ func (s *Store) Residue() (*Residue, error) {
 	return r, err
 }
 
-// Purge takes the residue off the disk.
+// Purge takes the residue off the disk: all that lies in logs and posts, and as much of the state's as its turn allows.
 func (s *Store) Purge(ctx context.Context, r *Residue) error {
 	err := s.wipeLogs()
 	if err != nil {
 		return err
 	}
-	for number, periods := range r.periods {
+	for number := range r.Logs {
 		shard := s.shard(number)
 		from, to := shard.bounds(kindLog)
 		err = cmp.Or(shard.rewriteRemnants(ctx), s.rewrite(ctx, from, to), err)
-		for _, p := range slices.Compact(periods) {
-			if from, to = shard.periodKey(p, 0), shard.periodKey(p+1, 0); p == everyPeriod {
-				from, to = shard.bounds(kindRecord)
-			}
-			err = cmp.Or(s.rewrite(ctx, from, to), err)
-		}
-	}
-	if err != nil {
-		return err
 	}
 	batch := s.db.NewBatch()
 	defer batch.Close()
-	for _, key := range r.notes {
-		_ = batch.Delete(key, nil)
+	left := maps.Clone(r.notes)
+	r.Unfinished = s.order.take(slices.Collect(maps.Keys(r.notes)), r.Turn, func(at shardPeriod) {
+		err = cmp.Or(s.shard(at.shard).rewritePeriod(ctx, at.period), err)
+		for _, key := range r.notes[at] {
+			_ = batch.Delete(key, nil)
+		}
+		delete(left, at)
+	})
+	if err != nil {
+		return err
 	}
+	s.order.forget(r.steps, func(at shardPeriod) bool { return left[at] == nil })
 	return batch.Commit(pebble.NoSync)
+}
+
+func (s *Shard) rewritePeriod(ctx context.Context, p period) error {
+	from, to := s.periodKey(p, 0), s.periodKey(p+1, 0)
+	if p == everyPeriod {
+		from, to = s.bounds(kindRecord)
+	}
+	return s.store.rewrite(ctx, from, to)
 }
 
 // rewrite carries the deletions in a range down through every table that they concern.

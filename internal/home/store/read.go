@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"sort"
@@ -25,7 +26,11 @@ func (s *Shard) Page(name string, after, through uint64) (chain.Run, error) {
 		return chain.Run{}, err
 	}
 	defer now.close()
-	return s.page(now, name, after, through)
+	run, err := s.page(now, name, after, through)
+	if err = cmp.Or(err, (&withholding{shard: s}).checkRun(name, run)); err != nil {
+		return chain.Run{}, err
+	}
+	return run, nil
 }
 
 func (s *Shard) page(from moment, name string, after, through uint64) (chain.Run, error) {
@@ -89,9 +94,14 @@ func (v *View) Spans(queries []*wire.Query) ([]*wire.Span, error) {
 			return nil, err
 		}
 		f := &finder{channel: c, name: query.Channel, epoch: v.Epoch, now: chain.Stamp(v.Progress.Stamp), gaps: gaps, view: v, iterator: iterator, search: search}
+		asked := chain.IDFromBytes(query.AfterId)
+		if query, err = v.withImportedIDs(query); err != nil {
+			return nil, err
+		}
 		if spans[i] = f.keptSpan(query); query.CountsPosts && spans[i].ResetTo != nil {
 			spans[i].ResetPosts = f.postsAt(spans[i].ResetTo.Seq, &allowance)
 		}
+		spans[i].AfterIdMayBeOld = v.predatesImport(asked) && !f.has(asked)
 		if f.err != nil {
 			return nil, v.shard.store.events.check(f.err)
 		}
@@ -126,7 +136,7 @@ type finder struct {
 // keptSpan leaves out what lies before the logged cutoff, swept or not: its send keys are free, and nothing can delete it.
 // The channel's oldest records are read only for a range that reaches them.
 func (f *finder) keptSpan(query *wire.Query) *wire.Span {
-	span, cutoff := f.span(query, f.gone.ID), chain.Stamp(f.view.Progress.Cutoff)
+	span, cutoff := f.span(query, f.gone.ID), apply.CutoffOf(f.view.Progress).In(f.name)
 	if cutoff == 0 || span.After.Seq >= span.Through || f.idAt(span.After.Seq+1).Stamp() >= cutoff {
 		return span
 	}
@@ -146,16 +156,17 @@ func (f *finder) span(query *wire.Query, lastGone chain.ID) *wire.Span {
 	}
 	if cursor := query.After; cursor.GetSeq() > 0 {
 		if after = cursor.Seq; !f.onChain(cursor) {
-			after = f.fork(cursor)
+			after = max(f.fork(cursor), f.lastShared(query.Earlier, cursor.Seq))
 			span.ResetTo = chain.CursorAt(f.idAt(after))
 		}
 	}
 	if len(query.AfterId) > 0 {
 		id := chain.IDFromBytes(query.AfterId)
 		before := f.upTo(id, true)
-		if fork, lost := f.lost(id, query.AfterIdEnds, before); lost && query.After == nil {
-			// The reader drops what follows the fork, so the range must bring that again.
-			span.ResetTo, before = chain.CursorAt(f.idAt(fork)), fork
+		if shared, lost := f.lost(id, query.AfterIdEnds); lost && query.After == nil {
+			// The reader drops what follows that, so the range must bring it again.
+			before = min(before, shared)
+			span.ResetTo = chain.CursorAt(f.idAt(before))
 		}
 		after, span.AfterIdInGap = max(after, before), query.After == nil && span.ResetTo == nil && f.mayHaveLost(id)
 	}

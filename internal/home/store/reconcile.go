@@ -51,7 +51,7 @@ func (s *Shard) reconcile(ctx context.Context, blanked apply.Blanked) (*reconcil
 		return nil, err
 	}
 	r := &reconciliation{Shard: s, channels: map[string]*reconciled{}, rehash: map[string]uint64{}, blanked: blanked, earlier: map[string]chain.ID{}}
-	r.copyProgress, r.keepsAll = &progress, progress.Cutoff == 0 && (progress.Index > 0 || s.store.folder.Map().Limits.RetentionSeconds == 0)
+	r.copyProgress, r.keepsAll = &progress, apply.CutoffOf(&progress).IsZero() && (progress.Index > 0 || !s.store.folder.Map().HasRetention())
 	return r, s.repair(func(batch *pebble.Batch) error {
 		r.batch = batch
 		s.clear(batch, kindStretch)

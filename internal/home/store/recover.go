@@ -15,6 +15,7 @@ import (
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/expiry"
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
@@ -175,6 +176,7 @@ func (s *Shard) unappliedRemains(progress *savepb.Progress, newest chain.Stamp, 
 		if outdated && batch.Stamp != 0 && batch.Stamp < uint64(newest) {
 			progress.Index, progress.Term, entries = index, term, nil
 			progress.Cutoff, progress.Level = max(progress.Cutoff, batch.Cutoff, batch.UncountedCutoff), max(progress.Level, batch.Level)
+			progress.OwnCutoffs = apply.CutoffOf(progress).Or(expiry.Of(0, batch.OwnCutoffs)).Bytes()
 			return true, nil
 		}
 		if err := blanked.Restore(&batch, live.Tombstones); err != nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/expiry"
 )
 
 func TestAForceRecoversAnOnlyCopyThatWasSetAside(t *testing.T) {
@@ -71,7 +72,7 @@ func TestARecoveryServesNoTextThatAPurgeHasBlanked(t *testing.T) {
 	c.spoil(c.tableOf(kindProgress), -20)
 	c.restart()
 	ok(Deletions{c.Shard}.Add(apply.NewTombstone("club", before.Record(2), nil), apply.NewTombstone("club", before.Record(4), nil)))
-	ok(c.store.AsidePurge().Run(t.Context(), network, func(uint32) chain.Stamp { return 0 }))
+	ok(c.store.AsidePurge().Run(t.Context(), network, func(uint32) expiry.Cutoff { return expiry.Cutoff{} }))
 	c.force()
 	after := must(c.Page("club", 0, must(c.Head("club")).ID.Seq()))
 	if after.Len() != 6 || !after.Record(2).Erased() || !bytes.Equal(after.Record(3), before.Record(3)) || !after.Record(4).Erased() ||

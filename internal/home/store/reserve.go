@@ -16,6 +16,18 @@ func (f *Folder) HasReserve() bool {
 	return err == nil && usage.AvailBytes >= leastReserve
 }
 
+const (
+	// purgeSlack is what a purge leaves free, since a write to the log that fails ends the bridge.
+	purgeSlack = 32 << 20
+	// PurgeStepBytes is room for a step that writes to the database: a batch, and a flush.
+	PurgeStepBytes = 32 << 20
+)
+
+// HasRoomToPurge reports whether a purge may write so much before it frees as much. The reserve is kept for that too.
+func (f *Folder) HasRoomToPurge(bytes int) bool {
+	return freeBytes(f.fs, f.dir) >= purgeSlack+uint64(bytes)
+}
+
 // freeBytes takes a disk that does not say for endless.
 func freeBytes(files vfs.FS, dir string) uint64 {
 	usage, err := files.GetDiskUsage(dir)

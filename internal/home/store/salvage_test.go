@@ -87,7 +87,7 @@ func TestReadersAreToldOfAChannelsStartThatIsGivenUpAndMissNothingElse(t *testin
 	ok(s.repair(func(batch *pebble.Batch) error {
 		for _, name := range []string{"bees", "cats"} {
 			c := must(s.channel(s.store.db, name))
-			c.raiseGone(must(s.markAt(name, 2)), nil)
+			c.raiseGone(must(s.markAt(name, 2)))
 			s.putChannel(batch, name, c)
 			ok(batch.DeleteRange(s.recordKey(periodOf(stampOf(1)), name, 1), s.recordKey(periodOf(stampOf(1)), name, 3), nil))
 		}

@@ -41,6 +41,8 @@ type sharedDisk struct {
 	keeping atomic.Bool
 	// backup is the context of the one that is being written, or nil.
 	backup atomic.Pointer[context.Context]
+	// late is set while that backup's checkpoint is made.
+	late atomic.Pointer[lateCopies]
 }
 
 func (d *sharedDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -90,6 +92,8 @@ func (d *sharedDisk) Remove(name string) error {
 func (d *sharedDisk) Link(from, to string) error {
 	if dir := d.PathDir(from); strings.HasPrefix(d.PathBase(dir), sparePrefix) && d.PathDir(dir) == d.PathDir(to) {
 		return d.FS.Link(from, to)
+	} else if late := d.late.Load(); late != nil && d.isDraft(d.PathDir(to)) {
+		return late.add(d.FS, from, to)
 	}
 	return errors.ErrUnsupported
 }

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -75,7 +74,7 @@ func (s *Shard) writeSpareTables(ctx context.Context, from moment) error {
 	}
 	// Without this, what the copy has lost to retention as a former seat would pass for deleted.
 	expired := s.setKey(kindCursor, expiredCursor)
-	_, err := s.writeSpareTable(ctx, strings.TrimSuffix(expiredTableName, ".sst"), from, expired, append(slices.Clip(expired), 0))
+	_, err := s.writeSpareTable(ctx, strings.TrimSuffix(expiredTableName, ".sst"), from, expired, append(s.setKey(kindCursor, ownBegunCursor), 0))
 	return err
 }
 

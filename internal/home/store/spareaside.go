@@ -6,7 +6,7 @@ import (
 	"fmt"
 
 	"github.com/shardline/shardline/internal/home/store/blank"
-	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/expiry"
 )
 
 // Writing a spare's damaged table again would hide its damage from the checks that follow when it is taken back. So a damaged
@@ -17,7 +17,7 @@ var ErrSpareSetAside = errors.New("the spare was damaged and had deleted text, s
 
 // setSpareAsideFor takes a failure of the spare's purge, and returns it unless the spare has been moved.
 // A following backup has no map here, and exits on such damage.
-func (s *Shard) setSpareAsideFor(failure error, cutoff chain.Stamp) error {
+func (s *Shard) setSpareAsideFor(failure error, cutoff expiry.Cutoff) error {
 	if !isBadTable(failure) && !errors.Is(failure, ErrDamaged) || s.store.folder.Map == nil {
 		return failure
 	}
@@ -36,10 +36,10 @@ func (s *Shard) setSpareAsideFor(failure error, cutoff chain.Stamp) error {
 }
 
 // spareHasDoomedText tries the purge of a damaged-N folder on the tables that need reading, and keeps nothing of it.
-func (s *Shard) spareHasDoomedText(cutoff chain.Stamp) (doomed bool, failure error) {
+func (s *Shard) spareHasDoomedText(cutoff expiry.Cutoff) (doomed bool, failure error) {
 	files := s.store.folder.fs
 	names, failure := files.List(s.SpareFolder())
-	chooser := s.store.newChooser(s.store.folder.Map(), func(uint32) chain.Stamp { return cutoff }, tracesByShard{})
+	chooser := s.store.newChooser(s.store.folder.Map(), func(uint32) expiry.Cutoff { return cutoff }, tracesByShard{})
 	for _, name := range onlyTables(names) {
 		if s.sparePurge != nil && s.sparePurge.isClean(name) {
 			continue

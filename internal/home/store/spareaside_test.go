@@ -10,6 +10,7 @@ import (
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/expiry"
 )
 
 func TestDeletedTextLeavesADamagedTableOfASpare(t *testing.T) {
@@ -42,14 +43,14 @@ func TestDeletedTextLeavesADamagedTableOfASpare(t *testing.T) {
 				writeFile(files, c.store.sparePath(c.number, name), data)
 			}
 		}
-		if err := c.store.PurgeSpare(t.Context(), c.number, 0); !errors.Is(err, ErrDamaged) && !isBadTable(err) || c.store.folder.HoldsDamaged() {
+		if err := c.store.PurgeSpare(t.Context(), c.number, expiry.Cutoff{}); !errors.Is(err, ErrDamaged) && !isBadTable(err) || c.store.folder.HoldsDamaged() {
 			t.Errorf("with damage in %s and nothing to delete, the purge gives %v", name, err)
 		}
 		ok(Deletions{c.Shard}.Add(apply.NewTombstone("club", posts.Record(1), nil)))
-		if err := c.store.PurgeSpare(t.Context(), c.number, 0); !errors.Is(err, ErrSpareSetAside) {
+		if err := c.store.PurgeSpare(t.Context(), c.number, expiry.Cutoff{}); !errors.Is(err, ErrSpareSetAside) {
 			t.Fatalf("with damage in %s, the spare keeps the texts %v: %v", name, c.textsInSpare(), err)
 		}
-		ok(c.store.AsidePurge().Run(t.Context(), forced(), func(uint32) chain.Stamp { return 0 }))
+		ok(c.store.AsidePurge().Run(t.Context(), forced(), func(uint32) expiry.Cutoff { return expiry.Cutoff{} }))
 		if _, err := files.Stat(c.SpareFolder()); err == nil || !slices.Equal(c.textsInAsides(), []int{2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12}) {
 			t.Errorf("with damage in %s, the texts %v are set aside, and the spare gives %v", name, c.textsInAsides(), err)
 		}

@@ -10,13 +10,14 @@ import (
 
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/expiry"
 	"github.com/shardline/shardline/internal/proto/keyed"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 // CheckSpareRedundant fails if the shard has a spare with a post, from a cutoff on, that its stored and staged records lack.
 // It is for the goroutine that purges the spare and stages.
-func (s *Shard) CheckSpareRedundant(ctx context.Context, cutoff chain.Stamp) error {
+func (s *Shard) CheckSpareRedundant(ctx context.Context, cutoff expiry.Cutoff) error {
 	p, names, err := s.beginSparePurge()
 	if err != nil {
 		return err
@@ -41,10 +42,10 @@ func (s *Shard) CheckSpareRedundant(ctx context.Context, cutoff chain.Stamp) err
 // SpareFolder returns where the shard's spare lies, if it has one.
 func (s *Shard) SpareFolder() string { return s.store.sparePath(s.number, "") }
 
-func (s *Shard) checkSurvived(key, value []byte, cutoff chain.Stamp, latest func() (latestWrites, error)) error {
+func (s *Shard) checkSurvived(key, value []byte, cutoff expiry.Cutoff, latest func() (latestWrites, error)) error {
 	_, channel, seq, keyErr := parseRecordKey(key)
 	post, mark, err := decodeRecord(value)
-	if err = cmp.Or(keyErr, err); err != nil || !hasText(post) || post.Lost() || mark.ID.Stamp() < keyed.CutoffIn(channel, cutoff) {
+	if err = cmp.Or(keyErr, err); err != nil || !hasText(post) || post.Lost() || mark.ID.Stamp() < cutoff.In(channel) {
 		return err
 	}
 	if same, hash, err := s.record(channel, mark.ID); err != nil || same != nil && hash == mark.Hash {

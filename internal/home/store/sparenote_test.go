@@ -11,6 +11,7 @@ import (
 
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/internal/proto/expiry"
 )
 
 const spareFolder = "/data/db/spare-7/"
@@ -38,7 +39,7 @@ func TestAPassingReadErrorCostsNoSpare(t *testing.T) {
 		return nil
 	})), "/data")
 	failing.Store(true)
-	if err := s.CheckSpareRedundant(t.Context(), 0); !errors.Is(err, syscall.EIO) {
+	if err := s.CheckSpareRedundant(t.Context(), expiry.Cutoff{}); !errors.Is(err, syscall.EIO) {
 		t.Errorf("a comparison ended with %v", err)
 	}
 	failing.Store(true)

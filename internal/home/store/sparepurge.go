@@ -15,6 +15,7 @@ import (
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/expiry"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -33,10 +34,11 @@ type sparePurge struct {
 	// heads has each channel's last seq.
 	heads map[string]uint64
 	// clean has the stamps of the text in each table that needs no reading yet, as of the place seen in the set.
-	clean   map[string]stampRange
-	seen    Place
-	expired chain.Stamp
-	traces  unexpiredTraces
+	clean map[string]stampRange
+	seen  Place
+	// expired is what the spare's cursors say, and purgedBy the cutoff of the last purge.
+	expired, purgedBy expiry.Cutoff
+	traces            unexpiredTraces
 	// redundantIn has, for some tables, the epoch that has been found to have all their posts.
 	redundantIn map[string]uint32
 }
@@ -49,19 +51,20 @@ func (r *stampRange) include(first, last chain.Stamp) {
 
 // PurgeSpare erases in a shard's spare, if it has one, what its set covers and what lies before a cutoff. It is for a single goroutine.
 // An error that is ErrSpareSetAside calls for a new start of the seat.
-func (s *Store) PurgeSpare(ctx context.Context, number uint32, cutoff chain.Stamp) error {
+func (s *Store) PurgeSpare(ctx context.Context, number uint32, cutoff expiry.Cutoff) error {
 	shard := s.shard(number)
 	return shard.setSpareAsideFor(shard.purgeSpare(ctx, cutoff), cutoff)
 }
 
-func (s *Shard) purgeSpare(ctx context.Context, cutoff chain.Stamp) (failures error) {
+func (s *Shard) purgeSpare(ctx context.Context, cutoff expiry.Cutoff) (failures error) {
 	p, names, failures := s.beginSparePurge()
 	if p == nil {
 		return failures
 	}
-	if err := cmp.Or(p.forgetReached(cutoff), p.traces.catchUp(Deletions{s}, cutoff)); err != nil {
+	if err := cmp.Or(p.forgetReached(cutoff), p.traces.catchUp(Deletions{s}, cutoff.All)); err != nil {
 		return err
 	}
+	p.purgedBy = cutoff
 	for _, name := range names {
 		if !p.isClean(name) && ctx.Err() == nil {
 			failures = cmp.Or(failures, p.purgeTable(name, cutoff))
@@ -106,24 +109,28 @@ func (p *sparePurge) readTimes(name string) error {
 			return err
 		}),
 		read(p.setKey(kindCursor, expiredCursor), func(value []byte) error {
-			p.expired = chain.Stamp(binary.BigEndian.Uint64(value))
+			p.expired.All = chain.Stamp(binary.BigEndian.Uint64(value))
+			return nil
+		}),
+		read(p.setKey(kindCursor, ownBegunCursor), func(value []byte) error {
+			p.expired.Own = expiry.Own(value)
 			return nil
 		}),
 	)
 }
 
 // forgetReached has the tables read again that may have text which must go by now.
-func (p *sparePurge) forgetReached(cutoff chain.Stamp) error {
+func (p *sparePurge) forgetReached(cutoff expiry.Cutoff) error {
 	for {
 		page, through, err := Deletions{p.Shard}.After(p.seen)
 		for name, text := range p.clean {
 			reaches := func(t apply.Tombstone) bool {
 				// A retry is later than its message, and a post that the force has postponed was earlier.
 				id := t.Message.ID()
-				return t.IsErasure() || t.IsClearing() && text.last == math.MaxUint64 || t.TracesAMessage() && id.Stamp() >= cutoff ||
+				return t.IsErasure() || t.IsClearing() && text.last == math.MaxUint64 || t.TracesAMessage() && id.Stamp() >= cutoff.All ||
 					!t.IsTrace() && (id.Stamp() <= text.last || id.Epoch() > p.copyEpoch && id.Seq() <= p.heads[t.Channel])
 			}
-			if text.first < cutoff || text.last > 0 && slices.ContainsFunc(page, reaches) {
+			if text.first < cutoff.All || cutoff.Passes(p.purgedBy, text.first, text.last) || text.last > 0 && slices.ContainsFunc(page, reaches) {
 				delete(p.clean, name)
 			}
 		}
@@ -135,7 +142,7 @@ func (p *sparePurge) forgetReached(cutoff chain.Stamp) error {
 }
 
 // purgeTable replaces the file in one step, so the spare is whole at every moment.
-func (p *sparePurge) purgeTable(name string, cutoff chain.Stamp) error {
+func (p *sparePurge) purgeTable(name string, cutoff expiry.Cutoff) error {
 	p.sparing.Lock()
 	defer p.sparing.Unlock()
 	if p.sparePurge != p {
@@ -158,8 +165,8 @@ func (p *sparePurge) purgeTable(name string, cutoff chain.Stamp) error {
 		return err
 	})
 	// The cursor goes first, so that no message which has only expired is ever taken for a deleted one.
-	if err == nil && changed && cutoff > p.expired {
-		err = p.noteExpired(cutoff)
+	if either := p.expired.Or(cutoff); err == nil && changed && either != p.expired {
+		err = p.noteExpired(either)
 	}
 	if err == nil && changed {
 		err = p.replaceTable(name, pairs...)
@@ -170,8 +177,12 @@ func (p *sparePurge) purgeTable(name string, cutoff chain.Stamp) error {
 	return err
 }
 
-func (p *sparePurge) noteExpired(cutoff chain.Stamp) error {
-	err := p.replaceTable(expiredTableName, [2][]byte{p.setKey(kindCursor, expiredCursor), expiredCursorAt(cutoff)})
+func (p *sparePurge) noteExpired(cutoff expiry.Cutoff) error {
+	cursors := [][2][]byte{{p.setKey(kindCursor, expiredCursor), expiredCursorAt(cutoff.All)}}
+	if cutoff.Own != "" {
+		cursors = append(cursors, [2][]byte{p.setKey(kindCursor, ownBegunCursor), cutoff.Bytes()})
+	}
+	err := p.replaceTable(expiredTableName, cursors...)
 	if err == nil {
 		p.expired = cutoff
 	}
@@ -179,7 +190,7 @@ func (p *sparePurge) noteExpired(cutoff chain.Stamp) error {
 }
 
 // eraseRecord returns the value without its text, or nil if that stays.
-func (p *sparePurge) eraseRecord(key, value []byte, cutoff chain.Stamp, left *stampRange) ([]byte, error) {
+func (p *sparePurge) eraseRecord(key, value []byte, cutoff expiry.Cutoff, left *stampRange) ([]byte, error) {
 	_, channel, seq, keyErr := parseRecordKey(key)
 	record, mark, err := decodeRecord(value)
 	if err = cmp.Or(keyErr, err); err != nil || !hasText(record) || record.Lost() {
@@ -193,7 +204,7 @@ func (p *sparePurge) eraseRecord(key, value []byte, cutoff chain.Stamp, left *st
 		return chain.AppendErased(mark.Hash[:], record), nil
 	}
 	p.heads[channel] = max(p.heads[channel], seq)
-	if stamp := mark.ID.Stamp(); stamp >= cutoff {
+	if stamp := mark.ID.Stamp(); stamp >= cutoff.In(channel) {
 		if deleted, err := p.checkDeleted(channel, record); err != nil || !deleted {
 			left.include(stamp, stamp)
 			return nil, err
@@ -206,7 +217,7 @@ func (p *sparePurge) eraseRecord(key, value []byte, cutoff chain.Stamp, left *st
 func (p *sparePurge) checkDeleted(channel string, record chain.Record) (bool, error) {
 	own, err := p.Tombstones(apply.NameOfRecord(channel, record))
 	// Once retention has freed the key, the same text under it is a new post.
-	own = slices.DeleteFunc(own, func(t apply.Tombstone) bool { return uint64(t.Stamp()) < p.copyProgress.Cutoff })
+	own = slices.DeleteFunc(own, func(t apply.Tombstone) bool { return t.Stamp() < apply.CutoffOf(&p.copyProgress).In(channel) })
 	if err != nil || covered(own, record) {
 		return err == nil, err
 	}
@@ -224,7 +235,7 @@ func (p *sparePurge) erasureReaches(user string, id chain.ID) (bool, error) {
 }
 
 // eraseEntry returns the value without the text that must go, or nil if all stays.
-func (p *sparePurge) eraseEntry(value []byte, cutoff chain.Stamp, left *stampRange) ([]byte, error) {
+func (p *sparePurge) eraseEntry(value []byte, cutoff expiry.Cutoff, left *stampRange) ([]byte, error) {
 	var batch savepb.Batch
 	if err := batch.UnmarshalVTUnsafe(value[8:]); err != nil {
 		return nil, err
@@ -236,8 +247,8 @@ func (p *sparePurge) eraseEntry(value []byte, cutoff chain.Stamp, left *stampRan
 			doomed, err = p.erasureReaches(post.User, latest)
 		}
 		doomed = doomed || p.traces.CoversSend(post)
-		if expiry, _ := chain.StampsIn(post.ExpiresMs); !doomed {
-			left.include(expiryOf(post.Kind, post.Key, expiry), math.MaxUint64)
+		if lapses, _ := chain.StampsIn(post.ExpiresMs); !doomed {
+			left.include(expiryOf(post.Kind, post.Key, lapses), math.MaxUint64)
 		}
 		return doomed, err
 	})

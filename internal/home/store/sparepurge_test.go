@@ -11,6 +11,7 @@ import (
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/expiry"
 )
 
 // textsInSpare lists the posts of the channel "club" whose text is in any file of the spare.
@@ -39,7 +40,7 @@ func TestDeletedTextLeavesASpareThatCanStillBeTakenBack(t *testing.T) {
 	must(c.Rebuild(&replica.Write{Hard: &savepb.Hard{Version: 2, Epoch: 1}, Rebuild: &replica.Rebuild{}}))
 	wantAfterPurge := func(cutoff chain.Stamp, want ...int) {
 		t.Helper()
-		ok(c.store.PurgeSpare(t.Context(), c.number, cutoff))
+		ok(c.store.PurgeSpare(t.Context(), c.number, expiry.Cutoff{All: cutoff}))
 		if got := c.textsInSpare(); !slices.Equal(got, want) {
 			t.Errorf("the spare has the texts %v, and not %v", got, want)
 		}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/internal/proto/expiry"
 	"github.com/shardline/shardline/internal/proto/feature"
 	"github.com/shardline/shardline/internal/proto/keyed"
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -72,13 +73,13 @@ func TestASpareWithAValueThatAForceHasLostIsRedundantOnceThatIsReplaced(t *testi
 	afterAll := s.now()
 	must(s.WriteSpare(t.Context()))
 	must(s.Rebuild(&replica.Write{Rebuild: &replica.Rebuild{}, Hard: &savepb.Hard{Epoch: 1, Version: 1}}))
-	if err := s.CheckSpareRedundant(t.Context(), afterAll); err == nil || !strings.Contains(err.Error(), `"club (state)"`) {
+	if err := s.CheckSpareRedundant(t.Context(), expiry.Cutoff{All: afterAll}); err == nil || !strings.Contains(err.Error(), `"club (state)"`) {
 		t.Errorf("the check gave %v", err)
 	}
 	shard := &stateSeat{seat: open(t, vfs.NewMem(), "/data"), passed: time.Hour}
 	shard.setTopic("later")
 	ok(s.Stage(1, clubLog, must(shard.Page(clubLog, 0, 1))))
-	if err := s.CheckSpareRedundant(t.Context(), afterAll); err != nil {
+	if err := s.CheckSpareRedundant(t.Context(), expiry.Cutoff{All: afterAll}); err != nil {
 		t.Errorf("once the value has been replaced, the check gave %v", err)
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/shardline/shardline/internal/proto/expiry"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -37,6 +38,9 @@ type indexing struct {
 	sync.Mutex
 	// surveyed is the generation of the index for which every state log has been noted.
 	surveyed uint64
+	// expired is how far the entries of channels with a cutoff of their own have been removed, in the generation expiredIn.
+	expired   expiry.Cutoff
+	expiredIn uint64
 }
 
 // reindexIfIn has the index built afresh after a mending, which may have given replaced values their text back.

@@ -47,6 +47,7 @@ type Store struct {
 	disk   *sharedDisk
 	// parts has one for each of the network's shards.
 	parts []part
+	order purgeOrder
 	// longSearch is held by the one search for an ID that has outrun its request's allowance.
 	longSearch sync.Mutex
 	// tables is how to read and write one.
@@ -162,7 +163,7 @@ func tuned(disk vfs.FS, events *events) *pebble.Options {
 		options.TargetFileSizes[level] = 16 << 20 << min(level, 1)
 	}
 	options.Experimental.SpanPolicyFunc = func(key []byte) (pebble.SpanPolicy, []byte, error) {
-		return pebble.SpanPolicy{}, tableEnd(key), nil
+		return pebble.SpanPolicy{}, events.imported.tableEnd(key), nil
 	}
 	// Otherwise a mending that cannot be done is logged as done, and every flush fails from then on.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }

@@ -291,8 +291,8 @@ func compare(query *wire.Query, span *wire.Span, ids []chain.ID, gone uint64) st
 	if after > 0 && after >= gone && ids[after-1].Epoch() != query.After.Epoch {
 		after = 0
 	}
-	if head := ids[len(ids)-1]; query.After.GetSeq() > head.Seq() && query.After.Epoch == head.Epoch() {
-		// Only a rollback leaves a cursor there, and one without a time does not say where that forked.
+	if seq := query.After.GetSeq(); seq >= gone && seq != after {
+		// A bare cursor that is off the chain proves nothing.
 		after = 0
 	}
 	if seq := query.After.GetSeq(); seq >= gone {

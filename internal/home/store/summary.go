@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 
+	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/follow"
 )
@@ -25,7 +26,7 @@ func (s *Shard) Summary(name string, preview bool) (follow.Summary, error) {
 	}
 	err = s.scanRecords(v.moment, name, newest, newest, func(value []byte) (bool, error) {
 		record, mark, err := decodeRecord(value)
-		if err == nil && mark.ID.Stamp() >= chain.Stamp(v.Progress.Cutoff) {
+		if err == nil && mark.ID.Stamp() >= apply.CutoffOf(v.Progress).In(name) && (&withholding{shard: s}).check(name, record) == nil {
 			summary.Preview = follow.PreviewOf(record)
 		}
 		return false, err

@@ -5,6 +5,7 @@ import (
 
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/expiry"
 )
 
 const (
@@ -13,8 +14,8 @@ const (
 	pastLastSeq = chain.MaxSeq + 1
 )
 
-// expiry is a record that a sweep will delete.
-type expiry struct {
+// expiredRecord is one that a sweep will delete.
+type expiredRecord struct {
 	channel string
 	mark    apply.Mark
 	nameKey []byte
@@ -40,10 +41,10 @@ func (s *Shard) Sweep(from string) (next string, err error) {
 	if err != nil {
 		return "", s.store.events.check(err)
 	}
-	return next, s.deleteExpired(v, expired, next == "")
+	return next, s.deleteExpired(v, expired, chain.Stamp(v.Progress.Cutoff), next == "")
 }
 
-func (v *View) findExpired(from string) (expired []expiry, next string, err error) {
+func (v *View) findExpired(from string) (expired []expiredRecord, next string, err error) {
 	s, cutoff := v.shard, chain.Stamp(v.Progress.Cutoff)
 	iterator, err := v.moment.NewIter(&pebble.IterOptions{LowerBound: s.periodKey(0, 0), UpperBound: s.periodKey(periodOf(cutoff)+1, 0)})
 	if err != nil {
@@ -70,21 +71,21 @@ func (v *View) findExpired(from string) (expired []expiry, next string, err erro
 			more = iterator.SeekGE(s.recordKey(p, name, pastLastSeq))
 			continue
 		}
-		expired = append(expired, expiry{name, mark, s.nameKey(apply.NameOfRecord(name, record)), len(value), true})
+		expired = append(expired, expiredRecord{name, mark, s.nameKey(apply.NameOfRecord(name, record)), len(value), true})
 		more = iterator.Next()
 	}
 	return expired, "", iterator.Error()
 }
 
-func (s *Shard) deleteExpired(v *View, expired []expiry, endsPass bool) error {
+func (s *Shard) deleteExpired(v *View, expired []expiredRecord, cutoff chain.Stamp, endsPass bool) error {
 	s.changing.Lock()
 	defer s.changing.Unlock()
-	if s.epoch != v.Epoch {
+	if s.epoch != v.Epoch || v.Progress.Import.GetClosed() {
 		return nil
 	}
 	batch := s.store.db.NewBatch()
 	defer batch.Close()
-	cutoff, channels, periods := chain.Stamp(v.Progress.Cutoff), map[string]channel{}, map[period]bool{}
+	channels, periods := map[string]channel{}, map[period]bool{}
 	if endsPass {
 		// The log may hold the text of attempts that were never saved.
 		periods[periodOf(cutoff)] = true
@@ -102,7 +103,7 @@ func (s *Shard) deleteExpired(v *View, expired []expiry, endsPass bool) error {
 			return err
 		}
 		p := periodOf(e.mark.ID.Stamp())
-		c.raiseGone(e.mark, s.gaps)
+		c.raiseGone(e.mark)
 		channels[e.channel], periods[p] = c, true
 		_ = batch.DeleteSized(s.keyOf(e.channel, e.mark.ID), uint32(e.bytes), nil)
 		// A stretch of the present period may have grown since the View.
@@ -132,9 +133,9 @@ func allExpired(ids []byte, cutoff chain.Stamp) bool {
 	return !hasID(ids, func(id chain.ID) bool { return id.Stamp() >= cutoff })
 }
 
-// Cutoff returns the stamp before which messages are no longer kept.
-func (s *Shard) Cutoff() uint64 {
+// Cutoff says which messages are no longer kept.
+func (s *Shard) Cutoff() expiry.Cutoff {
 	s.changing.Lock()
 	defer s.changing.Unlock()
-	return s.progress.Cutoff
+	return apply.CutoffOf(s.progress)
 }

@@ -69,11 +69,9 @@ const searchStepPosts = 64
 // in turns. It begins with the newest posts, which a force is likeliest to have lost. It belongs to one goroutine.
 type TraceSearch struct {
 	shard *Shard
-	// before is nil unless a pass for the traces through a place has yet to try the records before that key.
-	before    []byte
-	traces    apply.OldTraces
-	through   Place
-	clearings uint64
+	// Its before is nil unless a pass is under way.
+	tracePass
+	traces apply.OldTraces
 }
 
 // TraceSearch returns one that passes over the traces for which an earlier one has finished.
@@ -96,7 +94,9 @@ func (x *TraceSearch) Run(ctx context.Context, turn time.Duration) (more bool, e
 		for _, pair := range pairs {
 			if err := x.try(ctx, pair[0], pair[1]); err != nil {
 				return false, err
-			} else if x.before = pair[0]; !time.Now().Before(until) {
+			}
+			x.before = pair[0]
+			if x.shard.searching.pass.Store(new(x.tracePass)); !time.Now().Before(until) {
 				return true, nil
 			}
 		}
@@ -111,22 +111,32 @@ func (x *TraceSearch) begin() error {
 	x.before, x.clearings = nil, s.clearings.Load()
 	searched, err := s.cursor(searchedCursor)
 	x.through = searched
-	var old []apply.Tombstone
-	err = cmp.Or(err, Deletions{s}.eachAfter(&x.through, func(t apply.Tombstone) {
-		// A copy that has the retry's history cannot have the post that this history had lost.
-		if t.LacksClue() && t.Stamp() >= chain.Stamp(s.Cutoff()) && t.Stamp() > s.EndOf(t.Message.ID().Epoch()) {
-			old = append(old, t)
-		}
-	}))
+	old, readErr := s.oldTracesAfter(&x.through)
+	err = cmp.Or(err, readErr)
 	switch {
 	case err != nil || x.through == searched:
 		return err
 	case len(old) == 0:
 		return x.finish()
 	}
-	x.traces = apply.NewOldTraces(old)
+	x.traces, x.lastEpoch = apply.NewOldTraces(old), apply.LastEpochOf(old)
 	_, x.before = s.bounds(kindRecord)
+	for slot := range s.revisions.counts {
+		// Cached pages must be read again, and so be withheld.
+		s.revisions.counts[slot].Add(1)
+	}
 	return nil
+}
+
+// oldTracesAfter returns those that call for a search, and moves a place to the end of the set.
+func (s *Shard) oldTracesAfter(place *Place) (old []apply.Tombstone, err error) {
+	err = Deletions{s}.eachAfter(place, func(t apply.Tombstone) {
+		// A copy that has the retry's history cannot have the post that this history had lost.
+		if t.LacksClue() && t.Stamp() >= s.Cutoff().All && t.Stamp() > s.EndOf(t.Message.ID().Epoch()) {
+			old = append(old, t)
+		}
+	})
+	return old, err
 }
 
 func (x *TraceSearch) nextRecords() (pairs [][2][]byte, _ error) {
@@ -151,12 +161,14 @@ func (x *TraceSearch) try(ctx context.Context, key, value []byte) error {
 	if deleted, err := x.traces.CoverRetryOf(post, ctx.Err); !deleted {
 		return err
 	}
+	x.shard.searching.found.Store(post.ID(), true)
 	return Deletions{x.shard}.Add(apply.NewTombstone(channel, post, nil))
 }
 
 func (x *TraceSearch) finish() error {
 	s := x.shard
 	x.before, x.traces = nil, apply.OldTraces{}
+	defer s.searching.pass.Store(nil)
 	return s.repair(func(batch *pebble.Batch) error {
 		if x.clearings != s.clearings.Load() {
 			return nil

@@ -26,7 +26,7 @@ func (s *Shard) Horizon() chain.Stamp {
 
 // neededFrom returns the stamp before which no later entry asks for a log's records or send keys.
 func neededFrom(log string, progress *savepb.Progress) chain.Stamp {
-	return keyed.KeyCutoffIn(log, chain.Stamp(progress.Cutoff), apply.Horizon(progress))
+	return keyed.KeyCutoffIn(log, apply.CutoffOf(progress), apply.Horizon(progress))
 }
 
 // trimmable reports whether a shard may have let go of a state log's record, and have saved its value again.
@@ -152,7 +152,7 @@ func (s *Shard) trim(batch *pebble.Batch, v *View, ended []OldValue) error {
 		} else if id.Seq() > min(c.gone.ID.Seq()+1, c.head.ID.Seq()) {
 			continue
 		}
-		c.raiseGone(apply.Mark{ID: id, Hash: old.Record.Extend(c.gone.Hash)}, s.gaps)
+		c.raiseGone(apply.Mark{ID: id, Hash: old.Record.Extend(c.gone.Hash)})
 		logs[old.Log] = c
 		deleted[leg{name: old.Log, period: periodOf(id.Stamp())}]++
 		if err := s.deleteOld(batch, old, apply.Horizon(v.Progress)); err != nil {
@@ -175,6 +175,7 @@ func (s *Shard) deleteOld(batch *pebble.Batch, old OldValue, horizon chain.Stamp
 	p := periodOf(id.Stamp())
 	_ = batch.Delete(s.keyOf(old.Log, id), nil)
 	_ = batch.Delete(s.changeKey(old.Log, id.Seq()), nil)
+	_ = batch.Delete(s.printKey(old.Log, id.Seq()), nil)
 	ids, err := s.store.get(s.store.db, sendKey)
 	if err == nil && !hasID(ids, func(other chain.ID) bool { return other.Stamp() >= horizon }) {
 		_ = batch.Delete(sendKey, nil)

@@ -16,19 +16,26 @@ type reader interface {
 	NewIter(*pebble.IterOptions) (*pebble.Iterator, error)
 }
 
+// frozen is a reader that no later write reaches.
+type frozen interface{ close() }
+
 // moment holds the database still for one goroutine. It is an iterator, and not one of Pebble's
 // snapshots, for which compactions would carry deleted text into tables that may never be rewritten.
-type moment struct{ iterator *pebble.Iterator }
+type moment struct {
+	iterator *pebble.Iterator
+	// byKind is nil, or has a clone for each kind of key that has been read.
+	byKind map[[2]byte]*pebble.Iterator
+}
 
 func (s *Shard) freeze() (moment, error) {
 	iterator, err := s.store.iterate(s.store.db, prefix(kindRecord, s.number, 0), nil)
-	return moment{iterator}, err
+	return moment{iterator: iterator}, err
 }
 
 // betweenSwaps repeats a read that begins at a key, until no mending of that shard has overlapped it. Pebble shows
 // that a range is cut out before it shows what replaces it.
 func (s *Store) betweenSwaps(from reader, key []byte, read func()) {
-	if _, still := from.(moment); still || !mendable(key, key) || int(shardOf(key)) >= len(s.parts) {
+	if _, still := from.(frozen); still || !mendable(key, key) || int(shardOf(key)) >= len(s.parts) {
 		read()
 		return
 	}
@@ -54,14 +61,42 @@ func (s *Store) iterate(from reader, key []byte, options *pebble.IterOptions) (i
 	return iterator, err
 }
 
-func (m moment) close() { _ = m.iterator.Close() }
+func (m moment) close() {
+	for _, clone := range m.byKind {
+		_ = clone.Close()
+	}
+	_ = m.iterator.Close()
+}
+
+// forManyReads is for a reader that goes back and forth between kinds of key. One iterator would open their tables anew each time.
+func (m moment) forManyReads() moment { return moment{m.iterator, map[[2]byte]*pebble.Iterator{}} }
+
+func (m moment) iteratorFor(key []byte) (iterator *pebble.Iterator, err error) {
+	if m.byKind == nil || len(key) <= prefixBytes {
+		return m.iterator, nil
+	}
+	kind := [2]byte{key[0]}
+	if key[0] == kindIndex {
+		kind[1] = key[prefixBytes]
+	}
+	if iterator = m.byKind[kind]; iterator == nil {
+		if iterator, err = m.NewIter(nil); err == nil {
+			m.byKind[kind] = iterator
+		}
+	}
+	return iterator, err
+}
 
 func (m moment) Get(key []byte) ([]byte, io.Closer, error) {
-	if m.iterator.SeekPrefixGE(key) {
-		value, err := m.iterator.ValueAndErr()
+	iterator, err := m.iteratorFor(key)
+	if err != nil {
+		return nil, nil, err
+	}
+	if iterator.SeekPrefixGE(key) {
+		value, err := iterator.ValueAndErr()
 		return value, io.NopCloser(nil), err
 	}
-	if err := m.iterator.Error(); err != nil {
+	if err := iterator.Error(); err != nil {
 		return nil, nil, err
 	}
 	return nil, nil, pebble.ErrNotFound

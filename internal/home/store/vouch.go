@@ -11,6 +11,7 @@ import (
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/expiry"
 )
 
 // ViewOf holds still the data of a shard whose seat does not run.
@@ -42,19 +43,37 @@ func (s *Store) LoggedHeads(number uint32, commits []marks.Mark) (heads []*savep
 	return heads, err
 }
 
+// HasMoreThanHeads reports whether a former seat's copy, which ends at an index, may have records that its heads do not show.
+// Those are in its spare, or in entries that it has not applied, committed or not.
+func (s *Store) HasMoreThanHeads(number uint32, end uint64) (bool, error) {
+	shard := s.shard(number)
+	shard.changing.Lock()
+	defer shard.changing.Unlock()
+	applied, rest, err := shard.restOfLog()
+	if err != nil || end <= applied.Index {
+		return false, err
+	}
+	if len(rest) == 0 || rest[len(rest)-1].Index != end {
+		return true, nil
+	}
+	runs, err := shard.unapplied(applied.Epoch + 1)
+	return len(runs) > 0, err
+}
+
 // Lacks takes the marks of another copy, and names a channel in which that has a message that this seat has not, or returns "".
 // A record's hash covers all before it, so the last one proves the rest. What has expired before mayExpire does not count.
-func (s *Shard) Lacks(heads []*savepb.Mark, mayExpire chain.Stamp) (string, error) {
+func (s *Shard) Lacks(heads []*savepb.Mark, mayExpire expiry.Cutoff) (string, error) {
 	var progress savepb.Progress
 	if err := s.read(s.store.db, kindProgress, &progress); err != nil {
 		return "", err
 	}
-	cutoff := chain.Stamp(progress.Cutoff)
 	for _, mark := range heads {
 		theirs, err := parseMark(mark)
 		if err != nil {
 			return "", err
 		}
+		scope := expiry.Scope{Name: mark.Channel}
+		cutoff, mayExpire := apply.CutoffOf(&progress).Over(scope), mayExpire.Over(scope)
 		for _, last := range [...]apply.Mark{theirs.head, theirs.staged} {
 			if last.ID.Seq() <= theirs.gone.ID.Seq() || last.ID.Stamp() < min(cutoff, mayExpire) || trimmable(mark.Channel, last.ID, &progress) {
 				continue

@@ -4,19 +4,34 @@ import (
 	"container/heap"
 
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/expiry"
 )
 
-// walkBytes bounds what a walk reads ahead, over all its channels.
-const walkBytes = 32 << 20
+const (
+	// walkBytes bounds what a walk reads ahead, over all its channels.
+	walkBytes = 32 << 20
+	// maxSkipped bounds the writes that one answer passes over.
+	maxSkipped = 1 << 14
+)
 
 // walk merges a shard's channels into the order of their stamps, from at to horizon. The store sorts records by
 // channel, so it reads ahead in each. An index by time would cost every post a write: see journal/tail.md.
 type walk struct {
 	epoch       uint32
 	at, horizon chain.Stamp
-	strands     strands
-	left        uint64
-	held        int
+	// withState is set if it has the state logs too. Those have let go of records after its start, up to trimmed.
+	withState bool
+	trimmed   chain.Stamp
+	// expiry is the last message that retention has removed, if the walk has state. A tail hears of that in its turn, as of a forfeit.
+	expiry chain.Stamp
+	// ownExpiry is the last that a shorter retention of its channel has removed. That is told in the same way.
+	ownExpiry chain.Stamp
+	// spared has the channels' own cutoffs when its tail began, and with state the network's too. Another tail may be owed
+	// what they have removed.
+	spared  expiry.Cutoff
+	strands strands
+	left    uint64
+	held    int
 	// rivals were parked when it last was.
 	rivals int
 	// forfeits are the stamps, in order, through which a force has given up some channel's messages.
@@ -73,32 +88,47 @@ func (w *walk) atForfeit() bool {
 	return len(w.forfeits) > 0 && (len(w.strands) == 0 || w.strands[0].next.Stamp() > w.forfeits[0])
 }
 
-// take returns the next messages, up to the one that reaches a size. After an error the walk is spent.
-func (w *walk) take(v tailView, size int) (messages []byte, err error) {
+// take returns the next messages, up to the one that reaches a size, or else passes over entries that have expired and says so.
+// After an error the walk is spent.
+func (w *walk) take(v tailView, size int) (messages []byte, missed missedEntries, err error) {
 	const slack = 8 << 10
 	messages = make([]byte, 0, min(uint64(size), w.left<<10)+slack)
-	for len(w.strands) > 0 && len(messages) < size && !w.atForfeit() {
+	withheld := withholding{shard: v.shard}
+	for skipped := 0; len(w.strands) > 0 && len(messages) < size && skipped < maxSkipped && !w.atForfeit(); {
 		st := w.strands[0]
 		seq := st.next.Seq()
 		if st.ahead.Len() == 0 || st.revision != v.revision(st.name) {
 			if err := w.readAhead(v, st, seq-1); err != nil {
-				return nil, err
+				return nil, missed, err
 			}
 		}
-		record, err := v.unlessErased(st.ahead.Record(seq))
+		record, err := v.shown(st.name, st.ahead.Record(seq), &withheld)
 		if err != nil {
-			return nil, err
+			return nil, missed, err
+		} else if w.withState && st.next.Stamp() < w.spared.In(st.name) {
+			// Nothing would tell its tail of this message's entries.
+			record = nil
 		}
-		messages = chain.AppendNamed(messages, st.name, record)
+		if record == nil {
+			miss := v.missedIn(st.name, st.ahead.Record(seq), w.spared)
+			if miss != missedNone && len(messages) > 0 {
+				break
+			}
+			skipped, missed = skipped+1, max(missed, miss)
+		} else if missed != missedNone {
+			break
+		} else {
+			messages = chain.AppendNamed(messages, st.name, record)
+		}
 		w.at, w.left = st.next.Stamp(), w.left-1
 		if err := w.step(v, st); err != nil {
-			return nil, err
+			return nil, missed, err
 		}
 	}
 	if len(w.strands) == 0 && !w.atForfeit() {
 		w.at = w.horizon
 	}
-	return messages, nil
+	return messages, missed, nil
 }
 
 // step moves the first strand past its next record.

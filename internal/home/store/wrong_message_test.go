@@ -12,6 +12,7 @@ import (
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/expiry"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -53,7 +54,7 @@ func TestATombstoneThatHasExpiredSparesALaterPostWithItsKeyAndText(t *testing.T)
 		}
 		// A bridge that has been away still has it.
 		ok(Deletions{former.Shard}.Add(stale))
-		ok(former.store.EraseInFormerSeat(t.Context(), former.number, 0, unhindered))
+		ok(former.store.EraseInFormerSeat(t.Context(), former.number, expiry.Cutoff{}, unhindered))
 		shard, saved, err := former.store.Load(former.number)
 		if ok(err); !applied {
 			must(shard.Apply(replica.Apply{Entries: saved.Entries[1:]}))
@@ -116,7 +117,7 @@ func TestATraceErasesOnlyItsMessageInAFormerSeat(t *testing.T) {
 	deleted := former.save("club", "deleted", []byte("text"))
 	former.save("club", "kept", []byte("text"))
 	ok(Deletions{former.Shard}.Add(apply.NewTombstone("club", must(former.Page("club", 0, 1)).Record(1), nil).Under(deleted.Stamp() + 1)))
-	ok(former.store.EraseInFormerSeat(t.Context(), former.number, 0, unhindered))
+	ok(former.store.EraseInFormerSeat(t.Context(), former.number, expiry.Cutoff{}, unhindered))
 	if posts := must(former.Page("club", 0, 2)); !posts.Record(1).Erased() || posts.Record(2).Erased() {
 		t.Errorf("the seat has %q and %q", posts.Record(1), posts.Record(2))
 	}

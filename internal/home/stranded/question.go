@@ -7,6 +7,7 @@ import (
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/expiry"
 	"github.com/shardline/shardline/internal/proto/keyed"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -24,8 +25,9 @@ func (p Post) Question() *savepb.PostQuestion {
 type Holder struct {
 	Find func(apply.Name) (chain.Record, error)
 	// Outdates reports whether a write to a state log would change nothing any more.
-	Outdates        func(log string, write chain.Record, clears bool) (bool, error)
-	Cutoff, Horizon chain.Stamp
+	Outdates func(log string, write chain.Record, clears bool) (bool, error)
+	Cutoff   expiry.Cutoff
+	Horizon  chain.Stamp
 }
 
 // Has says yes if the post has expired, or once it has read the same record, or the same payload under the same send key.
@@ -36,7 +38,7 @@ func (h Holder) Has(q *savepb.PostQuestion) (_ bool, aliases []apply.Tombstone, 
 		return false, nil, err
 	} else if wire.IsStateLog(q.Channel) {
 		return h.hasWrite(q, asked)
-	} else if asked.ID().Stamp() < h.Cutoff {
+	} else if asked.ID().Stamp() < h.Cutoff.In(q.Channel) {
 		return true, nil, nil
 	}
 	if asked.ID().Seq() > 0 {
@@ -46,7 +48,7 @@ func (h Holder) Has(q *savepb.PostQuestion) (_ bool, aliases []apply.Tombstone, 
 		}
 	}
 	own, err := h.Find(apply.NameOfRecord(q.Channel, asked))
-	if err != nil || own == nil || own.ID().Stamp() < h.Cutoff || own.Kind() != asked.Kind() {
+	if err != nil || own == nil || own.ID().Stamp() < h.Cutoff.In(q.Channel) || own.Kind() != asked.Kind() {
 		return false, nil, err
 	}
 	sum := sha256.Sum256(own.Payload())

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/home/apply"
-	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/expiry"
 )
 
 // One question to the holders is about this many posts, or this many bytes of them.
@@ -91,8 +91,8 @@ func (f *Files) DropHeld(ask Ask) error {
 }
 
 // IsGone reports whether the post lies before a cutoff, or is covered by a tombstone, an erasure or a trace.
-func (p Post) IsGone(cutoff chain.Stamp, tombstones func(apply.Name) ([]apply.Tombstone, error)) (bool, error) {
-	if p.Record.ID().Stamp() < cutoff {
+func (p Post) IsGone(cutoff expiry.Cutoff, tombstones func(apply.Name) ([]apply.Tombstone, error)) (bool, error) {
+	if p.Record.ID().Stamp() < cutoff.Over(expiry.Scope{Name: p.Channel}) {
 		return true, nil
 	}
 	record := p.Record.AsFirst()

@@ -13,7 +13,7 @@ import (
 // Behind returns once all that waited for a processor or for the lock has had its turn.
 func (h *Hub) Behind() {
 	runtime.Gosched()
-	h.DoBehind(func(time.Duration) {})
+	h.Do(Behind, func(time.Duration) {})
 }
 
 // callBacksAtOnce is how many bridges may be dialling a peer back.

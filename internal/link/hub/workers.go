@@ -1,11 +1,13 @@
 package hub
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sys/cpu"
 
+	"github.com/shardline/shardline/internal/base/prefetch"
 	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -14,7 +16,9 @@ const (
 	// fewFrames in one turn are not worth a hand-over.
 	fewFrames = 128
 	// mostWorkers bounds what a driver keeps for each. The writes themselves spread over all cores.
-	mostWorkers = 16
+	mostWorkers = 8
+	// lettersAtOnce have their links looked up together.
+	lettersAtOnce = 16
 )
 
 // worker has a share of the links that are served in the background. When a turn at the hub's lock sends to
@@ -22,9 +26,9 @@ const (
 //
 // A link's frames keep the order of the turns: while a worker has letters, all frames for its links become letters too.
 type worker struct {
-	// draft is the letters of this turn, and runs those that it has had encoded. They need the hub's lock.
+	// draft is the letters of this turn. It needs the hub's lock, as the encodings do.
 	draft []letter
-	runs  map[*wire.Run]*link.Shared
+	encodings
 	// undelivered counts the letters that have been posted and are in no link's queue yet.
 	undelivered atomic.Int64
 
@@ -39,6 +43,15 @@ type worker struct {
 	links   map[wire.LinkID]*link.Link
 	// In a Split, two cores must not write to one cache line.
 	_ cpu.CacheLinePad
+}
+
+// encodings are what a worker has had encoded in this turn.
+type encodings struct {
+	runs map[*wire.Run]*link.Shared
+	// These are the last of their kinds.
+	run                     *wire.Run
+	beat                    *wire.Beat
+	encodedRun, encodedBeat *link.Shared
 }
 
 type letter struct {
@@ -68,10 +81,8 @@ func (w *worker) deliver() (unsent []*link.Link) {
 	w.posted = nil
 	w.mu.Unlock()
 	for _, letters := range posted {
-		for _, one := range letters {
-			if l := w.find(one.to); l != nil && l.QueueShared(one.frame) {
-				unsent = append(unsent, l)
-			}
+		for some := range slices.Chunk(letters, lettersAtOnce) {
+			unsent = w.deliverSome(some, unsent)
 		}
 		w.undelivered.Add(-int64(len(letters)))
 		clear(letters)
@@ -84,12 +95,34 @@ func (w *worker) deliver() (unsent []*link.Link) {
 	return unsent
 }
 
-func (w *worker) work() { flushMany(w.deliver()) }
+// work writes to the links while their memory is in this core's cache.
+func (w *worker) work() {
+	unsent := w.deliver()
+	own := min(len(unsent), flushShare)
+	flushAside(unsent[own:])
+	link.FlushAll(unsent[:own])
+}
 
-func (w *worker) find(id wire.LinkID) *link.Link {
+// deliverSome takes each step for all the letters together, so that their memory is fetched at the same time.
+func (w *worker) deliverSome(letters []letter, unsent []*link.Link) []*link.Link {
+	var found [lettersAtOnce]*link.Link
 	w.linksMu.Lock()
-	defer w.linksMu.Unlock()
-	return w.links[id]
+	for i, one := range letters {
+		found[i] = w.links[one.to]
+		prefetch.Object(found[i])
+	}
+	w.linksMu.Unlock()
+	for _, l := range found {
+		if l != nil {
+			l.Prefetch()
+		}
+	}
+	for i, l := range found {
+		if l != nil && l.QueueShared(letters[i].frame) {
+			unsent = append(unsent, l)
+		}
+	}
+	return unsent
 }
 
 // add and remove need the hub's lock.
@@ -155,11 +188,24 @@ func (c *crew) queue(w *worker, l *link.Link, message wire.Message) (first bool)
 	return l.Queue(message)
 }
 
+// encode does so once for a run or a beat, however many links get it in this turn.
 func (c *crew) encode(w *worker, message wire.Message) *link.Shared {
-	run, isRun := message.(*wire.Run)
-	if !isRun {
-		return link.Share(message)
+	switch message := message.(type) {
+	case *wire.Beat:
+		if message != w.beat {
+			w.beat, w.encodedBeat = message, link.Share(message)
+		}
+		return w.encodedBeat
+	case *wire.Run:
+		if message != w.run {
+			w.run, w.encodedRun = message, c.encodeRun(w, message)
+		}
+		return w.encodedRun
 	}
+	return link.Share(message)
+}
+
+func (c *crew) encodeRun(w *worker, run *wire.Run) *link.Shared {
 	return remember(&w.runs, run, func() *link.Shared {
 		c.runsMu.Lock()
 		defer c.runsMu.Unlock()
@@ -211,7 +257,7 @@ func (h *Hub) Split(job func(worker int)) {
 func (h *Hub) QueueEarlier(id wire.LinkID) {
 	if w := h.crew.of(id); w.undelivered.Load() > 0 {
 		if unsent := w.deliver(); len(unsent) > 0 {
-			go flushMany(unsent)
+			flushAside(unsent)
 		}
 	}
 }
@@ -227,7 +273,7 @@ func (c *crew) endTurn() (busy []*worker) {
 			busy = append(busy, w)
 		}
 		w.post()
-		w.runs = nil
+		w.encodings = encodings{}
 	}
 	c.drafting, c.runs = false, nil
 	return busy

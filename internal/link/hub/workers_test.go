@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"sync"
 	"testing"
+	"testing/synctest"
 
 	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/proto/identity"
@@ -11,7 +12,12 @@ import (
 )
 
 // Rounds go through the workers, and single frames past them if they can.
+// In real time, slow readers could miss the second for which a link outlasts its goodbye.
 func TestFramesKeepTheOrderOfTheirTurnsAndComeAheadOfTheGoodbye(t *testing.T) {
+	synctest.Test(t, sendInManyTurnsAndClose)
+}
+
+func sendInManyTurnsAndClose(t *testing.T) {
 	const links = 3 * fewFrames
 	h := New(idle{})
 	h.crew = newCrew(4)

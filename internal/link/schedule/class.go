@@ -13,8 +13,7 @@ const (
 	Failover
 	// CatchUp is a write of a small read's pages. Its peer's live messages wait for it, so it goes before the next peer is let in.
 	CatchUp
-	// Web is the handshake of a browser or a phone. It may be a failover, but cannot say so. Nor can it be told that it
-	// waits, so it soon gives up and dials again. The newest therefore goes first, since it will stay to finish.
+	// Web is the handshake of a browser or a phone. It may be a failover, but cannot say so.
 	Web
 	// Push is a write of live messages that is not due yet. It gains from waiting, because later ones join it.
 	Push

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/shardline/shardline/internal/proto/timing"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -46,6 +47,8 @@ type Flow struct {
 	// bytes are queued, and patience is the least of their frames'.
 	bytes    int
 	patience time.Duration
+	// age is what the oldest of their messages had spent of timing.Holds when it was queued.
+	age time.Duration
 	// beats is whether a heartbeat is among them, and asked whether the peer waits for an answer.
 	beats, asked bool
 	// heads is whether watched heads are among them, and headsDueAt is 0 until that has been planned.
@@ -103,6 +106,7 @@ func (f *Flow) Queued(frame *wire.Frame, bytes int) {
 	if beat := frame.GetBeat(); isHeartbeat(beat) {
 		f.beats, f.newBeat, f.slack = true, true, time.Duration(beat.SlackMs)*time.Millisecond
 	}
+	f.age = max(f.age, time.Duration(frame.GetRun().GetWaitedMs())*time.Millisecond)
 	f.heads = f.heads || frame.GetWatched() != nil
 }
 
@@ -152,9 +156,9 @@ func trunkPatience(frame *wire.Frame) time.Duration {
 	return atOnce
 }
 
-// WantsPath reports whether SetPath should come before Plan.
+// WantsPath reports whether SetPath should come before Plan. No path puts off a write that has a heartbeat.
 func (f *Flow) WantsPath(now time.Duration) bool {
-	return f.stuck || f.patience == pushPatience && now-f.wroteAt < quietTime && now-f.checkedAt >= checkEvery
+	return f.stuck || f.patience == pushPatience && !f.beats && now-f.wroteAt < quietTime && now-f.checkedAt >= checkEvery
 }
 
 // SetPath spaces out the pushes of a link that has a queue of its own.
@@ -165,7 +169,8 @@ func (f *Flow) SetPath(now time.Duration, path Path) {
 // Plan decides whether what is queued waits, given the scheduler's Holding and Delay. If the link then needs
 // a new place in line, it returns the job to add.
 func (f *Flow) Plan(now time.Duration, holding bool, delay time.Duration) (job *Job, waits bool) {
-	class, dueAt, headStart := Push, now+f.patience, time.Duration(0)
+	latest := max(timing.HoldUntil(now, f.age, f.wroteAt), now)
+	class, dueAt, headStart := Push, min(now+f.patience, latest), time.Duration(0)
 	if f.timeHeads(now); f.heads {
 		dueAt = min(dueAt, f.headsDueAt)
 	}
@@ -176,8 +181,8 @@ func (f *Flow) Plan(now time.Duration, holding bool, delay time.Duration) (job *
 		if class, dueAt = Trunk, f.wroteAt+min(delay-networkTarget, trunkGap); !holding || dueAt <= now {
 			return nil, false
 		}
-	case f.patience == pushPatience && !f.beats && now < f.wroteAt+f.gap:
-		class, dueAt = deferred, f.wroteAt+f.gap
+	case f.patience == pushPatience && !f.beats && now < min(f.wroteAt+f.gap, latest):
+		class, dueAt = deferred, min(f.wroteAt+f.gap, latest)
 	case !holding:
 		return nil, false
 	case (f.patience == pushPatience || f.beats) && f.missedAt <= max(dueAt, now):
@@ -230,6 +235,6 @@ func (f *Flow) Wrote(now time.Duration, holding bool) (packets int, overtaken *J
 	}
 	overtaken, f.job, f.missedAt = f.job, nil, now+quietTime+f.slack
 	f.wroteAt, f.bytes, f.beats, f.asked, f.echoes = now, 0, false, false, false
-	f.heads, f.headsDueAt = false, 0
+	f.heads, f.headsDueAt, f.age = false, 0, 0
 	return packets, overtaken
 }

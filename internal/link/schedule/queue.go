@@ -58,14 +58,10 @@ func Pages(class Class, bytes int, run func()) *Job {
 }
 
 func (j *Job) rank() time.Duration {
-	switch j.class {
-	case Due:
+	if j.class == Due {
 		return j.dueAt - j.headStart
-	case Web:
-		return -j.dueAt
-	default:
-		return j.dueAt
 	}
+	return j.dueAt
 }
 
 func packetsOf(bytes int) int { return 1 + bytes/packetBytes }

@@ -44,8 +44,6 @@ type Scheduler struct {
 	window     window
 	writing    writePace
 	handshakes pace
-	returns    spread
-	web        webSpread
 	// starved is whether the last Take left jobs that wait for the window, and crowded whether handshakes wait long.
 	starved, crowded bool
 	// callersWait is crowded, but leaves out upkeep.
@@ -67,8 +65,6 @@ func (s *Scheduler) Shortages() Shortages { return s.shortages }
 func New(handshakes Limits) *Scheduler {
 	return &Scheduler{
 		window: window{rate: usualRate}, writing: writePace{threads: handshakes.Threads},
-		returns:    spread{leastRate: unhurriedShare * handshakes.Usual, standsFor: sendersTime},
-		web:        webSpread{spread: spread{leastRate: unhurriedShare * handshakes.Usual, standsFor: webSendersTime}},
 		handshakes: pace{Limits: handshakes, rate: handshakes.Usual, tokens: handshakes.Burst},
 	}
 }
@@ -111,9 +107,6 @@ func (s *Scheduler) WatchHandshake(now time.Duration, probe Probe) {
 func (s *Scheduler) Add(now time.Duration, job *Job) {
 	s.wake(now)
 	s.Cancel(job.replaces)
-	if job.class == Failover {
-		s.web.noteSender(now)
-	}
 	s.serial++
 	if job.addedAt, job.serial, job.replaces = now, s.serial, nil; !job.write {
 		job.dueAt = now
@@ -177,18 +170,12 @@ func (s *Scheduler) Review(now, processorDelay time.Duration) {
 	}
 	s.waited = blend(s.waited, 0, elapsed)
 	s.crowded, s.callersWait = handshakesWait(s.queues[:], now-spareWait), handshakesWait(s.queues[:Upkeep], now-spareWait)
-	if s.returns.inTime(now) {
-		s.callersWait = handshakesWait(s.queues[:Returning], now-spareWait)
-	}
-	if s.web.inTime(now) {
-		s.callersWait = false
-	}
 }
 
 // handshakesWait reports whether any has waited since before some time.
 func handshakesWait(queues []queue, since time.Duration) bool {
 	return slices.ContainsFunc(queues, func(q queue) bool {
-		return len(q) > 0 && q[0].handshakes > 0 && min(q[0].addedAt, q[len(q)-1].addedAt) < since
+		return len(q) > 0 && q[0].handshakes > 0 && q[0].addedAt < since
 	})
 }
 
@@ -200,15 +187,13 @@ func blend(mean, value, elapsed time.Duration) time.Duration {
 // Take returns the jobs for which there is room, in order.
 func (s *Scheduler) Take(now time.Duration) (jobs []*Job) {
 	s.handshakes.refill(now, handshakesWait(s.queues[:], now))
-	s.returns.watch(now, len(s.queues[Returning]))
-	s.web.watch(now, len(s.queues[Web]))
 	s.promoteDue(now)
 	s.writing.refill(now, len(s.queues[Due]))
 	for q := &s.queues[Trunk]; len(*q) > 0 && (*q)[0].dueAt <= now; {
 		jobs = append(jobs, q.take(0))
 	}
 	s.starved = false
-	for class, found := s.next(now); found; class, found = s.next(now) {
+	for class, found := s.next(); found; class, found = s.next() {
 		if s.window.full() && s.window.owed <= 0 {
 			s.starved, s.holdsUntil, jobs = true, now+holdTime, s.addScout(now, jobs)
 			break
@@ -278,11 +263,10 @@ func (s *Scheduler) lastPinged() (last *Job) {
 }
 
 // next returns the class that is furthest behind its share, of those that the processor has room for.
-func (s *Scheduler) next(now time.Duration) (next Class, found bool) {
+func (s *Scheduler) next() (next Class, found bool) {
 	for class := Due; class < deferred; class++ {
 		switch q := s.queues[class]; {
 		case len(q) == 0, s.lacksProcessor(q[0]), class == Push && (len(s.queues[Due]) > 0 || s.merging()):
-		case class == Returning && s.returns.holds(now), class == Web && s.web.holds(now):
 		case !found || max(s.served[class], s.turn) < max(s.served[next], s.turn):
 			next, found = class, true
 		}
@@ -305,12 +289,6 @@ func (s *Scheduler) charge(now time.Duration, job *Job) {
 	s.turn = max(s.served[job.class], s.turn)
 	s.served[job.class] = s.turn + float64(job.packets)/weights[job.class]
 	s.handshakes.tokens -= s.processorCost(job)
-	if job.class == Returning {
-		s.returns.admit(now, len(s.queues[Returning]))
-	}
-	if job.class == Web {
-		s.web.admit(now, len(s.queues[Web])/dialsPerPhone)
-	}
 	s.window.owed -= job.packets
 	if s.window.promised += job.packets; job.write {
 		s.writing.tokens--

@@ -31,16 +31,17 @@ func TestALateFailoverFindsASilentParentBeforeAMessageNeedsIt(t *testing.T) {
 func TestAParentThatKeepsSpeakingMayLagByABeat(t *testing.T) {
 	const saved, step = time.Minute, 10 * time.Millisecond
 	for name, c := range map[string]struct {
-		speaks   bool
-		from, to time.Duration
+		speaks, sparse bool
+		from, to       time.Duration
 	}{
-		"it speaks":    {true, slowTime, slowTime + 300*time.Millisecond},
-		"it is silent": {false, pauseTime, pauseTime + 300*time.Millisecond},
+		"it speaks":                           {true, false, slowTime, slowTime + 300*time.Millisecond},
+		"it is silent":                        {false, false, pauseTime, pauseTime + 300*time.Millisecond},
+		"it is silent, and rounds are sparse": {false, true, pauseTime + pushTime, pauseTime + pushTime + 300*time.Millisecond},
 	} {
 		r := newRig()
 		r.Checker = trusting{}
 		r.FromNeighbour(saved, parent, wire.Wrap(twoSavedAt(t, saved).Frame("club", nil)))
-		r.FromBridge(saved, wire.Wrap(&wire.Beat{Heads: []*wire.Head{{Channel: "club", Seq: 3}}}))
+		r.FromBridge(saved, wire.Wrap(&wire.Beat{Heads: []*wire.Head{{Channel: "club", Seq: 3}}, Sparse: c.sparse}))
 		waited := time.Duration(0)
 		for ; r.channels.Get("club").ladder.step == awaitingParent && waited < time.Minute; waited += step {
 			if c.speaks {

@@ -18,6 +18,9 @@ func (r *rig) beatFor(from, length time.Duration, beat *wire.Beat) time.Duration
 	return from + length
 }
 
+// promptAnswer stands for the bridge, as the sender of the answer to a sounding.
+const promptAnswer wire.LinkID = 0
+
 // arrival is a frame, when it came and how long it had waited.
 type arrival struct {
 	sender         wire.LinkID
@@ -26,6 +29,10 @@ type arrival struct {
 
 func (r *rig) arrive(a arrival, slackMs uint32) {
 	now := time.Minute + time.Duration(a.atMs)*time.Millisecond
+	if a.sender == promptAnswer {
+		r.FromBridge(now, wire.Wrap(&wire.Beat{Echo: wire.SoundingStamp}))
+		return
+	}
 	if a.sender == firstBridge {
 		r.lag = time.Duration(a.waitedMs) * time.Millisecond
 		r.FromBridge(now, wire.Wrap(&wire.Beat{SlackMs: slackMs}))
@@ -43,9 +50,8 @@ func TestOnlyAQueueOfItsOwnThatStandsMakesAPeerRest(t *testing.T) {
 		rests    bool
 	}{
 		"two senders are late":     {[]arrival{{parent, 2000, 300}, {firstBridge, 2200, 400}, {parent, 2400, 500}}, 0, true},
-		"a parent beside one beat": {[]arrival{{parent, 2000, 300}, {firstBridge, 2200, 400}}, 0, false},
+		"a parent beside one beat": {[]arrival{{parent, 2000, 300}, {promptAnswer, 2100, 0}, {firstBridge, 2200, 400}}, 0, false},
 		"two beats are late":       {[]arrival{{firstBridge, 2000, 300}, {firstBridge, 3600, 300}}, 0, true},
-		"only a parent is late":    {[]arrival{{parent, 2000, 900}, {parent, 2400, 900}, {parent, 2800, 900}}, 0, false},
 		"the backlog of a pause":   {[]arrival{{parent, 2000, 900}, {firstBridge, 2010, 600}, {parent, 2200, 0}}, 0, false},
 		"two packets were lost":    {[]arrival{{firstBridge, 2000, 300}, {parent, 2400, 0}, {firstBridge, 3600, 300}}, 0, false},
 		"the queue is a bridge's":  {[]arrival{{firstBridge, 2000, 300}, {firstBridge, 3600, 300}}, 300, false},
@@ -154,5 +160,34 @@ func TestALatePeerDialsAContactOnlyOnceItsQueueHasGone(t *testing.T) {
 	d.lag = 0
 	if d.beat(); !d.takes(7) {
 		t.Error("it has no parent")
+	}
+}
+
+func TestAChildLeavesAParentThatItsBridgeSaysIsResting(t *testing.T) {
+	r := newRelay()
+	for _, channel := range []string{"unjoined", "club", "club"} {
+		r.FromBridge(time.Minute, wire.Wrap(&wire.Prune{Channel: channel}))
+	}
+	if ch := r.channels.Get("club"); !ch.reported.fed || ch.reported.resting || !slices.Equal(r.closed, []wire.LinkID{parent}) {
+		t.Errorf("it closed %v, and told its bridge %+v", r.closed, ch.reported)
+	}
+}
+
+func TestOneLateParentMakesAPeerRestOnlyIfItsBridgeDoesNotAnswer(t *testing.T) {
+	for _, answers := range []bool{true, false} {
+		r := newRelay()
+		r.arrive(arrival{parent, 1000, 0}, 0)
+		r.arrive(arrival{parent, 2000, 900}, 0)
+		if answers {
+			r.arrive(arrival{promptAnswer, 2100, 0}, 0)
+			r.arrive(arrival{parent, 2400, 900}, 0)
+			r.arrive(arrival{parent, 2800, 900}, 0)
+		}
+		if due := r.Deadline(); due < time.Minute+3*time.Second {
+			r.Tick(due)
+		}
+		if r.Lagging() == answers || r.rest.resting == answers || r.pings != 1 || r.Deadline() != wire.Never {
+			t.Errorf("answered %v: resting is %v, after %d pings", answers, r.rest.resting, r.pings)
+		}
 	}
 }

@@ -36,6 +36,8 @@ type Route struct {
 	Missed, Pulled time.Duration
 	// Relays has the age of the message's batch at each relay on its way, from the bridge down, by their own word.
 	Relays []time.Duration
+	// Age is the same at this peer.
+	Age time.Duration
 	// Lag is how long frames from the bridge had lately queued.
 	Lag time.Duration
 }
@@ -64,16 +66,18 @@ func (t trail) ages() (ages []time.Duration) {
 
 // receipt is what a node remembers of one run's coming.
 type receipt struct {
-	after, through              uint64
-	source                      Source
-	depth                       int
+	after, through uint64
+	source         Source
+	depth          int32
+	// age is this node's own step of the trail.
+	age                         uint8
 	at, missedAt, pulledAt, lag time.Duration
 	trail                       trail
 }
 
 // noteReceipt takes new messages, before the channel's head and ladder move.
 func (n *Node) noteReceipt(now time.Duration, ch *channel, from *neighbour, news chain.Run, came trail) {
-	a := receipt{after: news.After(), through: news.Through(), source: Repair, depth: ch.depth(), at: now, lag: n.Uplink.Lag()}
+	a := receipt{after: news.After(), through: news.Through(), source: Repair, depth: int32(ch.depth()), at: now, lag: n.Uplink.Lag()}
 	switch {
 	case from != nil:
 		a.source, a.trail = ParentPush, came
@@ -85,9 +89,10 @@ func (n *Node) noteReceipt(now time.Duration, ch *channel, from *neighbour, news
 	if ch.ladder.step != level {
 		a.missedAt, a.pulledAt = ch.ladder.missedAt, ch.ladder.pulledAt
 	}
-	ch.receipts = append(slices.Delete(ch.receipts, 0, len(ch.receipts)/keptReceipts), a)
 	// The node's network time is behind by as much as the beat that set it was late.
 	ch.trail = a.trail.then(now - ch.ladder.savedAt + n.Uplink.BeatLateness())
+	a.age = uint8(ch.trail)
+	ch.receipts = append(slices.Delete(ch.receipts, 0, len(ch.receipts)/keptReceipts), a)
 }
 
 func (ch *channel) forgetReceipts(now time.Duration) {
@@ -113,5 +118,6 @@ func (n *Node) Route(now time.Duration, channel string, seq uint64) (Route, bool
 		return now - at
 	}
 	a := ch.receipts[i]
-	return Route{Source: a.source, Depth: a.depth, Arrived: now - a.at, Missed: ago(a.missedAt), Pulled: ago(a.pulledAt), Relays: a.trail.ages(), Lag: a.lag}, true
+	return Route{Source: a.source, Depth: int(a.depth), Arrived: now - a.at, Missed: ago(a.missedAt), Pulled: ago(a.pulledAt),
+		Relays: a.trail.ages(), Age: time.Duration(a.age-1) * trailStep, Lag: a.lag}, true
 }

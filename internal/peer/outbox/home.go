@@ -12,6 +12,8 @@ import (
 const (
 	// lifetime is how long an attempt can be saved. Later sends may wait this long behind an unknown one.
 	lifetime = 3 * time.Second
+	// longestLife is a little under what a home allows. A repeat can arrive at once, however slow its link.
+	longestLife = 28 * time.Second
 	// slowestLink, in bytes a second, is the least uplink over which a first attempt arrives alive.
 	slowestLink = 6000
 	// saltLife is how far a salt's time may be from its attempt's. A home looks 45 s to each side of a message's.
@@ -165,6 +167,7 @@ func (h *home) attempt(now time.Duration, l *lane, link wire.LinkID, inDoubt boo
 	send, life := l.queue[l.sent], lifetime+2*h.uplink.RTT()+h.uplink.UploadTime(now, h.taken())
 	// Nothing tells of a slow link before the first large frame has crossed it. Within the send's own time, that delays no other.
 	life = max(life, min(time.Duration(send.bytes())*time.Second/slowestLink, send.addedAt+Patience-now))
+	life = min(life, longestLife)
 	h.salt(now, send)
 	made := &attempt{
 		number: h.lastAttempt, send: send, link: link, at: now, ahead: h.flying, allAhead: h.allFlying,
@@ -180,7 +183,7 @@ func (h *home) attempt(now time.Duration, l *lane, link wire.LinkID, inDoubt boo
 	content.Boot, content.AgeMs, content.MadeMs = h.Boot, uint64((now - h.beganAt).Milliseconds()), h.groupMs(now)
 	h.links.Send(link, &wire.Send{
 		Attempt: made.number, Content: content, Epoch: h.Epoch, Term: h.term, InDoubt: inDoubt, DueMs: dueMs,
-		ToldMs: h.ToldMs(now, link), AliveMs: h.aliveMs,
+		ToldMs: h.ToldMs(now, link), AliveMs: h.aliveMs, Patient: send.patient && !inDoubt,
 	})
 	return made
 }

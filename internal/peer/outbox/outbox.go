@@ -64,6 +64,7 @@ type Send struct {
 	flying *attempt
 	// refusal is one that came while another attempt was open.
 	refusal *wire.Problem
+	patient bool
 }
 
 func (s *Send) bytes() int { return s.Content.HeldBytes() }
@@ -108,6 +109,7 @@ type Outbox struct {
 	lastAttempt uint64
 	// sends and bytes count what is unsettled.
 	sends, bytes int
+	writes       writes
 	room
 	seen linkState
 	// distance is the least round trip to the bridge since the outbox was last empty. A queue lengthens the present one.
@@ -184,13 +186,15 @@ func (o *Outbox) Add(now time.Duration, send *Send) {
 		o.fitting, o.distance = 0, 0
 	}
 	o.sends, o.bytes, send.addedAt = o.sends+1, o.bytes+send.bytes(), now
+	send.patient = send.writesState() && o.writes.add(now)
 	o.laneOf(now, LaneKeyOf(send.Content)).push(send)
+	if h := send.lane.home; h.stall != nil && !send.writesState() && o.sends == o.writes.unsettled+1 {
+		// A post does not wait out the pause of the writes before it.
+		h.scout(now)
+	}
 	send.lane.home.fill(now)
 	o.callLine(now)
 }
-
-// Sending reports whether any send is unsettled.
-func (o *Outbox) Sending() bool { return o.sends > 0 }
 
 // SendOf returns the content of an attempt that awaits its answer, or nil, and when its send was made.
 func (o *Outbox) SendOf(attempt uint64) (_ *wire.Content, addedAt time.Duration) {
@@ -230,6 +234,9 @@ func (o *Outbox) finish(send *Send, ack *wire.Ack) {
 		delete(o.attempts, made.number)
 	}
 	o.sends, o.bytes = o.sends-1, o.bytes-send.bytes()
+	if send.writesState() {
+		o.writes.unsettled--
+	}
 	if ack.Problem.GetCode() == wire.Code_CODE_UNKNOWN {
 		o.endedUnknown++
 	}

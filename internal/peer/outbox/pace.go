@@ -58,7 +58,8 @@ func (p *pace) note(now time.Duration, made *attempt, ack *wire.Ack, waited time
 	if p.granted, p.grantedUntil = int(ack.Window), 0; ack.Window > 0 {
 		p.grantedUntil = now + paceMemory
 	}
-	if made.number <= p.reached {
+	// A patient write has been kept on purpose.
+	if made.number <= p.reached || made.send.patient {
 		return
 	}
 	if p.reached = made.number; waited >= p.slowest || now >= p.slowestUntil {

@@ -16,6 +16,9 @@ const (
 	heldPatience = 3 * time.Second
 	// scoutRate is the bytes a second that repeats to silent homes may take of a phone's link.
 	scoutRate = 48_000
+	// A bridge tells of a slow upload from its second packet on, which takes 16 kbit/s firstSignTime. A copy of
+	// a send of over costlyBytes would take such a link many seconds.
+	firstSignTime, costlyBytes = 1500 * time.Millisecond, 64 << 10
 	// setbackWait is the pause after an answer such as "no leader".
 	setbackWait = 40 * time.Millisecond
 	// quickTime is how long a stall keeps its full pace: while its sends can still be on time.
@@ -46,6 +49,14 @@ func leaderless(problem *wire.Problem) bool {
 	return code == wire.Code_CODE_UNAVAILABLE || code == wire.Code_CODE_UNKNOWN || code == wire.Code_CODE_DRAINING
 }
 
+// silentFrom returns from when it counts that nothing has been heard of an attempt.
+func (a *attempt) silentFrom(uploadingUntil time.Duration) time.Duration {
+	if a.send.bytes() > costlyBytes && uploadingUntil <= a.at {
+		return a.at + firstSignTime
+	}
+	return a.at
+}
+
 // resendAt is the home's one timer for what may be lost.
 func (h *home) resendAt() time.Duration {
 	if h.stall != nil {
@@ -53,7 +64,7 @@ func (h *home) resendAt() time.Duration {
 	}
 	due := wire.Never
 	if first := h.unheld.oldest(h.held); first != nil {
-		since := max(first.at, h.progressAt, h.queuedUntil(first))
+		since := max(first.silentFrom(h.uplink.UploadingUntil()), h.progressAt, h.queuedUntil(first))
 		due = since + h.patience(since) + ackRoundTrips*h.uplink.RTT()
 	}
 	if first := h.flight.oldest(0); first != nil && first.number <= h.held {
@@ -73,7 +84,7 @@ func (h *home) setBack(now time.Duration, problem *wire.Problem) {
 	if h.stallNow(now); problem.Code == wire.Code_CODE_UNAVAILABLE {
 		h.stall.cause = problem
 	}
-	h.stall.scoutAt = min(h.stall.scoutAt, now+max(setbackWait*h.stall.slowdown(now), min(problem.Retry(), time.Second)))
+	h.stall.scoutAt = min(h.stall.scoutAt, now+max(setbackWait*h.stall.slowdown(now), h.leastSetback(), min(problem.Retry(), time.Second)))
 }
 
 // changeLink sends all that fits over a new link, in case the old one was at fault. A stall goes on until
@@ -111,7 +122,7 @@ func (h *home) stillTrusted(now time.Duration, l *lane, link wire.LinkID) *attem
 // scout repeats the oldest sends. It does not wait for an answer's round trips between repeats: a bridge
 // passes attempts to a silent leader until it hears of the next, so a far peer would miss that moment by as long.
 func (h *home) scout(now time.Duration) {
-	if _, standby := h.uplink.Links(); standby == 0 {
+	if _, standby := h.uplink.Links(); standby == 0 && h.Sending() {
 		h.uplink.Stalled(now)
 	}
 	if h.stallNow(now); now-h.stall.since >= 2*quickTime {

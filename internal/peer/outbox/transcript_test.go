@@ -37,6 +37,9 @@ func (p *player) Send(link wire.LinkID, m wire.Message) {
 	if send.InDoubt {
 		notes += ", in doubt"
 	}
+	if send.Patient {
+		notes += ", patient"
+	}
 	if p.showsDue && send.DueMs == 0 {
 		notes += ", never due"
 	} else if p.showsDue {
@@ -60,9 +63,10 @@ func (p *player) do(words []string) {
 		return n
 	}
 	switch words[0] {
-	case "post":
+	case "post", "write":
+		kind := map[string]wire.Kind{"write": wire.Kind_KIND_STATE}[words[0]]
 		for _, key := range words[3:] {
-			p.Add(p.now, &Send{Content: &wire.Content{Channel: words[1], Key: key, Payload: make([]byte, number(2))}, Done: func(ack *wire.Ack) {
+			p.Add(p.now, &Send{Content: &wire.Content{Kind: kind, Channel: words[1], Key: key, Payload: make([]byte, number(2))}, Done: func(ack *wire.Ack) {
 				if ack.Problem == nil {
 					p.say("saved %s", key)
 				} else if ack.Problem.Permanent() {

@@ -28,19 +28,17 @@ type Search struct {
 
 // NewSearch returns a search. A channel without a position is searched for its head.
 func NewSearch(channels []string, from map[string]Position) *Search {
-	count := len(channels)
-	s := &Search{Spans: make([]*wire.Span, count), Failed: make([]error, count), committed: make([]chain.Stamp, count)}
-	for _, name := range channels {
-		s.queries = append(s.queries, from[name].Query(name))
+	queries := make([]*wire.Query, len(channels))
+	for i, name := range channels {
+		queries[i] = from[name].Query(name)
 	}
-	return s
+	return NewSearchOf(queries)
 }
 
-// CountPosts asks for the count of posts at each reset's place.
-func (s *Search) CountPosts() {
-	for _, query := range s.queries {
-		query.CountsPosts = true
-	}
+// NewSearchOf returns a search with these queries.
+func NewSearchOf(queries []*wire.Query) *Search {
+	count := len(queries)
+	return &Search{queries: queries, Spans: make([]*wire.Span, count), Failed: make([]error, count), committed: make([]chain.Stamp, count)}
 }
 
 // Request returns the download to run. Its callbacks touch only the search.

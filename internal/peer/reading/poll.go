@@ -1,6 +1,8 @@
 package reading
 
 import (
+	"slices"
+
 	"github.com/shardline/shardline/internal/proto/follow"
 )
 
@@ -22,8 +24,9 @@ func (s *Subscription) Poll(live Live) {
 		s.wake()
 		return
 	}
+	// Those that are marked meanwhile wait for the next Poll.
 	moved := s.moved
-	s.moved = nil
+	defer func() { s.moved = slices.Delete(s.moved, 0, len(moved)) }()
 	for _, c := range moved {
 		c.queued = false
 		switch {
@@ -50,14 +53,20 @@ func (s *Subscription) pollWindow(live Live, c *channel) {
 			live.StartAfresh(c.name)
 		}
 		// Only a catch-up leaves out all but the newest.
-		sound = verdict == follow.Sound && (c.from.Newest == 0 || c.target <= at+c.from.Newest)
+		sound = verdict == follow.Sound && (c.from.Newest == 0 || max(c.target, window.Missed) <= at+c.from.Newest)
+	}
+	if _, holds := window.Next(at); holds && sound && max(at, c.target) < window.Missed {
+		// What came with the join is a catch-up too.
+		c.target, c.caughtUp = window.Missed, false
+		s.expect(c, window.Missed-at)
 	}
 	s.reach(c, at)
 	for run, ok := window.Next(at); ok && sound; run, ok = window.Next(at) {
-		s.announce(c.step(Event{Kind: Messages, Run: run}))
+		s.deliver(c, run)
 		at = run.Through()
 		s.reach(c, at)
 	}
+	s.expect(c, 0)
 	switch behind := window.Start > c.checked || epoch > c.epoch || at < c.target || epoch == c.epoch && at < window.Head.Seq; {
 	case behind && at > c.cursor.Seq:
 		s.mark(c)

@@ -61,9 +61,21 @@ func (c *channel) jumps(span *wire.Span) (steps []step) {
 }
 
 // queue has the events that are decided and not yet taken.
-type queue struct{ ready []step }
+type queue struct {
+	ready []step
+	// few holds the usual handful, so that a live round allocates nothing here.
+	few [4]step
+}
 
-func (q *queue) announce(steps ...step) { q.ready = append(q.ready, steps...) }
+func (q *queue) announce(steps ...step) {
+	if len(q.ready) == 0 {
+		q.ready = q.few[:0]
+	}
+	room := cap(q.ready)
+	if q.ready = append(q.ready, steps...); cap(q.ready) > room {
+		clear(q.few[:])
+	}
+}
 
 func (q *queue) pop() { q.ready[0], q.ready = step{}, q.ready[1:] }
 
@@ -97,6 +109,9 @@ func (q *queue) Next(records int) (Event, bool) {
 	} else if next.of != nil && next.Kind != Stalled {
 		next.of.cursor = next.Cursor
 	}
+	if next.Kind == Reset {
+		next.of.footprints = chain.Footprints{}
+	}
 	return next.Event, true
 }
 
@@ -107,6 +122,10 @@ func (q *queue) takeRecords(most int) Event {
 	} else {
 		through := run.After() + uint64(most)
 		run, q.ready[0].Run = run.Slice(run.After(), through), run.Since(through)
+	}
+	c.footprints.Note(c.cursor.Epoch, chain.Footprint{Seq: c.cursor.Seq, TimeMs: c.cursor.TimeMs})
+	for seq := run.After() + 1; seq <= run.Through(); seq++ {
+		c.footprints.NoteID(run.Record(seq).ID())
 	}
 	c.cursor = CursorAt(run.Record(run.Through()).ID(), c.ends)
 	return Event{Kind: Messages, Channel: c.name, Run: run, Cursor: c.cursor}

@@ -74,6 +74,10 @@ type part struct {
 	finished bool
 }
 
+func (t *part) goOnAfter(cursor *wire.Cursor) {
+	t.query = &wire.Query{Channel: t.query.Channel, After: cursor, BeforeSeq: t.through + 1, Earlier: t.query.Earlier}
+}
+
 // NewRanges begins a request.
 func NewRanges(request Request) *Ranges {
 	r := &Ranges{Request: request}
@@ -136,7 +140,9 @@ func (r *Ranges) locate(spans []*wire.Span, denialIsFinal func(channel string) b
 			t.seam = nil
 		}
 		t.epoch, t.ends, t.after, t.through = span.Epoch, span.Ends, span.After.GetSeq(), span.Through
-		t.query = &wire.Query{Channel: t.query.Channel, After: span.After, BeforeSeq: t.through + 1}
+		if t.goOnAfter(span.After); span.ResetTo != nil {
+			t.query.Earlier = nil
+		}
 		if err := r.Span(t.index, span); err != nil {
 			return nil, StoppedError{err}
 		}
@@ -181,10 +187,10 @@ func (r *Ranges) TakePage(page Page) error {
 	}
 	if r.Descending {
 		t.through = run.After()
-		t.query = &wire.Query{Channel: t.query.Channel, After: t.query.After, BeforeSeq: t.through + 1}
+		t.goOnAfter(t.query.After)
 	} else {
 		t.after = run.Through()
-		t.query = &wire.Query{Channel: t.query.Channel, After: chain.WithEnds(chain.CursorAt(run.Record(t.after).ID()), t.ends), BeforeSeq: t.through + 1}
+		t.goOnAfter(chain.WithEnds(chain.CursorAt(run.Record(t.after).ID()), t.ends))
 	}
 	t.seam = &far
 	if err := r.Run(t.index, run); err != nil {

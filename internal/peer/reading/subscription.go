@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/peer/uplink"
+	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/follow"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -62,6 +63,7 @@ type channel struct {
 	// cursor is just after the last event taken. untold stands for from until the reader has had its reset or expiry.
 	cursor, untold          Cursor
 	placed, queued, removed bool
+	footprints              chain.Footprints
 	denied                  *wire.Problem
 	// stall asks for its place, if that was not found at once.
 	stall *Stall

@@ -48,7 +48,7 @@ func (u *Uplink) urgentAt() time.Duration {
 }
 
 func (u *Uplink) standbyDueAt() time.Duration {
-	needed, spare := u.urgentAt(), max(u.standby.dialAt, u.search.spareAt)
+	needed, spare := u.urgentAt(), max(u.standby.dialAt, u.search.spareAt, u.congestedUntil())
 	switch {
 	case !u.primary.welcomed && u.crowding.turnedAway:
 		return 0

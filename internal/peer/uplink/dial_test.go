@@ -20,6 +20,7 @@ type dialler struct {
 func (d *dialler) Dial(string, identity.Key) wire.LinkID             { d.last++; return d.last }
 func (d *dialler) Send(wire.LinkID, wire.Message)                    {}
 func (d *dialler) Close(wire.LinkID, *wire.Problem)                  {}
+func (d *dialler) Sending() bool                                     { return false }
 func (d *dialler) PrimaryChanged(time.Duration, wire.LinkID, uint32) {}
 
 func onThreeBridges(effects Effects) *Uplink {
@@ -43,7 +44,7 @@ func TestANewGrantEndsTheWaitAfterADenial(t *testing.T) {
 		d := &dialler{}
 		u := onThreeBridges(d)
 		u.SetGrants([]string{"old"})
-		u.primary.failures = lostFailures - 2
+		u.primary.failures, u.Refusal = lostFailures-2, wire.Problemf(wire.Code_CODE_OVERLOADED, "no room")
 		u.Tick(0)
 		u.SetGrants(c.before)
 		u.Receive(time.Millisecond, d.last, wire.Wrap(wire.Problemf(wire.Code_CODE_DENIED, "bad grant")))
@@ -54,29 +55,49 @@ func TestANewGrantEndsTheWaitAfterADenial(t *testing.T) {
 	}
 }
 
-// Across a cut every dial times out. A hedge is urgent, so a crowd of them would fill the senders' lane at the heal.
-func TestAQuietPeerHedgesOnlyADialThatHasReachedABridge(t *testing.T) {
-	s := &sender{}
-	u := onThreeBridges(s)
-	u.Membership.Pass = &wire.Ticket{}
-	u.SetGrants([]string{"grant"})
-	const cutEnds = 20 * time.Second
-	hedgesInCut := uint64(0)
-	for now := step; now < cutEnds+8*time.Second; now += step {
-		u.Tick(now)
-		for _, c := range []*conn{&u.primary, &u.standby, &u.guest} {
-			if c.link != 0 && now < cutEnds && now >= c.opened+2*time.Second {
-				u.LinkDown(now, c.link)
-			}
+// At the end of a cut every peer has a hedge under way, and a crowd of them must not fill the senders' lane.
+func TestAQuietPeersHedgeLetsSendersGoFirstAndLeavesASecondLine(t *testing.T) {
+	for _, sending := range []bool{false, true} {
+		g := &greeter{}
+		u := onThreeBridges(g)
+		g.sending, u.Membership.Pass = sending, &wire.Ticket{}
+		u.SetGrants([]string{"grant"})
+		u.Tick(step)
+		now := step + hedgeTime
+		if u.Tick(now); g.last != 2 || g.hello.Idle == sending {
+			t.Errorf("sending %v: dial %d said %v", sending, g.last, g.hello)
 		}
-		if now == cutEnds/4 {
-			hedgesInCut = u.Tally.DialsHedge
-		} else if now == cutEnds && u.Tally.DialsHedge != hedgesInCut {
-			t.Errorf("it hedged %d more dials across the cut", u.Tally.DialsHedge-hedgesInCut)
+		u.Receive(now, 2, wire.Arriving())
+		u.Receive(now, 1, wire.Arriving())
+		if u.Tick(membersLine); u.primary.link != 1 || u.standby.link != 0 || g.last != 2 {
+			t.Errorf("sending %v: after %d dials it waits on links %d and %d", sending, g.last, u.primary.link, u.standby.link)
 		}
 	}
-	if u.Tally.DialsHedge == hedgesInCut {
-		t.Error("a dial that reached a frozen bridge was never hedged")
+}
+
+// No link or dial outlives these cuts, as when the peer's address changes.
+func TestALonePeerIsBackWithinThreeSecondsOfACut(t *testing.T) {
+	for _, failure := range []string{"well", "dead", "frozen", "unreachable"} {
+		slowest := time.Duration(0)
+		for seed := range uint64(300) {
+			s := newStage(seed)
+			s.uplink.SetMap(0, s.netmap)
+			if seed%2 == 0 {
+				s.wait(6 * time.Second)
+			}
+			s.do(t, []string{"unreachable", "A,B,C,seed"})
+			s.wait(time.Duration(3000+130*seed) * time.Millisecond)
+			s.do(t, []string{"well", "A,B,C,seed"})
+			s.do(t, []string{failure, string(rune('A' + seed%3))})
+			healed := s.now
+			for s.now < healed+time.Minute && (!s.uplink.Answering() || s.links[s.uplink.primary.link-1].cut) {
+				s.wait(stageRTT)
+			}
+			slowest = max(slowest, s.now-healed)
+		}
+		if slowest > 3*time.Second+3*stageRTT {
+			t.Errorf("beside a seat that is %s it took %v", failure, slowest)
+		}
 	}
 }
 

@@ -23,7 +23,7 @@ func (u *Uplink) SetGrants(grants []string) {
 				c.grantFollowed = true
 			} else if u.Refusal.Permanent() {
 				// Its failures were the old grant's.
-				c.dialAt, c.failures, u.leisure = 0, 0, 0
+				c.dialAt, c.failures = 0, 0
 			}
 		}
 	}
@@ -41,6 +41,10 @@ func (u *Uplink) mayHaveMissedGrant(now time.Duration, c *conn) bool {
 
 // show presents a grant on a link. First it repeats each wanted one that a full link would drop for it.
 func (u *Uplink) show(c *conn, grant string, wanted []string) {
+	if c.web.hello != nil {
+		// Its Hello will have them.
+		return
+	}
 	send := func(grant string) {
 		u.Effects.Send(c.link, wire.Grant(grant))
 		c.kept = append(slices.Clip(c.kept[max(len(c.kept)+1-access.MaxGrants, 0):]), grant)

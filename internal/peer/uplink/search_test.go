@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/proto/timing"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -34,7 +35,7 @@ func TestALostStandbyIsDialledAgainOnlyWhenABeatAllowsIt(t *testing.T) {
 		"the fourth allows it":       {wire.BeatEvery, 4 * wire.BeatEvery, []*wire.Beat{hold, hold, hold, {}}, 0},
 		"they queue, and say so":     {3 * time.Second, 9 * time.Second, []*wire.Beat{slow, slow, {}}, 0},
 		"the primary falls silent":   {wire.BeatEvery, 2*wire.BeatEvery + beatSlack, []*wire.Beat{hold}, 1},
-		"it was silent from the end": {wire.BeatEvery, wire.BeatEvery + crowdSlack + beatSlack + suddenQueue, nil, 1},
+		"it was silent from the end": {wire.BeatEvery, timing.Silence, nil, 1},
 	} {
 		if after, tally := afterAKill(c.gap, c.beats...); after != c.want || tally.DialsUrgent != c.urgent {
 			t.Errorf("%s: it dialled after %v, want %v: %+v", name, after, c.want, tally)
@@ -76,7 +77,7 @@ func TestOnlyAShortAbsencePassesTheCrowd(t *testing.T) {
 	}
 }
 
-func TestAMemberJoinsASecondLineWithoutPassingThoseInIt(t *testing.T) {
+func TestAMemberJoinsTheOtherLinesInTurnWithoutPassingThoseInThem(t *testing.T) {
 	s := &sender{}
 	u := onThreeBridges(s)
 	u.Membership.Pass = &wire.Ticket{}
@@ -85,13 +86,33 @@ func TestAMemberJoinsASecondLineWithoutPassingThoseInIt(t *testing.T) {
 		if u.Tick(now); now%(400*time.Millisecond) == 0 {
 			u.Receive(now, 1, wire.Arriving())
 			u.Receive(now, 2, wire.Arriving())
+			u.Receive(now, 3, wire.Arriving())
 		}
-		if s.urgent || now < membersLine && s.last > 1 {
+		if dials := time.Duration(s.last); s.urgent || dials > 1+now/membersLine || dials < min(1+now/(membersLine+hedgeTime), 3) {
 			t.Fatalf("by %v it made %d dials, the last urgent: %v", now, s.last, s.urgent)
 		}
 	}
-	if s.last != 2 {
+	if s.last != 3 {
 		t.Errorf("it made %d dials", s.last)
+	}
+}
+
+func TestAPeerWhosePrimaryIsSilentDoesNotWaitLongAtOneDoor(t *testing.T) {
+	p := &pinger{}
+	u := onThreeBridges(p)
+	u.SetGrants([]string{"grant"})
+	u.Tick(0)
+	u.Receive(step, 1, wire.Wrap(&wire.Welcome{Pass: &wire.Ticket{}}))
+	u.Receive(step, 1, wire.Wrap(&wire.Beat{Hold: true}))
+	for p.now = step; p.last < 2; p.now += step {
+		u.Tick(p.now)
+	}
+	for end := p.now + 2*hedgeTime; p.now < end; p.now += step {
+		u.Receive(p.now, 2, wire.Arriving())
+		u.Tick(p.now)
+	}
+	if u.standby.link != 2 || u.third.link != 3 {
+		t.Errorf("it waits on links %d and %d", u.standby.link, u.third.link)
 	}
 }
 

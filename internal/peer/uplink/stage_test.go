@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/shardline/shardline/internal/proto/identity"
@@ -18,12 +19,15 @@ const stageRTT = 20 * time.Millisecond
 type stage struct {
 	uplink  *Uplink
 	netmap  *netmap.Map
-	now     time.Duration
-	timers  map[time.Duration][]func()
-	letters []string
-	bridges map[string]conduct
-	links   []*stagedLink
-	sending bool
+	servers []netmap.Bridge
+	// gateways is nil if the servers are bridges.
+	gateways *stagedGateways
+	now      time.Duration
+	timers   map[time.Duration][]func()
+	letters  []string
+	bridges  map[string]conduct
+	links    []*stagedLink
+	sending  bool
 	// firstShard is the one that the peer asked for first.
 	firstShard *uint32
 	shown      string
@@ -40,6 +44,9 @@ type stagedLink struct {
 	id                     wire.LinkID
 	bridge                 string
 	welcomed, primary, cut bool
+	hungUp, challenged     bool
+	// quietMs is what its peer last asked for.
+	quietMs uint32
 }
 
 func newStage(seed uint64) *stage {
@@ -48,6 +55,7 @@ func newStage(seed uint64) *stage {
 	for i, name := range seats {
 		s.netmap.Bridges = append(s.netmap.Bridges, netmap.Bridge{Name: name, Address: name, Key: identity.Key{byte(i + 1)}})
 	}
+	s.servers = s.netmap.Bridges
 	s.netmap.Shards = []netmap.Shard{{Seats: seats}, {Seats: seats}}
 	random := rand.New(rand.NewPCG(seed, 0))
 	var self identity.Key
@@ -70,6 +78,9 @@ func (s *stage) letter(name string) string {
 	if name == "" || name == "seed" {
 		return name
 	}
+	if strings.HasPrefix(name, "bridge-") {
+		return "bridge"
+	}
 	if !slices.Contains(s.letters, name) {
 		s.letters = append(s.letters, name)
 	}
@@ -77,7 +88,7 @@ func (s *stage) letter(name string) string {
 }
 
 func (s *stage) named(letter string) netmap.Bridge {
-	return s.netmap.Bridges[slices.IndexFunc(s.netmap.Bridges, func(b netmap.Bridge) bool { return s.letter(b.Name) == letter })]
+	return s.servers[slices.IndexFunc(s.servers, func(b netmap.Bridge) bool { return s.letter(b.Name) == letter })]
 }
 
 func (s *stage) wait(duration time.Duration) {
@@ -110,17 +121,17 @@ func (s *stage) give(l *stagedLink, message wire.Message) {
 }
 
 func (s *stage) hangUp(l *stagedLink, wait time.Duration) {
-	l.cut = true
+	l.cut, l.hungUp = true, true
 	s.after(wait, func() { s.uplink.LinkDown(s.now, l.id) })
 }
 
 func (s *stage) beat(l *stagedLink, echo uint64) {
 	is := s.bridges[l.bridge].is
 	beat := &wire.Beat{TimeMs: s.now.Milliseconds(), DueMs: uint32(s.now.Milliseconds()), Echo: echo, Hold: is == "holding", StayMs: s.stayMs(l)}
-	if is == "stale" || is == "electing" {
+	if is == "stale" || is == "electing" || is == "cutoff" {
 		beat.Stale = []uint32{0}
 	}
-	if is == "electing" {
+	if beat.QuietMs = s.quietMs(l); is == "electing" || is == "cutoff" {
 		beat.Everywhere = beat.Stale
 	}
 	if is == "queueing" {
@@ -131,7 +142,9 @@ func (s *stage) beat(l *stagedLink, echo uint64) {
 			beat.Lighter = s.named(letter).Key.Signer()
 		}
 	}
-	s.give(l, beat)
+	if s.give(l, beat); is == "cutoff" && echo == 0 {
+		s.give(l, new(wire.Handover))
+	}
 }
 
 func (s *stage) stayMs(l *stagedLink) uint32 {
@@ -141,9 +154,16 @@ func (s *stage) stayMs(l *stagedLink) uint32 {
 	return 0
 }
 
+func (s *stage) quietMs(l *stagedLink) uint32 {
+	if s.bridges[l.bridge].is == "quiet" {
+		return l.quietMs
+	}
+	return 0
+}
+
 func (s *stage) keepBeating(l *stagedLink) {
 	l.primary = true
-	s.after(wire.BeatEvery, func() {
+	s.after(max(wire.BeatEvery, time.Duration(s.quietMs(l))*time.Millisecond).Truncate(stageRTT/2), func() {
 		s.beat(l, 0)
 		s.keepBeating(l)
 	})
@@ -156,6 +176,9 @@ func (s *stage) change(bridge string, to conduct) {
 		case l.bridge != bridge || l.cut:
 		case to.is == "dead":
 			s.hangUp(l, stageRTT/2)
+		case to.is == "draining":
+			s.give(l, wire.Problemf(wire.Code_CODE_DRAINING, "no"))
+			l.cut = true
 		case to.is == "frozen" || to.is == "unreachable":
 			l.cut = true
 		case l.primary:
@@ -182,8 +205,15 @@ func (s *stage) greet(l *stagedLink, hello *wire.Hello) {
 	}
 	s.firstShard = cmp.Or(s.firstShard, &hello.Shard)
 	bridge, primary, first := s.bridges[l.bridge], hello.Role == wire.Role_ROLE_PRIMARY, hello.Shard == *s.firstShard
+	if primary {
+		s.namePartners(l)
+	}
 	var code wire.Code
 	switch {
+	case bridge.is == "draining":
+		code = wire.Code_CODE_DRAINING
+	case bridge.is == "cutoff":
+		code = wire.Code_CODE_UNAVAILABLE
 	case bridge.is == "overloaded", bridge.is == "crowded" && !primary && !hello.Urgent:
 		code = wire.Code_CODE_OVERLOADED
 	case bridge.is == "incompatible":
@@ -205,9 +235,10 @@ func (s *stage) greet(l *stagedLink, hello *wire.Hello) {
 
 func (s *stage) Dial(address string, _ identity.Key) wire.LinkID {
 	s.showLinks()
-	l := &stagedLink{id: wire.LinkID(len(s.links) + 1), bridge: s.letter(address)}
+	letter, text := s.route(address)
+	l := &stagedLink{id: wire.LinkID(len(s.links) + 1), bridge: letter}
 	s.links = append(s.links, l)
-	s.note("dial " + l.bridge)
+	s.note("dial " + text)
 	switch s.bridges[l.bridge].is {
 	case "dead":
 		s.hangUp(l, stageRTT)
@@ -221,7 +252,7 @@ func (s *stage) Dial(address string, _ identity.Key) wire.LinkID {
 
 func (s *stage) Send(id wire.LinkID, message wire.Message) {
 	l, delay := s.links[id-1], stageRTT/2
-	if !l.welcomed {
+	if !l.welcomed && !l.challenged {
 		delay += 2 * stageRTT
 	}
 	s.after(delay, func() {
@@ -230,6 +261,7 @@ func (s *stage) Send(id wire.LinkID, message wire.Message) {
 		case frame.GetHello() != nil:
 			s.greet(l, frame.GetHello())
 		case frame.GetPromote() != nil:
+			s.namePartners(l)
 			s.keepBeating(l)
 		case frame.GetPing().GetStamp() != 0:
 			s.beat(l, frame.GetPing().Stamp)

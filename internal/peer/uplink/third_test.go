@@ -29,6 +29,33 @@ func TestAPeerThatIsKeptInLineDialsNoOtherBridge(t *testing.T) {
 	}
 }
 
+func TestAMemberThatIsLetInLeavesItsSecondLine(t *testing.T) {
+	d := &dialler{}
+	u := onThreeBridges(d)
+	u.Membership.Pass = &wire.Ticket{}
+	u.SetGrants([]string{"grant"})
+	now := step
+	for ; now < membersLine+2*hedgeTime; now += step {
+		u.Tick(now)
+		u.Receive(now, 1, wire.Arriving())
+		u.Receive(now, 2, wire.Arriving())
+	}
+	if u.primary.link != 1 || u.standby.link != 2 {
+		t.Fatalf("it stands in line with links %d and %d", u.primary.link, u.standby.link)
+	}
+	if u.Receive(now, 1, wire.Wrap(&wire.Welcome{Pass: &wire.Ticket{}})); u.standby.link != 0 {
+		t.Fatal("it keeps a place ahead of peers that have no bridge")
+	}
+	u.Receive(now, 1, wire.Wrap(&wire.Beat{Echo: 1}))
+	for end := now + backlogTime + 2*standbySpread; now < end; now += step {
+		u.Receive(now, 1, wire.Wrap(&wire.Beat{DueMs: uint32(now.Milliseconds())}))
+		u.Tick(now)
+	}
+	if u.Tally.DialsStandby != 1 {
+		t.Errorf("it has not dialled a standby since: %+v", u.Tally)
+	}
+}
+
 // amongSlowBridges runs a peer for a minute. Its primary beats and answers that late, and the others a little sooner.
 func amongSlowBridges(primaryLate, othersLate time.Duration) Tally {
 	p := &pinger{}

@@ -43,16 +43,19 @@ func (s *stage) do(t *testing.T, words []string) []timedEvent {
 		s.sending = words[0] == "sending"
 	case "wait", "count", "attach":
 		s.wait(milliseconds(words[1]))
-	case "hint":
-		s.tell(words[1], &wire.Beat{TimeMs: s.now.Milliseconds(), Silent: s.named(words[2]).Key.Signer()})
+	case "hint", "call":
+		s.tell(words[1], &wire.Beat{TimeMs: s.now.Milliseconds(), Silent: s.named(words[2]).Key.Signer(), Slow: words[0] == "call"})
 	case "handover":
 		s.tell(words[1], &wire.Handover{Bridge: s.named(words[2]).Name})
-	case "well", "dead", "frozen", "unreachable", "stale", "electing", "holding", "queueing", "vouching", "quiet", "light", "overloaded", "crowded", "incompatible", "full":
+	case "well", "dead", "frozen", "unreachable", "stale", "electing", "holding", "queueing", "vouching", "quiet", "light", "overloaded", "crowded", "incompatible", "full",
+		"draining", "cutoff":
 		for bridge := range strings.SplitSeq(words[1], ",") {
 			s.change(bridge, conduct{words[0], milliseconds(words[2])})
 		}
 	default:
-		t.Fatalf("there is no command %q", words[0])
+		if !s.doForGateways(words[0], words[1]) {
+			t.Fatalf("there is no command %q", words[0])
+		}
 	}
 	for i := range s.events {
 		s.events[i].at -= began

@@ -6,6 +6,8 @@ import "time"
 const (
 	SpansTime = 3 * time.Second
 	PageTime  = 8 * time.Second
+	// StandbyHold is how long a request for changes stays at the standby, since nothing watches that link closely.
+	StandbyHold = 1500 * time.Millisecond
 
 	firstRetry = 50 * time.Millisecond
 	maxRetry   = time.Second

@@ -19,15 +19,21 @@ type warnings struct {
 	unconfirmed bool
 	// owed is for the neighbours.
 	owed *wire.Beat
+	// companyAt is when a neighbour last said that it does not hear its primary either.
+	companyAt time.Duration
 }
 
 func (w *warnings) resting(now time.Duration) bool {
 	return w.heededAt != 0 && now < w.heededAt+warningRest
 }
 
-// Warn takes a neighbour's word that a seat has fallen silent.
+// Warn takes a neighbour's word that a seat has fallen silent. With no signer, it only says that the neighbour is in doubt.
 func (u *Uplink) Warn(now time.Duration, signer uint32) {
-	if !u.Answering() || u.standby.welcomed || u.primary.bridge.Key.Signer() != signer || u.warnings.resting(now) {
+	if signer == 0 {
+		u.warnings.companyAt = now
+		return
+	}
+	if !u.Answering() || u.standby.welcomed || u.primary.signer() != signer || u.warnings.resting(now) {
 		return
 	}
 	u.primary.hinted, u.warnings.heededAt, u.warnings.unconfirmed = now, now, true
@@ -41,8 +47,18 @@ func (u *Uplink) TakeWarning() (warning *wire.Beat) {
 }
 
 func (u *Uplink) warnNeighbours() {
-	u.warnings.owed, u.warnings.unconfirmed = &wire.Beat{Silent: u.primary.bridge.Key.Signer()}, false
+	u.warnings.owed, u.warnings.unconfirmed = &wire.Beat{Silent: u.primary.signer()}, false
 }
+
+// shareDoubt follows a silence that no seat has explained.
+func (u *Uplink) shareDoubt() {
+	if !u.primary.hintedAt() {
+		u.warnings.owed = &wire.Beat{}
+	}
+}
+
+// hasCompany reports whether a neighbour has shared its doubt during the primary's silence. The peer's own links then work.
+func (u *Uplink) hasCompany() bool { return u.warnings.companyAt > u.primary.heard }
 
 // hintedAt reports whether the bridge has been called silent, and has said nothing since.
 func (c *conn) hintedAt() bool { return c.hinted > c.heard }

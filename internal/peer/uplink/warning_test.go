@@ -52,3 +52,22 @@ func TestAWarningHasAPeerWithNoStandbyDialOnlyIfItsPrimaryIsSilent(t *testing.T)
 		}
 	}
 }
+
+func TestAPeerKeepsItsSilentStandbyIfANeighbourIsInDoubtToo(t *testing.T) {
+	for _, company := range []bool{false, true} {
+		u, p := cutOff(&wire.Beat{}, cutAt+3*time.Second)
+		word := u.TakeWarning()
+		if word == nil || word.Silent != 0 {
+			t.Fatalf("it tells its neighbours %v", word)
+		}
+		if company {
+			u.Warn(p.now, word.Silent)
+		}
+		for ; p.now < cutAt+8*time.Second; p.now += step {
+			u.Tick(p.now)
+		}
+		if _, standby := u.Links(); (standby != 0) != company || u.Tally.DialsThirdSeat == 0 {
+			t.Errorf("with company %v its standby is link %d: %+v", company, standby, u.Tally)
+		}
+	}
+}

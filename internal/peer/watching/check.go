@@ -17,6 +17,12 @@ type Check struct {
 	// head is the one that raised the doubt.
 	head     Head
 	ofMarker bool
+	earlier  []byte
+}
+
+// Query is the question.
+func (c Check) Query() *wire.Query {
+	return &wire.Query{Channel: c.Channel, After: chain.WithEnds(chain.CursorAt(c.Place.ID), c.Place.Ends), Earlier: c.earlier, CountsPosts: true}
 }
 
 // TakeChecks returns those that Next and Pending have found to be due. They stop at the first event, so it adds
@@ -45,7 +51,11 @@ func (in *interest) checkIfDue() {
 		return
 	}
 	t.checking = true
-	in.watch.checks = append(in.watch.checks, Check{Channel: c.name, Place: place, interest: in, head: c.head, ofMarker: !t.doubtsBase(c.head.ID)})
+	check := Check{Channel: c.name, Place: place, interest: in, head: c.head, ofMarker: !t.doubtsBase(c.head.ID)}
+	if t.told.Has(place.ID) || t.markedWasTold && place.ID == t.marked.ID {
+		check.earlier = t.told.Encode(c.name)
+	}
+	in.watch.checks = append(in.watch.checks, check)
 }
 
 // Stall has the reader told that the answer is late.
@@ -90,11 +100,18 @@ func (c Check) Settle(span *wire.Span) {
 		}
 	case t.reset == nil || span.ResetTo.Seq <= t.reset.ID.Seq():
 		t.reset, t.resetIsMarker = new(survivorOf(c.Place, span)), false
-		// A later marker is checked before the reset is told, since the reader may have read on past the loss.
-		if marked := t.marked.ID; marked.Epoch() > c.Place.ID.Epoch() || marked.Stamp() > c.Place.ID.Stamp() {
+		if c.markerMayOutlast(span.ResetTo) {
 			t.marker = t.marked
 		}
 	}
+}
+
+// markerMayOutlast reports whether the marker must be checked before a reset is told. The reader may have read on past
+// the loss, or the reset may go further back than the loss.
+func (c Check) markerMayOutlast(reset *wire.Cursor) bool {
+	marked, lost := c.interest.trail.marked.ID, c.Place.ID
+	overshoots := marked != lost && marked.Seq() > reset.Seq && (c.earlier != nil || reset.Seq == 0 || reset.Epoch < marked.Epoch())
+	return overshoots || marked.Epoch() > lost.Epoch() || marked.Stamp() > lost.Stamp()
 }
 
 func (c Check) notify() {

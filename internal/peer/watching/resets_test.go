@@ -151,6 +151,18 @@ func TestAReaderWhoHasReadOnPastALossIsNotSetBack(t *testing.T) {
 	}
 }
 
+func TestAResetToTheStartSparesAMarkerFromBeforeTheLoss(t *testing.T) {
+	r := newRig(t)
+	r.Mark("club", placeAt(1, 2, 200))
+	r.hear(placeAt(1, 5, 500), &wire.Watched{})
+	r.want("", 1)[0].Settle(&wire.Span{})
+	r.want("head 5", 0)
+	r.hear(placeAt(2, 4, 800), &wire.Watched{})
+	r.want("", 1)[0].Settle(&wire.Span{ResetTo: &wire.Cursor{}})
+	r.want("", 1)[0].Settle(&wire.Span{})
+	r.want("reset 2, head 4", 0)
+}
+
 func TestAReaderWhoMarksFasterThanTheHomeAnswersGetsItsHead(t *testing.T) {
 	r := newRig(t)
 	r.Mark("club", placeAt(1, 6, 600))

@@ -12,6 +12,9 @@ type trail struct {
 	base, marker Head
 	// marked outlasts the marker's check, so that the same one is not checked again.
 	marked Head
+	// told has some of the heads since the last reset. They vouch for a marker only if that was one of them.
+	told          chain.Footprints
+	markedWasTold bool
 	// lostBefore is the stamp of the last head whose forerunner lay in a gap of the home's.
 	lostBefore chain.Stamp
 	// markerIsOld is set unless the marker is known to be on the home's chain. Its time proves nothing, since clocks
@@ -66,6 +69,7 @@ func (t *trail) holdsBack(head chain.ID) bool {
 func (t *trail) advance(head Head) {
 	t.markerIsOld = !t.markerFits(head.ID)
 	t.base, t.outrun = head, false
+	t.told.NoteID(head.ID)
 }
 
 // passGap comes before a head that follows a change of the home's term, which may have been a rollback.
@@ -99,6 +103,7 @@ func (t *trail) followMarker() {
 // endReset follows its telling. Another device may yet hand the reader the lost marker again.
 func (t *trail) endReset() {
 	t.reset, t.marked, t.headIsLost, t.resetIsMarker = nil, Head{}, false, false
+	t.told, t.markedWasTold = chain.Footprints{}, false
 }
 
 // Mark notes how far the reader has read a channel. It skips one that the watch does not have.
@@ -106,6 +111,7 @@ func (w *Watch) Mark(name string, marker Head) {
 	if in := w.interests.Get(name); in != nil && in.trail.marked.ID != marker.ID {
 		t := &in.trail
 		t.marker, t.marked, t.markerIsOld = marker, marker, !in.hasHead || marker.ID != t.base.ID
+		t.markedWasTold = t.told.Has(marker.ID)
 		t.followMarker()
 		in.notify()
 	}

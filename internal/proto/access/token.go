@@ -42,6 +42,10 @@ func verify(token string, m *netmap.Map, claims any) (issuer identity.Key, err e
 	if i < 0 {
 		return issuer, ErrUnknownIssuer
 	}
+	return m.Issuers[i], decodeSigned(token, claims)
+}
+
+func decodeSigned(token string, claims any) (err error) {
 	var header struct {
 		Algorithm string         `json:"alg"`
 		Critical  jsontext.Value `json:"crit"`
@@ -53,7 +57,7 @@ func verify(token string, m *netmap.Map, claims any) (issuer identity.Key, err e
 	default:
 		err = checkCritical(header.Critical, claims)
 	}
-	return m.Issuers[i], err
+	return err
 }
 
 func checkCritical(critical jsontext.Value, claims any) error {

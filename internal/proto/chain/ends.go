@@ -51,3 +51,7 @@ func WithEnds(cursor *wire.Cursor, ends string) *wire.Cursor {
 	}
 	return cursor
 }
+
+// TermTag names a shard's term by its first stamp. Every rollback begins a term, so two histories that have parted differ in
+// it, whatever their clocks did. It is never 0, and is short since a tail's cursor has one for each shard.
+func TermTag(start Stamp) uint32 { return uint32(start%(1<<27-1)) + 1 }

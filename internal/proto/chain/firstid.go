@@ -67,6 +67,12 @@ func (r Record) Displace(id ID) Record {
 	return r.withKeyField(id, keyField(string(r.Key()), r.FirstID()))
 }
 
+// WithKey returns a copy that has another send key, and so is no longer part of its chain.
+func (r Record) WithKey(key string) Record {
+	_, first := r.splitKeyField()
+	return r.withKeyField(r.ID(), keyField(key, first))
+}
+
 func (r Record) withKeyField(id ID, field string) Record {
 	changed := AppendWithID(make([]byte, 0, len(r)+len(field)), r[:r.keyOffset()], id)
 	changed = append(append(append(changed, byte(len(field))), field...), r[r.saltOffset():]...)

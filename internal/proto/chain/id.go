@@ -99,6 +99,11 @@ func (id ID) IsZero() bool { return id == ID{} }
 // Compare orders IDs as their text forms sort.
 func (id ID) Compare(other ID) int { return bytes.Compare(id[:], other[:]) }
 
+// Names reports whether two IDs are of one message. A force can give a message that it keeps in its place another epoch.
+func (id ID) Names(other ID) bool {
+	return id.Stamp() == other.Stamp() && id.Shard() == other.Shard() && id.Seq() == other.Seq()
+}
+
 // Stamp returns the group time at which the message was saved.
 func (id ID) Stamp() Stamp { return Stamp(binary.BigEndian.Uint64(id[:])) }
 

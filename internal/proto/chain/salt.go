@@ -16,7 +16,8 @@ import (
 // The stem alone would do for that, but Behind needs a salt that no other send has: one behind a repeat would
 // overtake those before it, and one behind a refused send would be saved with that one's repeat.
 const (
-	stemBytes  = 12
+	// StemBytes is the length of the stem.
+	StemBytes  = 12
 	saltTickMs = 64
 	// A message is stamped within nearTicks of its salt's tick, since a sender renews a salt that has waited.
 	nearTicks = 45_000 / saltTickMs
@@ -32,7 +33,7 @@ type Salts struct {
 }
 
 type saltParts struct {
-	stem [stemBytes]byte
+	stem [StemBytes]byte
 	tick int64
 }
 
@@ -47,7 +48,7 @@ func (s *Salts) For(send *wire.Content, networkMs int64) []byte {
 	for _, part := range [][]byte{s.secret, {byte(len(send.Channel))}, []byte(send.Channel), {byte(len(send.Key))}, []byte(send.Key), send.Payload} {
 		hash.Write(part)
 	}
-	stem, now := [stemBytes]byte(hash.Sum(nil)), networkMs/saltTickMs
+	stem, now := [StemBytes]byte(hash.Sum(nil)), networkMs/saltTickMs
 	if now-s.sweptAt > keptTicks || now < s.sweptAt-keptTicks {
 		// The rest stay, since network time can go back a little.
 		maps.DeleteFunc(s.used, func(old saltParts, _ int64) bool { return old.tick < now-keptTicks })
@@ -79,7 +80,7 @@ func Redated(salt [SaltBytes]byte, stamp Stamp) iter.Seq[[SaltBytes]byte] {
 	return func(yield func([SaltBytes]byte) bool) {
 		tried, saved := salt, stamp.UnixMilli()/saltTickMs
 		for tick := saved + nearTicks; yield(tried) && tick >= saved-nearTicks; tick-- {
-			binary.BigEndian.PutUint32(tried[stemBytes:], uint32(tick))
+			binary.BigEndian.PutUint32(tried[StemBytes:], uint32(tick))
 		}
 	}
 }

@@ -61,13 +61,19 @@ var kinds = map[wire.Kind]Rules{
 }
 
 // Level is the highest feature level that this release has.
-const Level = 2
+const Level = 3
 
 // FirstIDLevel is the feature level from which a shard saves posts with a first ID.
 const FirstIDLevel = 1
 
 // State is the level from which bridges have a channel's state, sends on behalf of a user, exceptions in grants and bans by prefix.
 const State = 2
+
+// Import is the level from which a shard can import a history.
+const Import = 3
+
+// OwnRetention is the level from which a shard keeps some channels' messages for a shorter time.
+const OwnRetention = 3
 
 // Of returns the rules of a kind that this release knows.
 func Of(kind wire.Kind) Rules { return kinds[kind] }

@@ -21,18 +21,12 @@ func (g Gaps) End() chain.Stamp {
 // Hold reports whether a stamp lies inside one, so that the home's log never reached it. Only whole milliseconds
 // count, since a seat that has lost a send key stamps an entry differently within its own.
 func (g Gaps) Hold(stamp chain.Stamp) bool {
-	_, until := g.Around(stamp)
-	return until != 0
-}
-
-// Around returns the one that holds a stamp, or zeros.
-func (g Gaps) Around(stamp chain.Stamp) (after, until chain.Stamp) {
 	for i := 1; i < len(g); i += 2 {
 		if ms := stamp.UnixMilli(); chain.Stamp(g[i-1]).UnixMilli() < ms && ms < chain.Stamp(g[i]).UnixMilli() {
-			return chain.Stamp(g[i-1]), chain.Stamp(g[i])
+			return true
 		}
 	}
-	return 0, 0
+	return false
 }
 
 // Between reports whether a gap has ended between two heads, and whether the first lies in one.

@@ -22,7 +22,9 @@ type Sealed struct {
 type Window struct {
 	Head Head
 	// Start is raised by an owner that begins the window from nothing. What was read before may be of another chain.
-	Start   uint64
+	Start uint64
+	// Missed is the end of the last run that began with a message from while its owner was away.
+	Missed  uint64
 	entries []entry
 	bytes   int
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/expiry"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -75,18 +76,38 @@ func HashName(name string) string { return hash(name) }
 
 // Content returns what is sent for a write that has passed Check.
 func (w Write) Content(channel, sendKey string) *wire.Content {
-	key, clears := "u", byte(0)
-	if w.Shared {
-		key = "s"
-	}
-	if !w.About.IsZero() {
-		key += w.About.String()
-	}
+	clears := byte(0)
 	if w.Clears {
 		clears = 1
 	}
 	payload := append(append([]byte{clears, byte(len(w.Name))}, w.Name...), w.Value...)
-	return &wire.Content{Kind: wire.Kind_KIND_STATE, Channel: channel, Key: key + hash(w.Name) + hash(sendKey), Payload: payload}
+	return &wire.Content{Kind: wire.Kind_KIND_STATE, Channel: channel, Key: StoredKey(w.Shared, w.About, hash(w.Name), hash(sendKey)), Payload: payload}
+}
+
+// StoredKey returns the send key of a write's record.
+func StoredKey(shared bool, about chain.ID, nameHash, keyHash string) string {
+	key := "u"
+	if shared {
+		key = "s"
+	}
+	if !about.IsZero() {
+		key += about.String()
+	}
+	return key + nameHash + keyHash
+}
+
+// IsHash reports whether a text has the form of a name's or a key's hash.
+func IsHash(text string) bool {
+	sum, err := base64.RawURLEncoding.DecodeString(text)
+	return err == nil && len(text) == hashChars && len(sum) == hashChars*3/4
+}
+
+// WithKeyHash gives a write's send key the hash that an export shows of its caller's key. Any other text leaves it as it is.
+func WithKeyHash(key, exported string) string {
+	if !IsHash(exported) {
+		return key
+	}
+	return key[:len(key)-hashChars] + exported
 }
 
 // Parse undoes Content. The value shares the payload's memory.
@@ -135,6 +156,18 @@ func SlotOfRecord(record chain.Record) (Slot, bool) {
 	return SlotOf(string(record.User()), string(record.Key()))
 }
 
+// WithAbout returns a write's record as if it had named a message by another ID.
+func WithAbout(record chain.Record, about chain.ID) chain.Record {
+	key := string(record.Key())
+	return record.WithKey(key[:1] + about.String() + key[len(key)-2*hashChars:])
+}
+
+// KeyHash returns what a write's record keeps of its caller's send key.
+func KeyHash(record chain.Record) string {
+	key := record.Key()
+	return string(key[max(len(key)-hashChars, 0):])
+}
+
 // Same reports whether two slots are one. A force can change a message's ID, but for its stamp.
 func (s Slot) Same(other Slot) bool {
 	return s.About.Stamp() == other.About.Stamp() && s.Owner == other.Owner && s.NameHash == other.NameHash
@@ -167,20 +200,12 @@ func ValueOf(record chain.Record) []byte {
 	return payload[2+int(payload[1]):]
 }
 
-// CutoffIn returns the stamp before which a log's records have expired, for a cutoff of messages. None of a state log's do.
-func CutoffIn(log string, cutoff chain.Stamp) chain.Stamp {
-	if wire.IsStateLog(log) {
-		return 0
-	}
-	return cutoff
-}
-
-// KeyCutoffIn is CutoffIn for the log's send keys. Those of a state log go by its horizon.
-func KeyCutoffIn(log string, cutoff, horizon chain.Stamp) chain.Stamp {
+// KeyCutoffIn returns the stamp before which a log's send keys are free. Those of a state log go by its horizon.
+func KeyCutoffIn(log string, cutoff expiry.Cutoff, horizon chain.Stamp) chain.Stamp {
 	if wire.IsStateLog(log) {
 		return horizon
 	}
-	return cutoff
+	return cutoff.In(log)
 }
 
 // SendsShared is IsShared for a send.

@@ -33,12 +33,17 @@ type builder struct {
 
 type placed struct {
 	Bridge
+	// Bridges with one place keep the order in which they were read.
 	place uint64
+	read  int
 }
 
 func (all facts) build(network identity.Key) (*Map, error) {
-	m := &Map{Format: Format, Network: network, Version: all.version(), Digest: all.digest(), legacyVersion: all.on(legacySubject).version()}
-	b := builder{Map: m, said: all.claims(), names: map[uint32]string{}}
+	m := &Map{Format: lineFormat, Network: network, Version: all.version(), Digest: all.digest(), legacyVersion: all.on(legacySubject).version()}
+	if slices.ContainsFunc(all, needsFormat4) {
+		m.Format = Format
+	}
+	b := builder{Map: m, said: all.claims()}
 	if err := b.run(); err != nil {
 		return nil, fmt.Errorf("invalid network map: %w", err)
 	}
@@ -51,7 +56,9 @@ func (all facts) build(network identity.Key) (*Map, error) {
 }
 
 func (b *builder) run() error {
-	for _, subject := range slices.Sorted(maps.Keys(b.said)) {
+	subjects := slices.AppendSeq(make([]string, 0, len(b.said)), maps.Keys(b.said))
+	slices.Sort(subjects)
+	for _, subject := range subjects {
 		if err := b.take(subject, b.said[subject]); err != nil {
 			return err
 		}
@@ -87,9 +94,13 @@ func (b *builder) take(subject string, standing []claim) error {
 			}
 			b.Limits.RetentionSeconds = max(b.Limits.RetentionSeconds, seconds)
 		}
+	case kind == retentionKind:
+		return b.takeRetention(standing)
 	case kind == issuerKind:
 		b.Issuers = append(b.Issuers, identity.Key{})
 		return b.Issuers[len(b.Issuers)-1].UnmarshalText([]byte(name))
+	case kind == gatewayKind:
+		return b.takeCredential(name, only)
 	case kind == leavingKind:
 		return b.takeLeaving(name, only)
 	case kind == nameKind:
@@ -134,14 +145,14 @@ func (b *builder) takeLeaving(keyText string, c claim) error {
 func (b *builder) takeBridge(keyText string, c claim) error {
 	var key identity.Key
 	var listed listing
-	if err := errors.Join(key.UnmarshalText([]byte(keyText)), c.decode(&listed)); err != nil {
+	if err := errors.Join(key.UnmarshalText([]byte(keyText)), c.decodeQuickly(&listed)); err != nil {
 		return err
 	}
 	if c.rank == retiredRank {
 		b.Retired = append(b.Retired, key)
 		return nil
 	}
-	b.listed = append(b.listed, &placed{Bridge{Name: listed.Name, Key: key, Address: listed.Address, Web: listed.Web, Zone: listed.Zone}, listed.Place})
+	b.listed = append(b.listed, &placed{Bridge{Name: listed.Name, Key: key, Address: listed.Address, Web: listed.Web, Zone: listed.Zone}, listed.Place, len(b.listed)})
 	return nil
 }
 
@@ -149,8 +160,8 @@ func (b *builder) takeBridge(keyText string, c claim) error {
 // a name that both have used, and a later one whose key begins like another's is left out.
 func (b *builder) nameBridges() {
 	listed, taken := b.listed, make(map[string]bool, len(b.listed))
-	slices.SortStableFunc(listed, func(x, y *placed) int { return cmp.Compare(x.place, y.place) })
-	b.Bridges = make([]Bridge, 0, len(listed))
+	slices.SortFunc(listed, func(x, y *placed) int { return cmp.Or(cmp.Compare(x.place, y.place), x.read-y.read) })
+	b.Bridges, b.names = make([]Bridge, 0, len(listed)), make(map[uint32]string, len(listed))
 	for _, bridge := range listed {
 		if b.names[bridge.Key.Signer()] != "" {
 			continue
@@ -163,7 +174,8 @@ func (b *builder) nameBridges() {
 }
 
 func (b *builder) takeShard(number int) error {
-	shard, forces, seated := &b.Shards[number], b.said[subjectOf(epochKind, number)], b.said[subjectOf(seatsKind, number)]
+	name := "/" + strconv.Itoa(number)
+	shard, forces, seated := &b.Shards[number], b.said[epochKind+name], b.said[seatsKind+name]
 	slices.SortStableFunc(forces, func(x, y claim) int { return compareClaims(y, x) })
 	if len(forces) > 0 {
 		if err := forces[0].decode(shard); err != nil {
@@ -173,13 +185,13 @@ func (b *builder) takeShard(number int) error {
 	if len(seated) == 0 || seated[0].rank/2 != uint64(shard.Epoch) {
 		return errIncomplete
 	}
-	for _, c := range b.said[subjectOf(uncountedKind, number)] {
+	for _, c := range b.said[uncountedKind+name] {
 		if err := c.decode(&shard.Uncounted); err != nil {
 			return err
 		}
 	}
 	var seats seating
-	if err := seated[0].decode(&seats); err != nil {
+	if err := seated[0].decodeQuickly(&seats); err != nil {
 		return err
 	}
 	shard.Since, shard.Before, shard.Left, shard.LeftEarlier, shard.Seen = seats.Since, seats.Before, seats.Left, seats.LeftEarlier, seats.Seen

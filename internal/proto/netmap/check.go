@@ -11,13 +11,15 @@ import (
 
 // checkDraft is check, and also refuses what a merge may lead to but no single change may ask for.
 func (m *Map) checkDraft(old *Map) error {
-	switch err := m.check(); {
+	switch err := errors.Join(m.check(), m.checkCredentials()); {
 	case err != nil:
 		return err
 	case len(m.Issuers) == 0:
 		return errors.New("it names no grant issuer")
 	case len(m.OwnLimits) > max(maxChannelLimits, len(old.OwnLimits)):
 		return fmt.Errorf("%d channels and prefixes can have limits of their own", maxChannelLimits)
+	case len(m.Retentions) > max(maxRetentions, len(old.Retentions)):
+		return fmt.Errorf("%d channels and prefixes can have a retention of their own", maxRetentions)
 	case old.Version == 0:
 		return m.CheckCapacity()
 	}
@@ -28,7 +30,7 @@ func (m *Map) check() error {
 	if len(m.Shards) == 0 || len(m.Shards) > chain.MaxShards {
 		return fmt.Errorf("it has %d shards, and needs 1 to %d", len(m.Shards), chain.MaxShards)
 	}
-	return errors.Join(m.checkBridges(), m.checkShards(), m.Limits.check(), m.Limits.Budgets.check(), m.OwnLimits.check())
+	return errors.Join(m.checkBridges(), m.checkShards(), m.Limits.check(), m.Limits.Budgets.check(), m.OwnLimits.check(), m.Retentions.check())
 }
 
 // checkBridges, like the other checks, avoids a search for each bridge, since every peer runs it when it joins.

@@ -6,6 +6,8 @@ import (
 	"encoding/json"
 	"slices"
 	"strings"
+
+	quickjson "github.com/go-json-experiment/json"
 )
 
 // claim is a statement that stands, from a fact or from a map of an earlier format.
@@ -18,6 +20,9 @@ type claim struct {
 }
 
 func (c claim) decode(value any) error { return json.Unmarshal([]byte(c.value), value) }
+
+// decodeQuickly is for the values that a map has hundreds of. It takes only the spelling that encode gives.
+func (c claim) decodeQuickly(value any) error { return quickjson.Unmarshal([]byte(c.value), value) }
 
 // claims has one for each subject. A guarded subject has several if their signers did not know of each other.
 type claims map[string][]claim

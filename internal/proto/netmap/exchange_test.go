@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/shardline/shardline/internal/proto/expiry"
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
@@ -79,6 +80,8 @@ func TestFactsCarryEveryFieldOfAMap(t *testing.T) {
 	full := draft(t, 2, 5)
 	full.Format, full.Name, full.Retired = netmap.Format, "a \"name\"\nof two lines", []identity.Key{{8}}
 	full.OwnLimits = netmap.OwnLimits{{Name: "a b/ü\n", SlowSeconds: 3}, {Name: "a b/ü\n", Prefix: true, MessageRate: 1}}
+	full.Retentions = netmap.Retentions{{Scope: expiry.Scope{Name: "a b/ü\n"}, Seconds: 2}, {Scope: expiry.Scope{Name: "a b/ü\n", Prefix: true}, Seconds: 3}}
+	full.Credentials = []netmap.Credential{{Name: "phones", Key: identity.Key{9}, Web: "wss://chat.example"}}
 	full.SetSuccessor(full.Bridges[0].Key, full.Bridges[3].Key)
 	full.Shards[0].LeftEarlier = "01020304 0a0b0c0d"
 	full.Shards[0].Left[1], full.Shards[0].Since[1], full.Shards[0].Before[1], full.Shards[0].Seen = "b4", 3, 2, 1

@@ -1,8 +1,10 @@
 package netmap
 
 import (
+	"bufio"
 	"cmp"
 	"crypto/sha256"
+	"io"
 	"slices"
 	"strconv"
 	"strings"
@@ -97,19 +99,28 @@ func (all facts) coverValue() string {
 	return strconv.Quote(signatureEncoding.EncodeToString(sum[:]))
 }
 
-func (all facts) hash() [sha256.Size]byte { return sha256.Sum256(all.appendTo(nil)) }
+func (all facts) hash() (sum [sha256.Size]byte) {
+	hash := sha256.New()
+	buffered := bufio.NewWriter(hash)
+	all.writeTo(buffered)
+	_ = buffered.Flush() // A hash takes all.
+	return [sha256.Size]byte(hash.Sum(sum[:0]))
+}
 
-// appendTo puts a line break before each fact.
-func (all facts) appendTo(text []byte) []byte {
-	size := len(all)
+// writeTo puts a line break before each fact. The writer must be one that cannot fail.
+func (all facts) writeTo(w io.StringWriter) {
 	for _, f := range all {
-		size += len(f.line)
+		_, _ = w.WriteString("\n")
+		_, _ = w.WriteString(f.line)
 	}
-	text = slices.Grow(text, size)
+}
+
+// size is what writeTo writes.
+func (all facts) size() (bytes int) {
 	for _, f := range all {
-		text = append(append(text, '\n'), f.line...)
+		bytes += 1 + len(f.line)
 	}
-	return text
+	return bytes
 }
 
 func (all facts) version() (highest uint64) {

@@ -46,6 +46,19 @@ func TestMapsOfEveryFormatOpen(t *testing.T) {
 	}
 }
 
+func TestFormat4OpensAndARevokedCredentialStaysOut(t *testing.T) {
+	kept, revoked := netmap.Credential{Name: "phones", Key: identity.Key{9}, Web: "wss://chat.example"}, netmap.Credential{Name: "old", Key: identity.Key{10}}
+	both := change(firstMap(t, false), 20, func(m *netmap.Map) { m.Credentials = []netmap.Credential{kept, revoked} })
+	crossing := change(both, 40, func(m *netmap.Map) { m.Credentials = []netmap.Credential{kept, {Name: "renamed", Key: revoked.Key}} })
+	merged := must(change(both, 30, func(m *netmap.Map) { m.Credentials = []netmap.Credential{kept} }).Merge(crossing))
+	writeFixture(t, "format-4.map", []byte(merged.Signed))
+	for _, m := range []*netmap.Map{merged, must(netmap.ParseSelfSigned(string(must(os.ReadFile("testdata/format-4.map")))))} {
+		if m.Format != 4 || !slices.Equal(m.Credentials, []netmap.Credential{kept}) || m.TrustsAs(both) {
+			t.Errorf("it gives %+v", m)
+		}
+	}
+}
+
 // Format 3 has gained these since its own fixture was written. A release that does not know them passes them on.
 func TestTheOptionalPartsOfFormat3Open(t *testing.T) {
 	writeFixture(t, "format-3-optional.map", []byte(change(firstMap(t, false), 20, func(m *netmap.Map) {

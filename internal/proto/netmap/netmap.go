@@ -13,7 +13,8 @@ import (
 )
 
 // Format is the version of the map's layout. Formats 1 and 2 were one signed document, and are still read.
-const Format = 3
+// Format 4 only adds subjects to format 3, and a map has it once it has a fact on one of those.
+const Format = 4
 
 // Seats is the number of bridges in each shard.
 const Seats = 3
@@ -31,6 +32,8 @@ type Map struct {
 	Leaving []identity.Key `json:"leaving,omitempty"`
 	// Successors says which bridge was given the seats of each of those. Commands before 0.8.4 named none.
 	Successors map[identity.Key]identity.Key `json:"successors,omitempty"`
+	// Credentials enrol gateways. One that is taken out is revoked for good.
+	Credentials []Credential `json:"gateway_credentials,omitempty"`
 	// Shards never change in number, since that would move channels.
 	Shards []Shard `json:"shards"`
 	// Issuers are the keys that may sign grants. Two changes that cross can leave none.
@@ -39,6 +42,7 @@ type Map struct {
 	DialRanges []netip.Prefix `json:"dial_ranges"`
 	Limits     Limits         `json:"limits"`
 	OwnLimits  OwnLimits      `json:"own_limits,omitempty"`
+	Retentions Retentions     `json:"retentions,omitempty"`
 
 	// RestatesRetention makes Sign give the retention a new fact even if it is unchanged. That then holds against a shorter
 	// one which the signer has not heard of.

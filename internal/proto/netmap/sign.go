@@ -110,7 +110,7 @@ func (s statements) changedFrom(before statements) statements {
 		switch is, kept := s[subject]; {
 		case is == was || !kept && was.value == withdrawn:
 			delete(changes, subject)
-		case !kept && kindOf(subject) == bridgeKind:
+		case !kept && (kindOf(subject) == bridgeKind || kindOf(subject) == gatewayKind):
 			changes[subject] = statement{rank: retiredRank, value: withdrawn}
 		case !kept:
 			changes[subject] = statement{value: withdrawn}

@@ -15,6 +15,7 @@ const (
 	sizeKind    = "shards"
 	nameKind    = "name"
 	bridgeKind  = "bridge"
+	gatewayKind = "gateway"
 	leavingKind = "leaving"
 	seatsKind   = "seats"
 	epochKind   = "epoch"
@@ -42,7 +43,12 @@ func kindOf(subject string) string {
 }
 
 func isGuarded(subject string) bool {
-	return subject == retentionSubject || kindOf(subject) == issuerKind || kindOf(subject) == epochKind
+	return subject == retentionSubject || kindOf(subject) == retentionKind || kindOf(subject) == issuerKind || kindOf(subject) == epochKind
+}
+
+// needsFormat4 reports whether a fact says something that format 3 cannot.
+func needsFormat4(f *fact) bool {
+	return kindOf(f.subject) == gatewayKind || kindOf(f.subject) == retentionKind
 }
 
 func isTuning(subject string) bool {
@@ -107,6 +113,9 @@ func (m *Map) statements(earlier claims) statements {
 	for _, key := range m.Issuers {
 		s.put(subjectOf(issuerKind, key), 0, true)
 	}
+	for _, credential := range m.Credentials {
+		s.put(subjectOf(gatewayKind, credential.Key), 0, credentialListing{credential.Name, credential.Web})
+	}
 	for _, key := range m.Leaving {
 		s.put(subjectOf(leavingKind, key), 0, true)
 		if successor, named := m.Successors[key]; named {
@@ -124,6 +133,9 @@ func (m *Map) statements(earlier claims) statements {
 			kind = prefixKind
 		}
 		s.put(subjectOf(kind, url.QueryEscape(own.Name)), 0, own)
+	}
+	for _, r := range m.Retentions {
+		s.put(r.subject(), 0, r)
 	}
 	s.putShards(m.Shards, s.putBridges(m, earlier), earlier)
 	return s

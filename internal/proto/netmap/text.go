@@ -22,6 +22,9 @@ const (
 	restKind = kindPrefix + "rest"
 )
 
+// lineFormat is the format in every first line. A release that knows no later one then still merges and passes on the map.
+const lineFormat = 3
+
 // ErrFormat is the error for a map that only another release can read.
 var ErrFormat = fmt.Errorf("this release reads formats 1 to %d", Format)
 
@@ -39,7 +42,12 @@ func (all facts) digest() uint64 {
 }
 
 func (m *Map) text(kind string, some facts) string {
-	return string(some.appendTo(fmt.Appendf(nil, "%s %d %s %d %016x", kind, Format, m.Network, m.Version, m.Digest)))
+	var text strings.Builder
+	header := fmt.Sprintf("%s %d %s %d %016x", kind, lineFormat, m.Network, m.Version, m.Digest)
+	text.Grow(len(header) + some.size())
+	text.WriteString(header)
+	some.writeTo(&text)
+	return text.String()
 }
 
 func trim(text string) string { return strings.Trim(text, "\ufeff \t\r\n") }
@@ -50,7 +58,7 @@ func splitDocument(text string) (d document, err error) {
 	}
 	header, lines, _ := strings.Cut(text, "\n")
 	fields := strings.SplitN(trim(header), " ", 5)
-	if len(fields) > 1 && fields[1] != strconv.Itoa(Format) {
+	if len(fields) > 1 && fields[1] != strconv.Itoa(lineFormat) {
 		return d, fmt.Errorf("invalid network map: it has format %.8q, and %w", fields[1], ErrFormat)
 	}
 	if len(fields) < 5 {

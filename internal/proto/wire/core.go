@@ -3,6 +3,8 @@ package wire
 import (
 	"math"
 	"time"
+
+	"github.com/shardline/shardline/internal/proto/timing"
 )
 
 // LinkID is a driver's name for one connection, by which a core addresses it. It is never
@@ -24,7 +26,7 @@ const Never = time.Duration(math.MaxInt64)
 // The rhythm of a link between a peer and a bridge.
 const (
 	// BeatEvery is the usual time between two beats. It sets how long a broken path or a silent parent goes unnoticed.
-	BeatEvery = 1600 * time.Millisecond
+	BeatEvery = timing.Beat
 	// LongestQuiet is the most that a peer may ask for in place of that, for beats with no news.
 	LongestQuiet = 3800 * time.Millisecond
 	PingEvery    = 9 * time.Second

@@ -11,3 +11,6 @@ func (p *Problem) Overdue() bool { return p.GetCode() == Code_CODE_EXPIRED && p.
 
 // PastRefusing reports whether the sender says that an earlier attempt is lost, so that only saving this one can settle the send.
 func (s *Send) PastRefusing() bool { return s.InDoubt && s.DueMs == 0 }
+
+// IsPatient reports whether the attempt may wait for others. Only a write to state can.
+func (s *Send) IsPatient() bool { return s.Patient && s.Content.Kind == Kind_KIND_STATE }

@@ -18,6 +18,8 @@ const (
 	MaxFrameBytes = 2 << 20
 	// MaxChannels bounds the channels that a peer joins, and those that one request names.
 	MaxChannels = 2000
+	// MaxQueryBytes bounds a Query, since those of a read go on to their homes in one frame.
+	MaxQueryBytes = 256
 	// MaxReads bounds the Reads in progress on one link.
 	MaxReads = 32
 )
@@ -60,10 +62,20 @@ func (c Code) Label() string {
 	return strings.ToLower(strings.TrimPrefix(c.String(), "CODE_"))
 }
 
+// ProblemLabels returns the Label of every code that a problem can have.
+func ProblemLabels() (labels []string) {
+	for code := range Code_name {
+		if Code(code) != Code_CODE_UNSPECIFIED {
+			labels = append(labels, Code(code).Label())
+		}
+	}
+	return labels
+}
+
 // AnswerTo returns the id of the request that a frame answers, or 0.
 func (f *Frame) AnswerTo() uint64 {
 	return f.GetSpans().GetId() | f.GetPage().GetId() | f.GetReadEnd().GetId() | f.GetBanAnswer().GetId() | f.GetTailed().GetId() |
-		f.GetStatePage().GetId()
+		f.GetStatePage().GetId() | f.GetPresent().GetId()
 }
 
 // Channels returns how many channels a Join, Leave, Pull, Have or Watch names. Each is worked on under a lock.

@@ -1,5 +1,5 @@
 #!/bin/sh
-# Everything that CI checks here. It needs Go, and Chromium on PATH or in $CHROMIUM.
+# Everything that CI checks here. It needs Go, nginx, and Chromium on PATH or in $CHROMIUM.
 set -eu
 fresh=$(mktemp -d)
 trap 'rm -rf "$fresh"' EXIT

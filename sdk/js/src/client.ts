@@ -25,6 +25,7 @@ import type { Listener, SignalHandler } from "./signals/listener.js";
 import { Listenings } from "./signals/listenings.js";
 import { watchOnline } from "./signals/online.js";
 import { Signaller, type SignalOptions } from "./signals/signaller.js";
+import { askPresence, type Presence } from "./state/presence.js";
 import type { ChannelState, StateQuery } from "./state/query.js";
 import { type FollowStateOptions, type StateFollower, type StateHandler, StateReader } from "./state/reader.js";
 import type { StateOptions } from "./state/write.js";
@@ -111,7 +112,7 @@ export class Client {
       },
       received: (frame) => this.dispatch(frame),
       followsHome: (shard) => [...this.readers.all, this.watches].some((each) => each.followsHome(shard)),
-      sending: () => this.posts.busy,
+      sending: () => this.posts.posting,
       awaitsHome: (shard) =>
         this.requests.lateChannels(performance.now()).some((name) => this.uplink.map?.home(name) === shard),
       newsless: (homes) => {
@@ -197,7 +198,7 @@ export class Client {
     const { uplink } = this;
     const state = this.duty.offline ? "offline" : this.duty.background ? "background" : uplink.state(performance.now());
     const [bridge, standby] = [uplink.primary, uplink.standby].map((link) =>
-      link?.welcomed ? link.target.name : undefined,
+      link?.welcomed ? (link.target.gateway?.name ?? link.target.name) : undefined,
     );
     const error = state === "connecting" ? uplink.error : undefined;
     const unclaimed = this.owner.unclaimed.posts || undefined;
@@ -298,6 +299,18 @@ export class Client {
     return this.signaller.add(channel, toBytes("the payload", payload), options);
   }
 
+  /** For a backend whose grant has that right: which of up to 1,000 users are connected now, in their order. */
+  async presence(users: readonly string[]): Promise<Presence[]> {
+    this.checkOpen();
+    this.duty.renew(performance.now());
+    this.wake();
+    return askPresence(
+      this.states.requests,
+      new Appeal(this.uplink.grants, { channel: "", rights: ["presence"] }),
+      users,
+    );
+  }
+
   /** Hears a channel's signals, beginning with those that still last. A slow handler gets only each user's latest. */
   listen(channel: string, handler: SignalHandler): Listener {
     this.checkOpen();
@@ -317,6 +330,15 @@ export class Client {
     this.wake();
     const pages = await asked;
     return typeof channels === "string" ? pages[0] : pages;
+  }
+
+  /** One message by its ID or its `firstId`, with `deleted` set if it has been deleted. It is undefined if the channel has no such message. */
+  async message(channel: string, id: string): Promise<Message | undefined> {
+    this.checkOpen();
+    this.duty.renew(performance.now());
+    const found = this.requests.find(channel, id);
+    this.wake();
+    return found;
   }
 
   /** A channel's newest messages in the storage, oldest first. They end where its next subscription begins. */
@@ -534,6 +556,9 @@ export class Client {
       case "joined":
         for (const each of this.readers.all) each.takeJoined(frame.value);
         return;
+      case "confirmed":
+        for (const each of this.readers.all) each.takeConfirmed(frame.value);
+        return;
       case "watched":
         return this.watches.take(frame.value);
       case "signalled":
@@ -548,6 +573,8 @@ export class Client {
         return this.reads.takePage(frame.value, map);
       case "statePage":
         return this.states.requests.takePage(frame.value);
+      case "present":
+        return this.states.requests.takePresent(frame.value);
       case "readEnd":
         this.states.requests.takeEnd(frame.value);
         this.reads.takeEnd(frame.value);

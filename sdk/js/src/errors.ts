@@ -4,6 +4,7 @@ export type ErrorCode =
   | "denied"
   | "key_reused"
   | "key_deleted"
+  | "superseded"
   | "incompatible"
   | "overloaded"
   | "unavailable"

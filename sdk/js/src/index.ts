@@ -14,6 +14,7 @@ export type { Head, Preview, Watch, WatchEvent, WatchHandler, WatchOptions } fro
 export type { Cancellation, Post, PostState, Receipt, SendOptions } from "./sending/post.js";
 export type { Listener, SignalEvent, SignalHandler } from "./signals/listener.js";
 export type { SignalOptions } from "./signals/signaller.js";
+export type { Presence } from "./state/presence.js";
 export type { ChannelState, StateCount, StateEntry, StateFilter, StateQuery } from "./state/query.js";
 export type { FollowStateOptions, StateEvent, StateFollower, StateHandler } from "./state/reader.js";
 export type { StateOptions, StateWrite } from "./state/write.js";

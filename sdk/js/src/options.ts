@@ -1,4 +1,5 @@
 import { checkPath } from "./connection/cleartext.js";
+import { IN_FIREFOX, probing } from "./connection/firefox.js";
 import type { SocketClass } from "./connection/link.js";
 import { ShardlineError } from "./errors.js";
 import { checkCount, checkKind, checkName } from "./limits.js";
@@ -46,7 +47,8 @@ export interface Status {
 
 export type Settings = Required<Omit<Options, "network" | "user">> & { network: PublicKey; user?: string };
 
-export const defaults: Pick<Options, "WebSocket"> = {};
+export const defaults: Pick<Options, "WebSocket"> =
+  IN_FIREFOX && globalThis.WebSocket ? { WebSocket: probing(WebSocket) } : {};
 
 export function settle(options: Options): Settings {
   const { keep = 1000, channels = [], storage = new MemoryStorage(), trustedNetwork = false } = options;

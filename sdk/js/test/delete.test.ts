@@ -39,6 +39,17 @@ test("a purge leaves no replaced value in any log, and keeps the rest", async ()
   await storage.close();
 });
 
+test("a message is found by its own ID, also once it is deleted", async () => {
+  const client = await network.client("quoter");
+  const idOf = async (channel: string, text: string) => (await (await client.send(channel, text)).saved).id;
+  const [first, second, foreign] = [await idOf("quoted", "one"), await idOf("quoted", "two"), await idOf("far", "x")];
+  await (await client.delete("quoted", first)).saved;
+  const found = await Promise.all([first, second, foreign].map((id) => client.message("quoted", id)));
+  expect(found.map((message) => message && describe(message))).toEqual(["deleted", "two", undefined]);
+  await expect(client.message("quoted", "two")).rejects.toMatchObject({ code: "invalid" });
+  await client.close();
+});
+
 test("the chat page deletes a message, also offline, and no other tab or reload shows it", async () => {
   const browser = await launch(join(network.dir, "profile"));
   const visit = async (user: string) => {

@@ -1,5 +1,5 @@
 import { expect, test } from "vitest";
-import { Dialler, isOpenShortcut } from "../src/connection/dialler.js";
+import { Dialler, isOpenShortcut, type Need } from "../src/connection/dialler.js";
 import type { Target } from "../src/connection/link.js";
 import type { NetworkMap } from "../src/protocol/netmap.js";
 import type { PublicKey } from "../src/protocol/public-key.js";
@@ -9,7 +9,7 @@ const TICK_MS = 100;
 const SEEDS = Array.from({ length: 200 }, (_, seed) => seed);
 const key = { text: "key" } as PublicKey;
 const seats = ["a", "b", "c"].map((name) => ({ name, key, url: `ws://${name}` }));
-const map = { placement: () => [0], seats: () => seats, bridges: seats } as unknown as NetworkMap;
+const map = { placement: () => [0], seats: () => seats, bridges: seats, credentials: [] } as unknown as NetworkMap;
 
 /** What becomes of a dial: refused at once, or answered at some time. */
 type Bridges = (url: string, dialledAt: number) => "refused" | number;
@@ -20,7 +20,7 @@ const chromium: Browser = (unanswered, random) => (1000 + 4000 * random()) * 2 *
 const firefox: Browser = () => 0;
 
 interface Kind {
-  patient?: boolean;
+  need?: Need;
   /** A client with a post dials that port too. A firewall may drop those dials, or refuse them. */
   sendersPort?: "open" | "dropped" | "refused";
 }
@@ -29,12 +29,12 @@ interface Kind {
 function connect(
   seed: number,
   bridges: Bridges,
-  { browser, patient = false, sendersPort, layout = map }: Kind & { browser?: Browser; layout?: typeof map } = {},
+  { browser, need = "post", sendersPort, layout = map }: Kind & { browser?: Browser; layout?: typeof map } = {},
 ) {
   const random = seeded(seed);
-  const dialler = new Dialler(["ws://a", "ws://b", "ws://c"], key, [], undefined, random);
+  const dialler = new Dialler(["ws://a", "ws://b", "ws://c"], key, [], undefined, random, browser === firefox);
   dialler.useMap(layout);
-  dialler.patient = patient;
+  dialler.need = need;
   for (const { name } of seats) dialler.sendersPorts.set(name, 7400);
   const shortcuts = { open: bridges, dropped: () => Infinity, refused: () => "refused" as const }[
     sendersPort ?? "open"
@@ -44,7 +44,7 @@ function connect(
   const dial = (now: number, target?: Target) => {
     if (!target) return;
     const wait = browser ? { heldUntil: now + browser(dials, random) } : { heldUntil: now, leftAt: now };
-    const link = { target, dialledAt: now, proved: false, welcomed: false, ...wait };
+    const link = { target, dialledAt: now, heardAt: now, proved: false, welcomed: false, ...wait };
     dialler.dialled(link, links);
     links = [...links, link];
     dials++;
@@ -57,6 +57,7 @@ function connect(
       const fate = link.leftAt === undefined ? Infinity : port(link.target.url, link.leftAt);
       const answered = fate !== "refused" && fate <= now;
       if (answered && link.target.key) return { now, dials, dialler };
+      if (answered) dialler.leaveLoneSeat();
       if (answered || fate === "refused" || dialler.stuck(link, now) || now - link.dialledAt > 11_300) {
         links = links.filter((other) => other !== link);
         dialler.ended(Object.assign(link, { proved: answered, welcomed: answered }), now, 0);
@@ -75,26 +76,41 @@ const endOf = (seed: number) => 60_000 + seed * 1237;
 const throughCut = (dialledAt: number, end: number) =>
   [0, 1000, 3000, 7000].map((wait) => dialledAt + wait).find((at) => at >= end) ?? Infinity;
 
-const CLIENTS = [
-  { client: "hurried", patient: false },
-  { client: "patient", patient: true },
-];
+const CLIENTS: { need: Need }[] = [{ need: "post" }, { need: "failover" }, { need: "return" }];
 
-test.each(CLIENTS)("after a long outage a $client client is back within 3 s, though one seat stays dead", (kind) => {
-  for (const seed of SEEDS) {
-    const end = endOf(seed);
-    const { now, dials } = connect(seed, (url, at) => (at < end || url === "ws://a" ? "refused" : at), kind);
-    expect(now - end).toBeLessThan(3000);
-    expect(dials / (end / 1000)).toBeLessThan(2.2);
-  }
-});
+test.each(CLIENTS)(
+  "after a long outage a client that dials for a $need is back within 3 s, though one seat stays dead",
+  (kind) => {
+    for (const seed of SEEDS) {
+      const end = endOf(seed);
+      const { now, dials } = connect(seed, (url, at) => (at < end || url === "ws://a" ? "refused" : at), kind);
+      expect(now - end).toBeLessThan(3000);
+      expect(dials / (end / 1000)).toBeLessThan(2.2);
+    }
+  },
+);
 
-test.each(CLIENTS)("after a long cut a $client client is back within 3 s, though one seat stays frozen", (kind) => {
+test.each(CLIENTS)(
+  "after a long cut a client that dials for a $need is back within 3 s, though one seat stays frozen",
+  (kind) => {
+    for (const seed of SEEDS) {
+      const end = endOf(seed);
+      const { now, dials } = connect(seed, (url, at) => (url === "ws://a" ? Infinity : throughCut(at, end)), kind);
+      expect(now - end).toBeLessThan(3000);
+      expect(dials / (end / 1000)).toBeLessThan(1.3);
+    }
+  },
+);
+
+test.each(CLIENTS)("a client that dials for a $need in a cut is back within 3 s of its end", ({ need }) => {
   for (const seed of SEEDS) {
-    const end = endOf(seed);
-    const { now, dials } = connect(seed, (url, at) => (url === "ws://a" ? Infinity : throughCut(at, end)), kind);
-    expect(now - end).toBeLessThan(3000);
-    expect(dials / (end / 1000)).toBeLessThan(1.3);
+    const end = 100 + seed * 130;
+    const besideFrozen: Bridges = (url, at) => (url === "ws://a" ? Infinity : throughCut(at, end));
+    const atNewAddress: Bridges = (_, at) => (at < end ? Infinity : at);
+    for (const browser of [undefined, chromium, firefox]) {
+      expect(connect(seed, besideFrozen, { need, browser }).now - end).toBeLessThanOrEqual(3000);
+    }
+    expect(connect(seed, atNewAddress, { need }).now - end).toBeLessThanOrEqual(3000);
   }
 });
 
@@ -119,10 +135,10 @@ test.each([
   { name: "Chromium", browser: chromium, outage: "loses", fate: throughCut, withSeatDead: 0 },
   { name: "Firefox", browser: firefox, outage: "loses", fate: throughCut, withSeatDead: 0 },
 ])("$name is back within 3 s of an outage that $outage its dials", ({ browser, fate, withSeatDead }) => {
-  for (const { patient } of CLIENTS) {
-    expect(shareLate({ browser, patient }, fate)).toBe(0);
+  for (const { need } of CLIENTS) {
+    expect(shareLate({ browser, need }, fate)).toBe(0);
     // Chromium draws each delay anew, so all dials to the two other seats can miss the 3 s.
-    expect(shareLate({ browser, patient }, fate, "ws://a")).toBeLessThanOrEqual(withSeatDead);
+    expect(shareLate({ browser, need }, fate, "ws://a")).toBeLessThanOrEqual(withSeatDead);
   }
 });
 
@@ -135,8 +151,8 @@ test.each([
 });
 
 test("a patient client dials seldom while the bridges keep it waiting", () => {
-  const dialsUntil = (answeredAt: number) => connect(1, () => answeredAt, { patient: true }).dials;
-  expect([1000, 4000, 9000].map(dialsUntil)).toEqual([1, 3, 7]);
+  const dialsUntil = (answeredAt: number) => connect(1, () => answeredAt, { need: "return" }).dials;
+  expect([1000, 4000, 9000].map(dialsUntil)).toEqual([1, 3, 6]);
 });
 
 test("where every dial takes 6 s, one of the first round is kept", () => {
@@ -160,6 +176,7 @@ test("seats that had no room for a spare standby are dialled at once when the pr
   const dial = (name: string) => ({
     target: { name, key, url: `ws://${name}` },
     dialledAt: 0,
+    heardAt: 0,
     proved: true,
     welcomed: false,
   });
@@ -171,13 +188,13 @@ test("seats that had no room for a spare standby are dialled at once when the pr
 test("a primary that holds gets no spare dial beside it, and few when it is in doubt", () => {
   const dialsInAMinute = (hold: boolean, served: boolean) => {
     const { dialler } = connect(1, () => 0);
-    const primary = { target: seats[0] as (typeof seats)[0], dialledAt: 0, proved: true, welcomed: true };
+    const primary = { target: seats[0] as (typeof seats)[0], dialledAt: 0, heardAt: 0, proved: true, welcomed: true };
     let dials = 0;
     for (let now = 1000; now < 61_000; now += TICK_MS) {
       dialler.noteHold(hold);
       const target = dialler.next(now, [primary], served);
       if (!target) continue;
-      const dial = { target, dialledAt: now, proved: false, welcomed: false };
+      const dial = { target, dialledAt: now, heardAt: now, proved: false, welcomed: false };
       dialler.dialled(dial, [primary]);
       dialler.ended(dial, now, 0);
       dials++;
@@ -207,7 +224,12 @@ test("a client that finds no place stops naming its channel", () => {
 
 test("a client leaves a shard whose only bridge with a URL is down, once another bridge has answered", () => {
   const seatsOf = (shard: number) => (shard < 2 ? seats.slice(0, 1) : seats);
-  const mixed = { placement: () => [0, 1, 2], seats: seatsOf, bridges: seats } as unknown as NetworkMap;
+  const mixed = {
+    placement: () => [0, 1, 2],
+    seats: seatsOf,
+    bridges: seats,
+    credentials: [],
+  } as unknown as NetworkMap;
   for (const seed of SEEDS) {
     const { now, dialler } = connect(seed, (url) => (url === "ws://a" ? "refused" : 0), { layout: mixed });
     expect(dialler.shard).toBe(2);
@@ -215,12 +237,11 @@ test("a client leaves a shard whose only bridge with a URL is down, once another
   }
 });
 
-// journal/bugs/frozen-lone-url-holds-browsers.md
-test.fails("a client looks for another shard while its only bridge with a URL is frozen", () => {
+test("a client looks for another shard while its only bridge with a URL is frozen", () => {
   const seatsOf = (shard: number) => (shard === 0 ? seats.slice(0, 1) : seats);
   const dialler = new Dialler(["ws://a", "ws://b", "ws://c"], key, [], undefined, seeded(0));
-  dialler.useMap({ placement: () => [0, 1], seats: seatsOf, bridges: seats } as unknown as NetworkMap);
-  const frozen = { target: { name: "a", key, url: "ws://a" }, dialledAt: 0, proved: true, welcomed: true };
+  dialler.useMap({ placement: () => [0, 1], seats: seatsOf, bridges: seats, credentials: [] } as unknown as NetworkMap);
+  const frozen = { target: { name: "a", key, url: "ws://a" }, dialledAt: 0, heardAt: 0, proved: true, welcomed: true };
   const dialled = Array.from({ length: 5000 / TICK_MS }, (_, tick) => dialler.next(tick * TICK_MS, [frozen], false));
   expect(dialled.some((target) => target && target.url !== "ws://a")).toBe(true);
 });

@@ -12,6 +12,8 @@ test("a reader in an epoch that a restored backup never had keeps what both shar
   const [storage, writer] = [new MemoryStorage(), await network.client("ada")];
   await say(writer, "talk", ["kept 1", "kept 2"]);
   for (const { name } of network.bridges) await expect.poll(() => network.head(name, "talk")).toBe(2);
+  // Both histories will have the end of this epoch, which proves that they share it.
+  await force();
   await copyFolders(network, "", ".backup");
   await network.command("network", "check", "--wait=30s");
   await force();

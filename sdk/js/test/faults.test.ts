@@ -8,7 +8,6 @@ import { afterEach, beforeEach, expect, test } from "vitest";
 import { WebSocket } from "ws";
 import type { Client, Marker, Post } from "../src/index.js";
 import { FileStorage } from "../src/node.js";
-import { stopOnceHeard } from "./support/backup.js";
 import { Network, run } from "./support/network.js";
 import { Shaper } from "./support/shaper.js";
 import { incompressible, listen, numbered, say } from "./support/talk.js";
@@ -123,7 +122,7 @@ async function force(survivor: string | undefined, others: string[]): Promise<vo
   await network.command("network", "force", "all", `--survivor=${survivor}`, "--yes");
 }
 
-test("a shard that is forced back resets the cursor to the last common message", async () => {
+test("a shard that is forced back to a survivor that has restarted resets the cursor to the last shared message", async () => {
   const client = await network.client("witness");
   const heard = listen(client, "rewound");
   await heard.ready;
@@ -137,18 +136,17 @@ test("a shard that is forced back resets the cursor to the last common message",
   await network.kill(survivor);
   await say(client, "rewound", numbered("lost", 2));
   await expect.poll(() => heard.texts.length).toBe(kept.length + 2);
-  await stopOnceHeard(network, others);
+  for (const name of others) await network.kill(name);
   await force(survivor, others);
   await say(client, "rewound", numbered("new", 3));
   const final = [...keptTexts, ...numbered("new", 3)];
   expect(await network.texts("rewound")).toEqual(final);
   // A message that the survivor held without knowing it to be committed is saved anew, under another ID.
   const shared = (await client.history("rewound")).messages.filter(({ id }, i) => id === kept[i]?.id);
-  const common = shared.length;
-  expect(common).toBeGreaterThanOrEqual(applied.length);
-  await expect.poll(() => heard.texts).toEqual([...keptTexts, ...numbered("lost", 2), ...final.slice(common)]);
-  expect(heard.others.filter(({ kind }) => kind === "reset")).toEqual([
-    { kind: "reset", cursor: { seq: common, epoch: 0, time: shared.at(-1)?.time } },
+  expect(shared.length).toBeGreaterThanOrEqual(applied.length);
+  await expect.poll(() => heard.texts).toEqual([...keptTexts, ...numbered("lost", 2), ...final.slice(shared.length)]);
+  expect(heard.others.filter(({ kind }) => kind === "reset")).toMatchObject([
+    { kind: "reset", cursor: { seq: shared.length, epoch: 0 } },
   ]);
 });
 
@@ -177,14 +175,13 @@ test("a watch resets a read marker that a force has lost, also for a client that
   const asleep = await follow(sleeper);
   const lost = asleep.last;
   sleeper.background();
-  await stopOnceHeard(network, others);
+  for (const name of others) await network.kill(name);
   await force(survivor, others);
   await say(author, "marks", numbered("new", 3));
-  const shared = (await author.history("marks")).messages[2]?.id === synced?.id ? 3 : 2;
   sleeper.foreground();
-  await expect.poll(() => asleep.told).toEqual(["head 5", `reset ${shared}`, "head 6"]);
+  await expect.poll(() => asleep.told).toEqual(["head 5", "reset 0", "head 6"]);
   const restarted = await follow(await network.client("restarted"), lost);
-  await expect.poll(() => restarted.told).toEqual([`reset ${shared}`, "head 6"]);
+  await expect.poll(() => restarted.told).toEqual(["reset 0", "head 6"]);
   expect((await follow(sleeper, kept)).told).toEqual(["head 6"]);
 });
 
@@ -280,40 +277,4 @@ test("a bridge with a certificate serves wss://, and to a client with a post als
   sender.connect();
   await say(sender, "secure", ["by the senders' port"]);
   expect(await network.texts("secure")).toEqual(["over TLS", "before the crowd", "by the senders' port"]);
-});
-
-test("a watch resets a read marker that a force has lost, also for a client that was away", async () => {
-  const [author, sleeper] = [await network.client("marked"), await network.client("sleeper")];
-  const follow = async (client: Client, marker?: Marker) => {
-    const seen = { told: [] as string[], last: marker };
-    const watch = client.watch("marks", (event) => {
-      if (event.kind !== "head" && event.kind !== "reset") return;
-      seen.last = event.kind === "head" ? event.head : event.marker;
-      seen.told.push(`${event.kind} ${seen.last.posts}`);
-    });
-    if (marker) watch.mark("marks", marker);
-    await watch.ready;
-    return seen;
-  };
-  await say(author, "marks", numbered("kept", 2));
-  const kept = (await follow(author)).last;
-  for (const { name } of network.bridges) await expect.poll(() => network.head(name, "marks")).toBe(2);
-  // This one's sync takes the two before it to the survivor's disk as applied. It may itself get another ID.
-  const [synced] = await say(author, "marks", ["synced"]);
-  const survivor = synced?.savedBy[0];
-  const others = network.bridges.map(({ name }) => name).filter((name) => name !== survivor);
-  await network.kill(survivor);
-  await say(author, "marks", numbered("lost", 2));
-  const asleep = await follow(sleeper);
-  const lost = asleep.last;
-  sleeper.background();
-  await stopOnceHeard(network, others);
-  await force(survivor, others);
-  await say(author, "marks", numbered("new", 3));
-  const shared = (await author.history("marks")).messages[2]?.id === synced?.id ? 3 : 2;
-  sleeper.foreground();
-  await expect.poll(() => asleep.told).toEqual(["head 5", `reset ${shared}`, "head 6"]);
-  const restarted = await follow(await network.client("restarted"), lost);
-  await expect.poll(() => restarted.told).toEqual([`reset ${shared}`, "head 6"]);
-  expect((await follow(sleeper, kept)).told).toEqual(["head 6"]);
 });

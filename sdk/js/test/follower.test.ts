@@ -67,3 +67,19 @@ test("a run from another chain is never delivered", () => {
   expect(() => follower.takePage(forked)).toThrow("does not continue");
   expect(seqs).toEqual([1, 2]);
 });
+
+test("on a new link, a place without a hash of its own takes only what is shown to continue it", () => {
+  const returned = (headWasNamed: boolean, run: Run) => {
+    const { follower, seqs } = follow();
+    follower.takeSpan(span(2, 2));
+    follower.place = { seq: 2, epoch: 0, time: 1 };
+    if (headWasNamed) follower.takeLive(cut(2, 2));
+    follower.doubt();
+    follower.takeLive(run);
+    return { seqs, readsAtOnce: !follower.keepsUp };
+  };
+  const forked = makeLog(1)(2, 3);
+  expect(returned(true, forked)).toEqual({ seqs: [], readsAtOnce: true });
+  expect(returned(false, forked)).toEqual({ seqs: [], readsAtOnce: true });
+  expect(returned(true, cut(2, 3))).toEqual({ seqs: [3], readsAtOnce: false });
+});

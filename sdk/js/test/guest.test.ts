@@ -8,6 +8,7 @@ import type { SocketClass } from "../src/index.js";
 import { settle } from "../src/options.js";
 import { NetworkMap } from "../src/protocol/netmap.js";
 import { ModelSocket, Way } from "./model/socket.js";
+import { Stage } from "./model/stage.js";
 import { inVirtualTime } from "./model/time.js";
 import { sleep } from "./support/one-fault.js";
 
@@ -56,5 +57,15 @@ test.each(merges)("a guest stays until it has the facts that only a whole map sh
     for (let ticks = 0; ticks < 80; ticks++, await sleep(100)) uplink.tick(performance.now());
     await sleep(200);
     expect([uplink.map?.digest, open]).toEqual([merged.digest, 0]);
+  }),
+);
+
+test.each([20, 600])("a healthy start over a round trip of %d ms reports no error", (rttMs) =>
+  inVirtualTime(0, async () => {
+    const stage = new Stage(rttMs);
+    await stage.start();
+    const errors = new Set<string | undefined>();
+    for (; !stage.uplink?.primary?.welcomed; await sleep(1)) errors.add(stage.uplink?.error?.message);
+    expect([...errors]).toEqual([undefined]);
   }),
 );

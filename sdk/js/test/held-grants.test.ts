@@ -138,3 +138,18 @@ test("a subscription that begins while the grant has lapsed is stalled, and miss
   await client.refreshGrant();
   await expect.poll(() => reader.texts).toContain("meanwhile");
 });
+
+test("a client that starts while its backend is down tells a new subscription so, and misses nothing", async () => {
+  const storage = new MemoryStorage();
+  const earlier = await network.client("oda", { storage });
+  await say(earlier, "oda-first", ["hello"]);
+  await earlier.close();
+  const backend: { answer: (key: string) => Promise<string> } = { answer: down };
+  const client = await network.client("oda", { storage, user: "oda", grant: (key) => backend.answer(key) });
+  const reader = listen(client, "oda");
+  await expect.poll(() => reader.others.map(({ kind }) => kind), { timeout: 12_000 }).toContain("stalled");
+  await say(await network.client("neighbour"), "oda", ["meanwhile"]);
+  backend.answer = (key) => grant("oda", key);
+  await client.refreshGrant();
+  await expect.poll(() => reader.texts).toContain("meanwhile");
+});

@@ -27,6 +27,10 @@ test("maps of every format open, and one knows the map that it was made from", a
   expect(third.seats(0).map(({ url }) => url)).toContain("wss://b0.example");
 });
 
+test("a map of format 4 gives the gateways' credential, and not the revoked one", async () => {
+  expect((await read(4)).credentials.map(({ web }) => web)).toEqual(["wss://chat.example"]);
+});
+
 test.each(merges)("two maps come to what they do in a bridge: %#", async ({ One, Other, Merged, Map: want }) => {
   let [reader, writer] = await Promise.all([parse(One), parse(Other)]);
   // It begins with news that has no facts, so the two must find out what each lacks.

@@ -275,24 +275,38 @@ test.each([
   await shown(page, '[data-state="saved"] .text').toEqual(["hello"]);
 });
 
-test("a stored read marker that the network has lost hides no unread post", async () => {
+/** Closes the page, and removes the marker that it has saved for its user's other devices, which would correct a forged one. */
+async function closeAndUnshare(page: Page, user: string, channel: string): Promise<void> {
+  const [device, markers] = [await network.client(user), `read-markers/${user}`];
+  await expect.poll(async () => (await device.state(markers, { user })).entries).toMatchObject([{ name: channel }]);
+  await page.close();
+  await (await device.clearState(markers, channel)).saved;
+}
+
+// A stored marker's time does not prove which history it is of.
+test.each([
+  ["later", () => Date.now()],
+  ["earlier", (keptAt: number) => keptAt - 1],
+])("a lost read marker that is %s than the survivor's last post hides no unread post", async (_, timeOfLost) => {
   const neighbour = await network.client("neighbour");
-  await say(neighbour, "book-swap", numbered("kept", 2));
+  const keptAt = (await say(neighbour, "book-swap", numbered("kept", 2)))[1]?.time ?? 0;
   const page = await visit("returning");
   await page.click('#channels button:has-text("book-swap")');
   await shown(page).toEqual(numbered("kept", 2));
-  await expect.poll(() => page.evaluate(() => Object.values(localStorage).join())).toContain('"book-swap",2,2,0,');
-  await page.close();
+  const stored = `"book-swap",2,2,0,${keptAt}`;
+  await expect.poll(() => page.evaluate(() => Object.values(localStorage).join())).toContain(stored);
+  await closeAndUnshare(page, "returning", "book-swap");
   await network.command("network", "force", "all", "--survivor=bridge-0", "--yes");
-  await say(neighbour, "book-swap", numbered("new", 3));
   // As if the page had read two more posts, which the force has lost.
-  await browser.addInitScript(() => {
-    for (const [key, text] of Object.entries(localStorage)) {
-      localStorage.setItem(key, text.replace('"book-swap",2,2,', '"book-swap",4,4,'));
-    }
-  });
-  const tab = (await visit("returning")).locator('#channels li:has-text("book-swap")');
-  await expect.poll(() => tab.getAttribute("data-unread")).toBe("3");
+  const forged = `"book-swap",4,4,0,${timeOfLost(keptAt)}`;
+  await say(neighbour, "book-swap", numbered("new", 3));
+  await browser.addInitScript(
+    ({ stored, forged }) => {
+      for (const [key, text] of Object.entries(localStorage)) localStorage.setItem(key, text.replace(stored, forged));
+    },
+    { stored, forged },
+  );
+  await unread(await visit("returning"), "book-swap").toBe("5");
 });
 
 test("an address with a bad channel name opens the first channel", async () => {
@@ -602,44 +616,6 @@ test("on a phone's screen the composer is in sight", async () => {
   expect(edges).toEqual([expect.toSatisfy((bottom) => bottom <= 720), 390]);
 });
 
-test("a stored read marker that the network has lost hides no unread post", async () => {
-  const neighbour = await network.client("neighbour");
-  await say(neighbour, "book-swap", numbered("kept", 2));
-  const page = await visit("returning");
-  await page.click('#channels button:has-text("book-swap")');
-  await shown(page).toEqual(numbered("kept", 2));
-  await expect.poll(() => page.evaluate(() => Object.values(localStorage).join())).toContain('"book-swap",2,2,0,');
-  await page.close();
-  await network.command("network", "force", "all", "--survivor=bridge-0", "--yes");
-  await say(neighbour, "book-swap", numbered("new", 3));
-  // As if the page had read two more posts, which the force has lost.
-  await browser.addInitScript(() => {
-    for (const [key, text] of Object.entries(localStorage)) {
-      localStorage.setItem(key, text.replace('"book-swap",2,2,', '"book-swap",4,4,'));
-    }
-  });
-  const tab = (await visit("returning")).locator('#channels li:has-text("book-swap")');
-  await expect.poll(() => tab.getAttribute("data-unread")).toBe("3");
-});
-
-test("a marker without a count takes no deletion for unread, though its channel has moved on", async () => {
-  const [page, neighbour] = [await visit("regular"), await network.client("neighbour")];
-  const [said] = await Promise.all([
-    say(neighbour, "book-swap", numbered("book", 5)),
-    say(neighbour, "garden-club", numbered("seed", 300)),
-  ]);
-  for (const { id } of said.slice(0, 4)) await (await neighbour.delete("book-swap", id)).saved;
-  await page.addInitScript(() => {
-    const key = Object.keys(localStorage).find((name) => name.startsWith("commonhall")) ?? "";
-    localStorage.setItem(key, '[["general",0],["book-swap",3],["garden-club",1]]');
-  });
-  await page.reload();
-  await shown(page, '[data-unread="2"]').toEqual(["book-swap"]);
-  await shown(page, '[data-unread="200+"]').toEqual(["garden-club"]);
-  await say(neighbour, "book-swap", ["one more"]);
-  await shown(page, '[data-unread="3"]').toEqual(["book-swap"]);
-});
-
 const unread = (page: Page, channel: string) =>
   expect.poll(() => page.locator(`#channels li:has-text("${channel}")`).getAttribute("data-unread"));
 
@@ -771,18 +747,19 @@ test("opening a channel whose unread posts have expired clears its count", async
   await openChannel(page, "book-swap");
   await unread(page, "book-swap").toBeNull();
   await openChannel(page, "general");
+  await closeAndUnshare(page, "regular", "book-swap");
   // An earlier release left the marker behind, although its subscription had passed the posts.
-  await page.addInitScript(() => {
+  await browser.addInitScript(() => {
     const key = Object.keys(localStorage).find((name) => name.startsWith("commonhall")) ?? "";
     localStorage.setItem(key, '[["general",0,0],["book-swap",0,0]]');
   });
-  await page.reload();
-  await unread(page, "book-swap").toBe("3");
-  await openChannel(page, "book-swap");
-  await unread(page, "book-swap").toBeNull();
-  await openChannel(page, "general");
+  const later = await visit("regular");
+  await unread(later, "book-swap").toBe("3");
+  await openChannel(later, "book-swap");
+  await unread(later, "book-swap").toBeNull();
+  await openChannel(later, "general");
   await say(neighbour, "book-swap", ["news"]);
-  await unread(page, "book-swap").toBe("1");
+  await unread(later, "book-swap").toBe("1");
 });
 
 test("neither a bad channel name's error nor a bad user name outlasts its try", async () => {

@@ -61,12 +61,16 @@ async function copyHosts(hosts: Node[], way: "to snapshots" | "back"): Promise<v
   for (const { name } of stopped) await network.until(name, "readyz");
 }
 
+// Only a reader that has kept running has earlier places to show.
+const reset = (who: string) => [who.startsWith("from") ? "reset to 0" : "reset to 3"];
+
+const statusOf = async ({ admin }: Node, channel = "") => (await fetch(`${admin}/status?channel=${channel}`)).json();
+const homeOf = async (channel: string) => (await statusOf(network.node("bridge-0"), channel)).channel.home;
+const namesIn = async (home: number, prefix: string) => {
+  for (let i = 0; ; i++) if ((await homeOf(`${prefix}-${i}`)) === home) return `${prefix}-${i}`;
+};
+
 test("whoever has seen messages that a rollback of three hosts lost is reset", async () => {
-  const statusOf = async ({ admin }: Node, channel = "") => (await fetch(`${admin}/status?channel=${channel}`)).json();
-  const homeOf = async (channel: string) => (await statusOf(network.node("bridge-0"), channel)).channel.home;
-  const namesIn = async (home: number, prefix: string) => {
-    for (let i = 0; ; i++) if ((await homeOf(`${prefix}-${i}`)) === home) return `${prefix}-${i}`;
-  };
   const seats: Node[] = [];
   for (const bridge of network.bridges) if ((await statusOf(bridge)).shards[0].shard === 0) seats.push(bridge);
   const rooms = await Promise.all(
@@ -94,11 +98,18 @@ test("whoever has seen messages that a rollback of three hosts lost is reset", a
   );
   const held = () =>
     copies.map(({ who, channel, copy }) => [who, channel, ...copy.jolts, ...copy.messages.map(textOf)].join());
-  const wanted = (jolts: string[], rest: (count: number) => string[]) =>
-    copies.map(({ who, channel, count }) => [who, channel, ...jolts, ...numbered("kept", 3), ...rest(count)].join());
+  const wanted = (jolts: (who: string) => string[], rest: (count: number) => string[]) =>
+    copies.map(({ who, channel, count }) =>
+      [who, channel, ...jolts(who), ...numbered("kept", 3), ...rest(count)].join(),
+    );
   for (const { client, channel, copy } of copies) copy.follow(client, channel);
   await postEverywhere(() => numbered("lost", 5));
-  await expect.poll(held).toEqual(wanted([], () => numbered("lost", 5)));
+  await expect.poll(held).toEqual(
+    wanted(
+      () => [],
+      () => numbered("lost", 5),
+    ),
+  );
   const latecomer = await network.client("latecomer", silent);
   await Promise.all(rooms.map(({ channel }) => latecomer.subscribe(channel, () => {}).ready));
   const leaving = Object.entries(clients).filter(([who]) => who.startsWith("from"));
@@ -111,8 +122,8 @@ test("whoever has seen messages that a rollback of three hosts lost is reset", a
     if (who !== "from its own cursor") continue;
     const [kept, lost] = [copy.messages[2], copy.messages[7]] as [Message, Message];
     const page = await own.history(channel, { after: lost.id });
-    expect(page.reset).toEqual({ seq: 3, epoch: 0, time: kept.time });
-    expect(page.messages.map(textOf)).toEqual(numbered("new", count));
+    expect(page.reset).toEqual({ seq: 0, epoch: 0 });
+    expect(page.messages.map(textOf)).toEqual([...numbered("kept", 3), ...numbered("new", count)]);
     expect((await own.history(channel, { after: kept.id })).reset).toBeUndefined();
     expect(() => copy.follow(own, channel, { seq: lost.seq, epoch: lost.epoch })).toThrow("the cursor's time");
   }
@@ -122,7 +133,7 @@ test("whoever has seen messages that a rollback of three hosts lost is reset", a
     const copy = new LocalCopy();
     copy.follow(returned, channel);
     const heard = () => [...copy.jolts, ...copy.messages.map(textOf)];
-    await expect.poll(heard).toEqual(["reset to 3", ...numbered("new", count)]);
+    await expect.poll(heard).toEqual(["reset to 0", ...numbered("kept", 3), ...numbered("new", count)]);
   }
   const keptNone = await network.client("bare", bare);
   for (const { who, channel, copy } of copies) {
@@ -130,9 +141,9 @@ test("whoever has seen messages that a rollback of three hosts lost is reset", a
     if (who === "from its storage") copy.follow(stored, channel);
     if (who === "from its own cursor") copy.follow(own, channel, copy.messages.at(-1));
   }
-  await expect.poll(held).toEqual(wanted(["reset to 3"], (count) => numbered("new", count)));
+  await expect.poll(held).toEqual(wanted(reset, (count) => numbered("new", count)));
   await postEverywhere(() => ["later"]);
-  await expect.poll(held).toEqual(wanted(["reset to 3"], (count) => [...numbered("new", count), "later"]));
+  await expect.poll(held).toEqual(wanted(reset, (count) => [...numbered("new", count), "later"]));
 });
 
 test("a history call after another home's ID is reset once a rollback of every host has lost that ID", async () => {
@@ -149,5 +160,5 @@ test("a history call after another home's ID is reset once a rollback of every h
   await copyHosts(network.bridges, "back");
   for (const channel of [own, other]) await say(client, channel, ["new"]);
   const pages = [...(await client.history([own, other], { after })), await client.history(other, { after })];
-  for (const { reset, messages } of pages) expect([reset?.seq, ...messages.map(textOf)]).toEqual([1, "new"]);
+  for (const { reset, messages } of pages) expect([reset?.seq, ...messages.map(textOf)]).toEqual([0, "kept", "new"]);
 });

@@ -66,6 +66,24 @@ test("unsent writes outlast a restart in their order, and a retry over HTTP over
   expect(shown(await after.state("diary"))).toEqual(["mood of ada: second"]);
 });
 
+test("another device's value under a used key is never acknowledged", async () => {
+  const [phone, laptop] = [await network.client("ada"), await network.client("ada")];
+  const overHttp = async (value: string) =>
+    (await request("PUT", "?channel=keys&name=mood&user=ada", value, "k")).status;
+  const fromLaptop = (value: string) => set(laptop, "keys", "mood", value, { key: "k" });
+  await set(phone, "keys", "mood", "first", { key: "k" });
+  await set(phone, "keys", "mood", "second");
+  await phone.state("keys");
+  await fromLaptop("first");
+  await expect(fromLaptop("other")).rejects.toMatchObject({ code: "key_reused" });
+  expect([await overHttp("first"), await overHttp("other")]).toEqual([204, 422]);
+
+  await (await phone.clearState("keys", "mood")).saved;
+  await expect.poll(() => overHttp("first"), { timeout: 30_000 }).toBe(409);
+  await expect(fromLaptop("third")).rejects.toMatchObject({ code: "superseded" });
+  expect([await overHttp("other"), shown(await phone.state("keys"))]).toEqual([409, []]);
+});
+
 test("the repeat of a cancelled write overwrites no later one", async () => {
   const ada = await network.client("ada");
   const write = (value: string) => ada.setState("retries", "mood", value, { key: value });

@@ -269,7 +269,7 @@ test("every tab is told of a restore that came between two hosts", async () => {
   await expect.poll(() => force().then(() => "forced", String), { interval: 500 }).toBe("forced");
   await say(bob, "club", ["new"]);
   await guests[0].call("connect");
-  for (const guest of guests) await sees(guest, { texts: ["kept", "lost", "new"], resets: [1] });
+  for (const guest of guests) await sees(guest, { texts: ["kept", "lost", "kept", "new"], resets: [0] });
   await expect.poll(guests[0].stored).toEqual(["kept", "new"]);
 });
 

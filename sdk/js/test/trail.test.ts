@@ -136,6 +136,16 @@ test("a reader who has read on past a loss, ahead of the watch, is not set back"
   expect(await answer({})).toEqual(["reset 4", "head 4"]);
 });
 
+test("a reset to the start spares a marker from before the loss", async () => {
+  const { watch, hear, answer } = rig();
+  watch.mark("club", place(1, 2, 200));
+  expect(await hear(place(1, 5, 500))).toEqual([]);
+  expect(await answer({})).toEqual(["head 5"]);
+  expect(await hear(place(2, 4, 800))).toEqual([]);
+  expect(await answer(resetTo(0))).toEqual([]);
+  expect(await answer({})).toEqual(["reset 2", "head 4"]);
+});
+
 test("a head goes back only after a reset, which keeps up with a reader who marks each post", async () => {
   const { watch, hear, answer } = rig();
   await hear(place(1, 10, 500));

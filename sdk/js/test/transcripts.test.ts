@@ -9,8 +9,8 @@ const STEP_MS = 10;
 function follow(s: Sending, [command = "", ...words]: string[]): void {
   const [first = 0, second = 0, third = 0] = words.map(Number);
   const attempt = () => BigInt(first);
-  if (command === "post") {
-    for (const key of words.slice(2)) s.post(words[0] ?? "", key, second);
+  if (command === "post" || command === "write") {
+    for (const key of words.slice(2)) s.post(words[0] ?? "", key, second, false, command === "write");
   } else if (command === "wait") {
     for (const end = s.now + first; s.now < end; s.tick()) s.now += STEP_MS;
   } else if (command === "saved" || command === "held") {
@@ -46,9 +46,9 @@ test.each(readdirSync(FOLDER).filter((name) => name.endsWith(".txt")))(
       return dueMs ? `, due at ${Number(dueMs) - s.offsetMs}` : ", never due";
     };
     const s: Sending = new Sending({
-      attempt: ({ key }, { attempt, behind, inDoubt, dueMs }, link) =>
+      attempt: ({ key }, { attempt, behind, inDoubt, patient, dueMs }, link) =>
         say(
-          `attempt ${attempt} on link ${link}: ${key}${behind && behind.key !== key ? `, behind ${behind.key}` : ""}${inDoubt ? ", in doubt" : ""}${due(dueMs)}`,
+          `attempt ${attempt} on link ${link}: ${key}${behind && behind.key !== key ? `, behind ${behind.key}` : ""}${inDoubt ? ", in doubt" : ""}${patient ? ", patient" : ""}${due(dueMs)}`,
         ),
       saved: ({ key }) => say(`saved ${key}`),
       waiting: ({ key }) => say(`refused ${key}`),

@@ -44,6 +44,23 @@ test("a primary is silent once it has missed a beat", () => {
   expect([1900, 2100].map((now) => new Watchdog().silent(heardAt(0), now))).toEqual([false, true]);
 });
 
+test.each([
+  ["a client with traffic", 1600, 4000],
+  ["an idle phone", 4200 - 10 * 70, 5000],
+])("no word of load keeps %s on a broken path for too long", (_, beatMs, limitMs) => {
+  const [rttMs, tickMs] = [70, 100];
+  const primary = { ...heardAt(0), rttMs, beatMs };
+  const watchdog = new Watchdog();
+  watchdog.hadStandby = true;
+  watchdog.noteSlack(60_000, false);
+  let now = 0;
+  for (; !watchdog.gone(primary, now); now += tickMs) {
+    if (watchdog.suspect(primary, now - rttMs)) watchdog.standbyAnswered({ stayMs: 0, slackMs: 60_000 }, now);
+    expect(now + 2 * rttMs).toBeLessThan(limitMs);
+  }
+  expect(now).toBeGreaterThan(beatMs);
+});
+
 test("a primary is suspected once it lacks a home that another seat may have", () => {
   const watchdog = new Watchdog();
   const verdicts = [[1, 2], [2]].map((everywhere) => {

@@ -45,7 +45,13 @@ async function postPictures(homes: number, silent: number, bytesPerMs: number, r
   }
 
   const WebSocket = new Proxy(ModelSocket, { construct: () => socket }) as unknown as SocketClass;
-  const owner: LinkOwner = { async opened() {}, arrived() {}, async received() {}, closed() {} };
+  const owner: LinkOwner = {
+    identify: ({ target }) => target,
+    async opened() {},
+    arrived() {},
+    async received() {},
+    closed() {},
+  };
   const link = Object.assign(new Link(WebSocket, { name: "", url: "" }, {} as Identity, owner), { welcomed: true });
   const moment = (now = performance.now()): Moment<Link> => {
     const roomOn = ({ upload }: Link, paced: number) => upload.room(now, paced);
@@ -130,4 +136,48 @@ test.each([
   expect(saved).toBe(6);
   expect(took).toBeLessThan(6.9 + expired);
   expect(slowestText).toBeLessThan(1.2);
+});
+
+test.each([
+  { kilobits: 32, channels: 1 },
+  { kilobits: 16, channels: 1 },
+  { kilobits: 32, channels: 7 },
+])(
+  "pictures to $channels channels that outlast their attempts at $kilobits kbit/s cross once",
+  { timeout: 300_000 },
+  (each) =>
+    Model.play({ rttMs: 40 }, async (model) => {
+      model.upBytesPerMs = each.kilobits / 8;
+      const picture = new Uint8Array(128 << 10);
+      const client = await model.client("ada");
+      await sleep(3000);
+      const posts = await Promise.all(numbered("album", each.channels).map((channel) => client.send(channel, picture)));
+      await sleep(1000);
+      posts.push(await client.send(posts[0]?.channel ?? "", "hello"));
+      await sleep((1.15 * each.channels * picture.length) / model.upBytesPerMs + 3000);
+      expect(posts.map(({ state }) => state)).toEqual(posts.map(() => "saved"));
+    }),
+);
+
+test("a pause in the words of a long upload is no silence of its bridge", async () => {
+  vi.useFakeTimers();
+  onTestFinished(() => void vi.useRealTimers());
+  const excusedMs = async (keeps: boolean) => {
+    const socket = new ModelSocket(new Way(0, () => false), new Way(0, () => false));
+    const owner: LinkOwner = {
+      identify: ({ target }) => target,
+      async opened() {},
+      arrived() {},
+      async received() {},
+      closed() {},
+    };
+    const Socket = new Proxy(ModelSocket, { construct: () => socket }) as unknown as SocketClass;
+    const link = new Link(Socket, { name: "b", url: "wss://b" }, {} as Identity, owner);
+    link.send({ case: "send", value: { content: { payload: PICTURE } } });
+    socket.give({ case: "progress", value: { bytesPerSecond: 4000, keeps } });
+    const toldAt = performance.now();
+    await vi.advanceTimersByTimeAsync(10_000);
+    return Math.round((link.flowedAt - toldAt) / 1000) * 1000;
+  };
+  expect([await excusedMs(false), await excusedMs(true)]).toEqual([0, 5000]);
 });

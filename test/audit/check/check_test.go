@@ -268,6 +268,11 @@ var tales = []tale{
 	{"an epoch that nobody forced", check.Reset, func(s *story) { s.fork(3) }},
 	{"a fork without a reset", check.Reset, func(s *story) { s.fork(); s.window(record.Forced, 3.5, 9) }},
 	{"a reset too far", check.Reset, func(s *story) { s.fork(2); s.window(record.Forced, 3.5, 9) }},
+	{"a loss of 7, and a reset to the fork", "", func(s *story) { s.loseAfter12(7, 12) }},
+	{"a loss of 7, and a reset past the fork", check.Reset, func(s *story) { s.loseAfter12(7, 11) }},
+	{"a loss of 8, and a reset twice as far", "", func(s *story) { s.loseAfter12(8, 4) }},
+	{"a loss of 8, and a reset further still", check.Reset, func(s *story) { s.loseAfter12(8, 3) }},
+	{"a connected reader's reset to the start", check.Reset, func(s *story) { s.loseAfter12(8, 0) }},
 	{"a restore long after its backup", "", func(s *story) { s.restoreLater(62) }},
 	{"a stale answer between a backup and its restore", check.History, func(s *story) {
 		s.restoreLater(62)
@@ -437,7 +442,7 @@ var tales = []tale{
 		s.rollBack(3)
 		s.ask(record.Query{After: s.messages[3].ID, ResetTo: new(uint64(2))}, 3, 5)
 	}},
-	{"a query whose reset goes back to the start", check.Reset, func(s *story) {
+	{"a query whose reset goes back to the start, since an ID proves nothing", "", func(s *story) {
 		s.rollBack(3)
 		s.ask(record.Query{After: s.messages[3].ID, ResetTo: new(uint64(0))}, 1, 2, 3, 5)
 	}},

@@ -209,6 +209,13 @@ func (c *checker) takeGap(r *reader, e *record.Event) {
 
 func (c *checker) takeReset(r *reader, e *record.Event) {
 	ch, held, keep := c.channel(e.Channel), r.held[e.Channel], r.upTo(e.Channel, e.Seq)
+	// A connection proves what it shares by the places that it has passed, of which it keeps the last 8 and then ever fewer.
+	bare, nearFork := true, false
+	if survived := ch.survivors(held, e.At); survived > 0 {
+		last := held[survived-1]
+		undone := r.place[e.Channel] - last.Seq
+		bare, nearFork = last.Time < r.asked.Add(clockError), survived < len(held) && undone >= 8 && last.Seq <= e.Seq+undone
+	}
 	switch {
 	case !c.mayReset(e.Channel, e.At):
 		c.breach(Reset, "%s was reset in %s at %v, which nobody had forced", r.Name, e.Channel, e.At)
@@ -216,7 +223,9 @@ func (c *checker) takeReset(r *reader, e *record.Event) {
 		c.breach(Reset, "%s was reset forwards in %s, from #%d to #%d", r.Name, e.Channel, r.place[e.Channel], e.Seq)
 	case r.Tail && e.Seq == 0 && len(held) > 0 && c.abandonedEpoch(held[0], e.At):
 		// A tail has one place for a whole shard, so its quiet channels go back with the others.
-	case keep < len(held) && !ch.mayUndo(held[keep], held[len(held)-1], e):
+	case r.Tail && keep < len(held) && c.unproven(e.Channel, held[len(held)-1].Time, e.At, bare) && (keep == 0 || held[keep-1].epoch < held[keep].epoch):
+	case nearFork:
+	case keep < len(held) && !ch.mayUndo(held[keep], held[len(held)-1], e) && !c.mayStartAgain(ch, held[keep], held[len(held)-1], e, bare):
 		c.breach(Reset, "%s was reset to %s #%d, and #%d had survived", r.Name, e.Channel, e.Seq, held[keep].Seq)
 	}
 	for _, m := range held[keep:] {

@@ -53,7 +53,7 @@ func (c *checker) checkQueryReset(q *record.Query, ch *channel) {
 		c.breach(Reset, "a query through %s at %v was reset after %s #%d, which had survived", q.Peer, q.Began, q.Channel, after.Seq)
 	case q.ResetTo != nil && !slices.ContainsFunc(ch.logs, func(l *log) bool { return l.epoch > after.epoch && skipsNothing(q, l) }):
 		c.breach(Reset, "a query through %s at %v was reset to %s #%d, which is past its start", q.Peer, q.Began, q.Channel, *q.ResetTo)
-	case q.ResetTo != nil && takesBackTooMuch(q, ch, after):
+	case q.ResetTo != nil && c.takesBackTooMuch(q, ch, after):
 		c.breach(Reset, "a query through %s at %v was reset to %s #%d, and the next had survived", q.Peer, q.Began, q.Channel, *q.ResetTo)
 	}
 }
@@ -77,15 +77,23 @@ func (c *checker) checkResetAfterAnotherChannel(q *record.Query, ch *channel, lo
 	case !slices.ContainsFunc(logs, func(l *log) bool { return skipsNothing(q, l) }):
 		c.breach(Reset, "a query through %s at %v was reset to %s #%d, which is past %s", q.Peer, q.Began, q.Channel, *q.ResetTo, q.After)
 	case first == nil || ch.revived(first) || *q.ResetTo == 0 && c.abandonedEpoch(first, q.Ended):
+	case *q.ResetTo == 0 && c.provesNothing(q, id):
 	case first.ID <= q.After && (!c.mayReset(q.Channel, q.Ended) || first.known().Add(c.slack) < record.TimeOf(id.Time())):
 		c.breach(Reset, "a query through %s at %v was reset to %s #%d, and the next had survived from before %s", q.Peer, q.Began, q.Channel, *q.ResetTo, q.After)
 	}
 }
 
+// provesNothing reports whether another channel's ID leaves a home without proof of what its reader shares. That is so after a
+// force, and for another home's lost ID, which may have gone in a rollback of this one too.
+func (c *checker) provesNothing(q *record.Query, id shardline.ID) bool {
+	home := c.channel(q.Channel).final().messages[0].shard()
+	return c.unproven(q.Channel, record.TimeOf(id.Time()), q.Ended, true) || id.Shard() != home && c.wasUndone(q.After, q.Ended)
+}
+
 // takesBackTooMuch reports whether a query's reset goes further back than that of a stream in its place may.
-func takesBackTooMuch(q *record.Query, ch *channel, after *saved) bool {
-	first := ch.logOf(after).at(*q.ResetTo + 1)
-	return first != nil && !ch.mayUndo(first, after, &record.Event{At: q.Ended, Seq: *q.ResetTo})
+func (c *checker) takesBackTooMuch(q *record.Query, ch *channel, after *saved) bool {
+	first, reset := ch.logOf(after).at(*q.ResetTo+1), &record.Event{At: q.Ended, Seq: *q.ResetTo}
+	return first != nil && !ch.mayUndo(first, after, reset) && !c.mayStartAgain(ch, first, after, reset, true)
 }
 
 // skipsNothing reports whether a query's reset names no message of a log that follows its start.

@@ -86,6 +86,13 @@ func (ch *channel) mayUndo(first, last *saved, reset *record.Event) bool {
 	})
 }
 
+// survivors counts a reader's first messages that no force had undone by a time.
+func (ch *channel) survivors(held []*saved, by record.Time) int {
+	return sort.Search(len(held), func(i int) bool {
+		return slices.ContainsFunc(ch.logs, func(l *log) bool { return l.epoch > held[len(held)-1].epoch && l.from <= by && !l.has(held[i]) })
+	})
+}
+
 // abandonedEpoch reports whether, by a time, a message's shard was restored from a disk that knew nothing of its last epoch.
 func (c *checker) abandonedEpoch(m *saved, by record.Time) bool {
 	for _, ch := range c.channels {

@@ -81,6 +81,23 @@ func (s *story) fork(resets ...uint64) {
 	s.save(message(4, 1, 10, "k5"))
 }
 
+// loseAfter12 has a force keep 12 messages and lose some more, and then resets the stream.
+func (s *story) loseAfter12(lost, reset uint64) {
+	for seq := uint64(5); seq <= 12+lost; seq++ {
+		s.save(message(seq, 0, float64(seq), fmt.Sprint("k", seq)))
+	}
+	s.window(record.Forced, 12.5, 30)
+	s.window(record.Stall, 25, 30)
+	s.events = append(s.events, &record.Event{Kind: record.EventReset, At: at(30), Channel: "c", Seq: reset})
+	s.save(message(13, 1, 31, "new"))
+	last := s.events[len(s.events)-1]
+	s.events = s.events[:len(s.events)-1]
+	for i := reset; i < 12; i++ {
+		s.events = append(s.events, &record.Event{Kind: record.EventMessage, At: at(30.1), Message: &s.messages[i]})
+	}
+	s.events = append(s.events, last)
+}
+
 // forceTwice has a force's epoch acknowledge seq 4 before it is cut short. Its repeat saves a seq, after any resets.
 func (s *story) forceTwice(seq uint64, resets ...uint64) {
 	s.fork(3)

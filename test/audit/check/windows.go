@@ -96,3 +96,22 @@ func (c *checker) lastOutage(channel string) (ended record.Time) {
 	}
 	return ended
 }
+
+// unproven reports whether a channel was restored or rolled back between two times, by a copy that cannot show what its readers share.
+// For a reader that comes with a bare place, any force is such a one.
+func (c *checker) unproven(channel string, since, at record.Time, bare bool) bool {
+	return slices.ContainsFunc(c.windows(record.Forced, channel), func(w *record.Window) bool {
+		return (w.Restarted || bare) && since <= w.To.Add(clockError) && c.outageOf(w, channel) <= at
+	})
+}
+
+// mayStartAgain reports whether a reader of a message that such a copy has undone may be reset to the channel's start, or to the end of an earlier epoch.
+func (c *checker) mayStartAgain(ch *channel, first, last *saved, reset *record.Event, bare bool) bool {
+	return c.unproven(ch.name, last.Time, reset.At, bare) && ch.mayUndo(last, last, &record.Event{At: reset.At, Seq: last.Seq}) &&
+		(reset.Seq == 0 || beginsEpoch(ch.logOf(last), first))
+}
+
+func beginsEpoch(l *log, m *saved) bool {
+	before := l.at(m.Seq - 1)
+	return before != nil && before.epoch < m.epoch
+}

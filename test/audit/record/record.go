@@ -281,6 +281,8 @@ type Window struct {
 	Silent bool `json:"silent,omitempty"`
 	// SameEpoch marks a Forced that nobody ordered: hosts went back to snapshots, and their shards went on.
 	SameEpoch bool `json:"same_epoch,omitempty"`
+	// Restarted marks a Forced from a copy whose bridge had not kept running, so that nothing need prove what a reader shares with it.
+	Restarted bool `json:"restarted,omitempty"`
 	// Repeat marks a force that follows one which was cut short, and so starts from whatever that one had begun.
 	Repeat bool `json:"repeat,omitempty"`
 	// Returned marks a force whose lost bridges came back for a Recovery, so that every acknowledged post must outlast it.

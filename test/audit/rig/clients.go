@@ -82,14 +82,14 @@ func (r *rig) openMember(name, user string, index int) *device {
 	return d
 }
 
-// openWith starts a peer of the Go package. Every third one is a leaf.
+// openWith starts a peer of the Go package. Every third one is a leaf. With gateways, all use those.
 func (r *rig) openWith(name string, grant load.GrantFunc, index int) *device {
 	m, d := r.netmap(), &device{}
 	options := shardline.Options{
 		Network: m.Network.String(), Bridges: []string{r.bridges[0].Address}, Shard: new(index % shards), Dial: d.faults.DialAsPeer,
 		Grant: grant,
 	}
-	if index%3 != 0 {
+	if !r.throughGateways(&options) && index%3 != 0 {
 		options.Listener = d.faults.Listen(need(net.Listen("tcp", "127.0.0.1:0")))
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
@@ -124,10 +124,7 @@ func (r *rig) openPhone(index int) *load.Phone {
 	name, user := fmt.Sprint("phone-", index), fmt.Sprint("user-", index)
 	config := phone.Config{
 		Bin: r.Bin, Dir: filepath.Join(r.dir, name), User: user, Network: r.netmap().Network.String(),
-		Channels: r.channels[index*len(r.channels)/shards:], Grant: r.grants(user, "audit/"),
-	}
-	for _, b := range r.bridges {
-		config.Bridges = append(config.Bridges, b.Web)
+		Channels: r.channels[index*len(r.channels)/shards:], Grant: r.grants(user, "audit/"), Bridges: r.webURLs(),
 	}
 	if r.lapses && index < r.Phones/2 {
 		config.Grant = r.lapse(name, user, true)

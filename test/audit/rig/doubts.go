@@ -98,7 +98,7 @@ func backUpCutOff(b *node, dir string) {
 
 // copyLeader returns the function that forces a bridge's shards from the disk that it has now.
 func (r *rig) copyLeader(leader *node, whole record.Time) (force func()) {
-	forced := r.note(record.Window{Kind: record.Forced, Channels: r.sharedBy(leader), From: whole})
+	forced := r.note(record.Window{Kind: record.Forced, Channels: r.sharedBy(leader), From: whole, Restarted: true})
 	leader.kill()
 	putBack := leader.keepCopy()
 	leader.launch()

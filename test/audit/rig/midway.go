@@ -89,7 +89,7 @@ func interrupted(r *rig) {
 	})
 	// Readers may have seen each force's epoch, and a window excuses one.
 	for i := range forcesCutShort + 1 {
-		r.note(record.Window{Kind: record.Forced, From: whole, Repeat: i > 0})()
+		r.note(record.Window{Kind: record.Forced, From: whole, Repeat: i > 0, Restarted: true})()
 	}
 	r.rest(outage)
 	r.load.Touch()

@@ -25,7 +25,12 @@ func moderation(r *rig) {
 		func(b *node) { r.freeze(b, outage) },
 		func(b *node) { r.down(b, "disk emptied", outage, b.wipe) },
 	}
-	for _, c := range kindsOfCut {
+	cuts := kindsOfCut
+	if r.gatewayCount > 0 {
+		// It is then the outlaw's gateway that fails, which cannot be cut off here.
+		faults, cuts = slices.Repeat(faults[:2], 3), nil
+	}
+	for _, c := range cuts {
 		faults = append(faults, func(b *node) { r.cut(b, c, outage) })
 	}
 	m := r.moderate(len(faults))
@@ -39,7 +44,7 @@ func moderation(r *rig) {
 			time.Sleep(time.Second)
 			revoked <- attempt(func() { r.revoke(outlaw.User, []string{"", m.Channels[i%shards], moderatedPrefix}[i%3]) })
 		}()
-		harm(r.bridges[slices.IndexFunc(r.bridges, func(b *node) bool { return b.Name == outlaw.Bridge })])
+		harm(r.serverNamed(outlaw.Bridge))
 		must(<-revoked)
 		r.rest(outage / 2)
 	}
@@ -81,9 +86,8 @@ func (r *rig) openModerated(user string, shard int, backend bool) *shardline.Pee
 	scope := map[string]any{"prefixes": []string{moderatedPrefix}}
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
-	peer := need(shardline.Open(ctx, shardline.Options{
+	options := shardline.Options{
 		Network: r.netmap().Network.String(), Bridges: []string{r.bridges[0].Address}, Shard: new(shard % 2), Dial: new(fault.Node).DialAsPeer,
-		Listener: need(net.Listen("tcp", "127.0.0.1:0")),
 		Grant: func(_ context.Context, identity string) (string, error) {
 			claims := jwt.MapClaims{"sub": user, "identity": identity, "iat": issued.Unix(), "exp": issued.Add(time.Hour).Unix(), "read": scope, "post": scope}
 			if backend {
@@ -91,7 +95,11 @@ func (r *rig) openModerated(user string, shard int, backend bool) *shardline.Pee
 			}
 			return jwt.NewWithClaims(jwt.SigningMethodEdDSA, claims).SignedString(issuer)
 		},
-	}))
+	}
+	if backend || !r.throughGateways(&options) {
+		options.Listener = need(net.Listen("tcp", "127.0.0.1:0"))
+	}
+	peer := need(shardline.Open(ctx, options))
 	r.closers = append(r.closers, peer)
 	return peer
 }

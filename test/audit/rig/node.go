@@ -16,7 +16,7 @@ import (
 	"github.com/shardline/shardline/test/rig/launch"
 )
 
-// node is a bridge's or a peer's process.
+// node is a bridge's, a gateway's or a peer's process.
 type node struct {
 	localnet.Node
 	process *localnet.Process
@@ -137,7 +137,9 @@ type bridgeStatus struct {
 	Name       string
 	MapVersion uint64 `json:"map_version"`
 	Shards     []seatStatus
-	Counters   struct {
+	// Only a gateway has Peers.
+	Peers    int
+	Counters struct {
 		LoadBytes uint64 `json:"load_bytes"`
 		PressedMs uint64 `json:"pressed_ms"`
 	}

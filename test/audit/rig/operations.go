@@ -221,7 +221,7 @@ func (r *rig) backUp() (restore func()) {
 // backUpOf restores a shard from the best of the bridges that have a seat in it. They have all that was
 // acknowledged before a time.
 func (r *rig) backUpOf(kept []*node, take func(*node, string), whole record.Time, flags ...string) (restore func()) {
-	forced := r.note(record.Window{Kind: record.Forced, From: whole})
+	forced := r.note(record.Window{Kind: record.Forced, From: whole, Restarted: true})
 	putBack, command := r.takeBackups(kept, take)
 	command = append(command, flags...)
 	r.rest(3 * time.Second)

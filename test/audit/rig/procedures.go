@@ -207,7 +207,7 @@ func (r *rig) restoreAfterAMoveFromAnOldFolder() {
 	frozen := r.others(former, holder)[0]
 	end := r.label("backups while %s is frozen", frozen.Name)
 	frozen.signal(syscall.SIGSTOP)
-	forced := r.note(record.Window{Kind: record.Forced})
+	forced := r.note(record.Window{Kind: record.Forced, Restarted: true})
 	putBack, command := r.takeBackups(append([]*node{former}, r.others(former, frozen)...), r.orderBackup)
 	frozen.signal(syscall.SIGCONT)
 	r.awaitHealth()

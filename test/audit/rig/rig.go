@@ -54,6 +54,7 @@ type rig struct {
 	random         *rand.Rand
 	out            *record.Writer
 	bridges, peers []*node
+	gateways       []*node
 	devices        []*device
 	phones         []*load.Phone
 	issuer         atomic.Pointer[ed25519.PrivateKey]
@@ -117,7 +118,7 @@ func (s Scenario) Run(dir string, options Options) (*check.Report, error) {
 }
 
 func (r *rig) close() (err error) {
-	for _, n := range slices.Concat(r.peers, r.bridges) {
+	for _, n := range slices.Concat(r.peers, r.gateways, r.bridges) {
 		err = errors.Join(err, attempt(n.kill))
 	}
 	for _, closer := range r.closers {
@@ -133,7 +134,7 @@ func (r *rig) startNodes() {
 	must(os.MkdirAll(r.dir, 0o700))
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
-	up, listed, err := launch.Up(ctx, r.program(), r.dir, launch.Size{Shards: shards, Bridges: cmp.Or(r.bridgeCount, 4), Peers: cmp.Or(r.peerCount, 8)})
+	up, listed, err := launch.Up(ctx, r.program(), r.dir, launch.Size{Shards: shards, Bridges: cmp.Or(r.bridgeCount, 4), Peers: cmp.Or(r.peerCount, 8), Gateways: r.gatewayCount})
 	must(err)
 	up.Stop()
 	for _, entry := range listed {
@@ -144,14 +145,17 @@ func (r *rig) startNodes() {
 		if n.Web != "" {
 			r.reserve(strings.TrimPrefix(n.Web, "ws://"))
 		}
-		if n.Role == localnet.RolePeer {
+		switch n.Role {
+		case localnet.RolePeer:
 			r.peers = append(r.peers, n)
-		} else {
+		case localnet.RoleGateway:
+			r.gateways = append(r.gateways, n)
+		default:
 			r.bridges = append(r.bridges, r.equip(n))
 		}
 		n.launch()
 	}
-	awaitReady(slices.Concat(r.bridges, r.peers)...)
+	awaitReady(slices.Concat(r.bridges, r.gateways, r.peers)...)
 }
 
 // equip has a bridge run under conditions, if the scenario needs that.

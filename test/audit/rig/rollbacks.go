@@ -42,7 +42,7 @@ func rollbacksFed(r *rig) {
 func (r *rig) rollBack(what string, hosts, down []*node) {
 	all := slices.Concat(hosts, down)
 	marked := len(all) < len(r.bridges)
-	forced := record.Window{Kind: record.Forced, SameEpoch: !marked}
+	forced := record.Window{Kind: record.Forced, SameEpoch: !marked, Restarted: true}
 	if marked {
 		// A force gives new IDs to what its survivor did not know to be committed.
 		forced.From = record.Now().Add(-time.Second)

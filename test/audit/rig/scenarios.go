@@ -17,6 +17,8 @@ type Scenario struct {
 	refuses bool
 	// bridgeCount defaults to 4.
 	bridgeCount int
+	// With gatewayCount, the phones and the peers of the Go package use gateways.
+	gatewayCount int
 	// peerCount is peer processes, and deviceCount peers of the Go package. Both default to 8.
 	peerCount, deviceCount int
 	// lurkerCount is further peers of the Go package, which never post.
@@ -96,5 +98,13 @@ var Scenarios = []Scenario{
 	{Name: "tails-forced", About: "tails, and subscribers that want only the newest, through single faults and a force", play: tailed(singleFaults, force), conditions: true},
 	{Name: "tails-restored", About: "the same through two bridges down, and two restores", play: tailed(twoDown, wrongBackup)},
 	{Name: "tails-rolled-back", About: "the same while hosts go back to snapshots", play: tailed(rollbacks), Phones: 2},
+	{Name: "gateways", About: "gateways killed, frozen, added and drained, and one frozen with a bridge", play: gatewayFaults, gatewayCount: 3, peerCount: 4, Phones: 4},
+	{Name: "gateways-away", About: "every gateway frozen, and then killed", play: gatewaysAway, gatewayCount: 3, peerCount: 4, Phones: 2},
+	{Name: "gateways-rekeyed", About: "gateways moved to a new credential, and the old one revoked while it is in use", play: rekeyed, gatewayCount: 3, peerCount: 4, Phones: 2},
+	{Name: "gateways-phones", About: "through gateways: clients killed and suspended, while bridges fail", play: phones, conditions: true, gatewayCount: 3, peerCount: 4, Phones: 4},
+	{Name: "gateways-stalled", About: "through gateways: two bridges down, a long blackout and a restore", play: stalled, gatewayCount: 3, peerCount: 4, Phones: 2},
+	{Name: "gateways-rolled-back", About: "through gateways: hosts back to snapshots", play: rollbacks, gatewayCount: 3, peerCount: 4, lurkerCount: 4, Phones: 2},
+	{Name: "gateways-grants", About: "through gateways: grants renewed, expired and given back while bridges fail", play: grants, conditions: true, lapses: true, gatewayCount: 3, peerCount: 4, Phones: 2},
+	{Name: "gateways-moderated", About: "users revoked while their gateway is frozen or dead", play: moderation, conditions: true, gatewayCount: 3, peerCount: 4, deviceCount: 4},
 	Quick,
 }

@@ -32,7 +32,7 @@ func (r *rig) forceLate(what string, bridges []*node, change func(), command []s
 
 // backUpAll returns the function that starts a backup of every bridge without a force.
 func (r *rig) backUpAll(what string) (startUnforced func()) {
-	forced := record.Window{Kind: record.Forced, From: record.Now().Add(-time.Second)}
+	forced := record.Window{Kind: record.Forced, From: record.Now().Add(-time.Second), Restarted: true}
 	putBack, command := r.takeBackups(r.shuffled(), r.orderBackup)
 	r.rest(3 * time.Second)
 	return func() { r.forceLate(what, r.bridges, putBack, command, forced) }
@@ -55,7 +55,7 @@ func (r *rig) loseTwo(what string, lost []*node, change func()) {
 
 // loseAll changes every disk to one that has what was acknowledged before a time.
 func (r *rig) loseAll(what string, whole record.Time, change func(), flags ...string) {
-	r.forceLate(what, r.bridges, change, append(withSurvivors(r.forceShardsOf(), r.bridges), flags...), record.Window{Kind: record.Forced, From: whole})
+	r.forceLate(what, r.bridges, change, append(withSurvivors(r.forceShardsOf(), r.bridges), flags...), record.Window{Kind: record.Forced, From: whole, Restarted: true})
 }
 
 func twoEmptied(r *rig) {

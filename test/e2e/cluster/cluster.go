@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"path/filepath"
@@ -26,12 +27,14 @@ type Size launch.Size
 
 // Cluster is a network that `shardline up` runs until the test ends. A failed test prints its logs.
 type Cluster struct {
-	Dir            string
-	Bridges, Peers []*Node
+	Dir                      string
+	Bridges, Gateways, Peers []*Node
 
 	t    testing.TB
 	size Size
 	up   *localnet.Process
+	// kept holds the nodes' ports while `up` does not.
+	kept []io.Closer
 }
 
 // Up starts a network.
@@ -46,6 +49,7 @@ func UpIn(t testing.TB, dir string, size Size) *Cluster {
 	c := &Cluster{Dir: dir, t: t, size: size}
 	t.Cleanup(func() {
 		c.Stop()
+		c.releasePorts()
 		if t.Failed() {
 			c.printLogs()
 		}
@@ -60,6 +64,7 @@ func (c *Cluster) Start(flags ...string) {
 	program := Binary(c.t)
 	ctx, cancel := context.WithTimeout(context.Background(), Patience)
 	defer cancel()
+	c.releasePorts()
 	up, nodes, err := launch.Up(ctx, program, c.Dir, launch.Size(c.size), flags...)
 	if err != nil {
 		c.t.Fatal(err)
@@ -73,9 +78,12 @@ func (c *Cluster) Start(flags ...string) {
 func (c *Cluster) register(entry localnet.Node) *Node {
 	node := c.Node(entry.Name)
 	if node == nil {
-		if node = (&Node{t: c.t}); entry.Role == localnet.RoleBridge {
+		switch node = (&Node{t: c.t}); entry.Role {
+		case localnet.RoleBridge:
 			c.Bridges = append(c.Bridges, node)
-		} else {
+		case localnet.RoleGateway:
+			c.Gateways = append(c.Gateways, node)
+		default:
 			c.Peers = append(c.Peers, node)
 		}
 	}
@@ -93,7 +101,27 @@ func (c *Cluster) Stop() {
 	}
 	if c.up != nil {
 		c.up.Stop()
+		c.keepPorts()
 	}
+}
+
+func (c *Cluster) keepPorts() {
+	for _, node := range c.Nodes() {
+		for _, url := range []string{node.Address, node.Admin, node.Web, node.API} {
+			if address := url[strings.LastIndex(url, "/")+1:]; address != "" {
+				if _, release, err := ports.Reserve(address); err == nil {
+					c.kept = append(c.kept, release)
+				}
+			}
+		}
+	}
+}
+
+func (c *Cluster) releasePorts() {
+	for _, port := range c.kept {
+		_ = port.Close()
+	}
+	c.kept = nil
 }
 
 // Output returns what `up` has printed.
@@ -108,8 +136,8 @@ func (c *Cluster) printLogs() {
 	}
 }
 
-// Nodes returns the bridges, then the peers.
-func (c *Cluster) Nodes() []*Node { return slices.Concat(c.Bridges, c.Peers) }
+// Nodes returns the bridges, then the gateways, then the peers.
+func (c *Cluster) Nodes() []*Node { return slices.Concat(c.Bridges, c.Gateways, c.Peers) }
 
 // Node returns the node with a name, or nil.
 func (c *Cluster) Node(name string) *Node {

@@ -101,7 +101,7 @@ func (n *Node) Start() {
 	n.AwaitReady()
 }
 
-// AwaitReady waits until a bridge is cleared in all its shards, or a peer has a bridge.
+// AwaitReady waits until a bridge is cleared in all its shards, a gateway is ready, or a peer has a bridge.
 func (n *Node) AwaitReady() {
 	n.t.Helper()
 	Eventually(n.t, func() error {
@@ -110,7 +110,7 @@ func (n *Node) AwaitReady() {
 		}
 		ctx, cancel := context.WithTimeout(context.Background(), Patience)
 		defer cancel()
-		if n.Role == localnet.RoleBridge {
+		if n.Role != localnet.RolePeer {
 			_, err := n.Get("/readyz")
 			return err
 		}

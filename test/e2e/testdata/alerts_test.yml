@@ -57,3 +57,21 @@ tests:
           - exp_labels: { severity: page, shard: "2" }
             exp_annotations: { summary: "Readers of shard 2 miss saved posts that a bridge has kept. Run shardline network recover 2." }
       - { alertname: ShardlinePostsStranded, eval_time: 3m }
+  - name: one gateway is down, and then the other is not ready
+    interval: 1m
+    input_series:
+      - { series: 'up{job="shardline-gateway", instance="g1"}', values: "0x9" }
+      - { series: 'up{job="shardline-gateway", instance="g2"}', values: "1x9" }
+      - { series: 'shardline_gateway_ready{job="shardline-gateway", instance="g2"}', values: "1x6 0x2" }
+    alert_rule_test:
+      - { alertname: ShardlineNoGatewayIsReady, eval_time: 6m }
+      - alertname: ShardlineGatewayDown
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: { severity: ticket, job: shardline-gateway, instance: g1 }
+            exp_annotations: { summary: The gateway g1 is down or not ready. Its /readyz says what it waits for. }
+      - alertname: ShardlineNoGatewayIsReady
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations: { summary: No gateway takes phones and browsers. Their /readyz and logs say why. }

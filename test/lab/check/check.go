@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/shardline/shardline/test/lab/phases"
 	"github.com/shardline/shardline/test/lab/record"
 )
 
@@ -27,6 +28,7 @@ type checker struct {
 	complete bool
 	skew     int64
 	examples map[*int64]int
+	blame    *blame
 }
 
 // Records checks one run's records against every promise.
@@ -35,7 +37,7 @@ func Records(records []*record.Record) (*Report, error) {
 		return nil, err
 	}
 	run := records[0].Run
-	c := &checker{report: newReport(run), ledgers: map[string]*ledger{}, examples: map[*int64]int{}}
+	c := &checker{report: newReport(run), ledgers: map[string]*ledger{}, examples: map[*int64]int{}, blame: newBlame(records)}
 	if run.Machines > 1 {
 		c.skew = machineSkewMS
 	}
@@ -44,6 +46,7 @@ func Records(records []*record.Record) (*Report, error) {
 	c.checkAudited(records)
 	c.noteGroupTime(records)
 	figures := record.NewFigures(run.DurationMS, run.CalmMS)
+	var machines []phases.Machine
 	for _, r := range records {
 		for _, stream := range r.AllStreams() {
 			c.checkStream(r.Machine, stream)
@@ -67,9 +70,15 @@ func Records(records []*record.Record) (*Report, error) {
 		}
 		c.report.Hosts = append(c.report.Hosts, newHost(r, timed, c.report.Broken.Late-late))
 		figures.Merge(timed)
+		machines = append(machines, phases.Machine{Record: r, Timed: timed})
 	}
 	c.report.summarize(records, figures)
 	c.listSlowest(figures.Slowest)
+	var faults []record.Fault
+	for _, window := range c.report.Faults {
+		faults = append(faults, window.Fault)
+	}
+	c.report.Table = phases.Of(machines, figures, faults)
 	return c.report, nil
 }
 
@@ -224,7 +233,8 @@ func (c *checker) enterPosts(peer record.Peer) {
 func (c *checker) checkTimes(r *record.Record) record.Figures {
 	late, machine, all := &c.report.Broken.Late, r.Figures, record.NewFigures(r.Run.DurationMS, r.Run.CalmMS)
 	for _, slow := range machine.Slow {
-		if post := c.ledger(slow.Channel).post(slow.Seq); post != nil {
+		post := c.ledger(slow.Channel).post(slow.Seq)
+		if post != nil {
 			slow.Clock = clockOf(post)
 		}
 		took := slow.Arrived - slow.Clock
@@ -232,11 +242,14 @@ func (c *checker) checkTimes(r *record.Record) record.Figures {
 			all.AddDelivery(slow.Kind, took*1000, slow.Count)
 		}
 		if took > record.PromiseMS {
+			c.blame.add(&c.report.Starved, r, slow, post)
 			c.count(late, slow.Count, "late: channel %q, seq %d, posted at %d ms, took %d ms to reach peer %d and %d others",
 				slow.Channel, slow.Seq, slow.Clock, took, slow.Peer, slow.Count-1)
 		}
 	}
 	c.count(late, machine.Overflow, "late: %d more deliveries on machine %d", machine.Overflow, r.Machine)
+	c.report.Starved.Unlisted += machine.Overflow
+	c.count(&c.report.Broken.SlowReturns, machine.SlowReturns, "slow: %d returns on machine %d took over 5 s more than their bytes need", machine.SlowReturns, r.Machine)
 	machine.Slow = nil
 	all.Merge(machine)
 	return all

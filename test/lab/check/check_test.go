@@ -292,3 +292,37 @@ func TestAnEarlyIDMovesNoClockBeforeTheSend(t *testing.T) {
 		t.Errorf("the notes do not tell of the ID: %q", report.Notes)
 	}
 }
+
+func TestALateDeliveryNamesWhoWasStarvedMeanwhileAndStaysLate(t *testing.T) {
+	fullAt := func(step int) []int64 { return append(make([]int64, step), 950) }
+	for want, spoil := range map[check.Starved]func(*run){
+		{Nobody: 1}: func(r *run) { r.sender.Load.Busy, r.receiver.Load.Still = fullAt(0), fullAt(7) },
+		{Sender: 1}: func(r *run) { r.sender.Load.Busy = fullAt(1) },
+		{Reader: 1}: func(r *run) { r.receiver.Load.Still = fullAt(6) },
+		{Relay: 1}:  func(r *run) { r.receiver.Figures.Slow[0].RelayLagged = true },
+		{Bridge: 1, Reader: 1}: func(r *run) {
+			r.receiver.Load.Busy, r.receiver.Seats, r.receiver.Bridges = fullAt(3), [][]int{{0, 1, 2}}, []record.BridgeUsage{{Bridge: 2}}
+		},
+	} {
+		r := newRun()
+		r.sender.Figures.StepMS = 1000
+		r.arrives(backlog+1, postedAt(backlog+1)+5100)
+		spoil(r)
+		if report := r.check(t); report.Starved != want || report.Broken != (check.Broken{Late: 1}) {
+			t.Errorf("got %+v and %+v, want %+v and one late", report.Starved, report.Broken, want)
+		}
+	}
+}
+
+func TestStolenTimeIsReportedApartAndASlowReturnFailsTheRun(t *testing.T) {
+	r := newRun()
+	r.receiver.Totals[record.ClockStops].Ticks = record.Ticks{Busy: 70, Stolen: 30, All: 100}
+	r.receiver.Figures.SlowReturns = 2
+	report := r.check(t)
+	if host := report.Hosts[1]; host.Stolen != 0.3 || host.Own != 0.4 || host.Busy != 0.7 {
+		t.Errorf("the host is %+v", host)
+	}
+	if report.Held || report.Broken != (check.Broken{SlowReturns: 2}) {
+		t.Errorf("held: %v, with %+v", report.Held, report.Broken)
+	}
+}

@@ -111,18 +111,28 @@ type Host struct {
 	Peers   int `json:"peers"`
 	Bridges int `json:"bridges"`
 	// Busy is the share of its cores in use while the clock ran, and PeakBusy in its fullest step.
-	Busy       float64 `json:"busy"`
-	CalmBusy   float64 `json:"calm_busy"`
-	PeakBusy   float64 `json:"peak_busy"`
+	Busy     float64 `json:"busy"`
+	CalmBusy float64 `json:"calm_busy"`
+	PeakBusy float64 `json:"peak_busy"`
+	// Stolen is the part of Busy that the hypervisor took, and Own the rest. Still is the share of the run in which the host stood still.
+	Stolen     float64 `json:"stolen"`
+	Own        float64 `json:"own"`
+	Still      float64 `json:"still"`
 	JoinMS     int64   `json:"join_ms"`
 	Late       int64   `json:"late"`
 	DeliveryMS Spread  `json:"delivery_ms"`
 }
 
 func newHost(machine *record.Record, figures record.Figures, late int64) Host {
+	from, to := machine.Totals[record.ClockStarts], machine.Totals[record.ClockStops]
+	stolen, all, still := to.Stolen-from.Stolen, to.All-from.All, int64(0)
+	for _, step := range machine.Load.Still {
+		still += step
+	}
 	return Host{Machine: machine.Machine, Cores: machine.Cores, Peers: len(machine.Peers), Bridges: len(machine.Bridges),
 		Busy: busyBetween(machine, record.ClockStarts, record.ClockStops), CalmBusy: busyBetween(machine, record.ClockStarts, record.CalmEnds),
 		PeakBusy: ratio(slices.Max(append([]int64{0}, machine.Load.Busy...)), 1000), JoinMS: machine.JoinMS,
+		Stolen: ratio(stolen, all), Own: ratio(to.Busy-from.Busy-stolen, all), Still: ratio(still, 1000*int64(len(machine.Load.Still))),
 		Late: late, DeliveryMS: spread(figures.BySize.Between(0, math.MaxInt64), usPerMS)}
 }
 

@@ -3,6 +3,7 @@ package check
 import (
 	"math"
 
+	"github.com/shardline/shardline/test/lab/phases"
 	"github.com/shardline/shardline/test/lab/record"
 )
 
@@ -29,6 +30,7 @@ type Report struct {
 	ClockOffsetMS float64 `json:"clock_offset_ms"`
 
 	Broken   Broken   `json:"broken"`
+	Starved  Starved  `json:"starved"`
 	Findings []string `json:"findings,omitempty"`
 	Notes    []string `json:"notes,omitempty"`
 	Sends    Sends    `json:"sends"`
@@ -64,6 +66,8 @@ type Report struct {
 
 	Slowest []record.Trace `json:"slowest,omitempty"`
 
+	Table phases.Table `json:"table"`
+
 	WorstHost      Host            `json:"worst_host"`
 	Hosts          []Host          `json:"hosts"`
 	PeerCounters   record.Counters `json:"peer_counters"`
@@ -85,6 +89,7 @@ type Broken struct {
 	Duplicated      int64 `json:"duplicated"`
 	Misordered      int64 `json:"misordered"`
 	Late            int64 `json:"late"`
+	SlowReturns     int64 `json:"slow_returns"`
 	BadHistory      int64 `json:"bad_history"`
 	Unanswered      int64 `json:"unanswered"`
 	RefusedButSaved int64 `json:"refused_but_saved"`
@@ -130,8 +135,10 @@ type Cost struct {
 	PeerShare            float64 `json:"peer_share"`
 	CopiesPerBridge      float64 `json:"copies_per_bridge"`
 	BridgeCores          float64 `json:"bridge_cores"`
-	BridgeKBPerLink      float64 `json:"bridge_kb_per_link"`
-	PeerCores            float64 `json:"peer_cores"`
+	// GatewayCores is the part of BridgeCores that gateways used.
+	GatewayCores    float64 `json:"gateway_cores,omitempty"`
+	BridgeKBPerLink float64 `json:"bridge_kb_per_link"`
+	PeerCores       float64 `json:"peer_cores"`
 }
 
 // PeerCost is the spread of costs over peers.
@@ -151,6 +158,7 @@ type PeerCost struct {
 // BridgeCost is one bridge's cost. The report lists the busiest first.
 type BridgeCost struct {
 	Bridge     int             `json:"bridge"`
+	Gateway    bool            `json:"gateway,omitempty"`
 	Cores      float64         `json:"cores"`
 	WireMBPerS float64         `json:"wire_mb_per_s"`
 	ResidentMB float64         `json:"resident_mb"`

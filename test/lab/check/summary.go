@@ -121,6 +121,9 @@ func (r *Report) summarizeCost(records []*record.Record, figures record.Figures)
 			cost := BridgeCost{Bridge: used.Bridge, Cores: ratio(used.CPUUS, durationUS), WireMBPerS: ratio(used.WireBytes, durationUS),
 				ResidentMB: ratio(used.ResidentBytes, megabyte), Copies: ratio(used.FeedReceived, used.FeedReceived-used.FeedDuplicates),
 				Links: used.Links, OpenFiles: used.OpenFiles, Counters: used.Counters}
+			if cost.Gateway = machine.Run.Gateways > 0 && used.Bridge >= machine.Run.Bridges; cost.Gateway {
+				r.Cost.GatewayCores += cost.Cores
+			}
 			r.BridgeCounters.Add(used.Counters)
 			r.Bridges = append(r.Bridges, cost)
 			r.Cost.CopiesPerBridge = max(r.Cost.CopiesPerBridge, cost.Copies)

@@ -7,22 +7,12 @@ import (
 	"github.com/shardline/shardline"
 )
 
-// besidePosts is a device's state and signals.
-type besidePosts interface {
-	setState(ctx context.Context, channel, name, value string) error
-	// state returns a channel's values by name.
-	state(ctx context.Context, channel string) (map[string]string, error)
-	signal(ctx context.Context, channel string, payload []byte) error
-	// listen yields a channel's signals until ctx ends.
-	listen(ctx context.Context, channel string) iter.Seq[shardline.SignalEvent]
+func (d Device) setState(ctx context.Context, channel, name, value string) error {
+	return d.SetState(ctx, channel, shardline.StateKey{Name: name}, []byte(value), shardline.WithKey(value))
 }
 
-func (n Native) setState(ctx context.Context, channel, name, value string) error {
-	return n.SetState(ctx, channel, shardline.StateKey{Name: name}, []byte(value), shardline.WithKey(value))
-}
-
-func (n Native) state(ctx context.Context, channel string) (map[string]string, error) {
-	state, err := n.State(ctx, shardline.StateQuery{Channel: channel})
+func (d Device) state(ctx context.Context, channel string) (map[string]string, error) {
+	state, err := d.State(ctx, shardline.StateQuery{Channel: channel})
 	values := map[string]string{}
 	for _, e := range state.Entries {
 		values[e.Name] = string(e.Value)
@@ -30,13 +20,13 @@ func (n Native) state(ctx context.Context, channel string) (map[string]string, e
 	return values, err
 }
 
-func (n Native) signal(ctx context.Context, channel string, payload []byte) error {
-	return n.Signal(ctx, channel, payload, typingLifetime)
+func (d Device) signal(ctx context.Context, channel string, payload []byte) error {
+	return d.Signal(ctx, channel, payload, typingLifetime)
 }
 
-func (n Native) listen(ctx context.Context, channel string) iter.Seq[shardline.SignalEvent] {
+func (d Device) listen(ctx context.Context, channel string) iter.Seq[shardline.SignalEvent] {
 	return func(yield func(shardline.SignalEvent) bool) {
-		listener, err := n.Listen(channel)
+		listener, err := d.Listen(channel)
 		if err != nil {
 			return // The peer has been closed.
 		}
@@ -47,25 +37,4 @@ func (n Native) listen(ctx context.Context, channel string) iter.Seq[shardline.S
 			}
 		}
 	}
-}
-
-func (p onlinePhone) setState(ctx context.Context, channel, name, value string) error {
-	return p.SetState(ctx, channel, name, value, value)
-}
-
-func (p onlinePhone) state(ctx context.Context, channel string) (map[string]string, error) {
-	entries, err := p.State(ctx, channel)
-	values := map[string]string{}
-	for _, e := range entries {
-		values[e.Name] = string(e.Value)
-	}
-	return values, err
-}
-
-func (p onlinePhone) signal(_ context.Context, channel string, payload []byte) error {
-	return p.Signal(channel, payload, typingLifetime)
-}
-
-func (p onlinePhone) listen(ctx context.Context, channel string) iter.Seq[shardline.SignalEvent] {
-	return p.Listen(ctx, channel)
 }

@@ -21,6 +21,9 @@ const (
 	knownBridges = 3
 )
 
+// grantedAt gives a peer that returns the grant that it left with, as an app that keeps its grant does.
+var grantedAt = time.Now()
+
 // Options returns the options of a leaf with the given name, which is also its user. The lab
 // stands in for the app's backend, and grants every channel.
 func Options(layout *site.Site, name string) shardline.Options {
@@ -30,20 +33,21 @@ func Options(layout *site.Site, name string) shardline.Options {
 		Identity: key,
 		Grant: func(context.Context, string) (string, error) {
 			grant := access.Grant{Identity: identity.Of(key), Read: access.Everything(), Post: access.Everything()}
-			return access.Issue(layout.IssuerKey(), name, grant, time.Now(), grantLifetime)
+			return access.Issue(layout.IssuerKey(), name, grant, grantedAt, grantLifetime)
 		},
 	}
-	for _, bridge := range bridgesKnownTo(layout, key) {
+	for _, bridge := range knownTo(key, layout.Bridges) {
 		options.Bridges = append(options.Bridges, layout.Address(site.BridgeNode(bridge)).String())
 	}
 	return options
 }
 
-func bridgesKnownTo(layout *site.Site, key ed25519.PrivateKey) (bridges []int) {
-	for i := range min(knownBridges, layout.Bridges) {
-		bridges = append(bridges, (int(identity.Of(key).Signer())+i)%layout.Bridges)
+// knownTo picks a peer's few of so many servers. For gateways, that stands in for a balancer.
+func knownTo(key ed25519.PrivateKey, servers int) (places []int) {
+	for i := range min(knownBridges, servers) {
+		places = append(places, (int(identity.Of(key).Signer())+i)%servers)
 	}
-	return bridges
+	return places
 }
 
 // Hint reports whether an error invites another attempt, and after how long.
@@ -70,7 +74,7 @@ func Persist(ctx context.Context, request func() error) error {
 
 // Query runs the history query that read describes, and fills in the answer. It shows each message
 // to see, if that is not nil.
-func Query(ctx context.Context, client Historian, clock *Stopwatch, read *record.Read, see func(*shardline.Message, Key)) error {
+func Query(ctx context.Context, client Device, clock *Stopwatch, read *record.Read, see func(*shardline.Message, Key)) error {
 	query := shardline.Query{Channel: read.Channel, Limit: read.Newest, Descending: read.Newest > 0}
 	if read.From != record.Always {
 		query.Since = clock.Wall(read.From)

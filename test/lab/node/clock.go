@@ -36,6 +36,8 @@ func (s *Stopwatch) Until(ms int64) time.Duration {
 	return time.Until(s.zero.Add(time.Duration(ms) * time.Millisecond))
 }
 
+func (s *Stopwatch) atUS(us int64) time.Time { return s.zero.Add(time.Duration(us) * time.Microsecond) }
+
 // Wall converts a time of the trace to the bridges' wall time.
 func (c Clock) Wall(ms int64) time.Time { return time.UnixMilli(c.ZeroUnixMS + ms) }
 

@@ -27,7 +27,7 @@ type post struct {
 	// attempt that was saved all the same then shows, where a repeat under its key would hide it.
 	key     string
 	doubted bool
-	pending pending
+	pending *shardline.Pending
 	// turnedAway is whether pending has been refused.
 	turnedAway bool
 	began      int64
@@ -113,7 +113,7 @@ func (l *lane) attempt(p, ahead *post) {
 		key.Absentee = len(a.Absences) > 0
 		p.key, p.Tried = key.String(), p.began
 	}
-	var behind pending
+	var behind *shardline.Pending
 	if ahead != nil {
 		behind = ahead.pending
 	}

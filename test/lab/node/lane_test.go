@@ -16,7 +16,7 @@ func startActor(t *testing.T, limits func(*netmap.Limits)) *actor {
 	c.Patience = time.Minute
 	c.clock.Store(Clock{ZeroUnixMS: time.Now().Add(-time.Minute).UnixMilli()}.Start())
 	a := newActor(c, Script{})
-	a.session = &session{client: Native{network.Peer(t)}, ctx: context.Background()}
+	a.session = &session{client: Device{network.Peer(t)}, ctx: context.Background()}
 	return a
 }
 

@@ -2,11 +2,14 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"strconv"
 	"time"
+
+	"github.com/shardline/shardline"
 )
 
 const (
@@ -93,7 +96,7 @@ func (a *actor) writeMarker(s *session, name string) {
 
 func (a *actor) readMarkers(s *session) {
 	values, err := s.client.state(s.ctx, a.markerChannel())
-	for err != nil && a.sleepUntil(s.ctx, a.clock().Now()+markerRetry.Milliseconds()) {
+	for err != nil && a.sleepUntil(s.ctx, a.clock().Now()+retryAfter(err).Milliseconds()) {
 		values, err = s.client.state(s.ctx, a.markerChannel())
 	}
 	if err != nil {
@@ -105,6 +108,13 @@ func (a *actor) readMarkers(s *session) {
 	if err := a.markers.check(values); err != nil {
 		a.fail("%v", err)
 	}
+}
+
+func retryAfter(err error) time.Duration {
+	if refused, ok := errors.AsType[*shardline.RefusedError](err); ok {
+		return max(refused.RetryAfter, markerRetry)
+	}
+	return markerRetry
 }
 
 func (m *markers) check(values map[string]string) error {

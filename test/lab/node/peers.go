@@ -2,13 +2,14 @@ package node
 
 import (
 	"context"
+	"crypto/x509"
 	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/shardline/shardline/test/lab/phone"
+	"github.com/shardline/shardline/internal/proto/access"
 	"github.com/shardline/shardline/test/lab/record"
 )
 
@@ -18,9 +19,11 @@ const pollInterval = 100 * time.Millisecond
 // cast is the peers of one process.
 type cast struct {
 	*Process
-	clock    atomic.Pointer[Stopwatch]
-	actors   []*actor
-	seals    *phone.Seals
+	clock  atomic.Pointer[Stopwatch]
+	actors []*actor
+	// checks and webRoots are for its phones.
+	checks   *access.SharedChecks
+	webRoots *x509.CertPool
 	sidebars sidebars
 	// started is closed once clock is the run's own. Other processes may have posted by then.
 	started chan struct{}
@@ -37,7 +40,11 @@ func (c *cast) newFigures() record.Figures {
 }
 
 func (p *Process) runPeers() error {
-	c := &cast{Process: p, seals: phone.NewSeals(), started: make(chan struct{}), counted: make(chan struct{}), stopped: make(chan struct{})}
+	roots, err := p.Site.WebRoots()
+	if err != nil {
+		return err
+	}
+	c := &cast{Process: p, checks: access.NewSharedChecks(), webRoots: roots, started: make(chan struct{}), counted: make(chan struct{}), stopped: make(chan struct{})}
 	c.clock.Store(p.Clock.Start())
 	for _, script := range p.Scripts {
 		c.actors = append(c.actors, newActor(c, script))

@@ -28,7 +28,7 @@ func (a *actor) startQuery(s *session, read *record.Read, at int64) {
 			a.mu.Lock()
 			defer a.mu.Unlock()
 			*read = question
-			a.figures.History.Add(a.clock().NowUS()-at*1000, 1)
+			a.figures.AddHistory(record.PhaseAt(a.cast.Faults, at), a.clock().NowUS()-at*1000)
 		}
 	})
 }

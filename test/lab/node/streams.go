@@ -15,7 +15,7 @@ type stream struct {
 	// cursor is what an app would store. It means nothing until the stream is placed.
 	cursor       shardline.Cursor
 	placed       bool
-	subscription subscription
+	subscription *shardline.Subscription
 	samples      []sample
 	// lastMissed is when the last message came that was saved during an absence.
 	lastMissed int64
@@ -86,7 +86,7 @@ func (a *actor) follow(s *session, streams []*stream) {
 }
 
 // subscribe returns nil if there is nothing to subscribe to, or the session ended first.
-func (a *actor) subscribe(s *session, streams []*stream) (subscription subscription) {
+func (a *actor) subscribe(s *session, streams []*stream) (subscription *shardline.Subscription) {
 	if len(streams) == 0 {
 		return nil
 	}
@@ -135,7 +135,7 @@ func (a *actor) subscribe(s *session, streams []*stream) (subscription subscript
 	return subscription
 }
 
-func (a *actor) consume(s *session, subscription subscription, streams []*stream) {
+func (a *actor) consume(s *session, subscription *shardline.Subscription, streams []*stream) {
 	byChannel := map[string]*stream{}
 	for _, st := range streams {
 		byChannel[st.Channel] = st

@@ -48,10 +48,26 @@ func TestOnlyAPeerThatWaitsForItsSubscriptionsIsExcused(t *testing.T) {
 	}
 }
 
-func TestAReturnThatWasCutShortIsTimedUntilTheNextIsComplete(t *testing.T) {
-	a := awayTwice(comeback{subscribes: true}, 39_000)
-	a.reportReturns()
-	if got := a.figures; got.Returns[30_000].SlowestUS != 11e6 || got.Returns[40_000].SlowestUS != 1e6 || got.CutShort.Returns != 1 {
-		t.Errorf("the returns are %+v, of which %d were cut short", got.Returns, got.CutShort.Returns)
+func TestAReturnThatWasCutShortIsTimedForAsLongAsItHadWaited(t *testing.T) {
+	for _, first := range []comeback{{subscribes: true}, {subscribes: true, ready: 31e6}} {
+		a := awayTwice(first, 39_000)
+		if first.ready > 0 {
+			a.noteUnfinished(29_000, a.Absences[1])
+		}
+		a.reportReturns()
+		want := record.CutShort{Returns: 1, WaitedMS: 9_000, UntilBackMS: 11_000}
+		if got := a.figures; got.Returns[30_000].SlowestUS != 9e6 || got.Returns[40_000].SlowestUS != 1e6 || got.CutShort != want || got.SlowReturns != 1 {
+			t.Errorf("the returns are %+v, with %+v cut short and %d slow", got.Returns, got.CutShort, got.SlowReturns)
+		}
+	}
+}
+
+func TestAReturnHasFiveSecondsBesideTheTimeForItsBytes(t *testing.T) {
+	for bytes, want := range map[int64]int64{0: 1, 90_000: 1, 110_000: 0} {
+		a := awayTwice(comeback{subscribes: true, ready: 31e6, lastMissed: 36e6, bytes: bytes}, 50_000)
+		a.cast.Conditions.PeerBytesPerS = 100_000
+		if a.reportReturns(); a.figures.SlowReturns != want {
+			t.Errorf("%d bytes in 6 s: %d returns are slow", bytes, a.figures.SlowReturns)
+		}
 	}
 }

@@ -1,9 +1,11 @@
 package node
 
 import (
+	"slices"
 	"time"
 
 	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/peer/mesh"
 	"github.com/shardline/shardline/test/lab/record"
 )
 
@@ -27,9 +29,9 @@ func (a *actor) traceIfSlowest(channel string, message *shardline.Message, deliv
 	}
 	trace := record.Trace{Channel: channel, Seq: message.Seq, Peer: a.Number, Stayed: stayed, Clock: clock,
 		Source: "phone", Saved: a.clock().Of(message.Time) - clock, Delivered: took}
-	if native, ok := a.session.client.(Native); ok {
+	if !a.Phone {
 		trace.Source = "history"
-		if route, known := native.Route(channel, message.Seq); known {
+		if route, known := a.session.client.Route(channel, message.Seq); known {
 			addRoute(&trace, route, a.clock().Now()-clock)
 		}
 	}
@@ -37,6 +39,15 @@ func (a *actor) traceIfSlowest(channel string, message *shardline.Message, deliv
 		a.traced = map[int64]traced{}
 	}
 	a.traced[heading] = traced{trace, delivery}
+}
+
+// relayLagged reports whether the bridge had to stand in for a parent, or the message aged by over a second among its relays.
+func (a *actor) relayLagged(channel string, seq uint64) bool {
+	if a.session == nil || a.Phone {
+		return false
+	}
+	route, _ := a.session.client.Route(channel, seq)
+	return route.Source == mesh.Repair || len(route.Relays) > 0 && slices.Max(route.Relays)-slices.Min(route.Relays) > time.Second
 }
 
 func addRoute(trace *record.Trace, route shardline.Route, askedAt int64) {

@@ -38,9 +38,17 @@ func Summarize(out io.Writer, r *check.Report) {
 	times("marker", r.MarkerMS)
 	times("signal", r.SignalMS)
 	times("join", r.JoinLiveMS)
+	times("history", r.HistoryMS)
 	times("catch-up", r.CatchUpMS)
+	for _, back := range r.Returns[:min(len(r.Returns), listedReturns)] {
+		line("return", "%d peers at %d ms, with %.1f MB: max %.0f ms", back.Peers, back.AtMS, back.MB, back.SlowestMS)
+	}
+	if r.Broken.Late > 0 {
+		line("starved", "for the late deliveries: %+v", r.Starved)
+	}
 	if cut := r.CutShort; cut.Returns > 0 {
-		line("cut short", "%d returns; only an unanswered return excuses %d deliveries and %d heads", cut.Returns, cut.Deliveries, cut.Heads)
+		line("cut short", "%d returns, after up to %d ms (%d until back); only an unanswered return excuses %d deliveries and %d heads",
+			cut.Returns, cut.WaitedMS, cut.UntilBackMS, cut.Deliveries, cut.Heads)
 	}
 	for _, class := range r.Calm.BySize {
 		line("calm", "%d+ members: %s", class.MinMembers, waits(class.Spread))
@@ -52,7 +60,7 @@ func Summarize(out io.Writer, r *check.Report) {
 		line("slowest", "%s", stages(trace))
 	}
 	if worst := r.WorstHost; r.Machines > 1 {
-		line("worst host", "machine %d, %.0f%% busy: %s; %d late", worst.Machine, 100*worst.Busy, waits(worst.DeliveryMS), worst.Late)
+		line("worst host", "machine %d, %.0f%% busy and %.0f%% stolen: %s; %d late", worst.Machine, 100*worst.Own, 100*worst.Stolen, waits(worst.DeliveryMS), worst.Late)
 	}
 	rates := func(name string, rates check.Rates) {
 		if each := rates.PeerSecond; each.CPUUS > 0 {
@@ -74,7 +82,7 @@ func Summarize(out io.Writer, r *check.Report) {
 		r.Cost.CPUUSPerDelivery, r.Cost.WireBytesPerDelivery, r.Cost.CopiesPerDelivery, 100*r.Cost.PeerShare)
 }
 
-const listedFaults, listedKinds, listedTraces = 16, 4, 3
+const listedFaults, listedKinds, listedTraces, listedReturns = 16, 4, 3, 2
 
 func stages(t record.Trace) string {
 	text := fmt.Sprintf("%q #%d of %d ms, to peer %d: saved after %d", t.Channel, t.Seq, t.Clock, t.Peer, t.Saved)

@@ -24,8 +24,10 @@ import (
 
 const (
 	// leaderTimeout bounds the wait for a frozen bridge's view of who leads.
-	leaderTimeout  = 200 * time.Millisecond
-	readyPoll      = 200 * time.Millisecond
+	leaderTimeout = 200 * time.Millisecond
+	readyPoll     = 200 * time.Millisecond
+	// readyGap spaces the questions of all machines to bridge 0, which syncs its disk to answer.
+	readyGap       = 2 * time.Millisecond
 	clockSamples   = 12
 	maxReasonBytes = 1 << 10
 )
@@ -58,7 +60,7 @@ func get(ctx context.Context, address netip.AddrPort, path string, into any) err
 func (m *machine) awaitReady(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, m.setUpTime())
 	defer cancel()
-	for number := range m.site.Bridges {
+	for number := range m.site.Servers() {
 		for m.bridges[number] != nil || number == 0 {
 			err := get(ctx, m.site.Admin(number), "/readyz", nil)
 			if err == nil {
@@ -69,8 +71,8 @@ func (m *machine) awaitReady(ctx context.Context) error {
 					return local.child.failure
 				}
 			}
-			if node.Sleep(ctx, readyPoll) != nil {
-				return fmt.Errorf("bridge %d did not become ready: %w", number, err)
+			if node.Sleep(ctx, max(readyPoll, time.Duration(m.site.Machines())*readyGap)) != nil {
+				return fmt.Errorf("%s did not become ready: %w", m.site.ServerName(number), err)
 			}
 		}
 	}

@@ -110,7 +110,9 @@ func (d *director) carryOut(event trace.Event, bridges []int) error {
 func (d *director) hitBridge(event trace.Event, number int) error {
 	switch event.Op {
 	case trace.OpKill:
-		d.dead[number], d.killed[number] = true, true
+		if d.dead[number] = true; !d.site.IsGateway(number) {
+			d.killed[number] = true
+		}
 	case trace.OpStart:
 		delete(d.dead, number)
 	}

@@ -68,6 +68,7 @@ func (m *machine) closeRecord() *record.Record {
 	}
 	m.record.Failures = m.record.Failures[:min(len(m.record.Failures), maxFailures)]
 	m.record.Watched = m.sidebars.Pack()
+	m.closeVitals()
 	return &m.record
 }
 

@@ -66,18 +66,20 @@ func (o *observer) awaitOthers(ctx context.Context, stage string) (ended time.Ti
 		return ended, err
 	}
 	defer subscription.Close()
-	arrived, machines := map[string]bool{}, o.machine.site.Machines()
+	arrived, machines := roll{}, o.machine.site.Machines()
 	for event, err := range subscription.Events(ctx) {
 		if err != nil || event.Kind != shardline.EventMessage {
 			continue
 		}
 		if string(event.Message.Payload) == enough {
+			o.machine.met = arrived
 			return event.Message.Time, fmt.Errorf("%w: %d of %d", errAbsentees, len(arrived), machines)
 		}
 		if arrived[string(event.Message.Payload)] = true; len(arrived) == machines {
+			o.machine.met = arrived
 			return event.Message.Time, nil
 		}
-		giveUp.Reset(patience)
+		giveUp.Reset(arrived.patience(o.machine.met, patience))
 	}
 	return ended, fmt.Errorf("only %d of %d machines said so", len(arrived), machines)
 }

@@ -5,10 +5,8 @@ package play
 import (
 	"context"
 	"maps"
-	"math"
+	"sync/atomic"
 	"time"
-
-	"github.com/prometheus/procfs"
 
 	"github.com/shardline/shardline/test/lab/node"
 	"github.com/shardline/shardline/test/lab/record"
@@ -80,7 +78,7 @@ func (m *machine) meter(ctx context.Context) {
 	}
 	first, last := readings[record.ClockStarts], readings[record.ClockStops]
 	m.record.Usage = m.peerUsage(readings[record.IdleBegins], first, last)
-	for number := range m.site.Bridges {
+	for number := range m.site.Servers() {
 		if used, local := last.bridges[number]; local {
 			before := first.bridges[number]
 			used.CPUUS, used.WireBytes = max(used.CPUUS-before.CPUUS, 0), max(used.WireBytes-before.WireBytes, 0)
@@ -116,24 +114,16 @@ func perSecond(amount int64, from, to reading) int64 {
 	return amount * time.Second.Microseconds() / max(to.AtUS-from.AtUS, 1)
 }
 
-// machineTicks counts time that the machine's own host withheld as busy.
-func machineTicks() record.Ticks {
-	kernel, err := procfs.NewDefaultFS()
-	if err != nil {
-		return record.Ticks{}
-	}
-	stat, _ := kernel.Stat()
-	cpu := stat.CPUTotal
-	busy := cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal
-	return record.Ticks{Busy: int64(math.Round(100 * busy)), All: int64(math.Round(100 * (busy + cpu.Idle + cpu.Iowait)))}
-}
-
 // watchLoad records the load of the machine and of its busiest bridge in each step.
 func (m *machine) watchLoad(ctx context.Context) {
 	step, load := m.record.Figures.StepMS, &m.record.Load
 	var ticks record.Ticks
 	var handshakes int64
 	used := map[int]int64{}
+	var stillMS atomic.Int64
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	go watchStillness(ctx, &stillMS)
 	for at := int64(0); at <= m.plan.endMS && node.Sleep(ctx, m.stopwatch.Until(at)) == nil; at += step {
 		before, earlierHandshakes, busiest := ticks, handshakes, int64(0)
 		ticks, handshakes = machineTicks(), 0
@@ -144,9 +134,11 @@ func (m *machine) watchLoad(ctx context.Context) {
 			handshakes += local.handshakes()
 		}
 		m.mu.Unlock()
+		still := stillMS.Swap(0)
 		if at == 0 {
 			continue
 		}
+		load.Still = append(load.Still, 1000*still/step)
 		if load.Busy = append(load.Busy, 1000*(ticks.Busy-before.Busy)/max(ticks.All-before.All, 1)); len(used) > 0 {
 			load.BridgeCores = append(load.BridgeCores, busiest/step)
 			load.Handshakes = append(load.Handshakes, handshakes-earlierHandshakes)

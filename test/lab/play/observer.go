@@ -113,7 +113,7 @@ func (o *observer) audit(ctx context.Context, doubts []node.Doubt) (reads []reco
 		auditors.Go(func() error {
 			return node.Persist(ctx, func() error {
 				sightings[i] = nil
-				return node.Query(ctx, node.Native{Peer: o.Peer}, o.machine.stopwatch, &reads[i], func(message *shardline.Message, key node.Key) {
+				return node.Query(ctx, node.Device{Peer: o.Peer}, o.machine.stopwatch, &reads[i], func(message *shardline.Message, key node.Key) {
 					giveUp.Reset(o.machine.Patience)
 					if doubt, ours := byPost[key.Post]; ours && !key.IsBacklog() {
 						sightings[i] = append(sightings[i], o.sighting(doubt, message)...)

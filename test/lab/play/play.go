@@ -50,6 +50,11 @@ type machine struct {
 	warm     <-chan struct{}
 	record   record.Record
 	sidebars record.Sidebars
+	// vitals is set once the processes have been started, and joinBegan once the peers have been told to join.
+	vitals    *vitalsMeter
+	joinBegan time.Time
+	// met has the machines that came to the last meeting whose end this one heard.
+	met roll
 	// referee is set on machine 0.
 	referee *referee
 
@@ -69,6 +74,8 @@ func Run(ctx context.Context, t *trace.Trace, options Options, keep func(*record
 	if err := options.check(); err != nil {
 		return err
 	}
+	options.MarkerGap = cmp.Or(options.MarkerGap, time.Duration(t.Network.MarkersMS)*time.Millisecond)
+	options.Typing = options.Typing || t.Network.Typing
 	layout, release, err := options.layOut(ctx, t)
 	if err != nil {
 		return err
@@ -132,10 +139,17 @@ func newMachine(t *trace.Trace, layout *site.Site, options Options) (m *machine,
 		Partitions: m.plan.has(trace.OpPartition) && !m.isExternal(trace.OpPartition)}
 	m.record = record.Record{Machine: m.Index, Run: record.Run{Name: t.Network.Name, Seed: t.Network.Seed, DurationMS: m.plan.endMS,
 		Peers: t.Network.Peers, Phones: t.Phones(), StandIns: t.StandIns(),
-		Shards: t.Network.Shards, Bridges: t.Network.Bridges, Machines: layout.Machines(),
+		Shards: t.Network.Shards, Bridges: t.Network.Bridges, Gateways: layout.Gateways, Machines: layout.Machines(),
 		Sends: m.plan.sends, TraceDigest: m.plan.digest, Conditions: m.describe(unlimited)}}
 	m.record.Run.CalmMS, m.record.Cores = m.plan.calmUntil(m.Withhold > 0), runtime.NumCPU()
 	m.record.Figures = record.NewFigures(m.plan.endMS, m.record.Run.CalmMS)
+	for _, shard := range m.netmap.Shards {
+		var seats []int
+		for _, name := range shard.Seats {
+			seats = append(seats, slices.IndexFunc(m.netmap.Bridges, func(b netmap.Bridge) bool { return b.Name == name }))
+		}
+		m.record.Seats = append(m.record.Seats, seats)
+	}
 	m.record.Compact = layout.Machines() > plainRecords
 	m.rejoined = m.startIsFixed() && time.Now().After(m.Start)
 	m.stopwatch = node.Clock{ZeroUnixMS: m.Start.UnixMilli()}.Start()
@@ -162,7 +176,7 @@ func (m *machine) setUpTime() time.Duration { return max(time.Until(m.Start), 0)
 // setup returns what every process is told first.
 func (m *machine) setup(name string, profiled bool) node.Setup {
 	setup := node.Setup{Site: *m.site, Conditions: m.conditions, Cuts: m.cuts, Clock: m.stopwatch.Clock,
-		DurationMS: m.plan.endMS, Moments: m.moments(), Dir: m.dataDir, Log: m.Log}
+		DurationMS: m.plan.endMS, Moments: m.moments(), Faults: m.plan.faultTimes(), Dir: m.dataDir, Log: m.Log}
 	if profiled && m.ProfileDir != "" {
 		setup.Profile = filepath.Join(m.ProfileDir, name)
 	}
@@ -170,7 +184,7 @@ func (m *machine) setup(name string, profiled bool) node.Setup {
 }
 
 func (m *machine) setUp(ctx context.Context) error {
-	for number := range m.site.Bridges {
+	for number := range m.site.Servers() {
 		if bridge := site.BridgeNode(number); m.site.MachineOf(bridge) == m.Index {
 			local := &localBridge{number: number, dir: filepath.Join(m.dataDir, bridge.String())}
 			if err := m.startBridge(local, trace.DiskKept); err != nil {
@@ -180,6 +194,7 @@ func (m *machine) setUp(ctx context.Context) error {
 		}
 	}
 	if m.rejoined {
+		m.watchVitals(ctx)
 		if len(m.bridges) == 0 {
 			return fmt.Errorf("the start time passed %v ago", time.Since(m.Start).Round(time.Second))
 		}
@@ -200,6 +215,7 @@ func (m *machine) setUp(ctx context.Context) error {
 	if err := m.spawnPeers(ctx); err != nil {
 		return err
 	}
+	m.watchVitals(ctx)
 	if len(m.Hosts) == 0 {
 		err := m.joinPeers(ctx, began)
 		m.awaitStandbys(ctx)
@@ -236,11 +252,11 @@ func (m *machine) joinPeers(ctx context.Context, began time.Time) error {
 			return err
 		}
 	}
-	began = time.Now()
+	m.joinBegan = time.Now()
 	if err := m.joinStep(ctx, node.StepJoin); err != nil {
 		return err
 	}
-	m.record.JoinMS = (took + time.Since(began)).Milliseconds()
+	m.record.JoinMS = (took + time.Since(m.joinBegan)).Milliseconds()
 	m.say("%d peers in %d processes joined in %d ms", len(m.processOf), len(m.peers), m.record.JoinMS)
 	return nil
 }

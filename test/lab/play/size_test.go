@@ -4,6 +4,7 @@ package play
 
 import (
 	"bytes"
+	"math"
 	"math/rand/v2"
 	"net/netip"
 	"os"
@@ -68,7 +69,45 @@ func recordOf(t *trace.Trace, p *plan) *record.Record {
 		r.Figures.AddSlow(record.Slow{Channel: trace.TownSquare, Seq: random.Uint64N(2_000), Kind: record.Kind{Members: 150_000, Clock: at},
 			Arrived: at + 5_000 + random.Int64N(30_000), Count: 1 + random.Int64N(50)})
 	}
+	addWaits(r, p, random)
 	return r
+}
+
+// addWaits makes up what a record says of where the time went.
+func addWaits(r *record.Record, p *plan, random *rand.Rand) {
+	const setUpAndEndS, splits = 70, 80_000
+	for range p.endMS/1000 + setUpAndEndS {
+		r.Vitals.Steps = append(r.Vitals.Steps, record.Vital{Took: 999 + random.Int64N(3), User: 10 * random.Int64N(200), System: 10 * random.Int64N(100),
+			Interrupts: 10 * random.Int64N(50), Stolen: 10 * random.Int64N(100), IOWait: 10 * random.Int64N(10), Idle: 10 * random.Int64N(300),
+			NodesUser: random.Int64N(2000), NodesKernel: random.Int64N(1000), Lab: random.Int64N(20), CoreWait: random.Int64N(1000), DiskBusy: random.Int64N(100),
+			PacketsOut: random.Int64N(20_000), PacketsIn: random.Int64N(20_000), KBOut: random.Int64N(30_000), KBIn: random.Int64N(30_000),
+			Resent: random.Int64N(200), CheckUS: 40 + random.Int64N(40)})
+	}
+	stages := func(meanMS float64) (stages record.Stages) {
+		scale := meanMS * math.Exp(random.NormFloat64())
+		for i := range stages {
+			stages[i] = int64(scale * random.ExpFloat64())
+		}
+		return stages
+	}
+	for range splits {
+		record.AddWait(&r.Figures.DeliveryWaits, record.Wait{Phase: record.PhaseAt(p.faultTimes(), random.Int64N(p.endMS)),
+			Class: record.SizeClass(1 << random.IntN(18)), Bytes: random.Int64N(2048), Stages: stages(30)})
+	}
+	for _, script := range slices.Concat(p.casts...) {
+		phases := []int64{record.ColdStart}
+		for _, absence := range script.Absences {
+			if slices.Contains(p.faultTimes(), absence.End) {
+				phases = append(phases, absence.End)
+			}
+		}
+		for _, phase := range phases {
+			wait := record.Wait{Phase: phase, Dials: 1 + random.Int64N(3), Bytes: random.Int64N(200_000), Stages: stages(500)}
+			record.AddWait(&r.Figures.EntryWaits, wait)
+			r.Figures.AddDoor(record.Door{Phase: phase, Bridge: random.IntN(p.Bridges), Peers: 1, AtDoor: wait.Stages[record.AtDoor], Slowest: wait.Stages.Sum()})
+			r.Figures.AddCatchUp(phase, 1000*wait.Stages.Sum())
+		}
+	}
 }
 
 func TestTheMillionsRecordsAreSmall(t *testing.T) {

@@ -116,7 +116,7 @@ func (t *trafficMeter) countOfBridge(bridge int, now, before socket) {
 	t.bridgeSent[bridge] = t.bridgeSent[bridge].Plus(now.sent, before.sent)
 	answered := now.localPort == t.site.Address(site.BridgeNode(bridge)).Port()
 	other := t.site.NodeAt(now.remote)
-	if answered || !other.Bridge || other.Number < 0 || other.Number >= t.site.Bridges {
+	if answered || !other.Bridge || other.Number < 0 || other.Number >= t.site.Servers() {
 		t.countPeerFacing(now, before)
 		return
 	}

@@ -5,7 +5,7 @@ import "slices"
 const (
 	// maxSteps and maxSlow keep a record small however long or bad the run is.
 	maxSteps = 180
-	maxSlow  = 500
+	maxSlow  = 2000
 )
 
 // NewFigures returns empty figures for a run. A step of its timeline is a second, or more if it is long.
@@ -43,10 +43,17 @@ type Figures struct {
 	Heads    int64
 	Watch    Histogram
 	CutShort CutShort
+	// SlowReturns counts those that took over 5 s more than their bytes need.
+	SlowReturns int64 `json:",omitempty"`
 	// Returns is keyed by the time at which peers came back.
-	Returns  map[int64]Return `json:",omitempty"`
-	Copies   Copies
-	Counters Counters `json:",omitempty"`
+	Returns map[int64]Return `json:",omitempty"`
+	// DeliveryWaits splits a sample of the timed deliveries into stages, and EntryWaits every start and return.
+	DeliveryWaits, EntryWaits Waits       `json:",omitempty"`
+	Doors                     Table[Door] `json:",omitempty"`
+	// These hold CatchUp and History again, keyed as the phase of a Wait.
+	CatchUpByPhase, HistoryByPhase Histograms `json:",omitempty"`
+	Copies                         Copies
+	Counters                       Counters `json:",omitempty"`
 }
 
 // Kind is what decides under which headings a delivery counts.
@@ -64,18 +71,23 @@ type Slow struct {
 	Kind
 	// Arrived is rounded up to 100 ms.
 	Arrived, Count int64
-	// Peer is one of those that they reached.
-	Peer int
+	// Peer is one of those that they reached, and Shard that of all.
+	Peer, Shard int
+	// RelayLagged is set if a relay on their way had held them up.
+	RelayLagged bool `json:",omitempty"`
 }
 
 // Return is what the peers that came back at one time had to fetch.
 type Return struct{ Peers, Messages, Bytes, SlowestUS int64 }
 
-// CutShort counts the returns that the trace ended with another absence before the peer was subscribed, and what would have
-// taken over 5 s if those peers had counted as connected meanwhile. Their waits are part of the catch-up times.
+// CutShort counts the returns that the trace ended with another absence before the peer had caught up, and what would have
+// taken over 5 s if those that were not yet subscribed had counted as connected. Their waits until then are part of the catch-up times.
 type CutShort struct {
-	Returns    int64 `json:"returns"`
-	Deliveries int64 `json:"deliveries"`
+	Returns int64 `json:"returns"`
+	// WaitedMS is the longest that one had waited by then, and UntilBackMS the same until a later return was complete.
+	WaitedMS    int64 `json:"waited_ms"`
+	UntilBackMS int64 `json:"until_back_ms"`
+	Deliveries  int64 `json:"deliveries"`
 	// Heads has one for each watcher. It also has those that came ahead of the answer to a return that was not cut short.
 	Heads int64 `json:"heads"`
 }
@@ -85,10 +97,7 @@ type Copies struct{ Received, FromPeers, FromBridge uint64 }
 
 // AddDelivery counts deliveries.
 func (f *Figures) AddDelivery(kind Kind, tookUS, count int64) {
-	class, step := int64(1), kind.Clock/f.StepMS*f.StepMS
-	for class*10 <= int64(kind.Members) {
-		class *= 10
-	}
+	class, step := SizeClass(kind.Members), kind.Clock/f.StepMS*f.StepMS
 	fine, coarse := func(h *Histogram) { h.Add(tookUS, count) }, func(h *Histogram) { h.add(tookUS, count, coarseBits) }
 	f.BySize.update(class, fine)
 	f.ByStep.update(step, coarse)
@@ -111,7 +120,8 @@ func (f *Figures) AddAck(clock, tookUS int64) {
 func (f *Figures) AddSlow(slow Slow) {
 	slow.Arrived = (slow.Arrived + 99) / 100 * 100
 	same := slices.IndexFunc(f.Slow, func(s Slow) bool {
-		return s.Seq == slow.Seq && s.Arrived == slow.Arrived && s.Stayed == slow.Stayed && s.Channel == slow.Channel
+		return s.Seq == slow.Seq && s.Arrived == slow.Arrived && s.Stayed == slow.Stayed && s.Channel == slow.Channel &&
+			s.Shard == slow.Shard && s.RelayLagged == slow.RelayLagged
 	})
 	switch {
 	case same >= 0:
@@ -147,8 +157,12 @@ func (f *Figures) Merge(other Figures) {
 		f.AddSlow(slow)
 	}
 	f.Slowest.merge(other.Slowest)
+	f.mergeWaits(other)
 	f.Heads += other.Heads
 	f.CutShort.Returns += other.CutShort.Returns
+	f.CutShort.WaitedMS = max(f.CutShort.WaitedMS, other.CutShort.WaitedMS)
+	f.CutShort.UntilBackMS = max(f.CutShort.UntilBackMS, other.CutShort.UntilBackMS)
+	f.SlowReturns += other.SlowReturns
 	f.CutShort.Deliveries += other.CutShort.Deliveries
 	f.CutShort.Heads += other.CutShort.Heads
 	f.Watch.Merge(other.Watch)

@@ -40,11 +40,14 @@ type Record struct {
 	Sightings []Sighting
 	Faults    []Fault
 	Bridges   []BridgeUsage
-	Usage     PeerUsage
-	Totals    [Moments]Totals
-	Load      Load
-	// JoinMS is how long the machine's peers took to start and subscribe.
-	JoinMS int64
+	// Seats has the bridges of each shard.
+	Seats  [][]int `json:",omitempty"`
+	Usage  PeerUsage
+	Totals [Moments]Totals
+	Load   Load
+	Vitals Vitals `json:",omitzero"`
+	// JoinMS is how long the machine's peers took to start and subscribe, and JoinBegan when the last of them were told to.
+	JoinMS, JoinBegan int64
 	// ClockOffsetUS is how far its clock was found to be behind that of bridge 0.
 	ClockOffsetUS int64
 	// Failures are events that fail the run by themselves, such as a node that crashed.
@@ -62,6 +65,8 @@ type Run struct {
 	CalmMS                           int64
 	Peers, Shards, Bridges, Machines int
 	Phones, StandIns, Sends          int
+	// Gateways have the numbers after the bridges', and count among those in every figure.
+	Gateways int
 	// Conditions says in words what the lab added to the trace.
 	Conditions string
 }

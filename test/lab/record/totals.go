@@ -30,7 +30,8 @@ type Totals struct {
 }
 
 // Ticks are a whole machine's processor time, as its kernel counts it.
-type Ticks struct{ Busy, All int64 }
+// Busy includes Stolen, which the hypervisor has withheld.
+type Ticks struct{ Busy, Stolen, All int64 }
 
 // Traffic is TCP segments sent, as the kernel counts them. Writes are those with new data.
 type Traffic struct{ Writes, Segments, Resent int64 }
@@ -51,9 +52,11 @@ func (c *Counts) Add(other Counts) {
 	c.PeerDials += other.PeerDials
 }
 
-// Load is a machine's load in each step of the run. Busy and BridgeCores are in thousandths.
+// Load is a machine's load in each step of the run. Busy, Still and BridgeCores are in thousandths.
 type Load struct {
 	Busy []int64
+	// Still is the time for which the lab's own process was not run.
+	Still []int64 `json:",omitempty"`
 	// BridgeCores is of its busiest bridge.
 	BridgeCores []int64 `json:",omitempty"`
 	// Handshakes are those of all its bridges.

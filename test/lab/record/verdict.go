@@ -25,12 +25,12 @@ func (r *Record) Verdict() string {
 		}
 	}
 	word, troubles := "ok", ""
-	for i, count := range []int64{slow, heads, unsaved, int64(len(r.Failures))} {
+	for i, count := range []int64{slow, heads, unsaved, int64(len(r.Failures)), r.Figures.SlowReturns} {
 		if count > 0 {
-			word, troubles = "BAD", fmt.Sprintf("%s %s=%d", troubles, [...]string{"slow", "heads", "sends", "fails"}[i], count)
+			word, troubles = "BAD", fmt.Sprintf("%s %s=%d", troubles, [...]string{"slow", "heads", "sends", "fails", "returns"}[i], count)
 		}
 	}
 	from, to := r.Totals[ClockStarts], r.Totals[ClockStops]
 	mean, peak := 100*(to.Busy-from.Busy)/max(to.All-from.All, 1), slices.Max(append([]int64{0}, r.Load.Busy...))/10
-	return fmt.Sprintf("%s %.1fs%s cpu=%d/%d", word, float64(slowestMS)/1000, troubles, mean, peak)
+	return fmt.Sprintf("%s %.1fs%s cpu=%d/%d stolen=%d", word, float64(slowestMS)/1000, troubles, mean, peak, 100*(to.Stolen-from.Stolen)/max(to.All-from.All, 1))
 }

@@ -34,6 +34,8 @@ type options struct {
 	bridge, peers Limits
 	packetCost    time.Duration
 	lab, out      string
+	// slowBridge and slowPeers name ailments.
+	slowBridge, slowPeers string
 }
 
 // Command returns the command that plays a case on the rig.
@@ -41,7 +43,7 @@ func Command() *cobra.Command {
 	help := "Play a fault on hosts of this machine that are nearly full, and exit 0 only if the promises held.\n" +
 		"It needs root, iproute2 and six idle cores. Flags after -- go to each host's run. The cases:\n"
 	for _, c := range cases {
-		help += fmt.Sprintf("\n  %-10s %s", c.name, c.summary)
+		help += fmt.Sprintf("\n  %-11s %s", c.name, c.summary)
 	}
 	command := &cobra.Command{
 		Use:   "rig CASE|TRACE [-- RUN FLAGS]",
@@ -74,6 +76,8 @@ func Command() *cobra.Command {
 func (o *options) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.shortOf, "short-of", "packets", "`WHAT` hosts lack: packets or processor; it sets the bridges' limits for 1,500 peers each")
 	flags.BoolVar(&o.regions, "regions", false, "three regions, 70 ms apart with 0.3% loss")
+	flags.StringVar(&o.slowBridge, "slow-bridge", "", "`HOW` bridge 1 ails from second 10: processor (a third, in bursts), stolen (60% of --bridge-cores), loss (12% each way) or disk (syncs of 0.5 s)")
+	flags.StringVar(&o.slowPeers, "slow-peers", "", "`HOW` the last host of peers ails from then: processor (60%, in bursts) or loss (12% each way)")
 	flags.Int64Var(&o.spec.Seed, "seed", 1, "fixes the trace")
 	flags.IntVar(&o.spec.Peers, "peers", 4500, "the number of peers")
 	flags.Float64Var(&o.spec.Phones, "phones", 0, "the `SHARE` of the peers that are phones on wss://")
@@ -126,6 +130,10 @@ func (o *options) complete(flags *pflag.FlagSet) error {
 func (o *options) choose(name string) (hardCase, *trace.Trace, error) {
 	if index := slices.IndexFunc(cases, func(c hardCase) bool { return c.name == name }); index >= 0 {
 		t, err := cases[index].trace(o.spec)
+		if err == nil && cases[index].weakSilent {
+			firstWeak := (o.peerHosts - weakHosts) * ((o.spec.Peers + o.peerHosts - 1) / o.peerHosts)
+			t.Events = slices.DeleteFunc(t.Events, func(e trace.Event) bool { return e.Op == trace.OpSend && e.Peer >= firstWeak })
+		}
 		return cases[index], t, err
 	}
 	t, err := trace.ReadFile(name)
@@ -136,6 +144,10 @@ func (o *options) choose(name string) (hardCase, *trace.Trace, error) {
 }
 
 func (o *options) prepare(name string) (*run, error) {
+	ofBridge, ofPeers, err := ailmentsNamed(o.slowBridge, o.slowPeers)
+	if err != nil {
+		return nil, err
+	}
 	chosen, t, err := o.choose(name)
 	if err != nil {
 		return nil, err
@@ -156,6 +168,6 @@ func (o *options) prepare(name string) (*run, error) {
 	} else {
 		err = os.Mkdir(o.out, 0o755)
 	}
-	return &run{schedule: schedule{chosen, o.paths, o.bridge, o.peers}, trace: t, packetCost: o.packetCost,
+	return &run{schedule: schedule{chosen, o.paths, o.bridge, o.peers, ofBridge, ofPeers}, trace: t, packetCost: o.packetCost,
 		self: self, lab: cmp.Or(o.lab, self), folder: o.out}, err
 }

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -34,6 +35,11 @@ type host struct {
 type Limits struct {
 	Packets int     `json:"packets_per_s"`
 	Cores   float64 `json:"cores"`
+	// Bursts has the host get its processor time in a few long turns a second.
+	Bursts bool `json:"bursts,omitempty"`
+	// Loss is the share of its packets that are lost, each way.
+	Loss      float64       `json:"loss,omitempty"`
+	SyncDelay time.Duration `json:"sync_delay_ns,omitempty"`
 }
 
 // inboxes returns each host's own end of a socket, and the ends that all hosts write to.
@@ -101,8 +107,8 @@ func (h *host) limit(limits Limits) error {
 	}
 	h.limits = limits
 	// A host that has ended takes no order, and wait tells whether it failed.
-	_ = h.orders.Encode(limits.Packets)
-	return h.quota.limit(limits.Cores)
+	_ = h.orders.Encode(limits)
+	return h.quota.limit(limits.Cores, limits.Bursts)
 }
 
 func (h *host) sample() Sample {

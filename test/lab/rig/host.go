@@ -6,13 +6,16 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"log"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/shardline/shardline/test/lab/bridgenode"
 	"github.com/shardline/shardline/test/rig/launch"
 )
 
@@ -26,7 +29,7 @@ const (
 	mtu = 60_000
 )
 
-// hostSetup is the first thing that a host reads. Each later value is its link's packets a second.
+// hostSetup is the first thing that a host reads. Each later value is its Limits.
 type hostSetup struct {
 	Index      int
 	Seed       int64
@@ -54,16 +57,20 @@ func RunHost() error {
 	if err != nil {
 		return fmt.Errorf("making the host's network device: %w", err)
 	}
-	limits := make(chan int, 1)
+	limits, delayFile := make(chan Limits, 1), filepath.Join(setup.DataDir, "sync-delay")
 	go func() {
-		for perSecond := 0; orders.Decode(&perSecond) == nil; {
-			limits <- perSecond
+		for next := (Limits{}); orders.Decode(&next) == nil; next = (Limits{}) {
+			if err := os.WriteFile(delayFile, []byte(next.SyncDelay.String()), 0o644); err != nil {
+				log.Fatal(err)
+			}
+			limits <- next
 		}
 	}()
 	go newPump(setup, device).run(limits, json.NewEncoder(os.Stdout))
 
 	command := launch.Command(context.Background(), setup.Command[0], setup.Command[1:]...)
-	command.Env, command.Stdout, command.Stderr = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", setup.Threads)), os.Stderr, os.Stderr
+	command.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", setup.Threads), bridgenode.SyncDelayVariable+"="+delayFile)
+	command.Stdout, command.Stderr = os.Stderr, os.Stderr
 	return command.Run()
 }
 

@@ -9,6 +9,7 @@ import (
 	"iter"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"time"
 	"unsafe"
 
@@ -28,6 +29,7 @@ type pump struct {
 	hostSetup
 	device  int
 	out, in direction
+	loss    float64
 	// underWay holds the packets for this host by the millisecond of their arrival, all after arrivedMS.
 	underWay  map[int64][][]byte
 	arrivedMS int64
@@ -43,12 +45,13 @@ func newPump(setup hostSetup, device int) *pump {
 		random: rand.New(rand.NewPCG(uint64(setup.Seed), uint64(setup.Index))), buffer: make([]byte, dueBytes+mtu)}
 }
 
-func (p *pump) run(limits <-chan int, totals *json.Encoder) {
+func (p *pump) run(limits <-chan Limits, totals *json.Encoder) {
 	for reports := time.Tick(100 * time.Millisecond); ; {
 		select {
-		case perSecond := <-limits:
-			p.out.limit(perSecond)
-			p.in.limit(perSecond)
+		case next := <-limits:
+			p.out.limit(next.Packets)
+			p.in.limit(next.Packets)
+			p.loss = next.Loss
 		case <-reports:
 			_ = totals.Encode(cardTotals{p.out.counts, p.in.counts})
 		default:
@@ -75,7 +78,8 @@ func (p *pump) turn(now time.Time) (moved int) {
 		}
 		delete(p.underWay, p.arrivedMS)
 	}
-	leaving, arriving := p.out.take(now), p.in.take(now)
+	lost := func([]byte) bool { return p.loss > 0 && p.random.Float64() < p.loss }
+	leaving, arriving := slices.DeleteFunc(p.out.take(now), lost), slices.DeleteFunc(p.in.take(now), lost)
 	moved = len(leaving) + len(arriving)
 	spend(time.Duration(moved) * p.PacketCost)
 	for _, packet := range leaving {

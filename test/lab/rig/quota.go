@@ -14,8 +14,11 @@ import (
 	"github.com/shardline/shardline/test/rig/launch"
 )
 
-// quotaPeriodUS is short, so that a host that has used its quota does not stand still for long.
-const quotaPeriodUS = 40_000
+// A host that has used its quota stands still for the rest of the period.
+const (
+	smoothPeriodUS = 40_000
+	burstPeriodUS  = 400_000
+)
 
 // quota is a control group that gives one host's processes a part of a processor.
 type quota struct {
@@ -47,15 +50,19 @@ func (q *quota) write(file string, value any) error {
 func (q *quota) add(pid int) error { return q.write("cgroup.procs", pid) }
 
 // limit sets the cores. Zero lifts the limit.
-func (q *quota) limit(cores float64) error {
+func (q *quota) limit(cores float64, bursts bool) error {
 	if cores == 0 {
 		cores = 1024
 	}
-	allowed := int(cores * quotaPeriodUS)
-	if q.unified {
-		return q.write("cpu.max", fmt.Sprint(allowed, quotaPeriodUS))
+	period := smoothPeriodUS
+	if bursts {
+		period = burstPeriodUS
 	}
-	return errors.Join(q.write("cpu.cfs_period_us", quotaPeriodUS), q.write("cpu.cfs_quota_us", allowed))
+	allowed := int(cores * float64(period))
+	if q.unified {
+		return q.write("cpu.max", fmt.Sprint(allowed, period))
+	}
+	return errors.Join(q.write("cpu.cfs_period_us", period), q.write("cpu.cfs_quota_us", allowed))
 }
 
 // spent returns the processor time of all that have been seen in the group.

@@ -96,14 +96,33 @@ func TestTheSchedule(t *testing.T) {
 	}
 }
 
+func TestAnAilmentStrikesOneHostFromTheFaultUntilTheLimitsAreLifted(t *testing.T) {
+	var load Load
+	for second := range faultAt + 1 {
+		load = append(load, slices.Repeat([]Sample{{ProcessorS: 0.75 * float64(second)}}, 6))
+	}
+	narrow := Limits{Packets: 3000}
+	s := schedule{hardCase: hardCase{seconds: 30}, paths: Paths{Hosts: 6, BridgeHosts: 3}, bridge: narrow,
+		slowBridge: bridgeAilments["processor"], slowPeers: peerAilments["loss"]}
+	for at, want := range map[[2]int]Limits{
+		{1, faultAt - 1}: narrow, {1, faultAt}: {Packets: 3000, Cores: 0.25, Bursts: true}, {2, faultAt}: narrow,
+		{4, faultAt}: {}, {5, faultAt}: {Loss: 0.12}, {5, 30 + liftedAfter}: {},
+	} {
+		if got := s.limits(at[0], at[1], load); got != want {
+			t.Errorf("host %d in second %d has %+v, want %+v", at[0], at[1], got, want)
+		}
+	}
+}
+
 func TestBadArgumentsAreNamed(t *testing.T) {
 	for args, want := range map[string]string{
-		"strom":                 `"strom" is none of the cases`,
-		"storm freeze":          "one case",
-		"storm --short-of disk": "packets or processor",
-		"storm --loss 3":        "--loss",
-		"storm --peer-hosts 1":  "--peer-hosts",
-		"storm --peer-cores -1": "negative",
+		"strom":                   `"strom" is none of the cases`,
+		"storm freeze":            "one case",
+		"storm --short-of disk":   "packets or processor",
+		"storm --slow-peers disk": "processor or loss",
+		"storm --loss 3":          "--loss",
+		"storm --peer-hosts 1":    "--peer-hosts",
+		"storm --peer-cores -1":   "negative",
 	} {
 		command := Command()
 		command.SetArgs(strings.Fields(args))

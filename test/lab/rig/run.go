@@ -88,7 +88,7 @@ func (r *run) startHosts(ctx context.Context, running *errgroup.Group) error {
 		setup := hostSetup{Index: index, Seed: r.trace.Network.Seed, Paths: r.paths, DataDir: r.path("data"), Command: r.labCommand(index)}
 		setup.Threads = max(int(math.Ceil(r.usual(index).Cores)), 1)
 		// A host with no quota would only take the time from the others.
-		if r.usual(index).Cores > 0 || r.isWeak(index) {
+		if r.usual(index).Cores > 0 || r.isWeak(index) || r.ailmentOf(index).share > 0 {
 			setup.PacketCost = r.packetCost
 		}
 		if err := h.start(ctx, r.self, r.folder, setup, append([]*os.File{own[index]}, shared...)); err != nil {

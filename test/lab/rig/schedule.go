@@ -8,6 +8,8 @@ type schedule struct {
 	paths Paths
 	// bridge and peers are the limits of the two kinds of host.
 	bridge, peers Limits
+	// One bridge has slowBridge, and the last host of peers slowPeers.
+	slowBridge, slowPeers ailment
 }
 
 func (s schedule) usual(host int) Limits {
@@ -19,7 +21,25 @@ func (s schedule) usual(host int) Limits {
 
 func (s schedule) isWeak(host int) bool { return s.weakShare > 0 && host >= s.paths.Hosts-weakHosts }
 
+func (s schedule) ailmentOf(host int) ailment {
+	switch host {
+	case slowBridge:
+		return s.slowBridge
+	case s.paths.Hosts - 1:
+		return s.slowPeers
+	}
+	return ailment{}
+}
+
 func (s schedule) limits(host, second int, load Load) Limits {
+	limits := s.limitsOfCase(host, second, load)
+	if second < faultAt || second >= s.seconds+liftedAfter {
+		return limits
+	}
+	return s.ailmentOf(host).strike(limits, load.used(host, calmFrom, faultAt))
+}
+
+func (s schedule) limitsOfCase(host, second int, load Load) Limits {
 	isBridge, usual := host < s.paths.BridgeHosts, s.usual(host)
 	switch {
 	case second >= s.seconds+liftedAfter:

@@ -8,10 +8,18 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 
 	"github.com/shardline/shardline/test/lab/check"
 	"github.com/shardline/shardline/test/rig/launch"
+)
+
+const (
+	// A fault can catch the posts of the last inFlight seconds on their way.
+	inFlight = 2
+	// By settledAt, work should have left a slow machine.
+	settledAt = faultAt + 10
 )
 
 // judge has the lab that played the run check its records, and prints the figures that matter here.
@@ -30,9 +38,20 @@ func (r *run) judge(ctx context.Context, out io.Writer) error {
 	fmt.Fprintf(out, "peers' hosts     %s\n", r.load.describeCalm(r.paths.BridgeHosts, r.paths.Hosts))
 	fmt.Fprintf(out, "cold start       %.1f s\n", float64(report.JoinMS)/1000)
 	fmt.Fprintf(out, "slowest          %.1f s; before the fault %.1f, of those who stayed %.1f, catch-up %.1f\n",
-		report.DeliveryMS.Max/1000, slowestBeforeFault(report)/1000, report.StayedMS.Max/1000, report.CatchUpMS.Max/1000)
+		report.DeliveryMS.Max/1000, slowestBetween(report, 0, faultAt-inFlight)/1000, report.StayedMS.Max/1000, report.CatchUpMS.Max/1000)
+	fmt.Fprintf(out, "from second %d   %.1f s\n", settledAt, slowestBetween(report, settledAt, math.MaxInt32)/1000)
 	fmt.Fprintf(out, "late             %d of %d deliveries; %d sends refused, %d unknown\n",
 		report.Broken.Late, report.Deliveries, report.Sends.Refusals, report.Sends.Unknowns)
+	fmt.Fprint(out, "by reader's host")
+	for _, host := range report.Hosts {
+		if host.Peers > 0 {
+			fmt.Fprintf(out, " %.1f", host.DeliveryMS.Max/1000)
+		}
+	}
+	fmt.Fprintln(out, " s")
+	if report.Broken.Late > 0 {
+		fmt.Fprintf(out, "starved          %+v\n", report.Starved)
+	}
 	if report.Broken != (check.Broken{Late: report.Broken.Late}) {
 		fmt.Fprintf(out, "broken           %+v\n", report.Broken)
 	}
@@ -43,10 +62,10 @@ func (r *run) judge(ctx context.Context, out io.Writer) error {
 	return nil
 }
 
-// slowestBeforeFault leaves out the posts of the last 2 s, which the fault can catch on their way.
-func slowestBeforeFault(report check.Report) (ms float64) {
-	for index, step := range report.Timeline {
-		if int64(index+1)*report.StepMS <= (faultAt-2)*1000 {
+// slowestBetween is for the posts of some seconds.
+func slowestBetween(report check.Report, from, to int64) (ms float64) {
+	for _, step := range report.Timeline {
+		if step.AtMS >= from*1000 && step.AtMS+report.StepMS <= to*1000 {
 			ms = max(ms, step.Max)
 		}
 	}

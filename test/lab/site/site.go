@@ -21,15 +21,14 @@ const (
 	peerPortsOffset  = 200
 )
 
-// Without one, each node has a loopback address of its own, and all use the same port.
+// Without a list, each node has a loopback address of its own, and all use the same port.
 var (
 	firstBridgeIP = netip.MustParseAddr("127.0.64.1")
-	firstWebIP    = netip.MustParseAddr("127.0.96.1")
 	firstAdminIP  = netip.MustParseAddr("127.0.128.1")
 	firstPeerIP   = netip.MustParseAddr("127.1.0.1")
 )
 
-// Node names a bridge or a peer.
+// Node names a server or a peer. Gateways count as bridges here, with the numbers after theirs.
 type Node struct {
 	Bridge bool
 	Number int
@@ -52,9 +51,11 @@ func (n Node) String() string {
 type Site struct {
 	Secret         string
 	Peers, Bridges int
-	ShardPeers     int
-	TickMs         int
-	// With Phones the bridges serve wss://, and with Zoned the map gives them zones.
+	// With Gateways, the phones use only those.
+	Gateways   int
+	ShardPeers int
+	TickMs     int
+	// With Phones the servers take wss://, and with Zoned the map gives them zones.
 	Phones, Zoned bool
 	// Hosts is empty for a run on one machine.
 	Hosts []netip.Addr
@@ -62,6 +63,8 @@ type Site struct {
 	// host carries both.
 	BridgeHosts int
 	Port        uint16
+	// LocalWebPort takes the phones of a run on one machine.
+	LocalWebPort uint16
 }
 
 // Check reports why the nodes do not fit the hosts.
@@ -71,8 +74,8 @@ func (s *Site) Check() error {
 		return nil
 	case s.BridgeHosts < 0 || s.BridgeHosts >= len(s.Hosts):
 		return fmt.Errorf("%d bridge hosts leave none of the %d hosts for peers", s.BridgeHosts, len(s.Hosts))
-	case s.Bridges > maxLocalBridges*s.bridgeMachines():
-		return fmt.Errorf("a host can carry at most %d bridges", maxLocalBridges)
+	case s.Servers() > maxLocalBridges*s.bridgeMachines():
+		return fmt.Errorf("a host can carry at most %d bridges and gateways", maxLocalBridges)
 	case int(s.Port)+peerPortsOffset+s.peersPerMachine() > 1<<16:
 		return fmt.Errorf("%d peers a host do not fit in the ports from %d", s.peersPerMachine(), s.Port)
 	}
@@ -82,6 +85,30 @@ func (s *Site) Check() error {
 		}
 	}
 	return nil
+}
+
+// Servers counts the bridges and the gateways.
+func (s *Site) Servers() int { return s.Bridges + s.Gateways }
+
+// IsGateway tells a server's kind by its number.
+func (s *Site) IsGateway(server int) bool { return server >= s.Bridges }
+
+// ServerName is for logs and files.
+func (s *Site) ServerName(server int) string {
+	if s.IsGateway(server) {
+		return fmt.Sprint("gateway-", server)
+	}
+	return BridgeNode(server).String()
+}
+
+// WebServers returns the numbers of those that take phones.
+func (s *Site) WebServers() (servers []int) {
+	for server := range s.Servers() {
+		if s.IsGateway(server) || s.Phones && s.Gateways == 0 {
+			servers = append(servers, server)
+		}
+	}
+	return servers
 }
 
 // Machines returns how many machines play the trace.
@@ -121,12 +148,12 @@ func (s *Site) Address(node Node) netip.AddrPort {
 	return netip.AddrPortFrom(s.Hosts[s.MachineOf(node)], s.Port+peerPortsOffset+uint16(node.Number%s.peersPerMachine()))
 }
 
-// Web returns where a bridge accepts phones.
+// Web returns where a bridge accepts phones. It shares its IP address with Address, since a phone that has a post changes only the port.
 func (s *Site) Web(bridge int) netip.AddrPort {
-	if len(s.Hosts) == 0 {
-		return netip.AddrPortFrom(advance(firstWebIP, bridge), s.Port)
-	}
 	links := s.Address(BridgeNode(bridge))
+	if len(s.Hosts) == 0 {
+		return netip.AddrPortFrom(links.Addr(), s.LocalWebPort)
+	}
 	return netip.AddrPortFrom(links.Addr(), links.Port()+webPortsOffset)
 }
 
@@ -150,11 +177,8 @@ func (s *Site) Referee() netip.AddrPort {
 // NodeAt is the inverse of Address and of Web.
 func (s *Site) NodeAt(address netip.AddrPort) Node {
 	if len(s.Hosts) == 0 {
-		if address.Addr().Less(firstWebIP) {
-			return BridgeNode(int(number(address.Addr()) - number(firstBridgeIP)))
-		}
 		if address.Addr().Less(firstPeerIP) {
-			return BridgeNode(int(number(address.Addr()) - number(firstWebIP)))
+			return BridgeNode(int(number(address.Addr()) - number(firstBridgeIP)))
 		}
 		return PeerNode(int(number(address.Addr()) - number(firstPeerIP)))
 	}
@@ -187,6 +211,9 @@ func (s *Site) Key(name string) ed25519.PrivateKey {
 
 // NetworkKey signs the map.
 func (s *Site) NetworkKey() ed25519.PrivateKey { return s.Key("network") }
+
+// GatewayKey is the credential that all gateways share.
+func (s *Site) GatewayKey() ed25519.PrivateKey { return s.Key("gateways") }
 
 // IssuerKey signs grants.
 func (s *Site) IssuerKey() ed25519.PrivateKey { return s.Key("issuer") }

@@ -30,7 +30,9 @@ func TestEveryNodeHasAnAddressThatLeadsBackToIt(t *testing.T) {
 			if i < s.Bridges {
 				node = BridgeNode(i)
 				claim(s.Admin(i))
-				claim(s.Web(i))
+				if claim(s.Web(i)); s.Web(i).Addr() != s.Address(node).Addr() {
+					t.Fatalf("%s: a phone cannot reach the senders' port of %v", name, node)
+				}
 				if back := s.NodeAt(s.Web(i)); back != node {
 					t.Fatalf("%s: the WebSocket address of %v leads to %v", name, node, back)
 				}

@@ -3,6 +3,7 @@ package trace
 import (
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 )
@@ -11,6 +12,8 @@ import (
 func Command() *cobra.Command {
 	var spec Spec
 	var host int
+	var markerGap time.Duration
+	var typing bool
 	command := &cobra.Command{
 		Use:     "trace",
 		Short:   "Print a trace of Commonhall's traffic, at any size",
@@ -27,6 +30,12 @@ func Command() *cobra.Command {
 			spec.NoPhones = command.Flag("phones").Changed && spec.Phones == 0
 			if command.Flag("for-host").Changed {
 				spec.ForHost = &host
+			}
+			if command.Flag("markers").Changed {
+				spec.MarkerGap = &markerGap
+			}
+			if command.Flag("typing").Changed {
+				spec.Typing = &typing
 			}
 			trace, err := Generate(spec)
 			if err != nil {
@@ -47,6 +56,8 @@ func Command() *cobra.Command {
 	flags.Float64Var(&spec.Rate, "rate", 0, "posts a second, for one-channel and saving")
 	flags.Float64Var(&spec.JoinShare, "joins", 0, "the `SHARE` of peers that join a channel each second (default: the scenario's own)")
 	flags.Float64Var(&spec.Phones, "phones", 0, "the `SHARE` of peers that are phones on wss:// (default: 0.8 in commonhall, or else none)")
+	flags.DurationVar(&markerGap, "markers", 0, "each peer writes a read marker about this often (default: 30s in commonhall, or else 0, for none)")
+	flags.BoolVar(&typing, "typing", false, "each peer signals twice before a post, and listens in one channel (default: only in commonhall)")
 	flags.IntVar(&spec.PeerHosts, "peer-hosts", 0, "round a partition of the last fifth to whole hosts, of `N` that carry peers")
 	flags.IntVar(&host, "for-host", 0, "leave out what host `N` of those does not need, counted from 0")
 	flags.BoolVar(&spec.NoChurn, "no-churn", false, "leave out the peers that reconnect each second")

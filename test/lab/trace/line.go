@@ -21,6 +21,8 @@ type line struct {
 	BridgeOf   *string        `json:"bridge_of,omitzero"`
 	Zone       *int           `json:"zone,omitzero"`
 	DurationMS *int64         `json:"duration_ms,omitzero"`
+	MarkersMS  *int64         `json:"markers_ms,omitzero"`
+	Typing     *bool          `json:"typing,omitzero"`
 	Share      *[2]int        `json:"share,omitzero"`
 	Channels   []string       `json:"channels,omitzero"`
 	Watch      []string       `json:"watch,omitzero"`
@@ -43,7 +45,7 @@ const lastBridges = `"last"`
 
 // grammar lists the fields that each op needs, and the others that it may have.
 var grammar = map[Op]struct{ needs, may []string }{
-	opNetwork:   {[]string{"peers", "shards", "bridges", "duration_ms"}, []string{"name", "seed", "share"}},
+	opNetwork:   {[]string{"peers", "shards", "bridges", "duration_ms"}, []string{"name", "seed", "share", "markers_ms", "typing"}},
 	opPeer:      {[]string{"peer"}, []string{"channels", "watch", "reachable", "offline", "phone", "stand_in"}},
 	opAudience:  {[]string{"channel", "members"}, nil},
 	opBacklog:   {[]string{"channel", "messages", "bytes"}, nil},
@@ -78,7 +80,7 @@ func (l *line) checkFields() error {
 		{"messages", l.Messages != nil}, {"bytes", l.Bytes != nil}, {"retry", l.Retry != nil},
 		{"from_ms", l.FromMS != nil}, {"to_ms", l.ToMS != nil}, {"disk", l.Disk != nil}, {"zone", l.Zone != nil},
 		{"phone", l.Phone != nil}, {"stand_in", l.StandIn != nil}, {"members", l.Members != nil}, {"newest", l.Newest != nil},
-		{"watch", l.Watch != nil}, {"share", l.Share != nil},
+		{"watch", l.Watch != nil}, {"share", l.Share != nil}, {"markers_ms", l.MarkersMS != nil}, {"typing", l.Typing != nil},
 	}
 	for _, field := range fields {
 		needed := slices.Contains(rule.needs, field.name)

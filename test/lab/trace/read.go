@@ -136,6 +136,7 @@ func (r *reader) addNetwork(l *line) error {
 	if json.Unmarshal(l.Peers, &network.Peers) != nil || json.Unmarshal(l.Bridges, &network.Bridges) != nil {
 		return errors.New(`"peers" and "bridges" must be whole numbers on the network line`)
 	}
+	network.MarkersMS, network.Typing = valueOr(l.MarkersMS, 0), valueOr(l.Typing, false)
 	if l.Share != nil {
 		network.Share = Share{l.Share[0], l.Share[1]}
 	}
@@ -148,7 +149,8 @@ func (r *reader) addNetwork(l *line) error {
 
 func (n Network) check() error {
 	return cmp.Or(within("peers", n.Peers, 1, MaxPeers), within("shards", n.Shards, 1, chain.MaxShards),
-		within("bridges", n.Bridges, netmap.Seats, MaxBridges), within("duration_ms", n.DurationMS, 0, maxMS))
+		within("bridges", n.Bridges, netmap.Seats, MaxBridges), within("duration_ms", n.DurationMS, 0, maxMS),
+		within("markers_ms", n.MarkersMS, 0, maxMS))
 }
 
 func (r *reader) addPeer(l *line) error {

@@ -32,6 +32,9 @@ type Spec struct {
 	// Phones is the share of peers that are phones. NoPhones leaves out those that a scenario has by default.
 	Phones   float64
 	NoPhones bool
+	// MarkerGap and Typing are as in a Network. Nil takes the scenario's own.
+	MarkerGap *time.Duration
+	Typing    *bool
 	// NoChurn leaves out the peers that reconnect each second.
 	NoChurn bool
 	// JoinShare is the share of peers that join a channel each second.
@@ -72,6 +75,7 @@ func (s *Spec) resolve() (*Scenario, error) {
 	if !s.NoPhones {
 		s.Phones = cmp.Or(s.Phones, defaults.Phones)
 	}
+	s.MarkerGap, s.Typing = cmp.Or(s.MarkerGap, defaults.MarkerGap), cmp.Or(s.Typing, defaults.Typing)
 	s.Exponent = cmp.Or(s.Exponent, defaultExponent)
 	s.RateFactor = cmp.Or(s.RateFactor, 1)
 	s.JoinShare = cmp.Or(s.JoinShare, defaults.JoinShare)
@@ -89,7 +93,7 @@ func (s *Spec) resolve() (*Scenario, error) {
 func (s *Spec) network() Network {
 	return Network{
 		Name: s.Scenario, Seed: s.Seed, Peers: s.Peers, Shards: s.Shards, Bridges: s.Bridges,
-		DurationMS: s.Duration.Milliseconds(),
+		DurationMS: s.Duration.Milliseconds(), MarkersMS: valueOr(s.MarkerGap, 0).Milliseconds(), Typing: valueOr(s.Typing, false),
 	}
 }
 

@@ -44,6 +44,10 @@ type Network struct {
 	Peers, Shards, Bridges int
 	DurationMS             int64
 	Share                  Share
+	// MarkersMS is the mean time between a peer's writes of read markers, or 0 for none.
+	MarkersMS int64
+	// Typing has peers signal before they post, and listen in one channel.
+	Typing bool
 }
 
 // Peer is a peer's state before the clock starts.

@@ -46,6 +46,7 @@ func (n Network) line() line {
 	return line{
 		Op: opNetwork, Name: &n.Name, Seed: &n.Seed, Shards: &n.Shards, DurationMS: &n.DurationMS, Share: n.Share.field(),
 		Peers: jsontext.Value(strconv.Itoa(n.Peers)), Bridges: jsontext.Value(strconv.Itoa(n.Bridges)),
+		MarkersMS: unlessZero(n.MarkersMS), Typing: unlessZero(n.Typing),
 	}
 }
 

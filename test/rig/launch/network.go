@@ -26,12 +26,15 @@ func Build(ctx context.Context, folder string, packages ...string) error {
 }
 
 // Size is the flags of `shardline up`.
-type Size struct{ Shards, Bridges, Peers int }
+type Size struct{ Shards, Bridges, Peers, Gateways int }
 
 // Up runs `shardline up` on a folder, and returns once sends can succeed. Its output goes to up.log there.
 func Up(ctx context.Context, program, dir string, size Size, flags ...string) (*localnet.Process, []localnet.Node, error) {
 	// `up` removes it too, but perhaps not before the first look below.
 	_ = os.Remove(filepath.Join(dir, localnet.NodesFile))
+	if size.Gateways > 0 {
+		flags = append(flags, "--gateways", fmt.Sprint(size.Gateways))
+	}
 	up, err := localnet.Launch(append([]string{
 		program, "up", "--dir", dir,
 		"--shards", fmt.Sprint(size.Shards), "--bridges", fmt.Sprint(size.Bridges), "--peers", fmt.Sprint(size.Peers),

@@ -263,3 +263,32 @@ func TestADrainsHeirKeepsTheLeadFromALateSeat(t *testing.T) {
 		w.congest(func(_, _ *bridge) bool { return false })
 	})
 }
+
+func TestALeaderWithAStuckDiskHandsOverAlthoughBothFollowersHaveBeenSlow(t *testing.T) {
+	script(t, fair, func(w *world, a, b, c *bridge) {
+		post := func(lasts time.Duration) {
+			for range lasts / (50 * ms) {
+				w.attempt(a, w.newSend(0, nil))
+				w.run(50 * ms)
+			}
+		}
+		for _, follower := range []*bridge{b, c} {
+			follower.slowness = 900 * ms
+			post(8 * time.Second)
+			if seat, finding := a.process.Core.Verdict(); seat != w.record.SeatOf(follower.key) || !finding.Slow() {
+				broken("b%d has not been found slow", follower.number)
+			}
+			follower.slowness = 0
+			post(10 * time.Second)
+		}
+		if w.leader() != a {
+			broken("b0 has lost the lead before its disk was stuck")
+		}
+		a.slowness = 20 * time.Second
+		w.attempt(a, w.newSend(0, nil))
+		w.must(3*time.Second, "a new leader", func() bool { return w.leader() == b || w.leader() == c })
+		w.saveWithin(500 * ms)
+		a.slowness = 0
+		w.run(time.Minute)
+	})
+}

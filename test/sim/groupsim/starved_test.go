@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/internal/proto/timing"
 	"github.com/shardline/shardline/test/rig/slow"
 )
 
@@ -94,7 +95,7 @@ func TestFailoverTimesWhileStarved(t *testing.T) {
 		{"frozen, the leader starved", []int{0}, freeze, 1000 * ms},
 		{"frozen, the lower follower starved", []int{0, 1}, freeze, 1000 * ms},
 		{"frozen, the higher follower starved", []int{0, 2}, freeze, 1000 * ms},
-		{"frozen, all starved", []int{0, 1, 2}, freeze, 6500 * ms},
+		{"frozen, all starved", []int{0, 1, 2}, freeze, timing.Election + 150*ms},
 	} {
 		var slowest time.Duration
 		script(t, fair, func(w *world, a, _, _ *bridge) {

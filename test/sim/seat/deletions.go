@@ -99,7 +99,7 @@ func (p *Process) Redelete() {
 	}
 	p.Read(func() {
 		im, epoch := p.disk.Now(), p.Core.Status().Epoch
-		judge := apply.Judge{Find: im.Find, Tombstones: im.Tombstones, Cutoff: chain.Stamp(im.Progress.Cutoff), Epoch: epoch}
+		judge := apply.Judge{Find: im.Find, Tombstones: im.Tombstones, Cutoff: apply.CutoffOf(im.Progress), Epoch: epoch}
 		for _, t := range im.Deleted {
 			if owed := must(judge.Owed(t)); owed != nil {
 				now, _ := p.machine.Clocks()

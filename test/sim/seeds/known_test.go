@@ -12,7 +12,8 @@ import (
 func expectLate(t *testing.T, entry string, config sim.Config) {
 	config.RoundTrip, config.Duration = 300*time.Millisecond, 40*time.Second
 	// Any change of protocol reshuffles a run, so it goes on to the next seed until one is late.
-	for config.Seed = 1; config.Seed <= 6; config.Seed++ {
+	// A bug that shows in a quarter of the runs misses all of these once in a thousand changes.
+	for config.Seed = 1; config.Seed <= 24; config.Seed++ {
 		report := run(t, config)
 		if report.Wrong > 0 || len(report.Violations) > report.Late {
 			t.Fatal(report)

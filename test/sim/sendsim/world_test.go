@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/home/admit"
+	"github.com/shardline/shardline/internal/home/intake"
 	"github.com/shardline/shardline/internal/peer/outbox"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/netmap"
@@ -40,7 +41,7 @@ type world struct {
 	// gateAt is when the bridge in front can read the next of unread.
 	gateAt   time.Duration
 	unread   []arrival
-	lateness admit.Lateness
+	lateness intake.Lateness
 	// passed are the attempts that the bridge has passed on and not yet answered.
 	passed   map[int]func(*wire.Ack)
 	attempts int

@@ -147,7 +147,11 @@ type Batch struct {
 	// The places of the sends whose text a former seat has purged. Their payloads are erased records.
 	Erased []uint32 `protobuf:"varint,70,rep,packed,name=erased,proto3" json:"erased,omitempty"`
 	// If set, the shard is at this feature level from here on.
-	Level         uint32 `protobuf:"varint,50,opt,name=level,proto3" json:"level,omitempty"`
+	Level uint32 `protobuf:"varint,50,opt,name=level,proto3" json:"level,omitempty"`
+	// From level 3. The sends are then imported records.
+	Import *ImportStep `protobuf:"bytes,400,opt,name=import,proto3" json:"import,omitempty"`
+	// From level 3: the cutoffs of the channels that have a retention of their own, as an expiry.Own.
+	OwnCutoffs    []byte `protobuf:"bytes,401,opt,name=own_cutoffs,json=ownCutoffs,proto3" json:"own_cutoffs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -266,6 +270,196 @@ func (x *Batch) GetLevel() uint32 {
 	return 0
 }
 
+func (x *Batch) GetImport() *ImportStep {
+	if x != nil {
+		return x.Import
+	}
+	return nil
+}
+
+func (x *Batch) GetOwnCutoffs() []byte {
+	if x != nil {
+		return x.OwnCutoffs
+	}
+	return nil
+}
+
+// It loads the entry's sends if the shard is closed, with `after` records of the file. Without sends, it closes or opens the shard.
+type ImportStep struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	File  []byte                 `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
+	After uint64                 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	Opens bool                   `protobuf:"varint,3,opt,name=opens,proto3" json:"opens,omitempty"`
+	// The ID of each send, end to end.
+	Ids []byte `protobuf:"bytes,4,opt,name=ids,proto3" json:"ids,omitempty"`
+	// As in wire.Import.
+	ExpiredDeletions map[string]uint64 `protobuf:"bytes,550,rep,name=expired_deletions,json=expiredDeletions,proto3" json:"expired_deletions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// Tombstones that hold send keys. Each counts as a record.
+	Held *Tombstones `protobuf:"bytes,570,opt,name=held,proto3" json:"held,omitempty"`
+	// The last seq of each channel whose messages have all expired. Each counts as a record.
+	ExpiredChannels map[string]uint64 `protobuf:"bytes,571,rep,name=expired_channels,json=expiredChannels,proto3" json:"expired_channels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ImportStep) Reset() {
+	*x = ImportStep{}
+	mi := &file_home_replica_savepb_save_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportStep) ProtoMessage() {}
+
+func (x *ImportStep) ProtoReflect() protoreflect.Message {
+	mi := &file_home_replica_savepb_save_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportStep.ProtoReflect.Descriptor instead.
+func (*ImportStep) Descriptor() ([]byte, []int) {
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ImportStep) GetFile() []byte {
+	if x != nil {
+		return x.File
+	}
+	return nil
+}
+
+func (x *ImportStep) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *ImportStep) GetOpens() bool {
+	if x != nil {
+		return x.Opens
+	}
+	return false
+}
+
+func (x *ImportStep) GetIds() []byte {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+func (x *ImportStep) GetExpiredDeletions() map[string]uint64 {
+	if x != nil {
+		return x.ExpiredDeletions
+	}
+	return nil
+}
+
+func (x *ImportStep) GetHeld() *Tombstones {
+	if x != nil {
+		return x.Held
+	}
+	return nil
+}
+
+func (x *ImportStep) GetExpiredChannels() map[string]uint64 {
+	if x != nil {
+		return x.ExpiredChannels
+	}
+	return nil
+}
+
+// How far a shard has imported a file.
+type Import struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	File    []byte                 `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
+	Records uint64                 `protobuf:"varint,2,opt,name=records,proto3" json:"records,omitempty"`
+	Closed  bool                   `protobuf:"varint,3,opt,name=closed,proto3" json:"closed,omitempty"`
+	// Group time after the last step, once there are records. They have earlier stamps than their entries.
+	Stamp uint64 `protobuf:"fixed64,4,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// Some step has had tombstones.
+	HoldsKeys     bool `protobuf:"varint,570,opt,name=holds_keys,json=holdsKeys,proto3" json:"holds_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Import) Reset() {
+	*x = Import{}
+	mi := &file_home_replica_savepb_save_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Import) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Import) ProtoMessage() {}
+
+func (x *Import) ProtoReflect() protoreflect.Message {
+	mi := &file_home_replica_savepb_save_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Import.ProtoReflect.Descriptor instead.
+func (*Import) Descriptor() ([]byte, []int) {
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Import) GetFile() []byte {
+	if x != nil {
+		return x.File
+	}
+	return nil
+}
+
+func (x *Import) GetRecords() uint64 {
+	if x != nil {
+		return x.Records
+	}
+	return 0
+}
+
+func (x *Import) GetClosed() bool {
+	if x != nil {
+		return x.Closed
+	}
+	return false
+}
+
+func (x *Import) GetStamp() uint64 {
+	if x != nil {
+		return x.Stamp
+	}
+	return 0
+}
+
+func (x *Import) GetHoldsKeys() bool {
+	if x != nil {
+		return x.HoldsKeys
+	}
+	return false
+}
+
 // How far the log has been applied.
 type Progress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -288,14 +482,17 @@ type Progress struct {
 	// The committed feature level.
 	Level uint32 `protobuf:"varint,50,opt,name=level,proto3" json:"level,omitempty"`
 	// From level 2, the stamps at which the latest ages of the state logs began, oldest first. See apply.Horizon.
-	Ages          []uint64 `protobuf:"fixed64,51,rep,packed,name=ages,proto3" json:"ages,omitempty"`
+	Ages   []uint64 `protobuf:"fixed64,51,rep,packed,name=ages,proto3" json:"ages,omitempty"`
+	Import *Import  `protobuf:"bytes,400,opt,name=import,proto3" json:"import,omitempty"`
+	// As in Batch. One stays after its retention has been lifted, until cutoff has passed it.
+	OwnCutoffs    []byte `protobuf:"bytes,401,opt,name=own_cutoffs,json=ownCutoffs,proto3" json:"own_cutoffs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[1]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -307,7 +504,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[1]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -320,7 +517,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{1}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Progress) GetIndex() uint64 {
@@ -407,20 +604,34 @@ func (x *Progress) GetAges() []uint64 {
 	return nil
 }
 
+func (x *Progress) GetImport() *Import {
+	if x != nil {
+		return x.Import
+	}
+	return nil
+}
+
+func (x *Progress) GetOwnCutoffs() []byte {
+	if x != nil {
+		return x.OwnCutoffs
+	}
+	return nil
+}
+
 // The shard has every message of an epoch that was stamped up to here.
 type End struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Stamp uint64                 `protobuf:"fixed64,2,opt,name=stamp,proto3" json:"stamp,omitempty"`
-	// So many of the epochs between this one and the shard's next never began.
+	// Formats up to 11 noted how many of the epochs between this one and the shard's next never began.
 	Unbegun uint32 `protobuf:"varint,60,opt,name=unbegun,proto3" json:"unbegun,omitempty"`
 	// The rest of the survivor's log ended at the stamp `logged`. The next epoch saved it with stamps through `founded`. Both are 0 if unknown.
 	Logged  uint64 `protobuf:"fixed64,61,opt,name=logged,proto3" json:"logged,omitempty"`
 	Founded uint64 `protobuf:"fixed64,62,opt,name=founded,proto3" json:"founded,omitempty"`
-	// The epoch had a second history, which lost all after `forked` in a rollback and went on from `replaced`. Both are 0 if none is known.
+	// Where a release up to 0.9.0 has found a second history: that lost all after `forked`, and went on from `replaced`. Otherwise both are 0.
 	Forked   uint64 `protobuf:"fixed64,70,opt,name=forked,proto3" json:"forked,omitempty"`
 	Replaced uint64 `protobuf:"fixed64,71,opt,name=replaced,proto3" json:"replaced,omitempty"`
-	// A reader whose place is from here on may have had a history that no bridge has told of. It is 0 if no reader can have.
+	// It is later than `stamp`. With 0, a bridge of a release up to 0.9.0 takes any later place to have continued this end.
 	Unheard       uint64 `protobuf:"fixed64,290,opt,name=unheard,proto3" json:"unheard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -428,7 +639,7 @@ type End struct {
 
 func (x *End) Reset() {
 	*x = End{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[2]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -440,7 +651,7 @@ func (x *End) String() string {
 func (*End) ProtoMessage() {}
 
 func (x *End) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[2]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -453,7 +664,7 @@ func (x *End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use End.ProtoReflect.Descriptor instead.
 func (*End) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{2}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *End) GetEpoch() uint32 {
@@ -545,7 +756,7 @@ type Hard struct {
 
 func (x *Hard) Reset() {
 	*x = Hard{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[3]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -557,7 +768,7 @@ func (x *Hard) String() string {
 func (*Hard) ProtoMessage() {}
 
 func (x *Hard) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[3]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -570,7 +781,7 @@ func (x *Hard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hard.ProtoReflect.Descriptor instead.
 func (*Hard) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{3}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Hard) GetEpoch() uint32 {
@@ -691,7 +902,7 @@ type SeatRecord struct {
 
 func (x *SeatRecord) Reset() {
 	*x = SeatRecord{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[4]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -703,7 +914,7 @@ func (x *SeatRecord) String() string {
 func (*SeatRecord) ProtoMessage() {}
 
 func (x *SeatRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[4]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -716,7 +927,7 @@ func (x *SeatRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeatRecord.ProtoReflect.Descriptor instead.
 func (*SeatRecord) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{4}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SeatRecord) GetEpoch() uint32 {
@@ -783,7 +994,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[5]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -795,7 +1006,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[5]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -808,7 +1019,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{5}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Move) GetSeat() uint32 {
@@ -851,7 +1062,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[6]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -863,7 +1074,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[6]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -876,7 +1087,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{6}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Holder) GetKey() []byte {
@@ -903,7 +1114,7 @@ type Tenure struct {
 
 func (x *Tenure) Reset() {
 	*x = Tenure{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[7]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -915,7 +1126,7 @@ func (x *Tenure) String() string {
 func (*Tenure) ProtoMessage() {}
 
 func (x *Tenure) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[7]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -928,7 +1139,7 @@ func (x *Tenure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenure.ProtoReflect.Descriptor instead.
 func (*Tenure) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{7}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Tenure) GetHolder() []byte {
@@ -950,7 +1161,7 @@ type Tombstone struct {
 
 func (x *Tombstone) Reset() {
 	*x = Tombstone{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[8]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -962,7 +1173,7 @@ func (x *Tombstone) String() string {
 func (*Tombstone) ProtoMessage() {}
 
 func (x *Tombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[8]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -975,7 +1186,7 @@ func (x *Tombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
 func (*Tombstone) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{8}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Tombstone) GetChannel() string {
@@ -1008,7 +1219,7 @@ type Tombstones struct {
 
 func (x *Tombstones) Reset() {
 	*x = Tombstones{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[9]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1020,7 +1231,7 @@ func (x *Tombstones) String() string {
 func (*Tombstones) ProtoMessage() {}
 
 func (x *Tombstones) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[9]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1033,7 +1244,7 @@ func (x *Tombstones) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tombstones.ProtoReflect.Descriptor instead.
 func (*Tombstones) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{9}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Tombstones) GetAll() []*Tombstone {
@@ -1072,7 +1283,7 @@ type Packet struct {
 
 func (x *Packet) Reset() {
 	*x = Packet{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[10]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +1295,7 @@ func (x *Packet) String() string {
 func (*Packet) ProtoMessage() {}
 
 func (x *Packet) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[10]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +1308,7 @@ func (x *Packet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Packet.ProtoReflect.Descriptor instead.
 func (*Packet) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{10}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Packet) GetShard() uint32 {
@@ -1366,7 +1577,8 @@ type Vouch struct {
 	// The shard's epoch in the asker's map.
 	Epoch uint32 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The holder need not have messages that were stamped before this, if it has expired them.
-	MayExpire uint64 `protobuf:"fixed64,2,opt,name=may_expire,json=mayExpire,proto3" json:"may_expire,omitempty"`
+	MayExpire    uint64 `protobuf:"fixed64,2,opt,name=may_expire,json=mayExpire,proto3" json:"may_expire,omitempty"`
+	OwnMayExpire []byte `protobuf:"bytes,400,opt,name=own_may_expire,json=ownMayExpire,proto3" json:"own_may_expire,omitempty"`
 	// Questions follow, and no marks.
 	Sifts bool `protobuf:"varint,200,opt,name=sifts,proto3" json:"sifts,omitempty"`
 	// The asker is a seat that is about to refill, so the epoch's survivor may answer without a quorum.
@@ -1377,7 +1589,7 @@ type Vouch struct {
 
 func (x *Vouch) Reset() {
 	*x = Vouch{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[11]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1389,7 +1601,7 @@ func (x *Vouch) String() string {
 func (*Vouch) ProtoMessage() {}
 
 func (x *Vouch) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[11]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1402,7 +1614,7 @@ func (x *Vouch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
 func (*Vouch) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{11}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Vouch) GetEpoch() uint32 {
@@ -1417,6 +1629,13 @@ func (x *Vouch) GetMayExpire() uint64 {
 		return x.MayExpire
 	}
 	return 0
+}
+
+func (x *Vouch) GetOwnMayExpire() []byte {
+	if x != nil {
+		return x.OwnMayExpire
+	}
+	return nil
 }
 
 func (x *Vouch) GetSifts() bool {
@@ -1444,7 +1663,7 @@ type Questions struct {
 
 func (x *Questions) Reset() {
 	*x = Questions{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[12]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1456,7 +1675,7 @@ func (x *Questions) String() string {
 func (*Questions) ProtoMessage() {}
 
 func (x *Questions) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[12]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1469,7 +1688,7 @@ func (x *Questions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Questions.ProtoReflect.Descriptor instead.
 func (*Questions) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{12}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Questions) GetPosts() []*PostQuestion {
@@ -1505,7 +1724,7 @@ type PostQuestion struct {
 
 func (x *PostQuestion) Reset() {
 	*x = PostQuestion{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[13]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1517,7 +1736,7 @@ func (x *PostQuestion) String() string {
 func (*PostQuestion) ProtoMessage() {}
 
 func (x *PostQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[13]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1530,7 +1749,7 @@ func (x *PostQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostQuestion.ProtoReflect.Descriptor instead.
 func (*PostQuestion) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{13}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PostQuestion) GetChannel() string {
@@ -1585,7 +1804,7 @@ type Answers struct {
 
 func (x *Answers) Reset() {
 	*x = Answers{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[14]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1597,7 +1816,7 @@ func (x *Answers) String() string {
 func (*Answers) ProtoMessage() {}
 
 func (x *Answers) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[14]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1610,7 +1829,7 @@ func (x *Answers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answers.ProtoReflect.Descriptor instead.
 func (*Answers) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{14}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Answers) GetHeld() []bool {
@@ -1638,7 +1857,7 @@ type Recollection struct {
 
 func (x *Recollection) Reset() {
 	*x = Recollection{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[15]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1650,7 +1869,7 @@ func (x *Recollection) String() string {
 func (*Recollection) ProtoMessage() {}
 
 func (x *Recollection) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[15]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1663,7 +1882,7 @@ func (x *Recollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recollection.ProtoReflect.Descriptor instead.
 func (*Recollection) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{15}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Recollection) GetTerms() []*ShardMark {
@@ -1714,7 +1933,7 @@ type ShardMark struct {
 
 func (x *ShardMark) Reset() {
 	*x = ShardMark{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[16]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1726,7 +1945,7 @@ func (x *ShardMark) String() string {
 func (*ShardMark) ProtoMessage() {}
 
 func (x *ShardMark) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[16]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1739,7 +1958,7 @@ func (x *ShardMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardMark.ProtoReflect.Descriptor instead.
 func (*ShardMark) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{16}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ShardMark) GetEpoch() uint32 {
@@ -1786,7 +2005,7 @@ type Mend struct {
 
 func (x *Mend) Reset() {
 	*x = Mend{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[17]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1798,7 +2017,7 @@ func (x *Mend) String() string {
 func (*Mend) ProtoMessage() {}
 
 func (x *Mend) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[17]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1811,7 +2030,7 @@ func (x *Mend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mend.ProtoReflect.Descriptor instead.
 func (*Mend) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{17}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Mend) GetEpoch() uint32 {
@@ -1855,25 +2074,20 @@ type Merge struct {
 	// The shard's epoch in the sender's map.
 	Epoch uint32 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// That epoch's cutoff, if the sender has a seat in it.
-	Cutoff uint64 `protobuf:"fixed64,2,opt,name=cutoff,proto3" json:"cutoff,omitempty"`
+	Cutoff     uint64 `protobuf:"fixed64,2,opt,name=cutoff,proto3" json:"cutoff,omitempty"`
+	OwnCutoffs []byte `protobuf:"bytes,400,opt,name=own_cutoffs,json=ownCutoffs,proto3" json:"own_cutoffs,omitempty"`
 	// The place in the receiver's set through which the sender has it all.
 	Have []byte `protobuf:"bytes,3,opt,name=have,proto3" json:"have,omitempty"`
 	// The next of the sender's set, and the place that they reach. Without a place there are no more.
-	Tombstones *Tombstones `protobuf:"bytes,4,opt,name=tombstones,proto3" json:"tombstones,omitempty"`
-	Through    []byte      `protobuf:"bytes,5,opt,name=through,proto3" json:"through,omitempty"`
-	// A force's survivor asks for the last gaps that the receiver has heard from the shard. The answer has those, and their epoch.
-	WantsGaps bool     `protobuf:"varint,90,opt,name=wants_gaps,json=wantsGaps,proto3" json:"wants_gaps,omitempty"`
-	Gaps      []uint64 `protobuf:"fixed64,91,rep,packed,name=gaps,proto3" json:"gaps,omitempty"`
-	GapsEpoch uint32   `protobuf:"varint,92,opt,name=gaps_epoch,json=gapsEpoch,proto3" json:"gaps_epoch,omitempty"`
-	// The time through which it has heard the shard commit in that epoch.
-	HeardUntil    uint64 `protobuf:"fixed64,290,opt,name=heard_until,json=heardUntil,proto3" json:"heard_until,omitempty"`
+	Tombstones    *Tombstones `protobuf:"bytes,4,opt,name=tombstones,proto3" json:"tombstones,omitempty"`
+	Through       []byte      `protobuf:"bytes,5,opt,name=through,proto3" json:"through,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Merge) Reset() {
 	*x = Merge{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[18]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1885,7 +2099,7 @@ func (x *Merge) String() string {
 func (*Merge) ProtoMessage() {}
 
 func (x *Merge) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[18]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1898,7 +2112,7 @@ func (x *Merge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merge.ProtoReflect.Descriptor instead.
 func (*Merge) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{18}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Merge) GetEpoch() uint32 {
@@ -1913,6 +2127,13 @@ func (x *Merge) GetCutoff() uint64 {
 		return x.Cutoff
 	}
 	return 0
+}
+
+func (x *Merge) GetOwnCutoffs() []byte {
+	if x != nil {
+		return x.OwnCutoffs
+	}
+	return nil
 }
 
 func (x *Merge) GetHave() []byte {
@@ -1936,34 +2157,6 @@ func (x *Merge) GetThrough() []byte {
 	return nil
 }
 
-func (x *Merge) GetWantsGaps() bool {
-	if x != nil {
-		return x.WantsGaps
-	}
-	return false
-}
-
-func (x *Merge) GetGaps() []uint64 {
-	if x != nil {
-		return x.Gaps
-	}
-	return nil
-}
-
-func (x *Merge) GetGapsEpoch() uint32 {
-	if x != nil {
-		return x.GapsEpoch
-	}
-	return 0
-}
-
-func (x *Merge) GetHeardUntil() uint64 {
-	if x != nil {
-		return x.HeardUntil
-	}
-	return 0
-}
-
 // Keys of the store in order, and their values.
 type Pairs struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1975,7 +2168,7 @@ type Pairs struct {
 
 func (x *Pairs) Reset() {
 	*x = Pairs{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[19]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1987,7 +2180,7 @@ func (x *Pairs) String() string {
 func (*Pairs) ProtoMessage() {}
 
 func (x *Pairs) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[19]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2000,7 +2193,7 @@ func (x *Pairs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pairs.ProtoReflect.Descriptor instead.
 func (*Pairs) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{19}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Pairs) GetKeys() [][]byte {
@@ -2041,10 +2234,12 @@ type Envelope struct {
 	Lag      uint64 `protobuf:"fixed64,71,opt,name=lag,proto3" json:"lag,omitempty"`
 	LagSince uint64 `protobuf:"fixed64,72,opt,name=lag_since,json=lagSince,proto3" json:"lag_since,omitempty"`
 	// The retention in the sender's map, or -1 if that keeps messages for ever.
-	RetentionSeconds int64   `protobuf:"zigzag64,27,opt,name=retention_seconds,json=retentionSeconds,proto3" json:"retention_seconds,omitempty"`
-	Cleared          bool    `protobuf:"varint,7,opt,name=cleared,proto3" json:"cleared,omitempty"`
-	Fitness          Fitness `protobuf:"varint,8,opt,name=fitness,proto3,enum=shardline.save.v1.Fitness" json:"fitness,omitempty"`
-	Space            Space   `protobuf:"varint,9,opt,name=space,proto3,enum=shardline.save.v1.Space" json:"space,omitempty"`
+	RetentionSeconds int64 `protobuf:"zigzag64,27,opt,name=retention_seconds,json=retentionSeconds,proto3" json:"retention_seconds,omitempty"`
+	// The digest of the retentions that channels have of their own in that map.
+	Retentions uint64  `protobuf:"fixed64,400,opt,name=retentions,proto3" json:"retentions,omitempty"`
+	Cleared    bool    `protobuf:"varint,7,opt,name=cleared,proto3" json:"cleared,omitempty"`
+	Fitness    Fitness `protobuf:"varint,8,opt,name=fitness,proto3,enum=shardline.save.v1.Fitness" json:"fitness,omitempty"`
+	Space      Space   `protobuf:"varint,9,opt,name=space,proto3,enum=shardline.save.v1.Space" json:"space,omitempty"`
 	// It is reluctant only for a slow write that is some seconds past.
 	Recovered bool `protobuf:"varint,16,opt,name=recovered,proto3" json:"recovered,omitempty"`
 	// The bytes that the leader lets its log hold unapplied, or 0 if the shard is not overloaded.
@@ -2058,8 +2253,6 @@ type Envelope struct {
 	// The highest feature level that the sender's release has, and the shard's as far as the sender has applied.
 	ReleaseLevel uint32 `protobuf:"varint,50,opt,name=release_level,json=releaseLevel,proto3" json:"release_level,omitempty"`
 	ShardLevel   uint32 `protobuf:"varint,51,opt,name=shard_level,json=shardLevel,proto3" json:"shard_level,omitempty"`
-	// The sender's sends are slow to reach the leader, so the receiver is to test its own way there.
-	SuspectsLeader bool `protobuf:"varint,60,opt,name=suspects_leader,json=suspectsLeader,proto3" json:"suspects_leader,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Envelope_Raft
@@ -2071,6 +2264,7 @@ type Envelope struct {
 	//	*Envelope_Application
 	//	*Envelope_Receipt
 	//	*Envelope_Offer
+	//	*Envelope_Timing
 	Kind isEnvelope_Kind `protobuf_oneof:"kind"`
 	// The sender is catching up, and data from this bridge is reaching it. Its answer may be queued behind other shards' entries.
 	HeldUp        bool `protobuf:"varint,270,opt,name=held_up,json=heldUp,proto3" json:"held_up,omitempty"`
@@ -2080,7 +2274,7 @@ type Envelope struct {
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[20]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2092,7 +2286,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[20]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2105,7 +2299,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{20}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Envelope) GetAssignment() uint64 {
@@ -2206,6 +2400,13 @@ func (x *Envelope) GetRetentionSeconds() int64 {
 	return 0
 }
 
+func (x *Envelope) GetRetentions() uint64 {
+	if x != nil {
+		return x.Retentions
+	}
+	return 0
+}
+
 func (x *Envelope) GetCleared() bool {
 	if x != nil {
 		return x.Cleared
@@ -2274,13 +2475,6 @@ func (x *Envelope) GetShardLevel() uint32 {
 		return x.ShardLevel
 	}
 	return 0
-}
-
-func (x *Envelope) GetSuspectsLeader() bool {
-	if x != nil {
-		return x.SuspectsLeader
-	}
-	return false
 }
 
 func (x *Envelope) GetKind() isEnvelope_Kind {
@@ -2371,6 +2565,15 @@ func (x *Envelope) GetOffer() uint64 {
 	return 0
 }
 
+func (x *Envelope) GetTiming() *Timing {
+	if x != nil {
+		if x, ok := x.Kind.(*Envelope_Timing); ok {
+			return x.Timing
+		}
+	}
+	return nil
+}
+
 func (x *Envelope) GetHeldUp() bool {
 	if x != nil {
 		return x.HeldUp
@@ -2424,6 +2627,11 @@ type Envelope_Offer struct {
 	Offer uint64 `protobuf:"varint,33,opt,name=offer,proto3,oneof"`
 }
 
+type Envelope_Timing struct {
+	// The envelope has nothing else but the assignment.
+	Timing *Timing `protobuf:"bytes,340,opt,name=timing,proto3,oneof"`
+}
+
 func (*Envelope_Raft) isEnvelope_Kind() {}
 
 func (*Envelope_Call) isEnvelope_Kind() {}
@@ -2442,6 +2650,106 @@ func (*Envelope_Receipt) isEnvelope_Kind() {}
 
 func (*Envelope_Offer) isEnvelope_Kind() {}
 
+func (*Envelope_Timing) isEnvelope_Kind() {}
+
+// Each seat sends one to the others at every tick, so that they can compare each other.
+type Timing struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sender's steady clock, and a stamp of the receiver's plus the time since that came, or 0.
+	Stamp uint64 `protobuf:"varint,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Echo  uint64 `protobuf:"varint,2,opt,name=echo,proto3" json:"echo,omitempty"`
+	// How much longer than usual the sender's way to each seat has lately taken, and how long its writes have.
+	DelaysMs []uint32 `protobuf:"varint,3,rep,packed,name=delays_ms,json=delaysMs,proto3" json:"delays_ms,omitempty"`
+	DiskMs   uint32   `protobuf:"varint,4,opt,name=disk_ms,json=diskMs,proto3" json:"disk_ms,omitempty"`
+	// The delay that the log's traffic may explain.
+	ExcusedMs uint32 `protobuf:"varint,5,opt,name=excused_ms,json=excusedMs,proto3" json:"excused_ms,omitempty"`
+	// The sender would replace the leader of this term, if the receiver would too.
+	UnwantedTerm uint64 `protobuf:"varint,6,opt,name=unwanted_term,json=unwantedTerm,proto3" json:"unwanted_term,omitempty"`
+	// Like delays_ms, but what has happened only a few times, and longer ago.
+	RareDelaysMs  []uint32 `protobuf:"varint,7,rep,packed,name=rare_delays_ms,json=rareDelaysMs,proto3" json:"rare_delays_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Timing) Reset() {
+	*x = Timing{}
+	mi := &file_home_replica_savepb_save_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Timing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Timing) ProtoMessage() {}
+
+func (x *Timing) ProtoReflect() protoreflect.Message {
+	mi := &file_home_replica_savepb_save_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Timing.ProtoReflect.Descriptor instead.
+func (*Timing) Descriptor() ([]byte, []int) {
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *Timing) GetStamp() uint64 {
+	if x != nil {
+		return x.Stamp
+	}
+	return 0
+}
+
+func (x *Timing) GetEcho() uint64 {
+	if x != nil {
+		return x.Echo
+	}
+	return 0
+}
+
+func (x *Timing) GetDelaysMs() []uint32 {
+	if x != nil {
+		return x.DelaysMs
+	}
+	return nil
+}
+
+func (x *Timing) GetDiskMs() uint32 {
+	if x != nil {
+		return x.DiskMs
+	}
+	return 0
+}
+
+func (x *Timing) GetExcusedMs() uint32 {
+	if x != nil {
+		return x.ExcusedMs
+	}
+	return 0
+}
+
+func (x *Timing) GetUnwantedTerm() uint64 {
+	if x != nil {
+		return x.UnwantedTerm
+	}
+	return 0
+}
+
+func (x *Timing) GetRareDelaysMs() []uint32 {
+	if x != nil {
+		return x.RareDelaysMs
+	}
+	return nil
+}
+
 // When a shard last committed messages long after their stamps, with no election to show it.
 type Stalls struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2457,7 +2765,7 @@ type Stalls struct {
 
 func (x *Stalls) Reset() {
 	*x = Stalls{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[21]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2469,7 +2777,7 @@ func (x *Stalls) String() string {
 func (*Stalls) ProtoMessage() {}
 
 func (x *Stalls) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[21]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2482,7 +2790,7 @@ func (x *Stalls) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stalls.ProtoReflect.Descriptor instead.
 func (*Stalls) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{21}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Stalls) GetLateAfter() uint64 {
@@ -2527,7 +2835,7 @@ type Application struct {
 
 func (x *Application) Reset() {
 	*x = Application{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[22]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2539,7 +2847,7 @@ func (x *Application) String() string {
 func (*Application) ProtoMessage() {}
 
 func (x *Application) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[22]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2552,7 +2860,7 @@ func (x *Application) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Application.ProtoReflect.Descriptor instead.
 func (*Application) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{22}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Application) GetApplied() uint64 {
@@ -2587,7 +2895,7 @@ type Point struct {
 
 func (x *Point) Reset() {
 	*x = Point{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[23]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2599,7 +2907,7 @@ func (x *Point) String() string {
 func (*Point) ProtoMessage() {}
 
 func (x *Point) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[23]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2612,7 +2920,7 @@ func (x *Point) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Point.ProtoReflect.Descriptor instead.
 func (*Point) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{23}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Point) GetMark() *ShardMark {
@@ -2643,7 +2951,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[24]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2655,7 +2963,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[24]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2668,7 +2976,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{24}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Call) GetLastTerm() uint64 {
@@ -2734,9 +3042,6 @@ type Answer struct {
 	Damaged bool `protobuf:"varint,11,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	// Where the log of that earlier epoch ends.
 	Copy *Copy `protobuf:"bytes,13,opt,name=copy,proto3" json:"copy,omitempty"`
-	// If it is outdated: two stamps for each gap of its state, and that state's epoch.
-	Gaps      []uint64 `protobuf:"fixed64,70,rep,packed,name=gaps,proto3" json:"gaps,omitempty"`
-	GapsEpoch uint32   `protobuf:"varint,71,opt,name=gaps_epoch,json=gapsEpoch,proto3" json:"gaps_epoch,omitempty"`
 	// The keys of the bridges that its log would seat, beyond its record.
 	Invited       [][]byte `protobuf:"bytes,30,rep,name=invited,proto3" json:"invited,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2745,7 +3050,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[25]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2757,7 +3062,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[25]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2770,7 +3075,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{25}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Answer) GetTerm() uint64 {
@@ -2885,20 +3190,6 @@ func (x *Answer) GetCopy() *Copy {
 	return nil
 }
 
-func (x *Answer) GetGaps() []uint64 {
-	if x != nil {
-		return x.Gaps
-	}
-	return nil
-}
-
-func (x *Answer) GetGapsEpoch() uint32 {
-	if x != nil {
-		return x.GapsEpoch
-	}
-	return 0
-}
-
 func (x *Answer) GetInvited() [][]byte {
 	if x != nil {
 		return x.Invited
@@ -2919,7 +3210,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[26]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2931,7 +3222,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[26]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2944,7 +3235,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{26}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Copy) GetEpoch() uint32 {
@@ -2993,7 +3284,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[27]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3005,7 +3296,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[27]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3018,7 +3309,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{27}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Mark) GetChannel() string {
@@ -3074,7 +3365,7 @@ type Marks struct {
 
 func (x *Marks) Reset() {
 	*x = Marks{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[28]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3086,7 +3377,7 @@ func (x *Marks) String() string {
 func (*Marks) ProtoMessage() {}
 
 func (x *Marks) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[28]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3099,7 +3390,7 @@ func (x *Marks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Marks.ProtoReflect.Descriptor instead.
 func (*Marks) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{28}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Marks) GetMarks() []*Mark {
@@ -3127,7 +3418,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[29]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3139,7 +3430,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[29]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3152,7 +3443,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{29}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Manifest) GetProgress() *Progress {
@@ -3173,7 +3464,7 @@ var File_home_replica_savepb_save_proto protoreflect.FileDescriptor
 
 const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\n" +
-	"\x1ehome/replica/savepb/save.proto\x12\x11shardline.save.v1\"\xe7\x02\n" +
+	"\x1ehome/replica/savepb/save.proto\x12\x11shardline.save.v1\"\xc1\x03\n" +
 	"\x05Batch\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x06R\x05stamp\x12\x16\n" +
 	"\x06cutoff\x18\x0f \x01(\x06R\x06cutoff\x12)\n" +
@@ -3190,7 +3481,32 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\vseat_record\x18\f \x01(\v2\x1d.shardline.save.v1.SeatRecordR\n" +
 	"seatRecord\x12\x16\n" +
 	"\x06erased\x18F \x03(\rR\x06erased\x12\x14\n" +
-	"\x05level\x182 \x01(\rR\x05level\"\xb9\x02\n" +
+	"\x05level\x182 \x01(\rR\x05level\x126\n" +
+	"\x06import\x18\x90\x03 \x01(\v2\x1d.shardline.save.v1.ImportStepR\x06import\x12 \n" +
+	"\vown_cutoffs\x18\x91\x03 \x01(\fR\n" +
+	"ownCutoffs\"\xde\x03\n" +
+	"\n" +
+	"ImportStep\x12\x12\n" +
+	"\x04file\x18\x01 \x01(\fR\x04file\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x14\n" +
+	"\x05opens\x18\x03 \x01(\bR\x05opens\x12\x10\n" +
+	"\x03ids\x18\x04 \x01(\fR\x03ids\x12a\n" +
+	"\x11expired_deletions\x18\xa6\x04 \x03(\v23.shardline.save.v1.ImportStep.ExpiredDeletionsEntryR\x10expiredDeletions\x122\n" +
+	"\x04held\x18\xba\x04 \x01(\v2\x1d.shardline.save.v1.TombstonesR\x04held\x12^\n" +
+	"\x10expired_channels\x18\xbb\x04 \x03(\v22.shardline.save.v1.ImportStep.ExpiredChannelsEntryR\x0fexpiredChannels\x1aC\n" +
+	"\x15ExpiredDeletionsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aB\n" +
+	"\x14ExpiredChannelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x84\x01\n" +
+	"\x06Import\x12\x12\n" +
+	"\x04file\x18\x01 \x01(\fR\x04file\x12\x18\n" +
+	"\arecords\x18\x02 \x01(\x04R\arecords\x12\x16\n" +
+	"\x06closed\x18\x03 \x01(\bR\x06closed\x12\x14\n" +
+	"\x05stamp\x18\x04 \x01(\x06R\x05stamp\x12\x1e\n" +
+	"\n" +
+	"holds_keys\x18\xba\x04 \x01(\bR\tholdsKeys\"\x8f\x03\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -3206,7 +3522,10 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\n" +
 	"term_start\x18( \x01(\x04R\ttermStart\x12\x14\n" +
 	"\x05level\x182 \x01(\rR\x05level\x12\x12\n" +
-	"\x04ages\x183 \x03(\x06R\x04ages\"\xcc\x01\n" +
+	"\x04ages\x183 \x03(\x06R\x04ages\x122\n" +
+	"\x06import\x18\x90\x03 \x01(\v2\x19.shardline.save.v1.ImportR\x06import\x12 \n" +
+	"\vown_cutoffs\x18\x91\x03 \x01(\fR\n" +
+	"ownCutoffs\"\xcc\x01\n" +
 	"\x03End\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x06R\x05stamp\x12\x18\n" +
@@ -3284,11 +3603,12 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\tquestions\x18\xc8\x01 \x01(\v2\x1c.shardline.save.v1.QuestionsH\x00R\tquestions\x127\n" +
 	"\aanswers\x18\xc9\x01 \x01(\v2\x1a.shardline.save.v1.AnswersH\x00R\aanswers\x12#\n" +
 	"\rrelease_level\x182 \x01(\rR\freleaseLevelB\x06\n" +
-	"\x04kindJ\x04\bP\x10Q\"j\n" +
+	"\x04kindJ\x04\bP\x10Q\"\x91\x01\n" +
 	"\x05Vouch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x1d\n" +
 	"\n" +
-	"may_expire\x18\x02 \x01(\x06R\tmayExpire\x12\x15\n" +
+	"may_expire\x18\x02 \x01(\x06R\tmayExpire\x12%\n" +
+	"\x0eown_may_expire\x18\x90\x03 \x01(\fR\fownMayExpire\x12\x15\n" +
 	"\x05sifts\x18\xc8\x01 \x01(\bR\x05sifts\x12\x15\n" +
 	"\x05alone\x18\xc9\x01 \x01(\bR\x05alone\"q\n" +
 	"\tQuestions\x125\n" +
@@ -3322,25 +3642,20 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\x05lower\x18\x02 \x01(\fR\x05lower\x12\x14\n" +
 	"\x05upper\x18\x03 \x01(\fR\x05upper\x12\x19\n" +
 	"\bheads_at\x18\x04 \x01(\x06R\aheadsAt\x12\x19\n" +
-	"\bany_copy\x18\x05 \x01(\bR\aanyCopy\"\x96\x02\n" +
+	"\bany_copy\x18\x05 \x01(\bR\aanyCopy\"\xd2\x01\n" +
 	"\x05Merge\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x16\n" +
-	"\x06cutoff\x18\x02 \x01(\x06R\x06cutoff\x12\x12\n" +
+	"\x06cutoff\x18\x02 \x01(\x06R\x06cutoff\x12 \n" +
+	"\vown_cutoffs\x18\x90\x03 \x01(\fR\n" +
+	"ownCutoffs\x12\x12\n" +
 	"\x04have\x18\x03 \x01(\fR\x04have\x12=\n" +
 	"\n" +
 	"tombstones\x18\x04 \x01(\v2\x1d.shardline.save.v1.TombstonesR\n" +
 	"tombstones\x12\x18\n" +
-	"\athrough\x18\x05 \x01(\fR\athrough\x12\x1d\n" +
-	"\n" +
-	"wants_gaps\x18Z \x01(\bR\twantsGaps\x12\x12\n" +
-	"\x04gaps\x18[ \x03(\x06R\x04gaps\x12\x1d\n" +
-	"\n" +
-	"gaps_epoch\x18\\ \x01(\rR\tgapsEpoch\x12 \n" +
-	"\vheard_until\x18\xa2\x02 \x01(\x06R\n" +
-	"heardUntil\"3\n" +
+	"\athrough\x18\x05 \x01(\fR\athroughJ\x04\bZ\x10]J\x06\b\xa2\x02\x10\xa3\x02\"3\n" +
 	"\x05Pairs\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
-	"\x06values\x18\x02 \x03(\fR\x06values\"\xc9\t\n" +
+	"\x06values\x18\x02 \x03(\fR\x06values\"\xfd\t\n" +
 	"\bEnvelope\x12\x1e\n" +
 	"\n" +
 	"assignment\x18\x01 \x01(\x06R\n" +
@@ -3357,7 +3672,10 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\x04aged\x18F \x01(\x06R\x04aged\x12\x10\n" +
 	"\x03lag\x18G \x01(\x06R\x03lag\x12\x1b\n" +
 	"\tlag_since\x18H \x01(\x06R\blagSince\x12+\n" +
-	"\x11retention_seconds\x18\x1b \x01(\x12R\x10retentionSeconds\x12\x18\n" +
+	"\x11retention_seconds\x18\x1b \x01(\x12R\x10retentionSeconds\x12\x1f\n" +
+	"\n" +
+	"retentions\x18\x90\x03 \x01(\x06R\n" +
+	"retentions\x12\x18\n" +
 	"\acleared\x18\a \x01(\bR\acleared\x124\n" +
 	"\afitness\x18\b \x01(\x0e2\x1a.shardline.save.v1.FitnessR\afitness\x12.\n" +
 	"\x05space\x18\t \x01(\x0e2\x18.shardline.save.v1.SpaceR\x05space\x12\x1c\n" +
@@ -3371,8 +3689,7 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\x04move\x18\" \x01(\v2\x17.shardline.save.v1.MoveR\x04move\x12#\n" +
 	"\rrelease_level\x182 \x01(\rR\freleaseLevel\x12\x1f\n" +
 	"\vshard_level\x183 \x01(\rR\n" +
-	"shardLevel\x12'\n" +
-	"\x0fsuspects_leader\x18< \x01(\bR\x0esuspectsLeader\x12\x14\n" +
+	"shardLevel\x12\x14\n" +
 	"\x04raft\x18\v \x01(\fH\x00R\x04raft\x12-\n" +
 	"\x04call\x18\f \x01(\v2\x17.shardline.save.v1.CallH\x00R\x04call\x12\x1e\n" +
 	"\tchallenge\x18\r \x01(\x06H\x00R\tchallenge\x123\n" +
@@ -3382,11 +3699,21 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\x05pulse\x18\x11 \x01(\x04H\x00R\x05pulse\x12B\n" +
 	"\vapplication\x18\x1f \x01(\v2\x1e.shardline.save.v1.ApplicationH\x00R\vapplication\x12\x1a\n" +
 	"\areceipt\x18  \x01(\bH\x00R\areceipt\x12\x16\n" +
-	"\x05offer\x18! \x01(\x04H\x00R\x05offer\x12\x18\n" +
+	"\x05offer\x18! \x01(\x04H\x00R\x05offer\x124\n" +
+	"\x06timing\x18\xd4\x02 \x01(\v2\x19.shardline.save.v1.TimingH\x00R\x06timing\x12\x18\n" +
 	"\aheld_up\x18\x8e\x02 \x01(\bR\x06heldUpB\x06\n" +
 	"\x04kindB\f\n" +
 	"\n" +
-	"_wall_lead\"w\n" +
+	"_wall_leadJ\x04\b<\x10=\"\xd2\x01\n" +
+	"\x06Timing\x12\x14\n" +
+	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\x12\x12\n" +
+	"\x04echo\x18\x02 \x01(\x04R\x04echo\x12\x1b\n" +
+	"\tdelays_ms\x18\x03 \x03(\rR\bdelaysMs\x12\x17\n" +
+	"\adisk_ms\x18\x04 \x01(\rR\x06diskMs\x12\x1d\n" +
+	"\n" +
+	"excused_ms\x18\x05 \x01(\rR\texcusedMs\x12#\n" +
+	"\runwanted_term\x18\x06 \x01(\x04R\funwantedTerm\x12$\n" +
+	"\x0erare_delays_ms\x18\a \x03(\rR\frareDelaysMs\"w\n" +
 	"\x06Stalls\x12\x1d\n" +
 	"\n" +
 	"late_after\x18\x01 \x01(\x06R\tlateAfter\x12\x1d\n" +
@@ -3407,7 +3734,7 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"last_index\x18\x02 \x01(\x04R\tlastIndex\x12\x12\n" +
 	"\x04echo\x18\x03 \x01(\x06R\x04echo\x12\x14\n" +
 	"\x05again\x18( \x01(\bR\x05again\x12.\n" +
-	"\x05point\x18) \x01(\v2\x18.shardline.save.v1.PointR\x05point\"\xdf\x04\n" +
+	"\x05point\x18) \x01(\v2\x18.shardline.save.v1.PointR\x05point\"\xb8\x04\n" +
 	"\x06Answer\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12\x1d\n" +
@@ -3429,11 +3756,8 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\rother_history\x18, \x01(\bR\fotherHistory\x12\x1a\n" +
 	"\boutdated\x18\b \x01(\bR\boutdated\x12\x18\n" +
 	"\adamaged\x18\v \x01(\bR\adamaged\x12+\n" +
-	"\x04copy\x18\r \x01(\v2\x17.shardline.save.v1.CopyR\x04copy\x12\x12\n" +
-	"\x04gaps\x18F \x03(\x06R\x04gaps\x12\x1d\n" +
-	"\n" +
-	"gaps_epoch\x18G \x01(\rR\tgapsEpoch\x12\x18\n" +
-	"\ainvited\x18\x1e \x03(\fR\ainvited\"b\n" +
+	"\x04copy\x18\r \x01(\v2\x17.shardline.save.v1.CopyR\x04copy\x12\x18\n" +
+	"\ainvited\x18\x1e \x03(\fR\ainvitedJ\x04\bF\x10GJ\x04\bG\x10H\"b\n" +
 	"\x04Copy\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -3475,88 +3799,99 @@ func file_home_replica_savepb_save_proto_rawDescGZIP() []byte {
 }
 
 var file_home_replica_savepb_save_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_home_replica_savepb_save_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_home_replica_savepb_save_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_home_replica_savepb_save_proto_goTypes = []any{
 	(Fitness)(0),         // 0: shardline.save.v1.Fitness
 	(Space)(0),           // 1: shardline.save.v1.Space
 	(*Batch)(nil),        // 2: shardline.save.v1.Batch
-	(*Progress)(nil),     // 3: shardline.save.v1.Progress
-	(*End)(nil),          // 4: shardline.save.v1.End
-	(*Hard)(nil),         // 5: shardline.save.v1.Hard
-	(*SeatRecord)(nil),   // 6: shardline.save.v1.SeatRecord
-	(*Move)(nil),         // 7: shardline.save.v1.Move
-	(*Holder)(nil),       // 8: shardline.save.v1.Holder
-	(*Tenure)(nil),       // 9: shardline.save.v1.Tenure
-	(*Tombstone)(nil),    // 10: shardline.save.v1.Tombstone
-	(*Tombstones)(nil),   // 11: shardline.save.v1.Tombstones
-	(*Packet)(nil),       // 12: shardline.save.v1.Packet
-	(*Vouch)(nil),        // 13: shardline.save.v1.Vouch
-	(*Questions)(nil),    // 14: shardline.save.v1.Questions
-	(*PostQuestion)(nil), // 15: shardline.save.v1.PostQuestion
-	(*Answers)(nil),      // 16: shardline.save.v1.Answers
-	(*Recollection)(nil), // 17: shardline.save.v1.Recollection
-	(*ShardMark)(nil),    // 18: shardline.save.v1.ShardMark
-	(*Mend)(nil),         // 19: shardline.save.v1.Mend
-	(*Merge)(nil),        // 20: shardline.save.v1.Merge
-	(*Pairs)(nil),        // 21: shardline.save.v1.Pairs
-	(*Envelope)(nil),     // 22: shardline.save.v1.Envelope
-	(*Stalls)(nil),       // 23: shardline.save.v1.Stalls
-	(*Application)(nil),  // 24: shardline.save.v1.Application
-	(*Point)(nil),        // 25: shardline.save.v1.Point
-	(*Call)(nil),         // 26: shardline.save.v1.Call
-	(*Answer)(nil),       // 27: shardline.save.v1.Answer
-	(*Copy)(nil),         // 28: shardline.save.v1.Copy
-	(*Mark)(nil),         // 29: shardline.save.v1.Mark
-	(*Marks)(nil),        // 30: shardline.save.v1.Marks
-	(*Manifest)(nil),     // 31: shardline.save.v1.Manifest
+	(*ImportStep)(nil),   // 3: shardline.save.v1.ImportStep
+	(*Import)(nil),       // 4: shardline.save.v1.Import
+	(*Progress)(nil),     // 5: shardline.save.v1.Progress
+	(*End)(nil),          // 6: shardline.save.v1.End
+	(*Hard)(nil),         // 7: shardline.save.v1.Hard
+	(*SeatRecord)(nil),   // 8: shardline.save.v1.SeatRecord
+	(*Move)(nil),         // 9: shardline.save.v1.Move
+	(*Holder)(nil),       // 10: shardline.save.v1.Holder
+	(*Tenure)(nil),       // 11: shardline.save.v1.Tenure
+	(*Tombstone)(nil),    // 12: shardline.save.v1.Tombstone
+	(*Tombstones)(nil),   // 13: shardline.save.v1.Tombstones
+	(*Packet)(nil),       // 14: shardline.save.v1.Packet
+	(*Vouch)(nil),        // 15: shardline.save.v1.Vouch
+	(*Questions)(nil),    // 16: shardline.save.v1.Questions
+	(*PostQuestion)(nil), // 17: shardline.save.v1.PostQuestion
+	(*Answers)(nil),      // 18: shardline.save.v1.Answers
+	(*Recollection)(nil), // 19: shardline.save.v1.Recollection
+	(*ShardMark)(nil),    // 20: shardline.save.v1.ShardMark
+	(*Mend)(nil),         // 21: shardline.save.v1.Mend
+	(*Merge)(nil),        // 22: shardline.save.v1.Merge
+	(*Pairs)(nil),        // 23: shardline.save.v1.Pairs
+	(*Envelope)(nil),     // 24: shardline.save.v1.Envelope
+	(*Timing)(nil),       // 25: shardline.save.v1.Timing
+	(*Stalls)(nil),       // 26: shardline.save.v1.Stalls
+	(*Application)(nil),  // 27: shardline.save.v1.Application
+	(*Point)(nil),        // 28: shardline.save.v1.Point
+	(*Call)(nil),         // 29: shardline.save.v1.Call
+	(*Answer)(nil),       // 30: shardline.save.v1.Answer
+	(*Copy)(nil),         // 31: shardline.save.v1.Copy
+	(*Mark)(nil),         // 32: shardline.save.v1.Mark
+	(*Marks)(nil),        // 33: shardline.save.v1.Marks
+	(*Manifest)(nil),     // 34: shardline.save.v1.Manifest
+	nil,                  // 35: shardline.save.v1.ImportStep.ExpiredDeletionsEntry
+	nil,                  // 36: shardline.save.v1.ImportStep.ExpiredChannelsEntry
 }
 var file_home_replica_savepb_save_proto_depIdxs = []int32{
-	6,  // 0: shardline.save.v1.Batch.seat_record:type_name -> shardline.save.v1.SeatRecord
-	4,  // 1: shardline.save.v1.Progress.ends:type_name -> shardline.save.v1.End
-	9,  // 2: shardline.save.v1.Hard.seats:type_name -> shardline.save.v1.Tenure
-	6,  // 3: shardline.save.v1.Hard.seat_record:type_name -> shardline.save.v1.SeatRecord
-	8,  // 4: shardline.save.v1.SeatRecord.holders:type_name -> shardline.save.v1.Holder
-	10, // 5: shardline.save.v1.Tombstones.all:type_name -> shardline.save.v1.Tombstone
-	22, // 6: shardline.save.v1.Packet.envelope:type_name -> shardline.save.v1.Envelope
-	22, // 7: shardline.save.v1.Packet.offer:type_name -> shardline.save.v1.Envelope
-	30, // 8: shardline.save.v1.Packet.marks:type_name -> shardline.save.v1.Marks
-	3,  // 9: shardline.save.v1.Packet.end:type_name -> shardline.save.v1.Progress
-	19, // 10: shardline.save.v1.Packet.mend:type_name -> shardline.save.v1.Mend
-	21, // 11: shardline.save.v1.Packet.pairs:type_name -> shardline.save.v1.Pairs
-	17, // 12: shardline.save.v1.Packet.recollection:type_name -> shardline.save.v1.Recollection
-	20, // 13: shardline.save.v1.Packet.merge:type_name -> shardline.save.v1.Merge
-	13, // 14: shardline.save.v1.Packet.vouch:type_name -> shardline.save.v1.Vouch
-	14, // 15: shardline.save.v1.Packet.questions:type_name -> shardline.save.v1.Questions
-	16, // 16: shardline.save.v1.Packet.answers:type_name -> shardline.save.v1.Answers
-	15, // 17: shardline.save.v1.Questions.posts:type_name -> shardline.save.v1.PostQuestion
-	29, // 18: shardline.save.v1.Questions.heads:type_name -> shardline.save.v1.Mark
-	18, // 19: shardline.save.v1.Recollection.terms:type_name -> shardline.save.v1.ShardMark
-	18, // 20: shardline.save.v1.Recollection.mark:type_name -> shardline.save.v1.ShardMark
-	6,  // 21: shardline.save.v1.Recollection.seat_record:type_name -> shardline.save.v1.SeatRecord
-	11, // 22: shardline.save.v1.Merge.tombstones:type_name -> shardline.save.v1.Tombstones
-	23, // 23: shardline.save.v1.Envelope.stalls:type_name -> shardline.save.v1.Stalls
-	0,  // 24: shardline.save.v1.Envelope.fitness:type_name -> shardline.save.v1.Fitness
-	1,  // 25: shardline.save.v1.Envelope.space:type_name -> shardline.save.v1.Space
-	6,  // 26: shardline.save.v1.Envelope.seat_record:type_name -> shardline.save.v1.SeatRecord
-	7,  // 27: shardline.save.v1.Envelope.move:type_name -> shardline.save.v1.Move
-	26, // 28: shardline.save.v1.Envelope.call:type_name -> shardline.save.v1.Call
-	27, // 29: shardline.save.v1.Envelope.answer:type_name -> shardline.save.v1.Answer
-	24, // 30: shardline.save.v1.Envelope.application:type_name -> shardline.save.v1.Application
-	25, // 31: shardline.save.v1.Application.point:type_name -> shardline.save.v1.Point
-	18, // 32: shardline.save.v1.Point.mark:type_name -> shardline.save.v1.ShardMark
-	25, // 33: shardline.save.v1.Call.point:type_name -> shardline.save.v1.Point
-	18, // 34: shardline.save.v1.Answer.mark:type_name -> shardline.save.v1.ShardMark
-	25, // 35: shardline.save.v1.Answer.point:type_name -> shardline.save.v1.Point
-	28, // 36: shardline.save.v1.Answer.copy:type_name -> shardline.save.v1.Copy
-	29, // 37: shardline.save.v1.Marks.marks:type_name -> shardline.save.v1.Mark
-	3,  // 38: shardline.save.v1.Marks.as_of:type_name -> shardline.save.v1.Progress
-	3,  // 39: shardline.save.v1.Manifest.progress:type_name -> shardline.save.v1.Progress
-	29, // 40: shardline.save.v1.Manifest.marks:type_name -> shardline.save.v1.Mark
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	8,  // 0: shardline.save.v1.Batch.seat_record:type_name -> shardline.save.v1.SeatRecord
+	3,  // 1: shardline.save.v1.Batch.import:type_name -> shardline.save.v1.ImportStep
+	35, // 2: shardline.save.v1.ImportStep.expired_deletions:type_name -> shardline.save.v1.ImportStep.ExpiredDeletionsEntry
+	13, // 3: shardline.save.v1.ImportStep.held:type_name -> shardline.save.v1.Tombstones
+	36, // 4: shardline.save.v1.ImportStep.expired_channels:type_name -> shardline.save.v1.ImportStep.ExpiredChannelsEntry
+	6,  // 5: shardline.save.v1.Progress.ends:type_name -> shardline.save.v1.End
+	4,  // 6: shardline.save.v1.Progress.import:type_name -> shardline.save.v1.Import
+	11, // 7: shardline.save.v1.Hard.seats:type_name -> shardline.save.v1.Tenure
+	8,  // 8: shardline.save.v1.Hard.seat_record:type_name -> shardline.save.v1.SeatRecord
+	10, // 9: shardline.save.v1.SeatRecord.holders:type_name -> shardline.save.v1.Holder
+	12, // 10: shardline.save.v1.Tombstones.all:type_name -> shardline.save.v1.Tombstone
+	24, // 11: shardline.save.v1.Packet.envelope:type_name -> shardline.save.v1.Envelope
+	24, // 12: shardline.save.v1.Packet.offer:type_name -> shardline.save.v1.Envelope
+	33, // 13: shardline.save.v1.Packet.marks:type_name -> shardline.save.v1.Marks
+	5,  // 14: shardline.save.v1.Packet.end:type_name -> shardline.save.v1.Progress
+	21, // 15: shardline.save.v1.Packet.mend:type_name -> shardline.save.v1.Mend
+	23, // 16: shardline.save.v1.Packet.pairs:type_name -> shardline.save.v1.Pairs
+	19, // 17: shardline.save.v1.Packet.recollection:type_name -> shardline.save.v1.Recollection
+	22, // 18: shardline.save.v1.Packet.merge:type_name -> shardline.save.v1.Merge
+	15, // 19: shardline.save.v1.Packet.vouch:type_name -> shardline.save.v1.Vouch
+	16, // 20: shardline.save.v1.Packet.questions:type_name -> shardline.save.v1.Questions
+	18, // 21: shardline.save.v1.Packet.answers:type_name -> shardline.save.v1.Answers
+	17, // 22: shardline.save.v1.Questions.posts:type_name -> shardline.save.v1.PostQuestion
+	32, // 23: shardline.save.v1.Questions.heads:type_name -> shardline.save.v1.Mark
+	20, // 24: shardline.save.v1.Recollection.terms:type_name -> shardline.save.v1.ShardMark
+	20, // 25: shardline.save.v1.Recollection.mark:type_name -> shardline.save.v1.ShardMark
+	8,  // 26: shardline.save.v1.Recollection.seat_record:type_name -> shardline.save.v1.SeatRecord
+	13, // 27: shardline.save.v1.Merge.tombstones:type_name -> shardline.save.v1.Tombstones
+	26, // 28: shardline.save.v1.Envelope.stalls:type_name -> shardline.save.v1.Stalls
+	0,  // 29: shardline.save.v1.Envelope.fitness:type_name -> shardline.save.v1.Fitness
+	1,  // 30: shardline.save.v1.Envelope.space:type_name -> shardline.save.v1.Space
+	8,  // 31: shardline.save.v1.Envelope.seat_record:type_name -> shardline.save.v1.SeatRecord
+	9,  // 32: shardline.save.v1.Envelope.move:type_name -> shardline.save.v1.Move
+	29, // 33: shardline.save.v1.Envelope.call:type_name -> shardline.save.v1.Call
+	30, // 34: shardline.save.v1.Envelope.answer:type_name -> shardline.save.v1.Answer
+	27, // 35: shardline.save.v1.Envelope.application:type_name -> shardline.save.v1.Application
+	25, // 36: shardline.save.v1.Envelope.timing:type_name -> shardline.save.v1.Timing
+	28, // 37: shardline.save.v1.Application.point:type_name -> shardline.save.v1.Point
+	20, // 38: shardline.save.v1.Point.mark:type_name -> shardline.save.v1.ShardMark
+	28, // 39: shardline.save.v1.Call.point:type_name -> shardline.save.v1.Point
+	20, // 40: shardline.save.v1.Answer.mark:type_name -> shardline.save.v1.ShardMark
+	28, // 41: shardline.save.v1.Answer.point:type_name -> shardline.save.v1.Point
+	31, // 42: shardline.save.v1.Answer.copy:type_name -> shardline.save.v1.Copy
+	32, // 43: shardline.save.v1.Marks.marks:type_name -> shardline.save.v1.Mark
+	5,  // 44: shardline.save.v1.Marks.as_of:type_name -> shardline.save.v1.Progress
+	5,  // 45: shardline.save.v1.Manifest.progress:type_name -> shardline.save.v1.Progress
+	32, // 46: shardline.save.v1.Manifest.marks:type_name -> shardline.save.v1.Mark
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_home_replica_savepb_save_proto_init() }
@@ -3564,7 +3899,7 @@ func file_home_replica_savepb_save_proto_init() {
 	if File_home_replica_savepb_save_proto != nil {
 		return
 	}
-	file_home_replica_savepb_save_proto_msgTypes[10].OneofWrappers = []any{
+	file_home_replica_savepb_save_proto_msgTypes[12].OneofWrappers = []any{
 		(*Packet_Envelope)(nil),
 		(*Packet_Offer)(nil),
 		(*Packet_Marks)(nil),
@@ -3581,7 +3916,7 @@ func file_home_replica_savepb_save_proto_init() {
 		(*Packet_Questions)(nil),
 		(*Packet_Answers)(nil),
 	}
-	file_home_replica_savepb_save_proto_msgTypes[20].OneofWrappers = []any{
+	file_home_replica_savepb_save_proto_msgTypes[22].OneofWrappers = []any{
 		(*Envelope_Raft)(nil),
 		(*Envelope_Call)(nil),
 		(*Envelope_Challenge)(nil),
@@ -3591,6 +3926,7 @@ func file_home_replica_savepb_save_proto_init() {
 		(*Envelope_Application)(nil),
 		(*Envelope_Receipt)(nil),
 		(*Envelope_Offer)(nil),
+		(*Envelope_Timing)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3598,7 +3934,7 @@ func file_home_replica_savepb_save_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_home_replica_savepb_save_proto_rawDesc), len(file_home_replica_savepb_save_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   30,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,6 +1,6 @@
 import type { JWTPayload } from "jose";
 
-export type Right = "read" | "post" | "moderate";
+export type Right = "read" | "post" | "moderate" | "presence";
 
 const strings = (list: unknown): string[] => (Array.isArray(list) ? list.filter((one) => typeof one === "string") : []);
 
@@ -21,4 +21,6 @@ function covers(scope: unknown, user: unknown, channel: string): boolean {
 
 /** Whether a grant's claims give a right in a channel, by the rule of the bridges. */
 export const gives = (claims: JWTPayload, right: Right, channel: string): boolean =>
-  covers(claims[right], claims.sub, channel) && !covers(claims.except, claims.sub, channel);
+  right === "presence"
+    ? claims.presence === true
+    : covers(claims[right], claims.sub, channel) && !covers(claims.except, claims.sub, channel);

@@ -1,11 +1,14 @@
 import type { Grant } from "../access/grant.js";
 import { asError, ShardlineError } from "../errors.js";
+import type { Challenge, Gateway, Token } from "../gen/wire_pb.js";
 import { encodeFrame, FrameReader, type Incoming, type Outgoing } from "../protocol/frames.js";
 import type { Identity } from "../protocol/identity.js";
 import type { PublicKey } from "../protocol/public-key.js";
 import { proofStatement } from "../protocol/statements.js";
+import { show } from "../protocol/token.js";
 import { type Bytes, equal, view } from "../util/bytes.js";
 import { Download, type WaitStart } from "./download.js";
+import { Payloads } from "./payloads.js";
 import { Receipts } from "./receipts.js";
 import { Upload } from "./upload.js";
 
@@ -38,16 +41,24 @@ export interface Target {
   readonly key?: PublicKey;
   /** Replaces the URL's port, for a shortcut past a crowd. */
   readonly sendersPort?: number;
+  /** Set for a gateway, and empty until its challenge. The name is the URL that is dialled, and then the gateway's own. */
+  readonly gateway?: Partial<Gateway>;
+  /** Among targets that have never failed, a lower one goes first. It is 0, 1 or 2. */
+  readonly turn?: number;
 }
 
 /** React Native's URL has no setters. */
 const urlOf = ({ url, sendersPort }: Target) =>
   sendersPort ? url.replace(/^(wss?:\/\/[^/?]*?)(:\d*)?(?=[/?]|$)/, `$1:${sendersPort}`) : url;
 
-/** How frames name a bridge. */
-export const signerOf = (target?: Target) => target?.key && view(target.key.bytes).getUint32(0);
+/** How frames name a bridge or a gateway. */
+export const signerOf = (target?: Target) =>
+  target?.gateway ? target.gateway.id : target?.key && view(target.key.bytes).getUint32(0);
 
 export interface LinkOwner {
+  readonly token?: Token;
+  /** Whom a dial of a gateway has reached. It throws if the link is of no use. */
+  identify(link: Link, challenge: Challenge): Target;
   /** The key is proved, and Hello may be sent. */
   opened(link: Link): Promise<void>;
   /** A frame has come, and waits for its turn. */
@@ -73,13 +84,23 @@ export class Link {
   /** How rare its pings ask beats with no news to be, or 0, and how long after the last frame the next beat is due. */
   quietMs = 0;
   beatMs = BEAT_MS;
+  /** When the bridge last asked the client to show that it is there. */
+  hailedAt = -Infinity;
   /** The least round trip of a ping, or a guess until one is answered. */
   rttMs = 0;
   /** The bridge has answered the dial with its challenge. */
   proved = false;
   welcomed = false;
+  /** A gateway has, which for a guest the target does not say. */
+  atGateway = false;
+  /** That gateway has not told the time, so it is out of touch with the bridges. */
+  outOfTouch = false;
   /** The one that the challenge named, or 0. */
   sendersPort = 0;
+  /** Whether its bridge can confirm a join's places, so that they need no read. */
+  confirms = false;
+  /** Posts need not wait for its Welcome, since its challenge has told the time to a client that only returns. */
+  postsEarly = false;
   /** The time that its bridge last told, less `performance.now()` when that arrived. */
   toldOffsetMs = 0;
   private lagMs = 0;
@@ -95,6 +116,7 @@ export class Link {
 
   private readonly socket: Socket;
   private readonly reader = new FrameReader();
+  private readonly payloads = new Payloads();
   private readonly receipts?: Receipts;
   private handling = Promise.resolve();
   private renewal?: { grant: Grant; at: number };
@@ -106,16 +128,18 @@ export class Link {
   private answered = this.download.waitFrom(this.dialledAt);
   /** When the bridge last said that a frame is slow to reach it. */
   private progressAt = -Infinity;
+  /** Whether that frame had been on its way for seconds. */
+  private uploadIsLong = false;
   /** The ping whose answer will show that the bridge has outlived a silence. */
   private proofPingedAt?: number;
 
   constructor(
     WebSocket: SocketClass,
-    readonly target: Target,
+    public target: Target,
     private readonly identity: Identity,
     private readonly owner: LinkOwner,
   ) {
-    if (!target.url.startsWith("wss:")) this.receipts = new Receipts(target);
+    if (!target.url.startsWith("wss:")) this.receipts = new Receipts(this);
     this.socket = new WebSocket(urlOf(target));
     this.socket.binaryType = "arraybuffer";
     this.socket.addEventListener("message", ({ data }) => this.arrive(new Uint8Array(data as ArrayBuffer)));
@@ -142,7 +166,9 @@ export class Link {
 
   /** Until when a wait for an answer is excused, if at all, by what has crossed either way. */
   excusedUntil(start: WaitStart): number {
-    return Math.max(this.download.excusedUntil(start), this.progressAt);
+    // On a link that narrow, the bridge's words pause for seconds whenever a packet is lost.
+    const crossingUntil = this.uploadIsLong ? Math.min(this.upload.slowUntil, performance.now()) : -Infinity;
+    return Math.max(this.download.excusedUntil(start), this.progressAt, crossingUntil);
   }
 
   /** From now on its bridge sends beats. */
@@ -154,7 +180,7 @@ export class Link {
 
   send(frame: Outgoing): void {
     if (this.closed) return;
-    const encoded = encodeFrame(this.receipts?.ask(frame) ?? frame);
+    const encoded = encodeFrame(this.payloads.shorten(this.receipts?.ask(frame) ?? frame, performance.now()));
     for (let at = 0; at < encoded.length; at += MESSAGE_BYTES) this.socket.send(encoded.slice(at, at + MESSAGE_BYTES));
     if (this.upload.wrote(encoded.length)) this.ping();
   }
@@ -216,12 +242,13 @@ export class Link {
     const frames = this.decode(message);
     const progress = frames.filter((frame) => frame.case === "progress").at(-1);
     if (progress) this.upload.progressed(progress.value.bytesPerSecond, arrivedAt);
-    if (progress) this.progressAt = arrivedAt;
+    if (progress) [this.progressAt, this.uploadIsLong] = [arrivedAt, progress.value.keeps];
     this.download.arrived(arrivedAt, gapMs, message.length, this.reader.midFrame);
     if (frames.some((frame) => frame.case === "page")) this.download.pageArrived(arrivedAt);
     for (const frame of this.closed ? [] : frames) {
       // The bridge paces its pages by these receipts, so they wait for no check.
       if (frame.case === "page" && frame.value.slice.length > 0) this.send({ case: "credit", value: {} });
+      this.payloads.note(frame, arrivedAt);
       this.owner.arrived(frame);
     }
     // Checked one at a time, a burst of receipts would hold up every frame behind it.
@@ -257,8 +284,13 @@ export class Link {
       if (frame.value.echo >= (this.proofPingedAt ?? 0)) this.proofPingedAt = undefined;
       if (this.renewal && frame.value.echo >= this.renewal.at) this.grant = this.renewal.grant;
     }
+    if (frame.case === "hail") {
+      this.hailedAt = arrivedAt;
+      return this.speak();
+    }
     if (this.proved || frame.case !== "challenge") return this.owner.received(this, frame);
     const { bridge, nonce } = frame.value;
+    if (this.target.gateway) this.target = this.owner.identify(this, frame.value);
     if (this.target.key && !equal(bridge, this.target.key.bytes)) {
       throw new ShardlineError("unavailable", `${this.target.url} is not the bridge that the map names`);
     }
@@ -266,9 +298,16 @@ export class Link {
     this.leastMs = arrivedAt - this.dialledAt;
     this.rttMs = this.leastMs / 2;
     this.proved = true;
+    this.atGateway = frame.value.gateway !== undefined;
+    this.outOfTouch = this.atGateway && frame.value.timeMs === 0n;
     this.sendersPort = frame.value.sendersPort;
-    const signature = await this.identity.sign(proofStatement(bridge, nonce));
-    this.send({ case: "proof", value: { identity: this.identity.key.bytes, signature } });
+    this.confirms = frame.value.confirms;
+    if (frame.value.timeMs > 0n) this.toldOffsetMs = Number(frame.value.timeMs) - performance.now();
+    const statement = proofStatement(bridge, nonce);
+    // With the signature beside it, a token that the bridge does not accept costs no round trip.
+    const signature = await this.identity.sign(statement);
+    const token = this.target.key && show(this.owner.token, bridge, statement);
+    this.send({ case: "proof", value: { identity: this.identity.key.bytes, signature, token } });
     await this.owner.opened(this);
   }
 }

@@ -8,7 +8,7 @@ import { receiptStatement } from "../protocol/statements.js";
 export class Receipts {
   private readonly awaited = new Map<bigint, { signature: Uint8Array; epoch: number }>();
 
-  constructor(private readonly bridge: { readonly url: string; readonly key?: PublicKey }) {}
+  constructor(private readonly link: { readonly target: { readonly url: string; readonly key?: PublicKey } }) {}
 
   /** Returns the frame to send in place of one. */
   ask(frame: Outgoing): Outgoing {
@@ -24,7 +24,7 @@ export class Receipts {
     const send = this.awaited.get(ack.attempt);
     this.awaited.delete(ack.attempt);
     if (!send || ack.problem) return send !== undefined;
-    const { key, url } = this.bridge;
+    const { key, url } = this.link.target;
     if (await key?.verify(receiptStatement(send.signature, send.epoch, ack), ack.signature)) return true;
     throw new ShardlineError(
       "unavailable",

@@ -1,7 +1,18 @@
 import { Grants } from "../access/grants.js";
 import type { Profile } from "../device/profile.js";
 import { asError, ShardlineError } from "../errors.js";
-import { type Beat, Code, type Holders, type Problem, type Rejected, Role, type Welcome } from "../gen/wire_pb.js";
+import {
+  type Beat,
+  type Challenge,
+  Code,
+  type Gateway,
+  type Holders,
+  type Problem,
+  type Rejected,
+  Role,
+  type Token,
+  type Welcome,
+} from "../gen/wire_pb.js";
 import { PROTOCOL_VERSION } from "../limits.js";
 import type { Settings, State } from "../options.js";
 import type { Incoming } from "../protocol/frames.js";
@@ -9,7 +20,8 @@ import type { Identity } from "../protocol/identity.js";
 import { NetworkMap } from "../protocol/netmap.js";
 import { fromProblem } from "../protocol/problem.js";
 import { checkPath } from "./cleartext.js";
-import { ANSWER_MS, Dialler, isOpenShortcut } from "./dialler.js";
+import { Congestion, LONGEST_SILENCE_MS } from "./congestion.js";
+import { ANSWER_MS, Dialler, isOpenShortcut, type Need } from "./dialler.js";
 import { keepAlive } from "./keep-alive.js";
 import { BEAT_MS, Link, type LinkOwner, signerOf, type Target } from "./link.js";
 import { Watchdog } from "./watchdog.js";
@@ -20,6 +32,8 @@ const YIELD_MS = 1500;
 const MUTE_STANDBY_MS = 1000;
 /** A bridge has some word of a post by then, however full it is. */
 const POST_ANSWER_MS = 1000;
+/** The rest of a URL that has led to a gateway which the client has already. There may be no other. */
+const TWIN_MS = 1500;
 const HANDOVER_MS = 5000;
 /** How long a member that has lost its bridge counts as failing over. */
 const FAILOVER_MS = 5000;
@@ -28,8 +42,15 @@ const REFUSED_MS = 3000;
 /** How long a guest waits for more facts after it has sent its own. A bridge that has none says nothing. */
 const MAP_ANSWER_MS = 4000;
 
+/** How long a client without a grant goes without word from a bridge. */
+const VISIT_GAP_MS = 30_000;
+
 /** How long a warning is shown. */
 const WARNING_MS = 60_000;
+
+/** Ends a link that has done its work or been overtaken, which is no failure to show. */
+const needless = (restMs = 0) => new Needless("unavailable", "the link is no longer needed", restMs);
+class Needless extends ShardlineError {}
 
 export interface UplinkUser {
   /** A link became the primary. Requests may be sent at once, ahead of its Welcome. */
@@ -63,9 +84,12 @@ export class Uplink implements LinkOwner {
   readonly dialler: Dialler;
   readonly grants: Grants;
 
+  private readonly congestion = new Congestion();
   private readonly links = new Set<Link>();
   /** Those on which the last word in an exchange of maps was the client's. */
   private readonly comparingMaps = new WeakSet<Link>();
+  /** The guests that were dialled because a gateway hears no bridge, each with that gateway's link. */
+  private readonly scouts = new WeakMap<Link, Link>();
   private warned?: { text: string; at: number };
   /** The primary's request that the client move to a lighter seat. */
   private handover?: { to: string; until: number };
@@ -73,6 +97,9 @@ export class Uplink implements LinkOwner {
   private servedAt = -Infinity;
   /** When no post was last unsettled. */
   private postlessAt = -Infinity;
+  /** When a bridge was last heard on a link that has ended, and whether a dial has failed since. */
+  private reachedAt = -Infinity;
+  private cutOff = false;
   private enabled = true;
   private clockOffsetMs = 0;
   private steadyOffsetMs = Date.now() - performance.now();
@@ -93,6 +120,10 @@ export class Uplink implements LinkOwner {
     );
     this.map = profile.map;
     if (this.map) this.dialler.useMap(this.map);
+  }
+
+  get token(): Token | undefined {
+    return this.profile.token;
   }
 
   networkMs(): number {
@@ -129,10 +160,12 @@ export class Uplink implements LinkOwner {
     } else {
       const working = this.served(performance.now()) ? this.primary : undefined;
       this.dropAll(new ShardlineError("unavailable", "the client is offline"));
-      if (working) this.dialler.prefer(working.target);
+      const { gateway, name = "" } = working?.target ?? {};
+      if (working && (!gateway || this.dialler.gateways.entranceUrls.includes(name))) this.dialler.prefer({ name });
       this.servedAt = -Infinity;
     }
     this.dialler.forgetFailures();
+    this.congestion.forget();
     this.grants.hurry();
   }
 
@@ -143,11 +176,8 @@ export class Uplink implements LinkOwner {
     // A returning crowd makes its bridges slow to answer, and dials of standbys would make them slower.
     const tested = this.standby || !this.dialler.inCrowd(now) ? this.primary : undefined;
     this.watchdog.ignoredSince = tested && (this.client.ignoredSince(tested) ?? tested.upload.stuckSince(now));
-    if (this.primary && this.standby && this.watchdog.gone(this.primary, now)) this.giveUp(this.primary, now);
-    if (this.primary && this.standby && this.watchdog.useless(this.primary, this.standby, now - MUTE_STANDBY_MS)) {
-      this.giveUp(this.standby, now);
-    }
-    this.dialler.patient = !this.primary?.welcomed && !this.pressed(now);
+    this.leaveSilentLink(now);
+    this.dialler.need = this.need(now);
     for (const link of this.links) {
       const resting = link === this.standby && link.welcomed;
       if (this.watchdog.dead(link, resting, now) || this.dialler.stuck(link, now)) this.giveUp(link, now);
@@ -163,7 +193,22 @@ export class Uplink implements LinkOwner {
     this.dial(now);
   }
 
+  identify(link: Link, challenge: Challenge): Target {
+    const [dialled, now] = [link.target, performance.now()];
+    const met = this.dialler.gateways.identify(dialled, challenge);
+    if (!met) throw new ShardlineError("unavailable", `${dialled.url} is no gateway that the map names`);
+    const twin = [...this.links].find((other) => other.proved && signerOf(other.target) === signerOf(met));
+    // The gateway would end the older link. That is right only if it is silent, since it is then the link that is lost.
+    if (twin && (twin !== this.primary || !twin.welcomed || !this.watchdog.silent(twin, now))) throw needless(TWIN_MS);
+    if (twin) this.giveUp(twin, now);
+    this.dialler.reached(dialled);
+    return met;
+  }
+
   async opened(link: Link): Promise<void> {
+    // The calls of the backend have most likely failed for the same reason as the dials.
+    if (this.cutOff && this.grants.seemsOver(this.grants.current)) this.grants.hurry();
+    this.cutOff = false;
     const hello = {
       version: PROTOCOL_VERSION,
       network: this.settings.network.bytes,
@@ -176,16 +221,23 @@ export class Uplink implements LinkOwner {
     if (link.closed) return;
     if (this.standby && this.lacksStandby(performance.now())) this.giveUp(this.standby, performance.now());
     if (this.standby || this.primary?.target.name === link.target.name) {
-      return link.close(new ShardlineError("unavailable", "another dial was answered first"));
+      return link.close(needless());
     }
     const role = this.primary ? Role.STANDBY : Role.PRIMARY;
     const { shard, drawnBy } = this.dialler;
     const [pass, primary] = [this.profile.passFor(shard), signerOf(this.primary?.target)];
     const urgent = this.isUrgent(performance.now(), pass !== undefined);
     link.urgent = urgent;
-    link.send({ case: "hello", value: { ...hello, role, shard, grants, urgent, pass, primary, drawnBy } });
+    const idle = urgent && !this.client.sending();
+    const takesToken = true;
+    link.send({
+      case: "hello",
+      value: { ...hello, role, shard, grants, urgent, idle, pass, primary, drawnBy, takesToken, answersHails: true },
+    });
     link.hadPass = pass !== undefined;
     link.ping();
+    link.postsEarly = !this.primary && link.hadPass && this.user !== undefined && link.toldOffsetMs !== 0;
+    if (link.postsEarly) this.setClock(BigInt(Math.floor(link.toldOffsetMs + performance.now())));
     if (this.primary) this.standby = link;
     else this.attach(link, false);
     this.client.wake();
@@ -198,8 +250,10 @@ export class Uplink implements LinkOwner {
   async received(link: Link, frame: Incoming): Promise<void> {
     if (frame.case === "map") await this.takeMap(link, frame.value);
     else if (frame.case === "holders") this.takeHolders(frame.value);
+    else if (frame.case === "partners") this.takePartners(link, frame.value.gateways);
     else if (frame.case === "goodbye") this.takeGoodbye(link, frame.value);
     else if (frame.case === "welcome") this.takeWelcome(link, frame.value);
+    else if (frame.case === "token") this.takeToken(link, frame.value);
     else if (frame.case === "rejected") this.takeRejection(frame.value);
     else if (frame.case === "handover") this.takeHandover(link, frame.value.bridge);
     else if (frame.case === "beat") this.takeBeat(link, frame.value);
@@ -209,16 +263,21 @@ export class Uplink implements LinkOwner {
 
   closed(link: Link, reason: Error): void {
     this.links.delete(link);
+    if (link.welcomed) this.reachedAt = Math.max(this.reachedAt, link.heardAt);
+    this.cutOff ||= !link.proved && !this.served(performance.now());
     const hintMs = reason instanceof ShardlineError ? reason.retryAfterMs : 0;
     const crowdedOut = link === this.standby && reason instanceof ShardlineError && reason.code === "overloaded";
     if (!crowdedOut) this.dialler.ended(link, performance.now(), hintMs);
     else this.dialler.ended(link, performance.now(), hintMs, link.urgent ? YIELD_MS : 0);
     if (isOpenShortcut(link)) return;
+    const turnedDown = reason instanceof ShardlineError && reason.code !== "unavailable";
+    const searching = link.target.key && !this.primary?.welcomed && !(reason instanceof Needless);
+    if (searching) this.dialler.gateways.failed(link.target, !turnedDown);
     if (link === this.standby) this.standby = undefined;
     if (link === this.primary) {
       const { standby } = this;
       if (link.welcomed) this.servedAt = link.heardAt;
-      this.primary = this.standby = undefined;
+      this.primary = this.standby = this.dialler.primary = undefined;
       this.client.detached();
       standby?.send({ case: "promote", value: this.mapHeld() });
       if (standby) this.attach(standby, true);
@@ -230,8 +289,30 @@ export class Uplink implements LinkOwner {
 
   /** A cause that needs a person's attention is not hidden by a later failure to connect. */
   private noteError(reason: Error): void {
+    if (reason instanceof Needless) return;
     const transient = (error?: Error) => !error || (error instanceof ShardlineError && error.transient);
     if (transient(this.error) || !transient(reason)) this.error = reason;
+  }
+
+  private leaveSilentLink(now: number): void {
+    const { primary, standby, watchdog } = this;
+    if (!primary || !standby) return;
+    if (this.bearsSilence(primary, now)) return;
+    if (watchdog.gone(primary, now)) this.giveUp(primary, now);
+    else if (!this.congested(now) && watchdog.useless(primary, standby, now - MUTE_STANDBY_MS))
+      this.giveUp(standby, now);
+  }
+
+  /** Whether a full link explains all that is amiss. Senders are few, and their posts cannot wait. */
+  private congested(now: number): boolean {
+    const { primary, watchdog } = this;
+    if (!primary?.welcomed || watchdog.hintedAt > primary.heardAt || watchdog.staleHomes.length > 0) return false;
+    return this.congestion.holds(now) && now < primary.heardAt + LONGEST_SILENCE_MS && !this.client.sending();
+  }
+
+  /** Only if the primary's own last word was late too, and a standby was there to tell of its failure. */
+  private bearsSilence({ target }: Link, now: number): boolean {
+    return this.watchdog.hadStandby && this.congestion.late.has(target.name) && this.congested(now);
   }
 
   /** A primary that speaks is asked too, so that its old news is not set against the standby's new. */
@@ -277,10 +358,22 @@ export class Uplink implements LinkOwner {
     return this.client.sending() || now - this.servedAt < FAILOVER_MS;
   }
 
+  private need(now: number): Need {
+    if (this.served(now)) return "spare";
+    if (this.client.sending()) return "post";
+    return this.primary?.welcomed || this.pressed(now) ? "failover" : "return";
+  }
+
   private dial(now: number): void {
     const { lack } = this.grants;
     if (lack) this.noteError(lack);
+    // Without a grant, only a visit tells the time, which a stall needs, or shows that the device's network is back.
+    const visits = lack && this.map && now - this.reachedAt > VISIT_GAP_MS;
+    const guest = visits && this.dialler.nextGuest(now, [...this.links]);
+    if (guest) this.open(guest, now);
     if (!this.lacksStandby(now) || (lack && this.map)) return;
+    // A full link gets one dial at a time, and only while no other bridge can be asked.
+    if (this.congested(now) && (this.served(now) || this.links.size > 1)) return;
     const target = this.dialler.next(now, [...this.links], this.served(now), this.spokenSlackMs(now));
     if (target) this.open(target, now);
     const stranded = this.client.sending() && (!this.primary || this.ignoresPost(this.primary, now));
@@ -288,16 +381,17 @@ export class Uplink implements LinkOwner {
     if (shortcut) this.open(shortcut, now);
   }
 
-  private open(target: Target, now: number): void {
+  private open(target: Target, now: number): Link | undefined {
     const others = [...this.links];
     try {
       checkPath(target.url, this.settings.trustedNetwork);
       const link = new Link(this.settings.WebSocket, target, this.identity, this);
       this.links.add(link);
       this.dialler.dialled(link, others);
+      return link;
     } catch (thrown) {
       // A browser refuses some URLs outright, such as ws:// from an https:// page.
-      const dial = { target, dialledAt: now, proved: false, welcomed: false };
+      const dial = { target, dialledAt: now, heardAt: now, proved: false, welcomed: false };
       this.dialler.dialled(dial, others);
       this.dialler.ended(dial, now, 0);
       if (!isOpenShortcut(dial)) this.noteError(asError(thrown));
@@ -306,6 +400,7 @@ export class Uplink implements LinkOwner {
 
   private attach(link: Link, promoted: boolean): void {
     this.primary = link;
+    this.dialler.primary = link.target;
     link.becomePrimary();
     this.watchdog.newPrimary();
     this.client.attached(promoted);
@@ -353,20 +448,38 @@ export class Uplink implements LinkOwner {
     if (news && this.map) this.followSeats(this.map);
   }
 
+  /** It heeds the primary, or any gateway while the client has none. */
+  private takePartners(link: Link, partners: Gateway[]): void {
+    const heeded = link.target.gateway && (link === this.primary || !this.primary?.welcomed);
+    if (heeded) this.dialler.gateways.takePartners(link.target, partners);
+  }
+
   private followSeats(map: NetworkMap): void {
     this.dialler.useMap(map);
-    const retired = new ShardlineError("unavailable", "the bridge has no seat in the new map");
-    for (const link of this.links) {
-      if (link.target.key ? !this.dialler.isSeated(link.target) : !link.proved) link.close(retired);
+    // The primary goes last, so that no standby is promoted which must go too.
+    for (const link of [...this.links].sort((a, b) => Number(a === this.primary) - Number(b === this.primary))) {
+      if (link.target.key ? !this.dialler.isSeated(link.target) : !link.proved) link.close(needless());
     }
+  }
+
+  /** The device's own network works, so if its only seat is silent, that has failed. */
+  private guestWelcomed(guest: Link, now: number): void {
+    if (this.primary && this.scouts.get(guest) === this.primary && !guest.outOfTouch) {
+      for (const link of [this.standby, this.primary]) if (link) this.giveUp(link, now);
+    }
+    const unheard = !this.primary || this.watchdog.silent(this.primary, now);
+    if (unheard && !guest.atGateway) this.dialler.gateways.bridgeAnswered();
+    if (unheard && this.dialler.leaveLoneSeat()) {
+      for (const link of this.links) if (link.target.key) this.giveUp(link, now);
+    }
+    this.endVisit(guest, now);
   }
 
   /** Closes a guest's link, once its bridge has no more facts to give. */
   private endVisit(guest: Link, now: number): void {
     if (this.comparingMaps.has(guest) && now - guest.heardAt < MAP_ANSWER_MS) return;
-    const seatless = this.dialler.shard === undefined;
-    const reason = seatless ? "the map gives no bridge a WebSocket URL" : "no bridge of the shard has answered";
-    guest.close(new ShardlineError(seatless ? "incompatible" : "unavailable", reason));
+    const seatless = this.dialler.shard === undefined && this.dialler.gateways.entranceUrls.length === 0;
+    guest.close(seatless ? new ShardlineError("incompatible", "the map gives no bridge a WebSocket URL") : needless());
   }
 
   private takeWelcome(link: Link, welcome: Welcome): void {
@@ -374,7 +487,7 @@ export class Uplink implements LinkOwner {
     // Attempts expire by this time, and only the primary keeps it right.
     if (link === this.primary || !this.primary?.welcomed) this.setClock(welcome.timeMs);
     link.welcomed = true;
-    if (!link.target.key) return void this.endVisit(link, performance.now());
+    if (!link.target.key) return void this.guestWelcomed(link, performance.now());
     this.dialler.welcomed(performance.now(), link === this.primary);
     // They wait in a crowd, where each would cost a handshake that nothing needs yet.
     if (link === this.primary) this.dropWaitingDials();
@@ -385,6 +498,12 @@ export class Uplink implements LinkOwner {
     this.profile.savePass(this.dialler.shard, welcome.pass);
     // A full shard would refuse its promotion, as a newcomer's.
     if (this.standby?.hadPass === false) this.standby.close(new ShardlineError("unavailable", "it showed no pass"));
+  }
+
+  /** Decrypting is slow on a phone, so the frames that have come with the token go first. */
+  private takeToken(link: Link, token: Token): void {
+    const { key } = link.target;
+    if (key) setTimeout(() => link.closed || this.profile.saveToken(token, key));
   }
 
   private takeRejection(rejected: Rejected): void {
@@ -398,13 +517,18 @@ export class Uplink implements LinkOwner {
   private takeGoodbye(link: Link, problem: Problem): void {
     const now = performance.now();
     const error = fromProblem(problem);
-    this.client.dismissed(link, problem);
+    // A bridge passes on nothing from a client that it has not welcomed.
+    this.client.dismissed(link, link.welcomed ? problem : { ...problem, unpassedFrom: 1n });
     if (problem.code === Code.DENIED && link.grant) this.grants.discard(link.grant, error);
     if (problem.code === Code.KEY_IN_USE) this.warned = { text: problem.detail, at: now };
     if (problem.code === Code.OVERLOADED && link === this.primary) this.dialler.hold(now, problem.retryMs);
     if ([Code.INCOMPATIBLE, Code.INVALID].includes(problem.code) && link === this.primary)
       this.dialler.hold(now, REFUSED_MS);
-    if (problem.code === Code.SHARD_FULL && link === this.primary) {
+    // At a gateway it is the user's places that are taken, and no other shard would help.
+    if (problem.code === Code.SHARD_FULL && link === this.primary && link.target.gateway) {
+      this.dialler.hold(now, problem.retryMs);
+      link.close(new ShardlineError("overloaded", problem.detail));
+    } else if (problem.code === Code.SHARD_FULL && link === this.primary) {
       this.dialler.shardFull(now, problem.retryMs);
       this.dropAll(new ShardlineError("overloaded", problem.detail));
     }
@@ -415,6 +539,7 @@ export class Uplink implements LinkOwner {
     const now = performance.now();
     const { primary, watchdog } = this;
     link.toldOffsetMs = Number(beat.timeMs) - now;
+    this.congestion.heard(link.target.name, beat, now);
     if (beat.echo > 0n && link.grant) this.grants.noteRead(link.grant);
     // The standby is judged by the same requests as the primary was, though they may have ended since.
     const awaited = (home: number) =>
@@ -426,6 +551,8 @@ export class Uplink implements LinkOwner {
       watchdog.primaryReported(stale, now, beat.everywhere);
       watchdog.noteSlack(beat.slackMs, beat.echo > 0n);
       if (beat.echo > 0n) return;
+      const stray = this.standby?.welcomed && this.dialler.gateways.isStray(link.target, this.standby.target);
+      if (stray && stale.length === 0) this.standby?.close(needless());
       watchdog.hadStandby = this.standby?.welcomed === true;
       keepAlive(link, this.standby, now, true);
       this.dialler.noteHold(beat.hold);
@@ -433,20 +560,29 @@ export class Uplink implements LinkOwner {
     } else if (primary && beat.silent === signerOf(primary.target)) {
       // One that comes late has waited in the queue that caused it.
       if (this.steadyMs(now) - Number(beat.timeMs) >= BEAT_MS) return;
+      if (beat.slow) return void primary.close(new ShardlineError("unavailable", `${primary.target.name} is slow`));
       watchdog.hintedAt = now;
       primary.ping();
     } else if (primary && beat.echo > 0n) {
-      watchdog.standbyAnswered(now - Number(beat.echo) - link.rttMs, beat.stayMs, now);
+      watchdog.standbyAnswered(beat, now);
       // A move would put open attempts in doubt, or lengthen a queue. The bridge then asks another member.
       if (this.client.sending() || beat.slackMs > 0) this.handover = undefined;
       this.compare(primary, link, stale, now);
     }
   }
 
+  /** A gateway that hears no bridge cannot tell its own cut from an outage of them all, so it has a few clients look. */
+  private scout(primary: Link, now: number): void {
+    const target = this.dialler.nextGuest(now, [...this.links]);
+    const guest = target && this.open(target, now);
+    if (guest) this.scouts.set(guest, primary);
+  }
+
   private compare(primary: Link, standby: Link, stale: number[], now: number): void {
     const followed = stale.filter((home) => this.client.followsHome(home));
     const askedTo = this.handover?.to === standby.target.name && now < this.handover.until;
     this.watchdog.standbyReported(stale);
+    if (this.bearsSilence(primary, now)) return;
     if (this.watchdog.shouldSwitch(primary, stale, now)) {
       this.giveUp(primary, now);
     } else if (askedTo && stale.length === 0) {
@@ -458,8 +594,10 @@ export class Uplink implements LinkOwner {
   }
 
   /** The seat that replaces a standby is the one that was not tried last, so it is the one asked for. */
-  private takeHandover(link: Link, to: string): void {
-    if (link !== this.primary || !this.standby?.welcomed || to === link.target.name) return;
+  private takeHandover(link: Link, name: string): void {
+    if (link === this.primary && link.target.gateway && !name) return void this.scout(link, performance.now());
+    const to = link.target.gateway ? this.dialler.gateways.partnerUrl(name) : name;
+    if (link !== this.primary || !to || !this.standby?.welcomed || to === link.target.name) return;
     this.handover = { to, until: performance.now() + HANDOVER_MS };
     if (this.standby.target.name === to) return void this.standby.ping();
     this.standby.close(new ShardlineError("unavailable", `the client is moving to ${to}`));

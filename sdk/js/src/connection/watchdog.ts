@@ -1,14 +1,11 @@
 import { LONGEST_SLACK_MS } from "./budget.js";
 import { BEAT_MS, type Link } from "./link.js";
+import { GRACE_MS, SILENCE_MS, SLACK_MS } from "./timing.js";
 
 type Timings = Pick<Link, "heardAt" | "flowedAt" | "pingedAt" | "rttMs" | "beatMs">;
 
-/** How late a beat may be. */
-const LATE_BEAT_MS = 300;
-/** The same beside a standby, which would tell of a frozen bridge. A queue can grow that long before it is announced. */
+/** How late a beat may be beside a standby, which would tell of a frozen bridge. A queue can grow that long unannounced. */
 const SUDDEN_QUEUE_MS = 800;
-const HINT_MS = 300;
-const CROWD_MS = 1200;
 const GIVE_UP_MS = 10_000;
 /** These come off the waits before the third seat, so that a far client is served as early as a near one. */
 const DIAL_ROUND_TRIPS = 3;
@@ -23,8 +20,6 @@ const STALE_SWITCH_GAP_MS = 1500;
 const ELECTION_MS = 1000;
 /** The rest after a try of the third seat, in case it is no better. */
 const THIRD_SEAT_REST_MS = 8000;
-/** The longest queue that a bridge in good health has, even in a failover. */
-const PROMPT_MS = 500;
 
 /** Judges the primary link against the standby. It does no IO. */
 export class Watchdog {
@@ -42,37 +37,60 @@ export class Watchdog {
   hadStandby = false;
   private switchedAt = -Infinity;
   private staleSince = 0;
-  /** How long the standby has said to bear with the primary's silence, since that seat is only slow. */
+  /** How long the primary's silence is borne with, within the limit, since it may only be slow. */
+  private borneUntil = -Infinity;
+  /** How long the standby has said that it is too far behind to do better. */
   private vouchedUntil = -Infinity;
   private thirdSeatAt = -Infinity;
-  /** How much longer the primary is given because the standby is slow too. Where all are slow, a move only adds to their work. */
-  private slownessMs = 0;
+  private standbyAnsweredAt = -Infinity;
   /** The primary has a queue, and has said that its next word may come this much later. */
   slackMs = 0;
 
   /** Whether the primary has missed a beat or an answer. */
   silent(primary: Timings, now: number): boolean {
-    const answerDue =
-      Math.max(this.ignoredSince ?? Infinity, primary.flowedAt) + ANSWER_MS + this.slackMs + primary.rttMs;
-    const leastMs = this.hadStandby ? BEAT_MS + SUDDEN_QUEUE_MS : 0;
-    const beatDue = primary.heardAt + Math.max(primary.beatMs + LATE_BEAT_MS + this.slackMs + primary.rttMs, leastMs);
-    const due = Math.min(beatDue, answerDue + primary.rttMs);
-    return now > due || this.gone(primary, now);
+    return now > this.silentAt(primary) || this.ignoresHint(primary, now);
   }
 
-  /** Whether it has left a hint unanswered. The hint itself has shown that the standby is there. */
+  /** Whether it is to be left for a standby that has shown itself meanwhile, by a hint or by an answer. */
   gone(primary: Timings, now: number): boolean {
-    return this.hintedAt > primary.heardAt && now > this.hintedAt + HINT_MS + 2 * primary.rttMs;
+    const outdone =
+      this.standbyAnsweredAt >= Math.max(this.silentAt(primary), this.vouchedUntil) && now >= this.doubtAt(primary);
+    return outdone || this.ignoresHint(primary, now);
   }
 
   suspect(primary: Timings, now: number): boolean {
-    return (this.silent(primary, now) && now >= this.vouchedUntil) || this.staleHomes.length > 0;
+    return now > this.doubtAt(primary) || this.ignoresHint(primary, now) || this.staleHomes.length > 0;
+  }
+
+  private ignoresHint(primary: Timings, now: number): boolean {
+    return this.hintedAt > primary.heardAt && now > this.hintedAt + GRACE_MS + 2 * primary.rttMs;
+  }
+
+  private owesSince(primary: Timings): number {
+    return Math.max(this.ignoredSince ?? Infinity, primary.flowedAt);
+  }
+
+  private silentAt(primary: Timings): number {
+    const answerDue = this.owesSince(primary) + ANSWER_MS + this.slackMs + 2 * primary.rttMs;
+    const leastMs = this.hadStandby ? BEAT_MS + SUDDEN_QUEUE_MS : 0;
+    const beatDue = primary.heardAt + Math.max(primary.beatMs + GRACE_MS + this.slackMs + primary.rttMs, leastMs);
+    return Math.min(beatDue, answerDue, this.limitAt(primary));
+  }
+
+  /** No slack, of either bridge, puts this off. */
+  private limitAt(primary: Timings): number {
+    const quietMs = primary.beatMs + GRACE_MS + primary.rttMs;
+    return Math.min(primary.heardAt + Math.max(SILENCE_MS, quietMs), this.owesSince(primary) + SILENCE_MS);
+  }
+
+  private doubtAt(primary: Timings): number {
+    return Math.max(this.silentAt(primary), Math.min(this.borneUntil, this.limitAt(primary)), this.vouchedUntil);
   }
 
   /** Whether to close a link that no standby has replaced. One that is `resting` speaks only when it is asked. */
   dead(link: Pick<Link, "heardAt" | "askedAt">, resting: boolean, now: number): boolean {
     const since = resting ? Math.max(link.heardAt, link.askedAt ?? now) : link.heardAt;
-    return now - since > GIVE_UP_MS + BEAT_MS + LATE_BEAT_MS;
+    return now - since > GIVE_UP_MS + BEAT_MS + GRACE_MS;
   }
 
   shouldProbe(primary: Timings, standby: Pick<Link, "askedAt" | "pingedAt" | "rttMs">, now: number): boolean {
@@ -83,7 +101,7 @@ export class Watchdog {
   /** Whether a standby is needed and does not answer, so that the third seat is dialled. */
   useless(primary: Timings, standby: Pick<Link, "askedAt" | "rttMs">, now: number): boolean {
     // Beats that were left out come off the standby's time, so that the waits do not add up.
-    const answerMs = Math.max(ANSWER_MS - (primary.beatMs - BEAT_MS) - DIAL_ROUND_TRIPS * primary.rttMs, HINT_MS);
+    const answerMs = Math.max(ANSWER_MS - (primary.beatMs - BEAT_MS) - DIAL_ROUND_TRIPS * primary.rttMs, GRACE_MS);
     return this.suspect(primary, now) && now - (standby.askedAt ?? now) > answerMs + this.slackMs + 2 * standby.rttMs;
   }
 
@@ -96,29 +114,24 @@ export class Watchdog {
   }
 
   askedFirst(rttMs: number, now: number): void {
-    this.vouchedUntil = now + SUDDEN_QUEUE_MS - rttMs;
+    this.borneUntil = now + SUDDEN_QUEUE_MS - rttMs;
   }
 
   /** A link has ended. If its bridge has failed, the primary's next beat will queue behind all who move. */
   expectCrowd(): void {
-    this.slackMs = CROWD_MS;
+    this.slackMs = SLACK_MS;
   }
 
-  /** Takes how much longer than a round trip the standby's answer took, and how long it has the client stay. */
-  standbyAnswered(queuedMs: number, stayMs: number, now: number): void {
-    this.vouchedUntil = now + stayMs;
-    this.slownessMs = 2 * Math.max(queuedMs - PROMPT_MS, 0);
+  /** A queue that the standby has may have hit the primary before it could say so. */
+  standbyAnswered({ stayMs, slackMs }: { stayMs: number; slackMs: number }, now: number): void {
+    [this.vouchedUntil, this.standbyAnsweredAt] = [now + stayMs, now];
+    if (slackMs > 0) this.borneUntil = now + SILENCE_MS - BEAT_MS;
   }
 
   /** Whether to give the standby up for the third seat, since a joined channel's home stays stale on both bridges. */
   shouldTryThirdSeat(standbyStale: number[], rttMs: number, now: number): boolean {
     const bothStale = standbyStale.some((home) => this.staleHomes.includes(home));
-    if (
-      !bothStale ||
-      now - this.staleSince < ELECTION_MS - DIAL_ROUND_TRIPS * rttMs ||
-      this.slownessMs > 0 ||
-      now < this.thirdSeatAt
-    )
+    if (!bothStale || now - this.staleSince < ELECTION_MS - DIAL_ROUND_TRIPS * rttMs || now < this.thirdSeatAt)
       return false;
     this.thirdSeatAt = now + THIRD_SEAT_REST_MS * (1 + Math.random());
     return true;
@@ -126,7 +139,7 @@ export class Watchdog {
 
   /** The standby has answered a probe, with those of this client's homes that are stale there. */
   shouldSwitch(primary: Timings, standbyStale: number[], now: number): boolean {
-    if (this.silent(primary, now - this.slownessMs) && now >= this.vouchedUntil) return true;
+    if (this.gone(primary, now)) return true;
     const fresher = standbyStale.length < this.staleHomes.length && !this.split(standbyStale);
     return fresher && now - this.switchedAt > STALE_SWITCH_GAP_MS;
   }
@@ -161,7 +174,8 @@ export class Watchdog {
 
   newPrimary(): void {
     [this.staleHomes, this.newsless, this.ignoredSince, this.slackMs] = [[], false, undefined, 0];
-    [this.vouchedUntil, this.borrowedHomes] = [-Infinity, []];
+    this.borneUntil = this.vouchedUntil = this.standbyAnsweredAt = -Infinity;
+    this.borrowedHomes = [];
   }
 
   gaveUp(now: number): void {

@@ -1,9 +1,10 @@
 import { fromBinary, toBinary } from "@bufbuild/protobuf";
 import { damagedError, ifSound, ShardlineError } from "../errors.js";
-import { type Ticket, TicketSchema } from "../gen/wire_pb.js";
+import { type Ticket, TicketSchema, type Token, TokenSchema } from "../gen/wire_pb.js";
 import { Identity } from "../protocol/identity.js";
 import { NetworkMap } from "../protocol/netmap.js";
 import { KEY_BYTES, type PublicKey } from "../protocol/public-key.js";
+import { decrypt } from "../protocol/token.js";
 import { getSpare, under } from "../storage/storage.js";
 import { bigEndian, concat, equal, fromUtf8, randomBytes, utf8, view } from "../util/bytes.js";
 import type { Writer } from "./writer.js";
@@ -12,6 +13,8 @@ import type { Writer } from "./writer.js";
 export class Profile {
   map?: NetworkMap;
   shard?: number;
+  /** Decrypted. */
+  token?: Token;
   private pass?: Ticket;
 
   private constructor(
@@ -22,8 +25,8 @@ export class Profile {
   static async load(writer: Writer, network: PublicKey): Promise<Profile> {
     const { storage } = writer;
     // A bridge gives the map and the pass again, and the map shows the network, so their damage must not cost the outbox.
-    const spares = ["network", "map", "pass"].map((key) => getSpare(storage, key));
-    const [stored, owner, signedMap, pass] = await Promise.all([storage.get("seed"), ...spares]);
+    const spares = ["network", "map", "pass", "token"].map((key) => getSpare(storage, key));
+    const [stored, owner, signedMap, pass, token] = await Promise.all([storage.get("seed"), ...spares]);
     const map = signedMap && (await NetworkMap.restore(fromUtf8(signedMap), network).catch(() => undefined));
     const known = owner && equal(owner, network.bytes);
     // A mistyped key does not claim a storage that has neither met its network nor holds a post for it.
@@ -43,6 +46,7 @@ export class Profile {
     profile.map = map;
     profile.shard = pass && ifSound(() => view(pass).getUint32(0));
     if (pass && profile.shard !== undefined) profile.pass = ifSound(() => fromBinary(TicketSchema, pass.subarray(4)));
+    profile.token = token && ifSound(() => fromBinary(TokenSchema, token));
     return profile;
   }
 
@@ -52,6 +56,11 @@ export class Profile {
 
   saveMap(map: NetworkMap): void {
     void this.writer.write([{ put: "map", value: utf8(map.signed) }]);
+  }
+
+  saveToken(token: Token, maker: PublicKey): void {
+    this.token = decrypt(token, this.identity.agree(maker));
+    void this.writer.write([{ put: "token", value: toBinary(TokenSchema, this.token) }]);
   }
 
   savePass(shard: number | undefined, pass: Ticket): void {

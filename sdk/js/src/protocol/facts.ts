@@ -40,7 +40,7 @@ export const unsignedError = (network: PublicKey) =>
   new ShardlineError("incompatible", `the map is not signed by network ${network.text}`);
 
 export const formatError = () =>
-  new ShardlineError("incompatible", "the map is not of format 1, 2 or 3, which this release reads");
+  new ShardlineError("incompatible", "the map is not of format 1 to 4, which this release reads");
 
 function splitFact(line: string): Fact | undefined {
   const signature = line.slice(-86);

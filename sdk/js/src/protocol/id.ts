@@ -11,6 +11,12 @@ export const shardAt = (data: DataView, id: number) => data.getUint16(id + 8) >>
 export const epochAt = (data: DataView, id: number) => data.getUint16(id + 9) & 0xfff;
 export const seqAt = (data: DataView, id: number) => data.getUint8(id + 11) * 2 ** 32 + data.getUint32(id + 12);
 
+/** A force can give a message that it keeps in its place another epoch. */
+export function nameOneMessage(first: Uint8Array, second: Uint8Array): boolean {
+  const [a, b] = [view(first), view(second)];
+  return a.getBigUint64(0) === b.getBigUint64(0) && shardAt(a, 0) === shardAt(b, 0) && seqAt(a, 0) === seqAt(b, 0);
+}
+
 /** The ULID form. */
 export function formatId(id: Uint8Array): string {
   const letters: number[] = [];

@@ -14,9 +14,16 @@ export interface ListedBridge extends Listing {
   key: PublicKey;
 }
 
+/** The key that any number of gateways share, and the URL that leads to any of them. */
+export interface Credential {
+  key: PublicKey;
+  web?: string;
+}
+
 /** What a client needs of a map. A seat that a retired bridge still has is left out. */
 export interface Layout {
   bridges: ListedBridge[];
+  credentials: Credential[];
   shards: { seats: string[]; epoch: number }[];
 }
 
@@ -38,6 +45,8 @@ class Claims {
   private size = 0;
   /** By key. A retired one has null. */
   private readonly listings = new Map<string, Claim<Listing | null>>();
+  /** By key. A revoked one has null. */
+  private readonly enrolments = new Map<string, Claim<{ web?: string } | null>>();
   private readonly signers = new Map<number, Claim<number[]>>();
   /** The forces that no other has replaced, by shard and ID. */
   private readonly forces = new Map<string, { shard: number; epoch: number }>();
@@ -50,6 +59,7 @@ class Claims {
       const [kind, name = ""] = subject.split("/");
       if (kind === "shards") this.size = Number(name);
       if (kind === "bridge") claim(this.listings, name, [rank, 1, serial], JSON.parse(value));
+      if (kind === "gateway") claim(this.enrolments, name, [rank, 1, serial], JSON.parse(value));
       if (kind === "seats") claim(this.signers, Number(name), [rank, 1, serial], JSON.parse(value).signers);
       if (kind === "epoch") {
         for (const id of ids) this.forces.delete(`${name} ${id}`);
@@ -91,7 +101,10 @@ class Claims {
       if (forces.length > 1) shards.push({ seats, epoch: Math.min(epoch + 1, MAX_EPOCH) });
       else shards.push({ seats, epoch });
     }
-    return shards.length > 0 ? { bridges, shards } : undefined;
+    const credentials = [...this.enrolments].flatMap(([key, { value }]) =>
+      value ? { key: new PublicKey(key), web: value.web } : [],
+    );
+    return shards.length > 0 ? { bridges, credentials, shards } : undefined;
   }
 
   /** The bridge that was added first keeps a name, or the start of a key, that two have. */

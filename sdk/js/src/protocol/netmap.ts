@@ -4,7 +4,7 @@ import { bigEndian, concat, equal, utf8, view } from "../util/bytes.js";
 import { Run } from "./chain.js";
 import { Facts, formatError, unsignedError } from "./facts.js";
 import type { Hearsay } from "./holders.js";
-import { type Layout, layoutOf, signerOf } from "./layout.js";
+import { type Credential, type Layout, layoutOf, signerOf } from "./layout.js";
 import type { PublicKey } from "./public-key.js";
 import { loadSha256, sha256 } from "./sha256.js";
 import { provedStatement, sealStatement } from "./statements.js";
@@ -51,6 +51,8 @@ export class NetworkMap {
   ) {
     this.version = facts.version();
     this.digest = facts.digest();
+    // A bridge's key counts before a credential's that begins alike, and so does the first of two credentials.
+    for (const { key } of [...claim.credentials].reverse()) this.signers.set(signerOf(key), key);
     for (const { name, key, web } of claim.bridges) {
       this.signers.set(signerOf(key), key);
       if (web) this.reachable.set(name, { name, key, url: web });
@@ -118,6 +120,10 @@ export class NetworkMap {
 
   get bridges(): Seat[] {
     return [...this.reachable.values()];
+  }
+
+  get credentials(): readonly Credential[] {
+    return this.claim.credentials;
   }
 
   /** Every shard in the order that a peer tries them: its channels' homes, then its rendezvous order. */

@@ -51,6 +51,18 @@ const noble: Signatures = {
   },
 };
 
+const fromLittleEndian = (bytes: Uint8Array) => bytes.reduceRight((sum, byte) => (sum << 8n) | BigInt(byte), 0n);
+
+/** X25519 of two Ed25519 keys. WebCrypto converts neither, and this is needed only for a new token. */
+export function agree(seed: Uint8Array, publicKey: Uint8Array): Uint8Array {
+  const { p, n } = ed25519.Point.CURVE();
+  const { mod, invert } = ed25519.etc;
+  const clamped = (fromLittleEndian(sha512(seed).subarray(0, SEED_BYTES)) & ((1n << 254n) - 8n)) | (1n << 254n);
+  const { y } = ed25519.Point.fromBytes(publicKey).multiply(mod(clamped, n)).toAffine();
+  const u = mod((1n + y) * invert(mod(1n - y, p), p), p);
+  return Uint8Array.from({ length: SEED_BYTES }, (_, i) => Number((u >> BigInt(8 * i)) & 0xffn));
+}
+
 /** A polyfill or an older browser may have a `crypto.subtle` without Ed25519, which only a trial shows. */
 async function works(signatures: Signatures): Promise<boolean> {
   const sample = new Uint8Array(SEED_BYTES).fill(1);

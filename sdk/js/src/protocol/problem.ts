@@ -14,5 +14,6 @@ const codes: Partial<Record<Code, ErrorCode>> = {
 export function fromProblem(problem: Problem): ShardlineError {
   if (problem.deleted.length > 0)
     return new ShardlineError("key_deleted", problem.detail, 0, formatId(problem.deleted));
+  if (problem.superseded) return new ShardlineError("superseded", problem.detail);
   return new ShardlineError(codes[problem.code] ?? "unavailable", problem.detail, problem.retryMs);
 }

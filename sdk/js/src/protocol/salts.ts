@@ -3,7 +3,7 @@ import { type Bytes, bigEndian, concat, equal, utf8, view } from "../util/bytes.
 import { sha256 } from "./sha256.js";
 import { counted, type Draft } from "./statements.js";
 
-const STEM_BYTES = 12;
+export const STEM_BYTES = 12;
 const TICK_MS = 64;
 /** A home looks 45 s to each side of a message's time, and that is within 15 s of its attempt's. */
 const FRESH_MS = 25_000;

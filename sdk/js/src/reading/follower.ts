@@ -5,6 +5,7 @@ import type { Run } from "../protocol/chain.js";
 import { type Cursor, copyCursor, cursorFrame, type Place, toCursor, withEnds } from "../protocol/cursor.js";
 import { firstIdOf, seqAt } from "../protocol/id.js";
 import { equal, view } from "../util/bytes.js";
+import { Footprints } from "./footprints.js";
 import type { Query } from "./reads.js";
 
 /** Live runs that wait for a read to close the gap before them, or for a slow handler. */
@@ -12,6 +13,11 @@ const MAX_HELD_BYTES = 1 << 20;
 
 /** Where a subscription without a cursor begins. */
 export type Start = "now" | "beginning" | { readonly last: number };
+
+interface Head {
+  readonly seq: number;
+  readonly hash: Uint8Array;
+}
 
 /** What a follower has decided, to be carried out in order. */
 export interface Sink {
@@ -50,8 +56,12 @@ export class Follower {
   private ends?: string;
   /** The last query asked only for the newest of what follows the place. */
   private skipping = false;
+  /** The last head that the present link has named, and one from a link on which that was the confirmed place. */
+  private named?: Head;
+  private quiet?: Head;
   private held: Run[] = [];
   private heldBytes = 0;
+  private footprints = new Footprints();
 
   constructor(
     readonly channel: string,
@@ -80,6 +90,17 @@ export class Follower {
     return this.trusted && !this.suspected && this.head <= this.seq;
   }
 
+  /** Whether a bridge can find the place on the chain by its hash, and a read would tell no more than that. */
+  get resumable(): boolean {
+    const plain = this.newest === Infinity && !this.catchUp && !this.sink.congested;
+    return plain && this.onChain && this.keepsUp && this.hash !== undefined;
+  }
+
+  /** A place that a read has found has no hash of its own until a message comes. */
+  private get hash(): Uint8Array | undefined {
+    return this.place?.hash ?? (this.quiet?.seq === this.seq ? this.quiet.hash : undefined);
+  }
+
   /** Whether the start still moves with time. */
   get floats(): boolean {
     return !this.place && !this.anchor && this.start !== "beginning";
@@ -87,9 +108,9 @@ export class Follower {
 
   /** Asks for pushes. With the place's hash, the bridge sees a rollback that has left the channel at the same length. */
   want(resumes: boolean) {
-    const { channel, place } = this;
+    const { channel, hash } = this;
     if (!resumes || !this.trusted) return { channel, eager: true };
-    return { channel, eager: true, after: BigInt(this.seq), hash: place?.hash && view(place.hash).getBigUint64(0) };
+    return { channel, eager: true, after: BigInt(this.seq), hash: hash && view(hash).getBigUint64(0) };
   }
 
   /** The answer will cover all that has been heard so far, but for what the home has lost. */
@@ -101,9 +122,9 @@ export class Follower {
       const bound = anchor && { beforeId: firstIdOf(anchor.stamp), beforeIsGuess: anchor.guessed };
       return { channel, newest: true, limit: BigInt(start === "now" ? 0 : start.last), ...bound };
     }
-    const after = cursorFrame(place ?? toCursor());
+    const query = { channel, after: cursorFrame(place ?? toCursor()), earlier: this.footprints.encode(channel) };
     this.skipping = !this.confirmed && this.newest !== Infinity;
-    return this.skipping ? { channel, after, newest: true, limit: BigInt(this.newest) } : { channel, after };
+    return this.skipping ? { ...query, newest: true, limit: BigInt(this.newest) } : query;
   }
 
   /** Starts afresh from a stored place that has only its number, which a rollback may have given to another message. */
@@ -113,6 +134,8 @@ export class Follower {
 
   /** The link has changed, so the channel may have moved on unseen. */
   doubt(): void {
+    if (this.confirmed && this.named?.seq === this.seq) this.quiet = this.named;
+    this.named = undefined;
     this.confirmed = false;
   }
 
@@ -125,6 +148,7 @@ export class Follower {
   forget(): void {
     this.confirmed = this.onChain = false;
     this.head = this.heard = 0;
+    this.named = this.quiet = undefined;
     this.dropHeld();
     this.catchUp = undefined;
     this.place &&= copyCursor(this.place);
@@ -158,6 +182,14 @@ export class Follower {
     this.release();
   }
 
+  /** The bridge has found the place that was wanted on a chain that ends at `through`. */
+  takeConfirmation(through: number): void {
+    this.head = Math.max(this.head, through);
+    this.catchUp = { from: Math.min(this.seq, through), through };
+    this.confirmed = true;
+    this.release();
+  }
+
   takePage(run: Run): void {
     if (run.after <= this.seq && this.seq < run.through && !this.advance(run)) {
       throw new ShardlineError("diverged", "the channel's history does not continue what this device has seen");
@@ -169,6 +201,7 @@ export class Follower {
     this.head = Math.max(this.head, run.through);
     this.heard = Math.max(this.heard, run.through);
     if (run.through > run.after) this.held.push(run);
+    else this.named = { seq: run.through, hash: run.hashAt(run.through).slice() };
     this.heldBytes += run.bytes.length;
     this.release();
     while (this.heldBytes > MAX_HELD_BYTES) this.heldBytes -= this.held.shift()?.bytes.length ?? 0;
@@ -177,7 +210,7 @@ export class Follower {
   /** Takes the held runs that now continue the place. */
   release(): void {
     for (let run = this.held[0]; this.trusted && run && run.after <= this.seq; run = this.held[0]) {
-      if (this.sink.congested || this.lacksEndsFor(run)) break;
+      if (this.sink.congested || this.unprovable || this.lacksEndsFor(run)) break;
       this.held.shift();
       this.heldBytes -= run.bytes.length;
       if (run.through > this.seq) this.advance(run);
@@ -186,6 +219,11 @@ export class Follower {
       this.catchUp = undefined;
       this.sink.caughtUp();
     }
+  }
+
+  /** A new link's runs may follow a rollback, which only a hash or a read can show. */
+  private get unprovable(): boolean {
+    return !this.confirmed && this.seq > 0 && !this.hash;
   }
 
   /** Only a read tells what a later epoch than the place's descends from. */
@@ -199,8 +237,11 @@ export class Follower {
   }
 
   private advance(run: Run): boolean {
-    if (this.place?.hash && !equal(this.place.hash, run.hashAt(this.seq))) return false;
+    const hash = this.confirmed ? this.place?.hash : this.hash;
+    if (hash && !equal(hash, run.hashAt(this.seq))) return false;
     const [after, last] = [this.seq, run.cursorAt(run.through)];
+    if (this.place) this.footprints.note(this.place);
+    for (let seq = after + 1; seq <= run.through; seq++) this.footprints.note(run.cursorAt(seq) ?? toCursor());
     const place = { seq: run.through, epoch: last?.epoch ?? 0, time: last?.time, hash: run.hashAt(run.through) };
     this.place = withEnds(place, this.onChain ? this.ends : this.place?.ends);
     this.sink.messages(run, after, this.place);
@@ -216,6 +257,8 @@ export class Follower {
 
   private jump(why: "reset" | "expired", place: Place): void {
     this.place = place;
+    this.named = this.quiet = undefined;
+    if (why === "reset") this.footprints = new Footprints();
     this.sink.jumped(why, place);
   }
 }

@@ -5,11 +5,12 @@ import type { Uplink } from "../connection/uplink.js";
 import { asError, ShardlineError } from "../errors.js";
 import type { Span } from "../gen/wire_pb.js";
 import { checkCount, checkKind, checkName, MAX_CHANNELS } from "../limits.js";
-import type { Run } from "../protocol/chain.js";
+import type { Message, Run } from "../protocol/chain.js";
 import { type Bound, type Cursor, checkCursor, cursorFrame } from "../protocol/cursor.js";
-import { firstIdAt, parseId } from "../protocol/id.js";
+import { firstIdAt, nameOneMessage, parseId, seqAt } from "../protocol/id.js";
 import { fromProblem } from "../protocol/problem.js";
 import { Backoff } from "../util/backoff.js";
+import { view } from "../util/bytes.js";
 import { Deferred } from "../util/deferred.js";
 import { Gathering, type HistoryPage } from "./gathering.js";
 import type { Query, Reader, Reads } from "./reads.js";
@@ -231,9 +232,23 @@ export class History {
 
   async ask(channels: readonly string[], options: HistoryOptions): Promise<HistoryPage[]> {
     checkCount("the number of channels", channels.length, MAX_CHANNELS);
-    const gatherings = channels.map((channel) => new Gathering(toQuery(channel, channels.length === 1, options)));
-    if (gatherings.length === 0) return [];
-    const appeals = new Map(channels.map((channel) => [channel, this.newAppeal(channel)]));
+    return this.gather(channels.map((channel) => toQuery(channel, channels.length === 1, options)));
+  }
+
+  async find(channel: string, id: string): Promise<Message | undefined> {
+    checkName("channel name", channel);
+    checkKind("the ID", typeof id === "string", "a string");
+    const messageId = parseId(id);
+    const beforeSeq = BigInt(seqAt(view(messageId), 0) + 1);
+    const [page] = await this.gather([{ channel, messageId, beforeSeq, newest: true, limit: 1n }]);
+    const isWanted = (other?: string) => other !== undefined && nameOneMessage(messageId, parseId(other));
+    return page?.messages.find((message) => isWanted(message.id) || isWanted(message.firstId));
+  }
+
+  private async gather(queries: Query[]): Promise<HistoryPage[]> {
+    if (queries.length === 0) return [];
+    const gatherings = queries.map((query) => new Gathering(query));
+    const appeals = new Map(queries.map(({ channel }) => [channel, this.newAppeal(channel)]));
     const request = new Request(gatherings, this.reads, appeals);
     this.requests.push(request);
     return request.answer.promise;

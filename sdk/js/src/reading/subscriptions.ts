@@ -3,7 +3,7 @@ import type { Link } from "../connection/link.js";
 import type { Uplink } from "../connection/uplink.js";
 import type { Archive } from "../device/archive.js";
 import { ShardlineError } from "../errors.js";
-import { Code, type Joined, type Run as RunFrame, type Span } from "../gen/wire_pb.js";
+import { Code, type Confirmed, type Joined, type Run as RunFrame, type Span } from "../gen/wire_pb.js";
 import { checkCount, checkKind, checkName, MAX_CHANNELS } from "../limits.js";
 import type { Run } from "../protocol/chain.js";
 import { type Cursor, checkCursor, copyCursor } from "../protocol/cursor.js";
@@ -24,6 +24,13 @@ const NEWSLESS_MS = 1900;
 const PLACE_MS = 1000;
 /** A failover has passed by then. The reads that have waited for that are spread over three times as long. */
 const CONFIRM_MS = 5000;
+/** A bridge keeps a little more than this of each channel, so a client that has been away for longer reads at once. */
+const KEPT_MS = 100_000;
+/** A bridge answers a join in half of this. After it, a read finds out why it has not. */
+const JOIN_ANSWER_MS = 1000;
+
+/** Names the joins of all sets of subscriptions, since they share a link. */
+let lastJoin = 0n;
 
 /** Messages of the present catch-up, over all channels. It is over when the two are equal. */
 export interface Progress {
@@ -43,6 +50,8 @@ interface Channel {
   joined: boolean;
   /** The latest for the read that confirms its place after a failover, if that can wait. */
   confirmBy?: number;
+  /** The join whose answer is to confirm its place, and its index there. */
+  confirming?: { serial: bigint; want: number; until: number };
   /** The home's epoch when the channel was joined. */
   epoch?: number;
   /** The network's time at the first answer that had a problem, and what the home had committed by those answers. */
@@ -83,6 +92,9 @@ export class Subscriptions {
   private shutOutAt?: number;
   /** The primary was the standby a moment ago, so its memory has the little that was missed. */
   private promoted = false;
+  /** The last beat, by the clock that goes on in a sleep, and whether the primary came soon after that. */
+  private beatMs = 0;
+  private backSoon = false;
 
   constructor(
     private readonly uplink: Pick<
@@ -155,6 +167,7 @@ export class Subscriptions {
 
   /** The primary has named the homes of which it has no news. Only a read can tell a channel that it is stalled. */
   noteNewsless(homes: number[], now: number): void {
+    this.beatMs = Date.now();
     this.newslessSince = new Map(homes.map((home) => [home, this.newslessSince.get(home) ?? now]));
     const overdue = homes.filter((home) => now - (this.newslessSince.get(home) ?? now) > NEWSLESS_MS);
     if (overdue.length === 0) return;
@@ -169,6 +182,7 @@ export class Subscriptions {
 
   attached(promoted: boolean): void {
     this.promoted = promoted;
+    this.backSoon = Date.now() - this.beatMs < KEPT_MS;
     const confirmBy = performance.now() + CONFIRM_MS * (1 + 3 * Math.random());
     for (const channel of this.channels.values()) {
       channel.confirmBy =
@@ -207,16 +221,17 @@ export class Subscriptions {
     if (!primary.welcomed && this.reads.urgent) return;
     if (now - (this.shutOutAt ?? now) > PLACE_MS) this.poolCatchUps();
     const unjoined: Channel[] = [];
-    const behind: Channel[] = [];
+    const unread: Channel[] = [];
     for (const channel of this.channels.values()) {
       // Its pages would use up the credit of the other channels in the read, so they go on without it.
       if (channel.delivery.congested) this.cancelReads(channel);
       if (primary.welcomed) this.correctStart(channel, now);
       if (!channel.loaded || channel.reckoned || now < channel.backoff.notBefore) continue;
       if (!channel.joined) unjoined.push(channel);
-      if (!channel.read && channel.follower.needsRead && !this.sparesBridge(channel, now)) behind.push(channel);
+      if (!channel.read && channel.follower.needsRead && !this.sparesBridge(channel, now)) unread.push(channel);
     }
-    if (unjoined.length > 0) this.join(primary, map, unjoined);
+    if (unjoined.length > 0) this.join(primary, map, unjoined, now);
+    const behind = unread.filter(({ follower, confirming }) => !follower.keepsUp || now >= (confirming?.until ?? 0));
     const shutOut = behind.length > 0 && !this.reads.hasRoom(false);
     this.shutOutAt = shutOut ? (this.shutOutAt ?? now) : undefined;
     this.borrow(map);
@@ -261,7 +276,32 @@ export class Subscriptions {
       this.uplink.primary?.noteLag(this.uplink.steadyMs(performance.now()) - run.firstTime);
       this.uplink.primary?.download.liveArrived(performance.now(), run.firstTime);
     }
+    const before = channel.follower.seq;
     channel.follower.takeLive(run);
+    if (channel.confirming && this.countMissed(channel, before, channel.follower.seq)) this.reportProgress();
+  }
+
+  /** What a join brings is a catch-up, as a read's pages are. Returns whether there was anything to count. */
+  private countMissed(channel: Channel, from: number, through: number): boolean {
+    if (through <= from) return false;
+    channel.progress = { from, at: from, ...channel.progress, through };
+    return true;
+  }
+
+  takeConfirmed({ serial, places }: Confirmed): void {
+    const found = new Map(places.map((place) => [place.want, place]));
+    const answered = [...this.channels.values()].filter(({ confirming }) => confirming?.serial === serial);
+    for (const channel of answered) {
+      const place = channel.confirming && found.get(channel.confirming.want);
+      channel.confirming = undefined;
+      if (!place || place.epoch !== channel.epoch || !channel.joined || channel.follower.confirmed || channel.read)
+        continue;
+      channel.appeal.succeeded();
+      channel.delivery.answered();
+      this.countMissed(channel, channel.follower.seq, Number(place.through));
+      channel.follower.takeConfirmation(Number(place.through));
+    }
+    if (answered.some(({ progress }) => progress)) this.reportProgress();
   }
 
   takeJoined({ channel: name, problem }: Joined): void {
@@ -381,18 +421,24 @@ export class Subscriptions {
     else channel.delivery.fail(error);
   }
 
-  private join(link: Link, map: NetworkMap, channels: Channel[]): void {
-    const wants = channels.flatMap((channel) => {
+  private join(link: Link, map: NetworkMap, channels: Channel[], now: number): void {
+    const wants: ReturnType<Follower["want"]>[] = [];
+    const [serial, until] = [++lastJoin, now + JOIN_ANSWER_MS + 3 * link.rttMs + this.uplink.watchdog.slackMs];
+    for (const channel of channels) {
       const { follower } = channel;
       // A second join would make the bridge forget what it still owes the first.
       const shared = this.namesakes(follower.channel).some(({ joined }) => joined);
       channel.joined = true;
       channel.review = channel.appeal.attempt();
       channel.epoch = map.epochOf(follower.channel);
-      if (shared) return [];
-      return follower.want(this.promoted && follower.head === follower.seq);
-    });
-    if (wants.length > 0) link.send({ case: "join", value: { wants } });
+      const resumes = !shared && link.confirms && this.backSoon && follower.resumable && !follower.confirmed;
+      channel.confirming = resumes ? { serial, want: wants.length, until } : undefined;
+      if (!shared) wants.push(follower.want(resumes || (this.promoted && follower.head === follower.seq)));
+    }
+    const resumed = channels.filter(({ confirming }) => confirming).length;
+    // Any other channel that names a place may want only the newest of what it has missed.
+    const returns = resumed > 0 && resumed === wants.filter(({ after }) => after !== undefined).length;
+    if (wants.length > 0) link.send({ case: "join", value: { wants, returns, confirm: resumed > 0 ? serial : 0n } });
   }
 
   /** The subscriptions to a channel that have joined it on this device. */
@@ -431,6 +477,8 @@ export class Subscriptions {
     if (!channel?.read) return;
     const { follower } = channel;
     const { review } = channel.read;
+    const brought = channel.confirming && !span.resetTo ? channel.progress : undefined;
+    channel.confirming = undefined;
     // A span of another epoch would confirm a place that a force has undone, and hide the reset.
     if (span.problem || span.epoch !== channel.epoch) {
       channel.read = undefined;
@@ -448,7 +496,9 @@ export class Subscriptions {
     channel.delivery.answered();
     channel.read.through = Number(span.through);
     follower.takeSpan(span);
-    if (follower.catchUp) {
+    if (follower.catchUp && brought) {
+      brought.through = follower.catchUp.through;
+    } else if (follower.catchUp) {
       const { from, through } = follower.catchUp;
       const at = span.resetTo ? from : Math.max(channel.progress?.at ?? from, from);
       channel.progress = { from, at: Math.min(at, through), through };
@@ -496,6 +546,9 @@ export class Subscriptions {
       done += progress ? progress.at - progress.from : 0;
       total += progress ? progress.through - progress.from : 0;
     }
+    // Until a join is answered, it may bring more.
+    if (done === total && [...this.channels.values()].some(({ confirming, progress }) => confirming && progress))
+      return;
     if (done === total) for (const channel of this.channels.values()) channel.progress = undefined;
     this.client.progress({ done, total });
   }

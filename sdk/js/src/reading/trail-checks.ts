@@ -47,7 +47,8 @@ export class TrailChecks {
     const checks = [...this.waiting.keys()].slice(0, MAX_CHANNELS).flatMap((interest) => {
       const { head, name } = interest.channel;
       const place = head && interest.trail.doubt(head);
-      if (place) return [{ interest, head, place, query: { channel: name, after: cursorFrame(place) } }];
+      const earlier = place && interest.trail.leadingTo(place, name);
+      if (place) return [{ interest, head, place, query: { channel: name, after: cursorFrame(place), earlier } }];
       this.finish(interest);
       return [];
     });

@@ -2,6 +2,7 @@ import type { Span } from "../gen/wire_pb.js";
 import { type Cursor, toCursor } from "../protocol/cursor.js";
 import { seqAt } from "../protocol/id.js";
 import { view } from "../util/bytes.js";
+import { Footprints } from "./footprints.js";
 
 /** How far a user has read a channel. Any head serves as one. */
 export interface Marker extends Cursor {
@@ -54,6 +55,9 @@ export class Trail {
   private marker = START;
   /** It outlasts the marker's check, so that the same one is not checked again. */
   private marked = START;
+  /** Some of the heads since the last reset. They vouch for a marker only if that was one of them. */
+  private told = new Footprints();
+  private markedWasTold = false;
   /** The time of the last head whose forerunner lay in a gap of the home's. */
   private lostBefore = 0;
   /** The marker is not known to be on the home's chain. Its time proves nothing, since clocks can go back. */
@@ -68,6 +72,7 @@ export class Trail {
     if (samePlace(marker, this.marked) && marker.posts === this.marked.posts) return;
     [this.marker, this.marked] = [marker, marker];
     this.markerIsOld = !isConfirmed && !(this.hasHead && samePlace(marker, this.base));
+    this.markedWasTold = this.told.has(marker);
     this.followMarker();
   }
 
@@ -82,7 +87,9 @@ export class Trail {
   /** Another device or tab may yet hand the reader the lost marker again. */
   takeReset(): Marker | undefined {
     const { reset } = this;
-    if (reset) [this.reset, this.marked, this.headIsLost, this.resetIsMarker] = [undefined, START, false, false];
+    if (!reset) return undefined;
+    [this.reset, this.marked, this.headIsLost, this.resetIsMarker] = [undefined, START, false, false];
+    [this.told, this.markedWasTold] = [new Footprints(), false];
     return reset;
   }
 
@@ -90,6 +97,16 @@ export class Trail {
   advance(head: Marker): void {
     [this.base, this.markerIsOld, this.outrun] = [head, !this.markerFits(head), false];
     this.hasHead = true;
+    this.told.note(head);
+  }
+
+  /** The places that are known to lead to one, for a query of the channel. */
+  leadingTo(place: Marker, channel: string): Uint8Array | undefined {
+    return this.wasTold(place) ? this.told.encode(channel) : undefined;
+  }
+
+  private wasTold(place: Marker): boolean {
+    return this.told.has(place) || (this.markedWasTold && samePlace(place, this.marked));
   }
 
   /** A place that may not be on a head's chain. */
@@ -125,9 +142,12 @@ export class Trail {
     const survivor = survivorOf(place, span);
     if (survivor.seq > (this.reset?.seq ?? Infinity)) return;
     [this.reset, this.resetIsMarker] = [survivor, false];
-    // A later marker is checked before the reset is told, since the reader may have read on past the loss.
+    // The marker is checked before the reset is told. The reader may have read on past the loss,
+    // or the reset may go further back than the loss.
     const { marked } = this;
-    if (marked.epoch > place.epoch || (marked.time ?? 0) > (place.time ?? 0)) this.marker = marked;
+    const isCoarse = this.wasTold(place) || survivor.seq === 0 || survivor.epoch < marked.epoch;
+    const overshoots = isCoarse && marked.seq > survivor.seq && !samePlace(marked, place);
+    if (overshoots || marked.epoch > place.epoch || (marked.time ?? 0) > (place.time ?? 0)) this.marker = marked;
   }
 
   /** No reset may set back a marker that has survived. Only a reader with a lost head still needs one. */

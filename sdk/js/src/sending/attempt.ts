@@ -7,13 +7,14 @@ const ACTING_LEVEL = 2;
 
 /** The `Send` of one attempt, less its signature. All the terms but the routing are part of its content. */
 export function sendOf({ channel, key, salt, payload, deletion, keyed, as }: Draft, terms: Terms) {
-  const { attempt, epoch, inDoubt, dueMs, aliveMs, ...logged } = terms;
+  const { attempt, epoch, inDoubt, patient, dueMs, aliveMs, ...logged } = terms;
   const kind = deletion ? Kind.DELETION : keyed ? Kind.STATE : Kind.POST;
   const actor = as === undefined ? {} : { user: as, level: ACTING_LEVEL };
   return {
     attempt,
     epoch,
     inDoubt,
+    patient,
     dueMs,
     aliveMs,
     content: { kind, channel, key, salt, payload, ...actor, ...logged },

@@ -9,6 +9,8 @@ export interface Terms {
   epoch: number;
   expiresMs: bigint;
   inDoubt: boolean;
+  /** The leader may keep it for a moment, so that it shares an entry of the log. */
+  patient?: boolean;
   /** The home's time after which a queue on its way is to refuse it, or 0. */
   dueMs: bigint;
   behind?: Behind;
@@ -27,6 +29,8 @@ export interface Moment<L> {
   rttMs: number;
   primary?: L;
   standby?: L;
+  /** All that is unsettled writes state. Every client writes read markers, so they cannot have a post's haste. */
+  writesOnly?: boolean;
   /** Until when a large frame counts as still on its way to a bridge. */
   uploadingUntil: number;
   /** The bytes that may still be written to a link, where a home's own pace bounds `paced` of those that wait. */

@@ -6,7 +6,7 @@ import { HomeClock } from "./clock.js";
 import type { Decisions, Moment } from "./decisions.js";
 import { conclude, type Exit, endSettled, fail } from "./ending.js";
 import { type Attempt, inDoubt, type Lane, laneNameOf, oldest, type Slot, settled } from "./lane.js";
-import { ACK_ROUND_TRIPS, bytesOf, FARTHEST_MS, LEAST_FLIGHT_BYTES, Pace } from "./pace.js";
+import { ACK_ROUND_TRIPS, bytesOf, FARTHEST_MS, LEAST_FLIGHT_BYTES, Pace, silentFrom } from "./pace.js";
 
 const ATTEMPT_LIFE_MS = 15_000;
 /** For a post that its link may not carry in that time. A home allows 30 s. */
@@ -38,6 +38,7 @@ const HELD_PATIENCE_MS = 3000;
 const SCOUT_BYTES_PER_MS = 48;
 /** The pause after an answer such as "no leader". */
 const SETBACK_MS = 40;
+const WRITE_SETBACK_MS = 500;
 /** How often a post whose key is taken asks again, while another attempt can still be saved. */
 const KEY_RECHECK_MS = 500;
 /** How long a stall keeps its full pace, and the slowest pace, at which its end is still soon found. */
@@ -82,7 +83,7 @@ export class Home<T extends Draft, L> {
   private link?: unknown;
   /** `slowRounds` counts the repeats at the slowest pace, which the links take in turn. */
   private stall?: { since: number; scoutAt: number; slowRounds: number };
-  /** The lanes that wait for room: those whose next post is in doubt, and the rest. */
+  /** The lanes that wait for room: those whose next post is in doubt or has lapsed, and the rest. */
   private doubts: Lane<T>[] = [];
   private turns: Lane<T>[] = [];
   /** The attempts that posts wait for, and their size. The leader holds those up to `held`, and `unheld` has the rest. */
@@ -95,6 +96,7 @@ export class Home<T extends Draft, L> {
   private reviewAt = 0;
   /** When it last had no leader, or changed its link. */
   private faultAt = 0;
+  private writesOnly = false;
   private readonly clock = new HomeClock();
 
   constructor(
@@ -159,6 +161,9 @@ export class Home<T extends Draft, L> {
   tick(moment: Moment<L>): void {
     const { now, primary, standby } = moment;
     const { stall } = this;
+    // A post does not wait out the pause of the writes before it.
+    if (stall && this.writesOnly && !moment.writesOnly) stall.scoutAt = now;
+    this.writesOnly = !!moment.writesOnly;
     if (this.link === undefined || (this.link !== primary && this.link !== standby)) {
       if (this.link !== undefined) this.restart(undefined, this.sender.lastAttempt + 1);
       [this.link, this.stall, this.faultAt] = [primary, undefined, now];
@@ -175,7 +180,7 @@ export class Home<T extends Draft, L> {
     if (now >= this.resendAt(moment)) this.scout(moment);
     this.fill(moment);
     // All that fits has gone over a new link, in case the old one was at fault. But the home may be.
-    if (stall && !this.stall && this.flying > 0) this.stall = { ...stall, scoutAt: now + this.pace.patienceMs(now) };
+    if (stall && !this.stall && this.flying > 0) this.stall = { ...stall, scoutAt: now + this.patienceMs(now) };
   }
 
   /** Handles a word about an attempt. */
@@ -191,6 +196,8 @@ export class Home<T extends Draft, L> {
     if (!problem || problem.code === Code.EXPIRED) this.clock.correct(Number(ack.timeMs), made.at, moment);
     if (!leaderless(problem?.code) && (ack.term > 0n || !problem || overdue(problem))) this.hear(made, ack, moment);
     if (ack.held || slot.ack) return;
+    slot.lapsed = problem?.code === Code.EXPIRED && !overdue(problem) && ack.timeMs > made.expiresMs;
+    if (slot.lapsed) this.lastTurn = -1;
     // A key that lasts holds for every attempt that was made before the answer's time.
     const lastsMs = problem?.keyLasts && ack.timeMs ? ATTEMPT_LIFE_MS : 0;
     const holdsMs = (Number(ack.timeMs) || this.clock.at(made.at, moment)) + lastsMs;
@@ -222,7 +229,7 @@ export class Home<T extends Draft, L> {
     const { next } = lane;
     if (!next || lane.inTurn) return;
     lane.inTurn = true;
-    (inDoubt(next) ? this.doubts : this.turns).push(lane);
+    (inDoubt(next) || next.lapsed ? this.doubts : this.turns).push(lane);
   }
 
   /** Taking the links in turn from the start would spend every other round of a stall on the one that is broken. */
@@ -246,7 +253,7 @@ export class Home<T extends Draft, L> {
     const link = !this.stall && this.link === standby ? standby : primary;
     if (link !== undefined && this.sender.takeTurn(this, link, moment)) return true;
     // The wait for a turn is not the home's silence.
-    if (this.stall && this.flying === 0) this.stall.scoutAt = now + this.pace.patienceMs(now);
+    if (this.stall && this.flying === 0) this.stall.scoutAt = now + this.patienceMs(now);
     return false;
   }
 
@@ -318,7 +325,8 @@ export class Home<T extends Draft, L> {
       aliveMs: BigInt(this.clock.lastToldMs),
     };
     const terms = { attempt: BigInt(number), epoch: this.epoch, expiresMs: BigInt(expiresMs), inDoubt: doubted, dueMs };
-    const review = this.sender.out.attempt(slot.post, { ...terms, ...run, behind: slot.lane.behind }, link);
+    const patient = slot.patient && !doubted;
+    const review = this.sender.out.attempt(slot.post, { ...terms, ...run, patient, behind: slot.lane.behind }, link);
     const made = { number, slot, link, at: now, dueAt, expiresMs, ahead: this.flying, review };
     this.sender.attempts.set(number, made);
     if (slot.open.push(made) > MAX_OPEN_ATTEMPTS) this.sender.close(slot.open[0] ?? made, true);
@@ -365,16 +373,24 @@ export class Home<T extends Draft, L> {
   private resendAt({ rttMs, uploadingUntil }: Moment<L>): number {
     if (this.stall) return Math.max(this.stall.scoutAt, uploadingUntil);
     const unheld = oldest(this.unheld, this.held);
-    const since = unheld ? Math.max(unheld.at, this.progressAt, this.sender.queuedUntil(unheld)) : Infinity;
+    const since = unheld
+      ? Math.max(silentFrom(unheld, uploadingUntil), this.progressAt, this.sender.queuedUntil(unheld))
+      : Infinity;
     const first = oldest(this.flight, 0);
     const heldUntil = first && first.number <= this.held ? first.at + HELD_PATIENCE_MS : Infinity;
-    return Math.max(Math.min(since + this.pace.patienceMs(since), heldUntil) + ACK_ROUND_TRIPS * rttMs, uploadingUntil);
+    return Math.max(Math.min(since + this.patienceMs(since), heldUntil) + ACK_ROUND_TRIPS * rttMs, uploadingUntil);
+  }
+
+  /** The silence that counts as loss. */
+  private patienceMs(now: number): number {
+    return Math.max(this.pace.patienceMs(now), this.writesOnly ? LONGEST_SILENCE_MS : 0);
   }
 
   private setBack(now: number, hintMs: number): void {
     this.faultAt = now;
     this.stall ??= { since: now, scoutAt: Infinity, slowRounds: 0 };
-    const waitMs = Math.max(SETBACK_MS * slowdown(this.stall, now), Math.min(hintMs, 1000));
+    const leastMs = this.writesOnly ? WRITE_SETBACK_MS : 0;
+    const waitMs = Math.max(SETBACK_MS * slowdown(this.stall, now), leastMs, Math.min(hintMs, 1000));
     this.stall.scoutAt = Math.min(this.stall.scoutAt, now + waitMs);
   }
 
@@ -389,7 +405,7 @@ export class Home<T extends Draft, L> {
     this.restart(this.link, this.sender.lastAttempt + 1);
     this.fill(moment);
     const uploadMs = Math.floor((this.sender.scouting * this.routes(moment).length) / SCOUT_BYTES_PER_MS);
-    const silenceMs = Math.min(this.pace.patienceMs(now) * slowdown(this.stall, now), LONGEST_SILENCE_MS);
+    const silenceMs = Math.min(this.patienceMs(now) * slowdown(this.stall, now), LONGEST_SILENCE_MS);
     this.stall.scoutAt = now + silenceMs + uploadMs;
   }
 

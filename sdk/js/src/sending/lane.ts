@@ -29,6 +29,8 @@ export interface Slot<T extends Draft> {
   readonly post: T;
   readonly lane: Lane<T>;
   readonly addedAt: number;
+  /** A write to state that no other came just before. A program that awaits each in turn is then not slowed. */
+  readonly patient?: boolean;
   /** When it last went on after the app had been told that it waits. Its age then counts afresh. */
   resumedAt?: number;
   /** Unanswered attempts, oldest first. */
@@ -37,6 +39,8 @@ export interface Slot<T extends Draft> {
   flying?: Attempt<T>;
   /** An attempt that is no longer open may have been saved. */
   lost: boolean;
+  /** An attempt has expired on its way. Its bridge keeps only a few payloads, so the repeat goes before other posts. */
+  lapsed?: boolean;
   /** An earlier run of the program, or an earlier epoch, may have saved it. No error of this home's rules that out. */
   inheritsDoubt: boolean;
   /** When the last of the lost attempts lapses. */

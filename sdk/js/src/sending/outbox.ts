@@ -82,6 +82,8 @@ export class Outbox implements Decisions<Entry, Link> {
   /** All that have been here, the settled ones too. */
   private readonly admitted = new WeakSet<Entry>();
   private bytes = 0;
+  /** How many of the entries write state. */
+  private writes = 0;
   private closed = false;
 
   constructor(
@@ -98,6 +100,11 @@ export class Outbox implements Decisions<Entry, Link> {
 
   get busy(): boolean {
     return this.entries.size > 0;
+  }
+
+  /** Whether any post or deletion is unsettled. */
+  get posting(): boolean {
+    return this.entries.size > this.writes;
   }
 
   /** Those that this client has made. */
@@ -234,7 +241,7 @@ export class Outbox implements Decisions<Entry, Link> {
         if (denial) this.sender.withdraw(entry, denial, now);
       }
     }
-    if (primary?.welcomed) this.endOldWrites(now);
+    if (primary?.welcomed || primary?.postsEarly) this.endOldWrites(now);
     this.failures.tick(now);
     this.drive(() => this.sender.tick(this.moment(now)));
   }
@@ -363,6 +370,7 @@ export class Outbox implements Decisions<Entry, Link> {
   }
 
   private list(entry: Entry): void {
+    if (entry.keyed && !this.entries.has(entry.name)) this.writes++;
     this.entries.set(entry.name, entry);
     this.admitted.add(entry);
     this.order.add(entry, this.restored.has(entry) && !entry.unsent);
@@ -388,7 +396,7 @@ export class Outbox implements Decisions<Entry, Link> {
   }
 
   private forget(entry: Entry): void {
-    this.entries.delete(entry.name);
+    if (this.entries.delete(entry.name) && entry.keyed) this.writes--;
     this.held.delete(entry);
     this.order.settle(entry, entry.receipt);
     this.bytes -= entry.payload.length;
@@ -419,12 +427,13 @@ export class Outbox implements Decisions<Entry, Link> {
 
   private moment(now: number): Moment<Link> {
     const [primary, standby] = [this.uplink.primary, this.uplink.standby].map((link) =>
-      link?.welcomed ? link : undefined,
+      link?.welcomed || link?.postsEarly ? link : undefined,
     );
     const uploadingUntil = Math.max(primary?.upload.slowUntil ?? -Infinity, standby?.upload.slowUntil ?? -Infinity);
     const roomOn = (link: Link, paced: number) => link.upload.room(now, paced) - this.signingBytes;
     const crossingMs = (link: Link, bytes: number) => link.upload.crossingMs(now, bytes);
     const networkMs = this.uplink.steadyMs(now);
-    return { now, networkMs, rttMs: primary?.rttMs ?? 0, primary, standby, uploadingUntil, roomOn, crossingMs };
+    const [rttMs, writesOnly] = [primary?.rttMs ?? 0, this.busy && !this.posting];
+    return { now, networkMs, rttMs, primary, standby, writesOnly, uploadingUntil, roomOn, crossingMs };
   }
 }

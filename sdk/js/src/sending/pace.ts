@@ -21,9 +21,19 @@ const LONGEST_PATIENCE_MS = 1500;
 const QUEUE_PATIENCE_MS = 3000;
 /** How long a window or a slow word counts. */
 const MEMORY_MS = 5000;
+/** A bridge tells of a slow upload from its second packet on, which takes 16 kbit/s this long. */
+const FIRST_SIGN_MS = 1500;
+/** A copy of a larger post would take such a link many seconds. */
+const COSTLY_BYTES = 64 << 10;
 
 /** What a post counts for in every window. */
 export const bytesOf = ({ payload }: { payload: Uint8Array }) => payload.length + 512;
+
+/** From when it counts that nothing has been heard of an attempt. */
+export const silentFrom = (
+  { at, slot }: { at: number; slot: { post: { payload: Uint8Array } } },
+  uploadingUntil: number,
+) => (bytesOf(slot.post) > COSTLY_BYTES && uploadingUntil <= at ? at + FIRST_SIGN_MS : at);
 
 /**
  * How much a home is sent at once. The leader's window bounds its own queue. It cannot see those on
@@ -53,12 +63,13 @@ export class Pace {
   /** Takes a leader's word, which came after a wait beyond the path's own time. */
   note(
     now: number,
-    { number, ahead }: { number: number; ahead: number },
+    { number, ahead, slot }: { number: number; ahead: number; slot?: { patient?: boolean } },
     { window, held }: Ack,
     waitedMs: number,
   ): void {
     [this.granted, this.grantedUntil] = [window, window > 0 ? now + MEMORY_MS : 0];
-    if (number <= this.reached) return;
+    // A patient write has been kept on purpose.
+    if (number <= this.reached || slot?.patient) return;
     this.reached = number;
     if (waitedMs >= this.slowestMs || now >= this.slowestUntil) {
       [this.slowestMs, this.slowestUntil] = [waitedMs, now + MEMORY_MS];

@@ -13,6 +13,9 @@ const ALL_FLIGHT_BYTES = 2 * MAX_WINDOW_BYTES;
 /** A leader can get a map this much later than the client. */
 const MAP_SPREAD_MS = 2000;
 
+/** A write is patient unless another has begun within this. */
+const WRITE_GAP_MS = 1000;
+
 export type HomeOf = (channel: string) => { shard: number; epoch: number };
 
 /**
@@ -37,6 +40,7 @@ export class Sender<T extends Draft, L> implements Traffic<T, L> {
   /** Counts the turns at the links, and whether a home has been denied one in this tick. */
   private turns = 0;
   private crowded = false;
+  private writingUntil = -Infinity;
   /** The last large attempt of which there was word. Later ones may have been queued behind it. */
   private passed = { number: 0, at: 0 };
   /** The lanes that the last map has woken. Their leader may have refused them again by the old one. */
@@ -51,7 +55,18 @@ export class Sender<T extends Draft, L> implements Traffic<T, L> {
   push(post: T, restored: boolean, now: number): void {
     const home = this.homeFor(post.channel);
     const lane = home.lanes.get(laneNameOf(post)) ?? new Lane(post);
-    lane.slots.push({ post, lane, addedAt: now, open: [], lost: false, inheritsDoubt: restored, expiresMs: 0 });
+    const patient = !!post.keyed && now >= this.writingUntil;
+    if (post.keyed) this.writingUntil = now + WRITE_GAP_MS;
+    lane.slots.push({
+      post,
+      lane,
+      addedAt: now,
+      patient,
+      open: [],
+      lost: false,
+      inheritsDoubt: restored,
+      expiresMs: 0,
+    });
     home.adopt(lane);
   }
 

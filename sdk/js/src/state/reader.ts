@@ -1,7 +1,7 @@
 import type { Appeal } from "../access/appeal.js";
 import { closedError, ShardlineError } from "../errors.js";
 import { checkKind } from "../limits.js";
-import { epochAt, parseId } from "../protocol/id.js";
+import { epochAt, formatId, parseId } from "../protocol/id.js";
 import { view } from "../util/bytes.js";
 import { Deferred } from "../util/deferred.js";
 import { type ChannelState, frameOf, type QueryFrame, type StateFilter, type StateQuery, stateOf } from "./query.js";
@@ -9,6 +9,7 @@ import { Asker, StateRequests } from "./requests.js";
 
 const PATIENCE_MS = 12_000;
 const MAX_FOLLOWERS = 200;
+const STAMP_BYTES = 8;
 
 export interface FollowStateOptions extends StateFilter {
   /** The cursor of a read, or of earlier changes. */
@@ -47,17 +48,19 @@ export class StateReader {
     if (query.about?.length === 0) frame.prefix = "\0";
     const asker = new Asker(this.newAppeal(channel), PATIENCE_MS);
     let page = await this.ask(asker, frame);
-    const [whole, epoch] = [stateOf(page), epochAt(view(page.cursor), 0)];
+    const [whole, cursor] = [stateOf(page), page.cursor.slice()];
     while (page.more) {
-      page = await this.ask(asker, { ...frame, from: page.next });
-      if (epochAt(view(page.cursor), 0) !== epoch) {
-        throw new ShardlineError("unavailable", "the channel's shard was forced during the read");
+      page = await this.ask(asker, { ...frame, from: page.next, since: page.cursor });
+      if (page.lost || epochAt(view(page.cursor), 0) !== epochAt(view(cursor), 0)) {
+        throw new ShardlineError("unavailable", "the channel's shard was restored during the read");
       }
       const { entries, counts } = stateOf(page);
       whole.entries.push(...entries);
       whole.counts.push(...counts);
     }
-    return whole;
+    // A follower needs the changes since the first page, and a reset if the shard loses any of the last.
+    cursor.set(page.cursor.subarray(0, STAMP_BYTES));
+    return { ...whole, cursor: formatId(cursor) };
   }
 
   follow(channel: string, options: FollowStateOptions, handler: StateHandler): StateFollower {

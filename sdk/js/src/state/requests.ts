@@ -3,7 +3,7 @@ import type { WaitStart } from "../connection/download.js";
 import type { Link } from "../connection/link.js";
 import type { Uplink } from "../connection/uplink.js";
 import { ShardlineError } from "../errors.js";
-import type { ReadEnd, StatePage } from "../gen/wire_pb.js";
+import type { Present, ReadEnd, StatePage } from "../gen/wire_pb.js";
 import { fromProblem } from "../protocol/problem.js";
 import { Backoff } from "../util/backoff.js";
 import { Deferred } from "../util/deferred.js";
@@ -12,6 +12,8 @@ import type { QueryFrame } from "./query.js";
 /** How long an answer may take, besides round trips. A bridge holds a request for changes for up to 20 s. */
 const ANSWER_MS = 3000;
 const HELD_MS = 28_000;
+/** Nothing watches a standby closely, so a request that it holds goes back to the primary. */
+const STANDBY_HELD_MS = 1500;
 /** Reads of history count from 1, on the same links. */
 const FIRST_ID = 2n ** 40n;
 
@@ -29,18 +31,21 @@ export class Asker {
     readonly appeal: Appeal,
     /** How long a page may take, through any links and bridges. */
     readonly patienceMs: number,
+    readonly answerMs = ANSWER_MS,
   ) {}
 }
 
-interface Request {
-  readonly query: QueryFrame;
-  readonly answer: Deferred<StatePage>;
+type Question =
+  | { readonly query: QueryFrame; readonly answer: Deferred<StatePage> }
+  | { readonly users: string[]; readonly answer: Deferred<Present> };
+
+type Request = Question & {
   deadline: number;
   error?: ShardlineError;
   sent?: { id: bigint; link: Link; wait: WaitStart; held: boolean; review: Review };
-}
+};
 
-/** The requests for pages of state that have no answer yet. Each asker has one at a time. */
+/** The requests for pages of state, and for presence, that have no answer yet. Each asker has one at a time. */
 export class StateRequests {
   private readonly open = new Map<Asker, Request>();
   private lastId = FIRST_ID;
@@ -53,6 +58,12 @@ export class StateRequests {
   ask(asker: Asker, query: QueryFrame): Promise<StatePage> {
     const answer = new Deferred<StatePage>();
     this.open.set(asker, { query, answer, deadline: performance.now() + asker.patienceMs });
+    return answer.promise;
+  }
+
+  askPresence(asker: Asker, users: string[]): Promise<Present> {
+    const answer = new Deferred<Present>();
+    this.open.set(asker, { users, answer, deadline: performance.now() + asker.patienceMs });
     return answer.promise;
   }
 
@@ -76,13 +87,20 @@ export class StateRequests {
         // On a slow link one page can outlast the patience.
         if (!request.error) request.deadline = Math.max(request.deadline, excusedUntil + asker.patienceMs);
         const left = link.closed || (link !== links.primary && !(link === links.standby && asker.tryStandby));
-        const overdue = now > Math.max(wait.at, excusedUntil) + (held ? HELD_MS : ANSWER_MS) + 4 * link.rttMs;
+        const heldMs = link === links.primary ? HELD_MS : STANDBY_HELD_MS;
+        const overdue = now > Math.max(wait.at, excusedUntil) + (held ? heldMs : asker.answerMs) + 4 * link.rttMs;
         if (left || overdue)
           this.setBack(asker, request, new ShardlineError("unavailable", "the bridge gave no answer"));
       }
       if (now > request.deadline) {
         const cause = (links.error ?? request.error)?.message ?? "the bridge gave no answer";
-        this.fail(asker, new ShardlineError("unavailable", `no state for ${asker.patienceMs / 1000} s: ${cause}`));
+        this.fail(
+          asker,
+          new ShardlineError(
+            "unavailable",
+            `no ${"query" in request ? "state" : "answer"} for ${asker.patienceMs / 1000} s: ${cause}`,
+          ),
+        );
       } else if (!request.sent && now >= asker.backoff.notBefore && (following || request.deadline < Infinity)) {
         this.send(now, asker, request, links);
       }
@@ -91,8 +109,8 @@ export class StateRequests {
 
   takePage(page: StatePage): void {
     for (const [asker, request] of this.open) {
+      if (request.sent?.id !== page.id || !("query" in request)) continue;
       const { sent, answer, query } = request;
-      if (sent?.id !== page.id) continue;
       if (query.author && !page.lost && !page.knowsAuthors) {
         const cause = "a bridge cannot choose the authors' entries yet: upgrade all the bridges";
         this.setBack(asker, request, new ShardlineError("unavailable", cause));
@@ -106,12 +124,23 @@ export class StateRequests {
     }
   }
 
+  takePresent(present: Present): void {
+    for (const [asker, request] of this.open) {
+      if (request.sent?.id !== present.id || !("users" in request)) continue;
+      this.open.delete(asker);
+      request.answer.resolve(present);
+    }
+  }
+
   takeEnd({ id, problem }: ReadEnd): void {
     for (const [asker, request] of this.open) {
       if (request.sent?.id !== id) continue;
       const error = problem
         ? fromProblem(request.sent.review(problem))
-        : new ShardlineError("unavailable", "state needs feature level 2: upgrade all the bridges");
+        : new ShardlineError(
+            "unavailable",
+            `${"query" in request ? "state needs feature level 2" : "presence is new"}: upgrade all the bridges`,
+          );
       request.sent = undefined;
       this.setBack(asker, request, error);
       if (!error.transient || asker.backoff.notBefore > request.deadline) this.fail(asker, error);
@@ -121,9 +150,11 @@ export class StateRequests {
   private send(now: number, asker: Asker, request: Request, { primary, standby }: Links): void {
     const link = asker.tryStandby && standby?.welcomed ? standby : primary;
     if (!link) return;
-    const held = request.query.after !== undefined && link === asker.settled;
+    const held = "query" in request && request.query.after !== undefined && link === asker.settled;
     request.sent = { id: ++this.lastId, link, wait: link.download.waitFrom(now), held, review: asker.appeal.attempt() };
-    link.send({ case: "read", value: { id: request.sent.id, state: { ...request.query, wait: held } } });
+    const question =
+      "query" in request ? { state: { ...request.query, wait: held } } : { presence: { users: request.users } };
+    link.send({ case: "read", value: { id: request.sent.id, ...question } });
   }
 
   private setBack(asker: Asker, request: Request, error: ShardlineError): void {

@@ -1,14 +1,13 @@
 // These install from the registry and take minutes, so they run only with `npm run frameworks`.
 import { spawn } from "node:child_process";
-import { once } from "node:events";
 import { cp, mkdir, readFile, rm, writeFile } from "node:fs/promises";
-import { type AddressInfo, createServer } from "node:net";
 import { join, resolve } from "node:path";
 import { build } from "esbuild";
 import { afterAll, expect, onTestFinished, test } from "vitest";
 import { launch } from "../support/browser.js";
 import { chatInHermes, hasHermes } from "../support/hermes.js";
 import { Network, run } from "../support/network.js";
+import { reservePort } from "../support/ports.js";
 import { sdkDir } from "../support/program.js";
 
 const here = join(sdkDir, "test/frameworks");
@@ -38,14 +37,6 @@ async function install(name: string, packages: string[], template?: string): Pro
   return cwd;
 }
 
-async function freePort(): Promise<string> {
-  const server = createServer().listen(0, "127.0.0.1");
-  await once(server, "listening");
-  const { port } = server.address() as AddressInfo;
-  await once(server.close(), "close");
-  return String(port);
-}
-
 const next = { template: "next", builder: "next", server: ["node_modules/.bin/next", "start", "-H", "127.0.0.1"] };
 const react = ["react@19.3.1", "react-dom@19.3.1"];
 const svelte = ["svelte@5.66.0", "vite@7.3.8", "@sveltejs/vite-plugin-svelte@6.2.4", "@sveltejs/adapter-node@5.5.8"];
@@ -65,7 +56,7 @@ test.each([
   const { name, template, builder, server, packages } = framework;
   const cwd = await install(name, [tarball, ...packages], template);
   await run(`node_modules/.bin/${builder}`, ["build"], { cwd, env });
-  const PORT = await freePort();
+  const PORT = String(await reservePort());
   const origin = `http://127.0.0.1:${PORT}`;
   const serving = spawn(process.execPath, server, { cwd, env: { ...env, PORT, HOST: "127.0.0.1" }, stdio: "inherit" });
   onTestFinished(() => void serving.kill("SIGKILL"));

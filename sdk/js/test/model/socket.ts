@@ -1,3 +1,4 @@
+import { Code } from "../../src/gen/wire_pb.js";
 import type { Socket } from "../../src/index.js";
 import { encodeFrame, FrameReader, type Incoming, type Outgoing } from "../../src/protocol/frames.js";
 import type { Bytes } from "../../src/util/bytes.js";
@@ -7,6 +8,9 @@ const MESSAGE_BYTES = 8192;
 const PART_BYTES = 4096;
 /** How often a bridge tells of a frame that is slow to arrive. */
 const PROGRESS_MS = 150;
+/** After a frame that took this long, it keeps a few large payloads. */
+const SLOW_FRAME_MS = 2000;
+const KEPT_PAYLOADS = 4;
 
 /** One way of a connection. As with TCP, a cut loses nothing and lets nothing pass. */
 export class Way {
@@ -47,6 +51,9 @@ export class ModelSocket implements Socket {
   private readonly reader = new FrameReader();
   /** The bytes of the present frame since the bridge last told of its progress. */
   private untold = 0;
+  private toldMs = 0;
+  private keeps = false;
+  private kept: { stem: string; payload: Uint8Array }[] = [];
   private readonly listeners = new Map<string, (event: { data: unknown }) => void>();
 
   constructor(
@@ -63,15 +70,32 @@ export class ModelSocket implements Socket {
     let left = data.length;
     while (this.untold + left > PROGRESS_MS * bytesPerMs) {
       const part = PROGRESS_MS * bytesPerMs - this.untold;
-      const tell = () => this.far && this.give({ case: "progress", value: { bytesPerSecond: 1000 * bytesPerMs } });
-      this.up.carry(tell, part);
+      this.toldMs += PROGRESS_MS;
+      const value = { bytesPerSecond: 1000 * bytesPerMs, keeps: this.toldMs >= SLOW_FRAME_MS };
+      this.up.carry(() => {
+        this.keeps ||= value.keeps;
+        if (this.far) this.give({ case: "progress", value });
+      }, part);
       [left, this.untold] = [left - part, 0];
     }
     const frames = this.reader.take(data);
     this.untold = this.reader.midFrame ? this.untold + left : 0;
+    if (!this.reader.midFrame) this.toldMs = 0;
     this.up.carry(() => {
-      for (const frame of frames) this.far?.take(frame);
+      for (const frame of frames) if (this.restorePayload(frame)) this.far?.take(frame);
     }, left);
+  }
+
+  private restorePayload(frame: Incoming): boolean {
+    if (frame.case !== "send" || !frame.value.content) return true;
+    const { content, attempt, samePayload } = frame.value;
+    const [stem, { payload }] = [content.salt.slice(0, 12).join(), content];
+    if (this.keeps && payload.length >= 8 << 10) this.kept = [...this.kept, { stem, payload }].slice(-KEPT_PAYLOADS);
+    if (!samePayload) return true;
+    const found = this.kept.find((each) => each.stem === stem);
+    if (found) content.payload = found.payload;
+    else this.give({ case: "ack", value: { attempt, payloadGone: true, problem: { code: Code.EXPIRED } } });
+    return found !== undefined;
   }
 
   close(): void {

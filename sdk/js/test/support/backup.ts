@@ -3,14 +3,7 @@ import { expect } from "vitest";
 import { ifSound } from "../../src/errors.js";
 import type { Network } from "./network.js";
 
-/** Stops bridges with marks of all that they have applied. A force resets readers of anything later to the start. */
-export async function stopOnceHeard(network: Network, names: string[]): Promise<void> {
-  const status = async (name: string) => (await fetch(`${network.node(name).admin}/status`)).json();
-  for (const name of names) {
-    for (const { shard, applied } of (await status(name)).shards) {
-      await expect.poll(async () => (await status(name)).marks[shard].index).toBeGreaterThanOrEqual(applied);
-    }
-  }
+async function stop(network: Network, names: string[]): Promise<void> {
   for (const name of names) network.signal(name, "SIGTERM");
   for (const name of names) {
     await expect.poll(() => ifSound(() => process.kill(network.node(name).pid, 0))).toBeUndefined();
@@ -21,7 +14,7 @@ export async function stopOnceHeard(network: Network, names: string[]): Promise<
 export async function copyFolders(network: Network, fromSuffix: string, toSuffix: string): Promise<void> {
   // After a kill, the last posts may be only in the log, and a force would give them new IDs.
   const names = network.bridges.map(({ name }) => name);
-  await stopOnceHeard(network, names);
+  await stop(network, names);
   for (const { dir } of network.bridges) {
     await rm(dir + toSuffix, { recursive: true, force: true });
     await cp(dir + fromSuffix, dir + toSuffix, { recursive: true });

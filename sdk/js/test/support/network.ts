@@ -15,7 +15,7 @@ export const run = promisify(execFile);
 
 export interface Node {
   name: string;
-  role: "bridge" | "peer";
+  role: "bridge" | "gateway" | "peer";
   pid: number;
   dir: string;
   argv: string[];
@@ -52,9 +52,10 @@ export class Network implements Stage {
     private readonly up: ChildProcess,
   ) {}
 
-  static async start({ shards = 2, bridges = 3, peers = 1 } = {}): Promise<Network> {
+  static async start({ shards = 2, bridges = 3, gateways = 0, peers = 1 } = {}): Promise<Network> {
     const dir = await mkdtemp(join(tmpdir(), "shardline-js-"));
     const flags = [`--dir=${dir}`, `--shards=${shards}`, `--bridges=${bridges}`, `--peers=${peers}`];
+    if (gateways > 0) flags.push(`--gateways=${gateways}`);
     const up = spawn(program, ["up", ...flags]);
     const page = await new Promise<string>((resolve, reject) => {
       let output = "";
@@ -73,6 +74,10 @@ export class Network implements Stage {
 
   get bridges(): Node[] {
     return this.nodes.filter(({ role }) => role === "bridge");
+  }
+
+  get gateways(): Node[] {
+    return this.nodes.filter(({ role }) => role === "gateway");
   }
 
   get urls(): string[] {

@@ -18,6 +18,8 @@ export class Sending {
   epoch = 0;
   links: (number | undefined)[] = [1, 2];
   readonly sender: Sender<Draft, number>;
+  /** Whether nothing but writes to state has ever been sent. */
+  private writesOnly?: boolean;
   private readonly failed: Draft[] = [];
 
   constructor(hooks: Hooks) {
@@ -35,14 +37,25 @@ export class Sending {
   }
 
   get moment(): Moment<number> {
-    const { now, rttMs } = this;
+    const { now, rttMs, writesOnly } = this;
     const networkMs = this.offsetMs + now;
     const [primary, standby] = this.links;
-    return { now, rttMs, networkMs, primary, standby, uploadingUntil: 0, roomOn: () => Infinity, crossingMs: () => 0 };
+    return {
+      now,
+      rttMs,
+      networkMs,
+      primary,
+      standby,
+      writesOnly,
+      uploadingUntil: 0,
+      roomOn: () => Infinity,
+      crossingMs: () => 0,
+    };
   }
 
-  post(channel: string, key: string, bytes = 1000, restored = false): Draft {
-    const draft = { channel, key, salt: new Uint8Array(), payload: new Uint8Array(bytes) };
+  post(channel: string, key: string, bytes = 1000, restored = false, keyed?: boolean): Draft {
+    this.writesOnly = !!keyed && this.writesOnly !== false;
+    const draft = { channel, key, keyed, salt: new Uint8Array(), payload: new Uint8Array(bytes) };
     this.sender.push(draft, restored, this.now);
     return draft;
   }

@@ -6,7 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -16,6 +16,7 @@ import (
 
 	"github.com/nats-io/nats.go/jetstream"
 
+	"github.com/shardline/shardline/internal/base/ports"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/test/baselines/internal/store"
 	"github.com/shardline/shardline/test/rig/launch"
@@ -43,6 +44,7 @@ type cluster struct {
 	homes     netmap.Map
 	servers   []*exec.Cmd
 	addresses []string
+	reserved  []io.Closer
 	// entrances are the addresses that clients may use.
 	entrances []string
 	attempt   time.Duration
@@ -50,11 +52,12 @@ type cluster struct {
 
 // Start runs the nats-server at a path three times, with its data in dir.
 func Start(ctx context.Context, server, dir string, options Options) (store.Cluster, error) {
-	addresses, err := freeAddresses(2 * store.Servers)
+	c := &cluster{options: options, attempt: patientAttempt, homes: netmap.Map{Shards: make([]netmap.Shard, options.Streams)}}
+	addresses, err := c.reserve(2 * store.Servers)
 	if err != nil {
+		c.Close()
 		return nil, err
 	}
-	c := &cluster{options: options, attempt: patientAttempt, homes: netmap.Map{Shards: make([]netmap.Shard, options.Streams)}}
 	c.addresses, c.entrances = addresses[:store.Servers], addresses[:store.Servers]
 	routes := addresses[store.Servers:]
 	for number := range store.Servers {
@@ -80,14 +83,14 @@ func Start(ctx context.Context, server, dir string, options Options) (store.Clus
 	return c, nil
 }
 
-func freeAddresses(count int) (addresses []string, err error) {
+// reserve returns addresses that are the cluster's own until it closes.
+func (c *cluster) reserve(count int) (addresses []string, err error) {
 	for range count {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		address, release, err := ports.Reserve("")
 		if err != nil {
 			return nil, err
 		}
-		defer listener.Close()
-		addresses = append(addresses, listener.Addr().String())
+		addresses, c.reserved = append(addresses, address), append(c.reserved, release)
 	}
 	return addresses, nil
 }
@@ -165,5 +168,8 @@ func (c *cluster) Close() {
 	for _, server := range c.servers {
 		_ = server.Process.Kill()
 		_ = server.Wait()
+	}
+	for _, port := range c.reserved {
+		_ = port.Close()
 	}
 }

@@ -1,0 +1,46 @@
+package store
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/keyed"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+func TestUsedKeysComeOnceEachInPagesOfAnySizeAndImportIntoASoundStore(t *testing.T) {
+	old := &stateSeat{seat: open(t, vfs.NewMem(), "/data")}
+	var want []chain.ID
+	for _, w := range []keyed.Write{{Name: "a"}, {Name: "b"}, {Name: "b", Clears: true}, {Name: "a"}} {
+		want = append(want, old.write("ada", w).ID)
+	}
+	old.write("ada", keyed.Write{Name: "a"})
+
+	var got []chain.ID
+	order := &wire.Import{Shard: old.number, Step: wire.ImportStep_IMPORT_STEP_LOAD, File: []byte("file")}
+	for place := (&wire.Listing{UsedKeys: true}); place != nil; {
+		answer := must(old.ListEntries(t.Context(), &wire.Tail{State: new(wire.EntryFilter), Listing: place, Bytes: 1}))
+		if log, record, rest, err := chain.NextNamed(answer.Messages); err == nil {
+			if got = append(got, record.ID()); len(rest) > 0 || !record.Erased() {
+				t.Errorf("a page has %q", answer.Messages)
+			}
+			earlier := chain.NewID(record.ID().Stamp()-3600_000<<16, old.number, 0, record.ID().Seq())
+			order.Records = chain.AppendNamed(order.Records, string(log), chain.AppendWithID(nil, record, earlier))
+		}
+		place = answer.Listing
+	}
+	if !slices.Equal(got, want) {
+		t.Fatalf("the keys are those of %v, not %v", got, want)
+	}
+
+	next := open(t, vfs.NewMem(), "/data")
+	next.importStep(wire.ImportStep_IMPORT_STEP_CLOSE, 0)
+	next.applyImport(next.entryOfOrder(order))
+	if next.importStep(wire.ImportStep_IMPORT_STEP_OPEN, uint64(len(want))); next.Import().Closed {
+		t.Fatalf("the import stands at %v", next.Import())
+	}
+	ok(next.Audit(t.Context(), true))
+}

@@ -1,0 +1,70 @@
+package uplink
+
+import (
+	"time"
+
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+const (
+	// fullQueue is how much later than announced a word must come to have waited on the peer's own link.
+	fullQueue = 400 * time.Millisecond
+	// TCP must repeat what a full queue drops, so a silence there lasts many times the queue's length.
+	silenceInQueues = 15
+)
+
+// congestion notices that the peer's own link is full, since the last word of any bridge came late. A silence then
+// says little of a bridge, while a move repeats what is on its way, and a handshake costs the link as much as several
+// posts. One prompt word ends that, such as a standby's answer (journal/patient-dials.md).
+type congestion struct {
+	// ways are by bridge, with the last one heard also under "".
+	ways  map[string]way
+	until time.Duration
+}
+
+type way struct {
+	// transit is the least by which the peer's time has exceeded the bridge's.
+	transit time.Duration
+	late    bool
+}
+
+// heard takes a bridge's word of the time. The answer to a ping has a round trip, which corrects a clock that has moved.
+func (c *congestion) heard(now time.Duration, bridge string, beat *wire.Beat) {
+	if beat.TimeMs == 0 {
+		return
+	}
+	transit := now - time.Duration(beat.TimeMs)*time.Millisecond
+	least := transit
+	if c.ways == nil {
+		c.ways = map[string]way{}
+	} else if known, ok := c.ways[bridge]; ok {
+		least = min(least, known.transit)
+	} else {
+		least = min(least, c.ways[""].transit)
+	}
+	if beat.Echo != 0 && beat.Echo != wire.SoundingStamp {
+		least = max(least, transit-max(now-time.Duration(beat.Echo-1), 0))
+	}
+	queue := transit - least - time.Duration(beat.SlackMs)*time.Millisecond
+	heard := way{least, queue >= fullQueue}
+	if c.ways[bridge], c.ways[""], c.until = heard, heard, 0; heard.late {
+		c.until = now + min(silenceInQueues*queue, deadTime)
+	}
+}
+
+// congestedUntil returns until when the peer dials no bridge that it can do without. Senders are few, and their posts cannot wait.
+func (u *Uplink) congestedUntil() time.Duration {
+	if u.search.congestion.until == 0 || !u.primary.welcomed || u.primary.hintedAt() || u.primary.stale > 0 || u.Effects.Sending() {
+		return 0
+	}
+	return min(u.search.congestion.until, u.primary.heard+deadTime)
+}
+
+// leaveAt returns when a silent primary is left for a standby that answers. It is borne with only if its own last word
+// was late too, and if that standby was there to tell of its failure.
+func (u *Uplink) leaveAt() time.Duration {
+	if u.primary.hadStandby && u.search.congestion.ways[u.primary.bridge.Name].late {
+		return max(u.doubtAt(), u.congestedUntil())
+	}
+	return u.doubtAt()
+}

@@ -1,0 +1,49 @@
+package uplink
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// afterLateBeat has some bridges fall silent after a beat that comes so late. It returns when the peer first dials, and moves.
+func afterLateBeat(t *testing.T, late time.Duration, silent string, then ...string) (dial, move time.Duration) {
+	t.Helper()
+	s := newStage(1)
+	s.uplink.SetMap(0, s.netmap)
+	s.wait(6 * time.Second)
+	s.tell("A", &wire.Beat{TimeMs: (s.now - late).Milliseconds(), DueMs: uint32(s.now.Milliseconds())})
+	s.wait(stageRTT)
+	if len(then) > 0 {
+		s.do(t, then)
+	}
+	s.do(t, []string{"unreachable", silent})
+	for _, e := range s.do(t, []string{"wait", "15000"}) {
+		if dial == 0 && strings.HasPrefix(e.text, "dial") {
+			dial = e.at
+		} else if move == 0 && strings.HasPrefix(e.text, "links") && !strings.HasPrefix(e.text, "links A") {
+			move = e.at
+		}
+	}
+	return dial, move
+}
+
+func TestAPeerWhoseOwnLinkHasAQueueAddsNoHandshakeToItForSomeSeconds(t *testing.T) {
+	if dial, move := afterLateBeat(t, 800*time.Millisecond, "A,B"); dial < 9*time.Second || move == 0 || move > 10500*time.Millisecond {
+		t.Errorf("it dialled after %v, and moved after %v", dial, move)
+	}
+}
+
+func TestALateWordDelaysNoMoveThatIsCalledFor(t *testing.T) {
+	for _, c := range []struct {
+		silent string
+		then   []string
+	}{{"A", nil}, {"A,B", []string{"sending"}}, {"A,B", []string{"hint", "B", "A"}}} {
+		_, usual := afterLateBeat(t, 0, c.silent, c.then...)
+		if _, move := afterLateBeat(t, 800*time.Millisecond, c.silent, c.then...); move == 0 || move > usual {
+			t.Errorf("%v: it moved after %v, and usually does after %v", c, move, usual)
+		}
+	}
+}

@@ -1,0 +1,28 @@
+# Full bridges recover from a choke or a freeze more slowly than in 0.9.0
+
+**State:** partly fixed
+
+**Found** on the rig. These are the slowest deliveries in seconds on seeds 951 to 953, with up to 38% of the time stolen.
+
+| case | 0.9.0 | 0.10.0 |
+| --- | --- | --- |
+| `choke` | 19.8, 20.7, 14.1 | 33.6, 19.7, 27.6 |
+| `freeze --regions --short-of processor` | 8.7, 7.8, 3.0 | 26.4, 5.2, 7.6 |
+| `commonhall`'s frozen zone | 3.8, 10.3, 2.9 | 21.1, 14.2, 3.0 |
+| A slow bridge | 9.5, 13.8, 12.0 | 3.2, 3.7, 4.3 |
+| A fifth returns | 7.7, 10.8, 9.9 | 5.2, 4.1, 4.0 |
+| Four in five return | 12.3, 22.1, 13.2 | 14.3, 7.1, 9.2 |
+
+**Cause of `choke`.** A peer whose two bridges and third dial were all silent took its own links for lost, gave up its standby, and dialled two seats at once. In a choke every peer did that.
+4,000 living standbys were closed, and 15,000 dials, where 0.9.0 made 8,000, kept the bridges' links overflowing for 5 s after the choke. The fixed limits on silence, which [had been suspected](../rule-ablation.md), were not the cause.
+
+**Fix.** Neighbours tell each other of a silence that no notice explains. A peer that hears this knows that its links work, and keeps its standby. Phones have no neighbours, so they still give theirs up.
+
+**Cause of `freeze`.** After the kill, most peers had put their standbys on the only other living seat. The freeze then left 3,900 peers on one bridge and 600 on the other, and whether the first collapsed was chance. 0.9.0 had that fault too.
+Since 0.10.0, a seat whose writes had once been a second late also sent no failure notices for as long as it saw any queue, even another seat's.
+
+**Fix.** Standbys go where a failure would leave the other two seats level, and notices resume once the seat's own writes are prompt. [Weak bridges](../weak-bridges.md) has the figures, and what is left.
+
+**Left.** `commonhall`'s frozen zone was not shown to be mended, and a choke with phones was not played.
+
+**Tests.** `TestAPeerKeepsItsSilentStandbyIfANeighbourIsInDoubtToo`, `TestStandbysGoAtThePaceOfTheSeatThatTakesThem` and `TestASeatHintsAgainAsSoonAsItsOwnWritesArePrompt`.

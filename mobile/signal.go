@@ -1,0 +1,87 @@
+package mobile
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/proto/chain"
+)
+
+// Signal tells a channel's listeners something that is not worth saving, such as that the user is typing. An empty payload
+// withdraws the last. A lifetime of 0 means 10 s. It waits up to 3 s for a bridge to take it, and fails while there is none.
+func (c *Client) Signal(channel string, payload []byte, lifetimeMs int32) error {
+	return c.call(func(s *session) error {
+		return s.peer.Signal(s.ctx, channel, payload, time.Duration(lifetimeMs)*time.Millisecond)
+	})
+}
+
+// SignalEvent is one step of a listener. Its Kind is one of these:
+//
+//   - EventSignal: the User's Payload, to be shown for LifetimeMs in place of that user's last. A null one withdraws that.
+//   - EventSignalCount: Count users have a signal.
+//   - EventStalled: the channel has had no answer.
+//   - EventEnded.
+type SignalEvent struct {
+	Kind       string
+	Channel    string
+	User       string
+	Payload    []byte
+	LifetimeMs int64
+	Count      int32
+	Failure    *Failure
+}
+
+// Text returns the payload as text.
+func (e *SignalEvent) Text() string { return string(e.Payload) }
+
+// SignalHandler takes a listener's events. If it throws, the listener ends.
+type SignalHandler interface {
+	OnSignal(event *SignalEvent) error
+}
+
+// Listener hears a channel's signals.
+type Listener struct{ stream stream }
+
+// Close ends the listener.
+func (l *Listener) Close() { l.stream.stop() }
+
+// Listen starts a listener, without waiting. It begins with the signals that still last, also after each absence.
+func (c *Client) Listen(channel string, handler SignalHandler) (*Listener, error) {
+	if err := chain.CheckChannel(channel); err != nil {
+		return nil, failure(invalidf("%v", err))
+	} else if handler == nil {
+		return nil, failure(invalidf("a listener needs a handler"))
+	}
+	l := new(Listener)
+	run := func(ctx context.Context, peer *shardline.Peer) error { return listen(ctx, peer, channel, handler) }
+	if err := c.startStream(&l.stream, run, func(why *Failure) {
+		_ = handler.OnSignal(&SignalEvent{Kind: EventEnded, Channel: channel, Failure: why})
+	}); err != nil {
+		return nil, err
+	}
+	return l, nil
+}
+
+func listen(ctx context.Context, peer *shardline.Peer, channel string, handler SignalHandler) error {
+	listener, err := peer.Listen(channel)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	for e, err := range listener.Events(ctx) {
+		if e.Kind == shardline.EventDenied {
+			err = e.Err
+		} else if err = cmp.Or(err, ctx.Err()); err == nil {
+			err = handled(handler.OnSignal(&SignalEvent{
+				Kind: string(e.Kind), Channel: channel, User: e.User, Payload: e.Payload, LifetimeMs: e.Lifetime.Milliseconds(),
+				Count: int32(e.Count), Failure: FailureOf(e.Err),
+			}))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,27 @@
+import { create } from "@bufbuild/protobuf";
+import { expect, test, vi } from "vitest";
+import type { Appeal } from "../src/access/appeal.js";
+import { type StatePage, StatePageSchema } from "../src/gen/wire_pb.js";
+import { formatId } from "../src/protocol/id.js";
+import { StateReader } from "../src/state/reader.js";
+
+const cursorAt = (stamp: number, seq: number) => Uint8Array.of(0, 0, 0, 0, 0, 0, 0, stamp, 0, 0, 0, 0, 0, 0, 0, seq);
+
+function readerOf(...pages: Partial<Pick<StatePage, "cursor" | "more" | "lost">>[]) {
+  const reader = new StateReader(() => ({}) as Appeal, vi.fn());
+  const ask = vi.spyOn(reader.requests, "ask");
+  for (const page of pages) ask.mockResolvedValueOnce(create(StatePageSchema, page));
+  return { reader, ask };
+}
+
+test("each page of state names the one before, and the cursor spans them all", async () => {
+  const [first, second, third] = [cursorAt(10, 1), cursorAt(20, 2), cursorAt(30, 3)];
+  const { reader, ask } = readerOf({ cursor: first, more: true }, { cursor: second, more: true }, { cursor: third });
+  expect((await reader.read("club", {})).cursor).toBe(formatId(cursorAt(30, 1)));
+  expect(ask.mock.calls.map(([, frame]) => frame.since)).toEqual([undefined, first, second]);
+});
+
+test("a read of state fails if the shard has lost what an earlier page had", async () => {
+  const { reader } = readerOf({ cursor: cursorAt(10, 1), more: true }, { lost: true });
+  await expect(reader.read("club", {})).rejects.toMatchObject({ code: "unavailable" });
+});
