@@ -176,6 +176,13 @@ func (s *Shard) expiredBefore() (chain.Stamp, error) {
 	return begun, err
 }
 
+// erasedBy is expiredBefore with the cutoffs of single scopes.
+func (s *Shard) erasedBy() (expiry.Cutoff, error) {
+	all, err := s.expiredBefore()
+	own, ownErr := s.ownCursor(ownBegunCursor)
+	return expiry.Cutoff{All: all, Own: own.Own}, cmp.Or(err, ownErr)
+}
+
 // expiredRange returns that stamp, and the one before which all have been.
 func (s *Shard) expiredRange() (begun, done chain.Stamp, err error) {
 	both, err := s.cursor(expiredCursor)

@@ -240,10 +240,10 @@ func heldByDeletion(channel string, deletion chain.Record) []apply.Tombstone {
 // addUndeleted takes the erased messages whose deletions a copy lacks, as it can after a refill or a mending.
 // Those that a former seat has erased only because they had expired were never deleted.
 func (s *Shard) addUndeleted(erased map[Post]apply.Tombstone) error {
-	expired, err := s.expiredBefore()
+	expired, err := s.erasedBy()
 	var all []apply.Tombstone
 	for _, t := range erased {
-		if t.Stamp() >= expired {
+		if t.Stamp() >= expired.In(t.Channel) {
 			all = append(all, t)
 		}
 	}

@@ -46,7 +46,8 @@ func (s *Shard) EraseAheadOfLog(ctx context.Context, after Place, cutoff expiry.
 
 // withoutLateText returns a run that is about to be staged, without the texts that EraseAheadOfLog may have passed already.
 func (s *Shard) withoutLateText(name string, run chain.Run) (chain.Run, error) {
-	expired, err := s.expiredBefore()
+	erasedBy, err := s.erasedBy()
+	expired := erasedBy.In(name)
 	lower, upper := s.byStampKey(run.Record(run.After()+1).ID().Stamp()), s.byStampKey(run.Record(run.Through()).ID().Stamp()+1)
 	stamps, openErr := s.store.db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 	if openErr != nil {
