@@ -13,16 +13,19 @@ import (
 
 // WriteFile replaces a file in one step, and syncs both it and its name.
 func WriteFile(path string, data []byte, mode os.FileMode) error {
-	if err := renameio.WriteFile(path, data, mode); err != nil {
+	if err := renameio.WriteFile(path, data, mode, draftBeside(path)); err != nil {
 		return err
 	}
 	return SyncName(path)
 }
 
+// draftBeside keeps what a crash leaves out of TMPDIR, where nobody would ever delete it.
+func draftBeside(path string) renameio.Option { return renameio.WithTempDir(filepath.Dir(path)) }
+
 // CreateFile is WriteFile for a file that must not replace another. If the name is taken, even by
 // a broken symbolic link, the error is [fs.ErrExist].
 func CreateFile(path string, data []byte, mode os.FileMode) error {
-	file, err := renameio.NewPendingFile(path, renameio.WithPermissions(mode), renameio.WithTempDir(filepath.Dir(path)))
+	file, err := renameio.NewPendingFile(path, renameio.WithPermissions(mode), draftBeside(path))
 	if err != nil {
 		return err
 	}

@@ -58,6 +58,14 @@ func (r Report) due(shard uint32) string {
 		r.Name, CountPosts(r.Status.Stranded[shard].Due, "stranded"), shard)
 }
 
+func (r Report) vanished(shard uint32) string {
+	if r.Status == nil || !r.Status.Stranded[shard].Vanished {
+		return ""
+	}
+	return fmt.Sprintf("%s had stranded posts of shard %d, and its data folder no longer has them: stop it, and copy stranded/%[2]d from its "+
+		"old folder. If that is lost, recover what other bridges have, and then run `shardline network recover %[2]d --give-up --yes`", r.Name, shard)
+}
+
 func (r Report) doubtful(shard uint32) string {
 	if r.Status == nil || r.Status.Stranded[shard].Doubtful == 0 {
 		return ""
@@ -86,7 +94,9 @@ func (r Report) strandedIn(shard uint32, describe ...func(Report, uint32) string
 }
 
 // Stranded lists the running bridges that have, or may have, saved posts which a shard lacks.
-func (s Survey) Stranded() []string { return s.eachStranded(Report.due, Report.unsiftedEnded) }
+func (s Survey) Stranded() []string {
+	return s.eachStranded(Report.due, Report.vanished, Report.unsiftedEnded)
+}
 
 // Doubtful lists those that have posts which may never have been saved.
 func (s Survey) Doubtful() []string { return s.eachStranded(Report.doubtful) }

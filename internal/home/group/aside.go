@@ -153,13 +153,13 @@ func (h *Host) eraseAsides(ctx context.Context, s *store.Store, m *netmap.Map, n
 	for _, name := range names {
 		if h.netmap.Load() != m {
 			return nil
-		} else if !h.sifter.folders.Load().mayErase(m, h.folder.FilesOfAside(m, name)) {
-			continue
 		}
-		if err := h.folder.EraseAside(ctx, name); err != nil {
+		erased, err := s.EraseAside(ctx, name, func(file store.IdleFile) bool { return h.sifter.folders.Load().mayErase(m, file) })
+		if err != nil {
 			return err
+		} else if erased {
+			h.config.Logger.Info("deleted damaged data, all of which its shards have", "folder", name)
 		}
-		h.config.Logger.Info("deleted damaged data, all of which its shards have", "folder", name)
 	}
 	if !h.folder.HoldsDamaged() {
 		h.eachSeat(func(s *seat) { s.core.ForgetDamage() })

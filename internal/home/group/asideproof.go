@@ -46,9 +46,10 @@ func (p asideProof) provenTables() (proven []store.AsideTable) {
 
 // proveAside reads a whole folder, and asks the holders to vouch for it as they do for a leftover.
 func (h *Host) proveAside(ctx context.Context, s *store.Store, m *netmap.Map, name string) (asideProof, error) {
-	h.asideMu.Lock()
-	paths := h.folder.FilesOfAside(m, name)
-	h.asideMu.Unlock()
+	paths, err := h.folder.FilesOfAside(name)
+	if err != nil {
+		return asideProof{}, err
+	}
 	proof := asideProof{tables: map[uint32][]store.AsideTable{}, unproven: map[uint32]error{}}
 	unasked, count := map[uint32][]*savepb.Mark{}, 0
 	for i := 0; i < len(paths) && ctx.Err() == nil; i++ {

@@ -107,9 +107,8 @@ func (f *folderSifting) siftedFiles(m *netmap.Map) map[string]bool {
 	return sifted
 }
 
-// mayErase reports whether all the files at some paths have been sifted, and can tell nothing more of any post.
-func (f *folderSifting) mayErase(m *netmap.Map, paths []string) bool {
-	sifted := f.siftedFiles(m)
+// mayErase reports whether a file has been sifted, and can tell nothing more of any post.
+func (f *folderSifting) mayErase(m *netmap.Map, name store.IdleFile) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for number, shard := range m.Shards {
@@ -117,7 +116,7 @@ func (f *folderSifting) mayErase(m *netmap.Map, paths []string) bool {
 			return false
 		}
 	}
-	return !slices.ContainsFunc(paths, func(path string) bool { _, is := sifted[path]; return !is })
+	return f.files[name] != nil && len(f.files[name].pending(m)) == 0
 }
 
 func (f *folderSifting) run(ctx context.Context) (failures error) {

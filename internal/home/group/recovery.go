@@ -56,7 +56,7 @@ func (r Recovery) List(from []byte) (posts []*wire.Stranded, next []byte, _ erro
 
 // GiveUp erases the bridge's stranded posts.
 func (r Recovery) GiveUp() error {
-	count, err := r.host.sifter.Files(r.shard).GiveUp(func(stranded.Post) bool { return true })
+	count, err := r.host.sifter.Files(r.shard).GiveUp(r.epoch, func(stranded.Post) bool { return true })
 	if count > 0 {
 		r.host.config.Logger.Warn("gave stranded posts up, on the operator's order", "shard", r.shard, "count", count)
 	}

@@ -21,5 +21,5 @@ func (h *Host) HoldsDamaged() bool { return h.folder.HoldsDamaged() }
 
 func mayHoldPosts(files *stranded.Files) bool {
 	counts, known := files.Counts()
-	return !known || counts != stranded.Counts{}
+	return !known || counts.Due+counts.Doubtful > 0
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -39,7 +40,11 @@ type Sifter struct {
 func newSifter(h *Host) *Sifter {
 	s := &Sifter{host: h}
 	for shard := range uint32(len(h.config.Map.Shards)) {
-		s.files = append(s.files, stranded.Open(h.config.FS, h.config.Dir, shard, h.config.Logger))
+		roll := stranded.Roll{Owner: fmt.Sprint(h.config.Map.Network, " ", h.self)}
+		if h.config.WitnessFile != "" {
+			roll.Path = fmt.Sprintf("%s.stranded-%d.1", h.config.WitnessFile, shard)
+		}
+		s.files = append(s.files, stranded.Open(h.config.FS, h.config.Dir, shard, roll, h.config.Logger))
 	}
 	return s
 }
@@ -69,7 +74,7 @@ func (s *Sifter) State(shard uint32) stranded.State {
 		return err
 	})
 	counts, known := s.files[shard].Counts()
-	if state.Due, state.Doubtful = counts.Due, counts.Doubtful; err != nil || !known {
+	if state.Due, state.Doubtful, state.Vanished = counts.Due, counts.Doubtful, counts.Vanished; err != nil || !known {
 		state.Unsifted, state.UnsiftedEnded = true, true
 	}
 	return state

@@ -79,7 +79,7 @@ func TestAReturningHolderKeepsWhatTheShardLacksUntilItIsSettled(t *testing.T) {
 	c.await("the holders to answer", func() bool { return n.host.Load().sifter.AskAgain(t.Context(), 0) == nil })
 	c.wantSifted(n, "second-text", "third-text", "logged-text")
 
-	must(n.host.Load().sifter.Files(0).GiveUp(func(post stranded.Post) bool { return post.Record.ID() == ids[2] }))
+	must(n.host.Load().sifter.Files(0).GiveUp(1, func(post stranded.Post) bool { return post.Record.ID() == ids[2] }))
 	c.stop(n)
 	c.start(n)
 	c.wantSifted(n, "second-text", "logged-text")

@@ -1,11 +1,12 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io"
+	"io/fs"
 	"regexp"
 	"slices"
 	"strings"
@@ -36,21 +37,25 @@ func epochsNote(m *netmap.Map) string {
 	return fmt.Sprintf("%s %x\n", m.Network, digest.Sum(nil))
 }
 
-// readEpochs returns a database's note, or "".
-func (f *Folder) readNote(database, name string) string {
-	file, err := f.fs.Open(f.fs.PathJoin(f.dir, database, name))
-	if err != nil {
-		return ""
+// readNote returns "" for one that is missing.
+func (f *Folder) readNote(database, name string) (string, error) {
+	note, err := f.readRaw(f.fs.PathJoin(f.dir, database, name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return "", nil
 	}
-	defer file.Close()
-	note, _ := io.ReadAll(io.LimitReader(file, 1<<10))
-	return string(note)
+	return string(note.data), err
+}
+
+// hasNote is false for one that cannot be read.
+func (f *Folder) hasNote(database, name, text string) bool {
+	note, err := f.readNote(database, name)
+	return err == nil && note == text
 }
 
 // NoteEpochs renews the note, if the store has nothing of other epochs than the map's.
 func (s *Store) NoteEpochs(m *netmap.Map) error {
 	f, note := s.folder, epochsNote(m)
-	if f.readNote(databaseName, epochsName) == note {
+	if f.hasNote(databaseName, epochsName, note) {
 		return nil
 	}
 	for number, shard := range m.Shards {
@@ -67,7 +72,7 @@ func uniqueNote(m *netmap.Map) string { return fmt.Sprintln(m.Network, "unique")
 
 // NoteUnique has the note say that the store may hold what no other bridge does.
 func (s *Store) NoteUnique(m *netmap.Map) error {
-	if s.folder.readNote(databaseName, epochsName) == uniqueNote(m) {
+	if s.folder.hasNote(databaseName, epochsName, uniqueNote(m)) {
 		return nil
 	}
 	return s.folder.NoteUnique(s.folder.fs.PathJoin(s.folder.dir, databaseName), m)
@@ -96,7 +101,8 @@ func (f *Folder) Asides(m *netmap.Map) (current, doubtful []string) {
 		if !asideName.MatchString(name) {
 			continue
 		}
-		if note := f.readNote(name, epochsName); note == epochsNote(m) || note == siftNote || !forced && note != uniqueNote(m) && !f.isForeign(name, m) {
+		note, err := f.readNote(name, epochsName)
+		if err == nil && (note == epochsNote(m) || note == siftNote || !forced && note != uniqueNote(m) && !isForeign(note, m)) {
 			current = append(current, name)
 		} else {
 			doubtful = append(doubtful, name)
@@ -106,15 +112,28 @@ func (f *Folder) Asides(m *netmap.Map) (current, doubtful []string) {
 }
 
 // isForeign reports whether a database's note names another network.
-func (f *Folder) isForeign(database string, m *netmap.Map) bool {
-	owner, _, _ := strings.Cut(f.readNote(database, epochsName), " ")
+func isForeign(note string, m *netmap.Map) bool {
+	owner, _, _ := strings.Cut(note, " ")
 	var network identity.Key
 	return network.UnmarshalText([]byte(owner)) == nil && network != m.Network
 }
 
-// EraseAside deletes one of the Asides. Its note goes last, so that an erasure that is cut short can go on.
-func (f *Folder) EraseAside(ctx context.Context, name string) error {
-	dir := f.fs.PathJoin(f.dir, name)
+// EraseAside deletes one of the Asides if it finds there only files that have been sifted.
+func (s *Store) EraseAside(ctx context.Context, name string, isSifted func(IdleFile) bool) (erased bool, _ error) {
+	s.linking.Lock()
+	defer s.linking.Unlock()
+	f := s.folder
+	paths, err := f.FilesOfAside(name)
+	files, statErr := f.idleFiles(paths)
+	if err = cmp.Or(err, statErr); err != nil || slices.ContainsFunc(files, func(file IdleFile) bool { return !isSifted(file) }) {
+		return false, err
+	}
+	err = f.removeAside(ctx, f.fs.PathJoin(f.dir, name))
+	return err == nil, err
+}
+
+// removeAside takes the note last, so that an erasure that is cut short can go on.
+func (f *Folder) removeAside(ctx context.Context, dir string) error {
 	files, err := f.fs.List(dir)
 	for _, file := range files {
 		if err == nil && file != epochsName {
@@ -129,9 +148,10 @@ func (f *Folder) EraseAside(ctx context.Context, name string) error {
 
 // PredatesEpochs reports whether a data folder was last used by a release before 0.5.0, and is no backup.
 func PredatesEpochs(disk vfs.FS, dir string) bool {
-	has := func(path ...string) bool {
+	lacks := func(path ...string) bool {
 		_, err := disk.Stat(disk.PathJoin(path...))
-		return err == nil
+		return errors.Is(err, fs.ErrNotExist)
 	}
-	return has(dir, databaseName) && !has(dir, databaseName, epochsName) && !has(dir, backupMark) && !isCheckpoint(disk, dir)
+	names, err := disk.List(disk.PathJoin(dir, databaseName))
+	return err == nil && !slices.Contains(names, epochsName) && lacks(dir, backupMark) && !isCheckpoint(names)
 }

@@ -11,23 +11,41 @@ import (
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
-// listAsides returns the tables and logs of this network's folders, with those of their spares, and the drafts of a purge.
+// listIfThere takes only a folder that does not exist for an empty one.
+func (f *Folder) listIfThere(dir string) ([]string, error) {
+	names, err := f.fs.List(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return names, err
+}
+
+// listAsides returns the tables and logs of this network's folders, and the drafts of a purge.
 // With an error it returns those that it could list.
 func (f *Folder) listAsides(m *netmap.Map) (paths, drafts []string, failure error) {
-	folders, failure := f.fs.List(f.dir)
-	var dirs []string
-	for _, name := range folders {
-		if asideName.MatchString(name) && !f.isForeign(name, m) {
-			dirs = append(dirs, f.fs.PathJoin(f.dir, name))
+	names, failure := f.fs.List(f.dir)
+	for _, name := range names {
+		if !asideName.MatchString(name) {
+			continue
 		}
+		note, err := f.readNote(name, epochsName)
+		if err == nil && !isForeign(note, m) {
+			var some, someDrafts []string
+			some, someDrafts, err = f.listAside(f.fs.PathJoin(f.dir, name))
+			paths, drafts = append(paths, some...), append(drafts, someDrafts...)
+		}
+		failure = cmp.Or(failure, err)
 	}
-	for i := 0; i < len(dirs); i++ {
-		names, err := f.fs.List(dirs[i])
-		if !errors.Is(err, fs.ErrNotExist) {
-			failure = cmp.Or(failure, err)
-		}
+	return paths, drafts, failure
+}
+
+// listAside is listAsides for one folder, with its spares.
+func (f *Folder) listAside(dir string) (paths, drafts []string, failure error) {
+	for dirs := []string{dir}; len(dirs) > 0; dirs = dirs[1:] {
+		names, err := f.listIfThere(dirs[0])
+		failure = cmp.Or(failure, err)
 		for _, name := range names {
-			switch path := f.fs.PathJoin(dirs[i], name); {
+			switch path := f.fs.PathJoin(dirs[0], name); {
 			case strings.HasPrefix(name, sparePrefix):
 				dirs = append(dirs, path)
 			case strings.HasSuffix(name, draftSuffix):
@@ -38,15 +56,6 @@ func (f *Folder) listAsides(m *netmap.Map) (paths, drafts []string, failure erro
 		}
 	}
 	return paths, drafts, failure
-}
-
-// asideFiles returns the tables and logs that can be listed now. It deletes any draft that a crash has left.
-func (f *Folder) asideFiles(m *netmap.Map) []string {
-	paths, drafts, _ := f.listAsides(m)
-	for _, draft := range drafts {
-		_ = f.fs.Remove(draft)
-	}
-	return paths
 }
 
 // readAsides is readFile for some files of damaged data. It passes over those that have been deleted since they were listed.

@@ -98,7 +98,7 @@ func TestTextLeavesAFileWhoseSectorsStayUnreadable(t *testing.T) {
 		})
 		ok(Deletions{c.Shard}.Add(apply.NewTombstone("club", before.Record(2), nil)))
 		purge := c.store.AsidePurge()
-		purge.patience = 0
+		c.folder.sectors.patience = 0
 		_ = purge.Run(t.Context(), network, noCutoff)
 		ok(purge.Run(t.Context(), network, noCutoff))
 		if missing := missingFrom(c.files, table); !slices.Equal(missing, map[bool][]int{false: {2, 7}, true: {2}}[comesBack]) {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -20,28 +21,22 @@ type AsideFile struct {
 	OnlyRecords bool
 }
 
-// FilesOfAside returns the paths of the tables and logs in one of the Asides. No purge of it may be running.
-func (f *Folder) FilesOfAside(m *netmap.Map, name string) []string {
-	dir := f.fs.PathJoin(f.dir, name)
-	return slices.DeleteFunc(f.asideFiles(m), func(path string) bool {
-		return f.fs.PathDir(path) != dir && f.fs.PathDir(f.fs.PathDir(path)) != dir
-	})
+// FilesOfAside returns the paths of the tables and logs in one of the Asides.
+func (f *Folder) FilesOfAside(name string) ([]string, error) {
+	paths, _, err := f.listAside(f.fs.PathJoin(f.dir, name))
+	return paths, err
 }
 
 // ReadAside takes one of FilesOfAside.
 func (s *Store) ReadAside(m *netmap.Map, path string) (AsideFile, error) {
-	data, _, err := readPastBadSectors(s.folder.fs, path)
-	if err != nil {
+	read, err := s.folder.readRaw(path)
+	if err = cmp.Or(err, read.checkMostlyRead(path)); err != nil {
 		return AsideFile{}, err
 	}
-	writes := rawfile.Table(data, s.tables.MakeReaderOptions())
-	number, isLog := logNumber(s.folder.fs.PathBase(path))
-	if isLog {
-		writes = rawfile.Log(data, number)
-	}
+	_, isLog := logNumber(s.folder.fs.PathBase(path))
 	file, lasts := AsideFile{Marks: map[uint32][]*savepb.Mark{}, OnlyRecords: !isLog}, map[string]apply.Mark{}
-	file.Path, file.bytes = path, uint64(len(data))
-	for w := range writes {
+	file.Path, file.bytes = path, uint64(len(read.data))
+	for w := range s.writesOf(path, read.data) {
 		if len(w.Key) == 0 || w.Key[0] != kindRecord {
 			file.OnlyRecords = false
 			continue

@@ -5,12 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"math"
 	"runtime"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -24,9 +22,6 @@ import (
 
 // draftSuffix marks a file of a damaged-N folder that is being written again.
 const draftSuffix = ".purging"
-
-// sectorPatience is how long a sector must be unreadable before a purge, which replaces its file, gives it up.
-const sectorPatience = 2 * time.Minute
 
 // maxAsideReaders each have one file in memory. Their work is nearly all look-ups in the sets, and they take half the processors.
 const maxAsideReaders = 8
@@ -50,14 +45,6 @@ type AsidePurge struct {
 	merged map[string]bool
 	// clues has those of each folder.
 	clues map[string]*clues
-	// badSince has the files that cannot be read whole.
-	badSince map[string]badSectors
-	patience time.Duration
-}
-
-type badSectors struct {
-	sectors []int
-	at      time.Time
 }
 
 type stampsByShard map[uint32]textStamps
@@ -82,7 +69,7 @@ func (s textStamps) mayBeRetriedIn(epoch uint32, own *savepb.Progress) bool {
 // AsidePurge returns one for a single goroutine.
 func (s *Store) AsidePurge() *AsidePurge {
 	traces := make([]tracesByShard, min(max(runtime.GOMAXPROCS(0)/2, 1), maxAsideReaders))
-	return &AsidePurge{store: s, merged: map[string]bool{}, clues: map[string]*clues{}, traces: traces, badSince: map[string]badSectors{}, patience: sectorPatience}
+	return &AsidePurge{store: s, merged: map[string]bool{}, clues: map[string]*clues{}, traces: traces}
 }
 
 // Shards returns those of which the last Run has left text.
@@ -98,13 +85,17 @@ func (p *AsidePurge) Shards() map[uint32]bool {
 
 // Run purges every folder once, by the shards' sets and cutoffs. It calls cutoffOf from several goroutines.
 func (p *AsidePurge) Run(ctx context.Context, m *netmap.Map, cutoffOf func(shard uint32) expiry.Cutoff) (failures error) {
-	paths := p.store.folder.asideFiles(m)
+	paths, drafts, listErr := p.store.folder.listAsides(m)
+	for _, draft := range drafts {
+		// A crash has left it, with text that may have been deleted since.
+		listErr = cmp.Or(listErr, p.store.folder.fs.Remove(draft))
+	}
 	if len(paths) == 0 {
 		p.files = nil
 		clear(p.merged)
 		clear(p.clues)
 		clear(p.traces)
-		return nil
+		return listErr
 	}
 	ends, err := p.store.DeletionEnds()
 	cutoffs := map[uint32]expiry.Cutoff{}
@@ -139,7 +130,7 @@ func (p *AsidePurge) Run(ctx context.Context, m *netmap.Map, cutoffOf func(shard
 	for dir, paths := range byFolder {
 		failures = cmp.Or(failures, p.store.harvest(ctx, m, paths, p.clues[dir], cutoffOf))
 	}
-	return failures
+	return cmp.Or(failures, listErr)
 }
 
 // forgetReached has the files read again that may have text of a shard which must go by now.
@@ -195,23 +186,25 @@ func (p *AsidePurge) purgeFile(path string, chooser *asideChooser) error {
 	p.mu.Lock()
 	chooser.merges, chooser.clues = !p.merged[path], newClues()
 	p.mu.Unlock()
-	data, unread, err := readPastBadSectors(folder.fs, path)
+	file, readErr := folder.readRaw(path)
+	if readErr != nil && !errors.Is(readErr, errMayComeBack) {
+		return readErr
+	} else if err := file.checkMostlyRead(path); err != nil {
+		return err
+	}
 	var changed bool
-	if number, isLog := logNumber(folder.fs.PathBase(path)); err == nil && isLog {
-		changed = blank.Log(data, number, chooser)
-	} else if err == nil {
-		changed = blank.Table(data, p.store.tables.MakeReaderOptions(), chooser)
+	if number, isLog := logNumber(folder.fs.PathBase(path)); isLog {
+		changed = blank.Log(file.data, number, chooser)
+	} else {
+		changed = blank.Table(file.data, p.store.tables.MakeReaderOptions(), chooser)
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if err != nil {
-		delete(p.badSince, path)
-		return err
-	}
 	p.clues[folder.fs.PathDir(path)].merge(chooser.clues)
-	p.merged[path] = p.merged[path] || chooser.err == nil && len(unread) == 0
-	if err = p.awaitSectors(path, unread); err == nil && changed {
-		err = folder.replaceFile(path, data, unread)
+	p.merged[path] = p.merged[path] || chooser.err == nil && len(file.unread) == 0
+	err := readErr
+	if err == nil && changed {
+		err = folder.replaceFile(path, file)
 	}
 	if err = errors.Join(chooser.err, err); err == nil {
 		p.files[path] = chooser.kept
@@ -219,54 +212,9 @@ func (p *AsidePurge) purgeFile(path string, chooser *asideChooser) error {
 	return err
 }
 
-// awaitSectors fails until the same ones have been unreadable for long enough.
-func (p *AsidePurge) awaitSectors(path string, unread []int) error {
-	if len(unread) == 0 {
-		delete(p.badSince, path)
-		return nil
-	} else if !slices.Equal(p.badSince[path].sectors, unread) {
-		p.badSince[path] = badSectors{unread, time.Now()}
-	}
-	if time.Since(p.badSince[path].at) < p.patience {
-		return fmt.Errorf("%d sectors of %s cannot be read, and may come back", len(unread), path)
-	}
-	return nil
-}
-
-// readPastBadSectors gives zeros for the sectors that the disk cannot read, and their offsets. It fails if they are most
-// of the file: the disk may then come back.
-func readPastBadSectors(files vfs.FS, path string) (data []byte, unread []int, err error) {
-	const sectorBytes = 4 << 10
-	file, err := files.Open(path)
-	if err != nil {
-		return nil, nil, err
-	}
-	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return nil, nil, err
-	}
-	data = make([]byte, info.Size())
-	if _, err = io.ReadFull(file, data); err == nil {
-		return data, nil, nil
-	}
-	unreadBytes := 0
-	for at := 0; at < len(data); at += sectorBytes {
-		sector := data[at:min(at+sectorBytes, len(data))]
-		if n, _ := file.ReadAt(sector, int64(at)); n < len(sector) {
-			clear(sector[n:])
-			unread, unreadBytes = append(unread, at), unreadBytes+len(sector)-n
-		}
-	}
-	if unreadBytes > len(data)/2 {
-		return nil, nil, err
-	}
-	return data, unread, nil
-}
-
 // replaceFile gives up the sectors that were unread only if they still are once the disk has shown that it works.
-func (f *Folder) replaceFile(path string, data []byte, unread []int) error {
-	if !f.HasRoomToPurge(len(data)) {
+func (f *Folder) replaceFile(path string, content reading) error {
+	if !f.HasRoomToPurge(len(content.data)) {
 		return errNoRoom
 	}
 	draft := path + draftSuffix
@@ -274,9 +222,9 @@ func (f *Folder) replaceFile(path string, data []byte, unread []int) error {
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(data)
-	if err = errors.Join(err, file.Sync(), file.Close()); err == nil && len(unread) > 0 {
-		if _, still, _ := readPastBadSectors(f.fs, path); !slices.Equal(still, unread) {
+	_, err = file.Write(content.data)
+	if err = errors.Join(err, file.Sync(), file.Close()); err == nil && len(content.unread) > 0 {
+		if still, _ := f.readRaw(path); !slices.Equal(still.unread, content.unread) {
 			err = fmt.Errorf("the unreadable sectors of %s have changed", path)
 		}
 	}

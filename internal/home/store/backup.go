@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -80,8 +81,10 @@ func isSameFolder(a, b string) bool {
 
 // checkVacant allows what a backup that was killed has left.
 func checkVacant(files vfs.FS, dir string) error {
-	names, _ := files.List(dir)
-	if slices.Contains(names, backupMark) {
+	names, err := files.List(dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("backup folder %s: %w", dir, err)
+	} else if slices.Contains(names, backupMark) {
 		names = slices.DeleteFunc(names, func(name string) bool { return name == backupMark || name == draftName })
 	}
 	if len(names) > 0 {
@@ -161,10 +164,11 @@ func (s *Store) checkCopy(ctx context.Context, dir string) error {
 }
 
 // isBackup reports whether the folder is a backup that no bridge has opened yet, and is being restored.
-func (f *Folder) isBackup() (bool, error) {
+// It takes the files of the database.
+func (f *Folder) isBackup(names []string) (bool, error) {
 	_, err := f.fs.Stat(f.fs.PathJoin(f.dir, backupMark))
 	switch unmarked := errors.Is(err, fs.ErrNotExist); {
-	case f.following || unmarked && !isCheckpoint(f.fs, f.dir):
+	case f.following || unmarked && !isCheckpoint(names):
 		return false, nil
 	case unmarked:
 		// Opening the database takes the other sign away.
@@ -174,8 +178,7 @@ func (f *Folder) isBackup() (bool, error) {
 }
 
 // isCheckpoint tells a backup whose mark has been lost: its database has tables, and none of the files that a bridge leaves there.
-func isCheckpoint(files vfs.FS, dir string) bool {
-	names, _ := files.List(files.PathJoin(dir, databaseName))
+func isCheckpoint(names []string) bool {
 	return len(onlyTables(slices.Clone(names))) > 0 &&
 		!slices.ContainsFunc(names, func(name string) bool { return name == "LOCK" || name == diskIDName || name == epochsName })
 }
@@ -214,15 +217,19 @@ type lockless struct{ vfs.FS }
 func (lockless) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
 
 // checkNew keeps a restore that went wrong from passing for an empty folder, from which a forced
-// shard would begin without its messages.
+// shard would begin without its messages. Beside damaged data, the lack of a database is no surprise.
 func (f *Folder) checkNew(restored bool) error {
-	if restored {
-		return errors.New("it is an unfinished backup, or its db folder cannot be read")
+	names, err := f.fs.List(f.dir)
+	if err != nil || slices.ContainsFunc(names, isDamagedData) {
+		return err
+	} else if restored {
+		return errors.New("it is an unfinished backup, or its db folder is empty")
 	}
-	names, _ := f.fs.List(f.dir)
 	for _, name := range names {
 		if _, err := f.fs.Stat(f.fs.PathJoin(f.dir, name, backupMark)); err == nil {
 			return fmt.Errorf("it has no database, and a backup lies one level down, in %s: move that up or away", name)
+		} else if errors.Is(err, syscall.EIO) {
+			return err
 		}
 		if strings.HasPrefix(name, "MANIFEST-") {
 			return fmt.Errorf("it has a database's files, which belong one level down, in %s", databaseName)

@@ -15,7 +15,8 @@ const diskIDName = "DISK"
 // bridge. So a force can tell whether its survivor still has the data that the last force saw.
 func (f *Folder) DiskID(owner identity.Key) (string, error) {
 	const length = 16
-	if id, own := strings.CutPrefix(f.readNote(databaseName, diskIDName), owner.String()+" "); own && len(id) == length {
+	note, err := f.readNote(databaseName, diskIDName)
+	if id, own := strings.CutPrefix(note, owner.String()+" "); err == nil && own && len(id) == length {
 		return id, nil
 	}
 	id, database := rand.Text()[:length], f.fs.PathJoin(f.dir, databaseName)

@@ -36,7 +36,7 @@ func TestAnIOErrorAtAnyStepOfAFirstStartIsAClearError(t *testing.T) {
 			t.Errorf("at step %d: %v", step, err)
 		}
 		ok(folder.Close())
-		again, err := (&Folder{fs: lockless{files}, dir: "/data"}).Open(network, quiet)
+		again, err := folderAt(lockless{files}, "/data").Open(network, quiet)
 		if err != nil {
 			t.Fatalf("the start after an error at step %d: %v", step, err)
 		}

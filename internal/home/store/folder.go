@@ -30,6 +30,8 @@ type Folder struct {
 	fs   vfs.FS
 	dir  string
 	lock io.Closer
+	// sectors outlasts the stores, and a scratch folder shares it.
+	sectors *sectorWatch
 	// following is set by LockFollowing.
 	following bool
 }
@@ -45,7 +47,13 @@ func Lock(files vfs.FS, dir string) (*Folder, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("data folder %s is in use by another bridge: %w", dir, err)
 	}
-	return &Folder{fs: files, dir: dir, lock: lock}, nil
+	f := folderAt(files, dir)
+	f.lock = lock
+	return f, nil
+}
+
+func folderAt(files vfs.FS, dir string) *Folder {
+	return &Folder{fs: files, dir: dir, sectors: newSectorWatch()}
 }
 
 func makeDurableDir(files vfs.FS, dir string) error {
@@ -81,15 +89,20 @@ func (f *Folder) halt(cause error) {
 
 // SetAside moves the closed database out of the way, and returns where to. It deletes nothing.
 func (f *Folder) SetAside() (string, error) {
-	aside := f.nextAside()
+	aside, err := f.nextAside()
+	if err != nil {
+		return "", err
+	}
 	return aside, errors.Join(f.fs.Rename(f.fs.PathJoin(f.dir, databaseName), aside), syncDir(f.fs, f.dir))
 }
 
-func (f *Folder) nextAside() string {
+func (f *Folder) nextAside() (string, error) {
 	for n := 1; ; n++ {
 		aside := f.fs.PathJoin(f.dir, fmt.Sprint(asidePrefix, n))
-		if _, err := f.fs.Stat(aside); err != nil {
-			return aside
+		if _, err := f.fs.Stat(aside); errors.Is(err, fs.ErrNotExist) {
+			return aside, nil
+		} else if err != nil {
+			return "", err
 		}
 	}
 }
@@ -102,11 +115,13 @@ func neverOpened(names []string) bool {
 	})
 }
 
-// HoldsDamaged reports whether any database that has been set aside is still there.
+// HoldsDamaged is false only if no database that has been set aside is still there.
 func (f *Folder) HoldsDamaged() bool {
-	names, _ := f.fs.List(f.dir)
-	return slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, asidePrefix) })
+	names, err := f.fs.List(f.dir)
+	return err != nil || slices.ContainsFunc(names, isDamagedData)
 }
+
+func isDamagedData(name string) bool { return strings.HasPrefix(name, asidePrefix) }
 
 // Space says how full the folder's disk is. The marks leave room for flushes and compactions.
 func (f *Folder) Space() savepb.Space { return f.spaceAfter(0) }

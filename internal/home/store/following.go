@@ -24,7 +24,7 @@ const followingNote = "follows\n"
 // moment it restores as any backup does. One that holds anything else is refused.
 func LockFollowing(files vfs.FS, dir string) (*Folder, error) {
 	// Before the lock, whose file would be left in a folder that is refused.
-	if _, err := (&Folder{fs: files, dir: dir}).checkFollowing(); err != nil {
+	if _, err := folderAt(files, dir).checkFollowing(); err != nil {
 		return nil, err
 	}
 	f, err := Lock(files, dir)
@@ -43,10 +43,11 @@ func LockFollowing(files vfs.FS, dir string) (*Folder, error) {
 }
 
 func (f *Folder) checkFollowing() (marked bool, err error) {
-	if f.readNote("", backupMark) == followingNote {
-		return true, nil
+	note, noteErr := f.readNote("", backupMark)
+	names, err := f.listIfThere(f.dir)
+	if err = errors.Join(noteErr, err); err != nil || note == followingNote {
+		return err == nil, err
 	}
-	names, _ := f.fs.List(f.dir)
 	if slices.ContainsFunc(names, func(name string) bool { return name != backupMark && name != "LOCK" && name != "lost+found" }) {
 		return false, fmt.Errorf("backup folder %s is not empty, and is no following backup, or a bridge has run on it since", f.dir)
 	}

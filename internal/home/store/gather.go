@@ -5,12 +5,10 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
-	"errors"
 	"iter"
 	"slices"
 	"strconv"
 	"strings"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -19,13 +17,13 @@ import (
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
-// readFile visits what is sound of a table or a write-ahead log. One that is mostly bad sectors has nothing.
+// readFile visits what is sound of a table or a write-ahead log.
 func (s *Store) readFile(path string, visit func(rawfile.Write) error) error {
-	data, _, err := readPastBadSectors(s.folder.fs, path)
-	if err != nil && !errors.Is(err, syscall.EIO) {
+	file, err := s.folder.readRaw(path)
+	if err != nil {
 		return err
 	}
-	for w := range s.writesOf(path, data) {
+	for w := range s.writesOf(path, file.data) {
 		if err := visit(w); err != nil {
 			return err
 		}
@@ -96,13 +94,18 @@ func (s *Shard) bestRemains(ctx context.Context, m *netmap.Map) (*remains, error
 
 // allRemains returns those of each folder that has something of the shard.
 func (s *Shard) allRemains(ctx context.Context, m *netmap.Map) (all []*remains, _ error) {
-	files := s.store.folder.fs
-	for dir, paths := range s.store.folder.byFolder(s.store.folder.asideFiles(m)) {
+	folder := s.store.folder
+	listed, _, err := folder.listAsides(m)
+	if err != nil {
+		return nil, err
+	}
+	for dir, paths := range folder.byFolder(listed) {
+		names, listErr := folder.fs.List(dir)
 		r, err := s.remainsIn(ctx, paths)
-		if err != nil {
+		if err = cmp.Or(err, listErr); err != nil {
 			return nil, err
 		}
-		if names, _ := files.List(dir); slices.ContainsFunc(names, func(name string) bool { return name != epochsName && !strings.HasSuffix(name, ".sst") }) {
+		if slices.ContainsFunc(names, func(name string) bool { return name != epochsName && !strings.HasSuffix(name, ".sst") }) {
 			r.whole = 1
 		}
 		if r.reach() > 0 || r.hasProgress {

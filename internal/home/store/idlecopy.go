@@ -76,12 +76,16 @@ func (c IdleCopy) eachRecord(ctx context.Context, visit func(stranded.Post) erro
 	if err := c.checkWhole(); err != nil {
 		return err
 	}
+	epoch, _, err := c.shard.store.Holds(c.shard.number)
+	if err != nil {
+		return err
+	}
 	first, _ := c.shard.bounds(kindRecord)
 	err = c.shard.eachRecordFrom(ctx, first, func(channel string, record chain.Record) error {
 		if !stranded.HasContent(record) || c.HoldsHeads != nil && !unsettled[channel] {
 			return nil
 		}
-		return visit(stranded.Post{Channel: channel, Record: record, Standing: stranded.Saved})
+		return visit(stranded.Post{Channel: channel, Record: record, Standing: stranded.Saved, ServedIn: epoch})
 	})
 	return cmp.Or(err, c.checkWhole())
 }

@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"math"
 	"slices"
-	"syscall"
 
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/home/store/rawfile"
@@ -30,6 +29,8 @@ func (s *Store) IdleFolders(m *netmap.Map) IdleFolders { return IdleFolders{s, m
 type IdleFile struct {
 	Path  string
 	Bytes int64
+	// revivals makes it another file once sectors have come back that a reading has gone without.
+	revivals int
 }
 
 // Names returns those of the damaged-N folders, sorted.
@@ -40,30 +41,34 @@ func (f IdleFolders) Names() ([]string, error) {
 }
 
 // Files lists those of all the folders.
-func (f IdleFolders) Files() (files []IdleFile, _ error) {
+func (f IdleFolders) Files() ([]IdleFile, error) {
 	// No folder is half made meanwhile.
 	f.store.linking.Lock()
 	defer f.store.linking.Unlock()
 	paths, _, err := f.store.folder.listAsides(f.netmap)
+	files, statErr := f.store.folder.idleFiles(paths)
+	return files, cmp.Or(err, statErr)
+}
+
+func (f *Folder) idleFiles(paths []string) (files []IdleFile, failure error) {
 	for _, path := range paths {
-		if info, statErr := f.store.folder.fs.Stat(path); statErr == nil {
-			files = append(files, IdleFile{path, info.Size()})
-		} else if !errors.Is(statErr, fs.ErrNotExist) {
-			err = cmp.Or(err, statErr)
+		if info, err := f.fs.Stat(path); err == nil {
+			files = append(files, IdleFile{path, info.Size(), f.sectors.revivalsOf(path)})
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			failure = cmp.Or(failure, err)
 		}
 	}
-	return files, err
+	return files, failure
 }
 
 // EachPost visits every record and every logged post that can be read in a file, even one that a later write has replaced.
 // It reports whether the file is a table without any damage.
 func (f IdleFolders) EachPost(ctx context.Context, file IdleFile, visit func(shard uint32, post stranded.Post)) (wholeTable bool, _ error) {
-	files := f.store.folder.fs
-	data, unread, err := readPastBadSectors(files, file.Path)
-	if err != nil && !errors.Is(err, syscall.EIO) {
+	read, err := f.store.folder.readRaw(file.Path)
+	if err != nil {
 		return false, err
 	}
-	for w := range f.store.writesOf(file.Path, data) {
+	for w := range f.store.writesOf(file.Path, read.data) {
 		if ctx.Err() != nil {
 			return false, ctx.Err()
 		}
@@ -73,10 +78,10 @@ func (f IdleFolders) EachPost(ctx context.Context, file IdleFile, visit func(sha
 			}
 		}
 	}
-	if _, isLog := logNumber(files.PathBase(file.Path)); isLog || err != nil || len(unread) > 0 {
+	if _, isLog := logNumber(f.store.folder.fs.PathBase(file.Path)); isLog || len(read.unread) > 0 {
 		return false, nil
 	}
-	parts := rawfile.Parts(data, f.store.tables.MakeReaderOptions())
+	parts := rawfile.Parts(read.data, f.store.tables.MakeReaderOptions())
 	return !slices.ContainsFunc(parts, func(part rawfile.Part) bool { return !part.Sound }), nil
 }
 

@@ -65,8 +65,11 @@ func (s *Store) fillNewAside(fill func(dir string) error) (string, error) {
 	s.linking.Lock()
 	defer s.linking.Unlock()
 	f := s.folder
-	aside := f.nextAside()
-	err := errors.Join(s.db.Flush(), makeDurableDir(f.fs, aside))
+	aside, err := f.nextAside()
+	if err != nil {
+		return "", err
+	}
+	err = errors.Join(s.db.Flush(), makeDurableDir(f.fs, aside))
 	if err == nil {
 		err = fill(aside)
 	}

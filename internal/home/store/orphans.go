@@ -53,9 +53,13 @@ func (s *Store) checkNumbering() error {
 	return err
 }
 
+// checkOrphans cannot wait for a sector. Calling it damage keeps every file, and the seats from answering without it.
 func (s *Store) checkOrphans(names []string) error {
 	for _, name := range names {
-		if err := s.readFile(s.folder.fs.PathJoin(s.folder.dir, databaseName, name), s.checkOrphanedWrite); err != nil {
+		err := s.readFile(s.folder.fs.PathJoin(s.folder.dir, databaseName, name), s.checkOrphanedWrite)
+		if errors.Is(err, errMayComeBack) {
+			return damaged("a table that the manifest may have lost: %w", err)
+		} else if err != nil {
 			return err
 		}
 	}

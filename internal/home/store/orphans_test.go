@@ -27,8 +27,8 @@ func lastNamed(files vfs.FS, part string) string {
 	}))
 }
 
-func TestEveryStartNoticesAManifestThatLacksItsLastFlush(t *testing.T) {
-	t.Parallel()
+// withoutLastFlush returns a data folder whose one post lies only in tables that the manifest has lost.
+func withoutLastFlush(t *testing.T) *vfs.MemFS {
 	files := vfs.NewCrashableMem()
 	s := open(t, files, "/data")
 	// The last record of the manifest must be a flush's.
@@ -46,6 +46,12 @@ func TestEveryStartNoticesAManifestThatLacksItsLastFlush(t *testing.T) {
 	whole := readFile(files, manifest)
 	must(must(files.Create(manifest, vfs.WriteCategoryUnspecified)).Write(whole[:len(whole)-10]))
 	ok(syncDir(files, "/data/db"))
+	return files
+}
+
+func TestEveryStartNoticesAManifestThatLacksItsLastFlush(t *testing.T) {
+	t.Parallel()
+	files := withoutLastFlush(t)
 	// Pebble deletes in the background, so each start is another race.
 	for start := range 200 {
 		if opened, err := must(Lock(killed(files), "/data")).Open(network, quiet); !errors.Is(err, ErrDamaged) {

@@ -212,8 +212,10 @@ func (d *sharedDisk) empty(name string) error {
 	defer old.Close()
 	d.naming.Lock()
 	defer d.naming.Unlock()
-	if _, err := d.Stat(name); err != nil {
-		return nil //nolint:nilerr // Pebble has just reused or removed it.
+	if _, err := d.Stat(name); errors.Is(err, fs.ErrNotExist) {
+		return nil // Pebble has just reused or removed it.
+	} else if err != nil {
+		return err
 	}
 	file, err := d.FS.Create(name, vfs.WriteCategoryUnspecified)
 	if err != nil {

@@ -65,7 +65,7 @@ func (s *Shard) inScratch(m *netmap.Map, work func(scratch *Shard) error) error 
 	s.store.recovering.Lock()
 	defer s.store.recovering.Unlock()
 	files := s.store.folder.fs
-	folder := &Folder{Memory: s.store.folder.Memory / 4, Map: func() *netmap.Map { return m }, fs: files, dir: s.store.recoveryPath()}
+	folder := &Folder{Memory: s.store.folder.Memory / 4, Map: func() *netmap.Map { return m }, fs: files, dir: s.store.recoveryPath(), sectors: s.store.folder.sectors}
 	if err := cmp.Or(files.RemoveAll(folder.dir), makeDurableDir(files, folder.dir)); err != nil {
 		return err
 	}

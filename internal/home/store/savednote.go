@@ -96,8 +96,11 @@ func (s *Store) checkSaved() error {
 	case err != nil:
 		return err
 	case s.folder.following:
-		return cmp.Or(s.Sync(), note.begin(s.parts))
-	case !whole && s.folder.readNote("", backupMark) == followingNote && !s.folder.HoldsDamaged():
+		if err := s.Sync(); err != nil {
+			return err
+		}
+		return note.begin(s.parts)
+	case !whole && s.folder.hasNote("", backupMark, followingNote) && !s.folder.HoldsDamaged():
 		s.events.logger.Warn("the following backup has no sound note of what it had saved, so nothing shows whether it has lost its last writes")
 	}
 	return nil

@@ -44,8 +44,8 @@ func (s *Shard) spareHasDoomedText(cutoff expiry.Cutoff) (doomed bool, failure e
 		if s.sparePurge != nil && s.sparePurge.isClean(name) {
 			continue
 		}
-		data, _, err := readPastBadSectors(files, s.store.sparePath(s.number, name))
-		if failure = cmp.Or(failure, err); err == nil && blank.Table(data, s.store.tables.MakeReaderOptions(), chooser) {
+		file, err := s.store.folder.readRaw(s.store.sparePath(s.number, name))
+		if failure = cmp.Or(failure, err); blank.Table(file.data, s.store.tables.MakeReaderOptions(), chooser) {
 			return true, nil
 		}
 	}

@@ -296,5 +296,5 @@ func (p *sparePurge) replaceTable(name string, pairs ...[2][]byte) (err error) {
 	if err = cmp.Or(err, table.Close()); err != nil {
 		return err
 	}
-	return p.store.folder.replaceFile(p.store.sparePath(p.number, name), content.Data(), nil)
+	return p.store.folder.replaceFile(p.store.sparePath(p.number, name), reading{data: content.Data()})
 }

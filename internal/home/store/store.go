@@ -67,12 +67,15 @@ var prepareMalloc = func() {}
 func (f *Folder) Open(m *netmap.Map, logger *slog.Logger) (*Store, error) {
 	prepareMalloc()
 	path := f.fs.PathJoin(f.dir, databaseName)
-	names, _ := f.fs.List(path)
-	restored, err := f.isBackup()
+	names, err := f.listIfThere(path)
+	var restored bool
+	if err == nil {
+		restored, err = f.isBackup(names)
+	}
 	if err == nil && !restored && neverOpened(names) {
 		names, err = nil, f.fs.RemoveAll(path)
 	}
-	if err == nil && len(names) == 0 && !f.HoldsDamaged() {
+	if err == nil && len(names) == 0 {
 		err = f.checkNew(restored)
 	}
 	if err := cmp.Or(err, f.syncLogs(names)); err != nil {

@@ -1,7 +1,9 @@
 package stranded
 
 import (
+	"cmp"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -12,7 +14,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardline/shardline/internal/home/marks"
-	"github.com/shardline/shardline/internal/proto/chain"
 )
 
 // FolderName is that of the folder beside a bridge's database, which has one of Files for each shard.
@@ -21,6 +22,7 @@ const FolderName = "stranded"
 // Files are the stranded posts of one shard on one bridge. Any goroutine may use them. No text stays in memory.
 type Files struct {
 	folder folder
+	roll   Roll
 	logger *slog.Logger
 	// counts is nil while the files are unread.
 	counts    atomic.Pointer[Counts]
@@ -31,19 +33,28 @@ type Files struct {
 	spans map[string]span
 	// standings has the highest of each post. An entry with a lower one has been superseded.
 	standings map[digest]Standing
+	waivers   map[digest]waiver
+	// unread is the failure of some files that the rest leaves out.
+	unread error
+	// enrolled is what the roll has.
+	enrolled []string
 	// changed is set while the counts are out of date.
 	changed bool
 }
 
 // Counts leave out the posts that have been given up.
-type Counts struct{ Due, Doubtful int }
+type Counts struct {
+	Due, Doubtful int
+	// Vanished is set if files with due posts have gone from the data folder.
+	Vanished bool
+}
 
 // span has the first and the last place in a file.
 type span struct{ first, last Place }
 
 // Open reads nothing yet.
-func Open(disk vfs.FS, dataDir string, shard uint32, logger *slog.Logger) *Files {
-	return &Files{folder: folder{disk, disk.PathJoin(dataDir, FolderName, fmt.Sprint(shard))}, logger: logger}
+func Open(disk vfs.FS, dataDir string, shard uint32, roll Roll, logger *slog.Logger) *Files {
+	return &Files{folder: folder{disk, disk.PathJoin(dataDir, FolderName, fmt.Sprint(shard))}, roll: roll, logger: logger}
 }
 
 // Counts never waits. It reports false until the files have been read, and after any call that has failed on them.
@@ -62,6 +73,7 @@ func (f *Files) IsEmpty() (empty bool) {
 	return f.use(func() error { empty = len(f.spans) == 0; return nil }) == nil && empty
 }
 
+// use runs work even beside files that cannot be read, and then fails.
 func (f *Files) use(work func() error) (err error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -71,7 +83,7 @@ func (f *Files) use(work func() error) (err error) {
 	if err == nil {
 		err = work()
 	}
-	if err != nil {
+	if err = cmp.Or(err, f.unread); err != nil {
 		f.spans = nil
 		f.counts.Store(nil)
 		return fmt.Errorf("stranded posts in %s: %w", f.folder.dir, err)
@@ -79,7 +91,7 @@ func (f *Files) use(work func() error) (err error) {
 	if f.counts.Load() != nil && !f.changed {
 		return nil
 	}
-	var counts Counts
+	counts := Counts{Vanished: slices.ContainsFunc(f.enrolled, f.hasVanished)}
 	for _, standing := range f.standings {
 		switch standing {
 		case Logged, Saved:
@@ -93,23 +105,27 @@ func (f *Files) use(work func() error) (err error) {
 	return nil
 }
 
-func (f *Files) load() error {
-	names, err := f.folder.list()
-	if err != nil {
-		return err
+func (f *Files) load() (err error) {
+	if f.enrolled, err = f.roll.read(); err != nil {
+		f.logger.Error("cannot read which files had stranded posts", "error", err)
 	}
-	f.spans, f.standings = map[string]span{}, map[digest]Standing{}
+	names, err := f.folder.list()
+	f.spans, f.standings, f.waivers, f.unread = map[string]span{}, map[digest]Standing{}, map[digest]waiver{}, err
 	for _, name := range names {
 		posts, damagedBytes, err := f.folder.read(name)
-		if err == nil && (damagedBytes > 0 || len(posts) == 0) {
+		if err != nil {
+			f.unread = errors.Join(f.unread, fmt.Errorf("%s: %w", name, err))
+			continue
+		} else if damagedBytes > 0 || len(posts) == 0 {
 			// No purge could tell whether those bytes have deleted text.
 			f.logger.Error("dropping the damaged part of a file of stranded posts", "in", f.folder.dir, "file", name, "bytes", damagedBytes)
-			err = f.folder.write(name, posts)
+			if err := f.folder.write(name, posts); err != nil {
+				return err
+			}
 		}
-		if err != nil {
-			return err
+		if f.note(name, posts); slices.ContainsFunc(posts, Post.Due) {
+			f.setEnrolled(name, true)
 		}
-		f.note(name, posts)
 	}
 	if len(names) == 0 {
 		return nil
@@ -124,6 +140,9 @@ func (f *Files) note(name string, posts []Post) {
 	for _, post := range posts {
 		digest := post.digest()
 		f.standings[digest], places = max(f.standings[digest], post.Standing), append(places, post.Place())
+		if post.Standing == givenUp {
+			f.waivers[digest] = waiverOf(post)
+		}
 	}
 	if f.changed = true; len(places) > 0 {
 		f.spans[name] = span{slices.MinFunc(places, Place.compare), slices.MaxFunc(places, Place.compare)}
@@ -139,26 +158,49 @@ func (f *Files) read(name string) ([]Post, error) {
 	return posts, err
 }
 
+// write keeps the roll from naming a file that a crash could leave missing.
 func (f *Files) write(name string, posts []Post) error {
-	f.note(name, posts)
-	return f.folder.write(name, posts)
+	due := slices.ContainsFunc(posts, Post.Due)
+	if f.note(name, posts); !due {
+		f.setEnrolled(name, false)
+	}
+	if err := f.folder.write(name, posts); err != nil {
+		return err
+	}
+	f.setEnrolled(name, due)
+	return nil
 }
 
 // Add makes one file of those posts that are new or have a higher standing. They are durable when it returns.
+// Files that cannot be read do not hold it up, since a running seat waits for it.
 func (f *Files) Add(posts []Post) error {
-	return f.use(func() error {
-		var fresh []Post
-		for _, post := range posts {
-			if digest := post.digest(); post.Standing > f.standings[digest] {
-				f.standings[digest], fresh = post.Standing, append(fresh, post)
-			}
-		}
-		if len(fresh) == 0 {
-			return nil
-		}
-		f.additions.Add(1)
-		return f.write(rand.Text()+fileSuffix, fresh)
+	added := false
+	err := f.use(func() error {
+		err := f.add(posts)
+		added = err == nil
+		return err
 	})
+	if added {
+		return nil
+	}
+	return err
+}
+
+func (f *Files) add(posts []Post) error {
+	if err := f.endWaivers(posts); err != nil {
+		return err
+	}
+	var fresh []Post
+	for _, post := range posts {
+		if digest := post.digest(); post.Standing > f.standings[digest] {
+			f.standings[digest], fresh = post.Standing, append(fresh, post)
+		}
+	}
+	if len(fresh) == 0 {
+		return nil
+	}
+	f.additions.Add(1)
+	return f.write(rand.Text()+fileSuffix, fresh)
 }
 
 // Additions grows with each call of Add that writes.
@@ -194,6 +236,8 @@ func (f *Files) Page(after Place, bytes int) (page []Post, err error) {
 				}
 			}
 			slices.SortFunc(best, func(a, b placed) int { return a.at.compare(b.at) })
+			// A post may have been added again while its file could not be read.
+			best = slices.CompactFunc(best, func(a, b placed) bool { return a.at == b.at })
 			size := 0
 			if end := slices.IndexFunc(best, func(p placed) bool { size += len(p.Record); return size >= bytes }); end >= 0 {
 				best, full = slices.Delete(best, end+1, len(best)), true
@@ -210,35 +254,38 @@ func (f *Files) Page(after Place, bytes int) (page []Post, err error) {
 	return page, nil
 }
 
-// revise replaces each file's entries by what change makes of them. change must keep none of their memory.
 func (f *Files) revise(change func(Post) (_ Post, keep bool)) error {
-	return f.use(func() error {
-		standings := maps.Clone(f.standings)
-		for _, name := range slices.Collect(maps.Keys(f.spans)) {
-			posts, err := f.read(name)
-			if err != nil {
-				return err
-			}
-			kept, changed := posts[:0], false
-			for _, post := range posts {
-				digest := post.digest()
-				if post.Standing < standings[digest] {
-					changed = true
-				} else if now, keep := change(post); keep {
-					kept, changed, f.standings[digest] = append(kept, now), changed || now.Standing != post.Standing, now.Standing
-				} else {
-					changed = true
-					delete(f.standings, digest)
-				}
-			}
-			if changed {
-				if err := f.write(name, kept); err != nil {
-					return err
-				}
+	return f.use(func() error { return f.rewrite(change) })
+}
+
+// rewrite replaces each file's entries by what change makes of them. change must keep none of their memory.
+func (f *Files) rewrite(change func(Post) (_ Post, keep bool)) error {
+	standings := maps.Clone(f.standings)
+	for _, name := range slices.Collect(maps.Keys(f.spans)) {
+		posts, err := f.read(name)
+		if err != nil {
+			return err
+		}
+		kept, changed := posts[:0], false
+		for _, post := range posts {
+			digest := post.digest()
+			if post.Standing < standings[digest] {
+				changed = true
+			} else if now, keep := change(post); keep {
+				kept, changed, f.standings[digest] = append(kept, now), changed || now.Standing != post.Standing, now.Standing
+			} else {
+				changed = true
+				delete(f.standings, digest)
+				delete(f.waivers, digest)
 			}
 		}
-		return nil
-	})
+		if changed {
+			if err := f.write(name, kept); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // Drop deletes the entries that are picked, with their text. An entry that has been given up has an erased record.
@@ -255,16 +302,4 @@ func (f *Files) DoubtReplaced(terms []marks.Mark) error {
 		}
 		return post, true
 	})
-}
-
-// GiveUp replaces the posts that are picked by erased records, and returns how many those were.
-func (f *Files) GiveUp(pick func(Post) bool) (count int, err error) {
-	err = f.revise(func(post Post) (Post, bool) {
-		if post.Standing != givenUp && pick(post) {
-			count++
-			post.Record, post.Standing = chain.AppendErased(nil, post.Record), givenUp
-		}
-		return post, true
-	})
-	return count, err
 }

@@ -6,10 +6,13 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/shardline/shardline/internal/proto/chain"
 )
@@ -22,7 +25,7 @@ func postOf(n int, standing Standing) Post {
 	return Post{Channel: "room", Record: chain.AppendRecord(nil, fields), Standing: standing}
 }
 
-func openOn(disk vfs.FS) *Files { return Open(disk, "/data", 0, slog.New(slog.DiscardHandler)) }
+func openOn(disk vfs.FS) *Files { return Open(disk, "/data", 0, Roll{}, slog.New(slog.DiscardHandler)) }
 
 func newDisk(t *testing.T) *vfs.MemFS {
 	disk := vfs.NewCrashableMem()
@@ -55,7 +58,7 @@ func expectPosts(t *testing.T, f *Files, want ...Post) {
 		t.Fatalf("the files have %d posts, and not the %d expected in their order", len(got), len(want))
 	}
 	due := len(slices.DeleteFunc(got, func(p Post) bool { return p.Standing != Saved }))
-	if counts, known := f.Counts(); !known || counts != (Counts{due, len(want) - due}) {
+	if counts, known := f.Counts(); !known || counts != (Counts{Due: due, Doubtful: len(want) - due}) {
 		t.Fatalf("the counts are %+v", counts)
 	}
 }
@@ -95,7 +98,7 @@ func TestDroppingAndGivingUpTakeTheTextOffTheDisk(t *testing.T) {
 	must(t, f.Add([]Post{postOf(1, Doubtful), postOf(2, Doubtful)}))
 	must(t, f.Add(all))
 	must(t, f.Drop(func(p Post) bool { return p.Record.ID().Seq() == 1 }))
-	count, err := f.GiveUp(func(p Post) bool { return p.Standing == Saved })
+	count, err := f.GiveUp(1, func(p Post) bool { return p.Standing == Saved })
 	if must(t, err); count != 1 {
 		t.Fatalf("%d posts were given up", count)
 	}
@@ -128,5 +131,87 @@ func TestADamagedByteCostsOnePostAndNoTextPassesForAnEntry(t *testing.T) {
 		expectPosts(t, f, all[0], all[2])
 		must(t, f.Add(all))
 		expectPosts(t, f, all...)
+	}
+}
+
+func TestAFileThatCannotBeReadHoldsUpNeitherAnAdditionNorAPurge(t *testing.T) {
+	disk := newDisk(t)
+	must(t, openOn(disk).Add([]Post{postOf(1, Saved)}))
+	bad, failing := contents(t, disk), true
+	must(t, openOn(disk).Add([]Post{postOf(2, Saved)}))
+	f := openOn(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if failing && bad[op.Path] != nil && op.Kind == errorfs.OpFileRead {
+			return syscall.EIO
+		}
+		return nil
+	})))
+	must(t, f.Add([]Post{postOf(3, Doubtful)}))
+	dropErr := f.Drop(func(p Post) bool { return p.Record.ID().Seq() == 2 })
+	_, pageErr := f.Page(Place{}, 1<<20)
+	if _, known := f.Counts(); known || dropErr == nil || pageErr == nil || f.IsEmpty() {
+		t.Errorf("the file goes unnoticed: the counts are known: %v, and the errors are %v and %v", known, dropErr, pageErr)
+	}
+	failing = false
+	expectPosts(t, f, postOf(1, Saved), postOf(3, Doubtful))
+}
+
+func TestAPostThatWasGivenUpIsStrandedAgainOnlyIfTheShardHasServedItSince(t *testing.T) {
+	const givenUpIn = 2
+	copyOf := func(standing Standing, stamp chain.Stamp, epoch, servedIn uint32) Post {
+		post := postOf(5, standing)
+		post.Record, post.ServedIn = chain.AppendWithID(nil, post.Record, chain.NewID(stamp, 0, epoch, post.Record.ID().Seq())), servedIn
+		return post
+	}
+	for name, c := range map[string]struct {
+		seen  Post
+		again bool
+	}{
+		"the same copy":                 {seen: copyOf(Saved, 5, 0, 1)},
+		"a rival's copy":                {seen: copyOf(Saved, 5, 0, givenUpIn)},
+		"an earlier retry":              {seen: copyOf(Saved, 6, 1, 1)},
+		"a later attempt that is lost":  {seen: copyOf(Doubtful, 7, 0, 0)},
+		"a retry that was saved since":  {seen: copyOf(Saved, 7, givenUpIn, 0), again: true},
+		"the post, back from a restore": {seen: copyOf(Saved, 5, 0, givenUpIn+1), again: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			disk := newDisk(t)
+			f := openOn(disk)
+			must(t, f.Add([]Post{postOf(5, Saved)}))
+			_, err := f.GiveUp(givenUpIn, func(Post) bool { return true })
+			must(t, err)
+			for _, f := range []*Files{openOn(disk.CrashClone(vfs.CrashCloneCfg{})), f} {
+				must(t, f.Add([]Post{c.seen}))
+				expectPosts(t, f, map[bool][]Post{true: {c.seen}}[c.again]...)
+			}
+		})
+	}
+}
+
+func TestPostsThatGoWithADataFolderAreMissedUntilTheyReturnOrAreGivenUp(t *testing.T) {
+	roll := Roll{Path: filepath.Join(t.TempDir(), "roll"), Owner: "b1"}
+	misses := func(disk vfs.FS, roll Roll) bool {
+		f := Open(disk, "/data", 0, roll, slog.New(slog.DiscardHandler))
+		must(t, f.Load())
+		counts, _ := f.Counts()
+		return counts.Vanished
+	}
+	first, second := newDisk(t), newDisk(t)
+	f := Open(first, "/data", 0, roll, slog.New(slog.DiscardHandler))
+	must(t, f.Add([]Post{postOf(1, Doubtful)}))
+	must(t, f.Add([]Post{postOf(2, Saved)}))
+	if must(t, f.Drop(Post.Due)); misses(second, roll) {
+		t.Error("it misses a post that was settled, or a doubtful one")
+	}
+	must(t, f.Add([]Post{postOf(3, Saved)}))
+	f = Open(second, "/data", 0, roll, slog.New(slog.DiscardHandler))
+	if must(t, f.Add([]Post{postOf(4, Saved)})); !misses(second, roll) {
+		t.Error("a new disk misses nothing")
+	}
+	if must(t, f.Drop(Post.Due)); misses(first, roll) || misses(second, Roll{roll.Path, "b2"}) {
+		t.Error("the old disk misses a post, or another bridge does")
+	}
+	_, err := f.GiveUp(1, func(Post) bool { return true })
+	if counts, _ := f.Counts(); err != nil || counts.Vanished || misses(second, roll) {
+		t.Errorf("it misses a post that has been given up: %v", err)
 	}
 }

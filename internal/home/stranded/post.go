@@ -26,7 +26,7 @@ const (
 	Logged
 	// Saved is a post that was a record.
 	Saved
-	// givenUp has an erased record, which keeps the post from being added again.
+	// givenUp has an erased record, which keeps the copies that its waiver covers from being added again.
 	givenUp
 )
 
@@ -37,6 +37,8 @@ type Post struct {
 	Standing Standing
 	// Entry is set for a Logged post.
 	Entry Entry
+	// ServedIn is the epoch of the copy that has the record, where that is known. It is not stored.
+	ServedIn uint32
 }
 
 // Due reports whether the post may have been acknowledged, and has not been given up.

@@ -6,6 +6,8 @@ type State struct {
 	Epoch    uint32 `json:"epoch"`
 	Due      int    `json:"due,omitempty"`
 	Doubtful int    `json:"doubtful,omitempty"`
+	// Vanished is set if it had due posts in files that its data folder no longer has.
+	Vanished bool `json:"vanished,omitempty"`
 	// Unsifted is set while the bridge has an idle copy that it has not sifted in that epoch, or cannot read its Files.
 	// The counts may then be too low.
 	Unsifted bool `json:"unsifted,omitempty"`

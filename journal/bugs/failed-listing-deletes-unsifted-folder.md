@@ -1,0 +1,11 @@
+# A failed listing made a bridge take a `damaged-N` folder for empty, and delete it
+
+**State:** fixed
+
+**Found** by a model-run tester. The folder had the only copy of ten posts.
+
+**Cause.** The listing's error was dropped, and no files pass every proof.
+
+**Fix.** The function that deletes lists the folder itself, and asks about each file. See [the design](../failed-reads.md).
+
+**Test.** `TestNoFailedReadLetsAnUnsiftedFolderBeErased`. It was written after the fix, since the function's form changed. The tester's script showed the bug before.
