@@ -15,12 +15,18 @@ import (
 
 	"github.com/shardline/shardline/internal/base/logqueue"
 	"github.com/shardline/shardline/internal/link"
+	"github.com/shardline/shardline/internal/link/lobby"
 )
 
 const (
 	// readTime ends with a request's body, so it does not limit a stream.
 	readTime = 10 * time.Second
 	idleTime = 5 * time.Minute
+	// headBytes has room for the cookies that a browser sends unasked. Only the API's heads, with their bookmarks, are longer.
+	headBytes = 64 << 10
+	// These are for all strangers' requests at one port together.
+	strangersBytes    = 8 << 20
+	apiStrangersBytes = 64 << 20
 )
 
 // RunAsNode adds a node's logging flags, and has the command run with that log. Nothing that happens
@@ -55,7 +61,13 @@ func Listen(flag, address string) (listener net.Listener, err error) {
 
 // ServeHTTP serves a listener, if there is one, until stop is called.
 func ServeHTTP(listener net.Listener, handler http.Handler, logger *slog.Logger) (stop func()) {
-	return serve(listener, &http.Server{Handler: handler, ReadTimeout: readTime}, logger)
+	limits := lobby.Limits{Bytes: strangersBytes, PerConnection: lobby.ConnectionBytes}
+	return serve(listener, &http.Server{Handler: handler, ReadTimeout: readTime, MaxHeaderBytes: headBytes}, limits, logger)
+}
+
+// ServeWeb is ServeHTTP for a listener behind a door, which bounds the number of connections.
+func ServeWeb(listener net.Listener, handler http.Handler, logger *slog.Logger) (stop func()) {
+	return serve(listener, &http.Server{Handler: handler, ReadTimeout: readTime, MaxHeaderBytes: headBytes}, lobby.Limits{Bytes: strangersBytes}, logger)
 }
 
 // serveAPI is ServeHTTP for a peer's own apps. Their pools keep spare connections that have never been used, and a
@@ -67,13 +79,14 @@ func serveAPI(listener net.Listener, handler http.Handler, logger *slog.Logger) 
 			_ = conn.SetReadDeadline(time.Now().Add(readTime))
 		}
 	}
-	return serve(listener, &http.Server{Handler: handler, ReadHeaderTimeout: idleTime, ConnState: timeBody}, logger)
+	return serve(listener, &http.Server{Handler: handler, ReadHeaderTimeout: idleTime, ConnState: timeBody}, lobby.Limits{Bytes: apiStrangersBytes}, logger)
 }
 
-func serve(listener net.Listener, server *http.Server, logger *slog.Logger) (stop func()) {
+func serve(listener net.Listener, server *http.Server, limits lobby.Limits, logger *slog.Logger) (stop func()) {
 	server.IdleTimeout, server.ErrorLog = idleTime, slog.NewLogLogger(logger.Handler(), slog.LevelDebug)
 	if listener != nil {
-		go func() { _ = server.Serve(listener) }()
+		guarded := lobby.Guard(server, listener, limits)
+		go func() { _ = server.Serve(guarded) }()
 	}
 	return func() {
 		// Requests that the node's closing has ended get a moment to say so.

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -76,4 +77,25 @@ func TestAClientThatWritesBeforeItReadsGetsItsRefusal(t *testing.T) {
 			t.Errorf("the status is %d", status)
 		}
 	})
+}
+
+func TestEveryServerClosesAStrangerWhoseHeadersWouldFillItsMemory(t *testing.T) {
+	const strangers = 100
+	head := "GET / HTTP/1.1\r\nHost: localhost\r\n" + strings.Repeat("a:\n", 15_000)
+	for name, serve := range map[string]func(net.Listener, http.Handler, *slog.Logger) func(){"admin": ServeHTTP, "web": ServeWeb, "API": serveAPI} {
+		synctest.Test(t, func(t *testing.T) {
+			listener, closed := make(pipes), make(chan error, strangers)
+			defer serve(listener, http.NotFoundHandler(), slog.New(slog.DiscardHandler))()
+			for range strangers {
+				near, far := net.Pipe()
+				defer near.Close()
+				listener <- far
+				_, _ = io.WriteString(near, head)
+				go func() { _, err := io.ReadAll(near); closed <- err }()
+			}
+			if synctest.Wait(); len(closed) < strangers/2 {
+				t.Errorf("%s: %d of %d were closed", name, len(closed), strangers)
+			}
+		})
+	}
 }

@@ -2,9 +2,11 @@ package link
 
 import (
 	"crypto/tls"
+	"errors"
 	"net"
 	"testing"
 
+	"github.com/shardline/shardline/internal/link/records"
 	"github.com/shardline/shardline/internal/proto/identity"
 )
 
@@ -51,5 +53,24 @@ func TestOnlyAPeersDialsGoWithoutThePostQuantumKeyExchange(t *testing.T) {
 				t.Errorf("they used %v, want %v", got, c.want)
 			}
 		})
+	}
+}
+
+func TestADialEndsIfItsAnswerHasALongCertificate(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	server, _ := NewEndpoint(identity.Generate(), nil)
+	server.config.Certificates[0].Certificate = [][]byte{make([]byte, 250_000)}
+	go func() {
+		if conn, err := listener.Accept(); err == nil {
+			_, _ = server.Accept(t.Context(), conn)
+		}
+	}()
+	client, _ := NewEndpoint(identity.Generate(), nil)
+	if _, err := client.Dial(t.Context(), listener.Addr().String(), identity.Key{}); !errors.Is(err, records.ErrLongHandshake) {
+		t.Error(err)
 	}
 }

@@ -48,6 +48,12 @@ func (b Budget) MemTable() int { return b.part(1) }
 // Links is how many links of peers fit. What is left over is for queues and the collector's slack.
 func (b Budget) Links() int { return int(min(cmp.Or(b, Ample)/3/linkBytes, math.MaxInt32)) }
 
+// Callers is how many connections may be open: those links, and some that wait to come in.
+func (b Budget) Callers() int {
+	links := max(cmp.Or(b, Ample), Least).Links()
+	return links + min(links/8, math.MaxInt32-links)
+}
+
 // Channels is for peers' subscriptions and watches. It grows with the links.
 func (b Budget) Channels() int { return int(min(cmp.Or(b, Ample)/6, math.MaxInt)) }
 

@@ -38,12 +38,18 @@ func shareFiles(limit, bridges int) (s fileShares) {
 	return s
 }
 
+// withinMemory bounds the connections too, since one that has shown no grant yet takes as much as a link.
+func (s fileShares) withinMemory(callers int) fileShares {
+	s.door = min(s.door, s.forBridges+callers)
+	return s
+}
+
 // limitLinks sets up what shares the machine's descriptors, packets and processors among the links.
 func (srv *Server) limitLinks(shares fileShares) {
 	if wanted := srv.config.Map.Limits.BridgeLinks; shares.peerLinks < wanted {
 		srv.config.Logger.Warn("the limit on open files or on memory allows fewer links of peers than the map does", "links", shares.peerLinks, "map", wanted)
 	}
-	srv.PeerLinks = shares.peerLinks
+	srv.PeerLinks, shares = shares.peerLinks, shares.withinMemory(srv.config.Memory.Callers())
 	srv.Scheduler = link.NewScheduler(schedule.ForThreads(runtime.GOMAXPROCS(0)), srv.Hub.Behind)
 	srv.Endpoint.Trunks = srv.Scheduler
 	srv.Door = link.NewDoor(link.DoorLimits{Scheduler: srv.Scheduler, Connections: shares.door, ForBridges: shares.forBridges})

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/link/lobby"
 )
 
 // attachWait is how long a request waits for a peer that is still joining. With the 13 s that a
@@ -80,6 +81,7 @@ func (s *Server) serve(w http.ResponseWriter, r *http.Request) error {
 		w.Header().Set("WWW-Authenticate", "Bearer")
 		return problemf(CodeUnauthorized, "send this peer's token as Authorization: Bearer TOKEN")
 	}
+	lobby.Admit(r)
 	methods, found := routes[r.URL.Path]
 	if !found {
 		return problemf(CodeNotFound, "there is nothing at %.80q", r.URL.Path)

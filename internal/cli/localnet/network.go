@@ -14,6 +14,7 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"github.com/shardline/shardline/internal/link/lobby"
 	"github.com/shardline/shardline/web"
 )
 
@@ -83,6 +84,7 @@ func (n *Network) start(ctx context.Context) (err error) {
 }
 
 func (n *Network) servePage(address string) error {
+	const pageCallersBytes = 64 << 20
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return err
@@ -95,7 +97,8 @@ func (n *Network) servePage(address string) error {
 		config.Gateways, config.Admins = append(config.Gateways, gateway.Web), append(config.Admins, gateway.Admin)
 	}
 	n.Page, n.page.Handler = "http://"+address, web.Handler(config)
-	go func() { _ = n.page.Serve(listener) }()
+	guarded := lobby.Guard(&n.page, listener, lobby.Limits{Bytes: pageCallersBytes, PerConnection: lobby.ConnectionBytes})
+	go func() { _ = n.page.Serve(guarded) }()
 	return nil
 }
 

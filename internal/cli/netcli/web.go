@@ -78,12 +78,12 @@ func (p webPort) serve(node webServer, logger *slog.Logger) (stop func()) {
 	listener := node.WebListener(link.WithProxyProtocol(p.listener, p.proxies.protocol))
 	handler := link.WithForwardedFor(node.WebHandler(), p.proxies.forwarding)
 	if p.certificate == nil {
-		return cli.ServeHTTP(listener, handler, logger)
+		return cli.ServeWeb(listener, handler, logger)
 	}
 	reloading, stopReloading := context.WithCancel(context.Background())
 	go p.certificate.keepReloading(reloading, logger)
-	stopSenders := cli.ServeHTTP(node.SendersListener(p.certificate.config()), node.WebHandler(), logger)
-	stopWeb := cli.ServeHTTP(link.SecureWeb(listener, p.certificate.config()), handler, logger)
+	stopSenders := cli.ServeWeb(node.SendersListener(p.certificate.config()), node.WebHandler(), logger)
+	stopWeb := cli.ServeWeb(link.SecureWeb(listener, p.certificate.config()), handler, logger)
 	return func() {
 		stopWeb()
 		stopSenders()

@@ -12,6 +12,7 @@ import (
 
 	"github.com/golang-jwt/jwt/v5"
 
+	"github.com/shardline/shardline/internal/link/lobby"
 	"github.com/shardline/shardline/internal/proto/identity"
 )
 
@@ -33,7 +34,10 @@ func BackupHandler(bridge identity.Key, backup func(ctx context.Context, dir str
 			jwt.WithValidMethods([]string{jwt.SigningMethodEdDSA.Alg()}), jwt.WithExpirationRequired(), jwt.WithAudience(backupAudience))
 		if err != nil {
 			http.Error(w, "the order is not signed with this bridge's key: "+err.Error(), http.StatusForbidden)
-		} else if err := backup(r.Context(), order.Subject); err != nil {
+			return
+		}
+		lobby.Admit(r)
+		if err := backup(r.Context(), order.Subject); err != nil {
 			http.Error(w, err.Error(), http.StatusInternalServerError)
 		}
 	})

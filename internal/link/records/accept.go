@@ -13,6 +13,16 @@ import (
 // mostTickets is how many records crypto/tls may have sent under the keys for data by the end of its handshake.
 const mostTickets = 4
 
+// HandshakeBytes bounds what the other end sends in a handshake, of which crypto/tls would hold 256 KiB. A browser's
+// greeting has about 2 KB and may come twice, and a node's certificate has 200 bytes.
+const HandshakeBytes = 8 << 10
+
+// dataRecordBytes is the largest record of TLS 1.2, with room for a change of keys before it.
+const dataRecordBytes = 19 << 10
+
+// ErrLongHandshake ends one that would pass HandshakeBytes.
+var ErrLongHandshake = errors.New("the other end's part of the handshake is too long")
+
 var errUnknownNumber = errors.New("crypto/tls seals with other keys than those that it has logged")
 
 // Acceptor does the handshakes of one server.
@@ -34,9 +44,9 @@ func NewAcceptor(config *tls.Config) Acceptor {
 	return Acceptor{outer}
 }
 
-// Accept returns a Conn or, for another cipher than TLS 1.3's AES, a tls.Conn. It closes nothing.
+// Accept returns a Conn or, for another cipher than TLS 1.3's AES, that of crypto/tls. It closes nothing.
 func (a Acceptor) Accept(conn net.Conn) (net.Conn, tls.ConnectionState, error) {
-	h := &handshake{Conn: conn}
+	h := &handshake{Conn: conn, most: HandshakeBytes}
 	secured := tls.Server(h, a.config)
 	if err := secured.HandshakeContext(context.Background()); err != nil {
 		return nil, tls.ConnectionState{}, err
@@ -44,8 +54,26 @@ func (a Acceptor) Accept(conn net.Conn) (net.Conn, tls.ConnectionState, error) {
 	if own, err := h.takeOver(secured); !errors.Is(err, errOtherSuite) {
 		return own, secured.ConnectionState(), err
 	}
-	h.secrets = secrets{}
-	return secured, secured.ConnectionState(), nil
+	return h.leaveTo(secured), secured.ConnectionState(), nil
+}
+
+func (h *handshake) leaveTo(secured *tls.Conn) otherSuite {
+	h.secrets, h.announced, h.most = secrets{}, 0, dataRecordBytes
+	return otherSuite{secured, h}
+}
+
+// otherSuite bounds the messages that may follow a handshake, which crypto/tls would gather as it does a certificate.
+type otherSuite struct {
+	*tls.Conn
+	below *handshake
+}
+
+func (o otherSuite) Read(p []byte) (int, error) {
+	count, err := o.Conn.Read(p)
+	if count > 0 {
+		o.below.announced = 0
+	}
+	return count, err
 }
 
 // handshake lies under crypto/tls. No read crosses the end of a record, so crypto/tls has none of those that follow the client's Finished.
@@ -55,6 +83,8 @@ type handshake struct {
 	inbound inbound
 	// left is what crypto/tls has yet to get of the current record.
 	left int
+	// announced is the size of the records that have brought no data yet, and most is its bound, or 0.
+	announced, most int
 	// kept gets the writes in place of the network, if it is set.
 	kept *bytes.Buffer
 }
@@ -65,6 +95,9 @@ func (h *handshake) Read(p []byte) (int, error) {
 			return 0, err
 		}
 		h.left = h.inbound.recordBytes()
+		if err := h.countRecord(); err != nil {
+			return 0, err
+		}
 	}
 	if err := h.inbound.need(h.Conn, 1); err != nil {
 		return 0, err
@@ -73,6 +106,17 @@ func (h *handshake) Read(p []byte) (int, error) {
 	h.left -= count
 	h.inbound.releaseIfEmpty()
 	return count, nil
+}
+
+// countRecord leaves it to crypto/tls to refuse one that begins with a letter, since a caller in plain HTTP gets an answer.
+func (h *handshake) countRecord() error {
+	if h.most == 0 || h.announced == 0 && h.inbound.unread[0] >= 'A' {
+		return nil
+	}
+	if h.announced += h.left; h.announced > h.most {
+		return ErrLongHandshake
+	}
+	return nil
 }
 
 func (h *handshake) Write(p []byte) (int, error) {
