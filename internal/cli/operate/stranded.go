@@ -95,7 +95,24 @@ func (r Report) strandedIn(shard uint32, describe ...func(Report, uint32) string
 
 // Stranded lists the running bridges that have, or may have, saved posts which a shard lacks.
 func (s Survey) Stranded() []string {
+	if s.hasBridgeTooOldToSift() {
+		return s.eachStranded(Report.due, Report.vanished)
+	}
 	return s.eachStranded(Report.due, Report.vanished, Report.unsiftedEnded)
+}
+
+// hasBridgeTooOldToSift means that an upgrade is under way, and that no wait need end a sifting.
+func (s Survey) hasBridgeTooOldToSift() bool {
+	return slices.ContainsFunc(s, func(r Report) bool { return r.Status != nil && r.Status.Stranded == nil })
+}
+
+func (s Survey) siftingsAwaitingUpgrade() (warnings []string) {
+	for _, sentence := range s.eachStranded(Report.unsiftedEnded) {
+		if s.hasBridgeTooOldToSift() {
+			warnings = append(warnings, sentence+": it can do so once the holders are upgraded")
+		}
+	}
+	return warnings
 }
 
 // Doubtful lists those that have posts which may never have been saved.
@@ -109,7 +126,9 @@ func (s Survey) unsifted(shard uint32) (sentences []string) {
 }
 
 // Sifting reports whether a bridge has yet to count the posts that a force has stranded with it.
-func (s Survey) Sifting() bool { return len(s.eachStranded(Report.unsiftedEnded)) > 0 }
+func (s Survey) Sifting() bool {
+	return len(s.eachStranded(Report.unsiftedEnded)) > 0 && !s.hasBridgeTooOldToSift()
+}
 
 // checkNoneStranded keeps a running bridge in the map while it has such posts, since a retired key never returns.
 func (s Survey) checkNoneStranded(m, draft *netmap.Map) error {

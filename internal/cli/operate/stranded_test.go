@@ -109,3 +109,14 @@ func TestTheBridgesListsMergeIntoOneByFirstID(t *testing.T) {
 		t.Errorf("the list is %q", got)
 	}
 }
+
+func TestAnUnsiftedCopyIsOnlyAWarningWhileABridgeIsTooOldToAnswer(t *testing.T) {
+	waiting := Report{Name: "new", Status: statusWith(stranded.State{Unsifted: true, UnsiftedEnded: true})}
+	for _, other := range []*bridge.Status{{}, statusWith(stranded.State{})} {
+		survey, upgraded := Survey{waiting, {Name: "other", Status: other}}, other.Stranded != nil
+		warns := slices.ContainsFunc(survey.Warnings(new(netmap.Map)), func(warning string) bool { return strings.Contains(warning, "upgraded") })
+		if fails := len(survey.Stranded()) > 0; fails != upgraded || survey.Sifting() != upgraded || warns == upgraded {
+			t.Errorf("upgraded: %v; the check fails: %v; it warns: %v", upgraded, fails, warns)
+		}
+	}
+}

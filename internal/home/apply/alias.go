@@ -19,15 +19,20 @@ import (
 const maxAliases = 64
 
 // AliasesOf returns those that lead from a copy of a post, by its ID and its first ID, to the ID that the post has now.
+// One also leads back, since a force can lose the present ID too, and the next recovery may know only the first.
 func AliasesOf(channel string, post chain.Record, now chain.ID) (aliases []Tombstone) {
 	if wire.IsStateLog(channel) {
 		return nil // Nobody names a write by its ID.
 	}
-	if id := post.ID(); id != now {
-		aliases = append(aliases, newAlias(channel, "", id, now))
+	first := post.FirstID()
+	for _, former := range slices.Compact([]chain.ID{post.ID(), first}) {
+		if former != now {
+			aliases = append(aliases, newAlias(channel, "", former, now))
+		}
 	}
-	if first := post.FirstID(); first != now && first != post.ID() {
-		aliases = append(aliases, newAlias(channel, "", first, now))
+	// The first ID of a doubtful post is only a time, which two can share.
+	if first != now && first.Seq() > 0 {
+		aliases = append(aliases, aliasMadeAt(now, aliasKey(channel, "", now), first))
 	}
 	return aliases
 }
@@ -49,8 +54,12 @@ func MovedByImport(channel string, id chain.ID, tombstones func(Name) ([]Tombsto
 }
 
 func newAlias(channel, claimant string, former, now chain.ID) Tombstone {
-	fields := chain.Fields{ID: chain.NewID(now.Stamp(), now.Shard(), now.Epoch(), 0), User: nobody, Key: aliasKey(channel, claimant, former)}
-	copy(fields.Sender[:], now[:])
+	return aliasMadeAt(now, aliasKey(channel, claimant, former), now)
+}
+
+func aliasMadeAt(made chain.ID, key string, target chain.ID) Tombstone {
+	fields := chain.Fields{ID: chain.NewID(made.Stamp(), made.Shard(), made.Epoch(), 0), User: nobody, Key: key}
+	copy(fields.Sender[:], target[:])
 	return NewTombstone("", chain.AppendRecord(nil, fields), nil)
 }
 
@@ -98,7 +107,7 @@ func (j Judge) FollowAliases(deletion *wire.Content, ends []*savepb.End) error {
 	return nil
 }
 
-// IDsSince returns a message's ID, and all that it has been given since. It reads no record.
+// IDsSince returns a message's ID, and all others to which that leads. It reads no record.
 func (j Judge) IDsSince(channel string, id chain.ID, ends []*savepb.End) ([]chain.ID, error) {
 	ids := []chain.ID{id}
 	for i := 0; i < len(ids) && i < maxAliases; i++ {

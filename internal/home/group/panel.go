@@ -238,10 +238,14 @@ func (h *Host) answererOf(shard uint32, opening *savepb.Vouch) (answerer, error)
 	}, nil
 }
 
+func (s *seat) holder() stranded.Holder {
+	return stranded.Holder{Find: s.disk.Find, Outdates: s.outdates, Cutoff: s.disk.Cutoff(), Horizon: s.disk.Horizon()}
+}
+
 // holds says yes to a head only if the seat has just read all its records.
 func (s *seat) holds(q *savepb.Questions, justChecked bool) (*savepb.Answers, error) {
 	answers := new(savepb.Answers)
-	holder := stranded.Holder{Find: s.disk.Find, Outdates: s.outdates, Cutoff: s.disk.Cutoff(), Horizon: s.disk.Horizon()}
+	holder := s.holder()
 	var aliases []apply.Tombstone
 	for _, post := range q.GetPosts() {
 		held, some, err := holder.Has(post)

@@ -12,7 +12,6 @@ import (
 	"github.com/shardline/shardline/internal/home/store"
 	"github.com/shardline/shardline/internal/home/stranded"
 	"github.com/shardline/shardline/internal/proto/chain"
-	"github.com/shardline/shardline/internal/proto/keyed"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -20,6 +19,8 @@ import (
 const (
 	// recoveryLife is how long the attempts of one call of Save live.
 	recoveryLife = 10 * time.Second
+	// followerMergeTime keeps a holder that is down from holding a recovery up.
+	followerMergeTime = 2 * time.Second
 	// strandedPageBytes of records fit a frame, even if each is small and has a long channel's name beside it.
 	strandedPageBytes = 256 << 10
 )
@@ -35,9 +36,15 @@ type Recovery struct {
 func (h *Host) Recovery(shard, epoch uint32) Recovery { return Recovery{h, shard, epoch} }
 
 // Prepare merges the bridge's deletions with the leader's, and drops the stranded posts that are deleted or that the shard now has.
+// The other holders get them too, if they answer, so that each knows a post's earlier IDs before it applies a write about one.
 func (r Recovery) Prepare(ctx context.Context, leader *netmap.Bridge) error {
 	if err := r.mergeWith(ctx, leader); err != nil {
 		return fmt.Errorf("it cannot merge its deletions with the leader's: %w", err)
+	}
+	for _, holder := range r.host.netmap.Load().Seated(r.shard) {
+		brief, cancel := context.WithTimeout(ctx, followerMergeTime)
+		_ = r.mergeWith(brief, holder)
+		cancel()
 	}
 	return r.host.sifter.AskAgain(ctx, r.shard)
 }
@@ -152,24 +159,23 @@ func (r Recovery) judge(s *seat, post *wire.Stranded) (send *wire.Content, verdi
 		return nil, 0, wire.Problemf(wire.Code_CODE_INVALID, "a stranded post is not of shard %d", r.shard)
 	}
 	var outcome apply.Outcome
-	problem := s.read(r.epoch, func() (err error) {
-		judge := apply.Judge{Find: s.disk.Find, Tombstones: s.disk.Tombstones, Cutoff: s.disk.Cutoff(), Epoch: r.epoch}
-		if judge.Horizon = s.disk.Horizon(); wire.IsStateLog(post.Channel) {
-			if outdated, err := s.outdates(post.Channel, record, keyed.IsClearing(record)); outdated || err != nil {
-				return err
-			}
+	problem := s.read(r.epoch, func() error {
+		// The holders' own rule, or a post would be listed by nobody and yet be kept.
+		asked := stranded.Post{Channel: post.Channel, Record: record, Standing: stranded.Saved}
+		if held, _, err := s.holder().Has(asked.Question()); held || err != nil {
+			return err
 		}
+		judge := apply.Judge{Find: s.disk.Find, Tombstones: s.disk.Tombstones, Cutoff: s.disk.Cutoff(), Epoch: r.epoch, Horizon: s.disk.Horizon()}
 		if send, err = judge.SendAgain(post.Channel, record); send == nil || err != nil {
 			return err
 		}
-		judge.CompareReplaced = s.disk.CompareReplaced
 		outcome, err = judge.UsedKey(send)
 		return err
 	})
 	switch {
 	case problem != nil:
 		return nil, 0, problem
-	case send == nil || outcome.Decided() && outcome.Problem == nil:
+	case send == nil:
 		return nil, wire.Recovered_VERDICT_SETTLED, nil
 	case outcome.Decided():
 		return nil, wire.Recovered_VERDICT_KEY_TAKEN, nil

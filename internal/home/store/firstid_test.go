@@ -211,3 +211,17 @@ func TestAPostponedPostIsMadeAgainFromItsLoggedEntry(t *testing.T) {
 		t.Errorf("the post %q is gleaned as %q", post, got)
 	}
 }
+
+func TestAnIDThatALostRecoveryGaveLeadsToThePostOfTheNext(t *testing.T) {
+	t.Parallel()
+	between, last := open(t, vfs.NewMem(), "/data"), open(t, vfs.NewMem(), "/data")
+	between.found(1)
+	last.found(2)
+	last.save("club", "in its place", nil)
+	stranded := between.strandedAt(0, "k")
+	once := between.saveAgain(stranded)
+	ok(between.EachTombstone(func(t apply.Tombstone) error { return Deletions{last.Shard}.Add(t) }))
+	if again := last.saveAgain(stranded); last.followAliases(once.ID()) != again.ID() {
+		t.Errorf("%v leads to %v, and not to %v", once.ID(), last.followAliases(once.ID()), again.ID())
+	}
+}

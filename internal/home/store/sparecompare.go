@@ -69,6 +69,10 @@ func (s *Shard) checkSurvived(key, value []byte, cutoff expiry.Cutoff, latest fu
 		if err = cmp.Or(err, judgeErr); err != nil || all.outdate(write) {
 			return err
 		}
+		// A clearing lives on in its tombstone, as a deletion does.
+		if cleared, err := (endedValues{set: s}).isWithdrawn(write); cleared || err != nil {
+			return err
+		}
 	}
 	return fmt.Errorf("the force has lost messages that this backup has, such as seq %d of channel %.80q", seq, wire.ShownName(channel))
 }

@@ -101,3 +101,16 @@ func TestAFolderOfTheUnreleasedBuildIsRefusedAsItIs(t *testing.T) {
 		t.Errorf("the label has become %x", now)
 	}
 }
+
+func TestASpareWithAValueAndItsClearingIsRedundantThoughAForceHasLostBoth(t *testing.T) {
+	t.Parallel()
+	s := &stateSeat{seat: open(t, vfs.NewMem(), "/data")}
+	ok(s.Write([]*replica.Write{{Hard: &savepb.Hard{Version: 1}}}))
+	s.write("ada", keyed.Write{Name: "topic", Value: []byte("old")})
+	s.write("ada", keyed.Write{Name: "topic", Clears: true})
+	must(s.WriteSpare(t.Context()))
+	must(s.Rebuild(&replica.Write{Rebuild: &replica.Rebuild{}, Hard: &savepb.Hard{Epoch: 1, Version: 1}}))
+	if err := s.CheckSpareRedundant(t.Context(), expiry.Cutoff{}); err != nil {
+		t.Error(err)
+	}
+}

@@ -48,33 +48,37 @@ func (h Holder) Has(q *savepb.PostQuestion) (_ bool, aliases []apply.Tombstone, 
 		}
 	}
 	own, err := h.Find(apply.NameOfRecord(q.Channel, asked))
-	if err != nil || own == nil || own.ID().Stamp() < h.Cutoff.In(q.Channel) || own.Kind() != asked.Kind() {
+	if err != nil || own == nil || own.ID().Stamp() < h.Cutoff.In(q.Channel) || !isRetry(q, asked, own) {
 		return false, nil, err
-	}
-	sum := sha256.Sum256(own.Payload())
-	same := bytes.Equal(sum[:], q.PayloadHash)
-	if own.Erased() {
-		// Another device's retry cannot be told from another text. No recovery could save either, and only a due post gets the operator's eye.
-		same = !q.Due || Post{Record: own}.digest() == Post{Record: asked}.digest()
-	}
-	if !same || !q.Due {
-		return same, nil, nil
+	} else if !q.Due {
+		return true, nil, nil
 	}
 	return true, apply.AliasesOf(q.Channel, asked, own.ID()), nil
 }
 
-// hasWrite says yes once it has read the record of that value or a later one, or if the entry has gone. It says yes to any
+// isRetry reports whether the record under a post's send key is another attempt at it.
+func isRetry(q *savepb.PostQuestion, asked, own chain.Record) bool {
+	if own.Kind() != asked.Kind() {
+		return false
+	} else if own.Erased() {
+		// Another device's retry cannot be told from another text. No recovery could save either, and only a due post gets the operator's eye.
+		return !q.Due || Post{Record: own}.digest() == Post{Record: asked}.digest()
+	}
+	sum := sha256.Sum256(own.Payload())
+	return bytes.Equal(sum[:], q.PayloadHash)
+}
+
+// hasWrite says yes once it has read another attempt at that write or a later write, or if the entry has gone. It says yes to any
 // write without a value. If it lacks the send key of a due one, it returns what holds that key.
 func (h Holder) hasWrite(q *savepb.PostQuestion, asked chain.Record) (outdated bool, held []apply.Tombstone, err error) {
-	if outdated = q.Replaced; !outdated {
+	own, err := h.Find(apply.NameOfRecord(q.Channel, asked))
+	if outdated = q.Replaced || own != nil && isRetry(q, asked, own); !outdated && err == nil {
 		outdated, err = h.Outdates(q.Channel, asked, q.Clears)
 	}
-	if err != nil || !outdated || !q.Due || asked.ID().Stamp() < h.Horizon {
-		return outdated, nil, err
-	}
-	own, err := h.Find(apply.NameOfRecord(q.Channel, asked))
-	if own == nil && err == nil {
+	if err != nil || !outdated {
+		return false, nil, err
+	} else if own == nil && q.Due && asked.ID().Stamp() >= h.Horizon {
 		held = append(held, apply.HoldKeyOf(q.Channel, asked))
 	}
-	return err == nil, held, err
+	return true, held, nil
 }

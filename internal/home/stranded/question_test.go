@@ -5,6 +5,7 @@ import (
 
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 func TestADeletedRetryFromAnotherDeviceSettlesOnlyADoubtfulPost(t *testing.T) {
@@ -17,6 +18,32 @@ func TestADeletedRetryFromAnotherDeviceSettlesOnlyADoubtfulPost(t *testing.T) {
 	for _, post := range []Post{due, due.InDoubt()} {
 		if held, _, err := holder.Has(post.Question()); err != nil || held == post.Due() {
 			t.Errorf("a post with the standing %d is settled: %v, %v", post.Standing, held, err)
+		}
+	}
+}
+
+func TestAWriteIsSettledByAnEarlierAttemptOfItsOwn(t *testing.T) {
+	t.Parallel()
+	fields := chain.Fields{ID: chain.NewID(200, 0, 0, 1), Kind: wire.Kind_KIND_STATE, User: "ada", Key: "k", Payload: []byte("value")}
+	repeat := Post{Channel: wire.StateLog("club"), Record: chain.AppendRecord(nil, fields), Standing: Saved}
+	fields.ID = chain.NewID(100, 0, 1, 1)
+	first := chain.Record(chain.AppendRecord(nil, fields))
+	fields.Payload = []byte("other")
+	for name, c := range map[string]struct {
+		own  chain.Record
+		want bool
+	}{
+		"that attempt":           {first, true},
+		"that attempt, replaced": {chain.AppendErased(nil, first), true},
+		"another value":          {chain.AppendRecord(nil, fields), false},
+		"nothing":                {nil, false},
+	} {
+		holder := Holder{
+			Find:     func(apply.Name) (chain.Record, error) { return c.own, nil },
+			Outdates: func(string, chain.Record, bool) (bool, error) { return false, nil },
+		}
+		if held, _, err := holder.Has(repeat.Question()); err != nil || held != c.want {
+			t.Errorf("with %s under its key, it is settled: %v, %v", name, held, err)
 		}
 	}
 }
