@@ -8,7 +8,7 @@ tables took the file for empty. Listings and `stat` had the same fault in nine p
 **The design.**
 
 - `Folder.readRaw` is the only reader of files past Pebble, notes included. Its answer is whole, damaged for good, or
-  `errMayComeBack`. One clock for each file's sectors serves all callers, so they wait side by side.
+  `ErrMayComeBack`. One clock for each file's sectors serves all callers, so they wait side by side.
 - `Store.EraseAside` lists the folder itself, and deletes it only if every file that it finds has been sifted. A failed
   listing keeps the folder.
 - A file is another `IdleFile` once sectors that counted as lost can be read again. The proof before a deletion reads it, so

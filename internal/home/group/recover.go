@@ -48,6 +48,9 @@ func (c *check) recoverCopy() {
 		case errors.Is(err, store.ErrNoRemains) || c.ctx.Err() != nil:
 			c.logger.Warn("the shard was not recovered", "error", err)
 			return
+		case errors.Is(err, store.ErrMayComeBack):
+			// The shard is down, and the disk may be back at any moment.
+			pause = mendRest
 		}
 		c.logger.Error("the shard cannot be recovered from damaged data yet", "error", err)
 		rest(c.ctx, pause)

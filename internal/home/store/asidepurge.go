@@ -187,7 +187,7 @@ func (p *AsidePurge) purgeFile(path string, chooser *asideChooser) error {
 	chooser.merges, chooser.clues = !p.merged[path], newClues()
 	p.mu.Unlock()
 	file, readErr := folder.readRaw(path)
-	if readErr != nil && !errors.Is(readErr, errMayComeBack) {
+	if readErr != nil && !errors.Is(readErr, ErrMayComeBack) {
 		return readErr
 	} else if err := file.checkMostlyRead(path); err != nil {
 		return err

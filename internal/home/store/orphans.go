@@ -57,7 +57,7 @@ func (s *Store) checkNumbering() error {
 func (s *Store) checkOrphans(names []string) error {
 	for _, name := range names {
 		err := s.readFile(s.folder.fs.PathJoin(s.folder.dir, databaseName, name), s.checkOrphanedWrite)
-		if errors.Is(err, errMayComeBack) {
+		if errors.Is(err, ErrMayComeBack) {
 			return damaged("a table that the manifest may have lost: %w", err)
 		} else if err != nil {
 			return err

@@ -21,8 +21,8 @@ const (
 	sectorPatience = 2 * time.Minute
 )
 
-// errMayComeBack marks a reading of which nothing may be concluded.
-var errMayComeBack = errors.New("cannot be read, and may come back")
+// ErrMayComeBack marks a reading of which nothing may be concluded.
+var ErrMayComeBack = errors.New("cannot be read, and may come back")
 
 // reading is a file's content, with zeros for the sectors at the unread offsets.
 type reading struct {
@@ -38,7 +38,7 @@ func (r reading) checkMostlyRead(path string) error {
 	return nil
 }
 
-// readRaw leaves a sector unread without an error only once it is lost. With errMayComeBack, it returns what it could read.
+// readRaw leaves a sector unread without an error only once it is lost. With ErrMayComeBack, it returns what it could read.
 func (f *Folder) readRaw(path string) (reading, error) {
 	r, err := readSectors(f.fs, path)
 	if errors.Is(err, syscall.EIO) {
@@ -47,7 +47,7 @@ func (f *Folder) readRaw(path string) (reading, error) {
 		return r, err
 	}
 	if !f.sectors.areLost(path, r.unread, time.Now()) {
-		return r, fmt.Errorf("%d sectors of %s %w", len(r.unread), path, errMayComeBack)
+		return r, fmt.Errorf("%d sectors of %s %w", len(r.unread), path, ErrMayComeBack)
 	}
 	return r, nil
 }
