@@ -50,6 +50,8 @@ type Post struct {
 	// inFlight is set while a send of it is open, and inDoubt once one may have saved it unseen.
 	inFlight, inDoubt bool
 	outcome           Pending
+	// repeat has taken its place, since it had failed.
+	repeat *Post
 }
 
 // OpenOutbox opens the outbox in [Options.Dir], and starts to send what an earlier run has left there. It fails if
@@ -109,8 +111,8 @@ func (o *Outbox) Send(channel string, payload []byte, options ...SendOption) (*P
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	post := o.admit(stored)
-	if twin != nil {
-		post.inDoubt = twin.inDoubt
+	if post.inDoubt = o.spool.InDoubt(stored); twin != nil {
+		post.inDoubt, twin.repeat = post.inDoubt || twin.inDoubt, post
 		o.forget(twin)
 		// A failed post that stays is listed again, and never sent.
 		_ = o.spool.Drop(twin.stored.Number)
@@ -218,7 +220,8 @@ func (p *Post) Err() error {
 }
 
 // Cancel takes the post out of the outbox and the folder, also offline. It reports whether the post is, or may yet
-// be, in its channel all the same. After an error the post stays in the outbox.
+// be, in its channel all the same. If it has failed and been sent again, Cancel acts on that repeat.
+// After an error the post stays in the outbox.
 func (p *Post) Cancel() (maybeSaved bool, err error) {
 	o := p.outbox
 	o.writing.Lock()
@@ -226,14 +229,28 @@ func (p *Post) Cancel() (maybeSaved bool, err error) {
 	if o.isClosed() {
 		return true, ErrClosed
 	}
+	for p.repeat != nil {
+		p = p.repeat
+	}
+	o.mu.Lock()
+	doubted := p.inFlight || p.inDoubt
+	o.mu.Unlock()
+	if doubted {
+		o.spool.Doubt(p.stored)
+	}
 	if err := o.spool.Remove(p.stored.Number); err != nil {
 		return true, err
 	}
 	o.mu.Lock()
-	defer o.mu.Unlock()
 	o.forget(p)
 	p.end(Ack{}, ErrCancelled)
-	return p.inFlight || p.inDoubt || p.outcome.err == nil, nil
+	maybeSaved = p.inFlight || p.inDoubt || p.outcome.err == nil
+	o.mu.Unlock()
+	if maybeSaved {
+		// It may have left meanwhile.
+		o.spool.Doubt(p.stored)
+	}
+	return maybeSaved, nil
 }
 
 // end keeps the first outcome.

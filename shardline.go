@@ -97,7 +97,6 @@ type Peer struct {
 	log     logqueue.Handler
 	// followers counts the calls of FollowState that run.
 	followers atomic.Int32
-	writes    writeOrder
 
 	// keeping guards what follows it.
 	keeping sync.Mutex

@@ -145,7 +145,7 @@ func (w *webLinks) sign(id wire.LinkID, send *wire.Send) {
 	config := &w.peer.config
 	send.Signature = ed25519.Sign(config.Key, chain.SendStatement(config.Network, send.Content))
 	if r := w.receipts[id]; r != nil {
-		send.WantsReceipt, r.awaited[send.Attempt] = true, awaitedReceipt{send.Signature, send.Epoch}
+		send.WantsReceipt, r.awaited[send.Attempt] = true, awaitedReceipt{send.Signature, send.Epoch, send.Later()}
 	}
 }
 
@@ -172,13 +172,14 @@ type receipts struct {
 type awaitedReceipt struct {
 	sendSignature []byte
 	epoch         uint32
+	later         []*wire.LaterWrite
 }
 
 // admit counts only an attempt's first answer.
 func (r *receipts) admit(ack *wire.Ack) (bool, error) {
 	send, awaited := r.awaited[ack.Attempt]
 	delete(r.awaited, ack.Attempt)
-	if awaited && ack.Problem == nil && !r.bridge.Verify(chain.ReceiptStatement(send.sendSignature, send.epoch, ack), ack.Signature) {
+	if awaited && ack.Problem == nil && !r.bridge.Verify(chain.ReceiptStatement(send.sendSignature, send.epoch, ack, send.later...), ack.Signature) {
 		return false, errors.New("a receipt is forged, or its bridge needs an upgrade to sign it")
 	}
 	return awaited, nil

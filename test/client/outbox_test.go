@@ -153,3 +153,52 @@ func signOutDuringAnOutage(t *testing.T, network *testnet.Network, other string)
 		t.Errorf("the post got %v, and was saved as %v's", post.Err(), authors)
 	}
 }
+
+func TestARepeatOfAPostThatWasCancelledInDoubtMayBeSavedAfterARestart(t *testing.T) {
+	testnet.OnVirtualTime(t, outboxNetwork, func(t *testing.T, network *testnet.Network) {
+		dir := t.TempDir()
+		peer := openDesktop(t, network, dir, "ada", access.Everything())
+		outbox := must(peer.OpenOutbox("ada"))(t)
+		time.Sleep(10 * time.Second)
+		network.Cables.Cut(func(_, to string) bool { return to == testnet.Peers })
+		post := must(outbox.Send("lobby", []byte("hello")))(t)
+		time.Sleep(time.Second)
+		first := must(post.Cancel())(t)
+		must(0, peer.Close())(t)
+
+		outbox = must(openDesktop(t, network, dir, "ada", access.Everything()).OpenOutbox("ada"))(t)
+		again := must(must(outbox.Send("lobby", []byte("hello"), shardline.WithKey(post.Key())))(t).Cancel())(t)
+		other := must(must(outbox.Send("lobby", []byte("hello")))(t).Cancel())(t)
+		network.Cables.Heal()
+		if got := textsIn(t, network, "lobby"); len(got) != 1 || !first || !again || other {
+			t.Errorf("the channel has %v. Maybe saved: the post %v, its repeat %v, another post %v", got, first, again, other)
+		}
+	})
+}
+
+func TestTheHandleOfAFailedPostCancelsItsRepeat(t *testing.T) {
+	testnet.OnVirtualTime(t, outboxNetwork, func(t *testing.T, network *testnet.Network) {
+		peer := openDesktop(t, network, t.TempDir(), "ada", access.Scope{Channels: []string{"lobby"}})
+		outbox := must(peer.OpenOutbox("ada"))(t)
+		send := func(key string) *shardline.Post {
+			return must(outbox.Send("club", []byte(key), shardline.WithKey(key)))(t)
+		}
+		saved, regretted := send("saved"), send("regretted")
+		for _, post := range []*shardline.Post{saved, regretted} {
+			if _, err := post.Wait(t.Context()); !isDenial(err) {
+				t.Fatal("the post got", err)
+			}
+		}
+		wider := access.Grant{Identity: peer.Status().Identity, Post: access.Everything()}
+		must(0, peer.AddGrant(must(access.Issue(network.Issuer, "ada", wider, time.Now(), time.Hour))(t)))(t)
+		time.Sleep(time.Second)
+		must(send("saved").Wait(t.Context()))(t)
+		if !must(saved.Cancel())(t) {
+			t.Error("the first handle says that the post is not saved")
+		}
+		repeat := send("regretted")
+		if must(regretted.Cancel())(t); !errors.Is(repeat.Err(), shardline.ErrCancelled) || len(outbox.Posts()) > 0 {
+			t.Errorf("the repeat got %v, and the outbox has %v", repeat.Err(), outbox.Posts())
+		}
+	})
+}

@@ -22,13 +22,14 @@ type linkAttempt struct {
 type signedSend struct {
 	signature []byte
 	epoch     uint32
+	later     []*wire.LaterWrite
 }
 
 func (r *receipts) await(link wire.LinkID, send *wire.Send) {
 	if r.awaited == nil {
 		r.awaited = map[linkAttempt]signedSend{}
 	}
-	r.awaited[linkAttempt{link, send.Attempt}] = signedSend{bytes.Clone(send.Signature), send.Epoch}
+	r.awaited[linkAttempt{link, send.Attempt}] = signedSend{bytes.Clone(send.Signature), send.Epoch, send.Later()}
 }
 
 func (r *receipts) sign(key ed25519.PrivateKey, link wire.LinkID, ack *wire.Ack) {
@@ -38,7 +39,7 @@ func (r *receipts) sign(key ed25519.PrivateKey, link wire.LinkID, ack *wire.Ack)
 		return
 	}
 	if delete(r.awaited, name); ack.Problem == nil {
-		ack.Signature = ed25519.Sign(key, chain.ReceiptStatement(send.signature, send.epoch, ack))
+		ack.Signature = ed25519.Sign(key, chain.ReceiptStatement(send.signature, send.epoch, ack, send.later...))
 	}
 }
 

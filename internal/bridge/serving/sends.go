@@ -110,7 +110,7 @@ func (s *session) passSends(now time.Duration, id wire.LinkID, turn []intake.Arr
 	rights, attached := s.server.Roster.Rights(now, id)
 	for i := 0; attached && i < len(turn); i++ {
 		send := turn[i].Content
-		problem := intake.CheckSend(send)
+		problem := cmp.Or(intake.CheckSend(send), intake.CheckLater(turn[i].Send))
 		if problem == nil && s.link.WebSocket && refusals[i] != nil {
 			refusals[i].Channel = send.Channel
 			s.server.answerSend(id, refusals[i])

@@ -117,6 +117,8 @@ func (d *Desk) take(t *ticket, judge apply.Judge) (*flight, error) {
 	if !outcome.Decided() && send.Kind == wire.Kind_KIND_STATE {
 		if write, outcome, err = d.judgeState(t, judge); err != nil {
 			return nil, err
+		} else if outcome.Problem.GetCode() == wire.Code_CODE_INVALID {
+			outcome.TimeMs = d.vouch(judge.Now)
 		}
 	}
 	if !outcome.Decided() {
@@ -128,6 +130,10 @@ func (d *Desk) take(t *ticket, judge apply.Judge) (*flight, error) {
 	if outcome.Decided() {
 		d.answer(t, outcome, nil)
 		return nil, nil
+	}
+	// The charge has paid for these look-ups.
+	if answered, err := d.answerIfOvertaken(t, judge); answered || err != nil {
+		return nil, err
 	}
 	return d.launch(t, target, write, judge.Now), nil
 }
@@ -143,11 +149,16 @@ func (d *Desk) judgeKey(send *wire.Content, judge apply.Judge) (apply.Outcome, e
 	outcome, err := judge.UsedKey(send)
 	// A deleted message may have been this very send, so nothing shows that its other attempts were not saved.
 	if outcome.Problem.GetCode() == wire.Code_CODE_KEY_REUSED && len(outcome.Problem.Deleted) == 0 {
-		outcome.TimeMs = d.unsavedThroughMs()
-		// The sender may ask until that time has passed a lost attempt's, and in a quiet shard nothing else moves it.
-		d.log.WantTime(judge.Now.UnixMilli() - vouchLag.Milliseconds())
+		outcome.TimeMs = d.vouch(judge.Now)
 	}
 	return outcome, err
+}
+
+// vouch returns the time for a problem that may pass. The sender may ask until that time has passed a lost
+// attempt's, and in a quiet shard nothing else moves it.
+func (d *Desk) vouch(now chain.Stamp) int64 {
+	d.log.WantTime(now.UnixMilli() - vouchLag.Milliseconds())
+	return d.unsavedThroughMs()
 }
 
 func (d *Desk) join(f *flight, t *ticket) {

@@ -27,7 +27,7 @@ func (j Judge) repeatOfEnded(send *wire.Content, ended chain.Record) (Outcome, e
 	if likeness == Incomparable {
 		likeness = likenessBySalt(send, ended, sentBy(send, ended))
 	}
-	return j.outcomeOf(likeness, ended), err
+	return j.outcomeOf(send, likeness, ended), err
 }
 
 func sentBy(send *wire.Content, record chain.Record) bool {
@@ -46,10 +46,10 @@ func likenessBySalt(send *wire.Content, ended chain.Record, sameDevice bool) Lik
 	return Incomparable
 }
 
-func (j Judge) outcomeOf(likeness Likeness, ended chain.Record) Outcome {
+func (j Judge) outcomeOf(send *wire.Content, likeness Likeness, ended chain.Record) Outcome {
 	switch likeness {
 	case SameValue:
-		return Outcome{ID: ended.ID()}
+		return savedAs(send, ended)
 	case OtherValue:
 		return j.keyReused(wire.StateLogPrefix, ended.ID())
 	default:

@@ -70,7 +70,7 @@ func (t Tombstone) HoldsAKey() bool {
 func (j Judge) heldWrite(send *wire.Content) (Outcome, error) {
 	erased, err := j.heldBy(NameOf(send))
 	if erased != nil {
-		return j.outcomeOf(likenessBySalt(send, erased, sentBy(send, erased)), erased), nil
+		return j.outcomeOf(send, likenessBySalt(send, erased, sentBy(send, erased)), erased), nil
 	} else if err != nil || j.Epoch == 0 && !j.Import.GetHoldsKeys() || len(send.FirstId) > 0 {
 		return Outcome{}, err
 	}
@@ -84,9 +84,9 @@ func (j Judge) heldWrite(send *wire.Content) (Outcome, error) {
 		// Two histories can each have stranded a write under the key. It is reused only if it is so for both.
 		switch likeness := likenessBySalt(send, t.Message, t.Message.Sender() == disguise(name, send.Sender)); {
 		case likeness == SameValue:
-			return Outcome{ID: t.Message.ID()}, nil
+			return savedAs(send, t.Message), nil
 		case likeness == Incomparable || !outcome.Decided():
-			outcome = j.outcomeOf(likeness, t.Message)
+			outcome = j.outcomeOf(send, likeness, t.Message)
 		}
 	}
 	return outcome, err

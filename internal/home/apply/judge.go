@@ -27,6 +27,8 @@ type Outcome struct {
 	Problem *wire.Problem
 	// TimeMs is the group time at which it was found expired or left the log, or up to which a refused send is unsaved.
 	TimeMs int64
+	// Repeat and Overtaken go with the ID of a write to state, as in wire.Ack.
+	Repeat, Overtaken bool
 }
 
 // Decided reports whether the Outcome is set.
@@ -60,11 +62,16 @@ func (j Judge) Repeat(send *wire.Content) (Outcome, error) {
 	case record.Erased() && send.Kind == wire.Kind_KIND_STATE:
 		return j.repeatOfEnded(send, record)
 	case repeats(send, record):
-		return Outcome{ID: record.ID()}, nil
+		return savedAs(send, record), nil
 	case record.Erased():
 		return keyOfDeleted(record.ID()), nil
 	}
 	return j.keyReused(send.Channel, record.ID()), nil
+}
+
+// savedAs answers an attempt with the record that has its send key and its payload.
+func savedAs(send *wire.Content, record chain.Record) Outcome {
+	return Outcome{ID: record.ID(), Repeat: send.Kind == wire.Kind_KIND_STATE && !record.HasSalt(send.Salt)}
 }
 
 func (j Judge) keyReused(log string, by chain.ID) Outcome {

@@ -93,6 +93,14 @@ func CheckSend(send *wire.Content) *wire.Problem {
 	return CheckLevel(feature.Level, send)
 }
 
+// CheckLater turns away an attempt whose later writes are out of bounds.
+func CheckLater(send *wire.Send) *wire.Problem {
+	if err := keyed.CheckLater(send); err != nil {
+		return wire.Problemf(wire.Code_CODE_INVALID, "%v", err)
+	}
+	return nil
+}
+
 // CheckLevel turns away an attempt that needs a higher feature level. That is not for good, and says
 // nothing of the send's other attempts, since bridges are upgraded one at a time.
 func CheckLevel(level uint32, send *wire.Content) *wire.Problem {

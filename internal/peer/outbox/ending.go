@@ -9,7 +9,7 @@ import (
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
-// keyRecheck is how often a send whose key is taken asks again, while another attempt can still be saved.
+// keyRecheck is how often a send with a problem that may pass asks again, while another attempt can still be saved.
 const keyRecheck = 500 * time.Millisecond
 
 // fail takes a permanent problem, and reports whether that has ended the send. The caller is told of the problem only
@@ -21,7 +21,7 @@ func (h *home) fail(now time.Duration, made *attempt, ack *wire.Ack) bool {
 		// An attempt that lapses by then was made before the answer's time.
 		takenMs += lifetime.Milliseconds()
 	}
-	if code == wire.Code_CODE_KEY_REUSED && !h.keyOutlasts(send, takenMs) {
+	if mayPass(send, ack) && !h.problemOutlasts(send, takenMs) {
 		return false
 	}
 	switch certain := len(send.open) == 0 || h.befallsAll(send, ack); {
@@ -38,9 +38,15 @@ func (h *home) fail(now time.Duration, made *attempt, ack *wire.Ack) bool {
 	return true
 }
 
-// keyOutlasts reports whether all of this epoch's attempts with a send's key had lapsed by a time at which the key was taken.
-// Retention could free it for one that has not.
-func (h *home) keyOutlasts(send *Send, takenMs int64) bool {
+// mayPass reports whether a problem that ends a send could spare another of its attempts. Retention can free a key that is taken,
+// and a user at the limit of entries can clear one.
+func mayPass(send *Send, ack *wire.Ack) bool {
+	code := ack.Problem.Code
+	return code == wire.Code_CODE_KEY_REUSED || code == wire.Code_CODE_INVALID && send.writesState() && ack.Term != 0 && !ack.Problem.Superseded
+}
+
+// problemOutlasts reports whether all of this epoch's attempts with a send's key had lapsed by a time at which such a problem held.
+func (h *home) problemOutlasts(send *Send, takenMs int64) bool {
 	queue := send.lane.queue
 	firstWithKey := queue[slices.IndexFunc(queue, func(s *Send) bool { return s.Content.Key == send.Content.Key })]
 	return firstWithKey == send && !h.ghosts.outlives(send.Content, takenMs) &&
@@ -94,7 +100,7 @@ func (h *home) settle(send *Send, ack *wire.Ack) {
 	if h.land(send); len(l.queue) == 0 {
 		h.dropLane(l)
 	}
-	if l.takeTurn(); ack.Problem == nil {
+	if l.takeTurn(); ack.Problem == nil && !ack.Overtaken {
 		h.ghosts.noteSaved(send.Content)
 	}
 	h.finish(send, ack)

@@ -169,6 +169,7 @@ func (h *home) attempt(now time.Duration, l *lane, link wire.LinkID, inDoubt boo
 	life = max(life, min(time.Duration(send.bytes())*time.Second/slowestLink, send.addedAt+Patience-now))
 	life = min(life, longestLife)
 	h.salt(now, send)
+	send.try.noteSalt(send.Content.Salt)
 	made := &attempt{
 		number: h.lastAttempt, send: send, link: link, at: now, ahead: h.flying, allAhead: h.allFlying,
 		expiresMs: h.groupMs(now + life), dueAt: h.dueAt(now, send), epoch: h.Epoch, term: h.term,
@@ -183,7 +184,7 @@ func (h *home) attempt(now time.Duration, l *lane, link wire.LinkID, inDoubt boo
 	content.Boot, content.AgeMs, content.MadeMs = h.Boot, uint64((now - h.beganAt).Milliseconds()), h.groupMs(now)
 	h.links.Send(link, &wire.Send{
 		Attempt: made.number, Content: content, Epoch: h.Epoch, Term: h.term, InDoubt: inDoubt, DueMs: dueMs,
-		ToldMs: h.ToldMs(now, link), AliveMs: h.aliveMs, Patient: send.patient && !inDoubt,
+		ToldMs: h.ToldMs(now, link), AliveMs: h.aliveMs, Patient: send.patient && !inDoubt, Order: h.order.forAttempt(send.try, h.User()),
 	})
 	return made
 }
@@ -264,7 +265,7 @@ func (h *home) take(now time.Duration, made *attempt, ack *wire.Ack) {
 	case problem.Permanent() && h.fail(now, made, ack):
 	case send.refusal != nil && len(send.open) == 0:
 		h.refuseFrom(send, send.refusal)
-	case awaited && problem.Code == wire.Code_CODE_KEY_REUSED:
+	case awaited && mayPass(send, ack):
 		h.rest(now, l, wire.Problemf(problem.Code, "an earlier attempt with the send key has had no answer").WithRetry(keyRecheck))
 	case send.flying == nil || made != send.flying && (h.stall == nil || made.number < l.trustsFrom):
 		// It has been given up already.

@@ -49,7 +49,9 @@ func (l *lane) push(send *Send) {
 	l.takeTurn()
 }
 
-func (l *lane) ready() bool { return l.restsUntil == 0 && l.sent < min(len(l.queue), l.most) }
+func (l *lane) ready() bool {
+	return l.restsUntil == 0 && l.sent < min(len(l.queue), l.most) && !l.home.order.holds(l.queue[l.sent].try, l.home.User())
+}
 
 func (l *lane) takeTurn() {
 	if !l.ready() || l.inTurn {
@@ -81,8 +83,14 @@ func (h *home) rest(now time.Duration, l *lane, problem *wire.Problem) {
 	}
 }
 
-// review wakes a lane that has rested, and ends its sends that are out of time.
+// review wakes a lane that has rested or was held, and ends its sends that are overtaken or out of time.
 func (h *home) review(now time.Duration, l *lane) {
+	for l.sent < len(l.queue) && h.order.overtaken(l.queue[l.sent].try, h.User()) {
+		h.settle(l.queue[l.sent], &wire.Ack{Overtaken: true})
+	}
+	if len(l.queue) == 0 {
+		return
+	}
 	if now >= l.queue[0].addedAt+Patience || h.missesItsTurn(now, l) {
 		h.giveUp(now, l)
 		return

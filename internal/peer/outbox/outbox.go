@@ -65,6 +65,8 @@ type Send struct {
 	// refusal is one that came while another attempt was open.
 	refusal *wire.Problem
 	patient bool
+	// try is set in a write to state.
+	try *try
 }
 
 func (s *Send) bytes() int { return s.Content.HeldBytes() }
@@ -92,7 +94,9 @@ type Outbox struct {
 	// Backlog returns the bytes that wait to leave over a link.
 	Backlog func(wire.LinkID) int
 	// ToldMs returns the time as a link's bridge has told it, or 0.
-	ToldMs  func(now time.Duration, link wire.LinkID) int64
+	ToldMs func(now time.Duration, link wire.LinkID) int64
+	// User returns the peer's own user, or "" while that is not known.
+	User    func() string
 	beganAt time.Duration
 	// endedUnknown counts the sends that have, since the last TakeUnknown.
 	endedUnknown uint32
@@ -110,6 +114,7 @@ type Outbox struct {
 	// sends and bytes count what is unsettled.
 	sends, bytes int
 	writes       writes
+	order        writeOrder
 	room
 	seen linkState
 	// distance is the least round trip to the bridge since the outbox was last empty. A queue lengthens the present one.
@@ -132,7 +137,7 @@ func New(links wire.Links, uplink Uplink) *Outbox {
 	return &Outbox{
 		links: links, uplink: uplink, homeOf: func(string) Home { return Home{} },
 		Backlog: func(wire.LinkID) int { return 0 }, ToldMs: func(time.Duration, wire.LinkID) int64 { return 0 },
-		homes: map[uint32]*home{}, attempts: map[uint64]*attempt{},
+		User: func() string { return "" }, homes: map[uint32]*home{}, attempts: map[uint64]*attempt{},
 	}
 }
 
@@ -178,7 +183,11 @@ func (o *Outbox) laneOf(now time.Duration, key LaneKey) *lane {
 // Add queues a send behind the earlier ones with its LaneKey.
 func (o *Outbox) Add(now time.Duration, send *Send) {
 	if o.sends >= maxSends || o.bytes+send.bytes() > maxBytes {
-		send.Done(&wire.Ack{Problem: wire.Problemf(wire.Code_CODE_OVERLOADED, "too many sends are unsettled").WithRetry(retryHint)})
+		o.TurnAway(send, wire.Problemf(wire.Code_CODE_OVERLOADED, "too many sends are unsettled").WithRetry(retryHint))
+		return
+	}
+	if send.try = o.order.begin(send.Content, o.User()); o.order.overtaken(send.try, o.User()) {
+		o.end(send, &wire.Ack{Overtaken: true})
 		return
 	}
 	if o.sends == 0 {
@@ -194,6 +203,12 @@ func (o *Outbox) Add(now time.Duration, send *Send) {
 	}
 	send.lane.home.fill(now)
 	o.callLine(now)
+}
+
+// TurnAway ends a send in place of Add. A write still gets its place before those that are made later.
+func (o *Outbox) TurnAway(send *Send, why *wire.Problem) {
+	send.try = o.order.begin(send.Content, o.User())
+	o.end(send, &wire.Ack{Problem: why})
 }
 
 // SendOf returns the content of an attempt that awaits its answer, or nil, and when its send was made.
@@ -240,6 +255,11 @@ func (o *Outbox) finish(send *Send, ack *wire.Ack) {
 	if ack.Problem.GetCode() == wire.Code_CODE_UNKNOWN {
 		o.endedUnknown++
 	}
+	o.end(send, ack)
+}
+
+func (o *Outbox) end(send *Send, ack *wire.Ack) {
+	o.order.end(send.try, ack)
 	send.Done(ack)
 }
 

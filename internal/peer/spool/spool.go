@@ -55,6 +55,9 @@ type file struct {
 type Spool struct {
 	dir   string
 	owner Owner
+	// doubts are the cancelled posts that may have been saved, oldest first.
+	doubts          []digest
+	doubtsUnwritten bool
 }
 
 // Open creates the folder if need be, and returns its posts in order.
@@ -68,12 +71,15 @@ func Open(dir string, owner Owner) (*Spool, []Post, error) {
 	if err := errors.Join(err, durable.SyncName(dir)); err != nil {
 		return nil, nil, err
 	}
-	s := &Spool{dir, owner}
+	s := &Spool{dir: dir, owner: owner}
+	if err := s.readDoubts(); err != nil {
+		return nil, nil, err
+	}
 	var posts []Post
 	for _, entry := range entries {
 		path := filepath.Join(dir, entry.Name())
 		number, _ := strconv.ParseUint(strings.TrimSuffix(entry.Name(), suffix), 10, 64)
-		if strings.HasPrefix(entry.Name(), ".0") {
+		if strings.HasPrefix(entry.Name(), ".0") || strings.HasPrefix(entry.Name(), "."+doubtsFile) {
 			// A write that a crash cut short, and that nobody was told of.
 			_ = os.Remove(path)
 		} else if path == s.path(number) {

@@ -32,7 +32,9 @@ type Salts struct {
 	sweptAt int64
 }
 
+// saltParts has the user, since each user's send keys are its own. The stem leaves it out, as in the salts that are saved.
 type saltParts struct {
+	user string
 	stem [StemBytes]byte
 	tick int64
 }
@@ -55,10 +57,11 @@ func (s *Salts) For(send *wire.Content, networkMs int64) []byte {
 		s.sweptAt = now
 	}
 	tick := now
-	for s.used[saltParts{stem, tick}] != 0 {
-		tick = s.used[saltParts{stem, tick}]
+	at := func(tick int64) saltParts { return saltParts{send.User, stem, tick} }
+	for s.used[at(tick)] != 0 {
+		tick = s.used[at(tick)]
 	}
-	s.used[saltParts{stem, now}], s.used[saltParts{stem, tick}] = tick+1, tick+1
+	s.used[at(now)], s.used[at(tick)] = tick+1, tick+1
 	return binary.BigEndian.AppendUint32(stem[:], uint32(tick))
 }
 

@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/shardline/shardline/internal/proto/identity"
@@ -38,6 +39,17 @@ func TestNoTwoSendsHaveOneSalt(t *testing.T) {
 				t.Fatalf("a salt came again after %d ms", at-madeMs)
 			}
 			seen[salt] = true
+		}
+	}
+}
+
+func TestOneSendForManyUsersCanBeProvedForEach(t *testing.T) {
+	salts := NewSalts(identity.Generate())
+	for user := range 2 * nearTicks {
+		send := &wire.Content{Channel: "club", User: fmt.Sprint(user), Key: "rsvp", Payload: []byte("yes")}
+		erased := Record(AppendErased(nil, savedAt(madeMs, send, salts.For(send, madeMs))))
+		if !erased.Held(salts.For(send, madeMs+1000), send.Payload) {
+			t.Fatalf("the repeat for user %d proves nothing", user)
 		}
 	}
 }

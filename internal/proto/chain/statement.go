@@ -3,6 +3,7 @@ package chain
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 	"strconv"
 
 	"github.com/shardline/shardline/internal/proto/identity"
@@ -50,10 +51,18 @@ func SendStatement(network identity.Key, send *wire.Content) []byte {
 }
 
 // ReceiptStatement is what a bridge signs to say that an attempt for an epoch was saved.
-// The sender's signature stands for the network and the send.
-func ReceiptStatement(sendSignature []byte, epoch uint32, ack *wire.Ack) []byte {
+// The sender's signature stands for the network and the send. It leaves out the later writes, so an answer that rests on those has them.
+func ReceiptStatement(sendSignature []byte, epoch uint32, ack *wire.Ack, later ...*wire.LaterWrite) []byte {
 	text := binary.BigEndian.AppendUint32(append([]byte("shardline receipt\x00"), sendSignature...), epoch)
-	for _, part := range append([]string{string(ack.Id)}, ack.SavedBy...) {
+	parts := append([]string{string(ack.Id)}, ack.SavedBy...)
+	if ack.Overtaken {
+		// No bridge has an empty name.
+		parts = append(parts, "")
+		for _, write := range later {
+			parts = append(parts, write.Key, string(slices.Concat(write.Salts...)))
+		}
+	}
+	for _, part := range parts {
 		text = append(binary.BigEndian.AppendUint32(text, uint32(len(part))), part...)
 	}
 	return text

@@ -32,5 +32,11 @@ func (c *Content) HeldBytes() int {
 	return len(c.GetPayload()) + besidePayload
 }
 
-// HeldBytes is that of the content.
-func (s *Send) HeldBytes() int { return s.Content.HeldBytes() }
+// Later returns the writes that a write to state must not be saved behind.
+func (s *Send) Later() []*LaterWrite { return s.Order.GetLater() }
+
+// HeldBytes is that of the content, and of the later writes that it names.
+func (s *Send) HeldBytes() int {
+	const perLaterWrite = 512
+	return s.Content.HeldBytes() + perLaterWrite*len(s.Later())
+}

@@ -176,7 +176,7 @@ export class Client {
     const refusal = settings.user && owner.admit(settings.user);
     if (refusal) throw refusal;
     const client = new Client(settings, profile, writer, archive, owner, lasting);
-    await client.posts.restoreDoubts();
+    await client.posts.restoreFailed();
     await Promise.all([client.posts.restore(owner.unclaimed.through), archive.purger.restore()]);
     return client;
   }

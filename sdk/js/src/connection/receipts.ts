@@ -6,15 +6,18 @@ import { receiptStatement } from "../protocol/statements.js";
 
 /** On a link without TLS anyone on the path could say that a post is saved, so its bridge must sign that. */
 export class Receipts {
-  private readonly awaited = new Map<bigint, { signature: Uint8Array; epoch: number }>();
+  private readonly awaited = new Map<
+    bigint,
+    { signature: Uint8Array; epoch: number; later: Parameters<typeof receiptStatement>[3] }
+  >();
 
   constructor(private readonly link: { readonly target: { readonly url: string; readonly key?: PublicKey } }) {}
 
   /** Returns the frame to send in place of one. */
   ask(frame: Outgoing): Outgoing {
     if (frame.case !== "send") return frame;
-    const { attempt = 0n, signature = new Uint8Array(), epoch = 0 } = frame.value;
-    this.awaited.set(attempt, { signature, epoch });
+    const { attempt = 0n, signature = new Uint8Array(), epoch = 0, order } = frame.value;
+    this.awaited.set(attempt, { signature, epoch, later: order?.later });
     return { case: "send", value: { ...frame.value, wantsReceipt: true } };
   }
 
@@ -25,7 +28,7 @@ export class Receipts {
     this.awaited.delete(ack.attempt);
     if (!send || ack.problem) return send !== undefined;
     const { key, url } = this.link.target;
-    if (await key?.verify(receiptStatement(send.signature, send.epoch, ack), ack.signature)) return true;
+    if (await key?.verify(receiptStatement(send.signature, send.epoch, ack, send.later), ack.signature)) return true;
     throw new ShardlineError(
       "unavailable",
       `a receipt from ${url} is forged, or that bridge needs an upgrade to sign it`,

@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file draft.proto.
  */
 export const file_draft: GenFile = /*@__PURE__*/
-  fileDesc("CgtkcmFmdC5wcm90bxITc2hhcmRsaW5lLmRldmljZS52MSKlAQoLU3RvcmVkRHJhZnQSDwoHY2hhbm5lbBgCIAEoCRILCgNrZXkYAyABKAkSDAoEc2FsdBgEIAEoDBIPCgdwYXlsb2FkGAUgASgMEhAKCGNoZWNrc3VtGAYgASgMEg8KAmFzGAkgASgJSACIAQESEAoIZGVsZXRpb24YUCABKAgSDQoFa2V5ZWQYUSABKAgSDgoGdW5zZW50GFIgASgIQgUKA19hc2IGcHJvdG8z");
+  fileDesc("CgtkcmFmdC5wcm90bxITc2hhcmRsaW5lLmRldmljZS52MSK3AQoLU3RvcmVkRHJhZnQSDwoHY2hhbm5lbBgCIAEoCRILCgNrZXkYAyABKAkSDAoEc2FsdBgEIAEoDBIPCgdwYXlsb2FkGAUgASgMEhAKCGNoZWNrc3VtGAYgASgMEg8KAmFzGAkgASgJSACIAQESEAoIZGVsZXRpb24YUCABKAgSDQoFa2V5ZWQYUSABKAgSDgoGdW5zZW50GFIgASgIEhAKCHNlbmRfa2V5GFMgASgJQgUKA19hcyJuCgtTdG9yZWRPcmRlchIOCgZudW1iZXIYASABKAESCwoDa2V5GAIgASgJEhAKCGtleV91c2VkGAMgASgIEg0KBXNhbHRzGAQgAygMEhAKCGFueV9zYWx0GAUgASgIEg8KB3JlY2VpcHQYBiABKAliBnByb3RvMw");
 
 /**
  * An unsent post.
@@ -72,6 +72,13 @@ export type StoredDraft = Message<"shardline.device.v1.StoredDraft"> & {
    * @generated from field: bool unsent = 82;
    */
   unsent: boolean;
+
+  /**
+   * A write's send key as the app gave it. The checksum leaves this out, and `key` has its hash.
+   *
+   * @generated from field: string send_key = 83;
+   */
+  sendKey: string;
 };
 
 /**
@@ -80,4 +87,54 @@ export type StoredDraft = Message<"shardline.device.v1.StoredDraft"> & {
  */
 export const StoredDraftSchema: GenMessage<StoredDraft> = /*@__PURE__*/
   messageDesc(file_draft, 0);
+
+/**
+ * A write to state that may yet be repeated, or else the latest write that has been saved to the entry of such a one.
+ *
+ * @generated from message shardline.device.v1.StoredOrder
+ */
+export type StoredOrder = Message<"shardline.device.v1.StoredOrder"> & {
+  /**
+   * That of its first try in the outbox.
+   *
+   * @generated from field: double number = 1;
+   */
+  number: number;
+
+  /**
+   * @generated from field: string key = 2;
+   */
+  key: string;
+
+  /**
+   * @generated from field: bool key_used = 3;
+   */
+  keyUsed: boolean;
+
+  /**
+   * The salts with which it may have been saved. With any_salt, they are too many or not all known.
+   *
+   * @generated from field: repeated bytes salts = 4;
+   */
+  salts: Uint8Array[];
+
+  /**
+   * @generated from field: bool any_salt = 5;
+   */
+  anySalt: boolean;
+
+  /**
+   * The saved write's, as JSON and without its channel.
+   *
+   * @generated from field: string receipt = 6;
+   */
+  receipt: string;
+};
+
+/**
+ * Describes the message shardline.device.v1.StoredOrder.
+ * Use `create(StoredOrderSchema)` to create a new message.
+ */
+export const StoredOrderSchema: GenMessage<StoredOrder> = /*@__PURE__*/
+  messageDesc(file_draft, 1);
 

@@ -28,22 +28,23 @@ export class Salts {
   }
 
   for(post: Omit<Draft, "salt">, networkMs: number): Bytes {
-    return this.unused(this.stemOf(post), networkMs);
+    return this.unused(this.stemOf(post), networkMs, post.as);
   }
 
   /** A new salt for an attempt at a time, if that is far from the post's tick. A salt without this device's stem stays. */
   renew(post: Draft, madeMs: number): Bytes | undefined {
     if (post.deletion || Math.abs(msSinceSalt(post.salt, madeMs)) <= FRESH_MS) return undefined;
     const stem = this.stemOf(post);
-    return equal(stem, post.salt.subarray(0, STEM_BYTES)) ? this.unused(stem, madeMs) : undefined;
+    return equal(stem, post.salt.subarray(0, STEM_BYTES)) ? this.unused(stem, madeMs, post.as) : undefined;
   }
 
   private stemOf({ channel, key, payload }: Omit<Draft, "salt">): Uint8Array {
     return sha256(this.secret, counted(channel), counted(key), payload).subarray(0, STEM_BYTES);
   }
 
-  private unused(stem: Uint8Array, timeMs: number): Bytes {
-    const [name, now] = [base64url.encode(stem), performance.now()];
+  /** Each user's send keys are its own. The stem leaves the user out, as in the salts that are saved. */
+  private unused(stem: Uint8Array, timeMs: number, user = ""): Bytes {
+    const [name, now] = [`${base64url.encode(stem)}${user} `, performance.now()];
     if (now >= this.sweepAt) {
       for (const [old, until] of this.used) if (until < now) this.used.delete(old);
       this.sweepAt = now + KEPT_MS;

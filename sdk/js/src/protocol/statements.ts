@@ -51,8 +51,17 @@ export function sendStatement(network: PublicKey, { channel, key, salt, payload,
   return concat(utf8(label), network.bytes, counted(channel), counted(key), sha256(salt, payload), utf8(as ?? ""));
 }
 
-export function receiptStatement(sendSignature: Uint8Array, epoch: number, { id, savedBy }: Ack): Bytes {
-  const parts = [id, ...savedBy.map(utf8)].map((part) => concat(bigEndian(part.length, 4), part));
+/** The sender's signature leaves out the later writes, so an answer that rests on those has them. */
+export function receiptStatement(
+  sendSignature: Uint8Array,
+  epoch: number,
+  { id, savedBy, overtaken }: Ack,
+  later: readonly { key?: string; salts?: Uint8Array[] }[] = [],
+): Bytes {
+  const named = overtaken
+    ? [utf8(""), ...later.flatMap(({ key = "", salts = [] }) => [utf8(key), concat(...salts)])]
+    : [];
+  const parts = [id, ...savedBy.map(utf8), ...named].map((part) => concat(bigEndian(part.length, 4), part));
   return concat(utf8("shardline receipt\0"), sendSignature, bigEndian(epoch, 4), ...parts);
 }
 

@@ -148,6 +148,18 @@ export class Home<T extends Draft, L> {
     this.popSettled(slot.lane, now);
   }
 
+  /** Takes out a post that needs no saving, unless it has an outcome. */
+  dismiss(post: T, now: number): boolean {
+    const slot = this.slotOf(post);
+    if (!slot || settled(slot)) return false;
+    const at = slot.lane.slots.indexOf(slot);
+    this.rewind(slot.lane, at);
+    for (const made of slot.open) this.sender.close(made, true);
+    slot.lane.drop(at);
+    this.popSettled(slot.lane, now);
+    return true;
+  }
+
   /** A post that has failed is out of the storage, so those behind it go on. */
   removed(post: T, now: number): void {
     const slot = this.slotOf(post);

@@ -31,6 +31,8 @@ export interface Slot<T extends Draft> {
   readonly addedAt: number;
   /** A write to state that no other came just before. A program that awaits each in turn is then not slowed. */
   readonly patient?: boolean;
+  /** While this is true it has no attempt, and nor have those behind it. */
+  readonly waits?: () => boolean;
   /** When it last went on after the app had been told that it waits. Its age then counts afresh. */
   resumedAt?: number;
   /** Unanswered attempts, oldest first. */
@@ -99,7 +101,7 @@ export class Lane<T extends Draft> {
   get next(): Slot<T> | undefined {
     const slot = this.slots[this.sent];
     const blocked = slot?.error ?? this.slots[this.sent - 1]?.error;
-    return this.restsUntil === 0 && this.sent < this.most && !blocked ? slot : undefined;
+    return this.restsUntil === 0 && this.sent < this.most && !blocked && !slot?.waits?.() ? slot : undefined;
   }
 
   drop(at: number): void {

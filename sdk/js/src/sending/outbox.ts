@@ -12,7 +12,8 @@ import type { Identity } from "../protocol/identity.js";
 import type { PublicKey } from "../protocol/public-key.js";
 import { sha256 } from "../protocol/sha256.js";
 import { type Draft, sendStatement } from "../protocol/statements.js";
-import { WriteOrder } from "../state/order.js";
+import { WriteAges } from "../state/ages.js";
+import { type Ending, WriteOrder } from "../state/order.js";
 import { encodeWrite, isShared, type StateOptions } from "../state/write.js";
 import { randomBytes, utf8, view } from "../util/bytes.js";
 import { sendOf } from "./attempt.js";
@@ -30,6 +31,7 @@ import {
   type PostState,
   type Receipt,
 } from "./post.js";
+import { Riders } from "./riders.js";
 import { Sender } from "./sender.js";
 
 const MAX_POSTS = 10_000;
@@ -51,11 +53,13 @@ function needOf({ channel, key, deletion, keyed, as }: Draft): Need {
 export class Outbox implements Decisions<Entry, Link> {
   private readonly entries = new Map<string, Entry>();
   private readonly sender = new Sender(this, (channel) => this.homeOf(channel));
-  private readonly order = new WriteOrder();
-  /** Repeats of failed writes that wait for a later write's outcome. They are not stored meanwhile. */
-  private readonly held = new Set<Entry>();
+  private readonly riders = new Riders();
+  private readonly order = new WriteOrder(this.riders, () => this.uplink.user);
+  /** The repeats that a later write has overtaken in this step. */
+  private readonly overtaken = new Set<Entry>();
+  private readonly ages = new WriteAges();
   private agesCheckedMs = -Infinity;
-  private readonly doubts = new Doubts();
+  private readonly doubts = new Doubts(this.riders);
   private readonly failures = new Failures(this.doubts, {
     erase: (entry) => this.erase([entry.storedAs, ...entry.copies], true),
     removed: (entry, error) => {
@@ -87,7 +91,7 @@ export class Outbox implements Decisions<Entry, Link> {
   private closed = false;
 
   constructor(
-    private readonly uplink: Pick<Uplink, "primary" | "standby" | "map" | "steadyMs" | "networkMs" | "grants">,
+    private readonly uplink: Pick<Uplink, "primary" | "standby" | "map" | "steadyMs" | "networkMs" | "grants" | "user">,
     private readonly writer: Writer,
     private readonly signer: { identity: Identity; network: PublicKey },
     private readonly changed: (post: Post) => void,
@@ -118,8 +122,10 @@ export class Outbox implements Decisions<Entry, Link> {
     return stuck.length > 0 ? all.sort((a, b) => draftNumber(a.storedAs) - draftNumber(b.storedAs)) : all;
   }
 
-  restoreDoubts(): Promise<void> {
-    return this.doubts.restore(this.writer.storage);
+  /** Takes up what earlier runs knew of the posts that have failed. It comes before `restore`. */
+  async restoreFailed(): Promise<void> {
+    await Promise.all([this.doubts.restore(this.writer.storage), this.order.restore(this.writer.storage)]);
+    this.lastNumber = Math.max(this.lastNumber, this.order.lastStored);
   }
 
   /** Takes up the stored posts with these numbers. */
@@ -157,7 +163,7 @@ export class Outbox implements Decisions<Entry, Link> {
     return this.enter({ channel, key: deletionKey(payload), payload, deletion: true, as });
   }
 
-  private async enter(fields: Omit<Draft, "salt">): Promise<Post> {
+  private async enter(fields: Omit<KeptDraft, "salt">): Promise<Post> {
     const { channel, key, payload } = fields;
     checkName("channel name", channel);
     checkName("send key", key);
@@ -175,13 +181,13 @@ export class Outbox implements Decisions<Entry, Link> {
         unsent: fields.keyed && (!this.uplink.primary?.welcomed || this.seemsJustWoken()),
       };
       entry = this.newEntry(draftKey(++this.lastNumber), draft);
-      const repeats = this.order.hasFailed(entry);
       this.list(entry);
-      if (repeats) this.holdRepeat(entry);
+      const [added, overtaker] = [entry, this.order.overtakerOf(entry)];
+      if (overtaker) this.drive(() => this.succeed(added, { receipt: overtaker, overtaken: true }));
       else this.store(entry);
     }
     await entry.admitted.catch((error) => {
-      throw error.inDoubt ? maybeSavedError(error, key) : error;
+      throw error.inDoubt ? maybeSavedError(error, fields.sendKey ?? key) : error;
     });
     return entry.post;
   }
@@ -192,37 +198,14 @@ export class Outbox implements Decisions<Entry, Link> {
     this.admit(entry, this.leave?.()?.then(write) ?? write());
   }
 
-  private holdRepeat(entry: Entry): void {
-    this.held.add(entry);
-    this.reviewRepeat(entry);
-    if (this.held.has(entry)) this.changed(entry.post);
-  }
-
-  /** Once a later write has been saved, the repeat succeeds without writing, as if it had been saved just before. */
-  private reviewRepeat(entry: Entry): void {
-    const [receipt, later] = [this.order.overtakerOf(entry), this.order.openAfter(entry)];
-    if (receipt) this.drive(() => this.succeed(entry, receipt));
-    else if (later) {
-      void Promise.allSettled([later.admitted.then(() => later.saved)]).then(() => {
-        if (this.closed || !this.held.has(entry)) return;
-        this.reviewRepeat(entry);
-        entry.admitted.catch((error) => this.failures.add(entry, error, !!error.inDoubt));
-      });
-    } else {
-      this.held.delete(entry);
-      this.store(entry);
-    }
-  }
-
   async cancel(post: Post): Promise<Cancellation> {
     const entry = post && this.find(post);
     if (!entry) throw new ShardlineError("invalid", "the post is not in this client's outbox, and may have been saved");
     // A post that is with the sender is withdrawn within the call, so a `close` that follows comes too late to keep it.
-    if (!entry.signature && !this.held.has(entry)) await entry.admitted;
+    if (!entry.signature) await entry.admitted;
     if (this.closed) throw closedError();
     const cancelled = new ShardlineError("cancelled", "the post was cancelled");
-    if (this.held.has(entry)) this.failed(entry, cancelled, false);
-    else this.drive((now) => this.sender.withdraw(entry, cancelled, now));
+    this.drive((now) => this.sender.withdraw(entry, cancelled, now));
     await this.failures.remove(entry);
     return entry.saved.then(
       () => "saved",
@@ -250,7 +233,7 @@ export class Outbox implements Decisions<Entry, Link> {
     const networkMs = this.uplink.steadyMs(now);
     if (Math.abs(networkMs - this.agesCheckedMs) < HOUR_MS) return;
     this.agesCheckedMs = networkMs;
-    for (const entry of this.order.tooOld(networkMs)) {
+    for (const entry of this.ages.tooOld(networkMs)) {
       const cause = "the write is over 29 days old, so repeating it could overwrite a newer value";
       this.sender.withdraw(entry, new ShardlineError("cancelled", cause), now);
     }
@@ -284,7 +267,7 @@ export class Outbox implements Decisions<Entry, Link> {
     const review = entry.appeal.attempt();
     // A write would be dated before the sleep, and soon seem too old. So this attempt is as one that was lost.
     const leaves = !entry.keyed || !this.seemsJustWoken();
-    if (leaves) this.order.attempted(entry, this.uplink.steadyMs(performance.now()));
+    if (leaves) this.ages.attempted(entry, this.uplink.steadyMs(performance.now()));
     if (entry.state !== "sending") this.update(entry, "sending");
     if (leaves) this.transmit(entry, terms, link);
     // With this code only its own channel waits for the backend.
@@ -292,18 +275,22 @@ export class Outbox implements Decisions<Entry, Link> {
       review(problem, byHome) === problem ? problem : { ...problem, code: Code.OUT_OF_ORDER, retryMs: APPEAL_MS };
   }
 
-  saved(entry: Entry, { id, savedBy, ends }: Ack): void {
+  saved(entry: Entry, { id, savedBy, ends, repeat, overtaken }: Ack): void {
     const data = view(id);
     const cursor = withEnds({ seq: seqAt(data, 0), epoch: epochAt(data, 0), time: timeAt(data, 0) }, ends);
-    this.succeed(entry, { channel: entry.channel, id: formatId(id), ...cursor, savedBy });
+    this.succeed(entry, {
+      receipt: { channel: entry.channel, id: formatId(id), ...cursor, savedBy },
+      repeat,
+      overtaken,
+    });
   }
 
-  private succeed(entry: Entry, receipt: Receipt): void {
-    entry.receipt = receipt;
+  private succeed(entry: Entry, ending: Ending & { receipt: Receipt }): void {
+    entry.receipt = ending.receipt;
     // If this write is lost the post is sent again, and its key gets the same answer.
-    this.forget(entry);
+    this.forget(entry, ending);
     void this.erase([entry.storedAs, ...entry.copies], false);
-    entry.outcome.resolve(receipt);
+    entry.outcome.resolve(ending.receipt);
     this.update(entry, "saved");
   }
 
@@ -312,13 +299,14 @@ export class Outbox implements Decisions<Entry, Link> {
   }
 
   failed(entry: Entry, error: ShardlineError, maybeSaved: boolean): void {
-    this.forget(entry);
+    this.forget(entry, { maybeSaved, keyUsed: error.code === "key_reused" || error.code === "superseded" });
     this.failures.add(entry, error, maybeSaved);
   }
 
   /** Tells the app of a step's changes only once the sender has finished it, since a listener may call the client. */
   private drive(step: (now: number) => void): void {
     step(performance.now());
+    this.dismissOvertaken();
     if (this.telling) return;
     this.telling = true;
     for (const { entry, state, error } of this.news) {
@@ -326,6 +314,14 @@ export class Outbox implements Decisions<Entry, Link> {
       this.changed(entry.post);
     }
     [this.news.length, this.telling] = [0, false];
+  }
+
+  private dismissOvertaken(): void {
+    for (const entry of this.overtaken) {
+      this.overtaken.delete(entry);
+      const receipt = this.order.overtakerOf(entry);
+      if (receipt && this.sender.dismiss(entry, performance.now())) this.succeed(entry, { receipt, overtaken: true });
+    }
   }
 
   /** A post that has been serialized, or is an earlier client's, is found by its contents. */
@@ -341,7 +337,8 @@ export class Outbox implements Decisions<Entry, Link> {
     const renewed = identity.salts.renew(entry, Number(terms.madeMs));
     if (renewed) [entry.salt, entry.signsAnew] = [renewed, true];
     const { salt, payload, signature } = entry;
-    const unsigned = { ...sendOf(entry, terms), toldMs: BigInt(Math.floor(performance.now() + link.toldOffsetMs)) };
+    const toldMs = BigInt(Math.floor(performance.now() + link.toldOffsetMs));
+    const unsigned = { ...sendOf(entry, terms), toldMs, order: this.order.attempt(entry) };
     const send = (signature?: Uint8Array) => link.send({ case: "send", value: { ...unsigned, signature } });
     const dated = entry.unsent ? this.storeAsSent(entry) : undefined;
     if (!entry.signsAnew && !this.signing && !dated) {
@@ -373,7 +370,9 @@ export class Outbox implements Decisions<Entry, Link> {
     if (entry.keyed && !this.entries.has(entry.name)) this.writes++;
     this.entries.set(entry.name, entry);
     this.admitted.add(entry);
-    this.order.add(entry, this.restored.has(entry) && !entry.unsent);
+    const mayBeSent = this.restored.has(entry) && !entry.unsent;
+    this.order.begin(entry, mayBeSent);
+    if (mayBeSent) this.ages.restored(entry);
     this.bytes += entry.payload.length;
   }
 
@@ -386,26 +385,29 @@ export class Outbox implements Decisions<Entry, Link> {
       .then(([signature]) => {
         entry.signature = signature;
         if (!written && entry.keyed) this.agesCheckedMs = -Infinity;
-        this.drive((now) => this.sender.push(entry, !written, now));
-        this.changed(entry.post);
+        const waits = entry.keyed ? () => this.order.holds(entry) : undefined;
+        // A later write may have been saved meanwhile.
+        if (this.order.overtakerOf(entry)) this.overtaken.add(entry);
+        this.drive((now) => this.sender.push(entry, !written, now, waits));
+        if (!entry.receipt) this.changed(entry.post);
       });
     this.admitting = entry.admitted.catch(() => {
-      this.forget(entry);
+      this.forget(entry, { maybeSaved: false, keyUsed: false });
       void this.erase([entry.storedAs], false);
     });
   }
 
-  private forget(entry: Entry): void {
+  private forget(entry: Entry, ending: Ending): void {
     if (this.entries.delete(entry.name) && entry.keyed) this.writes--;
-    this.held.delete(entry);
-    this.order.settle(entry, entry.receipt);
+    this.ages.forget(entry);
+    for (const repeat of this.order.end(entry, ending)) this.overtaken.add(repeat);
     this.bytes -= entry.payload.length;
   }
 
   private erase(storedAs: string[], sync: boolean): Promise<void> {
     const keys = [...this.leftovers.splice(0), ...storedAs];
     const removals = keys.map((remove) => ({ remove }));
-    const written = this.doubts.storeWith((doubts) => this.writer.write([...removals, ...doubts], sync));
+    const written = this.riders.storeWith((riders) => this.writer.write([...removals, ...riders], sync));
     written.catch(() => {
       this.leftovers = this.leftovers.concat(keys).slice(0, MAX_POSTS);
     });

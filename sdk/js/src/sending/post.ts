@@ -4,7 +4,7 @@ import type { ShardlineError } from "../errors.js";
 import { formatId } from "../protocol/id.js";
 import { sha256 } from "../protocol/sha256.js";
 import type { Draft } from "../protocol/statements.js";
-import { decodeWrite, type StateWrite } from "../state/write.js";
+import { decodeWrite, type StateWrite, sendKeyOf } from "../state/write.js";
 import { Deferred } from "../util/deferred.js";
 import { handleFor } from "../util/handle.js";
 import type { KeptDraft } from "./drafts.js";
@@ -40,7 +40,7 @@ export interface Post {
   readonly payload: Uint8Array;
   /** Set if it is no post, but the deletion of the message with this ID. */
   readonly deletes?: string;
-  /** Set if it is no post, but a write to the channel's state. Its key, payload and receipt are then of no message. */
+  /** Set if it is no post, but a write to the channel's state. Its payload and receipt are then of no message. */
   readonly writes?: StateWrite;
   /** The user that it is sent as, if that is not the client's own. */
   readonly as?: string;
@@ -85,6 +85,7 @@ export class Entry implements Post, Draft {
   readonly keyed?: boolean;
   readonly writes?: StateWrite;
   readonly as?: string;
+  readonly sendKey?: string;
   unsent?: boolean;
   state: PostState = "queued";
   error?: ShardlineError;
@@ -109,7 +110,10 @@ export class Entry implements Post, Draft {
     if (draft.deletion) this.deletes = formatId(draft.payload);
     this.keyed = draft.keyed;
     this.unsent = draft.unsent;
-    if (draft.keyed) this.writes = decodeWrite(draft.key, draft.payload);
+    if (!draft.keyed) return;
+    this.writes = decodeWrite(draft.key, draft.payload);
+    this.sendKey = sendKeyOf(draft.key, draft.sendKey);
+    Object.defineProperty(this.post, "key", { get: () => this.sendKey });
   }
 }
 
@@ -121,8 +125,10 @@ export const nameOf = ({ channel, key, payload, deletion, keyed, as }: Omit<Draf
 export const entryBehind = (post: Post): Entry | undefined => (post as Partial<Entry>)[ENTRY]?.();
 
 /** Compares contents. JSON turns a payload into an object with the same indexes. */
-export function isSamePost({ channel, key, deletes, as, payload }: Entry, post: Post): boolean {
-  if (post.channel !== channel || post.key !== key || post.deletes !== deletes || post.as !== as) return false;
+export function isSamePost({ channel, key, sendKey = key, deletes, writes, as, payload }: Entry, post: Post): boolean {
+  if (post.channel !== channel || post.deletes !== deletes || post.as !== as) return false;
+  const sameEntry = post.writes?.about === writes?.about && post.writes?.shared === writes?.shared;
+  if (post.key !== key && !(post.key === sendKey && sameEntry)) return false;
   if (!post.payload) return false;
   return post.payload[payload.length] === undefined && payload.every((byte, i) => post.payload[i] === byte);
 }

@@ -52,7 +52,7 @@ export class Sender<T extends Draft, L> implements Traffic<T, L> {
   ) {}
 
   /** `restored`: an earlier run of the program may have sent it. */
-  push(post: T, restored: boolean, now: number): void {
+  push(post: T, restored: boolean, now: number, waits?: () => boolean): void {
     const home = this.homeFor(post.channel);
     const lane = home.lanes.get(laneNameOf(post)) ?? new Lane(post);
     const patient = !!post.keyed && now >= this.writingUntil;
@@ -62,6 +62,7 @@ export class Sender<T extends Draft, L> implements Traffic<T, L> {
       lane,
       addedAt: now,
       patient,
+      waits,
       open: [],
       lost: false,
       inheritsDoubt: restored,
@@ -72,6 +73,10 @@ export class Sender<T extends Draft, L> implements Traffic<T, L> {
 
   withdraw(post: T, error: ShardlineError, now: number): void {
     this.homeFor(post.channel).withdraw(post, error, now);
+  }
+
+  dismiss(post: T, now: number): boolean {
+    return this.homeFor(post.channel).dismiss(post, now);
   }
 
   removed(post: T, now: number): void {

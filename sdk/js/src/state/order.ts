@@ -1,95 +1,226 @@
-import { msSinceSalt } from "../protocol/salts.js";
+import type { Ack } from "../gen/wire_pb.js";
+import { digestOf } from "../sending/doubts.js";
+import { draftNumber } from "../sending/drafts.js";
 import type { Entry, Receipt } from "../sending/post.js";
+import type { Riders } from "../sending/riders.js";
+import type { Storage } from "../storage/storage.js";
+import { OrderRows, type Saved, type Write } from "./order-rows.js";
 import { entryOf } from "./write.js";
 
-/** A client remembers so many entries, and so many failed writes to each. */
-const MAX_ENTRIES = 10_000;
-const MAX_FAILED = 100;
-/** A day less than the home is sure to know a write's send key. */
-const REPEATABLE_MS = 29 * 24 * 3_600_000;
+/**
+ * A client remembers so many writes that their homes may not know, and so many that they do. Only a force, or a
+ * home that does not say which answers are to repeats, makes the second kind matter.
+ */
+const MAX_UNKNOWN = 50_000;
+const MAX_KNOWN = 10_000;
+/** A repeat names up to so many later writes, each with up to so many salts. */
+const MAX_LATER = 128;
+const MAX_SALTS = 8;
 
-/** A write and its repeats. */
-interface Write {
-  lastTry: Entry;
-  failed: boolean;
-  /** The receipt of a later write to the entry. */
-  overtakenBy?: Receipt;
+/** What is known of the writes to one entry. */
+interface Book {
+  readonly writes: Map<string, Write>;
+  /** Those that have a row. `saved` has one while there are any. */
+  readonly stored: Set<Write>;
+  /** Its tries in the order of their calls. */
+  readonly open: Set<Try>;
+  saved?: Saved;
+  /** That write, and the later ones that are in doubt. */
+  readonly maybeSaved: Set<Write>;
 }
 
-const nameOfEntry = ({ channel, key, as, writes }: Entry) =>
-  JSON.stringify([channel, entryOf(key), writes?.shared ? undefined : as]);
+/** One stay of a write in the outbox. */
+interface Try {
+  readonly entry: Entry;
+  readonly write: Write;
+  readonly serial: number;
+  /** An earlier run of the program may have sent it, with any salt. */
+  readonly restored: boolean;
+  readonly attempted: Set<Uint8Array>;
+}
+
+/** How a try has ended. */
+export type Ending =
+  | ({ receipt: Receipt } & Partial<Pick<Ack, "repeat" | "overtaken">>)
+  | { receipt?: undefined; maybeSaved: boolean; keyUsed: boolean };
+
+const repeats = (made: Try | undefined): made is Try => !!made && made.serial !== made.write.number;
 
 /**
- * Keeps the repeat of a write from overwriting a later one where the home cannot: it has no record
- * of a write that has failed, and it forgets one that was saved long ago. It ignores posts.
+ * Keeps the repeat of a write to state from overwriting a later one, also after a restart. A write has its number from its
+ * first try. Only a home's word shows that a later one is saved: its answer to that one, or else to the repeat, which names
+ * those in doubt. It ignores posts. See journal/order-of-writes.md.
  */
 export class WriteOrder {
-  /** Each entry's unsaved writes by their names, in the order of the first calls. */
-  private readonly entries = new Map<string, Map<string, Write>>();
-  /** For each write that may have been sent, gives the time since then. */
-  private readonly ages = new Map<Entry, (networkMs: number) => number>();
+  /** The highest number that an earlier run has left. */
+  lastStored = 0;
+  private readonly books = new Map<string, Book>();
+  /** The writes that have no open try, by when they were last used. */
+  private readonly unknown = new Set<Write>();
+  private readonly known = new Set<Write>();
+  private readonly tries = new Map<Entry, Try>();
+  private readonly rows: OrderRows;
 
-  /** `restored`: an earlier run of the program may have sent it. */
-  add(entry: Entry, restored: boolean): void {
-    if (!entry.keyed) return;
-    const name = nameOfEntry(entry);
-    const writes = this.entries.get(name) ?? new Map<string, Write>();
-    writes.set(entry.name, { ...writes.get(entry.name), lastTry: entry, failed: false });
-    this.entries.delete(name);
-    this.entries.set(name, writes);
-    if (this.entries.size > MAX_ENTRIES) this.entries.delete(this.entries.keys().next().value ?? "");
-    if (restored) this.ages.set(entry, msSinceSalt.bind(undefined, entry.salt));
+  constructor(
+    riders: Riders,
+    private readonly ownUser: () => string | undefined,
+  ) {
+    this.rows = new OrderRows(riders);
   }
 
-  /** Whether the same write has failed before. */
-  hasFailed(entry: Entry): boolean {
-    return this.writesBeside(entry)?.get(entry.name)?.failed ?? false;
-  }
-
-  overtakerOf(entry: Entry): Receipt | undefined {
-    return this.writesBeside(entry)?.get(entry.name)?.overtakenBy;
-  }
-
-  /** A later write to the same entry whose outcome is open. */
-  openAfter(entry: Entry): Entry | undefined {
-    const writes = [...(this.writesBeside(entry)?.values() ?? [])];
-    const at = writes.findIndex(({ lastTry }) => lastTry === entry);
-    return at < 0 ? undefined : writes.slice(at + 1).find(({ failed }) => !failed)?.lastTry;
-  }
-
-  attempted(entry: Entry, atMs: number): void {
-    if (entry.keyed && !this.ages.has(entry)) this.ages.set(entry, (networkMs) => networkMs - atMs);
-  }
-
-  /** The writes that the home may have saved, and would no longer know. */
-  tooOld(networkMs: number): Entry[] {
-    return [...this.ages].filter(([, ageAt]) => ageAt(networkMs) > REPEATABLE_MS).map(([entry]) => entry);
-  }
-
-  /** Without a receipt, the write has failed. */
-  settle(entry: Entry, receipt?: Receipt): void {
-    this.ages.delete(entry);
-    const writes = this.writesBeside(entry);
-    const own = writes?.get(entry.name);
-    if (!writes || own?.lastTry !== entry) return;
-    if (!receipt) {
-      own.failed = true;
-      const failed = [...writes].filter(([, write]) => write.failed);
-      for (const [name] of failed.slice(0, -MAX_FAILED)) writes.delete(name);
-    } else if (own.overtakenBy) {
-      // The home still has no record of it.
-      own.failed = true;
-    } else {
-      for (const earlier of writes.values()) {
-        if (earlier === own) break;
-        earlier.overtakenBy = receipt;
-      }
-      writes.delete(entry.name);
-      if (writes.size === 0) this.entries.delete(nameOfEntry(entry));
+  async restore(storage: Storage): Promise<void> {
+    const { writes, saved } = await OrderRows.load(storage);
+    for (const write of writes) {
+      const book = this.bookOf(write.entry);
+      book.saved = saved.get(write.entry);
+      book.writes.set(write.name, write);
+      book.stored.add(write);
+      if (write.anySalt || write.salts.length > 0) book.maybeSaved.add(write);
+      this.shelfOf(write).add(write);
+      this.lastStored = Math.max(this.lastStored, write.number, book.saved?.number ?? 0);
     }
   }
 
-  private writesBeside(entry: Entry): Map<string, Write> | undefined {
-    return entry.keyed ? this.entries.get(nameOfEntry(entry)) : undefined;
+  /** `restored`: an earlier run of the program may have sent it. */
+  begin(entry: Entry, restored: boolean): void {
+    if (!entry.keyed) return;
+    const [serial, name] = [draftNumber(entry.storedAs), digestOf(entry.key, entry.payload)];
+    const spellings = this.spellingsOf(entry);
+    const first = { entry: spellings[0], name, number: serial, key: entry.key, keyUsed: false, anySalt: false };
+    const write = spellings.map((of) => this.books.get(of)?.writes.get(name)).find(Boolean) ?? { ...first, salts: [] };
+    const made = { entry, write, serial, restored, attempted: new Set<Uint8Array>() };
+    const book = this.bookOf(write.entry);
+    book.writes.set(name, write);
+    book.open.add(made);
+    this.shelfOf(write).delete(write);
+    this.tries.set(entry, made);
+  }
+
+  /** The receipt of a later write. The repeat is then done without an attempt, as if it had been saved just before that. */
+  overtakerOf(entry: Entry): Receipt | undefined {
+    const made = this.tries.get(entry);
+    if (!repeats(made) || made.write.keyUsed) return undefined;
+    const saved = this.booksOf(entry).find((book) => (book.saved?.number ?? 0) > made.write.number)?.saved;
+    return saved && { ...saved.receipt, channel: entry.channel };
+  }
+
+  /** Whether a repeat is to have no attempt for now: it is overtaken, or a later write that is ahead of it has no outcome yet. */
+  holds(entry: Entry): boolean {
+    const made = this.tries.get(entry);
+    if (!repeats(made)) return false;
+    for (const book of this.booksOf(entry)) {
+      for (const other of book.open) {
+        if (other.serial >= made.serial) break;
+        if (other.write.number > made.write.number) return true;
+      }
+    }
+    return !!this.overtakerOf(entry);
+  }
+
+  /**
+   * Notes an attempt, and names the writes that it must not be saved behind. Of too many it keeps the first and
+   * the last, since a cut lets through those before it or those after it.
+   */
+  attempt(entry: Entry): { later: Pick<Write, "key" | "salts">[] } | undefined {
+    const made = this.tries.get(entry);
+    made?.attempted.add(entry.salt);
+    if (!repeats(made)) return made && { later: [] };
+    const later = this.booksOf(entry)
+      .flatMap((book) => [...book.maybeSaved].filter(({ number }) => number > made.write.number))
+      .sort((a, b) => a.number - b.number);
+    later.splice(MAX_LATER / 2, later.length - MAX_LATER);
+    return { later: later.map(({ key, salts, anySalt }) => ({ key, salts: anySalt ? [] : salts })) };
+  }
+
+  /** Takes a try's outcome, and returns the repeats that this has overtaken. */
+  end(entry: Entry, ending: Ending): Entry[] {
+    const made = this.tries.get(entry);
+    if (!made) return [];
+    const { write, restored, attempted } = made;
+    const book = this.bookOf(write.entry);
+    this.tries.delete(entry);
+    book.open.delete(made);
+    const keySaved = !!ending.receipt && !ending.overtaken;
+    const saved = keySaved && !ending.repeat;
+    write.keyUsed ||= ending.receipt ? keySaved : ending.keyUsed;
+    // An answer tells only of the salt of its own attempt.
+    const inDoubt = ending.receipt ? keySaved && (restored || attempted.size > 1) : ending.maybeSaved;
+    if ((saved || inDoubt) && (restored || attempted.size > 0)) {
+      write.anySalt ||= restored || write.salts.length + attempted.size > MAX_SALTS;
+      write.salts = write.anySalt ? [] : [...write.salts, ...attempted];
+      if (write.number >= (book.saved?.number ?? 0)) book.maybeSaved.add(write);
+    }
+    const books = saved ? this.booksOf(entry) : [];
+    for (const each of books) if (ending.receipt) this.noteSaved(each, write.number, ending.receipt);
+    this.store(book, write);
+    this.shelve(write);
+    // A write that can be overtaken has failed, and so has a row.
+    const open = books.flatMap((each) => (each.stored.size > 0 ? [...each.open] : []));
+    return open.map((other) => other.entry).filter((other) => this.overtakerOf(other));
+  }
+
+  private noteSaved(book: Book, number: number, { channel: _, ...receipt }: Receipt): void {
+    if (number <= (book.saved?.number ?? 0)) return;
+    book.saved = { number, receipt };
+    for (const earlier of book.maybeSaved) {
+      if (earlier.number < number && book.maybeSaved.delete(earlier) && earlier.keyUsed) this.unstore(book, earlier);
+    }
+    const [stored] = book.stored;
+    if (stored) this.rows.putSaved(stored.entry, book.saved);
+  }
+
+  /** The next run needs the writes that the home may not know, and those in doubt. */
+  private store(book: Book, write: Write): void {
+    if (write.keyUsed && !(book.maybeSaved.has(write) && write.number > (book.saved?.number ?? 0))) {
+      this.unstore(book, write);
+      return;
+    }
+    if (book.stored.size === 0 && book.saved) this.rows.putSaved(write.entry, book.saved);
+    book.stored.add(write);
+    this.rows.putWrite(write);
+  }
+
+  private unstore(book: Book, write: Write): void {
+    if (!book.stored.delete(write)) return;
+    this.rows.removeWrite(write);
+    if (book.stored.size === 0) this.rows.removeSaved(write.entry);
+  }
+
+  private shelve(write: Write): void {
+    this.unknown.delete(write);
+    const shelf = this.shelfOf(write).add(write);
+    if (shelf.size <= (write.keyUsed ? MAX_KNOWN : MAX_UNKNOWN)) return;
+    const [oldest = write] = shelf;
+    const book = this.bookOf(oldest.entry);
+    shelf.delete(oldest);
+    book.writes.delete(oldest.name);
+    book.maybeSaved.delete(oldest);
+    this.unstore(book, oldest);
+    if (book.writes.size === 0) this.books.delete(oldest.entry);
+  }
+
+  private shelfOf({ keyUsed }: Write): Set<Write> {
+    return keyUsed ? this.known : this.unknown;
+  }
+
+  private bookOf(entry: string): Book {
+    const book = this.books.get(entry) ?? {
+      writes: new Map(),
+      stored: new Set(),
+      open: new Set(),
+      maybeSaved: new Set(),
+    };
+    this.books.set(entry, book);
+    return book;
+  }
+
+  private booksOf(entry: Entry): Book[] {
+    return this.spellingsOf(entry).flatMap((of) => this.books.get(of) ?? []);
+  }
+
+  /** The names under which an entry can be filed, since `as` may name the client's own user. */
+  private spellingsOf({ channel, key, as }: Entry): [string, ...string[]] {
+    const [own, nameFor] = [this.ownUser(), (user = "") => digestOf(JSON.stringify([channel, entryOf(key), user]))];
+    return own === undefined || (as ?? own) !== own ? [nameFor(as)] : [nameFor(as), nameFor(as ? "" : own)];
   }
 }

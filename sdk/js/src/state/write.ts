@@ -9,6 +9,7 @@ import { type Bytes, concat, fromUtf8, utf8, view } from "../util/bytes.js";
 
 const MAX_VALUE_BYTES = 4 << 10;
 const HASH_CHARS = 16;
+const STAMP_BYTES = 8;
 
 export interface StateOptions {
   /** The send key, which is otherwise random. A repeat with it writes nothing. */
@@ -47,12 +48,21 @@ export function encodeWrite({ name, about, shared, value }: StateWrite, sendKey:
   if (value && value.length > MAX_VALUE_BYTES)
     throw new ShardlineError("too_large", "the value is over the limit of 4 KiB");
   const message = about === undefined ? "" : formatId(parseAbout(about));
-  const key = (shared ? "s" : "u") + message + hash(name) + hash(sendKey);
-  return { key, payload: concat([value ? 0 : 1], counted(name), value ?? []) };
+  const entry = (shared ? "s" : "u") + message + hash(name);
+  // Up to 0.9.0, a write showed its encoded key. One that was stored then still does.
+  const key = sendKey.slice(0, -HASH_CHARS) === entry ? sendKey : entry + hash(sendKey);
+  return { key, sendKey, payload: concat([value ? 0 : 1], counted(name), value ?? []) };
 }
 
-/** The part of a write's send key that names its entry. */
-export const entryOf = (key: string): string => key.slice(0, -HASH_CHARS);
+/** The key that repeats a write. */
+export const sendKeyOf = (key: string, given = ""): string => (key.endsWith(hash(given)) ? given : key);
+
+/** The part of a write's send key that names its entry. A force can change a message's ID, but for its stamp. */
+export function entryOf(key: string): string {
+  const about = key.slice(1, -2 * HASH_CHARS);
+  const stamp = about && base64url.encode(parseId(about).subarray(0, STAMP_BYTES));
+  return key[0] + stamp + key.slice(-2 * HASH_CHARS, -HASH_CHARS);
+}
 
 export const isShared = (key: string): boolean => key.startsWith("s");
 

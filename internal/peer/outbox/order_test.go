@@ -1,0 +1,187 @@
+package outbox
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/keyed"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+func contentOfWrite(name, value string) *wire.Content {
+	return keyed.Write{Name: name, Value: []byte(value)}.Content("c", value)
+}
+
+func newWritingRig() *rig {
+	r := newRig(0, true)
+	r.Salts = chain.NewSalts(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
+	return r
+}
+
+// write returns where the outcome will be.
+func (r *rig) write(value string) **wire.Ack {
+	outcome := new(*wire.Ack)
+	r.Add(r.now, &Send{Content: contentOfWrite("mood", value), Done: func(ack *wire.Ack) { *outcome = ack }})
+	return outcome
+}
+
+// entryHome is a home with one entry.
+type entryHome struct {
+	salts map[string][]byte
+	value string
+}
+
+func (h *entryHome) answer(send *wire.Content, order *wire.WriteOrder) *wire.Ack {
+	if salt, used := h.salts[send.Key]; used {
+		return &wire.Ack{Repeat: !bytes.Equal(salt, send.Salt)}
+	}
+	for _, later := range order.Later {
+		if salt, used := h.salts[later.Key]; used && slices.ContainsFunc(later.Salts, func(s []byte) bool { return bytes.Equal(s, salt) }) {
+			return &wire.Ack{Overtaken: true}
+		}
+	}
+	write, _ := keyed.Parse(send.Key, send.Payload)
+	h.salts[send.Key], h.value = send.Salt, string(write.Value)
+	return new(wire.Ack)
+}
+
+// The write "old" was saved by an earlier run. Its repeats must never count as later writes.
+func TestEveryInterleavingOfWritesAndRepeatsKeepsTheLatest(t *testing.T) {
+	type call struct {
+		value   string
+		arrives bool
+		code    wire.Code
+	}
+	var calls []call
+	for _, value := range []string{"a", "b", "c", "old"} {
+		calls = append(calls, call{value, true, 0}, call{value, true, wire.Code_CODE_UNKNOWN}, call{value, false, wire.Code_CODE_UNKNOWN}, call{value, false, wire.Code_CODE_OVERLOADED})
+	}
+	play := func(sequence []call) {
+		order, home := new(writeOrder), &entryHome{map[string][]byte{contentOfWrite("mood", "old").Key: nil}, "old"}
+		byFirstCall, latest := []string{"old"}, 0
+		for i, c := range sequence {
+			if !slices.Contains(byFirstCall, c.value) {
+				byFirstCall = append(byFirstCall, c.value)
+			}
+			send, ack := contentOfWrite("mood", c.value), &wire.Ack{Overtaken: true}
+			send.Salt = []byte{byte(i)}
+			made := order.begin(send, "ada")
+			if !order.overtaken(made, "ada") {
+				if made.noteSalt(send.Salt); c.arrives {
+					ack = home.answer(send, order.forAttempt(made, "ada"))
+				}
+				if c.code != 0 {
+					ack = &wire.Ack{Problem: &wire.Problem{Code: c.code}}
+				}
+			}
+			if order.end(made, ack); c.arrives || ack.Problem == nil {
+				latest = max(latest, slices.Index(byFirstCall, c.value))
+			}
+			if want := byFirstCall[latest]; home.value != want || ack.Problem == nil && !c.arrives && want == c.value {
+				t.Fatalf("after %v the entry has %q, and should have %q", sequence[:i+1], home.value, want)
+			}
+		}
+	}
+	var extend func(sequence []call, named int)
+	extend = func(sequence []call, named int) {
+		if len(sequence) == 5 {
+			play(sequence)
+			return
+		}
+		for _, c := range calls {
+			// Sequences that differ only in their names are one.
+			if place := int(c.value[0]-'a') + 1; c.value == "old" {
+				extend(append(sequence, c), named)
+			} else if place <= named+1 {
+				extend(append(sequence, c), max(named, place))
+			}
+		}
+	}
+	extend(nil, 0)
+}
+
+func TestARepeatWaitsForALaterWriteWithinItsOwnTime(t *testing.T) {
+	r := newWritingRig()
+	r.write("first")
+	r.Ack(r.now, &wire.Ack{Attempt: 1, Problem: &wire.Problem{Code: wire.Code_CODE_OVERLOADED}})
+	r.write("second")
+	repeat := r.write("first")
+	if r.pass(time.Second); *repeat != nil || len(r.sent) != 2 {
+		t.Fatalf("before the later write had its answer, there were %d attempts, and the repeat gave %v", len(r.sent), *repeat)
+	}
+	r.Ack(r.now, &wire.Ack{Attempt: 2})
+	if r.pass(reviewEvery); !(*repeat).GetOvertaken() || len(r.sent) != 2 {
+		t.Fatalf("once the later write was saved, there were %d attempts, and the repeat gave %v", len(r.sent), *repeat)
+	}
+
+	r = newWritingRig()
+	r.write("first")
+	r.Ack(r.now, &wire.Ack{Attempt: 1, Problem: &wire.Problem{Code: wire.Code_CODE_OVERLOADED}})
+	r.write("second")
+	repeat = r.write("first")
+	for i := range 3 {
+		r.write(fmt.Sprint(i))
+		r.pass(Patience/3 + reviewEvery)
+	}
+	if *repeat == nil {
+		t.Error("in an outage, later writes kept the repeat from its outcome")
+	}
+}
+
+func TestAWriteAtTheLimitFailsOnlyOnceItsLostAttemptHasLapsed(t *testing.T) {
+	r := newWritingRig()
+	outcome := r.write("first")
+	for answered := 0; *outcome == nil; r.pass(time.Millisecond) {
+		for ; answered < len(r.sent); answered++ {
+			if made := r.sent[answered]; made.link == standby {
+				r.Ack(r.now, &wire.Ack{Attempt: made.Attempt, Term: 1, TimeMs: r.now.Milliseconds(), Problem: &wire.Problem{Code: wire.Code_CODE_INVALID}})
+			}
+		}
+	}
+	if code := (*outcome).Problem.GetCode(); code != wire.Code_CODE_INVALID {
+		t.Errorf("the write ended with %v", code)
+	}
+	for _, made := range r.sent {
+		if made.link == primary && made.Content.ExpiresMs >= r.now.Milliseconds() {
+			t.Errorf("the write failed at %v, and attempt %d could be saved until %d ms", r.now, made.Attempt, made.Content.ExpiresMs)
+		}
+	}
+}
+
+func TestTheOrderOfWritesIsBounded(t *testing.T) {
+	order, refused := new(writeOrder), &wire.Ack{Problem: &wire.Problem{Code: wire.Code_CODE_OVERLOADED}}
+	try := func(name, value string, ack *wire.Ack) {
+		made := order.begin(contentOfWrite(name, value), "ada")
+		made.noteSalt([]byte(value))
+		order.end(made, ack)
+	}
+	try("mood", "first", refused)
+	for i := range 3 * keyed.MaxLater {
+		try("mood", fmt.Sprint(i), &wire.Ack{Problem: &wire.Problem{Code: wire.Code_CODE_UNKNOWN}})
+	}
+	repeat := order.begin(contentOfWrite("mood", "first"), "ada")
+	if later := order.forAttempt(repeat, "ada").Later; len(later) != keyed.MaxLater || string(later[keyed.MaxLater-1].Salts[0]) != fmt.Sprint(3*keyed.MaxLater-1) {
+		t.Errorf("the repeat names %d writes, the last as %v", len(later), later[len(later)-1])
+	}
+	order.end(repeat, refused)
+	try("mood", "last", new(wire.Ack))
+	for i := range 2 * maxKnownWrites {
+		try(fmt.Sprint(i), "saved", new(wire.Ack))
+	}
+	repeat = order.begin(contentOfWrite("mood", "first"), "ada")
+	if !order.overtaken(repeat, "ada") {
+		t.Error("saved writes have pushed an unsaved one out")
+	}
+	order.end(repeat, refused)
+	for i := range maxUnknownWrites {
+		try(fmt.Sprint("other ", i), "refused", refused)
+	}
+	if len(order.entries) != maxKnownWrites+maxUnknownWrites {
+		t.Errorf("%d entries are remembered", len(order.entries))
+	}
+}

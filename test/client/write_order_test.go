@@ -1,0 +1,273 @@
+package client_test
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/cli/httpapi"
+	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/test/rig/testnet"
+)
+
+// fate is what becomes of a write's first try.
+type fate string
+
+const (
+	isSaved      fate = "saved"
+	isRefused    fate = "refused"
+	isOverLimit  fate = "over the limit"
+	losesAnswer  fate = "answer lost"
+	losesAttempt fate = "attempt lost"
+)
+
+var fates = []fate{isSaved, isRefused, isOverLimit, losesAnswer, losesAttempt}
+
+// stateWriter makes one write through a public interface, and returns its outcome as an HTTP status. An empty value clears.
+type stateWriter func(channel string, entry shardline.StateKey, key, value string) int
+
+func writerInGo(t *testing.T, peer *shardline.Peer) stateWriter {
+	return func(channel string, entry shardline.StateKey, key, value string) int {
+		var err error
+		if value == "" {
+			err = peer.ClearState(t.Context(), channel, entry, shardline.WithKey(key))
+		} else {
+			err = peer.SetState(t.Context(), channel, entry, []byte(value), shardline.WithKey(key))
+		}
+		switch {
+		case err == nil:
+			return http.StatusNoContent
+		case errors.Is(err, shardline.ErrInvalid):
+			return http.StatusBadRequest
+		case errors.As(err, new(*shardline.RefusedError)):
+			return http.StatusTooManyRequests
+		case errors.As(err, new(*shardline.UnknownError)):
+			return http.StatusServiceUnavailable
+		}
+		return http.StatusInternalServerError
+	}
+}
+
+func writerOverHTTP(t *testing.T, peer *shardline.Peer) stateWriter {
+	api := httpapi.New("token")
+	api.Attach(peer)
+	return func(channel string, entry shardline.StateKey, key, value string) int {
+		method, query := http.MethodPut, url.Values{"channel": {channel}, "name": {entry.Name}, "about": {entry.About.String()}}
+		if value == "" {
+			method = http.MethodDelete
+		}
+		request := httptest.NewRequestWithContext(t.Context(), method, "http://localhost/v1/state?"+query.Encode(), strings.NewReader(value))
+		request.Header = http.Header{"Authorization": {"Bearer token"}, "Idempotency-Key": {key}}
+		answer := httptest.NewRecorder()
+		api.ServeHTTP(answer, request)
+		return answer.Code
+	}
+}
+
+// sequencesOf returns every list of some items that has a length.
+func sequencesOf[T any](items []T, length int) (all [][]T) {
+	if length == 0 {
+		return [][]T{nil}
+	}
+	for _, start := range sequencesOf(items, length-1) {
+		for _, item := range items {
+			all = append(all, append(slices.Clone(start), item))
+		}
+	}
+	return all
+}
+
+// writtenEntry gets some writes, and then their repeats in one order.
+type writtenEntry struct {
+	shardline.StateKey
+	values  []string
+	repeats []int
+	// latest is the last write that is known to be saved, or -1.
+	latest int
+}
+
+// writtenEntries has every order of the repeats. In most, one of the writes is a clear.
+func writtenEntries(writes, device int, about shardline.ID) (entries []*writtenEntry) {
+	for _, order := range sequencesOf([]int{0, 1, 2}[:writes], writes) {
+		if len(slices.Compact(slices.Sorted(slices.Values(order)))) == writes {
+			values := []string{"a", "b", "c", "unused"}
+			values[(device+len(entries))%len(values)] = ""
+			entries = append(entries, &writtenEntry{shardline.StateKey{Name: fmt.Sprint(order), About: about}, values, order, -1})
+		}
+	}
+	return entries
+}
+
+func (e *writtenEntry) want() string {
+	if e.latest < 0 {
+		return ""
+	}
+	return e.values[e.latest]
+}
+
+// orderDevice is a user's peer, whose first tries have the same fates in all its entries. Its name is also its host's and its channel's.
+type orderDevice struct {
+	name    string
+	fates   []fate
+	write   stateWriter
+	reader  *shardline.Peer
+	about   shardline.ID
+	entries []*writtenEntry
+}
+
+func (d *orderDevice) values(t *testing.T) map[string]string {
+	state, err := d.reader.State(t.Context(), shardline.StateQuery{Channel: d.name, About: []shardline.ID{d.about}})
+	if err != nil {
+		t.Error(err)
+	}
+	values := map[string]string{}
+	for _, e := range state.Entries {
+		values[e.Name] = string(e.Value)
+	}
+	return values
+}
+
+func (d *orderDevice) wantLatest(t *testing.T, after string) {
+	values := d.values(t)
+	for _, e := range d.entries {
+		if values[e.Name] != e.want() {
+			t.Errorf("%q, entry %s: after %s it has %q, not %q", d.fates, e.Name, after, values[e.Name], e.want())
+		}
+	}
+}
+
+// fill gives the user so many other entries a value, or clears them.
+func (d *orderDevice) fill(round int, value string) {
+	for i := range shardline.MaxEntriesAbout {
+		d.write(d.name, shardline.StateKey{Name: fmt.Sprint("filler ", i), About: d.about}, fmt.Sprint(round, value), value)
+	}
+}
+
+func (d *orderDevice) tryFirst(t *testing.T, round int) {
+	fate := d.fates[round]
+	if fate == isOverLimit {
+		d.fill(round, "x")
+		defer d.fill(round, "")
+	}
+	var writing sync.WaitGroup
+	for _, e := range d.entries {
+		want := http.StatusNoContent
+		switch {
+		case fate == isRefused:
+			want = http.StatusTooManyRequests
+		case fate == losesAnswer || fate == losesAttempt:
+			want = http.StatusServiceUnavailable
+		case fate == isOverLimit && e.values[round] == "":
+			// Its clear would make room for the others.
+			defer d.wantWrite(t, e, round, want, true)
+			continue
+		case fate == isOverLimit && e.want() == "":
+			want = http.StatusBadRequest
+		}
+		write := func() { d.wantWrite(t, e, round, want, want == http.StatusNoContent || fate == losesAnswer) }
+		if fate == isOverLimit {
+			write()
+		} else {
+			writing.Go(write)
+		}
+	}
+	writing.Wait()
+}
+
+func (d *orderDevice) wantWrite(t *testing.T, e *writtenEntry, which, status int, saves bool) {
+	if got := d.write(d.name, e.StateKey, fmt.Sprint(which), e.values[which]); got != status {
+		t.Errorf("%q, entry %s: write %d gave %d, not %d", d.fates, e.Name, which, got, status)
+	} else if saves {
+		e.latest = max(e.latest, which)
+	}
+}
+
+func eachDevice(devices []*orderDevice, round int, act func(*orderDevice)) {
+	var acting sync.WaitGroup
+	for _, d := range devices {
+		if round < len(d.fates) {
+			acting.Go(func() { act(d) })
+		}
+	}
+	acting.Wait()
+}
+
+// cutFor gives the devices' first tries in a round their fates. It returns when they can be made.
+func cutFor(n *testnet.Network, devices []*orderDevice, round int) {
+	fateOf := map[string]fate{}
+	for _, d := range devices {
+		if round < len(d.fates) {
+			fateOf[d.name] = d.fates[round]
+		}
+	}
+	offline := func(from, to string) bool { return fateOf[from] == isRefused || fateOf[to] == isRefused }
+	n.Cables.Cut(offline)
+	time.Sleep(time.Minute)
+	n.Cables.Cut(func(from, to string) bool {
+		return offline(from, to) || fateOf[from] == losesAttempt || fateOf[to] == losesAnswer
+	})
+}
+
+func TestEverySequenceOfWritesEndsWithTheLatestThatIsSaved(t *testing.T) {
+	for name, writerFor := range map[string]func(*testing.T, *shardline.Peer) stateWriter{"Go": writerInGo, "HTTP": writerOverHTTP} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			limits := func(l *netmap.Limits) { l.UserMessageBurst, l.ChannelMessageBurst = 1000, 1000 }
+			testnet.OnVirtualTime(t, testnet.Config{Shards: 1, Bridges: 3, RoundTrip: 20 * time.Millisecond, Limits: limits}, func(t *testing.T, n *testnet.Network) {
+				reader := n.Peer(t)
+				var devices []*orderDevice
+				for i, sequence := range slices.Concat(sequencesOf(fates, 1), sequencesOf(fates, 2), sequencesOf(fates, 3)) {
+					d := &orderDevice{name: fmt.Sprint("device-", i), fates: sequence, reader: reader}
+					peer := n.Peer(t, func(o *shardline.Options) { o.Dial = n.Cables.Dial(d.name) })
+					d.write, d.about = writerFor(t, peer), must(peer.Send(t.Context(), d.name, nil))(t).ID
+					d.entries, devices = writtenEntries(len(sequence), i, d.about), append(devices, d)
+				}
+				for round := range 3 {
+					cutFor(n, devices, round)
+					eachDevice(devices, round, func(d *orderDevice) { d.tryFirst(t, round) })
+					time.Sleep(30 * time.Second) // The attempts that are held up lapse.
+					n.Cables.Heal()
+					time.Sleep(time.Minute)
+					for _, d := range devices {
+						d.wantLatest(t, fmt.Sprint("first try ", round))
+					}
+				}
+				for round := range 3 {
+					eachDevice(devices, round, func(d *orderDevice) {
+						for _, e := range d.entries {
+							d.wantWrite(t, e, e.repeats[round], http.StatusNoContent, true)
+						}
+					})
+					for _, d := range devices {
+						d.wantLatest(t, fmt.Sprint("repeat ", round))
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestNamingItsOwnUserDoesNotChangeAWritesPlace(t *testing.T) {
+	withAgent(t, func(t *testing.T, n *testnet.Network, agent *shardline.Peer) {
+		mood := shardline.StateKey{Name: "mood"}
+		n.Cables.Freeze(testnet.Peers)
+		time.Sleep(time.Minute)
+		if err := agent.SetState(t.Context(), "club", mood, []byte("first"), shardline.WithKey("k")); !errors.As(err, new(*shardline.RefusedError)) {
+			t.Fatal("offline, a write gave", err)
+		}
+		n.Cables.Heal()
+		time.Sleep(time.Minute)
+		set(t, agent, mood, "second", shardline.As("backend"))
+		set(t, agent, mood, "first", shardline.WithKey("k"))
+		set(t, agent, mood, "first", shardline.WithKey("k"), shardline.As("backend"))
+		wantState(t, agent, shardline.StateQuery{}, "0 mood backend=second")
+	})
+}
