@@ -40,4 +40,4 @@ The TypeScript client stores its failed writes, and the latest saved write of th
 - Three bytes in each attempt of a write, and about 60 for each later write in doubt. A repeat names at most 128. Of more, it names the first and the last 64, and overwrites a write between those if that alone was saved.
 - A client remembers 50,000 unsaved writes and 10,000 saved ones. The repeat of an unsaved write that it has forgotten counts as new.
 - So does one from another device, or from a Go or HTTP peer that has restarted. To mend that, such a peer would have to sync its disk before each write's first attempt. Between devices, nothing but their clocks says which write was first.
-- Through a bridge of 0.9.0, a later write in doubt counts as unsaved, as it did. Every other case is mended by the client alone.
+- Through a bridge of 0.9.0, two guesses remain: a later write in doubt counts as unsaved, and the repeat of a write that an earlier run has saved counts as a later write.
