@@ -21,7 +21,8 @@ func checkCommand() *cobra.Command {
 		Use:   "check",
 		Short: "Check the map and every bridge in it; fail unless all is well",
 		Long: "Check the map's signature and layout, and that every bridge answers with its key, holds this map, is ready,\n" +
-			"has room on its disk, reaches every other bridge and has no stranded posts. Dial every address and web URL as a client would,\n" +
+			"has room on its disk, reaches every other bridge, has no stranded posts and lacks no value of state.\n" +
+			"Dial every address and web URL as a client would,\n" +
 			"with this machine's certificate authorities (or those in SSL_CERT_FILE), and see that the right bridge answers. Of gateways it only warns.\n" +
 			"The first check that passes in a new network or epoch records that in a new map, if the folder has the network's key.",
 		Args: cli.Arguments(0, 0),
@@ -47,7 +48,15 @@ func checkCommand() *cobra.Command {
 		// Stranded posts do not put that record off, since they may wait long for a decision.
 		settle(cmd.Context(), network, survey)
 		if stranded := survey.Stranded(); len(stranded) > 0 {
-			return errors.New("the network runs, but posts may be missing from it:\n" + strings.Join(stranded, "\n"))
+			return errors.New("the network runs, but posts may be missing from it:\n" + strings.Join(append(stranded, survey.LostValues()...), "\n"))
+		}
+		missing := survey.LostValues()
+		// Every seat needs a moment for its check.
+		if *wait > 0 {
+			missing = append(missing, survey.UncheckedValues()...)
+		}
+		if len(missing) > 0 {
+			return errors.New("the network runs, but values of state may be missing from it:\n" + strings.Join(missing, "\n"))
 		}
 		return nil
 	})
@@ -67,7 +76,8 @@ func awaitFullStrength(ctx context.Context, network *operate.Network, deadline t
 			return nil, nil, err
 		}
 		faults := append(survey.Faults(network.Map), unreached...)
-		if slices.Equal(dialled.Bridges, network.Map.Bridges) && (len(faults) == 0 && !survey.Sifting() || !time.Now().Before(deadline)) {
+		atWork := survey.Sifting() || len(survey.UncheckedValues())+len(survey.LostValues()) > 0
+		if slices.Equal(dialled.Bridges, network.Map.Bridges) && (len(faults) == 0 && !atWork || !time.Now().Before(deadline)) {
 			warn(append(survey.Warnings(network.Map), warnings...))
 			return survey, faults, nil
 		}

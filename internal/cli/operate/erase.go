@@ -114,8 +114,7 @@ func (n *Network) GiveErasures(ctx context.Context, m *netmap.Map, to func(shard
 // eraseIn stays with a seat for as long as that makes progress.
 func (e *eraser) eraseIn(ctx context.Context, order *wire.Erase) (done *wire.Erasure, _ error) {
 	shard, seats := order.Shard, e.Map.Seated(order.Shard)
-	// Everything before order.From has been deleted in this epoch, and this seat has let no recovery add more.
-	var epoch uint32
+	// Everything before order.From has been deleted as far as done says, and this seat has let no recovery add more.
 	var leader int
 	// refusal is the leader's latest since the last progress. The other seats say only that they do not lead.
 	var refusal error
@@ -127,12 +126,14 @@ func (e *eraser) eraseIn(ctx context.Context, order *wire.Erase) (done *wire.Era
 		}
 		if err == nil {
 			e.covered[shard] = append(e.covered[shard], answer.Posts...)
-			changed := len(order.From) > 0 && (answer.Done.GetEpoch() != epoch || seat != leader)
-			order.From, epoch, leader = answer.Next, answer.Done.GetEpoch(), seat
-			if changed {
+			if len(order.From) == 0 {
+				// The first step's time counts. Releases up to 0.9.0 give each step's own.
+				done, leader = answer.Done, seat
+			}
+			if order.From = answer.Next; answer.Done.GetEpoch() != done.GetEpoch() || seat != leader {
 				order.From = nil
 			} else if len(answer.Next) == 0 {
-				return answer.Done, nil
+				return done, nil
 			}
 			continue
 		}

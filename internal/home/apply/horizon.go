@@ -34,16 +34,30 @@ func (a ages) at(now chain.Stamp, level uint32) ages {
 }
 
 // horizon moves through the oldest age as time does through the present one, so that trimming is spread out.
-func (a ages) horizon(now, cutoff chain.Stamp) chain.Stamp {
-	byRetention := cutoff - min(stampsIn(keyed.KeyLife), cutoff)
+func (a ages) horizon(now, least chain.Stamp) chain.Stamp {
 	if len(a) <= agesKept {
-		return byRetention
+		return least
 	}
 	passed := uint64(now) - min(a[agesKept], uint64(now))
-	return max(byRetention, chain.Stamp(min(a[0]+passed, a[1])))
+	return max(least, chain.Stamp(min(a[0]+passed, a[1])))
+}
+
+// RetainedFrom returns the stamp before which a cutoff wants the names and users of ended writes gone.
+func RetainedFrom(cutoff chain.Stamp) chain.Stamp {
+	return cutoff - min(stampsIn(keyed.KeyLife), cutoff)
+}
+
+// leastHorizon follows the cutoff only at the earlier levels, since that makes up a leap of the clocks after one retention.
+// It never goes back, or seats that have trimmed would judge a repeat differently from those that have not.
+func leastHorizon(level uint32, frozen, cutoff chain.Stamp) chain.Stamp {
+	if level >= feature.HorizonByAges {
+		return frozen
+	}
+	return RetainedFrom(cutoff)
 }
 
 // Horizon returns the stamp before which a shard's state logs need only the latest values, and have forgotten the send keys.
 func Horizon(progress *savepb.Progress) chain.Stamp {
-	return ages(progress.Ages).horizon(chain.Stamp(progress.Stamp), chain.Stamp(progress.Cutoff))
+	least := leastHorizon(progress.Level, chain.Stamp(progress.LeastHorizon), chain.Stamp(progress.Cutoff))
+	return ages(progress.Ages).horizon(chain.Stamp(progress.Stamp), least)
 }

@@ -34,6 +34,7 @@ type comparison struct {
 func (s *seat) keepComparing() {
 	for pause := scrubDelay; s.awaitComparing(time.After(pause)); {
 		err := s.compare()
+		signal(s.values.due)
 		if pause = scrubRest; errors.Is(err, store.ErrDamaged) {
 			s.host.fail(err)
 			return

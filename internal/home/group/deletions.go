@@ -116,6 +116,13 @@ func (h *Host) serveMerge(l *link.Link, packet *savepb.Packet) error {
 	}
 	return h.withOpenStore(func(s *store.Store) error {
 		m := merger{host: h, store: s, link: l}
+		if question := packet.GetMerge().Loan; question != nil {
+			answer, err := h.lend(s, packet.Shard, packet.GetMerge().Epoch, question)
+			if err == nil {
+				m.send(packet.Shard, &savepb.Merge{Loan: answer})
+			}
+			return err
+		}
 		ours, err := m.answer(packet.Shard, packet.GetMerge())
 		if err == nil {
 			m.send(packet.Shard, ours)

@@ -34,10 +34,13 @@ func (h *Host) Erase(ctx context.Context, by string, order *wire.Erase) *wire.Er
 	}
 	now, problem := s.await(ctx, 0, confirmTime)
 	var posts []store.UsersPost
-	answer := &wire.Erased{Problem: problem, Done: &wire.Erasure{User: order.User, Shard: order.Shard, Epoch: now.Epoch, ThroughMs: now.groupMs}}
+	answer := &wire.Erased{Problem: problem, Done: &wire.Erasure{User: order.User, Shard: order.Shard, Epoch: now.Epoch}}
 	if problem == nil {
 		answer.Problem = s.read(now.Epoch, func() (err error) {
-			posts, answer.Next, err = s.disk.PostsBy(order.User, order.From)
+			// Earlier steps have passed some of what came after the first, so no later time may be claimed.
+			if answer.Done.ThroughMs, err = s.disk.ErasedThroughMs(order.User, now.Epoch); err == nil {
+				posts, answer.Next, err = s.disk.PostsBy(ctx, order.User, order.From)
+			}
 			return err
 		})
 	}
@@ -50,20 +53,23 @@ func (h *Host) Erase(ctx context.Context, by string, order *wire.Erase) *wire.Er
 	}
 	answer.Deleted, problem = s.saveDeletions(now, deletions)
 	answer.Problem = cmp.Or(problem, answer.Problem)
-	if answer.Problem == nil && answer.Next == nil {
-		answer.Problem = s.noteErasure(ctx, answer.Done)
-	}
 	return answer
 }
 
-// beginErasure keeps any more of a user's posts out. A revocation stops neither those in the queue, nor a recovery.
+// beginErasure notes the time through which the steps will delete everything. A revocation stops neither the posts in the queue,
+// which must come before that time, nor a recovery, which the note then keeps out.
 func (s *seat) beginErasure(ctx context.Context, user string) *wire.Problem {
+	busy := unavailable("shard %d is still saving posts from before the order", s.shard)
+	if !s.settle(ctx) {
+		return busy
+	}
 	now, problem := s.await(ctx, 0, confirmTime)
 	if problem == nil {
-		problem = s.noteErasure(ctx, &wire.Erasure{User: user, Shard: s.shard, Epoch: now.Epoch, ThroughMs: now.groupMs})
+		throughMs := max(now.groupMs, chain.Stamp(s.committed.Load()).UnixMilli())
+		problem = s.noteErasure(ctx, &wire.Erasure{User: user, Shard: s.shard, Epoch: now.Epoch, ThroughMs: throughMs})
 	}
 	if problem == nil && !s.settle(ctx) {
-		problem = unavailable("shard %d is still saving posts from before the order", s.shard)
+		return busy
 	}
 	return problem
 }

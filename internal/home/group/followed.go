@@ -11,6 +11,7 @@ import (
 	"github.com/shardline/shardline/internal/home/store"
 	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/feature"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -22,6 +23,7 @@ import (
 //
 // and then in each round, for which the seat remembers the marks:
 //
+//	backup: now and then, questions about values that it lacks, each of which the seat answers
 //	backup: how far it has the seat's set of deletions
 //	seat:   the next page of that set, and its cutoff; these two repeat until a page is empty
 //	seat:   the runs that the backup lacks, the marks that change, end
@@ -62,7 +64,7 @@ func (h *Host) serveFollower(l *link.Link, shard, theirLevel uint32, hasRight fu
 		return err
 	}
 	record := s.seating.Load().Record
-	if err := t.send(&savepb.Packet{Kind: &savepb.Packet_Recollection{Recollection: &savepb.Recollection{SeatRecord: record.Encode()}}}); err != nil {
+	if err := t.send(&savepb.Packet{Kind: &savepb.Packet_Recollection{Recollection: &savepb.Recollection{SeatRecord: record.Encode()}}, ReleaseLevel: feature.Level}); err != nil {
 		return err
 	}
 	var paced window
@@ -102,6 +104,12 @@ func (t transfer) sendDeletions(mayRead func() *wire.Problem) error {
 		if problem := mayRead(); problem != nil {
 			return problem
 		}
+		if question := packet.GetMerge().Loan; question != nil {
+			if err := t.lendToFollower(question); err != nil {
+				return err
+			}
+			continue
+		}
 		page, through, err := t.store.Deletions(t.shard).After(store.PlaceFromBytes(packet.GetMerge().Have))
 		if err != nil {
 			return err
@@ -112,6 +120,18 @@ func (t transfer) sendDeletions(mayRead func() *wire.Problem) error {
 			return err
 		}
 	}
+}
+
+// lendToFollower lends nothing after a failure, which must not keep the backup from following.
+func (t transfer) lendToFollower(question *savepb.Loan) error {
+	values, _ := t.store.LendValues(t.shard, decodePlaces(question.Wanted))
+	if trims := decodePlaces(question.Trims); len(trims) > 0 {
+		if current, _, _ := t.compareTrims(t.disk.Epoch(), trims); len(current) > 0 {
+			t.noteBackupsTrims(trims)
+		}
+	}
+	answer := &savepb.Loan{Values: encodeValues(values)}
+	return t.send(&savepb.Packet{Kind: &savepb.Packet_Merge{Merge: &savepb.Merge{Loan: answer}}})
 }
 
 // sendRound sends all that the shard had acknowledged before the call.

@@ -54,6 +54,9 @@ type followedCopy struct {
 	index uint64
 	// held is whether the last round brought the deletions and could not advance the copy.
 	held bool
+	// lends is whether the seat answers questions about values, and askAt when the next are due.
+	lends bool
+	askAt time.Time
 }
 
 // OpenFollower opens the folder's store.
@@ -81,14 +84,22 @@ func (f *Follower) Close() error { return f.store.Close() }
 // with a time, and has then synced all that the shard had acknowledged before it. Each shard takes one call at a time.
 func (f *Follower) Follow(ctx context.Context, l *link.Link, shard uint32, level func(asOf time.Time)) error {
 	c, st := f.copies[shard], stream{link: l, until: ctx, of: shard, ahead: f.config.News}
+	// The seat would not wait for this.
+	if err := c.disk.IndexAll(ctx); err != nil {
+		c.config.Logger.Warn("the backup cannot check its values of state yet", "shard", shard, "error", err)
+	}
 	record, err := c.greet(st)
 	if err != nil {
 		return err
 	}
 	// The deletions must come even if this fails.
 	obstacle := c.enterEpoch(ctx, record)
+	c.lends = c.lends && obstacle == nil
 	for err = st.sendMarks(c.disk); err == nil; err = ctx.Err() {
 		began := time.Now()
+		if err := c.mendValues(st); err != nil {
+			return err
+		}
 		cutoff, err := c.takeDeletions(st)
 		if err != nil {
 			return err
@@ -148,7 +159,38 @@ func (c *followedCopy) greet(st stream) (*savepb.SeatRecord, error) {
 	if record == nil || record.Epoch != epoch || epoch < c.disk.Epoch() {
 		return nil, fmt.Errorf("it is in epoch %d, the map has epoch %d, and the copy epoch %d", record.GetEpoch(), epoch, c.disk.Epoch())
 	}
+	c.lends, c.askAt = answer.ReleaseLevel >= feature.Loans, time.Time{}
 	return record, nil
+}
+
+// mendValues fails only if the link does. The copy is still worth advancing while it lacks a value.
+func (c *followedCopy) mendValues(st stream) (broken error) {
+	if !c.lends || time.Now().Before(c.askAt) {
+		return nil
+	}
+	ask := func(question *savepb.Loan) (*savepb.Loan, error) {
+		var answer *savepb.Loan
+		if broken == nil {
+			answer, broken = st.askForLoan(c.disk.Epoch(), question)
+		}
+		return answer, broken
+	}
+	found, err := mendAllValues(st.until, c.disk, func(wanted []store.Post) []store.OldValue {
+		answer, _ := ask(&savepb.Loan{Wanted: encodePlaces(wanted)})
+		return decodeValues(answer.GetValues())
+	})
+	if c.askAt.IsZero() && c.index > 0 {
+		// The seat has the leader save again what this copy has wrongly trimmed.
+		err = cmp.Or(err, eachPageOfTrims(c.disk, func(trims []store.Post) error {
+			_, err := ask(&savepb.Loan{Trims: encodePlaces(trims)})
+			return err
+		}))
+	}
+	if c.askAt = time.Now().Add(leastRoundRest); broken == nil && (err != nil || found.Lost > 0) {
+		c.config.Logger.Warn("the backup may lack values of state", "shard", st.of, "lost", found.Lost, "first_in", found.FirstIn, "error", err)
+		c.askAt = time.Now().Add(borrowRest)
+	}
+	return broken
 }
 
 // enterEpoch keeps the copy from before a force as a spare, which a restore takes back until the new one has all its posts.

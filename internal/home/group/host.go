@@ -263,7 +263,7 @@ func (h *Host) Status() []Status {
 			if shown := s.status(); shown.Epoch == status.Epoch {
 				status = shown
 			}
-			status.Uncounted = s.disk.Uncounted()
+			status.Uncounted, status.Values = s.disk.Uncounted(), s.values.shownIn(status.Epoch)
 		}
 		mapped := m.HasSeat(bridge.Name, status.Shard)
 		status.Leaving = status.Leaving || !mapped

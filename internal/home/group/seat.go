@@ -17,6 +17,7 @@ import (
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/home/store"
 	"github.com/shardline/shardline/internal/link"
+	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -86,6 +87,7 @@ type seat struct {
 	// honoured is the store.Place through which the seat owes no deletion, and setGrew signals that there are more.
 	honoured atomic.Value
 	setGrew  chan struct{}
+	values   valueCheck
 	// repaidIn is the epoch in which the seat has honoured its whole set after an import's opening.
 	repaidIn atomic.Uint32
 	// receiving lets in one snapshot at a time.
@@ -115,7 +117,7 @@ func startSeat(h *Host, m *netmap.Map, shard uint32) (*seat, error) {
 		host: h, shard: shard, logger: h.config.Logger.With("shard", shard), store: h.store, disk: disk, spareOrders: orders,
 		events: newQueue[func()](), requests: newQueue[admit.Request](), answers: newQueue[func()](), setGrew: make(chan struct{}, 1),
 		asked: make(chan struct{}, 1), writes: newQueue[*replica.Write](), jobs: newQueue[stateJob](), unseen: semaphore.NewWeighted(unseenBytes),
-		sending: map[uint64]context.CancelFunc{},
+		sending: map[uint64]context.CancelFunc{}, values: valueCheck{due: make(chan struct{}, 1), trimmed: map[string]chain.ID{}},
 	}
 	s.ctx, s.cancel = context.WithCancel(h.ctx)
 	s.core = replica.New(replica.Config{
@@ -154,6 +156,7 @@ func startSeat(h *Host, m *netmap.Map, shard uint32) (*seat, error) {
 	s.users.Go(s.keepTrimming)
 	s.users.Go(s.keepHonouring)
 	s.users.Go(s.keepComparing)
+	s.users.Go(s.keepCheckingValues)
 	return s, nil
 }
 
@@ -322,9 +325,11 @@ func (s *seat) show() {
 	case status.Cleared && !before.Cleared:
 		s.logger.Info("seat is cleared", "epoch", status.Epoch)
 		signal(s.host.reseated)
+		signal(s.values.due)
 	}
 	if status.Leader != before.Leader && status.Leader != "" {
 		s.host.metrics.leaderChanges.Inc()
+		signal(s.values.due)
 		s.logger.Info("new leader", "leader", status.Leader, "term", status.Term)
 	}
 }

@@ -99,7 +99,7 @@ func TestARestoreBringsBackAReplacedValueButNoClearedOrErasedOne(t *testing.T) {
 	c.set("eve", "mood", "erased too")
 	c.wantState("mood/ada=new mood/eve=erased too", c.nodes...)
 	c.erase("eve")
-	c.awaitTombstones(3, c.nodes...)
+	c.awaitTombstones(4, c.nodes...)
 	c.restoreFrom(c.nodes[0], backup, time.Now())
 	c.wantState("mood/ada=old", c.nodes...)
 }

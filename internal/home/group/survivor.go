@@ -89,7 +89,9 @@ func (c *check) run() error {
 		case len(rots) > 0:
 			proved, err = false, c.salvage(rots)
 		case !proved:
-			proved, err = true, c.disk.Prove(c.ctx)
+			if proved, err = true, c.disk.Prove(c.ctx); err == nil {
+				err = c.borrowValues()
+			}
 		default:
 			c.withhold("")
 			return nil
@@ -99,6 +101,19 @@ func (c *check) run() error {
 		}
 	}
 	return nil
+}
+
+// borrowValues gives the copy the values that it has wrongly erased, or has mended from a later history that had replaced them.
+func (c *check) borrowValues() error {
+	lenders := c.openLenders(c.ctx)
+	defer lenders.close()
+	lost, err := c.disk.MendSurvivorsValues(c.ctx, lenders.borrow)
+	if err == nil && lost > 0 {
+		if err = lenders.unreachedSeats(); err != nil {
+			c.withhold(waitingForCopies)
+		}
+	}
+	return err
 }
 
 // salvage replaces damaged tables. Those of records come first, since their audit expects the send keys.

@@ -146,6 +146,18 @@ type Status struct {
 	Finding string `json:"finding,omitempty"`
 	// Uncounted is what the map's netmap.Shard should have under that name.
 	Uncounted netmap.Cutoff `json:"uncounted,omitzero"`
+	Values    ValuesStatus  `json:"values,omitzero"`
 
 	leads bool
+}
+
+// ValuesStatus says whether a seat has every current value of its shard's state.
+type ValuesStatus struct {
+	// Unchecked is set until the seat has looked, since its start or its shard's last force.
+	Unchecked bool `json:"unchecked,omitempty"`
+	// Lost counts those that it lacks and has found in no other copy, and FirstIn names the channel of one.
+	Lost    int    `json:"lost,omitempty"`
+	FirstIn string `json:"first_in,omitempty"`
+	// Trimmed is set on a leader that has yet to save some values again which a seat has wrongly trimmed.
+	Trimmed bool `json:"trimmed,omitempty"`
 }

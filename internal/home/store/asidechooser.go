@@ -88,7 +88,7 @@ func (c *asideChooser) Record(key []byte, record chain.Record) bool {
 // value finds no clearing for a record whose key is damaged, since only that names its state log.
 func (c *asideChooser) value(shard *Shard, key []byte, record chain.Record) bool {
 	_, log, _, _ := parseRecordKey(key)
-	ended, err := endedValues{shard, c.cutoffOf(shard.number)}.hasRecord(log, record)
+	ended, err := shard.endedValues(c.cutoffOf(shard.number)).hasRecord(log, record)
 	if c.err = cmp.Or(c.err, err); !ended {
 		c.keepValue(shard.number, string(record.Key()))
 	}

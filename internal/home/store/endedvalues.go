@@ -16,12 +16,24 @@ import (
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
-// endedValues tells from a shard's set alone which values no copy may keep. A copy that lags has earlier
-// values than those that the shard has cleared or erased, so no tombstone names them.
+// endedValues is the one judge of which values no copy may keep, for all who act ahead of the log or without it. It goes by
+// the shard's set alone. A copy that lags has earlier values than those that the shard has cleared or erased, so no tombstone names them.
 type endedValues struct {
 	set *Shard
 	// cutoff is that of the messages.
 	cutoff expiry.Cutoff
+	// seated is set for a copy that the log may yet reach. An erasure of that copy's epoch then ends nothing: it may be
+	// unfinished, and each deletion that it does log comes with a clearing.
+	seated bool
+}
+
+func (s *Shard) endedValues(cutoff expiry.Cutoff) endedValues {
+	return endedValues{set: s, cutoff: cutoff}
+}
+
+func (e endedValues) inSeat() endedValues {
+	e.seated = true
+	return e
 }
 
 func hasValue(record chain.Record) bool {
@@ -63,16 +75,32 @@ func (e endedValues) withdrawn(log string, slot keyed.Slot, first chain.ID) (boo
 }
 
 func (e endedValues) isWithdrawn(w judged) (bool, error) {
+	if cleared, err := e.isCleared(w); cleared || err != nil {
+		return cleared, err
+	}
+	return e.isErased(w)
+}
+
+func (e endedValues) isCleared(w judged) (bool, error) {
 	for _, w.slot.About = range w.about {
 		if cleared, err := (apply.Judge{Tombstones: e.set.Tombstones}).Cleared(w.log, w.slot, w.first); cleared || err != nil {
 			return cleared, err
 		}
 	}
+	return false, nil
+}
+
+func (e endedValues) isErased(w judged) (bool, error) {
 	if w.slot.Owner == "" {
 		return false, nil
 	}
 	erasures, err := e.set.Tombstones(apply.Name{User: w.slot.Owner})
-	return slices.ContainsFunc(erasures, func(t apply.Tombstone) bool { return t.Reaches(w.first) }), err
+	if e.seated && len(erasures) > 0 && err == nil {
+		var epoch uint32
+		epoch, _, err = e.set.store.Holds(e.set.number)
+		erasures = apply.ErasuresOutside(epoch, erasures)
+	}
+	return err == nil && slices.ContainsFunc(erasures, func(t apply.Tombstone) bool { return t.Reaches(w.first) }), err
 }
 
 // ended also counts the values about a message that has gone.
@@ -105,6 +133,18 @@ func (e endedValues) hasRecord(log string, record chain.Record) (bool, error) {
 	slot, isWrite := keyed.SlotOfRecord(record)
 	if !isWrite || !hasValue(record) {
 		return false, nil
+	}
+	return e.ended(log, slot, record.FirstID())
+}
+
+// hasWrite also judges an erased record, which its own tombstone may explain.
+func (e endedValues) hasWrite(log string, record chain.Record) (bool, error) {
+	slot, isWrite := keyed.SlotOfRecord(record)
+	if !isWrite {
+		return false, nil
+	}
+	if own, err := e.set.Tombstones(apply.NameOfRecord(log, record)); err != nil || covered(own, record) {
+		return err == nil, err
 	}
 	return e.ended(log, slot, record.FirstID())
 }
@@ -184,6 +224,16 @@ func clearingsIn(log string, run chain.Run) (all []apply.Tombstone) {
 	for seq := run.After() + 1; wire.IsStateLog(log) && seq <= run.Through(); seq++ {
 		if slot, isWrite := keyed.SlotOfRecord(run.Record(seq)); isWrite && keyed.IsClearing(run.Record(seq)) {
 			all = append(all, apply.NewClearing(log, slot, run.Record(seq).FirstID()))
+		}
+	}
+	return all
+}
+
+// clearingsBy returns a clearing for each deleted value. A copy that lags has an earlier value of that entry, which the deletion does not name.
+func clearingsBy(deletions []apply.Tombstone) (all []apply.Tombstone) {
+	for _, t := range deletions {
+		if slot, isWrite := keyed.SlotOfRecord(t.Message); isWrite {
+			all = append(all, apply.NewClearing(t.Channel, slot, t.Message.FirstID()))
 		}
 	}
 	return all

@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"context"
 	"crypto/sha256"
 	"hash/crc32"
 	"slices"
@@ -9,9 +10,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/feature"
 	"github.com/shardline/shardline/internal/proto/keyed"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 const revisionSlots = 1024
@@ -95,7 +98,8 @@ type Post struct {
 // UsersPost is a message that an erasure covers.
 type UsersPost struct {
 	Post
-	Digest  []byte
+	Digest []byte
+	// Deleted is also set for a value that a later write has ended.
 	Deleted bool
 }
 
@@ -107,7 +111,7 @@ func DigestOf(record chain.Record) []byte {
 
 // PostsBy looks through some of the records for a user's messages and values, deleted or not. It
 // starts at from, and returns where to go on, or nil at the end. That place means the same at every seat.
-func (s *Shard) PostsBy(user string, from []byte) (posts []UsersPost, next []byte, err error) {
+func (s *Shard) PostsBy(ctx context.Context, user string, from []byte) (posts []UsersPost, next []byte, err error) {
 	const maxPosts, maxBytes = 256, 64 << 20
 	lower, upper := s.bounds(kindRecord)
 	size := 0
@@ -125,5 +129,24 @@ func (s *Shard) PostsBy(user string, from []byte) (posts []UsersPost, next []byt
 		posts = append(posts, UsersPost{Post{name, record.ID()}, DigestOf(record), record.Erased()})
 		return true, err
 	})
+	// A value can lack its text here, though the log has not ended it and other seats still serve it.
+	for i := 0; err == nil && i < len(posts); i++ {
+		if post := &posts[i]; post.Deleted && wire.IsStateLog(post.Channel) {
+			var current bool
+			current, err = s.isCurrent(ctx, post.Post)
+			post.Deleted = !current
+		}
+	}
 	return posts, next, err
+}
+
+// ErasedThroughMs returns the time of a user's latest erasure in an epoch, or zero.
+func (s *Shard) ErasedThroughMs(user string, epoch uint32) (throughMs int64, _ error) {
+	erasures, err := s.Tombstones(apply.Name{User: user})
+	for _, t := range erasures {
+		if t.Message.ID().Epoch() == epoch {
+			throughMs = max(throughMs, t.Stamp().UnixMilli())
+		}
+	}
+	return throughMs, err
 }

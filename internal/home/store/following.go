@@ -78,7 +78,7 @@ func (s *Shard) EraseInHeldCopy(ctx context.Context, cutoff expiry.Cutoff) error
 	erasures := func(_ uint32, all []apply.Tombstone) []apply.Tombstone {
 		return slices.DeleteFunc(slices.Clone(all), func(t apply.Tombstone) bool { return !t.IsErasure() })
 	}
-	return cmp.Or(s.eraseCovered(ctx, s.repair, cutoff, erasures), s.eraseExpired(s.repair, cutoff), endedValues{s, cutoff}.erase(ctx, s.repair))
+	return cmp.Or(s.eraseCovered(ctx, s.repair, cutoff, erasures), s.eraseExpired(s.repair, cutoff), s.endedValues(cutoff).erase(ctx, s.repair))
 }
 
 // ToOutsider says that the receiver is no seat, so that its word cannot put this one's data in doubt.

@@ -42,7 +42,7 @@ func (s *Store) EraseInFormerSeat(ctx context.Context, number uint32, cutoff exp
 		err = shard.eraseExpired(step, cutoff)
 	}
 	if err == nil {
-		err = endedValues{shard, cutoff}.erase(ctx, step)
+		err = shard.endedValues(cutoff).inSeat().erase(ctx, step)
 	}
 	if err != nil {
 		return err
@@ -144,7 +144,12 @@ func (s *Shard) eraseLogged(batch *pebble.Batch, from []byte, cutoff expiry.Cuto
 		}
 		size += len(value)
 		logged := stampOfEntry(value[8:])
-		erased, err := apply.EraseSends(value[8:], func(post *wire.Content) (bool, error) { return s.doomed(post, logged, cutoff) })
+		erased, err := apply.EraseSends(value[8:], func(post *wire.Content) (bool, error) {
+			if post.Kind == wire.Kind_KIND_STATE {
+				return s.endedValues(cutoff).inSeat().hasSend(post, logged)
+			}
+			return s.doomed(post, logged, cutoff)
+		})
 		if erased != nil {
 			put(batch, key, value[:8], erased)
 			s.noteResidue(batch, periodOf(cutoff.Latest()))
@@ -158,7 +163,7 @@ func (s *Shard) eraseLogged(batch *pebble.Batch, from []byte, cutoff expiry.Cuto
 // logged is the stamp of its entry, or zero if that is not known.
 func (s *Shard) doomed(post *wire.Content, logged chain.Stamp, cutoff expiry.Cutoff) (bool, error) {
 	if post.Kind == wire.Kind_KIND_STATE {
-		return endedValues{s, cutoff}.hasSend(post, logged)
+		return s.endedValues(cutoff).hasSend(post, logged)
 	}
 	if post.ExpiresMs < cutoff.In(post.Channel).UnixMilli() {
 		return true, nil

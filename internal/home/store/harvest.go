@@ -49,7 +49,7 @@ func (s *Shard) tombstonesIn(channel string, run chain.Run) (all []apply.Tombsto
 			all = append(all, one...)
 		}
 	}
-	return append(all, clearingsIn(channel, run)...), nil
+	return slices.Concat(all, clearingsBy(all), clearingsIn(channel, run)), nil
 }
 
 // readable is a ledger that takes what lies in a damaged table for absent.

@@ -14,7 +14,7 @@ import (
 	"github.com/shardline/shardline/internal/proto/keyed"
 )
 
-// The index follows from the state logs alone, so it is never transferred, compared or recovered, and applying an entry never
+// The index follows from the state logs alone, so it is never transferred or recovered, and applying an entry never
 // reads it. It is brought up to date behind the heads, in short steps, and each step erases the values that have ended.
 
 // indexSteps bounds the records or entries of one step, since Apply waits while their values are erased.
@@ -33,6 +33,8 @@ type indexStep struct {
 	ended     []Post
 	clearings []apply.Tombstone
 	endings   []ending
+	// restored are values that get their text back.
+	restored []OldValue
 }
 
 func (s *Shard) stepIndex(fill func(*indexStep) error) error {
@@ -80,6 +82,9 @@ func (st *indexStep) commit(batch *pebble.Batch) error {
 		return cmp.Or(err, errIndexDropped)
 	}
 	if err := st.addTombstones(batch, st.clearings); err != nil {
+		return err
+	}
+	if err := st.putRestored(batch, st.restored); err != nil {
 		return err
 	}
 	st.rows.putIn(batch)
@@ -164,6 +169,9 @@ func (st *indexStep) followTo(log string, c channel, wanted uint64) (uint64, err
 		// A snapshot has skipped writes that its sender had trimmed.
 		return after, cmp.Or(st.dropIndex(), errIndexDropped)
 	case after < gone:
+		if all, err := st.endLeftBehind(log, c.gone.ID); !all {
+			return after, err
+		}
 		mark, after = c.gone.ID, gone
 	}
 	records, err := st.recordsAfter(log, c, after)
@@ -192,12 +200,17 @@ func (st *indexStep) recordsAfter(log string, c channel, after uint64) (records 
 func (st *indexStep) take(log string, record chain.Record) error {
 	if !record.Deletes().IsZero() {
 		return st.takeDeletion(log, record)
+	} else if record.Lost() {
+		st.rows.set(st.logRowKey(rowGivenUp, log), binary.BigEndian.AppendUint64(nil, record.ID().Seq()))
 	}
 	slot, isWrite, err := st.view.slotOf(log, record)
 	if !isWrite || err != nil {
 		return err // A lost record's force has ended every cursor.
 	}
 	last, err := st.heldIn(st.rows, log, slot)
+	if err == nil && (last.id.IsZero() || record.Erased()) {
+		err = st.noteLatest(log, slot, record)
+	}
 	if err != nil {
 		return err
 	}
@@ -248,6 +261,7 @@ func (st *indexStep) takeDeletion(log string, deletion chain.Record) error {
 	last, name := chain.ID{}, ""
 	if err = cmp.Or(err, slotErr); isWrite && err == nil {
 		last, name, err = st.latestIn(st.rows, log, slot)
+		err = cmp.Or(err, st.forgetMissing(log, slot, deletion.Deletes()))
 	}
 	switch e, change := (entry{log, slot.About, name, slot.Owner}), st.changeKey(log, deletion.ID().Seq()); {
 	case err != nil:
@@ -282,15 +296,16 @@ func (st *indexStep) noteEnding(e entry, value chain.ID, how purgeQueue) {
 }
 
 func (st *indexStep) count(e entry, change int64) error {
-	for _, key := range [...][]byte{st.totalKey(e.log), st.countKey(e), st.ownerKey(e.log, keyed.Slot{About: e.about, Owner: e.owner})} {
-		count, err := st.countAt(st.rows, key)
-		if err != nil {
-			return err
-		} else if count += uint64(change); count == 0 {
-			st.rows.delete(key)
-		} else {
-			st.rows.set(key, binary.BigEndian.AppendUint64(nil, count))
-		}
+	return cmp.Or(st.add(st.totalKey(e.log), change), st.add(st.countKey(e), change),
+		st.add(st.ownerKey(e.log, keyed.Slot{About: e.about, Owner: e.owner}), change))
+}
+
+func (st *indexStep) add(key []byte, change int64) error {
+	count, err := st.countAt(st.rows, key)
+	if count += uint64(change); count == 0 {
+		st.rows.delete(key)
+	} else {
+		st.rows.set(key, binary.BigEndian.AppendUint64(nil, count))
 	}
-	return nil
+	return err
 }

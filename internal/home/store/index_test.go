@@ -160,7 +160,7 @@ func (w *stateWorld) step(t *testing.T) {
 		w.leader.deleteIn("club", id)
 		w.forget(func(e entry) bool { return e.about == id })
 	case draw < 8:
-		posts, _, err := w.leader.PostsBy(user, nil)
+		posts, _, err := w.leader.PostsBy(t.Context(), user, nil)
 		for _, post := range must(posts, err) {
 			if !post.Deleted {
 				w.leader.deleteIn(post.Channel, post.ID)

@@ -20,6 +20,11 @@ const (
 	rowName   = 'n' // group, name → how many entries have it (8)
 	rowOwner  = 'o' // group, owner after its length → how many entries it has (8); and then the name's hash → slotValue
 	rowPrint  = 'p' // log, seq (8) → the print of a replaced value
+
+	rowMissing      = 'x' // log, the message's stamp (8), owner after its length, the name's hash → the ID of an erased latest write
+	rowMissingTotal = 'y' // log → how many such rows it has (8)
+	rowSwept        = 'w' // log → the ID of the last record before its start that has been looked at
+	rowGivenUp      = 'z' // log → the seq (8) of the last record that a force has given up
 )
 
 // indexRoot says what the index belongs to, and how far it has followed the messages that are gone.
@@ -31,6 +36,8 @@ type indexRoot struct {
 	ExpiredBefore chain.Stamp
 	// Unplaced is set once a write has named a message that the copy lacks. An alias may yet say which it is.
 	Unplaced bool
+	// This makes the root longer than that of format 11, whose index took a missing value for none and so is built afresh.
+	_ byte
 }
 
 func (r indexRoot) encode() []byte {

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"maps"
 	"slices"
@@ -154,4 +155,30 @@ func (s *Shard) removeEntries(ctx context.Context, from, upper []byte, chosen fu
 		}))
 	}
 	return err
+}
+
+// endLeftBehind ends some of the values before a log's start, whose later writes a snapshot has skipped. It reports whether those were all.
+func (st *indexStep) endLeftBehind(log string, gone chain.ID) (all bool, _ error) {
+	raw, err := st.store.get(st.rows, st.logRowKey(rowSwept, log))
+	if err != nil {
+		return false, err
+	}
+	from, swept, rows := st.view.moment, chain.IDFromBytes(raw), 0
+	hasRoom := func() bool { return st.taken < indexSteps && rows < pageRows }
+	err = st.store.scan(from, st.stretchKey(log, periodOf(swept.Stamp())), st.stretchKey(log, periodOf(gone.Stamp())+1), func(key, _ []byte) (bool, error) {
+		p := period(binary.BigEndian.Uint32(key[len(key)-periodBytes:]))
+		err := st.store.scan(from, st.recordKey(p, log, swept.Seq()+1), st.recordKey(p, log, gone.Seq()+1), func(_, value []byte) (bool, error) {
+			record, mark, err := decodeRecord(value)
+			if swept, rows = mark.ID, rows+1; err == nil && hasValue(record) {
+				st.ended, st.taken = append(st.ended, Post{log, swept}), st.taken+1
+				st.noteEnding(entry{log: log}, swept, withdrawnValues)
+			}
+			return hasRoom(), err
+		})
+		return hasRoom(), err
+	})
+	if !hasRoom() {
+		st.rows.set(st.logRowKey(rowSwept, log), swept[:])
+	}
+	return hasRoom() && err == nil, err
 }

@@ -32,7 +32,7 @@ func (s *Shard) EraseAheadOfLog(ctx context.Context, after Place, cutoff expiry.
 		err = s.eraseExpired(step, cutoff)
 	}
 	if err == nil {
-		err = endedValues{s, cutoff}.erase(ctx, step)
+		err = s.endedValues(cutoff).inSeat().erase(ctx, step)
 	}
 	if err != nil {
 		return err

@@ -126,6 +126,9 @@ func (l *listing) fill(from []byte) error {
 	if bytes.HasPrefix(from, lower) {
 		lower = from
 	}
+	if err := l.checkAllThere(); err != nil {
+		return err
+	}
 	return s.store.scan(l.moment, lower, upper, func(key, id []byte) (bool, error) {
 		e, err := parseEntryKey(key)
 		full := l.isFull()
@@ -140,6 +143,17 @@ func (l *listing) fill(from []byte) error {
 		}
 		return !full, err
 	})
+}
+
+// checkAllThere keeps an export from taking a missing value for none.
+func (l *listing) checkAllThere() error {
+	logs, err := l.shard.logsWithMissing(l.moment)
+	for i := 0; err == nil && i < len(logs); i++ {
+		if err = l.checkNoneMissing(logs[i], l.shard.logRowKey(rowMissing, logs[i])); errors.Is(err, errValueEnded) {
+			err = cmp.Or(l.explainEnd(logs[i]), errIndexDropped)
+		}
+	}
+	return err
 }
 
 func (l *listing) add(log string, id chain.ID) error {

@@ -324,7 +324,7 @@ func TestNoReadSeesTheRangeOfAMendingEmpty(t *testing.T) {
 		func() bool { _, err := p.Page("club", 0, 2); return err == nil },
 		func() bool { return must(p.Find(apply.Name{Channel: "club", User: "ada", Key: "club/0"})) != nil },
 		func() bool {
-			posts, _, _ := p.PostsBy("ada", nil)
+			posts, _, _ := p.PostsBy(t.Context(), "ada", nil)
 			return len(posts) == 2
 		},
 	} {

@@ -197,7 +197,7 @@ func (p *sparePurge) eraseRecord(key, value []byte, cutoff expiry.Cutoff, left *
 		return nil, err
 	}
 	if wire.IsStateLog(channel) {
-		if ended, err := (endedValues{p.Shard, cutoff}).hasRecord(channel, record); !ended {
+		if ended, err := p.endedValues(cutoff).hasRecord(channel, record); !ended {
 			left.include(expiryOf(record.Kind(), string(record.Key()), 0), math.MaxUint64)
 			return nil, err
 		}

@@ -92,11 +92,11 @@ func (s *Shard) TrimState(from []byte) (due []OldValue, next []byte, err error) 
 // Retention moves them in any case, since the users and names in the ended records behind them must go in time.
 func (st *trimStep) renewsBefore(log string, c channel) (chain.Stamp, error) {
 	entries, err := st.shard.countAt(st.moment, st.shard.totalKey(log))
-	progress := st.Progress
+	horizon := apply.Horizon(st.Progress)
 	if c.head.ID.Seq()-c.gone.ID.Seq() < 2*entries {
-		progress = &savepb.Progress{Cutoff: progress.Cutoff}
+		horizon = min(horizon, apply.RetainedFrom(chain.Stamp(st.Progress.Cutoff)))
 	}
-	return apply.Horizon(progress), err
+	return horizon, err
 }
 
 // sortLog begins in a period and at a seq, and ends at the first value that stays where it is.
@@ -125,13 +125,12 @@ func (st *trimStep) sortLog(log string, from period, seq uint64) error {
 }
 
 func (st *trimStep) sortRecord(old OldValue, renewsBefore chain.Stamp) (goes bool, err error) {
-	// The index lists the change of each current value.
-	switch change, err := st.shard.store.get(st.moment, st.shard.changeKey(old.Log, old.Record.ID().Seq())); {
+	switch listed, err := st.lists(old.Log, old.Record); {
 	case err != nil:
 		return false, err
-	case change == nil || !hasValue(old.Record):
+	case !listed:
 		st.ended = append(st.ended, old)
-	case old.Record.ID().Stamp() < renewsBefore:
+	case hasValue(old.Record) && old.Record.ID().Stamp() < renewsBefore:
 		st.due = append(st.due, old)
 	default:
 		return false, nil

@@ -75,6 +75,12 @@ const Import = 3
 // OwnRetention is the level from which a shard keeps some channels' messages for a shorter time.
 const OwnRetention = 3
 
+// HorizonByAges is the level from which retention does not shorten the life of a write's send key.
+const HorizonByAges = 3
+
+// Loans is the level of the first release whose bridges lend each other values of state.
+const Loans = 3
+
 // Of returns the rules of a kind that this release knows.
 func Of(kind wire.Kind) Rules { return kinds[kind] }
 

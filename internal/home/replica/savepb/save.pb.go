@@ -482,8 +482,10 @@ type Progress struct {
 	// The committed feature level.
 	Level uint32 `protobuf:"varint,50,opt,name=level,proto3" json:"level,omitempty"`
 	// From level 2, the stamps at which the latest ages of the state logs began, oldest first. See apply.Horizon.
-	Ages   []uint64 `protobuf:"fixed64,51,rep,packed,name=ages,proto3" json:"ages,omitempty"`
-	Import *Import  `protobuf:"bytes,400,opt,name=import,proto3" json:"import,omitempty"`
+	Ages []uint64 `protobuf:"fixed64,51,rep,packed,name=ages,proto3" json:"ages,omitempty"`
+	// The horizon that retention had brought about before level 3, from which only the ages move it.
+	LeastHorizon uint64  `protobuf:"fixed64,52,opt,name=least_horizon,json=leastHorizon,proto3" json:"least_horizon,omitempty"`
+	Import       *Import `protobuf:"bytes,400,opt,name=import,proto3" json:"import,omitempty"`
 	// As in Batch. One stays after its retention has been lifted, until cutoff has passed it.
 	OwnCutoffs    []byte `protobuf:"bytes,401,opt,name=own_cutoffs,json=ownCutoffs,proto3" json:"own_cutoffs,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -602,6 +604,13 @@ func (x *Progress) GetAges() []uint64 {
 		return x.Ages
 	}
 	return nil
+}
+
+func (x *Progress) GetLeastHorizon() uint64 {
+	if x != nil {
+		return x.LeastHorizon
+	}
+	return 0
 }
 
 func (x *Progress) GetImport() *Import {
@@ -2079,8 +2088,10 @@ type Merge struct {
 	// The place in the receiver's set through which the sender has it all.
 	Have []byte `protobuf:"bytes,3,opt,name=have,proto3" json:"have,omitempty"`
 	// The next of the sender's set, and the place that they reach. Without a place there are no more.
-	Tombstones    *Tombstones `protobuf:"bytes,4,opt,name=tombstones,proto3" json:"tombstones,omitempty"`
-	Through       []byte      `protobuf:"bytes,5,opt,name=through,proto3" json:"through,omitempty"`
+	Tombstones *Tombstones `protobuf:"bytes,4,opt,name=tombstones,proto3" json:"tombstones,omitempty"`
+	Through    []byte      `protobuf:"bytes,5,opt,name=through,proto3" json:"through,omitempty"`
+	// In place of the rest: a question about values of state, or its answer. Releases up to 0.9.0 answer without one.
+	Loan          *Loan `protobuf:"bytes,410,opt,name=loan,proto3" json:"loan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2157,6 +2168,137 @@ func (x *Merge) GetThrough() []byte {
 	return nil
 }
 
+func (x *Merge) GetLoan() *Loan {
+	if x != nil {
+		return x.Loan
+	}
+	return nil
+}
+
+type Loan struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The asker has these writes without their text.
+	Wanted []*LogPlace `protobuf:"bytes,1,rep,name=wanted,proto3" json:"wanted,omitempty"`
+	// The last trimmed record of some state logs. An answer has those that go further than the asker's.
+	Trims []*LogPlace `protobuf:"bytes,2,rep,name=trims,proto3" json:"trims,omitempty"`
+	// The wanted records, or current values that the asker has trimmed.
+	Values        []*LogPlace `protobuf:"bytes,3,rep,name=values,proto3" json:"values,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Loan) Reset() {
+	*x = Loan{}
+	mi := &file_home_replica_savepb_save_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Loan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Loan) ProtoMessage() {}
+
+func (x *Loan) ProtoReflect() protoreflect.Message {
+	mi := &file_home_replica_savepb_save_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Loan.ProtoReflect.Descriptor instead.
+func (*Loan) Descriptor() ([]byte, []int) {
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Loan) GetWanted() []*LogPlace {
+	if x != nil {
+		return x.Wanted
+	}
+	return nil
+}
+
+func (x *Loan) GetTrims() []*LogPlace {
+	if x != nil {
+		return x.Trims
+	}
+	return nil
+}
+
+func (x *Loan) GetValues() []*LogPlace {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
+// A record of a state log, or only its ID.
+type LogPlace struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Log           []byte                 `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
+	Id            []byte                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Record        []byte                 `protobuf:"bytes,3,opt,name=record,proto3" json:"record,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogPlace) Reset() {
+	*x = LogPlace{}
+	mi := &file_home_replica_savepb_save_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogPlace) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogPlace) ProtoMessage() {}
+
+func (x *LogPlace) ProtoReflect() protoreflect.Message {
+	mi := &file_home_replica_savepb_save_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogPlace.ProtoReflect.Descriptor instead.
+func (*LogPlace) Descriptor() ([]byte, []int) {
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *LogPlace) GetLog() []byte {
+	if x != nil {
+		return x.Log
+	}
+	return nil
+}
+
+func (x *LogPlace) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *LogPlace) GetRecord() []byte {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
 // Keys of the store in order, and their values.
 type Pairs struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2168,7 +2310,7 @@ type Pairs struct {
 
 func (x *Pairs) Reset() {
 	*x = Pairs{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[21]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2180,7 +2322,7 @@ func (x *Pairs) String() string {
 func (*Pairs) ProtoMessage() {}
 
 func (x *Pairs) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[21]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2193,7 +2335,7 @@ func (x *Pairs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pairs.ProtoReflect.Descriptor instead.
 func (*Pairs) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{21}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Pairs) GetKeys() [][]byte {
@@ -2274,7 +2416,7 @@ type Envelope struct {
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[22]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2286,7 +2428,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[22]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2299,7 +2441,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{22}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Envelope) GetAssignment() uint64 {
@@ -2673,7 +2815,7 @@ type Timing struct {
 
 func (x *Timing) Reset() {
 	*x = Timing{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[23]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2685,7 +2827,7 @@ func (x *Timing) String() string {
 func (*Timing) ProtoMessage() {}
 
 func (x *Timing) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[23]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2698,7 +2840,7 @@ func (x *Timing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timing.ProtoReflect.Descriptor instead.
 func (*Timing) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{23}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Timing) GetStamp() uint64 {
@@ -2765,7 +2907,7 @@ type Stalls struct {
 
 func (x *Stalls) Reset() {
 	*x = Stalls{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[24]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2777,7 +2919,7 @@ func (x *Stalls) String() string {
 func (*Stalls) ProtoMessage() {}
 
 func (x *Stalls) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[24]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2790,7 +2932,7 @@ func (x *Stalls) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stalls.ProtoReflect.Descriptor instead.
 func (*Stalls) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{24}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Stalls) GetLateAfter() uint64 {
@@ -2835,7 +2977,7 @@ type Application struct {
 
 func (x *Application) Reset() {
 	*x = Application{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[25]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2847,7 +2989,7 @@ func (x *Application) String() string {
 func (*Application) ProtoMessage() {}
 
 func (x *Application) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[25]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2860,7 +3002,7 @@ func (x *Application) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Application.ProtoReflect.Descriptor instead.
 func (*Application) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{25}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Application) GetApplied() uint64 {
@@ -2895,7 +3037,7 @@ type Point struct {
 
 func (x *Point) Reset() {
 	*x = Point{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[26]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2907,7 +3049,7 @@ func (x *Point) String() string {
 func (*Point) ProtoMessage() {}
 
 func (x *Point) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[26]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2920,7 +3062,7 @@ func (x *Point) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Point.ProtoReflect.Descriptor instead.
 func (*Point) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{26}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Point) GetMark() *ShardMark {
@@ -2951,7 +3093,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[27]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2963,7 +3105,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[27]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2976,7 +3118,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{27}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Call) GetLastTerm() uint64 {
@@ -3050,7 +3192,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[28]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3062,7 +3204,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[28]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3075,7 +3217,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{28}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Answer) GetTerm() uint64 {
@@ -3210,7 +3352,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[29]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3222,7 +3364,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[29]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3235,7 +3377,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{29}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Copy) GetEpoch() uint32 {
@@ -3284,7 +3426,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[30]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3296,7 +3438,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[30]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3309,7 +3451,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{30}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Mark) GetChannel() string {
@@ -3365,7 +3507,7 @@ type Marks struct {
 
 func (x *Marks) Reset() {
 	*x = Marks{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[31]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3377,7 +3519,7 @@ func (x *Marks) String() string {
 func (*Marks) ProtoMessage() {}
 
 func (x *Marks) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[31]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3390,7 +3532,7 @@ func (x *Marks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Marks.ProtoReflect.Descriptor instead.
 func (*Marks) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{31}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Marks) GetMarks() []*Mark {
@@ -3418,7 +3560,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[32]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3430,7 +3572,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[32]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3443,7 +3585,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{32}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Manifest) GetProgress() *Progress {
@@ -3506,7 +3648,7 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\x06closed\x18\x03 \x01(\bR\x06closed\x12\x14\n" +
 	"\x05stamp\x18\x04 \x01(\x06R\x05stamp\x12\x1e\n" +
 	"\n" +
-	"holds_keys\x18\xba\x04 \x01(\bR\tholdsKeys\"\x8f\x03\n" +
+	"holds_keys\x18\xba\x04 \x01(\bR\tholdsKeys\"\xb4\x03\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -3522,7 +3664,8 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\n" +
 	"term_start\x18( \x01(\x04R\ttermStart\x12\x14\n" +
 	"\x05level\x182 \x01(\rR\x05level\x12\x12\n" +
-	"\x04ages\x183 \x03(\x06R\x04ages\x122\n" +
+	"\x04ages\x183 \x03(\x06R\x04ages\x12#\n" +
+	"\rleast_horizon\x184 \x01(\x06R\fleastHorizon\x122\n" +
 	"\x06import\x18\x90\x03 \x01(\v2\x19.shardline.save.v1.ImportR\x06import\x12 \n" +
 	"\vown_cutoffs\x18\x91\x03 \x01(\fR\n" +
 	"ownCutoffs\"\xcc\x01\n" +
@@ -3642,7 +3785,7 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\x05lower\x18\x02 \x01(\fR\x05lower\x12\x14\n" +
 	"\x05upper\x18\x03 \x01(\fR\x05upper\x12\x19\n" +
 	"\bheads_at\x18\x04 \x01(\x06R\aheadsAt\x12\x19\n" +
-	"\bany_copy\x18\x05 \x01(\bR\aanyCopy\"\xd2\x01\n" +
+	"\bany_copy\x18\x05 \x01(\bR\aanyCopy\"\x80\x02\n" +
 	"\x05Merge\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x16\n" +
 	"\x06cutoff\x18\x02 \x01(\x06R\x06cutoff\x12 \n" +
@@ -3652,7 +3795,16 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\n" +
 	"tombstones\x18\x04 \x01(\v2\x1d.shardline.save.v1.TombstonesR\n" +
 	"tombstones\x12\x18\n" +
-	"\athrough\x18\x05 \x01(\fR\athroughJ\x04\bZ\x10]J\x06\b\xa2\x02\x10\xa3\x02\"3\n" +
+	"\athrough\x18\x05 \x01(\fR\athrough\x12,\n" +
+	"\x04loan\x18\x9a\x03 \x01(\v2\x17.shardline.save.v1.LoanR\x04loanJ\x04\bZ\x10]J\x06\b\xa2\x02\x10\xa3\x02\"\xa3\x01\n" +
+	"\x04Loan\x123\n" +
+	"\x06wanted\x18\x01 \x03(\v2\x1b.shardline.save.v1.LogPlaceR\x06wanted\x121\n" +
+	"\x05trims\x18\x02 \x03(\v2\x1b.shardline.save.v1.LogPlaceR\x05trims\x123\n" +
+	"\x06values\x18\x03 \x03(\v2\x1b.shardline.save.v1.LogPlaceR\x06values\"D\n" +
+	"\bLogPlace\x12\x10\n" +
+	"\x03log\x18\x01 \x01(\fR\x03log\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\fR\x02id\x12\x16\n" +
+	"\x06record\x18\x03 \x01(\fR\x06record\"3\n" +
 	"\x05Pairs\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\fR\x06values\"\xfd\t\n" +
@@ -3799,7 +3951,7 @@ func file_home_replica_savepb_save_proto_rawDescGZIP() []byte {
 }
 
 var file_home_replica_savepb_save_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_home_replica_savepb_save_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_home_replica_savepb_save_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_home_replica_savepb_save_proto_goTypes = []any{
 	(Fitness)(0),         // 0: shardline.save.v1.Fitness
 	(Space)(0),           // 1: shardline.save.v1.Space
@@ -3824,74 +3976,80 @@ var file_home_replica_savepb_save_proto_goTypes = []any{
 	(*ShardMark)(nil),    // 20: shardline.save.v1.ShardMark
 	(*Mend)(nil),         // 21: shardline.save.v1.Mend
 	(*Merge)(nil),        // 22: shardline.save.v1.Merge
-	(*Pairs)(nil),        // 23: shardline.save.v1.Pairs
-	(*Envelope)(nil),     // 24: shardline.save.v1.Envelope
-	(*Timing)(nil),       // 25: shardline.save.v1.Timing
-	(*Stalls)(nil),       // 26: shardline.save.v1.Stalls
-	(*Application)(nil),  // 27: shardline.save.v1.Application
-	(*Point)(nil),        // 28: shardline.save.v1.Point
-	(*Call)(nil),         // 29: shardline.save.v1.Call
-	(*Answer)(nil),       // 30: shardline.save.v1.Answer
-	(*Copy)(nil),         // 31: shardline.save.v1.Copy
-	(*Mark)(nil),         // 32: shardline.save.v1.Mark
-	(*Marks)(nil),        // 33: shardline.save.v1.Marks
-	(*Manifest)(nil),     // 34: shardline.save.v1.Manifest
-	nil,                  // 35: shardline.save.v1.ImportStep.ExpiredDeletionsEntry
-	nil,                  // 36: shardline.save.v1.ImportStep.ExpiredChannelsEntry
+	(*Loan)(nil),         // 23: shardline.save.v1.Loan
+	(*LogPlace)(nil),     // 24: shardline.save.v1.LogPlace
+	(*Pairs)(nil),        // 25: shardline.save.v1.Pairs
+	(*Envelope)(nil),     // 26: shardline.save.v1.Envelope
+	(*Timing)(nil),       // 27: shardline.save.v1.Timing
+	(*Stalls)(nil),       // 28: shardline.save.v1.Stalls
+	(*Application)(nil),  // 29: shardline.save.v1.Application
+	(*Point)(nil),        // 30: shardline.save.v1.Point
+	(*Call)(nil),         // 31: shardline.save.v1.Call
+	(*Answer)(nil),       // 32: shardline.save.v1.Answer
+	(*Copy)(nil),         // 33: shardline.save.v1.Copy
+	(*Mark)(nil),         // 34: shardline.save.v1.Mark
+	(*Marks)(nil),        // 35: shardline.save.v1.Marks
+	(*Manifest)(nil),     // 36: shardline.save.v1.Manifest
+	nil,                  // 37: shardline.save.v1.ImportStep.ExpiredDeletionsEntry
+	nil,                  // 38: shardline.save.v1.ImportStep.ExpiredChannelsEntry
 }
 var file_home_replica_savepb_save_proto_depIdxs = []int32{
 	8,  // 0: shardline.save.v1.Batch.seat_record:type_name -> shardline.save.v1.SeatRecord
 	3,  // 1: shardline.save.v1.Batch.import:type_name -> shardline.save.v1.ImportStep
-	35, // 2: shardline.save.v1.ImportStep.expired_deletions:type_name -> shardline.save.v1.ImportStep.ExpiredDeletionsEntry
+	37, // 2: shardline.save.v1.ImportStep.expired_deletions:type_name -> shardline.save.v1.ImportStep.ExpiredDeletionsEntry
 	13, // 3: shardline.save.v1.ImportStep.held:type_name -> shardline.save.v1.Tombstones
-	36, // 4: shardline.save.v1.ImportStep.expired_channels:type_name -> shardline.save.v1.ImportStep.ExpiredChannelsEntry
+	38, // 4: shardline.save.v1.ImportStep.expired_channels:type_name -> shardline.save.v1.ImportStep.ExpiredChannelsEntry
 	6,  // 5: shardline.save.v1.Progress.ends:type_name -> shardline.save.v1.End
 	4,  // 6: shardline.save.v1.Progress.import:type_name -> shardline.save.v1.Import
 	11, // 7: shardline.save.v1.Hard.seats:type_name -> shardline.save.v1.Tenure
 	8,  // 8: shardline.save.v1.Hard.seat_record:type_name -> shardline.save.v1.SeatRecord
 	10, // 9: shardline.save.v1.SeatRecord.holders:type_name -> shardline.save.v1.Holder
 	12, // 10: shardline.save.v1.Tombstones.all:type_name -> shardline.save.v1.Tombstone
-	24, // 11: shardline.save.v1.Packet.envelope:type_name -> shardline.save.v1.Envelope
-	24, // 12: shardline.save.v1.Packet.offer:type_name -> shardline.save.v1.Envelope
-	33, // 13: shardline.save.v1.Packet.marks:type_name -> shardline.save.v1.Marks
+	26, // 11: shardline.save.v1.Packet.envelope:type_name -> shardline.save.v1.Envelope
+	26, // 12: shardline.save.v1.Packet.offer:type_name -> shardline.save.v1.Envelope
+	35, // 13: shardline.save.v1.Packet.marks:type_name -> shardline.save.v1.Marks
 	5,  // 14: shardline.save.v1.Packet.end:type_name -> shardline.save.v1.Progress
 	21, // 15: shardline.save.v1.Packet.mend:type_name -> shardline.save.v1.Mend
-	23, // 16: shardline.save.v1.Packet.pairs:type_name -> shardline.save.v1.Pairs
+	25, // 16: shardline.save.v1.Packet.pairs:type_name -> shardline.save.v1.Pairs
 	19, // 17: shardline.save.v1.Packet.recollection:type_name -> shardline.save.v1.Recollection
 	22, // 18: shardline.save.v1.Packet.merge:type_name -> shardline.save.v1.Merge
 	15, // 19: shardline.save.v1.Packet.vouch:type_name -> shardline.save.v1.Vouch
 	16, // 20: shardline.save.v1.Packet.questions:type_name -> shardline.save.v1.Questions
 	18, // 21: shardline.save.v1.Packet.answers:type_name -> shardline.save.v1.Answers
 	17, // 22: shardline.save.v1.Questions.posts:type_name -> shardline.save.v1.PostQuestion
-	32, // 23: shardline.save.v1.Questions.heads:type_name -> shardline.save.v1.Mark
+	34, // 23: shardline.save.v1.Questions.heads:type_name -> shardline.save.v1.Mark
 	20, // 24: shardline.save.v1.Recollection.terms:type_name -> shardline.save.v1.ShardMark
 	20, // 25: shardline.save.v1.Recollection.mark:type_name -> shardline.save.v1.ShardMark
 	8,  // 26: shardline.save.v1.Recollection.seat_record:type_name -> shardline.save.v1.SeatRecord
 	13, // 27: shardline.save.v1.Merge.tombstones:type_name -> shardline.save.v1.Tombstones
-	26, // 28: shardline.save.v1.Envelope.stalls:type_name -> shardline.save.v1.Stalls
-	0,  // 29: shardline.save.v1.Envelope.fitness:type_name -> shardline.save.v1.Fitness
-	1,  // 30: shardline.save.v1.Envelope.space:type_name -> shardline.save.v1.Space
-	8,  // 31: shardline.save.v1.Envelope.seat_record:type_name -> shardline.save.v1.SeatRecord
-	9,  // 32: shardline.save.v1.Envelope.move:type_name -> shardline.save.v1.Move
-	29, // 33: shardline.save.v1.Envelope.call:type_name -> shardline.save.v1.Call
-	30, // 34: shardline.save.v1.Envelope.answer:type_name -> shardline.save.v1.Answer
-	27, // 35: shardline.save.v1.Envelope.application:type_name -> shardline.save.v1.Application
-	25, // 36: shardline.save.v1.Envelope.timing:type_name -> shardline.save.v1.Timing
-	28, // 37: shardline.save.v1.Application.point:type_name -> shardline.save.v1.Point
-	20, // 38: shardline.save.v1.Point.mark:type_name -> shardline.save.v1.ShardMark
-	28, // 39: shardline.save.v1.Call.point:type_name -> shardline.save.v1.Point
-	20, // 40: shardline.save.v1.Answer.mark:type_name -> shardline.save.v1.ShardMark
-	28, // 41: shardline.save.v1.Answer.point:type_name -> shardline.save.v1.Point
-	31, // 42: shardline.save.v1.Answer.copy:type_name -> shardline.save.v1.Copy
-	32, // 43: shardline.save.v1.Marks.marks:type_name -> shardline.save.v1.Mark
-	5,  // 44: shardline.save.v1.Marks.as_of:type_name -> shardline.save.v1.Progress
-	5,  // 45: shardline.save.v1.Manifest.progress:type_name -> shardline.save.v1.Progress
-	32, // 46: shardline.save.v1.Manifest.marks:type_name -> shardline.save.v1.Mark
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	23, // 28: shardline.save.v1.Merge.loan:type_name -> shardline.save.v1.Loan
+	24, // 29: shardline.save.v1.Loan.wanted:type_name -> shardline.save.v1.LogPlace
+	24, // 30: shardline.save.v1.Loan.trims:type_name -> shardline.save.v1.LogPlace
+	24, // 31: shardline.save.v1.Loan.values:type_name -> shardline.save.v1.LogPlace
+	28, // 32: shardline.save.v1.Envelope.stalls:type_name -> shardline.save.v1.Stalls
+	0,  // 33: shardline.save.v1.Envelope.fitness:type_name -> shardline.save.v1.Fitness
+	1,  // 34: shardline.save.v1.Envelope.space:type_name -> shardline.save.v1.Space
+	8,  // 35: shardline.save.v1.Envelope.seat_record:type_name -> shardline.save.v1.SeatRecord
+	9,  // 36: shardline.save.v1.Envelope.move:type_name -> shardline.save.v1.Move
+	31, // 37: shardline.save.v1.Envelope.call:type_name -> shardline.save.v1.Call
+	32, // 38: shardline.save.v1.Envelope.answer:type_name -> shardline.save.v1.Answer
+	29, // 39: shardline.save.v1.Envelope.application:type_name -> shardline.save.v1.Application
+	27, // 40: shardline.save.v1.Envelope.timing:type_name -> shardline.save.v1.Timing
+	30, // 41: shardline.save.v1.Application.point:type_name -> shardline.save.v1.Point
+	20, // 42: shardline.save.v1.Point.mark:type_name -> shardline.save.v1.ShardMark
+	30, // 43: shardline.save.v1.Call.point:type_name -> shardline.save.v1.Point
+	20, // 44: shardline.save.v1.Answer.mark:type_name -> shardline.save.v1.ShardMark
+	30, // 45: shardline.save.v1.Answer.point:type_name -> shardline.save.v1.Point
+	33, // 46: shardline.save.v1.Answer.copy:type_name -> shardline.save.v1.Copy
+	34, // 47: shardline.save.v1.Marks.marks:type_name -> shardline.save.v1.Mark
+	5,  // 48: shardline.save.v1.Marks.as_of:type_name -> shardline.save.v1.Progress
+	5,  // 49: shardline.save.v1.Manifest.progress:type_name -> shardline.save.v1.Progress
+	34, // 50: shardline.save.v1.Manifest.marks:type_name -> shardline.save.v1.Mark
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_home_replica_savepb_save_proto_init() }
@@ -3916,7 +4074,7 @@ func file_home_replica_savepb_save_proto_init() {
 		(*Packet_Questions)(nil),
 		(*Packet_Answers)(nil),
 	}
-	file_home_replica_savepb_save_proto_msgTypes[22].OneofWrappers = []any{
+	file_home_replica_savepb_save_proto_msgTypes[24].OneofWrappers = []any{
 		(*Envelope_Raft)(nil),
 		(*Envelope_Call)(nil),
 		(*Envelope_Challenge)(nil),
@@ -3934,7 +4092,7 @@ func file_home_replica_savepb_save_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_home_replica_savepb_save_proto_rawDesc), len(file_home_replica_savepb_save_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   35,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

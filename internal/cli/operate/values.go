@@ -1,0 +1,45 @@
+package operate
+
+import (
+	"fmt"
+
+	"github.com/shardline/shardline/internal/bridge"
+)
+
+// LostValues lists the seats that lack current values of their shard's state.
+func (s Survey) LostValues() []string {
+	return s.eachClearedSeat(func(name string, seat bridge.ShardStatus) string {
+		switch values := seat.Values; {
+		case values.Lost > 0:
+			return fmt.Sprintf("%s has lost %d values of shard %d, one of them in channel %q, and no bridge that answers has them: restore a backup "+
+				"on one of the shard's bridges, write those entries again, or clear them with `shardline erase --lost-values`", name, values.Lost, seat.Shard, values.FirstIn)
+		case values.Trimmed:
+			return fmt.Sprintf("%s has yet to save values of shard %d again that some copy has lost", name, seat.Shard)
+		}
+		return ""
+	})
+}
+
+// UncheckedValues lists the seats that have yet to look for such values.
+func (s Survey) UncheckedValues() []string {
+	return s.eachClearedSeat(func(name string, seat bridge.ShardStatus) string {
+		if !seat.Values.Unchecked {
+			return ""
+		}
+		return fmt.Sprintf("%s has yet to check the values of shard %d, so repeat this with a longer --wait", name, seat.Shard)
+	})
+}
+
+func (s Survey) eachClearedSeat(describe func(name string, seat bridge.ShardStatus) string) (sentences []string) {
+	for _, report := range s {
+		if report.Status == nil {
+			continue
+		}
+		for _, seat := range report.Status.Shards {
+			if sentence := describe(report.Name, seat); seat.Cleared && sentence != "" {
+				sentences = append(sentences, sentence)
+			}
+		}
+	}
+	return sentences
+}

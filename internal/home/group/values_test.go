@@ -1,0 +1,134 @@
+package group
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/shardline/shardline/internal/home/apply"
+	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/internal/home/store"
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+var clubLog = wire.StateLog("club")
+
+// harm leaves stopped seats as release 0.9.0 could: with a current value erased, or trimmed too.
+func (c *cluster) harm(id chain.ID, trims bool, nodes ...*node) {
+	for _, n := range nodes {
+		c.start(n)
+		c.await(n.name+" to start its seat", func() bool { return n.host.Load().seat(0) != nil })
+		c.harmCopy(n.host.Load().seat(0).disk, id, trims)
+		c.stop(n)
+	}
+}
+
+func (c *cluster) harmCopy(disk *store.Shard, id chain.ID, trims bool) {
+	const hashBytes = len(chain.Hash{})
+	records := store.Rot{Lower: []byte("m\x00\x00"), Upper: []byte("m\x00\x01")}
+	must(0, disk.Mend(c.t.Context(), records, func(_ uint32, span store.Rot, take func(*savepb.Pairs) error) ([]*savepb.Mark, error) {
+		view := must(disk.View())
+		defer view.Close()
+		var gone []byte
+		err := view.Range(span.Lower, span.Upper, func(pairs *savepb.Pairs) error {
+			for i, value := range pairs.Values {
+				if record := must(chain.NextRecord(value[hashBytes:])); record.ID() == id {
+					pairs.Values[i], gone = chain.AppendErased(bytes.Clone(value[:hashBytes]), record), slices.Concat(id[:], value[:hashBytes])
+				}
+			}
+			return take(pairs)
+		})
+		marks := must(view.MarksAfter(""))
+		if trims {
+			marks[len(marks)-1].Gone = gone
+		}
+		return marks, err
+	}))
+}
+
+func (c *cluster) awaitValues(want ValuesStatus, nodes ...*node) {
+	c.t.Helper()
+	for _, n := range nodes {
+		c.await(fmt.Sprintf("%s to report %+v", n.name, want), func() bool { return n.host.Load().Status()[0].Values == want })
+	}
+}
+
+func TestHarmedSeatsMendEachOthersValues(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	first, second := c.set("ada", "mood", "calm"), c.set("bob", "mood", "glad")
+	c.wantState("mood/ada=calm mood/bob=glad", c.nodes...)
+	c.stop(c.nodes...)
+	c.harm(first, false, c.nodes[:2]...)
+	c.harm(second, false, c.nodes[2])
+	c.start(c.nodes...)
+	c.awaitCleared(c.nodes...)
+	c.awaitValues(ValuesStatus{}, c.nodes...)
+	c.wantState("mood/ada=calm mood/bob=glad", c.nodes...)
+}
+
+func TestAValueThatNoSeatHasIsLostUntilItIsWrittenAgain(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	id := c.set("ada", "mood", "calm")
+	c.wantState("mood/ada=calm", c.nodes...)
+	c.stop(c.nodes...)
+	c.harm(id, false, c.nodes...)
+	c.start(c.nodes...)
+	c.awaitCleared(c.nodes...)
+	c.awaitValues(ValuesStatus{Lost: 1, FirstIn: "club"}, c.nodes...)
+	c.set("ada", "mood", "glad")
+	c.awaitValues(ValuesStatus{}, c.nodes...)
+	c.wantState("mood/ada=glad", c.nodes...)
+}
+
+func TestAForceFromAHarmedSurvivorKeepsTheValuesThatAnotherSeatHas(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	id := c.set("ada", "mood", "calm")
+	c.wantState("mood/ada=calm", c.nodes...)
+	c.stop(c.nodes...)
+	c.harm(id, false, c.nodes[:2]...)
+	c.forceOnto(c.nodes...)
+	c.wantState("mood/ada=calm", c.nodes...)
+}
+
+func TestAValueThatSomeSeatsHaveWronglyTrimmedIsSavedAgain(t *testing.T) {
+	t.Parallel()
+	// The first seat is the one that leads.
+	for name, harmed := range map[string][2]int{"the leader": {0, 2}, "its followers": {1, 3}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startLongAgo(t, 3)
+			id := c.setMood("ada", "calm")
+			c.passWeeks(0)
+			c.wantState("mood/ada=calm", c.nodes...)
+			c.stop(c.nodes...)
+			c.harm(id, true, c.nodes[harmed[0]:harmed[1]]...)
+			c.start(c.nodes...)
+			c.awaitCleared(c.nodes...)
+			c.await("the value to be saved again", func() bool { return must(c.nodes[0].host.Load().seat(0).disk.Head(clubLog)).ID != id })
+			c.wantState("mood/ada=calm", c.nodes...)
+		})
+	}
+}
+
+func TestAnErasureClaimsOnlyTheTimeOfItsFirstStep(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.save("club", "before", nil)
+	c.erase("ada")
+	meanwhile := c.save("club", "meanwhile", []byte("text"))
+	var last *wire.Erased
+	var leader *node
+	c.await("the last step", func() bool {
+		leader = c.awaitLeader()
+		last = leader.host.Load().Erase(t.Context(), "operator", &wire.Erase{User: "ada", From: []byte{0xff}})
+		return last.Problem == nil
+	})
+	if last.Done.ThroughMs >= meanwhile.Stamp().UnixMilli() || slices.ContainsFunc(leader.tombstones(), func(t apply.Tombstone) bool { return t.IsErasure() && t.Reaches(meanwhile) }) {
+		t.Error("the erasure covers a post that it has not deleted")
+	}
+}
