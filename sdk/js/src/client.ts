@@ -6,6 +6,7 @@ import { Owner } from "./device/owner.js";
 import { Profile } from "./device/profile.js";
 import { Writer } from "./device/writer.js";
 import { closedError, ShardlineError } from "./errors.js";
+import { internalsOf } from "./internals.js";
 import { checkCount, toBytes } from "./limits.js";
 import { type Options, type Settings, type Status, settle } from "./options.js";
 import { type Message, rehearse } from "./protocol/chain.js";
@@ -13,7 +14,7 @@ import type { Incoming } from "./protocol/frames.js";
 import { loadSha256 } from "./protocol/sha256.js";
 import type { HistoryPage } from "./reading/gathering.js";
 import { History, type HistoryOptions } from "./reading/history.js";
-import { Readers, readersOf } from "./reading/readers.js";
+import { Readers } from "./reading/readers.js";
 import { Reads } from "./reading/reads.js";
 import type { Handler, SubscribeOptions, Subscription } from "./reading/subscription.js";
 import { type Progress, Subscriptions } from "./reading/subscriptions.js";
@@ -129,7 +130,6 @@ export class Client {
       progress,
     );
     this.subscriptions = this.readers.storing.subscriptions;
-    readersOf.set(markOf(this), this.readers);
     this.watches = new Watches(this.uplink, this.reads, wake, (name, place) =>
       this.readers.all.some((each) => each.isAt(name, place)),
     );
@@ -142,6 +142,7 @@ export class Client {
       wake();
     };
     this.posts = new Outbox(this.uplink, writer, { identity, network: settings.network }, changed, leave);
+    internalsOf.set(markOf(this), { readers: this.readers, writer, outbox: this.posts, grants: this.uplink.grants });
   }
 
   /**

@@ -72,6 +72,8 @@ export class Grants {
   private endedAt = 0;
   answer?: Answer;
   ban?: Ban;
+  /** Is told of each new grant. */
+  watcher?: (token: string) => void;
   private revocations: Revocation[] = [];
   /** A denial waits for a grant from a later call than this. */
   private demandedAfter = -1;
@@ -164,6 +166,11 @@ export class Grants {
   async refresh(): Promise<void> {
     const error = await this.fetch();
     if (error) throw error;
+  }
+
+  /** Takes the grant that this device's last client had, unless the application has given one already. */
+  inherit(token: string): void {
+    this.take(0, performance.now(), parse(token));
   }
 
   /** Whether an answer is still the latest, and a call after both it and another call has failed. */
@@ -283,6 +290,7 @@ export class Grants {
       this.earlier.replace(last, grant);
       this.current = grant;
       this.renewed(grant);
+      this.watcher?.(grant.token);
     }
     // What replaces a refused grant may be refused too, and by a wrong clock every grant is due at once.
     if (last && last !== this.rejected && this.networkMs() < grant.renewAtMs) this.backoff.reset();

@@ -6,7 +6,7 @@ import { parseId, seqAt } from "../protocol/id.js";
 import { type Change, type Entry, getSpare, type KeyRange, sortable, under } from "../storage/storage.js";
 import { bigEndian, concat, equal, fromUtf8, utf8, view } from "../util/bytes.js";
 import { Purger } from "./purger.js";
-import { type Step, Unstored } from "./unstored.js";
+import { hasMessage, type Step, Unstored } from "./unstored.js";
 import type { Series, Writer } from "./writer.js";
 
 /** Old runs are removed when this many more messages have come, since a range costs more than a put. */
@@ -173,17 +173,13 @@ export class Archive {
   /** Drops the payload of a message whose deletion the storage has not reached, wherever it has a copy. */
   eraseEarly(channel: string, id: string): Promise<void> {
     const seq = seqAt(view(parseId(id)), 0);
-    // Another message may have had its number, or have taken it.
-    const has = (records?: Records) => records?.messagesSince(seq - 1)[0]?.id === id;
+    this.unstored.erase(channel, id, seq);
     return this.rewrite(channel, async () => {
-      for (const { over } of this.unstored.of(channel)) {
-        if (over && has(over.records)) over.records = over.records.erase([seq]);
-      }
       // The post's copy in the outbox may linger in the files.
       void this.writer.write(this.purger.owe());
       const [key, bytes] = (await this.entryFrom(channel, seq)) ?? [];
-      if (!key || !bytes || !has(ifSound(() => new Records(channel, afterIn(key), bytes)))) return;
-      await this.dropPayloads(channel, [seq]);
+      const records = key && bytes && ifSound(() => new Records(channel, afterIn(key), bytes));
+      if (records && hasMessage(records, id, seq)) await this.dropPayloads(channel, [seq]);
     });
   }
 

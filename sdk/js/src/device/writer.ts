@@ -19,6 +19,8 @@ export class Writer {
   private busy = Promise.resolve();
   private closed = false;
   private first?: () => Change[];
+  /** Called if another client has taken the storage over, before anyone hears of the write that has failed. */
+  taken?: () => void;
 
   constructor(readonly storage: Storage) {}
 
@@ -29,12 +31,13 @@ export class Writer {
       this.next = batch;
       this.busy = this.busy
         .then(() => {
-          this.next = undefined;
+          if (this.next === batch) this.next = undefined;
           if (this.closed) throw closedError();
           const sound = batch.parts.flatMap((part) => (part.series?.broken ? [] : part.changes));
           return this.store(sound, batch.sync);
         })
         .then(batch.written.resolve, (thrown) => {
+          if (thrown?.code === "locked") this.taken?.();
           for (const part of batch.parts) if (part.series) part.series.broken = true;
           batch.written.reject(asError(thrown));
         });
@@ -42,6 +45,14 @@ export class Writer {
     this.next.parts.push({ changes, series });
     this.next.sync ||= sync;
     return this.next.written.promise;
+  }
+
+  /** As `write`, in a transaction that no other write shares. */
+  writeAlone(changes: readonly Change[]): Promise<void> {
+    this.next = undefined;
+    const written = this.write(changes);
+    this.next = undefined;
+    return written;
   }
 
   /** For changes that later ones depend on. They lead every write that is more than a removal, until they are stored. */

@@ -11,9 +11,6 @@ export interface ReaderSet {
 
 type Make = (archive: Archive, hooks: { progress(of: Progress): void; siblings: Subscriptions[] }) => Subscriptions;
 
-/** By a client's mark, for the tab that shares the client. */
-export const readersOf = new WeakMap<object, Readers>();
-
 /** Lets several tabs read one channel over one link, each from its own place. Only one set stores what it reads. */
 export class Readers {
   readonly all: Subscriptions[] = [];

@@ -159,10 +159,8 @@ export class Subscriptions {
 
   /** Erases a message that this client has deleted, also if it is still on its way through a handler. */
   async erase(name: string, id: string): Promise<void> {
-    const underWay = this.channels.get(name)?.delivery.settled ?? this.leaving.get(name);
-    const erase = () => this.archive.eraseEarly(name, id).finally(this.client.wake);
     // A full disk is reported by the next post, and the channel's next subscription erases the message too.
-    await Promise.allSettled([erase(), underWay?.then(erase)]);
+    await Promise.allSettled([this.archive.eraseEarly(name, id).finally(this.client.wake)]);
   }
 
   /** The primary has named the homes of which it has no news. Only a read can tell a channel that it is stalled. */

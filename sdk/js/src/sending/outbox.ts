@@ -198,6 +198,12 @@ export class Outbox implements Decisions<Entry, Link> {
     this.admit(entry, this.leave?.()?.then(write) ?? write());
   }
 
+  /** For a post of which an earlier client may have had a copy saved. */
+  doubt(post: Post): void {
+    const entry = entryBehind(post);
+    if (entry && this.entries.has(entry.name)) this.doubts.add(entry.name);
+  }
+
   async cancel(post: Post): Promise<Cancellation> {
     const entry = post && this.find(post);
     if (!entry) throw new ShardlineError("invalid", "the post is not in this client's outbox, and may have been saved");

@@ -13,7 +13,9 @@ const ANSWER_MS = 5000;
 interface Listening {
   readonly number: bigint;
   readonly channel: string;
-  readonly hearing: Hearing;
+  readonly online: boolean;
+  /** Those that count who is online in one channel share a listening. */
+  readonly hearings: Set<Hearing>;
   readonly appeal: Appeal;
   readonly backoff: Backoff;
   review?: Review;
@@ -22,6 +24,7 @@ interface Listening {
 /** Asks the primary for signals and online counts, again on each link. Each listener gets its own first answer. */
 export class Listenings {
   private readonly all = new Map<bigint, Listening>();
+  private readonly counting = new Map<string, Listening>();
   /** What the primary has yet to be told. */
   private readonly due = new Set<Listening>();
   private drops: bigint[] = [];
@@ -33,25 +36,38 @@ export class Listenings {
     private readonly wake: () => void,
   ) {}
 
-  checkRoom(more: number): void {
-    checkCount("the number of channels with signals or online counts", this.all.size + more, 2 * MAX_CHANNELS);
+  /** Throws unless the online users of these channels can be counted too. */
+  checkRoomToCount(channels: readonly string[]): void {
+    this.checkRoom(channels.filter((channel) => !this.counting.has(channel)).length);
   }
 
   add(channel: string, handler: SignalHandler, online = false): Listener {
     checkName("channel name", channel);
     checkKind("the handler", typeof handler === "function", "a function");
-    this.checkRoom(1);
+    const listening = (online && this.counting.get(channel)) || this.begin(channel, online);
     const hearing = new Hearing(handler, online);
-    const appeal = new Appeal(this.uplink.grants, { channel, rights: ["read"] });
-    const listening = { number: ++this.lastNumber, channel, hearing, appeal, backoff: new Backoff() };
-    this.all.set(listening.number, listening);
+    listening.hearings.add(hearing);
     this.askAfresh(listening);
     this.wake();
     const close = () => {
-      this.drop(listening);
+      if (listening.hearings.delete(hearing) && listening.hearings.size === 0) this.drop(listening);
       void hearing.close();
     };
     return { ready: hearing.ready.promise, close };
+  }
+
+  private checkRoom(more: number): void {
+    checkCount("the number of channels with signals or online counts", this.all.size + more, 2 * MAX_CHANNELS);
+  }
+
+  private begin(channel: string, online: boolean): Listening {
+    this.checkRoom(1);
+    const appeal = new Appeal(this.uplink.grants, { channel, rights: ["read"] });
+    const hearings = new Set<Hearing>();
+    const listening = { number: ++this.lastNumber, channel, online, hearings, appeal, backoff: new Backoff() };
+    this.all.set(listening.number, listening);
+    if (online) this.counting.set(channel, listening);
+    return listening;
   }
 
   attached(): void {
@@ -65,7 +81,7 @@ export class Listenings {
     for (const [listening, since] of this.unansweredSince) {
       if (now - since < ANSWER_MS) continue;
       this.unansweredSince.delete(listening);
-      listening.hearing.stall(unanswered());
+      for (const hearing of listening.hearings) hearing.stall(unanswered());
     }
     if (!primary) return;
     const adds = [...this.due]
@@ -73,8 +89,8 @@ export class Listenings {
       .map((listening) => {
         this.due.delete(listening);
         listening.review = listening.appeal.attempt();
-        const { channel, number, hearing } = listening;
-        return { channel, number, signals: !hearing.online, online: hearing.online };
+        const { channel, number, online } = listening;
+        return { channel, number, signals: !online, online };
       });
     if (adds.length + this.drops.length > 0)
       primary.send({ case: "listen", value: { adds, drops: this.drops.splice(0) } });
@@ -90,13 +106,15 @@ export class Listenings {
       } else {
         listening.appeal.succeeded();
         listening.backoff.reset();
-        listening.hearing.take(board, performance.now());
+        for (const hearing of listening.hearings) hearing.take(board, performance.now());
       }
     }
   }
 
   async closeAll(): Promise<void> {
-    await Promise.all([...this.all.values()].map(({ hearing }) => hearing.close()));
+    await Promise.all(
+      [...this.all.values()].flatMap(({ hearings }) => [...hearings].map((hearing) => hearing.close())),
+    );
   }
 
   private askAfresh(listening: Listening): void {
@@ -109,10 +127,10 @@ export class Listenings {
     if (error.transient) {
       listening.backoff.fail(performance.now());
       this.due.add(listening);
-      listening.hearing.stall(error);
+      for (const hearing of listening.hearings) hearing.stall(error);
     } else {
       this.drop(listening);
-      listening.hearing.end(error);
+      for (const hearing of listening.hearings) hearing.end(error);
     }
   }
 
@@ -123,12 +141,13 @@ export class Listenings {
       const denial = listening.appeal.shutOut();
       if (!denial) continue;
       this.drop(listening);
-      listening.hearing.end(denial);
+      for (const hearing of listening.hearings) hearing.end(denial);
     }
   }
 
   private drop(listening: Listening): void {
     this.all.delete(listening.number);
+    if (this.counting.get(listening.channel) === listening) this.counting.delete(listening.channel);
     this.due.delete(listening);
     this.unansweredSince.delete(listening);
     if (listening.review) this.drops.push(listening.number);

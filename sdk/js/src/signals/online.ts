@@ -31,7 +31,7 @@ export function watchOnline(
   /** Counts the channels, unless the watch turns them down. */
   const count = <T>(more: string | readonly string[], watchThem: () => T): T => {
     const fresh = [...new Set([more].flat())].filter((channel) => !counters.has(channel));
-    listenings.checkRoom(fresh.length);
+    listenings.checkRoomToCount(fresh);
     const result = watchThem();
     for (const channel of fresh) {
       const counter = listenings.add(

@@ -24,6 +24,7 @@ export async function positionIn(archive: Archive, channel: string): Promise<Pos
 }
 
 const summary = ({ place, anchor }: Position) => [place?.seq, place?.epoch, place?.time, anchor?.stamp].join();
+const isEmpty = (position?: Position) => !position?.place && !position?.anchor;
 
 /**
  * The tabs' subscriptions to one channel. Each is a whole subscription with a cursor of its own. One that begins at
@@ -32,6 +33,8 @@ const summary = ({ place, anchor }: Position) => [place?.seq, place?.epoch, plac
 export class HostChannel {
   private readonly tabs = new Set<TabReader>();
   private keeper?: Subscription;
+  /** The tab whose handler holds up the storing set, even if it has closed its subscription, and where that event begins. */
+  private inHand?: { tab: TabReader; from?: Position };
   private handledSeq = 0;
   private moved = new Deferred<void>();
   private queue: Promise<unknown> = Promise.resolve();
@@ -51,9 +54,11 @@ export class HostChannel {
   /** Other tabs go on from where they are. */
   forget(): Promise<void> {
     return this.inTurn(async () => {
+      for (const tab of this.tabs)
+        if (tab.set && !tab.options.after) await this.tellStart(tab, tab.set).catch(() => {});
       const storer = this.storer;
       this.stopKeeper();
-      storer?.abandon?.();
+      this.inHand?.tab.abandon?.();
       if (storer) this.stop(storer);
       await this.readers.storing.subscriptions.forget(this.name).finally(() => storer && this.start(storer));
     });
@@ -86,12 +91,15 @@ export class HostChannel {
   private async prepare(tab: TabReader): Promise<{ set: ReaderSet; options: SubscribeOptions }> {
     const { name, readers } = this;
     const { after } = tab.options;
-    const vacant = !this.keeper && !this.storer;
-    if (vacant && (after || !tab.position)) return { set: readers.storing, options: tab.options };
-    const stored = await positionIn(readers.storing.archive, name);
-    const { place, anchor }: Position = after ? { place: after } : (tab.position ?? stored);
+    const vacant = !this.keeper && !this.storer && !this.inHand;
+    // "Now" would pass over what has come since another tab stored a cursor.
+    const own = isEmpty(tab.position) && (tab.options.start ?? "now") === "now" ? undefined : tab.position;
+    if (vacant && (after || !own)) return { set: readers.storing, options: tab.options };
+    const unhandled = this.storer ? undefined : this.inHand?.from;
+    const stored = unhandled?.place ? unhandled : await positionIn(readers.storing.archive, name);
+    const { place, anchor }: Position = after ? { place: after } : (own ?? stored);
     const isStored = summary(stored) === summary({ place, anchor });
-    const stores = vacant && (isStored || summary(stored) === summary({}));
+    const stores = vacant && (isStored || isEmpty(stored));
     const set = stores ? readers.storing : readers.otherThan([...this.tabs].map((other) => other.set));
     if (!stores) await set.subscriptions.forget(name);
     if (anchor && !(stores && isStored)) await set.archive.putAnchor(name, anchor);
@@ -112,13 +120,18 @@ export class HostChannel {
   private async pass(tab: TabReader, set: ReaderSet, event: ChannelEvent): Promise<void> {
     if (event.kind === "ended") return this.end(tab, event.error);
     if (event.kind === "stalled") await this.tellStart(tab, set);
-    const place = placeAfter(event);
+    const [place, inHand] = [placeAfter(event), { tab, from: tab.position }];
     if (place) [tab.position, tab.options] = [{ place }, { ...tab.options, after: undefined }];
     const handled = new Deferred<void>();
     tab.abandon = () => handled.reject(closedError());
     const erased = set === this.readers.storing ? Promise.resolve() : this.eraseDeleted(event);
     erased.then(() => tab.handler(event)).then(handled.resolve, handled.reject);
-    await handled.promise;
+    if (set === this.readers.storing) this.inHand = inHand;
+    try {
+      await handled.promise;
+    } finally {
+      if (this.inHand === inHand) this.inHand = undefined;
+    }
     if (event.kind === "reset") this.handledSeq = 0;
     this.noteHandled(place?.seq);
   }

@@ -5,6 +5,22 @@ import { Deferred } from "../util/deferred.js";
 /** The host holds this, and a lock for its term, whose name begins as below. */
 export const hostLock = (name: string) => `shardline-host ${name}`;
 export const termPrefix = (name: string) => `shardline-term ${JSON.stringify(name)}`;
+/** Each tab holds one of these for as long as it uses the client. */
+export const tabPrefix = (name: string) => `shardline-tab ${JSON.stringify(name)}`;
+/** The host holds this while the device is offline. A frozen one keeps it, and so tells a new tab. */
+export const offlineLock = (name: string) => `shardline-offline ${name}`;
+
+export async function heldLocks(): Promise<string[]> {
+  const { held = [] } = await navigator.locks.query();
+  return held.map((lock) => lock.name ?? "");
+}
+
+/** Takes a lock from whoever has it, and returns the function that releases it. */
+export function seize(name: string): () => void {
+  const released = new Deferred<void>();
+  navigator.locks.request(name, { steal: true }, () => released.promise).catch(() => {});
+  return released.resolve;
+}
 
 /** Resolves to the function that releases the lock, unless it is taken. */
 export function tryLock(name: string, stolen?: () => void): Promise<(() => void) | undefined> {

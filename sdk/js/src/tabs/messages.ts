@@ -12,12 +12,25 @@ export type Notice = { hello: string } | { hosting: true };
 /**
  * A session's messages are numbered from 1 in each direction, since Chromium drops those that reach a page while its
  * debugger has paused it. Whoever misses one takes no more, and the host makes way, so that all is repeated in order.
+ * They also name their host's term, since the next host or a deposed one may have answered the same hello.
  */
-export type Numbered<Message> = Message & { number: number };
+export type Numbered<Message> = Message & { number: number; term?: string };
+
+/** A tab that still runs 0.9.0 names none. */
+export const isOfTerm = (message: { term?: string }, term: string) => (message.term ?? term) === term;
+
+/** When a call was made, by the device's clock. */
+export interface Timing {
+  readonly calledAt: number;
+  /** That was before its tab had reached this host. */
+  readonly late: boolean;
+  /** An earlier host may have carried it out. */
+  readonly repeated: boolean;
+}
 
 export type ToHost =
   /** With `handlerAt`, the index of the argument that takes events, it opens a stream and is answered with its `ready`. */
-  | { kind: "call"; id: number; method: string; args: unknown[]; handlerAt?: number }
+  | { kind: "call"; id: number; method: string; args: unknown[]; handlerAt?: number; timing?: Timing }
   /** Calls a method of a stream. */
   | { kind: "tell"; id: number; method: string; args: unknown[] }
   | { kind: "handled"; event: number; error?: Error };
@@ -30,11 +43,13 @@ export interface Welcome {
   identity: string;
   status: Status;
   outbox: Post[];
+  grant?: string;
 }
 
 export type ToTab =
   | Welcome
-  | { kind: "answer"; id: number; value?: unknown; error?: Error }
+  /** `refused` is set for a stream that was never opened, and so has no last event. */
+  | { kind: "answer"; id: number; value?: unknown; error?: Error; refused?: boolean }
   | { kind: "event"; id: number; event: number; value: unknown }
   | { kind: "emit"; name: string; value: unknown };
 

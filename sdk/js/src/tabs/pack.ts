@@ -39,6 +39,11 @@ export function pack(value: unknown): unknown {
   return { $post: { name: entry.name, fields: mapParts(fields, pack), receipt: entry.receipt } };
 }
 
+/** A post that has failed without entering this host's outbox. */
+export function packEnded(fields: Omit<Post, "saved" | "state">): { $post: PostNews } {
+  return { $post: { name: crypto.randomUUID(), fields: { ...fields, state: "failed" } } };
+}
+
 export function unpack(value: unknown, postFor?: (news: PostNews) => Post): unknown {
   const parts = mapParts(value, (part) => unpack(part, postFor));
   const { $error, $post, fields } = Object(parts) as { $error?: number; $post?: PostNews; fields?: object };

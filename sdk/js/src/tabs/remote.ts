@@ -10,6 +10,12 @@ interface Request {
   /** For each host anew. A stream's handler is among them. */
   readonly args: () => unknown[];
   readonly answer: Deferred<unknown>;
+  readonly calledAt: number;
+  /** It has been put to a host. */
+  asked: boolean;
+  answered: boolean;
+  /** Ends a stream that a host has refused after an earlier one had opened it. */
+  readonly refused?: (error: Error) => unknown;
   handler?: Handler;
   handling: Promise<unknown>;
 }
@@ -31,6 +37,7 @@ export class Remote {
   private lastId = 0;
   private sent = 0;
   private port?: BroadcastChannel;
+  private term?: string;
 
   /** It may be carried out twice, if its first host dies before it answers. */
   call<T>(method: string, ...args: unknown[]): Promise<T> {
@@ -46,8 +53,8 @@ export class Remote {
     await answer.promise.finally(() => this.unrepeatable.delete(id));
   }
 
-  open(method: string, args: () => unknown[]): RemoteStream {
-    const { id, answer } = this.add(method, args);
+  open(method: string, args: () => unknown[], refused?: Request["refused"]): RemoteStream {
+    const { id, answer } = this.add(method, args, refused);
     const tell = (method: string, ...args: unknown[]) => this.send({ kind: "tell", id, method, args });
     const close = () => {
       this.requests.delete(id);
@@ -57,17 +64,20 @@ export class Remote {
     return { ready: answer.promise as Promise<void>, tell, close };
   }
 
-  attach(port: BroadcastChannel | undefined): void {
-    [this.port, this.sent] = [port, 0];
+  attach(port: BroadcastChannel | undefined, term?: string): void {
+    [this.port, this.term, this.sent] = [port, term, 0];
     for (const id of this.unrepeatable) this.takeAnswer({ kind: "answer", id, error: hostChanging() });
-    for (const [id, request] of this.requests) this.ask(id, request);
+    for (const [id, request] of this.requests) this.ask(id, request, true);
   }
 
-  takeAnswer({ id, value, error }: ToTab & { kind: "answer" }): void {
+  takeAnswer({ id, value, error, refused }: ToTab & { kind: "answer" }): void {
     const request = this.requests.get(id);
-    if (!request?.handler) this.requests.delete(id);
-    if (error) request?.answer.reject(error);
-    else request?.answer.resolve(value);
+    if (!request) return;
+    if (!request.handler || refused) this.requests.delete(id);
+    if (error && refused && request.answered) void request.handling.then(() => request.refused?.(error));
+    request.answered = true;
+    if (error) request.answer.reject(error);
+    else request.answer.resolve(value);
   }
 
   takeEvent({ id, event, value }: ToTab & { kind: "event" }): void {
@@ -97,23 +107,25 @@ export class Remote {
     await Promise.all(this.running);
   }
 
-  private add(method: string, args: () => unknown[]): { id: number; answer: Deferred<unknown> } {
-    const [id, answer] = [++this.lastId, new Deferred<unknown>()];
-    const request = { method, args, answer, handling: Promise.resolve() };
+  private add(method: string, args: () => unknown[], refused?: Request["refused"]) {
+    const [id, answer, handling] = [++this.lastId, new Deferred<unknown>(), Promise.resolve()];
+    const request = { method, args, answer, handling, refused, calledAt: Date.now(), asked: false, answered: false };
     this.requests.set(id, request);
-    this.ask(id, request);
+    this.ask(id, request, false);
     return { id, answer };
   }
 
-  private ask(id: number, request: Request): void {
+  private ask(id: number, request: Request, late: boolean): void {
     if (!this.port) return;
     const args = request.args();
     const at = args.findIndex((arg) => typeof arg === "function");
     request.handler = args[at] as Handler | undefined;
-    this.send({ kind: "call", id, method: request.method, args, handlerAt: at < 0 ? undefined : at });
+    const timing = { calledAt: request.calledAt, late, repeated: request.asked };
+    request.asked = true;
+    this.send({ kind: "call", id, method: request.method, args, handlerAt: at < 0 ? undefined : at, timing });
   }
 
   private send(message: ToHost): void {
-    this.port?.postMessage(pack({ ...message, number: ++this.sent }));
+    this.port?.postMessage(pack({ ...message, number: ++this.sent, term: this.term }));
   }
 }

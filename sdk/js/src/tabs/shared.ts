@@ -5,8 +5,19 @@ import type { Options } from "../options.js";
 import { IndexedDbStorage } from "../storage/browser/indexeddb.js";
 import { Deferred } from "../util/deferred.js";
 import { Host } from "./host.js";
-import { depose, holdNewLock, hostLock, released, termPrefix, tryLock } from "./locks.js";
-import type { Notice, Numbered, ToTab, Welcome } from "./messages.js";
+import {
+  depose,
+  heldLocks,
+  holdNewLock,
+  hostLock,
+  offlineLock,
+  released,
+  seize,
+  tabPrefix,
+  termPrefix,
+  tryLock,
+} from "./locks.js";
+import { isOfTerm, type Notice, type Numbered, type ToTab, type Welcome } from "./messages.js";
 import { TabClient } from "./tab-client.js";
 
 /** How often a tab that has no host looks for one. */
@@ -45,6 +56,7 @@ class Tab {
   private readonly notices: BroadcastChannel;
   private readonly attached = new Deferred<void>();
   private readonly left = new AbortController();
+  private readonly closed = new Deferred<void>();
   private news = new Deferred<void>();
   private host?: Host;
   private hosting?: { over: Deferred<void>; ended: Promise<void> };
@@ -71,6 +83,8 @@ class Tab {
 
   private async stayAttached(): Promise<void> {
     const { signal } = this.left;
+    const presence = await holdNewLock(tabPrefix(this.name));
+    void this.closed.promise.then(presence.release);
     while (!signal.aborted) {
       const session = await holdNewLock();
       try {
@@ -111,15 +125,13 @@ class Tab {
     return welcome?.term;
   }
 
-  private attach(port: BroadcastChannel, welcome: unknown): void {
+  private attach(port: BroadcastChannel, welcome: Welcome): void {
     this.port?.close();
     this.port = port;
     let received = 1;
     port.onmessage = ({ data }: MessageEvent<Numbered<ToTab>>) => {
-      received++;
-      // The next host has answered an old hello. It gets a session of its own.
-      if (data.kind === "welcome") port.onmessage = null;
-      else if (data.number > received) {
+      if (!isOfTerm(data, welcome.term)) return;
+      if (data.number > ++received) {
         port.onmessage = null;
         this.client.remote.callOnce("makeWay").catch(() => {});
       } else this.client.take(data, port);
@@ -160,11 +172,15 @@ class Tab {
   private async serve(over: Deferred<void>, unlock: () => void): Promise<void> {
     const term = await holdNewLock(termPrefix(this.name));
     try {
+      const held = await heldLocks();
       const client = await this.open();
-      if (this.client.hostStatus.state === "offline") client.disconnect();
+      if (this.client.hostStatus.state === "offline" || held.includes(offlineLock(this.name))) client.disconnect();
+      this.showOffline(client);
       client.on("status", ({ state, error }) => state === "closed" && error && over.reject(error));
       const pinged = () => isHidden() && over.resolve();
-      this.host = new Host(client, { term: term.name, owner: this.owner }, pinged, over.resolve);
+      const alone = !this.port && held.filter((lock) => lock.startsWith(tabPrefix(this.name))).length === 1;
+      const terms = { term: term.name, owner: this.owner, grant: this.client.grant, alone };
+      this.host = new Host(client, terms, pinged, over.resolve);
       this.announce({ hosting: true });
       this.news.resolve();
       await over.promise;
@@ -173,6 +189,18 @@ class Tab {
       this.host = undefined;
       await Promise.resolve(host?.stop()).finally(unlock).finally(term.release);
     }
+  }
+
+  /** Holds the lock that says so, until the client connects or closes. */
+  private showOffline(client: Client): void {
+    let release: (() => void) | undefined;
+    const follow = () => {
+      if ((client.status.state === "offline") === !!release) return;
+      release?.();
+      release = release ? undefined : seize(offlineLock(this.name));
+    };
+    client.on("status", follow);
+    follow();
   }
 
   /** A ping asks a host that is out of sight to make way, and shows whether it is frozen. */
@@ -207,6 +235,7 @@ class Tab {
       await this.hosting?.ended;
       this.port?.close();
       this.notices.close();
+      this.closed.resolve();
     });
     return this.closing;
   }

@@ -19,6 +19,8 @@ export class TabClient {
   readonly remote = new Remote();
   /** As the last host reported it. */
   hostStatus: Status = { state: "connecting" };
+  /** The last that a host had, so that the next needs no answer from the backend. */
+  grant?: string;
   private readonly posts = new TabPosts();
   private readonly channels = new TabChannels(this.remote);
   private readonly events = new EventTarget();
@@ -96,6 +98,7 @@ export class TabClient {
     else if (message.kind === "answer") this.remote.takeAnswer(message);
     else if (message.kind === "event") this.remote.takeEvent(message);
     else if (message.name === "status") this.takeStatus(message.value as Status);
+    else if (message.name === "grant") this.grant = message.value as string;
     else this.emit(message.name, message.value);
   }
 
@@ -110,9 +113,9 @@ export class TabClient {
     this.emit("status", this.status);
   }
 
-  private attach({ identity, status, outbox }: Welcome, port: BroadcastChannel): void {
-    [this.identity, this.trouble] = [identity, undefined];
-    this.remote.attach(port);
+  private attach({ identity, status, outbox, term, grant }: Welcome, port: BroadcastChannel): void {
+    [this.identity, this.trouble, this.grant] = [identity, undefined, grant ?? this.grant];
+    this.remote.attach(port, term);
     if (this.inBackground) this.setBackground(true);
     for (const post of this.posts.dropAllBut(outbox)) this.emit("post", post);
     for (const post of outbox) this.emit("post", post);

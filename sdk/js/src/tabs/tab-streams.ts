@@ -26,7 +26,12 @@ export function openStream(remote: Remote, method: string, args: unknown[]): Pic
   const copies = args.map((arg) =>
     typeof arg === "function" ? reporting(untilLast(arg as () => unknown)) : pack(arg),
   );
-  const stream = remote.open(method, () => copies);
+  const tell = copies.find((copy) => typeof copy === "function");
+  const stream = remote.open(
+    method,
+    () => copies,
+    (error) => tell?.({ kind: "ended", error }),
+  );
   return { ready: readyOrClosed(stream), close: stream.close };
 }
 
@@ -43,7 +48,11 @@ export function followState(
     else stream.close();
     return handler(event);
   });
-  const stream = remote.open("followState", () => [channel, take, options]);
+  const stream = remote.open(
+    "followState",
+    () => [channel, take, options],
+    (error) => take({ kind: "ended", error }),
+  );
   return { ready: readyOrClosed(stream), close: stream.close };
 }
 
@@ -85,10 +94,15 @@ export function openWatch(
     for (const [name, marker] of markers) if (marker) stream.tell("mark", name, marker);
   };
   enter(channels);
-  const stream = remote.open("watch", () => {
+  const args = () => {
     queueMicrotask(markAll);
     return [[...markers.keys()], take, options];
-  });
+  };
+  const endAll = async (error: Error) => {
+    closed = true;
+    for (const channel of [...markers.keys()]) await tell({ kind: "ended", channel, error });
+  };
+  const stream = remote.open("watch", args, endAll);
   return {
     ready: readyOrClosed(stream),
     add(more) {

@@ -1,0 +1,11 @@
+# A tab that woke overwrote a value that the device had saved long after its call
+
+**State:** fixed
+
+**Found** by a model-run tester, in Chromium. Two tabs were paused, and a third had taken over.
+
+**Cause.** The late call entered as the newest write.
+
+**Fix.** It fails as `superseded` if the ledger has a later call for its entry. See [the design](../paused-tabs.md).
+
+**Test.** "a woken tab's write that reached no host yields to a later one", in `tab-turns.test.ts`.

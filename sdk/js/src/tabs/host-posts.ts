@@ -1,0 +1,116 @@
+import type { Client } from "../client.js";
+import { maybeSavedError, ShardlineError } from "../errors.js";
+import type { Internals } from "../internals.js";
+import { toBytes } from "../limits.js";
+import type { Cancellation, Post, SendOptions } from "../sending/post.js";
+import type { StateOptions, StateWrite } from "../state/write.js";
+import { type Bar, Ledger } from "./ledger.js";
+import type { Timing } from "./messages.js";
+import { packEnded } from "./pack.js";
+
+type Content = Uint8Array | string;
+
+/** A post as the call that makes it describes it. */
+type Call = Pick<Post, "channel" | "key" | "payload" | "deletes" | "writes" | "as">;
+
+const subjectOf = ({ channel, as, key, deletes, writes }: Call) => [channel, as, deletes ?? key, writes?.name];
+const entryOf = ({ channel, as }: Call, { name, about, shared }: StateWrite) => [
+  channel,
+  !shared && as,
+  name,
+  about,
+  0,
+];
+
+function writeOf(channel: string, name: string, options: StateOptions, value?: Uint8Array): Call {
+  const { key = "", as, about, shared = false } = options;
+  return { channel, key, as, payload: new Uint8Array(), writes: { name, about, shared, value } };
+}
+
+/**
+ * Puts the tabs' posts into the outbox. A tab that was paused makes its calls late, and maybe for a second time. Meanwhile
+ * the post may have been saved or cancelled, or a later write may have changed its entry.
+ */
+export class HostPosts {
+  private readonly ledger: Ledger;
+  private turn: Promise<unknown> = Promise.resolve();
+  private noted = Promise.resolve();
+
+  constructor(
+    private readonly client: Client,
+    private readonly internals: Internals,
+    alone: boolean,
+  ) {
+    this.ledger = new Ledger(internals.writer);
+    if (alone) this.ledger.clear();
+    client.on("post", (post) => {
+      if (post.state !== "failed") return;
+      const bar = { at: Date.now(), code: post.error?.code ?? "cancelled", maybeSaved: post.maybeSaved };
+      this.noted = this.ledger.note(subjectOf(post), bar);
+    });
+  }
+
+  async send(timing: Timing, channel: string, content: Content, options: SendOptions) {
+    const call = { channel, key: options.key ?? "", as: options.as, payload: toBytes("the payload", content) };
+    return this.enter(timing, call, () => this.client.send(channel, call.payload, options));
+  }
+
+  async delete(timing: Timing, channel: string, id: string, options?: SendOptions) {
+    const call = { channel, key: "", as: options?.as, payload: new Uint8Array(), deletes: id };
+    return this.enter(timing, call, () => this.client.delete(channel, id, options));
+  }
+
+  async setState(timing: Timing, channel: string, name: string, content: Content, options: StateOptions) {
+    const call = writeOf(channel, name, options, toBytes("the value", content));
+    return this.enter(timing, call, () => this.client.setState(channel, name, content, options));
+  }
+
+  async clearState(timing: Timing, channel: string, name: string, options: StateOptions) {
+    return this.enter(timing, writeOf(channel, name, options), () => this.client.clearState(channel, name, options));
+  }
+
+  /** It answers once a late repeat of the post would find that it has ended. */
+  async cancel(post: Post): Promise<Cancellation> {
+    await this.turn;
+    const outcome = await this.client.cancel(post);
+    await this.noted;
+    return outcome;
+  }
+
+  /** Calls enter in their order, though a late one first reads the ledger. */
+  private async enter(timing: Timing, call: Call, add: () => Promise<Post>): Promise<unknown> {
+    const entered = this.turn.then(async () => {
+      const bar = timing.late && (await this.barTo(call, timing));
+      if (bar) return { post: this.ended(call, bar) };
+      const post = timing.repeated ? this.addInDoubt(call, add) : add();
+      const later = { at: timing.calledAt - 1, code: "superseded", maybeSaved: false } as const;
+      if (call.writes) this.ledger.noteAlongside(entryOf(call, call.writes), later);
+      return { post };
+    });
+    this.turn = entered.catch(() => {});
+    return (await entered).post;
+  }
+
+  private async barTo(call: Call, { calledAt, repeated }: Timing): Promise<Bar | undefined> {
+    const failure = repeated ? await this.ledger.find(subjectOf(call)) : undefined;
+    const later = call.writes && (await this.ledger.find(entryOf(call, call.writes)));
+    const bar = [failure, later && { ...later, maybeSaved: repeated }].find((one) => one && one.at >= calledAt);
+    const subject = JSON.stringify(subjectOf(call));
+    // One that is in the outbox has its place there.
+    return bar && !this.client.outbox.some((post) => JSON.stringify(subjectOf(post)) === subject) ? bar : undefined;
+  }
+
+  private ended(call: Call, { code, maybeSaved }: Bar): unknown {
+    const cause = code === "superseded" ? "a later write has changed the entry" : "the post has ended";
+    return packEnded({ ...call, maybeSaved, error: new ShardlineError(code, `${cause} while this tab was paused`) });
+  }
+
+  /** An earlier host may have had it saved. */
+  private async addInDoubt({ key }: Call, add: () => Promise<Post>): Promise<Post> {
+    const post = await add().catch((error) =>
+      Promise.reject(error.code === "outbox_full" ? maybeSavedError(error, key) : error),
+    );
+    this.internals.outbox.doubt(post);
+    return post;
+  }
+}
