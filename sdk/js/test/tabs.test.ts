@@ -209,9 +209,10 @@ test.each(["an open tab", "a new tab"])("%s takes over from a frozen host, which
   await host.send("before");
   const thaw = await host.freeze();
   const guest = early ?? (await openTab());
-  if (!early) await guest.subscribe();
+  const subscribed = !early && guest.subscribe();
   await guest.send("meanwhile");
-  await guest.call("connect");
+  await sees(guest, { state: "offline", outbox: 2 });
+  await Promise.all([guest.call("connect"), subscribed]);
   await sees(guest, { texts: ["before", "meanwhile"], outbox: 0 });
   await guest.call("disconnect");
   await guest.send("unsent");
