@@ -130,11 +130,29 @@ func (t Tombstone) AddsTo(known []Tombstone) bool {
 	})
 }
 
-// Distinct returns the first of each.
+// Distinct returns the first of each, but no clearing that a later one of its epoch outdoes.
 func Distinct(all []Tombstone) (distinct []Tombstone) {
-	seen := map[[3]string]bool{}
+	type entryIn struct {
+		key   string
+		epoch uint32
+	}
+	entryOf := func(t Tombstone) entryIn { return entryIn{string(t.Message.Key()), t.Message.ID().Epoch()} }
+	seen, latest := map[[3]string]bool{}, map[entryIn]chain.Stamp{}
 	for _, t := range all {
-		if content := [...]string{t.Channel, string(t.Message), string(t.Deletion)}; !seen[content] {
+		if t.IsClearing() {
+			latest[entryOf(t)] = max(latest[entryOf(t)], t.Stamp())
+		}
+	}
+	for _, t := range all {
+		content := [...]string{t.Channel, string(t.Message), string(t.Deletion)}
+		if t.IsClearing() {
+			if t.Stamp() < latest[entryOf(t)] {
+				continue
+			}
+			// Those with one stamp reach equally far.
+			latest[entryOf(t)]++
+		}
+		if !seen[content] {
 			seen[content], distinct = true, append(distinct, t)
 		}
 	}

@@ -36,7 +36,8 @@ type part struct {
 	// batons are the numbers that were left last, or zero during a migration.
 	batons [writers]uint64
 	// lastPlace is that of the latest tombstone, or zero until one is added.
-	lastPlace Place
+	lastPlace  Place
+	placeSweep placeSweep
 	// clearings counts the times that all its messages have been deleted.
 	clearings atomic.Uint64
 	// cuts are the ranges that have been cut out and not mended. The list is replaced, never changed.

@@ -22,21 +22,6 @@ import (
 // tombstonesPerPage make about 300 KB.
 const tombstonesPerPage = 1024
 
-// Place is where a tombstone lies in the order in which one store has learnt its set: a count, and a hash of all up to
-// there. So a store that has gone back to an old copy, and counted again, does not have the places that it lost.
-// The zero value lies before the first.
-type Place [16]byte
-
-// PlaceFromBytes reads a Place from a packet. Anything but 16 bytes gives the zero value.
-func PlaceFromBytes(raw []byte) Place { return Place(chain.IDFromBytes(raw)) }
-
-func (p Place) next(tombstone []byte) (next Place) {
-	sum := sha256.Sum256(append(p[:], tombstone...))
-	binary.BigEndian.PutUint64(next[:], binary.BigEndian.Uint64(p[:])+1)
-	copy(next[8:], sum[:])
-	return next
-}
-
 // Deletions is the set of one shard, whether or not its seat runs.
 type Deletions struct{ shard *Shard }
 
@@ -119,19 +104,51 @@ func (s *Shard) eachTombstoneIn(lower, upper []byte, visit func(apply.Tombstone)
 
 // addTombstone needs the state to stand still. It needs to replace no other, so a damaged table of the set holds up no entry.
 func (s *Shard) addTombstone(batch *pebble.Batch, t apply.Tombstone) error {
-	known, err := s.Tombstones(t.Name())
+	known, err := s.rivalsOf(t)
 	if err != nil && !errors.Is(err, ErrRotten) || !t.AddsTo(known) {
 		return err
 	}
-	for _, other := range known {
-		if t.Outdoes(other) {
-			key, _ := s.tombstonePair(other)
-			_ = batch.Delete(key, nil)
-		}
-	}
 	key, value := s.tombstonePair(t)
 	_ = batch.Set(key, value, nil)
-	return s.place(batch, t)
+	err = s.place(batch, t)
+	for _, other := range known {
+		if t.Outdoes(other) && err == nil {
+			key, _ := s.tombstonePair(other)
+			_ = batch.Delete(key, nil)
+			err = s.noteEmptied(batch)
+		}
+	}
+	return err
+}
+
+// rivalsOf returns the tombstones that a new one may repeat or replace. Within an epoch that is only an entry's latest
+// clearing. A scan would pass over all the earlier ones, until a compaction has dropped their keys.
+func (s *Shard) rivalsOf(t apply.Tombstone) ([]apply.Tombstone, error) {
+	if t.IsClearing() {
+		last, err := s.lastTombstone(t.Name())
+		if err != nil || len(last) == 0 || last[0].Message.ID().Epoch() == t.Message.ID().Epoch() {
+			return last, err
+		}
+	}
+	return s.Tombstones(t.Name())
+}
+
+// lastTombstone returns the one with the latest stamp, or none.
+func (s *Shard) lastTombstone(name apply.Name) ([]apply.Tombstone, error) {
+	hash := hashName(name)
+	lower := s.setKey(kindTombstone, hash[:])
+	iterator, err := s.store.iterate(s.store.db, lower, &pebble.IterOptions{LowerBound: lower, UpperBound: slices.Concat(lower, pastTombstones)})
+	if err != nil {
+		return nil, s.store.events.check(err)
+	}
+	var value []byte
+	if iterator.Last() {
+		value = slices.Clone(iterator.Value())
+	}
+	if err := s.store.events.check(iterator.Close()); err != nil || value == nil {
+		return nil, err
+	}
+	return s.decodeTombstones(value)
 }
 
 // place gives a tombstone the next one, so that all who follow the set meet it.
@@ -207,15 +224,15 @@ func (s *Store) setEnds(lower, upper []byte) (map[uint32]Place, error) {
 }
 
 // After returns the page of tombstones that follows a place, and the place that it reaches, which is zero if there are
-// no more. It begins afresh after a place that the set does not have. It passes over those in a damaged table.
+// no more. It goes back, if need be to the start, for a place that the set does not have. It passes over those in a damaged table.
 func (d Deletions) After(place Place) (page []apply.Tombstone, through Place, err error) {
 	s := d.shard
-	lower, upper := s.bounds(kindByPlace)
-	if hash, err := s.store.get(s.store.db, s.setKey(kindByPlace, place[:])); err != nil {
+	lower, err := s.keyAfter(place)
+	if err != nil {
 		return nil, Place{}, err
-	} else if hash != nil {
-		lower = s.setKey(kindByPlace, place[:], []byte{0})
 	}
+	_, upper := s.bounds(kindByPlace)
+	steps := 0
 	err = s.store.scan(s.store.db, lower, upper, func(key, hash []byte) (bool, error) {
 		some, err := s.tombstonesUnder(s.setKey(kindTombstone, hash))
 		if errors.Is(err, ErrRotten) {
@@ -224,7 +241,8 @@ func (d Deletions) After(place Place) (page []apply.Tombstone, through Place, er
 			return false, nil
 		}
 		page, through = append(page, some...), PlaceFromBytes(key[prefixBytes:])
-		return len(page) < tombstonesPerPage, err
+		steps++
+		return steps < tombstonesPerPage, err
 	})
 	return apply.Distinct(page), through, err
 }
