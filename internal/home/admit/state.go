@@ -1,7 +1,6 @@
 package admit
 
 import (
-	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -17,37 +16,22 @@ import (
 // amount, so applying an entry cannot ask it. The leader asks its own, and adds what it has logged since.
 type stateWrites struct {
 	ledger apply.StateLedger
-	// recent has the writes that the index may lack, oldest first, for each owner of entries about one message or none.
-	recent accounts[[]*recentWrite]
-}
-
-type recentWrite struct {
-	slot           keyed.Slot
-	clears, failed bool
-	// seq is zero until it is saved.
-	seq uint64
-}
-
-func (w *recentWrite) land(outcome apply.Outcome) {
-	if w != nil {
-		w.seq, w.failed = outcome.ID.Seq(), outcome.Problem != nil
-	}
+	recent accounts[recentWrites]
 }
 
 // SetStateLedger must come before the first write to a channel's state.
 func (d *Desk) SetStateLedger(ledger apply.StateLedger) {
-	d.state = stateWrites{ledger, newAccounts[[]*recentWrite]()}
+	d.state = stateWrites{ledger, newAccounts[recentWrites]()}
 }
 
-func (sw *stateWrites) recentOf(log string, slot keyed.Slot) *[]*recentWrite {
+func (sw *stateWrites) recentOf(log string, slot keyed.Slot) *recentWrites {
 	return sw.recent.open(strconv.FormatUint(uint64(slot.About.Stamp()), 16) + " " + userIn(slot.Owner, log))
 }
 
 // note takes nil for any other kind of send.
 func (sw *stateWrites) note(log string, w *recentWrite) {
 	if w != nil {
-		recent := sw.recentOf(log, w.slot)
-		*recent = append(*recent, w)
+		sw.recentOf(log, w.slot).add(w)
 	}
 }
 
@@ -58,14 +42,15 @@ func (d *Desk) judgeState(t *ticket, judge apply.Judge) (_ *recentWrite, outcome
 	if !slot.About.IsZero() {
 		slot.About, outcome, err = d.judgeSubject(send.Channel, slot.About, judge)
 	}
+	write := &recentWrite{slot: slot, clears: keyed.Clears(send.Payload)}
 	switch {
 	case err != nil || outcome.Decided() && !t.Renews:
 	case len(send.FirstId) > 0:
-		outcome, err = d.judgeOldWrite(t, slot, judge)
+		outcome, err = d.judgeOldWrite(t, write, judge)
 	default:
-		outcome, err = d.state.judgeRoom(send, slot)
+		outcome, err = d.state.judgeRoom(send.Channel, write)
 	}
-	return &recentWrite{slot: slot, clears: keyed.Clears(send.Payload)}, outcome, err
+	return write, outcome, err
 }
 
 // judgeSubject decides a write about a message that the channel does not show. It also returns that message's present ID.
@@ -87,8 +72,9 @@ func (d *Desk) judgeSubject(log string, about chain.ID, judge apply.Judge) (chai
 	return message.ID(), apply.Outcome{}, nil
 }
 
-func (sw *stateWrites) judgeRoom(send *wire.Content, slot keyed.Slot) (apply.Outcome, error) {
-	switch fits, err := sw.fits(send, slot); {
+func (sw *stateWrites) judgeRoom(log string, w *recentWrite) (apply.Outcome, error) {
+	slot := w.slot
+	switch fits, err := sw.fits(log, w); {
 	case fits || err != nil:
 		return apply.Outcome{}, err
 	case slot.About.IsZero():
@@ -102,40 +88,36 @@ func invalid(format string, args ...any) apply.Outcome {
 }
 
 // fits reports whether a write leaves its owner within the limit, or adds no entry.
-func (sw *stateWrites) fits(send *wire.Content, slot keyed.Slot) (bool, error) {
-	recent := sw.recentOf(send.Channel, slot)
-	forgetIndexed := func(held apply.Holding) {
-		*recent = slices.DeleteFunc(*recent, func(w *recentWrite) bool { return w.failed || w.seq != 0 && w.seq <= held.Through })
+func (sw *stateWrites) fits(log string, w *recentWrite) (bool, error) {
+	recent, names := sw.recentOf(log, w.slot), []string(nil)
+	if recent.byName != nil {
+		names = []string{w.slot.NameHash}
 	}
-	held, err := sw.ledger.Holding(send.Channel, slot, nil)
-	if forgetIndexed(held); err != nil || held.Count+len(*recent) < slot.Limit() || keyed.Clears(send.Payload) {
-		return true, err
-	}
-	asked := map[string]bool{slot.NameHash: true}
-	for _, w := range *recent {
-		asked[w.slot.NameHash] = true
-	}
-	if held, err = sw.ledger.Holding(send.Channel, slot, slices.Collect(maps.Keys(asked))); err != nil {
+	held, err := sw.ledger.Holding(log, w.slot, names)
+	if err != nil {
 		return false, err
 	}
-	forgetIndexed(held)
-	for _, w := range *recent {
-		if had := held.Has[w.slot.NameHash]; had && w.clears {
-			held.Count--
-		} else if !had && !w.clears {
-			held.Count++
+	if recent.forget(held.Through); recent.byName == nil {
+		if held.Count+len(recent.all) < w.slot.Limit() {
+			return true, nil
 		}
-		held.Has[w.slot.NameHash] = !w.clears
+		if held, err = sw.ledger.Holding(log, w.slot, append(recent.names(), w.slot.NameHash)); err != nil {
+			return false, err
+		}
+		recent.forget(held.Through)
+		recent.countExactly(held.Has)
 	}
-	return held.Has[slot.NameHash] || held.Count < slot.Limit(), nil
+	w.indexed = held.Has[w.slot.NameHash]
+	return w.clears || recent.exists(w) || held.Count+recent.added < w.slot.Limit(), nil
 }
 
 // judgeOldWrite lets a write be saved again, for a trim or after a force, only if no later one has changed its entry.
 // So the order of the log is always that of each entry's first IDs.
-func (d *Desk) judgeOldWrite(t *ticket, slot keyed.Slot, judge apply.Judge) (apply.Outcome, error) {
-	log, first := t.Send.Content.Channel, chain.IDFromBytes(t.Send.Content.FirstId)
+func (d *Desk) judgeOldWrite(t *ticket, write *recentWrite, judge apply.Judge) (apply.Outcome, error) {
+	slot, log, first := write.slot, t.Send.Content.Channel, chain.IDFromBytes(t.Send.Content.FirstId)
 	latest, known, err := d.state.ledger.LatestWrite(log, slot)
-	inFlight := slices.ContainsFunc(*d.state.recentOf(log, slot), func(w *recentWrite) bool {
+	write.indexed = !latest.IsZero()
+	inFlight := slices.ContainsFunc(d.state.recentOf(log, slot).all, func(w *recentWrite) bool {
 		return w.seq == 0 && !w.failed && w.slot.Same(slot)
 	})
 	if err != nil {
