@@ -24,6 +24,8 @@ const (
 	latePressure = 0.6
 	// Each hintBytes of a refused send add to its hint, since its repeat must cross the links again.
 	hintBytes = 32 << 10
+	// wastedPerTurn bounds the attempts that are judged for nothing before the seat turns to its other work.
+	wastedPerTurn = 128
 	// retryHint goes with answers that an election will soon change.
 	retryHint = 50 * time.Millisecond
 )
@@ -121,12 +123,14 @@ type Desk struct {
 
 // NewDesk returns a Desk, which needs SetMap before its first request.
 func NewDesk(log Log, ledger Ledger, audience Audience) *Desk {
-	return &Desk{
+	d := &Desk{
 		log: log, ledger: ledger, users: newAccounts[user](), channels: newAccounts[channel](),
-		rates:   rates{audience: audience, posters: newAccounts[time.Duration](), askers: newAccounts[fading](), turns: newAccounts[turn]()},
+		rates:   rates{audience: audience, askers: newAccounts[fading](), turns: newAccounts[turn]()},
 		boots:   boots{latest: newAccounts[runs]()},
 		flights: map[apply.Name][]*flight{}, deleting: map[apply.Name]*flight{},
 	}
+	d.rates.slow = newSlowChannels(&d.rates.past)
+	return d
 }
 
 // SetMap gives the seats' names and the limits.
@@ -221,7 +225,7 @@ func (d *Desk) fillEntry() (more bool, err error) {
 	}
 	var batch []*flight
 	defer func() { d.propose(batch) }()
-	for size := 0; size < replica.MaxBatchBytes; {
+	for size, wasted := 0, 0; size < replica.MaxBatchBytes && wasted < wastedPerTurn; {
 		t, standing := d.queue.first(d.now)
 		if t == nil || !d.hasRoom(t.user, standing) {
 			return false, nil
@@ -233,9 +237,13 @@ func (d *Desk) fillEntry() (more bool, err error) {
 			d.fail(t, wire.Code_CODE_UNAVAILABLE, err.Error())
 			return false, err
 		}
-		if d.queue.rerank(d.now, t.user); f != nil {
+		if f != nil {
 			batch = append(batch, f)
+		} else {
+			wasted++
+			t.user.wasted.add(d.now, attemptBytes)
 		}
+		d.queue.rerank(d.now, t.user)
 	}
 	return len(d.queue.waiting) > 0, nil
 }

@@ -2,9 +2,11 @@ package admit
 
 import (
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -42,6 +44,37 @@ func TestLateSendsPressTheChannelsOnlyInAFloodThatMakesTheLogLateToo(t *testing.
 		r.budget.applied(r.clock, test.commit, 1024, 1024)
 		if r.SetPressure(r.clock, 0); r.rates.weather.Pressure > 0 != test.pressed {
 			t.Errorf("%+v: the pressure is %v", test, r.rates.weather.Pressure)
+		}
+	}
+}
+
+func TestAFloodOfAttemptsThatAreNotSavedGoesBehindAnOrdinaryPoster(t *testing.T) {
+	const flood = 4000
+	for name, spoil := range map[string]func(*wire.Send){
+		"malformed":       func(s *wire.Send) { s.Content.Salt = nil },
+		"expired":         func(s *wire.Send) { s.Content.ExpiresMs = math.MinInt64 },
+		"of a past epoch": func(s *wire.Send) { s.Epoch = 1 },
+		"out of order":    func(s *wire.Send) { s.Content.Behind = &wire.Behind{Key: "unsaved"} },
+		"in doubt":        func(s *wire.Send) { s.InDoubt, s.Epoch = true, 1 },
+	} {
+		r := newRig(nil)
+		for range 50 {
+			r.post("friend", "chat", 100, false)
+		}
+		for key := range flood {
+			send := &wire.Send{Content: &wire.Content{
+				User: "mallory", Channel: "club", Key: fmt.Sprint(key), Salt: zeros[:chain.SaltBytes], Sender: zeros[:32], ExpiresMs: 1,
+			}}
+			spoil(send)
+			r.Offer(r.clock, Request{Send: send, Done: func(*wire.Ack) {}})
+		}
+		r.offer("friend", "chat", 100, false)
+		entries := len(r.entries)
+		for more := true; more && len(r.entries) == entries; {
+			more, _ = r.Serve(r.clock)
+		}
+		if judged := len(r.Replies()); len(r.entries) == entries || judged == 0 || judged > flood/20 {
+			t.Errorf("%s: %d were judged before the post was in the log", name, judged)
 		}
 	}
 }

@@ -37,6 +37,7 @@ type line struct {
 
 // queue stands before the log, and serves first the user who would then have had the least. The send's
 // own size counts, or a crowd with one picture each would pass everybody who has lately posted a line.
+// So do attempts that were not saved, or a flood of invalid ones would always go first.
 type queue struct {
 	level
 	waiting users
@@ -73,7 +74,7 @@ func (q *queue) put(now time.Duration, t *ticket) bool {
 		size /= 2
 	}
 	room := q.others.left(queueBytes, q.others.QueueBytes)
-	if u.queuedBytes >= lineBytes || q.bytes >= room && float64(q.bytes) >= float64(room)*(1+q.favour(u.use.value(now)+float64(u.queuedBytes+size))) {
+	if u.queuedBytes >= lineBytes || q.bytes >= room && float64(q.bytes) >= float64(room)*(1+q.favour(u.use.value(now)+u.wasted.value(now)+float64(u.queuedBytes+size))) {
 		return false
 	}
 	if t.queued, u.tickets = true, append(u.tickets, t); len(u.tickets) == 1 {
@@ -101,7 +102,7 @@ func (q *queue) first(now time.Duration) (*ticket, float64) {
 }
 
 func (q *queue) nextStanding(now time.Duration, u *user) float64 {
-	return q.standing(now, u, u.doubts > 0) + float64(u.tickets[0].Bytes())
+	return q.standing(now, u, u.doubts > 0) + u.wasted.value(now) + float64(u.tickets[0].Bytes())
 }
 
 func (q *queue) remove(t *ticket) {

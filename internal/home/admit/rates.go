@@ -60,9 +60,8 @@ type rates struct {
 	// posts counts all of the shard's, at 1 each.
 	posts surge.Habit
 	// maps counts the maps, so that a channel's account can keep its own limits until the next.
-	maps int
-	// posters has when each user last posted in a channel that is in slow mode.
-	posters    accounts[time.Duration]
+	maps       int
+	slow       accounts[slowChannel]
 	past       past
 	succession succession
 	// askers has how much of a channel's bursts each user has asked for while those were half spent.
@@ -102,7 +101,7 @@ func (r *rates) admit(now time.Duration, send *wire.Send, u *user, c *channel, f
 		charge.spent += charge.cost
 	}
 	if gap > 0 {
-		r.notePost(now, send.Content.User, send.Content.Channel)
+		r.slowChannel(send.Content.Channel).notePost(now, send.Content.User, gap)
 	}
 	return nil
 }
@@ -157,8 +156,8 @@ func (r *rates) learnPost(now time.Duration, user, channel string, bytes int, u 
 	}
 	r.posts.Add(now, &r.weather, 1)
 	c.habit.Add(now, &r.weather, c.habit.Cost(now, bytes, r.Tick()))
-	if r.slowGap(channel, c, kind) > 0 {
-		r.notePost(now, user, channel)
+	if gap := r.slowGap(channel, c, kind); gap > 0 {
+		r.slowChannel(channel).notePost(now, user, gap)
 	}
 	r.succession.follow(now)
 }

@@ -19,6 +19,8 @@ const (
 	// ordinaryUse is more than 20 posts of 2 KB a second come to.
 	ordinaryUse  = 512 << 10
 	ordinaryPost = 2 << 10
+	// attemptBytes is the use that judging an attempt counts as. It is that of an empty post.
+	attemptBytes = 512
 	// levelBytes is how many saved bytes the level is a mean of.
 	levelBytes = 1 << 20
 )
@@ -50,6 +52,8 @@ type user struct {
 	deletions bucket
 	// asked has the bytes of refused posts too, since under pressure a flood gets no more saved than its neighbours.
 	asked fading
+	// wasted has attemptBytes for each attempt that was judged and added nothing to the log.
+	wasted fading
 }
 
 func (u *user) ask(now time.Duration, bytes int) { u.asked.add(now, max(bytes, ordinaryPost)) }
