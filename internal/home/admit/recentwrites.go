@@ -86,11 +86,11 @@ func (w *recentWrite) land(outcome apply.Outcome) {
 // forget drops the writes that the index has taken.
 func (r *recentWrites) forget(through uint64) {
 	for ; len(r.all) > 0; r.all[0], r.all = nil, r.all[1:] {
-		if w := r.all[0]; w.failed {
-			continue
-		} else if w.seq == 0 || w.seq > through {
+		switch w := r.all[0]; {
+		case w.failed:
+		case w.seq == 0 || w.seq > through:
 			return
-		} else {
+		default:
 			r.change(w, func(n *nameWrites) { n.indexed, n.writes = !w.clears, n.writes[1:] })
 		}
 	}
