@@ -36,6 +36,9 @@ func (b Budget) Windows() int { return b.part(8) }
 // Pages is for history that readers share. As much again is for pages that wait for their links.
 func (b Budget) Pages() int { return b.part(8) }
 
+// Changes is for the latest changes of the state that peers follow.
+func (b Budget) Changes() int { return b.part(4) }
+
 // Store is for the store's cache, which its memtables come out of.
 func (b Budget) Store() int { return b.part(6) }
 

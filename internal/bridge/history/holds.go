@@ -21,10 +21,15 @@ type holds struct {
 	// byAge has each *hold, the oldest first.
 	byAge    list.List
 	byReader map[Reader]int
+	// answers has the blocks of those that are not a read's.
+	answers map[wire.Message]*block
 }
 
 // block is memory that counts once, however many hold it.
-type block struct{ size, holders int }
+type block struct {
+	size, holders int
+	answer        wire.Message
+}
 
 // hold is one answer's use of a block.
 type hold struct {
@@ -38,6 +43,10 @@ type hold struct {
 func (hs *holds) add(b *block, to Reader, shed context.CancelCauseFunc) *hold {
 	hs.mu.Lock()
 	defer hs.mu.Unlock()
+	return hs.addLocked(b, to, shed)
+}
+
+func (hs *holds) addLocked(b *block, to Reader, shed context.CancelCauseFunc) *hold {
 	h := &hold{block: b, to: to, shed: shed}
 	h.entry = hs.byAge.PushBack(h)
 	hs.byReader[to]++
@@ -70,6 +79,7 @@ func (hs *holds) remove(h *hold) {
 	}
 	if h.holders--; h.holders == 0 {
 		hs.bytes -= h.size
+		delete(hs.answers, h.answer)
 	}
 }
 
@@ -81,11 +91,24 @@ func (hs *holds) admits(to Reader) bool {
 	return hs.bytes <= hs.mostBytes/2 || hs.byReader[to] == 0
 }
 
-// Hold counts an answer that is not a read's against the same room, until it is released. If the answer must be
-// given up, the context ends, and Explain gives the problem for the peer.
-func (s *Server) Hold(ctx context.Context, to Reader, bytes int) (held context.Context, release func()) {
+// Admits refuses an answer that is not a read's before it is made, if it would only be shed.
+func (s *Server) Admits(to Reader) *wire.Problem {
+	if s.holds.admits(to) {
+		return nil
+	}
+	return errNoRoom
+}
+
+// Hold counts an answer that is not a read's against the same room, until it is released. It counts once, however many links wait
+// for it. If the answer must be given up, the context ends, and Explain gives the problem for the peer.
+func (s *Server) Hold(ctx context.Context, to Reader, answer wire.Message, bytes int) (held context.Context, release func()) {
 	held, shed := context.WithCancelCause(ctx)
-	h := s.holds.add(&block{size: bytes}, to, shed)
+	s.holds.mu.Lock()
+	defer s.holds.mu.Unlock()
+	if s.holds.answers[answer] == nil {
+		s.holds.answers[answer] = &block{size: bytes, answer: answer}
+	}
+	h := s.holds.addLocked(s.holds.answers[answer], to, shed)
 	return held, func() {
 		s.holds.release(h)
 		shed(nil)

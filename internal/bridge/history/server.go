@@ -43,7 +43,10 @@ type Server struct {
 
 // NewServer returns a server with an empty cache.
 func NewServer(home Home) *Server {
-	return &Server{cache: newCache(home), traffic: newTraffic(), deletions: deletions{last: new(deletion)}, holds: holds{mostBytes: cacheBytes, byReader: map[Reader]int{}}}
+	return &Server{
+		cache: newCache(home), traffic: newTraffic(), deletions: deletions{last: new(deletion)},
+		holds: holds{mostBytes: cacheBytes, byReader: map[Reader]int{}, answers: map[wire.Message]*block{}},
+	}
 }
 
 // LimitCache bounds the shared pages, and gives as much room to those that wait to be sent. Call it before the first read.

@@ -67,7 +67,9 @@ func (all userBudgets) of(user string) userBudget {
 // payForJoins charges little for the channels that have a feed already, as most have when a peer fails over.
 // It returns how long a Join, a Watch or a Listen must wait.
 func (s *session) payForJoins(frame *wire.Frame) (time.Duration, *wire.Problem) {
-	if listenings := len(frame.GetListen().GetAdds()); listenings > 0 {
+	// A drop is only a lookup, but under the lock.
+	const dropsPerAdd = 4
+	if listenings := len(frame.GetListen().GetAdds()) + len(frame.GetListen().GetDrops())/dropsPerAdd; listenings > 0 {
 		// They touch no disk.
 		const listeningsPerJoin = 16
 		return s.server.pay(s.budget, fleet.Joins, 1+listenings/listeningsPerJoin, longestJoinWait)

@@ -206,15 +206,7 @@ func (s *session) receive(id wire.LinkID, frame *wire.Frame) error {
 		}
 		s.queueSend(id, kind.Send)
 	case *wire.Frame_Read:
-		if kind.Read.State != nil {
-			s.startStateRead(id, kind.Read)
-		} else if kind.Read.Presence != nil {
-			s.startPresence(id, kind.Read)
-		} else if problem := s.payForReads(len(kind.Read.Queries)); problem != nil {
-			s.reply(&wire.ReadEnd{Id: kind.Read.Id, Problem: problem})
-		} else {
-			s.startRead(id, kind.Read)
-		}
+		s.takeRead(id, kind.Read)
 	case *wire.Frame_Signal:
 		s.takeSignal(id, kind.Signal)
 	case *wire.Frame_Tail:

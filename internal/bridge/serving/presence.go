@@ -33,6 +33,9 @@ func (s *session) startPresence(id wire.LinkID, request *wire.Read) {
 	if err := access.CheckUsers(users); problem == nil && err != nil {
 		problem = wire.Problemf(wire.Code_CODE_INVALID, "%v", err)
 	}
+	if problem == nil && !s.server.readRoom.admits(int(s.tailing.Load())) {
+		problem = errNoReadRoom
+	}
 	if problem = cmp.Or(problem, s.checkRoomToAsk()); problem == nil {
 		problem = s.payForReads(presenceReads + len(users)/usersPerRead)
 	}
@@ -40,8 +43,12 @@ func (s *session) startPresence(id wire.LinkID, request *wire.Read) {
 		s.reply(&wire.ReadEnd{Id: request.Id, Problem: problem})
 		return
 	}
+	// It waits for each bridge apart.
+	calls := int32(len(s.server.Maps.Current().Bridges))
+	s.server.readRoom.running.Add(calls)
 	s.tailing.Add(1)
 	go func() {
+		defer s.server.readRoom.running.Add(-calls)
 		defer s.tailing.Add(-1)
 		answer := s.server.askEveryServer(s.ctx, users)
 		answer.Id = request.Id

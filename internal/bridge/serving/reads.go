@@ -65,6 +65,26 @@ func (r reader) Send(messages ...wire.Message) {
 	r.session.answer.wrote(messages)
 }
 
+// takeRead refuses one with two questions. A read keeps its whole frame, and nothing would bound the size of the other.
+func (s *session) takeRead(id wire.LinkID, read *wire.Read) {
+	var problem *wire.Problem
+	switch {
+	case read.State != nil && read.Presence != nil, (read.State != nil || read.Presence != nil) && len(read.Queries) > 0:
+		problem = wire.Problemf(wire.Code_CODE_INVALID, "a read asks for only one of history, state and presence")
+	case read.State != nil:
+		s.startStateRead(id, read)
+	case read.Presence != nil:
+		s.startPresence(id, read)
+	default:
+		if problem = s.payForReads(len(read.Queries)); problem == nil {
+			s.startRead(id, read)
+		}
+	}
+	if problem != nil {
+		s.reply(&wire.ReadEnd{Id: read.Id, Problem: problem})
+	}
+}
+
 func (s *session) startRead(id wire.LinkID, read *wire.Read) {
 	ctx, cancel := context.WithCancel(s.ctx)
 	r := reading{history.NewCredit(read.Window), cancel, time.Now()}

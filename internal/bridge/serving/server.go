@@ -136,7 +136,7 @@ func New(config Config) (*Server, error) {
 	srv.Hub.AfterEachTurn(srv.publishClock)
 	srv.Hub.PutTimerFirst()
 	srv.History.LimitCache(config.Memory.Pages())
-	srv.state = statefeed.NewServer(srv.Hub.Context(), &stateHomes{server: srv})
+	srv.state = statefeed.NewServer(srv.Hub.Context(), &stateHomes{server: srv}, config.Memory)
 	srv.limitLinks(shares)
 	srv.openCores()
 	return srv, nil

@@ -8,8 +8,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/shardline/shardline/internal/bridge/feed"
+	"github.com/shardline/shardline/internal/bridge/crowd"
 	"github.com/shardline/shardline/internal/bridge/history"
+	"github.com/shardline/shardline/internal/bridge/statefeed"
 	"github.com/shardline/shardline/internal/home/intake"
 	"github.com/shardline/shardline/internal/link/hub"
 	"github.com/shardline/shardline/internal/link/schedule"
@@ -26,6 +27,7 @@ type stateRequests struct {
 	// turn lets one answer at a time into the link's queue, so that a live message waits behind no more.
 	turn chan struct{}
 	pass intake.Pass
+	pace changesPace
 	// readingUntil is readPause after the last request.
 	readingUntil time.Duration
 }
@@ -157,29 +159,47 @@ func (s *session) serveState(ctx context.Context, id wire.LinkID, read *wire.Rea
 	if problem := s.checkStateRead(id, channel, 0); problem != nil {
 		return problem
 	}
-	// One that waits is answered from memory, so it goes to the home while a revocation may have been missed.
-	read.State.Wait = read.State.Wait && s.server.inTouch()
-	page, problem := s.server.state.Serve(ctx, read.State)
+	to := reader{s.link, s}
+	if problem := s.server.History.Admits(to); problem != nil && !read.State.Wait {
+		return problem
+	}
+	// Nothing is answered from memory while a revocation may have been missed.
+	request := statefeed.Request{StateQuery: read.State, User: s.user, FromHome: !s.server.inTouch()}
+	request.PageBytes = s.states.pace.fit(s.server.Hub.Now(), chain.IDFromBytes(read.State.After))
+	page, problem := s.server.state.Serve(ctx, request)
 	if problem != nil {
 		return problem
 	}
-	held, release := s.server.History.Hold(ctx, reader{s.link, s}, page.SizeVT())
+	held, release := s.server.History.Hold(ctx, to, page, statefeed.Footprint(page))
 	defer release()
 	select {
 	case s.states.turn <- struct{}{}:
 		defer func() { <-s.states.turn }()
 	case <-held.Done():
 	}
-	if held.Err() != nil || s.link.Drained(held) != nil || s.server.Scheduler.AwaitPages(held, schedule.History, page.SizeVT()) != nil {
+	if held.Err() != nil || !s.awaitRoomForState(held, page.SizeVT()) {
 		return history.Explain(held, wire.Problemf(wire.Code_CODE_UNAVAILABLE, "the link is closing"))
 	}
 	// The right may have ended meanwhile.
-	if problem := s.checkStateRead(id, channel, chain.IDFromBytes(page.Cursor).Stamp().UnixMilli()); problem != nil {
+	cursor := chain.IDFromBytes(page.Cursor)
+	if problem := s.checkStateRead(id, channel, cursor.Stamp().UnixMilli()); problem != nil {
 		return problem
 	}
-	page.Id = read.Id
-	s.reply(page)
+	if page.More && len(read.State.After) > 0 {
+		s.states.pace.cut(s.server.Hub.Now(), cursor)
+	}
+	s.reply(&wire.StatePage{
+		Id: read.Id, Entries: page.Entries, Counts: page.Counts, Cursor: page.Cursor, More: page.More, Next: page.Next,
+		Lost: page.Lost, KnowsAuthors: page.KnowsAuthors,
+	})
 	return nil
+}
+
+func (s *session) awaitRoomForState(ctx context.Context, bytes int) bool {
+	// A crowd's answers of this size take less than its live messages do, and must not wait behind downloads.
+	const smallAnswer = 16 << 10
+	return s.link.Drained(ctx) == nil && s.server.Scheduler.AwaitPages(ctx, schedule.History, bytes) == nil &&
+		(bytes <= smallAnswer || s.server.History.AwaitFlight(ctx, reader{s.link, s}, bytes, crowd.Small) == nil)
 }
 
 // checkStateRead judges a request, or its answer of a date.
@@ -190,83 +210,4 @@ func (s *session) checkStateRead(id wire.LinkID, channel string, dateMs int64) (
 		}
 	})
 	return problem
-}
-
-const (
-	// statePoll is a fraction of the tick in which the heads of state logs come.
-	statePoll = 50 * time.Millisecond
-	// stateSilence from a home is more than an election takes.
-	stateSilence = 2500 * time.Millisecond
-)
-
-// stateHomes is the state server's way to every channel's home. It watches a state log's head as a peer does a channel's.
-type stateHomes struct {
-	server *Server
-	// watches need the hub's lock. They are nil while nothing polls them.
-	watches map[*stateWatch]bool
-}
-
-type stateWatch struct {
-	head   *feed.Watched
-	told   uint32
-	signal chan<- struct{}
-}
-
-func (h *stateHomes) State(ctx context.Context, query *wire.StateQuery) (*wire.StatePage, *wire.Problem) {
-	shard := h.server.Maps.Current().Home(query.Channel)
-	var problem *wire.Problem
-	h.server.Hub.Do(hub.Behind, func(now time.Duration) { problem = h.server.Feeds.Stalled(now, shard) })
-	if problem != nil {
-		return nil, problem
-	}
-	frame, problem := askSource(ctx, h.server, shard, func(ctx context.Context, seat string) (*wire.Frame, *wire.Problem) {
-		return h.server.call(ctx, shard, seat, wire.Role_ROLE_PAGES, func(id uint64) wire.Message {
-			return &wire.Fetch{Id: id, Channel: query.Channel, Epoch: h.server.Maps.Current().Shards[shard].Epoch, State: query}
-		})
-	})
-	if problem == nil && frame.GetStatePage() == nil {
-		problem = wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%v", keyed.ErrNoState)
-	}
-	return frame.GetStatePage(), problem
-}
-
-func (h *stateHomes) WatchState(channel string, signal chan<- struct{}) (stop func()) {
-	w := &stateWatch{signal: signal}
-	h.server.Hub.Do(hub.Behind, func(time.Duration) {
-		if h.watches == nil {
-			h.watches = map[*stateWatch]bool{}
-			go h.keepPolling()
-		}
-		w.head, h.watches[w] = h.server.Feeds.Watch(wire.StateLog(channel), false), true
-	})
-	return func() {
-		h.server.Hub.Do(hub.Behind, func(time.Duration) {
-			w.head.Release()
-			delete(h.watches, w)
-		})
-	}
-}
-
-func (h *stateHomes) keepPolling() {
-	for more := true; more; more = h.poll() {
-		time.Sleep(statePoll)
-	}
-}
-
-func (h *stateHomes) poll() (more bool) {
-	return hub.Get(h.server.Hub, hub.Intake, func(now time.Duration) bool {
-		for w := range h.watches {
-			if w.told != w.head.Version || now-w.head.ConfirmedAt() > stateSilence {
-				w.told = w.head.Version
-				select {
-				case w.signal <- struct{}{}:
-				default:
-				}
-			}
-		}
-		if len(h.watches) == 0 {
-			h.watches = nil
-		}
-		return h.watches != nil
-	})
 }

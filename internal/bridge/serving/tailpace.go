@@ -48,7 +48,7 @@ func (s *session) sendTailed(answer *wire.Tailed) *wire.Problem {
 	if pace.waiting.Add(bytes) > link.DefaultQueueBytes {
 		return wire.Problemf(wire.Code_CODE_OVERLOADED, "the link has yet to take its earlier answers").WithRetry(answerTime)
 	}
-	held, release := s.server.History.Hold(s.ctx, reader{s.link, s}, int(bytes))
+	held, release := s.server.History.Hold(s.ctx, reader{s.link, s}, answer, int(bytes))
 	defer release()
 	readyAt := time.Now()
 	select {

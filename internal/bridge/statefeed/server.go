@@ -1,36 +1,40 @@
 // Package statefeed answers a bridge's reads of state. All who follow one prefix in a channel share one request to its home
 // for each tick in which it has changed. The more they are, the longer each waits for an answer, in which the changes merge.
+// Equal reads share their requests too, and so do followers that catch up.
 package statefeed
 
 import (
 	"context"
-	"math/rand/v2"
+	"math/bits"
 	"strings"
 	"sync"
-	"time"
 
+	"github.com/cespare/xxhash/v2"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/shardline/shardline/internal/base/memory"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/keyed"
 	"github.com/shardline/shardline/internal/proto/wire"
-)
-
-const (
-	// Each follower adds paceEach to the wait of all, so a club hears at once, and a town square about once a beat.
-	// longestPace leaves a tick and the round trips room within the 5 s.
-	paceEach    = 8 * time.Millisecond
-	longestPace = 2400 * time.Millisecond
 )
 
 // Home is the way to every channel's home.
 type Home interface {
-	State(context.Context, *wire.StateQuery) (*wire.StatePage, *wire.Problem)
+	// State takes a request that has no ID, channel or epoch yet.
+	State(context.Context, *wire.Fetch) (*wire.StatePage, *wire.Problem)
 	// WatchState signals soon, and then whenever the channel's state may have changed, until stop is called.
 	WatchState(channel string, signal chan<- struct{}) (stop func())
 }
 
 // Server serves one bridge.
 type Server struct {
-	ctx  context.Context
-	home Home
+	ctx   context.Context
+	home  Home
+	calls calls
+	given given
+	room  room
+	// Beyond mostFeeds, a feed ends with its last follower's request.
+	mostFeeds int
 
 	mu    sync.Mutex
 	feeds map[subject]*feed
@@ -38,170 +42,145 @@ type Server struct {
 
 type subject struct{ channel, prefix string }
 
-// feed follows one subject while some request waits for it.
-type feed struct {
-	subject
-	// wanted is signalled when a request begins to wait.
-	wanted chan struct{}
-
-	mu sync.Mutex
-	// window is nil once the feed has ended.
-	window    *window
-	followers int
-	usedAt    time.Time
-	// grown is closed at the window's next change.
-	grown chan struct{}
+// Request is a query that has passed keyed.CheckQuery.
+type Request struct {
+	*wire.StateQuery
+	User string
+	// PageBytes is the size at which an answer with changes ends.
+	PageBytes int
+	// FromHome rules out an answer from the bridge's memory.
+	FromHome bool
 }
+
+func (r Request) payer() uint64 { return xxhash.Sum64String(r.User) }
 
 // NewServer returns a server whose feeds end with ctx.
-func NewServer(ctx context.Context, home Home) *Server {
-	return &Server{ctx: ctx, home: home, feeds: map[subject]*feed{}}
+func NewServer(ctx context.Context, home Home, budget memory.Budget) *Server {
+	return &Server{
+		ctx: ctx, home: home, calls: calls{ctx: ctx, home: home, lines: map[any]*line{}}, given: newGiven(budget.Reads()),
+		room: room{most: int64(budget.Changes())}, mostFeeds: budget.Reads(), feeds: map[subject]*feed{},
+	}
 }
 
-// Serve answers a query that has passed keyed.CheckQuery.
-func (s *Server) Serve(ctx context.Context, query *wire.StateQuery) (*wire.StatePage, *wire.Problem) {
-	if len(query.After) == 0 {
-		return s.home.State(ctx, query)
+// Serve answers a request. Other requests may get the same page, so nobody may change it.
+func (s *Server) Serve(ctx context.Context, request Request) (*wire.StatePage, *wire.Problem) {
+	if len(request.After) == 0 {
+		return s.read(ctx, request)
 	}
-	of, cursor := subject{strings.Clone(query.Channel), strings.Clone(query.Prefix)}, chain.IDFromBytes(query.After)
-	s.mu.Lock()
-	f := s.feeds[of]
-	s.mu.Unlock()
-	if f != nil && query.Wait {
-		if page := f.await(ctx, cursor, query); page != nil {
-			return page, nil
+	of, cursor := subject{request.Channel, request.Prefix}, chain.IDFromBytes(request.After)
+	known := s.given.kindOf(of.channel, cursor)
+	if !request.FromHome && (request.Wait && known != foreign || known == amidWindow) {
+		if f := s.join(of, cursor, known == latest, request.payer()); f != nil {
+			page, kind := f.await(ctx, cursor, request)
+			if s.leave(f, request.payer()); ctx.Err() != nil {
+				return nil, errGivenUp
+			} else if page != nil {
+				s.given.note(of.channel, page.Cursor, kind)
+				return page, nil
+			}
 		}
 	}
-	page, problem := s.home.State(ctx, of.after(cursor))
-	if problem != nil || page.Lost {
-		return page, problem
+	return s.catchUp(ctx, request, known != foreign)
+}
+
+func (s *Server) read(ctx context.Context, request Request) (*wire.StatePage, *wire.Problem) {
+	query := proto.CloneOf(request.StateQuery)
+	query.Patient = false
+	key, err := query.MarshalVT()
+	if err != nil {
+		return nil, wire.Problemf(wire.Code_CODE_INVALID, "%v", err)
 	}
-	if !page.More {
-		s.vouch(of, chain.IDFromBytes(page.Cursor))
+	query.Patient = request.Patient
+	answer := s.calls.share(ctx, string(key), &wire.Fetch{State: query}, request.payer())
+	return answer.page, answer.problem
+}
+
+// catchUpKey is equal for the followers who can share a page. A cursor that is vouched for has no stamp here.
+type catchUpKey struct {
+	subject
+	cursor    chain.ID
+	vouched   bool
+	pageBytes int
+}
+
+// catchUp asks the home for the changes after a follower's cursor. Only the home can tell whether a cursor is of its history,
+// but those that it has just given share a request with all others at their place.
+func (s *Server) catchUp(ctx context.Context, request Request, vouched bool) (*wire.StatePage, *wire.Problem) {
+	of, cursor := subject{request.Channel, request.Prefix}, chain.IDFromBytes(request.After)
+	key := catchUpKey{of, cursor, vouched, request.PageBytes}
+	if vouched {
+		key.cursor = chain.NewID(0, cursor.Shard(), cursor.Epoch(), cursor.Seq())
 	}
-	merged := merge(query, cursor.Seq(), page)
-	merged.More = page.More
-	return merged, nil
+	if request.Count || request.Author || keyed.NamesOwner(request.StateQuery) {
+		// Little of the page may be for this follower, who would never gain on large values.
+		key.pageBytes = keyed.LargestPageBytes
+	}
+	answer := s.calls.share(ctx, key, &wire.Fetch{State: of.after(cursor), PageBytes: uint32(key.pageBytes)}, request.payer())
+	if answer.page.GetLost() && vouched {
+		return s.catchUp(ctx, request, false)
+	} else if answer.changes == nil {
+		return answer.page, answer.problem
+	}
+	changes, kind := answer.changes, latest
+	if changes.more {
+		changes = changes.through(meetingPlace(cursor.Seq(), changes.cursor.Seq()))
+	}
+	page := merge(request, cursor.Seq(), changes)
+	if page.More = page.More || changes.more; page.More {
+		kind = behind
+	}
+	s.given.note(of.channel, page.Cursor, kind)
+	return page, nil
+}
+
+// meetingPlace is a round seq in the last quarter of a range. Followers that stop there soon ask for the same pages, wherever they began.
+func meetingPlace(after, through uint64) uint64 {
+	step := uint64(1) << (bits.Len64((through-after)/4|1) - 1)
+	return through / step * step
 }
 
 func (of subject) after(cursor chain.ID) *wire.StateQuery {
 	return &wire.StateQuery{Channel: of.channel, Prefix: of.prefix, After: cursor[:]}
 }
 
-// vouch lets the next request from a cursor wait at a feed.
-func (s *Server) vouch(of subject, cursor chain.ID) {
+// join returns the subject's feed, or nil. One begins only at a cursor that was the latest just now, since it has to catch up from there.
+func (s *Server) join(of subject, cursor chain.ID, mayBegin bool, user uint64) *feed {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	f := s.feeds[of]
 	if f == nil {
-		f = &feed{subject: of, wanted: make(chan struct{}, 1), window: newWindow(cursor), grown: make(chan struct{})}
-		s.feeds[of] = f
-		go s.run(f, cursor)
+		if !mayBegin {
+			return nil
+		}
+		ctx, stop := context.WithCancel(s.ctx)
+		f = newFeed(subject{strings.Clone(of.channel), strings.Clone(of.prefix)}, cursor, &s.room, stop)
+		s.feeds[f.subject] = f
+		go func() {
+			defer s.end(f)
+			f.run(ctx, s.home, cursor)
+		}()
 	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.usedAt = time.Now()
-	f.window.vouched[cursor] = f.usedAt
+	f.add(user)
+	return f
 }
 
-// run ends at the first failure. The followers then ask the home themselves, and get its reason.
-func (s *Server) run(f *feed, cursor chain.ID) {
-	changed, review := make(chan struct{}, 1), time.NewTicker(time.Second)
-	defer review.Stop()
-	defer s.home.WatchState(f.channel, changed)()
-	defer s.end(f)
-	for behind := false; ; {
-		select {
-		case <-s.ctx.Done():
-			return
-		case <-changed:
-			behind = true
-		case <-f.wanted:
-		case <-review.C:
-			if unused := f.review(); unused {
-				return
-			}
-		}
-		for behind && f.followed() {
-			page, problem := s.home.State(s.ctx, f.after(cursor))
-			if problem != nil || page.Lost {
-				return
-			}
-			cursor, behind = chain.IDFromBytes(page.Cursor), page.More
-			f.change(func() { f.window.add(time.Now(), page) })
-		}
+func (s *Server) leave(f *feed, user uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if last := f.remove(user); last && len(s.feeds) > s.mostFeeds {
+		s.endLocked(f)
 	}
 }
 
 func (s *Server) end(f *feed) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	delete(s.feeds, f.subject)
-	f.change(func() { f.window = nil })
+	s.endLocked(f)
 }
 
-func (f *feed) change(apply func()) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	apply()
-	close(f.grown)
-	f.grown = make(chan struct{})
-}
-
-func (f *feed) review() (unused bool) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.window.expire(time.Now())
-	return f.followers == 0 && time.Since(f.usedAt) > windowTime
-}
-
-func (f *feed) followed() bool {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return f.followers > 0
-}
-
-func (f *feed) countFollower(change int) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.followers, f.usedAt = f.followers+change, time.Now()
-}
-
-// await returns the next changes that a query wants, none after wire.StateWait, or nil if the home must be asked.
-func (f *feed) await(ctx context.Context, cursor chain.ID, query *wire.StateQuery) *wire.StatePage {
-	ctx, cancel := context.WithTimeout(ctx, wire.StateWait)
-	defer cancel()
-	f.countFollower(+1)
-	defer f.countFollower(-1)
-	select {
-	case f.wanted <- struct{}{}:
-	default:
+func (s *Server) endLocked(f *feed) {
+	if s.feeds[f.subject] == f {
+		delete(s.feeds, f.subject)
+		f.end()
 	}
-	for paced := false; ; {
-		page, grown, pace := f.look(cursor, query)
-		var due <-chan time.Time
-		switch {
-		case page == nil || paced || ctx.Err() != nil:
-			return page
-		case len(page.Entries)+len(page.Counts) > 0:
-			// The spread keeps a crowd's answers from being written all at once.
-			paced, grown, due = true, nil, time.After(pace/2+rand.N(pace/2))
-		default:
-			cursor = chain.IDFromBytes(page.Cursor)
-		}
-		select {
-		case <-grown:
-		case <-due:
-		case <-ctx.Done():
-		}
-	}
-}
-
-func (f *feed) look(cursor chain.ID, query *wire.StateQuery) (page *wire.StatePage, grown <-chan struct{}, pace time.Duration) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.window == nil {
-		return nil, nil, 0
-	}
-	return f.window.since(cursor, query), f.grown, min(time.Duration(f.followers)*paceEach, longestPace)
 }

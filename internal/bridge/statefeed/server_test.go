@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/shardline/shardline/internal/base/memory"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -23,9 +24,9 @@ func cursorAt(seq uint64) []byte {
 	return cursor[:]
 }
 
-func (l *likes) State(_ context.Context, query *wire.StateQuery) (*wire.StatePage, *wire.Problem) {
+func (l *likes) State(_ context.Context, request *wire.Fetch) (*wire.StatePage, *wire.Problem) {
 	l.asked.Add(1)
-	after, count := chain.IDFromBytes(query.After), l.count.Load()
+	after, count := chain.IDFromBytes(request.State.After), l.count.Load()
 	if uint64(after.Stamp()) != after.Seq() {
 		return &wire.StatePage{Lost: true}, nil
 	}
@@ -41,11 +42,11 @@ func TestACrowdSharesOneRequestATickAndItsFeedEndsAfterIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const crowd, ticks = 1000, 50
 		home, answers, followers := new(likes), new(atomic.Int64), new(sync.WaitGroup)
-		s := NewServer(t.Context(), home)
+		s := NewServer(t.Context(), home, memory.Least)
 		for range crowd {
 			followers.Go(func() {
 				for query, had := (&wire.StateQuery{Count: true, After: cursorAt(0)}), uint64(0); had < ticks; answers.Add(1) {
-					page, _ := s.Serve(t.Context(), query)
+					page, _ := s.Serve(t.Context(), by("ada", query))
 					for _, c := range page.Counts {
 						if c.Count <= had {
 							t.Errorf("%d followed %d", c.Count, had)
@@ -66,7 +67,7 @@ func TestACrowdSharesOneRequestATickAndItsFeedEndsAfterIt(t *testing.T) {
 			t.Errorf("it took %v, %d requests to the home and %d answers", time.Since(last), home.asked.Load(), answers.Load())
 		}
 		foreign := chain.NewID(7, 0, 0, ticks)
-		if page, _ := s.Serve(t.Context(), &wire.StateQuery{After: foreign[:], Wait: true}); !page.Lost {
+		if page, _ := s.Serve(t.Context(), by("ada", &wire.StateQuery{After: foreign[:], Wait: true})); !page.Lost {
 			t.Errorf("a cursor of another history got %v", page)
 		}
 		if time.Sleep(2 * windowTime); home.signal.Load() != nil {

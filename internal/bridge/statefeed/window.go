@@ -1,95 +1,73 @@
 package statefeed
 
 import (
-	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardline/shardline/internal/proto/chain"
-	"github.com/shardline/shardline/internal/proto/keyed"
-	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 // windowTime is how long a follower may take between two requests before its next one goes to the home.
 const windowTime = 5 * time.Second
 
+// room is the memory of all windows. The first half is for any. The second is shared out by their users, so
+// one user's many windows leave a crowd's alone.
+type room struct {
+	most int64
+	// users counts each once for every feed at which it waits.
+	bytes, users atomic.Int64
+}
+
+func (r *room) fits(bytes, users int) bool {
+	all := r.bytes.Load()
+	return all <= r.most/2 || all <= r.most && int64(bytes)*max(r.users.Load(), 1) <= r.most/2*int64(users)
+}
+
 // window is the latest changes to the names under one prefix. It does no IO.
 type window struct {
-	// pages lead from the seq after, to cursor.
-	pages  []timedPage
-	after  uint64
-	cursor chain.ID
-	// vouched has other cursors that the home has given, and when. Only it can tell whether a cursor is of its history.
-	vouched map[chain.ID]time.Time
+	room *room
+	// stretches lead from the seq after, to cursor.
+	stretches []*stretch
+	addedAt   []time.Time
+	bytes     int
+	after     uint64
+	cursor    chain.ID
+	// lags is set if the home had more after the cursor.
+	lags bool
 }
 
-type timedPage struct {
-	*wire.StatePage
-	at time.Time
-}
-
-func newWindow(cursor chain.ID) *window {
-	return &window{after: cursor.Seq(), cursor: cursor, vouched: map[chain.ID]time.Time{}}
-}
-
-// add takes the page that follows the cursor.
-func (w *window) add(now time.Time, page *wire.StatePage) {
-	w.vouched[w.cursor] = now
-	w.pages, w.cursor = append(w.pages, timedPage{page, now}), chain.IDFromBytes(page.Cursor)
+// add takes the stretch that follows the cursor, for so many users. Without room it keeps less, or even nothing.
+func (w *window) add(now time.Time, s *stretch, users int) {
+	w.stretches, w.addedAt, w.cursor, w.lags = append(w.stretches, s), append(w.addedAt, now), s.cursor, s.more
+	w.count(s.bytes)
+	w.dropWhile(func() bool { return !w.room.fits(w.bytes, users) })
 }
 
 func (w *window) expire(now time.Time) {
-	for ; len(w.pages) > 0 && now.Sub(w.pages[0].at) > windowTime; w.pages = slices.Delete(w.pages, 0, 1) {
-		w.after = chain.IDFromBytes(w.pages[0].Cursor).Seq()
-	}
-	maps.DeleteFunc(w.vouched, func(_ chain.ID, at time.Time) bool { return now.Sub(at) > windowTime })
+	w.dropWhile(func() bool { return now.Sub(w.addedAt[0]) > windowTime })
 }
 
-// since returns what a query wants of the changes after a cursor, or nil if the window cannot tell.
-func (w *window) since(cursor chain.ID, query *wire.StateQuery) *wire.StatePage {
-	_, vouched := w.vouched[cursor]
-	if cursor != w.cursor && !vouched || cursor.Seq() < w.after || cursor.Epoch() != w.cursor.Epoch() {
-		return nil
+func (w *window) dropWhile(must func() bool) {
+	for len(w.stretches) > 0 && must() {
+		w.count(-w.stretches[0].bytes)
+		w.after = w.stretches[0].cursor.Seq()
+		w.stretches, w.addedAt = slices.Delete(w.stretches, 0, 1), slices.Delete(w.addedAt, 0, 1)
 	}
-	if cursor.Seq() >= w.cursor.Seq() {
-		return &wire.StatePage{Cursor: cursor[:], KnowsAuthors: query.Author}
-	}
-	var newer []*wire.StatePage
-	for _, page := range w.pages {
-		if chain.IDFromBytes(page.Cursor).Seq() > cursor.Seq() {
-			newer = append(newer, page.StatePage)
-		}
-	}
-	return merge(query, cursor.Seq(), newer...)
 }
 
-// merge returns the latest of each entry and count that a query wants, among those that changed after a seq. It needs a page.
-func merge(query *wire.StateQuery, after uint64, pages ...*wire.StatePage) *wire.StatePage {
-	type name struct {
-		about      chain.ID
-		name, user string
+func (w *window) count(bytes int) {
+	w.bytes += bytes
+	w.room.bytes.Add(int64(bytes))
+}
+
+// since returns the stretches with changes after a cursor that the home has given, and whether the window can tell.
+func (w *window) since(cursor chain.ID) (newer []*stretch, tells bool) {
+	if cursor.Seq() < w.after || cursor.Epoch() != w.cursor.Epoch() {
+		return nil, false
 	}
-	merged, entries, counts := &wire.StatePage{Cursor: pages[len(pages)-1].Cursor}, map[name]bool{}, map[name]bool{}
-	merged.KnowsAuthors = query.Author
-	for _, page := range slices.Backward(pages) {
-		merged.KnowsAuthors = merged.KnowsAuthors && page.KnowsAuthors
-		for _, e := range slices.Backward(page.Entries) {
-			if e.Seq <= after || !keyed.Wants(query, e) {
-				continue
-			}
-			if key := (name{chain.IDFromBytes(e.About), e.Name, e.User}); !entries[key] {
-				entries[key] = true
-				merged.Entries = append(merged.Entries, &wire.StateEntry{About: e.About, Name: e.Name, User: e.User, Value: e.Value, Cleared: e.Cleared})
-			}
-		}
-		for _, c := range slices.Backward(page.Counts) {
-			if key := (name{about: chain.IDFromBytes(c.About), name: c.Name}); query.Count && c.Seq > after && !counts[key] {
-				counts[key] = true
-				merged.Counts = append(merged.Counts, &wire.StateCount{About: c.About, Name: c.Name, Count: c.Count})
-			}
-		}
+	if first := slices.IndexFunc(w.stretches, func(s *stretch) bool { return s.cursor.Seq() > cursor.Seq() }); first >= 0 {
+		newer = slices.Clone(w.stretches[first:])
 	}
-	slices.Reverse(merged.Entries)
-	slices.Reverse(merged.Counts)
-	return merged
+	return newer, true
 }

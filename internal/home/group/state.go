@@ -3,6 +3,7 @@ package group
 import (
 	"cmp"
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -25,8 +26,9 @@ const (
 	renewRest = time.Millisecond
 )
 
-// State reads a channel's state, with every write that was acknowledged before the call.
-func (h *Host) State(ctx context.Context, query *wire.StateQuery) (page *wire.StatePage, problem *wire.Problem) {
+// ReadState reads a channel's state, with every write that was acknowledged before the call. A turn may be refused with a problem.
+func (h *Host) ReadState(ctx context.Context, request *wire.Fetch, turn store.Turn) (page *wire.StatePage, problem *wire.Problem) {
+	query := request.State
 	if err := keyed.CheckQuery(query); err != nil {
 		return nil, wire.Problemf(wire.Code_CODE_INVALID, "%v", err)
 	}
@@ -39,14 +41,16 @@ func (h *Host) State(ctx context.Context, query *wire.StateQuery) (page *wire.St
 	if problem != nil {
 		return nil, problem
 	}
+	var refusal *wire.Problem
 	problem = s.readForClient(now.Epoch, func() (err error) {
 		if s.disk.Level() < feature.Of(wire.Kind_KIND_STATE).Level {
 			return keyed.ErrNoState
 		}
-		page, err = s.disk.State(ctx, query)
+		page, err = s.disk.ReadState(ctx, request, turn)
+		refusal, _ = errors.AsType[*wire.Problem](err)
 		return err
 	})
-	return page, problem
+	return page, cmp.Or(refusal, problem)
 }
 
 // inItsLog returns the attempt as a shard takes it. Up to here, a write to a channel's state names the channel, whose rights it needs.

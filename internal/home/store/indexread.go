@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"runtime"
 	"slices"
 	"strings"
 
@@ -16,8 +15,12 @@ import (
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
-// pageRows bounds the rows of the index that one page looks at.
-const pageRows = 4096
+const (
+	// pageRows bounds the rows of the index that one page looks at.
+	pageRows = 4096
+	// promptLag records take about a third of a second to index.
+	promptLag = 8192
+)
 
 var errValueEnded = errors.New("a value ended while the state was read")
 
@@ -28,52 +31,62 @@ func (s *Shard) Level() uint32 {
 	return s.progress.Level
 }
 
-func (s *Shard) indexToHead(ctx context.Context, log string) (head uint64, err error) {
+// indexLag returns a log's head, and how many records the index has yet to take.
+func (s *Shard) indexLag(log string) (head, lag uint64, err error) {
 	v, err := s.View()
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
+	defer v.Close()
 	c, err := s.channel(v.moment, log)
 	mark, markErr := v.indexed(log)
-	v.Close()
 	if head = c.head.ID.Seq(); err != nil || markErr != nil || mark.Seq() >= head {
-		return head, cmp.Or(err, markErr)
+		return head, 0, cmp.Or(err, markErr)
+	}
+	return head, max(head-max(mark.Seq(), c.gone.ID.Seq()), 1), nil
+}
+
+func (s *Shard) indexToHead(ctx context.Context, log string) (head uint64, err error) {
+	head, lag, err := s.indexLag(log)
+	if lag == 0 {
+		return head, err
 	}
 	return head, s.indexThrough(ctx, log, head)
 }
 
-// readingState leaves most processors to delivery. A log that takes long to index, as after a refill, holds no turn meanwhile.
-var readingState = make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 2))
+// Turn waits until a page may be made. What it returns then hears how many rows and bytes that took.
+type Turn func(context.Context) (done func(rows, bytes int), err error)
 
-// unindexedError has the head that the index of a log has yet to reach.
-type unindexedError struct{ head uint64 }
-
-func (unindexedError) Error() string { return "the index of the state is behind its log" }
-
-// State answers a query that has passed keyed.CheckQuery, with all that has been applied.
-func (s *Shard) State(ctx context.Context, query *wire.StateQuery) (*wire.StatePage, error) {
-	log := wire.StateLog(query.Channel)
+// ReadState answers a request whose query has passed keyed.CheckQuery, with all that has been applied.
+// A log that takes long to index, as after a refill, holds no turn meanwhile.
+func (s *Shard) ReadState(ctx context.Context, request *wire.Fetch, turn Turn) (page *wire.StatePage, _ error) {
+	log := wire.StateLog(request.State.Channel)
 	for {
-		page, err := s.statePage(ctx, log, pastLastSeq, query)
-		if behind, ok := errors.AsType[unindexedError](err); ok {
-			if err = s.indexThrough(ctx, log, behind.head); err == nil {
-				page, err = s.statePage(ctx, log, behind.head, query)
-			}
+		head, lag, err := s.indexLag(log)
+		if request.Prompt && lag > promptLag {
+			return &wire.StatePage{Unindexed: true}, nil
+		} else if lag > 0 {
+			err = s.indexThrough(ctx, log, head)
 		}
-		if ctx.Err() != nil || !errors.Is(err, errValueEnded) && !errors.Is(err, errIndexDropped) && !errors.As(err, new(unindexedError)) {
+		if err == nil {
+			page, err = s.statePage(ctx, head, request, turn)
+		}
+		if ctx.Err() != nil || !errors.Is(err, errValueEnded) && !errors.Is(err, errIndexDropped) {
 			return page, err
 		}
 	}
 }
 
 // statePage fails unless the index has reached a seq, or the head.
-func (s *Shard) statePage(ctx context.Context, log string, seq uint64, query *wire.StateQuery) (*wire.StatePage, error) {
-	select {
-	case readingState <- struct{}{}:
-		defer func() { <-readingState }()
-	case <-ctx.Done():
-		return nil, errors.New("this bridge is busy with other reads of state")
+func (s *Shard) statePage(ctx context.Context, seq uint64, request *wire.Fetch, turn Turn) (*wire.StatePage, error) {
+	done, err := turn(ctx)
+	if err != nil {
+		return nil, err
 	}
+	query, log := request.State, wire.StateLog(request.State.Channel)
+	r := &stateRead{query: query, log: log, authors: map[chain.ID]string{}, asked: map[chain.ID]chain.ID{}}
+	r.mostBytes = int(min(max(request.PageBytes, keyed.PageBytes), keyed.LargestPageBytes))
+	defer func() { done(r.rows+len(query.About), r.bytes) }()
 	v, err := s.View()
 	if err != nil {
 		return nil, err
@@ -82,10 +95,9 @@ func (s *Shard) statePage(ctx context.Context, log string, seq uint64, query *wi
 	c, err := s.channel(v.moment, log)
 	mark, markErr := v.indexed(log)
 	if err = cmp.Or(err, markErr); err != nil || mark.Seq() < min(seq, c.head.ID.Seq()) {
-		return nil, cmp.Or[error](err, unindexedError{c.head.ID.Seq()})
+		return nil, cmp.Or(err, errIndexDropped)
 	}
-	r := &stateRead{View: v, query: query, log: log, page: &wire.StatePage{Cursor: v.cursorAt(mark.Stamp(), mark.Seq()), KnowsAuthors: true}, authors: map[chain.ID]string{}}
-	r.asked = map[chain.ID]chain.ID{}
+	r.View, r.page = v, &wire.StatePage{Cursor: v.cursorAt(mark.Stamp(), mark.Seq()), KnowsAuthors: true}
 	held, err := r.holdsReader(c, mark)
 	switch {
 	case err != nil:
@@ -134,6 +146,7 @@ type stateRead struct {
 	log         string
 	page        *wire.StatePage
 	rows, bytes int
+	mostBytes   int
 	authors     map[chain.ID]string
 	// asked has the query's own ID for each message that an import has renamed.
 	asked map[chain.ID]chain.ID
@@ -174,7 +187,7 @@ func (r *stateRead) authorOf(about chain.ID) (string, error) {
 // full counts a row, and reports whether that must go in the next page.
 func (r *stateRead) full() bool {
 	r.rows++
-	r.page.More = r.rows > pageRows || r.bytes >= keyed.PageBytes
+	r.page.More = r.rows > pageRows || r.bytes >= r.mostBytes
 	return r.page.More
 }
 

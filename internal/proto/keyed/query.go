@@ -21,6 +21,8 @@ const (
 	MaxRequests = 256
 	// PageBytes is the size at which a page is cut.
 	PageBytes = 128 << 10
+	// LargestPageBytes is the most that a bridge may ask for instead. It leaves a frame room for a page's last entry and its overhead.
+	LargestPageBytes = 1536 << 10
 	// maxFromBytes is more than any page's next.
 	maxFromBytes = 512
 )
@@ -34,6 +36,7 @@ var ErrNoAuthors = errors.New("a bridge cannot choose the authors' entries yet: 
 // CheckQuery reports a query that is past a limit.
 func CheckQuery(q *wire.StateQuery) error {
 	isNoID := func(raw []byte) bool { return chain.IDFromBytes(raw).Seq() == 0 }
+	isNoCursor := func(raw []byte) bool { return len(raw) != 0 && len(raw) != len(chain.ID{}) }
 	switch {
 	case len(q.About) > MaxAbout:
 		return fmt.Errorf("the query is about %d messages, over the limit of %d", len(q.About), MaxAbout)
@@ -47,7 +50,7 @@ func CheckQuery(q *wire.StateQuery) error {
 		return errors.New("a query for counts needs a prefix to expand, to give the authors' entries")
 	case q.Author && !q.Count && NamesOwner(q):
 		return errors.New("a query without counts is for the authors' entries, for one user's or for the shared ones")
-	case len(q.From) > maxFromBytes || len(q.After) != 0 && len(q.After) != len(chain.ID{}):
+	case len(q.From) > maxFromBytes || isNoCursor(q.After) || isNoCursor(q.Since):
 		return errors.New("the query's cursor is garbled")
 	}
 	return cmp.Or(chain.CheckChannel(q.Channel), checkText("prefix", q.Prefix), checkText("prefix to expand", q.Expand), checkText("user name", q.User))
@@ -73,9 +76,9 @@ func WantsEveryones(q *wire.StateQuery, name string) bool {
 func NamesOwner(q *wire.StateQuery) bool { return q.User != "" || q.Shared }
 
 // Wants reports whether a query asks for an entry that has its prefix.
-func Wants(q *wire.StateQuery, e *wire.StateEntry) bool {
+func Wants(q *wire.StateQuery, e *wire.StateEntry, byAuthor bool) bool {
 	if WantsEveryones(q, e.Name) {
-		return e.ByAuthor || !q.Author
+		return byAuthor || !q.Author
 	}
 	return NamesOwner(q) && q.User == e.User
 }

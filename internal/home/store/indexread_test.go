@@ -1,0 +1,55 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardline/shardline/internal/proto/keyed"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+func atOnce(context.Context) (func(rows, bytes int), error) { return func(int, int) {}, nil }
+
+// State is ReadState for a reader who has the seat to itself.
+func (s *Shard) State(ctx context.Context, query *wire.StateQuery) (*wire.StatePage, error) {
+	return s.ReadState(ctx, &wire.Fetch{State: query}, atOnce)
+}
+
+func TestASeatWithMuchToIndexSaysSoToAPromptReadAndChargesOthersByRows(t *testing.T) {
+	t.Parallel()
+	s := &stateSeat{seat: open(t, vfs.NewMem(), "/data"), level: 2}
+	for user := range promptLag + 1 {
+		s.write(fmt.Sprint(user), keyed.Write{Name: "like"})
+	}
+	var turns, rows int
+	read := func(prompt bool) *wire.StatePage {
+		return must(s.ReadState(t.Context(), &wire.Fetch{State: &wire.StateQuery{Channel: "club"}, Prompt: prompt}, func(context.Context) (func(int, int), error) {
+			return func(visited, _ int) { turns, rows = turns+1, rows+visited }, nil
+		}))
+	}
+	if page := read(true); !page.Unindexed || turns > 0 {
+		t.Errorf("a prompt read took %d turns, and got %d entries", turns, len(page.Entries))
+	}
+	if page := read(false); len(page.Entries) != pageRows || turns != 1 || rows < pageRows {
+		t.Errorf("a read that waits got %d entries, for %d turns and %d rows", len(page.Entries), turns, rows)
+	}
+	if page := read(true); len(page.Entries) != pageRows {
+		t.Errorf("with the index built, a prompt read got %d entries", len(page.Entries))
+	}
+}
+
+func TestABridgeMayAskForALargerPageThatStillFitsAFrame(t *testing.T) {
+	t.Parallel()
+	s := &stateSeat{seat: open(t, vfs.NewMem(), "/data"), level: 2}
+	cursor := must(s.State(t.Context(), &wire.StateQuery{Channel: "club"})).Cursor
+	for user := range 600 {
+		s.write(fmt.Sprint(user), keyed.Write{Name: "profile", Value: make([]byte, keyed.MaxValueBytes)})
+	}
+	page := must(s.ReadState(t.Context(), &wire.Fetch{State: &wire.StateQuery{Channel: "club", After: cursor}, PageBytes: 1 << 30}, atOnce))
+	if size := page.SizeVT(); !page.More || size < keyed.LargestPageBytes || size > wire.MaxFrameBytes {
+		t.Errorf("the page has %d bytes", size)
+	}
+}
