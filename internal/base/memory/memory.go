@@ -39,6 +39,9 @@ func (b Budget) Pages() int { return b.part(8) }
 // Changes is for the latest changes of the state that peers follow.
 func (b Budget) Changes() int { return b.part(4) }
 
+// Boards is for what the seats know of other bridges' listeners. As much again is for the latest signals.
+func (b Budget) Boards() int { return b.part(4) }
+
 // Store is for the store's cache, which its memtables come out of.
 func (b Budget) Store() int { return b.part(6) }
 

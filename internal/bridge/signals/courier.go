@@ -58,6 +58,8 @@ type Channel struct {
 	// listeners want its signals, and users counts each user's wishes for the online count.
 	listeners int
 	users     map[uint64]int
+	// onlyUser is the hash of the first user who listened, until another does.
+	onlyUser uint64
 }
 
 type shard struct {
@@ -118,7 +120,7 @@ func (c *Courier) Listen(channel, user string, told Told) *Channel {
 		if c.shards.Get(number) == nil {
 			c.shards.Put(number, &shard{number: number, route: c.homes.Route(number)})
 		}
-		ch = &Channel{name: strings.Clone(channel), shard: c.shards.Get(number), users: map[uint64]int{}}
+		ch = &Channel{name: strings.Clone(channel), shard: c.shards.Get(number), users: map[uint64]int{}, onlyUser: xxhash.Sum64String(user)}
 		c.channels[ch.name] = ch
 		ch.shard.channels.Put(ch, ch)
 	}
@@ -138,16 +140,20 @@ func (c *Courier) Release(ch *Channel, user string, told Told) {
 }
 
 func (c *Courier) count(ch *Channel, user string, told Told, change int) {
-	listened, users := ch.listeners > 0, len(ch.users)
+	listened, users, hash := ch.listeners > 0, len(ch.users), xxhash.Sum64String(user)
+	joined := ch.onlyUser != 0 && ch.onlyUser != hash
+	if joined {
+		ch.onlyUser = 0
+	}
 	if told.Signals {
 		ch.listeners += change
 	}
-	if hash := xxhash.Sum64String(user); told.Online {
+	if told.Online {
 		if ch.users[hash] += change; ch.users[hash] == 0 {
 			delete(ch.users, hash)
 		}
 	}
-	if listened != (ch.listeners > 0) || users != len(ch.users) {
+	if joined || listened != (ch.listeners > 0) || users != len(ch.users) {
 		c.toSeats(ch.shard.route, func(s *seat) { s.changed.Put(ch, ch) })
 	}
 }
@@ -236,7 +242,7 @@ func (c *Courier) tell(now time.Duration, s *seat) {
 }
 
 func (ch *Channel) listeningAt(seat string) *wire.Listening {
-	listening, route := &wire.Listening{Channel: ch.name}, ch.shard.route
+	listening, route := &wire.Listening{Channel: ch.name, OnlyUser: ch.onlyUser}, ch.shard.route
 	if !slices.Contains(route.Seats[:], seat) {
 		return listening
 	}

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// maxMarks bounds the users' latest signals that a bridge counts, over all channels.
+	// maxMarks bounds the users' latest signals that a bridge counts, over all channels. A small one counts fewer.
 	maxMarks = 100_000
 	// boardsPerFrame of the fullest fit in a frame.
 	boardsPerFrame = 50
@@ -23,9 +23,10 @@ type Seat struct {
 	boards map[string]*homeBoard
 	askers ordered.Map[string, *asker]
 	// changed may have news for their readers, and marked have marks.
-	changed, marked ordered.Map[*homeBoard, *homeBoard]
-	marks           int
-	writeAt         time.Duration
+	changed, marked  ordered.Map[*homeBoard, *homeBoard]
+	marks, mostMarks int
+	room             room
+	writeAt          time.Duration
 }
 
 type homeBoard struct {
@@ -49,18 +50,23 @@ type asker struct {
 	heardAt time.Duration
 	boards  ordered.Map[*homeBoard, *homeBoard]
 	unsent  []*wire.Board
+	// refused is set if some listening of its found no room.
+	refused bool
 }
 
 // reader is an asker's part in one channel.
 type reader struct {
-	asker  *asker
-	told   Told
-	users  uint32
-	hashes []uint64
+	asker    *asker
+	told     Told
+	users    uint32
+	hashes   []uint64
+	onlyUser uint64
 }
 
-// NewSeat returns one without boards.
-func NewSeat(links wire.Links) *Seat { return &Seat{links: links, boards: map[string]*homeBoard{}} }
+// NewSeat returns one without boards. Its listenings may take so many bytes, and its signals as many again.
+func NewSeat(links wire.Links, bytes int) *Seat {
+	return &Seat{links: links, boards: map[string]*homeBoard{}, mostMarks: min(bytes/markBytes, maxMarks), room: room{mostBytes: bytes, byUser: map[uint64]int{}}}
+}
 
 // Take handles a courier's frame.
 func (s *Seat) Take(now time.Duration, networkMs int64, from string, link wire.LinkID, pins *wire.Pins) {
@@ -79,9 +85,19 @@ func (s *Seat) Take(now time.Duration, networkMs int64, from string, link wire.L
 	}
 	a.serial, a.heardAt = pins.Serial, now
 	for _, listening := range pins.Listenings {
-		s.listen(a, s.board(listening.Channel), listening)
+		switch b := s.boards[listening.Channel]; {
+		case b != nil && b.readers.Get(a) != nil:
+			s.listen(a, b, listening)
+		case asksNothing(listening):
+		case s.room.admits(listening.OnlyUser):
+			s.listen(a, s.board(listening.Channel), listening)
+		default:
+			a.refused = true
+		}
 	}
 }
+
+func asksNothing(want *wire.Listening) bool { return !want.Signals && !want.Online && want.Users == 0 }
 
 func (s *Seat) board(channel string) *homeBoard {
 	b := s.boards[channel]
@@ -96,7 +112,7 @@ func (s *Seat) board(channel string) *homeBoard {
 func (s *Seat) pin(signal *wire.Signal, networkMs int64) {
 	b := s.board(signal.Channel)
 	last, known := b.marks[signal.User]
-	if signal.Stamp <= last.stamp || !known && s.marks >= maxMarks {
+	if signal.Stamp <= last.stamp || !known && s.marks >= s.mostMarks {
 		return
 	}
 	if !known {
@@ -115,7 +131,10 @@ func (s *Seat) listen(a *asker, b *homeBoard, want *wire.Listening) {
 	r := b.readers.Get(a)
 	b.recount = true
 	s.changed.Put(b, b)
-	if !want.Signals && !want.Online && want.Users == 0 {
+	if r != nil {
+		s.room.count(r, -1)
+	}
+	if asksNothing(want) {
 		b.readers.Delete(a)
 		a.boards.Delete(b)
 		return
@@ -128,7 +147,8 @@ func (s *Seat) listen(a *asker, b *homeBoard, want *wire.Listening) {
 	if r.told.Signals != want.Signals || r.told.Online != want.Online {
 		r.told = Told{Signals: want.Signals, Online: want.Online}
 	}
-	r.users, r.hashes = want.Users, slices.Clone(want.UserHashes)
+	r.users, r.hashes, r.onlyUser = want.Users, slices.Clone(want.UserHashes), want.OnlyUser
+	s.room.count(r, +1)
 }
 
 func (s *Seat) forget(a *asker) {
@@ -149,6 +169,9 @@ func (s *Seat) Tick(now time.Duration, networkMs int64) {
 	for a := range s.askers.All {
 		if now-a.heardAt > forgetTime {
 			s.forget(a)
+		} else if a.refused && s.room.isSpacious() {
+			a.refused = false
+			s.links.Send(a.link, &wire.Boards{Afresh: true})
 		}
 	}
 	for b := range s.marked.All {

@@ -9,7 +9,7 @@ import (
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
-const step = 25 * time.Millisecond
+const step, ample = 25 * time.Millisecond, 256 << 20
 
 // world has bridges that are named by their numbers, which are also their links. A frame takes one step.
 type world struct {
@@ -46,7 +46,7 @@ func (e end) Send(to wire.LinkID, m wire.Message) {
 func newWorld(bridges int) *world {
 	w := &world{route: Route{[3]string{"0", "1", "2"}, "0"}, seats: map[string]*Seat{}, loses: func() bool { return false }}
 	for i := range bridges {
-		w.couriers, w.seats[fmt.Sprint(i)] = append(w.couriers, NewCourier(end{w, i})), NewSeat(end{w, i})
+		w.couriers, w.seats[fmt.Sprint(i)] = append(w.couriers, NewCourier(end{w, i})), NewSeat(end{w, i}, ample)
 	}
 	return w
 }
@@ -91,7 +91,7 @@ func (w *world) churn(random *rand.Rand) (ears []*ear) {
 		case 5:
 			w.route = Route{[3]string{fmt.Sprint(seats[0]), fmt.Sprint(seats[1]), fmt.Sprint(seats[2])}, fmt.Sprint(seats[0])}
 		case 6:
-			w.seats[fmt.Sprint(seats[0])] = NewSeat(end{w, seats[0]})
+			w.seats[fmt.Sprint(seats[0])] = NewSeat(end{w, seats[0]}, ample)
 		default:
 			courier.Carry(w.networkMs(), &wire.Signal{Channel: "club", User: user, Payload: []byte{1}, LifetimeMs: 2000, Stamp: w.networkMs() * 1000})
 		}

@@ -1,0 +1,29 @@
+package signals
+
+const (
+	// These are rough figures for a seat's memory. A reader's has the board of a channel that only it reads.
+	readerBytes, hashBytes, markBytes = 600, 8, 1 << 10
+	// A user who alone listens to over ordinaryChannels cannot take the second half of the room, so a few such keep nobody else out.
+	ordinaryChannels = 200
+)
+
+// room holds a seat's readers to their part of the bridge's memory.
+type room struct {
+	mostBytes, bytes int
+	// byUser counts the readers that serve only one.
+	byUser map[uint64]int
+}
+
+func (r *room) admits(onlyUser uint64) bool {
+	return r.bytes < r.mostBytes/2 || r.bytes < r.mostBytes && r.byUser[onlyUser] < ordinaryChannels
+}
+
+// isSpacious reports whether those who were refused should ask again.
+func (r *room) isSpacious() bool { return r.bytes < r.mostBytes/4 }
+
+func (r *room) count(of *reader, change int) {
+	r.bytes += change * (readerBytes + hashBytes*len(of.hashes))
+	if r.byUser[of.onlyUser] += change; of.onlyUser == 0 || r.byUser[of.onlyUser] == 0 {
+		delete(r.byUser, of.onlyUser)
+	}
+}
