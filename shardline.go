@@ -22,6 +22,7 @@ import (
 	"unicode"
 
 	"github.com/shardline/shardline/internal/base/logqueue"
+	"github.com/shardline/shardline/internal/base/underway"
 	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/peer"
 	"github.com/shardline/shardline/internal/proto/access"
@@ -57,8 +58,8 @@ type Options struct {
 	// ends. A call whose ctx has ended may overlap the next, or outlast Close.
 	Grant func(ctx context.Context, identity string) (string, error)
 
-	// Dir keeps the identity key, the map, the peer's place in its shard and its [Outbox]. It is locked while
-	// the peer is open. Without one, nothing is kept.
+	// Dir keeps the identity key, the map, the peer's place in its shard, the order of its unsaved writes and its [Outbox].
+	// It is locked while the peer is open. Without one, nothing is kept.
 	Dir string
 	// Identity replaces the key in Dir. With neither, the peer makes a new key.
 	Identity ed25519.PrivateKey
@@ -92,6 +93,7 @@ type Options struct {
 type Peer struct {
 	node    *peer.Peer
 	folder  *peer.Folder
+	writes  *peer.WriteLog
 	key     ed25519.PrivateKey
 	network identity.Key
 	log     logqueue.Handler
@@ -114,7 +116,7 @@ func Open(ctx context.Context, options Options) (*Peer, error) {
 		}
 		return nil, errors.Join(err, p.folder.Close())
 	}
-	if options.NoWait {
+	if underway.Tell(ctx, p); options.NoWait {
 		return p, nil
 	}
 	if err := p.node.Connected(ctx); err != nil {
@@ -154,7 +156,12 @@ func (p *Peer) start(options Options, checker access.Checker) (err error) {
 	if options.Shard != nil {
 		config.Shard = new(uint32(*options.Shard))
 	}
-	p.node, err = peer.Start(config)
+	if p.node, err = peer.Start(config); err != nil {
+		return err
+	}
+	if p.writes, err = p.node.KeepWrites(); err != nil {
+		p.node.Close()
+	}
 	return err
 }
 
@@ -225,6 +232,7 @@ func (p *Peer) AddGrant(token string) error {
 func (p *Peer) Close() error {
 	p.node.Close()
 	p.closeOutbox()
+	p.writes.Close()
 	p.log.Flush()
 	return p.folder.Close()
 }

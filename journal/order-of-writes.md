@@ -33,11 +33,19 @@ The leader judges before the log, so seats of different releases still apply ali
 
 We first let the leader set `repeat` in every answer. But a bridge of 0.9.0 drops the list and passes that flag on, which would have left a new client worse off than an old one. So the flag is set only if the attempt arrives with its `order`.
 
+## Restarts
+
 The TypeScript client stores its failed writes, and the latest saved write of their entries, with the removal of each from its outbox. So the order outlasts a restart at no further sync.
+
+A Go peer with a folder appends notes to `writes-1.log`. We first meant to leave it out, since a sync before each first attempt would slow every write. But no write needs to wait for the log. A failure, and any write to an entry that has an unsaved one, is noted at once. Other writes are noted only if they are open when the log next looks, which it does within a second, so nearly all leave nothing on disk. A write that is noted while open counts as saved with any salt.
+
+A peer that has just started does not know its user, and a folder can change users. So its writes are filed under nobody, and wait for the welcome. A first version looked under both names each time, and then missed the writes of the run before.
 
 ## What it costs, and where it ends
 
 - Three bytes in each attempt of a write, and about 60 for each later write in doubt. A repeat names at most 128. Of more, it names the first and the last 64, and overwrites a write between those if that alone was saved.
 - A client remembers 50,000 unsaved writes and 10,000 saved ones. The repeat of an unsaved write that it has forgotten counts as new.
-- So does one from another device, or from a Go or HTTP peer that has restarted. To mend that, such a peer would have to sync its disk before each write's first attempt. Between devices, nothing but their clocks says which write was first.
+- So does one from another device, or from a client that has restarted without a storage or a folder. Between devices, nothing but their clocks says which write was first.
+- A Go peer that is killed within a second of a write's first call may not have noted it. Its repeat then counts as new, unless it was saved.
+- On a WebSocket, a Go peer's write no longer leaves ahead of its first welcome, which costs that write one round trip.
 - Through a bridge of 0.9.0, two guesses remain: a later write in doubt counts as unsaved, and the repeat of a write that an earlier run has saved counts as a later write.

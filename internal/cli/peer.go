@@ -16,6 +16,7 @@ import (
 
 	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/internal/base/keyfile"
+	"github.com/shardline/shardline/internal/base/underway"
 	"github.com/shardline/shardline/internal/cli/apiclient"
 	"github.com/shardline/shardline/internal/cli/httpapi"
 )
@@ -118,7 +119,7 @@ func (f peerFlags) run(ctx context.Context, logger *slog.Logger) error {
 	api := httpapi.New(token)
 	api.OnFullBatch = useOneThread()
 	defer serveAPI(listener, api, logger)()
-	peer, err := f.open(ctx, logger)
+	peer, err := f.open(underway.With(ctx, api.Begin), logger)
 	if err != nil {
 		return err
 	}

@@ -12,6 +12,6 @@ TypeScript was at first thought safe, since its outbox keeps a write in its plac
 
 **Limit.** To another peer, or to one that has restarted, an unsaved write's retry looks exactly like a new write, and so it does to the home. Only the writers' clocks could order the two. A device with a slow clock would then lose new writes without a word, which is worse.
 
-**Since then,** [the home decides](../order-of-writes.md), and the TypeScript client keeps the order through a restart.
+**Since then,** [the home decides](../order-of-writes.md), and a client with a storage or a folder keeps the order through a restart. The limit above still holds between devices.
 
 **Tests.** `TestARetryOfAnUnsavedWriteDoesNotOverwriteALaterOne`, and "the repeat of a cancelled write overwrites no later one" in `state.test.ts`.

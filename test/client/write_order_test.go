@@ -6,14 +6,19 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/base/underway"
 	"github.com/shardline/shardline/internal/cli/httpapi"
+	"github.com/shardline/shardline/internal/proto/access"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/test/rig/testnet"
 )
@@ -59,6 +64,10 @@ func writerInGo(t *testing.T, peer *shardline.Peer) stateWriter {
 func writerOverHTTP(t *testing.T, peer *shardline.Peer) stateWriter {
 	api := httpapi.New("token")
 	api.Attach(peer)
+	return writerOf(t, api)
+}
+
+func writerOf(t *testing.T, api *httpapi.Server) stateWriter {
 	return func(channel string, entry shardline.StateKey, key, value string) int {
 		method, query := http.MethodPut, url.Values{"channel": {channel}, "name": {entry.Name}, "about": {entry.About.String()}}
 		if value == "" {
@@ -118,6 +127,7 @@ type orderDevice struct {
 	name    string
 	fates   []fate
 	write   stateWriter
+	restart func()
 	reader  *shardline.Peer
 	about   shardline.ID
 	entries []*writtenEntry
@@ -210,49 +220,118 @@ func cutFor(n *testnet.Network, devices []*orderDevice, round int) {
 	}
 	offline := func(from, to string) bool { return fateOf[from] == isRefused || fateOf[to] == isRefused }
 	n.Cables.Cut(offline)
-	time.Sleep(time.Minute)
+	time.Sleep(20 * time.Second)
 	n.Cables.Cut(func(from, to string) bool {
 		return offline(from, to) || fateOf[from] == losesAttempt || fateOf[to] == losesAnswer
 	})
 }
 
 func TestEverySequenceOfWritesEndsWithTheLatestThatIsSaved(t *testing.T) {
-	for name, writerFor := range map[string]func(*testing.T, *shardline.Peer) stateWriter{"Go": writerInGo, "HTTP": writerOverHTTP} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			limits := func(l *netmap.Limits) { l.UserMessageBurst, l.ChannelMessageBurst = 1000, 1000 }
-			testnet.OnVirtualTime(t, testnet.Config{Shards: 1, Bridges: 3, RoundTrip: 20 * time.Millisecond, Limits: limits}, func(t *testing.T, n *testnet.Network) {
-				reader := n.Peer(t)
-				var devices []*orderDevice
-				for i, sequence := range slices.Concat(sequencesOf(fates, 1), sequencesOf(fates, 2), sequencesOf(fates, 3)) {
-					d := &orderDevice{name: fmt.Sprint("device-", i), fates: sequence, reader: reader}
-					peer := n.Peer(t, func(o *shardline.Options) { o.Dial = n.Cables.Dial(d.name) })
-					d.write, d.about = writerFor(t, peer), must(peer.Send(t.Context(), d.name, nil))(t).ID
-					d.entries, devices = writtenEntries(len(sequence), i, d.about), append(devices, d)
+	t.Run("Go", func(t *testing.T) { playEverySequence(t, writerInGo, false) })
+	t.Run("HTTP, with restarts", func(t *testing.T) { playEverySequence(t, writerOverHTTP, true) })
+}
+
+func playEverySequence(t *testing.T, writerFor func(*testing.T, *shardline.Peer) stateWriter, restarts bool) {
+	t.Parallel()
+	limits := func(l *netmap.Limits) { l.UserMessageBurst, l.ChannelMessageBurst = 1000, 1000 }
+	testnet.OnVirtualTime(t, testnet.Config{Shards: 1, Bridges: 3, RoundTrip: 20 * time.Millisecond, Limits: limits}, func(t *testing.T, n *testnet.Network) {
+		reader := n.Peer(t)
+		var devices []*orderDevice
+		sequences := slices.Concat(sequencesOf(fates, 1), sequencesOf(fates, 2))
+		if !testing.Short() {
+			sequences = append(sequences, sequencesOf(fates, 3)...)
+		}
+		for i, sequence := range sequences {
+			d, options := &orderDevice{name: fmt.Sprint("device-", i), fates: sequence, reader: reader}, n.Options()
+			if options.Dial, options.NoWait = n.Cables.Dial(d.name), true; restarts {
+				options.Dir = t.TempDir()
+			}
+			open := func() *shardline.Peer { return n.Peer(t, func(o *shardline.Options) { *o = options }) }
+			peer := open()
+			d.restart = func() {
+				must(0, peer.Close())(t)
+				peer = open()
+				d.write = writerFor(t, peer)
+			}
+			d.write, d.about = writerFor(t, peer), must(peer.Send(t.Context(), d.name, nil))(t).ID
+			d.entries, devices = writtenEntries(len(sequence), i, d.about), append(devices, d)
+		}
+		for round := range 3 {
+			cutFor(n, devices, round)
+			eachDevice(devices, round, func(d *orderDevice) { d.tryFirst(t, round) })
+			time.Sleep(15 * time.Second) // The attempts that are held up lapse.
+			n.Cables.Heal()
+			time.Sleep(20 * time.Second)
+			eachDevice(devices, round, func(d *orderDevice) { d.wantLatest(t, fmt.Sprint("first try ", round)) })
+		}
+		for round := range 3 {
+			for _, d := range devices {
+				if restarts {
+					d.restart()
 				}
-				for round := range 3 {
-					cutFor(n, devices, round)
-					eachDevice(devices, round, func(d *orderDevice) { d.tryFirst(t, round) })
-					time.Sleep(30 * time.Second) // The attempts that are held up lapse.
-					n.Cables.Heal()
-					time.Sleep(time.Minute)
-					for _, d := range devices {
-						d.wantLatest(t, fmt.Sprint("first try ", round))
-					}
+			}
+			eachDevice(devices, round, func(d *orderDevice) {
+				for _, e := range d.entries {
+					d.wantWrite(t, e, e.repeats[round], http.StatusNoContent, true)
 				}
-				for round := range 3 {
-					eachDevice(devices, round, func(d *orderDevice) {
-						for _, e := range d.entries {
-							d.wantWrite(t, e, e.repeats[round], http.StatusNoContent, true)
-						}
-					})
-					for _, d := range devices {
-						d.wantLatest(t, fmt.Sprint("repeat ", round))
-					}
-				}
+				d.wantLatest(t, fmt.Sprint("repeat ", round))
 			})
-		})
-	}
+		}
+	})
+}
+
+func TestAWriteThatFailsBeforeThePeerHasJoinedKeepsItsPlace(t *testing.T) {
+	withAgent(t, func(t *testing.T, n *testnet.Network, agent *shardline.Peer) {
+		api, options, begun := httpapi.New("token"), n.Options(), make(chan *shardline.Peer)
+		options.Dial = n.Cables.Dial("starting")
+		n.Cables.Freeze("starting")
+		go func() {
+			peer, _ := shardline.Open(underway.With(t.Context(), api.Begin), options)
+			api.Attach(peer)
+			begun <- peer
+		}()
+		mood := shardline.StateKey{Name: "mood", About: must(agent.Send(t.Context(), "club", nil))(t).ID}
+		write := func(value string) int { return writerOf(t, api)("club", mood, value, value) }
+		refused := write("first")
+		n.Cables.Heal()
+		peer := <-begun
+		defer func() { must(0, peer.Close())(t) }()
+		if got := []int{refused, write("second"), write("first")}; !slices.Equal(got, []int{429, 204, 204}) {
+			t.Errorf("the writes gave %v", got)
+		}
+		wantState(t, agent, shardline.StateQuery{About: []shardline.ID{mood.About}}, "1 mood "+peer.Status().User+"=second")
+	})
+}
+
+func TestTheOrderOfWritesOutlastsACrashAndDamage(t *testing.T) {
+	testnet.OnVirtualTime(t, outboxNetwork, func(t *testing.T, n *testnet.Network) {
+		dir, mood := t.TempDir(), shardline.StateKey{Name: "mood"}
+		// The next run gets the folder as it is now, with nothing that Close might do to it.
+		crash := func(peer *shardline.Peer) {
+			synctest.Wait()
+			crashed := t.TempDir()
+			must(0, os.CopyFS(crashed, os.DirFS(dir)))(t)
+			must(0, peer.Close())(t)
+			dir = crashed
+		}
+		n.Cables.Freeze(testnet.Peers)
+		peer := openDesktop(t, n, dir, "ada", access.Everything())
+		go func() { _ = peer.SetState(t.Context(), "club", mood, []byte("first"), shardline.WithKey("k")) }()
+		time.Sleep(2 * time.Second)
+		crash(peer)
+
+		path := filepath.Join(dir, "writes-1.log")
+		sound := must(os.ReadFile(path))(t)
+		must(0, os.WriteFile(path, slices.Concat([]byte("garbage\n"), sound, sound[:len(sound)/2]), 0o600))(t)
+		n.Cables.Heal()
+		next := openDesktop(t, n, dir, "ada", access.Everything())
+		set(t, next, mood, "second")
+		crash(next)
+
+		last := openDesktop(t, n, dir, "ada", access.Everything())
+		set(t, last, mood, "first", shardline.WithKey("k"))
+		wantState(t, last, shardline.StateQuery{}, "0 mood ada=second")
+	})
 }
 
 func TestNamingItsOwnUserDoesNotChangeAWritesPlace(t *testing.T) {

@@ -44,19 +44,28 @@ type Server struct {
 	// OnFullBatch is called for every 128 KiB that a download writes at once. Set it before Attach.
 	OnFullBatch func()
 
-	token    []byte
-	peer     *shardline.Peer
-	attached chan struct{}
+	token []byte
+	peer  *shardline.Peer
+	// begun is closed once peer is set.
+	begun, attached chan struct{}
 }
 
 // New returns a server that admits the bearers of token.
 func New(token string) *Server {
-	return &Server{OnFullBatch: func() {}, token: []byte(token), attached: make(chan struct{})}
+	return &Server{OnFullBatch: func() {}, token: []byte(token), begun: make(chan struct{}), attached: make(chan struct{})}
+}
+
+// Begin gives the server a peer that is still joining. It gets only the writes to state, since it must know the order of those that fail.
+func (s *Server) Begin(peer *shardline.Peer) {
+	s.peer = peer
+	close(s.begun)
 }
 
 // Attach starts serving a peer. It is called once.
 func (s *Server) Attach(peer *shardline.Peer) {
-	s.peer = peer
+	if s.peer == nil {
+		s.Begin(peer)
+	}
 	close(s.attached)
 }
 
@@ -91,8 +100,12 @@ func (s *Server) serve(w http.ResponseWriter, r *http.Request) error {
 		w.Header().Set("Allow", strings.Join(slices.Sorted(maps.Keys(methods)), ", "))
 		return problemf(CodeMethodNotAllowed, "%s does not take %.20q", r.URL.Path, r.Method)
 	}
+	ready := s.attached
+	if r.URL.Path == "/v1/state" && r.Method != http.MethodGet {
+		ready = s.begun
+	}
 	select {
-	case <-s.attached:
+	case <-ready:
 	case <-time.After(attachWait):
 		return &shardline.RefusedError{Reason: "the peer has not reached a bridge yet", RetryAfter: time.Second}
 	}

@@ -50,7 +50,7 @@ func (l *lane) push(send *Send) {
 }
 
 func (l *lane) ready() bool {
-	return l.restsUntil == 0 && l.sent < min(len(l.queue), l.most) && !l.home.order.holds(l.queue[l.sent].try, l.home.User())
+	return l.restsUntil == 0 && l.sent < min(len(l.queue), l.most) && !l.queue[l.sent].try.held()
 }
 
 func (l *lane) takeTurn() {
@@ -85,7 +85,7 @@ func (h *home) rest(now time.Duration, l *lane, problem *wire.Problem) {
 
 // review wakes a lane that has rested or was held, and ends its sends that are overtaken or out of time.
 func (h *home) review(now time.Duration, l *lane) {
-	for l.sent < len(l.queue) && h.order.overtaken(l.queue[l.sent].try, h.User()) {
+	for l.sent < len(l.queue) && l.queue[l.sent].try.overtaken() {
 		h.settle(l.queue[l.sent], &wire.Ack{Overtaken: true})
 	}
 	if len(l.queue) == 0 {

@@ -24,12 +24,14 @@ const (
 // Only a home's word shows that a later one is saved: its answer to that one, or else to the repeat, which names those in doubt.
 // See journal/order-of-writes.md. The zero value has no writes, and a nil try is no write.
 type writeOrder struct {
+	// user is the peer's own. Until that is known, its writes are filed under "", and have no attempts.
+	user           string
 	tries          uint64
 	unknown, known *simplelru.LRU[writeName, *write]
 	entries        map[entryName]*entry
+	notes          notes
 }
 
-// entryName has no user if it was written before the peer knew its own.
 type entryName struct {
 	channel, user string
 	about         chain.Stamp
@@ -38,10 +40,11 @@ type entryName struct {
 }
 
 type entry struct {
-	// uses counts its remembered writes and its open tries.
-	uses int
-	// open has its tries in the order of their calls.
-	open []*try
+	// uses counts its remembered writes and its open tries, and unsaved those of the writes that are unsaved.
+	uses, unsaved int
+	// open has its tries in the order of their calls. Of those, acting name their user.
+	open   []*try
+	acting int
 	// savedThrough is the number of the latest write that a try has saved.
 	savedThrough uint64
 	// maybeSaved has that write, and the later ones that are in doubt, by their numbers.
@@ -55,81 +58,103 @@ type writeName struct {
 	payload [sha256.Size]byte
 }
 
+func nameOfWrite(channel, user, key string, payload [sha256.Size]byte) (_ writeName, ok bool) {
+	slot, ok := keyed.SlotOf("someone", key)
+	return writeName{entryName{channel, user, slot.About.Stamp(), slot.NameHash, slot.Owner == ""}, key, payload}, ok
+}
+
 type write struct {
 	writeName
-	entry  *entry
-	number uint64
-	// keyUsed is set once the home has had a record under its key. The home then decides its repeats.
-	keyUsed bool
-	// salts are those with which a try may have saved it, up to one more than a repeat can name.
-	salts [][]byte
+	entry     *entry
+	number    uint64
+	openTries int
+	// keyUsed is set once the home has had a record under its key, and so decides its repeats. Until then, it is
+	// unsaved once a try has ended.
+	keyUsed, unsaved bool
+	// salts are those with which a try may have saved it. With anySalt, they are too many or not all known.
+	salts   [][]byte
+	anySalt bool
+	// noted is set once the next run may hear of it.
+	noted bool
+}
+
+func (w *write) setUnsaved(unsaved bool) {
+	if unsaved && !w.unsaved {
+		w.entry.unsaved++
+	} else if !unsaved && w.unsaved {
+		w.entry.unsaved--
+	}
+	w.unsaved = unsaved
+}
+
+// doubt takes some salts with which the write may have been saved.
+func (w *write) doubt(salts [][]byte) {
+	if w.salts = append(w.salts, salts...); w.anySalt || len(w.salts) > keyed.MaxLaterSalts {
+		w.salts, w.anySalt = nil, true
+	}
+	e := w.entry
+	if at, listed := e.placeOf(w.number); !listed && (w.anySalt || len(w.salts) > 0) && w.number >= e.savedThrough {
+		e.maybeSaved = slices.Insert(e.maybeSaved, at, w)
+	}
+}
+
+func (e *entry) placeOf(number uint64) (int, bool) {
+	return slices.BinarySearchFunc(e.maybeSaved, number, func(w *write, number uint64) int { return cmp.Compare(w.number, number) })
+}
+
+func (e *entry) noteSaved(number uint64) {
+	if number > e.savedThrough {
+		at, _ := e.placeOf(number)
+		e.savedThrough, e.maybeSaved = number, slices.Delete(e.maybeSaved, 0, at)
+	}
 }
 
 // try is one send of a write.
 type try struct {
 	*write
 	serial uint64
+	// acts is set if it names its user, and so has a lane of its own even if that is the peer's.
+	acts bool
 	// attempted has the salts of its attempts.
 	attempted [][]byte
 }
 
-func (t *try) repeats() bool { return t != nil && t.serial != t.number }
-
-func (t *try) noteSalt(salt []byte) {
-	if t != nil && (len(t.attempted) == 0 || !bytes.Equal(t.attempted[len(t.attempted)-1], salt)) {
-		t.attempted = append(t.attempted, salt)
-	}
-}
-
-// spellings returns the names under which an entry can be filed.
-func (n entryName) spellings(ownUser string) []entryName {
-	if ownUser == "" || n.user != "" && n.user != ownUser {
-		return []entryName{n}
-	}
-	named, unnamed := n, n
-	named.user, unnamed.user = ownUser, ""
-	return []entryName{unnamed, named}
-}
-
-func (o *writeOrder) begin(send *wire.Content, ownUser string) *try {
-	slot, isWrite := keyed.SlotOf("someone", send.Key)
-	if send.Kind != wire.Kind_KIND_STATE || !isWrite {
+func (o *writeOrder) begin(send *wire.Content) *try {
+	if send.Kind != wire.Kind_KIND_STATE {
 		return nil
 	}
+	name, ok := nameOfWrite(send.Channel, cmp.Or(send.User, o.user), send.Key, sha256.Sum256(send.Payload))
+	if !ok {
+		return nil
+	}
+	o.tries++
+	t := &try{serial: o.tries, acts: send.User != ""}
+	t.join(o.writeOf(name, t.serial))
+	o.notes.add(t.write, t.entry.unsaved > 0)
+	return t
+}
+
+// writeOf remembers a write afresh. If it is new, it gets a number.
+func (o *writeOrder) writeOf(name writeName, number uint64) *write {
 	if o.entries == nil {
 		// They fail only for a size of zero.
 		o.unknown, _ = simplelru.NewLRU(maxUnknownWrites, o.forget)
 		o.known, _ = simplelru.NewLRU(maxKnownWrites, o.forget)
 		o.entries = map[entryName]*entry{}
 	}
-	o.tries++
-	of := entryName{send.Channel, cmp.Or(send.User, ownUser), slot.About.Stamp(), slot.NameHash, keyed.SendsShared(send)}
-	name := writeName{of, send.Key, sha256.Sum256(send.Payload)}
-	w := o.find(name, ownUser)
+	unknown, _ := o.unknown.Peek(name)
+	known, _ := o.known.Peek(name)
+	w := cmp.Or(unknown, known)
 	if w == nil {
-		if o.entries[of] == nil {
-			o.entries[of] = new(entry)
+		if o.entries[name.entryName] == nil {
+			o.entries[name.entryName] = new(entry)
 		}
-		w = &write{writeName: name, entry: o.entries[of], number: o.tries}
+		w = &write{writeName: name, entry: o.entries[name.entryName], number: number}
 	}
-	t := &try{write: w, serial: o.tries}
-	w.entry.open, w.entry.uses = append(w.entry.open, t), w.entry.uses+1
 	o.remember(w)
-	return t
+	return w
 }
 
-func (o *writeOrder) find(name writeName, ownUser string) *write {
-	for _, name.entryName = range name.spellings(ownUser) {
-		unknown, _ := o.unknown.Peek(name)
-		known, _ := o.known.Peek(name)
-		if w := cmp.Or(unknown, known); w != nil {
-			return w
-		}
-	}
-	return nil
-}
-
-// remember needs an open try of the write, which keeps its entry.
 func (o *writeOrder) remember(w *write) {
 	book := o.unknown
 	if w.keyUsed {
@@ -147,6 +172,7 @@ func (o *writeOrder) forget(name writeName, w *write) {
 	if at, listed := w.entry.placeOf(w.number); listed && !o.known.Contains(name) {
 		w.entry.maybeSaved = slices.Delete(w.entry.maybeSaved, at, at+1)
 	}
+	w.setUnsaved(false)
 	o.release(w)
 }
 
@@ -156,8 +182,47 @@ func (o *writeOrder) release(w *write) {
 	}
 }
 
-func (e *entry) placeOf(number uint64) (int, bool) {
-	return slices.BinarySearchFunc(e.maybeSaved, number, func(w *write, number uint64) int { return cmp.Compare(w.number, number) })
+func (t *try) join(w *write) {
+	w.openTries++
+	e := w.entry
+	at, _ := slices.BinarySearchFunc(e.open, t.serial, func(other *try, serial uint64) int { return cmp.Compare(other.serial, serial) })
+	if t.write, e.open, e.uses = w, slices.Insert(e.open, at, t), e.uses+1; t.acts {
+		e.acting++
+	}
+}
+
+func (o *writeOrder) leave(t *try) {
+	t.openTries--
+	e := t.entry
+	at := slices.Index(e.open, t)
+	if e.open = slices.Delete(e.open, at, at+1); t.acts {
+		e.acting--
+	}
+	o.release(t.write)
+}
+
+// setUser files the writes from before the peer knew its user.
+func (o *writeOrder) setUser(user string) {
+	if o.user = user; o.entries == nil {
+		return
+	}
+	for _, early := range o.unknown.Values() {
+		if early.user != "" {
+			continue
+		}
+		name := early.writeName
+		name.user = user
+		w := o.writeOf(name, early.number)
+		w.setUnsaved(w.unsaved || early.unsaved && !w.keyUsed)
+		for _, t := range slices.Clone(early.entry.open) {
+			if t.write == early {
+				o.leave(t)
+				t.join(w)
+			}
+		}
+		o.unknown.Remove(early.writeName)
+		o.notes.replace(early, w)
+	}
 }
 
 // end takes a try's outcome.
@@ -165,81 +230,60 @@ func (o *writeOrder) end(t *try, ack *wire.Ack) {
 	if t == nil {
 		return
 	}
-	e, code := t.entry, ack.Problem.GetCode()
-	keySaved := ack.Problem == nil && !ack.Overtaken
+	code, keySaved := ack.Problem.GetCode(), ack.Problem == nil && !ack.Overtaken
 	saved := keySaved && !ack.Repeat
 	t.keyUsed = t.keyUsed || keySaved || code == wire.Code_CODE_KEY_REUSED || ack.Problem.GetSuperseded()
 	o.remember(t.write)
+	t.setUnsaved(!t.keyUsed)
 	// An answer tells only of the salt of its own attempt.
 	if saved || code == wire.Code_CODE_UNKNOWN || keySaved && len(t.attempted) > 1 {
-		t.salts = append(t.salts, t.attempted...)
-		t.salts = t.salts[:min(len(t.salts), keyed.MaxLaterSalts+1)]
-		if at, listed := e.placeOf(t.number); !listed && len(t.salts) > 0 && t.number >= e.savedThrough {
-			e.maybeSaved = slices.Insert(e.maybeSaved, at, t.write)
-		}
+		t.doubt(t.attempted)
 	}
-	if saved && t.number > e.savedThrough {
-		at, _ := e.placeOf(t.number)
-		e.savedThrough, e.maybeSaved = t.number, slices.Delete(e.maybeSaved, 0, at)
+	if saved {
+		t.entry.noteSaved(t.number)
 	}
-	at := slices.Index(e.open, t)
-	e.open = slices.Delete(e.open, at, at+1)
-	o.release(t.write)
+	o.notes.settle(t.write)
+	o.leave(t)
 }
 
-// entriesOf returns what is filed for a repeat's entry. A first try needs none of it, since no write before it is later.
-func (o *writeOrder) entriesOf(t *try, ownUser string) (entries []*entry) {
-	if !t.repeats() {
-		return nil
+func (t *try) noteSalt(salt []byte) {
+	if t != nil && (len(t.attempted) == 0 || !bytes.Equal(t.attempted[len(t.attempted)-1], salt)) {
+		t.attempted = append(t.attempted, salt)
 	}
-	for _, name := range t.spellings(ownUser) {
-		if e := o.entries[name]; e != nil {
-			entries = append(entries, e)
-		}
-	}
-	return entries
 }
 
 // overtaken reports whether a repeat is done without an attempt, as if it had been saved just before a later write.
-func (o *writeOrder) overtaken(t *try, ownUser string) bool {
-	return slices.ContainsFunc(o.entriesOf(t, ownUser), func(e *entry) bool { return !t.keyUsed && e.savedThrough > t.number })
-}
+func (t *try) overtaken() bool { return t != nil && !t.keyUsed && t.entry.savedThrough > t.number }
 
-// holds reports whether a repeat is to have no attempt for now: it is overtaken, or a later write that was sent before it has no outcome yet.
-func (o *writeOrder) holds(t *try, ownUser string) bool {
-	for _, e := range o.entriesOf(t, ownUser) {
-		for _, other := range e.open {
-			if other.serial >= t.serial {
-				break
-			} else if other.number > t.number {
+// held reports whether a try is to have no attempt for now. It waits for the outcomes of the tries before it that are
+// of later writes, or in another lane.
+func (t *try) held() bool {
+	if t == nil {
+		return false
+	}
+	if e := t.entry; t.serial != t.number || e.acting > 0 && e.acting < len(e.open) {
+		for _, other := range e.open[:slices.Index(e.open, t)] {
+			if other.number > t.number || other.acts != t.acts {
 				return true
 			}
 		}
 	}
-	return o.overtaken(t, ownUser)
+	return t.user == "" || t.overtaken()
 }
 
-// forAttempt names the writes that an attempt must not be saved behind. Of too many it keeps the first and the last,
+// order names the writes that an attempt must not be saved behind. Of too many it keeps the first and the last,
 // since a cut lets through those before it or those after it.
-func (o *writeOrder) forAttempt(t *try, ownUser string) *wire.WriteOrder {
+func (t *try) order() *wire.WriteOrder {
 	if t == nil {
 		return nil
 	}
-	var writes []*write
-	for _, e := range o.entriesOf(t, ownUser) {
-		from, _ := e.placeOf(t.number + 1)
-		writes = append(writes, e.maybeSaved[from:]...)
+	from, _ := t.entry.placeOf(t.number + 1)
+	later, order := t.entry.maybeSaved[from:], new(wire.WriteOrder)
+	if len(later) > keyed.MaxLater {
+		later = slices.Concat(later[:keyed.MaxLater/2], later[len(later)-keyed.MaxLater/2:])
 	}
-	if len(writes) > keyed.MaxLater {
-		writes = slices.Delete(writes, keyed.MaxLater/2, len(writes)-keyed.MaxLater/2)
-	}
-	order := new(wire.WriteOrder)
-	for _, w := range writes {
-		named := &wire.LaterWrite{Key: w.key}
-		if len(w.salts) <= keyed.MaxLaterSalts {
-			named.Salts = w.salts
-		}
-		order.Later = append(order.Later, named)
+	for _, w := range later {
+		order.Later = append(order.Later, &wire.LaterWrite{Key: w.key, Salts: w.salts})
 	}
 	return order
 }

@@ -50,6 +50,13 @@ func (h *entryHome) answer(send *wire.Content, order *wire.WriteOrder) *wire.Ack
 	return new(wire.Ack)
 }
 
+// newRun returns an outbox that does not know its user yet.
+func newRun(earlier []Note) *Outbox {
+	o := new(Outbox)
+	o.KeepOrder(earlier, func(bool) {})
+	return o
+}
+
 // The write "old" was saved by an earlier run. Its repeats must never count as later writes.
 func TestEveryInterleavingOfWritesAndRepeatsKeepsTheLatest(t *testing.T) {
 	type call struct {
@@ -61,19 +68,28 @@ func TestEveryInterleavingOfWritesAndRepeatsKeepsTheLatest(t *testing.T) {
 	for _, value := range []string{"a", "b", "c", "old"} {
 		calls = append(calls, call{value, true, 0}, call{value, true, wire.Code_CODE_UNKNOWN}, call{value, false, wire.Code_CODE_UNKNOWN}, call{value, false, wire.Code_CODE_OVERLOADED})
 	}
-	play := func(sequence []call) {
-		order, home := new(writeOrder), &entryHome{map[string][]byte{contentOfWrite("mood", "old").Key: nil}, "old"}
+	play := func(sequence []call, restarts bool) {
+		run, home := newRun(nil), &entryHome{map[string][]byte{contentOfWrite("mood", "old").Key: nil}, "old"}
 		byFirstCall, latest := []string{"old"}, 0
+		var notes []Note
 		for i, c := range sequence {
+			if restarts {
+				taken, all := run.TakeNotes(i == 3)
+				if notes = append(notes, taken...); all {
+					notes = taken
+				}
+				run = newRun(notes)
+			}
+			order := &run.order
 			if !slices.Contains(byFirstCall, c.value) {
 				byFirstCall = append(byFirstCall, c.value)
 			}
 			send, ack := contentOfWrite("mood", c.value), &wire.Ack{Overtaken: true}
 			send.Salt = []byte{byte(i)}
-			made := order.begin(send, "ada")
-			if !order.overtaken(made, "ada") {
+			made := order.begin(send)
+			if order.setUser("ada"); !made.overtaken() {
 				if made.noteSalt(send.Salt); c.arrives {
-					ack = home.answer(send, order.forAttempt(made, "ada"))
+					ack = home.answer(send, made.order())
 				}
 				if c.code != 0 {
 					ack = &wire.Ack{Problem: &wire.Problem{Code: c.code}}
@@ -83,14 +99,16 @@ func TestEveryInterleavingOfWritesAndRepeatsKeepsTheLatest(t *testing.T) {
 				latest = max(latest, slices.Index(byFirstCall, c.value))
 			}
 			if want := byFirstCall[latest]; home.value != want || ack.Problem == nil && !c.arrives && want == c.value {
-				t.Fatalf("after %v the entry has %q, and should have %q", sequence[:i+1], home.value, want)
+				t.Fatalf("after %v (restarts: %v) the entry has %q, and should have %q", sequence[:i+1], restarts, home.value, want)
 			}
 		}
 	}
 	var extend func(sequence []call, named int)
 	extend = func(sequence []call, named int) {
-		if len(sequence) == 5 {
-			play(sequence)
+		if len(sequence) == 4 {
+			play(sequence, true)
+		} else if len(sequence) == 5 {
+			play(sequence, false)
 			return
 		}
 		for _, c := range calls {
@@ -103,6 +121,38 @@ func TestEveryInterleavingOfWritesAndRepeatsKeepsTheLatest(t *testing.T) {
 		}
 	}
 	extend(nil, 0)
+}
+
+func TestACrashLeavesTheWritesThatWereOpenInDoubt(t *testing.T) {
+	run := newRun(nil)
+	run.order.setUser("ada")
+	first := run.order.begin(contentOfWrite("mood", "first"))
+	run.order.begin(contentOfWrite("mood", "second"))
+	run.order.end(run.order.begin(contentOfWrite("other", "quick")), new(wire.Ack))
+	notes, _ := run.TakeNotes(false)
+	if len(notes) != 2 {
+		t.Errorf("the notes are %v", notes)
+	}
+	run = newRun(notes)
+	run.order.setUser("ada")
+	repeat := run.order.begin(contentOfWrite("mood", "first"))
+	if later := repeat.order().Later; repeat.number != first.number || len(later) != 1 || later[0].Key != contentOfWrite("mood", "second").Key || len(later[0].Salts) > 0 {
+		t.Errorf("the repeat has the number %d, and names %v", repeat.number, later)
+	}
+}
+
+func TestAWriteThatNamesThePeersOwnUserWaitsForAnEarlierOneThatDoesNot(t *testing.T) {
+	r, named := newWritingRig(), contentOfWrite("mood", "second")
+	r.write("first")
+	named.ActFor(r.User())
+	r.Add(r.now, &Send{Content: named, Done: func(*wire.Ack) {}})
+	if r.pass(time.Second); len(r.sent) != 1 {
+		t.Fatalf("%d attempts were made side by side", len(r.sent))
+	}
+	r.Ack(r.now, &wire.Ack{Attempt: 1})
+	if r.pass(reviewEvery); len(r.sent) != 2 {
+		t.Fatalf("%d attempts were made in all", len(r.sent))
+	}
 }
 
 func TestARepeatWaitsForALaterWriteWithinItsOwnTime(t *testing.T) {
@@ -154,9 +204,9 @@ func TestAWriteAtTheLimitFailsOnlyOnceItsLostAttemptHasLapsed(t *testing.T) {
 }
 
 func TestTheOrderOfWritesIsBounded(t *testing.T) {
-	order, refused := new(writeOrder), &wire.Ack{Problem: &wire.Problem{Code: wire.Code_CODE_OVERLOADED}}
+	order, refused := &writeOrder{user: "ada"}, &wire.Ack{Problem: &wire.Problem{Code: wire.Code_CODE_OVERLOADED}}
 	try := func(name, value string, ack *wire.Ack) {
-		made := order.begin(contentOfWrite(name, value), "ada")
+		made := order.begin(contentOfWrite(name, value))
 		made.noteSalt([]byte(value))
 		order.end(made, ack)
 	}
@@ -164,8 +214,8 @@ func TestTheOrderOfWritesIsBounded(t *testing.T) {
 	for i := range 3 * keyed.MaxLater {
 		try("mood", fmt.Sprint(i), &wire.Ack{Problem: &wire.Problem{Code: wire.Code_CODE_UNKNOWN}})
 	}
-	repeat := order.begin(contentOfWrite("mood", "first"), "ada")
-	if later := order.forAttempt(repeat, "ada").Later; len(later) != keyed.MaxLater || string(later[keyed.MaxLater-1].Salts[0]) != fmt.Sprint(3*keyed.MaxLater-1) {
+	repeat := order.begin(contentOfWrite("mood", "first"))
+	if later := repeat.order().Later; len(later) != keyed.MaxLater || string(later[keyed.MaxLater-1].Salts[0]) != fmt.Sprint(3*keyed.MaxLater-1) {
 		t.Errorf("the repeat names %d writes, the last as %v", len(later), later[len(later)-1])
 	}
 	order.end(repeat, refused)
@@ -173,8 +223,8 @@ func TestTheOrderOfWritesIsBounded(t *testing.T) {
 	for i := range 2 * maxKnownWrites {
 		try(fmt.Sprint(i), "saved", new(wire.Ack))
 	}
-	repeat = order.begin(contentOfWrite("mood", "first"), "ada")
-	if !order.overtaken(repeat, "ada") {
+	repeat = order.begin(contentOfWrite("mood", "first"))
+	if !repeat.overtaken() {
 		t.Error("saved writes have pushed an unsaved one out")
 	}
 	order.end(repeat, refused)

@@ -137,7 +137,7 @@ func New(links wire.Links, uplink Uplink) *Outbox {
 	return &Outbox{
 		links: links, uplink: uplink, homeOf: func(string) Home { return Home{} },
 		Backlog: func(wire.LinkID) int { return 0 }, ToldMs: func(time.Duration, wire.LinkID) int64 { return 0 },
-		User: func() string { return "" }, homes: map[uint32]*home{}, attempts: map[uint64]*attempt{},
+		User: func() string { return "someone" }, homes: map[uint32]*home{}, attempts: map[uint64]*attempt{},
 	}
 }
 
@@ -186,7 +186,7 @@ func (o *Outbox) Add(now time.Duration, send *Send) {
 		o.TurnAway(send, wire.Problemf(wire.Code_CODE_OVERLOADED, "too many sends are unsettled").WithRetry(retryHint))
 		return
 	}
-	if send.try = o.order.begin(send.Content, o.User()); o.order.overtaken(send.try, o.User()) {
+	if send.try = o.order.begin(send.Content); send.try.overtaken() {
 		o.end(send, &wire.Ack{Overtaken: true})
 		return
 	}
@@ -207,7 +207,7 @@ func (o *Outbox) Add(now time.Duration, send *Send) {
 
 // TurnAway ends a send in place of Add. A write still gets its place before those that are made later.
 func (o *Outbox) TurnAway(send *Send, why *wire.Problem) {
-	send.try = o.order.begin(send.Content, o.User())
+	send.try = o.order.begin(send.Content)
 	o.end(send, &wire.Ack{Problem: why})
 }
 
@@ -271,6 +271,7 @@ func (o *Outbox) TakeUnknown() (count uint32) {
 
 // CheckLinks repeats what was on a link that is gone.
 func (o *Outbox) CheckLinks(now time.Duration) {
+	o.checkUser(now)
 	primary, standby := o.uplink.Links()
 	state := linkState{primary, standby, o.uplink.Answering()}
 	if state == o.seen {
@@ -288,6 +289,21 @@ func (o *Outbox) CheckLinks(now time.Duration) {
 		h.fill(now)
 	}
 	o.callLine(now)
+}
+
+// checkUser lets the writes go that have waited for the peer to know its user.
+func (o *Outbox) checkUser(now time.Duration) {
+	user := o.User()
+	if user == o.order.user {
+		return
+	}
+	o.order.setUser(user)
+	for h := range o.busy.All {
+		for l := range h.lanes.All {
+			l.takeTurn()
+		}
+		h.fill(now)
+	}
 }
 
 // Tick repeats what seems lost, and ends the sends that are out of time.

@@ -125,6 +125,7 @@ const moodIn = async (channel: string) => Buffer.from((await reader.state(channe
 
 test.for([{ restarts: false }, { restarts: true }])(
   "every sequence of writes ends with the latest that is saved (restart: $restarts)",
+  { timeout: 300_000 },
   async ({ restarts }) => {
     const cases = [1, 2, 3].flatMap((writes) => {
       const orders = sequencesOf([0, 1, 2].slice(0, writes), writes).filter((order) => new Set(order).size === writes);
@@ -194,6 +195,13 @@ test("naming its own user does not change a write's place", async () => {
   await (await bot.setState("own", "mood", "second", { as: "bot" })).saved;
   for (const as of [undefined, "bot"]) await (await bot.setState("own", "mood", "first", { key: "k", as })).saved;
   expect(await moodIn("own")).toBe("second");
+
+  bot.disconnect();
+  const writes: Post[] = [];
+  for (let i = 0; i <= 200; i++) writes.push(await bot.setState("own", "mood", `${i}`, i < 200 ? {} : { as: "bot" }));
+  bot.connect();
+  await Promise.all(writes.map(({ saved }) => saved));
+  expect(await moodIn("own")).toBe("200");
 });
 
 test("a write's `key` repeats it, from any device", async () => {

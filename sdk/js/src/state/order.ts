@@ -59,6 +59,8 @@ export class WriteOrder {
   private readonly unknown = new Set<Write>();
   private readonly known = new Set<Write>();
   private readonly tries = new Map<Entry, Try>();
+  /** How many of those name each user. */
+  private readonly acting = new Map<string | undefined, number>();
   private readonly rows: OrderRows;
 
   constructor(
@@ -94,6 +96,7 @@ export class WriteOrder {
     book.open.add(made);
     this.shelfOf(write).delete(write);
     this.tries.set(entry, made);
+    this.count(entry, +1);
   }
 
   /** The receipt of a later write. The repeat is then done without an attempt, as if it had been saved just before that. */
@@ -104,14 +107,18 @@ export class WriteOrder {
     return saved && { ...saved.receipt, channel: entry.channel };
   }
 
-  /** Whether a repeat is to have no attempt for now: it is overtaken, or a later write that is ahead of it has no outcome yet. */
+  /**
+   * Whether a try is to have no attempt for now. It waits for the outcomes of the tries before it that are of later writes,
+   * or in another lane, as those are that name the client's own user.
+   */
   holds(entry: Entry): boolean {
     const made = this.tries.get(entry);
-    if (!repeats(made)) return false;
+    const hasTwoLanes = this.acting.has(undefined) && this.acting.has(this.ownUser() ?? "");
+    if (!made || (made.serial === made.write.number && !hasTwoLanes)) return false;
     for (const book of this.booksOf(entry)) {
       for (const other of book.open) {
         if (other.serial >= made.serial) break;
-        if (other.write.number > made.write.number) return true;
+        if (other.write.number > made.write.number || other.entry.as !== entry.as) return true;
       }
     }
     return !!this.overtakerOf(entry);
@@ -139,6 +146,7 @@ export class WriteOrder {
     const { write, restored, attempted } = made;
     const book = this.bookOf(write.entry);
     this.tries.delete(entry);
+    this.count(entry, -1);
     book.open.delete(made);
     const keySaved = !!ending.receipt && !ending.overtaken;
     const saved = keySaved && !ending.repeat;
@@ -197,6 +205,12 @@ export class WriteOrder {
     book.maybeSaved.delete(oldest);
     this.unstore(book, oldest);
     if (book.writes.size === 0) this.books.delete(oldest.entry);
+  }
+
+  private count({ as }: Entry, change: number): void {
+    const count = (this.acting.get(as) ?? 0) + change;
+    if (count > 0) this.acting.set(as, count);
+    else this.acting.delete(as);
   }
 
   private shelfOf({ keyUsed }: Write): Set<Write> {

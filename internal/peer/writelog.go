@@ -1,0 +1,158 @@
+package peer
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/shardline/shardline/internal/base/durable"
+	"github.com/shardline/shardline/internal/peer/outbox"
+)
+
+const (
+	// writesFile has a line for each note: the CRC-32 of its JSON in hex, a space, and that JSON.
+	writesFile = "writes-1.log"
+	// noteDelay is longer than most writes take to be saved.
+	noteDelay = time.Second
+	// The file is written afresh once it has spareLines more than twice what it then had.
+	spareLines = 1000
+)
+
+// WriteLog keeps the order of a peer's writes to state in its folder. No write waits for it.
+type WriteLog struct {
+	peer *Peer
+	path string
+	// lines counts those in the file, and needed those that it had when it was written afresh.
+	lines, needed int
+	// unsound is set while the file is missing, or lacks some notes.
+	unsound                  bool
+	due, urgent, stop, ended chan struct{}
+	stopping                 sync.Once
+}
+
+// KeepWrites must come before the first send. It returns nil for a peer without a folder.
+func (p *Peer) KeepWrites() (*WriteLog, error) {
+	if p.config.Folder == nil {
+		return nil, nil
+	}
+	l := &WriteLog{
+		peer: p, path: filepath.Join(p.config.Folder.dir, writesFile),
+		due: make(chan struct{}, 1), urgent: make(chan struct{}, 1), stop: make(chan struct{}), ended: make(chan struct{}),
+	}
+	text, err := os.ReadFile(l.path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	notes, whole := parseNotes(text)
+	l.lines, l.unsound = len(notes), err != nil || !whole
+	p.hub.Lock()
+	defer p.hub.Unlock()
+	p.core.Outbox.KeepOrder(notes, l.wake)
+	go l.run()
+	return l, nil
+}
+
+func appendNote(text []byte, note outbox.Note) []byte {
+	body, _ := json.Marshal(note) // It has only strings, bytes and numbers.
+	return fmt.Appendf(text, "%08x %s\n", crc32.ChecksumIEEE(body), body)
+}
+
+// parseNotes passes over the lines that are damaged, or that a crash has cut short.
+func parseNotes(text []byte) (notes []outbox.Note, whole bool) {
+	whole = true
+	for line := range bytes.Lines(text) {
+		var note outbox.Note
+		sum, body, _ := bytes.Cut(line, []byte(" "))
+		body, ends := bytes.CutSuffix(body, []byte("\n"))
+		if ends && string(sum) == fmt.Sprintf("%08x", crc32.ChecksumIEEE(body)) && json.Unmarshal(body, &note) == nil {
+			notes = append(notes, note)
+		} else {
+			whole = false
+		}
+	}
+	return notes, whole
+}
+
+func (l *WriteLog) wake(urgent bool) {
+	signal := l.due
+	if urgent {
+		signal = l.urgent
+	}
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
+}
+
+func (l *WriteLog) run() {
+	defer close(l.ended)
+	for failing, open := false, true; open; {
+		open = l.await()
+		err := l.store()
+		if err != nil && !failing {
+			l.peer.config.Logger.Warn("the order of unsaved writes will not outlast a restart", "error", err)
+		}
+		failing = err != nil
+	}
+}
+
+// await returns when notes are to be stored, and reports whether more can follow.
+func (l *WriteLog) await() bool {
+	var delayed <-chan time.Time
+	for due := l.due; ; due, delayed = nil, time.After(noteDelay) {
+		select {
+		case <-due:
+		case <-delayed:
+			return true
+		case <-l.urgent:
+			return true
+		case <-l.stop:
+			return false
+		}
+	}
+}
+
+func (l *WriteLog) store() error {
+	l.peer.hub.Lock()
+	notes, afresh := l.peer.core.Outbox.TakeNotes(l.unsound || l.lines > 2*l.needed+spareLines)
+	l.peer.hub.Unlock()
+	if len(notes) == 0 && (!afresh || l.lines == 0) {
+		return nil
+	}
+	var text []byte
+	for _, note := range notes {
+		text = appendNote(text, note)
+	}
+	write := appendToFile
+	if afresh {
+		write, l.lines, l.needed = durable.WriteFile, 0, len(notes)
+	}
+	err := write(l.path, text, 0o600)
+	l.lines, l.unsound = l.lines+len(notes), err != nil
+	return err
+}
+
+func appendToFile(path string, text []byte, mode os.FileMode) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, mode)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(text)
+	return cmp.Or(err, errors.Join(file.Sync(), file.Close()))
+}
+
+// Close stores the last notes. It comes after the peer's. A nil log has none.
+func (l *WriteLog) Close() {
+	if l != nil {
+		l.stopping.Do(func() { close(l.stop) })
+		<-l.ended
+	}
+}
