@@ -190,3 +190,13 @@ func TestAnImportIsRefusedIfAnEarlierRetentionWouldRemoveWhatTheMapKeeps(t *test
 		}
 	}
 }
+
+func TestAValuesFirstIDLosesTheOldNetworksEpoch(t *testing.T) {
+	first, s := chain.NewID(chain.StampAt(time.Date(2020, 1, 2, 6, 0, 0, 0, time.UTC)), 0, 3, 1), new(shard)
+	if _, err := s.run(t, post+strings.Replace(like, `"name"`, fmt.Sprintf(`"first_id":"%v","name"`, first), 1)+end); err != nil {
+		t.Fatal(err)
+	}
+	if got := s.records[len(s.records)-1].FirstID(); got.Epoch() != 0 || got.Stamp() != first.Stamp() {
+		t.Errorf("it is %v, which no clearing of the new network reaches", got)
+	}
+}

@@ -91,8 +91,10 @@ func (b *builder) entry(c *channel, index int) error {
 		return b.take(c.shard, wire.StateLog(c.name), chain.AppendErased(nil, b.recordOf(fields)))
 	}
 	write := l.write(c.newID(l.About)).Content(c.name, cmp.Or(l.Key, "imported"))
+	// No clearing of the new network would reach a later epoch of the old one.
+	first := apply.ByStampAlone(l.FirstID)
 	return b.take(c.shard, wire.StateLog(c.name), b.recordOf(chain.Fields{
-		Kind: write.Kind, ID: id, Sender: l.Sender, User: l.writer(), Key: keyed.WithKeyHash(write.Key, l.Key), FirstID: l.FirstID, Payload: write.Payload,
+		Kind: write.Kind, ID: id, Sender: l.Sender, User: l.writer(), Key: keyed.WithKeyHash(write.Key, l.Key), FirstID: first, Payload: write.Payload,
 	}))
 }
 

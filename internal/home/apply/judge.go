@@ -82,6 +82,14 @@ func (j Judge) keyReused(log string, by chain.ID) Outcome {
 
 // UsedKey is Repeat, also for a key that only a tombstone holds. Only the leader asks, before the log.
 func (j Judge) UsedKey(send *wire.Content) (Outcome, error) {
+	outcome, err := j.usedAsItIs(send)
+	if err != nil || outcome.Decided() || send.Kind != wire.Kind_KIND_STATE || j.Epoch == 0 && j.Import == nil {
+		return outcome, err
+	}
+	return j.usedAboutOtherID(send)
+}
+
+func (j Judge) usedAsItIs(send *wire.Content) (Outcome, error) {
 	outcome, err := j.Repeat(send)
 	switch {
 	case err != nil || outcome.Decided():

@@ -1,6 +1,10 @@
 package apply
 
 import (
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/keyed"
@@ -36,4 +40,19 @@ func (j Judge) Subject(log string, about chain.ID, ends []*savepb.End) (chain.Re
 		return nil, err
 	}
 	return message, nil
+}
+
+// usedAboutOtherID decides a write whose first try named another ID of its message, and so had another send key.
+func (j Judge) usedAboutOtherID(send *wire.Content) (outcome Outcome, _ error) {
+	slot, _ := keyed.SlotOf(send.User, send.Key)
+	if slot.About.IsZero() {
+		return outcome, nil
+	}
+	ids, err := j.IDsSince(wire.ChannelOf(send.Channel), slot.About, nil)
+	for i := 1; err == nil && i < len(ids) && !outcome.Decided(); i++ {
+		other := proto.CloneOf(send)
+		other.Key = strings.Replace(send.Key, slot.About.String(), ids[i].String(), 1)
+		outcome, err = j.usedAsItIs(other)
+	}
+	return outcome, err
 }

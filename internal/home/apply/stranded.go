@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/expiry"
 	"github.com/shardline/shardline/internal/proto/feature"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -19,7 +20,7 @@ func (j Judge) SendAgain(channel string, post chain.Record) (*wire.Content, erro
 	name := NameOfRecord(channel, post)
 	for _, under := range []Name{name, {User: name.User}} {
 		known, err := j.Tombstones(under)
-		if err != nil || slices.ContainsFunc(known, func(t Tombstone) bool { return t.Covers(post) }) {
+		if err != nil || slices.ContainsFunc(known, func(t Tombstone) bool { return t.CoversStranded(post, j.Cutoff) }) {
 			return nil, err
 		}
 	}
@@ -28,4 +29,23 @@ func (j Judge) SendAgain(channel string, post chain.Record) (*wire.Content, erro
 		Kind: post.Kind(), Channel: channel, User: name.User, Key: name.Key, Sender: sender[:], Salt: salt[:], Payload: post.Payload(),
 		FirstId: first[:], Level: feature.FirstIDLevel,
 	}, nil
+}
+
+// ByStampAlone returns an ID that any erasure or clearing with a later stamp reaches. What is stranded may come from a rival
+// history, whose epoch says nothing of what came first.
+func ByStampAlone(id chain.ID) chain.ID { return inEpoch(id, 0) }
+
+// CoversStranded is CoversUnder for a post that its shard lacks.
+func (t Tombstone) CoversStranded(post chain.Record, cutoff expiry.Cutoff) bool {
+	if t.IsErasure() {
+		post = chain.AppendWithID(nil, post.AsFirst(), ByStampAlone(post.FirstID()))
+	}
+	return t.CoversUnder(post, cutoff)
+}
+
+// CoversUnder is Covers for a tombstone that a prefix's retention may have passed. That has freed its key, so the same
+// text under it is a new post.
+func (t Tombstone) CoversUnder(record chain.Record, cutoff expiry.Cutoff) bool {
+	freed := t.Expires() && t.Stamp() < cutoff.In(t.Channel) && t.Stamp() < record.FirstID().Stamp()
+	return !freed && t.Covers(record)
 }

@@ -70,7 +70,8 @@ func (c *asideChooser) Record(key []byte, record chain.Record) bool {
 	if id.Stamp() < c.cutoffOf(id.Shard()).In(channel) || covered(append(all, c.erasuresOf(shard, string(record.User()))...), erased) {
 		return true
 	}
-	if keyErr == nil && covered(c.tombstonesOf(shard, apply.NameOfRecord(channel, record)), record) {
+	covers := func(t apply.Tombstone) bool { return t.CoversUnder(record, c.cutoffOf(id.Shard())) }
+	if keyErr == nil && slices.ContainsFunc(c.tombstonesOf(shard, apply.NameOfRecord(channel, record)), covers) {
 		// A force has lost it, and its retry has been deleted.
 		return true
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"maps"
 	"math"
 	"slices"
 
@@ -11,6 +12,7 @@ import (
 
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/expiry"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -23,7 +25,7 @@ func (s *Shard) noteBlankedAsExpired(ctx context.Context, erased map[Post]apply.
 	s.changing.Lock()
 	runs, err := s.unapplied(math.MaxUint32)
 	s.changing.Unlock()
-	b := blanks{Shard: s, firstText: math.MaxUint64}
+	b := blanks{Shard: s, unexplained: map[string][]chain.Stamp{}, firstText: map[string]chain.Stamp{}}
 	for _, t := range erased {
 		err = cmp.Or(err, b.take(t.Channel, t.Message))
 	}
@@ -38,18 +40,16 @@ func (s *Shard) noteBlankedAsExpired(ctx context.Context, erased map[Post]apply.
 	if err := s.eachRecord(ctx, b.noteText); err != nil {
 		return err
 	}
-	noted, err := s.expiredBefore()
-	cutoff := noted
-	for _, stamp := range b.unexplained {
-		if stamp < b.firstText {
-			cutoff = max(cutoff, stamp+1)
-		}
-	}
+	noted, err := s.erasedBy()
+	cutoff := noted.Or(b.cutoff())
 	if err != nil || cutoff == noted {
 		return err
 	}
 	return s.repair(func(batch *pebble.Batch) error {
-		return batch.Set(s.setKey(kindCursor, expiredCursor), expiredCursorAt(cutoff), nil)
+		if cutoff.All != noted.All {
+			_ = batch.Set(s.setKey(kindCursor, expiredCursor), expiredCursorAt(cutoff.All), nil)
+		}
+		return batch.Set(s.setKey(kindCursor, ownBegunCursor), cutoff.Bytes(), nil)
 	})
 }
 
@@ -60,18 +60,54 @@ func expiredCursorAt(cutoff chain.Stamp) []byte {
 	return cursor[:]
 }
 
-// blanks has the stamps of a copy's blanked posts that no tombstone explains, and that of its first post with text.
+// blanks has, by channel, the stamps of a copy's blanked posts that no tombstone explains, and that of its first post with text.
 type blanks struct {
 	*Shard
-	unexplained []chain.Stamp
-	firstText   chain.Stamp
+	unexplained map[string][]chain.Stamp
+	firstText   map[string]chain.Stamp
 }
 
-func (b *blanks) noteText(_ string, record chain.Record) error {
+func (b *blanks) noteText(channel string, record chain.Record) error {
 	if hasText(record) && record.Kind() == wire.Kind_KIND_POST {
-		b.firstText = min(b.firstText, record.ID().Stamp())
+		b.firstText[channel] = min(cmp.Or(b.firstText[channel], math.MaxUint64), record.ID().Stamp())
 	}
 	return nil
+}
+
+// cutoff takes all such posts that come before their channels' text. The retention that took them may be gone from the map,
+// so each gets the widest scope that has no earlier text.
+func (b *blanks) cutoff() (cutoff expiry.Cutoff) {
+	textIn := map[expiry.Scope]chain.Stamp{}
+	for channel, stamp := range b.firstText {
+		for _, scope := range scopesOf(channel) {
+			textIn[scope] = min(cmp.Or(textIn[scope], math.MaxUint64), stamp)
+		}
+	}
+	expired := map[expiry.Scope]chain.Stamp{}
+	for channel, stamps := range b.unexplained {
+		scopes := scopesOf(channel)
+		for _, stamp := range stamps {
+			if i := slices.IndexFunc(scopes, func(s expiry.Scope) bool { return stamp < cmp.Or(textIn[s], math.MaxUint64) }); i >= 0 {
+				expired[scopes[i]] = max(expired[scopes[i]], stamp+1)
+			}
+		}
+	}
+	for _, scope := range slices.SortedFunc(maps.Keys(expired), func(a, b expiry.Scope) int { return cmp.Compare(a.Name, b.Name) }) {
+		if scope.Name == "" {
+			cutoff.All = expired[scope]
+		} else {
+			cutoff.Own = cutoff.Own.With(scope, expired[scope])
+		}
+	}
+	return cutoff
+}
+
+// scopesOf returns all that a channel is in, the widest first.
+func scopesOf(channel string) (scopes []expiry.Scope) {
+	for end := range channel {
+		scopes = append(scopes, expiry.Scope{Name: channel[:end], Prefix: true})
+	}
+	return append(scopes, expiry.Scope{Name: channel, Prefix: true}, expiry.Scope{Name: channel})
 }
 
 func (b *blanks) take(channel string, record chain.Record) error {
@@ -82,7 +118,7 @@ func (b *blanks) take(channel string, record chain.Record) error {
 	own, ownErr := b.Tombstones(name)
 	erasures, err := b.Tombstones(apply.Name{User: name.User})
 	if !covered(slices.Concat(own, erasures), record) {
-		b.unexplained = append(b.unexplained, record.ID().Stamp())
+		b.unexplained[channel] = append(b.unexplained[channel], record.ID().Stamp())
 	}
 	return cmp.Or(ownErr, err)
 }

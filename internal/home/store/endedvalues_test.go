@@ -1,6 +1,7 @@
 package store
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -113,5 +114,42 @@ func TestAStrandedClearingWithNothingToClearHoldsUnderItsMessagesNewID(t *testin
 	slot.About = recovered.ID()
 	if !must(s.Outdates(t.Context(), clubLog, clearing, true)) || !must(s.judge().Cleared(clubLog, slot, first)) {
 		t.Error("a value that names a third ID of the message could still be recovered")
+	}
+}
+
+func TestAClearingOrAnErasureEndsWhatWasStrandedBeforeItInAHigherEpoch(t *testing.T) {
+	t.Parallel()
+	for _, erases := range []bool{false, true} {
+		s := &stateSeat{seat: open(t, vfs.NewMem(), "/data"), level: 2}
+		rival := &stateSeat{seat: open(t, vfs.NewMem(), "/data"), level: 2}
+		rival.write("ada", keyed.Write{Name: "phone", Value: []byte("secret")})
+		value, slot := rival.lastWrite()
+		value = chain.AppendWithID(nil, value, chain.NewID(value.ID().Stamp(), s.number, 1, 1))
+		post, later := chain.AppendWithID(nil, s.strandedAt(0, "k"), value.ID()), chain.NewID(stampOf(1000), s.number, 0, 2)
+		ok(Deletions{s.Shard}.Add(map[bool]apply.Tombstone{false: apply.NewClearing(clubLog, slot, later), true: apply.NewErasure("ada", later)}[erases]))
+		gone := must(Deletions{s.Shard}.IsGone(stranded.Post{Channel: clubLog, Record: value}, expiry.Cutoff{}))
+		if outdated := must(s.Outdates(t.Context(), clubLog, value, false)); !gone || !outdated {
+			t.Errorf("by an erasure: %v; the value is dropped: %v, and is outdated: %v", erases, gone, outdated)
+		}
+		gone = must(Deletions{s.Shard}.IsGone(stranded.Post{Channel: "club", Record: post}, expiry.Cutoff{}))
+		if saved := must(s.judge().SendAgain("club", post)) != nil; gone != erases || saved == erases {
+			t.Errorf("by an erasure: %v; the post is dropped: %v, and saved again: %v", erases, gone, saved)
+		}
+	}
+}
+
+func TestTheRepeatOfAWriteIsKnownByAnyIDOfItsMessage(t *testing.T) {
+	t.Parallel()
+	s := &stateSeat{seat: open(t, vfs.NewMem(), "/data"), level: 2}
+	s.found(1)
+	post := s.saveAgain(s.strandedAt(0, "k"))
+	for i, ids := range [][2]chain.ID{{post.ID(), post.FirstID()}, {post.FirstID(), post.ID()}} {
+		write := keyed.Write{Name: "edit", About: ids[0], Value: []byte("text")}
+		saved := s.send("ada", write.Content(clubLog, fmt.Sprint(i))).ID
+		write.About = ids[1]
+		repeat := write.Content(clubLog, fmt.Sprint(i))
+		if repeat.User = "ada"; saved.IsZero() || must(s.judge().UsedKey(repeat)).ID != saved {
+			t.Errorf("a write about %v counts as new when it names %v", ids[0], ids[1])
+		}
 	}
 }

@@ -173,7 +173,7 @@ func (s *Shard) AddErased(ctx context.Context, erasures []apply.Tombstone) error
 			return nil
 		}
 		logged := asLogged(record.FirstID(), ends, postponed)
-		reaches := func(erasure apply.Tombstone) bool { return erasure.Reaches(logged) }
+		reaches := func(erasure apply.Tombstone) bool { return erasure.Reaches(logged) || erasure.Reaches(record.ID()) }
 		if !slices.ContainsFunc(byUser[string(record.User())], reaches) && !traces.Covers(channel, record, logged.Stamp()) {
 			return nil
 		}

@@ -93,7 +93,7 @@ func (s *Shard) Outdates(ctx context.Context, log string, write chain.Record, cl
 	}
 	latest, err := v.firstOfValue(log, slot)
 	if latest.IsZero() && !clears && err == nil {
-		return endedValues{set: s}.withdrawn(log, slot, write.FirstID())
+		return endedValues{set: s}.ofStranded().withdrawn(log, slot, write.FirstID())
 	}
 	return err == nil && (latest.IsZero() || latest.Stamp() >= write.FirstID().Stamp()), err
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/internal/home/stranded"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/expiry"
 	"github.com/shardline/shardline/internal/proto/keyed"
@@ -194,5 +195,34 @@ func TestATailThatGoesOnFromTheLatestMessagesIsNotToldOfAnExpiryBeforeItsStart(t
 	tail.ask(s, 1)
 	if tail.catchUp(s); tail.expired != 0 || len(tail.ids) != 5 {
 		t.Errorf("it has %d notices and %d messages", tail.expired, len(tail.ids))
+	}
+}
+
+func TestARecoveryInventsNoDeletionsOfPostsThatAPrefixHasExpiredInTheFolder(t *testing.T) {
+	t.Parallel()
+	c := newOnlyCopy(t)
+	c.post(3, "chess", "club")
+	c.setAside()
+	ok(c.store.AsidePurge().Run(t.Context(), network, func(uint32) expiry.Cutoff { return under("clu", stampOf(3<<20)) }))
+	c.force()
+	c.wantOnlyExpired(2, 3)
+	if span := c.span(&wire.Query{Channel: "chess"}); span.ExpiredThrough != 0 {
+		t.Errorf("%d posts of another channel have expired", span.ExpiredThrough)
+	}
+}
+
+func TestATombstoneThatAPrefixHasExpiredSparesAStrandedPostWithItsKeyAndText(t *testing.T) {
+	t.Parallel()
+	s := open(t, vfs.NewMem(), "/data")
+	deleted := s.strandedAt(0, "k")
+	again := chain.AppendWithID(nil, deleted, chain.NewID(stampOf(9), s.number, 0, 10))
+	ok(Deletions{s.Shard}.Add(apply.NewTombstone("club", deleted, nil)))
+	for cutoff, spared := range map[expiry.Cutoff]bool{{}: false, under("cl", stampOf(5)): true} {
+		judge := s.judge()
+		judge.Cutoff = cutoff
+		gone := must(Deletions{s.Shard}.IsGone(stranded.Post{Channel: "club", Record: again}, cutoff))
+		if saved := must(judge.SendAgain("club", again)) != nil; gone == spared || saved != spared {
+			t.Errorf("under %+v it is dropped: %v, and saved again: %v", cutoff, gone, saved)
+		}
 	}
 }

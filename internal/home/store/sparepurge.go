@@ -218,13 +218,14 @@ func (p *sparePurge) checkDeleted(channel string, record chain.Record) (bool, er
 	own, err := p.Tombstones(apply.NameOfRecord(channel, record))
 	// Once retention has freed the key, the same text under it is a new post.
 	own = slices.DeleteFunc(own, func(t apply.Tombstone) bool { return t.Stamp() < apply.CutoffOf(&p.copyProgress).In(channel) })
-	if err != nil || covered(own, record) {
+	erasures, erasuresErr := p.Tombstones(apply.Name{User: string(record.User())})
+	if err = cmp.Or(err, erasuresErr); err != nil || covered(own, record) {
 		return err == nil, err
 	}
 	logged := asLogged(record.FirstID(), p.copyProgress.Ends, p.postponed)
-	erased, err := p.erasureReaches(string(record.User()), logged)
+	erased := slices.ContainsFunc(erasures, func(t apply.Tombstone) bool { return t.Reaches(logged) || t.Reaches(record.ID()) })
 	if !erased && !p.traces.Covers(channel, record, logged.Stamp()) {
-		return false, err
+		return false, nil
 	}
 	return true, Deletions{p.Shard}.Add(apply.NewTombstone(channel, record, nil))
 }
