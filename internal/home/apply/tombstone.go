@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/base64"
+	"encoding/binary"
 	"errors"
 	"slices"
 
@@ -55,6 +56,9 @@ func (t Tombstone) Under(cutoff chain.Stamp) Tombstone {
 		return t
 	}
 	fields := chain.Fields{ID: t.Message.FirstID(), User: nobody, Key: fingerprint(t.Message)}
+	if t.Message.Displaced() {
+		binary.BigEndian.PutUint64(fields.Sender[:], uint64(t.Stamp()))
+	}
 	if fields.ID.Epoch() > 0 {
 		clue := ClueTo(t.Channel, t.Message)
 		copy(fields.Sender[clueOffset:], clue[:])

@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"encoding/binary"
 	"maps"
 	"slices"
 
@@ -63,6 +64,13 @@ func (x *TraceIndex) CoversSend(send *wire.Content) bool {
 // TracesAMessage tells a trace from an alias, a clearing or a held send key, which have the same form.
 func (t Tombstone) TracesAMessage() bool {
 	return t.IsTrace() && !t.IsAlias() && !t.IsClearing() && !t.HoldsAKey()
+}
+
+// TracesAMessageFrom is TracesAMessage for one that a cutoff keeps. A recovered post expires by its last ID, whose stamp
+// begins the trace's sender.
+func (t Tombstone) TracesAMessageFrom(cutoff chain.Stamp) bool {
+	sender := t.Message.Sender()
+	return t.TracesAMessage() && max(t.Stamp(), chain.Stamp(binary.BigEndian.Uint64(sender[:]))) >= cutoff
 }
 
 // LacksClue reports whether this is a trace from a forced shard that a release up to 0.8.3 has made.

@@ -15,3 +15,12 @@ func TestTheTraceOfAPostThatWasRecoveredInDoubtCoversIt(t *testing.T) {
 		t.Error("a restore would serve the deleted post")
 	}
 }
+
+func TestTheTraceOfARecoveredPostCountsUntilItsLastIDHasExpired(t *testing.T) {
+	t.Parallel()
+	fields := chain.Fields{ID: chain.NewID(200, 0, 1, 1), FirstID: chain.NewID(100, 0, 0, 7), User: "ada", Key: "k", Payload: []byte("text")}
+	trace := NewTombstone("club", chain.AppendRecord(nil, fields), nil).Under(300)
+	if !trace.TracesAMessageFrom(150) || !trace.TracesAMessageFrom(200) || trace.TracesAMessageFrom(201) || trace.LacksClue() {
+		t.Error("a restore under a longer retention would pass over it, or no cutoff does")
+	}
+}

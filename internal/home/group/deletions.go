@@ -232,7 +232,7 @@ func (s *seat) takeAllDeletions() error {
 	}
 	var erasures []apply.Tombstone
 	err := s.disk.EachTombstone(func(t apply.Tombstone) error {
-		if t.IsErasure() || s.mayKeepTraced(t) {
+		if t.IsErasure() || t.TracesAMessageFrom(s.disk.Cutoff().All) {
 			erasures = append(erasures, t)
 		}
 		return nil

@@ -56,7 +56,7 @@ func (s *seat) honour() error {
 		}
 		erasures, place = append(erasures, apply.ErasuresOutside(epoch, page)...), through
 		for _, t := range page {
-			if s.mayKeepTraced(t) && t.Message.ID().Epoch() != epoch {
+			if t.TracesAMessageFrom(s.disk.Cutoff().All) && t.Message.ID().Epoch() != epoch {
 				erasures = append(erasures, t)
 			}
 			mayEndValues = mayEndValues || (t.IsClearing() || t.IsErasure() || t.IsAlias()) && t.Message.ID().Epoch() != epoch
@@ -80,11 +80,6 @@ func (s *seat) honour() error {
 		s.host.config.Rebuilt(s.shard)
 	}
 	return nil
-}
-
-// mayKeepTraced reports whether a tombstone is the trace of a message that has not expired in this seat's copy.
-func (s *seat) mayKeepTraced(t apply.Tombstone) bool {
-	return t.TracesAMessage() && t.Stamp() >= s.disk.Cutoff().All
 }
 
 // redelete judges some tombstones by a copy that is current, with no retry of their messages left in the leader's log.

@@ -91,7 +91,7 @@ func (s *Shard) eraseCoveredAfter(ctx context.Context, place Place, cutoff expir
 		if err != nil || through == (Place{}) {
 			return err
 		}
-		traces := slices.DeleteFunc(slices.Clone(page), func(t apply.Tombstone) bool { return !t.TracesAMessage() || t.Stamp() < cutoff.All })
+		traces := slices.DeleteFunc(slices.Clone(page), func(t apply.Tombstone) bool { return !t.TracesAMessageFrom(cutoff.All) })
 		if err := s.AddErased(ctx, append(traces, unmet(epoch, page)...)); err != nil {
 			return err
 		}

@@ -127,7 +127,7 @@ func (p *sparePurge) forgetReached(cutoff expiry.Cutoff) error {
 			reaches := func(t apply.Tombstone) bool {
 				// A retry is later than its message, and a post that the force has postponed was earlier.
 				id := t.Message.ID()
-				return t.IsErasure() || t.IsClearing() && text.last == math.MaxUint64 || t.TracesAMessage() && id.Stamp() >= cutoff.All ||
+				return t.IsErasure() || t.IsClearing() && text.last == math.MaxUint64 || t.TracesAMessageFrom(cutoff.All) ||
 					!t.IsTrace() && (id.Stamp() <= text.last || id.Epoch() > p.copyEpoch && id.Seq() <= p.heads[t.Channel])
 			}
 			if text.first < cutoff.All || cutoff.Passes(p.purgedBy, text.first, text.last) || text.last > 0 && slices.ContainsFunc(page, reaches) {

@@ -29,7 +29,7 @@ func (u *unexpiredTraces) catchUp(set Deletions, cutoff chain.Stamp) error {
 	}
 	u.cutoff = cutoff
 	return set.eachAfter(&u.seen, func(t apply.Tombstone) {
-		if t.Stamp() >= cutoff {
+		if t.TracesAMessageFrom(cutoff) {
 			u.Add(t)
 		}
 	})
