@@ -9,8 +9,10 @@
 That one place compared the record's stamp with the bare cutoff, and did not ask whether the cutoff reaches the record's log.
 
 **Fix.** It asks `expiry.Cutoff.In`, as all other callers do. That also gives it the cutoffs of single prefixes, whose expired text it had
-kept.
+kept. Copies that are harmed already are [found and mended](../missing-values.md).
 
 **Cost.** One more read for each page that is copied.
 
 **Test.** `TestACopyThatHearsOfTheCutoffKeepsTheValuesFromBeforeIt`.
+For the mending: `TestAHarmedCopyBorrowsItsValuesAndReportsTheRestAsLost`, `TestNoValueCountsAsLostInASoundCopy`, `TestHarmedSeatsMendEachOthersValues`,
+`TestAValueThatSomeSeatsHaveWronglyTrimmedIsSavedAgain` and `TestAValueThatNoSeatHasIsLostUntilItIsWrittenAgain`.

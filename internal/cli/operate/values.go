@@ -10,13 +10,24 @@ import (
 func (s Survey) LostValues() []string {
 	return s.eachClearedSeat(func(name string, seat bridge.ShardStatus) string {
 		switch values := seat.Values; {
-		case values.Lost > 0:
+		case values.Lost > 0 && !values.AwaitsUpgrade:
 			return fmt.Sprintf("%s has lost %d values of shard %d, one of them in channel %q, and no bridge that answers has them: restore a backup "+
 				"on one of the shard's bridges, write those entries again, or clear them with `shardline erase --lost-values`", name, values.Lost, seat.Shard, values.FirstIn)
 		case values.Trimmed:
 			return fmt.Sprintf("%s has yet to save values of shard %d again that some copy has lost", name, seat.Shard)
 		}
 		return ""
+	})
+}
+
+// valuesAwaitingUpgrade is no fault, since the upgrade that mends them goes on only while the check passes.
+func (s Survey) valuesAwaitingUpgrade() []string {
+	return s.eachClearedSeat(func(name string, seat bridge.ShardStatus) string {
+		if !seat.Values.AwaitsUpgrade {
+			return ""
+		}
+		return fmt.Sprintf("%s lacks %d values of shard %d, and can borrow them once that shard's other bridges are upgraded: until then, move no seat and replace no disk",
+			name, seat.Values.Lost, seat.Shard)
 	})
 }
 

@@ -9,7 +9,7 @@ import (
 // Warnings lists what an operator should know, though it is no fault.
 func (s Survey) Warnings(m *netmap.Map) []string {
 	m = s.InForce(m)
-	return slices.Concat(Weaknesses(m), s.nearlyFull(m), s.weakNotes(), s.SlowSeats(), s.Doubtful(), s.siftingsAwaitingUpgrade())
+	return slices.Concat(Weaknesses(m), s.nearlyFull(m), s.weakNotes(), s.SlowSeats(), s.valuesAwaitingUpgrade(), s.Doubtful(), s.siftingsAwaitingUpgrade())
 }
 
 func (s Survey) weakNotes() (warnings []string) {

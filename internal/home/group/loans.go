@@ -108,6 +108,11 @@ func (l lenders) borrow(wanted []store.Post) []store.OldValue {
 	return slices.Concat(offers...)
 }
 
+// haveOldSeat reports whether a seat's release has kept it from lending.
+func (l lenders) haveOldSeat() bool {
+	return slices.ContainsFunc(l.all, func(one *lender) bool { return one.isSeat && errors.Is(one.failure, errCannotLend) })
+}
+
 // unreachedSeats fails if a seat may lend a value on a second try.
 func (l lenders) unreachedSeats() error { return l.failuresOfSeats(errCannotLend) }
 

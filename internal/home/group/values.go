@@ -68,7 +68,7 @@ func (s *seat) keepCheckingValues() {
 			continue
 		}
 		before, borrows := s.values.shownIn(status.Epoch), began.After(borrowAt)
-		found, err := s.checkValues(before.Unchecked, borrows)
+		found, err := s.checkValues(before, borrows)
 		if found.Trimmed = before.Trimmed && status.leads; err == nil && status.leads && began.After(compareAt) {
 			var failure error
 			if found.Trimmed, failure = s.saveTrimmed(status.Epoch); failure != nil || found.Trimmed {
@@ -90,21 +90,23 @@ func (s *seat) keepCheckingValues() {
 	}
 }
 
-// checkValues goes by what the index has found so far, unless it is to be thorough.
-func (s *seat) checkValues(thorough, borrows bool) (ValuesStatus, error) {
+// checkValues goes by what the index has found so far, once that has been through all the logs.
+func (s *seat) checkValues(before ValuesStatus, borrows bool) (ValuesStatus, error) {
 	lenders := s.openLenders(s.ctx)
 	defer lenders.close()
-	if thorough {
+	if before.Unchecked {
 		if err := s.disk.IndexAll(s.ctx); err != nil {
 			return ValuesStatus{}, err
 		}
 	}
-	return mendAllValues(s.ctx, s.disk, func(wanted []store.Post) []store.OldValue {
+	found, err := mendAllValues(s.ctx, s.disk, func(wanted []store.Post) []store.OldValue {
 		if !borrows {
 			return nil
 		}
 		return lenders.borrow(wanted)
 	})
+	found.AwaitsUpgrade = found.Lost > 0 && (lenders.haveOldSeat() || !borrows && before.AwaitsUpgrade)
+	return found, err
 }
 
 func mendAllValues(ctx context.Context, disk *store.Shard, borrow store.Borrow) (found ValuesStatus, _ error) {

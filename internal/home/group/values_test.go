@@ -2,14 +2,23 @@ package group
 
 import (
 	"bytes"
+	"context"
 	"fmt"
+	"log/slog"
+	"net"
 	"slices"
 	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/home/store"
+	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -130,5 +139,61 @@ func TestAnErasureClaimsOnlyTheTimeOfItsFirstStep(t *testing.T) {
 	})
 	if last.Done.ThroughMs >= meanwhile.Stamp().UnixMilli() || slices.ContainsFunc(leader.tombstones(), func(t apply.Tombstone) bool { return t.IsErasure() && t.Reaches(meanwhile) }) {
 		t.Error("the erasure covers a post that it has not deleted")
+	}
+}
+
+// follow runs a following backup from a seat until a condition holds after one of its rounds.
+func (c *cluster) follow(f *Follower, from *node, done func() bool) {
+	c.t.Helper()
+	ctx, cancel := context.WithTimeout(c.t.Context(), patience)
+	defer cancel()
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			if l, err := from.endpoint.Accept(ctx, conn); err == nil {
+				from.host.Load().ServeFollower(l, "backup", func() *wire.Problem { return nil }, func() {})
+			}
+		}
+	}()
+	endpoint, reached := must(link.NewEndpoint(identity.Generate(), nil)), false
+	c.await("the backup to get there", func() bool {
+		if l, err := endpoint.Dial(ctx, listener.Addr().String(), identity.Of(from.key)); err == nil {
+			defer l.Close()
+			_ = f.Follow(ctx, l, 0, func(time.Time) {
+				if reached = done(); reached {
+					cancel()
+				}
+			})
+		}
+		return reached
+	})
+}
+
+func TestAHarmedFollowingBackupGetsItsValuesBack(t *testing.T) {
+	t.Parallel()
+	for name, trims := range map[string]bool{"erased": false, "trimmed too": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startLongAgo(t, 3)
+			id := c.setMood("ada", "calm")
+			if trims {
+				c.passWeeks(0)
+			}
+			folder := must(store.LockFollowing(vfs.Default, t.TempDir()))
+			defer folder.Close()
+			f := must(OpenFollower(FollowerConfig{Folder: folder, Map: func() *netmap.Map { return c.netmap }, Logger: slog.New(slog.DiscardHandler)}))
+			defer f.Close()
+			disk, from := f.copies[0].disk, c.followers(c.awaitLeader())[0]
+			hasValue := func() bool {
+				write := must(disk.Find(apply.Name{Channel: clubLog, ID: must(disk.Head(clubLog)).ID}))
+				return write != nil && !write.Erased()
+			}
+			c.follow(f, from, hasValue)
+			if c.harmCopy(disk, id, trims); hasValue() {
+				t.Fatal("the backup has come to no harm")
+			}
+			c.follow(f, from, hasValue)
+		})
 	}
 }

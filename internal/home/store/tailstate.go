@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"errors"
 
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/keyed"
@@ -16,7 +17,12 @@ func (v tailView) changeIn(log string, record chain.Record) (chain.Record, error
 		return v.clearingBy(log, record)
 	}
 	slot, isWrite := keyed.SlotOfRecord(record)
-	if !isWrite || record.Erased() {
+	if !isWrite {
+		return nil, nil
+	} else if record.Erased() {
+		if err := v.checkNoneMissing(log, v.shard.missingKey(log, slot)); !errors.Is(err, errValueEnded) {
+			return nil, err
+		}
 		return nil, nil
 	}
 	write, garbled := keyed.Parse(string(record.Key()), record.Payload())

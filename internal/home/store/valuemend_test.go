@@ -65,6 +65,10 @@ func TestAHarmedCopyBorrowsItsValuesAndReportsTheRestAsLost(t *testing.T) {
 	if _, err := harmed.ListEntries(t.Context(), &wire.Tail{State: &wire.EntryFilter{}, Listing: &wire.Listing{}}); !errors.Is(err, ErrValueMissing) {
 		t.Errorf("an export of the entries gave %v", err)
 	}
+	harmed.tails.restart(0, harmed.progress)
+	if _, err := harmed.Tail(t.Context(), 0, &wire.Tail{State: &wire.EntryFilter{}, After: &wire.TailPlace{}, Bytes: 1 << 20}); !errors.Is(err, ErrValueMissing) {
+		t.Errorf("a tail of the entries gave %v", err)
+	}
 	w.leader.harm(ids[1])
 	if lost := harmed.mendValues(t, w.leader.lender()); len(lost) != 1 || lost[0].ID != ids[1] {
 		t.Errorf("after a loan these count as lost: %v", lost)

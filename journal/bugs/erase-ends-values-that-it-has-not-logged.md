@@ -1,0 +1,14 @@
+# A seat that lagged during `shardline erase` erased values whose deletions were never logged
+
+**Found by** two model-run testers. A leader was cut off for 22 s in an erasure, and then led again. The command succeeded, and the other two
+bridges went on serving the user's state. In another run, one bridge lost entries that had been written during the erasure.
+
+**Cause.** An erasure is noted before its deletions. A lagging seat took the note as the end of every value that it reached, and a leader took an erased value for a deleted one.
+
+**Fix.** In a seat or a former seat, an erasure of its own epoch ends nothing, as was already so for posts. Each logged deletion of a value adds a clearing instead,
+which reaches the earlier values that such a copy has. The command skips a value only if the index has a later record for it.
+If 0.9.0 has left one seat without such a value, that seat has the leader log the deletion.
+
+**Cost.** One more lasting tombstone for each erased entry, and an erasure waits for the index of the logs that its user wrote to.
+
+**Tests.** `TestAnUnfinishedErasureEndsOnlyTheValuesWhoseDeletionsAreLogged`, `TestAnErasureDeletesAValueThatItsLeaderHasOnlyErasedInPlace`.
