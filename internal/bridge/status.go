@@ -55,6 +55,8 @@ type Status struct {
 	Stranded map[uint32]stranded.State `json:"stranded,omitzero"`
 	// ErasesAgain is set from 0.9.0 on. An older bridge cannot be given the posts that an erasure has covered.
 	ErasesAgain bool `json:"erases_again,omitempty"`
+	// LendsValues is unset in releases up to 0.9.0, from which no seat can borrow a value of state that it has lost.
+	LendsValues bool `json:"lends_values,omitempty"`
 	// Marks says how far it knows each shard of the network to have committed.
 	Marks []marks.Mark `json:"marks"`
 	// Healing is of the whole network.
@@ -93,7 +95,7 @@ func (b *Bridge) Status(channel string) Status {
 	status.DiskLow, status.RolledBack, status.Kept = b.host.DiskLow(), b.marks.rollbacks.provenIn(m), b.host.Kept()
 	status.LostMap, status.NotesWeakness = b.maps.lostMap(), b.maps.notesWeakness()
 	status.Marks, status.Disk, status.Damaged = b.marks.book.All(), b.host.DiskID(), b.host.HoldsDamaged()
-	status.Healing = b.healing.status()
+	status.Healing, status.LendsValues = b.healing.status(), true
 	status.WebProblem, status.Twins, status.ErasesAgain = b.config.WebProblem(), b.twins.hosts(m), true
 	if channel != "" {
 		head, _, _ := b.host.Head(channel)

@@ -147,7 +147,7 @@ func TestOnlyAValueThatIsStillTheLatestIsSavedAgain(t *testing.T) {
 	c.write("cy", keyed.Write{Name: "mood", Clears: true})
 	c.erase("eve")
 	c.await("a value to be saved again", func() bool {
-		c.awaitLeader().host.Load().seat(0).renew(old)
+		c.awaitLeader().host.Load().seat(0).saveAgain(old, true)
 		return must(first.Head(log)).ID.Seq() > 7
 	})
 	c.wantState("mood/ada=old mood/bob=new", c.nodes...)

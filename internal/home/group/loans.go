@@ -108,12 +108,10 @@ func (l lenders) borrow(wanted []store.Post) []store.OldValue {
 	return slices.Concat(offers...)
 }
 
-// haveOldSeat reports whether a seat's release has kept it from lending.
-func (l lenders) haveOldSeat() bool {
-	return slices.ContainsFunc(l.all, func(one *lender) bool { return one.isSeat && errors.Is(one.failure, errCannotLend) })
-}
+// unheardSeats fails if a seat may have a value that it has not lent.
+func (l lenders) unheardSeats() error { return l.failuresOfSeats(nil) }
 
-// unreachedSeats fails if a seat may lend a value on a second try.
+// unreachedSeats is unheardSeats, but for those that would lend nothing on a second try either.
 func (l lenders) unreachedSeats() error { return l.failuresOfSeats(errCannotLend) }
 
 func (l lenders) failuresOfSeats(except error) (failures error) {

@@ -4,11 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"sync"
 	"time"
 
-	"github.com/shardline/shardline/internal/home/admit"
-	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/home/store"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/feature"
@@ -85,7 +82,7 @@ func (s *seat) trimState() error {
 	for from := []byte(nil); s.ctx.Err() == nil && s.status().Cleared; {
 		old, next, err := s.disk.TrimState(from)
 		if len(old) > 0 && s.status().leads {
-			s.renew(old)
+			s.saveAgain(old, true)
 			rest(s.ctx, time.Duration(len(old))*renewRest)
 		}
 		if from = next; err != nil || next == nil {
@@ -93,27 +90,6 @@ func (s *seat) trimState() error {
 		}
 	}
 	return nil
-}
-
-// renew makes one attempt to save each value again, and waits for the answers. The next pass meets those that have failed.
-func (s *seat) renew(values []store.OldValue) {
-	now, problem := s.await(s.ctx, 0, confirmTime)
-	if problem != nil {
-		return
-	}
-	var unanswered sync.WaitGroup
-	for _, old := range values {
-		again, _ := apply.Judge{Tombstones: s.disk.Tombstones}.SendAgain(old.Log, old.Record)
-		if again == nil {
-			continue
-		}
-		again.ExpiresMs = now.groupMs + eraseLife.Milliseconds()
-		request := admit.Request{Send: &wire.Send{Content: again, Epoch: now.Epoch}, Paid: true, Renews: true, Done: func(*wire.Ack) { unanswered.Done() }}
-		if unanswered.Add(1); !s.request(request) {
-			unanswered.Done()
-		}
-	}
-	unanswered.Wait()
 }
 
 // tendState does for a backup's copies what their seats do.

@@ -158,8 +158,6 @@ type ValuesStatus struct {
 	// Lost counts those that it lacks and has found in no other copy, and FirstIn names the channel of one.
 	Lost    int    `json:"lost,omitempty"`
 	FirstIn string `json:"first_in,omitempty"`
-	// AwaitsUpgrade is set if another seat, whose release lends no values, may have them.
-	AwaitsUpgrade bool `json:"awaits_upgrade,omitempty"`
 	// Trimmed is set on a leader that has yet to save some values again which a seat has wrongly trimmed.
 	Trimmed bool `json:"trimmed,omitempty"`
 }

@@ -53,60 +53,61 @@ func (c *valueCheck) show(epoch uint32, found ValuesStatus, checked bool) {
 }
 
 func (s *seat) keepCheckingValues() {
-	var borrowAt, compareAt time.Time
+	var turns valueTurns
 	for pause := valuesRest; ; {
 		select {
 		case <-s.ctx.Done():
 			return
 		case <-s.values.due:
-			borrowAt, compareAt = time.Time{}, time.Time{}
+			turns = valueTurns{}
 		case <-time.After(pause):
 		}
 		began, status := time.Now(), s.status()
 		if !status.Cleared || status.Copying {
 			s.values.show(status.Epoch, ValuesStatus{}, false)
-			continue
-		}
-		before, borrows := s.values.shownIn(status.Epoch), began.After(borrowAt)
-		found, err := s.checkValues(before, borrows)
-		if found.Trimmed = before.Trimmed && status.leads; err == nil && status.leads && began.After(compareAt) {
-			var failure error
-			if found.Trimmed, failure = s.saveTrimmed(status.Epoch); failure != nil || found.Trimmed {
-				s.logger.Debug("could not compare the trims of both other seats", "error", failure)
-				compareAt = began.Add(compareRetry)
-			} else {
-				compareAt = began.Add(scrubRest)
-			}
-		}
-		if pause = max(valuesRest, min(valuesRests*time.Since(began), borrowRest)); err != nil {
+		} else if err := s.checkValues(status, &turns); err != nil {
 			s.logger.Debug("could not check the values of the state", "error", err)
-			continue
 		}
-		if found.Lost > 0 && borrows {
-			s.logger.Error("values of the state are lost, and reads that need them fail", "count", found.Lost, "first_in", found.FirstIn)
-			borrowAt = began.Add(borrowRest)
-		}
-		s.values.show(status.Epoch, found, true)
+		pause = max(valuesRest, min(valuesRests*time.Since(began), borrowRest))
 	}
 }
 
-// checkValues goes by what the index has found so far, once that has been through all the logs.
-func (s *seat) checkValues(before ValuesStatus, borrows bool) (ValuesStatus, error) {
-	lenders := s.openLenders(s.ctx)
-	defer lenders.close()
+// valueTurns says when the seat next asks other bridges.
+type valueTurns struct{ borrowAt, compareAt time.Time }
+
+func (s *seat) checkValues(status Status, turns *valueTurns) error {
+	before, now := s.values.shownIn(status.Epoch), time.Now()
 	if before.Unchecked {
 		if err := s.disk.IndexAll(s.ctx); err != nil {
-			return ValuesStatus{}, err
+			return err
 		}
 	}
+	lenders := s.openLenders(s.ctx)
+	defer lenders.close()
+	borrows := now.After(turns.borrowAt)
 	found, err := mendAllValues(s.ctx, s.disk, func(wanted []store.Post) []store.OldValue {
 		if !borrows {
 			return nil
 		}
 		return lenders.borrow(wanted)
 	})
-	found.AwaitsUpgrade = found.Lost > 0 && (lenders.haveOldSeat() || !borrows && before.AwaitsUpgrade)
-	return found, err
+	if err != nil {
+		return err
+	}
+	if found.Lost > 0 && borrows && lenders.unheardSeats() == nil {
+		turns.borrowAt = now.Add(borrowRest)
+	}
+	if found.Lost > before.Lost {
+		s.logger.Error("values of the state are lost, and reads that need them fail", "count", found.Lost, "first_in", found.FirstIn)
+	}
+	if found.Trimmed = before.Trimmed && status.leads; status.leads && now.After(turns.compareAt) {
+		turns.compareAt = now.Add(scrubRest)
+		if found.Trimmed, err = s.saveTrimmed(status.Epoch); err != nil || found.Trimmed {
+			turns.compareAt = now.Add(compareRetry)
+		}
+	}
+	s.values.show(status.Epoch, found, true)
+	return err
 }
 
 func mendAllValues(ctx context.Context, disk *store.Shard, borrow store.Borrow) (found ValuesStatus, _ error) {
@@ -197,7 +198,7 @@ func (s *seat) saveTrimmed(epoch uint32) (left bool, _ error) {
 		}
 		return err
 	})
-	return left, cmp.Or(err, lenders.unreachedSeats())
+	return left, cmp.Or(err, lenders.unheardSeats())
 }
 
 // saveAgain makes one attempt at each, and waits for the answers. With renews, this seat's index must have them as current.

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -88,6 +89,13 @@ func TestAValueThatNoSeatHasIsLostUntilItIsWrittenAgain(t *testing.T) {
 	c.start(c.nodes...)
 	c.awaitCleared(c.nodes...)
 	c.awaitValues(ValuesStatus{Lost: 1, FirstIn: "club"}, c.nodes...)
+	c.await("a read to say that the value is lost", func() bool {
+		page, problem := c.nodes[0].host.Load().State(t.Context(), &wire.StateQuery{Channel: "club"})
+		if problem == nil {
+			t.Fatalf("a read gave %v", page)
+		}
+		return strings.Contains(problem.Detail, store.ErrValueMissing.Error())
+	})
 	c.set("ada", "mood", "glad")
 	c.awaitValues(ValuesStatus{}, c.nodes...)
 	c.wantState("mood/ada=glad", c.nodes...)

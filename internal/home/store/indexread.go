@@ -117,7 +117,7 @@ func (s *Shard) statePage(ctx context.Context, seq uint64, request *wire.Fetch, 
 
 // indexed returns the last record of a log that this epoch's index has.
 func (v *View) indexed(log string) (chain.ID, error) {
-	if root, err := v.shard.readRoot(v.moment); err != nil || root.Epoch != v.Epoch {
+	if root, err := v.shard.readRoot(v.moment); err != nil || root.Generation == 0 || root.Epoch != v.Epoch {
 		return chain.ID{}, err
 	}
 	return v.shard.indexedThrough(v.moment, log)
@@ -218,7 +218,14 @@ func (r *stateRead) entries() error {
 // entriesAbout goes through the names. A page ends at an entry's key, which for the shared entry is that of its name.
 func (r *stateRead) entriesAbout(about chain.ID) error {
 	s, first := r.shard, entry{log: r.log, about: about, name: r.query.Prefix}
-	upper := pastNames(s.countKey(first))
+	upper, covered := pastNames(s.countKey(first)), s.missingAboutKey(r.log, about)
+	if !r.query.Count && !r.query.Author && keyed.NamesOwner(r.query) {
+		covered = appendName(covered, r.query.User)
+	}
+	// A missing value has lost its name too, so no prefix rules it out.
+	if err := r.checkNoneMissing(r.log, covered); err != nil {
+		return err
+	}
 	if bytes.Compare(r.query.From, s.entryKey(first)) > 0 {
 		from, err := parseEntryKey(r.query.From)
 		if err != nil || bytes.Compare(s.countKey(from), upper) >= 0 || from.log != r.log || from.about.Stamp() != about.Stamp() {
@@ -337,6 +344,9 @@ func (r *stateRead) aboutBytes(about chain.ID) []byte {
 // changes adds each entry that has changed after the query's cursor, as it is now, and its name's count.
 func (r *stateRead) changes(indexed chain.ID) error {
 	s, after, lost := r.shard, chain.IDFromBytes(r.query.After).Seq(), false
+	if err := r.checkNoneMissing(r.log, s.logRowKey(rowMissing, r.log)); err != nil {
+		return err
+	}
 	told := toldChanges{map[entry]*wire.StateEntry{}, map[entry]*wire.StateCount{}, map[chain.ID]fate{}}
 	err := s.store.scan(r.moment, s.changeKey(r.log, after+1), s.changeKey(r.log, pastLastSeq), func(key, value []byte) (bool, error) {
 		seq := decodeCount(key[len(key)-8:])

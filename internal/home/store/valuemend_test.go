@@ -85,6 +85,24 @@ func TestAHarmedCopyBorrowsItsValuesAndReportsTheRestAsLost(t *testing.T) {
 	}
 }
 
+func TestOnlyTheReadsThatWouldLeaveAMissingValueOutFail(t *testing.T) {
+	t.Parallel()
+	s := worldWithoutRetention(t, 0).leader
+	post := s.send("ada", &wire.Content{Channel: "club", Key: "a"}).ID
+	s.write("bob", keyed.Write{Name: "n"})
+	_, cursor, _ := s.readAll(&wire.StateQuery{})
+	s.harm(s.write("ada", keyed.Write{Name: "n"}).ID)
+	for query, fails := range map[*wire.StateQuery]bool{
+		{}: true, {User: "ada"}: true, {User: "bob", Count: true}: true, {After: cursor}: true,
+		{User: "bob"}: false, {About: [][]byte{post[:]}}: false,
+	} {
+		query.Channel = "club"
+		if _, err := s.State(t.Context(), query); errors.Is(err, ErrValueMissing) != fails || err != nil && !fails {
+			t.Errorf("the query %v gave %v", query, err)
+		}
+	}
+}
+
 func TestTheIndexOfFormat11IsBuiltAfresh(t *testing.T) {
 	t.Parallel()
 	s := worldWithoutRetention(t, 0).leader
@@ -94,8 +112,8 @@ func TestTheIndexOfFormat11IsBuiltAfresh(t *testing.T) {
 		const rootBytes11 = 37
 		return errors.Join(s.eraseStored(batch, clubLog, id), batch.Set(s.setKey(kindIndex), must(s.readRoot(s.store.db)).encode()[:rootBytes11], nil))
 	}))
-	if lost := s.mendValues(t, noLender); len(lost) != 1 {
-		t.Errorf("these count as lost: %v", lost)
+	if _, err := s.State(t.Context(), &wire.StateQuery{Channel: "club", Count: true}); !errors.Is(err, ErrValueMissing) {
+		t.Errorf("a count gave %v", err)
 	}
 }
 
