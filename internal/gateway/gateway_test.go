@@ -273,10 +273,10 @@ func TestAUsersLimitsDoNotMultiplyWithTheGateways(t *testing.T) {
 	const places, count = 6, 4
 	onNetwork(t, testnet.Config{Limits: func(l *netmap.Limits) { l.UserPlaces = places }}, func(t *testing.T, network *testnet.Network) {
 		gateways := network.StartGateways(t, network.Enrol(t, ""), count)
-		var typists []*phone
+		var typists, many []*phone
 		for _, g := range gateways {
 			for range places {
-				newDevice(t, network, "many").dial(g, &wire.Hello{Role: wire.Role_ROLE_PRIMARY, Urgent: true})
+				many = append(many, newDevice(t, network, "many").dial(g, &wire.Hello{Role: wire.Role_ROLE_PRIMARY, Urgent: true}))
 			}
 			typists = append(typists, newDevice(t, network, "typist").attach(g))
 		}
@@ -288,6 +288,7 @@ func TestAUsersLimitsDoNotMultiplyWithTheGateways(t *testing.T) {
 					taken++
 				}
 			}
+			many[turn%len(many)].Send(new(wire.Ping))
 			time.Sleep(60 * time.Millisecond)
 		}
 		// One bridge would take a burst of 50 and 5 a second for those 30 s. Each gateway asks for 10 a second, and its answers can be two reports behind.
@@ -300,6 +301,30 @@ func TestAUsersLimitsDoNotMultiplyWithTheGateways(t *testing.T) {
 		}
 		if held > places || held == 0 {
 			t.Errorf("the user holds %d places", held)
+		}
+	})
+}
+
+func TestTheLinksThatMovedDevicesHaveLeftCostNoLiveDeviceItsPlace(t *testing.T) {
+	const places = 3
+	onNetwork(t, testnet.Config{Limits: func(l *netmap.Limits) { l.UserPlaces = places }}, func(t *testing.T, network *testnet.Network) {
+		gateways := network.StartGateways(t, network.Enrol(t, ""), places+1)
+		var live []*phone
+		for _, g := range gateways[:places] {
+			live = append(live, newDevice(t, network, "ada").attach(g))
+		}
+		time.Sleep(3 * time.Second)
+		for i, left := range live[1:] {
+			left.Send(new(wire.Ping))
+			live[1+i] = left.dial(gateways[places], &wire.Hello{Role: wire.Role_ROLE_PRIMARY, Urgent: true})
+		}
+		for range 30 {
+			time.Sleep(time.Second)
+			for i, p := range live {
+				if p.Send(new(wire.Ping)); slices.ContainsFunc(p.received(), func(frame *wire.Frame) bool { return frame.GetGoodbye() != nil }) {
+					t.Fatalf("device %d has been sent away", i)
+				}
+			}
 		}
 	})
 }

@@ -16,8 +16,9 @@ const (
 	RestateEvery = 10 * time.Second
 	// reporterSilence voids a gateway's places, since its peers have gone to others by then.
 	reporterSilence = 5 * ReportEvery / 2
-	// ShedAfter is how long a user must have too many places before it loses any. A failover counts some twice until then.
-	ShedAfter = reporterSilence + 3*ReportEvery/2
+	// ShedAfter is how long a user must have too many places before a live device loses one. A device that has failed over
+	// or moved counts twice until its old link has missed a ping, and that has been reported.
+	ShedAfter = wire.PingEvery + 2*wire.BeatEvery + 4*ReportEvery
 	// longestDebt bounds how long a user waits for a budget.
 	longestDebt = 10 * time.Minute
 	maxAccounts = 1 << 20

@@ -2,6 +2,7 @@ package roster
 
 import (
 	"slices"
+	"time"
 
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -154,13 +155,17 @@ func (r *Roster) PlacesByUser() map[string]int { return r.headcounts.of(OwnGroup
 
 // ShedPlaces sends some of a user's devices away from a gateway.
 func (r *Roster) ShedPlaces(user string, places int) {
-	var held []*member
-	for peer := range r.wheel.all {
-		if peer.primary && peer.user == user && len(held) < places {
-			held = append(held, peer)
-		}
-	}
-	for _, peer := range held {
+	r.shed(user, places, func(*member) bool { return true })
+}
+
+// ShedSilent is ShedPlaces for links that have missed a ping, as those do that a device has left by moving.
+func (r *Roster) ShedSilent(now time.Duration, user string, places int) {
+	r.shed(user, places, func(peer *member) bool { return !peer.answering(now) })
+}
+
+func (r *Roster) shed(user string, places int, may func(*member) bool) {
+	held := slices.DeleteFunc(slices.Clone(r.admission.attendance.byUser[user]), func(peer *member) bool { return !peer.primary || !may(peer) })
+	for _, peer := range held[:min(max(places, 0), len(held))] {
 		r.admission.dismiss(peer, errUserFull())
 	}
 }

@@ -128,6 +128,7 @@ func (m *meter) hear(now time.Duration, answer *wire.Usage) {
 			budget.SetLimit(rate.Limit(limits.Rates[kind]))
 			drain(budget, *fleet.Budget(kind).In(total))
 		}
+		m.server.Roster.ShedSilent(now, user, m.server.Roster.PlacesByUser()[user]+int(total.Places)-limits.Places)
 		if surplus := m.surplus(now, user, int(total.Places), limits.Places); surplus > 0 {
 			m.server.Roster.ShedPlaces(user, surplus)
 		}
