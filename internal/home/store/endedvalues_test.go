@@ -153,3 +153,24 @@ func TestTheRepeatOfAWriteIsKnownByAnyIDOfItsMessage(t *testing.T) {
 		}
 	}
 }
+
+func TestAReadFindsTheEntriesOfARecoveredMessageByItsFirstID(t *testing.T) {
+	t.Parallel()
+	s := &stateSeat{seat: open(t, vfs.NewMem(), "/data"), level: 2}
+	s.found(1)
+	message := s.strandedAt(0, "k")
+	first, present := message.ID(), s.saveAgain(message).ID()
+	s.write("ada", keyed.Write{Name: "edit", About: first, Value: []byte("text")})
+	for _, asked := range [][]chain.ID{{first}, {present}, {first, present}, {present, first}} {
+		query, named := &wire.StateQuery{}, present
+		for _, id := range asked {
+			query.About = append(query.About, id[:])
+		}
+		if len(asked) == 1 {
+			named = asked[0]
+		}
+		if read, _, _ := s.readAll(query); len(read) != 1 || read[entry{about: named, name: "edit", owner: "ada"}] != "text" {
+			t.Errorf("a read about %v gave %v", asked, read)
+		}
+	}
+}

@@ -148,7 +148,7 @@ type stateRead struct {
 	rows, bytes int
 	mostBytes   int
 	authors     map[chain.ID]string
-	// asked has the query's own ID for each message that an import has renamed.
+	// asked has the query's own ID for each message, which a force or an import may have renamed.
 	asked map[chain.ID]chain.ID
 }
 
@@ -192,19 +192,9 @@ func (r *stateRead) full() bool {
 }
 
 func (r *stateRead) entries() error {
-	messages := []chain.ID{{}}
-	if len(r.query.About) > 0 {
-		messages = messages[:0]
-		for _, raw := range r.query.About {
-			asked := chain.IDFromBytes(raw)
-			about, err := r.importedAs(r.query.Channel, asked)
-			if err != nil {
-				return err
-			}
-			if messages = append(messages, about); about != asked {
-				r.asked[about] = asked
-			}
-		}
+	messages, err := r.askedMessages()
+	if err != nil {
+		return err
 	}
 	slices.SortFunc(messages, chain.ID.Compare)
 	for _, about := range slices.CompactFunc(messages, func(a, b chain.ID) bool { return a.Stamp() == b.Stamp() && a.Seq() == b.Seq() }) {
@@ -213,6 +203,28 @@ func (r *stateRead) entries() error {
 		}
 	}
 	return nil
+}
+
+// askedMessages returns their present IDs, as a write would find them. The answer names each as the query does,
+// and by its present ID if the query has both.
+func (r *stateRead) askedMessages() (messages []chain.ID, _ error) {
+	if len(r.query.About) == 0 {
+		return []chain.ID{{}}, nil
+	}
+	for _, raw := range r.query.About {
+		asked := chain.IDFromBytes(raw)
+		about, err := r.importedAs(r.query.Channel, asked)
+		if err == nil && (r.Epoch > 0 || r.Progress.Import != nil) {
+			about, err = r.presentID(r.log, about)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if messages = append(messages, about); r.asked[about] != about {
+			r.asked[about] = asked
+		}
+	}
+	return messages, nil
 }
 
 // entriesAbout goes through the names. A page ends at an entry's key, which for the shared entry is that of its name.
