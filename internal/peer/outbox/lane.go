@@ -70,7 +70,26 @@ func (l *lane) behind(now time.Duration) *wire.Behind {
 		before := l.queue[l.sent-1].Content
 		return &wire.Behind{Key: before.Key, Salt: before.Salt}
 	}
-	return l.home.ghosts.ahead(now, l.queue[0].Content)
+	ahead := l.home.ghosts.ahead(now, l.queue[0].Content)
+	if twin, ok := l.twin(l.home.order.user); ok && l.state {
+		if g := l.home.ghosts[twin]; now < g.forgetAt && g.last.GetLapsesMs() > ahead.GetLapsesMs() {
+			return g.last
+		}
+	}
+	return ahead
+}
+
+// twin returns the other key of the peer's own sends, which may or may not name its user.
+func (k LaneKey) twin(ownUser string) (_ LaneKey, ok bool) {
+	switch k.user {
+	case "":
+		k.user = ownUser
+	case ownUser:
+		k.user = ""
+	default:
+		return k, false
+	}
+	return k, ownUser != ""
 }
 
 // rest starts a lane again a little later, for a problem that is its channel's alone.

@@ -155,6 +155,19 @@ func TestAWriteThatNamesThePeersOwnUserWaitsForAnEarlierOneThatDoesNot(t *testin
 	}
 }
 
+func TestAWriteThatNamesThePeersOwnUserGoesBehindAnUnknownOneThatDoesNot(t *testing.T) {
+	r, named := newWritingRig(), contentOfWrite("mood", "second")
+	for outcome := r.write("first"); *outcome == nil; {
+		r.pass(time.Millisecond)
+	}
+	lost := r.sent[len(r.sent)-1].Content
+	named.ActFor(r.User())
+	r.Add(r.now, &Send{Content: named, Done: func(*wire.Ack) {}})
+	if next := r.sent[len(r.sent)-1].Content; next.Key != named.Key || next.Behind.GetKey() != lost.Key || next.Behind.GetLapsesMs() < lost.ExpiresMs {
+		t.Errorf("after %v came %v", lost, next)
+	}
+}
+
 func TestARepeatWaitsForALaterWriteWithinItsOwnTime(t *testing.T) {
 	r := newWritingRig()
 	r.write("first")

@@ -1,10 +1,14 @@
-import { afterAll, beforeAll, expect, test } from "vitest";
+import { afterAll, beforeAll, expect, onTestFinished, test, vi } from "vitest";
 import { WebSocket } from "ws";
 import type { Socket } from "../src/connection/link.js";
 import { Code, type Send } from "../src/gen/wire_pb.js";
 import { type Client, MemoryStorage, type Post } from "../src/index.js";
 import { encodeFrame, FrameReader, type Outgoing } from "../src/protocol/frames.js";
 import { msSinceSalt, Salts } from "../src/protocol/salts.js";
+import { draftKey } from "../src/sending/drafts.js";
+import { Entry } from "../src/sending/post.js";
+import { Riders } from "../src/sending/riders.js";
+import { WriteOrder } from "../src/state/order.js";
 import { encodeWrite } from "../src/state/write.js";
 import { Deferred } from "../src/util/deferred.js";
 import { Network } from "./support/network.js";
@@ -202,6 +206,28 @@ test("naming its own user does not change a write's place", async () => {
   bot.connect();
   await Promise.all(writes.map(({ saved }) => saved));
   expect(await moodIn("own")).toBe("200");
+});
+
+test("a write that names the client's own user waits until an attempt of one that does not has lapsed", () => {
+  vi.useFakeTimers({ toFake: ["performance"] });
+  onTestFinished(() => void vi.useRealTimers());
+  const order = new WriteOrder(new Riders(), () => "bot");
+  const [lost, named, others] = [undefined, "bot", "ada"].map((as, i) => {
+    const write = encodeWrite({ name: "mood", shared: false }, `${i}`);
+    return new Entry(
+      draftKey(i + 1),
+      { channel: "club", ...write, keyed: true, as, salt: new Uint8Array(16) },
+      {} as never,
+    );
+  }) as [Entry, Entry, Entry];
+  order.begin(lost, false);
+  order.attempt(lost);
+  order.end(lost, { maybeSaved: true, keyUsed: false });
+  for (const entry of [named, others]) order.begin(entry, false);
+  vi.advanceTimersByTime(28_000);
+  expect([order.holds(named), order.holds(others)]).toEqual([true, false]);
+  vi.advanceTimersByTime(2000);
+  expect(order.holds(named)).toBe(false);
 });
 
 test("a write's `key` repeats it, from any device", async () => {

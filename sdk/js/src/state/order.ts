@@ -16,6 +16,8 @@ const MAX_KNOWN = 10_000;
 /** A repeat names up to so many later writes, each with up to so many salts. */
 const MAX_LATER = 128;
 const MAX_SALTS = 8;
+/** A home lets no attempt live longer. */
+const LAPSE_MS = 30_000;
 
 /** What is known of the writes to one entry. */
 interface Book {
@@ -61,6 +63,8 @@ export class WriteOrder {
   private readonly tries = new Map<Entry, Try>();
   /** How many of those name each user. */
   private readonly acting = new Map<string | undefined, number>();
+  /** Until when a failed write of the client's own user can be saved, if it has named that user and if not. */
+  private readonly lapses = { named: -Infinity, unnamed: -Infinity };
   private readonly rows: OrderRows;
 
   constructor(
@@ -113,6 +117,8 @@ export class WriteOrder {
    */
   holds(entry: Entry): boolean {
     const made = this.tries.get(entry);
+    const twinLapses = made && this.isOwn(entry) ? this.lapses[entry.as ? "unnamed" : "named"] : -Infinity;
+    if (performance.now() < twinLapses) return true;
     const hasTwoLanes = this.acting.has(undefined) && this.acting.has(this.ownUser() ?? "");
     if (!made || (made.serial === made.write.number && !hasTwoLanes)) return false;
     for (const book of this.booksOf(entry)) {
@@ -158,6 +164,8 @@ export class WriteOrder {
       write.salts = write.anySalt ? [] : [...write.salts, ...attempted];
       if (write.number >= (book.saved?.number ?? 0)) book.maybeSaved.add(write);
     }
+    if (inDoubt && !ending.receipt && this.isOwn(entry))
+      this.lapses[entry.as ? "named" : "unnamed"] = performance.now() + LAPSE_MS;
     const books = saved ? this.booksOf(entry) : [];
     for (const each of books) if (ending.receipt) this.noteSaved(each, write.number, ending.receipt);
     this.store(book, write);
@@ -205,6 +213,10 @@ export class WriteOrder {
     book.maybeSaved.delete(oldest);
     this.unstore(book, oldest);
     if (book.writes.size === 0) this.books.delete(oldest.entry);
+  }
+
+  private isOwn({ as }: Entry): boolean {
+    return as === undefined || as === this.ownUser();
   }
 
   private count({ as }: Entry, change: number): void {
