@@ -84,6 +84,7 @@ func (o *Outbox) run(l lane, news <-chan struct{}) {
 func (o *Outbox) sleep(span time.Duration) {
 	select {
 	case <-time.After(span):
+		o.peer.node.AwaitWake()
 	case <-o.closed:
 	}
 }

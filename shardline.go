@@ -116,6 +116,7 @@ func Open(ctx context.Context, options Options) (*Peer, error) {
 		}
 		return nil, errors.Join(err, p.folder.Close())
 	}
+	underway.Tell(ctx, p.node)
 	if underway.Tell(ctx, p); options.NoWait {
 		return p, nil
 	}

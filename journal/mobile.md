@@ -13,12 +13,25 @@ iterator, map, function, unsigned number or slice other than of bytes.
 
 ## Resting and changing networks
 
-The client closes the peer to rest or to leave a network, and opens another to return. The other way was to teach the
-peer to pause. Its uplink, grants, downloads and outbox each have timers, and one that was missed would wake the radio.
-Closing leaves none, and a return then takes the path of a start, which the pass and the token already make short.
+One peer lasts as long as the client. To rest, it drops its links, its uplink forgets the path, and its hub stops the one
+timer on which all cores depend. The outbox's lanes wait for its waking. A change of network is the same, without the pause.
+Watches stay open and unread, and are kept from the links that a call makes in the background. Subscriptions, followers
+and listeners are closed there, since a cursor says all that they need.
 
-What must outlast a peer is small: each subscription's position, each follower's cursor, each watch's channels and
-marks, and the last grant. A call that a change of network interrupts is repeated under the same send key.
+At first the client closed its peer and opened another, so that no timer could be missed. We thought that little had to
+outlast a peer. A model-run tester [showed otherwise](bugs/mobile-forgets-with-each-peer.md): the order of writes, their
+deadlines, a watch's markers and stalls, and the folder's lock were all lost. Copying each into the client was begun and dropped.
+
+## Where a subscription starts
+
+`subscribe` cannot wait for the network, so "now" must be a time. Messages have no time of saving, only their stamps.
+
+| option | why, or why not |
+| --- | --- |
+| The head that the first answer has | It misses all that is saved until the phone connects. |
+| The network's time at the call | It misses the posts that are being saved just then. |
+| **15 s before that, as for a stalled channel in Go** | Chosen. It also brings the messages of those 15 s. |
+| The same, and the home moves it back past any change of leader | Built and dropped, except after `stalled`. In an idle shard such a gap spans the whole silence, so old messages came. |
 
 ## Cursors
 

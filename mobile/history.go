@@ -2,6 +2,7 @@ package mobile
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"slices"
 
@@ -105,8 +106,8 @@ func (c *Client) History(query *Query) (page *Page, err error) {
 	if err != nil {
 		return nil, failure(err)
 	}
-	err = c.call(func(s *session) (err error) {
-		page, err = readPage(s.peer.History(s.ctx, parsed))
+	err = c.call(func(ctx context.Context) (err error) {
+		page, err = readPage(c.peer.History(ctx, parsed))
 		return err
 	})
 	if err == nil && parsed.Descending {
@@ -138,8 +139,8 @@ func (c *Client) Message(channel, id string) (found *Message, err error) {
 	if err != nil {
 		return nil, failure(err)
 	}
-	err = c.call(func(s *session) error {
-		message, err := s.peer.Message(s.ctx, channel, parsed)
+	err = c.call(func(ctx context.Context) error {
+		message, err := c.peer.Message(ctx, channel, parsed)
 		if err == nil {
 			found = messageOf(message)
 		}

@@ -94,13 +94,12 @@ func (c *Client) SendWithKey(channel string, payload []byte, key string) (*Post,
 }
 
 func (c *Client) send(channel string, payload []byte, options ...shardline.SendOption) (sent *Post, err error) {
-	err = c.call(func(s *session) error {
-		post, err := s.outbox.Send(channel, payload, options...)
+	err = c.call(func(context.Context) error {
+		post, err := c.outbox.Send(channel, payload, options...)
 		if err == nil {
-			// If the session has ended meanwhile, the next one has found the post in the folder.
 			c.mu.Lock()
 			defer c.mu.Unlock()
-			c.await(s, post)
+			c.await(post)
 			sent = postOf(post)
 		}
 		return err
@@ -109,23 +108,20 @@ func (c *Client) send(channel string, payload []byte, options ...shardline.SendO
 }
 
 // await needs mu.
-func (c *Client) await(s *session, post *shardline.Post) {
-	if s.unsettled[post] {
+func (c *Client) await(post *shardline.Post) {
+	if c.unsettled[post] {
 		return
 	}
-	s.unsettled[post] = true
+	c.unsettled[post] = true
 	go func() {
 		<-post.Done()
-		outcome := postOf(post)
-		if outcome.State == PostWaiting {
-			return
+		if outcome := postOf(post); outcome.State != PostWaiting {
+			c.posts.tell(outcome)
 		}
-		c.posts.tell(outcome)
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		delete(s.unsettled, post)
-		c.lingerUntil = time.Now().Add(lingerTime)
-		c.statuses.note(c.review())
+		c.change(func() {
+			delete(c.unsettled, post)
+			c.lingerUntil = time.Now().Add(lingerTime)
+		})
 	}()
 }
 
@@ -140,27 +136,27 @@ func (r *postReporter) tell(post *Post) {
 // Outbox returns the posts that are waiting or have failed, oldest first. A failed one stays until it is cancelled or sent again.
 func (c *Client) Outbox() (*Posts, error) {
 	list := new(Posts)
-	return list, c.call(func(s *session) error {
-		for _, post := range s.outbox.Posts() {
-			list.posts = append(list.posts, postOf(post))
-		}
-		return nil
-	})
+	if c.lifetime.Err() != nil {
+		return list, failure(shardline.ErrClosed)
+	}
+	for _, post := range c.outbox.Posts() {
+		list.posts = append(list.posts, postOf(post))
+	}
+	return list, nil
 }
 
 // Cancel takes a post out of the outbox, also offline. It reports whether the post is, or may yet be, in its channel all the same.
 func (c *Client) Cancel(channel, key string) (maybeSaved bool, err error) {
-	err = c.call(func(s *session) (err error) {
-		maybeSaved = true
-		for _, post := range s.outbox.Posts() {
-			if post.Channel() == channel && post.Key() == key {
-				maybeSaved, err = post.Cancel()
-				break
-			}
+	if c.lifetime.Err() != nil {
+		return true, failure(shardline.ErrClosed)
+	}
+	for _, post := range c.outbox.Posts() {
+		if post.Channel() == channel && post.Key() == key {
+			maybeSaved, err = post.Cancel()
+			return maybeSaved, failure(err)
 		}
-		return err
-	})
-	return maybeSaved, err
+	}
+	return true, nil
 }
 
 // Delete deletes one of the user's messages or, as a moderator, anyone's. It waits until that is saved, and can be repeated.
@@ -169,8 +165,8 @@ func (c *Client) Delete(channel, id string) error {
 	if err != nil {
 		return failure(err)
 	}
-	return c.call(func(s *session) error {
-		_, err := s.peer.Delete(s.ctx, channel, parsed)
+	return c.call(func(ctx context.Context) error {
+		_, err := c.peer.Delete(ctx, channel, parsed)
 		return err
 	})
 }

@@ -3,17 +3,40 @@ package mobile
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
+	"sync"
 	"time"
 
 	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/internal/proto/chain"
 )
 
+// signalTime is how long a signal is worth waiting for.
+const signalTime = 3 * time.Second
+
+// signalLine keeps a signal that has waited for a bridge from replacing a later one. It has each channel's latest open call.
+type signalLine struct{ latest sync.Map }
+
 // Signal tells a channel's listeners something that is not worth saving, such as that the user is typing. An empty payload
-// withdraws the last. A lifetime of 0 means 10 s. It waits up to 3 s for a bridge to take it, and fails while there is none.
+// withdraws the last. A lifetime of 0 means 10 s. It waits up to 3 s for a bridge to take it.
 func (c *Client) Signal(channel string, payload []byte, lifetimeMs int32) error {
-	return c.call(func(s *session) error {
-		return s.peer.Signal(s.ctx, channel, payload, time.Duration(lifetimeMs)*time.Millisecond)
+	return c.call(func(ctx context.Context) error {
+		ctx, cancel := context.WithTimeout(ctx, signalTime)
+		defer cancel()
+		c.signals.latest.Store(channel, ctx)
+		defer c.signals.latest.CompareAndDelete(channel, ctx)
+		if c.peer.Status().State == shardline.StateConnecting {
+			_ = c.node.Connected(ctx) // Without a bridge, the signal fails by itself.
+			if latest, _ := c.signals.latest.Load(channel); latest != ctx {
+				return fmt.Errorf("%w: a later signal has replaced it while the client had no bridge", shardline.ErrUnavailable)
+			}
+		}
+		err := c.peer.Signal(ctx, channel, payload, time.Duration(lifetimeMs)*time.Millisecond)
+		if errors.Is(err, context.DeadlineExceeded) {
+			return fmt.Errorf("%w: no bridge has taken the signal in time", shardline.ErrUnavailable)
+		}
+		return err
 	})
 }
 
@@ -55,7 +78,7 @@ func (c *Client) Listen(channel string, handler SignalHandler) (*Listener, error
 		return nil, failure(invalidf("a listener needs a handler"))
 	}
 	l := new(Listener)
-	run := func(ctx context.Context, peer *shardline.Peer) error { return listen(ctx, peer, channel, handler) }
+	run := func(ctx context.Context) error { return listen(ctx, c.peer, channel, handler) }
 	if err := c.startStream(&l.stream, run, func(why *Failure) {
 		_ = handler.OnSignal(&SignalEvent{Kind: EventEnded, Channel: channel, Failure: why})
 	}); err != nil {

@@ -25,19 +25,19 @@ func NewStateKey(name, about string) *StateKey { return &StateKey{Name: name, Ab
 
 // SetState gives an entry a value, which may be empty, and waits up to 13 s until that is saved. It does not use the outbox.
 func (c *Client) SetState(channel string, key *StateKey, value []byte) error {
-	return c.writeState(key, func(s *session, key shardline.StateKey, option shardline.SendOption) error {
-		return s.peer.SetState(s.ctx, channel, key, value, option)
+	return c.writeState(key, func(ctx context.Context, key shardline.StateKey, option shardline.SendOption) error {
+		return c.peer.SetState(ctx, channel, key, value, option)
 	})
 }
 
 // ClearState removes an entry. It is a write, as SetState is.
 func (c *Client) ClearState(channel string, key *StateKey) error {
-	return c.writeState(key, func(s *session, key shardline.StateKey, option shardline.SendOption) error {
-		return s.peer.ClearState(s.ctx, channel, key, option)
+	return c.writeState(key, func(ctx context.Context, key shardline.StateKey, option shardline.SendOption) error {
+		return c.peer.ClearState(ctx, channel, key, option)
 	})
 }
 
-func (c *Client) writeState(key *StateKey, write func(*session, shardline.StateKey, shardline.SendOption) error) error {
+func (c *Client) writeState(key *StateKey, write func(context.Context, shardline.StateKey, shardline.SendOption) error) error {
 	if key == nil {
 		return failure(invalidf("a write needs a key"))
 	}
@@ -46,7 +46,7 @@ func (c *Client) writeState(key *StateKey, write func(*session, shardline.StateK
 		return failure(err)
 	}
 	entry, option := shardline.StateKey{Name: key.Name, About: about, Shared: key.Shared}, shardline.WithKey(cmp.Or(key.SendKey, rand.Text()))
-	return c.call(func(s *session) error { return write(s, entry, option) })
+	return c.call(func(ctx context.Context) error { return write(ctx, entry, option) })
 }
 
 // StateQuery chooses among a channel's entries, as in docs/state.md.
@@ -129,8 +129,8 @@ func stateOf(found shardline.ChannelState) *ChannelState {
 // State waits for the entries or counts that a query chooses. It fails after 12 s without progress.
 func (c *Client) State(query *StateQuery) (state *ChannelState, err error) {
 	parsed := query.parse()
-	err = c.call(func(s *session) error {
-		found, err := s.peer.State(s.ctx, parsed)
+	err = c.call(func(ctx context.Context) error {
+		found, err := c.peer.State(ctx, parsed)
 		if err == nil {
 			state = stateOf(found)
 		}
@@ -163,8 +163,8 @@ func (c *Client) FollowState(query *StateQuery, cursor string, handler StateHand
 		return nil, failure(invalidf("a follower needs a handler, and the cursor of a read of the state"))
 	}
 	f, parsed, after := new(Follower), query.parse(), shardline.StateCursor(cursor)
-	run := func(ctx context.Context, peer *shardline.Peer) error {
-		for changes, err := range peer.FollowState(ctx, parsed, after) {
+	run := func(ctx context.Context) error {
+		for changes, err := range c.peer.FollowState(ctx, parsed, after) {
 			if err == nil && len(changes.Entries)+len(changes.Counts) > 0 {
 				err = handled(handler.OnState(&StateEvent{Kind: EventChanges, Changes: stateOf(changes)}))
 			}

@@ -40,15 +40,12 @@ type StatusHandler interface {
 func (c *Client) Status() *Status {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	status := &Status{State: StateConnecting}
-	switch {
-	case c.lifetime.Err() != nil:
-		status.State = StateClosed
-	case c.session != nil:
-		peer := c.session.peer.Status()
-		status = &Status{State: string(peer.State), Bridge: peer.Bridge, Problem: peer.Warning}
-	case c.shown == nil:
-		status.State = StateBackground
+	peer := c.peer.Status()
+	status := &Status{State: string(peer.State), Bridge: peer.Bridge, Problem: peer.Warning}
+	if c.lifetime.Err() != nil {
+		status = &Status{State: StateClosed}
+	} else if c.resting {
+		status = &Status{State: StateBackground}
 	}
 	if problem := c.statuses.problem.Load(); status.State == StateConnected {
 		c.statuses.problem.Store(nil)
@@ -77,13 +74,6 @@ func (r *statusReporter) poke() {
 	}
 }
 
-func (r *statusReporter) note(problem error) {
-	if problem != nil {
-		r.problem.Store(new(problem.Error()))
-		r.poke()
-	}
-}
-
 func (r *statusReporter) run(c *Client) {
 	var told Status
 	var toldTo *StatusHandler
@@ -100,12 +90,12 @@ func (r *statusReporter) run(c *Client) {
 }
 
 // follow uses a watch of no channels, which yields only the peer's changes of state.
-func (r *statusReporter) follow(s *session) {
-	watch, err := s.peer.Watch(nil, shardline.WatchOptions{})
+func (r *statusReporter) follow(peer *shardline.Peer) {
+	watch, err := peer.Watch(nil, shardline.WatchOptions{})
 	if r.poke(); err != nil {
 		return
 	}
-	for _, err := range watch.Events(s.ctx) {
+	for _, err := range watch.Events(context.Background()) {
 		if err == nil {
 			r.poke()
 		}

@@ -35,7 +35,8 @@ const (
 const (
 	// FromStored goes on from the stored cursor. Without one it is FromNow.
 	FromStored = ""
-	// FromNow starts with the Last messages that the channel has now.
+	// FromNow starts with the Last messages that the channel has now. So that it misses none that is being saved just then,
+	// it counts them from 15 s ago.
 	FromNow = "now"
 	// FromStart starts with the channel's first message.
 	FromStart = "start"
@@ -79,13 +80,18 @@ type EventHandler interface {
 
 // Subscription gives a handler each message of a channel once, and in order.
 type Subscription struct {
+	client  *Client
 	stream  stream
 	channel string
 	handler EventHandler
 	file    *cursorFile
-	// from is where the next session begins.
+	// from is where it goes on after a pause.
 	from   shardline.Position
 	newest int
+	// untimed is set while from rests on the phone's own clock.
+	untimed *call
+	// stalled is whether the handler has last been told so.
+	stalled bool
 }
 
 // Subscribe starts a subscription, without waiting. The client stores its cursor within a second of the handler's return.
@@ -95,33 +101,22 @@ func (c *Client) Subscribe(channel string, options *SubscribeOptions, handler Ev
 		return nil, failure(invalidf("%v", err))
 	} else if handler == nil || options.Last < 0 || options.Newest < 0 {
 		return nil, failure(invalidf("a subscription needs a handler, and counts that are not negative"))
+	} else if c.lifetime.Err() != nil {
+		return nil, failure(shardline.ErrClosed)
 	}
 	file, err := c.cursors.lend(channel)
 	if err != nil {
 		return nil, failure(err)
 	}
-	s := &Subscription{channel: channel, handler: handler, file: file, newest: int(options.Newest)}
-	if s.from, err = startOf(channel, file, options); err == nil {
+	s := &Subscription{client: c, channel: channel, handler: handler, file: file, newest: int(options.Newest)}
+	if err = s.start(options); err == nil {
+		go func() { _ = file.store() }() // Also in the background. If it fails, so does the next.
 		err = c.startStream(&s.stream, s.run, s.end)
 	}
 	if err != nil {
 		return nil, failure(cmp.Or(err, file.close()))
 	}
 	return s, nil
-}
-
-func startOf(channel string, file *cursorFile, options *SubscribeOptions) (_ shardline.Position, err error) {
-	from := options.From
-	if from == FromStored {
-		from, err = file.read(channel)
-	}
-	switch from {
-	case FromStored, FromNow:
-		return shardline.Last(int(options.Last)), err
-	case FromStart:
-		return shardline.Start(), nil
-	}
-	return parseCursor(channel, from)
 }
 
 // Forget removes a channel's stored cursor, as when the user has left it. Close its subscription first.
@@ -138,15 +133,16 @@ func (s *Subscription) end(why *Failure) {
 	_ = s.handler.OnEvent(&Event{Kind: EventEnded, Channel: s.channel, Failure: why})
 }
 
-func (s *Subscription) run(ctx context.Context, peer *shardline.Peer) (err error) {
-	subscription, err := peer.Subscribe(ctx, map[string]shardline.Position{s.channel: s.from.Newest(s.newest)})
+func (s *Subscription) run(ctx context.Context) error {
+	subscription, err := s.place(ctx)
 	if err != nil {
 		return err
 	}
 	defer subscription.Close()
-	// Once "now" has a place, no restart may move it.
-	s.from = subscription.Positions()[s.channel]
-	s.file.move(formatCursor(s.channel, s.from))
+	s.moveTo(subscription.Positions()[s.channel])
+	if err := s.tellStall(nil); err != nil {
+		return err
+	}
 	for {
 		if err := s.file.store(); err != nil {
 			return err
@@ -191,11 +187,14 @@ func (s *Subscription) handle(e shardline.Event, after shardline.Position) error
 	case shardline.EventMessage:
 		event.Message = messageOf(e.Message)
 	}
-	cursor := event.Cursor
 	if err := s.handler.OnEvent(event); err != nil {
 		return handled(err)
 	}
-	s.from = after
-	s.file.move(cursor)
+	s.moveTo(after)
 	return nil
+}
+
+func (s *Subscription) moveTo(place shardline.Position) {
+	s.from = place
+	s.file.move(formatCursor(s.channel, place))
 }

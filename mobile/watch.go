@@ -4,12 +4,10 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"maps"
 	"slices"
 	"sync"
 
 	"github.com/shardline/shardline"
-	"github.com/shardline/shardline/internal/proto/chain"
 )
 
 // WatchOptions say what a watch brings besides heads. They may be null.
@@ -49,18 +47,14 @@ type WatchHandler interface {
 
 // Watch follows channels' heads without their messages, as a sidebar needs. Changes merge while its handler runs.
 type Watch struct {
-	stream  stream
-	options shardline.WatchOptions
+	stream stream
+	// inner stays open in the background, where nobody reads it. So it knows what the handler has been told.
+	inner   *shardline.Watch
 	handler WatchHandler
 
 	mu       sync.Mutex
-	channels map[string]*watched
-	// running is nil between sessions.
-	running *shardline.Watch
+	channels map[string]bool
 }
-
-// watched has the places that the next session must be told of, to find out whether the shard has lost them meanwhile.
-type watched struct{ marked, last *shardline.Head }
 
 // Watch starts a watch of no channels yet, without waiting.
 func (c *Client) Watch(options *WatchOptions, handler WatchHandler) (*Watch, error) {
@@ -68,8 +62,12 @@ func (c *Client) Watch(options *WatchOptions, handler WatchHandler) (*Watch, err
 		return nil, failure(invalidf("a watch needs a handler"))
 	}
 	options = cmp.Or(options, new(WatchOptions))
-	w := &Watch{options: shardline.WatchOptions{Preview: options.Preview, Online: options.Online}, handler: handler, channels: map[string]*watched{}}
-	if err := c.startStream(&w.stream, w.run, func(why *Failure) { _ = handler.OnWatch(&WatchEvent{Kind: EventEnded, Failure: why}) }); err != nil {
+	inner, err := c.peer.Watch(nil, shardline.WatchOptions{Preview: options.Preview, Online: options.Online})
+	if err != nil {
+		return nil, failure(err)
+	}
+	w := &Watch{inner: inner, handler: handler, channels: map[string]bool{}}
+	if err := c.startStream(&w.stream, w.run, w.end); err != nil {
 		return nil, err
 	}
 	return w, nil
@@ -79,32 +77,19 @@ func (c *Client) Watch(options *WatchOptions, handler WatchHandler) (*Watch, err
 func (w *Watch) Add(channel string) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	switch err := chain.CheckChannel(channel); {
-	case err != nil:
-		return failure(invalidf("%v", err))
-	case w.stream.ctx.Err() != nil:
-		return failure(shardline.ErrClosed)
-	case w.channels[channel] != nil:
-		return nil
-	case len(w.channels) >= shardline.MaxChannels:
-		return failure(invalidf("a client can watch %d channels", shardline.MaxChannels))
+	err := w.inner.Add(channel)
+	if err == nil {
+		w.channels[channel] = true
 	}
-	if w.running != nil {
-		if err := w.running.Add(channel); err != nil && !isInterruption(err) {
-			return failure(err)
-		}
-	}
-	w.channels[channel] = new(watched)
-	return nil
+	return failure(err)
 }
 
 // Remove stops watching a channel.
 func (w *Watch) Remove(channel string) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if delete(w.channels, channel); w.running != nil {
-		w.running.Remove(channel)
-	}
+	delete(w.channels, channel)
+	w.inner.Remove(channel)
 }
 
 // Mark takes the stored Marker of the head up to which the user has read, so that EventReset comes if the shard has lost it.
@@ -112,35 +97,31 @@ func (w *Watch) Mark(marker string) error {
 	var head shardline.Head
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if err := json.Unmarshal([]byte(marker), &head); err != nil || w.channels[head.Channel] == nil || head.Seq != head.ID.Seq() || head.Posts > head.Seq {
+	if err := json.Unmarshal([]byte(marker), &head); err != nil || !w.channels[head.Channel] {
 		return failure(invalidf("%.80q is not the marker of a channel that this watch has", marker))
 	}
-	if w.running != nil {
-		if err := w.running.Mark(head); err != nil {
-			return failure(err)
-		}
-	}
-	w.channels[head.Channel].marked = &head
-	return nil
+	return failure(w.inner.Mark(head))
 }
 
 // Close ends the watch.
-func (w *Watch) Close() { w.stream.stop() }
+func (w *Watch) Close() {
+	w.stream.stop()
+	w.inner.Close()
+}
 
-func (w *Watch) run(ctx context.Context, peer *shardline.Peer) error {
-	watch, err := w.begin(peer)
-	if err != nil {
-		return err
-	}
-	defer func() {
-		w.mu.Lock()
-		defer w.mu.Unlock()
-		w.running = nil
-		watch.Close()
-	}()
-	for event, err := range watch.Events(ctx) {
+func (w *Watch) end(why *Failure) {
+	w.inner.Close()
+	_ = w.handler.OnWatch(&WatchEvent{Kind: EventEnded, Failure: why})
+}
+
+func (w *Watch) run(ctx context.Context) error {
+	for event, err := range w.inner.Events(ctx) {
+		if event.Kind == shardline.EventDenied {
+			w.mu.Lock()
+			delete(w.channels, event.Channel)
+			w.mu.Unlock()
+		}
 		if err == nil && event.Kind != shardline.EventStatus {
-			w.note(event)
 			err = handled(w.handler.OnWatch(watchEventOf(event)))
 		}
 		if err != nil {
@@ -148,36 +129,6 @@ func (w *Watch) run(ctx context.Context, peer *shardline.Peer) error {
 		}
 	}
 	return nil
-}
-
-func (w *Watch) begin(peer *shardline.Peer) (_ *shardline.Watch, err error) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if w.running, err = peer.Watch(slices.Collect(maps.Keys(w.channels)), w.options); err != nil {
-		return nil, err
-	}
-	for _, places := range w.channels {
-		for _, head := range [...]*shardline.Head{places.marked, places.last} {
-			if head != nil {
-				_ = w.running.Mark(*head) // It has been checked.
-			}
-		}
-	}
-	return w.running, nil
-}
-
-func (w *Watch) note(event shardline.WatchEvent) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	switch places := w.channels[event.Channel]; {
-	case places == nil:
-	case event.Kind == shardline.EventDenied:
-		delete(w.channels, event.Channel)
-	case event.Kind == shardline.EventHead:
-		places.last = &event.Head
-	case event.Kind == shardline.EventReset:
-		*places = watched{last: &event.Head}
-	}
 }
 
 func watchEventOf(e shardline.WatchEvent) *WatchEvent {
