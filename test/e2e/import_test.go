@@ -141,8 +141,8 @@ func exportedLines(export string, table map[string]string) (lines []string) {
 	return slices.Sorted(slices.Values(lines))
 }
 
+// It runs alone, since its 384 seats need two processors.
 func TestAMoveFrom2ShardsTo128KeepsTheExportAndTheBans(t *testing.T) {
-	t.Parallel()
 	old := cluster.Up(t, cluster.Size{Shards: 2, Bridges: 3, Peers: 1})
 	old.Operate("import", foreignHistory(t, 400))
 	ada := old.Open(old.Options("ada"))
