@@ -32,9 +32,11 @@ var binaryDir string
 func Main(m *testing.M) {
 	// The tests mostly wait, so four at once suit two cores. Each has about a dozen processes.
 	Must(0, flag.Set("test.parallel", strconv.Itoa(min(max(runtime.NumCPU()*3/2, 4), 16))))
-	if signal.Ignored(syscall.SIGHUP) {
-		// Nodes would inherit that from nohup, but they inherit no handler.
-		signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP)
+	for _, ending := range []os.Signal{syscall.SIGHUP, os.Interrupt} {
+		if signal.Ignored(ending) {
+			// Nodes would inherit that from nohup or a script's background, but they inherit no handler.
+			signal.Notify(make(chan os.Signal, 1), ending)
+		}
 	}
 	m.Run()
 	_ = os.RemoveAll(binaryDir)
