@@ -143,6 +143,7 @@ func TestFormerHoldersThatReturnTogetherDoNotStartTheShardAgain(t *testing.T) {
 }
 
 func TestABridgeThatReturnsGetsSeatsAndLeadsBackWithoutDelayingAPost(t *testing.T) {
+	t.Parallel()
 	for _, roundTrip := range []time.Duration{2 * time.Millisecond, 300 * time.Millisecond} {
 		t.Run(fmt.Sprint(roundTrip), func(t *testing.T) {
 			t.Parallel()

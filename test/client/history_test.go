@@ -291,6 +291,7 @@ func TestAStalledDownloadKeepsLittleAndStillEndsWhole(t *testing.T) {
 }
 
 func TestAHistoryThatRetentionOvertakesMarksTheGapAndGoesOn(t *testing.T) {
+	t.Parallel()
 	const old, count, keep = 40, 48, time.Minute
 	config := testnet.Config{Shards: 1, Bridges: 3, RoundTrip: 20 * time.Millisecond, Limits: func(l *netmap.Limits) { l.RetentionSeconds = int64(keep.Seconds()) }}
 	for pause, gone := range map[time.Duration]uint64{keep * 3 / 4: old, 2 * keep: count} {

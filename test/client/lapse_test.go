@@ -97,6 +97,7 @@ func slow(takes time.Duration, backend grantFunc) grantFunc {
 }
 
 func TestAReturningPeerKeepsItsSubscriptionsIfItsBackendRenews(t *testing.T) {
+	t.Parallel()
 	deaf := func(context.Context, string) (string, error) {
 		time.Sleep(50 * time.Second)
 		return "", errors.New("timed out")
@@ -140,6 +141,7 @@ func TestAReturningPeerKeepsItsSubscriptionsIfItsBackendRenews(t *testing.T) {
 }
 
 func TestAReturningPeerIsDeniedOnceItsBackendHasHadItsSay(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		backend       func(*phone) grantFunc
 		after, before time.Duration
@@ -177,6 +179,7 @@ func TestAReturningPeerIsDeniedOnceItsBackendHasHadItsSay(t *testing.T) {
 }
 
 func TestAPeerInTouchIsDeniedWithin5sOfItsGrantsEnd(t *testing.T) {
+	t.Parallel()
 	for name, backend := range map[string]grantFunc{"fails": failing, "hangs": hanging} {
 		for _, cut := range []time.Duration{-3 * time.Second, -time.Second, 0, time.Minute} {
 			t.Run(fmt.Sprintf("the backend %s/the primary is cut off at %v", name, cut), func(t *testing.T) {
@@ -198,6 +201,7 @@ func TestAPeerInTouchIsDeniedWithin5sOfItsGrantsEnd(t *testing.T) {
 }
 
 func TestAGrantThatIsReplacedAtTheLastMomentIsFetched(t *testing.T) {
+	t.Parallel()
 	for name, takes := range map[string]time.Duration{"at once": 0, "slowly": 1500 * time.Millisecond} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -215,6 +219,7 @@ func TestAGrantThatIsReplacedAtTheLastMomentIsFetched(t *testing.T) {
 }
 
 func TestACatchUpOutlastsALapse(t *testing.T) {
+	t.Parallel()
 	withPhone(t, func(t *testing.T, p *phone) {
 		must(0, p.AddGrant(grantFor(t, p.network, p.Peer, "ada", "lobby")))(t)
 		post(t, p.writer, "news", 1, 300)
@@ -226,6 +231,7 @@ func TestACatchUpOutlastsALapse(t *testing.T) {
 }
 
 func TestAGrantAddedByHandBringsBackAChannelThatWaitsForTheBackend(t *testing.T) {
+	t.Parallel()
 	withPhone(t, func(t *testing.T, p *phone) {
 		p.beAway(t, 5*time.Minute, failing)
 		time.Sleep(15 * time.Second)
@@ -238,6 +244,7 @@ func TestAGrantAddedByHandBringsBackAChannelThatWaitsForTheBackend(t *testing.T)
 }
 
 func TestAReadAtAReturnWaitsForTheBackend(t *testing.T) {
+	t.Parallel()
 	withPhone(t, func(t *testing.T, p *phone) {
 		must(0, p.AddGrant(grantFor(t, p.network, p.Peer, "ada", "lobby")))(t)
 		p.beAway(t, 5*time.Minute, failing)
@@ -263,6 +270,7 @@ func TestASubscribeThatOutlastsALapseIsNotDenied(t *testing.T) {
 }
 
 func TestAShortGrantThatEndsALongLapseIsRenewedInTime(t *testing.T) {
+	t.Parallel()
 	withPhone(t, func(t *testing.T, p *phone) {
 		p.setBackend(failing)
 		time.Sleep(4 * phoneGrantLife)
@@ -279,6 +287,7 @@ func TestAShortGrantThatEndsALongLapseIsRenewedInTime(t *testing.T) {
 
 // The old link is still open at the return, with the bridge's denials of the old grant in it.
 func TestAPeerThatRenewedWhileAwayDoesNotWaitForItsBackend(t *testing.T) {
+	t.Parallel()
 	for _, added := range []bool{false, true} {
 		withPhone(t, func(t *testing.T, p *phone) {
 			if added {
@@ -299,6 +308,7 @@ func TestAPeerThatRenewedWhileAwayDoesNotWaitForItsBackend(t *testing.T) {
 }
 
 func TestAPeerThatStartsOfflineAsksItsBackendOnceItGetsAMap(t *testing.T) {
+	t.Parallel()
 	for _, away := range []grantFunc{failing, hanging} {
 		testnet.OnVirtualTime(t, testnet.Config{Shards: 1, Bridges: 3, RoundTrip: 20 * time.Millisecond}, func(t *testing.T, network *testnet.Network) {
 			p := &phone{network: network, writer: network.Peer(t)}
@@ -334,6 +344,7 @@ func (p *phone) reopen(t *testing.T, beforehand func()) {
 }
 
 func TestAPeerThatStartsOfflineWithAMapAsksItsBackendOnceItIsBack(t *testing.T) {
+	t.Parallel()
 	for name, away := range map[string]grantFunc{"fails": failing, "hangs": hanging} {
 		for lasts := 5 * time.Second; lasts < 3*time.Minute; lasts += 22 * time.Second {
 			t.Run(fmt.Sprintf("the backend %s/away %v", name, lasts), func(t *testing.T) {
@@ -356,6 +367,7 @@ func TestAPeerThatStartsOfflineWithAMapAsksItsBackendOnceItIsBack(t *testing.T) 
 }
 
 func TestProbesDoNotHurryABackendThatIsDownOrCancelOneThatIsSlow(t *testing.T) {
+	t.Parallel()
 	withPhone(t, func(t *testing.T, p *phone) {
 		must(0, p.Close())(t)
 		p.setBackend(failing)
@@ -371,6 +383,7 @@ func TestProbesDoNotHurryABackendThatIsDownOrCancelOneThatIsSlow(t *testing.T) {
 }
 
 func TestAPeerIsStaleWhileAChannelWaitsForTheBackend(t *testing.T) {
+	t.Parallel()
 	withPhone(t, func(t *testing.T, p *phone) {
 		must(0, p.AddGrant(grantFor(t, p.network, p.Peer, "ada", "lobby")))(t)
 		p.beAway(t, 5*time.Minute, failing)
@@ -386,6 +399,7 @@ func TestAPeerIsStaleWhileAChannelWaitsForTheBackend(t *testing.T) {
 
 // Bridges welcome the peer for its added grant, and reject the backend's, which is far from its renewal.
 func TestSubscribingAgainAndAgainGetsARejectedGrantReplaced(t *testing.T) {
+	t.Parallel()
 	for _, takes := range []time.Duration{0, 3 * time.Second} {
 		withPhone(t, func(t *testing.T, p *phone) {
 			must(0, p.AddGrant(grantFor(t, p.network, p.Peer, "ada", "lobby")))(t)
@@ -457,6 +471,7 @@ func TestATailAndAPostAreDeniedWithin5sOfTheirGrantsEnd(t *testing.T) {
 }
 
 func TestAReadIsDeniedWithin5sOfItsGrantsEnd(t *testing.T) {
+	t.Parallel()
 	reads := map[string]func(context.Context, *phone) error{
 		"Heads": func(ctx context.Context, p *phone) error {
 			_, err := p.Heads(ctx, []string{"club"})

@@ -35,6 +35,7 @@ func textsIn(t *testing.T, network *testnet.Network, channel string) (texts []st
 }
 
 func TestAnOutboxKeepsItsPostsInOrderThroughCrashesRefusalsAndOutages(t *testing.T) {
+	t.Parallel()
 	config := outboxNetwork
 	config.Limits = func(l *netmap.Limits) { l.UserMessageRate, l.UserMessageBurst = 10, 10 }
 	testnet.OnVirtualTime(t, config, func(t *testing.T, network *testnet.Network) {
@@ -117,6 +118,7 @@ func TestAnOutboxSendsNothingInAnotherUsersName(t *testing.T) {
 }
 
 func TestAPostOnItsWayWaitsWhileItsUserIsSignedOut(t *testing.T) {
+	t.Parallel()
 	for name, other := range map[string]string{"another user signs in": "bob", "the backend fails": ""} {
 		t.Run(name, func(t *testing.T) {
 			testnet.OnVirtualTime(t, outboxNetwork, func(t *testing.T, network *testnet.Network) { signOutDuringAnOutage(t, network, other) })

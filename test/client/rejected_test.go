@@ -50,6 +50,7 @@ func (p *phone) setIssuers(t *testing.T, issuers ...ed25519.PrivateKey) {
 }
 
 func TestABackendWhoseClockIsAheadGetsItsUsersIn(t *testing.T) {
+	t.Parallel()
 	withPhone(t, func(t *testing.T, p *phone) {
 		ahead := backendAhead(p.network.Issuer, 2*time.Second)
 		p.network.Peer(t, func(o *shardline.Options) { o.Grant = ahead })
@@ -61,6 +62,7 @@ func TestABackendWhoseClockIsAheadGetsItsUsersIn(t *testing.T) {
 }
 
 func TestAPeerIsToldWhyItsRenewalWasTurnedDown(t *testing.T) {
+	t.Parallel()
 	withPhone(t, func(t *testing.T, p *phone) {
 		must(0, p.AddGrant(grantFor(t, p.network, p.Peer, "ada", "lobby")))(t)
 		p.setBackend(backendAhead(p.network.Issuer, time.Hour))
@@ -76,6 +78,7 @@ func TestAPeerIsToldWhyItsRenewalWasTurnedDown(t *testing.T) {
 }
 
 func TestARenewalThatIsTurnedDownOnceCostsNothing(t *testing.T) {
+	t.Parallel()
 	withPhone(t, func(t *testing.T, p *phone) {
 		p.setBackend(atFirst(1, backendAhead(p.network.Issuer, time.Hour), p.renew))
 		for n := 1; n <= 200; n++ {
@@ -87,6 +90,7 @@ func TestARenewalThatIsTurnedDownOnceCostsNothing(t *testing.T) {
 }
 
 func TestNobodyWhomTheBackendRenewsLosesAnythingToADroppedIssuer(t *testing.T) {
+	t.Parallel()
 	for _, takes := range []time.Duration{0, 700 * time.Millisecond, 5 * time.Second} {
 		for _, variant := range []string{"plain", "with an added grant", "just after a lapse", "while away"} {
 			t.Run(fmt.Sprintf("the backend takes %v/%s", takes, variant), func(t *testing.T) {
@@ -196,6 +200,7 @@ func TestTwoDevicesOnOneKeyAreToldSo(t *testing.T) {
 }
 
 func TestASendOfAPeerThatIsLockedOutIsDenied(t *testing.T) {
+	t.Parallel()
 	withPhone(t, func(t *testing.T, p *phone) {
 		var calls atomic.Int32
 		p.setBackend(func(context.Context, string) (string, error) { calls.Add(1); return *p.first.Load(), nil })

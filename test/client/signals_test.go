@@ -74,6 +74,7 @@ func TestASignalIsReplacedWithdrawnAndOverAndNeverSaved(t *testing.T) {
 }
 
 func TestSignalsOutlastTheLossOfEachBridgeAndComeOnce(t *testing.T) {
+	t.Parallel()
 	testnet.OnVirtualTime(t, signalNetwork, func(t *testing.T, network *testnet.Network) {
 		ada, bob := deviceOf(t, network, "ada", 0), deviceOf(t, network, "bob", 1)
 		listeners := []*shardline.Listener{must(ada.Listen("club"))(t), must(bob.Listen("club"))(t)}
@@ -140,6 +141,7 @@ func TestSignalsNeedRightsAndKeepToTheirLimits(t *testing.T) {
 }
 
 func TestARevokedListenerHearsNoMore(t *testing.T) {
+	t.Parallel()
 	testnet.OnVirtualTime(t, signalNetwork, func(t *testing.T, network *testnet.Network) {
 		var token string
 		ada, eve := deviceOf(t, network, "ada", 0), network.Peer(t, func(o *shardline.Options) {
@@ -192,6 +194,7 @@ func TestSignalsFollowExceptionsAndRevocationsUnderAPrefix(t *testing.T) {
 }
 
 func TestAWatchCountsTheUsersWhoAreOnline(t *testing.T) {
+	t.Parallel()
 	testnet.OnVirtualTime(t, signalNetwork, func(t *testing.T, network *testnet.Network) {
 		watchFrom := func(peer *shardline.Peer) *shardline.Watch {
 			return must(peer.Watch([]string{"club"}, shardline.WatchOptions{Online: true}))(t)

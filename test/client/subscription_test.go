@@ -208,6 +208,7 @@ func TestMoreCatchUpsThanRunAtOnceAllFinish(t *testing.T) {
 }
 
 func TestAChannelWhoseHomeIsBackDoesNotWaitForAnothersDownload(t *testing.T) {
+	t.Parallel()
 	config := testnet.Config{Shards: 4, Bridges: 4, Limits: unlimited, RoundTrip: 10 * time.Millisecond}
 	testnet.OnVirtualTime(t, config, func(t *testing.T, network *testnet.Network) {
 		const backlog, pace = 200, 100 * time.Millisecond
