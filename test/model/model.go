@@ -21,6 +21,7 @@ const (
 	newcomerSkipsRollCall
 	invitedNotAsked
 	pairStartsColdAlone
+	replacedNotAwaited
 	noSecondRound
 	recordNotInFloor
 	markSpendsNoTerm

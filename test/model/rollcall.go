@@ -92,6 +92,8 @@ func (t *turn) heardEnough(x int, h *host) bool {
 		return false
 	case t.flaw == pairStartsColdAlone && t.from.holders(h.record).size() == 2:
 		return true
+	case t.flaw == replacedNotAwaited && t.from.holders(h.record).size() == 3:
+		outsiders &^= founders
 	}
 	return !h.cold || 2*(h.answered&outsiders).size() >= outsiders.size()
 }

@@ -46,6 +46,27 @@ func TestWhatGoesOnAndWhatStalls(t *testing.T) {
 	}
 }
 
+// The holders have the same disks and hear the same as after a power cut beside a dead bridge.
+func TestAColdStartThatLeavesOutAReplacedBridgeLoses(t *testing.T) {
+	for rule, wantLoss := range map[flaw]bool{none: false, replacedNotAwaited: true} {
+		m := &model{hosts: 4, flaw: rule, markedOnly: true, down: c, terms: 1, changes: 2}
+		healed, _ := m.shortest(m.start(), func(s *state, _ verdict) bool {
+			return s.holders(s.published) == a|b|d && s.hosts[3].phase == cleared && s.hosts[1].record == s.published
+		})
+		m.down, m.posts = 0, 1
+		marked, _ := m.shortest(*healed, func(s *state, _ verdict) bool { return s.marked > healed.acked })
+		s := *marked
+		back := turn{model: m, from: &s, yield: func(next *state, _ step, _ verdict) { s = *next }}
+		for _, holder := range []int{0, 1, 3} {
+			back.goBack(holder, healed.hosts[holder].disk)
+		}
+		m.down, m.terms = c, 2
+		if lost, _ := m.shortest(m.answerAll(s), func(_ *state, v verdict) bool { return v == loses }); (lost != nil) != wantLoss {
+			t.Errorf("with flaw %d, a message is lost: %v", rule, lost != nil)
+		}
+	}
+}
+
 func play(hosts int, script string) outcome {
 	m := &model{hosts: hosts, markedOnly: true}
 	s := m.start()
