@@ -94,7 +94,7 @@ func TestAShardWithAVacantSeatSaysWhichHolderItWaitsFor(t *testing.T) {
 	ledger.Check(c.Peers...)
 }
 
-func TestKnownADeadBridgeBehindAProxyIsVacatedAtOnce(t *testing.T) {
+func TestADeadBridgeBehindAProxyIsVacatedLongBeforeASilentOne(t *testing.T) {
 	t.Parallel()
 	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3})
 	dead, others := c.Bridges[2], c.Bridges[:2]
@@ -112,6 +112,6 @@ func TestKnownADeadBridgeBehindAProxyIsVacatedAtOnce(t *testing.T) {
 	eachNode(others, (*cluster.Node).Resume)
 	began := time.Now()
 	if awaitVacated(t, c, dead); time.Since(began) > 10*time.Second {
-		t.Skipf("expected to fail: it took %v (journal/bugs/proxy-hides-dead-bridge.md)", time.Since(began))
+		t.Errorf("it took %v", time.Since(began))
 	}
 }

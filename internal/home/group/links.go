@@ -24,6 +24,8 @@ const (
 	deadTime     = 4 * time.Second
 	dialTime     = 3 * time.Second
 	maxRedial    = 500 * time.Millisecond
+	// hangUpTime is how long every dial must be hung up on to count as refused. A running bridge may do that to one, in a crowd.
+	hangUpTime = time.Second
 	// queueBytes holds Raft's window for every shard that two bridges can share.
 	queueBytes = 128 << 20
 )
@@ -47,7 +49,7 @@ type partner struct {
 	cancel  context.CancelFunc
 	redial  chan struct{}
 	out, in atomic.Pointer[link.Link]
-	// refused is set if its host turned the last dial away.
+	// refused is set if its host, or a proxy before that, turned the last dial away.
 	refused atomic.Bool
 }
 
@@ -141,10 +143,11 @@ func (ls *links) dial(ctx context.Context, address string, key identity.Key) (*l
 func (ls *links) keepDialling(p *partner) {
 	// The first dial after a link has ended shows whether its bridge has died, and must not wait.
 	const minRedial = time.Millisecond
+	var refusals refusals
 	for pause := minRedial; p.ctx.Err() == nil; pause = min(2*pause, maxRedial) {
 		began := time.Now()
 		l, err := ls.dial(p.ctx, p.address, p.key)
-		p.refused.Store(errors.Is(err, syscall.ECONNREFUSED))
+		p.refused.Store(refusals.note(time.Now(), err))
 		if p.refused.Load() {
 			ls.host.eachSeat((*seat).reportRefusals)
 		}
@@ -160,6 +163,20 @@ func (ls *links) keepDialling(p *partner) {
 		case <-time.After(pause):
 		}
 	}
+}
+
+// refusals tells from one partner's dials whether nothing runs at its address.
+type refusals struct{ hangUpsSince time.Time }
+
+func (r *refusals) note(now time.Time, dialErr error) bool {
+	if !errors.Is(dialErr, link.ErrHungUp) {
+		r.hangUpsSince = time.Time{}
+		return errors.Is(dialErr, syscall.ECONNREFUSED)
+	}
+	if r.hangUpsSince.IsZero() {
+		r.hangUpsSince = now
+	}
+	return now.Sub(r.hangUpsSince) >= hangUpTime
 }
 
 // keepAlive offers a link for sending until the other end stops answering pings.
