@@ -2,11 +2,11 @@ package replica
 
 import (
 	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
 const (
@@ -41,6 +41,7 @@ type reseater struct {
 	seatedBy int
 	// Until the tick reservedUntil, a seat that was vacated for a move's newcomer is not given back.
 	reservedUntil int
+	probes        [netmap.Seats]probe
 }
 
 // applicant is a learner as the leader sees it.
@@ -74,7 +75,10 @@ func (r *Replica) Refused(bridge identity.Key) {
 	}
 }
 
-func (rs *reseater) forget() { rs.since, rs.applicants = rs.pace.ticks, nil }
+func (rs *reseater) forget() {
+	rs.since, rs.applicants = rs.pace.ticks, nil
+	clear(rs.probes[:])
+}
 
 // takeApplication answers with a receipt, which from a settled leader also shows that two seats have the epoch.
 func (rs *reseater) takeApplication(from identity.Key, e *savepb.Envelope) {
@@ -114,10 +118,8 @@ func (rs *reseater) act() {
 }
 
 // keepsUp reports whether a follower would commit a change at once. Until one is committed, the shard needs both.
-func (rs *reseater) keepsUp(follower int) (level bool) {
-	rs.raft.eachFollower(func(seat int, progress tracker.Progress) {
-		level = level || seat == follower && progress.Match >= rs.vote.committed
-	})
+func (rs *reseater) keepsUp(follower int) bool {
+	level := rs.matchOf(follower) >= rs.vote.committed || rs.answeredPromptly(follower)
 	return level && rs.peers.inTouch(follower) && rs.peers.of[follower].last.Cleared
 }
 
@@ -144,14 +146,15 @@ func (rs *reseater) review(seat int) {
 	case vacant && (a.last.GetApplication().Applied > 0 || rs.health.doubt != ""):
 		// Any copy is better than none. A leader in doubt gives none, and needs the third holder back to compare with.
 		rs.fill(seat, bridge)
-	case !vacant && rs.nearlyLevel(a) && bridge == rs.members.move.To:
+	case vacant || !rs.nearlyLevel(a) && !rs.answeredPromptly(rs.peers.third(seat)):
+		rs.copyTo(bridge, a)
+	case !rs.syncsNow(rs.peers.third(seat)):
+	case bridge == rs.members.move.To:
 		// No map names the old holder, so the record must, in case the newcomer fails now.
 		rs.reservedUntil = rs.seatedBy
 		rs.vacate(seat, record.Holders[seat])
-	case !vacant && rs.nearlyLevel(a):
-		rs.vacate(seat, identity.Key{})
 	default:
-		rs.copyTo(bridge, a)
+		rs.vacate(seat, identity.Key{})
 	}
 }
 

@@ -127,6 +127,9 @@ func (r *Replica) step(from int, e *savepb.Envelope, m *raftpb.Message) {
 		r.SetBudget(int(e.Budget))
 		r.clock.told(e)
 	}
+	if m.GetType() == raftpb.MsgAppResp {
+		r.reseat.noteSynced(from)
+	}
 }
 
 // step takes a message from any seat, this one included, since its own may be what makes it stand.
