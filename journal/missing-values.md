@@ -22,6 +22,7 @@ The entries follow from the chain, which seats do compare. A seat is free in onl
 **Erased records.** The index notes each entry whose latest write is erased. If the set has no clearing, deletion or erasure for it, and its message
 is still there, the value is missing. That needs no other seat. Any bridge's copy can lend the text, since the erased record has its hash.
 A force's survivor has no usable index, so it takes one more pass through its state logs before the other copies are replaced.
+A holder that misses a value does not tell a sifting that it has that write. So an idle copy keeps it as stranded, and `network recover` gives it back.
 
 **Trims.** We first overlooked that 0.9.0 also trims such a record once it is 35 days old, which under a retention of 30 days is most of them.
 That leaves nothing to find locally. So the leader compares how far each seat has trimmed, and whoever has a current value below another's mark gives it up to be
@@ -40,5 +41,4 @@ ignore it and show the entry as absent. The entry's name is lost with its text, 
 
 - If all three seats have both erased and trimmed a value, no trace of it is left. Only a backup from before shows that it existed.
 - A seat that catches up from a sender which has trimmed a value takes that trim over. So a backup that is restored on one seat mends erased values, and not trimmed ones.
-- Fallback copies and `damaged-N` folders are not asked.
 - A follower that read from a harmed seat of 0.9.0 is not told of a value that is borrowed later. It has it after its next read.

@@ -122,15 +122,20 @@ func (t transfer) sendDeletions(mayRead func() *wire.Problem) error {
 	}
 }
 
-// lendToFollower lends nothing after a failure, which must not keep the backup from following.
+// lendToFollower lends nothing after a failure, which must not keep the backup from following. It gives back the trims
+// about which the backup should ask again.
 func (t transfer) lendToFollower(question *savepb.Loan) error {
 	values, _ := t.store.LendValues(t.shard, decodePlaces(question.Wanted))
+	answer := &savepb.Loan{Values: encodeValues(values)}
 	if trims := decodePlaces(question.Trims); len(trims) > 0 {
-		if current, _, _ := t.compareTrims(t.disk.Epoch(), trims); len(current) > 0 {
+		current, _, err := t.compareTrims(t.disk.Epoch(), trims)
+		if len(current) > 0 {
 			t.noteBackupsTrims(trims)
 		}
+		if len(current) > 0 || err != nil {
+			answer.Trims = question.Trims
+		}
 	}
-	answer := &savepb.Loan{Values: encodeValues(values)}
 	return t.send(&savepb.Packet{Kind: &savepb.Packet_Merge{Merge: &savepb.Merge{Loan: answer}}})
 }
 

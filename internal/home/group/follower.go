@@ -57,6 +57,8 @@ type followedCopy struct {
 	// lends is whether the seat answers questions about values, and askAt when the next are due.
 	lends bool
 	askAt time.Time
+	// trimsSound is set once the seat has found no current value among those that the copy has trimmed.
+	trimsSound bool
 }
 
 // OpenFollower opens the folder's store.
@@ -159,7 +161,7 @@ func (c *followedCopy) greet(st stream) (*savepb.SeatRecord, error) {
 	if record == nil || record.Epoch != epoch || epoch < c.disk.Epoch() {
 		return nil, fmt.Errorf("it is in epoch %d, the map has epoch %d, and the copy epoch %d", record.GetEpoch(), epoch, c.disk.Epoch())
 	}
-	c.lends, c.askAt = answer.ReleaseLevel >= feature.Loans, time.Time{}
+	c.lends, c.askAt, c.trimsSound = answer.ReleaseLevel >= feature.Loans, time.Time{}, c.index == 0
 	return record, nil
 }
 
@@ -179,14 +181,16 @@ func (c *followedCopy) mendValues(st stream) (broken error) {
 		answer, _ := ask(&savepb.Loan{Wanted: encodePlaces(wanted)})
 		return decodeValues(answer.GetValues())
 	})
-	if c.askAt.IsZero() && c.index > 0 {
+	if !c.trimsSound {
+		c.trimsSound = true
 		// The seat has the leader save again what this copy has wrongly trimmed.
 		err = cmp.Or(err, eachPageOfTrims(c.disk, func(trims []store.Post) error {
-			_, err := ask(&savepb.Loan{Trims: encodePlaces(trims)})
+			answer, err := ask(&savepb.Loan{Trims: encodePlaces(trims)})
+			c.trimsSound = c.trimsSound && len(answer.GetTrims()) == 0
 			return err
 		}))
 	}
-	if c.askAt = time.Now().Add(leastRoundRest); broken == nil && (err != nil || found.Lost > 0) {
+	if c.askAt = time.Now().Add(leastRoundRest); broken == nil && (err != nil || found.Lost > 0 || !c.trimsSound) {
 		c.config.Logger.Warn("the backup may lack values of state", "shard", st.of, "lost", found.Lost, "first_in", found.FirstIn, "error", err)
 		c.askAt = time.Now().Add(borrowRest)
 	}

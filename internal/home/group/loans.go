@@ -17,6 +17,8 @@ import (
 //
 //	borrower: the writes that it has without their text, or how far it has trimmed some state logs
 //	lender:   those writes, or the current values among the trimmed ones and how far it has trimmed itself
+//
+// An empty question has a leader compare the seats' trims.
 
 var errCannotLend = errors.New("its release lends no values")
 
@@ -33,11 +35,14 @@ func (st stream) askForLoan(epoch uint32, question *savepb.Loan) (*savepb.Loan, 
 
 // lend answers for any copy that the bridge has. Only a seat that is cleared and current can say which values have not ended.
 func (h *Host) lend(from *store.Store, shard, epoch uint32, question *savepb.Loan) (*savepb.Loan, error) {
+	s := h.seat(shard)
 	if len(question.Trims) == 0 {
+		if s != nil && len(question.Wanted) == 0 {
+			signal(s.values.due)
+		}
 		values, err := from.LendValues(shard, decodePlaces(question.Wanted))
 		return &savepb.Loan{Values: encodeValues(values)}, err
 	}
-	s := h.seat(shard)
 	if s == nil {
 		return nil, notSeated(shard)
 	}

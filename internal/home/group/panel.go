@@ -10,8 +10,10 @@ import (
 
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/internal/home/store"
 	"github.com/shardline/shardline/internal/home/stranded"
 	"github.com/shardline/shardline/internal/link"
+	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
@@ -239,7 +241,10 @@ func (h *Host) answererOf(shard uint32, opening *savepb.Vouch) (answerer, error)
 }
 
 func (s *seat) holder() stranded.Holder {
-	return stranded.Holder{Find: s.disk.Find, Outdates: s.outdates, Cutoff: s.disk.Cutoff(), Horizon: s.disk.Horizon()}
+	misses := func(log string, write chain.ID) (bool, error) {
+		return s.disk.Misses(s.ctx, store.Post{Channel: log, ID: write})
+	}
+	return stranded.Holder{Find: s.disk.Find, Outdates: s.outdates, Misses: misses, Cutoff: s.disk.Cutoff(), Horizon: s.disk.Horizon()}
 }
 
 // holds says yes to a head only if the seat has just read all its records.

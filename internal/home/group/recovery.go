@@ -160,6 +160,9 @@ func (r Recovery) judge(s *seat, post *wire.Stranded) (send *wire.Content, verdi
 	}
 	var outcome apply.Outcome
 	problem := s.read(r.epoch, func() error {
+		if err := s.disk.RestoreValue(s.ctx, store.OldValue{Log: post.Channel, Record: record}); err != nil {
+			return err
+		}
 		// The holders' own rule, or a post would be listed by nobody and yet be kept.
 		asked := stranded.Post{Channel: post.Channel, Record: record, Standing: stranded.Saved}
 		if held, _, err := s.holder().Has(asked.Question()); held || err != nil {

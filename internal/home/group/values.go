@@ -20,8 +20,9 @@ import (
 const (
 	// valuesRest follows each look, and valuesRests times as long as that took if this is longer.
 	valuesRest, valuesRests = time.Second, 10
-	// borrowRest follows a search that has left values lost, unless another seat starts or compares meanwhile.
-	borrowRest = time.Minute
+	mostValuesRest          = time.Minute
+	// borrowRest follows a search that has left values lost.
+	borrowRest = 10 * time.Second
 )
 
 // valueCheck is a seat's part in that.
@@ -68,12 +69,15 @@ func (s *seat) keepCheckingValues() {
 		} else if err := s.checkValues(status, &turns); err != nil {
 			s.logger.Debug("could not check the values of the state", "error", err)
 		}
-		pause = max(valuesRest, min(valuesRests*time.Since(began), borrowRest))
+		pause = max(valuesRest, min(valuesRests*time.Since(began), mostValuesRest))
 	}
 }
 
 // valueTurns says when the seat next asks other bridges.
-type valueTurns struct{ borrowAt, compareAt time.Time }
+type valueTurns struct {
+	borrowAt, compareAt time.Time
+	retry               time.Duration
+}
 
 func (s *seat) checkValues(status Status, turns *valueTurns) error {
 	before, now := s.values.shownIn(status.Epoch), time.Now()
@@ -103,10 +107,12 @@ func (s *seat) checkValues(status Status, turns *valueTurns) error {
 	if found.Trimmed = before.Trimmed && status.leads; status.leads && now.After(turns.compareAt) {
 		turns.compareAt = now.Add(scrubRest)
 		if found.Trimmed, err = s.saveTrimmed(status.Epoch); err != nil || found.Trimmed {
-			turns.compareAt = now.Add(compareRetry)
+			turns.retry = min(max(2*turns.retry, valuesRest), compareRetry)
+			turns.compareAt = now.Add(turns.retry)
 		}
 	}
 	s.values.show(status.Epoch, found, true)
+	s.remindLeader(status, lenders)
 	return err
 }
 
@@ -135,7 +141,7 @@ func eachPageOfTrims(disk *store.Shard, visit func([]store.Post) error) error {
 	}
 }
 
-// noteBackupsTrims keeps them for the leader, which asks no backup, and has it ask.
+// noteBackupsTrims keeps them for the leader, which asks no backup.
 func (s *seat) noteBackupsTrims(trims []store.Post) {
 	s.values.mu.Lock()
 	defer s.values.mu.Unlock()
@@ -144,7 +150,21 @@ func (s *seat) noteBackupsTrims(trims []store.Post) {
 			s.values.trimmed[trim.Channel] = trim.ID
 		}
 	}
-	signal(s.asked)
+}
+
+// remindLeader has it compare the trims, for as long as some of a backup's wait here.
+func (s *seat) remindLeader(status Status, lenders lenders) {
+	s.values.mu.Lock()
+	waiting := len(s.values.trimmed) > 0
+	s.values.mu.Unlock()
+	if waiting && status.leads {
+		signal(s.values.due)
+	}
+	for _, other := range lenders.all {
+		if waiting && other.Name == status.Leader {
+			lenders.ask(other, new(savepb.Loan))
+		}
+	}
 }
 
 // takeTrimmed returns what has been noted of some logs, once.

@@ -101,6 +101,23 @@ func TestAValueThatNoSeatHasIsLostUntilItIsWrittenAgain(t *testing.T) {
 	c.wantState("mood/ada=glad", c.nodes...)
 }
 
+func TestAFormerSeatKeepsTheLastCopyOfAValueUntilItIsRecovered(t *testing.T) {
+	t.Parallel()
+	c := startOnDisk(t, 4)
+	former, seats := c.nodes[2], []*node{c.nodes[0], c.nodes[1], c.nodes[3]}
+	id := c.set("ada", "mood", "calm")
+	c.wantState("mood/ada=calm", c.nodes[:3]...)
+	c.stop(c.nodes...)
+	c.harm(id, false, c.nodes[:2]...)
+	c.forceOnto(seats...)
+	c.awaitValues(ValuesStatus{Lost: 1, FirstIn: "club"}, seats...)
+	c.start(former)
+	// It lends the value if it is asked before it has sifted its copy, and keeps it as stranded if not.
+	c.recover(former)
+	c.awaitValues(ValuesStatus{}, seats...)
+	c.wantState("mood/ada=calm", seats...)
+}
+
 func TestAForceFromAHarmedSurvivorKeepsTheValuesThatAnotherSeatHas(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)

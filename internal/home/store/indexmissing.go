@@ -120,6 +120,20 @@ func (s *Shard) isCurrent(ctx context.Context, write Post) (bool, error) {
 	return v.lists(write.Channel, record)
 }
 
+// Misses reports whether a write's value is missing.
+func (s *Shard) Misses(ctx context.Context, write Post) (missing bool, _ error) {
+	if current, err := s.isCurrent(ctx, write); !current || err != nil {
+		return false, err
+	}
+	v, err := s.View()
+	if err != nil {
+		return false, err
+	}
+	defer v.Close()
+	record, missing, err := v.misses(write)
+	return missing && record.Erased(), err
+}
+
 // misses reports whether the erased latest write of an entry should have its value. It returns that record, if the copy has it.
 func (v *View) misses(write Post) (record chain.Record, missing bool, err error) {
 	s, log := v.shard, write.Channel

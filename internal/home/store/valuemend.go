@@ -83,6 +83,24 @@ func (s *Shard) MendValues(ctx context.Context, from []byte, borrow Borrow) (los
 	return lost, next, err
 }
 
+// RestoreValue keeps a stranded record if that is a missing value. The other seats then borrow it.
+func (s *Shard) RestoreValue(ctx context.Context, value OldValue) error {
+	if !hasValue(value.Record) {
+		return nil
+	} else if missing, err := s.Misses(ctx, Post{value.Log, value.Record.ID()}); !missing {
+		return err
+	}
+	v, err := s.View()
+	if err != nil {
+		return err
+	}
+	slot, _, err := v.slotOf(value.Log, value.Record)
+	if v.Close(); err == nil {
+		_, err = s.settleMissing([][]byte{s.missingKey(value.Log, slot)}, []OldValue{value})
+	}
+	return err
+}
+
 // settleMissing takes out those of some rows whose values have ended or are offered, and returns the others' writes.
 func (s *Shard) settleMissing(rows [][]byte, offered []OldValue) (left []Post, _ error) {
 	err := s.stepIndex(func(st *indexStep) error {

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardline/shardline/internal/home/apply"
+	"github.com/shardline/shardline/internal/home/stranded"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/expiry"
 	"github.com/shardline/shardline/internal/proto/feature"
@@ -101,6 +102,28 @@ func TestOnlyTheReadsThatWouldLeaveAMissingValueOutFail(t *testing.T) {
 			t.Errorf("the query %v gave %v", query, err)
 		}
 	}
+}
+
+func TestAHolderThatMissesAValueSettlesNoStrandedCopyOfIt(t *testing.T) {
+	t.Parallel()
+	s := worldWithoutRetention(t, 0).leader
+	id := s.write("ada", keyed.Write{Name: "n", Value: []byte("chess")}).ID
+	value, _ := s.lastWrite()
+	s.harm(id)
+	holder := stranded.Holder{
+		Find: s.Find,
+		Outdates: func(log string, write chain.Record, clears bool) (bool, error) {
+			return s.Outdates(t.Context(), log, write, clears)
+		},
+		Misses: func(log string, write chain.ID) (bool, error) { return s.Misses(t.Context(), Post{log, write}) },
+	}
+	for _, want := range []bool{false, true} {
+		if held, _, err := holder.Has(stranded.Post{Channel: clubLog, Record: value}.Question()); must(held, err) != want {
+			t.Errorf("the holder has it: %v", held)
+		}
+		ok(s.RestoreValue(t.Context(), OldValue{clubLog, value}))
+	}
+	s.wantPicture(t, picture{{name: "n", owner: "ada"}: "chess"})
 }
 
 func TestTheIndexOfFormat11IsBuiltAfresh(t *testing.T) {

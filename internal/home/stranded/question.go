@@ -26,8 +26,10 @@ type Holder struct {
 	Find func(apply.Name) (chain.Record, error)
 	// Outdates reports whether a write to a state log would change nothing any more.
 	Outdates func(log string, write chain.Record, clears bool) (bool, error)
-	Cutoff   expiry.Cutoff
-	Horizon  chain.Stamp
+	// Misses reports whether one of the seat's erased writes should have its value.
+	Misses  func(log string, write chain.ID) (bool, error)
+	Cutoff  expiry.Cutoff
+	Horizon chain.Stamp
 }
 
 // Has says yes if the post has expired, or once it has read the same record, or the same payload under the same send key.
@@ -72,6 +74,12 @@ func isRetry(q *savepb.PostQuestion, asked, own chain.Record) bool {
 // write without a value. If it lacks the send key of a due one, it returns what holds that key.
 func (h Holder) hasWrite(q *savepb.PostQuestion, asked chain.Record) (outdated bool, held []apply.Tombstone, err error) {
 	own, err := h.Find(apply.NameOfRecord(q.Channel, asked))
+	if own != nil && own.Erased() && !q.Replaced {
+		// The asker may have the last copy of that value.
+		if missing, err := h.Misses(q.Channel, own.ID()); missing || err != nil {
+			return false, nil, err
+		}
+	}
 	if outdated = q.Replaced || own != nil && isRetry(q, asked, own); !outdated && err == nil {
 		outdated, err = h.Outdates(q.Channel, asked, q.Clears)
 	}

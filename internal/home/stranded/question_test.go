@@ -41,6 +41,7 @@ func TestAWriteIsSettledByAnEarlierAttemptOfItsOwn(t *testing.T) {
 		holder := Holder{
 			Find:     func(apply.Name) (chain.Record, error) { return c.own, nil },
 			Outdates: func(string, chain.Record, bool) (bool, error) { return false, nil },
+			Misses:   func(string, chain.ID) (bool, error) { return false, nil },
 		}
 		if held, _, err := holder.Has(repeat.Question()); err != nil || held != c.want {
 			t.Errorf("with %s under its key, it is settled: %v, %v", name, held, err)
