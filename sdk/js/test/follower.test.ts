@@ -83,3 +83,16 @@ test("on a new link, a place without a hash of its own takes only what is shown 
   expect(returned(false, forked)).toEqual({ seqs: [], readsAtOnce: true });
   expect(returned(true, cut(2, 3))).toEqual({ seqs: [3], readsAtOnce: false });
 });
+
+test.for([true, false])("what a return brings waits for the home's word (a deletion follows: %s)", (deletes) => {
+  const { follower, seqs } = follow();
+  follower.takeSpan(span(0, 2));
+  follower.takePage(cut(0, 2));
+  follower.doubt();
+  follower.beginReturn();
+  follower.takeLive(cut(2, 3));
+  follower.takeLive(Object.defineProperty(cut(3, 4), "deleted", { value: deletes ? [3] : [1] }));
+  expect([seqs, follower.keepsUp]).toEqual([[1, 2], true]);
+  follower.takeConfirmation(4);
+  expect([seqs, follower.needsRead]).toEqual(deletes ? [[1, 2], true] : [[1, 2, 3, 4], false]);
+});

@@ -59,6 +59,8 @@ export class Follower {
   /** The last head that the present link has named, and one from a link on which that was the confirmed place. */
   private named?: Head;
   private quiet?: Head;
+  /** What the bridge brings from its memory may have been deleted unknown to it, so that waits for the home's word. */
+  private returning = false;
   private held: Run[] = [];
   private heldBytes = 0;
   private footprints = new Footprints();
@@ -87,7 +89,24 @@ export class Follower {
 
   /** Whether live runs alone bring all that it is known to lack. */
   get keepsUp(): boolean {
-    return this.trusted && !this.suspected && this.head <= this.seq;
+    return this.trusted && !this.suspected && this.head <= this.reach;
+  }
+
+  /** How far it has come, with the runs that wait only for the home's word. */
+  private get reach(): number {
+    if (!this.returning) return this.seq;
+    return this.held.reduce((seq, run) => (run.after <= seq ? Math.max(seq, run.through) : seq), this.seq);
+  }
+
+  /** A join asks a bridge for what has been missed in an absence. */
+  beginReturn(): void {
+    this.returning = true;
+  }
+
+  /** Runs that may have the text of a deleted message are left to a read. */
+  private endReturn(sound: boolean): void {
+    if (this.returning && !sound) this.dropHeld();
+    this.returning = false;
   }
 
   /** Whether a bridge can find the place on the chain by its hash, and a read would tell no more than that. */
@@ -136,6 +155,7 @@ export class Follower {
   doubt(): void {
     if (this.confirmed && this.named?.seq === this.seq) this.quiet = this.named;
     this.named = undefined;
+    this.endReturn(false);
     this.confirmed = false;
   }
 
@@ -156,6 +176,7 @@ export class Follower {
 
   takeSpan(span: Span): void {
     const fresh = !this.place;
+    this.endReturn(false);
     // A new place starts before what retention has removed, so that the gap has its event.
     this.place ??= toCursor(span.expiredThrough > 0 || this.skipping ? undefined : span.after);
     // A force that gives up a damaged message changes the hashes after it, and the home has checked the place by its time.
@@ -184,6 +205,7 @@ export class Follower {
 
   /** The bridge has found the place that was wanted on a chain that ends at `through`. */
   takeConfirmation(through: number): void {
+    this.endReturn(!this.held.some(({ deleted }) => deleted.some((seq) => seq > this.seq)));
     this.head = Math.max(this.head, through);
     this.catchUp = { from: Math.min(this.seq, through), through };
     this.confirmed = true;
@@ -210,7 +232,7 @@ export class Follower {
   /** Takes the held runs that now continue the place. */
   release(): void {
     for (let run = this.held[0]; this.trusted && run && run.after <= this.seq; run = this.held[0]) {
-      if (this.sink.congested || this.unprovable || this.lacksEndsFor(run)) break;
+      if (this.sink.congested || this.returning || this.unprovable || this.lacksEndsFor(run)) break;
       this.held.shift();
       this.heldBytes -= run.bytes.length;
       if (run.through > this.seq) this.advance(run);

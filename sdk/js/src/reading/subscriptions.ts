@@ -95,6 +95,8 @@ export class Subscriptions {
   /** The last beat, by the clock that goes on in a sleep, and whether the primary came soon after that. */
   private beatMs = 0;
   private backSoon = false;
+  /** A join's answer comes behind its runs, which a read would bring again. So it is not late while they arrive. */
+  private answeringUntil = 0;
 
   constructor(
     private readonly uplink: Pick<
@@ -229,7 +231,8 @@ export class Subscriptions {
       if (!channel.read && channel.follower.needsRead && !this.sparesBridge(channel, now)) unread.push(channel);
     }
     if (unjoined.length > 0) this.join(primary, map, unjoined, now);
-    const behind = unread.filter(({ follower, confirming }) => !follower.keepsUp || now >= (confirming?.until ?? 0));
+    const awaited = ({ confirming }: Channel) => confirming && now < Math.max(confirming.until, this.answeringUntil);
+    const behind = unread.filter((channel) => !channel.follower.keepsUp || !awaited(channel));
     const shutOut = behind.length > 0 && !this.reads.hasRoom(false);
     this.shutOutAt = shutOut ? (this.shutOutAt ?? now) : undefined;
     this.borrow(map);
@@ -274,6 +277,7 @@ export class Subscriptions {
       this.uplink.primary?.noteLag(this.uplink.steadyMs(performance.now()) - run.firstTime);
       this.uplink.primary?.download.liveArrived(performance.now(), run.firstTime);
     }
+    if (channel.confirming) this.answeringUntil = performance.now() + JOIN_ANSWER_MS;
     const before = channel.follower.seq;
     channel.follower.takeLive(run);
     if (channel.confirming && this.countMissed(channel, before, channel.follower.seq)) this.reportProgress();
@@ -431,6 +435,7 @@ export class Subscriptions {
       channel.epoch = map.epochOf(follower.channel);
       const resumes = !shared && link.confirms && this.backSoon && follower.resumable && !follower.confirmed;
       channel.confirming = resumes ? { serial, want: wants.length, until } : undefined;
+      if (resumes && !this.promoted) follower.beginReturn();
       if (!shared) wants.push(follower.want(resumes || (this.promoted && follower.head === follower.seq)));
     }
     const resumed = channels.filter(({ confirming }) => confirming).length;
