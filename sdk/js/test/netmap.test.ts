@@ -2,8 +2,10 @@ import { generateKeyPairSync, sign } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { decodeJwt } from "jose";
 import { expect, test, vi } from "vitest";
+import { Facts } from "../src/protocol/facts.js";
 import { NetworkMap } from "../src/protocol/netmap.js";
 import { PublicKey } from "../src/protocol/public-key.js";
+import { retentionsIn } from "../src/protocol/retentions.js";
 
 interface Merge {
   One: string;
@@ -29,6 +31,17 @@ test("maps of every format open, and one knows the map that it was made from", a
 
 test("a map of format 4 gives the gateways' credential, and not the revoked one", async () => {
   expect((await read(4)).credentials.map(({ web }) => web)).toEqual(["wss://chat.example"]);
+});
+
+test("a retention is the network's or a prefix's, and of rival facts the longer counts", async () => {
+  expect([(await read(3)).retentionMs("club"), (await read(4)).retentionMs("club")]).toEqual([60_000, Infinity]);
+  const lines = [
+    'retention/prefix/dm%2F 0 2 a {"name":"dm/","prefix":true,"seconds":10}',
+    'retention/prefix/dm%2F 0 2 b {"name":"dm/","prefix":true,"seconds":20}',
+    'retention/channel/lifted 0 2 c {"name":"lifted","seconds":10}',
+    "retention/channel/lifted 0 2 d null",
+  ].map((line, i) => `${line} ${String(i).repeat(86)}`);
+  expect(retentionsIn(Facts.split(lines) ?? new Facts())).toEqual([{ name: "dm/", prefix: true, seconds: 20 }]);
 });
 
 test.each(merges)("two maps come to what they do in a bridge: %#", async ({ One, Other, Merged, Map: want }) => {

@@ -18,6 +18,8 @@ class Device {
   steadyOffsetMs = 0;
   clockOffsetMs = MONTH_MS;
   attempts = 0;
+  retentionMs = Infinity;
+  welcomed = true;
   private readonly storage = new MemoryStorage();
   outbox = this.open();
 
@@ -38,8 +40,13 @@ class Device {
     const send = (frame: Outgoing) => {
       if (frame.case === "send") this.attempts++;
     };
+    const link = { welcomed: true, upload: new Upload(), rttMs: 2, toldOffsetMs: 0, send };
+    const primary = () => (this.welcomed ? link : undefined);
     const uplink = {
-      primary: { welcomed: true, upload: new Upload(), rttMs: 2, toldOffsetMs: 0, send },
+      get primary() {
+        return primary();
+      },
+      map: { home: () => 0, epochOf: () => 0, retentionMs: () => this.retentionMs },
       steadyMs: (now: number) => now + this.steadyOffsetMs,
       networkMs: () => performance.now() + this.clockOffsetMs,
       grants: {},
@@ -65,4 +72,25 @@ test.for([
   await device.pass(10);
   expect(device.attempts).toBeGreaterThan(0);
   expect(device.outbox.posts).toHaveLength(1);
+});
+
+test.for([
+  { left: true, restarts: true, awayMs: 3_600_000, repeats: false },
+  { left: true, restarts: false, awayMs: 3_600_000, repeats: false },
+  { left: true, restarts: true, awayMs: 3_000_000, repeats: true },
+  { left: false, restarts: true, awayMs: MONTH_MS, repeats: true },
+  { left: false, restarts: false, awayMs: MONTH_MS, repeats: true },
+])("a post is sent unless it may have expired (left: $left, restart: $restarts, away: $awayMs)", async (history) => {
+  const device = new Device();
+  [device.clockOffsetMs, device.retentionMs, device.welcomed] = [0, 3_600_000, history.left];
+  await device.outbox.add("dm/a", "pay 100");
+  await device.pass(1);
+  if (history.restarts) await device.restart();
+  const [post] = device.outbox.posts;
+  [device.steadyOffsetMs, device.clockOffsetMs] = [history.awayMs, history.awayMs];
+  [device.attempts, device.welcomed] = [0, true];
+  await device.pass(10);
+  expect(device.attempts > 0).toBe(history.repeats);
+  const failure = { state: "failed", maybeSaved: true, error: { code: "cancelled" } };
+  expect(post).toMatchObject(history.repeats ? { maybeSaved: false } : failure);
 });

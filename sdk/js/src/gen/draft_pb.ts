@@ -67,7 +67,7 @@ export type StoredDraft = Message<"shardline.device.v1.StoredDraft"> & {
   keyed: boolean;
 
   /**
-   * It is a write that has had no attempt, so the time in its salt says nothing. The checksum leaves this out.
+   * It is a write or a post that has had no attempt, so the time in its salt says nothing. The checksum leaves this out.
    *
    * @generated from field: bool unsent = 82;
    */

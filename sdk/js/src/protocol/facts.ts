@@ -20,6 +20,7 @@ export interface LegacyMap {
   lineage?: string[];
   bridges: { name: string; key: string; web?: string }[];
   retired?: string[];
+  limits?: { retention_seconds?: number };
   shards: { seats: string[]; epoch: number; forced?: number; since?: number[]; seen?: number }[];
 }
 

@@ -6,6 +6,7 @@ import { Facts, formatError, unsignedError } from "./facts.js";
 import type { Hearsay } from "./holders.js";
 import { type Credential, type Layout, layoutOf, signerOf } from "./layout.js";
 import type { PublicKey } from "./public-key.js";
+import { type Retention, retentionsIn } from "./retentions.js";
 import { loadSha256, sha256 } from "./sha256.js";
 import { provedStatement, sealStatement } from "./statements.js";
 
@@ -42,6 +43,7 @@ export class NetworkMap {
   private readonly signers = new Map<number, PublicKey>();
   private readonly reachable = new Map<string, Seat>();
   private readonly begun = new WeakMap<RunFrame, Promise<Run>>();
+  private retentions?: Retention[];
   private lastRound?: { claim: Uint8Array; genuine: Promise<boolean> };
 
   private constructor(
@@ -110,6 +112,13 @@ export class NetworkMap {
 
   epochOf(channel: string): number {
     return this.claim.shards[this.home(channel)]?.epoch ?? 0;
+  }
+
+  /** How long a channel keeps its messages. */
+  retentionMs(channel: string): number {
+    this.retentions ??= retentionsIn(this.facts);
+    const own = this.retentions.filter(({ name, prefix }) => (prefix ? channel.startsWith(name) : channel === name));
+    return 1000 * Math.min(...own.map(({ seconds }) => seconds));
   }
 
   seats(shard: number, hearsay?: Hearsay): Seat[] {

@@ -22,7 +22,10 @@ export const draftsIn = (after: number, through = Number.MAX_SAFE_INTEGER - 1): 
 const checksum = ({ channel, key, salt, payload, deletion, keyed, as }: Draft) =>
   sha256(utf8(channel), utf8(key), salt, payload, utf8(deletion ? "deletion" : keyed ? "state" : ""), utf8(as ?? ""));
 
-/** `unsent` marks a write that was made offline and has had no attempt. `sendKey` is a write's key as the app gave it. */
+/**
+ * `unsent` marks a write, or a post under retention, that was made offline and has had no attempt.
+ * `sendKey` is a write's key as the app gave it.
+ */
 export type KeptDraft = Draft & { readonly unsent?: boolean; readonly sendKey?: string };
 
 export function encodeDraft(draft: KeptDraft): Uint8Array {

@@ -233,7 +233,7 @@ export class Home<T extends Draft, L> {
     }
   }
 
-  private slotOf(post: T): Slot<T> | undefined {
+  slotOf(post: T): Slot<T> | undefined {
     return this.lanes.get(laneNameOf(post))?.slots.find((slot) => slot.post === post);
   }
 

@@ -20,6 +20,7 @@ import { sendOf } from "./attempt.js";
 import type { Decisions, Moment, Terms } from "./decisions.js";
 import { Doubts } from "./doubts.js";
 import { decodeDraft, draftKey, draftNumber, draftsIn, encodeDraft, type KeptDraft } from "./drafts.js";
+import { Expiries } from "./expiries.js";
 import { Failures } from "./failures.js";
 import {
   type Cancellation,
@@ -59,6 +60,7 @@ export class Outbox implements Decisions<Entry, Link> {
   private readonly overtaken = new Set<Entry>();
   private readonly ages = new WriteAges();
   private agesCheckedMs = -Infinity;
+  private readonly expiries = new Expiries();
   private readonly doubts = new Doubts(this.riders);
   private readonly failures = new Failures(this.doubts, {
     erase: (entry) => this.erase([entry.storedAs, ...entry.copies], true),
@@ -175,10 +177,11 @@ export class Outbox implements Decisions<Entry, Link> {
       if (this.entries.size >= MAX_POSTS || this.bytes + payload.length > MAX_BYTES) {
         throw new ShardlineError("outbox_full", "the outbox is at its limit of 10,000 posts or 64 MiB");
       }
+      const ages = fields.keyed || Number.isFinite(this.uplink.map?.retentionMs(channel));
       const draft = {
         ...fields,
         salt: this.signer.identity.salts.for(fields, this.uplink.steadyMs(performance.now())),
-        unsent: fields.keyed && (!this.uplink.primary?.welcomed || this.seemsJustWoken()),
+        unsent: ages && (!this.uplink.primary?.welcomed || this.seemsJustWoken()),
       };
       entry = this.newEntry(draftKey(++this.lastNumber), draft);
       this.list(entry);
@@ -230,7 +233,10 @@ export class Outbox implements Decisions<Entry, Link> {
         if (denial) this.sender.withdraw(entry, denial, now);
       }
     }
-    if (primary?.welcomed || primary?.postsEarly) this.endOldWrites(now);
+    if (primary?.welcomed || primary?.postsEarly) {
+      this.endOldWrites(now);
+      this.endExpiredPosts(now);
+    }
     this.failures.tick(now);
     this.drive(() => this.sender.tick(this.moment(now)));
   }
@@ -245,12 +251,24 @@ export class Outbox implements Decisions<Entry, Link> {
     }
   }
 
+  private endExpiredPosts(now: number): void {
+    const { map } = this.uplink;
+    // Only the device's clock counts a sleep.
+    for (const entry of map
+      ? this.expiries.due(Math.max(this.uplink.steadyMs(now), this.uplink.networkMs()), map)
+      : []) {
+      const cause = "the post may have been saved and have expired since, so repeating it could publish it twice";
+      if (this.sender.mayHaveSaved(entry)) this.sender.withdraw(entry, new ShardlineError("cancelled", cause), now);
+    }
+  }
+
   /** The steady clock stands still in a sleep, and only the next beat tells that from a step of the device's clock. */
   private seemsJustWoken(): boolean {
     return this.uplink.networkMs() - this.uplink.steadyMs(performance.now()) > 24 * HOUR_MS;
   }
 
   mapChanged(): void {
+    this.expiries.review();
     this.drive(() => this.sender.moveLanes());
   }
 
@@ -274,6 +292,7 @@ export class Outbox implements Decisions<Entry, Link> {
     // A write would be dated before the sleep, and soon seem too old. So this attempt is as one that was lost.
     const leaves = !entry.keyed || !this.seemsJustWoken();
     if (leaves) this.ages.attempted(entry, this.uplink.steadyMs(performance.now()));
+    this.expiries.attempted(entry, this.uplink.steadyMs(performance.now()), terms.inDoubt);
     if (entry.state !== "sending") this.update(entry, "sending");
     if (leaves) this.transmit(entry, terms, link);
     // With this code only its own channel waits for the backend.
@@ -366,7 +385,7 @@ export class Outbox implements Decisions<Entry, Link> {
     this.signing = sent;
   }
 
-  /** The salt now has the network's time, by which the next client tells the write's age. */
+  /** The salt now has the network's time, by which the next client tells its age. */
   private storeAsSent(entry: Entry): Promise<void> {
     entry.unsent = false;
     return this.writer.write([{ put: entry.storedAs, value: encodeDraft(entry) }], true);
@@ -378,7 +397,7 @@ export class Outbox implements Decisions<Entry, Link> {
     this.admitted.add(entry);
     const mayBeSent = this.restored.has(entry) && !entry.unsent;
     this.order.begin(entry, mayBeSent);
-    if (mayBeSent) this.ages.restored(entry);
+    if (mayBeSent) for (const ages of [this.ages, this.expiries]) ages.restored(entry);
     this.bytes += entry.payload.length;
   }
 
@@ -391,6 +410,7 @@ export class Outbox implements Decisions<Entry, Link> {
       .then(([signature]) => {
         entry.signature = signature;
         if (!written && entry.keyed) this.agesCheckedMs = -Infinity;
+        if (!written) this.expiries.review();
         const waits = entry.keyed ? () => this.order.holds(entry) : undefined;
         // A later write may have been saved meanwhile.
         if (this.order.overtakerOf(entry)) this.overtaken.add(entry);
@@ -406,6 +426,7 @@ export class Outbox implements Decisions<Entry, Link> {
   private forget(entry: Entry, ending: Ending): void {
     if (this.entries.delete(entry.name) && entry.keyed) this.writes--;
     this.ages.forget(entry);
+    this.expiries.forget(entry);
     for (const repeat of this.order.end(entry, ending)) this.overtaken.add(repeat);
     this.bytes -= entry.payload.length;
   }

@@ -4,7 +4,7 @@ import type { Draft } from "../protocol/statements.js";
 import { randomBytes, view } from "../util/bytes.js";
 import type { Decisions, Moment } from "./decisions.js";
 import { Home, type Traffic } from "./home.js";
-import { type Attempt, Lane, laneNameOf } from "./lane.js";
+import { type Attempt, inDoubt, Lane, laneNameOf } from "./lane.js";
 import { bytesOf, FARTHEST_MS, LEAST_FLIGHT_BYTES, MAX_WINDOW_BYTES } from "./pace.js";
 
 /** Keeps the attempts to all homes inside a bridge's bound for a link. */
@@ -73,6 +73,11 @@ export class Sender<T extends Draft, L> implements Traffic<T, L> {
 
   withdraw(post: T, error: ShardlineError, now: number): void {
     this.homeFor(post.channel).withdraw(post, error, now);
+  }
+
+  mayHaveSaved(post: T): boolean {
+    const slot = this.homeFor(post.channel).slotOf(post);
+    return !!slot && (inDoubt(slot) || slot.inheritsDoubt);
   }
 
   dismiss(post: T, now: number): boolean {
