@@ -18,6 +18,8 @@
 - Every HTTP server has a `lobby`. A request is charged by its bytes and lines until it has shown a grant, a token or a signed order. An ordinary browser's is free. When the port's allowance is spent, the oldest holder is closed.
 - The door keeps at most an eighth more connections than `--memory` has links.
 
+12,000 callers that each left the largest free frame unfinished then took such a bridge to 165 MiB, and to 191 MiB without AES, in one run each. It had no peers.
+
 A small `MaxHeaderBytes` alone would not do. 16 KB of short lines still take 300 KB, browsers send cookies unasked, and the API's bookmarks need 1 MB.
 
 **Cost.** In a crowd that is larger than a bridge can hold, the last callers are turned away and dial again, where they used to wait. Admin and web ports take 64 KiB of headers, not 1 MB. An admin port keeps at most 256 new connections, or 64 that have been used.
