@@ -5,10 +5,14 @@ bridges went on serving the user's state. In another run, one bridge lost entrie
 
 **Cause.** An erasure is noted before its deletions. A lagging seat took the note as the end of every value that it reached, and a leader took an erased value for a deleted one.
 
-**Fix.** In a seat or a former seat, an erasure of its own epoch ends nothing, as was already so for posts. Each logged deletion of a value adds a clearing instead,
+**Fix.** In a running seat, an erasure of its own epoch ends nothing, as was already so for posts. Each logged deletion of a value adds a clearing instead,
 which reaches the earlier values that such a copy has. The command skips a value only if the index has a later record for it.
-If 0.9.0 has left one seat without such a value, that seat has the leader log the deletion.
+A seat that does lack such a value, after 0.9.0 or after a time without its seat, has the leader log the deletion.
+
+**A first fix went too far.** It spared former seats too. A model-run tester showed that the losing side of rival forces then kept an erased user's value for good,
+since it has the erasure's epoch number, and values that the erasing side never had.
 
 **Cost.** One more lasting tombstone for each erased entry, and an erasure waits for the index of the logs that its user wrote to.
 
-**Tests.** `TestAnUnfinishedErasureEndsOnlyTheValuesWhoseDeletionsAreLogged`, `TestAnErasureDeletesAValueThatItsLeaderHasOnlyErasedInPlace`.
+**Tests.** `TestAnUnfinishedErasureEndsOnlyTheValuesWhoseDeletionsAreLogged`, `TestAFormerSeatKeepsNoErasedUsersValueAndHasItsDeletionLoggedIfItReturns`,
+`TestAnErasureDeletesAValueThatItsLeaderHasOnlyErasedInPlace`.

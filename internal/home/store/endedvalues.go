@@ -22,7 +22,7 @@ type endedValues struct {
 	set *Shard
 	// cutoff is that of the messages.
 	cutoff expiry.Cutoff
-	// seated is set for a copy that the log may yet reach. An erasure of that copy's epoch then ends nothing: it may be
+	// seated is set for a running seat. An erasure of that copy's epoch then ends nothing: it may be
 	// unfinished, and each deletion that it does log comes with a clearing.
 	seated bool
 	// stranded is set for writes that the shard lacks.

@@ -41,19 +41,21 @@ func (s *Store) EraseInFormerSeat(ctx context.Context, number uint32, cutoff exp
 	if err == nil {
 		err = shard.eraseExpired(step, cutoff)
 	}
+	// The copy may be of a rival history, with values for which an erasure of its own epoch has logged no deletion.
+	values := shard.endedValues(cutoff)
 	if err == nil {
-		err = shard.endedValues(cutoff).inSeat().erase(ctx, step)
+		err = values.erase(ctx, step)
 	}
 	if err != nil {
 		return err
 	}
-	return shard.eraseInLog(cutoff, step)
+	return shard.eraseInLog(values, step)
 }
 
-func (s *Shard) eraseInLog(cutoff expiry.Cutoff, step stepper) (err error) {
+func (s *Shard) eraseInLog(values endedValues, step stepper) (err error) {
 	for next := s.logKey(0); err == nil && next != nil; {
 		err = step(func(batch *pebble.Batch) (err error) {
-			next, err = s.eraseLogged(batch, next, cutoff)
+			next, err = s.eraseLogged(batch, next, values)
 			return err
 		})
 	}
@@ -134,9 +136,9 @@ func (s *Shard) eraseIfCovered(batch *pebble.Batch, t apply.Tombstone, id chain.
 }
 
 // eraseLogged takes some entries, and returns the key at which to go on, or nil.
-func (s *Shard) eraseLogged(batch *pebble.Batch, from []byte, cutoff expiry.Cutoff) (next []byte, err error) {
+func (s *Shard) eraseLogged(batch *pebble.Batch, from []byte, values endedValues) (next []byte, err error) {
 	const stepBytes = 4 << 20
-	size := 0
+	size, cutoff := 0, values.cutoff
 	err = s.store.scan(s.store.db, from, s.logKey(math.MaxUint64), func(key, value []byte) (bool, error) {
 		if size > stepBytes {
 			next = bytes.Clone(key)
@@ -146,7 +148,7 @@ func (s *Shard) eraseLogged(batch *pebble.Batch, from []byte, cutoff expiry.Cuto
 		logged := stampOfEntry(value[8:])
 		erased, err := apply.EraseSends(value[8:], func(post *wire.Content) (bool, error) {
 			if post.Kind == wire.Kind_KIND_STATE {
-				return s.endedValues(cutoff).inSeat().hasSend(post, logged)
+				return values.hasSend(post, logged)
 			}
 			return s.doomed(post, logged, cutoff)
 		})

@@ -31,13 +31,14 @@ func (s *Shard) EraseAheadOfLog(ctx context.Context, after Place, cutoff expiry.
 	if err == nil {
 		err = s.eraseExpired(step, cutoff)
 	}
+	values := s.endedValues(cutoff).inSeat()
 	if err == nil {
-		err = s.endedValues(cutoff).inSeat().erase(ctx, step)
+		err = values.erase(ctx, step)
 	}
 	if err != nil {
 		return err
 	}
-	return s.eraseInLog(cutoff, func(fill func(*pebble.Batch) error) error {
+	return s.eraseInLog(values, func(fill func(*pebble.Batch) error) error {
 		s.logging.Lock()
 		defer s.logging.Unlock()
 		return step(fill)

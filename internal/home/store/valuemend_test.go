@@ -174,27 +174,37 @@ func TestASurvivorBorrowsOnlyTheValuesThatHaveNotEnded(t *testing.T) {
 	survivor.wantPicture(t, picture{{name: "n", owner: "ada"}: "chess"})
 }
 
+// behindAnUnfinishedErasure returns a copy that has heard of the erasure, and of the deletion of one entry's later value.
+func behindAnUnfinishedErasure(t *testing.T) *stateSeat {
+	w := worldWithoutRetention(t, 0)
+	w.leader.write("eve", keyed.Write{Name: "n1", Value: []byte("not reached yet")})
+	w.leader.write("eve", keyed.Write{Name: "n2", Value: []byte("earlier")})
+	behind := w.refilled.withRoom()
+	behind.catchUpWith(w.leader)
+	last := w.leader.write("eve", keyed.Write{Name: "n2", Value: []byte("later")}).ID
+	ok(Deletions{w.leader.Shard}.Add(apply.NewErasure("eve", last)))
+	w.leader.deleteIn(clubLog, last)
+	ok(w.leader.EachTombstone(func(tombstone apply.Tombstone) error { return Deletions{behind.Shard}.Add(tombstone) }))
+	return behind
+}
+
 func TestAnUnfinishedErasureEndsOnlyTheValuesWhoseDeletionsAreLogged(t *testing.T) {
 	t.Parallel()
-	for name, lag := range map[string]func(*stateSeat) error{
-		"a seat that lags": func(s *stateSeat) error { return s.EraseAheadOfLog(t.Context(), Place{}, expiry.Cutoff{}) },
-		"a former seat": func(s *stateSeat) error {
-			return s.store.EraseInFormerSeat(t.Context(), s.number, expiry.Cutoff{}, func(step func() error) error { return step() })
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			w := worldWithoutRetention(t, 0)
-			w.leader.write("eve", keyed.Write{Name: "n1", Value: []byte("not reached yet")})
-			w.leader.write("eve", keyed.Write{Name: "n2", Value: []byte("earlier")})
-			behind := w.refilled.withRoom()
-			behind.catchUpWith(w.leader)
-			last := w.leader.write("eve", keyed.Write{Name: "n2", Value: []byte("later")}).ID
-			ok(Deletions{w.leader.Shard}.Add(apply.NewErasure("eve", last)))
-			w.leader.deleteIn(clubLog, last)
-			ok(w.leader.EachTombstone(func(tombstone apply.Tombstone) error { return Deletions{behind.Shard}.Add(tombstone) }))
-			ok(lag(behind))
-			behind.wantPicture(t, picture{{name: "n1", owner: "eve"}: "not reached yet"})
-		})
+	s := behindAnUnfinishedErasure(t)
+	ok(s.EraseAheadOfLog(t.Context(), Place{}, expiry.Cutoff{}))
+	s.wantPicture(t, picture{{name: "n1", owner: "eve"}: "not reached yet"})
+}
+
+func TestAFormerSeatKeepsNoErasedUsersValueAndHasItsDeletionLoggedIfItReturns(t *testing.T) {
+	t.Parallel()
+	s := behindAnUnfinishedErasure(t)
+	value := must(s.Page(clubLog, 0, 1)).Record(1)
+	ok(s.store.EraseInFormerSeat(t.Context(), s.number, expiry.Cutoff{}, func(step func() error) error { return step() }))
+	if values, _ := s.storedValues(); values != 0 {
+		t.Errorf("the copy has %d values", values)
+	}
+	if lost := s.mendValues(t, noLender); len(lost) != 0 || !covered(must(s.Tombstones(apply.NameOfRecord(clubLog, value))), value) {
+		t.Errorf("the shard owes no deletion, and these count as lost: %v", lost)
 	}
 }
 
