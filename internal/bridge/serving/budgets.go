@@ -7,6 +7,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/shardline/shardline/internal/bridge/fleet"
+	"github.com/shardline/shardline/internal/home/intake"
 	"github.com/shardline/shardline/internal/link/hub"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -26,6 +27,8 @@ const (
 type userBudget struct {
 	user string
 	of   [fleet.Budgets]*rate.Limiter
+	// pass is one for all the devices, which would otherwise take all that a congested bridge gives.
+	pass *intake.Pass
 }
 
 // UserLimits returns what one user may have of a bridge, or of all gateways together.
@@ -53,7 +56,7 @@ func newUserBudgets() userBudgets {
 func (all userBudgets) of(user string) userBudget {
 	budget, known := all.Get(user)
 	if !known {
-		budget.user = user
+		budget.user, budget.pass = user, new(intake.Pass)
 		for kind, burst := range bursts {
 			budget.of[kind] = rate.NewLimiter(1, int(burst))
 		}

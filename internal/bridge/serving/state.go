@@ -11,7 +11,6 @@ import (
 	"github.com/shardline/shardline/internal/bridge/crowd"
 	"github.com/shardline/shardline/internal/bridge/history"
 	"github.com/shardline/shardline/internal/bridge/statefeed"
-	"github.com/shardline/shardline/internal/home/intake"
 	"github.com/shardline/shardline/internal/link/hub"
 	"github.com/shardline/shardline/internal/link/schedule"
 	"github.com/shardline/shardline/internal/proto/access"
@@ -26,7 +25,6 @@ type stateRequests struct {
 	pending map[uint64]stateRequest
 	// turn lets one answer at a time into the link's queue, so that a live message waits behind no more.
 	turn chan struct{}
-	pass intake.Pass
 	pace changesPace
 	// readingUntil is readPause after the last request.
 	readingUntil time.Duration
@@ -148,7 +146,7 @@ func (s *session) startStateRead(id wire.LinkID, read *wire.Read) {
 
 // shed refuses a write, or the start of a read, for which the bridge has no room. Followers' changes merge instead.
 func (s *session) shed() *wire.Problem {
-	return s.server.shedding.judge(s.server.Hub.Now(), &s.states.pass)
+	return s.server.shedding.judge(s.server.Hub.Now(), s.budget.pass)
 }
 
 // aboutPerRead messages cost a home about what a query of history does.

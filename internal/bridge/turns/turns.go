@@ -64,7 +64,7 @@ type account struct {
 }
 
 // most leaves half the processors to saves and live delivery.
-func most() int { return max(runtime.GOMAXPROCS(0)/2, 2) }
+func most() int { return (runtime.GOMAXPROCS(0) + 1) / 2 }
 
 // Take waits for a turn until ctx ends, and then refuses with ErrBusy. The turn lasts until done is called with what the page took.
 func (t *Turns) Take(ctx context.Context, of Lane, payer uint64) (done func(rows, bytes int), err error) {

@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// A congested bridge gives passRate links a second a Pass, after passBurst. To refuse fewer would make room for nobody.
+	// A congested bridge gives passRate users a second a Pass, after passBurst. To refuse fewer would make room for nobody.
 	passRate, passBurst = 10, 50
 	passLife            = time.Second
 	// A refusal costs packets too. So its hint is as long as the congestion has lasted, within these bounds.
@@ -16,7 +16,7 @@ const (
 	relapseTime = 3 * time.Second
 )
 
-// Pass lets one link read and write state for a moment, so a stream of writes counts as no more than one read marker.
+// Pass lets one user read and write state for a moment, so a stream of writes counts as no more than one read marker.
 type Pass struct{ until time.Duration }
 
 // Shedding turns a crowd's reads and writes of state away while a bridge is congested, before they have cost it anything.
@@ -40,7 +40,7 @@ func (s *Shedding) SetCongested(now time.Duration, congested bool) {
 	s.lastAt = now
 }
 
-// Judge returns the refusal of a link's request, or nil.
+// Judge returns the refusal of a user's request, or nil.
 func (s *Shedding) Judge(now time.Duration, pass *Pass) *wire.Problem {
 	const cost = time.Second / passRate
 	switch {
