@@ -14,8 +14,13 @@ ways in which that hurt, and all nine showed again before this change, with brid
 | A burst behind a slow handler | The link closed in 3 rounds of 3 | It stayed |
 | A burst on a link of 1 Mbit/s | Posts took 6.7 s | 1.1 s |
 | 3,000 followers, and bridges killed in turn | All lacked the last write after 51 s | None was 5 s behind at any look, over five kills |
+| 800 KiB of values a second, over round trips of 200 ms | Followers were 27 s late | 1.0 s |
+| Two disks replaced in turn, under 600,000 reactions | 7 reads failed | None failed, and the slowest took 0.1 s |
 
 Each is one run. We did not measure the parts of the change apart.
+
+When the 2,000 readers' queries are all unequal, they ask three shared cores for 1.6 GB at once. The bridges then stay within
+163 MiB, but 2 to 12% of the values did not come within the clients' 12 s, in three rounds.
 
 ## What we chose
 
@@ -37,7 +42,12 @@ keeps less, and its followers ask the home, at their own cost. A feed begins onl
 the latest just now, and ends if it has been behind for 5 s.
 
 **Answers end at 128 KiB, and pages between bridges at 1.5 MiB.** A link's answers double, up to 1 MiB, while it comes back for
-the rest within half a second.
+the rest within half a second. A seat's pages double while each comes within a second. At first we always asked for 1.5 MiB, but
+that could never cross a link of under 5 Mbit/s in the 2.5 s of a call.
+
+**A congested bridge gives its passes to users.** With every read made unequal, the one reader's 24 devices congested two cores and
+took the passes, and one of the others' 60 reads failed. With a pass for each user, and one turn on two cores, none failed in three
+runs, and the slowest took 2.1 s.
 
 ## What we weighed and left
 
@@ -53,6 +63,6 @@ None of these was built, so none has a measurement.
 
 ## What it costs
 
-- `Fetch` and `StatePage` have new fields, which earlier bridges ignore. Their own reads are charged to the channel.
+- `Fetch`, `StatePage` and `Listening` have new fields, which earlier bridges ignore. Their own reads are charged to the channel.
 - A read can wait up to 0.1 s for an equal one. A seat that is building its index has both other seats make the page.
 - A follower of all values, on a link that is slower than their writes, now falls behind in pages. Before, it lost its link.

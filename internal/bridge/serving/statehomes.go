@@ -20,6 +20,7 @@ const (
 // stateHomes is the state server's way to every channel's home. It watches a state log's head as a peer does a channel's.
 type stateHomes struct {
 	server *Server
+	sizes  pageSizes
 	// watches need the hub's lock. They are nil while nothing polls them.
 	watches map[*stateWatch]bool
 }
@@ -88,12 +89,16 @@ func askOthers(ctx context.Context, unindexed string, seats []string, ask askSea
 }
 
 func (h *stateHomes) ask(ctx context.Context, shard uint32, seat string, request *wire.Fetch, prompt bool) (*wire.StatePage, *wire.Problem) {
+	began, pageBytes := time.Now(), h.sizes.fit(seat, int(request.PageBytes))
 	frame, problem := h.server.call(ctx, shard, seat, wire.Role_ROLE_PAGES, func(id uint64) wire.Message {
 		return &wire.Fetch{
 			Id: id, Channel: request.State.Channel, Epoch: h.server.Maps.Current().Shards[shard].Epoch,
-			State: request.State, Payer: request.Payer, PageBytes: request.PageBytes, Prompt: prompt,
+			State: request.State, Payer: request.Payer, PageBytes: uint32(pageBytes), Prompt: prompt,
 		}
 	})
+	if pageBytes > 0 {
+		h.sizes.note(seat, frame.GetStatePage().SizeVT(), time.Since(began))
+	}
 	if problem == nil && frame.GetStatePage() == nil {
 		problem = wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%v", keyed.ErrNoState)
 	}

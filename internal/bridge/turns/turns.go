@@ -63,8 +63,8 @@ type account struct {
 	place int
 }
 
-// most leaves half the processors to saves and live delivery.
-func most() int { return (runtime.GOMAXPROCS(0) + 1) / 2 }
+// most leaves half the processors to saves and live delivery. Sixteen of the largest pages still fit in one link's queue.
+func most() int { return min((runtime.GOMAXPROCS(0)+1)/2, 16) }
 
 // Take waits for a turn until ctx ends, and then refuses with ErrBusy. The turn lasts until done is called with what the page took.
 func (t *Turns) Take(ctx context.Context, of Lane, payer uint64) (done func(rows, bytes int), err error) {
