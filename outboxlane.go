@@ -29,9 +29,8 @@ func (p *Post) lane() lane { return lane{p.stored.Channel, p.stored.As} }
 
 // flight is one send of a post.
 type flight struct {
-	post  *Post
-	began time.Time
-	send  *Pending
+	post *Post
+	send *Pending
 }
 
 // wake needs mu.
@@ -59,7 +58,7 @@ func (o *Outbox) run(l lane, news <-chan struct{}) {
 			if l.as != "" {
 				options = append(options, As(l.as))
 			}
-			flights = append(flights, flight{post, time.Now(), o.peer.SendAsync(l.channel, post.stored.Payload, options...)})
+			flights = append(flights, flight{post, o.peer.SendAsync(l.channel, post.stored.Payload, options...)})
 		}
 		if len(flights) == 0 {
 			return
@@ -137,7 +136,7 @@ func (o *Outbox) land(f flight) (wait time.Duration) {
 		wait = max(unknown.RetryAfter, time.Millisecond)
 	case refused != nil:
 		wait = refused.RetryAfter
-	case errors.As(err, new(*DeniedError)) && o.peer.node.LackedGrantSince(f.began):
+	case f.send.lacksGrant:
 		wait = grantWait
 	case errors.Is(err, ErrClosed):
 		wait = time.Hour

@@ -54,6 +54,8 @@ type Pending struct {
 	err     error
 	// blocks is set if it has failed in a way that asks for a repeat, and not just for a send before it.
 	blocks bool
+	// lacksGrant is set if it was denied for want of a usable grant, which says nothing of the user's rights.
+	lacksGrant bool
 }
 
 // Key returns the send key.
@@ -127,6 +129,7 @@ func (p *Pending) settle(ack *wire.Ack) {
 	case problem.GetCode() == wire.Code_CODE_UNKNOWN:
 		p.end(&UnknownError{Key: p.key, RetryAfter: problem.Retry()})
 	case problem != nil:
+		p.lacksGrant = problem.Lack == wire.Lack_LACK_GRANT
 		p.end(publicError(problem))
 	default:
 		p.ack.ID, p.ack.SavedBy = chain.IDFromBytes(ack.Id), ack.SavedBy
@@ -151,6 +154,7 @@ func (p *Pending) admit() bool {
 	case isUnknown:
 		p.report(&UnknownError{Key: p.key, RetryAfter: unknown.RetryAfter})
 	default:
+		p.lacksGrant = earlier.lacksGrant
 		p.report(earlier.err)
 	}
 	return false

@@ -5,6 +5,7 @@ import (
 
 	"github.com/shardline/shardline/internal/peer"
 	"github.com/shardline/shardline/internal/peer/listening"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 // EventOnline has a watched channel's count of users who are Online. Only a [Watch] that asks for it yields it.
@@ -26,13 +27,15 @@ func (w *Watch) add(live *peer.Live, channels []string) error {
 	return err
 }
 
-// nextOnline leaves stalls and denials to the heads.
+// nextOnline leaves stalls and denials to the heads, so a count that is denied is asked for again while those go on.
 func (w *Watch) nextOnline(live *peer.Live) WatchEvent {
 	for {
 		if event, ready := w.online.Next(live.Now()); !ready {
 			return WatchEvent{}
 		} else if event.Kind == listening.Counted {
 			return WatchEvent{Kind: EventOnline, Channel: event.Channel, Online: event.Count}
+		} else if event.Problem.GetCode() == wire.Code_CODE_DENIED && w.core.Has(event.Channel) {
+			_ = w.online.Add(live.Now(), []string{event.Channel}) // It has just left room.
 		}
 	}
 }

@@ -4,10 +4,11 @@ import (
 	"cmp"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/shardline/shardline/internal/peer/outbox"
 	"github.com/shardline/shardline/internal/peer/renewal"
 	"github.com/shardline/shardline/internal/proto/access"
-	"github.com/shardline/shardline/internal/proto/keyed"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -57,69 +58,31 @@ func (p *Peer) screen(now time.Duration, frame *wire.Frame) {
 			p.warn(now, kind.Goodbye)
 		}
 	case *wire.Frame_Ack:
-		// A leader's denial, which has its term, is of a deletion and not of the grant.
-		if ack := kind.Ack; ack.Problem.GetCode() == wire.Code_CODE_DENIED && ack.Term == 0 && !p.denialEndsSend(now, ack) {
-			// With this code only its own channel waits.
-			ack.Problem = wire.Problemf(wire.Code_CODE_OUT_OF_ORDER, "%v, and the grant is being renewed", ack.Problem).WithRetry(renewalWait)
+		if kind.Ack.Problem.GetCode() == wire.Code_CODE_DENIED {
+			p.screenDenialOfSend(now, kind.Ack)
 		}
 	}
 }
 
-func (p *Peer) denialEndsSend(now time.Duration, ack *wire.Ack) bool {
+func (p *Peer) screenDenialOfSend(now time.Duration, ack *wire.Ack) {
 	send, addedAt := p.core.Outbox.SendOf(ack.Attempt)
 	if send == nil {
-		return true
+		return
 	}
-	madeAt := p.renewal.PastMoment(addedAt)
-	revoked := p.revokedIn(send.Channel, ack.Problem)
-	final := revoked && p.banned(now) || p.denialEnds(now, madeAt, rightFor(send, ack.Problem), send.Channel)
-	return final && (!revoked || p.renewal.Consult(now, madeAt))
-}
-
-// rightFor returns what a grant must allow for a send that has met a denial.
-func rightFor(send *wire.Content, denial *wire.Problem) func(*access.Grant, string) bool {
-	user := send.ActsFor()
-	switch {
-	case keyed.SendsShared(send):
-		return func(g *access.Grant, channel string) bool { return user == "" && g.MayModerate(channel) }
-	case user == "":
-		return (*access.Grant).MayPost
+	need := needOf(send, ack.Problem)
+	if ack.Term != 0 && send.ActsFor() != "" {
+		// No grant lets a backend delete another's message for a user.
+		return
+	} else if ack.Term != 0 {
+		// A leader's denial, which has its term, says that the message to delete is another's.
+		need.right = (*access.Grant).MayModerate
 	}
-	return func(g *access.Grant, channel string) bool {
-		return g.MayPostAs(user, channel) && (denial.UserRevokedMs == 0 || g.IssuedMsFor(user) > denial.UserRevokedMs)
+	if verdict := p.judge(now, addedAt, need, ack.Problem); verdict.final() {
+		ack.Problem.Lack = verdict.lack()
+	} else {
+		// With this code only its own channel waits.
+		ack.Problem = wire.Problemf(wire.Code_CODE_OUT_OF_ORDER, "%v, and the grant is being renewed", ack.Problem).WithRetry(renewalWait)
 	}
-}
-
-// revokedIn reports whether a bridge has said, before a denial or in it, that the callback's grant is revoked in a channel.
-func (p *Peer) revokedIn(channel string, denial *wire.Problem) bool {
-	own := p.grants.renewed
-	return p.renewal.RevokedIn(channel) || own != nil && denial.Ban != nil && access.Reaches(denial.Ban, own.Issued().UnixMilli())
-}
-
-// denialIsFinal is denialEndsRead for a caller without the lock. firstDeniedAt is zero before a read's first denial.
-func (p *Peer) denialIsFinal(firstDeniedAt *time.Duration, channel string) bool {
-	now := p.hub.Lock()
-	defer p.hub.Unlock()
-	*firstDeniedAt = cmp.Or(*firstDeniedAt, now)
-	return p.denialEndsRead(now, *firstDeniedAt, channel)
-}
-
-func (p *Peer) denialEndsRead(now, firstDeniedAt time.Duration, channel string) bool {
-	return p.denialEnds(now, p.renewal.PastMoment(firstDeniedAt), (*access.Grant).MayRead, channel)
-}
-
-// denialEnds takes a bridge's denial of a request that needs a right in a channel, and reports whether it is final.
-// Of a right that the peer has lost, only what the backend has said since a moment counts: it may have let the user back in.
-func (p *Peer) denialEnds(now time.Duration, since renewal.Moment, right func(*access.Grant, string) bool, channel string) bool {
-	final := p.renewal.RequestDenied(now, p.grants.promise(right, channel, p.networkTime(now)))
-	return final && (!p.grants.mayRegain(right, channel) || p.renewal.Consult(now, since))
-}
-
-// banned reports whether the backend has been asked to replace a revoked grant, and has failed. That is
-// how many a backend says no, so sends wait no longer. Channels do, since they lose nothing by it.
-func (p *Peer) banned(now time.Duration) bool {
-	own := p.grants.renewed
-	return own != nil && own.unreplaced && own.ExpiresAt.After(p.networkTime(now))
 }
 
 func (p *Peer) takeRejection(now time.Duration, rejected *wire.Rejected) {
@@ -168,7 +131,7 @@ func (p *Peer) denyWaiting(now time.Duration) {
 	if denial := p.denialOfSends(now); denial != nil {
 		p.core.Outbox.Deny(denial)
 	}
-	if denial := p.onceConsulted(now, p.requestedAt, p.lockedOut(now)); denial != nil {
+	if denial := p.onceConsulted(now, p.requestedAt, p.lockedOutForGood(now)); denial != nil {
 		p.core.Watches.EndAll(denial)
 		p.core.Listenings.EndAll(denial)
 	}
@@ -187,6 +150,11 @@ func (p *Peer) lockedOut(now time.Duration) *wire.Problem {
 	return p.denialIf(now, p.renewal.Hopeless(now) || p.renewal.MissedLastCall(now))
 }
 
+// lockedOutForGood is lockedOut for the requests that last: watches, listeners, followers of state and tails.
+func (p *Peer) lockedOutForGood(now time.Duration) *wire.Problem {
+	return p.denialIf(now, p.renewal.GivenUp(now) || p.renewal.MissedLastCall(now))
+}
+
 // shutOut is lockedOut, but holds also once the backend has failed to replace a revoked grant.
 func (p *Peer) shutOut(now time.Duration) *wire.Problem {
 	return cmp.Or(p.lockedOut(now), p.denialIf(now, p.banned(now)))
@@ -198,10 +166,14 @@ func (p *Peer) refusedForGood() bool {
 
 // denialOfSends is lockedOut for sends. It refuses those that could not wait for the backend's clock to pass a revocation.
 func (p *Peer) denialOfSends(now time.Duration) *wire.Problem {
-	if wait := p.renewal.VoidFor(); p.denialIf(now, wait > longestVoidWait) != nil {
+	if wait := p.renewal.VoidFor(); p.denialIf(now, wait > longestVoidWait && !p.banned(now)) != nil {
 		return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "the backend's grants are void until its clock has passed a revocation").WithRetry(wait)
 	}
-	return p.onceConsulted(now, p.requestedAt, p.shutOut(now))
+	denial := proto.CloneOf(p.onceConsulted(now, p.requestedAt, p.shutOut(now)))
+	if denial != nil {
+		denial.Lack = p.judgeLockout(now).lack()
+	}
+	return denial
 }
 
 // denialIf returns the bridges' refusal of the peer. They name each grant that they turn down, so it says nothing of one shown since.
@@ -221,6 +193,13 @@ func (p *Peer) denialOfReads(madeAt renewal.Moment, awaitsGrant bool) *wire.Prob
 		return nil
 	}
 	return p.onceConsulted(now, madeAt, p.lockedOut(now))
+}
+
+// denialOfFollower is denialOfReads for a read that lasts.
+func (p *Peer) denialOfFollower(madeAt renewal.Moment) *wire.Problem {
+	now := p.hub.Lock()
+	defer p.hub.Unlock()
+	return p.onceConsulted(now, madeAt, p.lockedOutForGood(now))
 }
 
 func (p *Peer) moment() renewal.Moment {

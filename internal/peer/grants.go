@@ -85,6 +85,8 @@ func (p *Peer) callBackend(limit time.Duration) {
 			p.takeRenewal(now, renewed)
 		}
 		p.denyWaiting(now)
+		close(p.callEnded)
+		p.callEnded = make(chan struct{})
 	}()
 }
 
@@ -123,9 +125,6 @@ func (p *Peer) takeRenewal(now time.Duration, renewed *grant) {
 		p.core.Uplink.Redial(now)
 		p.core.Outbox.CheckLinks(now)
 		p.renewal.ForgetBan()
-	}
-	if p.lacksGrant(now) {
-		p.grants.lackedUntil = time.Now()
 	}
 	renewed = p.grants.record(now, renewed)
 	p.renewal.Granted(now, renewed.Issued(), renewed.ExpiresAt.Time, renewed != p.grants.renewed)

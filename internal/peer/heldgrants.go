@@ -25,16 +25,12 @@ type grants struct {
 	// renewed is the callback's latest, or nil.
 	renewed *grant
 	added   []*grant
-	// ended are the latest added grants that have expired. They are never shown.
-	ended []*grant
 	// earlier are the callback's grants before that one, oldest first, which no bridge has turned down. They are
 	// shown too while standIn, which is from when a bridge refuses a renewal until one accepts a renewal.
 	earlier []*grant
 	standIn bool
 	// keptUser, if set, is the only one for whom the callback may return a grant.
 	keptUser string
-	// lackedUntil is when the callback last replaced a grant that had expired.
-	lackedUntil time.Time
 }
 
 // grant is a token, what it says unchecked, and what bridges have said of it.
@@ -87,11 +83,6 @@ func bytesOf(grants []*grant) (bytes int) {
 
 func (g *grants) dropVoid(at time.Time) {
 	useless := func(one *grant) bool { return one.ExpiresAt.Before(at) || g.checkUser(one) != nil }
-	for _, one := range g.added {
-		if one.ExpiresAt.Before(at) {
-			g.ended = append(g.ended[max(len(g.ended)+1-maxAdded, 0):], one)
-		}
-	}
 	g.added = slices.DeleteFunc(g.added, useless)
 	g.earlier = slices.DeleteFunc(g.earlier, func(one *grant) bool { return one.void || useless(one) })
 }
@@ -187,15 +178,14 @@ func allows(grants []*grant, right func(*access.Grant, string) bool, channel str
 	return slices.ContainsFunc(grants, func(one *grant) bool { return one.ExpiresAt.After(at) && right(one.Grant, channel) })
 }
 
-// promise is allows for the current grants, without the added ones that a bridge has turned down.
-func (g *grants) promise(right func(*access.Grant, string) bool, channel string, at time.Time) bool {
-	sound := slices.DeleteFunc(slices.Clone(g.added), func(added *grant) bool { return added.rejected })
-	return allows(g.withRenewed(sound), right, channel, at)
-}
-
-// mayRegain reports whether a right may be lacking only because a grant has been turned down, or an added one has ended.
-func (g *grants) mayRegain(right func(*access.Grant, string) bool, channel string) bool {
-	return g.renewed != nil && g.renewed.rejected || allows(slices.Concat(g.added, g.ended), right, channel, time.Time{})
+// promise reports whether a current grant should allow what a bridge has denied. The bridge's word goes before the
+// claims, for the grant of which it speaks. An added grant that has been turned down promises nothing.
+func (g *grants) promise(denial *wire.Problem, right func(*access.Grant, string) bool, channel string, at time.Time) bool {
+	if own := g.renewed; own != nil && denial.Lack == wire.Lack_LACK_GRANT && own.ExpiresAt.After(at) {
+		return true
+	}
+	sound := g.withRenewed(slices.DeleteFunc(slices.Clone(g.added), func(added *grant) bool { return added.rejected }))
+	return allows(slices.DeleteFunc(sound, func(one *grant) bool { return one.Tag() == denial.JudgedGrant }), right, channel, at)
 }
 
 func (g *grants) tokens() (tokens []string) {

@@ -50,7 +50,7 @@ func (p *Peer) isFinal(problem *wire.Problem, right func(*access.Grant, string) 
 	now := p.hub.Lock()
 	defer p.hub.Unlock()
 	*firstDeniedAt = cmp.Or(*firstDeniedAt, now)
-	return p.lockedOut(now) != nil || p.denialEnds(now, p.renewal.PastMoment(*firstDeniedAt), right, "")
+	return p.lockedOut(now) != nil || p.judge(now, *firstDeniedAt, need{right: right}, problem).final()
 }
 
 func (p *Peer) sendQuestion(preferStandby bool, request func(id uint64) wire.Message) (*read, error) {

@@ -1,8 +1,12 @@
 package peer
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/shardline/shardline/internal/peer/listening"
 	"github.com/shardline/shardline/internal/peer/uplink"
@@ -26,10 +30,33 @@ func (c *signalCalls) take(answer *wire.Signalled) {
 	}
 }
 
-// Signal gives the primary a signal, once, and waits for its answer.
+// Signal gives the primary a signal, and waits for its answer. It is repeated only while a denial of it is not final.
 func (p *Peer) Signal(ctx context.Context, signal *wire.Signal) error {
-	answer := p.sendSignal(signal)
-	defer p.Locked(func(*Live) { delete(p.signals.answers, signal.Id) })
+	patience := time.After(signalPatience)
+	post := &wire.Content{Channel: signal.Channel}
+	if signal.User != "" {
+		post.ActFor(signal.User)
+	}
+	p.Locked((*Live).NoteRequest)
+	for firstDeniedAt := time.Duration(0); ; {
+		answer, final := p.sendSignal(signal)
+		err := p.awaitSignal(ctx, signal.Id, answer, patience)
+		denial, _ := errors.AsType[*wire.Problem](err)
+		if final || denial.GetCode() != wire.Code_CODE_DENIED || p.denialIsFinal(ctx, &firstDeniedAt, needOf(post, denial), denial) {
+			return err
+		}
+		select {
+		case <-time.After(renewalWait):
+		case <-patience:
+			return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%v, and the grant is being renewed", denial)
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (p *Peer) awaitSignal(ctx context.Context, id uint64, answer <-chan *wire.Problem, patience <-chan time.Time) error {
+	defer p.Locked(func(*Live) { delete(p.signals.answers, id) })
 	if p.hub.Context().Err() != nil {
 		return ErrClosed
 	}
@@ -39,7 +66,7 @@ func (p *Peer) Signal(ctx context.Context, signal *wire.Signal) error {
 			return problem
 		}
 		return nil
-	case <-time.After(signalPatience):
+	case <-patience:
 		return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%s", listening.Unanswered.Detail)
 	case <-ctx.Done():
 		return ctx.Err()
@@ -48,24 +75,27 @@ func (p *Peer) Signal(ctx context.Context, signal *wire.Signal) error {
 	}
 }
 
-func (p *Peer) sendSignal(signal *wire.Signal) <-chan *wire.Problem {
+// sendSignal reports whether a denial in the answer is final. A repeat keeps its stamp, so that it replaces no later signal.
+func (p *Peer) sendSignal(signal *wire.Signal) (_ <-chan *wire.Problem, final bool) {
 	now := p.hub.Lock()
 	defer p.hub.Unlock()
 	answer := make(chan *wire.Problem, 1)
-	p.noteRequest(now)
 	primary, _ := p.core.Uplink.Links()
 	if denial := p.denialOfSends(now); denial != nil {
 		answer <- denial
+		return answer, true
+	} else if refusal := p.shutOut(now); refusal != nil {
+		answer <- refusal
 	} else if primary == 0 || p.state == uplink.Connecting {
 		answer <- wire.Problemf(wire.Code_CODE_UNAVAILABLE, "the peer has no bridge")
 	} else {
 		p.signals.lastID++
 		p.signals.lastStamp = max(p.signals.lastStamp+1, p.core.Uplink.NetworkMs(now)*1000)
-		signal.Stamp = p.signals.lastStamp
+		signal.Stamp = cmp.Or(signal.Stamp, p.signals.lastStamp)
 		signal.Id, p.signals.answers[p.signals.lastID] = p.signals.lastID, answer
-		p.hub.Send(primary, signal)
+		p.hub.Send(primary, proto.CloneOf(signal))
 	}
-	return answer
+	return answer, false
 }
 
 // Listenings returns the channels whose signals or online counts the peer wants.

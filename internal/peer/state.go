@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -36,9 +35,12 @@ func (sr *StateReader) Page(ctx context.Context, query *wire.StateQuery, patienc
 	defer cancel(nil)
 	defer context.AfterFunc(p.hub.Context(), func() { cancel(ErrClosed) })()
 	madeAt, firstDeniedAt := p.moment(), time.Duration(0)
-	patience = cmp.Or(patience, wire.Never/2)
+	lockedOut := func() *wire.Problem { return p.denialOfReads(madeAt, false) }
+	if patience == 0 {
+		patience, lockedOut = wire.Never/2, func() *wire.Problem { return p.denialOfFollower(madeAt) }
+	}
 	for wait := (uplink.ReadWait{}); ; {
-		if denial := p.denialOfReads(madeAt, false); denial != nil {
+		if denial := lockedOut(); denial != nil {
 			return nil, denial
 		}
 		page, err := sr.attempt(ctx, proto.CloneOf(query), &wait, patience-time.Since(began))
@@ -52,7 +54,7 @@ func (sr *StateReader) Page(ctx context.Context, query *wire.StateQuery, patienc
 		switch tooLate := time.Since(began)+pause > patience; {
 		case ctx.Err() != nil:
 			return nil, context.Cause(ctx)
-		case problem.Permanent() && (problem.Code != wire.Code_CODE_DENIED || p.denialIsFinal(&firstDeniedAt, query.Channel)), tooLate && overloaded:
+		case problem.Permanent() && (problem.Code != wire.Code_CODE_DENIED || p.denialIsFinal(ctx, &firstDeniedAt, toRead(query.Channel), problem)), tooLate && overloaded:
 			return nil, problem
 		case tooLate:
 			return nil, p.whyUnavailable(err)

@@ -103,7 +103,7 @@ func placeAfter(last *wire.TailPlace, answer *wire.Tailed) *wire.TailPlace {
 func mayTail(g *access.Grant, _ string) bool { return g.MayTail() }
 
 func (p *Peer) askTail(ctx context.Context, madeAt renewal.Moment, request *wire.Tail, wait *uplink.ReadWait, standby bool) (answer *wire.Tailed, err error) {
-	if denial := p.denialOfReads(madeAt, false); denial != nil {
+	if denial := p.denialOfFollower(madeAt); denial != nil {
 		return nil, denial
 	}
 	// Quiet shards' answers say nothing of the link's rate, so the requests that catch up have a room within the room.

@@ -1,12 +1,6 @@
 package peer
 
-import (
-	"fmt"
-	"time"
-)
-
-// expirySlack is how much sooner a bridge may see a grant end than the peer does.
-const expirySlack = time.Second
+import "fmt"
 
 // KeepUser makes it a failure of the callback to return another user's grant. Otherwise the next link would be that
 // user's, and so would every send that is still open.
@@ -31,17 +25,4 @@ func (p *Peer) User() string {
 		return ""
 	}
 	return p.core.Uplink.User
-}
-
-// LackedGrantSince reports whether the callback's grant has been expired at any moment since then.
-// A denial may then say nothing of the user's rights.
-func (p *Peer) LackedGrantSince(then time.Time) bool {
-	now := p.hub.Lock()
-	defer p.hub.Unlock()
-	return p.lacksGrant(now) || !p.grants.lackedUntil.Before(then)
-}
-
-func (p *Peer) lacksGrant(now time.Duration) bool {
-	latest := p.grants.renewed
-	return latest == nil || latest.ExpiresAt.Before(p.networkTime(now).Add(expirySlack))
 }

@@ -140,7 +140,7 @@ func (p *peer) answerRead(id uint64, frame *wire.Frame) {
 
 func (p *peer) takeSpans(d *download, spans []*wire.Span) {
 	d.spans = spans
-	d.setback = must(d.TakeSpans(spans, func(string) bool { return true }))
+	d.setback = must(d.TakeSpans(spans, func(string, *wire.Problem) bool { return true }))
 	switch {
 	case d.Run != nil || d.link == 0:
 	case d.wantsEarly && len(spans) == len(d.Queries) && reading.AreFew(spans):

@@ -30,8 +30,8 @@ type Set struct {
 	// byUser has a []*wire.Ban for each name.
 	byUser  sync.Map
 	trusted atomic.Pointer[[]identity.Key]
-	// swept is the bucket that Sweep last looked at.
-	swept int
+	// firstEndsMs has the earliest end among each bucket's bans, or 0.
+	firstEndsMs [buckets]int64
 	// shelved have ended, and so neither count nor are passed on. They are kept since the network's time can go back.
 	shelved ordered.Map[uint64, *wire.Ban]
 	// shelvedUntilMs is when the last of those ended.
@@ -48,8 +48,6 @@ func id(ban *wire.Ban) uint64 {
 	return xxhash.Sum64(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(text, uint64(ban.ThroughMs)), uint64(ban.UntilMs)))
 }
 
-func ended(ban *wire.Ban, networkMs int64) bool { return ban.UntilMs != 0 && ban.UntilMs <= networkMs }
-
 // Add keeps the bans that are new and have not ended, and returns them. If the time has gone back, shelved ones are among them.
 func (s *Set) Add(bans []*wire.Ban, networkMs int64) (added []*wire.Ban) {
 	if networkMs < s.shelvedUntilMs {
@@ -57,11 +55,12 @@ func (s *Set) Add(bans []*wire.Ban, networkMs int64) (added []*wire.Ban) {
 		s.shelved, s.shelvedUntilMs = ordered.Map[uint64, *wire.Ban]{}, 0
 	}
 	for _, ban := range bans {
-		if id := id(ban); ended(ban, networkMs) {
+		if id := id(ban); access.Ended(ban, networkMs) {
 			s.shelve(ban)
 		} else if s.buckets[id%buckets].Get(id) == nil {
 			s.buckets[id%buckets].Put(id, ban)
 			s.digests[id%buckets] ^= id
+			s.noteEnd(id%buckets, ban)
 			s.byUser.Store(ban.User, append(slices.Clip(s.EverOf(ban.User)), ban))
 			added = append(added, ban)
 		}
@@ -94,15 +93,26 @@ func (s *Set) EverOf(user string) []*wire.Ban {
 	return bans
 }
 
-// Sweep shelves the ended bans of the next bucket, which is the same on all bridges at one time.
-func (s *Set) Sweep(networkMs int64) {
-	bucket := int(networkMs / 1000 % buckets)
-	if bucket == s.swept {
-		return
+func (s *Set) noteEnd(bucket uint64, ban *wire.Ban) {
+	if first := &s.firstEndsMs[bucket]; ban.UntilMs != 0 && (*first == 0 || ban.UntilMs < *first) {
+		*first = ban.UntilMs
 	}
-	s.swept = bucket
+}
+
+// Sweep shelves the bans that have ended.
+func (s *Set) Sweep(networkMs int64) {
+	for bucket, firstEndMs := range &s.firstEndsMs {
+		if firstEndMs != 0 && firstEndMs <= networkMs {
+			s.sweep(uint64(bucket), networkMs)
+		}
+	}
+}
+
+func (s *Set) sweep(bucket uint64, networkMs int64) {
+	s.firstEndsMs[bucket] = 0
 	for ban := range s.buckets[bucket].All {
-		if !ended(ban, networkMs) {
+		if !access.Ended(ban, networkMs) {
+			s.noteEnd(bucket, ban)
 			continue
 		}
 		s.buckets[bucket].Delete(id(ban))
@@ -124,7 +134,7 @@ func (s *Set) shelve(ban *wire.Ban) {
 // Forget drops for good the shelved bans that had ended by a time.
 func (s *Set) Forget(endedByMs int64) {
 	for ban := range s.shelved.All {
-		if ended(ban, endedByMs) {
+		if access.Ended(ban, endedByMs) {
 			s.shelved.Delete(id(ban))
 		}
 	}

@@ -41,7 +41,7 @@ func (c *Clocks) Notes(networkMs int64) (notes []*wire.Ban) {
 func (s *Set) NotedAheadMs(networkMs int64) (aheadMs int64) {
 	for _, note := range s.Of("") {
 		// One from a time that was far ahead would otherwise last until then.
-		if !ended(note, networkMs) && note.UntilMs < networkMs+3*access.IssuerSkew.Milliseconds() {
+		if !access.Ended(note, networkMs) && note.UntilMs < networkMs+3*access.IssuerSkew.Milliseconds() {
 			aheadMs = max(aheadMs, note.ThroughMs-note.UntilMs)
 		}
 	}

@@ -139,7 +139,7 @@ func (s *session) authorize(now time.Duration, send *wire.Content, rights access
 	send.Moderates = user == "" && (shares || right == feature.MayPostOrModerate) && rights.Moderates(send.Channel, nowMs)
 	switch {
 	case shares && user != "":
-		return nil, wire.Problemf(wire.Code_CODE_DENIED, "only a moderator of %q, acting for nobody else, may write its shared entries", send.Channel)
+		return nil, rights.Denial(send.Channel, nowMs, "only a moderator of %q, acting for nobody else, may write its shared entries", send.Channel)
 	case shares && !send.Moderates:
 		return nil, rights.CheckShare(send.Channel, nowMs)
 	case user != "":

@@ -166,6 +166,9 @@ func (s *Server) events(w http.ResponseWriter, r *http.Request, request EventsRe
 		out.event(event, subscription.Buffered())
 		out.keepLevel(r.Context(), s.peer, subscription.Buffered())
 		if event.Kind == shardline.EventDenied {
+			if listener != nil {
+				listener.Remove(event.Channel)
+			}
 			if open--; open == 0 {
 				break
 			}

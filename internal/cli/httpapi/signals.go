@@ -63,7 +63,7 @@ func (s *stream) addSignals(ctx context.Context, listener *shardline.Listener) (
 	writing.Go(func() {
 		for event, err := range listener.Events(ctx) {
 			if err == nil {
-				s.signalEvent(event)
+				s.signalEvent(listener, event)
 			}
 		}
 	})
@@ -73,8 +73,8 @@ func (s *stream) addSignals(ctx context.Context, listener *shardline.Listener) (
 	}
 }
 
-// signalEvent leaves denials to the stream's subscription.
-func (s *stream) signalEvent(event shardline.SignalEvent) {
+// signalEvent leaves denials to the stream's subscription, so it listens again to a channel that that still has.
+func (s *stream) signalEvent(listener *shardline.Listener, event shardline.SignalEvent) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch event.Kind {
@@ -86,6 +86,13 @@ func (s *stream) signalEvent(event shardline.SignalEvent) {
 		s.write(string(event.Kind), false, signal)
 	case shardline.EventSignalCount:
 		s.write(string(event.Kind), false, ChannelCount{event.Channel, event.Count})
+	case shardline.EventDenied:
+		if s.denied[event.Channel] {
+			break
+		}
+		if err := listener.Add(event.Channel); err != nil {
+			s.write(EventSignalsStalled, false, Notice{Channel: event.Channel, Detail: err.Error()})
+		}
 	case shardline.EventStalled:
 		s.write(EventSignalsStalled, false, Notice{Channel: event.Channel, Detail: event.Err.Error()})
 	}

@@ -23,6 +23,8 @@ type stream struct {
 	mark        *bookmark
 	keepAlive   *time.Timer
 	onFullBatch func()
+	// denied are the channels that have left the stream.
+	denied map[string]bool
 	// looking and lookedAt are about the look for a newer level.
 	looking  bool
 	lookedAt time.Time
@@ -30,7 +32,7 @@ type stream struct {
 
 func openStream(w http.ResponseWriter, appendID func([]byte) []byte, onFullBatch func()) *stream {
 	beginEvents(w)
-	s := &stream{w: w, appendID: appendID, onFullBatch: onFullBatch}
+	s := &stream{w: w, appendID: appendID, onFullBatch: onFullBatch, denied: map[string]bool{}}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.keepAlive = time.AfterFunc(keepAliveTime, s.comment)
@@ -92,6 +94,7 @@ func (s *stream) event(event shardline.Event, more bool) {
 	case shardline.EventStatus:
 		s.write(EventStatus, false, Notice{State: event.State})
 	case shardline.EventDenied:
+		s.denied[channel] = true
 		s.write(EventDenied, false, Notice{Channel: channel, Detail: event.Err.Error()})
 	}
 	if !more || s.pending().Len() >= batchBytes {

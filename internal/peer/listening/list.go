@@ -5,16 +5,15 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/base/ordered"
+	"github.com/shardline/shardline/internal/peer/renewal"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 const (
 	// reviewEvery paces the looks at channels that have no answer.
-	reviewEvery = 500 * time.Millisecond
+	reviewEvery = renewal.AskAgain
 	// answerTime without a first answer stalls a channel.
 	answerTime = 5 * time.Second
-	// mostDenials in a row give a backend that fails as long as a subscription would.
-	mostDenials = int(30 * time.Second / reviewEvery)
 )
 
 // Unanswered is what a peer makes of silence about signals.
@@ -27,10 +26,7 @@ type Sender interface {
 
 // List is all that a peer's listeners have asked for. Each has its own numbers on the link, and so its own first answers.
 type List struct {
-	// DenialIsFinal says whether no new grant can be hoped for.
-	DenialIsFinal func(now, firstDeniedAt time.Duration, channel string) bool
-	// Replacing says whether a revoked grant is being replaced. Denials do not count meanwhile.
-	Replacing func() bool
+	renewal.Judge
 
 	sender     Sender
 	link       wire.LinkID
@@ -90,26 +86,25 @@ func (l *List) Receive(now time.Duration, heard *wire.Heard) {
 		case news.Problem == nil:
 			l.unanswered.Delete(c)
 			c.take(now, news)
-		case news.Problem.Code != wire.Code_CODE_DENIED || l.denialEnds(now, c):
-			c.end(news.Problem)
+		case l.takeRefusal(now, c, news.Problem):
 			ended = append(ended, c)
-		default:
-			c.appealed, l.reviewAt = true, min(l.reviewAt, now+reviewEvery)
-			c.setStall(wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%v, and the grant is being renewed", news.Problem))
-			l.unanswered.Put(c, c)
 		}
 	}
 	l.drop(ended)
 }
 
-func (l *List) denialEnds(now time.Duration, c *channel) bool {
-	if c.denials == 0 {
-		c.firstDeniedAt = now
+func (l *List) takeRefusal(now time.Duration, c *channel, refusal *wire.Problem) (ended bool) {
+	final, stall := l.TakeRefusal(now, &c.denials, c.name, refusal)
+	if final {
+		c.end(refusal)
+		return true
 	}
-	if l.Replacing == nil || !l.Replacing() {
-		c.denials++
+	if stall != nil {
+		c.setStall(stall)
 	}
-	return c.denials > mostDenials || l.DenialIsFinal == nil || l.DenialIsFinal(now, c.firstDeniedAt, c.name)
+	c.appealed, l.reviewAt = true, min(l.reviewAt, now+reviewEvery)
+	l.unanswered.Put(c, c)
+	return false
 }
 
 // EndAll ends every channel, since the bridges have shut the peer out.

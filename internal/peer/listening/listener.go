@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/shardline/shardline/internal/peer/renewal"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -47,13 +48,13 @@ type Listener struct {
 }
 
 type channel struct {
-	listener               *Listener
-	name                   string
-	number                 uint64
-	askedAt, firstDeniedAt time.Duration
-	denials                int
-	appealed               bool
-	inNews                 bool
+	listener *Listener
+	name     string
+	number   uint64
+	askedAt  time.Duration
+	denials  renewal.Streak
+	appealed bool
+	inNews   bool
 
 	// latest has each user's last signal for as long as any bridge may repeat it. untold are users, oldest first.
 	latest  map[string]*signal
@@ -154,7 +155,8 @@ func (c *channel) next(now time.Duration) Event {
 }
 
 func (c *channel) take(now time.Duration, news *wire.Board) {
-	c.count, c.denials, c.stalled, c.untoldProblem = int(news.Count), 0, false, nil
+	c.count, c.stalled, c.untoldProblem = int(news.Count), false, nil
+	c.denials.Served()
 	if c.listener.online {
 		c.count = int(news.Online)
 	}

@@ -107,7 +107,7 @@ func (r *Ranges) EndRead() (whole bool) {
 }
 
 // TakeSpans takes a read's spans. It returns the problem of a query that is to be tried again, apart from any error.
-func (r *Ranges) TakeSpans(spans []*wire.Span, denialIsFinal func(channel string) bool) (setback *wire.Problem, err error) {
+func (r *Ranges) TakeSpans(spans []*wire.Span, denialIsFinal func(channel string, denial *wire.Problem) bool) (setback *wire.Problem, err error) {
 	if len(spans) != len(r.parts) {
 		return nil, ErrBadPage
 	}
@@ -118,11 +118,11 @@ func (r *Ranges) TakeSpans(spans []*wire.Span, denialIsFinal func(channel string
 	return setback, err
 }
 
-func (r *Ranges) locate(spans []*wire.Span, denialIsFinal func(channel string) bool) (setback *wire.Problem, err error) {
+func (r *Ranges) locate(spans []*wire.Span, denialIsFinal func(channel string, denial *wire.Problem) bool) (setback *wire.Problem, err error) {
 	r.Electing = 0
 	for i, span := range spans {
 		t := r.parts[i]
-		if span.Problem.GetCode() == wire.Code_CODE_DENIED && (r.OutlastsDenial || !denialIsFinal(t.query.Channel)) {
+		if span.Problem.GetCode() == wire.Code_CODE_DENIED && (r.OutlastsDenial || !denialIsFinal(t.query.Channel, span.Problem)) {
 			span.Problem = wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%v, and the grant is being renewed", span.Problem)
 			if r.Appealed != nil {
 				r.Appealed(t.index)

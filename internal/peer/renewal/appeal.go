@@ -14,6 +14,8 @@ const (
 	appealTime = 30 * time.Second
 	// sayTime outlasts a dial and the uplink's wait for a denial to stand.
 	sayTime = 10 * time.Second
+	// wakingTime outlasts the uplink's wait for a denial to stand, and the call of the backend that follows.
+	wakingTime = 5 * time.Second
 	// lastCallTime is how long a denial waits for the call at a grant's end. It must be reported within 5 s.
 	lastCallTime = 3 * time.Second
 )
@@ -75,7 +77,7 @@ func (r *Renewal) Review(now time.Duration) {
 		switch {
 		case d.problem.GetCode() != wire.Code_CODE_DENIED || r.retriedWithin(now, d.channel, sayTime):
 			r.end(d)
-		case d.putOffAt == Moment{} && (leftOut || r.appealIsDecided(now)) && r.peer.MayRegain(d.channel):
+		case d.putOffAt == Moment{} && (leftOut || r.appealIsDecided(now)):
 			r.putOffDenial(now, d)
 		case leftOut:
 			r.end(d)
@@ -174,6 +176,15 @@ func (r *Renewal) Hopeless(now time.Duration) bool {
 	return r.rejected && r.appealIsDecided(now)
 }
 
+// GivenUp is Hopeless for a request that lasts. That loses nothing by waiting, so like a channel it outlasts a backend's
+// first answers, which after a sleep may be as old as the grant that has ended.
+func (r *Renewal) GivenUp(now time.Duration) bool {
+	return r.Hopeless(now) && (r.Revoked() || r.grantedAt-r.appealedAt >= wakingTime || r.heardAt-r.appealedAt >= appealTime)
+}
+
+// GrantedSince reports whether the backend's latest grant came after a request was made.
+func (r *Renewal) GrantedSince(made Moment) bool { return r.grantedAt >= made.at }
+
 func (r *Renewal) appealIsDecided(now time.Duration) bool {
 	return r.answered(now) || r.heardAt-r.appealedAt >= appealTime
 }
@@ -201,11 +212,16 @@ func (m Moment) WaitEnd() time.Duration { return m.at + lastCallTime }
 // Consult reports whether the backend has been asked since a request was made, or has had its time for that.
 // Until then it has the backend asked, once a second at most: it may have a grant by now.
 func (r *Renewal) Consult(now time.Duration, made Moment) (done bool) {
-	done = r.lastEnded > made.calls || now >= made.WaitEnd()
-	if !done && r.calls == made.calls {
-		r.consulting = true
+	done = r.lastEnded > made.calls || now >= made.WaitEnd() || r.hangsAtEnd(now)
+	if !done && r.calls == made.calls && !r.consulting {
+		r.consulting, r.consultedAt = true, now
 	}
 	return done
+}
+
+// hangsAtEnd reports whether the call at the end of a grant that no bridge has turned down is still open after its time.
+func (r *Renewal) hangsAtEnd(now time.Duration) bool {
+	return r.calling && !r.rejected && r.MissedLastCall(now)
 }
 
 func (r *Renewal) answered(now time.Duration) bool {

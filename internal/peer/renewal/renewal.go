@@ -36,8 +36,6 @@ type Peer interface {
 	MayRead(now time.Duration, channel string) bool
 	// MayReadByHand is MayRead for the grants that were not the backend's answer.
 	MayReadByHand(now time.Duration, channel string) bool
-	// MayRegain reports whether the peer has lost a channel without the backend's having left it out.
-	MayRegain(channel string) bool
 	// Ask begins a call of the backend, which ends in Granted or Failed.
 	Ask(limit time.Duration)
 	// Abandon cancels the call, whose end is then not reported.
@@ -74,9 +72,12 @@ type Renewal struct {
 	// askedAt is when the latest call began.
 	askedAt time.Duration
 	calling bool
+	// routine is whether no denial was the cause of that call.
+	routine bool
 	// calls have begun, and lastEnded is the number of the latest to end. consulting is whether a request waits for another.
 	calls, lastEnded int
 	consulting       bool
+	consultedAt      time.Duration
 	// retryAt is the earliest next call, and retry the wait after that one.
 	retryAt, retry time.Duration
 	probing        probing
@@ -127,6 +128,9 @@ func (r *Renewal) callAt() time.Duration {
 	switch {
 	case r.calling:
 		return wire.Never
+	case r.consulting && r.routine:
+		// Only a call that begins later counts for a request.
+		return r.consultedAt + 1
 	case r.consulting:
 		return min(r.retryAt, r.askedAt+firstRetry)
 	case r.appealing() || r.expiresMs == 0 || r.rejected:
@@ -140,6 +144,7 @@ func (r *Renewal) Tick(now time.Duration) {
 	if r.tickProbe(now); now < r.callAt() {
 		return
 	}
+	r.routine = !r.consulting && !r.appealing() && !r.rejected
 	r.calling, r.consulting, r.askedAt = true, false, now
 	r.calls++
 	if r.appealing() && r.retry == firstRetry {

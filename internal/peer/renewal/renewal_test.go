@@ -25,7 +25,6 @@ func (d *device) NetworkMs(now time.Duration) int64        { return (now + d.kno
 func (d *device) Answering() bool                          { return !d.denied }
 func (d *device) MayRead(now time.Duration, _ string) bool { return now+d.known < d.expires }
 func (d *device) MayReadByHand(time.Duration, string) bool { return false }
-func (d *device) MayRegain(string) bool                    { return false }
 func (d *device) Ask(time.Duration)                        { d.asked++ }
 func (d *device) Abandon()                                 { d.abandoned++ }
 func (d *device) WokeAt() time.Duration                    { return d.wokeAt }

@@ -4,13 +4,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/peer/renewal"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 func TestChannelsThatAreDeniedTogetherAreAllAskedForAgain(t *testing.T) {
 	var last lastRequest
 	list := NewList(&last)
-	list.DenialIsFinal = func(time.Duration, time.Duration, string) bool { return false }
+	list.DenialIsFinal = func(time.Duration, time.Duration, string, *wire.Problem) bool { return false }
 	list.SetBridge(1)
 	if err := list.Open(0, func() {}).Add([]string{"a", "b", "c"}); err != nil {
 		t.Fatal(err)
@@ -20,7 +21,7 @@ func TestChannelsThatAreDeniedTogetherAreAllAskedForAgain(t *testing.T) {
 		news.Ended = append(news.Ended, &wire.Unwatched{Number: asked.Number, Problem: &wire.Problem{Code: wire.Code_CODE_DENIED}})
 	}
 	list.Receive(0, news)
-	if list.Tick(appealEvery); last.Serial == news.Serial || len(last.Interests) != 3 {
+	if list.Tick(renewal.AskAgain); last.Serial == news.Serial || len(last.Interests) != 3 {
 		t.Errorf("the last request is %v", last.Watch)
 	}
 }

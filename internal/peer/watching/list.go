@@ -6,17 +6,11 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/base/ordered"
+	"github.com/shardline/shardline/internal/peer/renewal"
 	"github.com/shardline/shardline/internal/peer/uplink"
 	"github.com/shardline/shardline/internal/proto/follow"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
-)
-
-const (
-	// appealEvery paces the asking for channels whose denial is not final.
-	appealEvery = 500 * time.Millisecond
-	// mostDenials in a row give a backend that fails as long as a subscription would.
-	mostDenials = int(30 * time.Second / appealEvery)
 )
 
 // Sender is how a list reaches its bridge.
@@ -26,10 +20,7 @@ type Sender interface {
 
 // List is all that a peer's watches have asked for. The bridge hears of each channel once.
 type List struct {
-	// DenialIsFinal, if set, says whether no new grant can be hoped for. Until then a denied channel is stalled.
-	DenialIsFinal func(now, firstDeniedAt time.Duration, channel string) bool
-	// Replacing, if set, says whether the backend goes on granting, so that a denial is no failure of its.
-	Replacing func() bool
+	renewal.Judge
 	// Await, if set, has the bridge tested while a request waits, and returns when to call it again.
 	Await func(now time.Duration, wait *uplink.ReadWait) time.Duration
 
@@ -60,10 +51,9 @@ type channel struct {
 	// gapEnd came with the head, and lets the next bridge tell whether that is of its home's history.
 	gapEnd uint64
 	// stall is why the head may be old, or nil.
-	stall         *wire.Problem
-	denials       int
-	firstDeniedAt time.Duration
-	interests     []*interest
+	stall     *wire.Problem
+	denials   renewal.Streak
+	interests []*interest
 }
 
 // NewList returns an empty list.
@@ -207,20 +197,17 @@ func (l *List) Receive(now time.Duration, news *wire.Watched) {
 }
 
 func (l *List) takeRefusal(now time.Duration, c *channel, problem *wire.Problem) {
-	if c.denials == 0 {
-		c.firstDeniedAt = now
-	}
-	if l.Replacing == nil || !l.Replacing() {
-		c.denials++
-	}
-	if problem.Code != wire.Code_CODE_DENIED || c.denials > mostDenials || l.DenialIsFinal == nil || l.DenialIsFinal(now, c.firstDeniedAt, c.name) {
+	final, stall := l.TakeRefusal(now, &c.denials, c.name, problem)
+	if final {
 		c.end(problem)
 		l.forget(c)
 		return
 	}
-	c.setStall(wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%v, and the grant is being renewed", problem))
+	if stall != nil {
+		c.setStall(stall)
+	}
 	l.appealed.Put(c, c)
-	l.appealAt = min(l.appealAt, now+appealEvery)
+	l.appealAt = min(l.appealAt, now+renewal.AskAgain)
 }
 
 // EndAll ends every channel, since the bridges have shut the peer out.

@@ -116,6 +116,12 @@ func (w *Watch) Add(names []string) error {
 	return nil
 }
 
+// Has reports whether the watch has a channel that has not ended.
+func (w *Watch) Has(name string) bool {
+	in := w.interests.Get(name)
+	return in != nil && in.ended == nil
+}
+
 // Remove skips the channels that the watch does not have.
 func (w *Watch) Remove(names []string) {
 	var unwanted []*channel
@@ -230,7 +236,8 @@ func (c *channel) take(summary follow.Summary, news *wire.Watched) {
 
 // noteAnswer follows a head that answers the channel's last Watch.
 func (c *channel) noteAnswer() {
-	c.asking, c.denials = false, 0
+	c.asking = false
+	c.denials.Served()
 	for _, in := range c.interests {
 		if in.stage == asked {
 			in.stage = answered

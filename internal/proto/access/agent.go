@@ -24,6 +24,9 @@ func (g *Grant) IssuedMsFor(user string) int64 {
 
 // WarrantAs names the grant that allows a post as a user who has those bans, or says why none does.
 func (r Rights) WarrantAs(user string, bans []*wire.Ban, channel string, nowMs int64) (*wire.Warrant, *wire.Problem) {
+	if ended := func(ban *wire.Ban) bool { return Ended(ban, nowMs) }; slices.ContainsFunc(bans, ended) {
+		bans = slices.DeleteFunc(slices.Clone(bans), ended)
+	}
 	var best *wire.Warrant
 	allowed, untilMs := false, int64(0)
 	for _, g := range r.grants {
@@ -46,7 +49,7 @@ func (r Rights) WarrantAs(user string, bans []*wire.Ban, channel string, nowMs i
 	case !allowed:
 		return nil, r.check("acting for a user (act_for) in", channel, 0, nowMs)
 	}
-	problem := wire.Problemf(wire.Code_CODE_DENIED, "the user %q has been revoked in %q, and no later grant of the sender's has it under readmit", user, channel)
+	problem := r.Denial(channel, nowMs, "the user %q has been revoked in %q, and no later grant of the sender's has it under readmit", user, channel)
 	for _, ban := range bans {
 		if HoldsIn(ban, channel) && !ban.Exact {
 			problem.UserRevokedMs = max(problem.UserRevokedMs, ban.ThroughMs)

@@ -13,7 +13,7 @@ func (r Rights) CheckPresence(nowMs int64) *wire.Problem {
 	if r.until(func(g *Grant) bool { return g.Presence }) > nowMs {
 		return nil
 	}
-	return wire.Problemf(wire.Code_CODE_DENIED, "no current grant allows asking who is online")
+	return r.Denial("", nowMs, "no current grant allows asking who is online")
 }
 
 // CheckUsers reports a list that one request for presence cannot name.

@@ -105,7 +105,9 @@ func (g *Grant) losesBy(ban *wire.Ban) bool {
 	case ban.Prefix:
 		return g.Read.mayReachUnder(ban.Channel) || g.Post.mayReachUnder(ban.Channel) || g.Moderate.mayReachUnder(ban.Channel)
 	}
-	return g.MayRead(ban.Channel) || g.MayPost(ban.Channel) || g.MayModerate(ban.Channel)
+	// For an agent, members goes by the name of any user.
+	forUsers := g.ActFor && slices.ContainsFunc(g.Post.Members, func(prefix string) bool { return strings.HasPrefix(ban.Channel, prefix) })
+	return forUsers || g.MayRead(ban.Channel) || g.MayPost(ban.Channel) || g.MayModerate(ban.Channel)
 }
 
 func (r Rights) voids(g *Grant, channel string) bool {
@@ -138,6 +140,9 @@ func AsWide(ban, other *wire.Ban) bool {
 func Reaches(ban *wire.Ban, issuedMs int64) bool {
 	return issuedMs == ban.ThroughMs || issuedMs < ban.ThroughMs && !ban.Exact
 }
+
+// Ended reports whether a ban is past its exp.
+func Ended(ban *wire.Ban, nowMs int64) bool { return ban.UntilMs != 0 && ban.UntilMs <= nowMs }
 
 // DatesMs returns the iat of each grant.
 func (r Rights) DatesMs() (issuedMs []int64) {
@@ -230,7 +235,7 @@ func (r Rights) check(action, channel string, untilMs, nowMs int64) *wire.Proble
 	if untilMs > nowMs {
 		return nil
 	}
-	denial := wire.Problemf(wire.Code_CODE_DENIED, "no current grant allows %s %q", action, channel)
+	denial := r.Denial(channel, nowMs, "no current grant allows %s %q", action, channel)
 	if r.rejection != "" {
 		denial.Detail += " (" + r.rejection + ")"
 	}
@@ -238,9 +243,30 @@ func (r Rights) check(action, channel string, untilMs, nowMs int64) *wire.Proble
 	return denial
 }
 
+// Denial turns a request for a channel down, and says whether it lacks a grant or a right.
+func (r Rights) Denial(channel string, nowMs int64, format string, args ...any) *wire.Problem {
+	return r.explain(wire.Problemf(wire.Code_CODE_DENIED, format, args...), r.bansIn(channel), nowMs)
+}
+
+// explain names in a denial the latest grant that is not over, and has lost nothing to some bans.
+func (r Rights) explain(denial *wire.Problem, bans []*wire.Ban, nowMs int64) *wire.Problem {
+	denial.Lack = wire.Lack_LACK_GRANT
+	for _, g := range r.grants {
+		if g.ExpiresAt.UnixMilli() > nowMs && furthestBan(bans, g) == nil {
+			denial.Lack, denial.JudgedGrant = wire.Lack_LACK_RIGHT, g.tag
+		}
+	}
+	return denial
+}
+
+// bansIn leaves out the bans of all channels, since the grants that those void are gone.
+func (r Rights) bansIn(channel string) []*wire.Ban {
+	return slices.DeleteFunc(slices.Clone(r.bans), func(ban *wire.Ban) bool { return ban.Channel == "" || !HoldsIn(ban, channel) })
+}
+
 // banIn returns a channel's furthest ban of the latest grant that has one, or nil.
 func (r Rights) banIn(channel string) *wire.Ban {
-	bans := slices.DeleteFunc(slices.Clone(r.bans), func(ban *wire.Ban) bool { return ban.Channel == "" || !HoldsIn(ban, channel) })
+	bans := r.bansIn(channel)
 	for _, g := range slices.Backward(r.grants) {
 		if ban := furthestBan(bans, g); ban != nil {
 			return ban

@@ -9,5 +9,5 @@ func (r Rights) CheckTail(nowMs int64) *wire.Problem {
 	if untilMs > nowMs {
 		return nil
 	}
-	return wire.Problemf(wire.Code_CODE_DENIED, "no current grant allows tailing the network")
+	return r.explain(wire.Problemf(wire.Code_CODE_DENIED, "no current grant allows tailing the network"), r.bans, nowMs)
 }

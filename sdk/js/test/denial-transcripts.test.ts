@@ -4,19 +4,24 @@ import { UnsecuredJWT } from "jose";
 import { expect, test } from "vitest";
 import { Appeal } from "../src/access/appeal.js";
 import { Grants } from "../src/access/grants.js";
-import { Code, ProblemSchema, RejectedSchema } from "../src/gen/wire_pb.js";
+import { Code, Lack, ProblemSchema, RejectedSchema } from "../src/gen/wire_pb.js";
 
 const FILE = new URL("../../../internal/peer/renewal/testdata/denials.txt", import.meta.url);
 const [, ...stories] = readFileSync(FILE, "utf8").trim().split("\n\n");
 
-test.each(stories.map((story) => story.split("\n")))("%s", async (_title, ...lines) => {
-  let [token, seconds, down] = ["", 0, false];
+const cases = stories.flatMap((story) => {
+  const [title, ...lines] = story.split("\n");
+  return [undefined, "ada"].flatMap((as) => ["0.9.0", "current"].map((bridge) => ({ title, lines, as, bridge })));
+});
+
+test.each(cases)("$title As $as, at a $bridge bridge.", async ({ lines, as, bridge }) => {
+  let [token, seconds, down, omits] = ["", 0, false, false];
   const grants = new Grants(
     () => (down ? Promise.reject(new Error("down")) : token),
     () => seconds * 1000,
     () => {},
   );
-  const appeal = new Appeal(grants, { channel: "club", rights: ["post"] });
+  const appeal = new Appeal(grants, { channel: "dm/ada/bob", rights: ["post"], as });
   let review = appeal.attempt();
   for (const line of lines) {
     const [command, word, outcome] = line.split(" ");
@@ -26,15 +31,17 @@ test.each(stories.map((story) => story.split("\n")))("%s", async (_title, ...lin
       const [grant, ban] = [token.slice(-16), { channel: word, throughMs: BigInt(seconds * 1000) }];
       grants.reject(create(RejectedSchema, { grant, withdrawn: true, revoked: true, partly: true, ban }));
     } else if (command === "grant") {
-      const post = { channels: [word === "covers" ? "club" : "lobby"] };
-      token = new UnsecuredJWT({ iat: seconds, exp: seconds + 3600, post }).encode() + grants.calls;
+      omits = word === "omits";
+      const claims = { sub: as ? "bot" : "ada", act_for: true, post: { members: [omits ? "inbox/" : "dm/"] } };
+      token = new UnsecuredJWT({ iat: seconds, exp: seconds + 3600, ...claims }).encode() + grants.calls;
       await grants.refresh();
     } else if (command === "wait") seconds += Number(word);
     else if (command === "attempt") review = appeal.attempt();
     else if (command === "withdraw")
       grants.reject(create(RejectedSchema, { grant: token.slice(-16), withdrawn: true }));
     else if (command === "denied") {
-      const { code } = review(create(ProblemSchema, { code: Code.DENIED }));
+      const reason = omits ? { lack: Lack.RIGHT, judgedGrant: token.slice(-16) } : { lack: Lack.GRANT };
+      const { code } = review(create(ProblemSchema, { code: Code.DENIED, ...(bridge === "current" && reason) }));
       expect(code === Code.DENIED ? "final" : "waits").toBe(outcome);
     } else throw new Error(`there is no command ${command}`);
   }

@@ -1,6 +1,6 @@
 import { create } from "@bufbuild/protobuf";
 import { ShardlineError } from "../errors.js";
-import { Code, type Problem, ProblemSchema } from "../gen/wire_pb.js";
+import { Code, Lack, type Problem, ProblemSchema } from "../gen/wire_pb.js";
 import type { Grant } from "./grant.js";
 import type { Answer, Grants } from "./grants.js";
 import { gives, type Right } from "./scope.js";
@@ -20,7 +20,7 @@ export interface Need {
 export type Review = (problem: Problem, byHome?: boolean) => Problem;
 
 /**
- * A denial says only that the bridge had no grant for it. It is final once the backend has had its say:
+ * A denial says only what the grants that the bridge was shown allow. It is final once the backend has had its say:
  * the request must be barred by a grant that was asked for after the app made it, or after its last success,
  * and that grant must not be void only because it was asked for too soon after a revocation.
  */
@@ -63,9 +63,7 @@ export class Appeal {
     const { grants, afterCall = 0 } = this;
     const { channel, rights } = this.need;
     const revoked = grants.isRevoked(grant, channel, denial.ban);
-    const named = rights.some((right) => gives(grant.claims, right, channel)) && this.mayActIn(grant, denial);
-    // The grant was bad, had ended or had lost its issuer, which says nothing of the user's rights.
-    if ((named || grant.verdict === "void") && !revoked && !byHome) return false;
+    if (!revoked && !byHome && this.lackOf(denial, grant) === Lack.GRANT) return false;
     if (answer.call > afterCall && !grants.premature(answer)) return true;
     if (revoked) return grant.token === grants.ban?.token && this.banStands();
     // A deletion of another user's message holds up its channel's posts, so it waits out no outage of the backend.
@@ -73,12 +71,23 @@ export class Appeal {
     return othersMessage && grant.verdict !== "void" && grants.hasOnlyFailedSince(answer, afterCall);
   }
 
-  /** Whether a grant has what the request needs to be made for another user, who may have been revoked. */
-  private mayActIn({ claims, issuedMs }: Grant, { userRevokedMs }: Problem): boolean {
-    const { as, rights } = this.need;
-    if (as === undefined) return true;
+  /**
+   * A grant that was bad, had ended or had lost its issuer says nothing of the user's rights.
+   * The claims tell only where the bridge does not: it is of 0.9.0, or it has judged another grant.
+   */
+  private lackOf(denial: Problem, grant: Grant): Lack {
+    const { lack, judgedGrant } = denial;
+    if (lack === Lack.GRANT || (lack === Lack.RIGHT && grant.token.endsWith(judgedGrant))) return lack;
+    return grant.verdict === "void" || this.isNamedBy(grant, denial) ? Lack.GRANT : Lack.RIGHT;
+  }
+
+  /** Whether a grant's claims allow the request. The user for whom that is made may have been revoked. */
+  private isNamedBy({ claims, issuedMs }: Grant, { userRevokedMs }: Problem): boolean {
+    const { as, rights, channel } = this.need;
+    const named = rights.some((right) => gives(claims, right, channel, as));
+    if (as === undefined) return named;
     const readmitted = Array.isArray(claims.readmit) && claims.readmit.includes(as) && issuedMs > userRevokedMs;
-    return claims.act_for === true && !rights.includes("moderate") && (userRevokedMs === 0n || readmitted);
+    return named && claims.act_for === true && !rights.includes("moderate") && (userRevokedMs === 0n || readmitted);
   }
 
   /**

@@ -19,8 +19,8 @@ function covers(scope: unknown, user: unknown, channel: string): boolean {
   return named && !covers(except, user, channel);
 }
 
-/** Whether a grant's claims give a right in a channel, by the rule of the bridges. */
-export const gives = (claims: JWTPayload, right: Right, channel: string): boolean =>
+/** Whether a grant's claims give a right in a channel, by the rule of the bridges. `user` is the one for whom a backend acts. */
+export const gives = (claims: JWTPayload, right: Right, channel: string, user = claims.sub): boolean =>
   right === "presence"
     ? claims.presence === true
-    : covers(claims[right], claims.sub, channel) && !covers(claims.except, claims.sub, channel);
+    : covers(claims[right], user, channel) && !covers(claims.except, user, channel);

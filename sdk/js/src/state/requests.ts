@@ -92,7 +92,9 @@ export class StateRequests {
         if (left || overdue)
           this.setBack(asker, request, new ShardlineError("unavailable", "the bridge gave no answer"));
       }
-      if (now > request.deadline) {
+      const denial = links.primary?.welcomed ? undefined : asker.appeal.shutOut();
+      if (denial) this.fail(asker, denial);
+      else if (now > request.deadline) {
         const cause = (links.error ?? request.error)?.message ?? "the bridge gave no answer";
         this.fail(
           asker,

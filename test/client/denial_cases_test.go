@@ -1,0 +1,241 @@
+package client_test
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/proto/access"
+	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/test/rig/testnet"
+)
+
+const (
+	briefLife = 10 * time.Second
+	timeOut   = 3 * time.Second
+	// mendTime outlasts a send's patience, and the 30 s for which a backend may fail.
+	mendTime = 45 * time.Second
+)
+
+// denialCase is a line of denials.txt, on a network of its own.
+type denialCase struct {
+	held, event, backend, outcome string
+
+	network *testnet.Network
+	admin   *shardline.Peer
+	// leaked signs every grant until the backend has mended.
+	leaked        ed25519.PrivateKey
+	began, mended atomic.Bool
+}
+
+func TestEveryCallMeetsTheCasesOfDenials(t *testing.T) {
+	t.Parallel()
+	for line := range strings.Lines(string(must(os.ReadFile("testdata/denials.txt"))(t))) {
+		words := strings.Fields(line)
+		if len(words) == 0 || words[0] == "#" {
+			continue
+		}
+		t.Run(words[0], func(t *testing.T) {
+			testnet.OnVirtualTime(t, testnet.Config{Shards: 1, Bridges: 3, RoundTrip: 20 * time.Millisecond}, func(t *testing.T, network *testnet.Network) {
+				(&denialCase{held: words[1], event: words[2], backend: words[3], outcome: words[4], network: network}).play(t)
+			})
+		})
+	}
+}
+
+func (d *denialCase) play(t *testing.T) {
+	d.leaked = identity.Generate()
+	d.network.Amend(t, func(m *netmap.Map) { m.Issuers = []identity.Key{identity.Of(d.network.Issuer), identity.Of(d.leaked)} })
+	d.admin = d.network.Peer(t, func(o *shardline.Options) {
+		o.Grant = func(_ context.Context, key string) (string, error) {
+			all := access.Everything()
+			return access.Issue(d.network.Issuer, "admin", access.Grant{Identity: must(identity.Parse(key))(t), Read: all, Post: all, ActFor: true}, time.Now(), time.Hour)
+		}
+	})
+	callers := map[*caller]string{}
+	for name, call := range publicCalls {
+		for _, acts := range []bool{false, true} {
+			// The right to ask who is online belongs to no channel.
+			spared := strings.HasSuffix(strings.ToLower(name), "presence") && d.event == "revoked-here"
+			if !spared && (acts && call.takesAs || !acts && !strings.HasPrefix(d.event, "user-")) {
+				callers[d.prepare(t, fmt.Sprint("user", len(callers)), acts)] = name
+			}
+		}
+	}
+	for c, name := range callers {
+		d.open(t, c, publicCalls[name])
+	}
+	time.Sleep(time.Second)
+	d.began.Store(true)
+	if d.event == "dropped" {
+		d.network.Amend(t, func(m *netmap.Map) { m.Issuers = m.Issuers[:1] })
+	} else if d.held == "brief" {
+		time.Sleep(briefLife)
+	}
+	var calls sync.WaitGroup
+	for c, name := range callers {
+		calls.Go(func() {
+			d.revoke(t, c)
+			if err := d.make(t, c, publicCalls[name]); isDenial(err) != (d.outcome == "denied") || err != nil && !isDenial(err) {
+				t.Errorf("%s as %q got %v", name, c.as, err)
+			}
+		})
+	}
+	if d.backend == "mends" {
+		time.Sleep(mendTime)
+		d.mended.Store(true)
+	}
+	calls.Wait()
+}
+
+// prepare gives a user a conversation with two messages, and a change of state to follow.
+func (d *denialCase) prepare(t *testing.T, user string, acts bool) *caller {
+	c := &caller{user: user, channel: "dm/" + user + "/bob"}
+	if acts {
+		c.as = user
+	}
+	c.own = must(d.admin.Send(t.Context(), c.channel, nil, shardline.As(user)))(t).ID
+	c.others = must(d.admin.Send(t.Context(), c.channel, nil, shardline.As("other-"+user)))(t).ID
+	c.cursor = must(d.admin.State(t.Context(), shardline.StateQuery{Channel: c.channel}))(t).Cursor
+	must(0, d.admin.SetState(t.Context(), c.channel, mood, []byte("fine"), shardline.As(user)))(t)
+	return c
+}
+
+func (c *caller) holder() string {
+	if c.as != "" {
+		return "agent-" + c.as
+	}
+	return c.user
+}
+
+func (d *denialCase) open(t *testing.T, c *caller, call publicCall) {
+	var held atomic.Pointer[string]
+	backend := func(_ context.Context, key string) (token string, err error) {
+		does := d.held
+		if d.began.Load() {
+			does = d.backend
+		}
+		if does == "repeats" {
+			return *held.Load(), nil
+		}
+		if token, err = d.issue(c, call, does, must(identity.Parse(key))(t)); !d.began.Load() {
+			held.Store(&token)
+		}
+		return token, err
+	}
+	c.Peer = d.network.Peer(t, func(o *shardline.Options) {
+		if o.Grant = backend; call.stored {
+			o.Dir = t.TempDir()
+		}
+	})
+	if call.stored {
+		c.outbox = must(c.OpenOutbox(c.holder()))(t)
+	}
+}
+
+func (d *denialCase) issue(c *caller, call publicCall, does string, key identity.Key) (string, error) {
+	scope, issuer, at, life := access.Scope{Members: []string{"dm/"}}, d.leaked, time.Now(), time.Hour
+	grant := access.Grant{Identity: key, ActFor: c.as != "", Presence: does != "omits"}
+	switch {
+	case does == "mends" && d.mended.Load():
+		issuer = d.network.Issuer
+	case does == "fails" || does == "mends" && d.held == "brief":
+		return "", errors.New("the backend is down")
+	case does == "omits":
+		scope = access.Scope{Members: []string{"inbox/"}}
+	case does == "brief":
+		life = briefLife
+	case d.backend == "lags":
+		at = at.Add(-2 * time.Second)
+	case does == "readmits":
+		grant.Readmit = []string{c.user}
+	}
+	if grant.Read = scope; call.moderatesOnly {
+		grant.Moderate = scope
+	} else {
+		grant.Post = scope
+	}
+	return access.Issue(issuer, c.holder(), grant, at, life)
+}
+
+func (d *denialCase) revoke(t *testing.T, c *caller) {
+	user, life := c.holder(), time.Duration(0)
+	var channel *string
+	switch d.event {
+	case "revoked":
+	case "revoked-here":
+		channel = &c.channel
+	case "user-timed-out":
+		life = timeOut
+		fallthrough
+	case "user-revoked":
+		user = c.user
+	default:
+		return
+	}
+	token, err := access.Revoke(d.network.Issuer, user, channel, time.Now(), life)
+	if err = cmp.Or(err, errorOf(d.admin.Revoke(t.Context(), token))); err != nil {
+		t.Error(err)
+	}
+	if d.backend == "readmits" || life > 0 {
+		// Dates are whole seconds. Only a later grant readmits, and the revocation's end is rounded up.
+		time.Sleep(life + time.Second)
+	}
+}
+
+// make repeats a call as the manual says to.
+func (d *denialCase) make(t *testing.T, c *caller, call publicCall) error {
+	ctx, cancel := context.WithTimeout(t.Context(), 2*mendTime)
+	defer cancel()
+	for ; ; time.Sleep(time.Second) {
+		lacksGrant := d.outcome == "kept" && !d.mended.Load()
+		err := call.make(ctx, c)
+		passing := errors.Is(err, shardline.ErrUnavailable) || errors.As(err, new(*shardline.RefusedError)) || errors.As(err, new(*shardline.UnknownError))
+		if ctx.Err() != nil || call.stored || !passing && (!lacksGrant || !isDenial(err)) {
+			return err
+		}
+	}
+}
+
+func TestWhatLastsOutlivesAllThatASubscriptionDoesAfterASleep(t *testing.T) {
+	t.Parallel()
+	for stale := time.Duration(0); stale < 8*time.Second; stale += 700 * time.Millisecond {
+		withPhone(t, func(t *testing.T, p *phone) {
+			ctx, cancel := context.WithTimeout(t.Context(), 10*phoneGrantLife)
+			defer cancel()
+			cursor := must(p.State(ctx, shardline.StateQuery{Channel: "club"}))(t).Cursor
+			var streams sync.WaitGroup
+			defer streams.Wait()
+			survives := sync.OnceValue(func() bool {
+				kindOf := func(e shardline.Event) (shardline.EventKind, error) { return e.Kind, e.Err }
+				return !isDenial(awaitKind(p.subscription.Events(t.Context()), shardline.EventMessage, kindOf))
+			})
+			follow := func(line, body, awaited string) {
+				enough := func(text string) bool { return strings.Contains(text, awaited) }
+				if text := serveHTTP(ctx, p.Peer, line, strings.NewReader(body), enough).Body.String(); !enough(text) && survives() {
+					t.Errorf("with a new grant %v after the return, %s brought %s", stale, line, text)
+				}
+			}
+			streams.Go(func() { follow("GET /v1/events?channel=club&signals=true", "", "awake") })
+			streams.Go(func() { follow("GET /v1/state/changes?channel=club&after="+string(cursor), "", "awake") })
+			streams.Go(func() { follow("POST /v1/watch", `{"channels":["club"]}`, `"seq":3`) })
+			time.Sleep(time.Second)
+			p.beAway(t, 2*phoneGrantLife, repeating(*p.first.Load()))
+			time.Sleep(stale)
+			p.setBackend(p.renew)
+			time.Sleep(15 * time.Second)
+			must(0, p.writer.Signal(ctx, "club", []byte("awake"), time.Minute))(t)
+			must(0, p.writer.SetState(ctx, "club", mood, []byte("awake")))(t)
+		})
+	}
+}
