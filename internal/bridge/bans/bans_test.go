@@ -39,6 +39,19 @@ func TestTwoSetsAgreeOnceEachHasFetchedFromTheOther(t *testing.T) {
 	})
 }
 
+func TestEachBanEndsAtTheFirstSweepFromItsEnd(t *testing.T) {
+	const count = 4 * buckets
+	var set Set
+	for i := range int64(count) {
+		set.Add([]*wire.Ban{{User: fmt.Sprint(i), UntilMs: 1 + i}}, 0)
+	}
+	for i := range int64(count) {
+		if set.Sweep(1 + i); set.Of(fmt.Sprint(i)) != nil || len(set.Lacking(make([]uint64, buckets))) != int(count-1-i) {
+			t.Fatalf("at %d ms, %d bans hold", 1+i, len(set.Lacking(make([]uint64, buckets))))
+		}
+	}
+}
+
 func TestABanEndsWithItsGrantsAndDoesNotComeBack(t *testing.T) {
 	var set, lasting Set
 	bans := []*wire.Ban{{User: "ada", ThroughMs: 1}, {User: "ada", Channel: "club", UntilMs: 2000}, {User: "bob", UntilMs: 2000}}
