@@ -19,7 +19,8 @@ The fields are additions that 0.9.0 ignores, so they need no feature level.
 
 | attempt | result |
 | --- | --- |
-| Ask the backend once a second at most, counting routine renewals | 150 denied deletions just after a start took 1.16 s. The first call after a routine one is now made at once. |
+| Ask the backend once a second at most, counting routine renewals | 150 denied deletions just after a start took 1.16 s. Five calls in a row are now made at once. |
+| Make every denial wait for its own call | 800 denied sends, one after another, had not ended after 6 minutes. Past the burst, the last answer now stands for up to a second. A peer with an outbox still waits, since its posts would fail for good. |
 | Report a new watch as stalled while the backend is asked | A channel that was simply left out got `stalled` before `denied`. A new channel now stays quiet for that call. |
 | Repeat a denied read until the backend has answered | Beside a stalled home, `Heads` ran out of time before its second attempt. A read now waits up to 1.25 s for the call, and judges the same denial again. |
 | Always wait 3 s for the backend | With a call that hung from the grant's end, a denial came after 5.16 s, against a promise of 5. That call now counts. |
@@ -30,6 +31,5 @@ virtual time, and TypeScript through 13 calls on real bridges, with and without 
 [three more bugs](bugs/denials-found-by-the-table.md). `internal/peer/renewal/testdata/denials.txt` has the races, which
 TypeScript also replays as a bridge of 0.9.0 would answer.
 
-**Cost.** A Go or HTTP denial now takes a call of the backend and up to 0.5 s more, or 1 s beyond that if another denial has just
-had a call. A peer that is denied all the time calls its backend once a second. A stored post to a forbidden channel waits
+**Cost.** A Go or HTTP denial now takes a call of the backend and up to 0.5 s more. A peer that is denied all the time calls its backend once a second. A stored post to a forbidden channel waits
 while the backend is down.

@@ -10,6 +10,8 @@ func (p *Peer) KeepUser(user string) {
 	p.grants.keptUser = user
 }
 
+func (p *Peer) hasOutbox() bool { return p.grants.keptUser != "" }
+
 func (g *grants) checkKeptUser(renewed *grant) error {
 	if g.keptUser != "" && renewed.Subject != g.keptUser {
 		return fmt.Errorf("it is for user %q, and the outbox is %q's", renewed.Subject, g.keptUser)

@@ -66,13 +66,15 @@ func needOf(send *wire.Content, denial *wire.Problem) need {
 }
 
 // judge is the one rule for a bridge's denial of a request. That ends only once the backend has been asked since a
-// moment, as it may have widened the user's rights.
+// moment, as it may have widened the user's rights. In a flood of denials only what may be a stored post waits for that.
 func (p *Peer) judge(now, since time.Duration, need need, denial *wire.Problem) verdict {
 	made, revoked := p.renewal.PastMoment(since), p.revokedIn(need.channel, denial)
 	promised := p.grants.promise(denial, need.right, need.channel, p.networkTime(now))
 	switch final := need.sends && revoked && p.banned(now) || p.renewal.RequestDenied(now, promised); {
 	case !final:
 		return tryAgain
+	case p.renewal.Flooded(now) && (!need.sends || !p.hasOutbox()):
+		return noGrant
 	case !p.renewal.Consult(now, made):
 		return awaitCall
 	case p.grantSeemsOver(now):

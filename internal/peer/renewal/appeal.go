@@ -210,7 +210,7 @@ func (r *Renewal) PastMoment(at time.Duration) Moment {
 func (m Moment) WaitEnd() time.Duration { return m.at + lastCallTime }
 
 // Consult reports whether the backend has been asked since a request was made, or has had its time for that.
-// Until then it has the backend asked, once a second at most: it may have a grant by now.
+// Until then it has the backend asked, once a second after a burst: it may have a grant by now.
 func (r *Renewal) Consult(now time.Duration, made Moment) (done bool) {
 	done = r.lastEnded > made.calls || now >= made.WaitEnd() || r.hangsAtEnd(now)
 	if !done && r.calls == made.calls && !r.consulting {
@@ -218,6 +218,20 @@ func (r *Renewal) Consult(now time.Duration, made Moment) (done bool) {
 	}
 	return done
 }
+
+// Flooded reports whether denials come faster than the backend may be asked, or than it answers. Its last word, which
+// is then under a second old or all that can be had, must do for a caller that cannot wait a second for each.
+func (r *Renewal) Flooded(now time.Duration) bool {
+	if r.calling {
+		return r.untroubled() && now >= r.askedAt+lastCallTime
+	}
+	return r.untroubled() && now < r.creditAt()
+}
+
+// untroubled reports whether bridges honour the latest grant, as far as the peer knows.
+func (r *Renewal) untroubled() bool { return !r.appealing() && !r.rejected }
+
+func (r *Renewal) creditAt() time.Duration { return r.paidUntil - (consultBurst-1)*firstRetry }
 
 // hangsAtEnd reports whether the call at the end of a grant that no bridge has turned down is still open after its time.
 func (r *Renewal) hangsAtEnd(now time.Duration) bool {

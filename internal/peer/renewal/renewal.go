@@ -17,6 +17,8 @@ const (
 	firstRetry = time.Second
 	maxRetry   = 30 * time.Second
 	callTime   = 30 * time.Second
+	// consultBurst denied requests in a row have the backend asked at once.
+	consultBurst = 5
 	// An appeal retries sooner. It also gives up its first call sooner, since a device that has slept
 	// is likely to make that over a dead connection.
 	maxAppealRetry      = 4 * time.Second
@@ -72,12 +74,12 @@ type Renewal struct {
 	// askedAt is when the latest call began.
 	askedAt time.Duration
 	calling bool
-	// routine is whether no denial was the cause of that call.
-	routine bool
 	// calls have begun, and lastEnded is the number of the latest to end. consulting is whether a request waits for another.
 	calls, lastEnded int
 	consulting       bool
 	consultedAt      time.Duration
+	// paidUntil is when the calls for requests so far would have ended, at one a second.
+	paidUntil time.Duration
 	// retryAt is the earliest next call, and retry the wait after that one.
 	retryAt, retry time.Duration
 	probing        probing
@@ -128,9 +130,9 @@ func (r *Renewal) callAt() time.Duration {
 	switch {
 	case r.calling:
 		return wire.Never
-	case r.consulting && r.routine:
+	case r.consulting && r.untroubled():
 		// Only a call that begins later counts for a request.
-		return r.consultedAt + 1
+		return max(r.consultedAt+1, r.creditAt())
 	case r.consulting:
 		return min(r.retryAt, r.askedAt+firstRetry)
 	case r.appealing() || r.expiresMs == 0 || r.rejected:
@@ -144,7 +146,9 @@ func (r *Renewal) Tick(now time.Duration) {
 	if r.tickProbe(now); now < r.callAt() {
 		return
 	}
-	r.routine = !r.consulting && !r.appealing() && !r.rejected
+	if r.consulting {
+		r.paidUntil = max(r.paidUntil, now) + firstRetry
+	}
 	r.calling, r.consulting, r.askedAt = true, false, now
 	r.calls++
 	if r.appealing() && r.retry == firstRetry {
