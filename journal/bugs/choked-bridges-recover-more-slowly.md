@@ -23,6 +23,16 @@ Since 0.10.0, a seat whose writes had once been a second late also sent no failu
 
 **Fix.** Standbys go where a failure would leave the other two seats level, and notices resume once the seat's own writes are prompt. [Weak bridges](../weak-bridges.md) has the figures, and what is left.
 
+**After both fixes.** a5f5841e and f737426c were played in turn on an otherwise idle 32-core machine, on the same seeds, with the two cases side by side on 16 cores each.
+
+| case | 0.9.0 | 0.11.0 |
+| --- | --- | --- |
+| `choke`, the slowest delivery in seconds | 13.8, 13.1, 13.8 | 13.7, 12.8, 16.2 |
+| `choke`, late deliveries of about 940,000 | 51,595, 52,196, 64,081 | 57,506, 61,866, 77,138 |
+| `freeze --regions --short-of processor`, the slowest | 4.9, 3.2, 2.8 | 2.2, 2.2, 2.4 |
+
+So `freeze` is better than in 0.9.0. `choke` is still worse: it has 11 to 20% more late deliveries on every seed, and its slowest took 2.4 s longer on one. The cause of that is not known.
+
 **Left.** `commonhall`'s frozen zone was not shown to be mended, and a choke with phones was not played.
 
 **Tests.** `TestAPeerKeepsItsSilentStandbyIfANeighbourIsInDoubtToo`, `TestStandbysGoAtThePaceOfTheSeatThatTakesThem` and `TestASeatHintsAgainAsSoonAsItsOwnWritesArePrompt`.
