@@ -6,8 +6,8 @@
 
 **Cause.** As for [clearings](recovered-write-undoes-later-clearing.md).
 
-**Fix.** An erasure covers a stranded post by stamps alone.
+**Fix.** The holders judge a stranded post by the same rule.
 
 **What is left.** If the forced side stays, the post was never stranded, and is served until the operator erases again. Stamps cannot tell this from an erasure whose clocks were ahead, which must not delete later posts. Telling the operator to erase again is untried.
 
-**Test.** `TestAClearingOrAnErasureEndsWhatWasStrandedBeforeItInAHigherEpoch`, and `TestAnErasureOnTheOldSideOfAForceReachesAnEarlierPostThatTheForcedSideServes`, which is expected to fail.
+**Test.** `TestAClearingOrAnErasureEndsWhatWasStrandedInAHigherEpochOnlyIfThatWasARivals`, and `TestAnErasureOnTheOldSideOfAForceReachesAnEarlierPostThatTheForcedSideServes`, which is expected to fail.

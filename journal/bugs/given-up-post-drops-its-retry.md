@@ -8,8 +8,8 @@
 
 **Fix.** The entry keeps the epoch in which it was made, in a field that it did not use. It ends when a sifting meets a later ID from that epoch on, or a database's copy of a later epoch.
 
-**Cost.** An entry of 0.9.0 has no epoch. Its post can be listed once more, if its copy had outlasted an earlier force.
+The first fix read an entry of 0.9.0 as one of epoch 0. A model-run tester showed that the upgrade then stranded its post again. Such an entry now covers every copy, as it did.
 
-**What is left.** A restored post keeps its ID, and a file of a `damaged-N` folder does not say its epoch. So a post that was given up, restored, and stranded again only in such a folder stays given up.
+**What is left.** What 0.9.0 gave up keeps the old fault. A restored post keeps its ID, and a file of a `damaged-N` folder does not say its epoch. So a post that was given up, restored, and stranded again only in such a folder stays given up.
 
-**Test.** `TestAPostThatWasGivenUpIsStrandedAgainOnlyIfTheShardHasServedItSince`.
+**Test.** `TestAPostThatWasGivenUpIsStrandedAgainOnlyIfTheShardHasServedItSince` and `TestAPostThatAnEarlierReleaseGaveUpStaysSo`.

@@ -6,8 +6,9 @@
 
 **Cause.** Values are ordered by their stamps, but a clearing reached no higher epoch. That keeps a clock that was ahead from erasing later writes.
 
-**Fix.** A stranded write is judged by stamps alone. A write that the shard serves keeps the old rule.
+**Fix.** A write that is dated before the shard's own end of a lower epoch is a rival's, and counts as of that epoch.
 
-**Cost.** If a clearing was stamped by clocks that were ahead, and a force lost it, then a later value that a second force strands is not recovered.
+The first fix judged all that was stranded by stamps alone. A model-run tester then showed a loss: a clearing that wrong clocks had dated ahead,
+and that a restore had lost, destroyed later values once a second force stranded them. A descendant's stamps lie after that end, so it is now spared.
 
-**Test.** `TestAClearingOrAnErasureEndsWhatWasStrandedBeforeItInAHigherEpoch`.
+**Test.** `TestAClearingOrAnErasureEndsWhatWasStrandedInAHigherEpochOnlyIfThatWasARivals`.

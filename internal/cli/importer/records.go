@@ -92,7 +92,7 @@ func (b *builder) entry(c *channel, index int) error {
 	}
 	write := l.write(c.newID(l.About)).Content(c.name, cmp.Or(l.Key, "imported"))
 	// No clearing of the new network would reach a later epoch of the old one.
-	first := apply.ByStampAlone(l.FirstID)
+	first := chain.NewID(l.FirstID.Stamp(), l.FirstID.Shard(), 0, l.FirstID.Seq())
 	return b.take(c.shard, wire.StateLog(c.name), b.recordOf(chain.Fields{
 		Kind: write.Kind, ID: id, Sender: l.Sender, User: l.writer(), Key: keyed.WithKeyHash(write.Key, l.Key), FirstID: first, Payload: write.Payload,
 	}))

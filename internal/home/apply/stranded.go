@@ -20,7 +20,7 @@ func (j Judge) SendAgain(channel string, post chain.Record) (*wire.Content, erro
 	name := NameOfRecord(channel, post)
 	for _, under := range []Name{name, {User: name.User}} {
 		known, err := j.Tombstones(under)
-		if err != nil || slices.ContainsFunc(known, func(t Tombstone) bool { return t.CoversStranded(post, j.Cutoff) }) {
+		if err != nil || slices.ContainsFunc(known, func(t Tombstone) bool { return t.CoversUnder(post, j.Cutoff) }) {
 			return nil, err
 		}
 	}
@@ -29,18 +29,6 @@ func (j Judge) SendAgain(channel string, post chain.Record) (*wire.Content, erro
 		Kind: post.Kind(), Channel: channel, User: name.User, Key: name.Key, Sender: sender[:], Salt: salt[:], Payload: post.Payload(),
 		FirstId: first[:], Level: feature.FirstIDLevel,
 	}, nil
-}
-
-// ByStampAlone returns an ID that any erasure or clearing with a later stamp reaches. What is stranded may come from a rival
-// history, whose epoch says nothing of what came first.
-func ByStampAlone(id chain.ID) chain.ID { return inEpoch(id, 0) }
-
-// CoversStranded is CoversUnder for a post that its shard lacks.
-func (t Tombstone) CoversStranded(post chain.Record, cutoff expiry.Cutoff) bool {
-	if t.IsErasure() {
-		post = chain.AppendWithID(nil, post.AsFirst(), ByStampAlone(post.FirstID()))
-	}
-	return t.CoversUnder(post, cutoff)
 }
 
 // CoversUnder is Covers for a tombstone that a prefix's retention may have passed. That has freed its key, so the same

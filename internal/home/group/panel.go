@@ -244,7 +244,7 @@ func (s *seat) holder() stranded.Holder {
 	misses := func(log string, write chain.ID) (bool, error) {
 		return s.disk.Misses(s.ctx, store.Post{Channel: log, ID: write})
 	}
-	return stranded.Holder{Find: s.disk.Find, Outdates: s.outdates, Misses: misses, Cutoff: s.disk.Cutoff(), Horizon: s.disk.Horizon()}
+	return stranded.Holder{Find: s.disk.Find, Erased: s.disk.Erased, Outdates: s.outdates, Misses: misses, Cutoff: s.disk.Cutoff(), Horizon: s.disk.Horizon()}
 }
 
 // holds says yes to a head only if the seat has just read all its records.

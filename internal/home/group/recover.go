@@ -7,7 +7,10 @@ import (
 	"github.com/shardline/shardline/internal/home/store"
 )
 
-const recovering = "the recovery of its copy from damaged data"
+const (
+	recovering        = "the recovery of its copy from damaged data"
+	waitingForSectors = "unreadable sectors of its damaged data, which count as lost after 2 minutes"
+)
 
 // followRecovery belongs to the loop. A survivor turns to its damaged data only when no seat has anything better, and only by
 // the operator's word, since some of it may be lost.
@@ -30,6 +33,8 @@ func (s *seat) waitingFor(reason string) string {
 		return recovering
 	} else if errors.Is(*err, errUnanswered) {
 		return waitingForCopies
+	} else if errors.Is(*err, store.ErrMayComeBack) {
+		return waitingForSectors
 	}
 	return reason
 }

@@ -25,8 +25,6 @@ type endedValues struct {
 	// seated is set for a running seat. An erasure of that copy's epoch then ends nothing: it may be
 	// unfinished, and each deletion that it does log comes with a clearing.
 	seated bool
-	// stranded is set for writes that the shard lacks.
-	stranded bool
 }
 
 func (s *Shard) endedValues(cutoff expiry.Cutoff) endedValues {
@@ -35,11 +33,6 @@ func (s *Shard) endedValues(cutoff expiry.Cutoff) endedValues {
 
 func (e endedValues) inSeat() endedValues {
 	e.seated = true
-	return e
-}
-
-func (e endedValues) ofStranded() endedValues {
-	e.stranded = true
 	return e
 }
 
@@ -59,10 +52,7 @@ func (e endedValues) judge(log string, slot keyed.Slot, first chain.ID) (judged,
 	s, w := e.set, judged{log, slot, first, []chain.ID{slot.About}}
 	var progress savepb.Progress
 	err := unlessRotten(s.read(s.store.db, kindProgress, &progress))
-	if w.first = asLogged(first, progress.Ends, nil); e.stranded {
-		w.first = apply.ByStampAlone(w.first)
-	}
-	if err != nil || slot.About.IsZero() {
+	if w.first = inHistory(asLogged(first, progress.Ends, nil), progress.Ends); err != nil || slot.About.IsZero() {
 		return w, err
 	}
 	judge := apply.Judge{Tombstones: s.Tombstones, PostponedTo: s.PostponedTo}

@@ -2,7 +2,9 @@ package store
 
 import (
 	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
@@ -85,19 +87,31 @@ func TestAValueAboutARecoveredMessageEndsWithItsLatestID(t *testing.T) {
 	}
 }
 
-func TestAStrandedClearingWaitsForItsMessage(t *testing.T) {
+func TestAStrandedClearingThatIsSettledBeforeItsMessageReturnsEndsAValueAboutAnyOfItsIDs(t *testing.T) {
 	t.Parallel()
-	far := &stateSeat{seat: open(t, vfs.NewMem(), "/data"), level: 2}
-	id := far.send("ada", &wire.Content{Channel: "club", Key: "a"}).ID
-	far.write("bob", keyed.Write{Name: "like", About: id, Clears: true})
-	clearing, _ := far.lastWrite()
-	s := open(t, vfs.NewMem(), "/data")
-	if must(s.Outdates(t.Context(), clubLog, clearing, true)) {
-		t.Error("it is dropped, though a value that names another ID of the message may yet be recovered")
-	}
-	ok(Deletions{s.Shard}.Add(apply.NewTombstone("club", must(far.Find(apply.Name{Channel: "club", ID: id})), nil)))
-	if !must(s.Outdates(t.Context(), clubLog, clearing, true)) {
-		t.Error("it outlasts its message")
+	for _, clearsFirstID := range []bool{false, true} {
+		between, s := open(t, vfs.NewMem(), "/data"), open(t, vfs.NewMem(), "/data")
+		between.found(1)
+		s.found(2)
+		s.save("other", "first", nil)
+		s.save("club", "in its place", nil)
+		message := between.strandedAt(0, "k")
+		ids := []chain.ID{message.ID(), between.saveAgain(message).ID()}
+		if clearsFirstID {
+			slices.Reverse(ids)
+		}
+		write := func(at uint64, w keyed.Write) chain.Record {
+			send := w.Content(clubLog, fmt.Sprint(at))
+			return chain.AppendRecord(nil, chain.Fields{ID: chain.NewID(stampOf(at), s.number, 1, at), Kind: send.Kind, User: "bob", Key: send.Key, Payload: send.Payload})
+		}
+		value, clearing := write(100, keyed.Write{Name: "like", About: ids[0]}), write(101, keyed.Write{Name: "like", About: ids[1], Clears: true})
+		if !must(s.Outdates(t.Context(), clubLog, clearing, true)) {
+			t.Error("it waits for a message that may never return")
+		}
+		ok(between.EachTombstone(func(t apply.Tombstone) error { return Deletions{s.Shard}.Add(t) }))
+		if s.saveAgain(message); !must(s.Outdates(t.Context(), clubLog, value, false)) {
+			t.Error("the value that it had cleared would be recovered")
+		}
 	}
 }
 
@@ -117,23 +131,28 @@ func TestAStrandedClearingWithNothingToClearHoldsUnderItsMessagesNewID(t *testin
 	}
 }
 
-func TestAClearingOrAnErasureEndsWhatWasStrandedBeforeItInAHigherEpoch(t *testing.T) {
+func TestAClearingOrAnErasureEndsWhatWasStrandedInAHigherEpochOnlyIfThatWasARivals(t *testing.T) {
 	t.Parallel()
-	for _, erases := range []bool{false, true} {
-		s := &stateSeat{seat: open(t, vfs.NewMem(), "/data"), level: 2}
-		rival := &stateSeat{seat: open(t, vfs.NewMem(), "/data"), level: 2}
-		rival.write("ada", keyed.Write{Name: "phone", Value: []byte("secret")})
-		value, slot := rival.lastWrite()
-		value = chain.AppendWithID(nil, value, chain.NewID(value.ID().Stamp(), s.number, 1, 1))
-		post, later := chain.AppendWithID(nil, s.strandedAt(0, "k"), value.ID()), chain.NewID(stampOf(1000), s.number, 0, 2)
-		ok(Deletions{s.Shard}.Add(map[bool]apply.Tombstone{false: apply.NewClearing(clubLog, slot, later), true: apply.NewErasure("ada", later)}[erases]))
-		gone := must(Deletions{s.Shard}.IsGone(stranded.Post{Channel: clubLog, Record: value}, expiry.Cutoff{}))
-		if outdated := must(s.Outdates(t.Context(), clubLog, value, false)); !gone || !outdated {
-			t.Errorf("by an erasure: %v; the value is dropped: %v, and is outdated: %v", erases, gone, outdated)
-		}
-		gone = must(Deletions{s.Shard}.IsGone(stranded.Post{Channel: "club", Record: post}, expiry.Cutoff{}))
-		if saved := must(s.judge().SendAgain("club", post)) != nil; gone != erases || saved == erases {
-			t.Errorf("by an erasure: %v; the post is dropped: %v, and saved again: %v", erases, gone, saved)
+	// The shard's epoch 0 has gone on after epoch 1 had these, or else has ended before, with clocks that had been ahead.
+	for _, c := range []struct{ erases, rival bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
+		s := &stateSeat{seat: open(t, vfs.NewMem(), "/data"), level: 2, passed: map[bool]time.Duration{true: time.Hour}[c.rival]}
+		s.send("bob", &wire.Content{Channel: "club", Key: "last"})
+		s.found(2)
+		id, later := chain.NewID(stampOf(500), s.number, 1, 5), chain.NewID(stampOf(1000), s.number, 0, 2)
+		send := keyed.Write{Name: "phone", Value: []byte("secret")}.Content(clubLog, "k")
+		value := chain.Record(chain.AppendRecord(nil, chain.Fields{ID: id, Kind: send.Kind, User: "ada", Key: send.Key, Payload: send.Payload}))
+		slot, _ := keyed.SlotOfRecord(value)
+		ok(Deletions{s.Shard}.Add(map[bool]apply.Tombstone{false: apply.NewClearing(clubLog, slot, later), true: apply.NewErasure("ada", later)}[c.erases]))
+		holder := stranded.Holder{Find: s.Find, Erased: s.Erased, Outdates: func(log string, write chain.Record, clears bool) (bool, error) {
+			return s.Outdates(t.Context(), log, write, clears)
+		}}
+		for _, post := range []stranded.Post{{Channel: clubLog, Record: value}, {Channel: "club", Record: chain.AppendWithID(nil, s.strandedAt(0, "k"), id)}} {
+			post.Standing = stranded.Saved
+			settled, _, err := holder.Has(post.Question())
+			gone := must(Deletions{s.Shard}.IsGone(post, expiry.Cutoff{}))
+			if want := c.rival && (c.erases || post.Channel == clubLog); err != nil || settled != want || gone && !want {
+				t.Errorf("%+v: what %q has stranded is settled: %v, and gone: %v: %v", c, post.Channel, settled, gone, err)
+			}
 		}
 	}
 }

@@ -34,6 +34,26 @@ func asLogged(id chain.ID, ends []*savepb.End, postponed postponements) chain.ID
 	return id
 }
 
+// inHistory gives an ID from a rival of the shard's history the epoch that the shard was in at its time, so that later
+// erasures and clearings reach it. It leaves that of a descendant, whose clocks may have gone back behind one that was lost.
+func inHistory(id chain.ID, ends []*savepb.End) chain.ID {
+	for _, end := range ends {
+		if end.Epoch < id.Epoch() && id.Stamp() <= chain.Stamp(end.Stamp) {
+			return chain.NewID(id.Stamp(), id.Shard(), end.Epoch, id.Seq())
+		}
+	}
+	return id
+}
+
+// Erased reports whether an erasure covers a post that the shard lacks.
+func (s *Shard) Erased(post chain.Record) (bool, error) {
+	s.changing.Lock()
+	id := inHistory(post.FirstID(), s.progress.GetEnds())
+	s.changing.Unlock()
+	erasures, err := s.Tombstones(apply.Name{User: string(post.User())})
+	return covered(erasures, chain.AppendWithID(nil, post.AsFirst(), id)), err
+}
+
 // endOf returns the stamp through which the shard has an epoch's messages, if it is known to descend from that epoch.
 func (v *View) endOf(epoch uint32) (end chain.Stamp, had bool) {
 	if epoch == v.Epoch {

@@ -152,7 +152,7 @@ func TestSiftingFindsThePartOfAHoleThatOnlyTheLogHas(t *testing.T) {
 	ok(c.store.db.Delete(c.logKey(1), nil))
 	c.setAsideWithoutKinds("km")
 	c.force()
-	holder, folders := stranded.Holder{Find: c.Find}, c.store.IdleFolders(forced())
+	holder, folders := stranded.Holder{Erased: c.Erased, Find: c.Find}, c.store.IdleFolders(forced())
 	var lacking []string
 	for _, file := range must(folders.Files()) {
 		must(folders.EachPost(t.Context(), file, func(_ uint32, post stranded.Post) {

@@ -168,7 +168,7 @@ func (d Deletions) Settle(post stranded.Post, cutoff expiry.Cutoff) (bool, error
 // IsGone reports whether the set covers a post, or a cutoff has passed it.
 func (d Deletions) IsGone(post stranded.Post, cutoff expiry.Cutoff) (bool, error) {
 	if wire.IsStateLog(post.Channel) {
-		return d.shard.endedValues(cutoff).ofStranded().hasRecord(post.Channel, post.Record)
+		return d.shard.endedValues(cutoff).hasRecord(post.Channel, post.Record)
 	}
 	if gone, err := post.IsGone(cutoff, d.shard.Tombstones); gone || err != nil || post.Record.Erased() {
 		return gone, err

@@ -61,7 +61,7 @@ func (s *Shard) LatestWrite(log string, slot keyed.Slot) (first chain.ID, known 
 }
 
 // Outdates reports whether the shard has no use for a write of another copy: a later one has changed its entry, or its message has gone.
-// It notes a clearing under its message's present ID, to which all the others lead.
+// It notes a clearing under the last ID that it knows of its message. All the others lead there.
 func (s *Shard) Outdates(ctx context.Context, log string, write chain.Record, clears bool) (bool, error) {
 	if _, err := s.indexToHead(ctx, log); err != nil {
 		return false, err
@@ -77,23 +77,14 @@ func (s *Shard) Outdates(ctx context.Context, log string, write chain.Record, cl
 	}
 	if fate, err := v.fateOf(log, slot.About); fate == messageGone || err != nil {
 		return err == nil, err
-	} else if fate == messageUnknown && clears {
-		// A value that names another ID of the message may yet be recovered, and the clearing's tombstone would miss it.
-		values := endedValues{set: s}
-		w, err := values.judge(log, slot, write.FirstID())
-		if err != nil {
-			return false, err
-		}
-		return values.hasLostMessage(w)
-	}
-	if named, _ := keyed.SlotOfRecord(write); clears && named.About.Stamp() != slot.About.Stamp() {
+	} else if named, _ := keyed.SlotOfRecord(write); clears && (fate == messageUnknown || named.About.Stamp() != slot.About.Stamp()) {
 		if err := (Deletions{s}).Add(apply.NewClearing(log, slot, write.FirstID())); err != nil {
 			return false, err
 		}
 	}
 	latest, err := v.firstOfValue(log, slot)
 	if latest.IsZero() && !clears && err == nil {
-		return endedValues{set: s}.ofStranded().withdrawn(log, slot, write.FirstID())
+		return endedValues{set: s}.withdrawn(log, slot, write.FirstID())
 	}
 	return err == nil && (latest.IsZero() || latest.Stamp() >= write.FirstID().Stamp()), err
 }

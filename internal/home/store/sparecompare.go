@@ -65,7 +65,7 @@ func (s *Shard) checkSurvived(key, value []byte, cutoff expiry.Cutoff, latest fu
 	}
 	if slot, isWrite := keyed.SlotOfRecord(post); isWrite {
 		all, err := latest()
-		write, judgeErr := endedValues{set: s}.ofStranded().judge(channel, slot, post.FirstID())
+		write, judgeErr := endedValues{set: s}.judge(channel, slot, post.FirstID())
 		if err = cmp.Or(err, judgeErr); err != nil || all.outdate(write) {
 			return err
 		}

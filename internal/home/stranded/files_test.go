@@ -215,3 +215,13 @@ func TestPostsThatGoWithADataFolderAreMissedUntilTheyReturnOrAreGivenUp(t *testi
 		t.Errorf("it misses a post that has been given up: %v", err)
 	}
 }
+
+func TestAPostThatAnEarlierReleaseGaveUpStaysSo(t *testing.T) {
+	disk, post := newDisk(t), postOf(5, Saved)
+	entry := Post{Channel: post.Channel, Record: chain.AppendErased(nil, post.Record), Standing: givenUp}
+	must(t, folder{disk, "/data/stranded/0"}.write("old"+fileSuffix, []Post{entry}))
+	f := openOn(disk)
+	post.ServedIn = 1
+	must(t, f.Add([]Post{post}))
+	expectPosts(t, f)
+}

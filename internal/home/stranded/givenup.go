@@ -1,6 +1,7 @@
 package stranded
 
 import (
+	"math"
 	"slices"
 
 	"github.com/shardline/shardline/internal/home/marks"
@@ -14,7 +15,17 @@ type waiver struct {
 	epoch uint32
 }
 
-func waiverOf(entry Post) waiver { return waiver{entry.Record.ID(), entry.Entry.Applied.Epoch} }
+// datedEntry tells an entry with such an epoch from one of 0.9.0, since no log has an index without a term.
+func datedEntry(epoch uint32) Entry { return Entry{Applied: marks.Mark{Epoch: epoch}, Index: 1} }
+
+// waiverOf has one of 0.9.0 cover every copy.
+func waiverOf(post Post) waiver {
+	epoch := post.Entry.Applied.Epoch
+	if post.Entry != datedEntry(epoch) {
+		epoch = math.MaxUint32
+	}
+	return waiver{post.Record.ID(), epoch}
+}
 
 // covers is false for a copy which shows that the shard has had the post since, from a retry or a restore.
 func (w waiver) covers(post Post) bool {
@@ -34,7 +45,7 @@ func (f *Files) GiveUp(epoch uint32, pick func(Post) bool) (count int, err error
 			if post.Standing != givenUp && pick(post) {
 				count++
 				post.Record, post.Standing = chain.AppendErased(nil, post.Record), givenUp
-				post.Entry = Entry{Applied: marks.Mark{Epoch: epoch}}
+				post.Entry = datedEntry(epoch)
 			}
 			return post, true
 		})

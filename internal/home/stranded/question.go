@@ -26,6 +26,8 @@ type Holder struct {
 	Find func(apply.Name) (chain.Record, error)
 	// Outdates reports whether a write to a state log would change nothing any more.
 	Outdates func(log string, write chain.Record, clears bool) (bool, error)
+	// Erased reports whether an erasure of its user covers a post.
+	Erased func(chain.Record) (bool, error)
 	// Misses reports whether one of the seat's erased writes should have its value.
 	Misses  func(log string, write chain.ID) (bool, error)
 	Cutoff  expiry.Cutoff
@@ -50,12 +52,22 @@ func (h Holder) Has(q *savepb.PostQuestion) (_ bool, aliases []apply.Tombstone, 
 		}
 	}
 	own, err := h.Find(apply.NameOfRecord(q.Channel, asked))
-	if err != nil || own == nil || own.ID().Stamp() < h.Cutoff.In(q.Channel) || !isRetry(q, asked, own) {
+	if err != nil {
 		return false, nil, err
+	} else if own == nil || own.ID().Stamp() < h.Cutoff.In(q.Channel) || !isRetry(q, asked, own) {
+		return h.hasErased(q, asked)
 	} else if !q.Due {
 		return true, nil, nil
 	}
 	return true, apply.AliasesOf(q.Channel, asked, own.ID()), nil
+}
+
+// hasErased returns what outlasts a due post. Only a holder knows the history by which an erasure reaches a rival's.
+func (h Holder) hasErased(q *savepb.PostQuestion, asked chain.Record) (bool, []apply.Tombstone, error) {
+	if erased, err := h.Erased(asked); !erased || err != nil || !q.Due {
+		return erased && err == nil, nil, err
+	}
+	return true, []apply.Tombstone{apply.NewTombstone(q.Channel, asked, nil)}, nil
 }
 
 // isRetry reports whether the record under a post's send key is another attempt at it.

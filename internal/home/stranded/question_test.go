@@ -14,7 +14,10 @@ func TestADeletedRetryFromAnotherDeviceSettlesOnlyADoubtfulPost(t *testing.T) {
 	due := Post{Channel: "club", Record: chain.AppendRecord(nil, fields), Standing: Saved}
 	fields.ID, fields.Sender[0], fields.Salt[0] = chain.NewID(200, 0, 0, 1), 1, 1
 	deleted := chain.AppendErased(nil, chain.AppendRecord(nil, fields))
-	holder := Holder{Find: func(apply.Name) (chain.Record, error) { return deleted, nil }}
+	holder := Holder{
+		Find:   func(apply.Name) (chain.Record, error) { return deleted, nil },
+		Erased: func(chain.Record) (bool, error) { return false, nil },
+	}
 	for _, post := range []Post{due, due.InDoubt()} {
 		if held, _, err := holder.Has(post.Question()); err != nil || held == post.Due() {
 			t.Errorf("a post with the standing %d is settled: %v, %v", post.Standing, held, err)

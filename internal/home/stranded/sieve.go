@@ -103,7 +103,7 @@ func (p Post) IsGone(cutoff expiry.Cutoff, tombstones func(apply.Name) ([]apply.
 		if err != nil {
 			return false, err
 		}
-		if slices.ContainsFunc(known, func(t apply.Tombstone) bool { return t.IsTrace() || t.CoversStranded(record, cutoff) }) {
+		if slices.ContainsFunc(known, func(t apply.Tombstone) bool { return t.IsTrace() || t.CoversUnder(record, cutoff) }) {
 			return true, nil
 		}
 	}

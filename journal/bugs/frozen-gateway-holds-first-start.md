@@ -1,0 +1,13 @@
+# With one of three gateways frozen, a new Go peer needed 15 to 60 s to connect
+
+**State:** fixed
+
+**Found** by a model-run tester. The peer had no map, and only the balancer's URL.
+
+**Cause.** A first dial got less than 15 s only while another seed was untried.
+
+**Fix.** A URL may lead elsewhere next time, so its dials always get 2, 4, 8 and then 15 s.
+
+**Cost.** A first dial that needs over 2 s, as on a very slow link, is made once or twice more.
+
+**Test.** The transcript `gateways-frozen-at-first-start.txt`, in Go and TypeScript.
