@@ -1,6 +1,6 @@
 # With one of three gateways frozen, a new Go peer needed 15 to 60 s to connect
 
-**State:** fixed
+**State:** partly fixed
 
 **Found** by a model-run tester. The peer had no map, and only the balancer's URL.
 
@@ -9,5 +9,7 @@
 **Fix.** A URL may lead elsewhere next time, so its dials always get 2, 4, 8 and then 15 s.
 
 **Cost.** A first dial that needs over 2 s, as on a very slow link, is made once or twice more.
+
+**What is left.** TypeScript dials again only after 4.6 s, since a browser cannot see how far its first dial has come.
 
 **Test.** The transcript `gateways-frozen-at-first-start.txt`, in Go and TypeScript.
