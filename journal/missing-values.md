@@ -22,7 +22,8 @@ The entries follow from the chain, which seats do compare. A seat is free in onl
 **Erased records.** The index notes each entry whose latest write is erased. If the set has no clearing, deletion or erasure for it, and its message
 is still there, the value is missing. That needs no other seat. Any bridge's copy can lend the text, since the erased record has its hash.
 A force's survivor has no usable index, so it takes one more pass through its state logs before the other copies are replaced.
-A holder that misses a value does not tell a sifting that it has that write. So an idle copy keeps it as stranded, and `network recover` gives it back.
+A holder that misses a value does not tell a sifting that it has that write. So an idle copy keeps it as stranded, from where it is lent, or `network recover` gives it back.
+A model-run tester showed why: without that, a backup from before a force was sifted away when it was put in place to lend its values.
 
 **Trims.** We first overlooked that 0.9.0 also trims such a record once it is 35 days old, which under a retention of 30 days is most of them.
 That leaves nothing to find locally. So the leader compares how far each seat has trimmed, and whoever has a current value below another's mark gives it up to be
@@ -30,6 +31,7 @@ saved again. To lower the harmed seat's mark would have needed the chain's middl
 
 **What nobody has.** Reads that would leave it out fail, and so does `network check`. We did not add a "lost" mark to the answers, since a client of 0.9.0 would
 ignore it and show the entry as absent. The entry's name is lost with its text, so such a read fails whatever its prefix is.
+`shardline erase --lost-values` logs deletions for such values, once all three seats have said that they lack them.
 
 ## What it costs
 

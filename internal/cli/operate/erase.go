@@ -52,6 +52,26 @@ func (n *Network) Erase(ctx context.Context, user string) (deleted uint64, err e
 	return deleted, err
 }
 
+// EraseLostValues has each shard's leader clear the entries whose values no bridge has, and returns how many that were.
+func (n *Network) EraseLostValues(ctx context.Context) (cleared uint64, _ error) {
+	survey, err := n.Survey(ctx, "")
+	if err != nil {
+		return 0, err
+	}
+	m := survey.InForce(n.Map)
+	e, err := (&Network{Dir: n.Dir, Map: m}).newEraser()
+	if err != nil {
+		return 0, err
+	}
+	failures := make([]error, len(m.Shards))
+	var shards sync.WaitGroup
+	for shard := range uint32(len(m.Shards)) {
+		shards.Go(func() { _, failures[shard] = e.eraseIn(ctx, &wire.Erase{Shard: shard, LostValues: true}) })
+	}
+	shards.Wait()
+	return e.deleted.Load(), errors.Join(failures...)
+}
+
 func (n *Network) newEraser() (*eraser, error) {
 	g, err := n.newGuest(access.Grant{Operator: true, Moderate: access.Everything()}, 24*time.Hour)
 	return &eraser{Network: n, guest: g, covered: make([][]*wire.ErasedPost, len(n.Map.Shards))}, err

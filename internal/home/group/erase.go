@@ -27,6 +27,9 @@ func (h *Host) Erase(ctx context.Context, by string, order *wire.Erase) *wire.Er
 	if len(order.Again) > 0 {
 		return s.eraseAgain(ctx, by, order.Again)
 	}
+	if order.LostValues {
+		return s.eraseLost(ctx, by, order.From)
+	}
 	if len(order.From) == 0 {
 		if problem := s.beginErasure(ctx, order.User); problem != nil {
 			return &wire.Erased{Problem: problem}
@@ -110,6 +113,39 @@ func (s *seat) eraseAgain(ctx context.Context, by string, posts []*wire.ErasedPo
 		s.logger.Warn("deleted an erased user's messages again, which a rollback had brought back", "count", deleted)
 	}
 	return &wire.Erased{Deleted: deleted, Problem: cmp.Or(failure, problem)}
+}
+
+// eraseLost deletes a page of the values that no bridge has, so that their entries count as cleared.
+func (s *seat) eraseLost(ctx context.Context, by string, from []byte) *wire.Erased {
+	now, problem := s.await(ctx, 0, confirmTime)
+	if problem != nil {
+		return &wire.Erased{Problem: problem}
+	}
+	lenders := s.openLenders(ctx)
+	defer lenders.close()
+	answer := &wire.Erased{Done: &wire.Erasure{Shard: s.shard, Epoch: now.Epoch}}
+	var lost []store.Post
+	answer.Problem = s.read(now.Epoch, func() (err error) {
+		if len(from) == 0 {
+			err = s.disk.IndexAll(ctx)
+		}
+		if err == nil {
+			lost, answer.Next, err = s.disk.MendValues(ctx, from, lenders.borrow)
+		}
+		if err == nil && len(lost) > 0 {
+			err = lenders.unheardSeats()
+		}
+		return err
+	})
+	if answer.Problem != nil {
+		return answer
+	}
+	var deletions []*wire.Content
+	for _, value := range lost {
+		deletions = append(deletions, s.host.deletionBy(by, value.Channel, value.ID))
+	}
+	answer.Deleted, answer.Problem = s.saveDeletions(now, deletions)
+	return answer
 }
 
 // noteErasure first has the erasure's time logged. A restart goes on from the log's time, so later posts could otherwise lie below it.

@@ -9,8 +9,10 @@ import (
 
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/home/store"
+	"github.com/shardline/shardline/internal/home/stranded"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 // A copy that lacks values of state borrows them, over a link for merges or that of a following backup:
@@ -40,8 +42,9 @@ func (h *Host) lend(from *store.Store, shard, epoch uint32, question *savepb.Loa
 		if s != nil && len(question.Wanted) == 0 {
 			signal(s.values.due)
 		}
-		values, err := from.LendValues(shard, decodePlaces(question.Wanted))
-		return &savepb.Loan{Values: encodeValues(values)}, err
+		wanted := decodePlaces(question.Wanted)
+		values, err := from.LendValues(shard, wanted)
+		return &savepb.Loan{Values: encodeValues(h.withStranded(shard, wanted, values))}, err
 	}
 	if s == nil {
 		return nil, notSeated(shard)
@@ -49,6 +52,22 @@ func (h *Host) lend(from *store.Store, shard, epoch uint32, question *savepb.Loa
 	theirs := decodePlaces(question.Trims)
 	current, further, err := s.compareTrims(epoch, theirs)
 	return &savepb.Loan{Values: encodeValues(current), Trims: encodePlaces(append(s.values.takeTrimmed(theirs), further...))}, err
+}
+
+// withStranded adds those of the wanted values that a sifting has kept. It looks only at the first posts, since a recovery serves for more.
+func (h *Host) withStranded(shard uint32, wanted []store.Post, values []store.OldValue) []store.OldValue {
+	const mostBytes = 8 << 20
+	if len(values) == len(wanted) {
+		return values
+	}
+	posts, _ := h.sifter.Files(shard).Page(stranded.Place{}, mostBytes) // The sifter reports a file that cannot be read.
+	for _, post := range posts {
+		if len(values) < store.ValuesPerLoan && wire.IsStateLog(post.Channel) && !post.Record.Erased() &&
+			slices.Contains(wanted, store.Post{Channel: post.Channel, ID: post.Record.ID()}) {
+			values = append(values, store.OldValue{Log: post.Channel, Record: post.Record})
+		}
+	}
+	return values
 }
 
 // lender is another bridge, which is dialled when it is first asked, and asked no more once that has failed.
@@ -110,7 +129,7 @@ func (l lenders) borrow(wanted []store.Post) []store.OldValue {
 		asking.Go(func() { offers[i] = decodeValues(l.ask(one, &savepb.Loan{Wanted: encodePlaces(wanted)}).GetValues()) })
 	}
 	asking.Wait()
-	return slices.Concat(offers...)
+	return append(slices.Concat(offers...), l.seat.host.withStranded(l.seat.shard, wanted, nil)...)
 }
 
 // unheardSeats fails if a seat may have a value that it has not lent.

@@ -101,7 +101,34 @@ func TestAValueThatNoSeatHasIsLostUntilItIsWrittenAgain(t *testing.T) {
 	c.wantState("mood/ada=glad", c.nodes...)
 }
 
-func TestAFormerSeatKeepsTheLastCopyOfAValueUntilItIsRecovered(t *testing.T) {
+func TestTheOperatorCanGiveUpALostValueOnceEverySeatHasAnswered(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	id := c.set("ada", "mood", "calm")
+	c.set("bob", "mood", "glad")
+	c.wantState("mood/ada=calm mood/bob=glad", c.nodes...)
+	c.stop(c.nodes...)
+	c.harm(id, false, c.nodes...)
+	c.start(c.nodes...)
+	c.awaitCleared(c.nodes...)
+	giveUp := func() *wire.Erased {
+		return c.awaitLeader().host.Load().Erase(t.Context(), "operator", &wire.Erase{LostValues: true})
+	}
+	c.stop(c.nodes[2])
+	c.await("the leader to wait for the third seat", func() bool {
+		answer := giveUp()
+		if answer.Problem == nil {
+			t.Fatalf("with a seat down, the answer is %v", answer)
+		}
+		return strings.Contains(answer.Problem.Detail, c.nodes[2].name+" has yet to say")
+	})
+	c.start(c.nodes[2])
+	c.await("the value to be given up", func() bool { return giveUp().Problem == nil })
+	c.awaitValues(ValuesStatus{}, c.nodes...)
+	c.wantState("mood/bob=glad", c.nodes...)
+}
+
+func TestAFormerSeatKeepsTheLastCopyOfAValueUntilItIsBorrowed(t *testing.T) {
 	t.Parallel()
 	c := startOnDisk(t, 4)
 	former, seats := c.nodes[2], []*node{c.nodes[0], c.nodes[1], c.nodes[3]}
@@ -112,8 +139,6 @@ func TestAFormerSeatKeepsTheLastCopyOfAValueUntilItIsRecovered(t *testing.T) {
 	c.forceOnto(seats...)
 	c.awaitValues(ValuesStatus{Lost: 1, FirstIn: "club"}, seats...)
 	c.start(former)
-	// It lends the value if it is asked before it has sifted its copy, and keeps it as stranded if not.
-	c.recover(former)
 	c.awaitValues(ValuesStatus{}, seats...)
 	c.wantState("mood/ada=calm", seats...)
 }
