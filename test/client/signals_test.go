@@ -232,3 +232,26 @@ func TestAWatchCountsTheUsersWhoAreOnline(t *testing.T) {
 		wantOnline(1, 10*time.Second)
 	})
 }
+
+func TestASlowReadersWatchGetsItsCountsBesideBusyHeads(t *testing.T) {
+	testnet.OnVirtualTime(t, signalNetwork, func(t *testing.T, network *testnet.Network) {
+		ada, bob := deviceOf(t, network, "ada", 0), deviceOf(t, network, "bob", 1)
+		channels, counted := []string{"a", "b", "c"}, map[string]bool{}
+		w, events := must(bob.Watch(channels, shardline.WatchOptions{Online: true}))(t), 0
+		for event, err := range w.Events(t.Context()) {
+			if must(0, err)(t); event.Kind == shardline.EventOnline {
+				counted[event.Channel] = true
+			}
+			if events++; events == 4*len(channels) {
+				break
+			}
+			for _, channel := range channels {
+				must(ada.Send(t.Context(), channel, nil))(t)
+			}
+			time.Sleep(5 * time.Second)
+		}
+		if len(counted) != len(channels) {
+			t.Errorf("only %v had a count", counted)
+		}
+	})
+}

@@ -107,5 +107,5 @@ func CheckLevel(level uint32, send *wire.Content) *wire.Problem {
 	if feature.Allows(level, send) {
 		return nil
 	}
-	return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "the send needs a feature level above %d: upgrade all the bridges", level).WithRetry(time.Second)
+	return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%s above %d: upgrade all the bridges", wire.LevelRefusal, level).WithRetry(time.Second)
 }

@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"bytes"
+	"strings"
 	"testing"
 	"time"
 
@@ -69,5 +70,19 @@ func TestASaltIsRenewedIfItsTimeProvesWrong(t *testing.T) {
 		if want := chain.NewSalts(device).For(r.last().Content, r.NetworkMs(r.last().at)); !bytes.Equal(r.last().Content.Salt, want) {
 			t.Errorf("after a time that was off by %v, the salt is %x and not %x", wrongBy, r.last().Content.Salt, want)
 		}
+	}
+}
+
+func TestAWriteThatMustWaitForAnUpgradeHoldsUpNoOtherChannel(t *testing.T) {
+	p := &player{links: [2]wire.LinkID{primary, standby}}
+	p.Outbox, p.granted = New(p, p), true
+	p.setEpoch(0)
+	p.CheckLinks(0)
+	p.do(strings.Fields("write read 100 marker"))
+	// These are the words of 0.8.4 and 0.9.0.
+	early := wire.Problemf(wire.Code_CODE_UNAVAILABLE, "the send needs a feature level above 1: upgrade all the bridges").WithRetry(time.Second)
+	p.Ack(p.now, &wire.Ack{Attempt: 1, Term: 1, Problem: early})
+	if p.do(strings.Fields("post club 100 hello")); !strings.Contains(p.out.String(), "hello") {
+		t.Errorf("the attempts are:\n%s", &p.out)
 	}
 }

@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -46,7 +47,7 @@ func (s *stall) slowdown(now time.Duration) time.Duration {
 // leaderless reports whether an answer says that no leader took the attempt, or that the one who did is gone.
 func leaderless(problem *wire.Problem) bool {
 	code := problem.GetCode()
-	return code == wire.Code_CODE_UNAVAILABLE || code == wire.Code_CODE_UNKNOWN || code == wire.Code_CODE_DRAINING
+	return code == wire.Code_CODE_UNAVAILABLE && !strings.HasPrefix(problem.Detail, wire.LevelRefusal) || code == wire.Code_CODE_UNKNOWN || code == wire.Code_CODE_DRAINING
 }
 
 // silentFrom returns from when it counts that nothing has been heard of an attempt.

@@ -48,6 +48,10 @@ func (p *Problem) Retry() time.Duration {
 	return time.Duration(p.GetRetryMs()) * time.Millisecond
 }
 
+// LevelRefusal begins the detail of the UNAVAILABLE that a send gets before its shard's upgrade is over. Senders know
+// it by these words, since the bridge that refuses may be of any earlier release.
+const LevelRefusal = "the send needs a feature level"
+
 // Permanent reports whether repeating the same request cannot help.
 func (p *Problem) Permanent() bool {
 	code := p.GetCode()

@@ -112,7 +112,10 @@ test.concurrent.each(cases)("$name, with as: $acts", async ({ name, held, event,
     answered++;
     if (does === "repeats") return token;
     if (does === "fails" || (does === "mends" && held === "brief")) throw new Error("the backend is down");
-    const [scope, iat] = [{ members: [does === "omits" ? "inbox/" : "dm/"] }, nowSeconds() - (backend === "lags" ? 2 : 0)];
+    const [scope, iat] = [
+      { members: [does === "omits" ? "inbox/" : "dm/"] },
+      nowSeconds() - (backend === "lags" ? 2 : 0),
+    ];
     const rights = { read: scope, post: scope, presence: does !== "omits", act_for: acts };
     const readmit = does === "readmits" ? [user] : [];
     endsAt = iat + (does === "brief" ? 3 : 3600);

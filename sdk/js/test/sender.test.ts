@@ -270,6 +270,17 @@ test("a post of an earlier run whose key is taken may still be saved", () => {
   expect(doubts).toEqual([true]);
 });
 
+test("a post that must wait for the bridges' upgrade holds up no other channel", () => {
+  const { s, pass } = noted();
+  const detail = "the send needs a feature level above 1: upgrade all the bridges";
+  s.post("early", "refused");
+  s.tick();
+  s.ack({ attempt: 1n, term: 1n, problem: { code: Code.UNAVAILABLE, detail, retryMs: 1000 } });
+  s.post("other", "plain");
+  pass(200);
+  expect(s.sender.lastAttempt).toBe(2);
+});
+
 test("a refused post is tried once more after a new map, which its leader may have lacked", () => {
   const { s, pass } = noted();
   const refuse = (attempt: bigint) =>

@@ -63,8 +63,12 @@ const overdue = (problem?: Problem) => problem?.code === Code.EXPIRED && problem
 /** No answer is to be expected that would close the attempt. */
 const mayBeLost = ({ link, at }: Attempt<Draft>, { now, primary, standby }: Moment<unknown>) =>
   (link !== primary && link !== standby) || now - at >= LOST_AFTER_MS;
+/** The shard's upgrade is not over. Only the words tell, since the bridge may be of any earlier release. */
+const needsLevel = ({ code, detail }: Problem) =>
+  code === Code.UNAVAILABLE && detail.startsWith("the send needs a feature level");
 /** No leader took the attempt, or the one who did is gone. */
-const leaderless = (code?: Code) => code === Code.UNAVAILABLE || code === Code.UNKNOWN || code === Code.DRAINING;
+const leaderless = (problem?: Problem) =>
+  problem && [Code.UNAVAILABLE, Code.UNKNOWN, Code.DRAINING].includes(problem.code) && !needsLevel(problem);
 const slowdown = ({ since }: { since: number }, now: number) =>
   1 + 5 * Math.min(Math.floor((now - since) / QUICK_MS), 2);
 
@@ -206,7 +210,7 @@ export class Home<T extends Draft, L> {
     const awaited = made === slot.flying || (slot.flying && this.stall && made.number >= lane.trustsFrom);
     if (!ack.held) this.sender.close(made, problem?.code === Code.UNKNOWN);
     if (!problem || problem.code === Code.EXPIRED) this.clock.correct(Number(ack.timeMs), made.at, moment);
-    if (!leaderless(problem?.code) && (ack.term > 0n || !problem || overdue(problem))) this.hear(made, ack, moment);
+    if (!leaderless(problem) && (ack.term > 0n || !problem || overdue(problem))) this.hear(made, ack, moment);
     if (ack.held || slot.ack) return;
     slot.lapsed = problem?.code === Code.EXPIRED && !overdue(problem) && ack.timeMs > made.expiresMs;
     if (slot.lapsed) this.lastTurn = -1;
@@ -221,11 +225,11 @@ export class Home<T extends Draft, L> {
       this.popSettled(lane, moment.now);
     } else if (slot.error) {
       return;
-    } else if (problem.code === Code.OVERLOADED || problem.code === Code.DISK_FULL) {
+    } else if (problem.code === Code.OVERLOADED || problem.code === Code.DISK_FULL || needsLevel(problem)) {
       if (awaited || !inDoubt(slot)) this.refuse(slot, problem, moment.now);
     } else if (overdue(problem) && !inDoubt(slot)) {
       this.refuse(slot, { ...problem, code: Code.OVERLOADED }, moment.now);
-    } else if (awaited && leaderless(problem.code)) {
+    } else if (awaited && leaderless(problem)) {
       this.setBack(moment.now, problem.retryMs);
     } else if (awaited) {
       const hintMs = problem.code === Code.KEY_REUSED ? KEY_RECHECK_MS : problem.retryMs;

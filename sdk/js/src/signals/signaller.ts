@@ -42,9 +42,10 @@ export const unanswered = () =>
 export class Signaller {
   private readonly calls = new Map<bigint, Call>();
   private lastId = 0n;
+  /** Stamps never go back, so they go by the clock that cannot leap. */
   private lastStamp = 0;
 
-  constructor(private readonly uplink: Pick<Uplink, "primary" | "networkMs" | "grants">) {}
+  constructor(private readonly uplink: Pick<Uplink, "primary" | "steadyMs" | "grants">) {}
 
   add(channel: string, payload: Uint8Array, { lifetimeMs = 10_000, as: user }: SignalOptions): Promise<void> {
     checkName("channel name", channel);
@@ -69,7 +70,7 @@ export class Signaller {
         const denial = call.appeal.shutOut();
         if (denial) this.end(id, denial);
       } else if (!call.review && (!call.denied || now >= call.denied.at + APPEAL_MS)) {
-        this.lastStamp = Math.max(this.lastStamp + 1, Math.floor(this.uplink.networkMs()) * 1000);
+        this.lastStamp = Math.max(this.lastStamp + 1, Math.floor(this.uplink.steadyMs(now)) * 1000);
         call.stamp ??= BigInt(this.lastStamp);
         call.review = call.appeal.attempt();
         primary.send({ case: "signal", value: { id, stamp: call.stamp, ...call.signal } });

@@ -1,0 +1,13 @@
+# The 0.8.4 client takes a storage with an unsent write to state for damaged
+
+**State:** open
+
+**Found** by a model-run tester. An app that went back from 0.9.0 with one unsent reaction got `damaged` from `open`.
+
+**Cause.** Writes to state and posts with `as` are stored among the posts with another checksum, and 0.9.0 did not raise the format's number.
+
+**Fix.** None. 0.8.4 calls a later format of `FileStorage` damaged too, so a new number would not help it, and would also lock out 0.9.0. Moving those entries to other keys would hide them from 0.9.0, which is the release that apps would go back to.
+
+**Cost.** None.
+
+**Test.** None, since it needs the old client.
