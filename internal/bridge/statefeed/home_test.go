@@ -45,6 +45,12 @@ func (h *logHome) locked(use func()) {
 	use()
 }
 
+func (h *logHome) work() (asked, rows, feeds int) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.asked, h.rows, len(h.signals)
+}
+
 func (h *logHome) write(name, user string, value []byte) {
 	h.mu.Lock()
 	defer h.mu.Unlock()

@@ -118,8 +118,8 @@ func TestACrowdThatHasFallenBehindSharesItsPages(t *testing.T) {
 				t.Fatalf("follower %d has reached %d", i, r.Load())
 			}
 		}
-		if s.home.rows > crowd*writes/15 {
-			t.Errorf("the home has looked at each row %d times", s.home.rows/writes)
+		if _, rows, _ := s.home.work(); rows > crowd*writes/15 {
+			t.Errorf("the home has looked at each row %d times", rows/writes)
 		}
 	})
 }
@@ -165,6 +165,7 @@ func TestOneUsersPrefixesStayInTheRoomAndLeaveACrowdItsWindow(t *testing.T) {
 				t.Fatalf("the windows have %d bytes", s.room.bytes.Load())
 			}
 		}
+		synctest.Wait()
 		if _, tells := s.feeds[subject{channel: "square"}].look(chain.IDFromBytes(cursorAt(0))); !tells {
 			t.Error("the crowd's window has been cut short")
 		}
@@ -187,8 +188,9 @@ func TestRequestsThatAreGivenUpLeaveNoMoreFeedsThanFit(t *testing.T) {
 		for i := range 3 * s.mostFeeds {
 			_, _ = s.Serve(gone, by("mallory", &wire.StateQuery{Prefix: fmt.Sprint(i), After: cursorAt(0), Wait: true}))
 		}
-		if synctest.Wait(); len(s.home.signals) != s.mostFeeds {
-			t.Errorf("%d feeds run, and %d fit", len(s.home.signals), s.mostFeeds)
+		synctest.Wait()
+		if _, _, feeds := s.home.work(); feeds != s.mostFeeds {
+			t.Errorf("%d feeds run, and %d fit", feeds, s.mostFeeds)
 		}
 	})
 }
@@ -205,8 +207,9 @@ func TestARefusedFeedAsksAgainWithoutSendingItsCrowdToTheHome(t *testing.T) {
 		s.home.tick()
 		time.Sleep(2 * time.Second)
 		s.home.locked(func() { s.home.busy = false })
-		if time.Sleep(2 * time.Second); reached.Load() != 1 || s.home.asked > 5 {
-			t.Errorf("after %d requests, a follower has reached %d", s.home.asked, reached.Load())
+		time.Sleep(2 * time.Second)
+		if asked, _, _ := s.home.work(); reached.Load() != 1 || asked > 5 {
+			t.Errorf("after %d requests, a follower has reached %d", asked, reached.Load())
 		}
 	})
 }
@@ -222,8 +225,10 @@ func TestEqualReadsShareOnlyARequestThatIsSentAfterTheyCame(t *testing.T) {
 			})
 			time.Sleep(time.Millisecond)
 		}
-		if s.followers.Wait(); s.home.asked > 22 || len(s.calls.lines) > 0 {
-			t.Errorf("they took %d requests, and left %d lines", s.home.asked, len(s.calls.lines))
+		s.followers.Wait()
+		synctest.Wait()
+		if asked, _, _ := s.home.work(); asked > 22 || len(s.calls.lines) > 0 {
+			t.Errorf("they took %d requests, and left %d lines", asked, len(s.calls.lines))
 		}
 	})
 }
@@ -235,8 +240,9 @@ func TestNoRequestIsSentForReadersWhoHaveGone(t *testing.T) {
 			_, _ = s.Serve(ctx, by("ada", new(wire.StateQuery)))
 			cancel()
 		}
-		if time.Sleep(5 * time.Second); s.home.asked != 1 {
-			t.Errorf("%d requests were sent", s.home.asked)
+		time.Sleep(5 * time.Second)
+		if asked, _, _ := s.home.work(); asked != 1 {
+			t.Errorf("%d requests were sent", asked)
 		}
 	})
 }
