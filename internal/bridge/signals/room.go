@@ -18,8 +18,25 @@ func (r *room) admits(onlyUser uint64) bool {
 	return r.bytes < r.mostBytes/2 || r.bytes < r.mostBytes && r.byUser[onlyUser] < ordinaryChannels
 }
 
-// isSpacious reports whether those who were refused should ask again.
-func (r *room) isSpacious() bool { return r.bytes < r.mostBytes/4 }
+// refusals are the users whose listenings at one bridge have found no room. All who found it full count as user 0.
+type refusals map[uint64]bool
+
+func (r *room) refuse(onlyUser uint64, refused refusals) {
+	if r.bytes >= r.mostBytes {
+		refused[0] = true
+	} else {
+		refused[onlyUser] = true
+	}
+}
+
+func (r *room) admitsAny(refused refusals) bool {
+	for user := range refused {
+		if r.admits(user) {
+			return true
+		}
+	}
+	return false
+}
 
 func (r *room) count(of *reader, change int) {
 	r.bytes += change * (readerBytes + hashBytes*len(of.hashes))

@@ -15,6 +15,8 @@ const (
 	maxMarks = 100_000
 	// boardsPerFrame of the fullest fit in a frame.
 	boardsPerFrame = 50
+	// retryGap spares a seat that is nearly full, since a courier that begins afresh repeats all its listenings.
+	retryGap = 5 * time.Second
 )
 
 // Seat has the boards of the channels that are at home in a bridge's shards.
@@ -50,8 +52,9 @@ type asker struct {
 	heardAt time.Duration
 	boards  ordered.Map[*homeBoard, *homeBoard]
 	unsent  []*wire.Board
-	// refused is set if some listening of its found no room.
-	refused bool
+	refused refusals
+	// retryAt is the earliest time to have it begin afresh for their sake.
+	retryAt time.Duration
 }
 
 // reader is an asker's part in one channel.
@@ -76,7 +79,7 @@ func (s *Seat) Take(now time.Duration, networkMs int64, from string, link wire.L
 	a := s.askers.Get(from)
 	if pins.Afresh {
 		s.forget(a)
-		a = &asker{name: from, link: link, serial: pins.Serial - 1}
+		a = &asker{name: from, link: link, serial: pins.Serial - 1, refused: refusals{}, retryAt: now + retryGap}
 		s.askers.Put(from, a)
 	}
 	if a == nil || a.link != link || pins.Serial != a.serial+1 {
@@ -92,7 +95,7 @@ func (s *Seat) Take(now time.Duration, networkMs int64, from string, link wire.L
 		case s.room.admits(listening.OnlyUser):
 			s.listen(a, s.board(listening.Channel), listening)
 		default:
-			a.refused = true
+			s.room.refuse(listening.OnlyUser, a.refused)
 		}
 	}
 }
@@ -169,8 +172,8 @@ func (s *Seat) Tick(now time.Duration, networkMs int64) {
 	for a := range s.askers.All {
 		if now-a.heardAt > forgetTime {
 			s.forget(a)
-		} else if a.refused && s.room.isSpacious() {
-			a.refused = false
+		} else if now >= a.retryAt && s.room.admitsAny(a.refused) {
+			a.retryAt = now + retryGap
 			s.links.Send(a.link, &wire.Boards{Afresh: true})
 		}
 	}
