@@ -3,6 +3,7 @@ package lobby
 
 import (
 	"bytes"
+	"cmp"
 	"container/list"
 	"context"
 	"errors"
@@ -28,7 +29,8 @@ const (
 
 // Limits are one server's.
 type Limits struct {
-	// Bytes is what all strangers may hold together. The one that has held some for longest is closed to make room.
+	// Bytes is what all strangers may hold together. To make room, connections that are between requests are closed, and
+	// then others, the oldest first.
 	Bytes int
 	// PerConnection is ConnectionBytes, or 0 if something else bounds the number of connections.
 	PerConnection int
@@ -37,23 +39,24 @@ type Limits struct {
 type lobby struct {
 	Limits
 
-	mu      sync.Mutex
-	taken   int
-	holders list.List
+	mu    sync.Mutex
+	taken int
+	// These list the visitors that hold something.
+	idle, busy list.List
 }
 
-// visitor is a connection. The lobby's lock guards place, held and shownOut.
+// visitor is a connection. The lobby's lock guards line, place, held and shownOut.
 type visitor struct {
 	net.Conn
 	lobby    *lobby
+	line     *list.List
 	place    *list.Element
 	held     int
 	shownOut bool
 	// The server's watch for a hang-up reads beside the handler.
 	admitted atomic.Bool
-	hijacked bool
-	// inHead is set while the server waits for a request's head, which has cost headBytes so far.
-	inHead    bool
+	state    http.ConnState
+	// headBytes is what the head that the server waits for has cost so far.
 	headBytes int
 }
 
@@ -91,6 +94,15 @@ func Admit(r *http.Request) {
 	}
 }
 
+// DropHeaders frees a request's headers, so that a handler that waits for its caller is not charged for cookies.
+func DropHeaders(r *http.Request) {
+	emptiedMap := lineBytes * len(r.Header)
+	clear(r.Header)
+	if v, ok := r.Context().Value(visitorKey{}).(*visitor); ok {
+		v.hold(v.lobby.PerConnection + emptiedMap + bytesOf(r))
+	}
+}
+
 // Unwrap returns a hijacked connection as its listener has made it.
 func Unwrap(conn net.Conn) net.Conn {
 	if v, ok := conn.(*visitor); ok {
@@ -123,7 +135,7 @@ func (g guarded) Accept() (net.Conn, error) {
 }
 
 func (v *visitor) enter(state http.ConnState) {
-	v.inHead, v.hijacked = state == http.StateNew || state == http.StateIdle, state == http.StateHijacked
+	v.state = state
 	switch state {
 	case http.StateNew:
 		v.headBytes = v.lobby.PerConnection
@@ -138,14 +150,14 @@ func (v *visitor) enter(state http.ConnState) {
 
 // leaveIfHijacked is due because the server tells of no state after that.
 func (v *visitor) leaveIfHijacked() {
-	if v.hijacked {
+	if v.state == http.StateHijacked {
 		v.hold(0)
 	}
 }
 
 // Read charges for the earlier reads, since only a further one shows that they had no part of a body.
 func (v *visitor) Read(p []byte) (int, error) {
-	if !v.inHead || v.admitted.Load() {
+	if inHead := v.state == http.StateNew || v.state == http.StateIdle; !inHead || v.admitted.Load() {
 		return v.Conn.Read(p)
 	}
 	if !v.hold(v.headBytes) {
@@ -174,12 +186,16 @@ func (v *visitor) hold(size int) bool {
 	l := v.lobby
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	line := &l.busy
+	if v.state == http.StateIdle {
+		line = &l.idle
+	}
 	if !v.shownOut {
-		l.set(v, size)
+		l.set(v, line, size)
 	}
 	for l.taken > l.Bytes {
-		oldest, _ := l.holders.Front().Value.(*visitor)
-		l.set(oldest, 0)
+		oldest, _ := cmp.Or(l.idle.Front(), l.busy.Front()).Value.(*visitor)
+		l.set(oldest, nil, 0)
 		oldest.shownOut = true
 		// Closing TLS can wait on the network.
 		go oldest.Close()
@@ -187,13 +203,13 @@ func (v *visitor) hold(size int) bool {
 	return !v.shownOut
 }
 
-func (l *lobby) set(v *visitor, size int) {
-	switch {
-	case size > 0 && v.place == nil:
-		v.place = l.holders.PushBack(v)
-	case size == 0 && v.place != nil:
-		l.holders.Remove(v.place)
+func (l *lobby) set(v *visitor, line *list.List, size int) {
+	if v.place != nil && (size == 0 || line != v.line) {
+		v.line.Remove(v.place)
 		v.place = nil
+	}
+	if v.place == nil && size > 0 {
+		v.line, v.place = line, line.PushBack(v)
 	}
 	l.taken, v.held = l.taken+size-v.held, size
 }

@@ -14,7 +14,7 @@ import (
 
 const testBytes = 1 << 20
 
-// port is a guarded server on pipes. Its handler admits the path /admitted, and waits for any body.
+// port is a guarded server on pipes. Its handler admits the path /admitted, drops the headers of /dropping, and waits for any body.
 type port struct {
 	t     *testing.T
 	conns chan net.Conn
@@ -36,6 +36,8 @@ func newPort(t *testing.T, limits Limits) *port {
 	server := &http.Server{Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/admitted" {
 			Admit(r)
+		} else if r.URL.Path == "/dropping" {
+			DropHeaders(r)
 		}
 		_, _ = io.Copy(io.Discard, r.Body)
 	})}
@@ -88,6 +90,8 @@ func lines(count int) string {
 
 const get, post = "GET / HTTP/1.1\r\nHost: h\r\n", "POST / HTTP/1.1\r\nHost: h\r\nContent-Length: 1\r\n"
 
+var cookies = "Cookie: " + strings.Repeat("c", freeBytes) + "\r\n"
+
 func TestStrangersTogetherHoldNoMoreThanTheLimitAndABrowserIsLeftAlone(t *testing.T) {
 	for name, c := range map[string]struct {
 		text string
@@ -134,5 +138,31 @@ func TestTheLinesOfABodyDoNotCount(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p := newPort(t, Limits{Bytes: freeBytes})
 		p.finish(p.call("POST /admitted HTTP/1.1\r\nHost: h\r\nContent-Length: 9001\r\n\r\n"+strings.Repeat("\n", 9000)), "b")
+	})
+}
+
+func TestAnsweredRequestsOnIdleConnectionsDoNotCloseOneThatIsUnderWay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPort(t, Limits{Bytes: testBytes})
+		browser := p.call(get + cookies)
+		for range 100 {
+			p.leave(get + "\r\n")
+		}
+		p.finish(browser, "\r\n")
+	})
+}
+
+func TestCookiesThatTheHandlerHasDroppedCountNoMoreButLinesDo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPort(t, Limits{Bytes: testBytes})
+		dropping := strings.Replace(post, "/", "/dropping", 1)
+		browser := p.call(dropping + cookies + "\r\n")
+		for range 100 {
+			p.leave(dropping + lines(700) + "\r\n")
+		}
+		if open := int(p.open.Load()); open*700*60 > testBytes {
+			t.Errorf("%d are open", open)
+		}
+		p.finish(browser, "b")
 	})
 }
