@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -160,6 +161,40 @@ func TestPhonesKeepTheirGatewaysWhileTheBridgesAreDown(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAWatchThatAGatewayHoldsIsToldOfTheStallAndThenOfItsHead(t *testing.T) {
+	onNetwork(t, testnet.Config{}, func(t *testing.T, network *testnet.Network) {
+		g := network.StartGateways(t, network.Enrol(t, ""), 1)[0]
+		phone := network.Peer(t, func(o *shardline.Options) { o.Bridges, o.TrustedNetwork = []string{g.URL}, true })
+		must(phone.Send(t.Context(), "first", []byte("before")))
+		must(phone.Send(t.Context(), "behind", []byte("before")))
+		network.Cables.Cut(func(from, to string) bool { return from != testnet.Peers && to != testnet.Peers })
+		time.Sleep(10 * time.Second)
+
+		watches := []*shardline.Watch{
+			must(phone.Watch([]string{"first"}, shardline.WatchOptions{})),
+			must(phone.Watch([]string{"behind"}, shardline.WatchOptions{})),
+		}
+		expect := func(want shardline.EventKind, within time.Duration) {
+			t.Helper()
+			ctx, cancel := context.WithTimeout(t.Context(), within)
+			defer cancel()
+			for _, watch := range watches {
+				for event, err := range watch.Events(ctx) {
+					if event.Kind == want && (want != shardline.EventHead || event.Head.Seq == 1) {
+						break
+					} else if event.Kind != shardline.EventStatus {
+						t.Fatalf("in place of %s came %+v, %v", want, event, err)
+					}
+				}
+			}
+		}
+		expect(shardline.EventStalled, 2500*time.Millisecond)
+		network.Cables.Heal()
+		expect(shardline.EventResumed, testnet.Patience)
+		expect(shardline.EventHead, time.Second)
+	})
 }
 
 func TestBridgesLearnOfAFastClockThatOnlyAGatewayHasSeen(t *testing.T) {

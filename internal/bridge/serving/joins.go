@@ -74,6 +74,7 @@ func (l *joinLine) take() (frames []*wire.Frame) {
 
 // passInOrder takes a frame that says which channels the peer wants, or how.
 func (s *session) passInOrder(id wire.LinkID, frame *wire.Frame) {
+	s.tellOfStall(frame.GetWatch())
 	if s.joins.enter(frame, s.link.FrameBytes()) {
 		return
 	}
@@ -85,6 +86,23 @@ func (s *session) passInOrder(id wire.LinkID, frame *wire.Frame) {
 	default:
 		s.joins.begin()
 		go s.serveJoinLine(id, frame, wait)
+	}
+}
+
+// tellOfStall answers a watch that must wait until the gateway is in touch. That gives away nothing of its channels.
+func (s *session) tellOfStall(held *wire.Watch) {
+	if held == nil || s.server.inTouch() {
+		return
+	}
+	news := &wire.Watched{Serial: held.Serial}
+	for _, interest := range held.Interests {
+		// The mark has the roster end the stall with a head.
+		if !interest.Stalled {
+			interest.Stalled, news.Stalled = true, append(news.Stalled, interest.Number)
+		}
+	}
+	if len(news.Stalled) > 0 {
+		s.link.Send(news)
 	}
 }
 
@@ -106,6 +124,7 @@ func (s *session) serveJoinLine(id wire.LinkID, first *wire.Frame, wait time.Dur
 func (s *session) passAfter(id wire.LinkID, frame *wire.Frame, wait time.Duration) {
 	// A join is answered from memory, so one must not pass while a revocation may have been missed.
 	for ; wait > 0 || !s.server.inTouch(); wait = 0 {
+		s.tellOfStall(frame.GetWatch())
 		select {
 		case <-time.After(cmp.Or(wait, roster.StartingPoll)):
 		case <-s.ctx.Done():
