@@ -34,9 +34,10 @@ func (p *port) Accept() (net.Conn, error) {
 func newPort(t *testing.T, limits Limits) *port {
 	p := &port{t: t, conns: make(chan net.Conn)}
 	server := &http.Server{Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == "/admitted" {
+		switch r.URL.Path {
+		case "/admitted":
 			Admit(r)
-		} else if r.URL.Path == "/dropping" {
+		case "/dropping":
 			DropHeaders(r)
 		}
 		_, _ = io.Copy(io.Discard, r.Body)
