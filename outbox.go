@@ -49,7 +49,9 @@ type Post struct {
 	stored spool.Post
 	// inFlight is set while a send of it is open, and inDoubt once one may have saved it unseen.
 	inFlight, inDoubt bool
-	outcome           Pending
+	// unsavedAt is the last time at which no send of it can have been saved, or when the program sent it again.
+	unsavedAt time.Time
+	outcome   Pending
 	// repeat has taken its place, since it had failed.
 	repeat *Post
 }
@@ -81,7 +83,8 @@ func (p *Peer) OpenOutbox(user string) (*Outbox, error) {
 	defer o.mu.Unlock()
 	for _, stored := range left {
 		o.lastNumber = stored.Number
-		o.admit(stored).inDoubt = true
+		post := o.admit(stored)
+		post.inDoubt, post.unsavedAt = true, folder.Written(stored.Number)
 	}
 	p.outbox = o
 	return o, nil
@@ -146,7 +149,7 @@ func (o *Outbox) Posts() []*Post {
 }
 
 func (o *Outbox) admit(stored spool.Post) *Post {
-	post := &Post{outbox: o, stored: stored, outcome: Pending{key: stored.Key, done: make(chan struct{})}}
+	post := &Post{outbox: o, stored: stored, unsavedAt: time.Now().Round(0), outcome: Pending{key: stored.Key, done: make(chan struct{})}}
 	o.posts, o.bytes = append(o.posts, post), o.bytes+len(stored.Payload)
 	if stored.Failure == nil {
 		o.wake(post.lane())
@@ -155,6 +158,8 @@ func (o *Outbox) admit(stored spool.Post) *Post {
 	problem := new(wire.Problem)
 	if err := proto.Unmarshal(stored.Failure, problem); err != nil {
 		post.end(Ack{}, err)
+	} else if problem.Code == wire.Code_CODE_UNKNOWN {
+		post.end(Ack{}, &UnknownError{Key: stored.Key})
 	}
 	post.end(Ack{}, publicError(problem))
 	return post
@@ -208,7 +213,8 @@ func (p *Post) Payload() []byte { return bytes.Clone(p.stored.Payload) }
 func (p *Post) Done() <-chan struct{} { return p.outcome.done }
 
 // Wait returns the outcome, as [Pending.Wait] does, but never a refusal. After [ErrClosed] the post is still in the
-// folder. A post that is denied may have been saved by an earlier attempt whose answer was lost.
+// folder. A post that is denied may have been saved by an earlier attempt whose answer was lost. One that may have
+// been saved, and would have expired since, is not repeated. It fails with an [*UnknownError].
 func (p *Post) Wait(ctx context.Context) (Ack, error) { return p.outcome.Wait(ctx) }
 
 // Err returns the error that Wait would return at once, or nil.

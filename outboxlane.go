@@ -50,6 +50,7 @@ func (o *Outbox) wake(l lane) {
 func (o *Outbox) run(l lane, news <-chan struct{}) {
 	var flights []flight
 	for o.awaitUser() {
+		o.endOutlived(l)
 		for _, post := range o.take(l, flights) {
 			options := []SendOption{WithKey(post.Key())}
 			if len(flights) > 0 {
@@ -168,6 +169,10 @@ func (o *Outbox) noteFailure(post *Post, failure error) {
 	if deleted, ok := errors.AsType[*KeyDeletedError](failure); ok {
 		problem.Deleted = deleted.ID[:]
 	}
+	o.keepFailure(post, problem)
+}
+
+func (o *Outbox) keepFailure(post *Post, problem *wire.Problem) {
 	o.writing.Lock()
 	defer o.writing.Unlock()
 	if post.outcome.settled() {
