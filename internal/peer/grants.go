@@ -99,6 +99,9 @@ func (p *Peer) takeFailure(now time.Duration, err error) {
 	if denial := p.denialIf(now, p.banned(now)); denial != nil {
 		err = fmt.Errorf("%w, after %w", err, denial)
 	}
+	if p.denialIf(now, true) != nil || len(p.grants.tokens()) == 0 {
+		p.core.Watches.StallAll(wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%v", err))
+	}
 	p.setTrouble(err, true)
 }
 

@@ -22,3 +22,5 @@
 **Cost.** A resting client keeps its peer's memory. Offline, a signal fails after 3 s and not at once. After a return, a watch can give the head that its bridge has before the newest.
 
 **Tests.** `mobile/client_test.go`, on virtual time. The lack of file descriptors has only the tester's script, since a return opens no file now.
+
+**Beside it.** A Go or mobile watch had no event while a failing backend left its peer without a grant. It now says `stalled`, as in TypeScript (`TestAWatchStallsWhileTheBackendLeavesItWithoutAGrant`). A phone that returns with an expired grant is now like any Go peer that has slept: after 30 s of a failing backend, its streams end as `denied`. They used to wait in silence.

@@ -210,6 +210,15 @@ func (l *List) takeRefusal(now time.Duration, c *channel, problem *wire.Problem)
 	l.appealAt = min(l.appealAt, now+renewal.AskAgain)
 }
 
+// StallAll stalls every channel until a bridge answers for it again.
+func (l *List) StallAll(cause *wire.Problem) {
+	for c := range l.channels.All {
+		if c.stall == nil {
+			c.setStall(cause)
+		}
+	}
+}
+
 // EndAll ends every channel, since the bridges have shut the peer out.
 func (l *List) EndAll(problem *wire.Problem) {
 	var ended []*channel
