@@ -81,12 +81,7 @@ const crowdReads = 2 * crowd.Places
 func readAsACrowd(t *testing.T, sender *shardline.Peer, open func(user string, logger *slog.Logger) *shardline.Peer) *retries {
 	const readsEach, messages = 16, crowd.SmallRead + 200
 	log := &retries{Handler: slog.DiscardHandler}
-	for n := 1; n <= messages; n++ {
-		// A send that waits for room for a second is refused, so few run ahead of their acks.
-		if send := sender.SendAsync("square", []byte(strconv.Itoa(n))); n%200 == 0 || n == messages {
-			cluster.Must(send.Wait(patient(t)))
-		}
-	}
+	cluster.SaveAll(t, sender, messages, func(i int) (string, []byte) { return "square", []byte(strconv.Itoa(i + 1)) })
 	var subscriptions []*shardline.Subscription
 	began := time.Now()
 	for i := range crowdReads / readsEach {

@@ -126,11 +126,7 @@ func TestAnOperatorErasesAUserWhileABridgeIsDown(t *testing.T) {
 	const each = 300
 	for _, channel := range channels {
 		sendSurely(t, c.Peers[0], channel, "first", "kept")
-		var last *shardline.Pending
-		for i := range each {
-			last = ada.SendAsync(channel, fmt.Append(nil, "ada's secret ", i))
-		}
-		cluster.Must(last.Wait(patient(t)))
+		cluster.SaveAll(t, ada, each, func(i int) (string, []byte) { return channel, fmt.Append(nil, "ada's secret ", i) })
 	}
 	if refused := cluster.Try(t, "", "erase", "ada", "--dir", c.Dir); !strings.Contains(refused.Stderr, "--yes") {
 		t.Errorf("without --yes: %v", refused)

@@ -3,6 +3,8 @@ package e2e
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"testing"
 
 	"github.com/shardline/shardline"
@@ -21,13 +23,8 @@ func roomsFromNow(first, end int) map[string]shardline.Position {
 func wantOneInEach(t *testing.T, writer *shardline.Peer, subscription *shardline.Subscription) {
 	t.Helper()
 	ctx, cursors := patient(t), subscription.Cursors()
-	var sends []*shardline.Pending
-	for channel := range cursors {
-		sends = append(sends, writer.SendAsync(channel, nil))
-	}
-	for _, send := range sends {
-		cluster.Must(send.Wait(ctx))
-	}
+	channels := slices.Collect(maps.Keys(cursors))
+	cluster.SaveAll(t, writer, len(channels), func(i int) (string, []byte) { return channels[i], nil })
 	for event, err := range subscription.Events(ctx) {
 		if err != nil || event.Kind == shardline.EventDenied {
 			t.Fatalf("with %d channels still to hear from: %+v, %v", len(cursors), event, err)
