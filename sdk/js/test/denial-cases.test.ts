@@ -28,6 +28,11 @@ const admin = await network.client("admin", {
 const nowSeconds = () => Math.floor(Date.now() / 1000);
 const until = (seconds: number) => sleep(Math.max(seconds * 1000 - Date.now(), 0) + 20);
 
+/** `expect.poll` cannot tell tests apart that run at once. */
+async function eventually(holds: () => boolean | Promise<boolean>): Promise<void> {
+  while (!(await holds())) await sleep(20);
+}
+
 async function sign(file: string, claims: object): Promise<string> {
   const issuer = await importPKCS8(await readFile(join(network.dir, file), "utf8"), "EdDSA");
   return new SignJWT({ ...claims }).setProtectedHeader({ alg: "EdDSA" }).sign(issuer);
@@ -53,7 +58,7 @@ async function revoke(claims: object): Promise<void> {
   const { api, token } = network.node("peer-0");
   const request = { method: "POST", headers: { authorization: `Bearer ${token}` } };
   const body = await sign("issuer.pem", { revoke: true, iat: nowSeconds(), ...claims });
-  await expect.poll(async () => (await fetch(`${api}/v1/revocations`, { ...request, body })).ok).toBe(true);
+  await eventually(async () => (await fetch(`${api}/v1/revocations`, { ...request, body })).ok);
 }
 
 type Event = { kind: string; error?: Error };
@@ -124,7 +129,7 @@ test.concurrent.each(cases)("$name, with as: $acts", async ({ name, held, event,
     return token;
   }
   const client = await network.client(holder, { grant });
-  await expect.poll(() => client.status.state).toBe("connected");
+  await eventually(() => client.status.state === "connected");
 
   does = backend;
   if (held === "brief") await until(endsAt);
@@ -140,7 +145,7 @@ test.concurrent.each(cases)("$name, with as: $acts", async ({ name, held, event,
   const as = acts ? user : undefined;
   if (outcome === "denied" && event !== "none") {
     // Two bridges confirm a revocation, and the client's may be the third.
-    await expect.poll(() => client.signal(channel, "", { as }).catch(({ code }) => code)).toBe("denied");
+    await eventually(async () => (await client.signal(channel, "", { as }).catch(({ code }) => code)) === "denied");
   }
   const calls = callsOf(client, channel, id, cursor, as).filter(
     // The right to ask who is online belongs to no channel, and a banned user's subscription only stalls.
@@ -154,7 +159,7 @@ test.concurrent.each(cases)("$name, with as: $acts", async ({ name, held, event,
   );
   if (backend === "mends") {
     const before = answered;
-    await expect.poll(() => answered).toBeGreaterThan(before + 1);
+    await eventually(() => answered > before + 1);
     does = "mended";
   }
   const expected = outcome === "denied" ? "denied" : "succeeds";
