@@ -255,3 +255,25 @@ func TestASlowReadersWatchGetsItsCountsBesideBusyHeads(t *testing.T) {
 		}
 	})
 }
+
+func TestSignalsOutlastARollingRestart(t *testing.T) {
+	testnet.OnVirtualTime(t, testnet.Config{Shards: 1, Bridges: 3, RoundTrip: 40 * time.Millisecond}, func(t *testing.T, network *testnet.Network) {
+		// The crowd is more than a board shows.
+		const crowd = 70
+		agent := network.Peer(t, holding(network, "backend", access.Grant{Post: access.Everything(), ActFor: true}))
+		signal(t, agent, "here", time.Minute)
+		for i := range crowd {
+			must(0, agent.Signal(t.Context(), "square", []byte("here"), time.Minute, shardline.As(fmt.Sprint("user-", i))))(t)
+		}
+		for i := range network.Bridges {
+			time.Sleep(3 * time.Second)
+			network.Restart(t, i)
+			network.AwaitReady(t)
+		}
+		bob := network.Peer(t)
+		wantHeard(t, must(bob.Listen("club"))(t), 3*time.Second, "backend:here", "1")
+		if heard := heardIn(t, must(bob.Listen("square"))(t), 3*time.Second); !slices.Contains(heard, fmt.Sprint(crowd)) {
+			t.Errorf("in the crowd he heard %q", heard)
+		}
+	})
+}

@@ -90,10 +90,7 @@ func (bs *Bans) noteClocks() {
 // all its fellows, and soon again, and less often every bridge, since any may hold a seat by now.
 func (bs *Bans) nextToCompare(turn int) (others []string, gap time.Duration) {
 	m := bs.server.Maps.Current()
-	for _, shard := range m.ShardsOf(bs.server.name) {
-		others = append(others, m.Shards[shard].Seats[:]...)
-	}
-	others = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(others))), func(name string) bool { return name == bs.server.name })
+	others = bs.server.fellowSeats()
 	someShard := rand.N(uint32(len(m.Shards)))
 	if bs.InStep() {
 		if turn%3 == 0 || len(others) == 0 {

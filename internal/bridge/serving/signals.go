@@ -3,6 +3,7 @@ package serving
 import (
 	"bytes"
 	"cmp"
+	"slices"
 	"strings"
 	"time"
 
@@ -20,6 +21,20 @@ func (e effects) Home(channel string) uint32 { return e.server.Maps.Current().Ho
 
 func (e effects) Route(shard uint32) signals.Route {
 	return signals.Route{Seats: e.server.Maps.Current().Shards[shard].Seats, Source: e.server.Feeds.Source(shard)}
+}
+
+// BorrowSignals has a bridge that has started copy the signals that its fellow seats hold.
+func (srv *Server) BorrowSignals() {
+	srv.Hub.Do(hub.Live, func(now time.Duration) { srv.courier.Borrow(now, srv.name, srv.fellowSeats()) })
+}
+
+// fellowSeats returns the other bridges of this one's shards.
+func (srv *Server) fellowSeats() (others []string) {
+	m := srv.Maps.Current()
+	for _, shard := range m.ShardsOf(srv.name) {
+		others = append(others, m.Shards[shard].Seats[:]...)
+	}
+	return slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(others))), func(name string) bool { return name == srv.name })
 }
 
 func (s *session) takeSignal(id wire.LinkID, signal *wire.Signal) {

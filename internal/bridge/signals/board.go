@@ -54,8 +54,15 @@ func (b *board) pin(signal *wire.Signal, networkMs int64) {
 		b.recent = slices.Delete(b.recent, max(spent, 0), max(spent, 0)+1)
 	}
 	b.version++
-	kept := &wire.Signal{User: strings.Clone(signal.User), Payload: bytes.Clone(signal.Payload), LifetimeMs: signal.LifetimeMs, Stamp: signal.Stamp}
-	b.recent = append(b.recent, pinned{kept, b.version})
+	b.recent = append(b.recent, pinned{cloneOf(signal, ""), b.version})
+}
+
+// cloneOf shares no memory with the signal's frame.
+func cloneOf(signal *wire.Signal, channel string) *wire.Signal {
+	return &wire.Signal{
+		Channel: strings.Clone(channel), User: strings.Clone(signal.User), Payload: bytes.Clone(signal.Payload),
+		LifetimeMs: signal.LifetimeMs, Stamp: signal.Stamp, Unshown: signal.Unshown,
+	}
 }
 
 // Told is what a reader wants of a board, and what it has had.

@@ -45,6 +45,7 @@ type Courier struct {
 	// writeAt is the earliest time for a write, and reviewAt that of the next look at the routes.
 	writeAt, reviewAt time.Duration
 	hasNews           bool
+	borrowing         borrowing
 }
 
 // Channel is one to which some of the bridge's peers listen.
@@ -75,8 +76,9 @@ type seat struct {
 	toldAt time.Duration
 	due    bool
 	// inStep is whether it is taken to have all that it was told.
-	inStep  bool
-	signals []*wire.Signal
+	inStep      bool
+	signals     []*wire.Signal
+	wantsCopies bool
 	// changed has a channel that has ended before its successor.
 	changed ordered.Map[*Channel, *Channel]
 }
@@ -163,6 +165,9 @@ func (c *Courier) Take(networkMs int64, from string, frame *wire.Boards, changed
 	if s := c.seats.Get(from); s != nil && frame.Afresh {
 		s.inStep, s.due, c.hasNews = false, true, true
 	}
+	if frame.Copies != nil {
+		c.takeCopies(from, frame.Copies)
+	}
 	for _, news := range frame.Boards {
 		if ch := c.channels[news.Channel]; ch != nil && ch.shard.route.Source == from {
 			for _, signal := range news.Signals {
@@ -179,6 +184,7 @@ func (c *Courier) Take(networkMs int64, from string, frame *wire.Boards, changed
 func (c *Courier) Tick(now time.Duration) {
 	if now >= c.reviewAt {
 		c.reviewAt = now + writeGap
+		c.askForCopies(now)
 		for sh := range c.shards.All {
 			c.review(now, sh)
 		}
@@ -236,6 +242,7 @@ func (c *Courier) tell(now time.Duration, s *seat) {
 		pins := &wire.Pins{Serial: s.serial, Signals: signals[:min(len(signals), itemsPerFrame)], Listenings: listenings[:min(len(listenings), itemsPerFrame)]}
 		signals, listenings = signals[len(pins.Signals):], listenings[len(pins.Listenings):]
 		pins.Afresh, s.inStep = !s.inStep, true
+		pins.WantsCopies, s.wantsCopies = s.wantsCopies, false
 		c.homes.Tell(s.name, pins)
 	}
 	*s = seat{name: s.name, serial: s.serial, toldAt: now, inStep: true}

@@ -21,6 +21,10 @@ const (
 
 // Seat has the boards of the channels that are at home in a bridge's shards.
 type Seat struct {
+	// Shares reports whether another bridge has a seat in a channel's home.
+	Shares func(channel, bridge string) bool
+
+	loans  map[string]*loan
 	links  wire.Links
 	boards map[string]*homeBoard
 	askers ordered.Map[string, *asker]
@@ -68,13 +72,16 @@ type reader struct {
 
 // NewSeat returns one without boards. Its listenings may take so many bytes, and its signals as many again.
 func NewSeat(links wire.Links, bytes int) *Seat {
-	return &Seat{links: links, boards: map[string]*homeBoard{}, mostMarks: min(bytes/markBytes, maxMarks), room: room{mostBytes: bytes, byUser: map[uint64]int{}}}
+	return &Seat{links: links, loans: map[string]*loan{}, boards: map[string]*homeBoard{}, mostMarks: min(bytes/markBytes, maxMarks), room: room{mostBytes: bytes, byUser: map[uint64]int{}}}
 }
 
 // Take handles a courier's frame.
 func (s *Seat) Take(now time.Duration, networkMs int64, from string, link wire.LinkID, pins *wire.Pins) {
 	for _, signal := range pins.Signals {
 		s.pin(signal, networkMs)
+	}
+	if l := s.loans[from]; pins.WantsCopies && (l == nil || l.link != link) {
+		s.loans[from] = &loan{link: link, boards: s.marked.Values()}
 	}
 	a := s.askers.Get(from)
 	if pins.Afresh {
@@ -122,11 +129,13 @@ func (s *Seat) pin(signal *wire.Signal, networkMs int64) {
 		s.marks++
 	}
 	latest := mark{stamp: signal.Stamp}
-	if len(signal.Payload) > 0 {
+	if len(signal.Payload) > 0 || signal.Unshown {
 		latest.endMs = endMs(signal)
 	}
 	b.marks[strings.Clone(signal.User)], b.reviewMs = latest, 0
-	b.pin(signal, networkMs)
+	if !signal.Unshown {
+		b.pin(signal, networkMs)
+	}
 	s.marked.Put(b, b)
 }
 
@@ -169,6 +178,7 @@ func (s *Seat) Tick(now time.Duration, networkMs int64) {
 		return
 	}
 	s.writeAt = now + writeGap
+	s.lend()
 	for a := range s.askers.All {
 		if now-a.heardAt > forgetTime {
 			s.forget(a)
