@@ -96,9 +96,12 @@ func TestAFloodIsRefusedBeforeItsWorkAndLeavesRoomAndNoTrace(t *testing.T) {
 		}
 		synctest.Wait()
 		s.ask(Reads, 2, 1, 100)
-		if synctest.Wait(); s.refused[1] != 100 || s.refused[2] != 0 {
+		synctest.Wait()
+		s.mu.Lock()
+		if s.refused[1] != 100 || s.refused[2] != 0 {
 			t.Errorf("refused at once: %v", s.refused)
 		}
+		s.mu.Unlock()
 		s.asking.Wait()
 		if s.serve(); len(s.served) > 0 || s.refused[1] != room/2+100 {
 			t.Errorf("%d pages were made for callers that had gone, and %v refused", len(s.served), s.refused)
