@@ -89,10 +89,12 @@ func (t *Turns) Take(ctx context.Context, of Lane, payer uint64) (done func(rows
 		l.remove(a, waiter)
 		return nil, ErrBusy
 	}
+	began := time.Now()
 	return func(rows, bytes int) {
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		l.charge(a, time.Duration(rows)*rowCost+time.Duration(bytes)*byteCost)
+		// The time covers what rows and bytes do not show, such as a cold disk.
+		l.charge(a, max(time.Duration(rows)*rowCost+time.Duration(bytes)*byteCost, time.Since(began)))
 		a.running--
 		t.running--
 		t.grant()

@@ -18,6 +18,8 @@ import (
 const (
 	// pageRows bounds the rows of the index that one page looks at.
 	pageRows = 4096
+	// rowBytes of records take as long to load as a row to look at. An entry's message is loaded whole, and can be a picture.
+	rowBytes = 16 << 10
 	// promptLag records take about a third of a second to index.
 	promptLag = 8192
 )
@@ -86,7 +88,7 @@ func (s *Shard) statePage(ctx context.Context, seq uint64, request *wire.Fetch, 
 	query, log := request.State, wire.StateLog(request.State.Channel)
 	r := &stateRead{query: query, log: log, authors: map[chain.ID]string{}, asked: map[chain.ID]chain.ID{}}
 	r.mostBytes = int(min(max(request.PageBytes, keyed.PageBytes), keyed.LargestPageBytes))
-	defer func() { done(r.rows+len(query.About), r.bytes) }()
+	defer func() { done(r.work()+len(query.About), r.bytes) }()
 	v, err := s.View()
 	if err != nil {
 		return nil, err
@@ -97,6 +99,7 @@ func (s *Shard) statePage(ctx context.Context, seq uint64, request *wire.Fetch, 
 	if err = cmp.Or(err, markErr); err != nil || mark.Seq() < min(seq, c.head.ID.Seq()) {
 		return nil, cmp.Or(err, errIndexDropped)
 	}
+	v.loaded = &r.loadedBytes
 	r.View, r.page = v, &wire.StatePage{Cursor: v.cursorAt(mark.Stamp(), mark.Seq()), KnowsAuthors: true}
 	held, err := r.holdsReader(c, mark)
 	switch {
@@ -147,6 +150,7 @@ type stateRead struct {
 	page        *wire.StatePage
 	rows, bytes int
 	mostBytes   int
+	loadedBytes int
 	authors     map[chain.ID]string
 	// asked has the query's own ID for each message, which a force or an import may have renamed.
 	asked map[chain.ID]chain.ID
@@ -183,6 +187,9 @@ func (r *stateRead) authorOf(about chain.ID) (string, error) {
 	}
 	return r.authors[about], err
 }
+
+// work is in rows.
+func (r *stateRead) work() int { return r.rows + r.loadedBytes/rowBytes }
 
 // full counts a row, and reports whether that must go in the next page.
 func (r *stateRead) full() bool {
@@ -362,7 +369,8 @@ func (r *stateRead) changes(indexed chain.ID) error {
 	told := toldChanges{map[entry]*wire.StateEntry{}, map[entry]*wire.StateCount{}, map[chain.ID]fate{}}
 	err := s.store.scan(r.moment, s.changeKey(r.log, after+1), s.changeKey(r.log, pastLastSeq), func(key, value []byte) (bool, error) {
 		seq := decodeCount(key[len(key)-8:])
-		if r.full() {
+		// A read of entries loads only the messages that it names, but changes may be about any number.
+		if r.page.More = r.full() || r.work() > pageRows; r.page.More {
 			r.page.Cursor = r.cursorAt(indexed.Stamp(), seq-1)
 			return false, nil
 		}

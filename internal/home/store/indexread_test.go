@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/keyed"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -51,5 +52,26 @@ func TestABridgeMayAskForALargerPageThatStillFitsAFrame(t *testing.T) {
 	page := must(s.ReadState(t.Context(), &wire.Fetch{State: &wire.StateQuery{Channel: "club", After: cursor}, PageBytes: 1 << 30}, atOnce))
 	if size := page.SizeVT(); !page.More || size < keyed.LargestPageBytes || size > wire.MaxFrameBytes {
 		t.Errorf("the page has %d bytes", size)
+	}
+}
+
+func TestChangesAboutPicturesEndAPageSoonerAndCostMore(t *testing.T) {
+	t.Parallel()
+	const pictures = 300
+	s := &stateSeat{seat: open(t, vfs.NewMem(), "/data"), level: 2}
+	query := &wire.StateQuery{Channel: "club", After: must(s.State(t.Context(), &wire.StateQuery{Channel: "club"})).Cursor}
+	for i := range pictures {
+		picture := s.send("ada", &wire.Content{Channel: "club", Key: fmt.Sprint(i), Payload: make([]byte, chain.MaxPayloadBytes)})
+		s.write("bob", keyed.Write{Name: "like", About: picture.ID})
+	}
+	var charged, told, pages int
+	for more := true; more; pages++ {
+		page := must(s.ReadState(t.Context(), &wire.Fetch{State: query}, func(context.Context) (func(int, int), error) {
+			return func(rows, _ int) { charged += rows }, nil
+		}))
+		more, query.After, told = page.More, page.Cursor, told+len(page.Counts)
+	}
+	if told != pictures || pages < 2 || charged < pictures*chain.MaxPayloadBytes/rowBytes {
+		t.Errorf("%d counts came in %d pages, for %d rows", told, pages, charged)
 	}
 }

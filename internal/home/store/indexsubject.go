@@ -75,6 +75,8 @@ func (v *View) recordAt(name string, id chain.ID) (chain.Record, error) {
 	value, err := v.shard.store.get(v.moment, v.shard.keyOf(name, id))
 	if value == nil {
 		return nil, err
+	} else if v.loaded != nil {
+		*v.loaded += len(value)
 	}
 	record, mark, err := decodeRecord(value)
 	if err != nil || mark.ID.Stamp() != id.Stamp() {

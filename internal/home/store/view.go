@@ -115,6 +115,8 @@ type View struct {
 
 	shard  *Shard
 	moment moment
+	// loaded, if set, counts the bytes of the records that recordAt reads.
+	loaded *int
 }
 
 // View holds the state still until Close.
