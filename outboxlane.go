@@ -18,6 +18,8 @@ const (
 	userWait = 100 * time.Millisecond
 	// grantWait is how often a post is tried while the backend leaves the peer without a grant.
 	grantWait = time.Second
+	// mapSpread is how much later than the peer a leader may get a map.
+	mapSpread = 2 * time.Second
 )
 
 var errOtherUser = invalid(errors.New("the peer's grants name another user than the outbox's"))
@@ -49,6 +51,7 @@ func (o *Outbox) wake(l lane) {
 // run sends a lane's posts until it has none.
 func (o *Outbox) run(l lane, news <-chan struct{}) {
 	var flights []flight
+	mapChanged, mapIsNew := o.peer.node.MapChanged(), false
 	for o.awaitUser() {
 		o.endOutlived(l)
 		for _, post := range o.take(l, flights) {
@@ -77,21 +80,32 @@ func (o *Outbox) run(l lane, news <-chan struct{}) {
 			o.land(behind)
 		}
 		flights = nil
-		o.sleep(wait)
+		if mapIsNew {
+			wait = min(wait, mapSpread)
+		}
+		// A new map may have lifted the limit that refused the post.
+		if mapIsNew = o.sleep(wait, mapChanged); mapIsNew {
+			mapChanged = o.peer.node.MapChanged()
+		}
 	}
 }
 
-func (o *Outbox) sleep(span time.Duration) {
+// sleep reports whether it was cut short by early, which may be nil.
+func (o *Outbox) sleep(span time.Duration, early <-chan struct{}) (cut bool) {
 	select {
 	case <-time.After(span):
-		o.peer.node.AwaitWake()
+	case <-early:
+		cut = true
 	case <-o.closed:
+		return false
 	}
+	o.peer.node.AwaitWake()
+	return cut
 }
 
 // awaitUser reports whether the outbox is still open.
 func (o *Outbox) awaitUser() bool {
-	for warned := false; !o.isClosed(); o.sleep(userWait) {
+	for warned := false; !o.isClosed(); o.sleep(userWait, nil) {
 		user := o.peer.node.User()
 		if user == o.user {
 			return true

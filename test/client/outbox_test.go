@@ -204,3 +204,20 @@ func TestTheHandleOfAFailedPostCancelsItsRepeat(t *testing.T) {
 		}
 	})
 }
+
+func TestAnOutboxGoesOnWhenSlowModeIsLifted(t *testing.T) {
+	testnet.OnVirtualTime(t, outboxNetwork, func(t *testing.T, network *testnet.Network) {
+		network.Amend(t, func(m *netmap.Map) { m.OwnLimits = netmap.OwnLimits{{Name: "club", SlowSeconds: 3600}} })
+		outbox := must(openDesktop(t, network, t.TempDir(), "ada", access.Everything()).OpenOutbox("ada"))(t)
+		must(must(outbox.Send("club", []byte("first")))(t).Wait(t.Context()))(t)
+		second := must(outbox.Send("club", []byte("second")))(t)
+		if time.Sleep(time.Minute); len(outbox.Posts()) != 1 {
+			t.Fatal("slow mode let the post through")
+		}
+		network.Amend(t, func(m *netmap.Map) { m.OwnLimits = nil })
+		lifted := time.Now()
+		if must(second.Wait(t.Context()))(t); time.Since(lifted) > 5*time.Second {
+			t.Errorf("the post was saved %v later", time.Since(lifted))
+		}
+	})
+}
