@@ -1,6 +1,8 @@
 package mobile
 
 import (
+	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -25,5 +27,30 @@ func TestAWatchStallsWhileTheBackendLeavesItWithoutAGrant(t *testing.T) {
 		p.want("stalled 0")
 		p.backendDown.Store(false)
 		p.want("resumed 0", "head 1")
+	})
+}
+
+func TestAPausedWatchOutlastsABackendThatIsDownInTheBackground(t *testing.T) {
+	onPhone(t, testnet.Config{}, func(_ *testing.T, p *phone) {
+		p.grantLife = 30 * time.Second
+		p.connect()
+		check(must(p.Watch(nil, resetsAndHead{p, 1})).Add("club"))
+		p.Background()
+		p.backendDown.Store(true)
+		time.Sleep(time.Minute)
+		check(p.call(func(context.Context) error {
+			time.Sleep(45 * time.Second)
+			return nil
+		}))
+		p.backendDown.Store(false)
+		p.grantLife = time.Hour
+		p.say("one")
+		must(p.History(NewQuery("club")))
+		p.Foreground()
+		testnet.Eventually(p.t, "the watch gives the new head", func() bool {
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			return slices.Contains(p.lines, EventHead)
+		})
 	})
 }

@@ -131,7 +131,7 @@ func (p *Peer) denyWaiting(now time.Duration) {
 	if denial := p.denialOfSends(now); denial != nil {
 		p.core.Outbox.Deny(denial)
 	}
-	if denial := p.onceConsulted(now, p.requestedAt, p.lockedOutForGood(now)); denial != nil {
+	if denial := p.onceConsulted(now, p.requestedAt, p.lockedOutForGood(now)); denial != nil && !p.core.Muted() {
 		p.core.Watches.EndAll(denial)
 		p.core.Listenings.EndAll(denial)
 	}

@@ -24,3 +24,5 @@
 **Tests.** `mobile/client_test.go`, on virtual time. The lack of file descriptors has only the tester's script, since a return opens no file now.
 
 **Beside it.** A Go or mobile watch had no event while a failing backend left its peer without a grant. It now says `stalled`, as in TypeScript (`TestAWatchStallsWhileTheBackendLeavesItWithoutAGrant`). A phone that returns with an expired grant is now like any Go peer that has slept: after 30 s of a failing backend, its streams end as `denied`. They used to wait in silence.
+
+The first fix let such a failure end a watch that was paused in the background, which a model-run tester found. A muted watch now takes no verdict (`TestAPausedWatchOutlastsABackendThatIsDownInTheBackground`).

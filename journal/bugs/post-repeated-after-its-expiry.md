@@ -14,6 +14,6 @@ Keeping the keys for longer was not built. It changes what every seat applies, k
 
 **Cost.** Such a post needs the user's decision, also if it was never saved. Go cannot tell whether an earlier run has sent a post, so one that was written offline also fails, if the program starts again only after the retention. TypeScript can, at one more sync for each post that is written offline under a retention.
 
-**What is left.** The client goes by the map that it has, which can be older than a retention that was set or lifted in its absence. Go goes by the device's clock. A retention under a minute leaves an attempt less than its 45 s to arrive.
+**What is left.** A TypeScript post that was stored offline without a map that has the retention also fails as maybe saved, though it never left. The client goes by the map that it has, which can be older than a retention that was set or lifted in its absence. Go goes by the device's clock. A retention under a minute leaves an attempt less than its 45 s to arrive.
 
 **Tests.** `TestAPostThatMayHaveExpiredIsNotPublishedAgain` and `sleep.test.ts`.
