@@ -58,8 +58,8 @@ func TestPostsFromEveryShardReachEverySubscriberOnce(t *testing.T) {
 	}
 }
 
+// It runs alone, since a home that is short of processors rightly refuses the end of a burst.
 func TestOneClientSendsSteadilyAndThenInABurst(t *testing.T) {
-	t.Parallel()
 	c := cluster.Up(t, cluster.Size{Shards: 2, Bridges: 3, Peers: 2})
 	const steady, burst = 100, 1000
 	reader := cluster.NewReader(t, c.Peers[1], url.Values{"channel": {"talk"}})

@@ -109,8 +109,8 @@ func TestRivalsForOneKeyInFlightSaveOneMessage(t *testing.T) {
 	}
 }
 
+// It runs alone, since a home that is short of processors rightly refuses the end of a burst.
 func TestABurstIsSavedInOrderAndARepeatNeedsNoBudget(t *testing.T) {
-	t.Parallel()
 	c := startCluster(t, 1)
 	c.publish(func(m *netmap.Map) {
 		m.Limits = netmap.DefaultLimits()

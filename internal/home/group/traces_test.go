@@ -152,8 +152,8 @@ func TestAForceWaitsForTheSearchByOldTracesUnlessItsOrderSkipsThat(t *testing.T)
 	}
 }
 
+// It runs alone, since it waits for 2.4 GB to be hashed.
 func TestAnEpochBeginsWithoutTheTextThatASearchOfSeveralTurnsHasFound(t *testing.T) {
-	t.Parallel()
 	c := forceBeforeASearch(t, 6)
 	c.awaitCleared(c.nodes...)
 	if got := c.history(c.nodes[0], "club"); !got[0].Erased() || got[1].Erased() {
