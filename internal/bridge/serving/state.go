@@ -188,7 +188,7 @@ func (s *session) serveState(ctx context.Context, id wire.LinkID, read *wire.Rea
 	}
 	s.reply(&wire.StatePage{
 		Id: read.Id, Entries: page.Entries, Counts: page.Counts, Cursor: page.Cursor, More: page.More, Next: page.Next,
-		Lost: page.Lost, KnowsAuthors: page.KnowsAuthors,
+		Lost: page.Lost, KnowsAuthors: page.KnowsAuthors, CursorsMaySpan: page.CursorsMaySpan,
 	})
 	return nil
 }

@@ -23,7 +23,9 @@ type logHome struct {
 	counts  map[string]uint64
 	signals map[chan<- struct{}]bool
 	// busy has it refuse every request.
-	busy        bool
+	busy bool
+	// old has it page as a shard below feature.SpanningCursors does, and refuse such a cursor.
+	old         bool
 	asked, rows int
 	payers      map[uint64]bool
 }
@@ -90,14 +92,19 @@ func (h *logHome) State(_ context.Context, request *wire.Fetch) (*wire.StatePage
 		return nil, wire.Problemf(wire.Code_CODE_OVERLOADED, "busy").WithRetry(time.Second / 2)
 	}
 	head, after := uint64(len(h.log)), chain.IDFromBytes(request.State.After).Seq()
-	page, counts, bytes := &wire.StatePage{Cursor: cursorAt(head)}, map[string]*wire.StateCount{}, 0
+	page, counts, bytes := &wire.StatePage{Cursor: cursorAt(head), CursorsMaySpan: !h.old}, map[string]*wire.StateCount{}, 0
 	if len(request.State.After) == 0 {
 		return page, nil
 	}
+	if h.old && uint64(chain.IDFromBytes(request.State.After).Stamp()) != after {
+		return &wire.StatePage{Lost: true}, nil
+	}
 	for i, e := range h.log[after:] {
-		if page.More = i == 4096 || bytes >= max(int(request.PageBytes), keyed.PageBytes); page.More {
+		if page.More = i == 4096 || bytes >= keyed.PageBytes && (h.old || bytes >= int(request.PageBytes)); page.More {
 			cursor := chain.NewID(chain.Stamp(head), 0, 0, e.Seq-1)
-			page.Cursor = cursor[:]
+			if page.Cursor = cursor[:]; h.old {
+				page.Cursor = cursorAt(e.Seq - 1)
+			}
 			break
 		}
 		if h.rows++; h.latest[[2]string{e.Name, e.User}] != e || !strings.HasPrefix(e.Name, request.State.Prefix) {

@@ -246,3 +246,30 @@ func TestNoRequestIsSentForReadersWhoHaveGone(t *testing.T) {
 		}
 	})
 }
+
+func TestNoPageIsCutWhileASeatMayNotKnowItsCursor(t *testing.T) {
+	inScene(t, time.Millisecond, func(t *testing.T, s *scene) {
+		const burst = 300
+		s.home.old = true
+		write := func(from int) {
+			for n := range burst {
+				s.home.write("profile", fmt.Sprint(from+n), make([]byte, 4000))
+			}
+			s.home.tick()
+			time.Sleep(time.Second)
+		}
+		write(0)
+		var got atomic.Int64
+		s.follow("ada", &wire.StateQuery{After: cursorAt(0)}, func(page *wire.StatePage) {
+			if cursor := chain.IDFromBytes(page.Cursor); page.Lost || uint64(cursor.Stamp()) != cursor.Seq() || page.SizeVT() > 3*keyed.PageBytes {
+				t.Errorf("a page of %d bytes has the stamp %d and the seq %d", page.SizeVT(), cursor.Stamp(), cursor.Seq())
+			}
+			got.Add(int64(len(page.Entries)))
+			time.Sleep(10 * time.Millisecond)
+		})
+		time.Sleep(time.Second)
+		if write(burst); got.Load() != 2*burst {
+			t.Errorf("the follower has got %d entries", got.Load())
+		}
+	})
+}

@@ -122,7 +122,7 @@ func (s *Server) catchUp(ctx context.Context, request Request, vouched bool) (*w
 		return answer.page, answer.problem
 	}
 	changes, kind := answer.changes, latest
-	if changes.more {
+	if changes.more && changes.maySpan {
 		changes = changes.through(meetingPlace(cursor.Seq(), changes.cursor.Seq()))
 	}
 	page := merge(request, cursor.Seq(), changes)

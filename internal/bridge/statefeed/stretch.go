@@ -26,7 +26,9 @@ type stretch struct {
 	cursor  chain.ID
 	// more is set if the home had further changes.
 	more, knowsAuthors bool
-	bytes              int
+	// maySpan lets it be cut, at a cursor that no page has.
+	maySpan bool
+	bytes   int
 }
 
 // change has an entry or a count, as a peer gets it. It shares no memory with its frame, all of which an answer would otherwise keep.
@@ -39,7 +41,7 @@ type change struct {
 }
 
 func stretchOf(page *wire.StatePage) *stretch {
-	s := &stretch{cursor: chain.IDFromBytes(page.Cursor), more: page.More, knowsAuthors: page.KnowsAuthors, bytes: Footprint(page) + itemBytes}
+	s := &stretch{cursor: chain.IDFromBytes(page.Cursor), more: page.More, knowsAuthors: page.KnowsAuthors, maySpan: page.CursorsMaySpan, bytes: Footprint(page) + itemBytes}
 	s.changes = make([]change, 0, len(page.Entries)+len(page.Counts))
 	for _, e := range page.Entries {
 		own := &wire.StateEntry{About: bytes.Clone(e.About), Name: strings.Clone(e.Name), User: strings.Clone(e.User), Value: bytes.Clone(e.Value), Cleared: e.Cleared}
@@ -64,7 +66,7 @@ func (s *stretch) cursorAt(seq uint64) chain.ID {
 
 // through returns the part up to a seq. Whatever has changed on both sides of that goes with its last change.
 func (s *stretch) through(seq uint64) *stretch {
-	return &stretch{changes: s.changes[:len(s.changes)-len(s.after(seq))], cursor: s.cursorAt(seq), more: true, knowsAuthors: s.knowsAuthors}
+	return &stretch{changes: s.changes[:len(s.changes)-len(s.after(seq))], cursor: s.cursorAt(seq), more: true, knowsAuthors: s.knowsAuthors, maySpan: true}
 }
 
 func (c change) wantedBy(query *wire.StateQuery) bool {
@@ -89,17 +91,20 @@ func (c change) key() itemKey {
 }
 
 // merge returns the latest of each entry and count that a query wants, among those that changed after a seq.
-// The page ends at its PageBytes, and then has More set. It needs a stretch.
+// The page ends at its PageBytes, or with the stretch if that may not be cut, and then has More set. It needs a stretch.
 func merge(query Request, after uint64, stretches ...*stretch) *wire.StatePage {
 	m := merged{page: &wire.StatePage{KnowsAuthors: query.Author}, places: map[itemKey]int{}}
 	var cursor chain.ID
 	for _, s := range stretches {
+		if m.page.More = m.bytes >= query.PageBytes && !s.maySpan; m.page.More {
+			break
+		}
 		m.page.KnowsAuthors, cursor = m.page.KnowsAuthors && s.knowsAuthors, s.cursor
 		for _, c := range s.after(after) {
 			if !c.wantedBy(query.StateQuery) {
 				continue
 			}
-			if m.page.More = m.bytes >= query.PageBytes && c.seq > m.seq; m.page.More {
+			if m.page.More = s.maySpan && m.bytes >= query.PageBytes && c.seq > m.seq; m.page.More {
 				cursor = s.cursorAt(c.seq - 1)
 				break
 			}

@@ -16,6 +16,7 @@ import (
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/expiry"
+	"github.com/shardline/shardline/internal/proto/feature"
 	"github.com/shardline/shardline/internal/proto/keyed"
 	"github.com/shardline/shardline/internal/proto/wire"
 	"github.com/shardline/shardline/test/rig/slow"
@@ -293,6 +294,7 @@ func TestPagesOfEntriesAndOfChangesJoin(t *testing.T) {
 func TestAFollowerBetweenTwoPagesIsResetIfARollbackLosesAWriteThatItMerged(t *testing.T) {
 	t.Parallel()
 	read, rolledBack := &stateSeat{seat: open(t, vfs.NewMem(), "/data")}, &stateSeat{seat: open(t, vfs.NewMem(), "/data")}
+	read.level, rolledBack.level = feature.SpanningCursors, feature.SpanningCursors
 	_, start, _ := read.readAll(&wire.StateQuery{})
 	for _, s := range []*stateSeat{read, rolledBack} {
 		for i := range 40 {

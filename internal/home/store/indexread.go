@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/feature"
 	"github.com/shardline/shardline/internal/proto/keyed"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -87,7 +88,6 @@ func (s *Shard) statePage(ctx context.Context, seq uint64, request *wire.Fetch, 
 	}
 	query, log := request.State, wire.StateLog(request.State.Channel)
 	r := &stateRead{query: query, log: log, authors: map[chain.ID]string{}, asked: map[chain.ID]chain.ID{}}
-	r.mostBytes = int(min(max(request.PageBytes, keyed.PageBytes), keyed.LargestPageBytes))
 	defer func() { done(r.work()+len(query.About), r.bytes) }()
 	v, err := s.View()
 	if err != nil {
@@ -101,13 +101,19 @@ func (s *Shard) statePage(ctx context.Context, seq uint64, request *wire.Fetch, 
 	}
 	v.loaded = &r.loadedBytes
 	r.View, r.page = v, &wire.StatePage{Cursor: v.cursorAt(mark.Stamp(), mark.Seq()), KnowsAuthors: true}
+	// A bridge that may not cut a page has to pass it on whole.
+	if r.mostBytes, r.page.CursorsMaySpan = keyed.PageBytes, v.Progress.Level >= feature.SpanningCursors; r.page.CursorsMaySpan {
+		r.mostBytes = int(min(max(request.PageBytes, keyed.PageBytes), keyed.LargestPageBytes))
+	}
 	held, err := r.holdsReader(c, mark)
 	switch {
 	case err != nil:
 	case !held:
 		r.page = &wire.StatePage{Lost: true}
 	case len(query.After) > 0:
-		err = r.changes(mark)
+		if err = r.changes(mark); err == nil && r.page.More && !r.page.CursorsMaySpan {
+			err = r.useOwnStamp(c)
+		}
 	case mark.Seq() > 0:
 		err = r.entries()
 	}
@@ -157,23 +163,37 @@ type stateRead struct {
 }
 
 // holdsReader reports whether the log still has all that the reader's earlier pages had.
-func (r *stateRead) holdsReader(c channel, indexed chain.ID) (bool, error) {
-	s, raw := r.shard, r.query.After
+func (r *stateRead) holdsReader(c channel, indexed chain.ID) (held bool, err error) {
+	raw := r.query.After
 	if len(raw) == 0 {
 		raw = r.query.Since
 	}
 	if len(raw) == 0 {
 		return true, nil
 	}
-	lower, upper := s.bounds(kindRecord)
+	cursor := chain.IDFromBytes(raw)
+	err = r.searchLog(c, func(log *finder) {
+		held = cursor.Seq() >= c.gone.ID.Seq() && cursor.Seq() <= indexed.Seq() && r.hasCursor(log, cursor)
+	})
+	return held, err
+}
+
+// useOwnStamp gives the page's cursor the stamp of its seq.
+func (r *stateRead) useOwnStamp(c channel) error {
+	seq := chain.IDFromBytes(r.page.Cursor).Seq()
+	return r.searchLog(c, func(log *finder) { r.page.Cursor = r.cursorAt(log.idAt(seq).Stamp(), seq) })
+}
+
+func (r *stateRead) searchLog(c channel, search func(*finder)) error {
+	lower, upper := r.shard.bounds(kindRecord)
 	iterator, err := r.moment.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 	if err != nil {
-		return false, err
+		return err
 	}
 	defer iterator.Close()
-	log, cursor := &finder{channel: c, name: r.log, view: r.View, iterator: iterator}, chain.IDFromBytes(raw)
-	held := cursor.Seq() >= c.gone.ID.Seq() && cursor.Seq() <= indexed.Seq() && r.hasCursor(log, cursor)
-	return held, s.store.events.check(log.err)
+	log := &finder{channel: c, name: r.log, view: r.View, iterator: iterator}
+	search(log)
+	return r.shard.store.events.check(log.err)
 }
 
 // authorOf returns the user who posted a message, or "" if there is none.

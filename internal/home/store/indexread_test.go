@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/feature"
 	"github.com/shardline/shardline/internal/proto/keyed"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -44,7 +45,7 @@ func TestASeatWithMuchToIndexSaysSoToAPromptReadAndChargesOthersByRows(t *testin
 
 func TestABridgeMayAskForALargerPageThatStillFitsAFrame(t *testing.T) {
 	t.Parallel()
-	s := &stateSeat{seat: open(t, vfs.NewMem(), "/data"), level: 2}
+	s := &stateSeat{seat: open(t, vfs.NewMem(), "/data"), level: feature.SpanningCursors}
 	cursor := must(s.State(t.Context(), &wire.StateQuery{Channel: "club"})).Cursor
 	for user := range 600 {
 		s.write(fmt.Sprint(user), keyed.Write{Name: "profile", Value: make([]byte, keyed.MaxValueBytes)})
@@ -73,5 +74,22 @@ func TestChangesAboutPicturesEndAPageSoonerAndCostMore(t *testing.T) {
 	}
 	if told != pictures || pages < 2 || charged < pictures*chain.MaxPayloadBytes/rowBytes {
 		t.Errorf("%d counts came in %d pages, for %d rows", told, pages, charged)
+	}
+}
+
+func TestACursorSpansOnlyOnceEverySeatKnowsSuchCursors(t *testing.T) {
+	t.Parallel()
+	for _, level := range []uint32{feature.State, feature.SpanningCursors} {
+		s := &stateSeat{seat: open(t, vfs.NewMem(), "/data"), level: level}
+		query := &wire.StateQuery{Channel: "club", After: must(s.State(t.Context(), &wire.StateQuery{Channel: "club"})).Cursor}
+		var writes []chain.ID
+		for user := range 40 {
+			writes = append(writes, s.write(fmt.Sprint(user), keyed.Write{Name: "profile", Value: make([]byte, keyed.MaxValueBytes)}).ID)
+		}
+		page := must(s.State(t.Context(), query))
+		cursor, want := chain.IDFromBytes(page.Cursor), level == feature.SpanningCursors
+		if spans := cursor.Stamp() != writes[cursor.Seq()-1].Stamp(); !page.More || spans != want || page.CursorsMaySpan != want {
+			t.Errorf("at level %d, whether the cursor spans is %v, and whether it may is %v", level, spans, page.CursorsMaySpan)
+		}
 	}
 }

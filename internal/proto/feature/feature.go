@@ -69,6 +69,9 @@ const FirstIDLevel = 1
 // State is the level from which bridges have a channel's state, sends on behalf of a user, exceptions in grants and bans by prefix.
 const State = 2
 
+// SpanningCursors is the level from which every seat takes a cursor of state whose stamp is of a later write than its seq.
+const SpanningCursors = 3
+
 // Import is the level from which a shard can import a history.
 const Import = 3
 

@@ -7,7 +7,7 @@ import { StateReader } from "../src/state/reader.js";
 
 const cursorAt = (stamp: number, seq: number) => Uint8Array.of(0, 0, 0, 0, 0, 0, 0, stamp, 0, 0, 0, 0, 0, 0, 0, seq);
 
-function readerOf(...pages: Partial<Pick<StatePage, "cursor" | "more" | "lost">>[]) {
+function readerOf(...pages: Partial<Pick<StatePage, "cursor" | "more" | "lost" | "cursorsMaySpan">>[]) {
   const reader = new StateReader(() => ({}) as Appeal, vi.fn());
   const ask = vi.spyOn(reader.requests, "ask");
   for (const page of pages) ask.mockResolvedValueOnce(create(StatePageSchema, page));
@@ -16,9 +16,15 @@ function readerOf(...pages: Partial<Pick<StatePage, "cursor" | "more" | "lost">>
 
 test("each page of state names the one before, and the cursor spans them all", async () => {
   const [first, second, third] = [cursorAt(10, 1), cursorAt(20, 2), cursorAt(30, 3)];
-  const { reader, ask } = readerOf({ cursor: first, more: true }, { cursor: second, more: true }, { cursor: third });
+  const last = { cursor: third, cursorsMaySpan: true };
+  const { reader, ask } = readerOf({ cursor: first, more: true }, { cursor: second, more: true }, last);
   expect((await reader.read("club", {})).cursor).toBe(formatId(cursorAt(30, 1)));
   expect(ask.mock.calls.map(([, frame]) => frame.since)).toEqual([undefined, first, second]);
+});
+
+test("the cursor is the first page's while a seat may not know one that spans", async () => {
+  const { reader } = readerOf({ cursor: cursorAt(10, 1), more: true }, { cursor: cursorAt(20, 2) });
+  expect((await reader.read("club", {})).cursor).toBe(formatId(cursorAt(10, 1)));
 });
 
 test("a read of state fails if the shard has lost what an earlier page had", async () => {

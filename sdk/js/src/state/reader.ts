@@ -59,7 +59,7 @@ export class StateReader {
       whole.counts.push(...counts);
     }
     // A follower needs the changes since the first page, and a reset if the shard loses any of the last.
-    cursor.set(page.cursor.subarray(0, STAMP_BYTES));
+    if (page.cursorsMaySpan) cursor.set(page.cursor.subarray(0, STAMP_BYTES));
     return { ...whole, cursor: formatId(cursor) };
   }
 
