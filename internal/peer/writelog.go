@@ -2,7 +2,6 @@ package peer
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -10,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -20,10 +20,10 @@ import (
 const (
 	// writesFile has a line for each note: the CRC-32 of its JSON in hex, a space, and that JSON.
 	writesFile = "writes-1.log"
-	// noteDelay is longer than most writes take to be saved.
-	noteDelay = time.Second
+	// notePause follows each batch of notes. So an occasional write is noted at once, and most of a busy peer's not at all.
+	notePause = 10 * time.Millisecond
 	// The file is written afresh once it has spareLines more than twice what it then had.
-	spareLines = 1000
+	spareLines = 4000
 )
 
 // WriteLog keeps the order of a peer's writes to state in its folder. No write waits for it.
@@ -32,10 +32,12 @@ type WriteLog struct {
 	path string
 	// lines counts those in the file, and needed those that it had when it was written afresh.
 	lines, needed int
-	// unsound is set while the file is missing, or lacks some notes.
-	unsound                  bool
-	due, urgent, stop, ended chan struct{}
-	stopping                 sync.Once
+	// unsound is set while the file is damaged, or lacks some notes.
+	unsound          bool
+	due, stop, ended chan struct{}
+	stopping         sync.Once
+	// unsynced asks for a sync, which must not hold up the next notes.
+	unsynced chan struct{}
 }
 
 // KeepWrites must come before the first send. It returns nil for a peer without a folder.
@@ -45,17 +47,17 @@ func (p *Peer) KeepWrites() (*WriteLog, error) {
 	}
 	l := &WriteLog{
 		peer: p, path: filepath.Join(p.config.Folder.dir, writesFile),
-		due: make(chan struct{}, 1), urgent: make(chan struct{}, 1), stop: make(chan struct{}), ended: make(chan struct{}),
+		due: make(chan struct{}, 1), stop: make(chan struct{}), ended: make(chan struct{}), unsynced: make(chan struct{}, 1),
 	}
 	text, err := os.ReadFile(l.path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	notes, whole := parseNotes(text)
-	l.lines, l.unsound = len(notes), err != nil || !whole
+	l.lines, l.unsound = len(notes), !whole
 	p.hub.Lock()
 	defer p.hub.Unlock()
-	p.core.Outbox.KeepOrder(notes, l.wake)
+	p.core.Outbox.KeepOrder(notes, func() { nudge(l.due) })
 	go l.run()
 	return l, nil
 }
@@ -81,11 +83,7 @@ func parseNotes(text []byte) (notes []outbox.Note, whole bool) {
 	return notes, whole
 }
 
-func (l *WriteLog) wake(urgent bool) {
-	signal := l.due
-	if urgent {
-		signal = l.urgent
-	}
+func nudge(signal chan<- struct{}) {
 	select {
 	case signal <- struct{}{}:
 	default:
@@ -93,29 +91,34 @@ func (l *WriteLog) wake(urgent bool) {
 }
 
 func (l *WriteLog) run() {
-	defer close(l.ended)
+	var syncing sync.WaitGroup
+	syncing.Go(l.syncWhenAsked)
 	for failing, open := false, true; open; {
-		open = l.await()
+		select {
+		case <-l.due:
+		case <-l.stop:
+			open = false
+		}
 		err := l.store()
 		if err != nil && !failing {
 			l.peer.config.Logger.Warn("the order of unsaved writes will not outlast a restart", "error", err)
 		}
 		failing = err != nil
+		select {
+		case <-time.After(notePause):
+		case <-l.stop:
+		}
 	}
+	close(l.unsynced)
+	syncing.Wait()
+	close(l.ended)
 }
 
-// await returns when notes are to be stored, and reports whether more can follow.
-func (l *WriteLog) await() bool {
-	var delayed <-chan time.Time
-	for due := l.due; ; due, delayed = nil, time.After(noteDelay) {
-		select {
-		case <-due:
-		case <-delayed:
-			return true
-		case <-l.urgent:
-			return true
-		case <-l.stop:
-			return false
+// syncWhenAsked only shortens the time in which a power cut can take notes.
+func (l *WriteLog) syncWhenAsked() {
+	for range l.unsynced {
+		if file, err := os.OpenFile(l.path, os.O_WRONLY, 0); err == nil {
+			_ = errors.Join(file.Sync(), file.Close(), durable.SyncName(l.path))
 		}
 	}
 }
@@ -137,16 +140,19 @@ func (l *WriteLog) store() error {
 	}
 	err := write(l.path, text, 0o600)
 	l.lines, l.unsound = l.lines+len(notes), err != nil
+	if hasFailed := func(note outbox.Note) bool { return !note.KeyUsed && !note.AnySalt }; slices.ContainsFunc(notes, hasFailed) {
+		nudge(l.unsynced)
+	}
 	return err
 }
 
 func appendToFile(path string, text []byte, mode os.FileMode) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, mode)
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, mode)
 	if err != nil {
 		return err
 	}
 	_, err = file.Write(text)
-	return cmp.Or(err, errors.Join(file.Sync(), file.Close()))
+	return errors.Join(err, file.Close())
 }
 
 // Close stores the last notes. It comes after the peer's. A nil log has none.

@@ -317,7 +317,6 @@ func TestTheOrderOfWritesOutlastsACrashAndDamage(t *testing.T) {
 		n.Cables.Freeze(testnet.Peers)
 		peer := openDesktop(t, n, dir, "ada", access.Everything())
 		go func() { _ = peer.SetState(t.Context(), "club", mood, []byte("first"), shardline.WithKey("k")) }()
-		time.Sleep(2 * time.Second)
 		crash(peer)
 
 		path := filepath.Join(dir, "writes-1.log")

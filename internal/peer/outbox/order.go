@@ -130,7 +130,7 @@ func (o *writeOrder) begin(send *wire.Content) *try {
 	o.tries++
 	t := &try{serial: o.tries, acts: send.User != ""}
 	t.join(o.writeOf(name, t.serial))
-	o.notes.add(t.write, t.entry.unsaved > 0)
+	o.notes.add(t.write)
 	return t
 }
 

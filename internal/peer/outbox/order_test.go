@@ -53,7 +53,7 @@ func (h *entryHome) answer(send *wire.Content, order *wire.WriteOrder) *wire.Ack
 // newRun returns an outbox that does not know its user yet.
 func newRun(earlier []Note) *Outbox {
 	o := new(Outbox)
-	o.KeepOrder(earlier, func(bool) {})
+	o.KeepOrder(earlier, func() {})
 	return o
 }
 

@@ -21,25 +21,25 @@ type Note struct {
 	AnySalt      bool     `json:"any_salt,omitempty"`
 }
 
-// notes has the writes that have changed since the notes were last taken. Most are saved before that, and leave none.
+// notes has the writes that have changed since the notes were last taken. One that is saved before that leaves none.
 type notes struct {
 	// due is nil if nobody takes them.
-	due     func(urgent bool)
+	due     func()
 	changed map[*write]bool
 	// outdated is set if notes that were taken are of writes that have gone.
 	outdated bool
 }
 
-func (n *notes) add(w *write, urgent bool) {
+func (n *notes) add(w *write) {
 	if n.due != nil {
 		n.changed[w] = true
-		n.due(urgent)
+		n.due()
 	}
 }
 
 func (n *notes) settle(w *write) {
 	if w.noted || w.entry.unsaved > 0 {
-		n.add(w, true)
+		n.add(w)
 	} else {
 		delete(n.changed, w)
 	}
@@ -48,12 +48,12 @@ func (n *notes) settle(w *write) {
 func (n *notes) replace(old, w *write) {
 	delete(n.changed, old)
 	n.outdated = n.outdated || old.noted
-	n.add(w, w.entry.unsaved > 0)
+	n.add(w)
 }
 
 // KeepOrder takes up the notes of earlier runs, oldest first, before any send. From then on the outbox calls due when it
-// has new ones. Those that are not urgent are of writes that may well be saved within a moment, and then need none.
-func (o *Outbox) KeepOrder(earlier []Note, due func(urgent bool)) {
+// has new ones.
+func (o *Outbox) KeepOrder(earlier []Note, due func()) {
 	o.order.notes = notes{due: due, changed: map[*write]bool{}}
 	latest := map[*write]Note{}
 	for _, note := range earlier {
