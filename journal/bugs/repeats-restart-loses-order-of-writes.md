@@ -10,4 +10,6 @@
 
 We found two more of the kind by reading. `shardline peer` refused a write by itself until it had reached a bridge, so the peer never learnt of that one. Such a write now goes to the peer, and is refused after 12 s in place of 1.5 s. And a write that names the client's own user in `as` has a lane of its own, so it could pass an earlier write to the same entry. It now waits for that one's outcome, and for its lost attempts to lapse, in both clients. In TypeScript that can take 30 s.
 
-**Tests.** `TestTheOrderOfWritesOutlastsACrashAndDamage`, `TestEverySequenceOfWritesEndsWithTheLatestThatIsSaved` with restarts, `TestAWriteThatFailsBeforeThePeerHasJoinedKeepsItsPlace` and `TestAWriteThatNamesThePeersOwnUserWaitsForAnEarlierOneThatDoesNot`.
+A second tester then found three faults of these fixes, which the design entry describes: a kill within a second, or an answer through a bridge of 0.9.0 after a restart, dropped a newer write, and overtaken repeats ended at 3 to 6 a second.
+
+**Tests.** `TestAnAnswerThroughAnOldBridgeOvertakesOnlyThisRunsWrites`, `TestOneOvertakenRepeatSettlesTheOthersBeforeTheSameWrite`, `TestTheOrderOfWritesOutlastsACrashAndDamage`, `TestEverySequenceOfWritesEndsWithTheLatestThatIsSaved` with restarts, `TestAWriteThatFailsBeforeThePeerHasJoinedKeepsItsPlace` and `TestAWriteThatNamesThePeersOwnUserWaitsForAnEarlierOneThatDoesNot`.

@@ -349,6 +349,7 @@ func (d *Desk) answer(t *ticket, outcome apply.Outcome, holders []string) {
 	ack := &wire.Ack{Problem: outcome.Problem, TimeMs: outcome.TimeMs, Term: d.term, Window: d.window(t.user)}
 	if outcome.Problem == nil {
 		ack.Id, ack.SavedBy, ack.Repeat, ack.Overtaken = outcome.ID[:], holders, outcome.Repeat && t.Send.Order != nil, outcome.Overtaken
+		ack.Ordered = t.Send.Order != nil
 		if outcome.ID.Epoch() > 0 {
 			ack.Ends = chain.FormatEnds(apply.EndsOf(d.log.Progress()))
 		}

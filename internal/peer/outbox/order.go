@@ -47,6 +47,9 @@ type entry struct {
 	acting int
 	// savedThrough is the number of the latest write that a try has saved.
 	savedThrough uint64
+	// answeredThrough is the same for answers through bridges up to 0.9.0. Those may be to the repeat of an earlier run's
+	// write, so they overtake only this run's.
+	answeredThrough uint64
 	// maybeSaved has that write, and the later ones that are in doubt, by their numbers.
 	maybeSaved []*write
 }
@@ -76,6 +79,8 @@ type write struct {
 	anySalt bool
 	// noted is set once the next run may hear of it.
 	noted bool
+	// inherited is set if an earlier run made it.
+	inherited bool
 }
 
 func (w *write) setUnsaved(unsaved bool) {
@@ -213,6 +218,7 @@ func (o *writeOrder) setUser(user string) {
 		name := early.writeName
 		name.user = user
 		w := o.writeOf(name, early.number)
+		w.inherited = w.inherited || early.inherited
 		w.setUnsaved(w.unsaved || early.unsaved && !w.keyUsed)
 		for _, t := range slices.Clone(early.entry.open) {
 			if t.write == early {
@@ -231,7 +237,7 @@ func (o *writeOrder) end(t *try, ack *wire.Ack) {
 		return
 	}
 	code, keySaved := ack.Problem.GetCode(), ack.Problem == nil && !ack.Overtaken
-	saved := keySaved && !ack.Repeat
+	saved := keySaved && !ack.Repeat && ack.Ordered
 	t.keyUsed = t.keyUsed || keySaved || code == wire.Code_CODE_KEY_REUSED || ack.Problem.GetSuperseded()
 	o.remember(t.write)
 	t.setUnsaved(!t.keyUsed)
@@ -239,8 +245,16 @@ func (o *writeOrder) end(t *try, ack *wire.Ack) {
 	if saved || code == wire.Code_CODE_UNKNOWN || keySaved && len(t.attempted) > 1 {
 		t.doubt(t.attempted)
 	}
-	if saved {
-		t.entry.noteSaved(t.number)
+	switch e := t.entry; {
+	case saved:
+		e.noteSaved(t.number)
+	case keySaved && !ack.Repeat:
+		e.answeredThrough = max(e.answeredThrough, t.number)
+	case ack.Overtaken && ack.Ordered:
+		// The first write that the repeat has named is saved, or one that is later still.
+		if at, _ := e.placeOf(t.number + 1); at < len(e.maybeSaved) {
+			e.noteSaved(e.maybeSaved[at].number)
+		}
 	}
 	o.notes.settle(t.write)
 	o.leave(t)
@@ -253,7 +267,9 @@ func (t *try) noteSalt(salt []byte) {
 }
 
 // overtaken reports whether a repeat is done without an attempt, as if it had been saved just before a later write.
-func (t *try) overtaken() bool { return t != nil && !t.keyUsed && t.entry.savedThrough > t.number }
+func (t *try) overtaken() bool {
+	return t != nil && !t.keyUsed && (t.entry.savedThrough > t.number || !t.inherited && t.entry.answeredThrough > t.number)
+}
 
 // held reports whether a try is to have no attempt for now. It waits for the outcomes of the tries before it that are
 // of later writes, or in another lane.

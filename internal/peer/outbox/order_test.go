@@ -38,16 +38,16 @@ type entryHome struct {
 
 func (h *entryHome) answer(send *wire.Content, order *wire.WriteOrder) *wire.Ack {
 	if salt, used := h.salts[send.Key]; used {
-		return &wire.Ack{Repeat: !bytes.Equal(salt, send.Salt)}
+		return &wire.Ack{Ordered: true, Repeat: !bytes.Equal(salt, send.Salt)}
 	}
 	for _, later := range order.Later {
 		if salt, used := h.salts[later.Key]; used && slices.ContainsFunc(later.Salts, func(s []byte) bool { return bytes.Equal(s, salt) }) {
-			return &wire.Ack{Overtaken: true}
+			return &wire.Ack{Ordered: true, Overtaken: true}
 		}
 	}
 	write, _ := keyed.Parse(send.Key, send.Payload)
 	h.salts[send.Key], h.value = send.Salt, string(write.Value)
-	return new(wire.Ack)
+	return &wire.Ack{Ordered: true}
 }
 
 // newRun returns an outbox that does not know its user yet.
@@ -165,6 +165,37 @@ func TestAWriteThatNamesThePeersOwnUserGoesBehindAnUnknownOneThatDoesNot(t *test
 	r.Add(r.now, &Send{Content: named, Done: func(*wire.Ack) {}})
 	if next := r.sent[len(r.sent)-1].Content; next.Key != named.Key || next.Behind.GetKey() != lost.Key || next.Behind.GetLapsesMs() < lost.ExpiresMs {
 		t.Errorf("after %v came %v", lost, next)
+	}
+}
+
+func TestAnAnswerThroughAnOldBridgeOvertakesOnlyThisRunsWrites(t *testing.T) {
+	refused, run := &wire.Ack{Problem: &wire.Problem{Code: wire.Code_CODE_OVERLOADED}}, newRun(nil)
+	begin := func(value string) *try { return run.order.begin(contentOfWrite("mood", value)) }
+	run.order.setUser("ada")
+	run.order.end(begin("earlier run's"), refused)
+	notes, _ := run.TakeNotes(true)
+	run = newRun(notes)
+	run.order.setUser("ada")
+	run.order.end(begin("this run's"), refused)
+	run.order.end(begin("maybe saved long ago"), new(wire.Ack))
+	if earlier, own := begin("earlier run's").overtaken(), begin("this run's").overtaken(); earlier || !own {
+		t.Errorf("overtaken: the earlier run's write %v, and this run's %v", earlier, own)
+	}
+}
+
+func TestOneOvertakenRepeatSettlesTheOthersBeforeTheSameWrite(t *testing.T) {
+	order := &writeOrder{user: "ada"}
+	begin := func(value string) *try { return order.begin(contentOfWrite("mood", value)) }
+	for _, value := range []string{"a", "b", "in doubt", "after"} {
+		made, code := begin(value), wire.Code_CODE_OVERLOADED
+		if made.noteSalt([]byte(value)); value == "in doubt" {
+			code = wire.Code_CODE_UNKNOWN
+		}
+		order.end(made, &wire.Ack{Problem: &wire.Problem{Code: code}})
+	}
+	order.end(begin("a"), &wire.Ack{Ordered: true, Overtaken: true})
+	if got := []bool{begin("b").overtaken(), begin("in doubt").overtaken(), begin("after").overtaken()}; !slices.Equal(got, []bool{true, false, false}) {
+		t.Errorf("overtaken: %v", got)
 	}
 }
 

@@ -63,6 +63,7 @@ func (o *Outbox) KeepOrder(earlier []Note, due func()) {
 		if name, ok := nameOfWrite(note.Channel, note.User, note.Key, [sha256.Size]byte(note.PayloadHash)); ok {
 			w := o.order.writeOf(name, note.Number)
 			w.keyUsed, w.noted, latest[w] = w.keyUsed || note.KeyUsed, true, note
+			w.inherited = true
 			o.order.remember(w)
 			w.setUnsaved(!w.keyUsed)
 			w.entry.noteSaved(note.SavedThrough)

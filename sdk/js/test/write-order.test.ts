@@ -230,6 +230,31 @@ test("a write that names the client's own user waits until an attempt of one tha
   expect(order.holds(named)).toBe(false);
 });
 
+test.for([
+  { answer: { ordered: true }, overtakes: [true, true] },
+  { answer: { ordered: false }, overtakes: [false, true] },
+  { answer: { ordered: true, overtaken: true }, overtakes: [true, true] },
+])("the answer $answer overtakes an earlier run's write and this run's: $overtakes", ({ answer, overtakes }) => {
+  const order = new WriteOrder(new Riders(), () => "ada");
+  let calls = 0;
+  const begin = (key: string) => {
+    const write = encodeWrite({ name: "mood", shared: false }, key);
+    const entry = new Entry(
+      draftKey(++calls),
+      { channel: "club", ...write, keyed: true, salt: new Uint8Array(16) },
+      {} as never,
+    );
+    order.begin(entry, false);
+    order.attempt(entry);
+    return entry;
+  };
+  for (const key of ["first", "earlier run's", "this run's", "last"])
+    order.end(begin(key), { maybeSaved: key === "last", keyUsed: false });
+  order.lastStored = 2;
+  order.end(begin(answer.overtaken ? "first" : "last"), { receipt: {} as never, ...answer });
+  expect(["earlier run's", "this run's"].map((key) => !!order.overtakerOf(begin(key)))).toEqual(overtakes);
+});
+
 test("a write's `key` repeats it, from any device", async () => {
   const [laptop, phone] = await Promise.all([network.client("ada"), network.client("ada")]);
   const first = await laptop.setState("keys", "mood", "first");

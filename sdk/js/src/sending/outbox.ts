@@ -300,13 +300,14 @@ export class Outbox implements Decisions<Entry, Link> {
       review(problem, byHome) === problem ? problem : { ...problem, code: Code.OUT_OF_ORDER, retryMs: APPEAL_MS };
   }
 
-  saved(entry: Entry, { id, savedBy, ends, repeat, overtaken }: Ack): void {
+  saved(entry: Entry, { id, savedBy, ends, repeat, overtaken, ordered }: Ack): void {
     const data = view(id);
     const cursor = withEnds({ seq: seqAt(data, 0), epoch: epochAt(data, 0), time: timeAt(data, 0) }, ends);
     this.succeed(entry, {
       receipt: { channel: entry.channel, id: formatId(id), ...cursor, savedBy },
       repeat,
       overtaken,
+      ordered,
     });
   }
 

@@ -27,6 +27,8 @@ interface Book {
   /** Its tries in the order of their calls. */
   readonly open: Set<Try>;
   saved?: Saved;
+  /** The same for answers through bridges up to 0.9.0. Those may be to the repeat of an earlier run's write, so they overtake only this run's. */
+  answered?: Saved;
   /** That write, and the later ones that are in doubt. */
   readonly maybeSaved: Set<Write>;
 }
@@ -43,7 +45,7 @@ interface Try {
 
 /** How a try has ended. */
 export type Ending =
-  | ({ receipt: Receipt } & Partial<Pick<Ack, "repeat" | "overtaken">>)
+  | ({ receipt: Receipt } & Partial<Pick<Ack, "repeat" | "overtaken" | "ordered">>)
   | { receipt?: undefined; maybeSaved: boolean; keyUsed: boolean };
 
 const repeats = (made: Try | undefined): made is Try => !!made && made.serial !== made.write.number;
@@ -107,7 +109,10 @@ export class WriteOrder {
   overtakerOf(entry: Entry): Receipt | undefined {
     const made = this.tries.get(entry);
     if (!repeats(made) || made.write.keyUsed) return undefined;
-    const saved = this.booksOf(entry).find((book) => (book.saved?.number ?? 0) > made.write.number)?.saved;
+    const { number } = made.write;
+    const saved = this.booksOf(entry)
+      .flatMap((book) => [book.saved, number > this.lastStored ? book.answered : undefined])
+      .find((each) => each && each.number > number);
     return saved && { ...saved.receipt, channel: entry.channel };
   }
 
@@ -138,9 +143,7 @@ export class WriteOrder {
     const made = this.tries.get(entry);
     made?.attempted.add(entry.salt);
     if (!repeats(made)) return made && { later: [] };
-    const later = this.booksOf(entry)
-      .flatMap((book) => [...book.maybeSaved].filter(({ number }) => number > made.write.number))
-      .sort((a, b) => a.number - b.number);
+    const later = this.laterThan(entry, made.write);
     later.splice(MAX_LATER / 2, later.length - MAX_LATER);
     return { later: later.map(({ key, salts, anySalt }) => ({ key, salts: anySalt ? [] : salts })) };
   }
@@ -155,7 +158,7 @@ export class WriteOrder {
     this.count(entry, -1);
     book.open.delete(made);
     const keySaved = !!ending.receipt && !ending.overtaken;
-    const saved = keySaved && !ending.repeat;
+    const saved = keySaved && !ending.repeat && !!ending.ordered;
     write.keyUsed ||= ending.receipt ? keySaved : ending.keyUsed;
     // An answer tells only of the salt of its own attempt.
     const inDoubt = ending.receipt ? keySaved && (restored || attempted.size > 1) : ending.maybeSaved;
@@ -166,13 +169,35 @@ export class WriteOrder {
     }
     if (inDoubt && !ending.receipt && this.isOwn(entry))
       this.lapses[entry.as ? "named" : "unnamed"] = performance.now() + LAPSE_MS;
-    const books = saved ? this.booksOf(entry) : [];
-    for (const each of books) if (ending.receipt) this.noteSaved(each, write.number, ending.receipt);
+    const books = ending.receipt ? this.takeAnswer(made, ending) : [];
     this.store(book, write);
     this.shelve(write);
     // A write that can be overtaken has failed, and so has a row.
     const open = books.flatMap((each) => (each.stored.size > 0 ? [...each.open] : []));
     return open.map((other) => other.entry).filter((other) => this.overtakerOf(other));
+  }
+
+  /** Notes what an answer shows to be saved, and returns the books that this is news to. */
+  private takeAnswer(
+    { entry, write }: Try,
+    { receipt, repeat, overtaken, ordered }: Ending & { receipt: Receipt },
+  ): Book[] {
+    if (repeat || (overtaken && !ordered)) return [];
+    const books = this.booksOf(entry);
+    // The first write that an overtaken repeat has named is saved, or one that is later still.
+    const number = overtaken ? this.laterThan(entry, write)[0]?.number : write.number;
+    if (number === undefined) return [];
+    for (const book of books) {
+      if (ordered) this.noteSaved(book, number, receipt);
+      else if (number > (book.answered?.number ?? 0)) book.answered = { number, receipt };
+    }
+    return books;
+  }
+
+  private laterThan(entry: Entry, write: Write): Write[] {
+    return this.booksOf(entry)
+      .flatMap((book) => [...book.maybeSaved].filter(({ number }) => number > write.number))
+      .sort((a, b) => a.number - b.number);
   }
 
   private noteSaved(book: Book, number: number, { channel: _, ...receipt }: Receipt): void {
