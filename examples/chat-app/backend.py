@@ -76,6 +76,9 @@ def grant() -> str:
 
 
 def shut_out(user: str, rights: list[Right], kind: Literal["channel", "prefix"], name: str) -> None:
+    # A revocation in any channel would end a service's right to tail.
+    if user not in PASSWORDS:
+        abort(404)
     for right in rights:
         excluded[user, right]["channels" if kind == "channel" else "prefixes"].append(name)
     now = int(time.time())

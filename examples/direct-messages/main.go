@@ -10,12 +10,16 @@ import (
 	"io"
 	"log"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
 
 	"github.com/shardline/shardline"
 )
+
+// noticePrefix and the recipient name an entry in an inbox.
+const noticePrefix = "to/"
 
 func main() {
 	network := flag.String("network", "", "the network's public key")
@@ -74,46 +78,49 @@ func conversationOf(one, other string) string {
 }
 
 func send(ctx context.Context, peer *shardline.Peer, from, to, text string) error {
-	conversation := conversationOf(from, to)
-	// The notices come first, so that no message is left unannounced. With the key, a repeat adds nothing.
+	// The notices come first, so that no message is left unannounced. As state, they outlast a retention.
 	for _, user := range []string{from, to} {
-		if _, err := peer.Send(ctx, "inbox/"+user, []byte(to), shardline.WithKey(conversation)); err != nil {
+		if err := peer.SetState(ctx, "inbox/"+user, shardline.StateKey{Name: noticePrefix + to}, nil); err != nil {
 			return err
 		}
 	}
-	_, err := peer.Send(ctx, conversation, []byte(text))
+	_, err := peer.Send(ctx, conversationOf(from, to), []byte(text))
 	return err
 }
 
+// conversationsOf reads the user's inbox once. An app would go on with FollowState.
+func conversationsOf(ctx context.Context, peer *shardline.Peer, user string) (map[string]shardline.Position, error) {
+	inbox, err := peer.State(ctx, shardline.StateQuery{Channel: "inbox/" + user, Prefix: noticePrefix})
+	if err != nil {
+		return nil, err
+	}
+	conversations := map[string]shardline.Position{}
+	for _, notice := range inbox.Entries {
+		// A stranger can give a notice any name, but cannot choose whose entry it is.
+		other := notice.User
+		if other == user {
+			other = strings.TrimPrefix(notice.Name, noticePrefix)
+		}
+		conversations[conversationOf(user, other)] = shardline.Start()
+	}
+	return conversations, nil
+}
+
 func printFirstMessage(ctx context.Context, peer *shardline.Peer, user string, out io.Writer) error {
-	inbox := "inbox/" + user
-	subscription, err := peer.Subscribe(ctx, map[string]shardline.Position{inbox: shardline.Start()})
+	conversations, err := conversationsOf(ctx, peer, user)
 	if err != nil {
 		return err
 	}
-	joined := map[string]bool{}
+	subscription, err := peer.Subscribe(ctx, conversations)
+	if err != nil {
+		return err
+	}
 	for event, err := range subscription.Events(ctx) {
 		if err != nil {
 			return err
 		}
-		message := event.Message
-		if event.Kind != shardline.EventMessage || len(message.Payload) == 0 {
-			continue
-		}
-		if message.Channel != inbox {
+		if message := event.Message; event.Kind == shardline.EventMessage && len(message.Payload) > 0 {
 			_, err := fmt.Fprintf(out, "%q in %q: %q\n", message.User, message.Channel, message.Payload)
-			return err
-		}
-		// A stranger can write anything in a notice, but cannot choose whose name it carries.
-		other := message.User
-		if other == user {
-			other = string(message.Payload)
-		}
-		if joined[other] {
-			continue
-		}
-		joined[other] = true
-		if err := subscription.Add(ctx, map[string]shardline.Position{conversationOf(user, other): shardline.Start()}); err != nil {
 			return err
 		}
 	}

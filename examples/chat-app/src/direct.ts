@@ -1,25 +1,31 @@
-import type { Client, Post, Subscription } from "@shardline/client";
+import type { Client, Post } from "@shardline/client";
+import { LiveState } from "./live-state.js";
+import type { View } from "./view.js";
 
 export const conversationOf = (one: string, other: string): string => `dm/${[one, other].sort().join("/")}`;
 
 export async function sendDirect(client: Client, from: string, to: string, text: string): Promise<Post> {
-  const conversation = conversationOf(from, to);
-  await client.send(`inbox/${to}`, to, { key: conversation });
-  await client.send(`inbox/${from}`, to, { key: conversation });
-  return client.send(conversation, text);
+  await client.setState(`inbox/${to}`, `to/${to}`, "");
+  await client.setState(`inbox/${from}`, `to/${to}`, "");
+  return client.send(conversationOf(from, to), text);
 }
 
-/** Reports each of the user's conversations, old and new. One that both sides have announced comes twice. */
-export function findConversations(client: Client, user: string, found: (channel: string) => void): Subscription {
-  return client.subscribe(
-    `inbox/${user}`,
-    (event) => {
-      if (event.kind !== "messages") return;
-      for (const notice of event.messages.filter(({ deleted, deletes }) => !deleted && !deletes)) {
-        // A stranger can write anything in a notice, but cannot choose whose name it carries.
-        found(conversationOf(user, notice.user === user ? new TextDecoder().decode(notice.payload) : notice.user));
-      }
-    },
-    { after: { seq: 0, epoch: 0 } },
-  );
+/** Reports each of the user's conversations once, old and new. */
+export function findConversations(
+  client: Client,
+  user: string,
+  found: (channel: string) => void,
+  showError: View["showError"] = console.error,
+): { ready: Promise<void>; close(): void } {
+  const known = new Set<string>();
+  const redraw = () => {
+    for (const notice of notices.all) {
+      // A stranger can give a notice any name, but cannot choose whose entry it is.
+      const channel = conversationOf(user, notice.user === user ? notice.name.slice("to/".length) : notice.user);
+      if (!known.has(channel)) found(channel);
+      known.add(channel);
+    }
+  };
+  const notices = new LiveState(client, `inbox/${user}`, { prefix: "to/" }, { redraw, showError });
+  return { ready: notices.read(), close: () => notices.close() };
 }

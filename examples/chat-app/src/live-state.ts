@@ -1,13 +1,13 @@
 import type { ChannelState, Client, StateEntry, StateEvent, StateFilter, StateFollower } from "@shardline/client";
 import { textOf, type View } from "./view.js";
 
+const MESSAGES_PER_READ = 200;
 const keyOf = (name: string, about = "", user = "") => JSON.stringify([name, about, user]);
 
 /** A copy of some of a channel's state, which keeps itself up to date. */
 export class LiveState {
   private readonly entries = new Map<string, StateEntry>();
   private readonly counts = new Map<string, number>();
-  private readonly reads: (string[] | undefined)[] = [];
   private lastRead: Promise<unknown> = Promise.resolve();
   private cursor?: string;
   private follower?: StateFollower;
@@ -18,10 +18,12 @@ export class LiveState {
     private readonly channel: string,
     private readonly filter: StateFilter,
     private readonly view: View,
+    /** The IDs of the messages on the screen, if the entries are about messages. */
+    private readonly shown?: () => string[],
   ) {}
 
-  get names(): string[] {
-    return [...this.entries.values()].map(({ name }) => name);
+  get all(): StateEntry[] {
+    return [...this.entries.values()];
   }
 
   /** A shared entry has no user. */
@@ -36,7 +38,6 @@ export class LiveState {
 
   /** Adds the entries about these messages, or else those about no message. Reads take turns. */
   read(about?: string[]): Promise<void> {
-    this.reads.push(about);
     const read = this.lastRead.then(() => this.readAndFollow(about));
     this.lastRead = Promise.allSettled([read]);
     return read;
@@ -51,9 +52,13 @@ export class LiveState {
     // The follower pauses, so that a slow read cannot overwrite a newer change.
     this.follower?.close();
     try {
-      const state = await this.client.state(this.channel, { ...this.filter, about });
-      this.cursor ??= state.cursor;
-      this.take(state);
+      const unread = about?.slice();
+      do {
+        const query = { ...this.filter, about: unread?.splice(0, MESSAGES_PER_READ) };
+        const state = await this.client.state(this.channel, query);
+        this.cursor ??= state.cursor;
+        this.take(state);
+      } while (unread?.length);
     } finally {
       if (this.cursor !== undefined && !this.closed) {
         const options = { ...this.filter, after: this.cursor };
@@ -70,7 +75,7 @@ export class LiveState {
       this.cursor = undefined;
       this.entries.clear();
       this.counts.clear();
-      for (const about of this.reads.splice(0)) this.read(about).catch((error) => this.view.showError(error));
+      this.read(this.shown?.()).catch((error) => this.view.showError(error));
     } else {
       this.view.showError(event.error);
     }

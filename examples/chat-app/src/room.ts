@@ -10,6 +10,7 @@ export class Room {
   readonly timeline: Timeline;
   private readonly notes: LiveState;
   private readonly header: LiveState;
+  private readonly pinIds = new Set<string>();
 
   constructor(
     private readonly client: Client,
@@ -19,7 +20,8 @@ export class Room {
   ) {
     this.timeline = new Timeline(client, channel, view);
     const filter = { prefix: "m/", count: true, user, expand: "m/edit", author: true };
-    this.notes = new LiveState(client, channel, filter, view);
+    const shown = () => [...this.timeline.records.map(({ id }) => id), ...this.pinIds];
+    this.notes = new LiveState(client, channel, filter, view, shown);
     this.header = new LiveState(client, channel, { prefix: "header/", shared: true }, view);
   }
 
@@ -73,15 +75,19 @@ export class Room {
     return this.header.text("header/topic");
   }
 
-  /** Fetches the pinned messages, which may be far older than those on the screen. */
+  /** Fetches the pinned messages and their entries. They may be far older than those on the screen. */
   async pinned(): Promise<Message[]> {
-    const fetches = [...new Set(this.header.names)].map(async (name) => {
+    const fetches = this.header.all.map(async ({ name }) => {
       const seq = Number(this.header.text(name));
       if (!name.startsWith("header/pin/") || !seq) return [];
       const { messages } = await this.client.history(this.channel, { before: { seq: seq + 1 }, limit: 1 });
       return messages.filter(({ id, deleted }) => name === `header/pin/${id}` && !deleted);
     });
-    return (await Promise.all(fetches)).flat();
+    const pins = (await Promise.all(fetches)).flat();
+    const added = pins.map(({ id }) => id).filter((id) => !this.pinIds.has(id));
+    if (added.length > 0) await this.notes.read(added);
+    for (const id of added) this.pinIds.add(id);
+    return pins;
   }
 
   close(): void {

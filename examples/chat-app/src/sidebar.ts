@@ -41,9 +41,12 @@ export class Sidebar {
   }
 
   /** Marks all of the timeline as read. It does nothing while that does not reach the head, so call it at each redraw. */
-  async markRead({ channel, records }: Timeline): Promise<void> {
-    const [head, first, last] = [this.heads.get(channel), records[0], records.at(-1)];
-    if (!head || !first || !last || head.seq < first.seq - 1 || head.seq > last.seq) return;
+  async markRead({ channel, records, expiredThrough }: Timeline): Promise<void> {
+    const head = this.heads.get(channel);
+    if (!head || head.seq < (records[0]?.seq ?? 0) - 1) return;
+    // If all has expired, only the head tells which record was the last.
+    const last = records.at(-1) ?? (head.seq <= expiredThrough ? head : undefined);
+    if (!last || head.seq > last.seq) return;
     if (last.seq <= this.marker(channel).seq) return;
     const posts = head.posts + records.filter(({ seq, deletes }) => seq > head.seq && !deletes).length;
     await this.store(channel, { seq: last.seq, epoch: last.epoch, time: last.time, ends: last.ends, posts });

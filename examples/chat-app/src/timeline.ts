@@ -5,6 +5,7 @@ import type { View } from "./view.js";
 export class Timeline {
   records: Message[] = [];
   hasEarlier = false;
+  expiredThrough = 0;
   private subscription?: Subscription;
 
   constructor(
@@ -33,6 +34,7 @@ export class Timeline {
     if (this.records[0]?.id !== before) return []; // Another call has added this page meanwhile.
     this.records = [...page.messages, ...this.records];
     this.hasEarlier = page.more;
+    this.expiredThrough = Math.max(this.expiredThrough, page.expiredThrough);
     this.view.redraw();
     return page.messages;
   }
@@ -44,7 +46,11 @@ export class Timeline {
   private hear(event: ChannelEvent): void {
     if (event.kind === "messages") this.records = [...this.records, ...event.messages];
     if (event.kind === "reset") this.records = this.records.filter(({ seq }) => seq <= event.cursor.seq);
-    if (event.kind === "expired") this.records = this.records.filter(({ seq }) => seq > event.cursor.seq);
+    if (event.kind === "reset") this.expiredThrough = Math.min(this.expiredThrough, event.cursor.seq);
+    if (event.kind === "expired") {
+      this.expiredThrough = event.cursor.seq;
+      this.records = this.records.filter(({ seq }) => seq > event.cursor.seq);
+    }
     if (event.kind === "ended") this.view.showError(event.error);
     this.view.redraw();
   }

@@ -32,7 +32,7 @@ async function openDevice(user: string) {
   const view: View = { redraw() {}, showError: (error) => errors.add(reason(error)) };
   const sidebar = new Sidebar(client, user, view);
   await sidebar.open([CHESS]);
-  findConversations(client, user, (channel) => sidebar.add([channel]));
+  await findConversations(client, user, (channel) => sidebar.add([channel]), view.showError).ready;
   const [room, typing] = [new Room(client, user, CHESS, view), new Typing(client, CHESS, view)];
   return { account, client, errors, sidebar, room, typing };
 }
@@ -107,6 +107,7 @@ await see("Bob's new conversation", () => preview(bob.sidebar, conversationOf("b
 
 // Blocking, muting and kicking.
 await eve.room.open();
+console.log("Eve blocks the backend's peer:", await outcome(eve.account.call("/block", { user: "peer-0" })));
 await bob.account.call("/block", { user: "eve" });
 console.log("Blocked, Eve writes to Bob:", await outcome(saved(sendDirect(eve.client, "eve", "bob", "Dinner?"))));
 console.log("Eve kicks Bob:", await outcome(eve.account.call("/kick", { user: "bob", club: "chess" })));
