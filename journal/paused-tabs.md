@@ -9,7 +9,7 @@ repeated long after they had been made.
 - Every message of a session names its host's term, and both ends ignore the other terms.
 - A write that meets the fence closes all of the host's sessions before anyone hears of its error. The host then makes way.
 - A call says when it was made, whether it is late, and whether an earlier host had it. Hosts keep a ledger in the storage: when each
-  post failed, and when each entry of state was last written. Only a late call reads it. A tab that starts alone clears it.
+  post failed, and when each write to state was called. A write that has written nothing is taken out again. Only a late call reads it. A tab that starts alone clears it.
 - A repeat that enters anew is in doubt, so it is never called cancelled.
 - Tabs keep the host's grant in memory. A host that is offline holds a Web Lock that says so, which a frozen one keeps.
 

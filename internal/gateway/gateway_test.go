@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/bridge/fleet"
 	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/proto/access"
 	"github.com/shardline/shardline/internal/proto/identity"
@@ -360,6 +361,30 @@ func TestTheLinksThatMovedDevicesHaveLeftCostNoLiveDeviceItsPlace(t *testing.T) 
 					t.Fatalf("device %d has been sent away", i)
 				}
 			}
+		}
+	})
+}
+
+func TestAPassGivesADeviceNoPlaceBeyondItsUsersLimit(t *testing.T) {
+	onNetwork(t, testnet.Config{Limits: func(l *netmap.Limits) { l.UserPlaces = 2 }}, func(t *testing.T, network *testnet.Network) {
+		gateways := network.StartGateways(t, network.Enrol(t, ""), 2)
+		away := newDevice(t, network, "ada").dial(gateways[0], &wire.Hello{Role: wire.Role_ROLE_PRIMARY})
+		pass := await(away, (*wire.Frame).GetWelcome).Pass
+		away.Close()
+		live := []*phone{newDevice(t, network, "ada").attach(gateways[0]), newDevice(t, network, "ada").attach(gateways[1])}
+		// Each gateway has then restated its places, and heard of the other's.
+		for range 3 * fleet.RestateEvery / time.Second {
+			time.Sleep(time.Second)
+			for _, p := range live {
+				p.Send(new(wire.Ping))
+			}
+		}
+		back := away.dial(gateways[1], &wire.Hello{Role: wire.Role_ROLE_PRIMARY, Pass: pass})
+		if goodbye := await(back, (*wire.Frame).GetGoodbye); goodbye.Code != wire.Code_CODE_SHARD_FULL {
+			t.Errorf("the device gets %v", goodbye)
+		}
+		if peers := gateways[0].Status().Peers + gateways[1].Status().Peers; peers != 2 {
+			t.Errorf("%d devices are left", peers)
 		}
 	})
 }

@@ -6,7 +6,7 @@
 
 **Cause.** The old gateway went on counting the dead link for longer than the 4 s after which places were shed, and live links went first.
 
-**Fix.** A user who is over the limit loses silent links at once, and live ones only after the time that a dead link needs to fall silent. A device that returns is admitted up to twice the limit.
+**Fix.** A user who is over the limit loses silent links at once, and live ones only after the time that a dead link needs to fall silent.
 
 **Cost.** A user can hold too many places for 17 s, in place of 5.
 

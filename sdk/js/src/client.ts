@@ -142,7 +142,14 @@ export class Client {
       wake();
     };
     this.posts = new Outbox(this.uplink, writer, { identity, network: settings.network }, changed, leave);
-    internalsOf.set(markOf(this), { readers: this.readers, writer, outbox: this.posts, grants: this.uplink.grants });
+    const { readers, posts: outbox, uplink } = this;
+    internalsOf.set(markOf(this), {
+      readers,
+      writer,
+      outbox,
+      grants: uplink.grants,
+      networkMs: () => uplink.networkMs(),
+    });
   }
 
   /**

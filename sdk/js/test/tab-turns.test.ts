@@ -147,6 +147,28 @@ test.each(["was stored", "reached no host"])("a woken tab's write that %s yields
   expect((await bob.state(club)).entries.map(({ value }) => fromUtf8(value))).toEqual(["newer"]);
 });
 
+test.each(["repeat", "cancelled write"])("a woken tab's write does not yield to a later %s", async (what) => {
+  const [host, guest] = await twoTabs();
+  const write = (text: string) => (client: Client) => client.setState(club, "status", text, { key: text });
+  await (await host.run(write("old"))).saved;
+  const savedAt = Date.now();
+  await goOffline(host);
+  const thaw = host.pause();
+  const [outcome, wake] = [guest.run(write("new")), guest.pause()];
+  browser.depose();
+  const next = await browser.open();
+  const [calledAt, clocksError] = [Date.now(), 1500];
+  await expect.poll(Date.now).toBeGreaterThan(Math.max(calledAt, savedAt + clocksError));
+  const later = await next.run(write(what === "repeat" ? "old" : "never"));
+  if (what !== "repeat") expect(await next.run((client) => client.cancel(later))).toBe("cancelled");
+  next.run((client) => client.connect());
+  if (what === "repeat") await later.saved;
+  thaw();
+  wake();
+  await (await outcome).saved;
+  expect((await bob.state(club)).entries.map(({ value }) => fromUtf8(value))).toEqual(["new"]);
+});
+
 test("a new tab that takes over from a frozen host stays offline if the device is", async () => {
   const frozen = await browser.open();
   await goOffline(frozen);

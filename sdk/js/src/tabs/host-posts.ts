@@ -8,6 +8,9 @@ import { type Bar, Ledger } from "./ledger.js";
 import type { Timing } from "./messages.js";
 import { packEnded } from "./pack.js";
 
+/** How far a stamp can be behind the network time that the client knows. */
+const CLOCK_ERROR_MS = 1000;
+
 type Content = Uint8Array | string;
 
 /** A post as the call that makes it describes it. */
@@ -83,18 +86,36 @@ export class HostPosts {
       const bar = timing.late && (await this.barTo(call, timing));
       if (bar) return { post: this.ended(call, bar) };
       const post = timing.repeated ? this.addInDoubt(call, add) : add();
-      const later = { at: timing.calledAt - 1, code: "superseded", maybeSaved: false } as const;
-      if (call.writes) this.ledger.noteAlongside(entryOf(call, call.writes), later);
+      if (call.writes) void this.noteWrite(entryOf(call, call.writes), call, timing, post);
       return { post };
     });
     this.turn = entered.catch(() => {});
     return (await entered).post;
   }
 
+  /** A write bars earlier calls from when it enters, unless it turns out to have written nothing. */
+  private async noteWrite(entry: unknown[], call: Call, { calledAt, repeated }: Timing, added: Promise<Post>) {
+    const row = this.ledger.noteWrite(entry, subjectOf(call), calledAt);
+    let post: Post | undefined;
+    try {
+      post = await added;
+      const { time } = await post.saved;
+      const savedBeforeCall = this.internals.networkMs() - time > Date.now() - calledAt + CLOCK_ERROR_MS;
+      if (savedBeforeCall) row.withdraw();
+      else row.dropEarlier();
+    } catch (error) {
+      const maybeSaved = post
+        ? post.state !== "failed" || post.maybeSaved
+        : (error as { maybeSaved?: true }).maybeSaved;
+      if (!maybeSaved && !repeated) row.withdraw();
+    }
+  }
+
   private async barTo(call: Call, { calledAt, repeated }: Timing): Promise<Bar | undefined> {
     const failure = repeated ? await this.ledger.find(subjectOf(call)) : undefined;
-    const later = call.writes && (await this.ledger.find(entryOf(call, call.writes)));
-    const bar = [failure, later && { ...later, maybeSaved: repeated }].find((one) => one && one.at >= calledAt);
+    const overtaken = call.writes && (await this.ledger.hasWriteAfter(entryOf(call, call.writes), calledAt));
+    const superseded = overtaken ? ({ at: calledAt, code: "superseded", maybeSaved: repeated } as const) : undefined;
+    const bar = failure && failure.at >= calledAt ? failure : superseded;
     const subject = JSON.stringify(subjectOf(call));
     // One that is in the outbox has its place there.
     return bar && !this.client.outbox.some((post) => JSON.stringify(subjectOf(post)) === subject) ? bar : undefined;
