@@ -37,6 +37,8 @@ yet, and those marked **replaced** describe code that another design has replace
 | [Cheap markers](cheap-markers.md) | Occasional writes share their work and give way to posts; why a frozen zone collapsed |
 | [Prints of replaced values](state-prints.md) | A repeat is told from another value by a hash that dies with the entry |
 | [State on the released store](state-on-main.md) | Replaced values get no tombstone, and a clearing gets one for good |
+| [Missing values](missing-values.md) | When a copy may erase a value, and how a bridge gets a lost one back |
+| [Failed reads](failed-reads.md) | An error of a disk is never taken for "nothing there" |
 | [Purge](purge.md) | Getting deleted text off the disks |
 | [Purge order](purge-order.md) | Deleted posts and cleared values go before replaced markers |
 | [Wrong clocks](wrong-clocks.md), [drift](clock-drift.md) | Group time when all the clocks are wrong; when only two are left |
@@ -47,6 +49,7 @@ yet, and those marked **replaced** describe code that another design has replace
 | --- | --- |
 | [One queue](one-queue.md) | The present design for sends |
 | [A gate for floods](send-gate.md), [kept payloads](kept-payloads.md) | Refusing over all shards together; an upload that outlasts its attempt |
+| [Reads of state under load](state-reads-under-load.md) | Sharing the work, the memory and the turns |
 | [One deadline](one-deadline.md) | Fixed limits on silence, and one budget for all holds |
 | [Turning rules off](rule-ablation.md) | What made `freeze` slower, and which tests guard 23 older rules |
 | [Seats judge seats](seats-judge-seats.md) | Work leaves a bridge that is far slower than its fellows |
@@ -99,6 +102,7 @@ yet, and those marked **replaced** describe code that another design has replace
 | entry | decision |
 | --- | --- |
 | [Lapsed grants](lapsed-grants.md) | When a denial is final |
+| [Denials](denials.md) | A denial says why, and each client judges it by one rule |
 | [Delegation](delegation.md) | Acting for a user, and shutting one out |
 | [Revocations](revocations.md) | How a ban spreads |
 | [The map's facts](map-facts.md), [map forks](map-forks.md) | Changes that merge, and the design that they replace |
@@ -114,6 +118,8 @@ yet, and those marked **replaced** describe code that another design has replace
 | [What a phone costs a bridge](phone-costs.md), [quiet phones](quiet-phones.md) | The WebSocket path; letting a radio sleep |
 | [Watching](watching.md), [compressed pages](compressed-pages.md), [pages in slices](sliced-pages.md) | Unread counts without messages; smaller catch-ups, which live messages can pass |
 | [Tabs](tabs.md), [where clients run](where-clients-run.md) | One client for all of a user's tabs; frameworks and engines |
+| [Paused tabs](paused-tabs.md) | Terms for hosts, and a ledger for late calls |
+| [The order of writes](order-of-writes.md) | The home decides whether a repeat has been overtaken |
 | [Go's outbox](go-outbox.md), [lanes for deletions](deletion-lanes.md) | Unsent posts on disk; what waits for what (**not in**) |
 | [Signals](signals.md) | Typing and presence, unsaved |
 | [The subscription core](subscription-core.md) | The product and the simulator run one subscription |
@@ -123,7 +129,7 @@ yet, and those marked **replaced** describe code that another design has replace
 | [The peer's process](peer-process.md) | Its size and threads |
 | [History's output](history-output.md), [event ids](event-ids.md) | History through HTTP and commands; a stream's cursor |
 | [The tail](tail.md), [asking ahead](tail-ahead.md) | It merges channels, and stores no index; its speed (**not in**) |
-| [The package mobile](mobile.md) | One Go peer for both phones, which is closed to rest and opened to return |
+| [The package mobile](mobile.md) | One Go peer for both phones, which rests and wakes |
 | [Presence](presence.md) | Ask every server, and hail a silent phone only then |
 | [State in tails and exports](state-in-tails.md) | A tail reads the state logs, and an export the index; one message by its seq |
 

@@ -17,6 +17,7 @@ One report has no entry. Among 192 bridges on one machine, [one peer of 1,536 ne
 | [aged-many-shards-start-slowly](aged-many-shards-start-slowly.md) | 128 shards on three bridges make 79,000 files a month, and a replaced bridge then starts and stops slowly |
 | [bans-replace-waits-beside-old-holders](bans-replace-waits-beside-old-holders.md) | `network replace` waits without a reason while a holder runs 0.8.1 |
 | [both-paths-broken](both-paths-broken.md) | A far peer whose paths to both its bridges break is late |
+| [clients-rollback-to-0.8.4-damages-storage](clients-rollback-to-0.8.4-damages-storage.md) | The 0.8.4 client takes a storage with an unsent write to state for damaged |
 | [clock-step-beside-frozen-bridge-stalls](clock-step-beside-frozen-bridge-stalls.md) | A forward step of one clock stalls a shard whose other bridge has just frozen |
 | [compressed-page-restarts-at-each-deletion](compressed-page-restarts-at-each-deletion.md) | On a slow link, each deletion starts a compressed page again |
 | [crowd-blinks](crowd-blinks.md) | When most peers return after a moment away, their first posts are late |
@@ -24,8 +25,7 @@ One report has no entry. Among 192 bridges on one machine, [one peer of 1,536 ne
 | [emptied-holder-waits-for-two-witnesses](emptied-holder-waits-for-two-witnesses.md) | A holder that has lost all its files waits for two bridges that know of the healing |
 | [far-faults-miss-by-a-little](far-faults-miss-by-a-little.md) | Over 300 ms round trips, one fault can make a delivery a little late |
 | [late-after-a-force-on-busy-cores](late-after-a-force-on-busy-cores.md) | On a swamped machine, readers are late after a force, and so are TypeScript clients that store in files |
-| [proxy-hides-dead-bridge](proxy-hides-dead-bridge.md) | Behind a TCP proxy, a dead bridge's seat is vacated only after 30 s |
-| [seats-death-during-a-move-stalls-shard](seats-death-during-a-move-stalls-shard.md) | One death stalls a shard while another seat changes hands |
+| [move-held-key-misses-rewritten-id](move-held-key-misses-rewritten-id.md) | After a move, the repeat of a write that a force had stranded overwrites the newer value if it names the new ID |
 | [split-stalls-watches](split-stalls-watches.md) | In a split, a watch of homes on both sides stalls for one side |
 | [split-unfollowed-home-unreached](split-unfollowed-home-unreached.md) | In a split, a peer cannot reach a home that it does not follow |
 | [write-waits-when-near-peers-vanish](write-waits-when-near-peers-vanish.md) | A write waits 1.5 s when all of a bridge's near peers vanish |
@@ -47,19 +47,27 @@ One report has no entry. Among 192 bridges on one machine, [one peer of 1,536 ne
 | [apps-tail-of-many-shards-late](apps-tail-of-many-shards-late.md) | A live tail of many shards is late over long round trips |
 | [channels-compare-bursts-memory](channels-compare-bursts-memory.md) | With many channels, one restart takes all three bridges over their memory at once |
 | [choked-bridges-recover-more-slowly](choked-bridges-recover-more-slowly.md) | Full bridges recover from a choke or a freeze more slowly than in 0.9.0 |
+| [clients-restart-loses-lasting-signals](clients-restart-loses-lasting-signals.md) | After a bridge had restarted, its new listeners missed every signal that still lasted |
 | [delivery-catch-up-delays-live](delivery-catch-up-delays-live.md) | On a slow link a catch-up makes other channels' live messages 12 s late |
 | [dials-jam-shared-link](dials-jam-shared-link.md) | Clients that share a narrow link keep it full with their own dials |
+| [erasure-misses-higher-epoch](erasure-misses-higher-epoch.md) | An erasure on the old side of a force missed that user's earlier posts on the forced side |
 | [flaky-on-a-starved-machine](flaky-on-a-starved-machine.md) | Four tests failed once each on a starved machine |
 | [flaky-typescript-reads](flaky-typescript-reads.md) | The TypeScript test of reads through one fault failed beside other tests |
 | [force-backdates-a-deletion](force-backdates-a-deletion.md) | After a force, a deletion could appear before a `complete_until`, and a reader by time missed it |
+| [frozen-gateway-holds-first-start](frozen-gateway-holds-first-start.md) | With one of three gateways frozen, a new Go peer needed 15 to 60 s to connect |
 | [frozen-subscribers-fill-kernel-buffers](frozen-subscribers-fill-kernel-buffers.md) | The kernel's buffers for frozen subscribers lie outside a bridge's `--memory` |
+| [given-up-post-drops-its-retry](given-up-post-drops-its-retry.md) | Once a stranded post was given up, its acknowledged retry was dropped uncounted by a later force |
 | [lead-alerts-miss-restarts](lead-alerts-miss-restarts.md) | Two alerts never fired for a process that restarts |
 | [phones-busy-channel-hides-deaf-bridge](phones-busy-channel-hides-deaf-bridge.md) | Live messages of over 8 KiB hid a deaf bridge |
+| [restore-serves-deleted-recovered-post](restore-serves-deleted-recovered-post.md) | A restore under a longer retention served a deleted post for good, if that post had been recovered |
+| [seats-death-during-a-move-stalls-shard](seats-death-during-a-move-stalls-shard.md) | One death stalls a shard while another seat changes hands |
 | [slow-readers-pass-memory](slow-readers-pass-memory.md) | Slow readers still take a small bridge past its `--memory` |
 | [state-purge-rewrites-old-writes](state-purge-rewrites-old-writes.md) | Replacing a few old values rewrites all the writes of their hours |
 | [store-full-disk-behind-log-stops-reads](store-full-disk-behind-log-stops-reads.md) | Beside a full disk that was behind the log, the loss of a second bridge stopped reads |
 | [stress-many-shards-overload-unknown](stress-many-shards-overload-unknown.md) | With 128 shards on three bridges, an overload ends many sends unknown |
 | [surges-flooders-doubts-are-late](surges-flooders-doubts-are-late.md) | A flooder's sends that a fault puts in doubt are late, or end unknown |
+| [tab-repeat-supersedes-newer-write](tab-repeat-supersedes-newer-write.md) | A busy tab's write was dropped because another tab had repeated an old write, or cancelled one |
+| [twice-recovered-id-cannot-delete](twice-recovered-id-cannot-delete.md) | An acknowledged ID no longer deleted a post that was recovered twice from copies of its first form |
 
 ## Limits
 
@@ -182,17 +190,23 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [browser-may-evict-unsent-posts](browser-may-evict-unsent-posts.md) | A browser could evict unsent posts |
 | [browser-tests-time-out-in-ci](browser-tests-time-out-in-ci.md) | Two browser tests each ran out of their 60 s once in CI |
 | [cached-grant-keeps-client-out](cached-grant-keeps-client-out.md) | A backend that caches grants kept a TypeScript client out for up to 18 s |
+| [cancelled-text-stays-in-tmpdir](cancelled-text-stays-in-tmpdir.md) | A crash could leave a Go outbox post's text in `TMPDIR` |
 | [ci-example-misses-interrupt](ci-example-misses-interrupt.md) | The manual's first TypeScript example could die of an interrupt |
 | [ci-post-crosses-goodbye](ci-post-crosses-goodbye.md) | A post that crossed a bridge's goodbye ended unknown, not denied |
+| [clearings-pile-up](clearings-pile-up.md) | Every clear of an entry leaves a row for good |
 | [client-repeats-post-it-deleted-second](client-repeats-post-it-deleted-second.md) | The TypeScript client repeated a post that it had deleted after another device |
 | [clients-behind-misses-refusal-across-channels](clients-behind-misses-refusal-across-channels.md) | `Behind` missed a refusal in a pipeline that posts to two channels |
 | [clients-browser-cancelled-post-published](clients-browser-cancelled-post-published.md) | A browser that lost a cancel's write published the cancelled post, and reported nothing |
 | [clients-cancel-after-restart-no-wait](clients-cancel-after-restart-no-wait.md) | A TypeScript post that was cancelled after a restart could be saved behind later ones |
 | [clients-channel-ban-makes-drop-cost-posts](clients-channel-ban-makes-drop-cost-posts.md) | After a revocation in another channel, a dropped issuer cost a client its stored posts |
 | [clients-cleared-site-data-strands-later-posts](clients-cleared-site-data-strands-later-posts.md) | After a site's data was cleared under an open tab, later posts were stored and never sent |
+| [clients-clock-leap-reorders-signals](clients-clock-leap-reorders-signals.md) | After a device's clock had leapt ahead, listeners could hear its old signal after a newer one |
 | [clients-denied-delete-holds-channel](clients-denied-delete-holds-channel.md) | While the backend was down, a denied deletion held up a TypeScript client's posts |
 | [clients-denied-event-zero-cursor](clients-denied-event-zero-cursor.md) | `EventDenied` gave the channel's start as the cursor to store, so a reader got everything again |
+| [clients-early-write-blocks-posts](clients-early-write-blocks-posts.md) | During an upgrade, one write to state held up all of a client's posts to that shard |
 | [clients-export-blames-resumed-shard](clients-export-blames-resumed-shard.md) | An export into a pager failed, and blamed a shard that had long been back |
+| [clients-go-outbox-sleeps-through-lifted-slow-mode](clients-go-outbox-sleeps-through-lifted-slow-mode.md) | After slow mode was lifted, the Go outbox sat out the old interval |
+| [clients-go-watch-starves-online-counts](clients-go-watch-starves-online-counts.md) | A Go watch that was read slowly withheld its online counts |
 | [clients-grant-before-first-frame-denies](clients-grant-before-first-frame-denies.md) | A Go peer that woke at its grant's end denied tails, reads and posts, with a good grant in hand |
 | [clients-history-command-gives-up-on-busy-link](clients-history-command-gives-up-on-busy-link.md) | `shardline history` called a healthy peer silent when downloads shared its link |
 | [clients-key-reused-yet-saved](clients-key-reused-yet-saved.md) | A post that failed with `key_reused` was saved afterwards, behind later posts |
@@ -216,6 +230,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [clients-user-change-saves-post-twice](clients-user-change-saves-post-twice.md) | After a renewal named another user, a failover saved one post under both names |
 | [clients-watched-head-cursor-lacks-ends](clients-watched-head-cursor-lacks-ends.md) | A watched head's cursor lacked its shard's ends |
 | [clients-woken-peer-cannot-repeat-deleted-post](clients-woken-peer-cannot-repeat-deleted-post.md) | A Go peer that posted as it woke from a pause could not repeat that post once it was deleted |
+| [clock-step-forgets-write-keys](clock-step-forgets-write-keys.md) | Under a short retention, clocks that stepped 30 days ahead let a repeated write overwrite a newer value |
 | [clocks-N1-force-drops-post-behind-expired](clocks-N1-force-drops-post-behind-expired.md) | A force from a damaged-N folder dropped a sound post behind an expired one |
 | [clocks-cut-manifest-missed-tables-deleted](clocks-cut-manifest-missed-tables-deleted.md) | About one start in ten missed a cut manifest, and deleted the sound tables |
 | [clocks-device-step-hides-stalled-posts](clocks-device-step-hides-stalled-posts.md) | A step of a device's clock made a TypeScript subscription to a stalled channel miss posts |
@@ -238,6 +253,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [clocks-stamps-ahead-hide-pause](clocks-stamps-ahead-hide-pause.md) | After clocks that were ahead had been corrected, a resumed bridge again served expired grants |
 | [clocks-woken-peer-counts-its-sleep-twice](clocks-woken-peer-counts-its-sleep-twice.md) | A peer that had slept dated its attempts ahead by the length of the sleep |
 | [closed-peer-tail-waits](closed-peer-tail-waits.md) | `Tail` on a closed peer that never had a map waited 12 s |
+| [closed-subscription-blocks-other-tabs](closed-subscription-blocks-other-tabs.md) | A tab's subscription got nothing while another tab's closed one was still in its handler |
 | [comparison-waits-for-cutoff](comparison-waits-for-cutoff.md) | Under retention, a wrong seat was never found out |
 | [connectors-export-never-ends](connectors-export-never-ends.md) | `export` never ended if its output was slower than the network's posts |
 | [connectors-failed-deletes-use-up-limit](connectors-failed-deletes-use-up-limit.md) | Deletions that failed were sent again and again, and used up the user's limit |
@@ -250,6 +266,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [copies-larger-network-skips-added-bridge](copies-larger-network-skips-added-bridge.md) | A network of over three bridges does not wait for one that was added since its snapshots |
 | [copies-restart-forgets-proven-rollback](copies-restart-forgets-proven-rollback.md) | A restart made the network forget a rollback that an added bridge had shown |
 | [copies-returning-mark-proves-nothing](copies-returning-mark-proves-nothing.md) | A bridge that missed a cold start came back, and its mark proved nothing |
+| [copy-under-retention-erases-state](copy-under-retention-erases-state.md) | Under retention, a slow copy of a shard erased every value of state older than the retention |
 | [core-leader-clock-under-a-second](core-leader-clock-under-a-second.md) | A leader's clock that was wrong by under a second disturbed queries by time |
 | [core-posts-after-sleep-expire-early](core-posts-after-sleep-expire-early.md) | Posts that were saved just after the hosts woke were deleted after half the retention |
 | [core-restart-with-skew-stays-behind](core-restart-with-skew-stays-behind.md) | After an outage, clocks that were 1.2 s apart left a shard behind by the whole outage |
@@ -261,6 +278,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [damaged-folder-deleted-uncompared](damaged-folder-deleted-uncompared.md) | A `damaged-N` folder was deleted although it had the only copy of a message |
 | [damaged-issuer-stops-bridge](damaged-issuer-stops-bridge.md) | A damaged issuer in the certificate chain ended the bridge at its next start |
 | [damaged-map-file-stops-bridge](damaged-map-file-stops-bridge.md) | A bridge with a damaged network.map would not start, though it had sound copies |
+| [dated-backup-cannot-undo-erasure](dated-backup-cannot-undo-erasure.md) | The manual said that a dated backup undoes a wrong erasure |
 | [dead-bridge-revives-abandoned-folder](dead-bridge-revives-abandoned-folder.md) | A dead bridge in the map let an abandoned folder be handed in |
 | [dead-bridge-stays-a-keeper](dead-bridge-stays-a-keeper.md) | A dead bridge stayed a keeper of a shard's deletions |
 | [delivery-asof-silent-gap](delivery-asof-silent-gap.md) | `Now().AsOf(t)` passed over expired messages with no event |
@@ -270,11 +288,20 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [delivery-reads-fail-behind-pages](delivery-reads-fail-behind-pages.md) | Coming back online over a slow link, most screenfuls fail |
 | [delivery-slow-link-catch-up-never-ends](delivery-slow-link-catch-up-never-ends.md) | On a slow link a Go peer's catch-up never yields a message |
 | [delivery-wide-send-kills-own-link](delivery-wide-send-kills-own-link.md) | Large posts to many shards make a peer close its own link over and over |
+| [denials-ended-revocations-still-deny](denials-ended-revocations-still-deny.md) | A revocation went on denying for up to 256 s after its end, and again after each restart |
+| [denials-found-by-the-table](denials-found-by-the-table.md) | Three more wrong outcomes of denials |
+| [denials-go-moderator-denied-after-regrant](denials-go-moderator-denied-after-regrant.md) | A moderator who may not post got a final denial while her grant was being replaced |
+| [denials-go-never-asks-for-wider-grant](denials-go-never-asks-for-wider-grant.md) | Go, HTTP and mobile clients stayed denied after the backend had widened their rights |
+| [denials-go-outbox-fails-at-dropped-issuer](denials-go-outbox-fails-at-dropped-issuer.md) | The Go outbox failed every post while the backend signed with a dropped key |
+| [denials-typescript-agent-drops-posts-at-lapse](denials-typescript-agent-drops-posts-at-lapse.md) | A TypeScript backend dropped its users' posts when its grant ran out |
+| [denials-typescript-banned-follower-never-ends](denials-typescript-banned-follower-never-ends.md) | A banned user's TypeScript follower of state never ended |
+| [denials-woken-peer-loses-signals](denials-woken-peer-loses-signals.md) | A peer that slept past its grant's end lost its signals, watches and followers |
 | [devices-catch-up-empties-stored](devices-catch-up-empties-stored.md) | The first page of a long catch-up deleted a channel's stored messages |
 | [devices-history-after-message-false-reset](devices-history-after-message-false-reset.md) | A history after another channel's message reported a false reset |
 | [devices-repeated-post-cancelled-yet-saved](devices-repeated-post-cancelled-yet-saved.md) | After a `maybe-saved`, cancelling the post's repeat answered "cancelled" |
 | [devices-tail-gets-erased-text](devices-tail-gets-erased-text.md) | After a successful `erase`, a resumed tail got the user's text |
 | [disk-failure-in-backup-panics](disk-failure-in-backup-panics.md) | A disk that failed during a backup ended the bridge with a panic |
+| [disk-runbook-deletes-stranded-posts](disk-runbook-deletes-stranded-posts.md) | The runbook for a bad disk deleted a bridge's stranded posts, and the check passed |
 | [disks-N11-invalid-deletion-removes-retry](disks-N11-invalid-deletion-removes-retry.md) | A deletion that was answered as invalid later removed a saved message |
 | [disks-N15-upgrade-counts-differ](disks-N15-upgrade-counts-differ.md) | Damage on one bridge at the upgrade gave it wrong counts of posts for good |
 | [disks-damaged-folder-blocks-own-refill](disks-damaged-folder-blocks-own-refill.md) | A bridge whose messages took half of its disk never refilled after damage |
@@ -294,9 +321,20 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [dropped-issuer-revokes-through-healed-holders](dropped-issuer-revokes-through-healed-holders.md) | A dropped issuer could revoke a user through holders that healing had replaced |
 | [dropped-issuer-revokes-through-stale-bridge](dropped-issuer-revokes-through-stale-bridge.md) | A dropped issuer can revoke a user through a bridge that has missed the new map |
 | [empty-disk-ends-doubt](empty-disk-ends-doubt.md) | A seat that came back empty ended the doubt that it had caused |
+| [erase-beside-trim-keeps-counting](erase-beside-trim-keeps-counting.md) | A trim beside `shardline erase` left the erased user's entries counted |
+| [erase-claims-what-came-meanwhile](erase-claims-what-came-meanwhile.md) | A force deleted posts that had been saved while `shardline erase` ran, and that it had left |
+| [erase-ends-values-that-it-has-not-logged](erase-ends-values-that-it-has-not-logged.md) | A seat that lagged during `shardline erase` erased values whose deletions were never logged |
 | [erase-takes-invalid-for-expiry](erase-takes-invalid-for-expiry.md) | `erase` took any invalid deletion for a message that had expired |
+| [example-block-stops-backup](example-block-stops-backup.md) | With the manual's recipe, any user could stop the following backup by blocking it |
+| [example-expired-posts-stay-unread](example-expired-posts-stay-unread.md) | In the example app, posts that had expired unread kept their badge |
+| [example-pin-shows-old-text](example-pin-shows-old-text.md) | The example app showed an older pin without its edit |
+| [example-reset-undoes-edits](example-reset-undoes-edits.md) | In the example app, one account's erasure brought back text that others had edited away |
+| [example-retention-hides-direct-messages](example-retention-hides-direct-messages.md) | Under a retention, the manual's recipe lost conversations that still had messages |
 | [fact-passed-off-as-old-map](fact-passed-off-as-old-map.md) | A signed fact can be passed off as a map of an earlier format |
+| [failed-listing-deletes-unsifted-folder](failed-listing-deletes-unsifted-folder.md) | A failed listing made a bridge take a `damaged-N` folder for empty, and delete it |
+| [failed-stat-deletes-unsifted-folder](failed-stat-deletes-unsifted-folder.md) | A failed `stat` made a bridge delete a `damaged-N` folder |
 | [false-queue-refuses-others](false-queue-refuses-others.md) | One user, or a home's clock, could make a queue seem to stand |
+| [fenced-host-goes-on-serving](fenced-host-goes-on-serving.md) | A host whose storage was fenced off ended subscriptions with `locked`, or blocked all posts |
 | [final-drain-heir-hands-to-narrow](final-drain-heir-hands-to-narrow.md) | After a drain, the sound heir can hand the shard to a narrow first seat |
 | [final-reseated-copy-drops-deletions](final-reseated-copy-drops-deletions.md) | A second force that seated the first one's unseated bridges again discarded their deletions |
 | [final-star-matches-nothing](final-star-matches-nothing.md) | `network limit 'club/*'` and `grant --member 'dm/*'` succeeded, and matched nothing |
@@ -313,6 +351,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [flaky-set-ups](flaky-set-ups.md) | Tests failed now and then because of their set-up |
 | [folder-keeps-only-deletion](folder-keeps-only-deletion.md) | A deletion that existed only in a `damaged-N` folder could be lost |
 | [follow-runs-on-with-damaged-spare](follow-runs-on-with-damaged-spare.md) | A following backup ran on with a damaged spare |
+| [following-backup-stops-after-recovery](following-backup-stops-after-recovery.md) | A following backup stopped for good after a force, if anyone had taken a reaction back |
 | [force-back-after-split-undoes-deletion](force-back-after-split-undoes-deletion.md) | A force back to the other side of a split undid a deletion that a seat had |
 | [force-bad-log-block-crash-loop](force-bad-log-block-crash-loop.md) | One bad block in the log's table made a bridge exit at every start |
 | [force-drops-post-under-later-grant](force-drops-post-under-later-grant.md) | An acknowledged post under a later grant was not saved again after a force |
@@ -337,6 +376,9 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [gate-cut-off-gateway-keeps-phones](gate-cut-off-gateway-keeps-phones.md) | A gateway that has lost the bridges keeps its phones, unless a partner is better off |
 | [gate-presence-forgets-cut-gateway](gate-presence-forgets-cut-gateway.md) | Presence called a connected user offline, once their gateway had been cut off from shard 0 for 30 s |
 | [gate-revoke-ignores-gateways](gate-revoke-ignores-gateways.md) | A backend that reached only gateways could not revoke |
+| [gateway-holds-watch-in-stall](gateway-holds-watch-in-stall.md) | Through a gateway, a watch that began during a stall got neither a head nor `stalled` |
+| [gateways-cycle-devices-over-limit](gateways-cycle-devices-over-limit.md) | Gateways let a user's returning devices in to twice the limit, and then threw live ones off, again and again |
+| [gateways-shed-user-within-limit](gateways-shed-user-within-limit.md) | When a phone changed its address, gateways sent its user's live devices away for 5 to 25 s |
 | [gathering-holds-a-probe](gathering-holds-a-probe.md) | A busy leader kept a returning follower waiting |
 | [go-outbox-posts-as-the-next-user](go-outbox-posts-as-the-next-user.md) | A Go outbox saved one user's post as another's |
 | [go-peer-slow-after-no-route](go-peer-slow-after-no-route.md) | A Go peer was slow to return after its dials had failed at once |
@@ -356,12 +398,19 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [higher-version-taken-for-newer-map](higher-version-taken-for-newer-map.md) | A map with a higher version is taken to have every earlier change |
 | [history-denied-late](history-denied-late.md) | A Go peer's history was denied 12 s after its grant had ended |
 | [hosts-file-drops-options](hosts-file-drops-options.md) | `network add` dropped a known bridge's URL and zone |
+| [idle-connections-shut-out-cookies](idle-connections-shut-out-cookies.md) | Plain GETs at the web port shut out browsers with large cookies |
 | [import-and-force](import-and-force.md) | A force in the middle of an import closed the network for good, or brought deleted text back |
 | [import-forgets-keys-of-replaced-writes](import-forgets-keys-of-replaced-writes.md) | After a move to a new network, the repeat of a replaced write overwrites the later value |
+| [import-keeps-old-epoch-of-value](import-keeps-old-epoch-of-value.md) | After an import, a cleared value returned at a restore, or stayed stranded for good |
 | [import-old-ids-repeat-or-skip](import-old-ids-repeat-or-skip.md) | After an import, an ID or a place from the old network repeated or skipped messages |
 | [import-takes-repeated-names](import-takes-repeated-names.md) | An import took two messages with one ID or one send key |
 | [inflating-frames-burst-memory](inflating-frames-burst-memory.md) | One user's malformed frames take a bridge far past its `--memory` |
+| [input-held-follow-keeps-frame](input-held-follow-keeps-frame.md) | Padded requests for changes of state held 512 MB for each link |
+| [input-listenings-outside-the-budget](input-listenings-outside-the-budget.md) | A seat's boards of signals were in no budget |
+| [input-one-reader-starves-state](input-one-reader-starves-state.md) | One user's reads of state made other users' reads fail |
+| [input-prefixes-multiply-memory](input-prefixes-multiply-memory.md) | One peer's followers made a bridge keep 120 copies of each write |
 | [invalid-deletion-takes-effect](invalid-deletion-takes-effect.md) | A deletion that had ended as invalid could still remove a retry of its message |
+| [invalid-writes-go-first](invalid-writes-go-first.md) | One user's invalid writes get most of the shard's other posts refused |
 | [issuers-lead-lost-at-turn-of-period](issuers-lead-lost-at-turn-of-period.md) | An issuer's lead was not stored if it was seen just before a five-minute period ended |
 | [jammed-trunks-delay-peers](jammed-trunks-delay-peers.md) | Deliveries are late when a queue grows on the way from the other bridges to one |
 | [joins-over-budget-block-link](joins-over-budget-block-link.md) | A join that waits for its user's budget holds up the sends on its link |
@@ -417,11 +466,19 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [ledger-second-lapse-denies-renewed-peer](ledger-second-lapse-denies-renewed-peer.md) | A Go peer whose grant lapsed twice within 30 s lost its subscriptions |
 | [ledger-second-restore-no-reset](ledger-second-restore-no-reset.md) | After a second restore from a later backup, a reader kept lost messages and never got saved ones |
 | [lifted-slow-mode-still-waits](lifted-slow-mode-still-waits.md) | After slow mode was lifted, some TypeScript posts sat out their whole wait |
+| [limits-followers-collapse-after-a-kill](limits-followers-collapse-after-a-kill.md) | After one restart, the followers of a busy channel never caught up |
+| [limits-followers-fall-behind-large-values](limits-followers-fall-behind-large-values.md) | Far from a channel's home, followers of large values fell behind without bound |
+| [limits-refilled-seat-holds-state-reads](limits-refilled-seat-holds-state-reads.md) | A refilled seat held reads of a large channel's state until they failed |
+| [limits-state-reads-pass-memory](limits-state-reads-pass-memory.md) | Prompt readers of state took a bridge to twice its memory |
 | [links-narrow-leader-keeps-shard](links-narrow-leader-keeps-shard.md) | A leader behind an overloaded link kept its shards, and their posts failed beside two sound bridges |
 | [links-picture-blocks-users-other-devices](links-picture-blocks-users-other-devices.md) | A slow picture held up the first text of its user's next device for 7 to 12 s |
 | [links-ready-but-join-waits](links-ready-but-join-waits.md) | A stream was `ready` at once, and got nothing for 18 s while its join waited |
 | [links-websockets-leak](links-websockets-leak.md) | Each WebSocket that ended without a close frame leaked, and unread pongs had no bound |
+| [load-followers-reset-beside-old-seats](load-followers-reset-beside-old-seats.md) | During an upgrade from 0.9.0, followers of state were reset without a fault |
+| [load-pictures-authors-hold-state-turn](load-pictures-authors-hold-state-turn.md) | Catching up on reactions to pictures held the turn for reads of state |
+| [load-refused-listener-stays-deaf](load-refused-listener-stays-deaf.md) | A listener that a full seat had refused stayed deaf |
 | [logged-post-not-handed-in](logged-post-not-handed-in.md) | A returning holder kept back a lost post that it had only logged |
+| [long-absence-keeps-cleared-value](long-absence-keeps-cleared-value.md) | A bridge that returned after 35 days kept cleared values on its disk for over 10 minutes |
 | [lost-records-never-handed-in](lost-records-never-handed-in.md) | Returning holders did not hand in the posts that a force had given up for damage |
 | [manual-grant-on-full-disk-succeeds](manual-grant-on-full-disk-succeeds.md) | Commands exited 0 when their output could not be written |
 | [manual-low-disks-refuse-erase](manual-low-disks-refuse-erase.md) | Once a flood had made the disks low, nothing could be deleted |
@@ -434,14 +491,19 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [maps-midrefill-force-drops-deletion](maps-midrefill-force-drops-deletion.md) | After a force from a seat in mid-refill, a deletion could never be delivered |
 | [maps-reused-epoch-skips-erasure](maps-reused-epoch-skips-erasure.md) | A force that was given up took its erasures with it |
 | [maps-thawed-leader-outlives-erasure](maps-thawed-leader-outlives-erasure.md) | A force from a thawed leader saved posts that a user made after being revoked and erased |
+| [mark-all-read-stalls-shard](mark-all-read-stalls-shard.md) | "Mark all as read" holds up a shard's posts for seconds |
 | [marks-late-added-bridge-stops-nothing](marks-late-added-bridge-stops-nothing.md) | An added bridge that answered late did not stop a shard that was rolled back |
+| [mended-table-empties-entry](mended-table-empties-entry.md) | A force whose survivor mended a bad block from a later copy left an entry empty |
 | [mending-brings-back-swept-records](mending-brings-back-swept-records.md) | A mending brought expired records back to the disk |
 | [mismatched-certificate-stops-bridge](mismatched-certificate-stops-bridge.md) | A certificate that did not match its key ended the bridge at its next start |
+| [mobile-forgets-with-each-peer](mobile-forgets-with-each-peer.md) | The mobile client forgot what its last peer knew |
+| [mobile-subscription-starts-late](mobile-subscription-starts-late.md) | A mobile subscription missed posts until the phone connected, and was silent in a stall |
 | [move-and-rollback-lose-message](move-and-rollback-lose-message.md) | A move and one host that went back lost an acknowledged message |
 | [moved-watcher-gets-deleted-preview](moved-watcher-gets-deleted-preview.md) | A watcher that changed its bridge could be shown a text that had long been deleted |
 | [mtu-hole-stalls-clients](mtu-hole-stalls-clients.md) | A path that silently drops full-size packets stopped all deliveries |
 | [narrow-link-vacates-waiting-seat](narrow-link-vacates-waiting-seat.md) | A seat that was catching up behind a narrow link was vacated, and sent its entries again |
 | [network-made-again-with-old-key](network-made-again-with-old-key.md) | A network that is made again with its old key takes over the old one's retention |
+| [new-host-forgets-disconnect](new-host-forgets-disconnect.md) | A new tab that took over from a frozen host undid the device's `disconnect()` |
 | [new-subscription-silent-in-lapse](new-subscription-silent-in-lapse.md) | A TypeScript subscription that begins while its backend is down is not told so |
 | [notes-read-only-are-not-read](notes-read-only-are-not-read.md) | Notes that had become read-only were not read |
 | [notifier-ignores-reset-and-expired](notifier-ignores-reset-and-expired.md) | The notifier example ignored `reset` and `expired` |
@@ -539,14 +601,21 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [phones-stale-denial-ends-subscription](phones-stale-denial-ends-subscription.md) | An old join's denial ended a new subscription that a fresh grant allowed |
 | [phones-standby-without-pass](phones-standby-without-pass.md) | A TypeScript client whose first welcome was slow lost its place in a full shard at its first failover |
 | [phones-watch-silent-on-deaf-bridge](phones-watch-silent-on-deaf-bridge.md) | A channel that was added on a deaf bridge got no event for 35 s |
+| [post-repeated-after-its-expiry](post-repeated-after-its-expiry.md) | An outbox published a post again after it had expired |
 | [postponed-post-has-no-alias](postponed-post-has-no-alias.md) | A post that a force had saved at the present time could not be deleted by the ID of its ack |
 | [prefix-expiry-goes-untold](prefix-expiry-goes-untold.md) | An export ended whole, and a tail was not told, after a prefix's retention had overtaken it |
+| [prefix-force-invents-deletions](prefix-force-invents-deletions.md) | Under a prefix's retention, a force from a `damaged-N` folder saved deletions of posts that had only expired |
+| [prefix-tombstone-drops-later-post](prefix-tombstone-drops-later-post.md) | Under a prefix's retention, a force dropped an acknowledged post if an expired, deleted one had its key and text |
+| [proxy-hides-dead-bridge](proxy-hides-dead-bridge.md) | Behind a TCP proxy, a dead bridge's seat is vacated only after 30 s |
 | [purge-costs-other-messages](purge-costs-other-messages.md) | Purging a `damaged-N` folder cost messages that nobody had deleted |
 | [purged-salt-lets-failed-send-pass](purged-salt-lets-failed-send-pass.md) | A send that had failed could pass in the replay of a purged folder |
 | [queued-reads-fail-behind-empty-answers](queued-reads-fail-behind-empty-answers.md) | Reads that waited for a place failed while others were being answered |
 | [quick-force-discards-second-history](quick-force-discards-second-history.md) | A force just after a second history returns discards it, and reports no loss |
 | [quiet-bridge-stalls-behind-vanished-callers](quiet-bridge-stalls-behind-vanished-callers.md) | A quiet bridge holds all writes and handshakes behind peers that acknowledge nothing |
 | [raft-overwrites-logged-post](raft-overwrites-logged-post.md) | After a rollback that nobody noticed, Raft overwrote the last copy of a post |
+| [read-error-deletes-orphaned-tables](read-error-deletes-orphaned-tables.md) | Reads that failed at a start made a bridge with a cut manifest delete sound tables |
+| [read-error-makes-force-give-up-sound-posts](read-error-makes-force-give-up-sound-posts.md) | Reads that failed during a force made it give up posts that lay sound on the disk |
+| [read-error-passes-for-sifted](read-error-passes-for-sifted.md) | Reads that failed for a few seconds made a bridge delete the only copy of saved posts |
 | [read-fails-in-two-elections](read-fails-in-two-elections.md) | A read of several shards failed for one that elected twice |
 | [read-waits-for-a-cut-off-bridges-beat](read-waits-for-a-cut-off-bridges-beat.md) | A read took over 2.5 s on a bridge that was cut off from the others |
 | [readers-behind-chain-breaks](readers-behind-chain-breaks.md) | A send that failed by itself broke a `Behind` chain, so the next overtook a refused one |
@@ -589,6 +658,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [record-two-bad-renewals-lose-good-grant](record-two-bad-renewals-lose-good-grant.md) | Two bad renewals with no link cost a Go peer its good grant |
 | [record-unbanned-post-denied-unasked](record-unbanned-post-denied-unasked.md) | A revoked user whom the backend had let back in had a post denied |
 | [recover-erase-misses-recovering-post](recover-erase-misses-recovering-post.md) | `erase` beside `network recover` left some of the posts served |
+| [recovered-write-undoes-later-clearing](recovered-write-undoes-later-clearing.md) | `network recover` brought back a value that a later write had cleared in a lower epoch |
 | [recovery-drops-channels-without-heads](recovery-drops-channels-without-heads.md) | A recovery dropped whole channels that other seats had |
 | [recovery-fork-drops-added-issuer](recovery-fork-drops-added-issuer.md) | A fork of the map locks out the users of an issuer that an older release had added |
 | [recovery-older-map-wrong-port](recovery-older-map-wrong-port.md) | A bridge that is given an older map listens at that map's port |
@@ -600,9 +670,16 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [regress-far-cut-late-with-jitter](regress-far-cut-late-with-jitter.md) | After a route grew longer, cutting one bridge off made deliveries late |
 | [relays-make-a-peer-rest](relays-make-a-peer-rest.md) | Two parents that lie about their clocks can make a peer rest |
 | [relays-miss-a-late-ban](relays-miss-a-late-ban.md) | Relays were not told of a late ban, or forgot a ban before its user's tickets ended |
+| [repeat-about-other-id-overwrites](repeat-about-other-id-overwrites.md) | The repeat of a saved write overwrote a newer value, if it named another ID of its message |
 | [repeat-republishes-deleted-post](repeat-republishes-deleted-post.md) | A sender's repeat can publish a deleted post again |
+| [repeated-clears-stall-shard](repeated-clears-stall-shard.md) | A burst of clears of one entry stalls all three seats |
 | [repeated-force-loses-last-posts](repeated-force-loses-last-posts.md) | A repeated force gave up the last posts of a running shard, and a preview called some lost that were not |
+| [repeats-clients-guess-order-of-writes](repeats-clients-guess-order-of-writes.md) | Repeated writes to state were acknowledged and dropped, or overwrote newer ones |
+| [repeats-go-cancel-denies-saved-post](repeats-go-cancel-denies-saved-post.md) | The Go outbox's `Cancel` said "not saved" for posts that were in the channel |
+| [repeats-invalid-write-lands-later](repeats-invalid-write-lands-later.md) | A write that had failed as invalid was saved later, over a newer value |
 | [repeats-pay-limits-again](repeats-pay-limits-again.md) | After a force, a sender's repeats pay slow mode and its rate a second time |
+| [repeats-restart-loses-order-of-writes](repeats-restart-loses-order-of-writes.md) | After a Go or HTTP peer's restart, the repeat of an unsaved write overwrote a later one |
+| [repeats-same-key-for-many-users](repeats-same-key-for-many-users.md) | A backend that sent one payload under one key for over 700 users got `key_deleted` for its own repeats |
 | [repeats-that-stay-out-hold-up-sends](repeats-that-stay-out-hold-up-sends.md) | Expired and erased posts held up their sender's next one after a force |
 | [replace-waits-for-a-purges-rest](replace-waits-for-a-purges-rest.md) | A purge that had waited for its disk put the next off by up to two minutes |
 | [reports-compressing-proxy-holds-events](reports-compressing-proxy-holds-events.md) | Behind a proxy that compresses, an event stream delivered nothing |
@@ -626,11 +703,13 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [restore-trace-leaves-text-in-former-seat](restore-trace-leaves-text-in-former-seat.md) | A former seat kept deleted text of which it had only the trace |
 | [restore-trace-misses-first-copy-of-retry](restore-trace-misses-first-copy-of-retry.md) | Deleted text is served during a slow search, if a trace of 0.8.2 or 0.8.3 arrives only after the force |
 | [retried-post-left-out-of-repeats](retried-post-left-out-of-repeats.md) | A device does not repeat a post that another device's attempt had saved |
+| [return-gets-deleted-text](return-gets-deleted-text.md) | A TypeScript client that returned could get the text of a post that had been deleted |
 | [return-takes-unchecked-run](return-takes-unchecked-run.md) | A TypeScript client that returned after a rollback kept lost messages, and got no reset |
 | [reused-key-holds-later-posts](reused-key-holds-later-posts.md) | A reused key with a lost attempt held a TypeScript sender's later posts for 15 s |
 | [review-drain-ignores-sigint](review-drain-ignores-sigint.md) | A draining bridge ignored SIGINT, if a script had started it in the background |
 | [review-failed-sync-in-copy-hangs-bridge](review-failed-sync-in-copy-hangs-bridge.md) | A sync that failed during a copy hung the bridge for good |
 | [review-lost-syn-ack-freezes-bridge](review-lost-syn-ack-freezes-bridge.md) | One caller's lost SYN-ACK later stopped all of a bridge's writes |
+| [review-state-answer-outgrows-frame](review-state-answer-outgrows-frame.md) | A burst of state closed a follower's connection, or held up its posts |
 | [review-upgrade-with-spare-exits](review-upgrade-with-spare-exits.md) | A bridge with a spare exited at its first start after the upgrade |
 | [rollback-undone-by-named-bridge](rollback-undone-by-named-bridge.md) | A bridge that an earlier force had named undid a rollback |
 | [seats-force-discards-refill-after-shedding](seats-force-discards-refill-after-shedding.md) | A force deleted what its survivor had refilled, although that was the last copy |
@@ -663,7 +742,9 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [slow-bridge-takes-expired-operator-grant](slow-bridge-takes-expired-operator-grant.md) | A slow bridge without a quorum takes an operator's expired grant |
 | [slow-leader-stays-after-slow-follower](slow-leader-stays-after-slow-follower.md) | A slow leader stays if a follower was slow in the last minute |
 | [slow-link-fails-over](slow-link-fails-over.md) | Behind a burst of live messages, a TypeScript client on a slow link left a sound bridge |
+| [slow-mode-forgets-posters](slow-mode-forgets-posters.md) | Slow mode forgets a user once 65,536 others have posted |
 | [slow-newcomer-replaces-sound-holder](slow-newcomer-replaces-sound-holder.md) | A newcomer that was too slow for the load replaced a sound holder |
+| [slow-tab-stores-deleted-text](slow-tab-stores-deleted-text.md) | A slow tab stored a message's text after another tab had been told of its deletion |
 | [spare-drain-finds-no-heir](spare-drain-finds-no-heir.md) | A drain found no heir beside a sound first seat |
 | [spare-fills-disk-refill-never-ends](spare-fills-disk-refill-never-ends.md) | A spare took the room that the refill needed, so a forced shard stayed stalled |
 | [spare-given-up-before-spare-is-back](spare-given-up-before-spare-is-back.md) | A second force with `--empty` gave up messages that both spares held |
@@ -681,6 +762,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [state-old-values-taken-for-expired](state-old-values-taken-for-expired.md) | Values older than the retention were taken for expired |
 | [state-overwrites-pile-up](state-overwrites-pile-up.md) | Overwritten state took room for good |
 | [state-pages-span-a-rollback](state-pages-span-a-rollback.md) | A read of state could mix pages from before and after a rollback |
+| [state-read-by-first-id](state-read-by-first-id.md) | A read of state about a recovered post's first ID was whole and empty |
 | [state-repeat-overwrites-after-recovery](state-repeat-overwrites-after-recovery.md) | After a complete recovery, the repeat of a saved write overwrote a newer value |
 | [state-restore-revives-cleared-value](state-restore-revives-cleared-value.md) | A restore brought back a value that had been cleared or erased |
 | [state-retry-of-unsaved-write-wins](state-retry-of-unsaved-write-wins.md) | The retry of an unsaved write overwrote a later one |
@@ -700,7 +782,10 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [store-text-stays-after-mend](store-text-stays-after-mend.md) | After a mending, a deleted message's text could stay on the disk for good |
 | [store-two-full-disks-kill-reads](store-two-full-disks-kill-reads.md) | With two full disks a shard hands its lead over, and then answers no read |
 | [store-unmended-table-stops-compactions](store-unmended-table-stops-compactions.md) | A damaged table that waited for its mending stopped every shard's purges on its bridge, and in the end its writes |
+| [stranded-clearing-waits-for-expired-message](stranded-clearing-waits-for-expired-message.md) | A stranded clearing about a post that had expired in every copy failed the check until it was given up |
 | [stranded-posts-return-out-of-order](stranded-posts-return-out-of-order.md) | A post that is saved again after a force can follow its sender's later one |
+| [stranded-write-never-settles](stranded-write-never-settles.md) | A stranded write that both sides of a force had saved failed the check for good, and `recover` listed nothing |
+| [strangers-burst-memory](strangers-burst-memory.md) | Strangers' unfinished headers and certificates take a bridge far past its `--memory` |
 | [stress-cut-crowd-bursts-memory](stress-cut-crowd-bursts-memory.md) | A partition of 900 peers takes all three bridges to four times their `--memory` |
 | [stress-drain-starts-refusals](stress-drain-starts-refusals.md) | Draining one bridge puts an unchanged load over the budget, and sends are refused |
 | [stress-failover-waits-for-join-budget](stress-failover-waits-for-join-budget.md) | A failover is charged to its user's join limit, so a large fleet is 12 s late after one fault |
@@ -724,7 +809,13 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [survivor-export-fails-after-giving-up](survivor-export-fails-after-giving-up.md) | Once a force had given up a bad block, no `export` finished |
 | [survivor-one-bad-seat-stalls-forced-shard](survivor-one-bad-seat-stalls-forced-shard.md) | After a force, one dead or slow bridge stalled the shard beside two sound ones |
 | [suspected-wrong-answers](suspected-wrong-answers.md) | A watch had no reset, and the chat page could count deletions as unread |
+| [tab-cancel-says-cancelled-yet-saved](tab-cancel-says-cancelled-yet-saved.md) | In shared tabs, `cancel` said "cancelled" of a post that was in the channel |
+| [tab-forget-skips-other-tabs-messages](tab-forget-skips-other-tabs-messages.md) | `forget` in one tab made another skip what it had yet to catch up on |
+| [tab-stored-skips-messages](tab-stored-skips-messages.md) | A tab that had found nothing stored later subscribed from now, past messages that no tab had handled |
+| [tab-switch-drops-grant](tab-switch-drops-grant.md) | While the backend was down, looking at another tab disconnected the device |
+| [tab-switch-silences-followers](tab-switch-silences-followers.md) | A change of host silently ended working followers, when tabs had asked for over 200 |
 | [tabs-differ-from-a-plain-client](tabs-differ-from-a-plain-client.md) | Tabs that shared a client kept deleted text, dropped a deletion, and stayed stalled |
+| [tabs-multiply-online-limit](tabs-multiply-online-limit.md) | A fifth tab with the same sidebar of 850 channels lost its whole sidebar |
 | [tag-key-outlives-its-link](tag-key-outlives-its-link.md) | Whoever had once held a device's key could forge messages to that device |
 | [tail-ahead-false-reset](tail-ahead-false-reset.md) | A tail that asked ahead could be sent back to the start |
 | [tail-blanks-live-post](tail-blanks-live-post.md) | Tails and exports gave a live post as deleted |
@@ -776,7 +867,9 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [typescript-wrapped-objects](typescript-wrapped-objects.md) | In a Vue app, `cancel` did nothing, and the cancelled post was published |
 | [unbegun-restore-stops-repeats](unbegun-restore-stops-repeats.md) | A restore that never began stops senders' repeats |
 | [unproved-suspicions](unproved-suspicions.md) | Seven faults that readers of the code suspected |
+| [unreadable-posts-file-hangs-seat](unreadable-posts-file-hangs-seat.md) | One unreadable file of stranded posts stopped a seat for good |
 | [upgrade-beside-damage-miscounts-posts](upgrade-beside-damage-miscounts-posts.md) | A seat that met damage during its upgrade counted deletions as posts |
+| [upgrade-check-never-passes-after-force](upgrade-check-never-passes-after-force.md) | The check between two bridges of an upgrade from 0.8.4 never passed, if the network had ever been forced |
 | [upgrade-two-at-once-beside-empty-stalls](upgrade-two-at-once-beside-empty-stalls.md) | Two bridges that were upgraded from 0.3.0 at once stalled beside an empty one of that release |
 | [verdicts-that-span-a-force](verdicts-that-span-a-force.md) | Two more sends can be reported as failed across a force, and still take effect |
 | [vouching-is-slow-over-long-round-trips](vouching-is-slow-over-long-round-trips.md) | A former holder kept its copies for long over long round trips |
@@ -808,4 +901,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [watches-slow-reader-misses-reset](watches-slow-reader-misses-reset.md) | A slow watcher got no reset for a marker that was lost after its check |
 | [welcome-from-ahead-shuts-out-relays](welcome-from-ahead-shuts-out-relays.md) | A peer that was welcomed while the clocks were ahead took nothing from its relays |
 | [wide-stream-future-after-skips](wide-stream-future-after-skips.md) | A wide HTTP stream that began after a future ID skipped messages when it resumed |
+| [woken-host-deafens-new-host-tab](woken-host-deafens-new-host-tab.md) | When a frozen host woke, the tab that had taken over went deaf |
+| [woken-tab-overwrites-later-write](woken-tab-overwrites-later-write.md) | A tab that woke overwrote a value that the device had saved long after its call |
+| [woken-tab-publishes-cancelled-post](woken-tab-publishes-cancelled-post.md) | A tab that woke published a post that the user had cancelled in another |
 | [ws-path-shortens-answers](ws-path-shortens-answers.md) | Over `ws://`, whoever is on the path can cut messages out of an answer |

@@ -10,6 +10,6 @@
 
 **Cost.** A first dial that needs over 2 s, as on a very slow link, is made once or twice more.
 
-**What is left.** TypeScript dials again only after 4.6 s, since a browser cannot see how far its first dial has come.
+**What is left.** In a rerun of the tester's script, 11 of 12 Go peers connected within 6.1 s, and one needed 29 s. Each new dial can meet the frozen gateway again. TypeScript dials again only after 4.6 s, since a browser cannot see how far its first dial has come.
 
 **Test.** The transcript `gateways-frozen-at-first-start.txt`, in Go and TypeScript.

@@ -8,6 +8,6 @@
 
 **Fix.** Each call has a row of its own. The host takes it out if the write fails for certain, or if its stamp shows that it was saved before the call.
 
-**What is left.** The late write still fails as `superseded` if the other call has no outcome yet, gets it under a later host, repeats a write that was never saved, or repeats one within a second of its saving.
+**What is left.** The late write still fails as `superseded` if the other call has no outcome yet, gets it under a later host, repeats a write that was never saved, or repeats one within a second of its saving. "a woken tab's write outlasts a later one that is cancelled only afterwards" is expected to fail.
 
 **Test.** "a woken tab's write does not yield to a later repeat", and "… cancelled write", in `tab-turns.test.ts`.

@@ -169,6 +169,23 @@ test.each(["repeat", "cancelled write"])("a woken tab's write does not yield to 
   expect((await bob.state(club)).entries.map(({ value }) => fromUtf8(value))).toEqual(["new"]);
 });
 
+test.fails("a woken tab's write outlasts a later one that is cancelled only afterwards", async () => {
+  const [host, guest] = await twoTabs();
+  await goOffline(host);
+  const thaw = host.pause();
+  const [outcome, wake] = [guest.run((client) => client.setState(club, "status", "new")), guest.pause()];
+  browser.depose();
+  const [next, calledAt] = [await browser.open(), Date.now()];
+  await expect.poll(Date.now).toBeGreaterThan(calledAt);
+  const later = await next.run((client) => client.setState(club, "status", "never"));
+  thaw();
+  wake();
+  const write = await outcome;
+  await next.run((client) => client.cancel(later));
+  next.run((client) => client.connect());
+  await write.saved;
+});
+
 test("a new tab that takes over from a frozen host stays offline if the device is", async () => {
   const frozen = await browser.open();
   await goOffline(frozen);
