@@ -78,7 +78,7 @@ func (p *Peer) screenDenialOfSend(now time.Duration, ack *wire.Ack) {
 		need.right = (*access.Grant).MayModerate
 	}
 	if verdict := p.judge(now, addedAt, need, ack.Problem); verdict.final() {
-		ack.Problem.Lack = verdict.lack()
+		ack.Problem.Lack = p.judgeStored(now, addedAt, send, verdict).lack()
 	} else {
 		// With this code only its own channel waits.
 		ack.Problem = wire.Problemf(wire.Code_CODE_OUT_OF_ORDER, "%v, and the grant is being renewed", ack.Problem).WithRetry(renewalWait)

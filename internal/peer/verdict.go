@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/shardline/shardline/internal/peer/renewal"
 	"github.com/shardline/shardline/internal/proto/access"
 	"github.com/shardline/shardline/internal/proto/keyed"
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -27,7 +28,7 @@ const (
 	awaitCall
 	// noGrant ends it for want of a usable grant, so it may succeed later.
 	noGrant
-	// noRight ends it because the backend has said no.
+	// noRight ends it because the backend's latest word is no.
 	noRight
 )
 
@@ -79,9 +80,32 @@ func (p *Peer) judge(now, since time.Duration, need need, denial *wire.Problem) 
 		return awaitCall
 	case p.grantSeemsOver(now):
 		return noGrant
-	case revoked || !promised && !p.grants.renewed.void && p.renewal.GrantedSince(made):
+	case revoked || !promised && !p.grants.renewed.void:
 		return noRight
 	}
+	return noGrant
+}
+
+// judgeStored lets a post fail for good only by a call that began after its first send. An outbox repeats it under its key until then.
+func (p *Peer) judgeStored(now, addedAt time.Duration, send *wire.Content, v verdict) verdict {
+	// Posts that are saved in the end leave their entries behind.
+	const mostRemembered = 10_000
+	if !p.hasOutbox() {
+		return v
+	}
+	if p.grants.firstSent == nil || len(p.grants.firstSent) > mostRemembered {
+		p.grants.firstSent = map[[3]string]renewal.Moment{}
+	}
+	post := [3]string{send.Channel, send.ActsFor(), send.Key}
+	first, known := p.grants.firstSent[post]
+	if !known {
+		first = p.renewal.PastMoment(addedAt)
+	}
+	if granted, ended := p.renewal.CalledSince(first); v == noRight && (granted || ended && p.banned(now)) {
+		delete(p.grants.firstSent, post)
+		return noRight
+	}
+	p.grants.firstSent[post] = first
 	return noGrant
 }
 

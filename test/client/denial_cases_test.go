@@ -239,3 +239,27 @@ func TestWhatLastsOutlivesAllThatASubscriptionDoesAfterASleep(t *testing.T) {
 		})
 	}
 }
+
+func TestAStoredPostFailsOnlyByACallThatBeganAfterIt(t *testing.T) {
+	for _, takes := range []time.Duration{2 * time.Second, 3500 * time.Millisecond, 8 * time.Second} {
+		testnet.OnVirtualTime(t, outboxNetwork, func(t *testing.T, network *testnet.Network) {
+			var joined atomic.Pointer[[]string]
+			joined.Store(&[]string{"lobby"})
+			outbox := must(network.Peer(t, func(o *shardline.Options) {
+				o.Dir, o.NoWait, o.Grant = t.TempDir(), true, func(ctx context.Context, identity string) (string, error) {
+					return slow(takes, network.Grant("ada", access.Scope{Channels: *joined.Load()}, time.Hour))(ctx, identity)
+				}
+			}).OpenOutbox("ada"))(t)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			must(must(outbox.Send("lobby", nil))(t).Wait(ctx))(t)
+			forbidden := must(outbox.Send("vault", nil))(t)
+			time.Sleep(500 * time.Millisecond)
+			joined.Store(&[]string{"lobby", "club"})
+			_, err := must(outbox.Send("club", nil))(t).Wait(ctx)
+			if _, denial := forbidden.Wait(ctx); err != nil || !isDenial(denial) {
+				t.Errorf("with calls of %v, the allowed post got %v, and the forbidden one %v", takes, err, denial)
+			}
+		})
+	}
+}

@@ -182,8 +182,10 @@ func (r *Renewal) GivenUp(now time.Duration) bool {
 	return r.Hopeless(now) && (r.Revoked() || r.grantedAt-r.appealedAt >= wakingTime || r.heardAt-r.appealedAt >= appealTime)
 }
 
-// GrantedSince reports whether the backend's latest grant came after a request was made.
-func (r *Renewal) GrantedSince(made Moment) bool { return r.grantedAt >= made.at }
+// CalledSince reports whether a call that began after a moment has brought a grant, and whether one has ended at all.
+func (r *Renewal) CalledSince(made Moment) (granted, ended bool) {
+	return r.lastGranted > made.calls, r.lastEnded > made.calls
+}
 
 func (r *Renewal) appealIsDecided(now time.Duration) bool {
 	return r.answered(now) || r.heardAt-r.appealedAt >= appealTime

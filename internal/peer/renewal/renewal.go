@@ -80,6 +80,8 @@ type Renewal struct {
 	consultedAt      time.Duration
 	// paidUntil is when the calls for requests so far would have ended, at one a second.
 	paidUntil time.Duration
+	// lastGranted is the number of the latest call that brought a grant.
+	lastGranted int
 	// retryAt is the earliest next call, and retry the wait after that one.
 	retryAt, retry time.Duration
 	probing        probing
@@ -163,7 +165,7 @@ func (r *Renewal) Granted(now time.Duration, issued, expires time.Time, fresh bo
 	r.note(r.askedAt, now, issued.UnixMilli(), r.peer.NetworkMs(now))
 	// The bridges' time may also really go back, so each grant is judged afresh.
 	maps.DeleteFunc(r.tries, func(_ string, last try) bool { return fresh && now >= r.endOf(last.expiresMs) })
-	r.clockMs = math.MinInt64
+	r.clockMs, r.lastGranted = math.MinInt64, r.calls
 	// A Duration holds less than a grant that never ends might say.
 	r.expiresMs = min(max(expires.UnixMilli(), 1), r.peer.NetworkMs(now)+(wire.Never/4).Milliseconds())
 	r.grantedAt, r.saidUntil, r.lead = now, now+sayTime, (2+r.rand.Float64())/8
