@@ -161,10 +161,12 @@ test("a watch resets a read marker that a force has lost, also for a client that
     });
     if (marker) watch.mark("marks", marker);
     await watch.ready;
-    return seen;
+    return Object.assign(seen, { watch });
   };
   await say(author, "marks", numbered("kept", 2));
-  const kept = (await follow(author)).last;
+  const { last: kept, watch: first } = await follow(author);
+  // A bridge that watched on could give the returning sleeper a head from the middle of the new posts.
+  first.close();
   for (const { name } of network.bridges) await expect.poll(() => network.head(name, "marks")).toBe(2);
   // This one's sync takes the two before it to the survivor's disk as applied. It may itself get another ID.
   const [synced] = await say(author, "marks", ["synced"]);
@@ -178,6 +180,7 @@ test("a watch resets a read marker that a force has lost, also for a client that
   for (const name of others) await network.kill(name);
   await force(survivor, others);
   await say(author, "marks", numbered("new", 3));
+  for (const { name } of network.bridges) await expect.poll(() => network.head(name, "marks")).toBe(6);
   sleeper.foreground();
   await expect.poll(() => asleep.told).toEqual(["head 5", "reset 0", "head 6"]);
   const restarted = await follow(await network.client("restarted"), lost);
