@@ -191,6 +191,22 @@ func TestASubscriptionCountsFromItsCall(t *testing.T) {
 	}
 }
 
+func TestAForgottenChannelStartsFromNowByDefault(t *testing.T) {
+	onPhone(t, testnet.Config{}, func(_ *testing.T, p *phone) {
+		p.say("read")
+		p.connect()
+		subscription := must(p.Subscribe("club", &SubscribeOptions{From: FromStart}, p))
+		p.want("read")
+		check(subscription.Close())
+		p.say("too old")
+		time.Sleep(follow.CommitReach + time.Second)
+		check(p.Forget("club"))
+		must(p.Subscribe("club", nil, p))
+		p.say("new")
+		p.want("new")
+	})
+}
+
 func TestASubscriptionTellsOfAStallAndMissesNoPostThatItHeldUp(t *testing.T) {
 	onPhone(t, testnet.Config{}, func(t *testing.T, p *phone) {
 		p.connect()

@@ -176,7 +176,8 @@ func TestTracesReachSparesAndDamagedFolders(t *testing.T) {
 // textsInAsides lists the posts of the channel "club" whose text is in any damaged-N folder.
 func (c *onlyCopy) textsInAsides() (seqs []int) {
 	var all []byte
-	for _, path := range must(c.store.folder.FilesOfAside("damaged-1")) {
+	paths, _, err := c.store.folder.listAsides(network)
+	for _, path := range must(paths, err) {
 		all = append(all, readFile(c.files, path)...)
 	}
 	for seq := 1; seq <= 12; seq++ {
