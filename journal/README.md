@@ -156,4 +156,5 @@ yet, and those marked **replaced** describe code that another design has replace
 | [The last audit](the-last-audit.md) | The whole audit of 0.11.0, on a new seed |
 | [The last comparison](the-last-comparison.md) | 0.11.0 against earlier releases and other systems, and each feature's times |
 | [The unreleased work](unreleased-work.md), [its port](port.md) | What followed 0.8.0; how it came back, and what did not |
+| [A steady CI](steady-ci.md) | How CI keeps tests apart, and what a soak found |
 | [Replaced tests](replaced-tests.md) | A second reader's check of each test that a release changed or deleted |

@@ -1,0 +1,41 @@
+# A CI that does not fail by chance
+
+**Problem.** CI refused three submissions in a row, each for [one unsteady test](bugs/flaky-tests-that-refused-releases.md). A second run on a developer's machine hid such tests, since Go took passed packages from its cache.
+
+## What `.ci/run` does about it
+
+- It passes `-count=1` to every `go test`, so no result comes from the cache.
+- Each Go test program has a network of its own (`.ci/apart`). The TypeScript tests stay in the machine's, since the page asks `navigator.onLine`. Tests that compile Go, and the one that builds Kotlin, passed without a network.
+- Every package is in one of five groups, and no two groups share processors. Within a lane they take turns, and each is compiled before it runs.
+
+My first layout only moved the simulations away, and ran the other packages two or three at a time. That put `test/e2e` beside `test/client`, which is mostly a simulation too.
+These are the processor seconds under the race detector:
+
+| `test/client` | `test/e2e` | `internal/home/group` | `internal/home/store` | `cmd/shardline-lab` |
+| --- | --- | --- | --- | --- |
+| over 5,900 | over 1,500 | 1,175 | 786 | 193 |
+
+So those that hold real time to a limit now run one at a time. Twenty-eight slow client tests on virtual time had run in turn, and now run side by side. On crowded cores the package went from 1,010 s to 467, though the crowds differed.
+
+## The soak
+
+It had eight cores for under two hours, nearly always crowded, and later shared with a run of CI. **That was far too little for the aim of ten clean runs of each package.**
+A race that shows in 2% of runs would most likely have been missed in every large package.
+
+| whole packages | plain runs | with `-race` | failed |
+| --- | --- | --- | --- |
+| The 12 that are new since 0.9.0 | 6 each | 5 each | none |
+| 63 other small ones, among them `internal/bridge` | 2 each | 1 each | none |
+| `internal/home/group`, `internal/home/store` | 1 each | 1 each | none |
+| `test/audit` | 1 | 0 | none |
+| `cmd/shardline-lab` | 1 | 1 | one test, starved |
+| `test/client` | 2 | 1 | the run with `-race` passed the soak's own limit of 30 minutes, with 282 of 290 tests done |
+| `test/e2e` | 3 | 1 | one test in each: the move to 128 shards, the ignored SIGINT twice, and the burst to 2,000 channels |
+| TypeScript | 2 | | one test, of a watch's reset |
+| `test/known/run` | 1 | | all three ran; `slow-readers-pass-memory` held |
+
+The Go tests that were added or changed meanwhile ran once more with `-race`. One failed, on a full disk.
+A run of CI on the crowded machine found two more starved tests in `internal/home/group`, two refused bursts and three data races in tests.
+[One entry](bugs/flaky-bursts-and-neighbours.md) has every cause.
+
+**What to suspect next.** Any test that makes hundreds of sends at once and wants none refused. Any test that expects an exact list of a watch's heads. And the reads that must take under 2.5 s, which never failed here.
