@@ -1,6 +1,6 @@
 # A second reading of the changed tests
 
-A model-run reader, who wrote none of the changes, read every change to an existing test from e93b67d5 to 78fc6524.
+A model-run reader, who wrote none of the changes, read every change to an existing test from e93b67d5 to 41626189.
 A star marks a change that its author had not listed.
 
 | test | what changed | verdict |
@@ -12,6 +12,7 @@ A star marks a change that its author had not listed.
 | store `TestAStrandedClearingWaitsForItsMessage` * | Replaced, since a clearing no longer waits. | As strict. It checks what the wait was for: the cleared value does not return under either ID. |
 | store `TestAFollowerBetweenTwoPages…`, `state-pages.test.ts` | They run at feature level 3. | As strict there. Below it cursors do not span, so that reset comes only once the upgrade has ended. New tests check the cursors of both levels. |
 | `tabs.test.ts`, a frozen host * | The new host stays offline until `connect`. | Right, since `disconnect` belongs to the device. One more assertion. |
+| `faults.test.ts`, a marker that a force has lost | An earlier watch is closed, and the bridges catch up before the sleeper returns. | The same exact events. The old test was wrong, since a head from among the new posts may come first. A return to a bridge that has watched through the force is no longer tried here. |
 | `denial-transcripts.test.ts` | Each story runs four ways. | Stricter. |
 | e2e, a dead bridge behind a proxy | It fails where it skipped. | Stricter. |
 | group, a restore of values | It waits for 4 tombstones, not 3. | As strict. The fourth is the new clearing. |
