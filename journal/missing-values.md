@@ -44,3 +44,6 @@ ignore it and show the entry as absent. The entry's name is lost with its text, 
 - If all three seats have both erased and trimmed a value, no trace of it is left. Only a backup from before shows that it existed.
 - A seat that catches up from a sender which has trimmed a value takes that trim over. So a backup that is restored on one seat mends erased values, and not trimmed ones.
 - A follower that read from a harmed seat of 0.9.0 is not told of a value that is borrowed later. It has it after its next read.
+
+Each has a test that is expected to fail: `TestAValueThatEveryCopyHasErasedAndTrimmedIsReportedAsLost`,
+`TestARestoredCopyKeepsAValueThatItsSenderHasWronglyTrimmed` and `TestAFollowerThatReadFromAHarmedCopyHearsOfABorrowedValue`.

@@ -10,4 +10,4 @@
 
 **Cost.** Three new fields on the wire. A seat of 0.9.0 lends nothing. A listener that comes in the moment before the copies gets a count of 0 first. A seat that moves to a running bridge still begins empty.
 
-**Test.** `TestSignalsOutlastARollingRestart`.
+**Test.** `TestSignalsOutlastARollingRestart`. No test shows the move. On virtual time, a seat that was healed onto a running bridge gave a listener a count of 0 in only 174 of 200 runs.

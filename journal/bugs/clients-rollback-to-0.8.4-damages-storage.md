@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** None, since it needs the old client.
+**Test.** In `known-leftovers.test.ts`, "the 0.8.4 client takes an unsent write to state for sound" is expected to fail. It applies that client's checksum, and does not run that client.

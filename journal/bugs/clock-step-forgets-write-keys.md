@@ -1,5 +1,7 @@
 # Under a short retention, clocks that stepped 30 days ahead let a repeated write overwrite a newer value
 
+**State:** fixed
+
 **Found by** a model-run tester, who restarted all bridges 40 days ahead.
 
 **Cause.** The horizon was the later of what the ages gave, which withstand a leap, and the cutoff less 30 days. The cutoff makes a leap up after one retention.

@@ -1,5 +1,7 @@
 # Under retention, a slow copy of a shard erased every value of state older than the retention
 
+**State:** partly fixed
+
 **Found by** model-run testers, with `network replace` and new disks, and with a following backup whose link was reset twice.
 
 **How it showed.** A copy that took over 10 s came out without old topics and read markers. Reads through that seat were empty,
@@ -16,3 +18,4 @@ kept. Copies that are harmed already are [found and mended](../missing-values.md
 **Test.** `TestACopyThatHearsOfTheCutoffKeepsTheValuesFromBeforeIt`.
 For the mending: `TestAHarmedCopyBorrowsItsValuesAndReportsTheRestAsLost`, `TestNoValueCountsAsLostInASoundCopy`, `TestHarmedSeatsMendEachOthersValues`,
 `TestAValueThatSomeSeatsHaveWronglyTrimmedIsSavedAgain` and `TestAValueThatNoSeatHasIsLostUntilItIsWrittenAgain`.
+[What the mending cannot do](../missing-values.md#what-it-cannot-do) is left, and has tests that are expected to fail.

@@ -1,5 +1,7 @@
 # A trim beside `shardline erase` left the erased user's entries counted
 
+**State:** fixed
+
 **Found by** a model-run tester, with entries of over 35 days and no fault. The counts stayed too high, and differed between bridges.
 
 **Cause.** Applying a deletion erases the value before the index takes it. The trim took any erased record for ended and deleted it, and the index then could not tell which entry the deletion meant.

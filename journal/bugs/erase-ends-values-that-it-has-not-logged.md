@@ -1,5 +1,7 @@
 # A seat that lagged during `shardline erase` erased values whose deletions were never logged
 
+**State:** fixed
+
 **Found by** two model-run testers. A leader was cut off for 22 s in an erasure, and then led again. The command succeeded, and the other two
 bridges went on serving the user's state. In another run, one bridge lost entries that had been written during the erasure.
 

@@ -12,4 +12,4 @@
 
 **What is left.** In a rerun of the tester's script, 11 of 12 Go peers connected within 6.1 s, and one needed 29 s. Each new dial can meet the frozen gateway again. TypeScript dials again only after 4.6 s, since a browser cannot see how far its first dial has come.
 
-**Test.** The transcript `gateways-frozen-at-first-start.txt`, in Go and TypeScript.
+**Test.** The transcript `gateways-frozen-at-first-start.txt`, in Go and TypeScript. In `known-leftovers.test.ts`, "a new client gets past a frozen gateway within 3 s, as a Go peer does" is expected to fail.

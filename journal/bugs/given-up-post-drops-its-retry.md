@@ -12,4 +12,4 @@ The first fix read an entry of 0.9.0 as one of epoch 0. A model-run tester showe
 
 **What is left.** What 0.9.0 gave up keeps the old fault. A restored post keeps its ID, and a file of a `damaged-N` folder does not say its epoch. So a post that was given up, restored, and stranded again only in such a folder stays given up.
 
-**Test.** `TestAPostThatWasGivenUpIsStrandedAgainOnlyIfTheShardHasServedItSince` and `TestAPostThatAnEarlierReleaseGaveUpStaysSo`.
+**Test.** `TestAPostThatWasGivenUpIsStrandedAgainOnlyIfTheShardHasServedItSince` and `TestAPostThatAnEarlierReleaseGaveUpStaysSo`. `TestTheRetryOfAPostThatAnEarlierReleaseGaveUpIsStranded` is expected to fail. No test shows the case of a `damaged-N` folder.

@@ -1,5 +1,7 @@
 # A force whose survivor mended a bad block from a later copy left an entry empty
 
+**State:** fixed
+
 **Found by** a model-run tester, after a restore in which one byte of a value was damaged. A third seat had that value.
 
 **Cause.** The survivor took the first record that fitted its chain. That had been erased for a later write, which the restored history lacked.

@@ -10,4 +10,4 @@
 
 **What is left.** A trace that 0.9.0 made lacks that stamp.
 
-**Test.** `TestTheTraceOfARecoveredPostCountsUntilItsLastIDHasExpired`, which was written with the fix. The tester's script showed the bug before.
+**Test.** `TestTheTraceOfARecoveredPostCountsUntilItsLastIDHasExpired`, which was written with the fix. The tester's script showed the bug before. `TestAnOldTraceOfARecoveredPostCountsUntilItsLastIDHasExpired` is expected to fail.

@@ -1,5 +1,7 @@
 # A read of state about a recovered post's first ID was whole and empty
 
+**State:** fixed
+
 **Found by** a model-run tester, whose bot kept the ID from its acknowledgment, wrote an edit about it after a recovery, and read that back.
 
 **Cause.** Writes and deletions followed a message's aliases, and reads did not.

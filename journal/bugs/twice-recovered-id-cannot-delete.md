@@ -12,4 +12,4 @@
 
 **What is left.** A recovery by 0.9.0 noted no way back. A doubtful post gets none, since two can share a first ID.
 
-**Test.** `TestAnIDThatALostRecoveryGaveLeadsToThePostOfTheNext`.
+**Test.** `TestAnIDThatALostRecoveryGaveLeadsToThePostOfTheNext`. `TestAnIDThatALostRecoveryGaveADoubtfulPostLeadsToThePostOfTheNext` is expected to fail. No test shows a recovery by 0.9.0.
