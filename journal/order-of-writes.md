@@ -44,7 +44,7 @@ A peer that has just started does not know its user, and a folder can change use
 ## What it costs, and where it ends
 
 - Three bytes in each attempt of a write, and about 60 for each later write in doubt. A repeat names at most 128. Of more, it names the first and the last 64, and overwrites a write between those if that alone was saved.
-- A client remembers 50,000 unsaved writes and 10,000 saved ones. The repeat of an unsaved write that it has forgotten counts as new.
+- A client remembers 50,000 unsaved writes and 10,000 saved ones. The repeat of an unsaved write that it has forgotten counts as new. `TestTheRepeatOfAForgottenWriteLeavesANewerValue` shows that, and is expected to fail.
 - So does one from another device, or from a client that has restarted without a storage or a folder. Between devices, nothing but their clocks says which write was first.
 - A Go peer that is killed within about 10 ms of a write's first call may not have noted it, and a power cut can take the notes that are not yet synced. That write's repeat then counts as the newest, as that of a request which never reached the peer does.
 - An occasional write costs a Go peer with a folder two appends of about 200 bytes.
