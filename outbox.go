@@ -49,9 +49,9 @@ type Post struct {
 	stored spool.Post
 	// inFlight is set while a send of it is open, and inDoubt once one may have saved it unseen.
 	inFlight, inDoubt bool
-	// unsavedAt is the last time at which no send of it can have been saved, or when the program sent it again.
-	unsavedAt time.Time
-	outcome   Pending
+	// doubtedSince is zero while no send of it can have been saved. It starts anew when the program sends it again.
+	doubtedSince time.Time
+	outcome      Pending
 	// repeat has taken its place, since it had failed.
 	repeat *Post
 }
@@ -84,7 +84,7 @@ func (p *Peer) OpenOutbox(user string) (*Outbox, error) {
 	for _, stored := range left {
 		o.lastNumber = stored.Number
 		post := o.admit(stored)
-		post.inDoubt, post.unsavedAt = true, folder.Written(stored.Number)
+		post.inDoubt, post.doubtedSince = true, folder.DoubtedSince(stored.Number)
 	}
 	p.outbox = o
 	return o, nil
@@ -112,10 +112,18 @@ func (o *Outbox) Send(channel string, payload []byte, options ...SendOption) (*P
 		return nil, errors.Join(err, o.spool.Remove(stored.Number))
 	}
 	o.mu.Lock()
+	inDoubt := o.spool.InDoubt(stored) || twin != nil && twin.inDoubt
+	o.mu.Unlock()
+	var since time.Time
+	if inDoubt {
+		since = wallTime()
+	}
+	o.dateFile(stored.Number, since, o.peer.node.Offline() != nil)
+	o.mu.Lock()
 	defer o.mu.Unlock()
 	post := o.admit(stored)
-	if post.inDoubt = o.spool.InDoubt(stored); twin != nil {
-		post.inDoubt, twin.repeat = post.inDoubt || twin.inDoubt, post
+	if post.inDoubt, post.doubtedSince = inDoubt, since; twin != nil {
+		twin.repeat = post
 		o.forget(twin)
 		// A failed post that stays is listed again, and never sent.
 		_ = o.spool.Drop(twin.stored.Number)
@@ -149,7 +157,7 @@ func (o *Outbox) Posts() []*Post {
 }
 
 func (o *Outbox) admit(stored spool.Post) *Post {
-	post := &Post{outbox: o, stored: stored, unsavedAt: time.Now().Round(0), outcome: Pending{key: stored.Key, done: make(chan struct{})}}
+	post := &Post{outbox: o, stored: stored, outcome: Pending{key: stored.Key, done: make(chan struct{})}}
 	o.posts, o.bytes = append(o.posts, post), o.bytes+len(stored.Payload)
 	if stored.Failure == nil {
 		o.wake(post.lane())

@@ -1,6 +1,9 @@
 package shardline
 
 import (
+	"errors"
+	"io/fs"
+	"log/slog"
 	"time"
 
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -15,8 +18,8 @@ const (
 
 // endOutlived fails a lane's posts that may have been saved and have expired since. Their send keys went with them, so a
 // repeat would publish them again. It comes just before the others are sent.
-func (o *Outbox) endOutlived(l lane) {
-	for _, post := range o.findOutlived(l) {
+func (o *Outbox) endOutlived(l lane, kept time.Duration) {
+	for _, post := range o.findOutlived(l, kept) {
 		err := &UnknownError{Key: post.Key()}
 		o.keepFailure(post, &wire.Problem{Code: wire.Code_CODE_UNKNOWN})
 		o.mu.Lock()
@@ -25,19 +28,35 @@ func (o *Outbox) endOutlived(l lane) {
 	}
 }
 
-func (o *Outbox) findOutlived(l lane) (outlived []*Post) {
-	// The wall clock goes on while a device sleeps.
-	kept, now := o.peer.node.Retention(l.channel), time.Now().Round(0)
+func (o *Outbox) findOutlived(l lane, kept time.Duration) (outlived []*Post) {
+	if kept == 0 {
+		return nil
+	}
+	oldest := wallTime().Add(-max(kept-lateArrival, leastRepeating))
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for _, post := range o.posts {
-		switch {
-		case post.lane() != l || post.inFlight || post.outcome.settled():
-		case !post.inDoubt:
-			post.unsavedAt = now
-		case kept > 0 && now.Sub(post.unsavedAt) > max(kept-lateArrival, leastRepeating):
+		if post.lane() == l && !post.inFlight && !post.outcome.settled() && !post.doubtedSince.IsZero() && post.doubtedSince.Before(oldest) {
 			outlived = append(outlived, post)
 		}
 	}
 	return outlived
+}
+
+// wallTime goes on while a device sleeps.
+func wallTime() time.Time { return time.Now().Round(0) }
+
+// date sets since when a post in flight may have been saved, also for the next run. Only its lane calls it.
+func (o *Outbox) date(post *Post, since time.Time, sync bool) {
+	if !since.Equal(post.doubtedSince) {
+		post.doubtedSince = since
+		o.dateFile(post.stored.Number, since, sync)
+	}
+}
+
+func (o *Outbox) dateFile(number uint64, since time.Time, sync bool) {
+	// A post that has been cancelled has no file.
+	if err := o.spool.Date(number, since, sync); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		slog.New(o.peer.log).Warn("a post's file cannot be dated", "error", err)
+	}
 }

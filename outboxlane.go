@@ -33,6 +33,9 @@ func (p *Post) lane() lane { return lane{p.stored.Channel, p.stored.As} }
 type flight struct {
 	post *Post
 	send *Pending
+	at   time.Time
+	// first is set if no send before it can have saved the post.
+	first bool
 }
 
 // wake needs mu.
@@ -53,16 +56,13 @@ func (o *Outbox) run(l lane, news <-chan struct{}) {
 	var flights []flight
 	mapChanged, mapIsNew := o.peer.node.MapChanged(), false
 	for o.awaitUser() {
-		o.endOutlived(l)
-		for _, post := range o.take(l, flights) {
-			options := []SendOption{WithKey(post.Key())}
-			if len(flights) > 0 {
-				options = append(options, Behind(flights[len(flights)-1].send))
-			}
-			if l.as != "" {
-				options = append(options, As(l.as))
-			}
-			flights = append(flights, flight{post, o.peer.SendAsync(l.channel, post.stored.Payload, options...)})
+		kept := o.peer.node.Retention(l.channel)
+		if reconnected := o.peer.node.Offline(); kept == 0 || reconnected == nil {
+			flights = o.launch(l, flights, kept)
+		} else if len(flights) == 0 {
+			// If the program were killed, the next run could not tell that these sends never left.
+			o.sleep(time.Hour, reconnected)
+			continue
 		}
 		if len(flights) == 0 {
 			return
@@ -88,6 +88,28 @@ func (o *Outbox) run(l lane, news <-chan struct{}) {
 			mapChanged = o.peer.node.MapChanged()
 		}
 	}
+}
+
+// launch adds the sends that can follow those in flight. kept is the channel's retention, without which a post's age
+// is not worth a sync.
+func (o *Outbox) launch(l lane, flights []flight, kept time.Duration) []flight {
+	o.endOutlived(l, kept)
+	for _, post := range o.take(l, flights) {
+		f := flight{post: post, at: wallTime(), first: post.doubtedSince.IsZero()}
+		if f.first && kept > 0 {
+			o.date(post, f.at, true)
+		}
+		options := []SendOption{WithKey(post.Key())}
+		if len(flights) > 0 {
+			options = append(options, Behind(flights[len(flights)-1].send))
+		}
+		if l.as != "" {
+			options = append(options, As(l.as))
+		}
+		f.send = o.peer.SendAsync(l.channel, post.stored.Payload, options...)
+		flights = append(flights, f)
+	}
+	return flights
 }
 
 // sleep reports whether it was cut short by early, which may be nil.
@@ -160,6 +182,11 @@ func (o *Outbox) land(f flight) (wait time.Duration) {
 	default:
 		// If the file stays, the next run sends it again, and its key gets the same answer.
 		_ = o.spool.Drop(post.stored.Number)
+	}
+	if f.first && inDoubt {
+		o.date(post, f.at, false)
+	} else if f.first && wait > 0 {
+		o.date(post, time.Time{}, false)
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()

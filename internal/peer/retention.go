@@ -3,6 +3,7 @@ package peer
 import (
 	"time"
 
+	"github.com/shardline/shardline/internal/peer/uplink"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -14,4 +15,15 @@ func (p *Peer) Retention(channel string) time.Duration {
 		return 0
 	}
 	return time.Duration(min(p.core.Map.RetentionOf(channel), int64(wire.Never/time.Second))) * time.Second
+}
+
+// Offline returns a channel that is closed when the peer may have connected. It returns nil if a send can get its
+// answer now, because the peer is connected or banned.
+func (p *Peer) Offline() <-chan struct{} {
+	p.hub.Lock()
+	defer p.hub.Unlock()
+	if p.state != uplink.Connecting || p.renewal.RevokedIn("") {
+		return nil
+	}
+	return p.changed
 }

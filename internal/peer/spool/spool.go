@@ -12,7 +12,6 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/shardline/shardline/internal/base/durable"
 )
@@ -116,15 +115,6 @@ func (s *Spool) read(number uint64) (Post, error) {
 	}
 	content.Number = number
 	return content.Post, nil
-}
-
-// Written returns the time of a post's file, or the zero time if it has none.
-func (s *Spool) Written(number uint64) time.Time {
-	info, err := os.Stat(s.path(number))
-	if err != nil {
-		return time.Time{}
-	}
-	return info.ModTime()
 }
 
 // Add writes a new post, so that it outlasts a power cut.
