@@ -1,6 +1,6 @@
 # A mobile subscription missed posts until the phone connected, and was silent in a stall
 
-**State:** fixed
+**State:** partly fixed
 
 **Found** by a model-run tester, before the package was released.
 
@@ -14,4 +14,4 @@
 
 **What is left.** If the app is killed before it has ever connected, a phone's clock that is ahead by over 15 s makes the stored start late. A post that a stall has held up since over 15 s before the call can be missed, if the handler was never told of that stall.
 
-**Tests.** `TestASubscriptionCountsFromItsCall` and `TestASubscriptionTellsOfAStallAndMissesNoPostThatItHeldUp`.
+**Tests.** `TestASubscriptionCountsFromItsCall` and `TestASubscriptionTellsOfAStallAndMissesNoPostThatItHeldUp`. These are expected to fail: `TestKnownAFastPhoneThatIsKilledBeforeItConnectsMissesNoPost` and `TestKnownASubscriptionMissesNoPostThatAnUntoldStallHeldUp`.

@@ -1,6 +1,6 @@
 # An outbox published a post again after it had expired
 
-**State:** fixed
+**State:** partly fixed
 
 **Found** by a model-run tester, with the mobile client. The Go and TypeScript outboxes had it too.
 
@@ -12,8 +12,10 @@
 
 Keeping the keys for longer was not built. It changes what every seat applies, keeps traces of expired messages, and still ends at some age.
 
-**Cost.** Such a post needs the user's decision, also if it was never saved. Go cannot tell whether an earlier run has sent a post, so one that was written offline also fails, if the program starts again only after the retention. TypeScript can, at one more sync for each post that is written offline under a retention.
+**A regression.** A second tester found that this also failed a post that was written offline and never sent, if the program started again after the retention. TypeScript now marks each post that is made offline as unsent, and under a retention each that may queue behind another. Go gives a new post's file a fixed date in 1990, and the real time just before its first send under a retention. Such a channel's posts wait for a connection, since a kill would leave an offline send looking like one that had left. A field in the file would have needed a new format.
 
-**What is left.** A TypeScript post that was stored offline without a map that has the retention also fails as maybe saved, though it never left. The client goes by the map that it has, which can be older than a retention that was set or lifted in its absence. Go goes by the device's clock. A retention under a minute leaves an attempt less than its 45 s to arrive.
+**Cost.** A post in doubt needs the user's decision, also if it was never saved. Under a retention, a marked post takes one more sync before it leaves, which in Go is every post. A Go post there also waits for the bridge's welcome, and does not hurry the dial. Go syncs once more for each post that is written offline.
 
-**Tests.** `TestAPostThatMayHaveExpiredIsNotPublishedAgain` and `sleep.test.ts`.
+**What is left.** A post that 0.9.0 stored has no mark, so it fails as maybe saved after the retention, though it may never have left. The client goes by the map that it has, so a retention that was set or lifted in its absence can still let a post be published twice. So can a clock that was set back, in Go. A retention under a minute leaves an attempt less than its 45 s to arrive.
+
+**Tests.** `mobile/expiry_test.go` and `sleep.test.ts`. These are expected to fail: `TestKnownAnUnsentPostOfAnOlderReleaseIsSentAfterTheRetention`, `TestKnownAPostIsNotPublishedAgainAfterAChangeOfRetention` and `TestKnownAPostIsNotPublishedAgainAfterTheClockIsSetBack`.

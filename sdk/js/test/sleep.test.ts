@@ -7,7 +7,8 @@ import { Salts } from "../src/protocol/salts.js";
 import { loadSha256 } from "../src/protocol/sha256.js";
 import { Outbox } from "../src/sending/outbox.js";
 
-const MONTH_MS = 30 * 86_400_000;
+const DAY_MS = 86_400_000;
+const MONTH_MS = 30 * DAY_MS;
 
 beforeAll(loadSha256);
 beforeEach(() => void vi.useFakeTimers({ toFake: ["performance", "setTimeout"] }));
@@ -20,6 +21,7 @@ class Device {
   attempts = 0;
   retentionMs = Infinity;
   welcomed = true;
+  hasMap = true;
   private readonly storage = new MemoryStorage();
   outbox = this.open();
 
@@ -42,11 +44,15 @@ class Device {
     };
     const link = { welcomed: true, upload: new Upload(), rttMs: 2, toldOffsetMs: 0, send };
     const primary = () => (this.welcomed ? link : undefined);
+    const map = () =>
+      this.hasMap ? { home: () => 0, epochOf: () => 0, retentionMs: () => this.retentionMs } : undefined;
     const uplink = {
       get primary() {
         return primary();
       },
-      map: { home: () => 0, epochOf: () => 0, retentionMs: () => this.retentionMs },
+      get map() {
+        return map();
+      },
       steadyMs: (now: number) => now + this.steadyOffsetMs,
       networkMs: () => performance.now() + this.clockOffsetMs,
       grants: {},
@@ -93,4 +99,36 @@ test.for([
   expect(device.attempts > 0).toBe(history.repeats);
   const failure = { state: "failed", maybeSaved: true, error: { code: "cancelled" } };
   expect(post).toMatchObject(history.repeats ? { maybeSaved: false } : failure);
+});
+
+test.for([
+  { hasMap: false, leaves: false },
+  { hasMap: true, leaves: false },
+  { hasMap: false, leaves: true },
+])(
+  "an offline post under an unknown retention is sent unless it has left (map: $hasMap, left: $leaves)",
+  async (history) => {
+    const device = new Device();
+    [device.clockOffsetMs, device.welcomed, device.hasMap] = [0, false, history.hasMap];
+    await device.outbox.add("dm/a", "hello");
+    [device.hasMap, device.retentionMs, device.welcomed] = [true, 3_600_000, history.leaves];
+    await device.pass(1);
+    await device.restart();
+    [device.steadyOffsetMs, device.clockOffsetMs, device.attempts, device.welcomed] = [DAY_MS, DAY_MS, 0, true];
+    await device.pass(10);
+    expect([device.attempts > 0, device.outbox.posts.length]).toEqual(history.leaves ? [false, 0] : [true, 1]);
+  },
+);
+
+test("posts that only waited behind others are sent after the retention", async () => {
+  const device = new Device();
+  [device.clockOffsetMs, device.retentionMs] = [0, 3_600_000];
+  for (let i = 0; i < 20; i++) await device.outbox.add("dm/a", new Uint8Array(100_000));
+  await device.pass(1);
+  const waiting = device.outbox.posts.filter(({ state }) => state === "queued").map(({ key }) => key);
+  expect(waiting.length).toBeGreaterThan(0);
+  await device.restart();
+  [device.steadyOffsetMs, device.clockOffsetMs] = [DAY_MS, DAY_MS];
+  await device.pass(10);
+  expect(device.outbox.posts.map(({ key }) => key)).toEqual(waiting);
 });

@@ -34,6 +34,7 @@ class Rig {
       primary: this.primary,
       standby: this.link(() => this.standbyFrozen),
       steadyMs: () => 0,
+      networkMs: () => 0,
       grants: {},
     };
     const signer = {

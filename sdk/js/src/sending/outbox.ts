@@ -177,11 +177,12 @@ export class Outbox implements Decisions<Entry, Link> {
       if (this.entries.size >= MAX_POSTS || this.bytes + payload.length > MAX_BYTES) {
         throw new ShardlineError("outbox_full", "the outbox is at its limit of 10,000 posts or 64 MiB");
       }
-      const ages = fields.keyed || Number.isFinite(this.uplink.map?.retentionMs(channel));
+      const offline = !this.uplink.primary?.welcomed || this.seemsJustWoken();
+      const mayQueue = !fields.keyed && this.posting && Number.isFinite(this.uplink.map?.retentionMs(channel));
       const draft = {
         ...fields,
         salt: this.signer.identity.salts.for(fields, this.uplink.steadyMs(performance.now())),
-        unsent: ages && (!this.uplink.primary?.welcomed || this.seemsJustWoken()),
+        unsent: offline || mayQueue,
       };
       entry = this.newEntry(draftKey(++this.lastNumber), draft);
       this.list(entry);
@@ -366,7 +367,9 @@ export class Outbox implements Decisions<Entry, Link> {
     const toldMs = BigInt(Math.floor(performance.now() + link.toldOffsetMs));
     const unsigned = { ...sendOf(entry, terms), toldMs, order: this.order.attempt(entry) };
     const send = (signature?: Uint8Array) => link.send({ case: "send", value: { ...unsigned, signature } });
-    const dated = entry.unsent ? this.storeAsSent(entry) : undefined;
+    // Without a retention, a post's age is not worth a sync.
+    const ages = entry.keyed || (!entry.deletion && this.uplink.map?.retentionMs(entry.channel) !== Infinity);
+    const dated = entry.unsent && ages ? this.storeAsSent(entry) : undefined;
     if (!entry.signsAnew && !this.signing && !dated) {
       send(signature);
       return;
