@@ -53,13 +53,21 @@ func TestKnownASubscriptionMissesNoPostThatAnUntoldStallHeldUp(t *testing.T) {
 	onPhone(t, testnet.Config{}, func(t *testing.T, p *phone) {
 		p.connect()
 		p.Background()
+		leader, apart := p.n.Map.Shards[0].Seats[0], p.n.Map.Shards[0].Seats[1]
+		testnet.Eventually(t, "the first seat leads", func() bool { return p.n.Leader(t, 0) == leader })
+		// In the stall no other bridge can pass the post on to the leader.
+		p.n.Cables.Cut(func(from, to string) bool { return from == testnet.Peers && to != leader })
+		testnet.Eventually(t, "bob is at the leader", func() bool { return p.bob.Status().Bridge == leader })
 		p.say("first")
 		p.stall()
 		p.bob.SendAsync("club", []byte("held"))
 		time.Sleep(2 * follow.CommitReach)
 		must(p.Subscribe("club", nil, p))
+		// Only the old leader has the post, and with one follower it alone can win the election.
+		p.n.Cables.Cut(func(from, to string) bool { return from == apart || to == apart })
+		time.Sleep(15 * time.Second)
 		p.n.Cables.Heal()
-		time.Sleep(30 * time.Second)
+		time.Sleep(15 * time.Second)
 		if head := must(p.bob.Heads(testnet.Context(t), []string{"club"}))[0]; head.Seq != 2 {
 			t.Fatalf("the held post was not saved: the head is %d", head.Seq)
 		}
