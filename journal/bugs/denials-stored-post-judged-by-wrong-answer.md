@@ -10,4 +10,4 @@
 
 **Still open.** A post can fail after a ban in all channels is lifted, if the backend takes over 3 s. So can one that is queued behind an older post that is denied. Keeping that moment in the outbox's own post would mend both.
 
-**Test.** `TestAStoredPostFailsOnlyByACallThatBeganAfterIt`.
+**Test.** `TestAStoredPostFailsOnlyByACallThatBeganAfterIt`. `TestKnownAStoredPostOutlastsASlowBackendAfterABanIsLifted` is expected to fail.

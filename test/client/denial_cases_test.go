@@ -263,3 +263,67 @@ func TestAStoredPostFailsOnlyByACallThatBeganAfterIt(t *testing.T) {
 		})
 	}
 }
+
+// openAs opens a peer of Ada, whose backend grants the channels that answer gives.
+func openAs(t *testing.T, network *testnet.Network, answer func(ctx context.Context) (channels []string, err error)) *shardline.Peer {
+	return network.Peer(t, func(o *shardline.Options) {
+		o.Dir, o.Grant = t.TempDir(), func(ctx context.Context, identity string) (string, error) {
+			channels, err := answer(ctx)
+			if err != nil {
+				return "", err
+			}
+			return network.Grant("ada", access.Scope{Channels: channels}, time.Hour)(ctx, identity)
+		}
+	})
+}
+
+func TestAKickedUsersWatchEndsThoughHerBackendOnlyFails(t *testing.T) {
+	testnet.OnVirtualTime(t, outboxNetwork, func(t *testing.T, network *testnet.Network) {
+		var down atomic.Bool
+		ada := openAs(t, network, func(context.Context) ([]string, error) {
+			if down.Load() {
+				return nil, errors.New("the backend is down")
+			}
+			return []string{"club"}, nil
+		})
+		watch := must(ada.Watch([]string{"club"}, shardline.WatchOptions{}))(t)
+		time.Sleep(5 * time.Second)
+		down.Store(true)
+		revokeInClub(t, network, network.Peer(t), "ada")
+		kicked := time.Now()
+		ctx, cancel := context.WithTimeout(t.Context(), mendTime)
+		defer cancel()
+		for event, err := range watch.Events(ctx) {
+			if must(0, err)(t); event.Kind == shardline.EventDenied {
+				break
+			}
+		}
+		if took := time.Since(kicked); took < 25*time.Second {
+			t.Errorf("the backend has had only %v", took)
+		}
+	})
+}
+
+func TestKnownAStoredPostOutlastsASlowBackendAfterABanIsLifted(t *testing.T) {
+	testnet.OnVirtualTime(t, outboxNetwork, func(t *testing.T, network *testnet.Network) {
+		var banned, lifted atomic.Bool
+		outbox := must(openAs(t, network, func(context.Context) ([]string, error) {
+			if lifted.Load() {
+				time.Sleep(4 * time.Second)
+			} else if banned.Load() {
+				return nil, errors.New("banned")
+			}
+			return []string{"club"}, nil
+		}).OpenOutbox("ada"))(t)
+		must(must(outbox.Send("club", nil))(t).Wait(t.Context()))(t)
+		banned.Store(true)
+		must(0, revoke(t, network, network.Peer(t), "ada"))(t)
+		time.Sleep(mendTime)
+		lifted.Store(true)
+		_, err := must(outbox.Send("club", []byte("allowed")))(t).Wait(t.Context())
+		if isDenial(err) {
+			t.Skip("expected to fail: journal/bugs/denials-stored-post-judged-by-wrong-answer.md")
+		}
+		must(0, err)(t)
+	})
+}

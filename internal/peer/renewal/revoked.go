@@ -62,6 +62,9 @@ func (r *Renewal) Replacing() bool {
 	return r.premature() || r.ban != nil && !r.rejected && r.appealing()
 }
 
+// BeingAnswered is Replacing, unless the backend's latest call has failed.
+func (r *Renewal) BeingAnswered() bool { return r.Replacing() && r.lastGranted == r.lastEnded }
+
 // VoidFor returns about how long a backend that goes on granting will give void grants, or 0.
 func (d *dating) VoidFor() time.Duration {
 	if !d.premature() {

@@ -27,7 +27,7 @@ func (s *Streak) Served() { *s = Streak{served: true} }
 type Judge struct {
 	// DenialIsFinal says whether no new grant can be hoped for.
 	DenialIsFinal func(now, firstDeniedAt time.Duration, channel string, denial *wire.Problem) bool
-	// Replacing says whether a revoked grant is being replaced. Denials do not count meanwhile.
+	// Replacing says whether a revoked grant is being replaced, by a backend that answers. Denials do not count meanwhile.
 	Replacing func() bool
 }
 
