@@ -153,6 +153,7 @@ yet, and those marked **replaced** describe code that another design has replace
 | [The last sweep](the-last-sweep.md) | Old finds, power cuts, upgrades, fuzzing and installs, checked on 0.11.0 |
 | [The lab's table](phase-table.md) | How a run shows where its time goes |
 | [A second reading](second-reading-of-changed-tests.md) | Whether changed tests are as strict as before |
+| [A steady CI](steady-ci.md), [its second reading](replaced-tests-second-reading.md) | Lanes, networks of their own and a soak; which changed tests were as strict |
 | [The last audit](the-last-audit.md) | The whole audit of 0.11.0, on a new seed |
 | [The last comparison](the-last-comparison.md) | 0.11.0 against earlier releases and other systems, and each feature's times |
 | [The unreleased work](unreleased-work.md), [its port](port.md) | What followed 0.8.0; how it came back, and what did not |

@@ -316,7 +316,7 @@ func TestAUsersLimitsDoNotMultiplyWithTheGateways(t *testing.T) {
 			}
 			typists = append(typists, newDevice(t, network, "typist").attach(g))
 		}
-		taken, began := 0, time.Now()
+		taken := 0
 		for turn := range 300 {
 			for _, p := range typists {
 				p.Send(&wire.Signal{Id: uint64(turn), Channel: fmt.Sprint("club-", turn), Payload: []byte("typing"), LifetimeMs: 1000, Stamp: time.Now().UnixMicro()})
@@ -330,12 +330,6 @@ func TestAUsersLimitsDoNotMultiplyWithTheGateways(t *testing.T) {
 		// One bridge would take a burst of 50 and 5 a second for those 30 s. Each gateway asks for 10 a second, and its answers can be two reports behind.
 		if most := 200 + count*2*10; taken < 150 || taken > most {
 			t.Errorf("the gateways have taken %d signals, where %d are the most", taken, most)
-		}
-		// Gateways round their shares of the surplus by chance, so they get 13 looks once they may shed. The devices stay live.
-		for turn := 0; time.Since(began) < fleet.ShedAfter+26*fleet.ReportEvery; turn++ {
-			many[turn%len(many)].Send(new(wire.Ping))
-			typists[turn%len(typists)].Send(new(wire.Ping))
-			time.Sleep(100 * time.Millisecond)
 		}
 		held := -len(typists)
 		for _, g := range gateways {

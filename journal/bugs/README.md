@@ -48,8 +48,11 @@ One report has no entry. Among 192 bridges on one machine, [one peer of 1,536 ne
 | [channels-compare-bursts-memory](channels-compare-bursts-memory.md) | With many channels, one restart takes all three bridges over their memory at once |
 | [choked-bridges-recover-more-slowly](choked-bridges-recover-more-slowly.md) | Full bridges recover from a choke or a freeze more slowly than in 0.9.0 |
 | [clients-restart-loses-lasting-signals](clients-restart-loses-lasting-signals.md) | After a bridge had restarted, its new listeners missed every signal that still lasted |
+| [copy-under-retention-erases-state](copy-under-retention-erases-state.md) | Under retention, a slow copy of a shard erased every value of state older than the retention |
 | [delivery-catch-up-delays-live](delivery-catch-up-delays-live.md) | On a slow link a catch-up makes other channels' live messages 12 s late |
+| [denials-stored-post-judged-by-wrong-answer](denials-stored-post-judged-by-wrong-answer.md) | A Go outbox judged a post by the wrong answer of a slow backend |
 | [dials-jam-shared-link](dials-jam-shared-link.md) | Clients that share a narrow link keep it full with their own dials |
+| [erase-claims-what-came-meanwhile](erase-claims-what-came-meanwhile.md) | A force deleted posts that had been saved while `shardline erase` ran, and that it had left |
 | [erasure-misses-higher-epoch](erasure-misses-higher-epoch.md) | An erasure on the old side of a force missed that user's earlier posts on the forced side |
 | [flaky-on-a-starved-machine](flaky-on-a-starved-machine.md) | Four tests failed once each on a starved machine |
 | [flaky-typescript-reads](flaky-typescript-reads.md) | The TypeScript test of reads through one fault failed beside other tests |
@@ -57,8 +60,11 @@ One report has no entry. Among 192 bridges on one machine, [one peer of 1,536 ne
 | [frozen-gateway-holds-first-start](frozen-gateway-holds-first-start.md) | With one of three gateways frozen, a new Go peer needed 15 to 60 s to connect |
 | [frozen-subscribers-fill-kernel-buffers](frozen-subscribers-fill-kernel-buffers.md) | The kernel's buffers for frozen subscribers lie outside a bridge's `--memory` |
 | [given-up-post-drops-its-retry](given-up-post-drops-its-retry.md) | Once a stranded post was given up, its acknowledged retry was dropped uncounted by a later force |
+| [kicked-watch-never-ends](kicked-watch-never-ends.md) | After a kick, a Go watch or listener never ended while the backend failed |
 | [lead-alerts-miss-restarts](lead-alerts-miss-restarts.md) | Two alerts never fired for a process that restarts |
+| [mobile-subscription-starts-late](mobile-subscription-starts-late.md) | A mobile subscription missed posts until the phone connected, and was silent in a stall |
 | [phones-busy-channel-hides-deaf-bridge](phones-busy-channel-hides-deaf-bridge.md) | Live messages of over 8 KiB hid a deaf bridge |
+| [post-repeated-after-its-expiry](post-repeated-after-its-expiry.md) | An outbox published a post again after it had expired |
 | [restore-serves-deleted-recovered-post](restore-serves-deleted-recovered-post.md) | A restore under a longer retention served a deleted post for good, if that post had been recovered |
 | [seats-death-during-a-move-stalls-shard](seats-death-during-a-move-stalls-shard.md) | One death stalls a shard while another seat changes hands |
 | [slow-readers-pass-memory](slow-readers-pass-memory.md) | Slow readers still take a small bridge past its `--memory` |
@@ -266,7 +272,6 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [copies-larger-network-skips-added-bridge](copies-larger-network-skips-added-bridge.md) | A network of over three bridges does not wait for one that was added since its snapshots |
 | [copies-restart-forgets-proven-rollback](copies-restart-forgets-proven-rollback.md) | A restart made the network forget a rollback that an added bridge had shown |
 | [copies-returning-mark-proves-nothing](copies-returning-mark-proves-nothing.md) | A bridge that missed a cold start came back, and its mark proved nothing |
-| [copy-under-retention-erases-state](copy-under-retention-erases-state.md) | Under retention, a slow copy of a shard erased every value of state older than the retention |
 | [core-leader-clock-under-a-second](core-leader-clock-under-a-second.md) | A leader's clock that was wrong by under a second disturbed queries by time |
 | [core-posts-after-sleep-expire-early](core-posts-after-sleep-expire-early.md) | Posts that were saved just after the hosts woke were deleted after half the retention |
 | [core-restart-with-skew-stays-behind](core-restart-with-skew-stays-behind.md) | After an outage, clocks that were 1.2 s apart left a shard behind by the whole outage |
@@ -322,7 +327,6 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [dropped-issuer-revokes-through-stale-bridge](dropped-issuer-revokes-through-stale-bridge.md) | A dropped issuer can revoke a user through a bridge that has missed the new map |
 | [empty-disk-ends-doubt](empty-disk-ends-doubt.md) | A seat that came back empty ended the doubt that it had caused |
 | [erase-beside-trim-keeps-counting](erase-beside-trim-keeps-counting.md) | A trim beside `shardline erase` left the erased user's entries counted |
-| [erase-claims-what-came-meanwhile](erase-claims-what-came-meanwhile.md) | A force deleted posts that had been saved while `shardline erase` ran, and that it had left |
 | [erase-ends-values-that-it-has-not-logged](erase-ends-values-that-it-has-not-logged.md) | A seat that lagged during `shardline erase` erased values whose deletions were never logged |
 | [erase-takes-invalid-for-expiry](erase-takes-invalid-for-expiry.md) | `erase` took any invalid deletion for a message that had expired |
 | [example-block-stops-backup](example-block-stops-backup.md) | With the manual's recipe, any user could stop the following backup by blocking it |
@@ -341,6 +345,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [final-unseated-spare-keeps-deletions](final-unseated-spare-keeps-deletions.md) | A bridge that is unseated in mid-refill never returned the deletions in its spare |
 | [firefox-slow-to-reconnect](firefox-slow-to-reconnect.md) | In Firefox, a client stayed cut off for 20 s after an outage |
 | [first-deletion-after-force-republishes](first-deletion-after-force-republishes.md) | Deleting one's own stranded post can publish it again, and fail as invalid |
+| [flaky-bursts-and-neighbours](flaky-bursts-and-neighbours.md) | Tests failed beside busy neighbours, or only under the race detector |
 | [flaky-crowd-test](flaky-crowd-test.md) | The test of a crowd at one bridge failed under the race detector |
 | [flaky-grant-added-by-hand](flaky-grant-added-by-hand.md) | A grant that came during a dial could wait out the old grant's back-off |
 | [flaky-mesh-test](flaky-mesh-test.md) | The deep mesh's test failed on a busy machine |
@@ -349,6 +354,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [flaky-publish-behind-a-wall](flaky-publish-behind-a-wall.md) | `network publish` gave up on a bridge that was only slow |
 | [flaky-rollback-of-two-hosts](flaky-rollback-of-two-hosts.md) | The test of a rollback of two hosts stalled once on an overloaded machine |
 | [flaky-set-ups](flaky-set-ups.md) | Tests failed now and then because of their set-up |
+| [flaky-tests-that-refused-releases](flaky-tests-that-refused-releases.md) | Four unsteady tests, three of which failed CI |
 | [folder-keeps-only-deletion](folder-keeps-only-deletion.md) | A deletion that existed only in a `damaged-N` folder could be lost |
 | [follow-runs-on-with-damaged-spare](follow-runs-on-with-damaged-spare.md) | A following backup ran on with a damaged spare |
 | [following-backup-stops-after-recovery](following-backup-stops-after-recovery.md) | A following backup stopped for good after a force, if anyone had taken a reaction back |
@@ -497,7 +503,6 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [mending-brings-back-swept-records](mending-brings-back-swept-records.md) | A mending brought expired records back to the disk |
 | [mismatched-certificate-stops-bridge](mismatched-certificate-stops-bridge.md) | A certificate that did not match its key ended the bridge at its next start |
 | [mobile-forgets-with-each-peer](mobile-forgets-with-each-peer.md) | The mobile client forgot what its last peer knew |
-| [mobile-subscription-starts-late](mobile-subscription-starts-late.md) | A mobile subscription missed posts until the phone connected, and was silent in a stall |
 | [move-and-rollback-lose-message](move-and-rollback-lose-message.md) | A move and one host that went back lost an acknowledged message |
 | [moved-watcher-gets-deleted-preview](moved-watcher-gets-deleted-preview.md) | A watcher that changed its bridge could be shown a text that had long been deleted |
 | [mtu-hole-stalls-clients](mtu-hole-stalls-clients.md) | A path that silently drops full-size packets stopped all deliveries |
@@ -601,7 +606,6 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [phones-stale-denial-ends-subscription](phones-stale-denial-ends-subscription.md) | An old join's denial ended a new subscription that a fresh grant allowed |
 | [phones-standby-without-pass](phones-standby-without-pass.md) | A TypeScript client whose first welcome was slow lost its place in a full shard at its first failover |
 | [phones-watch-silent-on-deaf-bridge](phones-watch-silent-on-deaf-bridge.md) | A channel that was added on a deaf bridge got no event for 35 s |
-| [post-repeated-after-its-expiry](post-repeated-after-its-expiry.md) | An outbox published a post again after it had expired |
 | [postponed-post-has-no-alias](postponed-post-has-no-alias.md) | A post that a force had saved at the present time could not be deleted by the ID of its ack |
 | [prefix-expiry-goes-untold](prefix-expiry-goes-untold.md) | An export ended whole, and a tail was not told, after a prefix's retention had overtaken it |
 | [prefix-force-invents-deletions](prefix-force-invents-deletions.md) | Under a prefix's retention, a force from a `damaged-N` folder saved deletions of posts that had only expired |

@@ -2,7 +2,7 @@
 
 **State:** fixed
 
-**Found** by [a soak](../steady-ci.md) and by a run of CI on a machine whose load was about 130. No seed or expected value has changed, and neither has the product. One test, of gateways, waits longer.
+**Found** by [a soak](../steady-ci.md) and by a run of CI on a machine whose load was about 130. No limit, seed or assertion has changed. The product has changed only for the test of gateways.
 
 | test | cause | fix |
 | --- | --- | --- |
@@ -15,7 +15,7 @@
 | `TestAnErasureThatReturnsAfterAForceDeletesWhatOnlyTheForceHasSaved` | Started in a script's background without `go test`, the test program passed an ignored SIGINT on to a node, which then outlived it. | The rig handles SIGINT as it does SIGHUP. |
 | `TestAFloodIsRefusedBeforeItsWorkAndLeavesRoomAndNoTrace`, and two tests of `statefeed` | They read their own counters without the lock. | They take it. |
 | "a watch resets a read marker that a force has lost", in `faults.test.ts` | It failed 3 runs of 24. Another watch kept a bridge following the channel, so a returning watch could rightly get a head from the middle of three new posts. | That watch is closed, and every bridge has applied the posts before the return. None of 59 runs failed. |
-| `TestAUsersLimitsDoNotMultiplyWithTheGateways` | It failed 2 runs of 84. Gateways round their shares of a user's surplus by chance, so each look may leave one place too many. `ShedAfter` had grown from 4 s by about 10, which left fewer looks in the test's 30 s. | The test again looks 26 s after `ShedAfter`, so it waits longer than it did. None of 278 runs failed. Chance can still fail it, by my estimate once in thousands of runs. |
+| `TestAUsersLimitsDoNotMultiplyWithTheGateways` | It failed 2 runs of 84. Gateways round their shares of a user's surplus by chance, so each look may leave one place too many. `ShedAfter` had grown from 4 s by about 10, which left fewer looks in the test's 30 s. | A gateway rounds up from its fifth look, which can send a few devices too many away once. The test keeps its 30 s. |
 | Dozens of tests at once | Go's build cache had grown to 61 GB and filled the disk, so bridges refused sends. | With `CI=true`, `.ci/run` empties that cache if under 30 GB are free. |
 
 Those that failed for want of processors would still fail on a machine as starved as that one. Their packages now have processors to themselves in CI.

@@ -17,7 +17,8 @@ import (
 const (
 	usersPerReport = 2000
 	// crowdedLife is how long an answer's places count. While they do, each report asks again.
-	crowdedLife = 3 * fleet.ReportEvery
+	crowdedLife   = 3 * fleet.ReportEvery
+	looksByChance = 4
 )
 
 // meter keeps a user's limits from multiplying with the gateways. It reports each user's places and spending to the
@@ -37,6 +38,8 @@ type crowding struct {
 	elsewhere int
 	// overSince is 0 while the user is within the limit.
 	heardAt, overSince time.Duration
+	// looks counts the times that it has lost its share since then.
+	looks int
 }
 
 func newMeter(srv *Server) *meter {
@@ -148,16 +151,22 @@ func drain(budget *rate.Limiter, left int64) {
 func (m *meter) surplus(now time.Duration, user string, elsewhere, limit int) int {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	here, c := m.server.Roster.PlacesByUser()[user], crowding{elsewhere, now, m.crowded[user].overSince}
+	here, c := m.server.Roster.PlacesByUser()[user], m.crowded[user]
+	c.elsewhere, c.heardAt = elsewhere, now
 	over, shed := here+elsewhere-limit, 0
 	switch {
 	case over <= 0:
-		c.overSince = 0
+		c.overSince, c.looks = 0, 0
 	case c.overSince == 0:
 		c.overSince = now
 	case now-c.overSince >= fleet.ShedAfter:
-		// Rounding by chance keeps the sum right when each of many gateways has one. The next look waits for the others' reports.
-		c.overSince, shed = c.overSince+2*fleet.ReportEvery, (over*here+rand.IntN(here+elsewhere))/(here+elsewhere)
+		// Rounding by chance keeps the sum right when each of many gateways has one. Rounding up ends a run of bad luck.
+		rounding := rand.IntN(here + elsewhere)
+		if c.looks++; c.looks > looksByChance {
+			rounding = here + elsewhere - 1
+		}
+		// The next look waits for the others' reports.
+		c.overSince, shed = c.overSince+2*fleet.ReportEvery, (over*here+rounding)/(here+elsewhere)
 	}
 	m.crowded[user] = c
 	return shed
