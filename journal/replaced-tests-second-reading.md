@@ -23,3 +23,6 @@ A star marks a change that its author had not listed.
 | The rest | New signatures, stubs, `t.Parallel` or added cases. | As strict. |
 
 No seed or time limit changed. The only new skips and `test.fails` are new tests of open bugs.
+
+Another model that had not written them read two later changes. `TestAPostThatMayHaveExpiredIsNotPublishedAgain` no longer sets a file's time, and a
+stub in `waiting.test.ts` has gained a method. Both check what they did.

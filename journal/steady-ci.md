@@ -17,6 +17,10 @@ These are the processor seconds under the race detector:
 
 So those that hold real time to a limit now run one at a time. Twenty-eight slow client tests on virtual time had run in turn, and now run side by side. On crowded cores the package went from 1,010 s to 467, though the crowds differed.
 
+In a run on an otherwise idle machine, a test of `witness.test.ts` then passed its 60 s. It makes 1,120 synced writes in turn, and takes 14 s
+alone. Its file's other tests were slow too, beside `tabs.test.ts` on the same eight processors and two lanes of bridges on the same disk. I did not
+find out which of the two it was. Those two files now run after all the lanes, with the whole machine. No limit has changed.
+
 ## The soak
 
 It had eight cores for under two hours, nearly always crowded, and later shared with a run of CI. **That was far too little for the aim of ten clean runs of each package.**
