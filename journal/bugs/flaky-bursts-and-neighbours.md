@@ -16,6 +16,7 @@
 | `TestAFloodIsRefusedBeforeItsWorkAndLeavesRoomAndNoTrace`, and two tests of `statefeed` | They read their own counters without the lock. | They take it. |
 | "a watch resets a read marker that a force has lost", in `faults.test.ts` | It failed 3 runs of 24. Another watch kept a bridge following the channel, so a returning watch could rightly get a head from the middle of three new posts. | That watch is closed, and every bridge has applied the posts before the return. None of 59 runs failed. |
 | `TestAUsersLimitsDoNotMultiplyWithTheGateways` | It failed 2 runs of 84. Gateways round their shares of a user's surplus by chance, so each look may leave one place too many. `ShedAfter` had grown from 4 s by about 10, which left fewer looks in the test's 30 s. | A gateway rounds up from its fifth look, which can send a few devices too many away once. The test keeps its 30 s. |
+| `TestAPeerThatReturnsSoonIsServedFromMemoryInOneRoundTrip` | It counted a third write once in CI, and never in about 180 further runs. It counted on all of the peer's connections for 120 ms, and traces show that the next write is always the standby's handshake, at a random moment within 2 s. | It counts on the connections that the peer had when it subscribed. |
 | Dozens of tests at once | Go's build cache had grown to 61 GB and filled the disk, so bridges refused sends. | With `CI=true`, `.ci/run` empties that cache if under 30 GB are free. |
 
 Those that failed for want of processors would still fail on a machine as starved as that one. Their packages now have processors to themselves in CI.

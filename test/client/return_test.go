@@ -45,13 +45,19 @@ func TestAPeerThatReturnsSoonIsServedFromMemoryInOneRoundTrip(t *testing.T) {
 		time.Sleep(time.Minute)
 
 		var writes atomic.Int64
+		var attached atomic.Bool
 		peer := n.Peer(t, inShard(0), func(o *shardline.Options) {
 			dial := o.Dial
 			o.Dial = func(ctx context.Context, address string) (net.Conn, error) {
 				conn, err := dial(ctx, address)
+				if attached.Load() {
+					// The standby's handshake comes at a random moment.
+					return conn, err
+				}
 				return countedConn{conn, &writes}, err
 			}
 		})
+		attached.Store(true)
 		before, began := writes.Load(), time.Now()
 		s := must(peer.Subscribe(t.Context(), from))(t)
 		for seqs, got := map[string]uint64{}, 0; got < 4*29; got++ {
