@@ -26,3 +26,6 @@ No seed or time limit changed. The only new skips and `test.fails` are new tests
 
 Another model that had not written them read two later changes. `TestAPostThatMayHaveExpiredIsNotPublishedAgain` no longer sets a file's time, and a
 stub in `waiting.test.ts` has gained a method. Both check what they did.
+
+A further model-run reader found the old count of `TestAPeerThatReturnsSoonIsServedFromMemoryInOneRoundTrip` wrong, and the new one as strict about its
+claim, though it would not count a second dial of the primary. The new one passed 216 runs.
