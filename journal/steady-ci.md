@@ -21,6 +21,10 @@ In a run on an otherwise idle machine, a test of `witness.test.ts` then passed i
 alone. Its file's other tests were slow too, beside `tabs.test.ts` on the same eight processors and two lanes of bridges on the same disk. I did not
 find out which of the two it was. Those two files now run after all the lanes, with the whole machine. No limit has changed.
 
+The lanes were uneven: one took about 2,100 s, and two ended by 1,040. The client's tests under the race detector now take over the twelve processors of those two, and the
+simulations' plain run has moved to the lane that they left. No test that holds real time has fewer processors than before. The client's tests keep their bridges' folders in `/dev/shm`,
+so that the e2e tests have no busier a disk for it. Splitting the client's tests would gain little, since one of them keeps one processor busy for ten minutes.
+
 ## The soak
 
 It had eight cores for under two hours, nearly always crowded, and later shared with a run of CI. **That was far too little for the aim of ten clean runs of each package.**
