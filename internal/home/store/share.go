@@ -39,6 +39,8 @@ type sharedDisk struct {
 	// keeping puts removals off until the database has shown that it is whole. After damage in the manifest or in a log,
 	// Pebble takes files for obsolete that have the only copy of some writes.
 	keeping atomic.Bool
+	// puttingOff is held while keeping is acted on or ended, so that no name is listed after the start has removed those.
+	puttingOff sync.Mutex
 	// backup is the context of the one that is being written, or nil.
 	backup atomic.Pointer[context.Context]
 	// late is set while that backup's checkpoint is made.
@@ -73,8 +75,7 @@ func (d *sharedDisk) ReuseForWrite(from, to string, category vfs.DiskWriteCatego
 
 func (d *sharedDisk) Remove(name string) error {
 	holdsWrites := strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".log")
-	if holdsWrites && d.keeping.Load() {
-		d.undeleted.Store(name, true)
+	if holdsWrites && d.putOff(name) {
 		return nil
 	}
 	if strings.HasSuffix(name, ".log") {
@@ -86,6 +87,22 @@ func (d *sharedDisk) Remove(name string) error {
 		d.undeleted.Store(name, true)
 	}
 	return err
+}
+
+func (d *sharedDisk) putOff(name string) bool {
+	d.puttingOff.Lock()
+	defer d.puttingOff.Unlock()
+	keeping := d.keeping.Load()
+	if keeping {
+		d.undeleted.Store(name, true)
+	}
+	return keeping
+}
+
+func (d *sharedDisk) stopKeeping() {
+	d.puttingOff.Lock()
+	defer d.puttingOff.Unlock()
+	d.keeping.Store(false)
 }
 
 // Link makes Pebble copy all but a spare's tables. A backup of hard links would share any damage with the live tables.

@@ -118,7 +118,7 @@ func (f *Folder) Open(m *netmap.Map, logger *slog.Logger) (*Store, error) {
 		err = s.prepare(m, orphans, restored)
 	}
 	if err == nil {
-		disk.keeping.Store(false)
+		disk.stopKeeping()
 		_ = s.RetryRemovals() // The purge tries again, and reports.
 		return s, nil
 	}
