@@ -240,23 +240,27 @@ func TestABridgeThatCannotStoreAMapDoesNotBlameThePeer(t *testing.T) {
 
 func TestANeighboursWelcomeDoesNotMakeAPeerWriteItsFolder(t *testing.T) {
 	t.Parallel()
-	network, listener, dir := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 3}), testnet.Listen(t), t.TempDir()
-	peer := network.Peer(t, func(o *shardline.Options) { o.Listener, o.Dir = listener, dir })
-	cache := filepath.Join(dir, "network.json")
-	testnet.Eventually(t, "the peer has stored its pass, and has its standby", func() bool {
-		text, _ := os.ReadFile(cache)
-		return strings.Contains(string(text), "signature") && peer.Status().Standby != ""
+	testnet.OnVirtualTime(t, testnet.Config{Shards: 1, Bridges: 3, RoundTrip: 2 * time.Millisecond}, func(t *testing.T, network *testnet.Network) {
+		listener, dir := network.Cables.Listen(testnet.Peers), t.TempDir()
+		peer := network.Peer(t, func(o *shardline.Options) { o.Listener, o.Dir = listener, dir })
+		// What its own bridges give it is stored in the background, up to 40 s later.
+		time.Sleep(time.Minute)
+		cache := filepath.Join(dir, "network.json")
+		if text := must(os.ReadFile(cache))(t); !strings.Contains(string(text), "signature") || peer.Status().Standby == "" {
+			t.Fatalf("the peer has the standby %q, and has stored %s", peer.Status().Standby, text)
+		}
+		must(0, os.Remove(cache))(t)
+		neighbour := must(link.NewEndpoint(identity.Generate(), network.Cables.Dial("neighbour")))(t)
+		l := must(neighbour.Dial(t.Context(), listener.Addr().String(), identity.Key{}))(t)
+		t.Cleanup(l.Close)
+		l.Send(&wire.Hello{Version: wire.Version, Network: network.Map.Network[:], Role: wire.Role_ROLE_NEIGHBOUR, MapVersion: network.Map.Version})
+		l.Send(&wire.Welcome{Pass: &wire.Ticket{}})
+		// Whatever answers this has come after the Welcome was handled.
+		l.Send(&wire.Graft{Channel: "club"})
+		must(l.ReadWithin(testnet.Patience))(t)
+		must(0, peer.Close())(t)
+		if _, err := os.Stat(cache); err == nil {
+			t.Error("the peer wrote its folder")
+		}
 	})
-	must(0, os.Remove(cache))(t)
-	l := must(must(link.NewEndpoint(identity.Generate(), nil))(t).Dial(t.Context(), listener.Addr().String(), identity.Key{}))(t)
-	t.Cleanup(l.Close)
-	l.Send(&wire.Hello{Version: wire.Version, Network: network.Map.Network[:], Role: wire.Role_ROLE_NEIGHBOUR, MapVersion: network.Map.Version})
-	l.Send(&wire.Welcome{Pass: &wire.Ticket{}})
-	// Whatever answers this has come after the Welcome was handled.
-	l.Send(&wire.Graft{Channel: "club"})
-	must(l.ReadWithin(testnet.Patience))(t)
-	must(0, peer.Close())(t)
-	if _, err := os.Stat(cache); err == nil {
-		t.Error("the peer wrote its folder")
-	}
 }
