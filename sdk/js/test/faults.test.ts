@@ -4,11 +4,13 @@ import { readFile, rm } from "node:fs/promises";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
+import { build } from "esbuild";
 import { afterEach, beforeEach, expect, test } from "vitest";
 import { WebSocket } from "ws";
 import type { Client, Marker, Post } from "../src/index.js";
 import { FileStorage } from "../src/node.js";
 import { Network, run } from "./support/network.js";
+import { sdkDir } from "./support/program.js";
 import { Shaper } from "./support/shaper.js";
 import { incompressible, listen, numbered, say } from "./support/talk.js";
 
@@ -45,10 +47,14 @@ test.each(["SIGKILL", "SIGSTOP", "SIGTERM"] as const)(
 
 test("a sender that is killed in mid-send neither loses nor repeats a post", async () => {
   const dir = join(network.dir, "mortal");
+  // Compiling it anew for each life would take most of the test's time.
+  const outfile = `${sdkDir}node_modules/.cache/sender.mjs`;
+  const entryPoints = [`${sdkDir}test/support/sender.ts`];
+  await build({ entryPoints, outfile, bundle: true, packages: "external", platform: "node", format: "esm" });
   const accepted: string[] = [];
   let restored = 0;
   for (let life = 0; life < 6; life++) {
-    const child = spawn(process.execPath, ["--import=tsx", "test/support/sender.ts", network.page, dir, String(life)]);
+    const child = spawn(process.execPath, [outfile, network.page, dir, String(life)]);
     const ended = once(child, "exit");
     for await (const line of createInterface(child.stdout)) {
       const [word, value = ""] = line.split(" ");
