@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/test/e2e/cluster"
 	"github.com/shardline/shardline/test/rig/testnet"
 )
 
@@ -20,22 +21,39 @@ func must[T any](value T, err error) func(*testing.T) T {
 
 func payload(channel string, n int) []byte { return fmt.Appendf(nil, "%s #%d", channel, n) }
 
+// postsAhead is how far posts run ahead of their acks, because a send that waits for room for a second is refused.
+const postsAhead = 200
+
 // post pipelines the messages numbered from first to last, and expects those numbers as their seqs.
-// It runs only so far ahead of the acks, because a send that waits for room for a second is refused.
 func post(t *testing.T, peer *shardline.Peer, channel string, first, last int) []shardline.Ack {
 	t.Helper()
-	const ahead = 200
 	var pending []*shardline.Pending
 	var acks []shardline.Ack
 	for n, unsent := first, first; n <= last; n++ {
-		for ; unsent <= last && unsent < n+ahead; unsent++ {
+		for ; unsent <= last && unsent < n+postsAhead; unsent++ {
 			pending = append(pending, peer.SendAsync(channel, payload(channel, unsent)))
 		}
-		ack := must(pending[n-first].Wait(t.Context()))(t)
-		if ack.Seq != uint64(n) || len(ack.SavedBy) < 2 {
-			t.Fatalf("send %d was acknowledged as %+v", n, ack)
+		acks = append(acks, must(pending[n-first].Wait(t.Context()))(t))
+	}
+	return wantSavedFrom(t, first, acks)
+}
+
+// postMany is post for a long run on real time, where a busy machine can rightly get a send refused.
+func postMany(t *testing.T, peer *shardline.Peer, channel string, first, last int) (acks []shardline.Ack) {
+	t.Helper()
+	for n := first; n <= last; n += postsAhead {
+		numbered := func(i int) (string, []byte) { return channel, payload(channel, n+i) }
+		acks = append(acks, cluster.SaveAll(t, peer, min(postsAhead, last+1-n), numbered)...)
+	}
+	return wantSavedFrom(t, first, acks)
+}
+
+func wantSavedFrom(t *testing.T, first int, acks []shardline.Ack) []shardline.Ack {
+	t.Helper()
+	for i, ack := range acks {
+		if ack.Seq != uint64(first+i) || len(ack.SavedBy) < 2 {
+			t.Fatalf("send %d was acknowledged as %+v", first+i, ack)
 		}
-		acks = append(acks, ack)
 	}
 	return acks
 }

@@ -38,7 +38,7 @@ func span(first, last uint64) (want []uint64) {
 func TestHistoryRanges(t *testing.T) {
 	t.Parallel()
 	network := testnet.Start(t, testnet.Config{Shards: 4, Bridges: 4})
-	acks := post(t, network.Peer(t), "club", 1, 700)
+	acks := postMany(t, network.Peer(t), "club", 1, 700)
 	id := func(seq int) shardline.ID { return acks[seq-1].ID }
 	for name, test := range map[string]struct {
 		query shardline.Query
@@ -100,7 +100,7 @@ func TestACancelledHistoryStopsThoughPagesKeepComing(t *testing.T) {
 	network := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 3})
 	const count = 1000
 	peer := network.Peer(t)
-	post(t, peer, "club", 1, count)
+	postMany(t, peer, "club", 1, count)
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	got, last := 0, error(nil)

@@ -20,7 +20,7 @@ func heapMB() int {
 // It measures the process's memory, so it runs alone.
 func TestPaddedReadsAreNotKept(t *testing.T) {
 	network := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 3})
-	post(t, network.Peer(t), "club", 1, 129)
+	postMany(t, network.Peer(t), "club", 1, 129)
 	l := bareLink(t, network, identity.Generate(), "ada")
 	before := heapMB()
 	for id := range uint64(wire.MaxReads) {

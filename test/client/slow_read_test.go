@@ -15,7 +15,7 @@ func TestAReadInProgressGetsNoPayloadThatItsBridgeHasDeleted(t *testing.T) {
 	const messages = 300
 	network := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 3})
 	peer, l := network.Peer(t), bareLink(t, network, identity.Generate(), "ada")
-	last := post(t, peer, "club", 1, messages)[messages-1]
+	last := postMany(t, peer, "club", 1, messages)[messages-1]
 	l.Send(&wire.Read{Id: 1, Window: 1, Queries: []*wire.Query{{Channel: "club"}}})
 	answer(t, l, (*wire.Frame).GetPage)
 	must(peer.Delete(t.Context(), "club", last.ID))(t)

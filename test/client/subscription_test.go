@@ -14,6 +14,7 @@ import (
 	"github.com/shardline/shardline/internal/cli/localnet"
 	"github.com/shardline/shardline/internal/proto/access"
 	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/test/e2e/cluster"
 	"github.com/shardline/shardline/test/rig/testnet"
 )
 
@@ -25,7 +26,7 @@ func TestEveryPositionStartsWhereItSays(t *testing.T) {
 	t.Parallel()
 	network := testnet.Start(t, testnet.Config{Shards: 4, Bridges: 4})
 	sender := network.Peer(t)
-	acks := post(t, sender, "club", 1, 300)
+	acks := postMany(t, sender, "club", 1, 300)
 	starts := map[int]shardline.Position{
 		1: shardline.Start(), 301: shardline.Now(), 251: shardline.Last(50), 130: shardline.AfterID(acks[128].ID),
 		8: shardline.At(shardline.CursorAt(acks[6].ID)),
@@ -34,7 +35,7 @@ func TestEveryPositionStartsWhereItSays(t *testing.T) {
 	for first, from := range starts {
 		subscriptions[first] = subscribe(t, network.Peer(t, inShard(first%4)), "club", from)
 	}
-	post(t, sender, "club", 301, 400)
+	postMany(t, sender, "club", 301, 400)
 	for first, s := range subscriptions {
 		expect(t, s, "club", first, 400)
 		if got := s.Cursors()["club"].Seq; got != 400 {
@@ -66,12 +67,12 @@ func TestSmallChannelsFinishBeforeALargeOne(t *testing.T) {
 	t.Parallel()
 	network := testnet.Start(t, testnet.Config{Shards: 2, Bridges: 3, Limits: unlimited})
 	sender, from := network.Peer(t), map[string]shardline.Position{"a-square": shardline.Start()}
-	post(t, sender, "a-square", 1, 3000)
-	for i := range 200 {
+	postMany(t, sender, "a-square", 1, 3000)
+	cluster.SaveAll(t, sender, 200, func(i int) (string, []byte) {
 		channel := fmt.Sprint("club-", i)
 		from[channel] = shardline.Start()
-		sender.SendAsync(channel, payload(channel, 1))
-	}
+		return channel, payload(channel, 1)
+	})
 	for channel := range from {
 		must(sender.Send(t.Context(), channel, nil))(t)
 	}

@@ -11,10 +11,11 @@ import (
 
 // SaveAll saves a burst of posts, each once and in its channel's order. A peer refuses a send that has
 // waited a second for room, as some will on a busy machine, so those are sent again when their hint says.
-func SaveAll(t testing.TB, peer *shardline.Peer, count int, post func(i int) (channel string, payload []byte)) {
+func SaveAll(t testing.TB, peer *shardline.Peer, count int, post func(i int) (channel string, payload []byte)) []shardline.Ack {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), Patience)
 	defer cancel()
+	acks := make([]shardline.Ack, count)
 	for saved, left := make([]bool, count), count; left > 0; {
 		var last *shardline.Pending
 		sends := map[int]*shardline.Pending{}
@@ -27,7 +28,7 @@ func SaveAll(t testing.TB, peer *shardline.Peer, count int, post func(i int) (ch
 		}
 		var hint time.Duration
 		for i, send := range sends {
-			_, err := send.Wait(ctx)
+			ack, err := send.Wait(ctx)
 			if refusal, refused := errors.AsType[*shardline.RefusedError](err); refused && ctx.Err() == nil {
 				hint = max(hint, refusal.RetryAfter)
 				continue
@@ -35,8 +36,9 @@ func SaveAll(t testing.TB, peer *shardline.Peer, count int, post func(i int) (ch
 			if err != nil {
 				t.Fatalf("post %d of %d: %v", i+1, count, err)
 			}
-			saved[i], left = true, left-1
+			acks[i], saved[i], left = ack, true, left-1
 		}
 		time.Sleep(hint)
 	}
+	return acks
 }
