@@ -77,7 +77,7 @@ func (o *options) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.shortOf, "short-of", "packets", "`WHAT` hosts lack: packets or processor; it sets the bridges' limits for 1,500 peers each")
 	flags.BoolVar(&o.regions, "regions", false, "three regions, 70 ms apart with 0.3% loss")
 	flags.StringVar(&o.slowBridge, "slow-bridge", "", "`HOW` bridge 1 ails from second 10: processor (a third, in bursts), stolen (60% of --bridge-cores), loss (12% each way) or disk (syncs of 0.5 s)")
-	flags.StringVar(&o.slowPeers, "slow-peers", "", "`HOW` the last host of peers ails from then: processor (60%, in bursts) or loss (12% each way)")
+	flags.StringVar(&o.slowPeers, "slow-peers", "", "`HOW` the last host of peers ails from then: processor (60%, in bursts), spell (that for 8 s, then 140%) or loss (12% each way)")
 	flags.Int64Var(&o.spec.Seed, "seed", 1, "fixes the trace")
 	flags.IntVar(&o.spec.Peers, "peers", 4500, "the number of peers")
 	flags.Float64Var(&o.spec.Phones, "phones", 0, "the `SHARE` of the peers that are phones on wss://")

@@ -36,7 +36,7 @@ func (s schedule) limits(host, second int, load Load) Limits {
 	if second < faultAt || second >= s.seconds+liftedAfter {
 		return limits
 	}
-	return s.ailmentOf(host).strike(limits, load.used(host, calmFrom, faultAt))
+	return s.ailmentOf(host).strike(limits, load.used(host, calmFrom, faultAt), second-faultAt)
 }
 
 func (s schedule) limitsOfCase(host, second int, load Load) Limits {
