@@ -9,6 +9,8 @@ import (
 const (
 	// fullQueue is how much later than announced a word must come to have waited on the peer's own link.
 	fullQueue = 400 * time.Millisecond
+	// standingQueue and a round trip are enough if the word before was as late. One lost packet does not explain that.
+	standingQueue = fullQueue / 2
 	// TCP must repeat what a full queue drops, so a silence there lasts many times the queue's length.
 	silenceInQueues = 15
 )
@@ -20,6 +22,9 @@ type congestion struct {
 	// ways are by bridge, with the last one heard also under "".
 	ways  map[string]way
 	until time.Duration
+	// queue is how late the last word was, and stands whether the one before showed a queue too.
+	queue  time.Duration
+	stands bool
 }
 
 type way struct {
@@ -28,8 +33,9 @@ type way struct {
 	late    bool
 }
 
-// heard takes a bridge's word of the time. The answer to a ping has a round trip, which corrects a clock that has moved.
-func (c *congestion) heard(now time.Duration, bridge string, beat *wire.Beat) {
+// heard takes a bridge's word of the time. The answer to a ping has a round trip, which corrects a clock that has moved,
+// though only to within that time.
+func (c *congestion) heard(now, rtt time.Duration, bridge string, beat *wire.Beat) {
 	if beat.TimeMs == 0 {
 		return
 	}
@@ -46,18 +52,25 @@ func (c *congestion) heard(now time.Duration, bridge string, beat *wire.Beat) {
 		least = max(least, transit-max(now-time.Duration(beat.Echo-1), 0))
 	}
 	queue := transit - least - time.Duration(beat.SlackMs)*time.Millisecond
-	heard := way{least, queue >= fullQueue}
+	c.queue, c.stands = queue, min(queue, c.queue) >= min(standingQueue+rtt, fullQueue)
+	heard := way{least, queue >= fullQueue || c.stands}
 	if c.ways[bridge], c.ways[""], c.until = heard, heard, 0; heard.late {
 		c.until = now + min(silenceInQueues*queue, deadTime)
 	}
 }
 
-// congestedUntil returns until when the peer dials no bridge that it can do without. Senders are few, and their posts cannot wait.
+// congestedUntil returns until when the peer dials no bridge that it can do without.
 func (u *Uplink) congestedUntil() time.Duration {
-	if u.search.congestion.until == 0 || !u.primary.welcomed || u.primary.hintedAt() || u.primary.stale > 0 || u.Effects.Sending() {
+	if u.search.congestion.until == 0 || !u.primary.welcomed || u.primary.hintedAt() || u.primary.stale > 0 || u.postNeedsLink() {
 		return 0
 	}
 	return min(u.search.congestion.until, u.primary.heard+deadTime)
+}
+
+// postNeedsLink reports whether a post is reason to dial or move even so. It is not if it has two links and their queue
+// stands, since most peers behind such a queue soon have a post that waits (journal/starved-hosts.md).
+func (u *Uplink) postNeedsLink() bool {
+	return u.Effects.Sending() && (!u.standby.welcomed || !u.search.congestion.stands)
 }
 
 // leaveAt returns when a silent primary is left for a standby that answers. It is borne with only if its own last word

@@ -3,13 +3,14 @@ import { Stage } from "./model/stage.js";
 import { inVirtualTime } from "./model/time.js";
 import { sleep } from "./support/one-fault.js";
 
-/** Has some bridges fall silent after a beat that comes so late. Returns when the client first dials, and moves. */
-function afterLateBeat(lateMs: number, silent: string[], sending = false, hinted = false) {
+/** Has some bridges fall silent after beats that come so late. Returns when the client first dials, and moves. */
+function afterLateBeat(lateness: number | number[], silent: string[], sending = false, hinted = false) {
   return inVirtualTime(0, async () => {
     const stage = Object.assign(new Stage(), { hasMap: true });
     await stage.start();
     await sleep(6000);
-    stage.tell("A", { case: "beat", value: { timeMs: BigInt(Date.now() - lateMs) } });
+    for (const lateMs of [lateness].flat())
+      stage.tell("A", { case: "beat", value: { timeMs: BigInt(Date.now() - lateMs) } });
     if (hinted) await sleep(20).then(() => stage.hint("B", "A"));
     for (const bridge of silent) stage.change(bridge, "unreachable", 0);
     Object.assign(stage, { sending, events: [] });
@@ -33,4 +34,18 @@ test("a late word delays neither a sender, nor a move to a standby that answers 
 
 test("a late word does not delay a move that another seat calls for", async () => {
   expect((await afterLateBeat(800, ["A"], false, true)).moveMs).toBeLessThan(500);
+});
+
+test.each([
+  [300, 4400],
+  [800, 9000],
+])("a sender behind a queue of %i ms that stands adds no handshake to it", async (lateMs, borneMs) => {
+  const { dialMs, moveMs } = await afterLateBeat([lateMs, lateMs], ["A", "B"], true);
+  expect(dialMs).toBeGreaterThan(borneMs);
+  expect(moveMs).toBeLessThan(borneMs + 1500);
+});
+
+test("a queue that stands delays no move from a failed bridge", async () => {
+  expect(await afterLateBeat([800, 800], ["A"], true)).toEqual(await afterLateBeat(0, ["A"], true));
+  expect((await afterLateBeat([800, 800], ["A"], true, true)).moveMs).toBeLessThan(500);
 });

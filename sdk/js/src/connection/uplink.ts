@@ -303,11 +303,16 @@ export class Uplink implements LinkOwner {
       this.giveUp(standby, now);
   }
 
-  /** Whether a full link explains all that is amiss. Senders are few, and their posts cannot wait. */
+  /** Whether a full link explains all that is amiss. */
   private congested(now: number): boolean {
     const { primary, watchdog } = this;
     if (!primary?.welcomed || watchdog.hintedAt > primary.heardAt || watchdog.staleHomes.length > 0) return false;
-    return this.congestion.holds(now) && now < primary.heardAt + LONGEST_SILENCE_MS && !this.client.sending();
+    return this.congestion.holds(now) && now < primary.heardAt + LONGEST_SILENCE_MS && !this.postNeedsLink();
+  }
+
+  /** Not if it has two links and their queue stands, since most clients behind such a queue soon have a post that waits. */
+  private postNeedsLink(): boolean {
+    return this.client.sending() && !(this.standby?.welcomed && this.congestion.stands);
   }
 
   /** Only if the primary's own last word was late too, and a standby was there to tell of its failure. */
@@ -539,7 +544,7 @@ export class Uplink implements LinkOwner {
     const now = performance.now();
     const { primary, watchdog } = this;
     link.toldOffsetMs = Number(beat.timeMs) - now;
-    this.congestion.heard(link.target.name, beat, now);
+    this.congestion.heard(link.target.name, beat, link.rttMs, now);
     if (beat.echo > 0n && link.grant) this.grants.noteRead(link.grant);
     // The standby is judged by the same requests as the primary was, though they may have ended since.
     const awaited = (home: number) =>
