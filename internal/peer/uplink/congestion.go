@@ -73,10 +73,13 @@ func (u *Uplink) postNeedsLink() bool {
 	return u.Effects.Sending() && (!u.standby.welcomed || !u.search.congestion.stands)
 }
 
+// cameLate is about a link's last word.
+func (u *Uplink) cameLate(c *conn) bool { return u.search.congestion.ways[c.bridge.Name].late }
+
 // leaveAt returns when a silent primary is left for a standby that answers. It is borne with only if its own last word
 // was late too, and if that standby was there to tell of its failure.
 func (u *Uplink) leaveAt() time.Duration {
-	if u.primary.hadStandby && u.search.congestion.ways[u.primary.bridge.Name].late {
+	if u.primary.hadStandby && u.cameLate(&u.primary) {
 		return max(u.doubtAt(), u.congestedUntil())
 	}
 	return u.doubtAt()

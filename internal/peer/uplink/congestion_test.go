@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/proto/timing"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -70,5 +71,12 @@ func TestAQueueThatStandsDelaysNoMoveFromAFailedBridge(t *testing.T) {
 		if _, move := afterLateBeats(t, queue, "A", then...); move == 0 || move > usual {
 			t.Errorf("%v: it moved after %v, and usually does after %v", then, move, usual)
 		}
+	}
+}
+
+func TestALateAnswerOfTheStandbyGivesThePrimaryAllItsTime(t *testing.T) {
+	prompt, late := newFarShard(load{}).cost(false), newFarShard(load{queue: 500 * time.Millisecond}).cost(false)
+	if prompt > 3*time.Second || late < timing.Silence || late >= timing.Fault {
+		t.Errorf("it moved after %v beside a prompt standby, and after %v beside a late one", prompt, late)
 	}
 }

@@ -82,3 +82,15 @@ test("a primary that has announced a queue is given that much longer, until its 
   watchdog.noteSlack(0, false);
   expect(verdicts()).toEqual([true, true]);
 });
+
+test("a late answer of the standby gives the primary all its time", () => {
+  const verdicts = (late: boolean) => {
+    const watchdog = new Watchdog();
+    watchdog.standbyAnswered({ stayMs: 0, slackMs: 0 }, 2900, late);
+    return [3000, 3500].map((now) => watchdog.gone(heardAt(0), now));
+  };
+  expect([verdicts(false), verdicts(true)]).toEqual([
+    [true, true],
+    [false, true],
+  ]);
+});

@@ -569,7 +569,7 @@ export class Uplink implements LinkOwner {
       watchdog.hintedAt = now;
       primary.ping();
     } else if (primary && beat.echo > 0n) {
-      watchdog.standbyAnswered(beat, now);
+      watchdog.standbyAnswered(beat, now, this.congestion.late.has(link.target.name));
       // A move would put open attempts in doubt, or lengthen a queue. The bridge then asks another member.
       if (this.client.sending() || beat.slackMs > 0) this.handover = undefined;
       this.compare(primary, link, stale, now);

@@ -122,10 +122,10 @@ export class Watchdog {
     this.slackMs = SLACK_MS;
   }
 
-  /** A queue that the standby has may have hit the primary before it could say so. */
-  standbyAnswered({ stayMs, slackMs }: { stayMs: number; slackMs: number }, now: number): void {
+  /** A queue that the standby has, or that its answer has met, may have hit the primary before that could show it. */
+  standbyAnswered({ stayMs, slackMs }: { stayMs: number; slackMs: number }, now: number, late = false): void {
     [this.vouchedUntil, this.standbyAnsweredAt] = [now + stayMs, now];
-    if (slackMs > 0) this.borneUntil = now + SILENCE_MS - BEAT_MS;
+    if (slackMs > 0 || late) this.borneUntil = now + SILENCE_MS - BEAT_MS;
   }
 
   /** Whether to give the standby up for the third seat, since a joined channel's home stays stale on both bridges. */
