@@ -149,6 +149,18 @@ func TestARestEndsWithItsTimeOrWithTheBridgesEase(t *testing.T) {
 	}
 }
 
+func TestARestCountsFromTheEndOfItsQueue(t *testing.T) {
+	r := newRig()
+	r.lag = time.Second
+	now := r.beatFor(time.Minute, 3*longestRest, &wire.Beat{})
+	r.lag = 0
+	now = r.beatFor(now, shortestRest/2, &wire.Beat{})
+	soonAfter := r.rest.resting
+	if r.beatFor(now, longestRest, &wire.Beat{}); !soonAfter || r.rest.resting {
+		t.Errorf("it rested: %v soon after the queue, and %v much later", soonAfter, r.rest.resting)
+	}
+}
+
 func TestALatePeerDialsAContactOnlyOnceItsQueueHasGone(t *testing.T) {
 	d := newDialler()
 	d.lag = time.Second
