@@ -37,7 +37,7 @@ func ailmentsNamed(ofBridge, ofPeers string) (bridge, peers ailment, err error) 
 		return bridge, peers, fmt.Errorf("--slow-bridge takes processor, stolen, loss or disk, not %q", ofBridge)
 	}
 	if peers, known = peerAilments[ofPeers]; !known {
-		return bridge, peers, fmt.Errorf("--slow-peers takes processor, spell or loss, not %q", ofPeers)
+		return bridge, peers, fmt.Errorf("--slow-peers takes spell, processor or loss, not %q", ofPeers)
 	}
 	return bridge, peers, nil
 }
