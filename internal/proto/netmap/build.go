@@ -39,7 +39,12 @@ type placed struct {
 }
 
 func (all facts) build(network identity.Key) (*Map, error) {
-	m := &Map{Format: lineFormat, Network: network, Version: all.version(), Digest: all.digest(), legacyVersion: all.on(legacySubject).version()}
+	return all.buildAs(network, all.digest(), "")
+}
+
+// buildAs takes the facts' digest, and any text from which they were read.
+func (all facts) buildAs(network identity.Key, digest uint64, text string) (*Map, error) {
+	m := &Map{Format: lineFormat, Network: network, Version: all.version(), Digest: digest, legacyVersion: all.on(legacySubject).version()}
 	if slices.ContainsFunc(all, needsFormat4) {
 		m.Format = Format
 	}
@@ -47,9 +52,12 @@ func (all facts) build(network identity.Key) (*Map, error) {
 	if err := b.run(); err != nil {
 		return nil, fmt.Errorf("invalid network map: %w", err)
 	}
-	if len(all) == 1 && isLegacy(all[0]) {
+	switch {
+	case len(all) == 1 && isLegacy(all[0]):
 		m.Format, m.Signed = all[0].legacy.Format, strings.Clone(all[0].line)
-	} else {
+	case m.isText(text, all):
+		m.Signed = text
+	default:
 		m.Signed = m.text(wholeKind, all)
 	}
 	return m, nil

@@ -30,6 +30,9 @@ func (m *Map) merge(d document) (*Map, error) {
 	if !changed && len(all) > 0 {
 		return m, nil
 	}
+	if d.text != "" && slices.Equal(all, d.facts) {
+		return all.buildAs(m.Network, d.digest, d.text)
+	}
 	return all.build(m.Network)
 }
 

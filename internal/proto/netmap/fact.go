@@ -17,10 +17,15 @@ const (
 	factContext = "shardline fact\x00"
 	// unguarded stands where a guarded fact has its list.
 	unguarded = "-"
+	// signatureChars is the length of an encoded signature.
+	signatureChars = (ed25519.SignatureSize*8 + 5) / 6
 )
 
 // Only one spelling of a signature is accepted, or one fact could be passed off as several.
 var signatureEncoding = base64.RawURLEncoding.Strict()
+
+// unguardedIDs is shared by nearly all facts, and never changed.
+var unguardedIDs = []string{unguarded}
 
 var (
 	errMalformed = errors.New("not a signed network map: a line of it is malformed")
@@ -53,21 +58,28 @@ func signFact(subject string, said statement, serial uint64, guard string, netwo
 
 // splitFact decodes no value, since anyone can send one that is costly to decode.
 func splitFact(line string) (fact, error) {
-	cut := strings.LastIndexAny(line, " .")
+	cut := max(len(line)-signatureChars, 0) - 1
 	f := fact{line: line, signature: line[cut+1:]}
-	if cut < 0 || len(f.signature) != signatureEncoding.EncodedLen(ed25519.SignatureSize) {
+	if cut < 0 || line[cut] != ' ' && line[cut] != '.' || strings.Contains(f.signature, " ") || strings.Contains(f.signature, ".") {
 		return f, errMalformed
 	}
 	// An earlier format's token has no space, and every fact has. So neither's signature can stand for the other's.
 	if !strings.Contains(line, " ") {
 		return f, nil
 	}
-	fields := strings.SplitN(line[:cut], " ", 5)
-	if line[cut] != ' ' || len(fields) < 5 || fields[0] == legacySubject {
+	var fields [4]string
+	f.value = line[:cut]
+	for i := range fields {
+		var found bool
+		if fields[i], f.value, found = strings.Cut(f.value, " "); !found {
+			return f, errMalformed
+		}
+	}
+	if line[cut] != ' ' || fields[0] == legacySubject {
 		return f, errMalformed
 	}
 	var badRank, badSerial error
-	f.subject, f.guard, f.value = fields[0], fields[3], fields[4]
+	f.subject, f.guard = fields[0], fields[3]
 	f.rank, badRank = strconv.ParseUint(fields[1], 10, 64)
 	f.serial, badSerial = strconv.ParseUint(fields[2], 10, 64)
 	if badRank != nil || badSerial != nil {
@@ -90,7 +102,12 @@ func (f *fact) verify(network identity.Key) error {
 }
 
 // ids returns a guarded fact's own ID, and then those of the facts that it replaces.
-func (f *fact) ids() []string { return strings.Split(f.guard, ",") }
+func (f *fact) ids() []string {
+	if f.guard == unguarded {
+		return unguardedIDs
+	}
+	return strings.Split(f.guard, ",")
+}
 
 // replaces allocates nothing, since the fact may be a stranger's, with a million IDs.
 func (f *fact) replaces(id string) bool {
@@ -116,5 +133,8 @@ func (f *fact) beats(other *fact) bool {
 }
 
 func compareFacts(a, b *fact) int {
-	return cmp.Or(cmp.Compare(a.subject, b.subject), cmp.Compare(a.signature, b.signature))
+	if order := strings.Compare(a.subject, b.subject); order != 0 {
+		return order
+	}
+	return strings.Compare(a.signature, b.signature)
 }

@@ -2,7 +2,6 @@ package netmap
 
 import (
 	"bufio"
-	"cmp"
 	"crypto/sha256"
 	"io"
 	"slices"
@@ -19,7 +18,9 @@ const coverSubject = "whole"
 // facts are sorted by compareFacts.
 type facts []*fact
 
-func splitFacts(text string) (all facts, _ error) {
+func splitFacts(text string) (facts, error) {
+	most := min(strings.Count(text, "\n")+1, len(text)/signatureChars)
+	all, room := make(facts, 0, most), make([]fact, 0, most)
 	for line := range strings.Lines(text) {
 		if line = trim(line); line == "" {
 			continue
@@ -28,7 +29,8 @@ func splitFacts(text string) (all facts, _ error) {
 		if err != nil {
 			return nil, err
 		}
-		all = append(all, &f)
+		room = append(room, f)
+		all = append(all, &room[len(room)-1])
 	}
 	return all.with(nil), nil
 }
@@ -44,12 +46,17 @@ func (all facts) without(unwanted func(*fact) bool) facts {
 }
 
 func (all facts) on(subject string) facts {
-	first, _ := slices.BinarySearchFunc(all, subject, func(f *fact, subject string) int { return cmp.Compare(f.subject, subject) })
-	end := first
+	first, _ := slices.BinarySearchFunc(all, subject, func(f *fact, subject string) int { return strings.Compare(f.subject, subject) })
+	return all[first:].leading(subject)
+}
+
+// leading returns the first facts, for as long as they are on a subject.
+func (all facts) leading(subject string) facts {
+	end := 0
 	for end < len(all) && all[end].subject == subject {
 		end++
 	}
-	return all[first:end]
+	return all[:end]
 }
 
 func (all facts) has(f *fact) bool {
@@ -77,8 +84,23 @@ func (all facts) merge(offered facts, network identity.Key) (_ facts, changed bo
 	if err := fresh.decodeLegacy(); err != nil {
 		return nil, false, err
 	}
-	both = both.without(both.beat)
+	both = both.unbeaten()
 	return both, !slices.Equal(both, all), nil
+}
+
+// unbeaten needs no search, since the facts on one subject stand together.
+func (all facts) unbeaten() facts {
+	standing := make(facts, 0, len(all))
+	for rest := all; len(rest) > 0; {
+		rivals := rest.leading(rest[0].subject)
+		for _, f := range rivals {
+			if !rivals.beat(f) {
+				standing = append(standing, f)
+			}
+		}
+		rest = rest[len(rivals):]
+	}
+	return standing
 }
 
 // needingProof returns the facts whose signatures would vouch for the fresh ones.

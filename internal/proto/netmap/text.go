@@ -34,6 +34,8 @@ type document struct {
 	network         identity.Key
 	version, digest uint64
 	facts           facts
+	// text is set for a whole map, whose digest has then been checked.
+	text string
 }
 
 func (all facts) digest() uint64 {
@@ -41,9 +43,24 @@ func (all facts) digest() uint64 {
 	return binary.BigEndian.Uint64(sum[:])
 }
 
+func (m *Map) header(kind string) string {
+	return fmt.Sprintf("%s %d %s %d %016x", kind, lineFormat, m.Network, m.Version, m.Digest)
+}
+
+// isText reports whether a text is exactly what the map's own would be.
+func (m *Map) isText(text string, all facts) bool {
+	text, same := strings.CutPrefix(text, m.header(wholeKind))
+	for i := 0; same && i < len(all); i++ {
+		if text, same = strings.CutPrefix(text, "\n"); same {
+			text, same = strings.CutPrefix(text, all[i].line)
+		}
+	}
+	return same && text == ""
+}
+
 func (m *Map) text(kind string, some facts) string {
 	var text strings.Builder
-	header := fmt.Sprintf("%s %d %s %d %016x", kind, lineFormat, m.Network, m.Version, m.Digest)
+	header := m.header(kind)
 	text.Grow(len(header) + some.size())
 	text.WriteString(header)
 	some.writeTo(&text)
@@ -71,11 +88,15 @@ func splitDocument(text string) (d document, err error) {
 	if badKey := d.network.UnmarshalText([]byte(fields[2])); badKey != nil || badVersion != nil || badDigest != nil {
 		return d, errMalformed
 	}
-	if d.facts, err = splitFacts(lines); err == nil && d.kind == wholeKind && d.facts.digest() != d.digest {
-		// Each line that is left would still have a good signature.
-		err = errors.New("not a signed network map: it has been cut short or edited")
+	if d.facts, err = splitFacts(lines); err != nil || d.kind != wholeKind {
+		return d, err
 	}
-	return d, err
+	if d.facts.digest() != d.digest {
+		// Each line that is left would still have a good signature.
+		return d, errors.New("not a signed network map: it has been cut short or edited")
+	}
+	d.text = text
+	return d, nil
 }
 
 // ParseSelfSigned reads a map of whichever network signed it. It is for a map that an operator
