@@ -61,6 +61,19 @@ func ForHello(ctx context.Context, hello *wire.Hello, inLine func()) context.Con
 	return context.WithValue(ctx, callKey{}, call{LaneFor(hello), inLine})
 }
 
+type stepKey struct{}
+
+// WatchSteps has a dial of TLS under the returned context call advanced once TCP has connected, and again after the handshake.
+func WatchSteps(ctx context.Context, advanced func()) context.Context {
+	return context.WithValue(ctx, stepKey{}, advanced)
+}
+
+func noteStep(ctx context.Context) {
+	if advanced, watched := ctx.Value(stepKey{}).(func()); watched {
+		advanced()
+	}
+}
+
 // LaneFor returns the lane that suits a Hello.
 func LaneFor(hello *wire.Hello) Lane {
 	switch {
