@@ -13,7 +13,7 @@ const (
 	lingerTime = 5 * time.Millisecond
 	// longestGather covers a read's way to a home in another region, a quorum's word there, and the fetch of a page.
 	longestGather = 450 * time.Millisecond
-	// hurriedGather is for a failover, and for a peer whose posts may wait for its Welcome.
+	// hurriedGather is for a failover, and for a peer that has posts.
 	hurriedGather = 200 * time.Millisecond
 	// gatheredPageBytes are less than a read may send before it needs a word from its reader.
 	gatheredPageBytes = 16 << 10
@@ -29,6 +29,8 @@ type corker interface {
 // channels' messages, and a small read or the first part of a large one. Its zero value gathers nothing.
 type firstAnswer struct {
 	gathering atomic.Bool
+	// holdsPosts is set if its peer's posts may be waiting for it. It then waits for no read, which far homes make slow.
+	holdsPosts bool
 
 	mu        sync.Mutex
 	timer     *time.Timer
@@ -55,10 +57,16 @@ func (a *firstAnswer) begin(link corker, longest time.Duration) {
 	})
 }
 
+// beginForSender comes before the link is served.
+func (a *firstAnswer) beginForSender(link corker) {
+	a.holdsPosts = true
+	a.begin(link, hurriedGather)
+}
+
 // asked keeps the answer back while a request is worked on, however long that waits for the bridge's lock.
 func (a *firstAnswer) asked(frame *wire.Frame) {
 	a.reschedule(func() time.Duration {
-		a.reading = a.reading || frame.GetRead() != nil || frame.GetJoin().GetConfirm() != 0
+		a.reading = !a.holdsPosts && (a.reading || frame.GetRead() != nil || frame.GetJoin().GetConfirm() != 0)
 		return longestGather
 	})
 }

@@ -95,11 +95,14 @@ func (srv *Server) servePeer(l *link.Link, hello *wire.Hello, greeted *netmap.Ma
 		l.Trust()
 		l.CountAgainst(srv.Backlogs)
 		l.CountWrites(&srv.metrics.peerWrites)
-		// A phone that takes no token is of a release that holds all its posts back until it is welcomed.
-		if !hello.Urgent || hello.Idle {
+		// Posts wait for the Welcome over TLS, and so do those of a phone that takes no token.
+		switch {
+		case !hello.Urgent || hello.Idle:
 			s.answer.begin(l, longestGather)
-		} else if !l.WebSocket || hello.TakesToken || s.standby {
+		case s.standby || l.WebSocket && hello.TakesToken:
 			s.answer.begin(l, hurriedGather)
+		case !l.WebSocket:
+			s.answer.beginForSender(l)
 		}
 		id := srv.Hub.Add(l)
 		s.id = id
