@@ -31,7 +31,9 @@ type network struct {
 	events agenda.Of[func()]
 	// writes counts the times at which one bridge sent another something, and checks the quorum checks.
 	writes, checks, locates int
-	delivered               func(to *node, channel string, run chain.Run, held bool)
+	// loneAnswers counts those to a Locate that were not kept for a later write.
+	loneAnswers int
+	delivered   func(to *node, channel string, run chain.Run, held bool)
 }
 
 // homeClocks is how far a home's two times are ahead of the model's.
@@ -191,7 +193,9 @@ func (b *node) receive(from string, message wire.Message) {
 			for _, query := range m.Queries {
 				answer.Spans = append(answer.Spans, &wire.Span{Through: b.heads[query.Channel].Through()})
 			}
-			back.Send(answer)
+			if b.sources[m.Shard].Reply(b.time(), back, answer); back.wroteAt == b.now {
+				b.loneAnswers++
+			}
 		})
 	case *wire.Spans:
 		b.Located(m.Id, Answer{Spans: m.Spans})

@@ -54,6 +54,9 @@ func (r *Reader) Locate(now time.Duration, shard uint32, queries []*wire.Query, 
 		return
 	}
 	h.unasked = append(h.unasked, &question{queries, now + CallTime, answer})
+	if r.waitsInInrush(now, h) {
+		return
+	}
 	if r.wantTurn(h); now >= h.nextTurn() {
 		r.speak(now, h, false)
 	}
