@@ -83,7 +83,7 @@ func TestACrowdBehindOneAddressGivesUpOnlyStrangersAndOnlyAtAFullDoor(t *testing
 func TestWebCallersAreLetInInTheOrderOfTheirArrival(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		door := NewDoor(DoorLimits{Scheduler: NewScheduler(schedule.Fixed(20, 2), func() {}), Connections: 1000})
-		waits := make([]time.Duration, 200)
+		waits := make([]time.Duration, 160)
 		var callers sync.WaitGroup
 		for i := range waits {
 			near, _ := net.Pipe()
@@ -97,8 +97,8 @@ func TestWebCallersAreLetInInTheOrderOfTheirArrival(t *testing.T) {
 			time.Sleep(time.Second / 20)
 		}
 		callers.Wait()
-		// They come twice as fast as the door lets them in, so each waits longer than the one before, and the last for 10 s.
-		if !slices.IsSorted(waits) || waits[len(waits)-1] > 10*time.Second+time.Second/5 {
+		// They come twice as fast as the door lets them in, so each waits longer than the one before, and the last for as long as a door keeps anyone.
+		if !slices.IsSorted(waits) || waits[len(waits)-1] > 8*time.Second+time.Second/5 {
 			t.Errorf("the callers waited %v", waits)
 		}
 	})

@@ -26,6 +26,9 @@ import (
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
+// longestWebWait is longer than a peer keeps a dial.
+const longestWebWait = 20 * time.Second
+
 // ErrCleartext refuses a ws:// URL. Messages and receipts are signed, but only TLS protects the frames that say where an answer ends.
 var ErrCleartext = errors.New("over ws:// anyone on the path can cut messages out of an answer: give the bridge a wss:// URL, or mark the network as trusted")
 

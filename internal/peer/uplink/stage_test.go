@@ -244,6 +244,8 @@ func (s *stage) Dial(address string, _ identity.Key) wire.LinkID {
 		s.hangUp(l, stageRTT)
 	case "unreachable":
 		s.hangUp(l, connectTime)
+	case "swamped":
+		s.hangUp(l, 8400*time.Millisecond+stageRTT)
 	case "frozen":
 		l.cut = true
 	}

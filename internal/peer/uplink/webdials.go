@@ -11,7 +11,7 @@ import (
 const (
 	// A dial has so long before the next begins beside it, if the peer has a post, or has been away.
 	postStagger, returnStagger = 500 * time.Millisecond, 1400 * time.Millisecond
-	// A younger dial is replaced after so long, since a crowded bridge takes the newest first.
+	// A younger dial is replaced after so long, since TCP repeats a lost SYN ever more rarely.
 	postRenewal, patientRenewal = 2 * time.Second, 4600 * time.Millisecond
 )
 
@@ -60,6 +60,8 @@ func (u *Uplink) renewalAt() time.Duration {
 	switch c := &u.standby; {
 	case u.lacksShortcut(c):
 		return 0
+	case c.opened < u.turnaway.until:
+		return c.opened + turnTime
 	case u.Effects.Sending():
 		return c.opened + postRenewal
 	default:

@@ -67,3 +67,31 @@ func TestAWebPeerAvoidsAShardWithoutURLs(t *testing.T) {
 		}
 	}
 }
+
+func TestAPeerThatDoorsHaveHungUpOnGetsInAfterOnePause(t *testing.T) {
+	for seed := range uint64(100) {
+		s := newWebStage(seed)
+		s.follow(t, "map")
+		s.follow(t, "swamped A,B,C")
+		s.wait(time.Minute)
+		s.follow(t, "well A,B,C")
+		if s.wait(turnTime + longestPause + time.Second); !s.uplink.Answering() {
+			t.Errorf("seed %d: it has no bridge", seed)
+		}
+	}
+}
+
+func TestANewPostEndsThePauseAfterADoorHasHungUp(t *testing.T) {
+	for seed := range uint64(100) {
+		s := newWebStage(seed)
+		s.follow(t, "map")
+		s.uplink.Membership.SendersPort = true
+		s.follow(t, "swamped A,B,C")
+		s.wait(time.Minute)
+		s.follow(t, "well A,B,C")
+		s.sending = true
+		if s.wait(2 * time.Second); !s.uplink.Answering() {
+			t.Errorf("seed %d: it has no bridge", seed)
+		}
+	}
+}

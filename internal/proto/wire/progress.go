@@ -12,3 +12,6 @@ func Arriving() *Frame { return &Frame{} }
 
 // NoticeEvery is how often a caller that waits at a node's door is told that it still does.
 const NoticeEvery = 4 * time.Second
+
+// WebLine is how long a door keeps a WebSocket in line, at least, before it hangs up. No other sign can reach a browser.
+const WebLine = 8 * time.Second

@@ -21,7 +21,7 @@ interface Client {
 type Dial = Parameters<Dialler["stuck"]>[0] & { client: Client };
 
 /** Lets a crowd dial doors that serve in order of arrival, and that would need `floorMs` if no dial were wasted. */
-function letIn(need: Need, floorMs: number, frozen = "") {
+function letIn(need: Need, floorMs: number, frozen = "", lineMs = Infinity) {
   const lines = seats.map(({ url }) => ({ url, dials: [] as Dial[], room: 0 }));
   const perTick = CLIENTS / (frozen ? 2 : 3) / (floorMs / TICK_MS);
   const waiting = new Set<Client>();
@@ -34,8 +34,15 @@ function letIn(need: Need, floorMs: number, frozen = "") {
   for (; waiting.size > 0 && now < 120_000; now += TICK_MS) {
     for (const client of waiting) {
       const { dialler } = client;
-      const over = client.dials.filter((dial) => dialler.stuck(dial, now) || now - dial.dialledAt > DEAD_MS);
-      for (const dial of over) dialler.ended(dial, now, 0);
+      for (const dial of client.dials) dial.hungUp = dial.target.url !== frozen && now - dial.dialledAt >= lineMs;
+      const over = client.dials.filter(
+        (dial) => dial.hungUp || dialler.stuck(dial, now) || now - dial.dialledAt > DEAD_MS,
+      );
+      for (const dial of over) {
+        dialler.ended(dial, now, 0);
+        const line = lines.find(({ url }) => url === dial.target.url);
+        if (line && dial.hungUp) line.room -= WASTE * line.dials.splice(0, line.dials.indexOf(dial) + 1).length;
+      }
       client.dials = client.dials.filter((dial) => !over.includes(dial));
       const target = dialler.next(now, client.dials, need === "spare");
       if (!target) continue;
@@ -69,4 +76,10 @@ test.each([
 
 test("a crowd gets in beside a frozen seat", () => {
   expect(letIn("return", 4000, "wss://a").lastMs).toBeLessThan(5500);
+});
+
+test.each(["", "wss://a"])("doors that hang up keep a long crowd's dials from taking their time: %s", (frozen) => {
+  const [silent, told] = [letIn("return", 20_000, frozen), letIn("return", 20_000, frozen, 8400)];
+  expect(told.abandoned).toBeLessThan(silent.abandoned / 2);
+  expect(told.lastMs).toBeLessThan(0.6 * silent.lastMs);
 });

@@ -8,8 +8,9 @@ import { IN_FIREFOX } from "./firefox.js";
 import { Gateways } from "./gateways.js";
 import { type Link, signerOf, type Target } from "./link.js";
 import { LEAST_HOLD_MS, LONGEST_HOLD_MS, Throttle } from "./throttle.js";
+import { TURN_MS, Turnaway } from "./turnaway.js";
 
-type Dial = Pick<Link, "target" | "dialledAt" | "heardAt" | "proved" | "welcomed">;
+type Dial = Pick<Link, "target" | "dialledAt" | "heardAt" | "proved" | "welcomed"> & Partial<Pick<Link, "hungUp">>;
 
 /** Why a client dials: it has a post, its bridge has just failed, it has been away, or it only lacks a standby. */
 export type Need = "post" | "failover" | "return" | "spare";
@@ -95,6 +96,7 @@ export class Dialler {
   /** The senders' port that each bridge last named, or 0. */
   readonly sendersPorts = new Map<string, number>();
   private shortcutAt = 0;
+  private readonly turnaway: Turnaway;
 
   constructor(
     addresses: readonly string[],
@@ -113,6 +115,7 @@ export class Dialler {
     this.gateways = new Gateways(addresses);
     this.pause = new Backoff(RETRY_MS, random);
     this.budget = new Budget(random);
+    this.turnaway = new Turnaway(random);
   }
 
   useMap(map: NetworkMap): void {
@@ -152,7 +155,7 @@ export class Dialler {
    * `slackMs`: how late a primary that still speaks says that it is.
    */
   next(now: number, links: readonly Dial[], served: boolean, slackMs = 0): Target | undefined {
-    if (now < this.pause.notBefore) return undefined;
+    if (now < this.pause.notBefore || this.awaitsTurn(now, links, false)) return undefined;
     if (served && (this.held || now < Math.max(this.standbyAt, this.spareAt))) return undefined;
     if (this.held && !this.budget.allowsDial(now, slackMs) && links.some((link) => link.welcomed)) return undefined;
     if (!this.scattered && links.some((link) => this.isAwaited(link, now))) return undefined;
@@ -184,6 +187,7 @@ export class Dialler {
   /** The shortcut to dial now, if any. It prefers a seat with no dial, since Firefox would hold it behind that. */
   nextShortcut(now: number, links: readonly Dial[]): Target | undefined {
     if (now < Math.max(this.pause.notBefore, this.shortcutAt) || this.scattered) return undefined;
+    if (this.awaitsTurn(now, links, true)) return undefined;
     const shortcuts = this.seats
       .map((seat) => ({ ...seat, sendersPort: this.sendersPorts.get(seat.name) }))
       .filter(({ sendersPort }) => sendersPort);
@@ -239,6 +243,7 @@ export class Dialler {
     [this.throttled, this.scattered, this.seatTimedOut] = [new WeakSet(), false, false];
     this.throttle.note(true, now);
     this.gateways.welcomed();
+    this.turnaway.forget();
     if (primary) [this.spareAt, this.shortcutAt] = [now + BEAT_MS, 0];
     if (this.streak < ROUND) this.dialAt = 0;
     this.spreadStandby(now);
@@ -247,6 +252,8 @@ export class Dialler {
   /** `urgentHintMs` binds instead while the primary is not well. */
   ended(dial: Dial, now: number, hintMs: number, urgentHintMs = hintMs): void {
     if (!dial.proved) this.throttle.note(false, now);
+    // The browser may have held it back, and then it fails late for any reason.
+    if (!this.throttled.has(dial) || this.turnaway.keeps(dial)) this.turnaway.note(dial, now, this.need === "post");
     if (isOpenShortcut(dial)) return;
     const timedOut = !dial.proved && now - dial.dialledAt > ANSWER_MS;
     // An entrance may go on leading to a gateway that refuses.
@@ -296,6 +303,7 @@ export class Dialler {
     this.streak = this.dialAt = this.guestAt = this.shortcutAt = 0;
     this.latest = this.keptInVain = undefined;
     this.seatTimedOut = false;
+    this.turnaway.forget();
   }
 
   /** Leaves a shard whose only bridge with a URL has failed, since any shard can serve the client. Says whether it did. */
@@ -318,6 +326,12 @@ export class Dialler {
     return counts && !dial.welcomed && now < dial.heardAt + STAGGER_MS[this.need];
   }
 
+  /** A client with a bridge has a budget for its dials instead. */
+  private awaitsTurn(now: number, links: readonly Dial[], shortcut: boolean): boolean {
+    const rivals = links.filter((link) => isOpenShortcut(link) === shortcut);
+    return !links.some((link) => link.welcomed) && this.turnaway.bars(now, rivals, this.need === "post");
+  }
+
   /** Browsers connect to an address one at a time. Firefox ignores the port, and two names may have one address. */
   private get oneAtATime(): boolean {
     const hosts = new Set(this.targets.map(({ url }) => /^\w+:\/\/(\[.*?\]|[^:/?]*)/.exec(url)?.[1]));
@@ -331,6 +345,7 @@ export class Dialler {
 
   private answerDue(dial: Dial): number {
     const heldMs = this.throttled.has(dial) ? LONGEST_HOLD_MS : 0;
+    if (this.turnaway.keeps(dial)) return dial.dialledAt + heldMs + TURN_MS;
     if (this.isAside(dial.target)) return dial.dialledAt + PATIENT_ANSWER_MS + (this.scattered ? LONGEST_HOLD_MS : 0);
     return dial.dialledAt + heldMs + (dial === this.blocker ? ANSWER_MS : this.answerMs);
   }

@@ -109,6 +109,8 @@ export class Link {
   /** Whether its Hello showed a pass for the shard. */
   hadPass = false;
   closed = false;
+  /** Its socket ended before the client closed it. */
+  hungUp = false;
   /** The newest grant that has provably reached the bridge. */
   grant?: Grant;
   readonly upload = new Upload();
@@ -144,7 +146,10 @@ export class Link {
     this.socket.binaryType = "arraybuffer";
     this.socket.addEventListener("message", ({ data }) => this.arrive(new Uint8Array(data as ArrayBuffer)));
     // A goodbye that came just before the end is still handled first.
-    const end = (event?: object) => this.enqueue(() => this.close(noLinkError(target, event)));
+    const end = (event?: object) => {
+      this.hungUp ||= !this.closed;
+      this.enqueue(() => this.close(noLinkError(target, event)));
+    };
     this.socket.addEventListener("close", end);
     this.socket.addEventListener("error", end);
   }

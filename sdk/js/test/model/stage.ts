@@ -236,10 +236,11 @@ export class Stage {
     const is = this.conducts.get(link.bridge)?.is ?? "well";
     this.links.push(link);
     this.note(`${shortcutTo ? "shortcut" : "dial"} ${balanced ? "balancer" : link.bridge}`);
-    link.cut = ["dead", "frozen", "unreachable"].includes(is);
+    link.cut = ["dead", "frozen", "unreachable", "swamped"].includes(is);
     link.cut ||= shortcutTo ? this.sendersPort !== "open" : is === "thronged";
     const sendersPort = this.sendersPort === "none" ? 0 : SENDERS_PORT;
     if (is === "dead") setTimeout(() => socket.hangUp(), this.rttMs / 2);
+    if (is === "swamped") setTimeout(() => socket.hangUp(), 8400 + this.rttMs / 2);
     socket.far = { take: (frame) => this.take(link, frame), end: () => this.end(link) };
     setTimeout(
       () => this.give(link, { case: "challenge", value: { ...this.identity(name), sendersPort } }),

@@ -2,7 +2,7 @@ import { sleep } from "../support/one-fault.js";
 import { CREDENTIAL, type Stage } from "./stage.js";
 
 const CONDUCTS =
-  "well dead frozen unreachable stale electing holding queueing vouching quiet light overloaded crowded incompatible full draining cutoff";
+  "well dead frozen unreachable stale electing holding queueing vouching quiet light overloaded crowded incompatible full draining cutoff swamped";
 
 /** Follows a command, and returns what came of it, timed from its start. */
 export async function follow(
