@@ -1,7 +1,7 @@
 // What IndexedDbStorage makes of losses that Chromium does not report, with harm done to a real profile's files.
 import { cp, rename, rm } from "node:fs/promises";
 import { join } from "node:path";
-import { afterEach, beforeEach, expect, test } from "vitest";
+import { afterEach, beforeEach, describe, expect, test } from "vitest";
 import { cutInHalf, DATABASE_LOG, type Harm, harmFiles, WITNESSES, zeroSector } from "./support/browser-files.js";
 import { Sandbox } from "./support/sandbox.js";
 import type * as page from "./support/witness-page.js";
@@ -23,6 +23,22 @@ const ALL_BUT_THE_FILE = "indexeddb,local_storage";
 const clear = (storageTypes: string) =>
   sandbox.command("Storage.clearDataForOrigin", { origin: sandbox.origin, storageTypes });
 
+/** No time is promised for a long run of synced writes, so it need only move on: by 100 within the usual wait. */
+function beginWithSyncedWrites(...runs: { count: number; bytes: number }[]): void {
+  const STEP = 100;
+  const total = runs.reduce((sum, { count }) => sum + count, 0);
+  const write = async () => {
+    for (const { count, bytes } of runs) await sandbox.call("store", "a", count, true, bytes);
+  };
+  const watch = async () => {
+    for (let made = 0; made < total; made += STEP) {
+      const next = Math.min(made + STEP, total);
+      await expect.poll(() => sandbox.call("writesMade"), { interval: 200 }).toBeGreaterThanOrEqual(next);
+    }
+  };
+  beforeEach(async () => void (await Promise.all([write(), watch()])), (total / STEP + 2) * 30_000);
+}
+
 /** Each write is a little over 1,000 bytes of the log, so this tears the last. */
 const cutLastPost: Harm = (bytes) => bytes.subarray(0, -1000);
 
@@ -42,11 +58,13 @@ test("a database that has lost older writes and kept the newest says so once", a
   expect(await countTwice("a")).toEqual(["damaged", expect.toSatisfy((count) => count < 250)]);
 });
 
-test("a database that has lost posts says so once, however many writes have followed them", async () => {
-  await sandbox.call("store", "a", 110, true, 40_000);
-  await sandbox.call("store", "a", 1010, true, 1);
-  await restartAfter(/IndexedDB.*MANIFEST/, (bytes) => bytes.subarray(0, -1));
-  expect(await countTwice("a")).toEqual(["damaged", expect.toSatisfy((count) => count < 1120)]);
+describe("with a table of posts that 1,010 writes have followed", () => {
+  beginWithSyncedWrites({ count: 110, bytes: 40_000 }, { count: 1010, bytes: 1 });
+
+  test("a database that has lost those posts says so once", async () => {
+    await restartAfter(/IndexedDB.*MANIFEST/, (bytes) => bytes.subarray(0, -1));
+    expect(await countTwice("a")).toEqual(["damaged", expect.toSatisfy((count) => count < 1120)]);
+  });
 });
 
 test("posts that settle raise no alarm", async () => {
@@ -138,12 +156,15 @@ test("writes that overlap or fail raise no alarm", async () => {
   expect(await sandbox.call("count", "a")).toBe(4);
 });
 
-test("the tally stays small, and a loss is still reported only once", async () => {
-  await sandbox.call("store", "a", 1010, true, 1);
-  expect(await sandbox.call("countKeys", "a")).toBe(1010 + 1000 + 1);
-  expect(await sandbox.call("count", "a")).toBe(1010);
-  await clear("indexeddb");
-  expect(await countTwice("a")).toEqual(["damaged", 0]);
+describe("after 1,010 writes", () => {
+  beginWithSyncedWrites({ count: 1010, bytes: 1 });
+
+  test("the tally stays small, and a loss is still reported only once", async () => {
+    expect(await sandbox.call("countKeys", "a")).toBe(1010 + 1000 + 1);
+    expect(await sandbox.call("count", "a")).toBe(1010);
+    await clear("indexeddb");
+    expect(await countTwice("a")).toEqual(["damaged", 0]);
+  });
 });
 
 test("a browser that is killed in mid-write raises no alarm", async () => {

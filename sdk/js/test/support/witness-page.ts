@@ -15,9 +15,13 @@ async function within<T>(name: string, work: (storage: IndexedDbStorage) => Prom
 
 const held = async (storage: IndexedDbStorage) => (await storage.last(POSTS, Infinity)).length;
 
+let writes = 0;
+/** How many writes of posts have returned since the page was loaded. */
+export const writesMade = () => writes;
+
 async function add(storage: IndexedDbStorage, count: number, sync = true, bytes?: number): Promise<void> {
   const first = await held(storage);
-  for (let i = 0; i < count; i++) await storage.write([post(first + i, bytes)], sync);
+  for (let i = 0; i < count; i++, writes++) await storage.write([post(first + i, bytes)], sync);
 }
 
 export const store = (name: string, count: number, sync = true, bytes?: number) =>
