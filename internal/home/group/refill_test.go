@@ -139,7 +139,10 @@ func TestARefillKeepsItsProgressThroughAHandOver(t *testing.T) {
 		return total
 	}
 	const whole = len(ids) * 3 * replica.MostKeepBytes
-	c.await("most of the refill", func() bool { return sent() > float64(whole)*3/4 })
+	// The processors set the pace, so only a refill that stands still is given up on.
+	for before := sent(); before <= float64(whole)*3/4; before = sent() {
+		c.await("the refill to go on", func() bool { return sent() > before })
+	}
 	must(0, c.awaitLeader().host.Load().HandOver(t.Context()))
 	slow.Store(false)
 	c.awaitCleared(lost)
