@@ -27,7 +27,10 @@ type ReadWait struct {
 func (u *Uplink) Await(now time.Duration, w *ReadWait, queries []*wire.Query) time.Duration {
 	if w.checkAt == 0 {
 		// A read is late a round trip sooner than it is slow, as the standby is asked after the primary.
-		w.since = now + 2*u.rtt
+		if w.since = now + 2*u.rtt; u.Web {
+			// A bridge that says it is late would otherwise get a ping for each of its phones' reads.
+			w.since += u.primary.slack
+		}
 		w.checkAt = w.since + u.rtt + slowRead
 	}
 	if now < w.checkAt {

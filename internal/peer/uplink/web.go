@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -22,6 +23,8 @@ const (
 type quiet struct {
 	// asked is the time between beats that the last Ping named, or 0.
 	asked time.Duration
+	// rtt is the link's least round trip. One that followed its queue would change what is asked with each Ping that asks it.
+	rtt time.Duration
 	// until is when the bridge has promised its next beat, if that is later than usual.
 	until time.Duration
 	// hailedUntil is how long the peer speaks more often, because somebody has asked about it.
@@ -44,7 +47,7 @@ func (u *Uplink) headStart() time.Duration { return min(u.primary.leftOut(), pin
 
 // wantedQuiet is 0 without a standby, which would tell the peer if its primary froze.
 func (u *Uplink) wantedQuiet() time.Duration {
-	wanted := min(safeQuiet-quietRoundTrips*u.primary.rtt, wire.LongestQuiet)
+	wanted := min(safeQuiet-quietRoundTrips*u.primary.quiet.rtt, wire.LongestQuiet)
 	if !u.standby.welcomed || wanted <= wire.BeatEvery {
 		return 0
 	}
@@ -54,6 +57,7 @@ func (u *Uplink) wantedQuiet() time.Duration {
 // wake takes a beat of the primary that answers no Ping. It has woken the radio, so all pings that are due go now.
 func (u *Uplink) wake(now time.Duration, beat *wire.Beat) {
 	q := &u.primary.quiet
+	q.rtt = min(cmp.Or(q.rtt, u.primary.rtt), u.primary.rtt)
 	q.until = now + min(time.Duration(beat.QuietMs)*time.Millisecond, wire.LongestQuiet)
 	if now-u.standby.pinged > webPingEvery {
 		u.ping(now, &u.standby)
