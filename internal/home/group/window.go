@@ -6,13 +6,15 @@ const (
 	// queueTarget is how long a transfer may make a link's or a disk's queue. Live traffic waits in the same queues.
 	queueTarget    = 50 * time.Millisecond
 	maxWindowBytes = 64 << 20
+	// leastWindowBytes let small pieces share a round trip. Each channel is a piece, and each user's read markers are a channel.
+	leastWindowBytes = 64 << 10
 	// A window under coarseBytes is too few pieces to keep a queue short, so it rests for a part of each period.
 	coarseBytes          = 1 << 20
 	restTime, restPeriod = 200 * time.Millisecond, 1500 * time.Millisecond
 )
 
 // window paces a transfer by delay, so that it takes only what live traffic leaves. TCP alone
-// fills every queue on the way. At its least, one piece is under way, but for its rests.
+// fills every queue on the way. At its least, one large piece or some small ones are under way, but for its rests.
 type window struct {
 	limit, bytes int
 	pieces       []piece
@@ -31,7 +33,9 @@ func (w *window) sent(now time.Time, bytes int) {
 }
 
 // full reports whether an answer must come first. Before a rest all must, since one that was read after it would seem late.
-func (w *window) full(now time.Time) bool { return w.bytes > w.limit || w.bytes > 0 && w.rest(now) > 0 }
+func (w *window) full(now time.Time) bool {
+	return w.bytes > max(w.limit, leastWindowBytes) || w.bytes > 0 && w.rest(now) > 0
+}
 
 // stored takes the receiver's word on the oldest piece. In a round trip the window grows by a quarter, or halves.
 func (w *window) stored(now time.Time) {

@@ -60,3 +60,23 @@ func TestRefillsLetANarrowLinksQueueEmpty(t *testing.T) {
 		}
 	}
 }
+
+func TestSmallPiecesShareARoundTripBehindAQueueThatIsNotTheirs(t *testing.T) {
+	const pieces, pieceBytes, distance, queue = 8000, 250, 70 * time.Millisecond, 200 * time.Millisecond
+	var w window
+	var due []time.Time
+	began := time.Unix(0, 0)
+	now, roundTrip := began, distance
+	for sent := 0; sent < pieces; now = now.Add(time.Millisecond) {
+		for ; len(due) > 0 && !due[0].After(now); due = due[1:] {
+			w.stored(now)
+		}
+		for ; !w.full(now) && w.rest(now) == 0; sent++ {
+			w.sent(now, pieceBytes)
+			due, roundTrip = append(due, now.Add(roundTrip)), distance+queue
+		}
+	}
+	if took := now.Sub(began); took > 15*time.Second {
+		t.Errorf("the read markers of %d users took %v", pieces, took)
+	}
+}
