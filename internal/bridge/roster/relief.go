@@ -36,10 +36,20 @@ func (s *strain) foundSlow(bridge string) bool {
 	return false
 }
 
+// tooFullToRelieve reports whether peers would fare no better here. A seat may be slow only because it is full, and its
+// peers would then sink each of the others in turn (journal/full-bridges.md).
+func (cs *census) tooFullToRelieve(now time.Duration, count *headcount) bool {
+	others := 0
+	for seat := range count.others {
+		others += count.others[seat].members
+	}
+	return cs.swamp.on || cs.strain.congested(now) && count.present() > others
+}
+
 // relieve calls one census's share of a slow seat's members.
 func (cs *census) relieve(now time.Duration, shard uint32) {
 	count, slow := cs.headcounts.of(shard), cs.strain.slowSeat(shard)
-	if slow < 0 || cs.directory.draining {
+	if slow < 0 || cs.directory.draining || cs.tooFullToRelieve(now, count) {
 		count.toRelieve = 0
 		return
 	}

@@ -115,3 +115,30 @@ func TestASeatThatIsNotSoundGetsNoMembers(t *testing.T) {
 		t.Error("no members are handed to it after its rest")
 	}
 }
+
+// swampedRoom is a bridge whose writes are too late to save anybody's 5 s.
+type swampedRoom struct{ fullRoom }
+
+func (swampedRoom) Delay() time.Duration { return 2 * time.Second }
+
+func TestABridgeThatIsTooFullCallsNoSlowSeatsPeers(t *testing.T) {
+	for name, c := range map[string]struct {
+		room          Room
+		othersMembers uint32
+		calls         bool
+	}{
+		"with room and most of the shard":   {nil, fullSeat / 4, true},
+		"full with a third of the shard":    {fullRoom{}, fullSeat, true},
+		"full with most of the shard":       {fullRoom{}, fullSeat / 4, false},
+		"swamped with a third of the shard": {swampedRoom{}, fullSeat, false},
+	} {
+		r, count := standingBy(), &wire.Census{Members: c.othersMembers}
+		counts := map[string]*wire.Census{"b": count, "c": count}
+		r.SetRoom(c.room)
+		r.hear(time.Second, counts)
+		r.verdict = &wire.Verdict{Bridge: "b", Finding: wire.Finding_FINDING_SLOW}
+		if r.hear(3*reliefSpan, counts); len(r.called) > 0 != c.calls {
+			t.Errorf("%s, it called %d of 400", name, len(r.called))
+		}
+	}
+}
