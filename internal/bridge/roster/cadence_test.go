@@ -2,6 +2,7 @@ package roster
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -36,7 +37,7 @@ func newHall(t *testing.T, phones int) *hall {
 	h := &hall{rig: newRig(netmap.DefaultLimits()), t: t, phones: make([]hallPhone, phones+1)}
 	h.heads, h.postedAt = map[string]chain.Run{}, map[string][]time.Duration{}
 	notary := access.Notary{Key: identity.Generate()}
-	h.Roster = New(Config{Name: "a", Effects: h, Feeds: h, Notary: notary, Rand: rand.New(new(twin)), Crew: goroutines(3)}, h.netmap)
+	h.Roster = New(Config{Name: "a", Effects: h, Feeds: h, Notary: notary, Rand: rand.New(&twin{drawn: math.MaxUint64}), Crew: goroutines(3)}, h.netmap)
 	rights, _ := access.Rights{}.With(grant("0", 1000), 0)
 	for i := 1; i < hallChannels; i++ {
 		rights, _ = rights.With(grant(fmt.Sprint(i), 1000), 0)
@@ -168,5 +169,64 @@ func TestALateTimerDoesNotStretchTheHeartbeatsOfManyPhones(t *testing.T) {
 		if longest := max(p.longestBeat, h.now-p.beatAt); longest > wire.BeatEvery+lateSlots*slotTime+2*lateBy {
 			t.Fatalf("phone %d had no heartbeat for %v", link+1, longest)
 		}
+	}
+}
+
+// talkAndAnswer has the phones count anew, and keeps them alive through a long talk. One post in five does not wait for a tick.
+func (h *hall) talkAndAnswer(span time.Duration) {
+	for i := range h.phones {
+		h.phones[i].writes, h.phones[i].slowest, h.phones[i].longestBeat = 0, 0, 0
+	}
+	for end := h.now + span; h.now < end; h.talk(span/8, 5) {
+		for _, peer := range h.directory.byLink {
+			peer.heard = h.now
+		}
+	}
+}
+
+func (h *hall) slowest() (slowest time.Duration) {
+	for _, p := range h.phones {
+		slowest = max(slowest, p.slowest)
+	}
+	return slowest
+}
+
+func TestAFullHostWritesToEachPhoneOnceInABeatUntilItHasRoom(t *testing.T) {
+	for _, phones := range []int{fullHostsPhones, manyPhones} {
+		h := newHall(t, phones)
+		h.SetRoom(fullRoom{})
+		h.talkAndAnswer(fullTime + 2*wire.BeatEvery)
+		if h.slowest() > wire.BeatEvery {
+			t.Errorf("as the host became full, one of %d phones waited %v", phones, h.slowest())
+		}
+		began := h.now
+		h.talkAndAnswer(8 * time.Second)
+		for link, p := range h.phones[1:] {
+			if p.writes > int((h.now-began)/wire.BeatEvery)+1 || p.slowest > wire.BeatEvery || p.longestBeat > wire.BeatEvery+maxSlack {
+				t.Fatalf("of %d phones, number %d has %+v", phones, link+1, p)
+			}
+		}
+		h.SetRoom(nil)
+		h.talkAndAnswer(2*fullTime + 2*wire.BeatEvery)
+		h.talkAndAnswer(2 * time.Second)
+		h.wantAllServed(phones)
+	}
+}
+
+func TestTheBurstOfAFailoverMakesNoHostFull(t *testing.T) {
+	h := newHall(t, manyPhones)
+	h.SetRoom(fullRoom{})
+	h.talk(fullTime-2*censusEvery, 5)
+	h.SetRoom(nil)
+	if h.talk(4*time.Second, 5); h.slowest() > phoneGap {
+		t.Errorf("a phone waited %v", h.slowest())
+	}
+}
+
+func TestAFullHostHoldsNothingBackFromFewPhones(t *testing.T) {
+	h := newHall(t, 100)
+	h.SetRoom(fullRoom{})
+	if h.talkAndAnswer(8 * time.Second); h.slowest() > netmap.DefaultTick {
+		t.Errorf("a phone waited %v", h.slowest())
 	}
 }

@@ -21,7 +21,7 @@ type departure struct {
 	sentAt  time.Duration
 	// undone is the topic's at the time.
 	undone int
-	// owed is set if a tick has passed over a member, and repeated once that tick has ended.
+	// owed is set if a tick has passed over a member, and repeated once it waits for another tick.
 	owed     atomic.Bool
 	repeated bool
 }
