@@ -12,10 +12,10 @@ It ran on real hosts with 15,625 peers, and on [the rig](rig.md) with 3,000. The
 
 1. **Peers were called from one full bridge to another.** [The seats](seats-judge-seats.md) found a bridge slow that was only full, and the other two called all its 7,600 peers within seconds.
    One of them then had 11,007, and a task there waited 2.5 s for a processor. Its phones took that for silence, and dialled urgent standbys. Such calls made about 12,000 of that run's moves, which was most of them.
-2. **The frozen seat did not come back.** Overwritten read markers are deleted text, so a purge drops the log every few seconds or minutes, whoever lacks it. A seat that has missed 20 s then needs a snapshot.
+2. **The frozen seat did not come back.** It needed a snapshot after 20 s. By the code, that is because overwritten read markers are deleted text, and each purge drops the log, whoever lacks it.
    A transfer's window halves while a queue stands, whoever's that is, down to one piece. Each channel is a piece, and each user's markers are a channel. So it sent one marker for each round trip, and took 132 and 217 s.
 3. **A Go phone's pings grew with the queue.** It asks for rare heartbeats by its round trip, and asked again whenever that changed by 10 ms. Each such ping timed the round trip anew.
-   On the rig 2,400 phones made 170 to 270 of those a second under strain, where 100 are routine. Each slow read pinged too. The TypeScript client did neither, so this part was the lab's and the mobile library's.
+   On the rig 2,400 phones made 170 to 245 of those a second under strain, where 100 are routine. Each slow read pinged too. The TypeScript client did neither, so this part was the lab's and the mobile library's.
 4. **Merging began late, and saved little.** It waited for a late processor or for callers at the door. So in a freeze on the rig a host stayed 100% busy, with 1.6 writes a second for each peer.
    While it did merge, a push waited 0.8 s at most, and a heartbeat with watched heads went by itself.
 
@@ -50,12 +50,12 @@ The burst of a failover is shorter on a host with room, and the posts that the f
 
 ## What lost
 
-- **A pace that stretches to 2.4 s** while the queue lasts ([the patch](full-bridges-stretch.patch)). On two-core hosts it halved the pushes' writes, and they stayed as full.
+- **A pace that stretches to 2.4 s** while the queue lasts ([the patch](full-bridges-stretch.patch)). On two-core hosts it cut the pushes' and heartbeats' writes by a third more, and they stayed as full.
   It also used up the margin before a phone doubts its bridge: the freeze's 20 s had 11,000 pings for silence, against 2,100 at 1.6 s. Those who stayed had a p99 of 6.3 s, against 5.2.
 - **The same pace in the link's scheduler,** by the slack that the last heartbeat had named. On three-core hosts it had 191 late deliveries against 725, on other hosts. But each tick still locked and planned every link,
   a new phone had no pace until its first heartbeat, and the slack is made at any large seat's loss, whether the host is full or not.
 - **A door that bears 160 ms of delay for a processor,** and not 40, while callers wait. The pace of handshakes does sink to its floor on a full host, so this looked like the cause. But there was no idle time for it to use.
-  On the rig four in five were back after 12.5 s against 13.4, and 4,973 deliveries were late against 803. On real two-core hosts 3.3 million were late, against 0.8 million on others.
+  On the busy machine's rig four in five were back after 12.5 s against 13.4, and 4,973 deliveries were late against 803. On real two-core hosts 3.3 million were late, against 0.8 million on others.
 - **Keeping the log for a seat that is away** was not built. It would spend from the five minutes in which deleted text must go, and a snapshot sends no more than the log would.
 
 ## What stands in the way
