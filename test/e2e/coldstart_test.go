@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/bridge"
 	"github.com/shardline/shardline/internal/cli/localnet"
 	"github.com/shardline/shardline/internal/cli/operate"
 	"github.com/shardline/shardline/test/e2e/cluster"
@@ -50,8 +51,13 @@ func TestEveryBridgeKeepsEveryShardsMarkAndWritesNoneWhenIdle(t *testing.T) {
 	seatless := c.AddBridge("seatless")
 	for shard := range uint32(2) {
 		ledger.Post(c.Peers[0], localnet.ChannelIn(c.Map(), shard, "talk"))
-		index := awaitMarks(t, c, shard)
-		wantText(t, c.Operate("status"), fmt.Sprintf(" %d (term ", index))
+		// A change of leader logs an entry, so the status is asked for between two equal marks.
+		var status string
+		var index uint64
+		for latest := awaitMarks(t, c, shard); index != latest; latest = awaitMarks(t, c, shard) {
+			index, status = latest, c.Operate("status")
+		}
+		wantText(t, status, fmt.Sprintf(" %d (term ", index))
 	}
 	writtenAt := func() time.Time { return cluster.Must(os.Stat(filepath.Join(seatless.Dir, marksFile))).ModTime() }
 	cluster.Eventually(t, func() error {
@@ -90,8 +96,13 @@ func TestThreeHostsThatGoBackWholeStallUntilTheyAreForced(t *testing.T) {
 	r.putBack(len(r.seats))
 	eachNode(r.outsiders, (*cluster.Node).Launch)
 	eachNode(r.outsiders, (*cluster.Node).AwaitAnswer)
+	// The lead may have gone to the first seat before the keeper stopped, which logs one more entry.
+	marked := decoded[bridge.Status]([]byte(cluster.Must(keeper.Get("/status")))).Marks[0].Index
+	if marked < index {
+		t.Fatalf("%s had marked entry %d, and its disk has only %d", keeper.Name, index, marked)
+	}
 	eachNode(r.seats, (*cluster.Node).Launch)
-	awaitFault(t, r.Cluster, fmt.Sprintf("its hosts have gone back to old copies: %s has seen the shard commit entry %d of", keeper.Name, index))
+	awaitFault(t, r.Cluster, fmt.Sprintf("its hosts have gone back to old copies: %s has seen the shard commit entry %d of", keeper.Name, marked))
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
 	defer cancel()
 	if heads, err := r.Peers[1].Client.Heads(ctx, r.channels[0]); err == nil {
