@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/shardline/shardline/internal/peer/renewal"
 	"github.com/shardline/shardline/internal/peer/spool"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -51,7 +52,9 @@ type Post struct {
 	inFlight, inDoubt bool
 	// doubtedSince is zero while no send of it can have been saved. It starts anew when the program sends it again.
 	doubtedSince time.Time
-	outcome      Pending
+	// firstSent is nil until this run has sent it. Only its lane uses it.
+	firstSent *renewal.Moment
+	outcome   Pending
 	// repeat has taken its place, since it had failed.
 	repeat *Post
 }

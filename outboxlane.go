@@ -16,7 +16,7 @@ const (
 	laneBytes = 256 << 10
 	// userWait is how often a lane looks whether the peer has become its user's.
 	userWait = 100 * time.Millisecond
-	// grantWait is how often a post is tried while the backend leaves the peer without a grant.
+	// grantWait is how often a post is tried until the backend has said whether it is allowed.
 	grantWait = time.Second
 	// mapSpread is how much later than the peer a leader may get a map.
 	mapSpread = 2 * time.Second
@@ -99,7 +99,10 @@ func (o *Outbox) launch(l lane, flights []flight, kept time.Duration) []flight {
 		if f.first && kept > 0 {
 			o.date(post, f.at, true)
 		}
-		options := []SendOption{WithKey(post.Key())}
+		if post.firstSent == nil {
+			post.firstSent = new(o.peer.node.Moment())
+		}
+		options := []SendOption{WithKey(post.Key()), func(send *Pending) { send.firstSent = post.firstSent }}
 		if len(flights) > 0 {
 			options = append(options, Behind(flights[len(flights)-1].send))
 		}
@@ -173,7 +176,7 @@ func (o *Outbox) land(f flight) (wait time.Duration) {
 		wait = max(unknown.RetryAfter, time.Millisecond)
 	case refused != nil:
 		wait = refused.RetryAfter
-	case f.send.lacksGrant:
+	case f.send.mayBeAllowed:
 		wait = grantWait
 	case errors.Is(err, ErrClosed):
 		wait = time.Hour

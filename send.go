@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/shardline/shardline/internal/peer/renewal"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/keyed"
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -54,8 +55,10 @@ type Pending struct {
 	err     error
 	// blocks is set if it has failed in a way that asks for a repeat, and not just for a send before it.
 	blocks bool
-	// lacksGrant is set if it was denied for want of a usable grant, which says nothing of the user's rights.
-	lacksGrant bool
+	// mayBeAllowed is set if it has met a denial that says nothing of the user's right to it.
+	mayBeAllowed bool
+	// firstSent is when an outbox first sent the same post, or nil.
+	firstSent *renewal.Moment
 }
 
 // Key returns the send key.
@@ -129,7 +132,7 @@ func (p *Pending) settle(ack *wire.Ack) {
 	case problem.GetCode() == wire.Code_CODE_UNKNOWN:
 		p.end(&UnknownError{Key: p.key, RetryAfter: problem.Retry()})
 	case problem != nil:
-		p.lacksGrant = problem.Lack == wire.Lack_LACK_GRANT
+		p.mayBeAllowed = problem.Lack == wire.Lack_LACK_GRANT
 		p.end(publicError(problem))
 	default:
 		p.ack.ID, p.ack.SavedBy = chain.IDFromBytes(ack.Id), ack.SavedBy
@@ -154,7 +157,7 @@ func (p *Pending) admit() bool {
 	case isUnknown:
 		p.report(&UnknownError{Key: p.key, RetryAfter: unknown.RetryAfter})
 	default:
-		p.lacksGrant = earlier.lacksGrant
+		p.mayBeAllowed = errors.As(earlier.err, new(*DeniedError))
 		p.report(earlier.err)
 	}
 	return false
@@ -186,9 +189,13 @@ func (p *Peer) SendAsync(channel string, payload []byte, options ...SendOption) 
 }
 
 func (p *Peer) startSend(pending *Pending, payload []byte) {
+	settle := pending.settle
+	if pending.firstSent != nil {
+		settle = p.node.JudgeStored(*pending.firstSent, settle)
+	}
 	content, err := pending.content(payload)
 	if err == nil {
-		err = p.node.Send(content, pending.admit, pending.settle)
+		err = p.node.Send(content, pending.admit, settle)
 	}
 	if err != nil {
 		pending.end(err)

@@ -78,7 +78,7 @@ func (p *Peer) screenDenialOfSend(now time.Duration, ack *wire.Ack) {
 		need.right = (*access.Grant).MayModerate
 	}
 	if verdict := p.judge(now, addedAt, need, ack.Problem); verdict.final() {
-		ack.Problem.Lack = p.judgeStored(now, addedAt, send, verdict).lack()
+		ack.Problem.Lack = verdict.lack()
 	} else {
 		// With this code only its own channel waits.
 		ack.Problem = wire.Problemf(wire.Code_CODE_OUT_OF_ORDER, "%v, and the grant is being renewed", ack.Problem).WithRetry(renewalWait)
@@ -202,7 +202,15 @@ func (p *Peer) denialOfFollower(madeAt renewal.Moment) *wire.Problem {
 	return p.onceConsulted(now, madeAt, p.lockedOutForGood(now))
 }
 
-func (p *Peer) moment() renewal.Moment {
+// countDenial reports whether a follower has borne with a failing backend for as long as a watch would.
+func (p *Peer) countDenial(streak *renewal.Streak) (over bool) {
+	p.hub.Lock()
+	defer p.hub.Unlock()
+	return p.core.Watches.Judge.Count(streak)
+}
+
+// Moment returns the present, as the calls of the backend count it.
+func (p *Peer) Moment() renewal.Moment {
 	now := p.hub.Lock()
 	defer p.hub.Unlock()
 	return p.renewal.Moment(now)

@@ -6,7 +6,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/shardline/shardline/internal/peer/renewal"
 	"github.com/shardline/shardline/internal/proto/access"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -32,8 +31,6 @@ type grants struct {
 	standIn bool
 	// keptUser, if set, is the only one for whom the callback may return a grant.
 	keptUser string
-	// firstSent has, by channel, user and key, when each of the outbox's denied posts was first sent.
-	firstSent map[[3]string]renewal.Moment
 }
 
 // grant is a token, what it says unchecked, and what bridges have said of it.

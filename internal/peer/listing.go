@@ -15,7 +15,7 @@ func (p *Peer) ListEntries(ctx context.Context, shard uint32, filter *wire.Entry
 	var answer *wire.Tailed
 	// last is how far the shard was at the last answer.
 	var last *wire.TailPlace
-	for place, madeAt := start, p.moment(); place != nil; place = answer.Listing {
+	for place, madeAt := start, p.Moment(); place != nil; place = answer.Listing {
 		err := p.persist(ctx, patience, mayTail, func(wait *uplink.ReadWait, standby bool) (err error) {
 			answer, err = p.askTail(ctx, madeAt, &wire.Tail{Shard: shard, After: last, State: filter, Listing: place, Bytes: wire.MaxTailBytes}, wait, standby)
 			return err

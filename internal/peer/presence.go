@@ -18,7 +18,7 @@ func (p *Peer) Presence(ctx context.Context, users []string, patience time.Durat
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(p.hub.Context(), func() { cancel(ErrClosed) })()
-	madeAt, deadline := p.moment(), time.Now().Add(patience)
+	madeAt, deadline := p.Moment(), time.Now().Add(patience)
 	mayAsk := func(g *access.Grant, _ string) bool { return g.Presence }
 	err = p.persist(ctx, patience, mayAsk, func(wait *uplink.ReadWait, standby bool) error {
 		if denial := p.denialOfReads(madeAt, false); denial != nil {

@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/shardline/shardline/internal/peer/renewal"
 	"github.com/shardline/shardline/internal/peer/uplink"
 	"github.com/shardline/shardline/internal/proto/keyed"
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -34,9 +35,10 @@ func (sr *StateReader) Page(ctx context.Context, query *wire.StateQuery, patienc
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(p.hub.Context(), func() { cancel(ErrClosed) })()
-	madeAt, firstDeniedAt := p.moment(), time.Duration(0)
+	madeAt, firstDeniedAt := p.Moment(), time.Duration(0)
 	lockedOut := func() *wire.Problem { return p.denialOfReads(madeAt, false) }
-	if patience == 0 {
+	follows, denials := patience == 0, renewal.Streak{}
+	if follows {
 		patience, lockedOut = wire.Never/2, func() *wire.Problem { return p.denialOfFollower(madeAt) }
 	}
 	for wait := (uplink.ReadWait{}); ; {
@@ -51,6 +53,11 @@ func (sr *StateReader) Page(ctx context.Context, query *wire.StateQuery, patienc
 		problem, _ := errors.AsType[*wire.Problem](err)
 		overloaded := problem.GetCode() == wire.Code_CODE_OVERLOADED
 		pause := problem.Retry() + rand.N(sr.tries.Failed(overloaded))
+		if follows && problem.GetCode() == wire.Code_CODE_DENIED {
+			if pause = renewal.AskAgain; p.countDenial(&denials) {
+				return nil, problem
+			}
+		}
 		switch tooLate := time.Since(began)+pause > patience; {
 		case ctx.Err() != nil:
 			return nil, context.Cause(ctx)

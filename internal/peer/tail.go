@@ -44,7 +44,7 @@ func (p *Peer) Shards() int {
 func (p *Peer) Tail(ctx context.Context, shard uint32, after *wire.TailPlace, state *wire.EntryFilter, take func(*wire.Tailed, error)) error {
 	var wait uplink.ReadWait
 	began, atStart := time.Now(), after != nil && after.Stamp == 0 && !after.Begun
-	madeAt := p.moment()
+	madeAt := p.Moment()
 	var firstDeniedAt time.Duration
 	shards, caughtUp := max(p.Shards(), 1), after == nil
 	// cuts counts the answers in a row that left several messages. One is a burst, and more are a catch-up, which asks for ever more.

@@ -5,6 +5,8 @@ import (
 	"context"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/shardline/shardline/internal/peer/renewal"
 	"github.com/shardline/shardline/internal/proto/access"
 	"github.com/shardline/shardline/internal/proto/keyed"
@@ -86,27 +88,19 @@ func (p *Peer) judge(now, since time.Duration, need need, denial *wire.Problem) 
 	return noGrant
 }
 
-// judgeStored lets a post fail for good only by a call that began after its first send. An outbox repeats it under its key until then.
-func (p *Peer) judgeStored(now, addedAt time.Duration, send *wire.Content, v verdict) verdict {
-	// Posts that are saved in the end leave their entries behind.
-	const mostRemembered = 10_000
-	if !p.hasOutbox() {
-		return v
+// JudgeStored wraps the done of a send of an outbox's post. The post fails for good only by a call of the backend that
+// began after its first send, whichever denial has ended this one. The outbox repeats it under its key until then.
+func (p *Peer) JudgeStored(firstSent renewal.Moment, done func(*wire.Ack)) func(*wire.Ack) {
+	return func(ack *wire.Ack) {
+		// A denial comes under the lock.
+		if ack.Problem.GetLack() == wire.Lack_LACK_RIGHT {
+			if granted, ended := p.renewal.CalledSince(firstSent); !granted && (!ended || !p.banned(p.hub.Now())) {
+				ack = proto.CloneOf(ack)
+				ack.Problem.Lack = noGrant.lack()
+			}
+		}
+		done(ack)
 	}
-	if p.grants.firstSent == nil || len(p.grants.firstSent) > mostRemembered {
-		p.grants.firstSent = map[[3]string]renewal.Moment{}
-	}
-	post := [3]string{send.Channel, send.ActsFor(), send.Key}
-	first, known := p.grants.firstSent[post]
-	if !known {
-		first = p.renewal.PastMoment(addedAt)
-	}
-	if granted, ended := p.renewal.CalledSince(first); v == noRight && (granted || ended && p.banned(now)) {
-		delete(p.grants.firstSent, post)
-		return noRight
-	}
-	p.grants.firstSent[post] = first
-	return noGrant
 }
 
 // judgeLockout is the verdict on a request of a peer that no bridge lets in, once its backend has had its say.

@@ -277,53 +277,111 @@ func openAs(t *testing.T, network *testnet.Network, answer func(ctx context.Cont
 	})
 }
 
-func TestAKickedUsersWatchEndsThoughHerBackendOnlyFails(t *testing.T) {
-	testnet.OnVirtualTime(t, outboxNetwork, func(t *testing.T, network *testnet.Network) {
-		var down atomic.Bool
-		ada := openAs(t, network, func(context.Context) ([]string, error) {
-			if down.Load() {
-				return nil, errors.New("the backend is down")
+func TestWhatAKickedUserFollowsEndsThoughHerBackendOnlyFails(t *testing.T) {
+	for name, follow := range map[string]func(context.Context, *testing.T, *shardline.Peer) error{
+		"a watch": func(ctx context.Context, t *testing.T, ada *shardline.Peer) error {
+			for event, err := range must(ada.Watch([]string{"club"}, shardline.WatchOptions{}))(t).Events(ctx) {
+				if err != nil || event.Kind == shardline.EventDenied {
+					return cmp.Or(err, event.Err)
+				}
 			}
-			return []string{"club"}, nil
+			return nil
+		},
+		"state": func(ctx context.Context, t *testing.T, ada *shardline.Peer) error {
+			query := shardline.StateQuery{Channel: "club"}
+			for _, err := range ada.FollowState(ctx, query, must(ada.State(ctx, query))(t).Cursor) {
+				if err != nil {
+					return err
+				}
+			}
+			return nil
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			testnet.OnVirtualTime(t, outboxNetwork, func(t *testing.T, network *testnet.Network) {
+				var down atomic.Bool
+				ada := openAs(t, network, func(context.Context) ([]string, error) {
+					if down.Load() {
+						return nil, errors.New("the backend is down")
+					}
+					return []string{"club"}, nil
+				})
+				ctx, cancel := context.WithCancel(t.Context())
+				defer cancel()
+				ended := make(chan error, 1)
+				go func() { ended <- follow(ctx, t, ada) }()
+				time.Sleep(5 * time.Second)
+				down.Store(true)
+				revokeInClub(t, network, network.Peer(t), "ada")
+				kicked := time.Now()
+				defer time.AfterFunc(mendTime, cancel).Stop()
+				if err, took := <-ended, time.Since(kicked); !isDenial(err) || took < 25*time.Second {
+					t.Errorf("after %v, it has ended with %v", took, err)
+				}
+			})
 		})
-		watch := must(ada.Watch([]string{"club"}, shardline.WatchOptions{}))(t)
-		time.Sleep(5 * time.Second)
-		down.Store(true)
-		revokeInClub(t, network, network.Peer(t), "ada")
-		kicked := time.Now()
-		ctx, cancel := context.WithTimeout(t.Context(), mendTime)
-		defer cancel()
-		for event, err := range watch.Events(ctx) {
-			if must(0, err)(t); event.Kind == shardline.EventDenied {
-				break
-			}
-		}
-		if took := time.Since(kicked); took < 25*time.Second {
-			t.Errorf("the backend has had only %v", took)
-		}
-	})
+	}
 }
 
-func TestKnownAStoredPostOutlastsASlowBackendAfterABanIsLifted(t *testing.T) {
-	testnet.OnVirtualTime(t, outboxNetwork, func(t *testing.T, network *testnet.Network) {
-		var banned, lifted atomic.Bool
-		outbox := must(openAs(t, network, func(context.Context) ([]string, error) {
-			if lifted.Load() {
-				time.Sleep(4 * time.Second)
-			} else if banned.Load() {
-				return nil, errors.New("banned")
+func TestAStoredPostOutlastsASlowBackendAfterABanIsLifted(t *testing.T) {
+	for _, takes := range []time.Duration{0, 4 * time.Second, 9 * time.Second} {
+		testnet.OnVirtualTime(t, outboxNetwork, func(t *testing.T, network *testnet.Network) {
+			var banned, lifted atomic.Bool
+			outbox := must(openAs(t, network, func(ctx context.Context) ([]string, error) {
+				if lifted.Load() {
+					return []string{"club"}, takeTime(ctx, takes)
+				} else if banned.Load() {
+					return nil, errors.New("banned")
+				}
+				return []string{"club"}, nil
+			}).OpenOutbox("ada"))(t)
+			must(must(outbox.Send("club", nil))(t).Wait(t.Context()))(t)
+			banned.Store(true)
+			must(0, revoke(t, network, network.Peer(t), "ada"))(t)
+			time.Sleep(mendTime)
+			ctx, cancel := context.WithTimeout(t.Context(), mendTime)
+			defer cancel()
+			if _, err := must(outbox.Send("club", []byte("forbidden")))(t).Wait(ctx); !isDenial(err) {
+				t.Errorf("during the ban, a post got %v", err)
 			}
-			return []string{"club"}, nil
+			lifted.Store(true)
+			if _, err := must(outbox.Send("club", []byte("allowed")))(t).Wait(ctx); err != nil {
+				t.Errorf("with calls of %v, the allowed post got %v", takes, err)
+			}
+		})
+	}
+}
+
+func takeTime(ctx context.Context, span time.Duration) error {
+	select {
+	case <-time.After(span):
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}
+
+func TestAStoredPostDoesNotFailForTheDenialOfAnOlderOne(t *testing.T) {
+	testnet.OnVirtualTime(t, outboxNetwork, func(t *testing.T, network *testnet.Network) {
+		var posted, joined atomic.Bool
+		answered := make(chan struct{})
+		noteAnswer := sync.OnceFunc(func() { close(answered) })
+		outbox := must(openAs(t, network, func(ctx context.Context) ([]string, error) {
+			if joined.Load() {
+				return []string{"lobby", "club"}, takeTime(ctx, time.Second)
+			} else if !posted.Load() {
+				return []string{"lobby"}, nil
+			}
+			defer noteAnswer()
+			return []string{"lobby"}, takeTime(ctx, time.Second)
 		}).OpenOutbox("ada"))(t)
-		must(must(outbox.Send("club", nil))(t).Wait(t.Context()))(t)
-		banned.Store(true)
-		must(0, revoke(t, network, network.Peer(t), "ada"))(t)
-		time.Sleep(mendTime)
-		lifted.Store(true)
-		_, err := must(outbox.Send("club", []byte("allowed")))(t).Wait(t.Context())
-		if isDenial(err) {
-			t.Skip("expected to fail: journal/bugs/denials-stored-post-judged-by-wrong-answer.md")
-		}
-		must(0, err)(t)
+		ctx, cancel := context.WithTimeout(t.Context(), mendTime)
+		defer cancel()
+		must(must(outbox.Send("lobby", nil))(t).Wait(ctx))(t)
+		posted.Store(true)
+		must(outbox.Send("club", []byte("too early")))(t)
+		// The first post has yet to be tried again, and to meet the denial that ends it.
+		<-answered
+		joined.Store(true)
+		must(must(outbox.Send("club", []byte("allowed")))(t).Wait(ctx))(t)
 	})
 }
