@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 
 	"github.com/shardline/shardline"
@@ -18,6 +19,9 @@ import (
 
 // cursorFormat begins a cursor's bytes. A position and a checksum of both and of the channel's name follow.
 const cursorFormat = 1
+
+// untimedMark comes before a stored cursor whose time is the phone's, and not the network's.
+const untimedMark = "~"
 
 func cursorChecksum(channel string, data []byte) uint32 {
 	return crc32.Update(crc32.ChecksumIEEE([]byte(channel)), crc32.IEEETable, data)
@@ -103,27 +107,31 @@ func (f *cursorFolder) closeAll() (err error) {
 }
 
 // read returns "" if no cursor is stored. It notes what the file has, so that an app's start need not write each again.
-func (f *cursorFile) read(channel string) (string, error) {
+func (f *cursorFile) read(channel string) (cursor string, untimed bool, err error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	text, err := os.ReadFile(f.path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return "", nil
+		return "", false, nil
 	} else if err != nil {
-		return "", err
+		return "", false, err
 	}
-	if _, err := parseCursor(channel, string(text)); err != nil {
-		return "", fmt.Errorf("the stored cursor of %q is damaged: forget the channel, or say where to start", channel)
+	cursor, untimed = strings.CutPrefix(string(text), untimedMark)
+	if _, err := parseCursor(channel, cursor); err != nil {
+		return "", false, fmt.Errorf("the stored cursor of %q is damaged: forget the channel, or say where to start", channel)
 	}
 	if f.syncFolder() == nil {
 		f.handled, f.stored = string(text), string(text)
 	}
-	return string(text), nil
+	return cursor, untimed, nil
 }
 
-func (f *cursorFile) move(cursor string) {
+func (f *cursorFile) move(cursor string, untimed bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if untimed {
+		cursor = untimedMark + cursor
+	}
 	if !f.closed {
 		f.handled = cursor
 	}

@@ -14,17 +14,20 @@ import (
 // stallTime is how long a connected client waits for a channel's place before it tells of a stall. It outlasts an election.
 const stallTime = 4 * time.Second
 
-// call is a subscription's start from now, at the peer's own time.
+// call is a subscription's start from now.
 type call struct {
 	last int
-	at   time.Duration
+	// at is by the peer's own time.
+	at time.Duration
+	// latest is by the phone's clock, if the call was an earlier run's. That clock may have been set back since.
+	latest time.Time
 }
 
 // start gives the subscription a place that does not move, however late the client connects.
 func (s *Subscription) start(options *SubscribeOptions) (err error) {
-	from := options.From
+	from, untimed := options.From, false
 	if from == FromStored {
-		if from, err = s.file.read(s.channel); err != nil {
+		if from, untimed, err = s.file.read(s.channel); err != nil {
 			return err
 		}
 	}
@@ -40,7 +43,14 @@ func (s *Subscription) start(options *SubscribeOptions) (err error) {
 			return err
 		}
 	}
-	s.moveTo(place)
+	if !untimed {
+		s.moveTo(place)
+		return nil
+	}
+	start := inside(place)
+	calledAt := start.AsOf.Time().Add(follow.CommitReach)
+	s.untimed = &call{last: int(start.Last), at: s.client.node.Now() - max(time.Since(calledAt), 0), latest: calledAt}
+	s.tieToCall()
 	return nil
 }
 
@@ -53,17 +63,26 @@ func (s *Subscription) tieToCall() {
 	} else {
 		s.untimed = nil
 	}
-	s.moveTo(shardline.Last(called.last).AsOf(now.Add(called.at - s.client.node.Now() - follow.CommitReach)))
+	calledAt := now.Add(called.at - s.client.node.Now())
+	if !called.latest.IsZero() && called.latest.Before(calledAt) {
+		calledAt = called.latest
+	}
+	s.moveTo(heldUp(shardline.Last(called.last).AsOf(calledAt.Add(-follow.CommitReach)), reading.FromUnseenHead))
 }
 
-// beforeStall has the home move a tied start back to where its stall began, since that may have held up older messages.
-func beforeStall(start shardline.Position) shardline.Position {
-	stored, _ := start.MarshalBinary() // Neither this nor its reverse can fail.
-	if at, _ := reading.ParsePosition(stored); at.From == reading.FromHead {
-		at.From = reading.FromGuessedHead
-		_ = start.UnmarshalBinary(at.Marshal())
+// heldUp has the home move a tied start back to where a stall began, since that may have held up older messages.
+func heldUp(start shardline.Position, from reading.Origin) shardline.Position {
+	if at := inside(start); at.From == reading.FromHead || at.From == reading.FromUnseenHead {
+		at.From = from
+		_ = start.UnmarshalBinary(at.Marshal()) // It cannot fail.
 	}
 	return start
+}
+
+func inside(position shardline.Position) reading.Position {
+	stored, _ := position.MarshalBinary() // Neither this nor its reverse can fail.
+	at, _ := reading.ParsePosition(stored)
+	return at
 }
 
 // place opens the peer's subscription.
@@ -80,7 +99,7 @@ func (s *Subscription) place(ctx context.Context) (*shardline.Subscription, erro
 		probe.Close()
 	}
 	if s.stalled {
-		s.moveTo(beforeStall(s.from))
+		s.moveTo(heldUp(s.from, reading.FromGuessedHead))
 	}
 	return s.subscribe(ctx, s.from.Newest(s.newest))
 }
@@ -112,6 +131,10 @@ func (s *Subscription) subscribe(ctx context.Context, from shardline.Position) (
 	}
 	if cancel(); <-answer == nil {
 		subscription.Close()
+	}
+	if s.untimed != nil {
+		// The event's cursor must not rest on the phone's clock.
+		s.tieToCall()
 	}
 	stall := fmt.Errorf("%w: the channel's shard does not answer", shardline.ErrUnavailable)
 	return nil, cmp.Or(s.tellStall(stall), stall)

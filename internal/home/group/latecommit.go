@@ -43,18 +43,27 @@ func (l *lateCommit) share(stalls replica.Stalls) {
 
 // correctGuesses moves the guessed starts among some queries back, at a group time. It leaves its argument as it is.
 func (l *lateCommit) correctGuesses(queries []*wire.Query, nowMs int64) []*wire.Query {
-	if !slices.ContainsFunc(queries, (*wire.Query).GetBeforeIsGuess) {
+	if !slices.ContainsFunc(queries, l.isGuess) {
 		return queries
 	}
 	queries = slices.Clone(queries)
 	for i, query := range queries {
-		if query.BeforeIsGuess && len(query.BeforeId) > 0 {
+		if l.isGuess(query) && len(query.BeforeId) > 0 {
 			before := chain.NewID(l.correct(chain.IDFromBytes(query.BeforeId).Stamp(), query.AskedMs, nowMs), 0, 0, 0)
 			queries[i] = proto.CloneOf(query)
-			queries[i].BeforeId = before[:]
+			queries[i].BeforeId, queries[i].BeforeIsGuess = before[:], true
 		}
 	}
 	return queries
+}
+
+// isGuess asks for a late commit where the asker has seen no stall. An election alone would have an idle shard bring old messages.
+func (l *lateCommit) isGuess(query *wire.Query) bool {
+	if !query.BeforeMayBeHeld || query.BeforeIsGuess {
+		return query.BeforeIsGuess
+	}
+	start, shared, own := chain.IDFromBytes(query.BeforeId).Stamp(), l.shared.Load(), l.own.Load()
+	return shared != nil && start <= shared.Until() || own != nil && start <= own.Until
 }
 
 func (l *lateCommit) correct(guess chain.Stamp, askedMs, nowMs int64) chain.Stamp {

@@ -32,6 +32,9 @@ func (s Stalls) SurelyCommitted(guess chain.Stamp) chain.Stamp {
 	return apply.Gaps{s.late}.SurelyCommitted(guess)
 }
 
+// Until returns when the last of them ended, or 0.
+func (s Stalls) Until() chain.Stamp { return max(s.late.Until, s.leaptTo) }
+
 func (s *Stalls) noteLate(stall apply.Gap) {
 	if s.late.Until+span(stallsMerge) >= stall.After {
 		stall.After = min(stall.After, s.late.After)
@@ -47,7 +50,7 @@ func (s *Stalls) noteLeap(from, to chain.Stamp) {
 }
 
 func (s Stalls) tell(e *savepb.Envelope, now chain.Stamp) {
-	if last := max(s.late.Until, s.leaptTo); last != 0 && now < last+span(stallsTold) {
+	if last := s.Until(); last != 0 && now < last+span(stallsTold) {
 		e.Stalls = &savepb.Stalls{LateAfter: uint64(s.late.After), LateUntil: uint64(s.late.Until), LeaptTo: uint64(s.leaptTo), Leapt: uint64(s.leapt)}
 	}
 }

@@ -62,6 +62,8 @@ const (
 	FromID
 	// FromGuessedHead has an AsOf that the home is to move back, if it was between terms by then.
 	FromGuessedHead
+	// FromUnseenHead is FromGuessedHead if the home has committed late since its AsOf, and otherwise FromHead.
+	FromUnseenHead
 )
 
 // At starts just after a cursor, or where its Start says.
@@ -75,7 +77,7 @@ func At(cursor Cursor) Position {
 
 // TiedTo makes a position that counts from the head count from where that stood at a time.
 func (p Position) TiedTo(at time.Time) Position {
-	if p.From != FromHead && p.From != FromGuessedHead {
+	if p.From == FromCursor || p.From == FromID {
 		return p
 	}
 	p.From, p.AsOf = FromHead, 0
@@ -120,7 +122,7 @@ func (p Position) numbers() []uint64 {
 
 // ParsePosition undoes Marshal.
 func ParsePosition(data []byte) (p Position, ok bool) {
-	if len(data) == 0 || Origin(data[0]) > FromGuessedHead {
+	if len(data) == 0 || Origin(data[0]) > FromUnseenHead {
 		return p, false
 	}
 	p.From = Origin(data[0])
@@ -179,7 +181,10 @@ func (p Position) Query(channel string) *wire.Query {
 		return &wire.Query{Channel: channel, AfterId: p.After[:], AfterIdEnds: p.Ends}
 	case p.AsOf != 0:
 		before := chain.NewID(p.AsOf, 0, 0, 0)
-		return &wire.Query{Channel: channel, Newest: true, Limit: &p.Last, BeforeId: before[:], BeforeIsGuess: p.From == FromGuessedHead}
+		return &wire.Query{
+			Channel: channel, Newest: true, Limit: &p.Last,
+			BeforeId: before[:], BeforeIsGuess: p.From == FromGuessedHead, BeforeMayBeHeld: p.From == FromUnseenHead,
+		}
 	}
 	return &wire.Query{Channel: channel, Newest: true, Limit: &p.Last}
 }
