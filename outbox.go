@@ -50,7 +50,7 @@ type Post struct {
 	stored spool.Post
 	// inFlight is set while a send of it is open, and inDoubt once one may have saved it unseen.
 	inFlight, inDoubt bool
-	// doubtedSince is zero while no send of it can have been saved. It starts anew when the program sends it again.
+	// doubtedSince is in network time, and zero while no send of it can have been saved. It starts anew when the program sends it again.
 	doubtedSince time.Time
 	// firstSent is nil until this run has sent it. Only its lane uses it.
 	firstSent *renewal.Moment
@@ -119,7 +119,7 @@ func (o *Outbox) Send(channel string, payload []byte, options ...SendOption) (*P
 	o.mu.Unlock()
 	var since time.Time
 	if inDoubt {
-		since = wallTime()
+		since = o.now()
 	}
 	o.dateFile(stored.Number, since, o.peer.node.Offline() != nil)
 	o.mu.Lock()

@@ -1,6 +1,7 @@
 package shardline
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"log/slog"
@@ -17,22 +18,27 @@ const (
 )
 
 // endOutlived fails a lane's posts that may have been saved and have expired since. Their send keys went with them, so a
-// repeat would publish them again. It comes just before the others are sent.
+// repeat would publish them again. It comes just before the others are sent. A home knows better than the map, but one of
+// 0.9.0 does not say.
 func (o *Outbox) endOutlived(l lane, kept time.Duration) {
 	for _, post := range o.findOutlived(l, kept) {
-		err := &UnknownError{Key: post.Key()}
-		o.keepFailure(post, &wire.Problem{Code: wire.Code_CODE_UNKNOWN})
+		err := o.noteOutlived(post)
 		o.mu.Lock()
 		post.end(Ack{}, err)
 		o.mu.Unlock()
 	}
 }
 
+func (o *Outbox) noteOutlived(post *Post) error {
+	o.keepFailure(post, &wire.Problem{Code: wire.Code_CODE_UNKNOWN})
+	return &UnknownError{Key: post.Key()}
+}
+
 func (o *Outbox) findOutlived(l lane, kept time.Duration) (outlived []*Post) {
 	if kept == 0 {
 		return nil
 	}
-	oldest := wallTime().Add(-max(kept-lateArrival, leastRepeating))
+	oldest := o.now().Add(-max(kept-lateArrival, leastRepeating))
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for _, post := range o.posts {
@@ -43,8 +49,8 @@ func (o *Outbox) findOutlived(l lane, kept time.Duration) (outlived []*Post) {
 	return outlived
 }
 
-// wallTime goes on while a device sleeps.
-func wallTime() time.Time { return time.Now().Round(0) }
+// now is the network's time, since the device's clock can be set back. That stands in until a bridge has welcomed the peer.
+func (o *Outbox) now() time.Time { return cmp.Or(o.peer.node.Time(), time.Now().Round(0)) }
 
 // date sets since when a post in flight may have been saved, also for the next run. Only its lane calls it.
 func (o *Outbox) date(post *Post, since time.Time, sync bool) {

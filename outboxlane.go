@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/shardline/shardline/internal/peer"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -33,7 +34,6 @@ func (p *Post) lane() lane { return lane{p.stored.Channel, p.stored.As} }
 type flight struct {
 	post *Post
 	send *Pending
-	at   time.Time
 	// first is set if no send before it can have saved the post.
 	first bool
 }
@@ -95,14 +95,19 @@ func (o *Outbox) run(l lane, news <-chan struct{}) {
 func (o *Outbox) launch(l lane, flights []flight, kept time.Duration) []flight {
 	o.endOutlived(l, kept)
 	for _, post := range o.take(l, flights) {
-		f := flight{post: post, at: wallTime(), first: post.doubtedSince.IsZero()}
-		if f.first && kept > 0 {
-			o.date(post, f.at, true)
+		f, now := flight{post: post, first: post.doubtedSince.IsZero()}, o.now()
+		// A date that is still to come is by a device's clock.
+		if f.first || post.doubtedSince.After(now) {
+			o.date(post, now, kept > 0)
 		}
 		if post.firstSent == nil {
 			post.firstSent = new(o.peer.node.Moment())
 		}
-		options := []SendOption{WithKey(post.Key()), func(send *Pending) { send.firstSent = post.firstSent }}
+		stored := &peer.Stored{FirstSent: *post.firstSent}
+		if now.Sub(post.doubtedSince) > leastRepeating {
+			stored.DoubtedMs = post.doubtedSince.UnixMilli()
+		}
+		options := []SendOption{WithKey(post.Key()), func(send *Pending) { send.stored = stored }}
 		if len(flights) > 0 {
 			options = append(options, Behind(flights[len(flights)-1].send))
 		}
@@ -180,15 +185,15 @@ func (o *Outbox) land(f flight) (wait time.Duration) {
 		wait = grantWait
 	case errors.Is(err, ErrClosed):
 		wait = time.Hour
+	case f.send.outlived:
+		err = o.noteOutlived(post)
 	case err != nil:
 		o.noteFailure(post, err)
 	default:
 		// If the file stays, the next run sends it again, and its key gets the same answer.
 		_ = o.spool.Drop(post.stored.Number)
 	}
-	if f.first && inDoubt {
-		o.date(post, f.at, false)
-	} else if f.first && wait > 0 {
+	if f.first && !inDoubt && wait > 0 {
 		o.date(post, time.Time{}, false)
 	}
 	o.mu.Lock()

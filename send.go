@@ -9,7 +9,7 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/shardline/shardline/internal/peer/renewal"
+	"github.com/shardline/shardline/internal/peer"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/keyed"
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -57,8 +57,10 @@ type Pending struct {
 	blocks bool
 	// mayBeAllowed is set if it has met a denial that says nothing of the user's right to it.
 	mayBeAllowed bool
-	// firstSent is when an outbox first sent the same post, or nil.
-	firstSent *renewal.Moment
+	// stored is set in the send of an outbox's post.
+	stored *peer.Stored
+	// outlived is set if its home has said that the post may have expired.
+	outlived bool
 }
 
 // Key returns the send key.
@@ -132,7 +134,7 @@ func (p *Pending) settle(ack *wire.Ack) {
 	case problem.GetCode() == wire.Code_CODE_UNKNOWN:
 		p.end(&UnknownError{Key: p.key, RetryAfter: problem.Retry()})
 	case problem != nil:
-		p.mayBeAllowed = problem.Lack == wire.Lack_LACK_GRANT
+		p.mayBeAllowed, p.outlived = problem.Lack == wire.Lack_LACK_GRANT, problem.Outlived
 		p.end(publicError(problem))
 	default:
 		p.ack.ID, p.ack.SavedBy = chain.IDFromBytes(ack.Id), ack.SavedBy
@@ -189,13 +191,11 @@ func (p *Peer) SendAsync(channel string, payload []byte, options ...SendOption) 
 }
 
 func (p *Peer) startSend(pending *Pending, payload []byte) {
-	settle := pending.settle
-	if pending.firstSent != nil {
-		settle = p.node.JudgeStored(*pending.firstSent, settle)
-	}
 	content, err := pending.content(payload)
-	if err == nil {
-		err = p.node.Send(content, pending.admit, settle)
+	if err == nil && pending.stored != nil {
+		err = p.node.SendStored(*pending.stored, content, pending.admit, pending.settle)
+	} else if err == nil {
+		err = p.node.Send(content, pending.admit, pending.settle)
 	}
 	if err != nil {
 		pending.end(err)

@@ -32,6 +32,7 @@ deadlines, a watch's markers and stalls, and the folder's lock were all lost. Co
 | The network's time at the call | It misses the posts that are being saved just then. |
 | **15 s before that, as for a stalled channel in Go** | Chosen. It also brings the messages of those 15 s. |
 | The same, and the home moves it back past any change of leader | Built and dropped, except after `stalled`. In an idle shard such a gap spans the whole silence, so old messages came. |
+| **The same, but only if the home has committed a message late since** | Added. An election in an idle shard commits nothing late. |
 
 ## Cursors
 

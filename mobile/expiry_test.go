@@ -1,6 +1,7 @@
 package mobile
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -109,4 +110,69 @@ func TestABannedUsersPostFailsUnderARetention(t *testing.T) {
 		must(p.SendText("club", "hello"))
 		p.want("failed hello denied")
 	})
+}
+
+// leaveInDoubt has a post saved, and kills the app before it hears of that.
+func (p *phone) leaveInDoubt() {
+	p.connect()
+	p.n.Cables.Cut(func(_, to string) bool { return to == "phone" })
+	must(p.SendText("club", "pay"))
+	time.Sleep(time.Second)
+	p.kill()
+}
+
+func TestAPostIsNotPublishedAgainAfterAChangeOfRetention(t *testing.T) {
+	t.Parallel()
+	for name, history := range map[string]struct {
+		before, meanwhile, after int64
+		want                     string
+	}{
+		"lifted":         {90, 90, 0, "failed pay unknown"},
+		"lengthened":     {90, 90, 3600, "failed pay unknown"},
+		"set":            {0, 90, 90, "failed pay unknown"},
+		"set and lifted": {0, 90, 0, "failed pay unknown"},
+		"never reached":  {0, 3600, 0, "saved pay"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onPhone(t, testnet.Config{Limits: func(l *netmap.Limits) { l.RetentionSeconds = history.before }}, func(t *testing.T, p *phone) {
+				p.leaveInDoubt()
+				for _, seconds := range []int64{history.meanwhile, history.after} {
+					p.n.Amend(t, func(m *netmap.Map) { m.Limits.RetentionSeconds = seconds })
+					time.Sleep(3 * time.Minute)
+				}
+				p.n.Cables.Heal()
+				p.open()
+				p.want(history.want)
+				if head := must(p.bob.Heads(testnet.Context(t), []string{"club"}))[0]; head.Seq != 1 {
+					t.Errorf("one post has made %d messages", head.Seq)
+				}
+			})
+		})
+	}
+}
+
+// A file that had the device's time would seem young once that clock was set back.
+func TestAPostsAgeOwesNothingToTheDevicesClock(t *testing.T) {
+	t.Parallel()
+	for _, ahead := range []time.Duration{-time.Hour, time.Hour} {
+		for away, want := range map[time.Duration]string{20 * time.Second: "saved pay", 3 * time.Minute: "failed pay unknown"} {
+			t.Run(fmt.Sprint(ahead, away), func(t *testing.T) {
+				onPhone(t, testnet.Config{Ahead: ahead, Limits: func(l *netmap.Limits) { l.RetentionSeconds = 90 }}, func(t *testing.T, p *phone) {
+					p.connect()
+					p.n.Cables.Cut(func(_, to string) bool { return to == "phone" })
+					must(p.SendText("club", "pay"))
+					time.Sleep(time.Second)
+					check(p.Close())
+					dated := must(os.Stat(must(filepath.Glob(p.options.Dir + "/outbox/0*"))[0])).ModTime()
+					if off := dated.Sub(time.Now().Add(ahead)); off.Abs() > 5*time.Second {
+						t.Errorf("the post's date is %v from the network's time", off)
+					}
+					time.Sleep(away)
+					p.n.Cables.Heal()
+					p.open()
+					p.want(want)
+				})
+			})
+		}
+	}
 }

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/proto/follow"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/test/rig/testnet"
 )
@@ -18,21 +20,21 @@ func expectToFail(t *testing.T, shows bool, how string) {
 	t.Skip("expected to fail: " + how)
 }
 
-// This is expected to fail: journal/bugs/post-repeated-after-its-expiry.md.
-func TestKnownAPostIsNotPublishedAgainAfterTheClockIsSetBack(t *testing.T) {
-	onPhone(t, testnet.Config{Limits: func(l *netmap.Limits) { l.RetentionSeconds = 90 }}, func(t *testing.T, p *phone) {
-		p.connect()
-		p.n.Cables.Cut(func(_, to string) bool { return to == "phone" })
-		must(p.SendText("club", "pay"))
-		time.Sleep(time.Second)
+// This is expected to fail: journal/bugs/mobile-subscription-starts-late.md.
+func TestKnownAPhoneWhoseClockIsSetBackAfterAKillMissesNoPost(t *testing.T) {
+	onPhone(t, testnet.Config{}, func(t *testing.T, p *phone) {
+		// A run whose clock was a minute ahead has left this start.
+		p.enterTunnel()
+		p.open()
+		file := must(p.cursors.lend("club"))
+		file.move(formatCursor("club", shardline.Now().AsOf(time.Now().Add(time.Minute-follow.CommitReach))), true)
 		check(p.Close())
-		time.Sleep(3 * time.Minute)
-		// The clock is set back to the file's time.
-		check(os.Chtimes(must(filepath.Glob(p.options.Dir + "/outbox/0*"))[0], time.Now(), time.Now()))
+		p.say("one")
+		time.Sleep(2 * time.Minute)
 		p.n.Cables.Heal()
 		p.connect()
-		time.Sleep(15 * time.Second)
-		expectToFail(t, must(p.bob.Heads(testnet.Context(t), []string{"club"}))[0].Seq > 1, "one post has made two messages")
+		must(p.Subscribe("club", nil, p))
+		expectToFail(t, p.misses("one"), "a post that was made after the call never came")
 	})
 }
 
@@ -50,22 +52,5 @@ func TestKnownAnUnsentPostOfAnOlderReleaseIsSentAfterTheRetention(t *testing.T) 
 		p.connect()
 		time.Sleep(15 * time.Second)
 		expectToFail(t, must(p.Outbox()).Size() > 0, "a post that never left has failed as maybe saved")
-	})
-}
-
-// This is expected to fail: journal/bugs/post-repeated-after-its-expiry.md.
-func TestKnownAPostIsNotPublishedAgainAfterAChangeOfRetention(t *testing.T) {
-	onPhone(t, testnet.Config{Limits: func(l *netmap.Limits) { l.RetentionSeconds = 90 }}, func(t *testing.T, p *phone) {
-		p.connect()
-		p.n.Cables.Cut(func(_, to string) bool { return to == "phone" })
-		must(p.SendText("club", "pay"))
-		time.Sleep(time.Second)
-		check(p.Close())
-		time.Sleep(3 * time.Minute)
-		p.n.Amend(t, func(m *netmap.Map) { m.Limits.RetentionSeconds = 0 })
-		p.n.Cables.Heal()
-		p.connect()
-		time.Sleep(15 * time.Second)
-		expectToFail(t, must(p.bob.Heads(testnet.Context(t), []string{"club"}))[0].Seq > 1, "one post has made two messages")
 	})
 }

@@ -5,9 +5,6 @@ import (
 	"context"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
-	"github.com/shardline/shardline/internal/peer/renewal"
 	"github.com/shardline/shardline/internal/proto/access"
 	"github.com/shardline/shardline/internal/proto/keyed"
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -86,21 +83,6 @@ func (p *Peer) judge(now, since time.Duration, need need, denial *wire.Problem) 
 		return noRight
 	}
 	return noGrant
-}
-
-// JudgeStored wraps the done of a send of an outbox's post. The post fails for good only by a call of the backend that
-// began after its first send, whichever denial has ended this one. The outbox repeats it under its key until then.
-func (p *Peer) JudgeStored(firstSent renewal.Moment, done func(*wire.Ack)) func(*wire.Ack) {
-	return func(ack *wire.Ack) {
-		// A denial comes under the lock.
-		if ack.Problem.GetLack() == wire.Lack_LACK_RIGHT {
-			if granted, ended := p.renewal.CalledSince(firstSent); !granted && (!ended || !p.banned(p.hub.Now())) {
-				ack = proto.CloneOf(ack)
-				ack.Problem.Lack = noGrant.lack()
-			}
-		}
-		done(ack)
-	}
 }
 
 // judgeLockout is the verdict on a request of a peer that no bridge lets in, once its backend has had its say.

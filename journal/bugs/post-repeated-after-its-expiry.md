@@ -16,6 +16,8 @@ Keeping the keys for longer was not built. It changes what every seat applies, k
 
 **Cost.** A post in doubt needs the user's decision, also if it was never saved. Under a retention, a marked post takes one more sync before it leaves, which in Go is every post. A Go post there also waits for the bridge's welcome, and does not hurry the dial. Go syncs once more for each post that is written offline.
 
-**What is left.** A post that 0.9.0 stored has no mark, so it fails as maybe saved after the retention, though it may never have left. The client goes by the map that it has, so a retention that was set or lifted in its absence can still let a post be published twice. So can a clock that was set back, in Go. A retention under a minute leaves an attempt less than its 45 s to arrive.
+**The home judges too.** The map cannot show a retention that was set or lifted in the client's absence. So the repeat of a post that has been in doubt for over 15 s carries `doubted_ms`. If its key is free and the shard's cutoff has reached that time, the leader answers `outlived`, and the post fails as maybe saved. That is decided before the log, so it needs no feature level. Go now dates its files by the network's time, which no user can set back, and dates them without a retention too. That costs two fields on the wire, and one call without a sync for each Go post.
 
-**Tests.** `mobile/expiry_test.go` and `sleep.test.ts`. These are expected to fail: `TestKnownAnUnsentPostOfAnOlderReleaseIsSentAfterTheRetention`, `TestKnownAPostIsNotPublishedAgainAfterAChangeOfRetention` and `TestKnownAPostIsNotPublishedAgainAfterTheClockIsSetBack`.
+**What is left.** A post that 0.9.0 stored has no mark, so it fails as maybe saved after the retention, though it may never have left. Nothing in its file could tell. A bridge of 0.9.0 drops `doubted_ms`. Without a retention, TypeScript does not store that a post which was written offline has left, since that would write it a second time. If the client is killed just then, and a retention is set and passes in its absence, the post is published twice.
+
+**Tests.** `mobile/expiry_test.go` and `sleep.test.ts`. `TestKnownAnUnsentPostOfAnOlderReleaseIsSentAfterTheRetention` is expected to fail.

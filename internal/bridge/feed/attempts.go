@@ -26,7 +26,7 @@ func AttemptOf(send *wire.Send, user string, sender []byte, route wire.LinkID) *
 	return &wire.Send{
 		Attempt: send.Attempt, Content: send.Content, Epoch: send.Epoch, Term: send.Term, InDoubt: send.InDoubt, DueMs: send.DueMs,
 		FormerId: send.FormerId[:min(len(send.FormerId), len(chain.ID{}))], ToldMs: send.ToldMs, AliveMs: send.AliveMs, Route: uint64(route),
-		Patient: send.IsPatient(), Order: send.Order,
+		Patient: send.IsPatient(), Order: send.Order, DoubtedMs: send.DoubtedMs,
 	}
 }
 

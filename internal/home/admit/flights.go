@@ -90,6 +90,9 @@ func (d *Desk) take(t *ticket, judge apply.Judge) (*flight, error) {
 	if err == nil && !outcome.Decided() && len(t.Send.FormerId) > 0 {
 		outcome.Problem = wire.Problemf(wire.Code_CODE_INVALID, "only `shardline network recover` brings back a post that a force has left behind")
 	}
+	if err == nil && !outcome.Decided() {
+		outcome.Problem = checkOutlived(t.Send, judge.Cutoff)
+	}
 	var target apply.Name
 	if err == nil && !outcome.Decided() && send.Deletes() {
 		outcome, target, err = d.judgeDeletion(send, judge)

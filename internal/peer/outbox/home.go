@@ -185,6 +185,7 @@ func (h *home) attempt(now time.Duration, l *lane, link wire.LinkID, inDoubt boo
 	h.links.Send(link, &wire.Send{
 		Attempt: made.number, Content: content, Epoch: h.Epoch, Term: h.term, InDoubt: inDoubt, DueMs: dueMs,
 		ToldMs: h.ToldMs(now, link), AliveMs: h.aliveMs, Patient: send.patient && !inDoubt, Order: send.try.order(),
+		DoubtedMs: send.DoubtedMs,
 	})
 	return made
 }

@@ -53,6 +53,8 @@ type Send struct {
 	// Done gets the outcome once: the ID, or a problem. With CODE_UNKNOWN the message may have been
 	// saved, and with any other problem this send saved nothing.
 	Done func(*wire.Ack)
+	// DoubtedMs is as in wire.Send.
+	DoubtedMs int64
 
 	lane    *lane
 	addedAt time.Duration

@@ -1,6 +1,8 @@
+import { create } from "@bufbuild/protobuf";
 import { afterEach, beforeAll, beforeEach, expect, test, vi } from "vitest";
 import { Upload } from "../src/connection/upload.js";
 import { Writer } from "../src/device/writer.js";
+import { AckSchema, Code } from "../src/gen/wire_pb.js";
 import { MemoryStorage } from "../src/index.js";
 import type { Outgoing } from "../src/protocol/frames.js";
 import { Salts } from "../src/protocol/salts.js";
@@ -19,6 +21,7 @@ class Device {
   steadyOffsetMs = 0;
   clockOffsetMs = MONTH_MS;
   attempts = 0;
+  lastSend?: { attempt?: bigint; doubtedMs?: bigint };
   retentionMs = Infinity;
   welcomed = true;
   hasMap = true;
@@ -40,7 +43,7 @@ class Device {
 
   private open(): Outbox {
     const send = (frame: Outgoing) => {
-      if (frame.case === "send") this.attempts++;
+      if (frame.case === "send") [this.attempts, this.lastSend] = [this.attempts + 1, frame.value];
     };
     const link = { welcomed: true, upload: new Upload(), rttMs: 2, toldOffsetMs: 0, send };
     const primary = () => (this.welcomed ? link : undefined);
@@ -132,3 +135,24 @@ test("posts that only waited behind others are sent after the retention", async 
   await device.pass(10);
   expect(device.outbox.posts.map(({ key }) => key)).toEqual(waiting);
 });
+
+test.for([false, true])(
+  "a home can fail a post that a lifted retention has outlived (restart: %s)",
+  async (restarts) => {
+    const device = new Device();
+    [device.steadyOffsetMs, device.clockOffsetMs] = [MONTH_MS, MONTH_MS];
+    const madeMs = performance.now() + MONTH_MS;
+    await device.outbox.add("dm/a", "pay 100");
+    await device.pass(1);
+    expect(device.lastSend?.doubtedMs).toBe(0n);
+    [device.steadyOffsetMs, device.clockOffsetMs] = [MONTH_MS + DAY_MS, MONTH_MS + DAY_MS];
+    if (restarts) await device.restart();
+    const [post] = device.outbox.posts;
+    await device.pass(10);
+    expect(Math.abs(Number(device.lastSend?.doubtedMs) - madeMs)).toBeLessThan(2000);
+    const problem = { code: Code.INVALID, outlived: true };
+    device.outbox.takeAck(create(AckSchema, { attempt: device.lastSend?.attempt, problem }));
+    await device.pass(1);
+    expect(post).toMatchObject({ state: "failed", maybeSaved: true, error: { code: "cancelled" } });
+  },
+);

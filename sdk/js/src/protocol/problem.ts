@@ -15,5 +15,6 @@ export function fromProblem(problem: Problem): ShardlineError {
   if (problem.deleted.length > 0)
     return new ShardlineError("key_deleted", problem.detail, 0, formatId(problem.deleted));
   if (problem.superseded) return new ShardlineError("superseded", problem.detail);
+  if (problem.outlived) return new ShardlineError("cancelled", problem.detail);
   return new ShardlineError(codes[problem.code] ?? "unavailable", problem.detail, problem.retryMs);
 }

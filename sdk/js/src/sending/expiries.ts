@@ -27,6 +27,12 @@ export class Expiries {
     this.ages.set(entry, { inherited: false, at: (networkMs) => networkMs - atMs });
   }
 
+  /** The network time that lets a post's home judge it too, since a retention may have come or gone unseen. It is 0 for a young post. */
+  doubtedMs(entry: Entry, networkMs: number): bigint {
+    const age = this.ages.get(entry)?.at(networkMs) ?? 0;
+    return age > LEAST_MS ? BigInt(Math.max(Math.floor(networkMs - age), 1)) : 0n;
+  }
+
   /** Has the next call of `due` look, however soon it comes. */
   review(): void {
     this.lookedMs = -Infinity;

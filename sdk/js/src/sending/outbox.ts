@@ -365,7 +365,8 @@ export class Outbox implements Decisions<Entry, Link> {
     if (renewed) [entry.salt, entry.signsAnew] = [renewed, true];
     const { salt, payload, signature } = entry;
     const toldMs = BigInt(Math.floor(performance.now() + link.toldOffsetMs));
-    const unsigned = { ...sendOf(entry, terms), toldMs, order: this.order.attempt(entry) };
+    const doubtedMs = this.expiries.doubtedMs(entry, this.uplink.steadyMs(performance.now()));
+    const unsigned = { ...sendOf(entry, terms), toldMs, doubtedMs, order: this.order.attempt(entry) };
     const send = (signature?: Uint8Array) => link.send({ case: "send", value: { ...unsigned, signature } });
     // Without a retention, a post's age is not worth a sync.
     const ages = entry.keyed || (!entry.deletion && this.uplink.map?.retentionMs(entry.channel) !== Infinity);
