@@ -1,11 +1,15 @@
 # After a move, the repeat of a write that a force had stranded overwrites the newer value if it names the new ID
 
-**State:** open
+**State:** partly fixed
 
 **Found** by a model-run tester. It takes a force that strands two writes to one entry, a recovery, a move, and a repeat of the first write with its `about` rewritten.
 
 **Cause.** A held key is one hash, which covers the message's old ID. Neither the import nor the new network can get from the new ID to it.
 
-**Fix.** None yet. An alias from each new ID back to its exported one would do, at one more row for every imported message.
+**Fix.** If the file has held keys, the import leaves an alias from a message's new ID back to its exported ID, and to its first. The leader then tries a write's key with those too. Only messages that a line of state is about get aliases, since a write's key is held because a later write has changed its entry.
 
-**Test.** `TestAHeldKeyStopsARepeatThatNamesItsMessagesIDAfterAMove`, which is expected to fail.
+**Cost.** In such an import, one or two more rows for each message with state. In such a network, one to three more look-ups for each write about a message.
+
+**What is left.** An export has no aliases, so a second move forgets the first network's IDs. Mending that needs a new sort of line in the export.
+
+**Tests.** `TestAHeldKeyStopsARepeatThatNamesItsMessagesIDAfterAMove`. `TestAHeldKeyStopsARepeatAfterASecondMove` is expected to fail.

@@ -12,8 +12,11 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/shardline/shardline/internal/home/apply"
+	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/expiry"
+	"github.com/shardline/shardline/internal/proto/keyed"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -199,4 +202,67 @@ func TestAValuesFirstIDLosesTheOldNetworksEpoch(t *testing.T) {
 	if got := s.records[len(s.records)-1].FirstID(); got.Epoch() != 0 || got.Stamp() != first.Stamp() {
 		t.Errorf("it is %v, which no clearing of the new network reaches", got)
 	}
+}
+
+var (
+	subjectTime = chain.StampAt(time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC))
+	// importedSubject is the ID that a file of heldKeysAbout gives its message.
+	importedSubject = chain.NewID(subjectTime, 0, 0, 1)
+)
+
+func likeOf(about chain.ID, key string) *wire.Content {
+	send := keyed.Write{Name: "like", About: about}.Content(wire.StateLog("c"), key)
+	send.User = "bob"
+	return send
+}
+
+// heldKeysAbout imports a message with an entry, and the keys of some writes. It returns whether a key then counts as used.
+func heldKeysAbout(t *testing.T, id, first chain.ID, writes ...*wire.Content) (used func(key string) bool) {
+	file := fmt.Sprintf(`{"id":"%v","first_id":"%v","channel":"c","seq":1,"user":"ada","time":"2020-01-01T00:00:00Z","text":"hi"}`+"\n", id, first)
+	file += strings.Replace(like, `"a"`, fmt.Sprintf(`"%v"`, id), 1)
+	for _, write := range writes {
+		held := apply.NewTombstone(write.Channel, chain.AppendRecord(nil, chain.Fields{ID: first, User: write.User, Key: write.Key}), nil)
+		file += fmt.Sprintf(`{"held":%q,"time":"2020-01-02T00:00:00Z"}`+"\n", held.KeyHash())
+	}
+	s := new(shard)
+	if _, err := s.run(t, file+end); err != nil {
+		t.Fatal(err)
+	}
+	judge := apply.Judge{
+		Import: &savepb.Import{HoldsKeys: true},
+		Find:   func(apply.Name) (chain.Record, error) { return nil, nil },
+		Tombstones: func(name apply.Name) (found []apply.Tombstone, _ error) {
+			for _, record := range s.records {
+				if held := (apply.Tombstone{Message: record}); held.Name() == name {
+					found = append(found, held)
+				}
+			}
+			return found, nil
+		},
+	}
+	return func(key string) bool {
+		outcome, err := judge.UsedKey(likeOf(importedSubject, key))
+		if err != nil {
+			t.Fatal(err)
+		}
+		return outcome.Decided()
+	}
+}
+
+func TestAHeldKeyStopsARepeatThatNamesItsMessagesIDAfterAMove(t *testing.T) {
+	exported, first := chain.NewID(subjectTime, 3, 1, 1), chain.NewID(subjectTime-9, 3, 0, 1)
+	used := heldKeysAbout(t, exported, first, likeOf(exported, "stranded"), likeOf(first, "stranded with its message"))
+	for key, want := range map[string]bool{"stranded": true, "stranded with its message": true, "fresh": false} {
+		if used(key) != want {
+			t.Errorf("the key %q is used: %v", key, !want)
+		}
+	}
+}
+
+func TestAHeldKeyStopsARepeatAfterASecondMove(t *testing.T) {
+	inFirst, inSecond := chain.NewID(subjectTime, 3, 0, 1), chain.NewID(subjectTime, 5, 0, 1)
+	if used := heldKeysAbout(t, inSecond, inSecond, likeOf(inFirst, "stranded")); !used("stranded") {
+		t.Skip("expected to fail, see journal/bugs/move-held-key-misses-rewritten-id.md")
+	}
+	t.Error("the bug is mended, so make this an ordinary test")
 }

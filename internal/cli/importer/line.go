@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"slices"
 	"time"
 	"unicode/utf8"
 
@@ -167,6 +168,11 @@ func (l *line) date() error {
 		return errors.New(`it needs a "time" in RFC 3339 form, after the first day of 1970`)
 	}
 	return nil
+}
+
+// formerIDs returns those by which a message may have been named in the exported network.
+func (l *line) formerIDs() []chain.ID {
+	return slices.DeleteFunc(slices.Compact([]chain.ID{l.exported, l.FirstID}), func(id chain.ID) bool { return id.Seq() == 0 })
 }
 
 func (l *line) kind() wire.Kind {

@@ -75,6 +75,9 @@ type message struct {
 	deleted bool
 	// moved is set if it cannot keep the stamp of its exported ID.
 	moved bool
+	// formerIDs counts those that it has had, and traced is set if aliases are to lead back to them.
+	formerIDs uint8
+	traced    bool
 }
 
 type deletion struct {
@@ -170,7 +173,7 @@ func (c *channel) addMessage(l *line) error {
 	if l.Deletes != "" {
 		c.deletions = append(c.deletions, deletion{l.span, index, l.Deletes})
 	}
-	m := message{label: labelOf(l.ID), stamp: l.stamp, kind: uint8(l.kind()), deleted: l.Deleted || l.Lost}
+	m := message{label: labelOf(l.ID), stamp: l.stamp, kind: uint8(l.kind()), deleted: l.Deleted || l.Lost, formerIDs: uint8(len(l.formerIDs()))}
 	if l.exported.Seq() == c.firstSeq+uint64(index) {
 		m.origin, m.moved = originOf(l.exported), l.exported.Stamp() != l.stamp
 	}
@@ -211,12 +214,26 @@ func (p *plan) finish() error {
 		}
 		p.skipped += values - c.values()
 		p.records[c.shard] += uint64(len(c.messages) + len(c.entries))
+		if len(p.held) > 0 {
+			p.records[c.shard] += c.traceSubjects()
+		}
 	}
 	p.separateStamps()
 	for shard := range p.records {
 		p.records[shard] += uint64(len(p.held))
 	}
 	return nil
+}
+
+// traceSubjects marks the messages that a held key may be about, and returns how many aliases they take. A write's key is held
+// because a later write has changed its entry, so that one has a line.
+func (c *channel) traceSubjects() (aliases uint64) {
+	for _, e := range c.entries {
+		if place, isAbout := c.places[e.about]; isAbout && !c.messages[place].traced {
+			c.messages[place].traced, aliases = true, aliases+uint64(c.messages[place].formerIDs)
+		}
+	}
+	return aliases
 }
 
 func (c *channel) values() (count uint64) {

@@ -68,6 +68,13 @@ func (b *builder) message(c *channel, index int, l *line) error {
 			return err
 		}
 	}
+	if c.messages[index].traced {
+		for _, former := range l.formerIDs() {
+			if err := b.take(c.shard, "", apply.ExportedAlias(c.name, id, former).Message); err != nil {
+				return err
+			}
+		}
+	}
 	return b.take(c.shard, c.name, record)
 }
 

@@ -53,6 +53,30 @@ func MovedByImport(channel string, id chain.ID, tombstones func(Name) ([]Tombsto
 	return chain.ID(now[:]), err
 }
 
+// backwards is the claimant of an ExportedAlias, and no valid name.
+const backwards = "\xfe"
+
+// ExportedAlias leads from an imported message back to an ID that it had before. The send key of a write about it has that
+// ID, and a key that is held through a move is a hash, which the import cannot rewrite. Nothing else follows it.
+func ExportedAlias(channel string, now, former chain.ID) Tombstone {
+	return aliasMadeAt(now, aliasKey(channel, backwards, now), former)
+}
+
+// exportedIDs returns those to which an ExportedAlias leads from any of a message's IDs.
+func (j Judge) exportedIDs(channel string, ids []chain.ID) (former []chain.ID, _ error) {
+	for _, id := range ids {
+		aliases, err := j.Tombstones(Name{User: nobody, Key: aliasKey(channel, backwards, id)})
+		if err != nil {
+			return nil, err
+		}
+		for _, alias := range aliases {
+			held := alias.Message.Sender()
+			former = append(former, chain.ID(held[:]))
+		}
+	}
+	return former, nil
+}
+
 func newAlias(channel, claimant string, former, now chain.ID) Tombstone {
 	return aliasMadeAt(now, aliasKey(channel, claimant, former), now)
 }

@@ -49,6 +49,11 @@ func (j Judge) usedAboutOtherID(send *wire.Content) (outcome Outcome, _ error) {
 		return outcome, nil
 	}
 	ids, err := j.IDsSince(wire.ChannelOf(send.Channel), slot.About, nil)
+	if err == nil && j.Import.GetHoldsKeys() {
+		var former []chain.ID
+		former, err = j.exportedIDs(wire.ChannelOf(send.Channel), ids)
+		ids = append(ids, former...)
+	}
 	for i := 1; err == nil && i < len(ids) && !outcome.Decided(); i++ {
 		other := proto.CloneOf(send)
 		other.Key = strings.Replace(send.Key, slot.About.String(), ids[i].String(), 1)
