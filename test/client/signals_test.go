@@ -277,3 +277,16 @@ func TestSignalsOutlastARollingRestart(t *testing.T) {
 		}
 	})
 }
+
+func TestSignalsOutlastTheMoveOfASeatToARunningBridge(t *testing.T) {
+	healingNetwork(t, 4, func(t *testing.T, network *testnet.Network) {
+		signal(t, deviceOf(t, network, "ada", 0), "here", time.Minute)
+		time.Sleep(time.Second)
+		must(0, network.Bridges[0].Close())(t)
+		awaitHeldBy(t, network.Bridges[1:])
+		time.Sleep(5 * time.Second)
+		heir := network.Map.Bridges[3].Name
+		network.Cables.Cut(func(from, to string) bool { return from == testnet.Peers && to != heir })
+		wantHeard(t, must(network.Peer(t).Listen("club"))(t), 3*time.Second, "ada:here", "1")
+	})
+}

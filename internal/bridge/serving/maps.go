@@ -39,7 +39,8 @@ func (ms *Maps) FollowHolders(m *netmap.Map) {
 	old := ms.current.Swap(m)
 	ms.server.local.Seats.SetMap(m)
 	if !slices.EqualFunc(m.Shards, old.Shards, func(x, y netmap.Shard) bool { return x.Seats == y.Seats && x.Healed() == y.Healed() }) {
-		ms.server.Hub.Do(hub.Trust, func(time.Duration) {
+		ms.server.Hub.Do(hub.Trust, func(now time.Duration) {
+			ms.server.borrowIfSeated(now, m, old)
 			ms.server.Feeds.SetMap(m)
 			ms.server.Roster.SetHolders(m)
 			ms.server.tellGatewaysHolders()
@@ -151,6 +152,7 @@ func (ms *Maps) spread(m, old *netmap.Map) {
 		}
 		ms.server.Feeds.SetMap(m)
 		ms.server.Roster.SetMap(m)
+		ms.server.borrowIfSeated(now, m, old)
 		ms.server.tellGatewaysHolders()
 	})
 }

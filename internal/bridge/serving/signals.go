@@ -11,6 +11,7 @@ import (
 	"github.com/shardline/shardline/internal/bridge/signals"
 	"github.com/shardline/shardline/internal/link/hub"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -26,6 +27,14 @@ func (e effects) Route(shard uint32) signals.Route {
 // BorrowSignals has a bridge that has started copy the signals that its fellow seats hold.
 func (srv *Server) BorrowSignals() {
 	srv.Hub.Do(hub.Live, func(now time.Duration) { srv.courier.Borrow(now, srv.name, srv.fellowSeats()) })
+}
+
+// borrowIfSeated does the same for a bridge that has gained a seat. The others lend only once they know of that, so it waits a moment.
+func (srv *Server) borrowIfSeated(now time.Duration, m, old *netmap.Map) {
+	const newsTime = time.Second
+	if slices.ContainsFunc(m.ShardsOf(srv.name), func(shard uint32) bool { return !old.HasSeat(srv.name, shard) }) {
+		srv.courier.Borrow(now+newsTime, srv.name, srv.fellowSeats())
+	}
 }
 
 // fellowSeats returns the other bridges of this one's shards.

@@ -8,7 +8,7 @@ import (
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
-// Boards are only in memory, so a bridge that starts copies those of its fellow seats.
+// Boards are only in memory, so a bridge that starts or gains a seat copies those of its fellow seats.
 
 // askGap lies between a courier's requests for copies.
 const askGap = time.Second
@@ -21,9 +21,9 @@ type borrowing struct {
 	askAt, until time.Duration
 }
 
-// Borrow has the seat of this bridge filled from those of others.
-func (c *Courier) Borrow(now time.Duration, self string, lenders []string) {
-	c.borrowing = borrowing{self: self, lenders: lenders, askAt: now, until: now + wire.MaxSignalLifetime}
+// Borrow has the seat of this bridge filled from those of others, from a time on.
+func (c *Courier) Borrow(from time.Duration, self string, lenders []string) {
+	c.borrowing = borrowing{self: self, lenders: lenders, askAt: from, until: from + wire.MaxSignalLifetime}
 }
 
 func (c *Courier) askForCopies(now time.Duration) {
