@@ -43,9 +43,10 @@ A peer that has just started does not know its user, and a folder can change use
 
 ## What it costs, and where it ends
 
-- Three bytes in each attempt of a write, and about 60 for each later write in doubt. A repeat names at most 128. Of more, it names the first and the last 64, and overwrites a write between those if that alone was saved.
+- Three bytes in each attempt of a write, and about 60 for each later write in doubt. A repeat names at most 128. Of more, it names the first and the last 64, and overwrites a write between those if that alone was saved. `TestARepeatLeavesTheOneSavedWriteAmongManyDoubtfulOnes` shows that, and is expected to fail. Refusing such a repeat would stop a queue that repeats in order. A fix needs an attempt that only looks 128 writes up, and whose "none is saved" counts only once their attempts have lapsed, in both clients. It was not built.
 - A client remembers 50,000 unsaved writes and 10,000 saved ones. The repeat of an unsaved write that it has forgotten counts as new. `TestTheRepeatOfAForgottenWriteLeavesANewerValue` shows that, and is expected to fail.
 - So does one from another device, or from a client that has restarted without a storage or a folder. Between devices, nothing but their clocks says which write was first.
+- No home can mend those cases. Take two histories: in one the first try was made offline and forgotten, and in the other it was never made. The client and the home then hold the same data, and get the same call. It must win in the second history, so it wins in the first. Only the app can tell them apart, and it has no way to say so.
 - A Go peer that is killed within about 10 ms of a write's first call may not have noted it, and a power cut can take the notes that are not yet synced. That write's repeat then counts as the newest, as that of a request which never reached the peer does.
 - An occasional write costs a Go peer with a folder two appends of about 200 bytes.
 - On a WebSocket, a Go peer's write no longer leaves ahead of its first welcome, which costs that write one round trip.
