@@ -20,4 +20,4 @@ Keeping the keys for longer was not built. It changes what every seat applies, k
 
 **What is left.** A post that 0.9.0 stored has no mark, so it fails as maybe saved after the retention, though it may never have left. Nothing in its file could tell. A bridge of 0.9.0 drops `doubted_ms`. Without a retention, TypeScript does not store that a post which was written offline has left, since that would write it a second time. If the client is killed just then, and a retention is set and passes in its absence, the post is published twice.
 
-**Tests.** `mobile/expiry_test.go` and `sleep.test.ts`. `TestKnownAnUnsentPostOfAnOlderReleaseIsSentAfterTheRetention` is expected to fail.
+**Tests.** `mobile/expiry_test.go` and `sleep.test.ts`. `TestKnownAnUnsentPostOfAnOlderReleaseIsSentAfterTheRetention` and the last test of `sleep.test.ts` are expected to fail.

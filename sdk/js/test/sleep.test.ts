@@ -156,3 +156,16 @@ test.for([false, true])(
     expect(post).toMatchObject({ state: "failed", maybeSaved: true, error: { code: "cancelled" } });
   },
 );
+
+// This is expected to fail: journal/bugs/post-repeated-after-its-expiry.md.
+test.fails("an offline post that has left is not repeated under a retention that came later", async () => {
+  const device = new Device();
+  [device.clockOffsetMs, device.welcomed] = [0, false];
+  await device.outbox.add("dm/a", "pay 100");
+  device.welcomed = true;
+  await device.pass(1);
+  await device.restart();
+  [device.steadyOffsetMs, device.clockOffsetMs, device.retentionMs, device.attempts] = [DAY_MS, DAY_MS, 3_600_000, 0];
+  await device.pass(10);
+  expect(device.attempts).toBe(0);
+});
