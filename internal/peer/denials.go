@@ -206,7 +206,7 @@ func (p *Peer) denialOfFollower(madeAt renewal.Moment) *wire.Problem {
 func (p *Peer) countDenial(streak *renewal.Streak) (over bool) {
 	p.hub.Lock()
 	defer p.hub.Unlock()
-	return p.core.Watches.Judge.Count(streak)
+	return p.core.Watches.Count(streak)
 }
 
 // Moment returns the present, as the calls of the backend count it.
