@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -45,6 +46,18 @@ func TestAFoldersRevocationsAreRepeatedWithoutItsIssuerAndByAnyClock(t *testing.
 	}
 }
 
+// firstUsed notes when a call first looks at its deadline, as it does before it asks any bridge.
+type firstUsed struct {
+	context.Context
+	once sync.Once
+	at   time.Time
+}
+
+func (c *firstUsed) Deadline() (time.Time, bool) {
+	c.once.Do(func() { c.at = time.Now() })
+	return c.Context.Deadline()
+}
+
 func TestARevocationBesideAStalledShardVoidsNoLaterGrant(t *testing.T) {
 	t.Parallel()
 	running := testnet.Start(t, testnet.Config{Shards: 2, Bridges: 6})
@@ -55,11 +68,12 @@ func TestARevocationBesideAStalledShardVoidsNoLaterGrant(t *testing.T) {
 		}
 	}
 	const patience = 6 * time.Second
-	began := time.Now()
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
-	revoked, through, err := n.Revoke(ctx, "eve", access.Extent{}, 0)
-	if err == nil || len(revoked.GetSavedBy()) == 0 || through.After(began) {
-		t.Errorf("%v saved it, through %v after the call: %v", revoked.GetSavedBy(), through.Sub(began), err)
+	// A second can end between a reading of the clock here and the call's own.
+	call := &firstUsed{Context: ctx}
+	revoked, through, err := n.Revoke(call, "eve", access.Extent{}, 0)
+	if err == nil || len(revoked.GetSavedBy()) == 0 || through.After(call.at) {
+		t.Errorf("%v saved it, through %v after the call: %v", revoked.GetSavedBy(), through.Sub(call.at), err)
 	}
 }
