@@ -62,6 +62,7 @@ yet, and those marked **replaced** describe code that another design has replace
 | [A thirty-second on real machines](thirty-second.md), [the climb](climb.md), [an eighth](an-eighth.md) | Each question that needed them, and every run |
 | [The million](the-million.md), [its tables](the-million-tables.md) | The full-size run, where its time goes, and what stands in the way |
 | [What grows with size](what-grows-with-size.md) | Why a crowd returns more slowly among 192 bridges |
+| [Returns among many shards](returns-among-many-shards.md) | Fewer dials, and fewer questions to homes, in a crowd |
 | [The packets of a crowd](packets-of-a-crowd.md) | Where the phones' packets go, and what did not help |
 | [Spread returns](spread-returns.md), [the senders' port](senders-port.md) | A crowd's senders go first, among native peers and among phones (the spreads are **replaced**) |
 | [Standbys](standbys.md), [full processors](full-processors.md) | Seats invite standbys; keeping the door open for a failover |
