@@ -74,7 +74,7 @@ I did not trace the further writes of pages. A build that forced both rules on k
 
 ### A sender's `Welcome` waits for no read
 
-Over TLS a post cannot leave before the `Welcome`, and that waited up to 200 ms for the sender's subscriptions. Among 4 shards their homes answer in 20 ms, and in the million's crowd half took longer than the 200.
+Over TLS a post cannot leave before the `Welcome`, and that waited up to 200 ms for the sender's subscriptions. Among 4 shards their homes answer in 20 ms, and in the benchmark's crowd among 128 over half take longer than the 200.
 On virtual time, beside a home that gives no answer, the post was saved after 210 ms, and now within 50. It costs a sender one more write.
 
 ### Opening
