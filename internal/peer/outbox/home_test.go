@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"bytes"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -50,6 +51,34 @@ func TestFewOfManyLanesTryASilentHome(t *testing.T) {
 	r := busyRig()
 	if r.pass(1500 * time.Millisecond); len(r.sent) == manyLanes || len(r.sent) > manyLanes+50 {
 		t.Errorf("%d sends had %d attempts", manyLanes, len(r.sent))
+	}
+}
+
+func TestRepeatsWaitForAQueueThatExplainsTheSilence(t *testing.T) {
+	rounds := func(kind wire.Kind, seen, announced time.Duration) (times []time.Duration) {
+		r := newRig(0, true)
+		r.seenQueue, r.announcedQueue = seen, announced
+		r.Add(0, &Send{Content: &wire.Content{Channel: "c", Kind: kind}, Done: func(*wire.Ack) {}})
+		r.pass(8 * time.Second)
+		for _, a := range r.sent {
+			times = append(times, a.at)
+		}
+		return slices.Compact(times)
+	}
+	var post wire.Kind
+	for name, c := range map[string]struct {
+		kind            wire.Kind
+		seen, announced time.Duration
+		waits           bool
+	}{
+		"a post behind its own queue":   {post, time.Second, 0, true},
+		"a post at a strained bridge":   {post, 0, time.Second, false},
+		"a marker at a strained bridge": {wire.Kind_KIND_STATE, 0, time.Second, true},
+	} {
+		usual, got := rounds(c.kind, 0, 0), rounds(c.kind, c.seen, c.announced)
+		if waits := got[2]-got[1] >= queuePatience; got[1] != usual[1] || waits != c.waits || !waits && !slices.Equal(got, usual) {
+			t.Errorf("%s left at %v, and usually does at %v", name, got, usual)
+		}
 	}
 }
 

@@ -37,6 +37,8 @@ type Uplink interface {
 	MayHaveModerated(channel string) bool
 	NetworkMs(now time.Duration) int64
 	RTT() time.Duration
+	// Queues returns the one that stands on the way from the bridges, and the one that the primary has announced.
+	Queues(now time.Duration) (seen, announced time.Duration)
 	UploadingUntil() time.Duration
 	UploadTime(now time.Duration, bytes int) time.Duration
 }

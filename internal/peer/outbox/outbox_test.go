@@ -20,6 +20,7 @@ type rig struct {
 	*Outbox
 	now, rtt, slept               time.Duration
 	uploadSpokenOfUntil, byteTime time.Duration
+	seenQueue, announcedQueue     time.Duration
 	granted, moderator            bool
 	sent                          []sentAttempt
 	outcomes                      []*wire.Ack
@@ -42,6 +43,10 @@ func (r *rig) MayHaveModerated(string) bool      { return r.moderator }
 func (r *rig) MayHavePosted(string) bool         { return r.granted }
 func (r *rig) NetworkMs(now time.Duration) int64 { return (now + r.slept).Milliseconds() }
 func (r *rig) RTT() time.Duration                { return r.rtt }
+
+func (r *rig) Queues(time.Duration) (seen, announced time.Duration) {
+	return r.seenQueue, r.announcedQueue
+}
 
 func (r *rig) UploadingUntil() time.Duration { return r.uploadSpokenOfUntil }
 func (r *rig) UploadTime(_ time.Duration, bytes int) time.Duration {

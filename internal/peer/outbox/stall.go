@@ -133,5 +133,16 @@ func (h *home) scout(now time.Duration) {
 	h.fill(now)
 	h.callLine(now)
 	upload := time.Duration(h.scouting()*len(h.routes())) * time.Second / scoutRate
-	h.stall.scoutAt = now + min(h.patience(now)*h.stall.slowdown(now), longestSilence) + upload.Truncate(time.Millisecond)
+	silence := min(h.patience(now)*h.stall.slowdown(now), longestSilence)
+	h.stall.scoutAt = now + max(silence, h.queuedSilence(now)) + upload.Truncate(time.Millisecond)
+}
+
+// queuedSilence is how long a known queue explains the lack of an answer: twice its way there and back. Repeats would
+// only lengthen it (journal/starved-hosts.md). A bridge's own queue counts only for writes, since it lets posts pass.
+func (o *Outbox) queuedSilence(now time.Duration) time.Duration {
+	queue, announced := o.uplink.Queues(now)
+	if !o.Sending() {
+		queue = max(queue, announced)
+	}
+	return min(4*queue, queuePatience)
 }

@@ -73,6 +73,14 @@ func (u *Uplink) postNeedsLink() bool {
 	return u.Effects.Sending() && (!u.standby.welcomed || !u.search.congestion.stands)
 }
 
+// Queues returns the one that stands on the way from the bridges, and the one that the primary has announced.
+func (u *Uplink) Queues(now time.Duration) (seen, announced time.Duration) {
+	if c := &u.search.congestion; c.stands && now < c.until {
+		seen = c.queue
+	}
+	return seen, u.spokenSlack()
+}
+
 // cameLate is about a link's last word.
 func (u *Uplink) cameLate(c *conn) bool { return u.search.congestion.ways[c.bridge.Name].late }
 

@@ -59,6 +59,7 @@ class Device {
       steadyMs: (now: number) => now + this.steadyOffsetMs,
       networkMs: () => performance.now() + this.clockOffsetMs,
       grants: {},
+      queueMs: () => 0,
     };
     const signer = {
       identity: { sign: async () => new Uint8Array(), salts: new Salts(new Uint8Array(32)) },

@@ -22,6 +22,7 @@ afterEach(() => void vi.useRealTimers());
 class Rig {
   answer: (key: string) => Answer = () => ({ afterMs: STEP_MS });
   standbyFrozen = false;
+  queueMs = 0;
   readonly primary = this.link(() => false);
   readonly attempts: { key: string; at: number }[] = [];
   readonly changes: { key: string; state: Post["state"]; hintMs?: number; at: number }[] = [];
@@ -35,6 +36,7 @@ class Rig {
       standby: this.link(() => this.standbyFrozen),
       steadyMs: () => 0,
       networkMs: () => 0,
+      queueMs: () => this.queueMs,
       grants: {},
     };
     const signer = {
@@ -231,4 +233,15 @@ test("a backlog does not follow its scout again while attempts keep being lost",
   await Promise.all(numbered("post", 1000).map((key) => rig.send("c", key)));
   rig.pass(30_000);
   expect(rig.attempts.length).toBeLessThan(400);
+});
+
+test("repeats wait for a queue that explains the silence", async () => {
+  const rounds = async (queueMs: number) => {
+    const rig = Object.assign(new Rig(), { queueMs, answer: () => undefined });
+    await rig.send("c", "k");
+    rig.pass(8000);
+    return [...new Set(rig.attempts.map(({ at }) => at - (rig.attempts[0]?.at ?? 0)))];
+  };
+  const [usual, [, hedge = 0, repeat = 0]] = [await rounds(0), await rounds(1000)];
+  expect([hedge, repeat - hedge >= 3000, (usual[2] ?? Infinity) - hedge < 2000]).toEqual([usual[1], true, true]);
 });

@@ -173,6 +173,7 @@ func (s *sender) Send(link wire.LinkID, m wire.Message) {
 func (s *sender) Close(wire.LinkID, *wire.Problem)            {}
 func (s *sender) Links() (wire.LinkID, wire.LinkID)           { return primary, standby }
 func (s *sender) Answering() bool                             { return true }
+func (s *sender) Queues(time.Duration) (_, _ time.Duration)   { return 0, 0 }
 func (s *sender) Stalled(time.Duration)                       {}
 func (s *sender) MayHaveModerated(string) bool                { return false }
 func (s *sender) MayHavePosted(string) bool                   { return true }

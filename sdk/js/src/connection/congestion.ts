@@ -40,6 +40,11 @@ export class Congestion {
     this.until = late ? now + Math.min(SILENCE_IN_QUEUES * queueMs, LONGEST_SILENCE_MS) : -Infinity;
   }
 
+  /** The queue that stands, or 0. */
+  standingMs(now: number): number {
+    return this.stands && this.holds(now) ? this.queueMs : 0;
+  }
+
   holds(now: number): boolean {
     return now < this.until;
   }

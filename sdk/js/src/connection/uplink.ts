@@ -329,6 +329,11 @@ export class Uplink implements LinkOwner {
     for (const link of asked) link.ping();
   }
 
+  /** The queue that attempts meet. A bridge's own counts only for writes, since it lets posts pass. */
+  queueMs(now: number, writesOnly: boolean): number {
+    return Math.max(this.congestion.standingMs(now), writesOnly ? this.spokenSlackMs(now) : 0);
+  }
+
   /** How late the primary says that it is, while it still speaks. */
   private spokenSlackMs(now: number): number {
     return this.primary && !this.watchdog.silent(this.primary, now) ? this.watchdog.slackMs : 0;

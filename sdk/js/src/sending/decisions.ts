@@ -31,6 +31,8 @@ export interface Moment<L> {
   standby?: L;
   /** All that is unsettled writes state. Every client writes read markers, so they cannot have a post's haste. */
   writesOnly?: boolean;
+  /** A queue that is known to stand between the client and its homes. */
+  queueMs?: number;
   /** Until when a large frame counts as still on its way to a bridge. */
   uploadingUntil: number;
   /** The bytes that may still be written to a link, where a home's own pace bounds `paced` of those that wait. */

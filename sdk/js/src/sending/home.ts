@@ -6,7 +6,15 @@ import { HomeClock } from "./clock.js";
 import type { Decisions, Moment } from "./decisions.js";
 import { conclude, type Exit, endSettled, fail } from "./ending.js";
 import { type Attempt, inDoubt, type Lane, laneNameOf, oldest, type Slot, settled } from "./lane.js";
-import { ACK_ROUND_TRIPS, bytesOf, FARTHEST_MS, LEAST_FLIGHT_BYTES, Pace, silentFrom } from "./pace.js";
+import {
+  ACK_ROUND_TRIPS,
+  bytesOf,
+  FARTHEST_MS,
+  LEAST_FLIGHT_BYTES,
+  Pace,
+  QUEUE_PATIENCE_MS,
+  silentFrom,
+} from "./pace.js";
 
 const ATTEMPT_LIFE_MS = 15_000;
 /** For a post that its link may not carry in that time. A home allows 30 s. */
@@ -422,7 +430,9 @@ export class Home<T extends Draft, L> {
     this.fill(moment);
     const uploadMs = Math.floor((this.sender.scouting * this.routes(moment).length) / SCOUT_BYTES_PER_MS);
     const silenceMs = Math.min(this.patienceMs(now) * slowdown(this.stall, now), LONGEST_SILENCE_MS);
-    this.stall.scoutAt = now + silenceMs + uploadMs;
+    // A known queue explains twice its way there and back, and repeats would only lengthen it.
+    const queuedMs = Math.min(4 * (moment.queueMs ?? 0), QUEUE_PATIENCE_MS);
+    this.stall.scoutAt = now + Math.max(silenceMs, queuedMs) + uploadMs;
   }
 
   /** Starts a lane again later, for a problem that is its channel's alone. */

@@ -93,7 +93,10 @@ export class Outbox implements Decisions<Entry, Link> {
   private closed = false;
 
   constructor(
-    private readonly uplink: Pick<Uplink, "primary" | "standby" | "map" | "steadyMs" | "networkMs" | "grants" | "user">,
+    private readonly uplink: Pick<
+      Uplink,
+      "primary" | "standby" | "map" | "steadyMs" | "networkMs" | "grants" | "user" | "queueMs"
+    >,
     private readonly writer: Writer,
     private readonly signer: { identity: Identity; network: PublicKey },
     private readonly changed: (post: Post) => void,
@@ -468,6 +471,7 @@ export class Outbox implements Decisions<Entry, Link> {
     const crossingMs = (link: Link, bytes: number) => link.upload.crossingMs(now, bytes);
     const networkMs = this.uplink.steadyMs(now);
     const [rttMs, writesOnly] = [primary?.rttMs ?? 0, this.busy && !this.posting];
-    return { now, networkMs, rttMs, primary, standby, writesOnly, uploadingUntil, roomOn, crossingMs };
+    const queueMs = this.uplink.queueMs(now, writesOnly);
+    return { now, networkMs, rttMs, primary, standby, writesOnly, queueMs, uploadingUntil, roomOn, crossingMs };
   }
 }

@@ -18,7 +18,7 @@ const PROMPT_MS = 400;
 const LEAST_PATIENCE_MS = 300;
 const LONGEST_PATIENCE_MS = 1500;
 /** Takes the longest's place once a word has outlasted that, and so shown a silence that was a queue. */
-const QUEUE_PATIENCE_MS = 3000;
+export const QUEUE_PATIENCE_MS = 3000;
 /** How long a window or a slow word counts. */
 const MEMORY_MS = 5000;
 /** A bridge tells of a slow upload from its second packet on, which takes 16 kbit/s this long. */
