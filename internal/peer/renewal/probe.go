@@ -19,7 +19,7 @@ const (
 )
 
 type probing struct {
-	// at is when the next probe is due, or Never during one.
+	// at is when the next probe is due, or Never during one and before the first call.
 	at time.Duration
 	// failures picks the bridges, so those that answer are kept.
 	failures int

@@ -107,7 +107,7 @@ type Renewal struct {
 func New(peer Peer, random *rand.Rand, wall time.Time) *Renewal {
 	return &Renewal{
 		peer: peer, rand: random, retry: firstRetry, heardWall: wall, appealedAt: wire.Never,
-		probing: probing{at: firstProbe}, checked: map[string]bool{}, tries: map[string]try{}, clockMs: math.MinInt64,
+		probing: probing{at: wire.Never}, checked: map[string]bool{}, tries: map[string]try{}, clockMs: math.MinInt64,
 	}
 }
 
@@ -150,6 +150,10 @@ func (r *Renewal) Tick(now time.Duration) {
 	}
 	if r.consulting {
 		r.paidUntil = max(r.paidUntil, now) + firstRetry
+	}
+	if r.calls == 0 {
+		// A starved process may have needed all of that time to get here, and a probe costs it two handshakes.
+		r.probing.at = min(r.probing.at, now+firstProbe)
 	}
 	r.calling, r.consulting, r.askedAt = true, false, now
 	r.calls++

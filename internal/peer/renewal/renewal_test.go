@@ -246,3 +246,24 @@ func TestAStallInAnAppealIsAnAbsenceAfter5s(t *testing.T) {
 		t.Error("the appeal ended early")
 	}
 }
+
+// returner has a map, and no grant yet.
+type returner struct {
+	device
+	probes int
+}
+
+func (r *returner) HasMap() bool   { return true }
+func (r *returner) Probe(int, int) { r.probes++ }
+
+func TestTheBackendsTimeBeforeAProbeCountsFromItsFirstCall(t *testing.T) {
+	const firstTick = 3 * firstProbe
+	r := new(returner)
+	r.Renewal = New(r, rand.New(rand.NewPCG(1, 0)), r.trueTime())
+	if r.Tick(firstTick); r.asked != 1 || r.probes != 0 || r.Deadline() != firstTick+firstProbe {
+		t.Fatalf("%d calls and %d probes at once, and the next step at %v", r.asked, r.probes, r.Deadline())
+	}
+	if r.Tick(r.Deadline()); r.probes != 1 {
+		t.Errorf("%d probes beside a silent backend", r.probes)
+	}
+}
