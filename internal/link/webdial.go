@@ -16,8 +16,10 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
+	"runtime"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/gobwas/ws"
@@ -85,7 +87,7 @@ func (e *WebEndpoint) Dial(ctx context.Context, address string, want identity.Ke
 		shortcut.Host = net.JoinHostPort(target.Hostname(), fmt.Sprint(sendersPort))
 		first = e.race(ctx, &shortcut, target, want)
 	} else {
-		first = e.open(ctx, target, want)
+		first = e.open(ctx, target, want, func() {})
 	}
 	if first.err != nil {
 		return nil, nil, first.err
@@ -115,19 +117,31 @@ type challenged struct {
 	err       error
 }
 
+// stepsAfterConnecting are TLS and the upgrade.
+const stepsAfterConnecting = 2
+
 // race gives the shortcut only a head start, since a firewall may drop what goes to its port.
 func (e *WebEndpoint) race(ctx context.Context, shortcut, usual *url.URL, want identity.Key) challenged {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	short, long, failed := make(chan challenged, 1), make(chan challenged, 1), make(chan struct{})
-	go func() { short <- e.open(ctx, shortcut, want) }()
+	began, connectedAfter := time.Now(), new(atomic.Int64)
 	go func() {
+		short <- e.open(ctx, shortcut, want, func() { connectedAfter.Store(int64(time.Since(began))) })
+	}()
+	wait := func(span time.Duration) {
 		select {
-		case <-time.After(headStart):
+		case <-time.After(span):
 		case <-failed:
 		case <-ctx.Done():
 		}
-		long <- e.open(ctx, usual, want)
+	}
+	go func() {
+		wait(headStart)
+		// A starved process has yet to notice its connection, and needs as long for each further step.
+		runtime.Gosched()
+		wait(stepsAfterConnecting * time.Duration(connectedAfter.Load()))
+		long <- e.open(ctx, usual, want, func() {})
 	}()
 	var first, other challenged
 	select {
@@ -152,7 +166,7 @@ func (e *WebEndpoint) race(ctx context.Context, shortcut, usual *url.URL, want i
 	return first
 }
 
-func (e *WebEndpoint) open(ctx context.Context, target *url.URL, want identity.Key) challenged {
+func (e *WebEndpoint) open(ctx context.Context, target *url.URL, want identity.Key, connected func()) challenged {
 	if ctx.Err() != nil {
 		return challenged{err: ctx.Err()}
 	}
@@ -163,6 +177,7 @@ func (e *WebEndpoint) open(ctx context.Context, target *url.URL, want identity.K
 	if err != nil {
 		return challenged{err: fmt.Errorf("no link to %s: %w", target, err)}
 	}
+	connected()
 	defer context.AfterFunc(ctx, func() { s.fail(ctx.Err()) })()
 	opened := e.upgrade(s, target)
 	if opened.err == nil && want != (identity.Key{}) && opened.link.Remote != want {

@@ -12,6 +12,8 @@ import (
 	"net/url"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/coder/websocket"
 
@@ -139,6 +141,33 @@ func TestASenderGetsThroughIfEitherPortAnswers(t *testing.T) {
 			})
 			l, challenge, err := e.Dial(t.Context(), b.url, b.key, sendersPort)
 			wantEcho(t, l, challenge, err)
+		})
+	}
+}
+
+func TestAShortcutThatHasConnectedGetsTheTimeForItsHandshake(t *testing.T) {
+	const step = 200 * time.Millisecond
+	for connects, want := range map[bool]time.Duration{true: headStart + 2*step, false: headStart} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			began, usualAfter := time.Now(), make(chan time.Duration, 1)
+			e := NewWebEndpoint(identity.Generate(), func(ctx context.Context, address string) (net.Conn, error) {
+				if !strings.HasSuffix(address, ":7") {
+					usualAfter <- time.Since(began)
+					cancel()
+				} else if connects {
+					time.Sleep(step)
+					silent, _ := net.Pipe()
+					return silent, nil
+				}
+				<-ctx.Done()
+				return nil, ctx.Err()
+			})
+			_, _, _ = e.Dial(ctx, "wss://192.0.2.1", identity.Key{}, 7)
+			if got := <-usualAfter; got != want {
+				t.Errorf("the usual port was dialled after %v, and not %v", got, want)
+			}
 		})
 	}
 }
