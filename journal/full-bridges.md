@@ -45,6 +45,8 @@ Those bridges are 98% full. The machine lost time to its neighbours in the paren
 
 So it saves three pushes' writes in ten, and crowds are in up to a fifth sooner. It costs the median up to 0.2 s on such hosts. **It does not bring them within the 5 s.**
 
+On real three-core hosts, in three pairs of runs in turn, the zone's freeze took 140, 77 and 18 s without it, and 5.2, 5.4 and 4.7 s with it. Hosts with 45 to 59% stolen decided most of those runs, so that is weak evidence.
+
 It needs no announcement, since heartbeats are as far apart as before, and so a frozen bridge is noticed as soon. It begins only once a queue has stood for 1.6 s.
 The burst of a failover is shorter on a host with room, and the posts that the fault has caught have no time to wait.
 
