@@ -33,6 +33,17 @@ Since 0.10.0, a seat whose writes had once been a second late also sent no failu
 
 So `freeze` is better than in 0.9.0. `choke` is still worse: it has 11 to 20% more late deliveries on every seed, and its slowest took 2.4 s longer on one. The cause of that is not known.
 
+**Measured again** in the same way, on 5259b064, with seeds 951 to 953 and 961 to 963 for `choke`.
+
+| case | 0.9.0 | 5259b064 |
+| --- | --- | --- |
+| `choke`, the slowest delivery in seconds | 21.8, 13.5, 14.6; 14.5, 15.6, 13.7 | 14.0, 14.0, 13.8; 14.1, 12.7, 13.4 |
+| `choke`, late deliveries in thousands | 61, 42, 63; 63, 54, 51 | 47, 58, 64; 57, 52, 60 |
+| `freeze --regions --short-of processor`, the slowest | 4.2, 3.5, 3.0 | 2.3, 3.0, 2.5 |
+
+`choke` now has 1% more late deliveries in all, and fewer on three seeds of six. One build's runs differ by far more, so the two are level. Half as many peers leave a living bridge.
+No change was aimed at this case, so the earlier gap may have been chance. Both builds miss the 5 s, and need about 12 s from the choke's end to be steady.
+
 **Left.** `commonhall`'s frozen zone was not shown to be mended, and a choke with phones was not played.
 
 **Tests.** `TestAPeerKeepsItsSilentStandbyIfANeighbourIsInDoubtToo`, `TestStandbysGoAtThePaceOfTheSeatThatTakesThem` and `TestASeatHintsAgainAsSoonAsItsOwnWritesArePrompt`.
