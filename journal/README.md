@@ -70,6 +70,7 @@ yet, and those marked **replaced** describe code that another design has replace
 | [Full bridges](full-bridges.md) | What fed itself in `commonhall`; one write a heartbeat on a full host |
 | [Patient phones](patient-phones.md), [the lock's convoy](lock-convoy.md), [the senders' reserve](senders-reserve.md) | Why crowds of phones collapsed; a way past a shut door, which lost |
 | [Weak hosts](weak-hosts.md) | What peers do when their own machine is full |
+| [Starved hosts](starved-hosts.md) | Why such a machine stayed behind, and what no longer feeds that |
 | [Surges](surges.md) | One budget for all channels, against feedback from peers' lag |
 | [Overload](overload.md), [a fault in overload](fault-in-overload.md), [capped disks](capped-disks.md) | The designs that it replaced, and their runs |
 
