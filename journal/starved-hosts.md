@@ -3,7 +3,7 @@
 **Problem.** The slowest delivery of nearly every real run was on one host of peers that had lost processor time. In `commonhall` such a host was 164 s behind, and [never recovered](the-million.md).
 [Resting](weak-hosts.md) helps only native peers, and only once. The aim was that a peer which is behind costs its host less, and never more.
 
-**It now costs little more than in calm, and the 5 s are still missed.** A host that gets its time back recovers. One that stays well below its need cannot, since most of a phone's work is for messages that it must get.
+**It now costs far less extra, and the 5 s are still missed.** A host that gets its time back mostly recovers within 10 s. One that stays well below its need cannot, since most of a phone's work is for messages that it must get.
 
 ## How it was measured
 
@@ -49,9 +49,10 @@ Its 2,605 peers left a silent bridge 3,255 times, against 887 on a sound host, a
 3. **A rest counts from the end of its queue,** so rests end a few at a time.
 4. **A stalled send's repeats wait** for four times the standing queue, up to 3 s. Its first hedge leaves as soon as before. Writes to state also wait for the queue that their bridge announces.
 5. **The first probe counts from the first call of the backend,** and a senders' port that has connected gets twice that time again for its handshake.
+6. **A peer's timer waits for up to six turns of Go's line for a processor,** while each takes 50 ms or more, and begins none after 3 s. A dial or an answer needs several turns, and the timer had waited for one.
 
-TypeScript has 1, 2 and 4. It has no mesh, and dials in another way. A seat's notice overrides all of them, so a frozen bridge is left as soon as before.
-**The cost:** if both of a sender's paths break just after a standing queue, it is up to 10 s late, as other clients already were.
+TypeScript has 1, 2 and 4. It has no mesh, and dials in another way. A seat's notice overrides 1 and 2, so a process that keeps up leaves a frozen bridge as soon as before.
+**The costs:** if both of a sender's paths break just after a standing queue, it is up to 10 s late, as other clients already were. And in a starved process 6 delays every timer, a failover's and a first dial's too.
 
 Each row adds one change to the row above. The host's packets cost 65 µs.
 
@@ -65,7 +66,38 @@ Each row adds one change to the row above. The host's packets cost 65 µs.
 
 These rows were switches in one build. The first seed's runs lost a fifth of the machine to other tenants. The second change shows no gain with phones. It is for native peers, who hear fewer beats.
 
-FINAL
+The rest are the commits themselves. Native peers had a lasting 60%, at 65 µs a packet.
+
+| native peers | slowest, s | late, in thousands | sends that ended unknown | peers that moved |
+| --- | --- | --- | --- | --- |
+| Before | 33.9, 34.6, 39.4 | 29, 23, 23 | 149, 51, 61 | 364, 309, 328 |
+| 1 | 33.7, 31.9, 30.9 | 27, 17, 21 | 87, 25, 48 | 144, 145, 146 |
+| 2 | 31.9, 26.3, 30.5 | 24, 18, 16 | 72, 30, 32 | 177, 113, 117 |
+| 3 | 26.6, 17.3, 17.2 | 11, 5, 7 | 2, 2, 4 | 78, 76, 70 |
+| 4 | 17.1, 21.4, 17.1 | 6, 4, 8 | 0, 2, 1 | 59, 83, 52 |
+
+For the second loop the card was outside the quota, and all of a host's phones were in one process. The spell was 40% there.
+
+| phones, short of computing | a spell: slowest, s | peers that moved | hedges, urgent dials and third seats | a lasting 60%: slowest, s |
+| --- | --- | --- | --- | --- |
+| Before | 17.7, 12.3, 14.1 | 145, 70, 88 | 238, 81, 133 | 20.8, 4.9, 7.5 |
+| 1 to 3 | 14.7, 10.6, 13.7 | 23, 6, 31 | 101, 72, 137 | 30.0, 15.4, 8.3 |
+| 4 | 13.6, 12.5, 16.8 | 42, 31, 66 | 113, 82, 118 | 24.8, 6.5, 25.3 |
+| 5 | 15.5, 9.7, 12.8 | 82, 10, 35 | 126, 65, 95 | 18.8, 9.8, 7.1 |
+| 6 | 13.2, 11.1, 12.3 | 21, 9, 22 | 52, 40, 49 | 21.9, 4.0, 7.9 |
+
+**The lasting shortage shows no gain there,** and 1 to 4 were worse in it. It lies just at the host's floor, where a few percent in the measured calm decide a run. Every build was steady within 10 s of the spell's end.
+
+Real hosts show more. These are a sixty-fourth of `commonhall`, without 6 and with it, in turn on the same hosts. Each figure is one run. Runs that had only 1 to 3 were still up to 167 s late.
+
+| most stolen from a host of peers | late | slowest, s | dials that timed out |
+| --- | --- | --- | --- |
+| 50; 47% | 50,583; 5,873 | 46.9; 10.6 | 22,702; 6,112 |
+| 58; 57% | 1,213,360; 1,110,684 | 152; 126 | 20,138; 9,139 |
+
+**Faults at the bridges** were played with 2,000 peers across regions, and 1,500 packets a second for a bridge, before and with 1 to 5. `choke` took 33.1, 35.3 and 33.7 s before, and 34.4, 33.0 and 38.2 s after, which is a collapse either way.
+`frozen` took 5.0, 23.2 and 5.4 s before, and **9.4, 7.8 and 25.9 s** after.
+
 
 ## What lost
 
@@ -89,4 +121,4 @@ FINAL
 - **60% is below a host's floor under `commonhall`.** Even the fewest writes save 15%. The rest is hashing, watched heads, signed posts, reads and the phones that reconnect.
   After a spell of 8 s at 60%, a host with 10% to spare owes 32 s of that spare time, unless late work is cheaper.
 - **A phone that has no bridge knows of no queue.** It dials as if bridges were frozen, which is most of the extra dials that are left.
-- **A real host with half of its time stolen is about 90% busy in calm,** so any crowd puts it behind for a minute. The next gain there is a cheaper phone: its handshake, and the collector, which takes an eighth of its time.
+- **A real host with half of its time stolen is about 90% busy in calm,** so any crowd puts it behind. With 57% stolen it has no more than its calm needs. The next gain there is a cheaper phone: its handshake, and the collector, which takes an eighth of its time.
