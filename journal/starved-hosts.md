@@ -49,7 +49,7 @@ Its 2,605 peers left a silent bridge 3,255 times, against 887 on a sound host, a
 3. **A rest counts from the end of its queue,** so rests end a few at a time.
 4. **A stalled send's repeats wait** for four times the standing queue, up to 3 s. Its first hedge leaves as soon as before. Writes to state also wait for the queue that their bridge announces.
 5. **The first probe counts from the first call of the backend,** and a senders' port that has connected gets twice that time again for its handshake.
-6. **A peer's timer waits for up to six turns of Go's line for a processor,** while each takes 50 ms or more, and begins none after 3 s. A dial or an answer needs several turns, and the timer had waited for one.
+6. **Only as [a patch](starved-hosts-laps.patch): a peer's timer waits for up to six turns of Go's line for a processor,** while each takes 50 ms or more, and begins none after 3 s. A dial or an answer needs several turns, and the timer waits for one. It gains on real hosts, but the real-time tests have not been run with it on crowded cores.
 
 TypeScript has 1, 2 and 4. It has no mesh, and dials in another way. A seat's notice overrides 1 and 2, so a process that keeps up leaves a frozen bridge as soon as before.
 **The costs:** if both of a sender's paths break just after a standing queue, it is up to 10 s late, as other clients already were. And in a starved process 6 delays every timer, a failover's and a first dial's too.
@@ -96,7 +96,7 @@ Real hosts show more. These are a sixty-fourth of `commonhall`, without 6 and wi
 | 58; 57% | 1,213,360; 1,110,684 | 152; 126 | 20,138; 9,139 |
 
 **Faults at the bridges** were played with 2,000 peers across regions, and 1,500 packets a second for a bridge, before and with 1 to 5. `choke` took 33.1, 35.3 and 33.7 s before, and 34.4, 33.0 and 38.2 s after, which is a collapse either way.
-`frozen` took 5.0, 23.2 and 5.4 s before, and **9.4, 7.8 and 25.9 s** after.
+`frozen` took 5.0, 23.2 and 5.4 s before, and **9.4, 7.8 and 25.9 s** after. Those bridges were so full that either build could collapse, and three runs do not rule out a loss.
 
 
 ## What lost
