@@ -47,3 +47,41 @@ A run of CI on the crowded machine found two more starved tests in `internal/hom
 [One entry](bugs/flaky-bursts-and-neighbours.md) has every cause.
 
 **What to suspect next.** Any test that makes hundreds of sends at once and wants none refused. Any test that expects an exact list of a watch's heads. And the reads that must take under 2.5 s, which never failed here.
+
+## The soak of the groups `rest` and `timed`, after the fourth refusal
+
+That refusal was [a race in the store's start](bugs/table-outlives-a-start.md). The soak then had eight crowded cores for about an hour, and made 20,385 plain
+runs of single tests and 7,676 with `-race`. Heavy tests ran less often than the median. **It would still have missed most races of 2%.**
+
+| package | median runs of a test | with `-race` | runs that failed |
+| --- | --- | --- | --- |
+| `cmd/shardline-lab` | 10 | 5 | 2 |
+| `internal/bridge` | 14 | 5 | 0 |
+| `internal/cli` | 11 | 5 | 0 |
+| `internal/cli/operate` | 9 | 5 | 1 |
+| `internal/gateway` | 17 | 5 | 0 |
+| `internal/home/group` | 8 | 5 | 0 |
+| `internal/home/store` | 21 | 6 | 0 |
+| `internal/link` | 21 | 6 | 0 |
+| `mobile` | 7 | 4 | 0 |
+| `test/audit` | 6 | 5 | 1 |
+| `test/baselines` | 13 | 0 | 0 |
+| `test/returns` | 13 | 5 | 0 |
+
+No other package failed. The failure in `operate` was [the test's](bugs/flaky-second-ends-before-a-revocation.md). The lab and the audit had late deliveries under `-race`
+while other soaks took their cores, and I changed nothing. Alone on eight cores, the lab's slowest delivery took 0.81 s of its 5.
+
+I also timed the polling waits of five packages under `-race`. One used over a third of its limit: most of a refill took 42 s of 60, so that test now waits on the refill's progress.
+The thinnest margin that I saw in reading is in `TestASendIsAnsweredInTimeWhileThePeersLockIsHeld`, whose timers take 12.4 s of the promised 13. It never failed.
+
+After the day's product changes, nothing failed in these runs:
+
+| tests | plain runs | with `-race` |
+| --- | --- | --- |
+| The two of `test/returns/entry_test.go` | 239 | 29 |
+| The six new ones of `mobile` | 12 | 19, of the three in `subscriptionstart_test.go` |
+| All of `internal/link` | 20 | |
+| All of `internal/gateway`, and of `test/returns` | 12 | |
+| All of `mobile` but its two builds | 3 | |
+
+A lesson for the next soak: a few runs of `internal/home/group` with `-race` take all eight cores, and `nice` does nothing between sessions where the kernel groups them.
