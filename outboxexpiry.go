@@ -60,6 +60,15 @@ func (o *Outbox) date(post *Post, since time.Time, sync bool) {
 	}
 }
 
+// dateLeft dates the posts that were sent offline, and that a link has taken since.
+func (o *Outbox) dateLeft(flights ...flight) {
+	for _, f := range flights {
+		if f.left != nil && f.left.Load() && f.post.doubtedSince.IsZero() {
+			o.date(f.post, o.now(), o.peer.node.Retention(f.post.stored.Channel) > 0)
+		}
+	}
+}
+
 func (o *Outbox) dateFile(number uint64, since time.Time, sync bool) {
 	// A post that has been cancelled has no file.
 	if err := o.spool.Date(number, since, sync); err != nil && !errors.Is(err, fs.ErrNotExist) {

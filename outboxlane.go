@@ -3,6 +3,7 @@ package shardline
 import (
 	"errors"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -36,6 +37,8 @@ type flight struct {
 	send *Pending
 	// first is set if no send before it can have saved the post.
 	first bool
+	// left is nil unless this is a first send that was made offline. It is set once a link has taken that.
+	left *atomic.Bool
 }
 
 // wake needs mu.
@@ -45,20 +48,25 @@ func (o *Outbox) wake(l lane) {
 		o.lanes[l] = news
 		o.sending.Go(func() { o.run(l, news) })
 	}
+	nudge(o.lanes[l])
+}
+
+func nudge(news chan<- struct{}) {
 	select {
-	case o.lanes[l] <- struct{}{}:
+	case news <- struct{}{}:
 	default:
 	}
 }
 
 // run sends a lane's posts until it has none.
-func (o *Outbox) run(l lane, news <-chan struct{}) {
+func (o *Outbox) run(l lane, news chan struct{}) {
 	var flights []flight
+	defer func() { o.dateLeft(flights...) }()
 	mapChanged, mapIsNew := o.peer.node.MapChanged(), false
 	for o.awaitUser() {
 		kept := o.peer.node.Retention(l.channel)
 		if reconnected := o.peer.node.Offline(); kept == 0 || reconnected == nil {
-			flights = o.launch(l, flights, kept)
+			flights = o.launch(l, flights, kept, reconnected != nil, news)
 		} else if len(flights) == 0 {
 			// If the program were killed, the next run could not tell that these sends never left.
 			o.sleep(time.Hour, reconnected)
@@ -69,6 +77,7 @@ func (o *Outbox) run(l lane, news <-chan struct{}) {
 		}
 		select {
 		case <-news:
+			o.dateLeft(flights...)
 			continue
 		case <-flights[0].send.done:
 		}
@@ -92,19 +101,27 @@ func (o *Outbox) run(l lane, news <-chan struct{}) {
 
 // launch adds the sends that can follow those in flight. kept is the channel's retention, without which a post's age
 // is not worth a sync.
-func (o *Outbox) launch(l lane, flights []flight, kept time.Duration) []flight {
+func (o *Outbox) launch(l lane, flights []flight, kept time.Duration, offline bool, news chan<- struct{}) []flight {
 	o.endOutlived(l, kept)
 	for _, post := range o.take(l, flights) {
 		f, now := flight{post: post, first: post.doubtedSince.IsZero()}, o.now()
-		// A date that is still to come is by a device's clock.
-		if f.first || post.doubtedSince.After(now) {
-			o.date(post, now, kept > 0)
-		}
 		if post.firstSent == nil {
 			post.firstSent = new(o.peer.node.Moment())
 		}
 		stored := &peer.Stored{FirstSent: *post.firstSent}
-		if now.Sub(post.doubtedSince) > leastRepeating {
+		switch {
+		case f.first && offline:
+			// It may never leave, and must then not look to the next run as if it had.
+			f.left = new(atomic.Bool)
+			stored.Leaves = func() {
+				if !f.left.Swap(true) {
+					nudge(news)
+				}
+			}
+		case f.first || post.doubtedSince.After(now):
+			// A date that is still to come is by a device's clock.
+			o.date(post, now, kept > 0)
+		case now.Sub(post.doubtedSince) > leastRepeating:
 			stored.DoubtedMs = post.doubtedSince.UnixMilli()
 		}
 		options := []SendOption{WithKey(post.Key()), func(send *Pending) { send.stored = stored }}
@@ -178,6 +195,7 @@ func (o *Outbox) land(f flight) (wait time.Duration) {
 	refused, _ := errors.AsType[*RefusedError](err)
 	switch {
 	case inDoubt:
+		o.dateLeft(f)
 		wait = max(unknown.RetryAfter, time.Millisecond)
 	case refused != nil:
 		wait = refused.RetryAfter

@@ -176,3 +176,38 @@ func TestAPostsAgeOwesNothingToTheDevicesClock(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOfflinePostIsInDoubtUnderALaterRetentionOnlyIfItHasLeft(t *testing.T) {
+	t.Parallel()
+	for want, beforeKill := range map[string]func(*phone){
+		"saved pay": func(*phone) {},
+		"failed pay unknown": func(p *phone) {
+			// The phone connects, and its post gets no answer.
+			p.stall()
+			p.NetworkChanged()
+		},
+	} {
+		for _, after := range []int64{90, 0} {
+			t.Run(fmt.Sprint(want, after), func(t *testing.T) {
+				onPhone(t, testnet.Config{}, func(t *testing.T, p *phone) {
+					p.connect()
+					p.enterTunnel()
+					p.NetworkChanged()
+					must(p.SendText("club", "pay"))
+					time.Sleep(time.Second)
+					beforeKill(p)
+					time.Sleep(2 * time.Second)
+					p.kill()
+					p.n.Cables.Heal()
+					p.say("other")
+					for _, seconds := range []int64{90, after} {
+						p.n.Amend(t, func(m *netmap.Map) { m.Limits.RetentionSeconds = seconds })
+						time.Sleep(3 * time.Minute)
+					}
+					p.open()
+					p.want(want)
+				})
+			})
+		}
+	}
+}

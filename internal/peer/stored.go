@@ -14,6 +14,8 @@ type Stored struct {
 	FirstSent renewal.Moment
 	// DoubtedMs is as in wire.Send.
 	DoubtedMs int64
+	// Leaves is as in outbox.Send. It runs under the lock.
+	Leaves func()
 }
 
 // SendStored is Send for an outbox's post. That fails for good only by a call of the backend that began after its first
@@ -27,7 +29,7 @@ func (p *Peer) SendStored(post Stored, content *wire.Content, admit func() bool,
 		}
 		done(ack)
 	}
-	return p.send(&outbox.Send{Content: content, Done: judged, DoubtedMs: post.DoubtedMs}, admit)
+	return p.send(&outbox.Send{Content: content, Done: judged, DoubtedMs: post.DoubtedMs, Leaves: post.Leaves}, admit)
 }
 
 // refusedSince reports whether the backend's word, by which the user lacks a right, is from after a moment.

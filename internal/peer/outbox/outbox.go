@@ -57,6 +57,8 @@ type Send struct {
 	Done func(*wire.Ack)
 	// DoubtedMs is as in wire.Send.
 	DoubtedMs int64
+	// Leaves, if set, is called before each attempt is given to a link.
+	Leaves func()
 
 	lane    *lane
 	addedAt time.Duration

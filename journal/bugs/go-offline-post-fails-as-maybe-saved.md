@@ -1,0 +1,15 @@
+# A Go post that never left the device failed as maybe saved
+
+**State:** fixed
+
+**Found** by a model-run tester, in [an unreleased fix](post-repeated-after-its-expiry.md).
+
+**How it showed.** A phone posted offline in a channel without a retention, and was killed. A retention was set and passed in its absence. At the next start the post failed with `unknown`.
+
+**Cause.** That fix dated every first send as possibly saved. But without a retention an outbox also starts sends while it is offline.
+
+**Fix.** A first send that starts offline is dated only once a link has taken it. Holding such posts back until the welcome, as under a retention, was not chosen: a peer dials sooner and by a shorter way when it has a send.
+
+**Cost.** None that was measured. The date is written beside the send, and not before it, so that the peer's lock is never held for the disk. A kill in that instant leaves the post looking unsent. That matters only if a retention is then set, and passes in the device's absence.
+
+**Test.** `TestAnOfflinePostIsInDoubtUnderALaterRetentionOnlyIfItHasLeft`.
