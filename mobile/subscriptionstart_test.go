@@ -81,3 +81,21 @@ func TestAnElectionInAnIdleShardBringsANewSubscriptionNoOldPost(t *testing.T) {
 		p.want("new")
 	})
 }
+
+func TestABridgeThatHasCaughtUpBringsANewSubscriptionNoOldPost(t *testing.T) {
+	onPhone(t, testnet.Config{}, func(t *testing.T, p *phone) {
+		leader, away := p.n.Map.Shards[0].Seats[0], p.n.Map.Shards[0].Seats[1]
+		testnet.Eventually(t, "the first seat leads", func() bool { return p.n.Leader(t, 0) == leader })
+		p.say("first")
+		p.n.Cables.Cut(func(from, to string) bool { return from == away || to == away })
+		p.say("too old")
+		time.Sleep(3 * follow.CommitReach)
+		p.n.Cables.Cut(func(from, to string) bool { return from == "phone" && to != away })
+		time.Sleep(5 * time.Second)
+		p.options.Bridges = []string{p.n.Map.Named(away).Web}
+		p.connect()
+		must(p.Subscribe("club", nil, p))
+		p.say("new")
+		p.want("new")
+	})
+}

@@ -17,12 +17,15 @@ import (
 // without an election, so no gap shows that.
 type lateCommit struct {
 	// own is the last stall of the present term as this seat saw it, which can be before its leader tells of it.
+	// It moves to shared, so load it first.
 	own    atomic.Pointer[apply.Gap]
 	shared atomic.Pointer[replica.Stalls]
+	// ownThrough is the index that the seat had applied when it noted own. Only the seat's loop uses it.
+	ownThrough uint64
 }
 
 // note takes what the seat has just applied, and passes each stall on.
-func (l *lateCommit) note(steps []apply.Step, now chain.Stamp, tell func(apply.Gap)) {
+func (l *lateCommit) note(steps []apply.Step, through uint64, now chain.Stamp, tell func(apply.Gap)) {
 	for _, step := range steps {
 		if step.BeginsTerm {
 			l.own.Store(nil)
@@ -30,14 +33,19 @@ func (l *lateCommit) note(steps []apply.Step, now chain.Stamp, tell func(apply.G
 		if step.Saves && now.Time().Sub(step.To.Time()) > follow.CommitReach {
 			stall := apply.Gap{After: step.To, Until: now}
 			l.own.Store(&stall)
+			l.ownThrough = through
 			tell(stall)
 		}
 	}
 }
 
-func (l *lateCommit) share(stalls replica.Stalls) {
+// share takes the shard's stalls through an index. If own is not among them, this seat was only catching up.
+func (l *lateCommit) share(stalls replica.Stalls, through uint64) {
 	if shared := l.shared.Load(); shared == nil || *shared != stalls {
 		l.shared.Store(new(stalls))
+	}
+	if through >= l.ownThrough {
+		l.own.Store(nil)
 	}
 }
 
@@ -62,7 +70,7 @@ func (l *lateCommit) isGuess(query *wire.Query) bool {
 	if !query.BeforeMayBeHeld || query.BeforeIsGuess {
 		return query.BeforeIsGuess
 	}
-	start, shared, own := chain.IDFromBytes(query.BeforeId).Stamp(), l.shared.Load(), l.own.Load()
+	start, own, shared := chain.IDFromBytes(query.BeforeId).Stamp(), l.own.Load(), l.shared.Load()
 	return shared != nil && start <= shared.Until() || own != nil && start <= own.Until
 }
 
@@ -70,10 +78,11 @@ func (l *lateCommit) correct(guess chain.Stamp, askedMs, nowMs int64) chain.Stam
 	// The guess is in network time, which a shard that was paused with its clocks has yet to reach.
 	behind, _ := chain.StampsIn(max(max(askedMs, guess.UnixMilli()+follow.CommitReach.Milliseconds())-nowMs, 0))
 	guess -= min(guess, behind)
+	own := l.own.Load()
 	if shared := l.shared.Load(); shared != nil {
 		guess = shared.SurelyCommitted(guess)
 	}
-	if own := l.own.Load(); own != nil {
+	if own != nil {
 		guess = apply.Gaps{*own}.SurelyCommitted(guess)
 	}
 	return guess

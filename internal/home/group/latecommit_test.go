@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/home/apply"
+	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -39,13 +40,27 @@ func TestAGuessedStartGoesBackPastALateCommitWithoutAnElection(t *testing.T) {
 	var l lateCommit
 	var told []apply.Gap
 	tell := func(stall apply.Gap) { told = append(told, stall) }
-	if l.note([]apply.Step{{To: stamp, Saves: true}}, applied, tell); l.correct(guess, 0, 125_000) >= stamp {
+	if l.note([]apply.Step{{To: stamp, Saves: true}}, 7, applied, tell); l.correct(guess, 0, 125_000) >= stamp {
 		t.Error("the subscription misses the post")
 	}
 	if len(told) != 1 || told[0] != (apply.Gap{After: stamp, Until: applied}) {
 		t.Errorf("the core was told of %v", told)
 	}
-	if l.note([]apply.Step{{BeginsTerm: true}}, applied, tell); l.correct(guess, 0, 125_000) != guess {
+	if l.note([]apply.Step{{BeginsTerm: true}}, 8, applied, tell); l.correct(guess, 0, 125_000) != guess {
 		t.Error("a seat that has only caught up with an earlier term replays its last post")
+	}
+}
+
+func TestAFollowersLateCommitCountsOnlyUntilItsLeaderHasAppliedAsMuch(t *testing.T) {
+	const second = 1000 << 16
+	start := chain.NewID(120*second, 0, 0, 0)
+	query := &wire.Query{BeforeId: start[:], BeforeMayBeHeld: true}
+	var l lateCommit
+	l.note([]apply.Step{{To: 100 * second, Saves: true}}, 7, 125*second, func(apply.Gap) {})
+	if l.share(replica.Stalls{}, 6); !l.isGuess(query) {
+		t.Error("the subscription misses a post that the leader has yet to apply")
+	}
+	if l.share(replica.Stalls{}, 7); l.isGuess(query) {
+		t.Error("a seat takes its catching up for a stall")
 	}
 }

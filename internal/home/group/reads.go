@@ -88,7 +88,7 @@ func (s *seat) release(now time.Duration) {
 	confirmation.Level, confirmation.Verdict = s.core.Progress().Level, s.verdict
 	confirmation.Mark, confirmation.Cutoff = marks.Of(status.Epoch, s.core.Progress()), apply.CutoffOf(s.core.Progress())
 	confirmation.Gaps = s.disk.Gaps()
-	s.lateCommit.share(s.core.Stalls())
+	s.lateCommit.share(s.core.Stalls(), s.core.StallsThrough())
 	s.confirmedMs.Store(confirmation.groupMs)
 	s.waiters = slices.DeleteFunc(s.waiters, func(w waiter) bool {
 		var problem *wire.Problem

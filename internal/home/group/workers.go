@@ -173,7 +173,7 @@ func (s *seat) run(job stateJob) error {
 	}
 	s.do(func() {
 		s.core.Applied(changes.Progress)
-		s.lateCommit.note(changes.Steps, s.core.Now(), s.core.NoteLateCommit)
+		s.lateCommit.note(changes.Steps, changes.Progress.Index, s.core.Now(), s.core.NoteLateCommit)
 		s.desk.Applied(time.Since(s.host.started), changes)
 	})
 	return nil

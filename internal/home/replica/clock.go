@@ -52,6 +52,8 @@ type clock struct {
 	proposed chain.Stamp
 
 	stalls Stalls
+	// stallsThrough is the index through which a leader has last told of them.
+	stallsThrough uint64
 
 	aging
 	outsideClocks
@@ -90,6 +92,7 @@ func (c *clock) passed(progress *savepb.Progress) {
 func (c *clock) told(e *savepb.Envelope) {
 	c.aging.told(e)
 	c.stalls.told(e.Stalls)
+	c.stallsThrough = cmp.Or(e.Applied, c.stallsThrough)
 	stamp, trusted := cmp.Or(chain.Stamp(e.Stamp), c.now), chain.Stamp(e.Trusted)
 	if trusted == 0 {
 		c.now = stamp

@@ -118,7 +118,11 @@ func (s *sender) sendRaft(m *raftpb.Message) {
 	if err != nil {
 		panic(err) // Raft's messages have no field that can be invalid.
 	}
-	s.send(to, p.boot, &savepb.Envelope{Kind: &savepb.Envelope_Raft{Raft: data}})
+	e := &savepb.Envelope{Kind: &savepb.Envelope_Raft{Raft: data}}
+	if m.GetType() == raftpb.MsgReadIndexResp {
+		e.Applied = s.disk.progress.Index
+	}
+	s.send(to, p.boot, e)
 }
 
 // seeksSupport reports whether a message is a leader's or a candidate's request. A seat with a Vacate in its log makes none of

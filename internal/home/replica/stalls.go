@@ -20,6 +20,8 @@ const (
 type Stalls struct {
 	// late lasted from a stamp until the leader applied it, or until the leader made up a pause.
 	late apply.Gap
+	// calm lies between the last two stalls, if late spans several.
+	calm apply.Gap
 	// Group time had been behind by leapt, before it leapt to leaptTo.
 	leaptTo, leapt chain.Stamp
 }
@@ -29,6 +31,9 @@ func (s Stalls) SurelyCommitted(guess chain.Stamp) chain.Stamp {
 	if guess <= s.leaptTo {
 		guess -= min(guess, s.leapt)
 	}
+	if s.calm.After < s.calm.Until {
+		return apply.Gaps{{After: s.late.After, Until: s.calm.After}, {After: s.calm.Until, Until: s.late.Until}}.SurelyCommitted(guess)
+	}
 	return apply.Gaps{s.late}.SurelyCommitted(guess)
 }
 
@@ -36,10 +41,15 @@ func (s Stalls) SurelyCommitted(guess chain.Stamp) chain.Stamp {
 func (s Stalls) Until() chain.Stamp { return max(s.late.Until, s.leaptTo) }
 
 func (s *Stalls) noteLate(stall apply.Gap) {
-	if s.late.Until+span(stallsMerge) >= stall.After {
-		stall.After = min(stall.After, s.late.After)
+	if s.late.Until+span(stallsMerge) < stall.After {
+		s.late, s.calm = stall, apply.Gap{}
+		return
 	}
-	s.late = stall
+	if s.late.Until < stall.After {
+		s.calm = apply.Gap{After: s.late.Until, Until: stall.After}
+	}
+	s.calm.Until = min(s.calm.Until, stall.After)
+	s.late = apply.Gap{After: min(stall.After, s.late.After), Until: stall.Until}
 }
 
 func (s *Stalls) noteLeap(from, to chain.Stamp) {
@@ -51,13 +61,17 @@ func (s *Stalls) noteLeap(from, to chain.Stamp) {
 
 func (s Stalls) tell(e *savepb.Envelope, now chain.Stamp) {
 	if last := s.Until(); last != 0 && now < last+span(stallsTold) {
-		e.Stalls = &savepb.Stalls{LateAfter: uint64(s.late.After), LateUntil: uint64(s.late.Until), LeaptTo: uint64(s.leaptTo), Leapt: uint64(s.leapt)}
+		e.Stalls = &savepb.Stalls{
+			LateAfter: uint64(s.late.After), LateUntil: uint64(s.late.Until), LeaptTo: uint64(s.leaptTo), Leapt: uint64(s.leapt),
+			CalmAfter: uint64(s.calm.After), CalmUntil: uint64(s.calm.Until),
+		}
 	}
 }
 
 func (s *Stalls) told(theirs *savepb.Stalls) {
 	if until := chain.Stamp(theirs.GetLateUntil()); until > s.late.Until {
 		s.late = apply.Gap{After: chain.Stamp(theirs.LateAfter), Until: until}
+		s.calm = apply.Gap{After: chain.Stamp(theirs.CalmAfter), Until: chain.Stamp(theirs.CalmUntil)}
 	}
 	if to := chain.Stamp(theirs.GetLeaptTo()); to > s.leaptTo {
 		s.leaptTo, s.leapt = to, chain.Stamp(theirs.Leapt)
@@ -73,3 +87,6 @@ func (r *Replica) NoteLateCommit(stall apply.Gap) {
 
 // Stalls returns those that this seat knows of.
 func (r *Replica) Stalls() Stalls { return r.clock.stalls }
+
+// StallsThrough returns the index through which Stalls has all that the leader noted. It is 0 if no leader has said.
+func (r *Replica) StallsThrough() uint64 { return r.clock.stallsThrough }

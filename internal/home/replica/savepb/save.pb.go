@@ -2371,6 +2371,8 @@ type Envelope struct {
 	TimeTied bool `protobuf:"varint,91,opt,name=time_tied,json=timeTied,proto3" json:"time_tied,omitempty"`
 	// From a leader, for an hour after the latest.
 	Stalls *Stalls `protobuf:"bytes,230,opt,name=stalls,proto3" json:"stalls,omitempty"`
+	// From a leader, in the answer to a read: the index that it has applied, and through which it has thus noted any stall.
+	Applied uint64 `protobuf:"varint,231,opt,name=applied,proto3" json:"applied,omitempty"`
 	// From a leader under retention: what it would put in a Batch now.
 	Aged     uint64 `protobuf:"fixed64,70,opt,name=aged,proto3" json:"aged,omitempty"`
 	Lag      uint64 `protobuf:"fixed64,71,opt,name=lag,proto3" json:"lag,omitempty"`
@@ -2512,6 +2514,13 @@ func (x *Envelope) GetStalls() *Stalls {
 		return x.Stalls
 	}
 	return nil
+}
+
+func (x *Envelope) GetApplied() uint64 {
+	if x != nil {
+		return x.Applied
+	}
+	return 0
 }
 
 func (x *Envelope) GetAged() uint64 {
@@ -2899,8 +2908,11 @@ type Stalls struct {
 	LateAfter uint64 `protobuf:"fixed64,1,opt,name=late_after,json=lateAfter,proto3" json:"late_after,omitempty"`
 	LateUntil uint64 `protobuf:"fixed64,2,opt,name=late_until,json=lateUntil,proto3" json:"late_until,omitempty"`
 	// Group time had been behind by leapt, before it leapt to leapt_to.
-	LeaptTo       uint64 `protobuf:"fixed64,3,opt,name=leapt_to,json=leaptTo,proto3" json:"leapt_to,omitempty"`
-	Leapt         uint64 `protobuf:"fixed64,4,opt,name=leapt,proto3" json:"leapt,omitempty"`
+	LeaptTo uint64 `protobuf:"fixed64,3,opt,name=leapt_to,json=leaptTo,proto3" json:"leapt_to,omitempty"`
+	Leapt   uint64 `protobuf:"fixed64,4,opt,name=leapt,proto3" json:"leapt,omitempty"`
+	// The time between the last two stalls, if late_after and late_until span several.
+	CalmAfter     uint64 `protobuf:"fixed64,5,opt,name=calm_after,json=calmAfter,proto3" json:"calm_after,omitempty"`
+	CalmUntil     uint64 `protobuf:"fixed64,6,opt,name=calm_until,json=calmUntil,proto3" json:"calm_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2959,6 +2971,20 @@ func (x *Stalls) GetLeaptTo() uint64 {
 func (x *Stalls) GetLeapt() uint64 {
 	if x != nil {
 		return x.Leapt
+	}
+	return 0
+}
+
+func (x *Stalls) GetCalmAfter() uint64 {
+	if x != nil {
+		return x.CalmAfter
+	}
+	return 0
+}
+
+func (x *Stalls) GetCalmUntil() uint64 {
+	if x != nil {
+		return x.CalmUntil
 	}
 	return 0
 }
@@ -3807,7 +3833,8 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\x06record\x18\x03 \x01(\fR\x06record\"3\n" +
 	"\x05Pairs\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
-	"\x06values\x18\x02 \x03(\fR\x06values\"\xfd\t\n" +
+	"\x06values\x18\x02 \x03(\fR\x06values\"\x98\n" +
+	"\n" +
 	"\bEnvelope\x12\x1e\n" +
 	"\n" +
 	"assignment\x18\x01 \x01(\x06R\n" +
@@ -3820,7 +3847,8 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\twall_lead\x18\x1a \x01(\x12H\x01R\bwallLead\x88\x01\x01\x12\x19\n" +
 	"\bawake_ms\x18Z \x01(\x04R\aawakeMs\x12\x1b\n" +
 	"\ttime_tied\x18[ \x01(\bR\btimeTied\x122\n" +
-	"\x06stalls\x18\xe6\x01 \x01(\v2\x19.shardline.save.v1.StallsR\x06stalls\x12\x12\n" +
+	"\x06stalls\x18\xe6\x01 \x01(\v2\x19.shardline.save.v1.StallsR\x06stalls\x12\x19\n" +
+	"\aapplied\x18\xe7\x01 \x01(\x04R\aapplied\x12\x12\n" +
 	"\x04aged\x18F \x01(\x06R\x04aged\x12\x10\n" +
 	"\x03lag\x18G \x01(\x06R\x03lag\x12\x1b\n" +
 	"\tlag_since\x18H \x01(\x06R\blagSince\x12+\n" +
@@ -3865,14 +3893,18 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\n" +
 	"excused_ms\x18\x05 \x01(\rR\texcusedMs\x12#\n" +
 	"\runwanted_term\x18\x06 \x01(\x04R\funwantedTerm\x12$\n" +
-	"\x0erare_delays_ms\x18\a \x03(\rR\frareDelaysMs\"w\n" +
+	"\x0erare_delays_ms\x18\a \x03(\rR\frareDelaysMs\"\xb5\x01\n" +
 	"\x06Stalls\x12\x1d\n" +
 	"\n" +
 	"late_after\x18\x01 \x01(\x06R\tlateAfter\x12\x1d\n" +
 	"\n" +
 	"late_until\x18\x02 \x01(\x06R\tlateUntil\x12\x19\n" +
 	"\bleapt_to\x18\x03 \x01(\x06R\aleaptTo\x12\x14\n" +
-	"\x05leapt\x18\x04 \x01(\x06R\x05leapt\"q\n" +
+	"\x05leapt\x18\x04 \x01(\x06R\x05leapt\x12\x1d\n" +
+	"\n" +
+	"calm_after\x18\x05 \x01(\x06R\tcalmAfter\x12\x1d\n" +
+	"\n" +
+	"calm_until\x18\x06 \x01(\x06R\tcalmUntil\"q\n" +
 	"\vApplication\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\x04R\aapplied\x12\x18\n" +
 	"\areaches\x18\x02 \x01(\rR\areaches\x12.\n" +

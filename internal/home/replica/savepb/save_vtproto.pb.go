@@ -2168,6 +2168,13 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.Applied != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Applied))
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.Stalls != nil {
 		size, err := m.Stalls.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2655,6 +2662,18 @@ func (m *Stalls) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CalmUntil != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CalmUntil))
+		i--
+		dAtA[i] = 0x31
+	}
+	if m.CalmAfter != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CalmAfter))
+		i--
+		dAtA[i] = 0x29
 	}
 	if m.Leapt != 0 {
 		i -= 8
@@ -4243,6 +4262,9 @@ func (m *Envelope) SizeVT() (n int) {
 		l = m.Stalls.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Applied != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Applied))
+	}
 	if m.HeldUp {
 		n += 3
 	}
@@ -4411,6 +4433,12 @@ func (m *Stalls) SizeVT() (n int) {
 		n += 9
 	}
 	if m.Leapt != 0 {
+		n += 9
+	}
+	if m.CalmAfter != 0 {
+		n += 9
+	}
+	if m.CalmUntil != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -10317,6 +10345,25 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 231:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Applied", wireType)
+			}
+			m.Applied = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Applied |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 270:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HeldUp", wireType)
@@ -10776,6 +10823,26 @@ func (m *Stalls) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Leapt = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CalmAfter", wireType)
+			}
+			m.CalmAfter = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CalmAfter = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CalmUntil", wireType)
+			}
+			m.CalmUntil = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CalmUntil = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
