@@ -1,6 +1,6 @@
 # A Go post that never left the device failed as maybe saved
 
-**State:** fixed
+**State:** partly fixed
 
 **Found** by a model-run tester, in [an unreleased fix](post-repeated-after-its-expiry.md).
 
@@ -12,4 +12,6 @@
 
 **Cost.** None that was measured. The date is written beside the send, and not before it, so that the peer's lock is never held for the disk. A kill in that instant leaves the post looking unsent. That matters only if a retention is then set, and passes in the device's absence.
 
-**Test.** `TestAnOfflinePostIsInDoubtUnderALaterRetentionOnlyIfItHasLeft`.
+**What is left.** The tester's own script still shows it. There the phone says `connecting`, but still has its silent link, and writes the post to that. The phone cannot know that it never arrived. Keeping posts off such a link changes failover, and was not tried for lack of time. The first fix stays, since undoing it would publish a post twice, which is worse than asking the user.
+
+**Tests.** `TestAnOfflinePostIsInDoubtUnderALaterRetentionOnlyIfItHasLeft`. `TestKnownAPostThatASilentLinkTookIsSentAfterALaterRetention` is expected to fail.
