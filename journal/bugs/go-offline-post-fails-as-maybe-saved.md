@@ -12,6 +12,6 @@
 
 **Cost.** None that was measured. The date is written beside the send, and not before it, so that the peer's lock is never held for the disk. A kill in that instant leaves the post looking unsent. That matters only if a retention is then set, and passes in the device's absence.
 
-**What is left.** The tester's own script still shows it. There the phone says `connecting`, but still has its silent link, and writes the post to that. The phone cannot know that it never arrived. Keeping posts off such a link changes failover, and was not tried for lack of time. The first fix stays, since undoing it would publish a post twice, which is worse than asking the user.
+**What is left.** The tester's own script still shows it. There the phone says `connecting`, but seems still to have a silent standby link, and writes the post to that: on virtual time it shows only once the phone has been connected for a while. The phone cannot know that it never arrived. Keeping posts off such a link changes failover, and was not tried for lack of time. The first fix stays, since undoing it would publish a post twice, which is worse than asking the user.
 
 **Tests.** `TestAnOfflinePostIsInDoubtUnderALaterRetentionOnlyIfItHasLeft`. `TestKnownAPostThatASilentLinkTookIsSentAfterALaterRetention` is expected to fail.
