@@ -1,0 +1,17 @@
+# Under `commonhall`, hosts that lack the time fall minutes behind, and posts are still accepted
+
+**State:** partly fixed
+
+**Found** on real hosts, at an eighth and at a sixty-fourth of the million.
+
+**Fixed** are the loops that made it worse: [phones' dials](phones-dials-shut-the-door.md), [calls to a full bridge](relief-sinks-full-bridges.md), [a crawling snapshot](snapshot-crawls-behind-a-queue.md), and [a starved peer's repeats](../starved-hosts.md).
+
+**Left.**
+
+- Two-core bridges with 5,200 peers each cannot carry a frozen zone. They are then up to 173 s late, and are not steady 10 s after its return.
+- Three-core bridges do the same with four times the posts. A home refuses by its own queue, so it goes on accepting posts whose readers wait at a door.
+- A host of peers with half of its time stolen is up to 167 s late, and so are its peers' posts.
+
+[The collapse](../the-collapse.md) has the figures.
+
+**Tests.** `TestKnownShortages/K26` and `/K28` are expected to fail, and show accepted overload and a starved host among native peers. The simulator has no phones, so only `shardline-lab rig` or real hosts show the rest.
