@@ -67,6 +67,8 @@ yet, and those marked **replaced** describe code that another design has replace
 | [Spread returns](spread-returns.md), [the senders' port](senders-port.md) | A crowd's senders go first, among native peers and among phones (the spreads are **replaced**) |
 | [Standbys](standbys.md), [full processors](full-processors.md) | Seats invite standbys; keeping the door open for a failover |
 | [Headroom](headroom.md) | Writing to each phone every other tick |
+| [The collapse](the-collapse.md) | The smallest network in which `commonhall` collapses; a door that hangs up |
+| [The million again](the-million-again.md), [its tables](the-million-again-tables.md) | An eighth and the whole after those changes, beside a bare program |
 | [Full bridges](full-bridges.md) | What fed itself in `commonhall`; one write a heartbeat on a full host |
 | [Patient phones](patient-phones.md), [the lock's convoy](lock-convoy.md), [the senders' reserve](senders-reserve.md) | Why crowds of phones collapsed; a way past a shut door, which lost |
 | [Weak hosts](weak-hosts.md) | What peers do when their own machine is full |

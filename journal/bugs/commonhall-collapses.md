@@ -14,4 +14,4 @@
 
 [The collapse](../the-collapse.md) has the figures.
 
-**Tests.** `TestKnownShortages/K26` and `/K28` are expected to fail, and show accepted overload and a starved host among native peers. The simulator has no phones, so only `shardline-lab rig` or real hosts show the rest.
+**Tests.** `TestKnownShortages/K28` and [the test of K26](K26.md) are expected to fail. They show a starved host and accepted overload among native peers. The simulator has no phones, so only `shardline-lab rig` or real hosts show the rest.

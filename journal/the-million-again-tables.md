@@ -1,0 +1,1 @@
+# The lab's tables for the million, again
