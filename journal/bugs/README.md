@@ -25,7 +25,6 @@ One report has no entry. Among 192 bridges on one machine, [one peer of 1,536 ne
 | [emptied-holder-waits-for-two-witnesses](emptied-holder-waits-for-two-witnesses.md) | A holder that has lost all its files waits for two bridges that know of the healing |
 | [far-faults-miss-by-a-little](far-faults-miss-by-a-little.md) | Over 300 ms round trips, one fault can make a delivery a little late |
 | [late-after-a-force-on-busy-cores](late-after-a-force-on-busy-cores.md) | On a swamped machine, readers are late after a force, and so are TypeScript clients that store in files |
-| [move-held-key-misses-rewritten-id](move-held-key-misses-rewritten-id.md) | After a move, the repeat of a write that a force had stranded overwrites the newer value if it names the new ID |
 | [split-stalls-watches](split-stalls-watches.md) | In a split, a watch of homes on both sides stalls for one side |
 | [split-unfollowed-home-unreached](split-unfollowed-home-unreached.md) | In a split, a peer cannot reach a home that it does not follow |
 | [write-waits-when-near-peers-vanish](write-waits-when-near-peers-vanish.md) | A write waits 1.5 s when all of a bridge's near peers vanish |
@@ -47,22 +46,23 @@ One report has no entry. Among 192 bridges on one machine, [one peer of 1,536 ne
 | [apps-tail-of-many-shards-late](apps-tail-of-many-shards-late.md) | A live tail of many shards is late over long round trips |
 | [channels-compare-bursts-memory](channels-compare-bursts-memory.md) | With many channels, one restart takes all three bridges over their memory at once |
 | [choked-bridges-recover-more-slowly](choked-bridges-recover-more-slowly.md) | Full bridges recover from a choke or a freeze more slowly than in 0.9.0 |
-| [clients-restart-loses-lasting-signals](clients-restart-loses-lasting-signals.md) | After a bridge had restarted, its new listeners missed every signal that still lasted |
+| [commonhall-collapses](commonhall-collapses.md) | Under `commonhall`, hosts that lack the time fall minutes behind, and posts are still accepted |
 | [copy-under-retention-erases-state](copy-under-retention-erases-state.md) | Under retention, a slow copy of a shard erased every value of state older than the retention |
 | [delivery-catch-up-delays-live](delivery-catch-up-delays-live.md) | On a slow link a catch-up makes other channels' live messages 12 s late |
-| [denials-stored-post-judged-by-wrong-answer](denials-stored-post-judged-by-wrong-answer.md) | A Go outbox judged a post by the wrong answer of a slow backend |
 | [dials-jam-shared-link](dials-jam-shared-link.md) | Clients that share a narrow link keep it full with their own dials |
 | [erase-claims-what-came-meanwhile](erase-claims-what-came-meanwhile.md) | A force deleted posts that had been saved while `shardline erase` ran, and that it had left |
 | [erasure-misses-higher-epoch](erasure-misses-higher-epoch.md) | An erasure on the old side of a force missed that user's earlier posts on the forced side |
 | [flaky-on-a-starved-machine](flaky-on-a-starved-machine.md) | Four tests failed once each on a starved machine |
+| [flaky-second-soak](flaky-second-soak.md) | Tests that raced a background write, a new leader or a busy machine |
 | [flaky-typescript-reads](flaky-typescript-reads.md) | The TypeScript test of reads through one fault failed beside other tests |
 | [force-backdates-a-deletion](force-backdates-a-deletion.md) | After a force, a deletion could appear before a `complete_until`, and a reader by time missed it |
 | [frozen-gateway-holds-first-start](frozen-gateway-holds-first-start.md) | With one of three gateways frozen, a new Go peer needed 15 to 60 s to connect |
 | [frozen-subscribers-fill-kernel-buffers](frozen-subscribers-fill-kernel-buffers.md) | The kernel's buffers for frozen subscribers lie outside a bridge's `--memory` |
 | [given-up-post-drops-its-retry](given-up-post-drops-its-retry.md) | Once a stranded post was given up, its acknowledged retry was dropped uncounted by a later force |
-| [kicked-watch-never-ends](kicked-watch-never-ends.md) | After a kick, a Go watch or listener never ended while the backend failed |
+| [go-offline-post-fails-as-maybe-saved](go-offline-post-fails-as-maybe-saved.md) | A Go post that never left the device failed as maybe saved |
 | [lead-alerts-miss-restarts](lead-alerts-miss-restarts.md) | Two alerts never fired for a process that restarts |
 | [mobile-subscription-starts-late](mobile-subscription-starts-late.md) | A mobile subscription missed posts until the phone connected, and was silent in a stall |
+| [move-held-key-misses-rewritten-id](move-held-key-misses-rewritten-id.md) | After a move, the repeat of a write that a force had stranded overwrites the newer value if it names the new ID |
 | [phones-busy-channel-hides-deaf-bridge](phones-busy-channel-hides-deaf-bridge.md) | Live messages of over 8 KiB hid a deaf bridge |
 | [post-repeated-after-its-expiry](post-repeated-after-its-expiry.md) | An outbox published a post again after it had expired |
 | [restore-serves-deleted-recovered-post](restore-serves-deleted-recovered-post.md) | A restore under a longer retention served a deleted post for good, if that post had been recovered |
@@ -227,6 +227,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [clients-receipt-gives-false-reset](clients-receipt-gives-false-reset.md) | TypeScript's `history` after another channel's receipt gave a false reset |
 | [clients-regrant-after-revoke-drops-posts](clients-regrant-after-revoke-drops-posts.md) | After a revocation, clients dropped posts although the backend granted at every call |
 | [clients-rejected-renewal-replaces-good-grant](clients-rejected-renewal-replaces-good-grant.md) | A renewal that bridges turned down replaced a good grant |
+| [clients-restart-loses-lasting-signals](clients-restart-loses-lasting-signals.md) | After a bridge had restarted, its new listeners missed every signal that still lasted |
 | [clients-stream-on-stale-peer-never-told](clients-stream-on-stale-peer-never-told.md) | A subscription that opened on a stale peer was never told so |
 | [clients-tail-bursts-go-in-single-file](clients-tail-bursts-go-in-single-file.md) | One picture in each shard made a live tail 8 s late |
 | [clients-tail-denied-after-32s](clients-tail-denied-after-32s.md) | With its backend down, a Go peer's tail and posts were denied 32 s after the grant's end |
@@ -298,6 +299,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [denials-go-moderator-denied-after-regrant](denials-go-moderator-denied-after-regrant.md) | A moderator who may not post got a final denial while her grant was being replaced |
 | [denials-go-never-asks-for-wider-grant](denials-go-never-asks-for-wider-grant.md) | Go, HTTP and mobile clients stayed denied after the backend had widened their rights |
 | [denials-go-outbox-fails-at-dropped-issuer](denials-go-outbox-fails-at-dropped-issuer.md) | The Go outbox failed every post while the backend signed with a dropped key |
+| [denials-stored-post-judged-by-wrong-answer](denials-stored-post-judged-by-wrong-answer.md) | A Go outbox judged a post by the wrong answer of a slow backend |
 | [denials-typescript-agent-drops-posts-at-lapse](denials-typescript-agent-drops-posts-at-lapse.md) | A TypeScript backend dropped its users' posts when its grant ran out |
 | [denials-typescript-banned-follower-never-ends](denials-typescript-banned-follower-never-ends.md) | A banned user's TypeScript follower of state never ended |
 | [denials-woken-peer-loses-signals](denials-woken-peer-loses-signals.md) | A peer that slept past its grant's end lost its signals, watches and followers |
@@ -353,6 +355,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [flaky-ports](flaky-ports.md) | Jobs on one machine took each other's ports |
 | [flaky-publish-behind-a-wall](flaky-publish-behind-a-wall.md) | `network publish` gave up on a bridge that was only slow |
 | [flaky-rollback-of-two-hosts](flaky-rollback-of-two-hosts.md) | The test of a rollback of two hosts stalled once on an overloaded machine |
+| [flaky-second-ends-before-a-revocation](flaky-second-ends-before-a-revocation.md) | A revocation's test failed if a second ended just before the call |
 | [flaky-set-ups](flaky-set-ups.md) | Tests failed now and then because of their set-up |
 | [flaky-tests-that-refused-releases](flaky-tests-that-refused-releases.md) | Four unsteady tests, three of which failed CI |
 | [folder-keeps-only-deletion](folder-keeps-only-deletion.md) | A deletion that existed only in a `damaged-N` folder could be lost |
@@ -424,6 +427,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [keep-second-give-up-frees-held-key](keep-second-give-up-frees-held-key.md) | A second force that gave up damage freed the key that the first one held |
 | [kept-refill-blocks-refill](kept-refill-blocks-refill.md) | The refill that a seat keeps after a force can leave no room for its next one |
 | [key-reused-after-force-hides-doubt](key-reused-after-force-hides-doubt.md) | A TypeScript post that got `key_reused` after a force failed without `maybeSaved` |
+| [kicked-watch-never-ends](kicked-watch-never-ends.md) | After a kick, a Go watch, listener or follower of state never ended while the backend failed |
 | [killed-backup-restores-short](killed-backup-restores-short.md) | A killed following backup restored without its last posts, and without a word |
 | [lab-clock-before-the-send](lab-clock-before-the-send.md) | The lab timed a slow delivery from before its post was sent, and its report could panic |
 | [last-go-void-grants-end-stream-late](last-go-void-grants-end-stream-late.md) | A Go subscription reported a revocation after up to 10 s, if each new grant was different and still void |
@@ -503,6 +507,8 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [mending-brings-back-swept-records](mending-brings-back-swept-records.md) | A mending brought expired records back to the disk |
 | [mismatched-certificate-stops-bridge](mismatched-certificate-stops-bridge.md) | A certificate that did not match its key ended the bridge at its next start |
 | [mobile-forgets-with-each-peer](mobile-forgets-with-each-peer.md) | The mobile client forgot what its last peer knew |
+| [mobile-old-posts-after-one-bridge-returns](mobile-old-posts-after-one-bridge-returns.md) | After one bridge had returned, a new mobile subscription got old posts |
+| [mobile-old-posts-between-two-stalls](mobile-old-posts-between-two-stalls.md) | A mobile subscription after a stall got every post since an earlier stall |
 | [move-and-rollback-lose-message](move-and-rollback-lose-message.md) | A move and one host that went back lost an acknowledged message |
 | [moved-watcher-gets-deleted-preview](moved-watcher-gets-deleted-preview.md) | A watcher that changed its bridge could be shown a text that had long been deleted |
 | [mtu-hole-stalls-clients](mtu-hole-stalls-clients.md) | A path that silently drops full-size packets stopped all deliveries |
@@ -593,6 +599,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [phones-cancel-then-close](phones-cancel-then-close.md) | `cancel` followed at once by `close` was rejected as `closed`, yet removed the post |
 | [phones-chdir-loses-posts](phones-chdir-loses-posts.md) | A FileStorage opened by a relative path lost posts after `chdir`, and overwrote another storage |
 | [phones-damaged-map-costs-outbox](phones-damaged-map-costs-outbox.md) | One flipped bit in FileStorage's cached map cost the device's key and its unsent posts |
+| [phones-dials-shut-the-door](phones-dials-shut-the-door.md) | A crowd of phones dialled so often that its bridges had no time to let it in |
 | [phones-dropped-issuer-drops-outbox](phones-dropped-issuer-drops-outbox.md) | Dropping an issuer made the TypeScript client give up stored posts |
 | [phones-false-bound-kills-process](phones-false-bound-kills-process.md) | `history` with `before: false` threw where no app could catch it |
 | [phones-full-disk-cancel-lands-behind](phones-full-disk-cancel-lands-behind.md) | A post that was cancelled on a full disk was published by the next start, behind later posts |
@@ -674,6 +681,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [regress-far-cut-late-with-jitter](regress-far-cut-late-with-jitter.md) | After a route grew longer, cutting one bridge off made deliveries late |
 | [relays-make-a-peer-rest](relays-make-a-peer-rest.md) | Two parents that lie about their clocks can make a peer rest |
 | [relays-miss-a-late-ban](relays-miss-a-late-ban.md) | Relays were not told of a late ban, or forgot a ban before its user's tickets ended |
+| [relief-sinks-full-bridges](relief-sinks-full-bridges.md) | A full bridge's peers were called to one that was just as full |
 | [repeat-about-other-id-overwrites](repeat-about-other-id-overwrites.md) | The repeat of a saved write overwrote a newer value, if it named another ID of its message |
 | [repeat-republishes-deleted-post](repeat-republishes-deleted-post.md) | A sender's repeat can publish a deleted post again |
 | [repeated-clears-stall-shard](repeated-clears-stall-shard.md) | A burst of clears of one entry stalls all three seats |
@@ -749,6 +757,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [slow-mode-forgets-posters](slow-mode-forgets-posters.md) | Slow mode forgets a user once 65,536 others have posted |
 | [slow-newcomer-replaces-sound-holder](slow-newcomer-replaces-sound-holder.md) | A newcomer that was too slow for the load replaced a sound holder |
 | [slow-tab-stores-deleted-text](slow-tab-stores-deleted-text.md) | A slow tab stored a message's text after another tab had been told of its deletion |
+| [snapshot-crawls-behind-a-queue](snapshot-crawls-behind-a-queue.md) | A snapshot of many small channels took minutes on a busy network |
 | [spare-drain-finds-no-heir](spare-drain-finds-no-heir.md) | A drain found no heir beside a sound first seat |
 | [spare-fills-disk-refill-never-ends](spare-fills-disk-refill-never-ends.md) | A spare took the room that the refill needed, so a forced shard stayed stalled |
 | [spare-given-up-before-spare-is-back](spare-given-up-before-spare-is-back.md) | A second force with `--empty` gave up messages that both spares held |
@@ -818,6 +827,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [tab-stored-skips-messages](tab-stored-skips-messages.md) | A tab that had found nothing stored later subscribed from now, past messages that no tab had handled |
 | [tab-switch-drops-grant](tab-switch-drops-grant.md) | While the backend was down, looking at another tab disconnected the device |
 | [tab-switch-silences-followers](tab-switch-silences-followers.md) | A change of host silently ended working followers, when tabs had asked for over 200 |
+| [table-outlives-a-start](table-outlives-a-start.md) | A table that Pebble gave up as a start ended could stay on the disk |
 | [tabs-differ-from-a-plain-client](tabs-differ-from-a-plain-client.md) | Tabs that shared a client kept deleted text, dropped a deletion, and stayed stalled |
 | [tabs-multiply-online-limit](tabs-multiply-online-limit.md) | A fifth tab with the same sidebar of 850 channels lost its whole sidebar |
 | [tag-key-outlives-its-link](tag-key-outlives-its-link.md) | Whoever had once held a device's key could forge messages to that device |
