@@ -45,8 +45,8 @@ The earlier runs at an eighth went from 211,000 late to 675,000, 1.2 million and
 Ten dials timed out for each that was answered. A phone that waits at a door hears nothing, which a cut looks like too. It has promised to be back 3 s after a cut, so it dials every 1.4 to 2 s for as long as it waits.
 The crowd's cost thus grows with the crowd, until the door gets no time at all. [Full bridges](full-bridges.md) has three more loops that led there.
 
-**2. A host of peers', which is mostly a lack of time.** That was the 164 s. With 57% stolen, such a host has about 1.2 cores for its peers, and they need 1.0 to 1.2 in calm. Its peers' posts are then late for everybody.
-With three-core bridges, every run whose slowest delivery took over 20 s had a host of peers with 35% stolen or more. [Starved hosts](starved-hosts.md) has what could be mended.
+**2. A host of peers', which is mostly a lack of time.** That was the 164 s. With 57% stolen, such a host has about 1.2 cores for its peers, and they need 1.0 to 1.2 in calm, without their packets' tunnel. Its peers' posts are then late for everybody.
+With three-core bridges and the usual posts, every run whose slowest delivery took over 20 s had a host of peers with 35% stolen or more. [Starved hosts](starved-hosts.md) has what could be mended.
 
 ## Ending the dials' loop
 
@@ -54,7 +54,7 @@ A browser sees nothing of a dial but its end. So the only sign that a door can g
 
 | option | result |
 | --- | --- |
-| Keep every dial for 40 s ([patch](the-collapse-kept-dials.patch), `X_KEEP`) | A third to a half of the dials. By itself it left 3.5 and 3.8 million late. With one write a heartbeat, 0.4 and 0.8 million on network 1. It breaks the 3 s after a cut, so it is only a bound. |
+| Keep every dial for 40 s ([patch](the-collapse-kept-dials.patch), `X_KEEP`) | A fifth to a half of the dials. By itself it left 3.5 and 3.8 million late. With one write a heartbeat, 0.4 and 0.8 million on network 1. It breaks the 3 s after a cut, so it is only a bound. |
 | The door hangs up after 1.2 or 4 s, and the phone backs off with three dials a round (the same patch, `X_AWAY`) | 2.0 to 3.8 million late, and all three runs were stopped. Cold starts took 51 to 59 s, against 25 to 38. |
 | The door hangs up on a random half, and a phone that has seen that keeps its dials | Not built. By arithmetic it makes about five dials a phone, so it gains nothing in a crowd of under 10 s. |
 | The door hangs up after 4 s, and the phone then makes one dial at a time | It ends the loop, but costs ordinary crowds their places in line. See the model. |

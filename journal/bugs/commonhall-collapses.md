@@ -10,7 +10,7 @@
 
 - Two-core bridges with 5,200 peers each cannot carry a frozen zone. They are then up to 173 s late, and are not steady 10 s after its return.
 - Three-core bridges do the same with four times the posts. A home refuses by its own queue, so it goes on accepting posts whose readers wait at a door.
-- A host of peers with half of its time stolen is up to 167 s late, and so are its peers' posts.
+- A host of peers with half of its time stolen is up to 211 s late, and so are its peers' posts. One of the million's hosts of native peers [never recovered](../the-million-again.md), even after the last post.
 
 [The collapse](../the-collapse.md) has the figures.
 
