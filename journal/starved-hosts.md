@@ -97,6 +97,8 @@ Real hosts show more. These are a sixty-fourth of `commonhall`, without 6 and wi
 
 **Faults at the bridges** were played with 2,000 peers across regions, and 1,500 packets a second for a bridge, before and with 1 to 5. `choke` took 33.1, 35.3 and 33.7 s before, and 34.4, 33.0 and 38.2 s after, which is a collapse either way.
 `frozen` took 5.0, 23.2 and 5.4 s before, and **9.4, 7.8 and 25.9 s** after. Those bridges were so full that either build could collapse, and three runs do not rule out a loss.
+Twelve more seeds were played on an idle machine, with e77254f4 and 5f19d236 in turn. The slowest delivery took 4.5 to 28.9 s before, and 6.0 to 26.6 after, with medians of 8.7 and 9.8.
+Four runs collapsed before and three after, and 456,375 and 332,054 deliveries were late in all. So the best runs may be a second or two slower, and the collapses are no more frequent.
 
 
 ## What lost

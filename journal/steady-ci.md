@@ -85,3 +85,7 @@ After the day's product changes, nothing failed in these runs:
 | All of `mobile` but its two builds | 3 | |
 
 A lesson for the next soak: a few runs of `internal/home/group` with `-race` take all eight cores, and `nice` does nothing between sessions where the kernel groups them.
+
+## Whole runs
+
+Two runs of `.ci/run` in fresh clones followed those soaks, and both passed. The first took 34 minutes, with light work beside it. The second, at 5d8826b0, took 31.
