@@ -1,77 +1,56 @@
 import type { Message } from "@shardline/client";
-import type { Annotations } from "./annotations.js";
-import { html } from "./dom.js";
+import type { Notes } from "../../examples/chat-app/src/notes.js";
+import type { Unsent } from "../../examples/chat-app/src/unsent.js";
+import { textOf } from "../../examples/chat-app/src/view.js";
+import { button, html, setText } from "./dom.js";
+import { openEditor } from "./editor.js";
 import { notify } from "./notice.js";
 
 const EMOJI = ["👍", "❤️", "😂", "🎉"];
-const decoder = new TextDecoder("utf-8", { ignoreBOM: true });
-
-function setText(element: Element | null, text: string): void {
-  if (element && element.textContent !== text) element.textContent = text;
-}
-
-function reactionButton(id: string, emoji: string, annotations: () => Annotations): HTMLElement {
-  const button = html("button", { type: "button", class: "reaction", "data-emoji": emoji });
-  button.addEventListener("click", () => {
-    // It shows the channel's answer, and is only marked while that is awaited.
-    const on = (button.dataset.wanted ?? button.ariaPressed) !== "true";
-    button.dataset.wanted = String(on);
-    annotations()
-      .react(id, emoji, on)
-      .catch((error) => {
-        delete button.dataset.wanted;
-        notify(error);
-      });
-  });
-  return button;
-}
-
-function openEditor(item: HTMLElement, id: string, annotations: Annotations): void {
-  item.querySelector(".editor")?.remove();
-  const editor = html("textarea", {
-    class: "editor",
-    "aria-label": "New text. Enter saves it, and Escape cancels.",
-  }) as HTMLTextAreaElement;
-  editor.value = item.querySelector(".text")?.textContent ?? "";
-  editor.addEventListener("keydown", (event) => {
-    if (event.key === "Escape") editor.remove();
-    if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
-    event.preventDefault();
-    if (editor.readOnly || editor.value.trim() === "") return;
-    editor.readOnly = true;
-    annotations.edit(id, editor.value).then(
-      () => editor.remove(),
-      (error) => {
-        editor.readOnly = false;
-        notify(error);
-      },
-    );
-  });
-  item.querySelector(".text")?.after(editor);
-  editor.focus();
-}
 
 /** Shows a saved message's reactions and its latest text in its row. */
-export function annotate(item: HTMLElement, message: Message, isOwn: boolean, annotations: () => Annotations): void {
-  const { id, payload } = message;
-  if (!item.querySelector(".annotations")) {
-    const edit = html("button", { type: "button", class: "edit" }, "Edit");
-    edit.addEventListener("click", () => openEditor(item, id, annotations()));
-    const reactions = EMOJI.map((emoji) => reactionButton(id, emoji, annotations));
-    item.append(
-      html("div", { class: "annotations" }, html("span", { class: "edited" }), ...reactions, ...(isOwn ? [edit] : [])),
-    );
+export class AnnotationView {
+  constructor(
+    private readonly user: string,
+    private readonly unsent: Unsent,
+    private readonly changed: () => void,
+  ) {}
+
+  render(item: HTMLElement, message: Message, notes: Notes): void {
+    if (!item.querySelector(".annotations")) item.append(this.controls(item, message, notes));
+    for (const reaction of item.querySelectorAll<HTMLElement>(".reaction")) {
+      const emoji = reaction.dataset.emoji ?? "";
+      const { count, own } = notes.reaction(message.id, emoji);
+      setText(reaction, count > 0 ? `${emoji} ${count.toLocaleString("en")}` : emoji);
+      reaction.classList.toggle("used", count > 0);
+      reaction.ariaPressed = String(own);
+      // It shows the channel's answer, and is only marked while that is awaited.
+      reaction.toggleAttribute("data-wanted", (notes.wantedReaction(message.id, emoji) ?? own) !== own);
+    }
+    const [edit, label] = [notes.editOf(message), item.querySelector(".edited")];
+    const isKnown = edit !== undefined || notes.state.knows(message);
+    if (edit !== undefined || label?.textContent === "edited") {
+      setText(item.querySelector(".text"), edit ?? textOf(message.payload));
+    }
+    setText(label, edit !== undefined ? "edited" : isKnown ? "" : "edits not loaded");
+    label?.classList.toggle("unknown", !isKnown);
+    // An edit of an outdated text would undo the newer one.
+    item.querySelector(".edit")?.toggleAttribute("hidden", !isKnown);
+    item.querySelector(".cancel")?.toggleAttribute("hidden", notes.waitingEdits(message.id).length === 0);
   }
-  const annotation = annotations().of(id);
-  for (const button of item.querySelectorAll<HTMLElement>(".reaction")) {
-    const emoji = button.dataset.emoji ?? "";
-    const count = annotation?.counts.get(emoji) ?? 0;
-    setText(button, count > 0 ? `${emoji} ${count.toLocaleString("en")}` : emoji);
-    button.classList.toggle("used", count > 0);
-    button.ariaPressed = String(annotation?.own.has(emoji) ?? false);
-    if (button.dataset.wanted === button.ariaPressed) delete button.dataset.wanted;
+
+  private controls(item: HTMLElement, { channel, id, user }: Message, notes: Notes): HTMLElement {
+    const reactions = EMOJI.map((emoji) => {
+      const reaction = button("reaction", emoji, () => {
+        const has = notes.wantedReaction(id, emoji) ?? notes.reaction(id, emoji).own;
+        (has ? notes.unreact(id, emoji) : notes.react(id, emoji)).then(({ saved }) => saved).catch(notify);
+      });
+      reaction.dataset.emoji = emoji;
+      return reaction;
+    });
+    const edit = () => openEditor(item, (text) => this.unsent.send(channel, text, id), this.changed);
+    const cancel = () => Promise.all(notes.waitingEdits(id).map((post) => this.unsent.cancel(post))).catch(notify);
+    const own = user === this.user ? [button("edit", "Edit", edit), button("cancel", "Cancel edit", cancel)] : [];
+    return html("div", { class: "annotations" }, html("span", { class: "edited" }), ...reactions, ...own);
   }
-  const [edit, label] = [annotation?.edit, item.querySelector(".edited")];
-  if (edit || label?.textContent) setText(item.querySelector(".text"), decoder.decode(edit ?? payload));
-  setText(label, edit ? "edited" : "");
 }

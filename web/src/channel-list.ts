@@ -1,6 +1,6 @@
+import { recall, remember } from "../../examples/chat-app/src/memory.js";
 import { formatChannels, type MarkedChannel, parseChannels } from "./channels.js";
 import { ReadMarker } from "./marker.js";
-import { recall, remember } from "./memory.js";
 
 const FIRST_CHANNELS = ["general", "garden-club", "book-swap", "bike-repair"];
 

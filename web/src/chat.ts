@@ -1,14 +1,16 @@
-import type { Client, Message, Preview, Status, Watch, WatchEvent } from "@shardline/client";
+import type { Client, Message, Status, Watch, WatchEvent } from "@shardline/client";
+import { recall, remember } from "../../examples/chat-app/src/memory.js";
+import { Previews } from "../../examples/chat-app/src/previews.js";
+import { Unsent } from "../../examples/chat-app/src/unsent.js";
 import { CatchUpBar } from "./catch-up.js";
 import { ChannelList } from "./channel-list.js";
 import { formatChannels, type MarkedChannel, parseChannels } from "./channels.js";
 import { Composer } from "./composer.js";
-import { arrange, count, find, html, onSubmit } from "./dom.js";
+import { arrange, count, describe, find, html, onSubmit } from "./dom.js";
 import { ReadMarker } from "./marker.js";
-import { recall, remember } from "./memory.js";
 import { withdrawUnsentNotice } from "./name.js";
 import { notify, withdraw } from "./notice.js";
-import type { Refused } from "./refused.js";
+import { takeOverRefused } from "./refused.js";
 import { RoamingMarkers, unsent } from "./roaming-markers.js";
 import { Room, SCREENFUL } from "./room.js";
 import { Timeline } from "./timeline.js";
@@ -20,7 +22,9 @@ const MOST_LEFT = 100;
 /** The scroller is reversed: 0 is the bottom, and scrolling up goes below it. */
 const isScrolledUp = () => find("#scroller").scrollTop < -NEAR_EDGE_PX;
 
-const lineOf = ({ user, payload }: Preview) => `${user}: ${new TextDecoder().decode(payload)}`;
+const PREVIEW_LETTERS = 160;
+
+const lineOf = ({ user, text = "…" }: { user: string; text?: string }) => `${user}: ${text.slice(0, PREVIEW_LETTERS)}`;
 
 /** Nothing tells how many of the earlier records are deletions. */
 const summary = ({ rows, hasEarlier }: Room) =>
@@ -34,6 +38,7 @@ export class Chat {
   private readonly list: ChannelList;
   private readonly roaming: RoamingMarkers;
   private readonly composer: Composer;
+  private readonly previews: Previews;
   private readonly watch: Watch;
   /** Why each of these channels' counts may be old. */
   private readonly heldUp = new Map<string, Error>();
@@ -53,16 +58,19 @@ export class Chat {
 
   constructor(
     private readonly client: Client,
-    user: string,
+    private readonly user: string,
     /** The key in localStorage for the joined channels and how far each has been read. */
     private readonly memoryKey: string,
-    refused: Refused,
   ) {
-    this.timeline = new Timeline(user, client, refused, () => this.changed());
+    const redraw = () => this.changed();
+    const texts = new Unsent(client, memoryKey, redraw);
+    takeOverRefused(texts, memoryKey);
+    this.timeline = new Timeline(user, client, texts, redraw);
+    this.previews = new Previews(client, { redraw, showError() {} });
     this.list = new ChannelList(memoryKey);
     this.roaming = new RoamingMarkers(client, user, () => this.changed());
     this.left = recall(`left ${memoryKey}`, parseChannels) ?? [];
-    this.composer = new Composer(client, user);
+    this.composer = new Composer(client, user, texts);
     this.watch = client.watch([], (event) => this.takeWatched(event), { preview: true, online: true });
   }
 
@@ -79,7 +87,8 @@ export class Chat {
     const stored = await Promise.all(channels.map(({ name }) => client.stored(name, SCREENFUL)));
     for (const [i, { name, marker }] of channels.entries()) this.join(name, marker, stored[i] ?? []);
     this.listen();
-    void this.roaming.follow();
+    this.roaming.follow();
+    document.addEventListener("visibilitychange", () => this.changed());
     this.list.onOtherTabsChange((joined) => this.followOtherTab(joined));
     for (const control of document.querySelectorAll(":disabled")) control.removeAttribute("disabled");
     this.showStatus(client.status);
@@ -101,7 +110,7 @@ export class Chat {
 
   private join(name: string, marker: ReadMarker, stored: Message[]): Room {
     const { client } = this;
-    const room = new Room(name, marker, client, () => this.changed());
+    const room = new Room(name, marker, client, this.user, () => this.changed());
     this.watchRoom(room);
     for (const post of client.outbox) if (post.channel === name && !post.writes) room.posts.set(post.key, post);
     room.takeStored(stored);
@@ -161,6 +170,8 @@ export class Chat {
 
   private drop(room: Room): void {
     room.sweep.stop();
+    room.notes.close();
+    this.previews.remove(room.name);
     this.rooms.delete(room.name);
     this.tabs.delete(room);
     this.heldUp.delete(room.name);
@@ -202,6 +213,7 @@ export class Chat {
     const label = find("#state");
     label.textContent = label.dataset.state = state;
     find("#toggle").textContent = state === "offline" ? "Go online" : "Go offline";
+    this.changed();
   }
 
   /** Asked before the link is up, so that it leaves with the first frames and comes ahead of the catch-up. */
@@ -211,7 +223,7 @@ export class Chat {
     // If the link stays down this fails, which is harmless: the subscription brings the same messages.
     const page = await this.client.history(open.name, { limit: SCREENFUL }).catch(() => undefined);
     // They would take the place of what the reader has scrolled up to.
-    if (page && !open.browsing) open.takeNewest(page);
+    if (page && !open.keepsOld) open.takeNewest(page);
   }
 
   private watchRoom(room: Room | undefined): void {
@@ -227,11 +239,15 @@ export class Chat {
   private takeWatched(event: WatchEvent): void {
     const { channel } = event;
     const room = this.rooms.get(channel);
-    if (event.kind === "head") room?.marker.takeHead(event.head);
+    if (event.kind === "head" && room) {
+      room.marker.takeHead(event.head);
+      this.previews.take(event.head);
+    }
     if (event.kind === "reset") {
       room?.marker.resetTo(event.marker, event.marker.posts);
       room?.sweep.forget();
     }
+    if (event.kind === "ended") this.previews.remove(channel);
     if (event.kind === "ended") setTimeout(() => this.watchRoom(this.rooms.get(channel)), REWATCH_MS);
     if ("error" in event) this.heldUp.set(channel, event.error);
     else if (event.kind === "online") this.online.set(channel, event.count);
@@ -240,10 +256,19 @@ export class Chat {
   }
 
   private changed(): void {
+    // A hidden tab gets no frames.
+    if (document.hidden) this.keepMarkers();
     this.frame ||= requestAnimationFrame(() => {
       this.frame = 0;
       this.render();
     });
+  }
+
+  private keepMarkers(): void {
+    if (!this.open) return;
+    const rooms = [...this.rooms.values()];
+    for (const { name, marker } of rooms) this.roaming.share(name, marker);
+    if (this.loading === 0) this.list.save(rooms);
   }
 
   private render(): void {
@@ -251,9 +276,8 @@ export class Chat {
     if (!open) return;
     const reading = isScrolledUp() ? undefined : open;
     reading?.marker.pass(reading);
+    this.keepMarkers();
     const rooms = [...this.rooms.values()];
-    for (const { name, marker } of rooms) this.roaming.share(name, marker);
-    if (this.loading === 0) this.list.save(rooms);
     for (const room of rooms) {
       this.mark(room);
       if (room !== reading) void room.countUnread();
@@ -279,11 +303,12 @@ export class Chat {
       tab.addEventListener("click", () => void this.enter(room.name));
       this.tabs.set(room, tab);
     }
-    const [{ unread, exact, head }, trouble] = [room.marker, this.heldUp.get(room.name)];
-    tab.title = trouble?.message ?? "";
+    const [{ unread, exact }, trouble] = [room.marker, this.heldUp.get(room.name)];
+    const preview = this.previews.of(room.name);
+    tab.title = trouble ? describe(trouble) : "";
     tab.firstElementChild?.setAttribute(
       "data-preview",
-      trouble || room.sweep.running ? "Not up to date" : head?.preview ? lineOf(head.preview) : "",
+      trouble || room.sweep.running ? "Not up to date" : preview ? lineOf(preview) : "",
     );
     tab.ariaCurrent = String(room === this.open);
     if (unread > 0) tab.dataset.unread = unread.toLocaleString("en") + (exact ? "" : "+");

@@ -1,6 +1,7 @@
 import type { Client } from "@shardline/client";
+import { recall, remember } from "../../examples/chat-app/src/memory.js";
+import type { Unsent } from "../../examples/chat-app/src/unsent.js";
 import { find, onSubmit } from "./dom.js";
-import { recall, remember } from "./memory.js";
 import { notify } from "./notice.js";
 import { Typing } from "./typing.js";
 
@@ -11,8 +12,9 @@ export class Composer {
   private channel?: string;
 
   constructor(
-    private readonly client: Client,
+    client: Client,
     private readonly user: string,
+    private readonly unsent: Unsent,
   ) {
     this.typing = new Typing(client, user);
     this.input.addEventListener("input", () => this.typing.typed(this.input.value));
@@ -41,7 +43,7 @@ export class Composer {
     this.typing.stop();
     notify(undefined);
     find("#scroller").scrollTop = 0;
-    this.client.send(channel, text).catch((error) => {
+    this.unsent.send(channel, text).catch((error) => {
       const since = channel === this.channel ? input.value : this.draftOf(channel);
       this.setDraft(channel, since === "" ? text : `${text}\n${since}`);
       notify(error);

@@ -53,13 +53,33 @@ export function ignoreRepeatedPresses(): void {
   });
 }
 
-/** The client states its limits in bytes, which mean nothing to a user. Some of the browser's errors have only a name. */
-export function describe({ code, message, name }: Error & { code?: unknown }): string {
-  if (code === "too_large") return "This message is too long. Shorten it, or send it in parts.";
+/** The client's words are for programmers. Some of the browser's errors have only a name. */
+export function describe({ code, message, name = "" }: { code?: unknown; message: string; name?: string }): string {
+  if (code === "too_large") {
+    return message.startsWith("the value")
+      ? "An edit can have 4,096 English letters, and fewer of others. Shorten it, or post a new message."
+      : "This message is too long. Shorten it, or send it in parts.";
+  }
   if (code === "outbox_full") return "Too many of your messages are waiting to be sent. Try again when some have gone.";
+  if (code === "locked") return "Another tab of this page does not answer. Show it, or close it.";
+  const [, ownWords] = /the grant callback failed: (.*?\.)/.exec(message) ?? [];
+  if (ownWords) return ownWords;
+  if ((code === "unavailable" && !message.includes("storage")) || /wss?:\/\//.test(message)) {
+    return "The network does not answer.";
+  }
   const [, what, size] = /^the (.+) has (\d+) bytes/.exec(message) ?? [];
   if (what) return size === "0" ? `Type a ${what} first.` : `That ${what} is too long.`;
   return message || name;
+}
+
+export function setText(element: Element | null, text: string): void {
+  if (element && element.textContent !== text) element.textContent = text;
+}
+
+export function button(kind: string, label: string, press: () => void): HTMLElement {
+  const element = html("button", { type: "button", class: kind }, label);
+  element.addEventListener("click", press);
+  return element;
 }
 
 export const count = (n: number, noun: string) => `${n.toLocaleString("en")} ${noun}${n === 1 ? "" : "s"}`;

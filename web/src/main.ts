@@ -5,13 +5,12 @@ import { ignoreRepeatedPresses } from "./dom.js";
 import { chooseUser, offerRename } from "./name.js";
 import { NetworkView } from "./network.js";
 import { notify } from "./notice.js";
-import { Refused } from "./refused.js";
 import { unsent } from "./roaming-markers.js";
 import { trackUnsent } from "./stranded.js";
 
 async function ask<T>(path: string, body?: object): Promise<T> {
-  const response = await fetch(path, body && { method: "POST", body: JSON.stringify(body) });
-  if (!response.ok) throw new Error(await response.text());
+  const response = await fetch(path, body && { method: "POST", body: JSON.stringify(body) }).catch(() => undefined);
+  if (!response?.ok) throw new Error(`This page's server does not ${response ? "let you in" : "answer"}.`);
   return response.json();
 }
 
@@ -27,13 +26,12 @@ async function start(): Promise<void> {
   const grant = async (identity: string) => (await ask<{ grant: string }>("grant", { user, identity })).grant;
   const options = { network, bridges, user, grant };
   client = await openShared(device, options, () => openClient(device, options));
-  const refused = new Refused(client, `refused ${device}`);
   // Each name has had a storage of its own in every release.
   await client.claim();
   trackUnsent(client, network, user);
   notify(undefined);
   client.on("status", () => view.draw());
-  await new Chat(client, user, device, refused).start();
+  await new Chat(client, user, device).start();
 }
 
 start().catch(notify);

@@ -22,13 +22,14 @@ export class ReadMarker {
   private postsAtMost?: number;
   /** The own posts from an earlier visit, which a rollback may have lost since. */
   private unconfirmed: readonly OwnPost[];
+  private readonly heard = new WeakSet<OwnPost>();
 
   constructor(
     public seq = 0,
     /** The channel's posts up to that seq. An earlier release stored none, and a reset voids it. */
     public posts?: number,
     private origin?: Origin,
-    /** This device's posts after that seq, which are no news to the reader. */
+    /** The user's posts after that seq, which are no news to the reader. */
     public own: OwnPost[] = [],
   ) {
     this.unconfirmed = own;
@@ -99,6 +100,20 @@ export class ReadMarker {
   /** The reader's own post may be saved after they have gone to another channel. */
   passOwn({ seq, epoch, time }: Cursor): void {
     if (seq > this.seq) this.own = [...this.own.filter((post) => post.seq !== seq), { seq, epoch, time }];
+  }
+
+  /** Takes the user's posts from other devices, once the head has reached them. A rollback may have lost them since. */
+  hearOwn(posts: readonly OwnPost[]): void {
+    const isKnown = ({ seq }: OwnPost) => seq <= this.seq || this.own.some((post) => post.seq === seq);
+    for (const post of posts) {
+      if (post.seq > (this.head?.seq ?? 0) || this.heard.has(post)) continue;
+      this.heard.add(post);
+      if (!isKnown(post))
+        [this.own, this.unconfirmed] = [
+          [...this.own, post],
+          [...this.unconfirmed, post],
+        ];
+    }
   }
 
   /** Takes the place that the user has reached in another tab or on another device. */

@@ -1,5 +1,5 @@
+import { recall, remember } from "../../examples/chat-app/src/memory.js";
 import { count, find, onSubmit } from "./dom.js";
-import { recall, remember } from "./memory.js";
 import { notify } from "./notice.js";
 
 const MAX_NAME_BYTES = 128;

@@ -1,86 +1,106 @@
-import type { ChannelState, Client, StateEvent } from "@shardline/client";
-import { ReadMarker } from "./marker.js";
+import type { Client, StateEntry } from "@shardline/client";
+import { LiveState } from "../../examples/chat-app/src/live-state.js";
+import { textOf } from "../../examples/chat-app/src/view.js";
+import { type OwnPost, ReadMarker } from "./marker.js";
 
 const PREFIX = "read-markers/";
+/** A tab may close at any moment, so a marker is saved at once. Only a long run of changes is slowed to one a second. */
+const BURST = 10;
 const SAVE_GAP_MS = 1000;
-const RETRY_MS = 5000;
+/** How long the follower has to bring a write back, before it is made again. */
+const ECHO_MS = 5000;
+/** As many as fit in an entry. */
+const MOST_OWN = 100;
 
 /** Counts the outbox without markers, which are nothing that the user could lose. */
 export const unsent = ({ outbox }: Client) =>
   outbox.filter(({ channel, writes }) => !(writes && channel.startsWith(PREFIX))).length;
 
+/** The seq, posts, epoch and time of the place, and then the seq, epoch and time of each own post after it. */
 function parse(value: Uint8Array): ReadMarker | undefined {
-  const numbers = new TextDecoder().decode(value).split(" ").map(Number);
-  const [seq = 0, posts = 0, epoch = 0, time] = numbers;
-  const sound = numbers.length === 4 && numbers.every((n) => Number.isSafeInteger(n) && n >= 0);
-  return sound && posts <= seq ? new ReadMarker(seq, posts, { epoch: epoch >>> 0, time }) : undefined;
+  const numbers = textOf(value).split(" ").map(Number);
+  const [seq = 0, posts = 0, epoch = 0, time, ...rest] = numbers;
+  const sound = time !== undefined && rest.length % 3 === 0 && numbers.every((n) => Number.isSafeInteger(n) && n >= 0);
+  const own = Array.from({ length: rest.length / 3 }, (_, i) => {
+    const [seq = 0, epoch = 0, time] = rest.slice(3 * i);
+    return { seq, epoch, time };
+  });
+  return sound && posts <= seq ? new ReadMarker(seq, posts, { epoch: epoch >>> 0, time }, own) : undefined;
+}
+
+/** Unset if the saved marker says all that this one does. */
+function formatNews(marker: ReadMarker, saved: ReadMarker | undefined): string | undefined {
+  const place = marker.seq === 0 ? { seq: 0, posts: 0, epoch: 0, time: 0 } : marker.place;
+  if (!place || marker.posts === undefined) return undefined;
+  const bySeq = new Map<number, OwnPost>([...(saved?.own ?? []), ...marker.own].map((post) => [post.seq, post]));
+  const after = [...bySeq.values()].filter(({ seq }) => seq > place.seq);
+  const own = after.sort((a, b) => a.seq - b.seq).slice(-MOST_OWN);
+  const isSaved = ({ seq }: OwnPost) => saved?.own.some((post) => post.seq === seq);
+  if (place.seq === (saved?.seq ?? 0) && own.every(isSaved)) return undefined;
+  const ownNumbers = own.flatMap(({ seq, epoch, time = 0 }) => [seq, epoch, time]);
+  return [place.seq, place.posts, place.epoch, place.time, ...ownNumbers].join(" ");
 }
 
 /** Carries read markers between a user's devices. They are the state of a channel of the user's own, by channel name. */
 export class RoamingMarkers {
   private readonly channel: string;
-  /** What the network has. It is unset until that is known, so that no device saves an older marker over it. */
-  private saved?: Map<string, ReadMarker>;
+  private readonly entries: LiveState;
+  /** What the network has, by channel. */
+  private saved = new Map<string, ReadMarker | undefined>();
+  private readonly parsed = new WeakMap<StateEntry, ReadMarker | undefined>();
   /** The saved marker that each of the page's has last caught up with. */
   private readonly heeded = new WeakMap<ReadMarker, ReadMarker>();
-  private readonly saving = new Set<string>();
+  /** What is on its way to the network, by channel. */
+  private readonly written = new Map<string, string>();
+  private allowance = BURST;
+  private refilled = Promise.resolve();
 
   constructor(
     private readonly client: Client,
-    private readonly user: string,
+    user: string,
     private readonly changed: () => void,
   ) {
     // Users whose long names begin alike share the channel, but not their entries.
     this.channel = PREFIX + [...user].slice(0, 24).join("");
+    this.entries = new LiveState(client, this.channel, { user }, { redraw: () => this.take(), showError() {} });
   }
 
-  async follow(): Promise<void> {
-    const { client, channel, user } = this;
-    const again = () => {
-      this.saved = undefined;
-      setTimeout(() => this.follow(), RETRY_MS);
-    };
-    const hear = (event: StateEvent) => (event.kind === "changes" ? this.take(event) : again());
-    try {
-      const state = await client.state(channel, { user });
-      this.saved = new Map();
-      this.take(state);
-      client.followState(channel, hear, { user, after: state.cursor });
-    } catch {
-      again();
-    }
+  follow(): void {
+    this.entries.refresh();
   }
 
   /** Moves a channel's marker up to the user's other devices, or saves it for them. */
   share(name: string, marker: ReadMarker): void {
-    const saved = this.saved?.get(name);
+    const saved = this.saved.get(name);
     // Only once, since a reset may then take it back.
     if (saved && this.heeded.get(marker) !== saved) marker.catchUpWith(saved);
     if (saved) this.heeded.set(marker, saved);
-    const { place } = marker;
-    const isNews = place && marker.posts !== undefined && place.seq !== saved?.seq;
-    if (!isNews || !this.saved || this.saving.has(name) || this.client.status.state !== "connected") return;
-    this.saving.add(name);
-    const rest = (ms: number) =>
-      setTimeout(() => {
-        this.saving.delete(name);
-        this.changed();
-      }, ms);
-    this.client
-      .setState(this.channel, name, [place.seq, place.posts, place.epoch, place.time].join(" "))
-      .then((write) => write.saved)
-      .then(
-        () => rest(SAVE_GAP_MS),
-        () => rest(RETRY_MS),
-      );
+    marker.hearOwn(saved?.own ?? []);
+    // Until the network's markers are known, a device could save an older one over them.
+    if (!this.entries.knows() || this.client.status.state !== "connected" || this.allowance === 0) return;
+    const value = formatNews(marker, saved);
+    if (value !== undefined && value !== this.written.get(name)) void this.write(name, value);
   }
 
-  private take({ entries }: ChannelState): void {
-    for (const { name, value } of entries) {
-      const marker = parse(value);
-      if (marker) this.saved?.set(name, marker);
-      else this.saved?.delete(name);
-    }
+  private async write(name: string, value: string): Promise<void> {
+    const rest = (ms: number) => new Promise((resolve) => setTimeout(resolve, ms));
+    this.written.set(name, value);
+    this.allowance--;
+    const ended = Promise.allSettled([this.client.setState(this.channel, name, value).then(({ saved }) => saved)]);
+    this.refilled = Promise.all([ended, this.refilled.then(() => rest(SAVE_GAP_MS))]).then(() => {
+      this.allowance++;
+      this.changed();
+    });
+    await ended;
+    await rest(ECHO_MS);
+    if (this.written.get(name) === value) this.written.delete(name);
+    this.changed();
+  }
+
+  private take(): void {
+    const { all } = this.entries;
+    for (const entry of all) if (!this.parsed.has(entry)) this.parsed.set(entry, parse(entry.value));
+    this.saved = new Map(all.map((entry) => [entry.name, this.parsed.get(entry)]));
     this.changed();
   }
 }

@@ -1,4 +1,5 @@
 import type { ChannelEvent, Client, Cursor, HistoryPage, Message, Post, Subscription } from "@shardline/client";
+import { Notes } from "../../examples/chat-app/src/notes.js";
 import type { ReadMarker } from "./marker.js";
 import { Sweep } from "./sweep.js";
 
@@ -16,8 +17,8 @@ export class Room {
   /** By send key, until the saved message takes the post's place. */
   readonly posts = new Map<string, Post>();
   readonly savedBy = new Map<string, readonly string[]>();
-  /** The reader has scrolled up, so old messages must stay. */
   browsing = false;
+  isEditing = () => false;
   /** The last seq that retention has removed, as far as the page has seen. */
   expiredThrough = 0;
   /** Why no new messages come. */
@@ -28,6 +29,8 @@ export class Room {
   /** How many posts its subscriptions have brought. */
   deliveredPosts = 0;
   readonly sweep: Sweep;
+  /** They stay while the room is closed, and are followed only while it is open. */
+  readonly notes: Notes;
   /** The last place that the client has stored. The newest screenful can be shown ahead of that. */
   private storedThrough?: Cursor;
   /** The IDs of the messages whose deletion it has seen. A page that was already on its way may still have them. */
@@ -46,8 +49,11 @@ export class Room {
     readonly name: string,
     readonly marker: ReadMarker,
     private readonly client: Client,
+    user: string,
     private readonly changed: () => void,
   ) {
+    // Each row says so if its notes have not come.
+    this.notes = new Notes(client, user, name, { redraw: changed, showError() {} }, () => this.rows);
     this.sweep = new Sweep((afterEach) => {
       const handle = (event: ChannelEvent) => {
         if (event.kind !== "ended") this.take(event);
@@ -90,6 +96,11 @@ export class Room {
     return this.caughtUp && !this.earlierProblem && this.rows.length < SCREENFUL;
   }
 
+  /** Old messages must stay for a reader who has scrolled up, or is editing one. */
+  get keepsOld(): boolean {
+    return this.browsing || this.isEditing();
+  }
+
   /** Only the room that is open gets its messages. */
   follow(): void {
     this.sweep.stop();
@@ -99,6 +110,7 @@ export class Room {
   unfollow(): void {
     clearTimeout(this.resubscribe);
     this.subscription?.close();
+    this.notes.state.pause();
     this.browsing = false;
     this.stopped = undefined;
   }
@@ -215,7 +227,7 @@ export class Room {
       const newer = batch.filter(({ seq }) => seq > this.head);
       this.messages = [...batch.filter(({ seq }) => seq < start), ...this.messages, ...newer];
     }
-    const oldest = this.browsing ? undefined : this.rows.at(-USUAL_LENGTH);
+    const oldest = this.keepsOld ? undefined : this.rows.at(-USUAL_LENGTH);
     this.messages = this.messages.filter(({ seq }) => seq >= (oldest?.seq ?? 0) && seq > this.expiredThrough);
     this.dropDeleted(batch);
     this.dropPassedPosts();
@@ -270,6 +282,6 @@ export class Room {
   private async recallEarlier(): Promise<void> {
     const [first] = this.messages;
     this.merge(await this.client.stored(this.name, this.messages.length + SCREENFUL));
-    if (this.messages[0] === first) throw new Error("this device has none of them, and is not connected");
+    if (this.messages[0] === first) throw new Error("this device has none of them, and is not connected.");
   }
 }

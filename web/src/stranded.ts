@@ -1,7 +1,7 @@
 // Only a page under its author's name can send a post. So each name notes how many it has left, for the others to show.
 import type { Client } from "@shardline/client";
+import { recallAll, remember } from "../../examples/chat-app/src/memory.js";
 import { count, find, html } from "./dom.js";
-import { recallAll, remember } from "./memory.js";
 import { unsent } from "./roaming-markers.js";
 
 export function trackUnsent(client: Client, network: string, user: string): void {

@@ -1,9 +1,8 @@
 import type { Client, Message, Post } from "@shardline/client";
-import { annotate } from "./annotation-view.js";
-import { Annotations } from "./annotations.js";
-import { arrange, count, describe, find, html } from "./dom.js";
+import type { Text, Unsent } from "../../examples/chat-app/src/unsent.js";
+import { AnnotationView } from "./annotation-view.js";
+import { arrange, button, count, describe, find, html, setText } from "./dom.js";
 import { notify } from "./notice.js";
-import type { Refusal, Refused } from "./refused.js";
 import type { Room } from "./room.js";
 
 const COLOURS = 6;
@@ -46,17 +45,28 @@ function row(user: string, content: HTMLElement, ...details: HTMLElement[]): HTM
   return html("li", {}, avatar, heading, content);
 }
 
-function mark(item: HTMLElement, state: Post["state"], detail = ""): HTMLElement {
-  const label = item.querySelector(".mark");
+function mark(item: HTMLElement, state: Post["state"], detail = "", isEdit = false): HTMLElement {
   item.dataset.state = state;
-  if (label && label.textContent !== marks[state] + detail) label.textContent = marks[state] + detail;
+  setText(item.querySelector(".mark"), (isEdit ? marks[state].replace(" ", " edit ") : marks[state]) + detail);
   return item;
 }
+
+function unmark(item: HTMLElement): HTMLElement {
+  delete item.dataset.state;
+  setText(item.querySelector(".mark"), "");
+  return item;
+}
+
+const reasonOf = (error?: { message: string }) => (error ? `: ${describe(error)}` : "");
 
 function showDeletion(item: HTMLElement, deletion: Post | undefined): void {
   const button = item.querySelector<HTMLButtonElement>(".delete");
   const failed = deletion?.state === "failed";
-  const state = failed ? `Not deleted: ${deletion.error?.message}. Try again` : deletion ? "Deleting…" : "Delete";
+  const state = failed
+    ? `Not deleted${reasonOf(deletion.error).replace(/\.$/, "")}. Try again`
+    : deletion
+      ? "Deleting…"
+      : "Delete";
   const label = button?.ariaPressed === "true" ? "Delete for everyone?" : state;
   if (button && button.textContent !== label)
     Object.assign(button, { textContent: label, disabled: !!deletion && !failed });
@@ -65,41 +75,45 @@ function showDeletion(item: HTMLElement, deletion: Post | undefined): void {
 /** What there is above the first message that is shown. */
 function describeTop({ loaded, hasEarlier, earlierProblem, expiredThrough }: Room): string {
   if (!loaded) return "This channel has not loaded yet. Its messages will show when the network answers.";
-  if (hasEarlier) return earlierProblem ? `Earlier messages did not load: ${describe(earlierProblem)}.` : "";
+  if (hasEarlier) return earlierProblem ? `Earlier messages did not load${reasonOf(earlierProblem)}` : "";
   if (expiredThrough > 0) return `${count(expiredThrough, "earlier message")} expired.`;
   return "This is the beginning of the channel.";
 }
 
 /** The list of the open room's messages. */
 export class Timeline {
-  private readonly rows = new WeakMap<Message | Post | Refusal, HTMLElement>();
-  private annotations?: Annotations;
+  private readonly rows = new WeakMap<Message | Post | Text, HTMLElement>();
+  private readonly annotations: AnnotationView;
 
   constructor(
     private readonly user: string,
     private readonly client: Client,
-    private readonly refused: Refused,
+    private readonly unsent: Unsent,
     private readonly changed: () => void,
-  ) {}
+  ) {
+    this.annotations = new AnnotationView(user, unsent, changed);
+  }
 
   render(room: Room): void {
     const posts = [...room.posts.values()];
     const deletions = new Map(posts.map((post) => [post.deletes, post]));
-    const annotations = () => this.annotationsOf(room);
-    if (room.loaded) void annotations().cover(room.rows);
+    if (room.loaded) room.notes.state.refresh();
     const saved = room.rows.map((message) => {
       const item = this.rowOf(message, () => this.savedRow(room, message));
       if (message.deleted) return item;
       showDeletion(item, deletions.get(message.id));
-      annotate(item, message, message.user === this.user, annotations);
+      this.annotations.render(item, message, room.notes);
+      const edit = room.notes.waitingEdits(message.id).at(-1);
+      if (edit) return mark(item, edit.state, reasonOf(edit.error), true);
       const bridges = room.savedBy.get(message.key)?.join(", ");
-      return message.sender === this.client.identity ? mark(item, "saved", bridges && ` by ${bridges}`) : item;
+      return message.sender === this.client.identity ? mark(item, "saved", bridges && ` by ${bridges}`) : unmark(item);
     });
+    room.isEditing = () => saved.some((item) => item.querySelector(".editor"));
     const pending = posts
       .filter(({ deletes }) => !deletes)
       .map((post) => {
         const item = this.rowOf(post, () => row(this.user, body(post.payload)));
-        return mark(item, post.state, post.error ? `: ${describe(post.error)}` : "");
+        return mark(item, post.state, reasonOf(post.error));
       });
     arrange(find("#messages"), [...saved, ...this.refusedRows(room), ...pending]);
     const earlier = room.loadingEarlier ? "Loading…" : "Earlier messages";
@@ -110,40 +124,30 @@ export class Timeline {
     Object.assign(find("#stopped"), { hidden: !room.stopped, textContent: stopped });
   }
 
-  /** Only the open room's are followed. */
-  private annotationsOf({ name }: Room): Annotations {
-    if (this.annotations?.channel === name) return this.annotations;
-    this.annotations?.close();
-    this.annotations = new Annotations(name, this.user, this.client, this.changed);
-    return this.annotations;
-  }
-
   private refusedRows({ name, messages }: Room): HTMLElement[] {
-    const { refused } = this;
-    refused.noteShown(messages);
-    const elsewhere = refused.describeOutside(name);
-    Object.assign(find("#refused"), { hidden: !elsewhere, textContent: elsewhere });
-    return refused.in(name).map((refusal) => {
-      const doubt = refusal.maybeSaved ? ", unless an earlier try got through" : "";
-      const reason = refusal.reason ? `: ${refusal.reason}` : "";
-      const warning = refused.stored ? "" : " (copy it, since this browser cannot keep it)";
-      const item = this.rowOf(refusal, () => this.refusedRow(refusal));
-      return mark(item, "failed", doubt + reason + warning);
-    });
+    const { unsent } = this;
+    unsent.noteShown(messages);
+    const { failed } = unsent;
+    const others = failed.filter(({ channel }) => channel !== name).map(({ channel }) => `#${channel}`);
+    const elsewhere = `${count(others.length, "post")} could not be sent in ${[...new Set(others)].join(", ")}.`;
+    Object.assign(find("#refused"), { hidden: others.length === 0, textContent: elsewhere });
+    return failed
+      .filter(({ channel }) => channel === name)
+      .map((text) => {
+        const doubt = text.failure?.maybeSaved ? ", unless an earlier try got through" : "";
+        const warning = unsent.isStored(text) ? "" : " (copy it, since this browser cannot keep it)";
+        const item = this.rowOf(text, () => this.refusedRow(text));
+        return mark(item, "failed", doubt + reasonOf(text.failure?.error) + warning, !!text.about);
+      });
   }
 
-  private refusedRow(refusal: Refusal): HTMLElement {
-    const item = row(this.user, html("p", { class: "text", dir: "auto" }, refusal.text));
-    const retry = html("button", { type: "button", class: "choice" }, "Retry");
-    const dismiss = html("button", { type: "button", class: "choice" }, "Dismiss");
-    retry.addEventListener("click", () => {
+  private refusedRow(text: Text): HTMLElement {
+    const item = row(this.user, html("p", { class: "text", dir: "auto" }, text.text));
+    const retry = button("choice", "Retry", () => {
       notify(undefined);
-      this.refused.retry(refusal).catch(notify);
+      this.unsent.retry(text).catch(notify);
     });
-    dismiss.addEventListener("click", () => {
-      this.refused.dismiss(refusal);
-      this.changed();
-    });
+    const dismiss = button("choice", "Dismiss", () => this.unsent.dismiss(text));
     item.querySelector("header")?.append(retry, dismiss);
     return item;
   }
@@ -170,7 +174,7 @@ export class Timeline {
     return item;
   }
 
-  private rowOf(item: Message | Post | Refusal, build: () => HTMLElement): HTMLElement {
+  private rowOf(item: Message | Post | Text, build: () => HTMLElement): HTMLElement {
     const element = this.rows.get(item) ?? build();
     this.rows.set(item, element);
     return element;

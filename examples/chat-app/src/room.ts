@@ -1,5 +1,6 @@
 import type { Client, Message, Post } from "@shardline/client";
 import { LiveState } from "./live-state.js";
+import { EDIT, Notes } from "./notes.js";
 import { Timeline } from "./timeline.js";
 import { textOf, type View } from "./view.js";
 
@@ -8,41 +9,41 @@ export const threadOf = (message: Message): string => `${message.channel}/${mess
 /** The open channel: its messages, their reactions and edits, and its topic and pins. */
 export class Room {
   readonly timeline: Timeline;
-  private readonly notes: LiveState;
+  readonly notes: Notes;
   private readonly header: LiveState;
-  private readonly pinIds = new Set<string>();
+  private pins: Message[] = [];
 
   constructor(
     private readonly client: Client,
-    private readonly user: string,
+    user: string,
     readonly channel: string,
     view: View,
   ) {
-    this.timeline = new Timeline(client, channel, view);
-    const filter = { prefix: "m/", count: true, user, expand: "m/edit", author: true };
-    const shown = () => [...this.timeline.records.map(({ id }) => id), ...this.pinIds];
-    this.notes = new LiveState(client, channel, filter, view, shown);
+    const redraw = () => {
+      this.notes.state.refresh();
+      view.redraw();
+    };
+    this.timeline = new Timeline(client, channel, { redraw, showError: (error) => view.showError(error) });
+    this.notes = new Notes(client, user, channel, view, () => [...this.pins, ...this.timeline.messages]);
     this.header = new LiveState(client, channel, { prefix: "header/", shared: true }, view);
   }
 
   async open(): Promise<void> {
-    // Following begins first, so it brings all the entries of every message that the subscription delivers.
-    await Promise.all([this.notes.read([]), this.header.read()]);
-    await this.timeline.open();
-    await this.notes.read(this.timeline.records.slice(0, 50).map(({ id }) => id));
+    await Promise.all([this.timeline.open(), this.header.read()]);
+    await this.notes.state.read();
   }
 
   async scrollBack(): Promise<void> {
-    const earlier = await this.timeline.scrollBack();
-    await this.notes.read(earlier.map(({ id }) => id));
+    await this.timeline.scrollBack();
+    await this.notes.state.read();
   }
 
   react(about: string, emoji: string): Promise<Post> {
-    return this.client.setState(this.channel, `m/react/${emoji}`, "", { about });
+    return this.notes.react(about, emoji);
   }
 
   edit(about: string, text: string): Promise<Post> {
-    return this.client.setState(this.channel, "m/edit", text, { about });
+    return this.client.setState(this.channel, EDIT, text, { about });
   }
 
   setTopic(topic: string): Promise<Post> {
@@ -57,18 +58,13 @@ export class Room {
     return this.client.clearState(this.channel, `header/pin/${id}`, { shared: true });
   }
 
-  unreact(about: string, emoji: string): Promise<Post> {
-    return this.client.clearState(this.channel, `m/react/${emoji}`, { about });
-  }
-
   reaction(about: string, emoji: string): { count: number; own: boolean } {
-    const name = `m/react/${emoji}`;
-    const own = this.notes.text(name, { about, user: this.user }) !== undefined;
-    return { count: this.notes.count(name, about), own };
+    return this.notes.reaction(about, emoji);
   }
 
-  text(message: Message): string {
-    return this.notes.text("m/edit", { about: message.id, user: message.user }) ?? textOf(message.payload);
+  /** It is unset until the room knows whether the message has been edited. */
+  text(message: Message): string | undefined {
+    return this.notes.editOf(message) ?? (this.notes.state.knows(message) ? textOf(message.payload) : undefined);
   }
 
   get topic(): string | undefined {
@@ -84,13 +80,14 @@ export class Room {
       return messages.filter(({ id, deleted }) => name === `header/pin/${id}` && !deleted);
     });
     const pins = (await Promise.all(fetches)).flat();
-    const added = pins.map(({ id }) => id).filter((id) => !this.pinIds.has(id));
-    if (added.length > 0) await this.notes.read(added);
-    for (const id of added) this.pinIds.add(id);
+    this.pins = pins;
+    await this.notes.state.read();
     return pins;
   }
 
   close(): void {
-    for (const part of [this.timeline, this.notes, this.header]) part.close();
+    this.timeline.close();
+    this.notes.close();
+    this.header.close();
   }
 }

@@ -1,5 +1,6 @@
 import type { Client, Head, Marker, Watch, WatchEvent } from "@shardline/client";
 import { LiveState } from "./live-state.js";
+import { Previews } from "./previews.js";
 import type { Timeline } from "./timeline.js";
 import type { View } from "./view.js";
 
@@ -9,6 +10,7 @@ const NOTHING_READ: Marker = { seq: 0, epoch: 0, posts: 0 };
 export class Sidebar {
   readonly heads = new Map<string, Head>();
   readonly online = new Map<string, number>();
+  readonly previews: Previews;
   /** Each channel's saved marker, as it was last taken. */
   private readonly taken = new Map<string, string | undefined>();
   private readonly markers = new Map<string, Marker>();
@@ -21,6 +23,7 @@ export class Sidebar {
     private readonly view: View,
   ) {
     const onSaved: View = { redraw: () => this.takeSaved(), showError: (error) => view.showError(error) };
+    this.previews = new Previews(client, view);
     this.saved = new LiveState(client, `private/${user}`, { prefix: "read/" }, onSaved);
     this.watch = client.watch([], (event) => this.hear(event), { preview: true, online: true });
   }
@@ -55,6 +58,7 @@ export class Sidebar {
   close(): void {
     this.watch.close();
     this.saved.close();
+    this.previews.close();
   }
 
   private async store(channel: string, marker: Marker): Promise<void> {
@@ -86,6 +90,8 @@ export class Sidebar {
   private async hear(event: WatchEvent): Promise<void> {
     const { channel } = event;
     if (event.kind === "head") this.heads.set(channel, event.head);
+    if (event.kind === "head") this.previews.take(event.head);
+    if (event.kind === "ended") this.previews.remove(channel);
     if (event.kind === "online") this.online.set(channel, event.count);
     if (event.kind === "ended") this.heads.delete(channel);
     if (event.kind === "reset" && event.marker.seq < this.marker(channel).seq) await this.store(channel, event.marker);

@@ -32,14 +32,15 @@ async function openDevice(user: string) {
   const view: View = { redraw() {}, showError: (error) => errors.add(reason(error)) };
   const sidebar = new Sidebar(client, user, view);
   await sidebar.open([CHESS]);
-  await findConversations(client, user, (channel) => sidebar.add([channel]), view.showError).ready;
+  const inbox = findConversations(client, user, (channel) => sidebar.add([channel]), view.showError);
+  await inbox.ready;
   const [room, typing] = [new Room(client, user, CHESS, view), new Typing(client, CHESS, view)];
-  return { account, client, errors, sidebar, room, typing };
+  return { account, client, errors, inbox, sidebar, room, typing };
 }
 
-function preview({ heads }: Sidebar, channel: string): string | undefined {
-  const newest = heads.get(channel)?.preview;
-  return newest && `${newest.user} wrote "${textOf(newest.payload)}"`;
+function preview({ previews }: Sidebar, channel: string): string | undefined {
+  const newest = previews.of(channel);
+  return newest && `${newest.user} wrote "${newest.text}"`;
 }
 
 const devices = await Promise.all([openDevice("ada"), openDevice("bob"), openDevice("bob"), openDevice("eve")]);
@@ -75,7 +76,7 @@ await see("Thumbs up", () => JSON.stringify(bob.room.reaction(question.id, "👍
 await see("The edited message", () => bob.room.text(question), "Who plays on Friday?");
 await see("The topic", () => bob.room.topic, "Spring tournament");
 await see("Pinned", async () => (await bob.room.pinned()).map((one) => bob.room.text(one)), "Who plays on Friday?");
-await saved(bob.room.unreact(question.id, "👍"));
+await saved(bob.room.notes.unreact(question.id, "👍"));
 await saved(ada.room.unpin(question.id));
 await see(
   "Thumbs up without Bob's",
@@ -130,7 +131,7 @@ for (const { user, payload } of (await ada.client.history("market")).messages) {
   console.log(`In the market: ${user} wrote "${textOf(payload)}"`);
 }
 
-for (const { room, sidebar, typing, client } of devices) {
-  for (const part of [room, sidebar, typing]) part.close();
+for (const { inbox, room, sidebar, typing, client } of devices) {
+  for (const part of [inbox, room, sidebar, typing]) part.close();
   await client.close();
 }

@@ -4,4 +4,6 @@ export interface View {
   showError(error: unknown): void;
 }
 
-export const textOf = (bytes: Uint8Array): string => new TextDecoder().decode(bytes);
+const decoder = new TextDecoder("utf-8", { ignoreBOM: true });
+
+export const textOf = (bytes: Uint8Array): string => decoder.decode(bytes);

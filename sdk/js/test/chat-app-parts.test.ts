@@ -32,11 +32,14 @@ function clientOf(user: string, { messages = [] as Message[], entries = [] as En
     followState: opener("followState"),
     watch: opener("watch"),
     tell: (kind: Kind, event: object) => [...handlers[kind]].map((handler) => handler(event)),
+    on: () => () => {},
+    outbox: [],
     send: vi.fn(),
     setState: async (channel: string, name: string, value: string) =>
       entries.push({ channel, name, user, value: bytes(value) }),
     async history(_: string, { before, limit = 50 }: { before?: { seq: number }; limit?: number }) {
-      return { messages: messages.filter(({ seq }) => !before || seq < before.seq).slice(-limit), expiredThrough };
+      const page = messages.filter(({ seq }) => !before || seq < before.seq).slice(-limit);
+      return { messages: page, expiredThrough, head: { seq: messages.length } };
     },
     async state(channel: string, { prefix, about }: { prefix: string; about?: string[] }) {
       expect(about?.length ?? 0).toBeLessThanOrEqual(200);
@@ -51,12 +54,14 @@ function clientOf(user: string, { messages = [] as Message[], entries = [] as En
 test("after a reset of state, a room reads the edits of its pins and of all that it was delivered", async () => {
   const messages = Array.from({ length: 400 }, (_, i) => post(i + 1));
   const pin = { channel: "club", name: "header/pin/id-1", value: bytes("1") };
-  const client = clientOf("bob", { messages: messages.slice(0, 60), entries: [pin, edit(1), edit(400)] });
+  const saved = messages.slice(0, 60);
+  const client = clientOf("bob", { messages: saved, entries: [pin, edit(1), edit(400)] });
   const room = new Room(client, "bob", "club", view);
   await room.open();
   expect((await room.pinned()).map((one) => room.text(one))).toEqual(["new"]);
 
   client.tell("subscribe", { kind: "messages", messages: messages.slice(60) });
+  saved.push(...messages.slice(60));
   client.tell("followState", { kind: "reset" });
   await settled();
   expect([post(1), post(399), post(400)].map((one) => room.text(one))).toEqual(["new", "old", "new"]);

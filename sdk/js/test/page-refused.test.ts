@@ -86,13 +86,7 @@ test("closing another tab shows no waiting post as unsent", async () => {
   const other = await page.context().newPage();
   await other.goto(`${network.page}/?user=ann`);
   await expect.poll(() => other.locator("#messages .text").allTextContents()).toEqual(texts);
-  await page.evaluate(() =>
-    addEventListener("storage", ({ newValue }) => {
-      if (newValue?.includes("second")) document.body.dataset.told = "yes";
-    }),
-  );
   await other.goto("about:blank");
-  await page.waitForSelector("body[data-told]");
   await type("fourth");
   await shown("#messages .text").toEqual([...texts, "fourth"]);
 });

@@ -2,6 +2,7 @@ import { join } from "node:path";
 import type { BrowserContext, Page } from "playwright-core";
 import { afterEach, beforeEach, expect, test } from "vitest";
 import type { Client, Receipt } from "../src/index.js";
+import { fromUtf8 } from "../src/util/bytes.js";
 import { launch } from "./support/browser.js";
 import { DATABASE_LOG, harmFiles, zeroSector } from "./support/browser-files.js";
 import { Network } from "./support/network.js";
@@ -235,6 +236,10 @@ test.each([
   await browser.close();
   await harmFiles(join(network.dir, "profile"), DATABASE_LOG, harm);
   browser = await launch(join(network.dir, "profile"));
+  // The page would send them again from its own copy.
+  await browser.addInitScript(() => {
+    for (const key of Object.keys(localStorage)) if (key.startsWith("text ")) localStorage.removeItem(key);
+  });
   for (const user of users) {
     const page = await visit(user);
     await type(page, user);
@@ -675,16 +680,22 @@ test("the user's own posts are not unread, although another's came before them",
   await page.click("#toggle");
   await preview(page, "general").toBe("traveller: mine 2");
   await unread(page, "general").toBe("1");
+  // The marker that the page shares ends with the seq, epoch and time of the last.
+  const shared = async () =>
+    (await neighbour.state("read-markers/traveller")).entries.map(({ value }) => fromUtf8(value));
+  await expect.poll(shared).toEqual([expect.stringMatching(/ 4 0 \d+$/)]);
   await page.reload();
   await unread(page, "general").toBe("1");
+  await closeAndUnshare(page, "traveller", "general");
   // As if a rollback had lost the last of them, and another post had taken its seq.
-  await page.addInitScript(() => {
+  await browser.addInitScript(() => {
     for (const [key, text] of Object.entries(localStorage)) {
       localStorage.setItem(key, text.replace(/("seq":4,"epoch":0,"time":)\d+/, "$1 5"));
     }
   });
-  await page.reload();
-  await unread(page, "general").toBe("2");
+  const later = await browser.newPage();
+  await later.goto(page.url());
+  await unread(later, "general").toBe("2");
 });
 
 test("posts that come below a reader who has scrolled up stay unread", async () => {

@@ -6,8 +6,11 @@ import type { Client, Message, Post } from "../src/index.js";
 const stretch = (chain: string, first: number, last: number) =>
   Array.from({ length: last - first + 1 }, (_, i) => ({ id: `${chain}${first + i}`, seq: first + i }) as Message);
 
+const roomOf = (marker: ReadMarker, calls: object = {}) =>
+  new Room("club", marker, { identity: "me", on() {}, ...calls } as unknown as Client, "ada", () => {});
+
 test("messages that the page showed ahead of its cursor give way when a force has undone them", () => {
-  const room = new Room("club", new ReadMarker(), { identity: "me" } as Client, () => {});
+  const room = roomOf(new ReadMarker());
   room.merge(stretch("a", 1, 5));
   // The subscription had come only as far as 2, so it has no reset to tell of.
   room.take({ kind: "messages", messages: [...stretch("a", 3, 3), ...stretch("b", 4, 4)] });
@@ -15,7 +18,7 @@ test("messages that the page showed ahead of its cursor give way when a force ha
 });
 
 test("a post is shown whatever its first state is", () => {
-  const room = new Room("club", new ReadMarker(), { identity: "me" } as Client, () => {});
+  const room = roomOf(new ReadMarker());
   room.track({ key: "k", state: "waiting" } as Post);
   expect([...room.posts.keys()]).toEqual(["k"]);
 });
@@ -23,12 +26,7 @@ test("a post is shown whatever its first state is", () => {
 test("a reset to before all that is loaded brings back the messages that survived", async () => {
   const survivors = stretch("a", 1, 30);
   const history = async () => ({ messages: survivors, more: false });
-  const room = new Room(
-    "club",
-    new ReadMarker(),
-    { status: { state: "connected" }, history } as unknown as Client,
-    () => {},
-  );
+  const room = roomOf(new ReadMarker(), { status: { state: "connected" }, history });
   room.merge(stretch("a", 41, 90));
   room.take({ kind: "reset", cursor: { seq: 30, epoch: 1, time: 1 } });
   expect([room.head, room.hasEarlier]).toEqual([30, true]);
@@ -37,7 +35,7 @@ test("a reset to before all that is loaded brings back the messages that survive
 });
 
 test("a saved post from before the newest screenful does not stay below it", async () => {
-  const room = new Room("club", new ReadMarker(), { identity: "me" } as Client, () => {});
+  const room = roomOf(new ReadMarker());
   const post = { key: "k", state: "sending", saved: Promise.resolve({ seq: 1, savedBy: ["a", "b"] }) };
   room.track(post as unknown as Post);
   room.track({ ...post, state: "saved" } as unknown as Post);
@@ -49,12 +47,7 @@ test("a saved post from before the newest screenful does not stay below it", asy
 
 test("the seqs of kinds that the client skips make no gap in what is shown", async () => {
   const history = async () => ({ messages: stretch("a", 1, 2), more: false });
-  const room = new Room(
-    "club",
-    new ReadMarker(),
-    { status: { state: "connected" }, history } as unknown as Client,
-    () => {},
-  );
+  const room = roomOf(new ReadMarker(), { status: { state: "connected" }, history });
   room.take({ kind: "messages", messages: stretch("a", 5, 6) });
   room.take({ kind: "messages", messages: stretch("a", 9, 9) });
   await room.loadEarlier();
@@ -62,7 +55,7 @@ test("the seqs of kinds that the client skips make no gap in what is shown", asy
 });
 
 test("an unread count is exact whether the watch or the open room is ahead, and after a force", () => {
-  const room = new Room("club", new ReadMarker(0, 0), { identity: "me" } as Client, () => {});
+  const room = roomOf(new ReadMarker(0, 0));
   const unreadAt = (seq: number, posts: number) => {
     room.marker.takeHead({ channel: "club", epoch: 0, seq, posts });
     return room.marker.unread;
@@ -79,7 +72,7 @@ test("an unread count is exact whether the watch or the open room is ahead, and 
 });
 
 test("a marker that was set before any head came learns its count from a head at its place", () => {
-  const room = new Room("club", new ReadMarker(0, 0), { identity: "me" } as Client, () => {});
+  const room = roomOf(new ReadMarker(0, 0));
   room.merge(stretch("a", 51, 100));
   room.marker.pass(room);
   for (const seq of [100, 102]) room.marker.takeHead({ channel: "club", epoch: 0, seq, posts: 90 });

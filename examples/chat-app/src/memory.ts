@@ -22,6 +22,14 @@ export function remember(key: string, text: string, place: Place = "localStorage
   }
 }
 
+export function forget(key: string): void {
+  try {
+    localStorage.removeItem(key);
+  } catch {
+    // A place that is barred has nothing to remove.
+  }
+}
+
 /** The entries whose keys begin with the prefix, by the rest of the key. */
 export function recallAll(prefix: string): [string, string][] {
   try {
