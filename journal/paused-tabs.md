@@ -9,7 +9,10 @@ repeated long after they had been made.
 - Every message of a session names its host's term, and both ends ignore the other terms.
 - A write that meets the fence closes all of the host's sessions before anyone hears of its error. The host then makes way.
 - A call says when it was made, whether it is late, and whether an earlier host had it. Hosts keep a ledger in the storage: when each
-  post failed, and when each write to state was called. A write that has written nothing is taken out again. Only a late call reads it. A tab that starts alone clears it.
+  post failed. Only a repeated call reads it. A tab that starts alone clears it.
+- A late write to state gets a number just before those that were called later, and is then a repeat like any other in
+  [the order of writes](order-of-writes.md). For that, a tab's write has a row there from its call until a later one is saved.
+  We first kept those calls in the ledger, and failed the late write. That [guessed at outcomes](bugs/tab-repeat-supersedes-newer-write.md).
 - A repeat that enters anew is in doubt, so it is never called cancelled.
 - Tabs keep the host's grant in memory. A host that is offline holds a Web Lock that says so, which a frozen one keeps.
 
@@ -22,7 +25,7 @@ repeated long after they had been made.
 | Store `disconnect` | Two tabs that a browser restores together would take it for their own, and stay offline. |
 | Give a closed subscription's event up at once | A handler that closes its own subscription would get the event again after a reload. |
 
-**What it costs.** One more small put with each write to state, and one write for each failed post. The ledger goes by the device's
+**What it costs.** Three small puts and a removal with each write to state, in transactions that it had anyway, and one write for each failed post. Calls go by the device's
 clock, so a step of that during a pause can make a late write win or yield wrongly. Posts of two tabs have an order only once a
 host has stored them.
 

@@ -1,13 +1,20 @@
 # A busy tab's write was dropped because another tab had repeated an old write, or cancelled one
 
-**State:** partly fixed
+**State:** fixed
 
-**Found** by by a model-run tester that was trying to break the fix of [woken-tab-overwrites-later-write](woken-tab-overwrites-later-write.md), in Chromium. No release has had this.
+**Found** by a model-run tester that was trying to break the fix of [woken-tab-overwrites-later-write](woken-tab-overwrites-later-write.md), in Chromium.
 
-**Cause.** The ledger counted every call as a later write, whatever became of it.
+**Cause.** Tabs had an order of writes of their own, in their ledger. It counted every call as a later write, whatever became of it.
+A first fix took out the calls that had written nothing. That left those with no outcome yet, those that got it under a later host, and repeats.
+And a late write that did enter counted as the newest, so a later write's repeat was called saved and dropped.
 
-**Fix.** Each call has a row of its own. The host takes it out if the write fails for certain, or if its stamp shows that it was saved before the call.
+**Fix.** That second order is deleted. A late write [takes a number between the others](../paused-tabs.md), by the time of its call.
+It then waits for later writes, and names those in doubt to its home, as any repeat does. If one is saved, it succeeds without writing.
 
-**What is left.** The late write still fails as `superseded` if the other call has no outcome yet, gets it under a later host, repeats a write that was never saved, or repeats one within a second of its saving. "a woken tab's write outlasts a later one that is cancelled only afterwards" is expected to fail.
+A write that a new host finds in the outbox had counted as saved with any salt. So the repeat of a long-saved write passed for a new one.
+Now it counts only with the salts that it can have had, if its record is older than any renewal of them.
 
-**Test.** "a woken tab's write does not yield to a later repeat", and "… cancelled write", in `tab-turns.test.ts`.
+**Cost.** Two more small puts and no range removal for each of a tab's writes. A new host loads two rows for each entry that the tabs
+have written since one was last alone. A row has one more field, which 0.11.0 ignores.
+
+**Tests.** Those that begin "a woken tab's write" in `tab-turns.test.ts`, and "a restored repeat of an old write …" in `write-order.test.ts`.

@@ -6,6 +6,6 @@
 
 **Cause.** The late call entered as the newest write.
 
-**Fix.** It fails as `superseded` if the ledger has a later call for its entry. See [the design](../paused-tabs.md).
+**Fix.** It keeps the place of its call. See [the design](../paused-tabs.md).
 
 **Test.** "a woken tab's write that reached no host yields to a later one", in `tab-turns.test.ts`.

@@ -143,13 +143,7 @@ export class Client {
     };
     this.posts = new Outbox(this.uplink, writer, { identity, network: settings.network }, changed, leave);
     const { readers, posts: outbox, uplink } = this;
-    internalsOf.set(markOf(this), {
-      readers,
-      writer,
-      outbox,
-      grants: uplink.grants,
-      networkMs: () => uplink.networkMs(),
-    });
+    internalsOf.set(markOf(this), { readers, writer, outbox, grants: uplink.grants });
   }
 
   /**

@@ -151,14 +151,13 @@ test.each(["repeat", "cancelled write"])("a woken tab's write does not yield to 
   const [host, guest] = await twoTabs();
   const write = (text: string) => (client: Client) => client.setState(club, "status", text, { key: text });
   await (await host.run(write("old"))).saved;
-  const savedAt = Date.now();
   await goOffline(host);
   const thaw = host.pause();
   const [outcome, wake] = [guest.run(write("new")), guest.pause()];
   browser.depose();
   const next = await browser.open();
-  const [calledAt, clocksError] = [Date.now(), 1500];
-  await expect.poll(Date.now).toBeGreaterThan(Math.max(calledAt, savedAt + clocksError));
+  const calledAt = Date.now();
+  await expect.poll(Date.now).toBeGreaterThan(calledAt);
   const later = await next.run(write(what === "repeat" ? "old" : "never"));
   if (what !== "repeat") expect(await next.run((client) => client.cancel(later))).toBe("cancelled");
   next.run((client) => client.connect());
@@ -169,21 +168,87 @@ test.each(["repeat", "cancelled write"])("a woken tab's write does not yield to 
   expect((await bob.state(club)).entries.map(({ value }) => fromUtf8(value))).toEqual(["new"]);
 });
 
-test.fails("a woken tab's write outlasts a later one that is cancelled only afterwards", async () => {
-  const [host, guest] = await twoTabs();
+const writing = (text: string) => (client: Client) => client.setState(club, "status", text, { key: text });
+const values = async () => (await bob.state(club)).entries.map(({ value }) => fromUtf8(value));
+
+/** A guest pauses in some writes that reach no host. The next host is offline, as the first was. */
+async function pauseInWrites(host: Page, guest: Page, ...texts: string[]) {
   await goOffline(host);
   const thaw = host.pause();
-  const [outcome, wake] = [guest.run((client) => client.setState(club, "status", "new")), guest.pause()];
+  const [outcomes, wake] = [texts.map((text) => guest.run(writing(text))), guest.pause()];
   browser.depose();
   const [next, calledAt] = [await browser.open(), Date.now()];
   await expect.poll(Date.now).toBeGreaterThan(calledAt);
-  const later = await next.run((client) => client.setState(club, "status", "never"));
-  thaw();
-  wake();
-  const write = await outcome;
+  const wakeAll = () => {
+    thaw();
+    wake();
+    return Promise.all(outcomes);
+  };
+  return { next, wake: wakeAll };
+}
+
+async function succeed(host: Page): Promise<Page> {
+  host.pause();
+  browser.depose();
+  return browser.open();
+}
+
+test("a woken tab's write outlasts a later one that is cancelled only afterwards", async () => {
+  const { next, wake } = await pauseInWrites(...(await twoTabs()), "new");
+  const later = await next.run(writing("never"));
+  const [write] = await wake();
   await next.run((client) => client.cancel(later));
   next.run((client) => client.connect());
-  await write.saved;
+  await write?.saved;
+  expect(await values()).toEqual(["new"]);
+});
+
+test("a woken tab's write outlasts the later repeat of one that was never saved", async () => {
+  const [host, guest] = await twoTabs();
+  await goOffline(host);
+  await host.run(async (client) => client.cancel(await writing("old")(client)));
+  const { next, wake } = await pauseInWrites(host, guest, "new");
+  next.run((client) => client.connect());
+  await (await next.run(writing("old"))).saved;
+  await (await wake())[0]?.saved;
+  expect(await values()).toEqual(["new"]);
+});
+
+test("a woken tab's writes keep their order, and do not overtake a later one that is repeated", async () => {
+  const { next, wake } = await pauseInWrites(...(await twoTabs()), "first", "second");
+  await next.run(async (client) => client.cancel(await writing("third")(client)));
+  const [first, second] = await wake();
+  await next.run((client) => client.cancel(client.outbox[0] as Post));
+  next.run((client) => client.connect());
+  await expect(first?.saved).rejects.toThrow("cancelled");
+  await second?.saved;
+  await (await next.run(writing("first"))).saved;
+  expect(await values()).toEqual(["second"]);
+  await (await next.run(writing("third"))).saved;
+  expect(await values()).toEqual(["third"]);
+});
+
+test.each([
+  ["saved", "later"],
+  ["queued", "later"],
+  ["cancelled", "new"],
+  ["repeated", "new"],
+])("a woken tab's write has its place before one that a host between has %s", async (what, value) => {
+  const [host, guest] = await twoTabs();
+  for (const text of ["oldest", "old"]) await (await host.run(writing(text))).saved;
+  const { next, wake } = await pauseInWrites(host, guest, "new");
+  const later = await next.run(writing(what === "repeated" ? "oldest" : "later"));
+  if (what === "saved") {
+    next.run((client) => client.connect());
+    await later.saved;
+  }
+  const last = await succeed(next);
+  if (what === "cancelled") await last.run((client) => client.cancel(client.outbox[0] as Post));
+  const [write] = await wake();
+  last.run((client) => client.connect());
+  await write?.saved;
+  await expect.poll(() => last.client.outbox).toEqual([]);
+  expect(await values()).toEqual([value]);
 });
 
 test("a new tab that takes over from a frozen host stays offline if the device is", async () => {

@@ -255,6 +255,30 @@ test.for([
   expect(["earlier run's", "this run's"].map((key) => !!order.overtakerOf(begin(key)))).toEqual(overtakes);
 });
 
+test.for([
+  { savedMs: 0, salts: 1 },
+  { savedMs: 90_000, salts: 0 },
+])(
+  "a restored repeat of an old write is named with its own salts ($salts) or any, if saved at $savedMs",
+  ({ savedMs, salts }) => {
+    const order = new WriteOrder(new Riders(), () => "ada");
+    const begin = (call: number, key: string, restored: boolean) => {
+      const write = { channel: "club", ...encodeWrite({ name: "mood", shared: false }, key), keyed: true };
+      const salt = new Salts(new Uint8Array(32)).for(write, 64_000);
+      const entry = new Entry(draftKey(call), { ...write, salt }, {} as never);
+      order.begin(entry, restored);
+      return entry;
+    };
+    order.end(begin(1, "new", false), { maybeSaved: false, keyUsed: false });
+    const old = begin(2, "old", true);
+    old.salt = new Uint8Array(16);
+    order.attempt(old);
+    order.end(old, { receipt: { time: savedMs } as never, repeat: true, ordered: true });
+    const named = order.attempt(begin(3, "new", false))?.later;
+    expect(named?.map((write) => write.salts.length)).toEqual([2 * salts]);
+  },
+);
+
 test("a write's `key` repeats it, from any device", async () => {
   const [laptop, phone] = await Promise.all([network.client("ada"), network.client("ada")]);
   const first = await laptop.setState("keys", "mood", "first");

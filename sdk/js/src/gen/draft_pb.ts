@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file draft.proto.
  */
 export const file_draft: GenFile = /*@__PURE__*/
-  fileDesc("CgtkcmFmdC5wcm90bxITc2hhcmRsaW5lLmRldmljZS52MSK3AQoLU3RvcmVkRHJhZnQSDwoHY2hhbm5lbBgCIAEoCRILCgNrZXkYAyABKAkSDAoEc2FsdBgEIAEoDBIPCgdwYXlsb2FkGAUgASgMEhAKCGNoZWNrc3VtGAYgASgMEg8KAmFzGAkgASgJSACIAQESEAoIZGVsZXRpb24YUCABKAgSDQoFa2V5ZWQYUSABKAgSDgoGdW5zZW50GFIgASgIEhAKCHNlbmRfa2V5GFMgASgJQgUKA19hcyJuCgtTdG9yZWRPcmRlchIOCgZudW1iZXIYASABKAESCwoDa2V5GAIgASgJEhAKCGtleV91c2VkGAMgASgIEg0KBXNhbHRzGAQgAygMEhAKCGFueV9zYWx0GAUgASgIEg8KB3JlY2VpcHQYBiABKAliBnByb3RvMw");
+  fileDesc("CgtkcmFmdC5wcm90bxITc2hhcmRsaW5lLmRldmljZS52MSK3AQoLU3RvcmVkRHJhZnQSDwoHY2hhbm5lbBgCIAEoCRILCgNrZXkYAyABKAkSDAoEc2FsdBgEIAEoDBIPCgdwYXlsb2FkGAUgASgMEhAKCGNoZWNrc3VtGAYgASgMEg8KAmFzGAkgASgJSACIAQESEAoIZGVsZXRpb24YUCABKAgSDQoFa2V5ZWQYUSABKAgSDgoGdW5zZW50GFIgASgIEhAKCHNlbmRfa2V5GFMgASgJQgUKA19hcyKUAQoLU3RvcmVkT3JkZXISDgoGbnVtYmVyGAEgASgBEgsKA2tleRgCIAEoCRIQCghrZXlfdXNlZBgDIAEoCBINCgVzYWx0cxgEIAMoDBIQCghhbnlfc2FsdBgFIAEoCBIPCgdyZWNlaXB0GAYgASgJEhYKCWNhbGxlZF9hdBgHIAEoAUgAiAEBQgwKCl9jYWxsZWRfYXRiBnByb3RvMw");
 
 /**
  * An unsent post.
@@ -95,7 +95,7 @@ export const StoredDraftSchema: GenMessage<StoredDraft> = /*@__PURE__*/
  */
 export type StoredOrder = Message<"shardline.device.v1.StoredOrder"> & {
   /**
-   * That of its first try in the outbox.
+   * That of its first try in the outbox. A tab's late write has one between two others.
    *
    * @generated from field: double number = 1;
    */
@@ -124,11 +124,18 @@ export type StoredOrder = Message<"shardline.device.v1.StoredOrder"> & {
   anySalt: boolean;
 
   /**
-   * The saved write's, as JSON and without its channel.
+   * The saved write's, as JSON and without its channel. A tab's write has one if a bridge up to 0.9.0 has answered it.
    *
    * @generated from field: string receipt = 6;
    */
   receipt: string;
+
+  /**
+   * When a tab first called it, by the device's clock.
+   *
+   * @generated from field: optional double called_at = 7;
+   */
+  calledAt?: number | undefined;
 };
 
 /**

@@ -13,6 +13,9 @@ const KEPT_MS = 15_000;
 export const msSinceSalt = (salt: Uint8Array, networkMs: number): number =>
   ((Math.floor(networkMs / TICK_MS) - view(salt).getUint32(STEM_BYTES)) | 0) * TICK_MS;
 
+/** Whether a record of a time is too old for any salt that has replaced this one. It leaves room for the clocks' error. */
+export const predatesRenewal = (salt: Uint8Array, timeMs: number): boolean => msSinceSalt(salt, timeMs) < FRESH_MS / 2;
+
 /**
  * A salt is a stem, from the device's secret and the post, and then a tick of network time near the post's attempts.
  * By the stem a home can tell this device's retry of a deleted message, and the tick tells one post from another.

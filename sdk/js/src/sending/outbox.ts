@@ -13,6 +13,7 @@ import type { PublicKey } from "../protocol/public-key.js";
 import { sha256 } from "../protocol/sha256.js";
 import { type Draft, sendStatement } from "../protocol/statements.js";
 import { WriteAges } from "../state/ages.js";
+import type { TabCall } from "../state/late-calls.js";
 import { type Ending, WriteOrder } from "../state/order.js";
 import { encodeWrite, isShared, type StateOptions } from "../state/write.js";
 import { randomBytes, utf8, view } from "../util/bytes.js";
@@ -40,6 +41,9 @@ const MAX_BYTES = 64 << 20;
 /** How often a denied post is tried while the backend is asked for a new grant. */
 const APPEAL_MS = 250;
 const HOUR_MS = 3_600_000;
+
+/** A host adds `tabCall`. */
+export type WriteOptions = StateOptions & { readonly tabCall?: TabCall };
 
 export const randomKey = () => base64url.encode(randomBytes(16));
 /** The same on all of a user's devices, and nothing that an app would choose for a post. */
@@ -157,9 +161,9 @@ export class Outbox implements Decisions<Entry, Link> {
     return this.enter({ channel, key, payload: toBytes("the payload", content), as });
   }
 
-  async addWrite(channel: string, name: string, value: Uint8Array | undefined, options: StateOptions): Promise<Post> {
-    const { about, shared = false, key = randomKey(), as } = options;
-    return this.enter({ channel, ...encodeWrite({ name, about, shared, value }, key), keyed: true, as });
+  async addWrite(channel: string, name: string, value: Uint8Array | undefined, options: WriteOptions): Promise<Post> {
+    const { about, shared = false, key = randomKey(), as, tabCall } = options;
+    return this.enter({ channel, ...encodeWrite({ name, about, shared, value }, key), keyed: true, as }, tabCall);
   }
 
   async addDeletion(channel: string, id: string, as?: string): Promise<Post> {
@@ -168,7 +172,7 @@ export class Outbox implements Decisions<Entry, Link> {
     return this.enter({ channel, key: deletionKey(payload), payload, deletion: true, as });
   }
 
-  private async enter(fields: Omit<KeptDraft, "salt">): Promise<Post> {
+  private async enter(fields: Omit<KeptDraft, "salt">, call?: TabCall): Promise<Post> {
     const { channel, key, payload } = fields;
     checkName("channel name", channel);
     checkName("send key", key);
@@ -188,10 +192,10 @@ export class Outbox implements Decisions<Entry, Link> {
         unsent: offline || mayQueue,
       };
       entry = this.newEntry(draftKey(++this.lastNumber), draft);
-      this.list(entry);
+      this.list(entry, call);
       const [added, overtaker] = [entry, this.order.overtakerOf(entry)];
       if (overtaker) this.drive(() => this.succeed(added, { receipt: overtaker, overtaken: true }));
-      else this.store(entry);
+      else this.store(entry, call);
     }
     await entry.admitted.catch((error) => {
       throw error.inDoubt ? maybeSavedError(error, fields.sendKey ?? key) : error;
@@ -199,10 +203,18 @@ export class Outbox implements Decisions<Entry, Link> {
     return entry.post;
   }
 
-  private store(entry: Entry): void {
+  private store(entry: Entry, call?: TabCall): void {
     const change = { put: entry.storedAs, value: encodeDraft(entry) };
-    const write = () => this.writer.write([change], true);
+    const write = () => {
+      // The next host needs the call's place with the write, so they share a transaction.
+      if (call) this.riders.storeWith((rows) => this.writer.write(rows)).catch(() => {});
+      return this.writer.write([change], true);
+    };
     this.admit(entry, this.leave?.()?.then(write) ?? write());
+  }
+
+  forgetCalls(): void {
+    this.order.forgetCalls();
   }
 
   /** For a post of which an earlier client may have had a copy saved. */
@@ -399,12 +411,12 @@ export class Outbox implements Decisions<Entry, Link> {
     return this.writer.write([{ put: entry.storedAs, value: encodeDraft(entry) }], true);
   }
 
-  private list(entry: Entry): void {
+  private list(entry: Entry, call?: TabCall): void {
     if (entry.keyed && !this.entries.has(entry.name)) this.writes++;
     this.entries.set(entry.name, entry);
     this.admitted.add(entry);
     const mayBeSent = this.restored.has(entry) && !entry.unsent;
-    this.order.begin(entry, mayBeSent);
+    this.order.begin(entry, mayBeSent, call);
     if (mayBeSent) for (const ages of [this.ages, this.expiries]) ages.restored(entry);
     this.bytes += entry.payload.length;
   }

@@ -20,6 +20,10 @@ export interface Write {
   /** The salts with which it may have been saved. With `anySalt`, they are too many or not all known. */
   salts: Uint8Array[];
   anySalt: boolean;
+  /** When a tab first called it. It then has a row from that call until a later write is saved, since another tab may be paused. */
+  calledAt?: number;
+  /** The answer that such a write has had through a bridge up to 0.9.0. */
+  answer?: Saved["receipt"];
 }
 
 /** The latest write to an entry that a try has saved. */
@@ -41,14 +45,14 @@ export class OrderRows {
       const [entry = "", name] = path.slice(PREFIX.length).split("/");
       const row = ifSound(() => fromBinary(StoredOrderSchema, bytes));
       const receipt = row?.receipt && ifSound(() => JSON.parse(row.receipt));
-      if (row && name) writes.push({ ...row, entry, name });
+      if (row && name) writes.push({ ...row, entry, name, answer: receipt || undefined });
       else if (row && receipt) saved.set(entry, { number: row.number, receipt });
     }
     return { writes: writes.sort((a, b) => a.number - b.number), saved };
   }
 
   putWrite(write: Write): void {
-    this.put(`${write.entry}/${write.name}`, write);
+    this.put(`${write.entry}/${write.name}`, { ...write, receipt: write.answer && JSON.stringify(write.answer) });
   }
 
   removeWrite({ entry, name }: Write): void {

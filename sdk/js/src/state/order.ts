@@ -1,9 +1,11 @@
 import type { Ack } from "../gen/wire_pb.js";
+import { predatesRenewal } from "../protocol/salts.js";
 import { digestOf } from "../sending/doubts.js";
 import { draftNumber } from "../sending/drafts.js";
 import type { Entry, Receipt } from "../sending/post.js";
 import type { Riders } from "../sending/riders.js";
 import type { Storage } from "../storage/storage.js";
+import { numberBefore, type TabCall } from "./late-calls.js";
 import { OrderRows, type Saved, type Write } from "./order-rows.js";
 import { entryOf } from "./write.js";
 
@@ -38,8 +40,8 @@ interface Try {
   readonly entry: Entry;
   readonly write: Write;
   readonly serial: number;
-  /** An earlier run of the program may have sent it, with any salt. */
-  readonly restored: boolean;
+  /** Set if an earlier run of the program may have sent it, with this salt or with one that it has renewed. */
+  readonly restoredSalt?: Uint8Array;
   readonly attempted: Set<Uint8Array>;
 }
 
@@ -48,6 +50,7 @@ export type Ending =
   | ({ receipt: Receipt } & Partial<Pick<Ack, "repeat" | "overtaken" | "ordered">>)
   | { receipt?: undefined; maybeSaved: boolean; keyUsed: boolean };
 
+const placeOnly = ({ channel: _, ...receipt }: Receipt) => receipt;
 const repeats = (made: Try | undefined): made is Try => !!made && made.serial !== made.write.number;
 
 /**
@@ -84,34 +87,61 @@ export class WriteOrder {
       book.writes.set(write.name, write);
       book.stored.add(write);
       if (write.anySalt || write.salts.length > 0) book.maybeSaved.add(write);
+      if (write.answer) book.answered = { number: write.number, receipt: write.answer };
       this.shelfOf(write).add(write);
-      this.lastStored = Math.max(this.lastStored, write.number, book.saved?.number ?? 0);
+      this.lastStored = Math.ceil(Math.max(this.lastStored, write.number, book.saved?.number ?? 0));
     }
   }
 
-  /** `restored`: an earlier run of the program may have sent it. */
-  begin(entry: Entry, restored: boolean): void {
+  /** For when no tab is left that can bring a late call. */
+  forgetCalls(): void {
+    for (const book of this.books.values()) {
+      for (const write of [...book.stored].filter(({ calledAt }) => calledAt !== undefined)) {
+        write.calledAt = write.answer = undefined;
+        this.store(book, write);
+      }
+    }
+  }
+
+  /** `restored`: an earlier run of the program may have sent it. A late call is as the repeat of a try that failed when it was made. */
+  begin(entry: Entry, restored: boolean, call?: TabCall): void {
     if (!entry.keyed) return;
     const [serial, name] = [draftNumber(entry.storedAs), digestOf(entry.key, entry.payload)];
     const spellings = this.spellingsOf(entry);
-    const first = { entry: spellings[0], name, number: serial, key: entry.key, keyUsed: false, anySalt: false };
-    const write = spellings.map((of) => this.books.get(of)?.writes.get(name)).find(Boolean) ?? { ...first, salts: [] };
-    const made = { entry, write, serial, restored, attempted: new Set<Uint8Array>() };
+    const known = spellings.map((of) => this.books.get(of)?.writes.get(name)).find(Boolean);
+    const first = { entry: spellings[0], name, key: entry.key, keyUsed: false, anySalt: false, salts: [] };
+    const write = known ?? { ...first, number: this.lateNumber(entry, call) ?? serial, calledAt: call?.calledAt };
+    const made = {
+      entry,
+      write,
+      serial,
+      restoredSalt: restored ? entry.salt : undefined,
+      attempted: new Set<Uint8Array>(),
+    };
     const book = this.bookOf(write.entry);
     book.writes.set(name, write);
     book.open.add(made);
     this.shelfOf(write).delete(write);
     this.tries.set(entry, made);
     this.count(entry, +1);
+    if (call && !known) this.store(book, write);
+  }
+
+  private lateNumber(entry: Entry, call?: TabCall): number | undefined {
+    if (!call?.late) return undefined;
+    const writes = this.booksOf(entry).flatMap((book) => [...book.writes.values()]);
+    return numberBefore(writes, call.calledAt);
   }
 
   /** The receipt of a later write. The repeat is then done without an attempt, as if it had been saved just before that. */
   overtakerOf(entry: Entry): Receipt | undefined {
     const made = this.tries.get(entry);
     if (!repeats(made) || made.write.keyUsed) return undefined;
-    const { number } = made.write;
+    const { number, calledAt } = made.write;
+    // The hosts of some tabs are one run.
+    const ofThisRun = number > this.lastStored || calledAt !== undefined;
     const saved = this.booksOf(entry)
-      .flatMap((book) => [book.saved, number > this.lastStored ? book.answered : undefined])
+      .flatMap((book) => [book.saved, ofThisRun ? book.answered : undefined])
       .find((each) => each && each.number > number);
     return saved && { ...saved.receipt, channel: entry.channel };
   }
@@ -152,7 +182,7 @@ export class WriteOrder {
   end(entry: Entry, ending: Ending): Entry[] {
     const made = this.tries.get(entry);
     if (!made) return [];
-    const { write, restored, attempted } = made;
+    const { write, restoredSalt, attempted } = made;
     const book = this.bookOf(write.entry);
     this.tries.delete(entry);
     this.count(entry, -1);
@@ -161,9 +191,11 @@ export class WriteOrder {
     const saved = keySaved && !ending.repeat && !!ending.ordered;
     write.keyUsed ||= ending.receipt ? keySaved : ending.keyUsed;
     // An answer tells only of the salt of its own attempt.
-    const inDoubt = ending.receipt ? keySaved && (restored || attempted.size > 1) : ending.maybeSaved;
-    if ((saved || inDoubt) && (restored || attempted.size > 0)) {
-      write.anySalt ||= restored || write.salts.length + attempted.size > MAX_SALTS;
+    if (restoredSalt) attempted.add(restoredSalt);
+    const renewed = !!restoredSalt && !(ending.receipt && predatesRenewal(restoredSalt, ending.receipt.time));
+    const inDoubt = ending.receipt ? keySaved && (renewed || attempted.size > 1) : ending.maybeSaved;
+    if ((saved || inDoubt) && attempted.size > 0) {
+      write.anySalt ||= renewed || write.salts.length + attempted.size > MAX_SALTS;
       write.salts = write.anySalt ? [] : [...write.salts, ...attempted];
       if (write.number >= (book.saved?.number ?? 0)) book.maybeSaved.add(write);
     }
@@ -187,6 +219,7 @@ export class WriteOrder {
     // The first write that an overtaken repeat has named is saved, or one that is later still.
     const number = overtaken ? this.laterThan(entry, write)[0]?.number : write.number;
     if (number === undefined) return [];
+    if (!ordered && write.calledAt !== undefined) write.answer = placeOnly(receipt);
     for (const book of books) {
       if (ordered) this.noteSaved(book, number, receipt);
       else if (number > (book.answered?.number ?? 0)) book.answered = { number, receipt };
@@ -200,9 +233,9 @@ export class WriteOrder {
       .sort((a, b) => a.number - b.number);
   }
 
-  private noteSaved(book: Book, number: number, { channel: _, ...receipt }: Receipt): void {
+  private noteSaved(book: Book, number: number, receipt: Receipt): void {
     if (number <= (book.saved?.number ?? 0)) return;
-    book.saved = { number, receipt };
+    book.saved = { number, receipt: placeOnly(receipt) };
     for (const earlier of book.maybeSaved) {
       if (earlier.number < number && book.maybeSaved.delete(earlier) && earlier.keyUsed) this.unstore(book, earlier);
     }
@@ -210,9 +243,11 @@ export class WriteOrder {
     if (stored) this.rows.putSaved(stored.entry, book.saved);
   }
 
-  /** The next run needs the writes that the home may not know, and those in doubt. */
+  /** The next run needs the writes that the home may not know, those in doubt, and the tabs' latest. */
   private store(book: Book, write: Write): void {
-    if (write.keyUsed && !(book.maybeSaved.has(write) && write.number > (book.saved?.number ?? 0))) {
+    const savedThrough = book.saved?.number ?? 0;
+    const inDoubt = book.maybeSaved.has(write) && write.number > savedThrough;
+    if (write.keyUsed && !inDoubt && (write.calledAt === undefined || write.number < savedThrough)) {
       this.unstore(book, write);
       return;
     }

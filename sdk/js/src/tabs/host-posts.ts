@@ -2,14 +2,12 @@ import type { Client } from "../client.js";
 import { maybeSavedError, ShardlineError } from "../errors.js";
 import type { Internals } from "../internals.js";
 import { toBytes } from "../limits.js";
+import type { WriteOptions } from "../sending/outbox.js";
 import type { Cancellation, Post, SendOptions } from "../sending/post.js";
-import type { StateOptions, StateWrite } from "../state/write.js";
+import type { StateOptions } from "../state/write.js";
 import { type Bar, Ledger } from "./ledger.js";
 import type { Timing } from "./messages.js";
 import { packEnded } from "./pack.js";
-
-/** How far a stamp can be behind the network time that the client knows. */
-const CLOCK_ERROR_MS = 1000;
 
 type Content = Uint8Array | string;
 
@@ -17,13 +15,7 @@ type Content = Uint8Array | string;
 type Call = Pick<Post, "channel" | "key" | "payload" | "deletes" | "writes" | "as">;
 
 const subjectOf = ({ channel, as, key, deletes, writes }: Call) => [channel, as, deletes ?? key, writes?.name];
-const entryOf = ({ channel, as }: Call, { name, about, shared }: StateWrite) => [
-  channel,
-  !shared && as,
-  name,
-  about,
-  0,
-];
+const timed = (options: StateOptions, tabCall: Timing): WriteOptions => ({ ...options, tabCall });
 
 function writeOf(channel: string, name: string, options: StateOptions, value?: Uint8Array): Call {
   const { key = "", as, about, shared = false } = options;
@@ -32,7 +24,7 @@ function writeOf(channel: string, name: string, options: StateOptions, value?: U
 
 /**
  * Puts the tabs' posts into the outbox. A tab that was paused makes its calls late, and maybe for a second time. Meanwhile
- * the post may have been saved or cancelled, or a later write may have changed its entry.
+ * the post may have been saved or cancelled. A write goes before those to its entry that were called later.
  */
 export class HostPosts {
   private readonly ledger: Ledger;
@@ -45,7 +37,10 @@ export class HostPosts {
     alone: boolean,
   ) {
     this.ledger = new Ledger(internals.writer);
-    if (alone) this.ledger.clear();
+    if (alone) {
+      this.ledger.clear();
+      internals.outbox.forgetCalls();
+    }
     client.on("post", (post) => {
       if (post.state !== "failed") return;
       const bar = { at: Date.now(), code: post.error?.code ?? "cancelled", maybeSaved: post.maybeSaved };
@@ -65,11 +60,12 @@ export class HostPosts {
 
   async setState(timing: Timing, channel: string, name: string, content: Content, options: StateOptions) {
     const call = writeOf(channel, name, options, toBytes("the value", content));
-    return this.enter(timing, call, () => this.client.setState(channel, name, content, options));
+    return this.enter(timing, call, () => this.client.setState(channel, name, content, timed(options, timing)));
   }
 
   async clearState(timing: Timing, channel: string, name: string, options: StateOptions) {
-    return this.enter(timing, writeOf(channel, name, options), () => this.client.clearState(channel, name, options));
+    const call = writeOf(channel, name, options);
+    return this.enter(timing, call, () => this.client.clearState(channel, name, timed(options, timing)));
   }
 
   /** It answers once a late repeat of the post would find that it has ended. */
@@ -80,50 +76,28 @@ export class HostPosts {
     return outcome;
   }
 
-  /** Calls enter in their order, though a late one first reads the ledger. */
+  /** Calls enter in their order, though a repeated one first reads the ledger. */
   private async enter(timing: Timing, call: Call, add: () => Promise<Post>): Promise<unknown> {
     const entered = this.turn.then(async () => {
-      const bar = timing.late && (await this.barTo(call, timing));
+      const bar = timing.repeated && (await this.barTo(call, timing));
       if (bar) return { post: this.ended(call, bar) };
-      const post = timing.repeated ? this.addInDoubt(call, add) : add();
-      if (call.writes) void this.noteWrite(entryOf(call, call.writes), call, timing, post);
-      return { post };
+      return { post: timing.repeated ? this.addInDoubt(call, add) : add() };
     });
     this.turn = entered.catch(() => {});
     return (await entered).post;
   }
 
-  /** A write bars earlier calls from when it enters, unless it turns out to have written nothing. */
-  private async noteWrite(entry: unknown[], call: Call, { calledAt, repeated }: Timing, added: Promise<Post>) {
-    const row = this.ledger.noteWrite(entry, subjectOf(call), calledAt);
-    let post: Post | undefined;
-    try {
-      post = await added;
-      const { time } = await post.saved;
-      const savedBeforeCall = this.internals.networkMs() - time > Date.now() - calledAt + CLOCK_ERROR_MS;
-      if (savedBeforeCall) row.withdraw();
-      else row.dropEarlier();
-    } catch (error) {
-      const maybeSaved = post
-        ? post.state !== "failed" || post.maybeSaved
-        : (error as { maybeSaved?: true }).maybeSaved;
-      if (!maybeSaved && !repeated) row.withdraw();
-    }
-  }
-
-  private async barTo(call: Call, { calledAt, repeated }: Timing): Promise<Bar | undefined> {
-    const failure = repeated ? await this.ledger.find(subjectOf(call)) : undefined;
-    const overtaken = call.writes && (await this.ledger.hasWriteAfter(entryOf(call, call.writes), calledAt));
-    const superseded = overtaken ? ({ at: calledAt, code: "superseded", maybeSaved: repeated } as const) : undefined;
-    const bar = failure && failure.at >= calledAt ? failure : superseded;
+  private async barTo(call: Call, { calledAt }: Timing): Promise<Bar | undefined> {
+    const failure = await this.ledger.find(subjectOf(call));
+    const bar = failure && failure.at >= calledAt ? failure : undefined;
     const subject = JSON.stringify(subjectOf(call));
     // One that is in the outbox has its place there.
     return bar && !this.client.outbox.some((post) => JSON.stringify(subjectOf(post)) === subject) ? bar : undefined;
   }
 
   private ended(call: Call, { code, maybeSaved }: Bar): unknown {
-    const cause = code === "superseded" ? "a later write has changed the entry" : "the post has ended";
-    return packEnded({ ...call, maybeSaved, error: new ShardlineError(code, `${cause} while this tab was paused`) });
+    const error = new ShardlineError(code, "the post has ended while this tab was paused");
+    return packEnded({ ...call, maybeSaved, error });
   }
 
   /** An earlier host may have had it saved. */

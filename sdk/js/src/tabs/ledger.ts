@@ -2,7 +2,7 @@ import { base64url } from "jose";
 import type { Writer } from "../device/writer.js";
 import { type ErrorCode, ifSound } from "../errors.js";
 import { sha256 } from "../protocol/sha256.js";
-import { getSpare, sortable, under } from "../storage/storage.js";
+import { getSpare, under } from "../storage/storage.js";
 import { fromUtf8, utf8 } from "../util/bytes.js";
 
 const PREFIX = "tabs/";
@@ -19,24 +19,6 @@ const keyOf = (subject: unknown[]) => PREFIX + base64url.encode(sha256(utf8(JSON
 /** What hosts leave in the storage for a tab that was paused in mid-call. It holds only digests of names. */
 export class Ledger {
   constructor(private readonly writer: Writer) {}
-
-  /** Notes a call that writes to an entry. It shares the storage's write of a post that enters in the same turn. */
-  noteWrite(entry: unknown[], subject: unknown[], calledAt: number) {
-    const from = `${keyOf(entry)}/`;
-    const to = from + sortable(calledAt);
-    const row = to + keyOf(subject);
-    void this.writer.write([{ put: row, value: new Uint8Array(1) }]);
-    return {
-      withdraw: () => void this.writer.write([{ remove: row }]),
-      dropEarlier: () => void this.writer.write([{ clear: { from, to } }]),
-    };
-  }
-
-  async hasWriteAfter(entry: unknown[], calledAt: number): Promise<boolean> {
-    await this.writer.idle();
-    const { from, to } = under(`${keyOf(entry)}/`);
-    return (await this.writer.storage.last({ from: from + sortable(calledAt + 1), to }, 1)).length > 0;
-  }
 
   /** It shares no write, since a full disk would then refuse the removals there. */
   note(subject: unknown[], bar: Bar): Promise<void> {
