@@ -52,6 +52,8 @@ type Post struct {
 	inFlight, inDoubt bool
 	// doubtedSince is in network time, and zero while no send of it can have been saved. It starts anew when the program sends it again.
 	doubtedSince time.Time
+	// markedUnsent is set while its file says that it has never left. Only its lane uses it.
+	markedUnsent bool
 	// firstSent is nil until this run has sent it. Only its lane uses it.
 	firstSent *renewal.Moment
 	outcome   Pending
@@ -88,6 +90,7 @@ func (p *Peer) OpenOutbox(user string) (*Outbox, error) {
 		o.lastNumber = stored.Number
 		post := o.admit(stored)
 		post.inDoubt, post.doubtedSince = true, folder.DoubtedSince(stored.Number)
+		post.markedUnsent = post.doubtedSince.IsZero()
 	}
 	p.outbox = o
 	return o, nil
@@ -115,17 +118,22 @@ func (o *Outbox) Send(channel string, payload []byte, options ...SendOption) (*P
 		return nil, errors.Join(err, o.spool.Remove(stored.Number))
 	}
 	o.mu.Lock()
-	inDoubt := o.spool.InDoubt(stored) || twin != nil && twin.inDoubt
+	inDoubt, hasRoom := o.spool.InDoubt(stored) || twin != nil && twin.inDoubt, o.leavesAtOnce(lane{channel, stored.As})
 	o.mu.Unlock()
 	var since time.Time
 	if inDoubt {
 		since = o.now()
 	}
-	o.dateFile(stored.Number, since, o.peer.node.Offline() != nil)
+	// Taking the mark off costs a sync. Without a retention, a post that leaves at once is spared that.
+	offline := o.peer.node.Offline() != nil
+	markUnsent := !inDoubt && (offline || !hasRoom || o.peer.node.Retention(channel) > 0)
+	if inDoubt || markUnsent {
+		o.dateFile(stored.Number, since, offline)
+	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	post := o.admit(stored)
-	if post.inDoubt, post.doubtedSince = inDoubt, since; twin != nil {
+	if post.inDoubt, post.doubtedSince, post.markedUnsent = inDoubt, since, markUnsent; twin != nil {
 		twin.repeat = post
 		o.forget(twin)
 		// A failed post that stays is listed again, and never sent.

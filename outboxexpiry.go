@@ -5,17 +5,15 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
+	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/peer/outbox"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
-const (
-	// lateArrival is how long after its start a send can reach its home.
-	lateArrival = 45 * time.Second
-	// leastRepeating is how long a post has to get its answer, however short the retention.
-	leastRepeating = 15 * time.Second
-)
+// lateArrival is how long after its start a send can reach its home.
+const lateArrival = 45 * time.Second
 
 // endOutlived fails a lane's posts that may have been saved and have expired since. Their send keys went with them, so a
 // repeat would publish them again. It comes just before the others are sent. A home knows better than the map, but one of
@@ -38,7 +36,7 @@ func (o *Outbox) findOutlived(l lane, kept time.Duration) (outlived []*Post) {
 	if kept == 0 {
 		return nil
 	}
-	oldest := o.now().Add(-max(kept-lateArrival, leastRepeating))
+	oldest := o.now().Add(-max(kept-lateArrival, outbox.YoungDoubt))
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for _, post := range o.posts {
@@ -53,20 +51,40 @@ func (o *Outbox) findOutlived(l lane, kept time.Duration) (outlived []*Post) {
 func (o *Outbox) now() time.Time { return cmp.Or(o.peer.node.Time(), time.Now().Round(0)) }
 
 // date sets since when a post in flight may have been saved, also for the next run. Only its lane calls it.
-func (o *Outbox) date(post *Post, since time.Time, sync bool) {
-	if !since.Equal(post.doubtedSince) {
-		post.doubtedSince = since
-		o.dateFile(post.stored.Number, since, sync)
+// A power cut must not bring back a file that says that its post has never left.
+func (o *Outbox) date(post *Post, since time.Time) {
+	if !since.Equal(post.doubtedSince) || since.IsZero() && !post.markedUnsent {
+		o.dateFile(post.stored.Number, since, post.markedUnsent)
+		post.doubtedSince, post.markedUnsent = since, since.IsZero()
 	}
 }
 
-// dateLeft dates the posts that were sent offline, and that a link has taken since.
-func (o *Outbox) dateLeft(flights ...flight) {
+// dateWanted dates the posts that were sent offline, once a bridge could take the first, and lets each go.
+func (o *Outbox) dateWanted(flights []flight) {
+	if !slices.ContainsFunc(flights, func(f flight) bool { return f.hold != nil && f.hold.wanted.Load() && !f.hold.dated.Load() }) {
+		return
+	}
 	for _, f := range flights {
-		if f.left != nil && f.left.Load() && f.post.doubtedSince.IsZero() {
-			o.date(f.post, o.now(), o.peer.node.Retention(f.post.stored.Channel) > 0)
+		if f.hold != nil && !f.hold.dated.Load() {
+			o.date(f.post, o.now())
+			f.hold.dated.Store(true)
+			o.peer.node.Release()
 		}
 	}
+}
+
+// leavesAtOnce reports whether a lane has room for one more post, and none that waits. It needs mu.
+func (o *Outbox) leavesAtOnce(l lane) bool {
+	sends, bytes := 0, 0
+	for _, post := range o.posts {
+		if post.lane() != l || post.outcome.settled() {
+			continue
+		}
+		if sends, bytes = sends+1, bytes+len(post.stored.Payload); !post.inFlight || sends >= laneSends || bytes >= laneBytes {
+			return false
+		}
+	}
+	return true
 }
 
 func (o *Outbox) dateFile(number uint64, since time.Time, sync bool) {

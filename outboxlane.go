@@ -37,9 +37,12 @@ type flight struct {
 	send *Pending
 	// first is set if no send before it can have saved the post.
 	first bool
-	// left is nil unless this is a first send that was made offline. It is set once a link has taken that.
-	left *atomic.Bool
+	// hold is set in a first send that was made offline.
+	hold *hold
 }
+
+// hold keeps a send from leaving until its post's file says that it may have.
+type hold struct{ wanted, dated atomic.Bool }
 
 // wake needs mu.
 func (o *Outbox) wake(l lane) {
@@ -61,14 +64,13 @@ func nudge(news chan<- struct{}) {
 // run sends a lane's posts until it has none.
 func (o *Outbox) run(l lane, news chan struct{}) {
 	var flights []flight
-	defer func() { o.dateLeft(flights...) }()
 	mapChanged, mapIsNew := o.peer.node.MapChanged(), false
 	for o.awaitUser() {
 		kept := o.peer.node.Retention(l.channel)
 		if reconnected := o.peer.node.Offline(); kept == 0 || reconnected == nil {
 			flights = o.launch(l, flights, kept, reconnected != nil, news)
 		} else if len(flights) == 0 {
-			// If the program were killed, the next run could not tell that these sends never left.
+			// Only the network's time tells which posts in doubt have outlived the retention.
 			o.sleep(time.Hour, reconnected)
 			continue
 		}
@@ -77,7 +79,7 @@ func (o *Outbox) run(l lane, news chan struct{}) {
 		}
 		select {
 		case <-news:
-			o.dateLeft(flights...)
+			o.dateWanted(flights)
 			continue
 		case <-flights[0].send.done:
 		}
@@ -99,8 +101,7 @@ func (o *Outbox) run(l lane, news chan struct{}) {
 	}
 }
 
-// launch adds the sends that can follow those in flight. kept is the channel's retention, without which a post's age
-// is not worth a sync.
+// launch adds the sends that can follow those in flight. kept is the channel's retention.
 func (o *Outbox) launch(l lane, flights []flight, kept time.Duration, offline bool, news chan<- struct{}) []flight {
 	o.endOutlived(l, kept)
 	for _, post := range o.take(l, flights) {
@@ -112,16 +113,18 @@ func (o *Outbox) launch(l lane, flights []flight, kept time.Duration, offline bo
 		switch {
 		case f.first && offline:
 			// It may never leave, and must then not look to the next run as if it had.
-			f.left = new(atomic.Bool)
-			stored.Leaves = func() {
-				if !f.left.Swap(true) {
+			o.date(post, time.Time{})
+			f.hold = new(hold)
+			stored.Dated = func() bool {
+				if !f.hold.wanted.Swap(true) {
 					nudge(news)
 				}
+				return f.hold.dated.Load()
 			}
-		case f.first || post.doubtedSince.After(now):
+		case f.first || !offline && post.doubtedSince.After(now):
 			// A date that is still to come is by a device's clock.
-			o.date(post, now, kept > 0)
-		case now.Sub(post.doubtedSince) > leastRepeating:
+			o.date(post, now)
+		default:
 			stored.DoubtedMs = post.doubtedSince.UnixMilli()
 		}
 		options := []SendOption{WithKey(post.Key()), func(send *Pending) { send.stored = stored }}
@@ -195,7 +198,6 @@ func (o *Outbox) land(f flight) (wait time.Duration) {
 	refused, _ := errors.AsType[*RefusedError](err)
 	switch {
 	case inDoubt:
-		o.dateLeft(f)
 		wait = max(unknown.RetryAfter, time.Millisecond)
 	case refused != nil:
 		wait = refused.RetryAfter
@@ -212,7 +214,7 @@ func (o *Outbox) land(f flight) (wait time.Duration) {
 		_ = o.spool.Drop(post.stored.Number)
 	}
 	if f.first && !inDoubt && wait > 0 {
-		o.date(post, time.Time{}, false)
+		o.date(post, time.Time{})
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()

@@ -211,3 +211,21 @@ func TestAnOfflinePostIsInDoubtUnderALaterRetentionOnlyIfItHasLeft(t *testing.T)
 		}
 	}
 }
+
+func TestAPostThatIsWrittenBesideASilentLinkIsSentAfterALaterRetention(t *testing.T) {
+	onPhone(t, testnet.Config{}, func(t *testing.T, p *phone) {
+		p.connect()
+		// By then it has a standby, whose silence it notices later.
+		time.Sleep(30 * time.Second)
+		p.enterTunnel()
+		testnet.Eventually(t, "the phone has noticed", func() bool { return p.Status().State == StateConnecting })
+		must(p.SendText("club", "hello"))
+		time.Sleep(2 * time.Second)
+		p.kill()
+		p.n.Amend(t, func(m *netmap.Map) { m.Limits.RetentionSeconds = 90 })
+		time.Sleep(2 * time.Minute)
+		p.n.Cables.Heal()
+		p.connect()
+		p.want("saved hello")
+	})
+}

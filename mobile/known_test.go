@@ -54,23 +54,3 @@ func TestKnownAnUnsentPostOfAnOlderReleaseIsSentAfterTheRetention(t *testing.T) 
 		expectToFail(t, must(p.Outbox()).Size() > 0, "a post that never left has failed as maybe saved")
 	})
 }
-
-// This is expected to fail: journal/bugs/go-offline-post-fails-as-maybe-saved.md.
-func TestKnownAPostThatASilentLinkTookIsSentAfterALaterRetention(t *testing.T) {
-	onPhone(t, testnet.Config{}, func(t *testing.T, p *phone) {
-		p.connect()
-		// By then it has a standby, whose silence it notices later.
-		time.Sleep(30 * time.Second)
-		p.enterTunnel()
-		testnet.Eventually(t, "the phone has noticed", func() bool { return p.Status().State == StateConnecting })
-		must(p.SendText("club", "hello"))
-		time.Sleep(2 * time.Second)
-		p.kill()
-		p.n.Amend(t, func(m *netmap.Map) { m.Limits.RetentionSeconds = 90 })
-		time.Sleep(2 * time.Minute)
-		p.n.Cables.Heal()
-		p.connect()
-		time.Sleep(15 * time.Second)
-		expectToFail(t, must(p.Outbox()).Size() > 0, "a post that was written offline has failed as maybe saved")
-	})
-}

@@ -1,6 +1,8 @@
 package peer
 
 import (
+	"time"
+
 	"google.golang.org/protobuf/proto"
 
 	"github.com/shardline/shardline/internal/peer/outbox"
@@ -14,8 +16,9 @@ type Stored struct {
 	FirstSent renewal.Moment
 	// DoubtedMs is as in wire.Send.
 	DoubtedMs int64
-	// Leaves is as in outbox.Send. It runs under the lock.
-	Leaves func()
+	// Dated, if set, holds the post back until it reports true. It is asked under the lock, and only once a bridge that is
+	// being heard could take the post. Call Release when its answer changes.
+	Dated func() bool
 }
 
 // SendStored is Send for an outbox's post. That fails for good only by a call of the backend that began after its first
@@ -29,7 +32,20 @@ func (p *Peer) SendStored(post Stored, content *wire.Content, admit func() bool,
 		}
 		done(ack)
 	}
-	return p.send(&outbox.Send{Content: content, Done: judged, DoubtedMs: post.DoubtedMs, Leaves: post.Leaves}, admit)
+	send := &outbox.Send{Content: content, Done: judged, DoubtedMs: post.DoubtedMs}
+	if post.Dated != nil {
+		send.MayLeave = func(now time.Duration) bool { return p.core.Uplink.HearsBridge(now) && post.Dated() }
+	}
+	return p.send(send, admit)
+}
+
+// Release lets the posts go that have been dated.
+func (p *Peer) Release() {
+	now := p.hub.Lock()
+	defer p.hub.Unlock()
+	if p.hub.Context().Err() == nil {
+		p.core.Outbox.Release(now)
+	}
 }
 
 // refusedSince reports whether the backend's word, by which the user lacks a right, is from after a moment.

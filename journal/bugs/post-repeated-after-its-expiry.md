@@ -18,6 +18,8 @@ Keeping the keys for longer was not built. It changes what every seat applies, k
 
 **The home judges too.** The map cannot show a retention that was set or lifted in the client's absence. So the repeat of a post that has been in doubt for over 15 s carries `doubted_ms`. If its key is free and the shard's cutoff has reached that time, the leader answers `outlived`, and the post fails as maybe saved. That is decided before the log, so it needs no feature level. Go now dates its files by the network's time, which no user can set back, and dates them without a retention too. That costs two fields on the wire, and one call without a sync for each Go post.
 
-**What is left.** A post that 0.9.0 stored has no mark, so it fails as maybe saved after the retention, though it may never have left. Nothing in its file could tell. A bridge of 0.9.0 drops `doubted_ms`. Without a retention, TypeScript does not store that a post which was written offline has left, since that would write it a second time. If the client is killed just then, and a retention is set and passes in its absence, the post is published twice.
+Without a retention, TypeScript at first did not store that an offline post had left, so a retention that came later could still have it published twice. It does now, which writes such a post a second time. Go had [a narrower gap](go-offline-post-fails-as-maybe-saved.md).
 
-**Tests.** `mobile/expiry_test.go` and `sleep.test.ts`. `TestKnownAnUnsentPostOfAnOlderReleaseIsSentAfterTheRetention` and the last test of `sleep.test.ts` are expected to fail.
+**What is left.** A post that 0.9.0 stored has no mark, so it fails as maybe saved after the retention, though it may never have left. Nothing in its file could tell. A bridge of 0.9.0 drops `doubted_ms`.
+
+**Tests.** `mobile/expiry_test.go` and `sleep.test.ts`. `TestKnownAnUnsentPostOfAnOlderReleaseIsSentAfterTheRetention` is expected to fail.

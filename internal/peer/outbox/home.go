@@ -127,10 +127,11 @@ func (h *home) fill(now time.Duration) {
 			return
 		}
 		l := (*line)[0]
-		if l.ready() && !h.takeRoom(now, l.queue[l.sent]) {
+		ready := l.ready() && l.queue[l.sent].cleared(now)
+		if ready && !h.takeRoom(now, l.queue[l.sent]) {
 			return
 		}
-		if *line, l.inTurn = (*line)[1:], false; l.ready() {
+		if *line, l.inTurn = (*line)[1:], false; ready {
 			h.launch(now, l, links)
 			l.takeTurn()
 		}
@@ -182,13 +183,10 @@ func (h *home) attempt(now time.Duration, l *lane, link wire.LinkID, inDoubt boo
 	content := send.Content.Copy()
 	content.ExpiresMs, content.Behind = made.expiresMs, l.behind(now)
 	content.Boot, content.AgeMs, content.MadeMs = h.Boot, uint64((now - h.beganAt).Milliseconds()), h.groupMs(now)
-	if send.Leaves != nil {
-		send.Leaves()
-	}
 	h.links.Send(link, &wire.Send{
 		Attempt: made.number, Content: content, Epoch: h.Epoch, Term: h.term, InDoubt: inDoubt, DueMs: dueMs,
 		ToldMs: h.ToldMs(now, link), AliveMs: h.aliveMs, Patient: send.patient && !inDoubt, Order: send.try.order(),
-		DoubtedMs: send.DoubtedMs,
+		DoubtedMs: send.doubtedMs(content.MadeMs),
 	})
 	return made
 }

@@ -20,6 +20,8 @@ import (
 const (
 	// Patience is how long a send is attempted before its outcome is unknown.
 	Patience = 12 * time.Second
+	// YoungDoubt is how long a post has to get its answer, however short the retention.
+	YoungDoubt = 15 * time.Second
 	// maxSends and maxBytes bound the unsettled sends.
 	maxSends  = 1 << 15
 	maxBytes  = 64 << 20
@@ -55,10 +57,10 @@ type Send struct {
 	// Done gets the outcome once: the ID, or a problem. With CODE_UNKNOWN the message may have been
 	// saved, and with any other problem this send saved nothing.
 	Done func(*wire.Ack)
-	// DoubtedMs is as in wire.Send.
+	// DoubtedMs is as in wire.Send. An attempt has it only once it is older than YoungDoubt.
 	DoubtedMs int64
-	// Leaves, if set, is called before each attempt is given to a link.
-	Leaves func()
+	// MayLeave, if set, is asked before the first attempt. If it says no, it is asked again at the next review, or at Release.
+	MayLeave func(now time.Duration) bool
 
 	lane    *lane
 	addedAt time.Duration
@@ -76,6 +78,20 @@ type Send struct {
 }
 
 func (s *Send) bytes() int { return s.Content.HeldBytes() }
+
+func (s *Send) cleared(now time.Duration) bool {
+	if s.MayLeave != nil && s.MayLeave(now) {
+		s.MayLeave = nil
+	}
+	return s.MayLeave == nil
+}
+
+func (s *Send) doubtedMs(nowMs int64) int64 {
+	if nowMs-s.DoubtedMs <= YoungDoubt.Milliseconds() {
+		return 0
+	}
+	return s.DoubtedMs
+}
 
 type attempt struct {
 	number    uint64
@@ -304,6 +320,11 @@ func (o *Outbox) checkUser(now time.Duration) {
 		return
 	}
 	o.order.setUser(user)
+	o.Release(now)
+}
+
+// Release looks again at the sends that were held back.
+func (o *Outbox) Release(now time.Duration) {
 	for h := range o.busy.All {
 		for l := range h.lanes.All {
 			l.takeTurn()

@@ -331,3 +331,28 @@ func TestAnAttemptEchoesItsLinksTimeAndTheLastThatItsHomeHasTold(t *testing.T) {
 		t.Errorf("its repeat is %v", r.last())
 	}
 }
+
+func TestASendThatMayNotLeaveHoldsItsLaneUntilItIsReleased(t *testing.T) {
+	r, dated := newRig(0, true), false
+	r.Add(r.now, &Send{Content: &wire.Content{Channel: "a"}, MayLeave: func(time.Duration) bool { return dated }, Done: func(*wire.Ack) {}})
+	behindIt := r.post("a")
+	if r.pass(Patience / 2); len(r.sent) > 0 || *behindIt != nil {
+		t.Fatalf("%d attempts have left, and the next send gave %v", len(r.sent), *behindIt)
+	}
+	dated = true
+	if r.Release(r.now); len(r.sent) != 2 {
+		t.Errorf("%d attempts have left", len(r.sent))
+	}
+}
+
+// A program that starts offline has only the device's clock, by which the doubt may be young.
+func TestADoubtsAgeGoesByTheNetworksTime(t *testing.T) {
+	for age, wantMs := range map[time.Duration]int64{YoungDoubt: 0, time.Hour: 1000} {
+		r := newRig(0, true)
+		r.slept = time.Second + age
+		r.Add(r.now, &Send{Content: &wire.Content{Channel: "a"}, DoubtedMs: 1000})
+		if got := r.sent[0].DoubtedMs; got != wantMs {
+			t.Errorf("after %v the attempt says %d", age, got)
+		}
+	}
+}

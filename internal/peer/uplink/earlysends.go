@@ -28,6 +28,16 @@ func (u *Uplink) SendsEarly(link wire.LinkID) bool {
 	return link == u.primary.link && u.primary.web.told && !u.primary.welcomed
 }
 
+// HearsBridge reports whether a send has a link that has not fallen silent. A standby is silent by nature, so it counts
+// only if it has answered since the primary stopped.
+func (u *Uplink) HearsBridge(now time.Duration) bool {
+	if !u.primary.welcomed {
+		return u.SendsEarly(u.primary.link) || u.standby.welcomed && now-u.standby.answeredAt < wire.BeatEvery
+	}
+	silent := min(u.silentAt(), u.doubtAt())
+	return now < silent || u.standby.welcomed && u.standby.answeredAt >= silent
+}
+
 // takeChallengeTime follows challenged, which may have made the link the primary.
 func (u *Uplink) takeChallengeTime(now time.Duration, link wire.LinkID, challenge *wire.Challenge) {
 	if c := &u.primary; c.link == link && c.hadPass && !c.welcomed && challenge.TimeMs != 0 {

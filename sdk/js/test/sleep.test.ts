@@ -158,8 +158,7 @@ test.for([false, true])(
   },
 );
 
-// This is expected to fail: journal/bugs/post-repeated-after-its-expiry.md.
-test.fails("an offline post that has left is not repeated under a retention that came later", async () => {
+test("an offline post that has left is not repeated under a retention that came later", async () => {
   const device = new Device();
   [device.clockOffsetMs, device.welcomed] = [0, false];
   await device.outbox.add("dm/a", "pay 100");

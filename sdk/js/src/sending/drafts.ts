@@ -23,7 +23,7 @@ const checksum = ({ channel, key, salt, payload, deletion, keyed, as }: Draft) =
   sha256(utf8(channel), utf8(key), salt, payload, utf8(deletion ? "deletion" : keyed ? "state" : ""), utf8(as ?? ""));
 
 /**
- * `unsent` marks a write that has had no attempt, or a post that has had none under a retention.
+ * `unsent` marks a write that has had no attempt, or a post that has had none and was made offline or under a retention.
  * `sendKey` is a write's key as the app gave it.
  */
 export type KeptDraft = Draft & { readonly unsent?: boolean; readonly sendKey?: string };

@@ -383,9 +383,8 @@ export class Outbox implements Decisions<Entry, Link> {
     const doubtedMs = this.expiries.doubtedMs(entry, this.uplink.steadyMs(performance.now()));
     const unsigned = { ...sendOf(entry, terms), toldMs, doubtedMs, order: this.order.attempt(entry) };
     const send = (signature?: Uint8Array) => link.send({ case: "send", value: { ...unsigned, signature } });
-    // Without a retention, a post's age is not worth a sync.
-    const ages = entry.keyed || (!entry.deletion && this.uplink.map?.retentionMs(entry.channel) !== Infinity);
-    const dated = entry.unsent && ages ? this.storeAsSent(entry) : undefined;
+    // A retention may yet be set.
+    const dated = entry.unsent && !entry.deletion ? this.storeAsSent(entry) : undefined;
     if (!entry.signsAnew && !this.signing && !dated) {
       send(signature);
       return;
