@@ -226,7 +226,7 @@ export class Client {
   async send(channel: string, payload: Uint8Array | string, options: SendOptions = {}): Promise<Post> {
     this.checkOpen();
     this.duty.renew(performance.now());
-    return this.posts.add(channel, payload, options.key, options.as);
+    return this.posts.add(channel, payload, options);
   }
 
   /** Deletes one of the user's messages or, as a moderator, anyone's. The deletion goes through the outbox as a post does. */

@@ -124,6 +124,22 @@ test.for([
   },
 );
 
+test.for([
+  { pausedMs: 3_000_000, restarts: false, repeats: true },
+  { pausedMs: 3_600_000, restarts: false, repeats: false },
+  { pausedMs: 3_600_000, restarts: true, repeats: false },
+])("a tab's repeated post ages from its call (pause: $pausedMs, restart: $restarts)", async (history) => {
+  const device = new Device();
+  [device.steadyOffsetMs, device.retentionMs, device.welcomed] = [MONTH_MS, 3_600_000, false];
+  const tabCall = { calledAt: Date.now() - history.pausedMs, late: true, repeated: true };
+  await device.outbox.add("dm/a", "pay 100", { tabCall });
+  if (history.restarts) await device.restart();
+  const [post] = device.outbox.posts;
+  device.welcomed = true;
+  await device.pass(1);
+  expect([Number(device.lastSend?.doubtedMs) > 0, post?.maybeSaved]).toEqual([history.repeats, !history.repeats]);
+});
+
 test("posts that only waited behind others are sent after the retention", async () => {
   const device = new Device();
   [device.clockOffsetMs, device.retentionMs] = [0, 3_600_000];

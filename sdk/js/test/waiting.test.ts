@@ -49,7 +49,7 @@ class Rig {
   }
 
   send(channel: string, key: string): Promise<Post> {
-    return this.outbox.add(channel, new Uint8Array(1000), key);
+    return this.outbox.add(channel, new Uint8Array(1000), { key });
   }
 
   pass(ms: number): void {

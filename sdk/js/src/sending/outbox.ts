@@ -13,8 +13,12 @@ import type { PublicKey } from "../protocol/public-key.js";
 import { sha256 } from "../protocol/sha256.js";
 import { type Draft, sendStatement } from "../protocol/statements.js";
 import { WriteAges } from "../state/ages.js";
+<<<<<<< HEAD
 import type { TabCall } from "../state/late-calls.js";
 import { type Ending, WriteOrder } from "../state/order.js";
+=======
+import { type Ending, type Order, WriteOrder } from "../state/order.js";
+>>>>>>> 89b26d11 (Age a tab's repeated post from its call)
 import { encodeWrite, isShared, type StateOptions } from "../state/write.js";
 import { randomBytes, utf8, view } from "../util/bytes.js";
 import { sendOf } from "./attempt.js";
@@ -27,11 +31,14 @@ import {
   type Cancellation,
   Entry,
   entryBehind,
+  type Hosted,
   isSamePost,
   nameOf,
   type Post,
   type PostState,
   type Receipt,
+  type SendOptions,
+  type TabCall,
 } from "./post.js";
 import { Riders } from "./riders.js";
 import { Sender } from "./sender.js";
@@ -41,9 +48,6 @@ const MAX_BYTES = 64 << 20;
 /** How often a denied post is tried while the backend is asked for a new grant. */
 const APPEAL_MS = 250;
 const HOUR_MS = 3_600_000;
-
-/** A host adds `tabCall`. */
-export type WriteOptions = StateOptions & { readonly tabCall?: TabCall };
 
 export const randomKey = () => base64url.encode(randomBytes(16));
 /** The same on all of a user's devices, and nothing that an app would choose for a post. */
@@ -157,11 +161,17 @@ export class Outbox implements Decisions<Entry, Link> {
     await this.admitting;
   }
 
-  async add(channel: string, content: Uint8Array | string, key = randomKey(), as?: string): Promise<Post> {
-    return this.enter({ channel, key, payload: toBytes("the payload", content), as });
+  async add(channel: string, content: Uint8Array | string, options: Hosted<SendOptions> = {}): Promise<Post> {
+    const { key = randomKey(), as, tabCall } = options;
+    return this.enter({ channel, key, payload: toBytes("the payload", content), as }, tabCall);
   }
 
-  async addWrite(channel: string, name: string, value: Uint8Array | undefined, options: WriteOptions): Promise<Post> {
+  async addWrite(
+    channel: string,
+    name: string,
+    value: Uint8Array | undefined,
+    options: Hosted<StateOptions>,
+  ): Promise<Post> {
     const { about, shared = false, key = randomKey(), as, tabCall } = options;
     return this.enter({ channel, ...encodeWrite({ name, about, shared, value }, key), keyed: true, as }, tabCall);
   }
@@ -186,10 +196,12 @@ export class Outbox implements Decisions<Entry, Link> {
       }
       const offline = !this.uplink.primary?.welcomed || this.seemsJustWoken();
       const mayQueue = !fields.keyed && this.posting && Number.isFinite(this.uplink.map?.retentionMs(channel));
+      // An earlier host may have sent it at once, so it ages from its call. The salt tells that to the next host too.
+      const ageMs = call?.repeated ? Math.max(Date.now() - call.calledAt, 0) : 0;
       const draft = {
         ...fields,
-        salt: this.signer.identity.salts.for(fields, this.uplink.steadyMs(performance.now())),
-        unsent: offline || mayQueue,
+        salt: this.signer.identity.salts.for(fields, this.uplink.steadyMs(performance.now()) - ageMs),
+        unsent: !call?.repeated && (offline || mayQueue),
       };
       entry = this.newEntry(draftKey(++this.lastNumber), draft);
       this.list(entry, call);
@@ -210,7 +222,7 @@ export class Outbox implements Decisions<Entry, Link> {
       if (call) this.riders.storeWith((rows) => this.writer.write(rows)).catch(() => {});
       return this.writer.write([change], true);
     };
-    this.admit(entry, this.leave?.()?.then(write) ?? write());
+    this.admit(entry, this.leave?.()?.then(write) ?? write(), call?.repeated);
   }
 
   forgetCalls(): void {
@@ -416,24 +428,24 @@ export class Outbox implements Decisions<Entry, Link> {
     this.admitted.add(entry);
     const mayBeSent = this.restored.has(entry) && !entry.unsent;
     this.order.begin(entry, mayBeSent, call);
-    if (mayBeSent) for (const ages of [this.ages, this.expiries]) ages.restored(entry);
+    if (mayBeSent || call?.repeated) for (const ages of [this.ages, this.expiries]) ages.restored(entry);
     this.bytes += entry.payload.length;
   }
 
   /** Signing and storing run side by side, and posts still reach the sender in call order. */
-  private admit(entry: Entry, written: Promise<void> | undefined): void {
+  private admit(entry: Entry, written: Promise<void> | undefined, mayBeSent = !written): void {
     const signed = this.signer.identity.sign(sendStatement(this.signer.network, entry));
     const earlier = this.admitting;
     entry.admitted = earlier
       .then(() => Promise.all([signed, written]))
       .then(([signature]) => {
         entry.signature = signature;
-        if (!written && entry.keyed) this.agesCheckedMs = -Infinity;
-        if (!written) this.expiries.review();
+        if (mayBeSent && entry.keyed) this.agesCheckedMs = -Infinity;
+        if (mayBeSent) this.expiries.review();
         const waits = entry.keyed ? () => this.order.holds(entry) : undefined;
         // A later write may have been saved meanwhile.
         if (this.order.overtakerOf(entry)) this.overtaken.add(entry);
-        this.drive((now) => this.sender.push(entry, !written, now, waits));
+        this.drive((now) => this.sender.push(entry, mayBeSent, now, waits));
         if (!entry.receipt) this.changed(entry.post);
       });
     this.admitting = entry.admitted.catch(() => {

@@ -33,6 +33,18 @@ export interface SendOptions {
   as?: string;
 }
 
+/** When a tab made a call, by the device's clock. */
+export interface TabCall {
+  readonly calledAt: number;
+  /** That was before its tab had reached this host. */
+  readonly late: boolean;
+  /** An earlier host may have carried it out. */
+  readonly repeated: boolean;
+}
+
+/** A call's options as a host passes them on. */
+export type Hosted<Options> = Options & { readonly tabCall?: TabCall };
+
 export interface Post {
   readonly channel: string;
   /** The send key, which the saved message also carries. */

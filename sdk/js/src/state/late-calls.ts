@@ -1,12 +1,6 @@
 // A tab that was paused in mid-call brings its write late, when other tabs may have made later ones.
 import type { Write } from "./order-rows.js";
 
-/** When a tab made a call, by the device's clock, and whether that was before it had reached this host. */
-export interface TabCall {
-  readonly calledAt: number;
-  readonly late: boolean;
-}
-
 /** One tab's late writes come in their order, so each leaves most of the room to those behind it. */
 const STEP = 1 / 256;
 

@@ -2,10 +2,10 @@ import type { Ack } from "../gen/wire_pb.js";
 import { predatesRenewal } from "../protocol/salts.js";
 import { digestOf } from "../sending/doubts.js";
 import { draftNumber } from "../sending/drafts.js";
-import type { Entry, Receipt } from "../sending/post.js";
+import type { Entry, Receipt, TabCall } from "../sending/post.js";
 import type { Riders } from "../sending/riders.js";
 import type { Storage } from "../storage/storage.js";
-import { numberBefore, type TabCall } from "./late-calls.js";
+import { numberBefore } from "./late-calls.js";
 import { OrderRows, type Saved, type Write } from "./order-rows.js";
 import { entryOf } from "./write.js";
 

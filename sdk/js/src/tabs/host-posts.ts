@@ -2,8 +2,7 @@ import type { Client } from "../client.js";
 import { maybeSavedError, ShardlineError } from "../errors.js";
 import type { Internals } from "../internals.js";
 import { toBytes } from "../limits.js";
-import type { WriteOptions } from "../sending/outbox.js";
-import type { Cancellation, Post, SendOptions } from "../sending/post.js";
+import type { Cancellation, Hosted, Post, SendOptions } from "../sending/post.js";
 import type { StateOptions } from "../state/write.js";
 import { type Bar, Ledger } from "./ledger.js";
 import type { Timing } from "./messages.js";
@@ -15,7 +14,7 @@ type Content = Uint8Array | string;
 type Call = Pick<Post, "channel" | "key" | "payload" | "deletes" | "writes" | "as">;
 
 const subjectOf = ({ channel, as, key, deletes, writes }: Call) => [channel, as, deletes ?? key, writes?.name];
-const timed = (options: StateOptions, tabCall: Timing): WriteOptions => ({ ...options, tabCall });
+const timed = <Options>(options: Options, tabCall: Timing): Hosted<Options> => ({ ...options, tabCall });
 
 function writeOf(channel: string, name: string, options: StateOptions, value?: Uint8Array): Call {
   const { key = "", as, about, shared = false } = options;
@@ -50,7 +49,7 @@ export class HostPosts {
 
   async send(timing: Timing, channel: string, content: Content, options: SendOptions) {
     const call = { channel, key: options.key ?? "", as: options.as, payload: toBytes("the payload", content) };
-    return this.enter(timing, call, () => this.client.send(channel, call.payload, options));
+    return this.enter(timing, call, () => this.client.send(channel, call.payload, timed(options, timing)));
   }
 
   async delete(timing: Timing, channel: string, id: string, options?: SendOptions) {

@@ -4,7 +4,7 @@ import type { Anchor } from "../device/archive.js";
 import type { Status } from "../options.js";
 import { copyCursor, type Place } from "../protocol/cursor.js";
 import type { ChannelEvent } from "../reading/subscription.js";
-import type { Post } from "../sending/post.js";
+import type { Post, TabCall } from "../sending/post.js";
 
 /** On the channel that all the tabs share. */
 export type Notice = { hello: string } | { hosting: true };
@@ -19,14 +19,7 @@ export type Numbered<Message> = Message & { number: number; term?: string };
 /** A tab that still runs 0.9.0 names none. */
 export const isOfTerm = (message: { term?: string }, term: string) => (message.term ?? term) === term;
 
-/** When a call was made, by the device's clock. */
-export interface Timing {
-  readonly calledAt: number;
-  /** That was before its tab had reached this host. */
-  readonly late: boolean;
-  /** An earlier host may have carried it out. */
-  readonly repeated: boolean;
-}
+export type Timing = TabCall;
 
 export type ToHost =
   /** With `handlerAt`, the index of the argument that takes events, it opens a stream and is answered with its `ready`. */
