@@ -13,12 +13,7 @@ import type { PublicKey } from "../protocol/public-key.js";
 import { sha256 } from "../protocol/sha256.js";
 import { type Draft, sendStatement } from "../protocol/statements.js";
 import { WriteAges } from "../state/ages.js";
-<<<<<<< HEAD
-import type { TabCall } from "../state/late-calls.js";
 import { type Ending, WriteOrder } from "../state/order.js";
-=======
-import { type Ending, type Order, WriteOrder } from "../state/order.js";
->>>>>>> 89b26d11 (Age a tab's repeated post from its call)
 import { encodeWrite, isShared, type StateOptions } from "../state/write.js";
 import { randomBytes, utf8, view } from "../util/bytes.js";
 import { sendOf } from "./attempt.js";
