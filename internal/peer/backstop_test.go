@@ -11,18 +11,23 @@ import (
 	"github.com/shardline/shardline/test/rig/slow"
 )
 
+// promised is the longest that a send waits for its answer.
+const promised = 13 * time.Second
+
 // A goroutine that is kept from running can hold the lock for as long.
 func TestASendIsAnsweredInTimeWhileThePeersLockIsHeld(t *testing.T) {
 	slow.Test(t)
 	t.Parallel()
-	const promised = 13 * time.Second
 	p := startOffline(t)
 	answered := make(chan *wire.Ack, 1)
 	if err := p.Send(&wire.Content{Channel: "club", Key: "k"}, func() bool { return true }, func(ack *wire.Ack) { answered <- ack }); err != nil {
 		t.Fatal(err)
 	}
 	p.hub.Lock()
-	time.Sleep(promised)
+	// A process that does not run cannot answer. A stall of this one delays these steps as it does the backstop's two looks.
+	time.Sleep(outbox.Patience)
+	time.Sleep((promised - outbox.Patience) / 2)
+	time.Sleep((promised - outbox.Patience) / 2)
 	defer p.hub.Unlock()
 	if len(answered) == 0 {
 		t.Fatalf("the send had no answer in %v", promised)
@@ -41,7 +46,7 @@ func TestASendThatBeginsWhileThePeersLockIsHeldIsAnsweredInTime(t *testing.T) {
 	}()
 	select {
 	case <-answered:
-	case <-time.After(13 * time.Second):
+	case <-time.After(promised):
 		t.Skip("expected to fail: the send still waits for the lock (journal/bugs/K21.md)")
 	}
 }
