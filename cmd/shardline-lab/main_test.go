@@ -5,11 +5,13 @@ package main
 import (
 	"bufio"
 	"encoding/json"
+	"flag"
 	"fmt"
 	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -32,6 +34,10 @@ func TestMain(m *testing.M) {
 	if os.Getenv(asCommand) != "" {
 		main()
 		return
+	}
+	// Each test runs a whole network and holds it to real time, so one for each processor would starve the others.
+	if err := flag.Set("test.parallel", strconv.Itoa((runtime.GOMAXPROCS(0)+3)/4)); err != nil {
+		panic(err)
 	}
 	os.Exit(m.Run())
 }
