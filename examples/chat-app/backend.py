@@ -80,7 +80,9 @@ def shut_out(user: str, rights: list[Right], kind: Literal["channel", "prefix"],
     if user not in PASSWORDS:
         abort(404)
     for right in rights:
-        excluded[user, right]["channels" if kind == "channel" else "prefixes"].append(name)
+        names = excluded[user, right]["channels" if kind == "channel" else "prefixes"]
+        if name not in names:
+            names.append(name)
     now = int(time.time())
     claims = {"revoke": True, "sub": user, kind: name, "iat": now, "exp": now + GRANT_SECONDS}
     peer.post("/v1/revocations", content=jwt.encode(claims, ISSUER_KEY, algorithm="EdDSA")).raise_for_status()
@@ -98,8 +100,10 @@ def moderate(action: str) -> Response:
 @app.post("/block")
 def block() -> Response:
     user, other = signed_in_user(), request.form["user"]
-    for channel in ("dm/" + "/".join(sorted([user, other])), f"inbox/{user}"):
+    conversation = "dm/" + "/".join(sorted([user, other]))
+    for channel in (conversation, f"inbox/{user}"):
         shut_out(other, ["post"], "channel", channel)
+    shut_out(other, ["post"], "prefix", f"{conversation}/")  # Its threads.
     return Response(status=204)
 
 

@@ -21,6 +21,8 @@ import (
 // noticePrefix and the recipient name an entry in an inbox.
 const noticePrefix = "to/"
 
+const maxNameBytes = 128
+
 func main() {
 	network := flag.String("network", "", "the network's public key")
 	bridge := flag.String("bridge", "", "a bridge's HOST:PORT")
@@ -101,7 +103,10 @@ func conversationsOf(ctx context.Context, peer *shardline.Peer, user string) (ma
 		if other == user {
 			other = strings.TrimPrefix(notice.Name, noticePrefix)
 		}
-		conversations[conversationOf(user, other)] = shardline.Start()
+		// One name that is too long would fail the whole subscription.
+		if channel := conversationOf(user, other); len(channel) <= maxNameBytes {
+			conversations[channel] = shardline.Start()
+		}
 	}
 	return conversations, nil
 }

@@ -3,7 +3,7 @@
 // The queue is a file of JSON Lines, standing in for a table of the app's database. Each line holds the tail's cursor
 // too, so a crash at any moment neither loses nor repeats a notification.
 //
-//	shardline grant notifier --tail --presence --identity "$(shardline key notifier/identity.pem)" > notifier/grant
+//	shardline grant notifier --tail --presence --lifetime 2160h --identity "$(shardline key notifier/identity.pem)" > notifier/grant
 //	go run ./examples/notifier -dir notifier -network KEY -bridge HOST:PORT -push http://127.0.0.1:7421
 package main
 

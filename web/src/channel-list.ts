@@ -1,8 +1,12 @@
+import { ReadMarker } from "../../examples/chat-app/src/marker.js";
 import { recall, remember } from "../../examples/chat-app/src/memory.js";
 import { formatChannels, type MarkedChannel, parseChannels } from "./channels.js";
-import { ReadMarker } from "./marker.js";
 
 const FIRST_CHANNELS = ["general", "garden-club", "book-swap", "bike-repair"];
+export const MARKERS = "read-markers/";
+
+/** Users whose long names begin alike share the channel, but not their entries. */
+export const markersChannelOf = (user: string) => MARKERS + [...user].slice(0, 24).join("");
 
 /** The joined channels and how far each has been read, in localStorage, where all of the user's tabs see them. */
 export class ChannelList {

@@ -1,5 +1,5 @@
 // The stored form of a list of channels, each with how far it has been read.
-import { type OwnPost, ReadMarker } from "./marker.js";
+import { type OwnPost, ReadMarker } from "../../examples/chat-app/src/marker.js";
 
 type Row = [name: string, seq: number, posts?: number, epoch?: number, time?: number, ends?: string, own?: OwnPost[]];
 

@@ -1,18 +1,19 @@
 import type { Client, Message, Status, Watch, WatchEvent } from "@shardline/client";
+import { ReadMarker } from "../../examples/chat-app/src/marker.js";
 import { recall, remember } from "../../examples/chat-app/src/memory.js";
 import { Previews } from "../../examples/chat-app/src/previews.js";
+import { RoamingMarkers } from "../../examples/chat-app/src/roaming-markers.js";
 import { Unsent } from "../../examples/chat-app/src/unsent.js";
 import { CatchUpBar } from "./catch-up.js";
-import { ChannelList } from "./channel-list.js";
+import { ChannelList, markersChannelOf } from "./channel-list.js";
 import { formatChannels, type MarkedChannel, parseChannels } from "./channels.js";
 import { Composer } from "./composer.js";
 import { arrange, count, describe, find, html, onSubmit } from "./dom.js";
-import { ReadMarker } from "./marker.js";
 import { withdrawUnsentNotice } from "./name.js";
 import { notify, withdraw } from "./notice.js";
 import { takeOverRefused } from "./refused.js";
-import { RoamingMarkers, unsent } from "./roaming-markers.js";
 import { Room, SCREENFUL } from "./room.js";
+import { unsent } from "./stranded.js";
 import { Timeline } from "./timeline.js";
 
 const NEAR_EDGE_PX = 120;
@@ -66,9 +67,11 @@ export class Chat {
     const texts = new Unsent(client, memoryKey, redraw);
     takeOverRefused(texts, memoryKey);
     this.timeline = new Timeline(user, client, texts, redraw);
-    this.previews = new Previews(client, { redraw, showError() {} });
+    // The status line and the rows say what is held up.
+    const quiet = { redraw, showError() {} };
+    this.previews = new Previews(client, quiet);
     this.list = new ChannelList(memoryKey);
-    this.roaming = new RoamingMarkers(client, user, () => this.changed());
+    this.roaming = new RoamingMarkers(client, markersChannelOf(user), { user }, quiet);
     this.left = recall(`left ${memoryKey}`, parseChannels) ?? [];
     this.composer = new Composer(client, user, texts);
     this.watch = client.watch([], (event) => this.takeWatched(event), { preview: true, online: true });
@@ -87,7 +90,7 @@ export class Chat {
     const stored = await Promise.all(channels.map(({ name }) => client.stored(name, SCREENFUL)));
     for (const [i, { name, marker }] of channels.entries()) this.join(name, marker, stored[i] ?? []);
     this.listen();
-    this.roaming.follow();
+    this.roaming.entries.refresh();
     document.addEventListener("visibilitychange", () => this.changed());
     this.list.onOtherTabsChange((joined) => this.followOtherTab(joined));
     for (const control of document.querySelectorAll(":disabled")) control.removeAttribute("disabled");
@@ -280,7 +283,7 @@ export class Chat {
     const rooms = [...this.rooms.values()];
     for (const room of rooms) {
       this.mark(room);
-      if (room !== reading) void room.countUnread();
+      if (room !== reading) room.marker.recountIfDue(this.client, room.name, () => this.changed());
       if (room !== open) room.sweepIfDue();
     }
     arrange(

@@ -3,12 +3,12 @@ import { recall, remember } from "../../examples/chat-app/src/memory.js";
 import type { Unsent } from "../../examples/chat-app/src/unsent.js";
 import { find, onSubmit } from "./dom.js";
 import { notify } from "./notice.js";
-import { Typing } from "./typing.js";
+import { TypingLine } from "./typing.js";
 
 /** The text box. Each user and channel has its own draft, which lasts as long as the tab. */
 export class Composer {
   private readonly input = find<HTMLTextAreaElement>("#composer textarea");
-  private readonly typing: Typing;
+  private readonly typing: TypingLine;
   private channel?: string;
 
   constructor(
@@ -16,7 +16,7 @@ export class Composer {
     private readonly user: string,
     private readonly unsent: Unsent,
   ) {
-    this.typing = new Typing(client, user);
+    this.typing = new TypingLine(client, user);
     this.input.addEventListener("input", () => this.typing.typed(this.input.value));
     onSubmit("#composer", () => this.send());
     this.input.addEventListener("input", () => this.channel && this.keepDraft(this.channel, this.input.value));
@@ -28,9 +28,11 @@ export class Composer {
   }
 
   open(channel: string): void {
-    if (channel !== this.channel) this.input.value = this.draftOf(channel);
+    if (channel !== this.channel) {
+      this.input.value = this.draftOf(channel);
+      this.typing.open(channel);
+    }
     this.channel = channel;
-    this.typing.open(channel);
     this.input.placeholder = `Message #${channel}`;
     this.input.focus();
   }
@@ -40,7 +42,7 @@ export class Composer {
     const text = input.value;
     if (!channel || text.trim() === "") return;
     this.setDraft(channel, "");
-    this.typing.stop();
+    this.typing.typed("");
     notify(undefined);
     find("#scroller").scrollTop = 0;
     this.unsent.send(channel, text).catch((error) => {

@@ -5,8 +5,7 @@ import { ignoreRepeatedPresses } from "./dom.js";
 import { chooseUser, offerRename } from "./name.js";
 import { NetworkView } from "./network.js";
 import { notify } from "./notice.js";
-import { unsent } from "./roaming-markers.js";
-import { trackUnsent } from "./stranded.js";
+import { trackUnsent, unsent } from "./stranded.js";
 
 async function ask<T>(path: string, body?: object): Promise<T> {
   const response = await fetch(path, body && { method: "POST", body: JSON.stringify(body) }).catch(() => undefined);

@@ -1,10 +1,9 @@
 import type { ChannelEvent, Client, Cursor, HistoryPage, Message, Post, Subscription } from "@shardline/client";
+import type { ReadMarker } from "../../examples/chat-app/src/marker.js";
 import { Notes } from "../../examples/chat-app/src/notes.js";
-import type { ReadMarker } from "./marker.js";
 import { Sweep } from "./sweep.js";
 
 export const SCREENFUL = 50;
-const RECOUNT_MS = 10_000;
 /** A room that is not being scrolled back holds this many messages. */
 const USUAL_LENGTH = 200;
 const RESUBSCRIBE_MS = 2000;
@@ -43,7 +42,6 @@ export class Room {
   private nextLive?: number;
   private subscription?: Subscription;
   private resubscribe?: ReturnType<typeof setTimeout>;
-  private counting = false;
 
   constructor(
     readonly name: string,
@@ -167,20 +165,6 @@ export class Room {
       this.expiredThrough = Math.min(this.expiredThrough, this.resetTo);
       this.marker.resetTo(event.cursor);
     }
-    this.changed();
-  }
-
-  /** Only the records after a marker that has no count can tell posts from deletions. */
-  async countUnread(): Promise<void> {
-    const { head, seq, needsRecords } = this.marker;
-    if (!head || !needsRecords || this.counting) return;
-    this.counting = true;
-    const range = { before: { seq: head.seq + 1 }, limit: Math.min(head.seq - seq, USUAL_LENGTH) };
-    await this.client.history(this.name, range).then(
-      (page) => this.marker.countBack(head, page),
-      () => new Promise((resolve) => setTimeout(resolve, RECOUNT_MS)),
-    );
-    this.counting = false;
     this.changed();
   }
 

@@ -4,6 +4,9 @@ import type { View } from "./view.js";
 
 export const conversationOf = (one: string, other: string): string => `dm/${[one, other].sort().join("/")}`;
 
+/** Two long names make one that no call accepts. */
+const isChannelName = (name: string) => new TextEncoder().encode(name).length <= 128;
+
 export async function sendDirect(client: Client, from: string, to: string, text: string): Promise<Post> {
   await client.setState(`inbox/${to}`, `to/${to}`, "");
   await client.setState(`inbox/${from}`, `to/${to}`, "");
@@ -22,7 +25,7 @@ export function findConversations(
     for (const notice of notices.all) {
       // A stranger can give a notice any name, but cannot choose whose entry it is.
       const channel = conversationOf(user, notice.user === user ? notice.name.slice("to/".length) : notice.user);
-      if (!known.has(channel)) found(channel);
+      if (!known.has(channel) && isChannelName(channel)) found(channel);
       known.add(channel);
     }
   };

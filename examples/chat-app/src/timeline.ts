@@ -1,5 +1,7 @@
 import type { ChannelEvent, Client, Message, Subscription } from "@shardline/client";
-import type { View } from "./view.js";
+import { REOPEN_MS, type View } from "./view.js";
+
+const SCREENFUL = 50;
 
 /** A channel's newest records, oldest first and with none missing. A record is a post or a deletion. */
 export class Timeline {
@@ -7,6 +9,9 @@ export class Timeline {
   hasEarlier = false;
   expiredThrough = 0;
   private subscription?: Subscription;
+  private reopening?: ReturnType<typeof setTimeout>;
+  private filling?: Promise<void>;
+  private closed = false;
 
   constructor(
     private readonly client: Client,
@@ -22,9 +27,8 @@ export class Timeline {
 
   async open(): Promise<void> {
     await this.scrollBack();
-    const after = this.records.at(-1) ?? { seq: 0, epoch: 0 };
-    this.subscription = this.client.subscribe(this.channel, (event) => this.hear(event), { after });
-    await this.subscription.ready;
+    await this.follow();
+    await this.fill();
   }
 
   /** Adds the 50 records before the oldest that it has, and returns them. */
@@ -40,7 +44,29 @@ export class Timeline {
   }
 
   close(): void {
+    this.closed = true;
+    clearTimeout(this.reopening);
     this.subscription?.close();
+  }
+
+  private async follow(): Promise<void> {
+    if (this.closed) return;
+    const after = this.records.at(-1) ?? { seq: 0, epoch: 0 };
+    this.subscription = this.client.subscribe(this.channel, (event) => this.hear(event), { after });
+    await this.subscription.ready;
+  }
+
+  /** After an erasure, the newest records may all be deletions. */
+  private fill(): Promise<void> {
+    const readOn = async () => {
+      while (!this.closed && this.hasEarlier && this.messages.length < SCREENFUL) {
+        if ((await this.scrollBack()).length === 0) break;
+      }
+    };
+    this.filling ??= readOn().finally(() => {
+      this.filling = undefined;
+    });
+    return this.filling;
   }
 
   private hear(event: ChannelEvent): void {
@@ -51,7 +77,11 @@ export class Timeline {
       this.expiredThrough = event.cursor.seq;
       this.records = this.records.filter(({ seq }) => seq > event.cursor.seq);
     }
-    if (event.kind === "ended") this.view.showError(event.error);
+    if (event.kind === "messages") this.fill().catch((error) => this.view.showError(error));
+    if (event.kind === "ended") {
+      this.view.showError(event.error);
+      this.reopening = setTimeout(() => this.follow().catch(() => {}), REOPEN_MS); // A failure comes here again.
+    }
     this.view.redraw();
   }
 }

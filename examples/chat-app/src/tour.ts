@@ -61,7 +61,7 @@ await see("After scrolling back", () => bob.room.timeline.messages.length, "60")
 
 // The sidebar.
 await see("Unread on Bob's laptop and phone", () => [bob, bobsPhone].map((one) => one.sidebar.unread(CHESS)), "60,60");
-await bob.sidebar.markRead(bob.room.timeline);
+bob.sidebar.markRead(bob.room.timeline);
 await see("Unread on the phone once the laptop has read them", () => bobsPhone.sidebar.unread(CHESS), "0");
 
 // Reactions, edits, the topic, pins and deletions.
@@ -100,7 +100,7 @@ await see("Replies", () => bob.sidebar.heads.get(threadOf(question))?.posts, "1"
 const keyboard = setInterval(() => ada.typing.keyPressed(), 100);
 await see("Typing", () => bob.typing.users, "ada");
 clearInterval(keyboard);
-await see("Users online", () => bob.sidebar.online.get(CHESS), "3");
+await see("Users online", () => bob.sidebar.online(CHESS), "3");
 
 // A direct message.
 await saved(sendDirect(eve.client, "eve", "bob", "Lunch?"));
@@ -111,6 +111,8 @@ await eve.room.open();
 console.log("Eve blocks the backend's peer:", await outcome(eve.account.call("/block", { user: "peer-0" })));
 await bob.account.call("/block", { user: "eve" });
 console.log("Blocked, Eve writes to Bob:", await outcome(saved(sendDirect(eve.client, "eve", "bob", "Dinner?"))));
+const lunch = (await bob.client.history(conversationOf("bob", "eve"))).messages.map(threadOf).join();
+console.log("Blocked, Eve replies in a thread:", await outcome(saved(eve.client.send(lunch, "Dinner?"))));
 console.log("Eve kicks Bob:", await outcome(eve.account.call("/kick", { user: "bob", club: "chess" })));
 await ada.account.call("/mute", { user: "eve", club: "chess" });
 console.log("Muted, Eve posts:", await outcome(saved(eve.client.send(CHESS, "Hello?"))));

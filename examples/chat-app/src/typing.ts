@@ -1,10 +1,11 @@
-import type { Client, Listener } from "@shardline/client";
-import type { View } from "./view.js";
+import type { Client, Listener, SignalEvent } from "@shardline/client";
+import { REOPEN_MS, type View } from "./view.js";
 
 /** Who is typing in a channel. */
 export class Typing {
   private readonly timers = new Map<string, ReturnType<typeof setTimeout>>();
-  private readonly listener: Listener;
+  private listener?: Listener;
+  private reopening?: ReturnType<typeof setTimeout>;
   private sentAt = -Infinity;
 
   constructor(
@@ -12,9 +13,7 @@ export class Typing {
     private readonly channel: string,
     private readonly view: View,
   ) {
-    this.listener = client.listen(channel, (event) => {
-      if (event.kind === "signal") this.show(event.user, event.payload.length > 0 ? event.lifetimeMs : 0);
-    });
+    this.listen();
   }
 
   get users(): string[] {
@@ -27,9 +26,26 @@ export class Typing {
     this.client.signal(this.channel, "typing", { lifetimeMs: 6000 }).catch(() => {}); // A lost signal does no harm.
   }
 
+  stop(): void {
+    if (this.sentAt > -Infinity) this.client.signal(this.channel, "").catch(() => {});
+    this.sentAt = -Infinity;
+  }
+
   close(): void {
-    this.listener.close();
+    this.stop();
+    this.listener?.close();
+    clearTimeout(this.reopening);
     for (const timer of this.timers.values()) clearTimeout(timer);
+  }
+
+  private listen(): void {
+    if (this.client.status.state === "closed") return;
+    this.listener = this.client.listen(this.channel, (event) => this.hear(event));
+  }
+
+  private hear(event: SignalEvent): void {
+    if (event.kind === "signal") this.show(event.user, event.payload.length > 0 ? event.lifetimeMs : 0);
+    if (event.kind === "ended") this.reopening = setTimeout(() => this.listen(), REOPEN_MS);
   }
 
   private show(user: string, ms: number): void {

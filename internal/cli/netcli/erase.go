@@ -13,8 +13,9 @@ import (
 func eraseCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "erase USER --yes",
-		Short: "Delete all of a user's messages",
-		Long: "Delete all of a user's messages, in every channel. Revoke the user first, or what is posted meanwhile may stay.\n" +
+		Short: "Delete all of a user's messages and state",
+		Long: "Delete all of a user's messages and entries of state, in every channel. The count that it prints includes both.\n" +
+			"Revoke the user first, or what is posted meanwhile may stay.\n" +
 			"With --lost-values in place of a user, clear the entries of state whose values `network check` reports as lost.",
 	}
 	yes := cmd.Flags().Bool("yes", false, "accept that this cannot be undone")

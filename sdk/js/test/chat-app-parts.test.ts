@@ -1,8 +1,9 @@
 import type { Client, Message } from "@shardline/client";
-import { expect, test, vi } from "vitest";
+import { expect, onTestFinished, test, vi } from "vitest";
 import { findConversations, sendDirect } from "../../../examples/chat-app/src/direct.js";
 import { Room } from "../../../examples/chat-app/src/room.js";
 import { Sidebar } from "../../../examples/chat-app/src/sidebar.js";
+import { Typing } from "../../../examples/chat-app/src/typing.js";
 
 const bytes = (text: string) => new TextEncoder().encode(text);
 const view = { redraw() {}, showError: (error: unknown) => expect.unreachable(String(error)) };
@@ -17,29 +18,48 @@ const edit = (seq: number) => ({
 });
 
 type Entry = { channel: string; name: string; about?: string; user?: string; value: Uint8Array };
-type Kind = "subscribe" | "followState" | "watch";
+type Kind = "subscribe" | "followState" | "watch" | "listen" | "on";
 type Handler = (event: object) => void;
 
 /** A user's client, on a network that has these messages and entries. */
 function clientOf(user: string, { messages = [] as Message[], entries = [] as Entry[], expiredThrough = 0 }) {
-  const handlers = { subscribe: new Set<Handler>(), followState: new Set<Handler>(), watch: new Set<Handler>() };
+  const newSet = () => new Set<Handler>();
+  const handlers = { subscribe: newSet(), followState: newSet(), watch: newSet(), listen: newSet(), on: newSet() };
+  const watched: string[] = [];
   const opener = (kind: Kind) => (_: unknown, handler: Handler) => {
     handlers[kind].add(handler);
-    return { close: () => handlers[kind].delete(handler), add() {}, mark() {} };
+    return {
+      close: () => handlers[kind].delete(handler),
+      add: (channels: string[]) => watched.push(...channels),
+      mark() {},
+    };
   };
   const client = {
     subscribe: opener("subscribe"),
     followState: opener("followState"),
     watch: opener("watch"),
-    tell: (kind: Kind, event: object) => [...handlers[kind]].map((handler) => handler(event)),
-    on: () => () => {},
+    listen: opener("listen"),
+    on: (name: string, handler: Handler) => (name === "post" ? opener("on")(name, handler).close : () => {}),
+    watched,
+    tell(kind: Kind, event: { kind?: string; [field: string]: unknown }) {
+      const told = [...handlers[kind]];
+      if (event.kind === "ended" && kind !== "watch") handlers[kind].clear();
+      for (const handler of told) handler(event);
+    },
+    status: { state: "connected" },
     outbox: [],
     send: vi.fn(),
     setState: async (channel: string, name: string, value: string) =>
       entries.push({ channel, name, user, value: bytes(value) }),
-    async history(_: string, { before, limit = 50 }: { before?: { seq: number }; limit?: number }) {
-      const page = messages.filter(({ seq }) => !before || seq < before.seq).slice(-limit);
-      return { messages: page, expiredThrough, head: { seq: messages.length } };
+    async history(_: string, { before, limit = 50 }: { before?: { seq: number } | string; limit?: number }) {
+      const end = typeof before === "string" ? messages.find(({ id }) => id === before) : before;
+      const earlier = messages.filter(({ seq }) => !end || seq < end.seq);
+      return {
+        messages: earlier.slice(-limit),
+        more: earlier.length > limit,
+        expiredThrough,
+        head: { seq: messages.length },
+      };
     },
     async state(channel: string, { prefix, about }: { prefix: string; about?: string[] }) {
       expect(about?.length ?? 0).toBeLessThanOrEqual(200);
@@ -48,7 +68,7 @@ function clientOf(user: string, { messages = [] as Message[], entries = [] as En
       return { entries: asked, counts: [], cursor: "cursor" };
     },
   };
-  return client as unknown as Client & Pick<typeof client, "tell">;
+  return client as unknown as Client & Pick<typeof client, "tell" | "watched">;
 }
 
 test("after a reset of state, a room reads the edits of its pins and of all that it was delivered", async () => {
@@ -75,7 +95,7 @@ test.each([
   const [sidebar, room] = [new Sidebar(client, "bob", view), new Room(client, "bob", "club", view)];
   await Promise.all([sidebar.open(["club"]), room.open()]);
   client.tell("watch", { kind: "head", channel: "club", head: { seq, epoch: 0, posts: seq } });
-  await sidebar.markRead(room.timeline);
+  sidebar.markRead(room.timeline);
   expect(sidebar.unread("club")).toBe(unread);
 });
 
@@ -88,4 +108,68 @@ test("both users find a conversation when all messages have expired, and a stran
     return found;
   };
   expect([await foundBy("ada"), await foundBy("bob")]).toEqual([["dm/ada/bob"], ["dm/bob/eve", "dm/ada/bob"]]);
+});
+
+test("a stranger with a long name hides no conversation", async () => {
+  const notice = (user: string) => ({ channel: "inbox/bob", name: "to/bob", user, value: bytes("") });
+  const found: string[] = [];
+  const client = clientOf("bob", { entries: [notice("x".repeat(122)), notice("ada")] });
+  await findConversations(client, "bob", (channel) => found.push(channel)).ready;
+  expect(found).toEqual(["dm/ada/bob"]);
+});
+
+test("a room whose newest records are all deletions shows the posts before them", async () => {
+  const posts = Array.from({ length: 63 }, (_, i) => post(i + 1));
+  const deletions = posts.slice(3).map(({ id }, i) => ({ ...post(64 + i), deletes: id }));
+  const room = new Room(clientOf("bob", { messages: [...posts, ...deletions] }), "bob", "club", view);
+  await room.open();
+  expect(room.timeline.messages.map(({ seq }) => seq)).toEqual([1, 2, 3]);
+});
+
+test("a room shows no text that was edited away while it reads again after a reset", async () => {
+  const client = clientOf("bob", { messages: [post(1)], entries: [edit(1)] });
+  const room = new Room(client, "bob", "club", view);
+  await room.open();
+  client.tell("followState", { kind: "reset" });
+  expect(room.text(post(1))).toBe("new");
+});
+
+test("a room, its typing and the sidebar go on after a denial that has passed", async () => {
+  vi.useFakeTimers();
+  onTestFinished(() => void vi.useRealTimers());
+  const entries: Entry[] = [];
+  const client = clientOf("bob", { messages: [post(1)], entries });
+  const patient = { redraw() {}, showError() {} };
+  const [room, typing] = [new Room(client, "bob", "club", patient), new Typing(client, "club", patient)];
+  await Promise.all([room.open(), new Sidebar(client, "bob", patient).open(["club"])]);
+  for (const kind of ["subscribe", "followState", "watch", "listen"] as const) {
+    client.tell(kind, { kind: "ended", channel: "club", error: new Error("denied") });
+  }
+  entries.push(edit(1));
+  await vi.advanceTimersByTimeAsync(5000);
+  client.tell("subscribe", { kind: "messages", messages: [post(2)] });
+  client.tell("listen", { kind: "signal", user: "ada", payload: bytes("typing"), lifetimeMs: 6000 });
+  expect(room.timeline.messages.map((one) => room.text(one))).toEqual(["new", "old"]);
+  expect([typing.users, client.watched]).toEqual([["ada"], ["club", "club"]]);
+});
+
+test("a user's own post is unread on none of her devices, and its preview has its edit", async () => {
+  const entries: Entry[] = [edit(2)];
+  const head = { channel: "club", id: "id-2", seq: 2, epoch: 0, posts: 2, preview: post(2) };
+  const openDevice = async () => {
+    const client = clientOf("ada", { messages: [post(1), { ...post(2), time: 7 }], entries });
+    const sidebar = new Sidebar(client, "ada", view);
+    onTestFinished(() => sidebar.close());
+    await sidebar.open(["club"]);
+    client.tell("watch", { kind: "head", channel: "club", head });
+    return { client, sidebar };
+  };
+  const phone = await openDevice();
+  phone.client.tell("on", { channel: "club", state: "saved", saved: Promise.resolve({ seq: 2, epoch: 0, time: 7 }) });
+  await settled();
+  const laptop = await openDevice();
+  expect(laptop.sidebar.previews.of("club")).toEqual({ user: "ada" });
+  await settled();
+  expect([phone, laptop].map(({ sidebar }) => sidebar.unread("club"))).toEqual([1, 1]);
+  expect(laptop.sidebar.previews.of("club")).toEqual({ user: "ada", text: "new" });
 });

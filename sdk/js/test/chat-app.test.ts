@@ -106,4 +106,17 @@ test("the guide's commands run the example outside the checkout", { timeout: 180
     for (const open of tabs.slice(i)) await newest(open).toBe(`bob: <b>Tab ${i}</b>`);
     await tab.close();
   }
+
+  const [hasty, later] = [await browser.newPage(), await browser.newPage()];
+  await hasty.goto(address.href);
+  await newest(hasty).toBe("bob: <b>Tab 1</b>");
+  await hasty.evaluate(() => {
+    // The tab ends before the client has heard of the post.
+    BroadcastChannel.prototype.postMessage = () => {};
+  });
+  await hasty.getByLabel("Message").fill("Last words");
+  await hasty.getByLabel("Message").press("Enter");
+  await hasty.close();
+  await later.goto(address.href);
+  await newest(later).toBe("bob: Last words");
 });

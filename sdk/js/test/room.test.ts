@@ -1,5 +1,5 @@
 import { expect, test } from "vitest";
-import { ReadMarker } from "../../../web/src/marker.js";
+import { ReadMarker } from "../../../examples/chat-app/src/marker.js";
 import { Room } from "../../../web/src/room.js";
 import type { Client, Message, Post } from "../src/index.js";
 

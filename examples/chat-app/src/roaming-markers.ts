@@ -1,9 +1,8 @@
 import type { Client, StateEntry } from "@shardline/client";
-import { LiveState } from "../../examples/chat-app/src/live-state.js";
-import { textOf } from "../../examples/chat-app/src/view.js";
+import { LiveState } from "./live-state.js";
 import { type OwnPost, ReadMarker } from "./marker.js";
+import { textOf, type View } from "./view.js";
 
-const PREFIX = "read-markers/";
 /** A tab may close at any moment, so a marker is saved at once. Only a long run of changes is slowed to one a second. */
 const BURST = 10;
 const SAVE_GAP_MS = 1000;
@@ -11,10 +10,6 @@ const SAVE_GAP_MS = 1000;
 const ECHO_MS = 5000;
 /** As many as fit in an entry. */
 const MOST_OWN = 100;
-
-/** Counts the outbox without markers, which are nothing that the user could lose. */
-export const unsent = ({ outbox }: Client) =>
-  outbox.filter(({ channel, writes }) => !(writes && channel.startsWith(PREFIX))).length;
 
 /** The seq, posts, epoch and time of the place, and then the seq, epoch and time of each own post after it. */
 function parse(value: Uint8Array): ReadMarker | undefined {
@@ -41,36 +36,33 @@ function formatNews(marker: ReadMarker, saved: ReadMarker | undefined): string |
   return [place.seq, place.posts, place.epoch, place.time, ...ownNumbers].join(" ");
 }
 
-/** Carries read markers between a user's devices. They are the state of a channel of the user's own, by channel name. */
+/** Carries read markers between a user's devices. They are the state of a channel of the user's own. */
 export class RoamingMarkers {
-  private readonly channel: string;
-  private readonly entries: LiveState;
-  /** What the network has, by channel. */
+  readonly entries: LiveState;
+  /** What the network has, by name. */
   private saved = new Map<string, ReadMarker | undefined>();
   private readonly parsed = new WeakMap<StateEntry, ReadMarker | undefined>();
   /** The saved marker that each of the page's has last caught up with. */
   private readonly heeded = new WeakMap<ReadMarker, ReadMarker>();
-  /** What is on its way to the network, by channel. */
+  /** What is on its way to the network, by name. */
   private readonly written = new Map<string, string>();
   private allowance = BURST;
   private refilled = Promise.resolve();
 
   constructor(
     private readonly client: Client,
-    user: string,
-    private readonly changed: () => void,
+    private readonly channel: string,
+    /** An entry's name is the prefix and the marked channel's name. */
+    private readonly filter: { user: string; prefix?: string },
+    private readonly view: View,
   ) {
-    // Users whose long names begin alike share the channel, but not their entries.
-    this.channel = PREFIX + [...user].slice(0, 24).join("");
-    this.entries = new LiveState(client, this.channel, { user }, { redraw: () => this.take(), showError() {} });
-  }
-
-  follow(): void {
-    this.entries.refresh();
+    const showError = (error: unknown) => view.showError(error);
+    this.entries = new LiveState(client, channel, filter, { redraw: () => this.take(), showError });
   }
 
   /** Moves a channel's marker up to the user's other devices, or saves it for them. */
-  share(name: string, marker: ReadMarker): void {
+  share(channel: string, marker: ReadMarker): void {
+    const name = (this.filter.prefix ?? "") + channel;
     const saved = this.saved.get(name);
     // Only once, since a reset may then take it back.
     if (saved && this.heeded.get(marker) !== saved) marker.catchUpWith(saved);
@@ -89,18 +81,18 @@ export class RoamingMarkers {
     const ended = Promise.allSettled([this.client.setState(this.channel, name, value).then(({ saved }) => saved)]);
     this.refilled = Promise.all([ended, this.refilled.then(() => rest(SAVE_GAP_MS))]).then(() => {
       this.allowance++;
-      this.changed();
+      this.view.redraw();
     });
     await ended;
     await rest(ECHO_MS);
     if (this.written.get(name) === value) this.written.delete(name);
-    this.changed();
+    this.view.redraw();
   }
 
   private take(): void {
     const { all } = this.entries;
     for (const entry of all) if (!this.parsed.has(entry)) this.parsed.set(entry, parse(entry.value));
     this.saved = new Map(all.map((entry) => [entry.name, this.parsed.get(entry)]));
-    this.changed();
+    this.view.redraw();
   }
 }

@@ -1,4 +1,7 @@
-import type { Cursor, Head, HistoryPage, Marker, Message } from "@shardline/client";
+import type { Client, Cursor, Head, HistoryPage, Marker, Message } from "@shardline/client";
+
+const MOST_RECOUNTED = 200;
+const RECOUNT_MS = 10_000;
 
 /** A stretch of a channel without a gap. */
 interface Shown {
@@ -22,6 +25,7 @@ export class ReadMarker {
   private postsAtMost?: number;
   /** The own posts from an earlier visit, which a rollback may have lost since. */
   private unconfirmed: readonly OwnPost[];
+  private counting = false;
   private readonly heard = new WeakSet<OwnPost>();
 
   constructor(
@@ -62,6 +66,23 @@ export class ReadMarker {
 
   private dropUnconfirmed(isLost: (post: OwnPost) => boolean): void {
     this.own = this.own.filter((post) => !this.unconfirmed.includes(post) || !isLost(post));
+  }
+
+  /** Only the records after the marker can tell posts from deletions, and an own post from one that took its seq. */
+  recountIfDue(client: Client, channel: string, counted: () => void): void {
+    const { head } = this;
+    if (!head || head.seq < this.seq || !this.needsRecords || this.counting) return;
+    this.counting = true;
+    void client
+      .history(channel, { before: { seq: head.seq + 1 }, limit: Math.min(head.seq - this.seq, MOST_RECOUNTED) })
+      .then(
+        (page) => this.countBack(head, page),
+        (error) => new Promise((resolve) => error.code === "closed" || setTimeout(resolve, RECOUNT_MS)),
+      )
+      .then(() => {
+        this.counting = false;
+        counted();
+      });
   }
 
   /** Counts back from a head through the records that lead up to it. */

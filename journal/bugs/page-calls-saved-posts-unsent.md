@@ -1,0 +1,13 @@
+# The chat page called saved posts unsent, and lost a post whose tab closed at once
+
+**State:** fixed
+
+**Found** by a model-run tester. Two posts that had waited while a second tab closed came back as "not sent", one with its deleted text. A post was lost if its tab closed within 25 ms of Enter. A dismissed post stayed in the other tab, and a denied edit was gone after a reload.
+
+**Cause.** A tab that ended wrote all waiting posts into one list, and nobody took them out of it when they were saved. Nothing held a text before the client had stored it, or held an edit at all.
+
+**Fix.** `Unsent` writes each text under a key of its own at Enter, and any tab removes it when it is saved. A text that is neither in the outbox nor failed is sent again under its send key. [The design](../the-page-and-the-example.md) has the alternatives.
+
+**Cost.** One write to `localStorage` for each post, and one removal. Waiting texts share its 5 MB. A text that finds no tab within an hour is shown with Retry instead of being sent. An edit that the client gives up after 29 days is dropped.
+
+**Test.** The first four in `page-unsent.test.ts`, "a denied edit…" in `page-edits.test.ts`, and the end of `chat-app.test.ts`. The page's failed first.

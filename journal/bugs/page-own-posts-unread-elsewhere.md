@@ -1,0 +1,13 @@
+# A user's own posts, and those that she had just read, were unread on her other device
+
+**State:** fixed
+
+**Found** by a model-run tester, who posted offline and changed channel, or read posts and closed the tab.
+
+**Cause.** The shared marker left out the user's own posts after it. A marker was saved at most once a second, and only from an animation frame, which a hidden tab does not get.
+
+**Fix.** The shared value goes on with the last 100 own posts, and the other device checks them against the history. A marker is saved at once, ten times in a row, and then once a second.
+
+**Cost.** Up to ten more writes in a burst. A tab of 0.11.0 takes the longer value for none. What is read in the last moment before a tab closes, or the last second in a busy channel, is shared only when that device next opens the page.
+
+**Test.** Three in `page-unsent.test.ts`, which failed first.
