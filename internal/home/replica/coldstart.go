@@ -83,7 +83,8 @@ func (cs *coldStart) beginPoll() {
 
 // hearHolders notes the marks in their answers, and reports whether one is uncleared.
 func (cs *coldStart) hearHolders() (cold bool) {
-	cs.forced = false
+	// The clock that has excused a holder may be that of a host which was resumed too.
+	cs.forced, cold = false, cs.roll.claim.excused != identity.Key{}
 	for seat, holder := range cs.members.holders() {
 		if answer := cs.roll.answers[seat]; answer != nil && holder != cs.members.self {
 			cs.noteMark(holder, marks.Decode(answer.Mark))

@@ -27,11 +27,16 @@ func (c *clock) jumps(elapsed time.Duration, wall chain.Stamp) bool {
 func (r *Replica) restartAfterJump(elapsed time.Duration, wall chain.Stamp) {
 	// A snapshot that is resumed twice must not draw the same boot twice.
 	r.config.Rand = rand.New(rand.NewPCG(r.config.Rand.Uint64(), uint64(wall)))
+	var claim claim
+	if r.roll.cleared {
+		claim = r.roll.alibi.claimAt(r.clock.elapsed, r.pace.ticks)
+	}
 	r.clock.advance(elapsed, wall, false)
 	r.clock.forgetOutsiders()
 	if !r.members.dormant {
 		r.drain()
 		r.vote.noteLoss(ClockJumped)
 		r.startUnder(r.members.record)
+		r.roll.claim = claim
 	}
 }

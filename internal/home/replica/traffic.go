@@ -50,12 +50,13 @@ func (r *Replica) receiveFromSeat(from int, e *savepb.Envelope) {
 	case *savepb.Envelope_Call:
 		r.roll.answerCall(from, e.Boot, kind.Call)
 	case *savepb.Envelope_Challenge:
+		r.roll.claim.weigh(r.members.holders()[from], e)
 		if r.roll.echoes[from] != kind.Challenge {
 			r.roll.echoes[from] = kind.Challenge
 			r.roll.call(from)
 		}
 	case *savepb.Envelope_Answer:
-		r.roll.takeAnswer(from, e.Boot, kind.Answer)
+		r.roll.takeAnswer(from, e)
 	}
 	if e.Boot != r.peers.of[from].boot {
 		return
@@ -84,6 +85,7 @@ func (r *Replica) hear(from int, e *savepb.Envelope) {
 		p.repliedAt = r.pace.ticks
 	}
 	r.backing.noteWord()
+	r.roll.alibi.hear(r.members.holders()[from], e, &r.clock)
 	if r.clock.sample(from, e); r.clock.woken() || r.clock.unexplained || r.clock.elapsed < r.clock.awaitedUntil {
 		// This envelope may confirm a read, whose answer must have the new time.
 		r.Now()
