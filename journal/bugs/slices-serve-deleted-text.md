@@ -9,6 +9,6 @@
 **Fix.** Deletions are looked for before each slice, and erased in the records that have not gone. If the last slice ended inside the deleted message, or the page is compressed, the read ends and the peer asks again.
 
 **Cost.** At 128 kbit/s, a compressed page that takes 12 s took 15 s with one deletion in it. With one every 3 s for 51 s, it arrived only after they had stopped, at 64 s. A page that is not compressed lost no time.
-A sliced page also needs its home's word every 2 s, as the next page does. Sending pages with erased records uncompressed should end the long wait, but would slow each later read of them. That was not tried.
+A sliced page also needs its home's word every 2 s, as the next page does. The long wait was [ended later](compressed-page-restarts-at-each-deletion.md).
 
 **Tests.** `TestADeletionReachesWhatIsLeftOfASlicedPage`, which failed first, and `TestADeletionSpoilsACompressedPageThatHasBegun`.

@@ -86,6 +86,7 @@ func (a *answer) write(end *wire.ReadEnd) *wire.Problem {
 		return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "a grant has ended")
 	}
 	if a.eraseHeard(a.pages); len(a.pages) > 0 && a.pages[0].spoilt {
+		a.Share.slicer.noteSpoilt()
 		return errDeleted
 	}
 	a.correctCharge()
@@ -214,7 +215,7 @@ func (a *answer) sendPage(ctx context.Context, of step, run excerpt, priority cr
 	}
 	a.Credit.bytes.Add(-int64(run.Bytes()))
 	frame := &wire.Page{Id: a.Id, Query: uint32(of.query), Run: run.Frame(of.Channel, run.Seal)}
-	if a.Inflates && !of.recent {
+	if a.Inflates && !of.recent && (!a.TakesSlices || a.Share.slicer.mayDeflate()) {
 		a.cache.deflate(of.View, run.Run, frame)
 	}
 	a.frames, a.pages = append(a.frames, frame), append(a.pages, &gathered{View: of.View, run: run.Run, frame: frame, charged: run.Bytes()})

@@ -22,6 +22,8 @@ const (
 	stepLife = 10 * time.Second
 	// After pairAfter late receipts, two steps leave together. Only then does the gap between their receipts show the link's rate.
 	pairAfter = 8
+	// plainTime outlasts a reader's pause before it asks again.
+	plainTime = 30 * time.Second
 )
 
 // slicer paces the pages of one link.
@@ -38,6 +40,8 @@ type slicer struct {
 	spaced    int
 	// lateReceipts counts those that may have waited for the round trip alone, since two steps last left together.
 	lateReceipts int
+	// spoiltAt is when a deletion last ended a page.
+	spoiltAt time.Time
 }
 
 type sentStep struct {
@@ -63,6 +67,20 @@ func (s *slicer) await(ctx context.Context) error {
 		}
 	}
 	return ctx.Err()
+}
+
+// mayDeflate is false for a while after a deletion has ended a page. Texts can be erased in the rest of a
+// plain one, so that arrives however many deletions follow.
+func (s *slicer) mayDeflate() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return time.Since(s.spoiltAt) > plainTime
+}
+
+func (s *slicer) noteSpoilt() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.spoiltAt = time.Now()
 }
 
 // room returns the bytes that are left of this step.

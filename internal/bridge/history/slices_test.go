@@ -116,24 +116,22 @@ func (h *thinningHome) Fetch(_ View, after, through uint64) (chain.Run, *wire.Pr
 func TestASlicedPageArrivesWhileItsFirstMessagesAreDeleted(t *testing.T) {
 	for name, inflates := range map[string]bool{"plain": false, "compressed": true} {
 		t.Run(name, func(t *testing.T) {
-			const tries = 10
+			const tries = 2
 			arrived := false
 			synctest.Test(t, func(t *testing.T) {
 				defer time.Sleep(time.Minute)
 				home := new(thinningHome)
-				s := NewServer(home)
+				s, link := NewServer(home), NewShare()
 				for try := 0; try < tries && !arrived; try++ {
 					time.AfterFunc(time.Second, func() { home.seq.Add(1) })
 					request, to := slicedRead()
-					request.Inflates = inflates
+					request.Inflates, request.Share, to.share = inflates, link, link
 					s.Serve(t.Context(), request)
 					arrived = to.problem == nil
 				}
 			})
-			if !arrived && inflates {
-				t.Skipf("expected to fail: %d deletions made the page begin %[1]d times (journal/bugs/compressed-page-restarts-at-each-deletion.md)", tries)
-			} else if !arrived {
-				t.Error("the page never arrived")
+			if !arrived {
+				t.Errorf("%d deletions made the page begin %[1]d times", tries)
 			}
 		})
 	}
