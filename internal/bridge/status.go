@@ -48,6 +48,8 @@ type Status struct {
 	Purging bool                    `json:"purging,omitempty"`
 	// Kept lists the shards in which it has no seat, and a copy that may have messages which the holders lack.
 	Kept []uint32 `json:"kept,omitempty"`
+	// Unvouched says why a former seat's copy has yet to be deleted: which holders have not confirmed its messages.
+	Unvouched map[uint32]string `json:"unvouched,omitempty"`
 	// Damaged is set while it has a damaged-N folder.
 	Damaged bool `json:"damaged,omitempty"`
 	// Stranded has the shards of which it has, or may have, posts that the holders lack. Only an operator's Inspect has it,
@@ -93,6 +95,7 @@ func (b *Bridge) Status(channel string) Status {
 	m, seats := b.server.Maps.Current(), b.host.Status()
 	status := Status{Name: b.name, Process: b.process, MapVersion: m.Version, Shards: []ShardStatus{}, Unlinked: b.host.Unlinked()}
 	status.DiskLow, status.RolledBack, status.Kept = b.host.DiskLow(), b.marks.rollbacks.provenIn(m), b.host.Kept()
+	status.Unvouched = b.host.Unvouched()
 	status.LostMap, status.NotesWeakness = b.maps.lostMap(), b.maps.notesWeakness()
 	status.Marks, status.Disk, status.Damaged = b.marks.book.All(), b.host.DiskID(), b.host.HoldsDamaged()
 	status.Healing, status.LendsValues = b.healing.status(), true

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -101,7 +102,7 @@ func (n *Network) replaceRunning(ctx context.Context, survey Survey, old netmap.
 	// The key may have been retired meanwhile, by an operator who cannot wait.
 	if err == nil && n.Map.WithKey(old.Key) != nil {
 		say(fmt.Sprintf("waiting for %s to delete its copy", old.Name))
-		if deleted, err = n.awaitDeletion(ctx, old); err == nil && n.Map.WithKey(old.Key) != nil {
+		if deleted, err = n.awaitDeletion(ctx, old, say); err == nil && n.Map.WithKey(old.Key) != nil {
 			err = n.Change(ctx, func(m *netmap.Map) error { return cmp.Or(checkSameBridge(m, old), Remove(old.Name)(m)) }, say)
 		}
 	}
@@ -127,7 +128,8 @@ func checkSameBridge(m *netmap.Map, meant netmap.Bridge) error {
 }
 
 // awaitDeletion waits for as long as a bridge without seats has text that it is going to delete, or copies to sift.
-func (n *Network) awaitDeletion(ctx context.Context, old netmap.Bridge) (deleted bool, err error) {
+func (n *Network) awaitDeletion(ctx context.Context, old netmap.Bridge, say func(string)) (deleted bool, err error) {
+	explained := false
 	for deadline := time.Now().Add(purgeTime); time.Now().Before(deadline); time.Sleep(pollTime) {
 		survey, err := n.visitAll(ctx, []netmap.Bridge{old}, visit{publish: true})
 		if err != nil || survey[0].Status == nil || survey[0].Status.Copies == nil {
@@ -136,6 +138,11 @@ func (n *Network) awaitDeletion(ctx context.Context, old netmap.Bridge) (deleted
 		status := survey[0].Status
 		if slices.ContainsFunc(status.Shards, func(seat bridge.ShardStatus) bool { return seat.Cleared && !seat.Leaving }) {
 			return false, cmp.Or(n.learnFrom(survey), errReseated)
+		}
+		if shards := slices.Sorted(maps.Keys(status.Unvouched)); len(shards) > 0 && !explained {
+			explained = true
+			say(fmt.Sprintf("%s keeps shard %d until all three holders confirm its messages, which one before 0.8.2 cannot do; "+
+				"it is retired in %v anyway: %s", old.Name, shards[0], time.Until(deadline).Round(time.Second), status.Unvouched[shards[0]]))
 		}
 		busy := status.Purging || survey.Sifting()
 		for shard, held := range status.Copies {

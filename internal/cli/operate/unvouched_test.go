@@ -7,7 +7,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/shardline/shardline/internal/bridge"
 	"github.com/shardline/shardline/test/rig/testnet"
@@ -32,18 +31,14 @@ func TestReplaceDoesNotWaitInSilenceForAHolderThatCannotVouch(t *testing.T) {
 	})
 	mute.Store(true)
 
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	silent := false
-	err := n.ReplaceBridge(ctx, "bridge-2", "bridge-3", func(line string) {
-		if silent = strings.HasSuffix(line, "to delete its copy"); silent {
-			time.AfterFunc(10*time.Second, cancel)
+	named := false
+	check(t, n.ReplaceBridge(testnet.Context(t), "bridge-2", "bridge-3", func(line string) {
+		if strings.Contains(line, "until all three holders confirm") {
+			named = strings.Contains(line, "bridge-0: no new link")
+			mute.Store(false)
 		}
-	})
-	if silent && ctx.Err() != nil {
-		t.Skip("expected to fail: the command waits, and does not say for which holder")
-	}
-	if ctx.Err() == nil {
-		check(t, err)
+	}))
+	if !named {
+		t.Error("the command has not said for which holder it waits")
 	}
 }

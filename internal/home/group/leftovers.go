@@ -26,6 +26,8 @@ type leftover struct {
 	verdict  atomic.Int32
 	// sifted is set once each of its posts is settled in that epoch, or kept as stranded.
 	sifted atomic.Bool
+	// unvouched says which holders have failed to vouch for it, while only that keeps it.
+	unvouched atomic.Pointer[string]
 	// The rest belongs to keepJudgingLeftovers.
 	askAt time.Time
 	pause time.Duration
@@ -54,6 +56,17 @@ func (h *Host) Kept() (shards []uint32) {
 	}
 	slices.Sort(shards)
 	return shards
+}
+
+// Unvouched says, for each leftover that would otherwise be deleted, which holders have failed to vouch for it.
+func (h *Host) Unvouched() map[uint32]string {
+	reasons := map[uint32]string{}
+	for shard, lo := range *h.leftovers.Load() {
+		if reason := lo.unvouched.Load(); reason != nil {
+			reasons[shard] = *reason
+		}
+	}
+	return reasons
 }
 
 // isRedundant reports whether the holders have vouched for the bridge's data of a shard.
@@ -134,6 +147,9 @@ func (h *Host) mayDiscard(ctx context.Context, s *store.Store, m *netmap.Map, sh
 		}
 	} else if vouchers >= netmap.Seats-1 {
 		lo.verdict.Store(redundant)
+	}
+	if lo.unvouched.Store(nil); unneeded && err != nil && !errors.Is(err, errUnique) {
+		lo.unvouched.Store(new(err.Error()))
 	}
 	if vouchers < netmap.Seats {
 		lo.pause = min(lo.pause+spaceInterval, compareRetry)
