@@ -145,13 +145,12 @@ func TestAnEmptiedHolderWithOneWitnessReturnsByItself(t *testing.T) {
 	healingNetwork(t, 5, func(t *testing.T, n *testnet.Network) {
 		emptyAHolderBesideOneWitness(t, n)
 		if time.Sleep(time.Minute); !n.Bridges[3].Status("").Ready {
-			t.Skip("expected to fail: it waits for a second bridge that knows of the healing (journal/bugs/emptied-holder-waits-for-two-witnesses.md)")
+			t.Fatal("it waits for a second bridge that knows of the healing")
 		}
 		expect(t, subscribe(t, n.Peer(t), "room", shardline.Start()), "room", 1, 3)
 	})
 }
 
-// With only its partner's word, an emptied bridge cannot tell a healed shard from a stolen key's claim.
 func TestAnEmptiedHolderWithOneWitnessReturnsOnceTheMapRecordsTheHolders(t *testing.T) {
 	healingNetwork(t, 5, func(t *testing.T, n *testnet.Network) {
 		emptyAHolderBesideOneWitness(t, n)
