@@ -25,7 +25,7 @@ A standby's joins count against the bridge's memory as a primary's do.
 **Cost.** During a split, a bridge pushes to each borrower itself.
 
 **What is left.** Over 300 ms, a peer whose two bridges are on one side waits for the election, then dials the third seat, and then joins there. Those steps alone take over 5 s.
-In the slowest seed the primary also had a short queue, and so told its peers that no seat was better. Watched channels are [not borrowed](split-stalls-watches.md), and a peer may [not reach a home that it does not follow](split-unfollowed-home-unreached.md).
+In the slowest seed the primary also had a short queue, and so told its peers that no seat was better. [Watches](split-stalls-watches.md) and [homes that a peer does not follow](split-unfollowed-home-unreached.md) were mended later.
 
 | tried over 300 ms, and dropped | mean |
 | --- | --- |

@@ -1,11 +1,13 @@
 # In a split, a peer cannot reach a home that it does not follow
 
-**State:** open
+**State:** fixed
 
 **Found** by a model-run tester, on the real programs. Four bridges were split two and two. For 8 of 20 TypeScript clients, history failed after 12 s and a post waited for the heal. A Go peer's post is refused, and its read fails. Nothing was lost.
 
 **Cause.** Both of the peer's bridges are on one side, and only its third seat reaches the home. A peer dials that seat for the home of a channel that it follows, and not for a post or a read (`thirdAt` in Go, `shouldTryThirdSeat` in TypeScript).
 
-**Not tried.** A request that has waited for longer than an election could count as a followed channel does. That changes a rule which keeps crowds from dialling, so it needs the simulator's runs of overloads first.
+**Fix.** In both clients, a post or a read that has waited for longer than an election now has the third seat dialled, if both bridges lack its home. The rule that keeps crowds from dialling is kept in two ways: the primary must say that another seat may have the home, and neither bridge may have announced a queue. The rest of 8 to 16 s between tries holds too.
 
-**Test.** `TestAPeerReachesAHomeBeyondASplitThatItDoesNotFollow` is expected to fail. Its control is `TestAPeerReachesAHomeBeyondASplitThatItFollows`. Both use the Go peer.
+**Cost.** A late post now makes its home count against the primary, as a late read does. A peer whose third seat is frozen can dial it once in vain.
+
+**Tests.** `TestAPeerReachesAHomeBeyondASplitThatItDoesNotFollow` was expected to fail. It and `TestAPeerReadsAHomeBeyondASplitThatItDoesNotFollow` now allow 5 s, on real bridges. `TestALateRequestTriesTheThirdSeatOnlyIfThatMayHelp` has the crowd's rules, and `split.test.ts` the TypeScript client.

@@ -79,44 +79,87 @@ func TestAPeerReachesAHomeBeyondASplitThatItDoesNotFollow(t *testing.T) {
 	beyondASplit(t, func(t *testing.T, peer, writer *shardline.Peer, channel string, split func()) {
 		split()
 		post(t, writer, channel, 1, 1)
-		_, unsent := peer.Send(t.Context(), channel, nil)
-		if _, unread := peer.Heads(t.Context(), []string{channel}); unsent != nil || unread != nil {
-			t.Skipf("expected to fail: a post gave %v, and a read %v (journal/bugs/split-unfollowed-home-unreached.md)", unsent, unread)
+		began := time.Now()
+		if post(t, peer, channel, 2, 2); time.Since(began) > 5*time.Second {
+			t.Errorf("a post took %v", time.Since(began))
+		}
+		must(peer.Heads(t.Context(), []string{channel}))(t)
+	})
+}
+
+func TestAPeerReadsAHomeBeyondASplitThatItDoesNotFollow(t *testing.T) {
+	beyondASplit(t, func(t *testing.T, peer, writer *shardline.Peer, channel string, split func()) {
+		split()
+		post(t, writer, channel, 1, 1)
+		began := time.Now()
+		if wantHistory(t, peer, shardline.Query{Channel: channel}, 1); time.Since(began) > 5*time.Second {
+			t.Errorf("a read took %v", time.Since(began))
 		}
 	})
 }
 
-func TestAWatchGetsEveryHeadWhileTheBridgesAreSplitTwoAndTwo(t *testing.T) {
+// watchInASplit has a watcher of every home, whose bridges have been split two and two for some time.
+func watchInASplit(t *testing.T, test func(t *testing.T, n *testnet.Network, watcher *shardline.Peer, postAndWatch func() []shardline.WatchEvent)) {
 	t.Parallel()
 	testnet.OnVirtualTime(t, fourBridges, func(t *testing.T, n *testnet.Network) {
-		channels, writer := channelsInEveryHome(n), n.Peer(t)
+		channels, writer, seq := channelsInEveryHome(n), n.Peer(t), 0
+		watcher := n.Peer(t, func(o *shardline.Options) { o.Dial = n.Cables.Dial("watcher") })
 		for _, channel := range channels {
 			subscribe(t, writer, channel, shardline.Now())
 		}
-		w := watch(t, n.Peer(t), channels...)
+		w := watch(t, watcher, channels...)
 		time.Sleep(10 * time.Second)
 		splitOff(n, n.Map.Bridges[0].Name, n.Map.Bridges[1].Name)
 		time.Sleep(20 * time.Second)
-		for _, channel := range channels {
-			post(t, writer, channel, 1, 1)
-		}
-		promised, cancel := context.WithTimeout(t.Context(), 5*time.Second)
-		defer cancel()
-		for event, err := range w.Events(promised) {
-			if err == nil {
-				w.rows[event.Channel] = event
+		test(t, n, watcher, func() (stalls []shardline.WatchEvent) {
+			seq++
+			for _, channel := range channels {
+				post(t, writer, channel, seq, seq)
+			}
+			promised, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+			defer cancel()
+			for event, err := range w.Events(promised) {
+				if err == nil {
+					w.rows[event.Channel] = event
+				}
+			}
+			for _, channel := range channels {
+				if event := w.rows[channel]; event.Kind == shardline.EventStalled {
+					stalls = append(stalls, event)
+				} else if event.Head.Seq != uint64(seq) {
+					t.Fatalf("%s has neither head %d nor a stall: %+v", channel, seq, event)
+				}
+			}
+			return stalls
+		})
+	})
+}
+
+func TestAWatchGetsEveryHeadWhileTheBridgesAreSplitTwoAndTwo(t *testing.T) {
+	watchInASplit(t, func(t *testing.T, n *testnet.Network, _ *shardline.Peer, postAndWatch func() []shardline.WatchEvent) {
+		for round := range 6 {
+			if round == 3 {
+				n.Cables.Heal()
+			}
+			if stalls := postAndWatch(); len(stalls) > 0 {
+				t.Fatalf("round %d: %+v", round, stalls)
 			}
 		}
-		stalled := 0
-		for _, channel := range channels {
-			if event := w.rows[channel]; event.Kind == shardline.EventStalled {
-				stalled++
-			} else if event.Head.Seq != 1 {
-				t.Fatalf("%s has neither its head nor a stall: %+v", channel, event)
-			}
-		}
-		if stalled > 0 {
-			t.Skipf("expected to fail: %d channels are stalled that a subscriber gets (journal/bugs/split-stalls-watches.md)", stalled)
+	})
+}
+
+func TestAWatchIsToldOfAStallWhenItLosesItsLender(t *testing.T) {
+	watchInASplit(t, func(t *testing.T, n *testnet.Network, watcher *shardline.Peer, postAndWatch func() []shardline.WatchEvent) {
+		postAndWatch()
+		side := func(name string) bool { return name == n.Map.Bridges[0].Name || name == n.Map.Bridges[1].Name }
+		near := side(watcher.Status().Bridge)
+		n.Cables.Cut(func(from, to string) bool {
+			isFar := func(name string) bool { return n.Map.Named(name) != nil && side(name) != near }
+			isNear := func(name string) bool { return name == "watcher" || n.Map.Named(name) != nil && side(name) == near }
+			return isNear(from) && isFar(to) || isFar(from) && isNear(to)
+		})
+		if len(postAndWatch()) == 0 {
+			t.Error("the cut has stalled nothing")
 		}
 	})
 }

@@ -7,7 +7,7 @@ type userInShard struct {
 	shard uint32
 }
 
-// beginLoan lets a standby join channels if it has a pass. A user may borrow on as many as could fail over to this seat.
+// beginLoan lets a standby join and watch channels if it has a pass. A user may borrow on as many as could fail over to this seat.
 func (a *admission) beginLoan(peer *member) {
 	if peer.primary || peer.borrows || !peer.Returning {
 		return
@@ -18,7 +18,7 @@ func (a *admission) beginLoan(peer *member) {
 	}
 }
 
-// endLoan also precedes a standby's promotion, after which it joins all the channels that it still wants.
+// endLoan also precedes a standby's promotion, after which it asks for all the channels that it still wants.
 func (a *admission) endLoan(peer *member) {
 	if !peer.borrows {
 		return
@@ -26,6 +26,7 @@ func (a *admission) endLoan(peer *member) {
 	for m := range peer.joined.All {
 		a.channels.leave(m)
 	}
+	a.watches.forget(peer)
 	peer.borrows = false
 	user := userInShard{peer.user, peer.Shard}
 	a.directory.borrowers[user]--

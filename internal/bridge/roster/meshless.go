@@ -162,8 +162,7 @@ func (h *heartbeats) beatInSection(now time.Duration, peer *member, due time.Dur
 		return
 	}
 	h.wheel.schedule(peer, h.turnsToBeat(peer))
-	if peer.primary {
-		told := h.watches.tell(now, peer)
+	if told := h.watches.tell(now, peer); peer.primary {
 		h.send(now, peer, h.beginBeat(now, peer, due, &peer.section.beats.draft), told || peer.quiet.pushedAt == now)
 	}
 }

@@ -137,7 +137,7 @@ func (l *watchlist) awaitsHome(now time.Duration) bool {
 }
 
 func (ws *watches) change(now time.Duration, peer *member, request *wire.Watch) {
-	if !peer.primary {
+	if !peer.primary && !peer.borrows {
 		return
 	}
 	list, networkMs := &peer.watchlist, ws.Feeds.NetworkMs(now)

@@ -40,6 +40,15 @@ type stall struct {
 	slowRounds int
 }
 
+// Stalls yields each home that takes no sends, and since when.
+func (o *Outbox) Stalls(yield func(home uint32, since time.Duration) bool) {
+	for _, h := range o.busy.Values() {
+		if h.stall != nil && !yield(h.Shard, h.stall.since) {
+			return
+		}
+	}
+}
+
 func (s *stall) slowdown(now time.Duration) time.Duration {
 	return 1 + 5*min((now-s.since)/quickTime, 2)
 }

@@ -2,6 +2,7 @@ package uplink
 
 import (
 	"slices"
+	"time"
 
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -11,6 +12,9 @@ import (
 
 // Lender returns the standby and the homes whose channels are to come from there.
 func (u *Uplink) Lender() (wire.LinkID, []uint32) { return u.standby.link, u.standby.lends }
+
+// LenderAnswers is false once the standby has left a ping waiting. It gets one at each beat of a stale primary.
+func (u *Uplink) LenderAnswers(now time.Duration) bool { return now < u.overdueAt(&u.standby) }
 
 // split reports whether the standby lacks a joined channel's home that the primary has.
 func (u *Uplink) split() bool {

@@ -39,7 +39,7 @@ func (u *Uplink) Await(now time.Duration, w *ReadWait, queries []*wire.Query) ti
 	waited := now - w.since
 	if waited >= lateRead {
 		for _, query := range queries {
-			u.readUntil[u.netmap.Home(query.Channel)] = now + wire.BeatEvery
+			u.AwaitHome(now, u.netmap.Home(query.Channel), w.since)
 		}
 	}
 	if w.checks++; (w.checks <= 2 || u.primary.staleForReads && waited < stalledRead) && !u.comparing() && !u.inCrowd() {
@@ -51,6 +51,13 @@ func (u *Uplink) Await(now time.Duration, w *ReadWait, queries []*wire.Query) ti
 	}
 	w.checkAt = max(now+probeEvery, w.since+lateRead)
 	return w.checkAt
+}
+
+// AwaitHome notes since when a read or a send has been waiting for a home.
+func (u *Uplink) AwaitHome(now time.Duration, home uint32, since time.Duration) {
+	if now-since >= lateRead {
+		u.readUntil[home] = now + wire.BeatEvery
+	}
 }
 
 // comparing reports whether the standby's answer is due. It counts only against an earlier ping of the

@@ -48,6 +48,9 @@ func waitOut(t *testing.T, reads int, rtt time.Duration, state bridgeState) (mov
 		if stale {
 			frame.Stale = []uint32{0}
 		}
+		if _, atThird := state(3, now-began); atThird && link == 1 {
+			frame.Everywhere = frame.Stale
+		}
 		if echo == 0 || !deaf {
 			u.Receive(now, link, wire.Wrap(frame))
 		}
@@ -96,7 +99,10 @@ func TestAWaitingReadMovesThePeerOnlyToABetterBridge(t *testing.T) {
 				return false, link == 1 && at > noticed && at < 1400*time.Millisecond
 			}, false, 2,
 		},
-		"a stalled home": {func(_ wire.LinkID, at time.Duration) (bool, bool) { return false, at > noticed }, false, 11},
+		"a stalled home": {func(_ wire.LinkID, at time.Duration) (bool, bool) { return false, at > noticed }, false, 2},
+		"a home that only the third seat has": {
+			func(link wire.LinkID, at time.Duration) (bool, bool) { return false, link <= 2 && at > noticed }, true, 11,
+		},
 	} {
 		movedAt, pings := waitOut(t, 1, 0, c.state)
 		if c.moves && movedAt > 1600*time.Millisecond || !c.moves && movedAt != wire.Never || pings > c.maxPings {
@@ -166,6 +172,33 @@ func TestAReadLeavesACutOffBridgeThatHasPutOffItsStandby(t *testing.T) {
 		}
 		if dialled, spared := p.last > 1, c.slackMs > 0; dialled == spared || spared && pings > 0 {
 			t.Errorf("%s: after %d pings, whether it has dialled a standby is %v", name, len(p.waiting), dialled)
+		}
+	}
+}
+
+func TestALateRequestTriesTheThirdSeatOnlyIfThatMayHelp(t *testing.T) {
+	for name, c := range map[string]struct {
+		beat  *wire.Beat
+		dials wire.LinkID
+	}{
+		"it may have the home":     {&wire.Beat{Stale: []uint32{0}}, 3},
+		"it lacks the home too":    {&wire.Beat{Stale: []uint32{0}, Everywhere: []uint32{0}}, 2},
+		"the bridges have a queue": {&wire.Beat{Stale: []uint32{0}, SlackMs: 300}, 2},
+		"another home is stale":    {&wire.Beat{Stale: []uint32{1}}, 2},
+	} {
+		p := &follower{}
+		u := onThreeBridges(&p.pinger)
+		u.SetGrants([]string{"grant"})
+		p.play(u, 11*time.Second, func(link wire.LinkID, echo uint64) {
+			beat := &wire.Beat{Echo: echo, DueMs: uint32(p.now.Milliseconds())}
+			if p.now > 3*time.Second {
+				u.AwaitHome(p.now, 0, 3*time.Second)
+				beat.Stale, beat.Everywhere, beat.SlackMs = c.beat.Stale, c.beat.Everywhere, c.beat.SlackMs
+			}
+			u.Receive(p.now, link, wire.Wrap(beat))
+		})
+		if p.last != c.dials {
+			t.Errorf("%s: %d dials", name, p.last)
 		}
 	}
 }

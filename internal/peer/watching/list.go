@@ -26,6 +26,7 @@ type List struct {
 
 	sender   Sender
 	link     wire.LinkID
+	lender   wire.LinkID
 	netmap   *netmap.Map
 	channels ordered.Map[string, *channel]
 	byNumber []*channel
@@ -53,6 +54,7 @@ type channel struct {
 	// stall is why the head may be old, or nil.
 	stall     *wire.Problem
 	denials   renewal.Streak
+	loan      loan
 	interests []*interest
 }
 
@@ -83,11 +85,30 @@ func (l *List) Follows(home uint32) bool { return l.homes[home] > 0 }
 // SetBridge takes a new primary link, or zero when there is none.
 func (l *List) SetBridge(link wire.LinkID) {
 	l.link, l.wait = link, wait{heard: l.serial, checkAt: wire.Never}
+	if l.lender != 0 && l.lender != link {
+		l.dropAt(l.lender, lentAmong(l.channels.Values(), true))
+	}
+	for c := range l.channels.All {
+		c.loan = unlent
+	}
+	l.lender = 0
 	l.ask(l.channels.Values())
 }
 
+func lentAmong(channels []*channel, isLent bool) []*channel {
+	return slices.DeleteFunc(slices.Clone(channels), func(c *channel) bool { return (c.loan == lent) != isLent })
+}
+
 func (l *List) ask(channels []*channel) {
-	if l.link == 0 || len(channels) == 0 {
+	if l.lender != 0 {
+		l.askAt(l.lender, lentAmong(channels, true))
+		channels = lentAmong(channels, false)
+	}
+	l.askAt(l.link, channels)
+}
+
+func (l *List) askAt(link wire.LinkID, channels []*channel) {
+	if link == 0 || len(channels) == 0 {
 		return
 	}
 	l.serial++
@@ -105,13 +126,15 @@ func (l *List) ask(channels []*channel) {
 		}
 		if c.asking {
 			want.Had = c.lastStamp()
-			l.wait.include(l.serial)
+			if link == l.link {
+				l.wait.include(l.serial)
+			}
 		} else {
 			want.Has, want.HasEpoch, want.Stalled = new(uint64(c.head.ID.Stamp())), c.head.ID.Epoch(), c.stall != nil
 		}
 		request.Interests = append(request.Interests, want)
 	}
-	l.sender.Send(l.link, request)
+	l.sender.Send(link, request)
 }
 
 // lastStamp returns the head's, or 0 if no reader has had a head. An empty channel's head counts too.
@@ -144,31 +167,46 @@ func (l *List) forget(c *channel) {
 
 // drop gives up channels that no watch has any more.
 func (l *List) drop(channels []*channel) {
-	request := &wire.Watch{Serial: l.serial + 1}
 	for _, c := range channels {
 		l.forget(c)
-		request.Drops = append(request.Drops, c.number)
 	}
-	if l.link != 0 && len(channels) > 0 {
-		l.serial++
-		l.sender.Send(l.link, request)
-	}
+	l.dropAt(l.lender, lentAmong(channels, true))
+	l.dropAt(l.link, channels)
 }
 
-// named returns the channel that a number stood for when the bridge wrote, unless that has been dropped since.
-func (l *List) named(news *wire.Watched, number uint32) *channel {
-	if number >= uint32(len(l.byNumber)) || l.byNumber[number] == nil || l.byNumber[number].firstSerial > news.Serial {
+func (l *List) dropAt(link wire.LinkID, channels []*channel) {
+	if link == 0 || len(channels) == 0 {
+		return
+	}
+	l.serial++
+	request := &wire.Watch{Serial: l.serial}
+	for _, c := range channels {
+		request.Drops = append(request.Drops, c.number)
+	}
+	l.sender.Send(link, request)
+}
+
+// named returns the channel that a number stood for when the bridge wrote, unless that has been dropped or moved since.
+func (l *List) named(news *wire.Watched, number uint32, fromLender bool) *channel {
+	if number >= uint32(len(l.byNumber)) {
 		return nil
 	}
-	return l.byNumber[number]
+	if c := l.byNumber[number]; c != nil && c.firstSerial <= news.Serial && (c.loan == lent) == fromLender {
+		return c
+	}
+	return nil
 }
 
 // Receive takes news from the primary link.
 func (l *List) Receive(now time.Duration, news *wire.Watched) {
 	l.wait.hear(news.Serial)
-	var again []*channel
+	l.take(now, news, false)
+}
+
+func (l *List) take(now time.Duration, news *wire.Watched, fromLender bool) {
+	var again, refused []*channel
 	for number, head := range follow.SummariesIn(news) {
-		c := l.named(news, number)
+		c := l.named(news, number, fromLender)
 		if c == nil {
 			continue
 		}
@@ -180,13 +218,16 @@ func (l *List) Receive(now time.Duration, news *wire.Watched) {
 		}
 	}
 	for _, number := range news.Stalled {
-		if c := l.named(news, number); c != nil {
+		if c := l.named(news, number, fromLender); c != nil {
 			c.setStall(wire.Problemf(wire.Code_CODE_UNAVAILABLE, "the bridge has no news from the channel's shard"))
 		}
 	}
 	for _, ended := range news.Ended {
-		switch c := l.named(news, ended.Number); {
+		switch c := l.named(news, ended.Number, fromLender); {
 		case c == nil || ended.Problem == nil:
+		case fromLender:
+			c.setStall(wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%v, at the only bridge with news from the channel's shard", ended.Problem))
+			refused = append(refused, c)
 		case c.serial > news.Serial:
 			c.setStall(wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%v, and the channel has been asked for again", ended.Problem))
 		default:
@@ -194,6 +235,8 @@ func (l *List) Receive(now time.Duration, news *wire.Watched) {
 		}
 	}
 	l.ask(again)
+	l.dropAt(l.lender, refused)
+	l.move(refused, unlendable)
 }
 
 func (l *List) takeRefusal(now time.Duration, c *channel, problem *wire.Problem) {

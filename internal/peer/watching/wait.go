@@ -33,7 +33,7 @@ func (w *wait) hear(serial uint64) {
 }
 
 func (l *List) checkWait(now time.Duration) {
-	isUnheard := func(c *channel) bool { return c != nil && c.asking && c.serial > l.wait.heard }
+	isUnheard := func(c *channel) bool { return c != nil && c.asking && c.loan != lent && c.serial > l.wait.heard }
 	if l.wait.checkAt = wire.Never; l.Await != nil && slices.ContainsFunc(l.byNumber, isUnheard) {
 		l.wait.checkAt = l.Await(now, &l.wait.checks)
 	}

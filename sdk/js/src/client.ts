@@ -1,5 +1,6 @@
 import { Appeal } from "./access/appeal.js";
 import { Duty } from "./connection/duty.js";
+import type { Link } from "./connection/link.js";
 import { Uplink } from "./connection/uplink.js";
 import { Archive } from "./device/archive.js";
 import { Owner } from "./device/owner.js";
@@ -111,10 +112,11 @@ export class Client {
         for (const each of this.readers.all) each.mapChanged(map);
         this.posts.mapChanged();
       },
-      received: (frame) => this.dispatch(frame),
+      received: (frame, from) => this.dispatch(frame, from),
       followsHome: (shard) => [...this.readers.all, this.watches].some((each) => each.followsHome(shard)),
       sending: () => this.posts.posting,
       awaitsHome: (shard) =>
+        this.posts.awaitsHome(shard) ||
         this.requests.lateChannels(performance.now()).some((name) => this.uplink.map?.home(name) === shard),
       newsless: (homes) => {
         for (const each of this.readers.all) each.noteNewsless(homes, performance.now());
@@ -548,7 +550,7 @@ export class Client {
     this.emit("status", status);
   }
 
-  private async dispatch(frame: Incoming): Promise<void> {
+  private async dispatch(frame: Incoming, from: Link): Promise<void> {
     const { map } = this.uplink;
     if (!map) return;
     switch (frame.case) {
@@ -562,7 +564,7 @@ export class Client {
         for (const each of this.readers.all) each.takeConfirmed(frame.value);
         return;
       case "watched":
-        return this.watches.take(frame.value);
+        return this.watches.take(frame.value, from);
       case "signalled":
         return this.signaller.take(frame.value);
       case "heard":

@@ -2,7 +2,7 @@
 import { expect, test } from "vitest";
 import { Model } from "./model/model.js";
 import { sleep, until } from "./support/one-fault.js";
-import { listen, numbered } from "./support/talk.js";
+import { listen, numbered, say } from "./support/talk.js";
 
 const channels = numbered("room", 12);
 
@@ -40,3 +40,37 @@ test("a channel that is closed meanwhile is left at the standby too", () =>
     await sleep(1000);
     expect(halls()).toEqual([]);
   }));
+
+test.each([0, 1, 2, 3, 4, 5])("a watch borrows the heads that its primary lacks (seed %i)", (seed) =>
+  Model.play({ seed }, async (model) => {
+    const client = await model.client("reader");
+    const rows = new Map<string, number | string>();
+    await client.watch(channels, (event) => {
+      rows.set(event.channel, event.kind === "head" ? event.head.seq : event.kind);
+    }).ready;
+    await until(() => client.status.standby !== undefined);
+    model.split();
+    await sleep(10_000);
+    for (const seq of [1, 2, 3]) {
+      for (const channel of channels) model.post(channel, `${seq}`);
+      await sleep(5000);
+      expect([...rows.values()]).toEqual(channels.map(() => seq));
+    }
+  }),
+);
+
+test.each([0, 1, 2, 3, 4, 5])("a client posts and reads in homes that it does not follow (seed %i)", (seed) =>
+  Model.play({ seed }, async (model) => {
+    const client = await model.client("writer");
+    await until(() => client.status.standby !== undefined);
+    model.split();
+    await sleep(7000);
+    for (const channel of channels) {
+      const began = performance.now();
+      if (seed % 2 === 0) await say(client, channel, ["hello"]);
+      else await client.history(channel, { limit: 1 });
+      expect(performance.now() - began).toBeLessThan(8000);
+      await sleep(20_000);
+    }
+  }),
+);

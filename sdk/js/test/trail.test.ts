@@ -1,6 +1,7 @@
 // One watched channel, whose bridge and home the test plays.
 import { create, type MessageInitShape } from "@bufbuild/protobuf";
 import { expect, test, vi } from "vitest";
+import type { Link } from "../src/connection/link.js";
 import type { Uplink } from "../src/connection/uplink.js";
 import { SpanSchema, WatchedSchema } from "../src/gen/wire_pb.js";
 import type { WatchEvent } from "../src/index.js";
@@ -36,13 +37,16 @@ function rig(isSubscribedAt = () => false) {
     more: MessageInitShape<typeof WatchedSchema> = {},
   ) => {
     const ids = concat(bigEndian(time * 2 ** 16, 8), bigEndian(epoch * 256, 4), bigEndian(seq, 4));
-    watches.take({
-      ...create(WatchedSchema, more),
-      serial: more.serial ?? 1n,
-      numbers: [0],
-      ids,
-      posts: [BigInt(posts)],
-    });
+    watches.take(
+      {
+        ...create(WatchedSchema, more),
+        serial: more.serial ?? 1n,
+        numbers: [0],
+        ids,
+        posts: [BigInt(posts)],
+      },
+      uplink.primary as Link,
+    );
     return pass();
   };
   const answer = (span: MessageInitShape<typeof SpanSchema>) => {

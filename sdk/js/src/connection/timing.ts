@@ -6,3 +6,5 @@ export const GRACE_MS = 300;
 export const SLACK_MS = 1200;
 /** The longest that a client bears with a bridge that says nothing, unless it has itself asked for rarer beats. */
 export const SILENCE_MS = 3500;
+/** Longer than an election. From then on the home of a request or a post counts as a subscribed channel's does. */
+export const LATE_MS = 1400;

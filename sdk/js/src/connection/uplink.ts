@@ -58,7 +58,7 @@ export interface UplinkUser {
   detached(): void;
   dismissed(link: Link, goodbye: Problem): void;
   mapChanged(map: NetworkMap): void;
-  received(frame: Incoming): Promise<void>;
+  received(frame: Incoming, from: Link): Promise<void>;
   followsHome(shard: number): boolean;
   /** Whether a post is unsettled. */
   sending(): boolean;
@@ -257,7 +257,7 @@ export class Uplink implements LinkOwner {
     else if (frame.case === "rejected") this.takeRejection(frame.value);
     else if (frame.case === "handover") this.takeHandover(link, frame.value.bridge);
     else if (frame.case === "beat") this.takeBeat(link, frame.value);
-    else if (link === this.primary || link === this.standby) await this.client.received(frame);
+    else if (link === this.primary || link === this.standby) await this.client.received(frame, link);
     this.client.wake();
   }
 
@@ -577,7 +577,7 @@ export class Uplink implements LinkOwner {
       watchdog.standbyAnswered(beat, now, this.congestion.late.has(link.target.name));
       // A move would put open attempts in doubt, or lengthen a queue. The bridge then asks another member.
       if (this.client.sending() || beat.slackMs > 0) this.handover = undefined;
-      this.compare(primary, link, stale, now);
+      this.compare(primary, link, stale, beat.slackMs === 0 && watchdog.slackMs === 0, now);
     }
   }
 
@@ -588,8 +588,9 @@ export class Uplink implements LinkOwner {
     if (guest) this.scouts.set(guest, primary);
   }
 
-  private compare(primary: Link, standby: Link, stale: number[], now: number): void {
-    const followed = stale.filter((home) => this.client.followsHome(home));
+  private compare(primary: Link, standby: Link, stale: number[], calm: boolean, now: number): void {
+    // A queue at the bridges explains a late read or post better, and a crowd's dials would lengthen it.
+    const needed = stale.filter((home) => calm || this.client.followsHome(home));
     const askedTo = this.handover?.to === standby.target.name && now < this.handover.until;
     this.watchdog.standbyReported(stale);
     if (this.bearsSilence(primary, now)) return;
@@ -598,7 +599,7 @@ export class Uplink implements LinkOwner {
     } else if (askedTo && stale.length === 0) {
       this.handover = undefined;
       primary.close(new ShardlineError("unavailable", `${primary.target.name} has handed the client over`));
-    } else if (this.watchdog.shouldTryThirdSeat(followed, standby.rttMs, now)) {
+    } else if (this.watchdog.shouldTryThirdSeat(needed, standby.rttMs, now)) {
       this.giveUp(standby, now);
     }
   }

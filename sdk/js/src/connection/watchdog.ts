@@ -98,6 +98,11 @@ export class Watchdog {
     return rested && this.suspect(primary, now);
   }
 
+  /** Whether the standby has left a ping waiting. It is pinged for as long as the primary is stale. */
+  overdue(standby: Pick<Link, "askedAt" | "rttMs">, now: number): boolean {
+    return now - (standby.askedAt ?? now) > ANSWER_MS + 2 * standby.rttMs;
+  }
+
   /** Whether a standby is needed and does not answer, so that the third seat is dialled. */
   useless(primary: Timings, standby: Pick<Link, "askedAt" | "rttMs">, now: number): boolean {
     // Beats that were left out come off the standby's time, so that the waits do not add up.
@@ -128,7 +133,7 @@ export class Watchdog {
     if (slackMs > 0 || late) this.borneUntil = now + SILENCE_MS - BEAT_MS;
   }
 
-  /** Whether to give the standby up for the third seat, since a joined channel's home stays stale on both bridges. */
+  /** Whether to give the standby up for the third seat, since a home that the client needs stays stale on both bridges. */
   shouldTryThirdSeat(standbyStale: number[], rttMs: number, now: number): boolean {
     const bothStale = standbyStale.some((home) => this.staleHomes.includes(home));
     if (!bothStale || now - this.staleSince < ELECTION_MS - DIAL_ROUND_TRIPS * rttMs || now < this.thirdSeatAt)

@@ -1,6 +1,7 @@
 import type { Appeal, Review } from "../access/appeal.js";
 import type { WaitStart } from "../connection/download.js";
 import type { Link } from "../connection/link.js";
+import { LATE_MS } from "../connection/timing.js";
 import type { Uplink } from "../connection/uplink.js";
 import { asError, ShardlineError } from "../errors.js";
 import type { Span } from "../gen/wire_pb.js";
@@ -20,8 +21,6 @@ const MAX_LIMIT = 10_000;
 const PATIENCE_MS = 12_000;
 /** Nothing else watches a standby closely, so a request that it does not answer goes back to the primary. */
 const STANDBY_PATIENCE_MS = 1000;
-/** Longer than an election. From then on a request's homes count as a subscribed channel's do. */
-const LATE_MS = 1400;
 /** How long the channels that have answered wait for those that have not, as in the Go peer. */
 const STRAGGLERS_MS = 1500;
 

@@ -1,4 +1,5 @@
 import { Appeal, type Review } from "../access/appeal.js";
+import type { Link } from "../connection/link.js";
 import type { Uplink } from "../connection/uplink.js";
 import { ShardlineError } from "../errors.js";
 import type { Watched as News, Preview as PreviewFrame, Problem } from "../gen/wire_pb.js";
@@ -30,6 +31,8 @@ interface Channel extends Watched {
   /** It came with the head, and lets the next bridge tell whether that is of its home's history. */
   gapEnd?: bigint;
   home?: number;
+  /** Whether its heads come from the standby, or the standby has ended it. Only the primary can deny it. */
+  loan?: "lent" | "refused";
 }
 
 function previewOf({ id: named, user, payload, truncated }: PreviewFrame, headId: Uint8Array): Preview {
@@ -55,6 +58,8 @@ export class Watches implements Watchlist {
   /** What the primary has yet to be told. */
   private readonly due = new Set<Channel>();
   private readonly dropped = new Set<number>();
+  /** In a split, the standby tells the heads of the channels that have stalled at the primary. */
+  private lender?: Link;
   /** Those whose denial is not final, which are due after the backoff. */
   private readonly appealed = new Set<Channel>();
   private readonly backoff = new Backoff();
@@ -63,7 +68,7 @@ export class Watches implements Watchlist {
   private wait = new RequestWait(0n);
 
   constructor(
-    private readonly uplink: Pick<Uplink, "primary" | "map" | "grants">,
+    private readonly uplink: Pick<Uplink, "primary" | "standby" | "watchdog" | "map" | "grants">,
     reads: Reads,
     private readonly wake: () => void,
     readonly isSubscribedAt: Watchlist["isSubscribedAt"],
@@ -99,6 +104,7 @@ export class Watches implements Watchlist {
     const channel = this.channels.get(released.name);
     if (channel !== released || channel.interests.size > 0) return;
     this.forget(channel);
+    this.endLoans([channel]);
     this.dropped.add(channel.number);
     this.wake();
   }
@@ -130,6 +136,8 @@ export class Watches implements Watchlist {
   }
 
   attached(): void {
+    this.endLoans([...this.channels.values()]);
+    this.lender = undefined;
     this.wait = new RequestWait(this.serial);
     this.dropped.clear();
     for (const channel of this.channels.values()) this.due.add(channel);
@@ -147,11 +155,15 @@ export class Watches implements Watchlist {
     if (stall) for (const channel of this.channels.values()) if (!channel.stall) this.tell(channel, stall);
     if (!primary) return;
     this.checks.tick(now, primary);
-    this.wait.tick(now, primary, (heard) => this.byNumber.some((channel) => channel?.asking && channel.serial > heard));
+    this.borrow(now);
+    this.wait.tick(now, primary, (heard) =>
+      this.byNumber.some((channel) => channel?.asking && channel.loan !== "lent" && channel.serial > heard),
+    );
     if (now >= this.backoff.notBefore) {
       for (const channel of this.appealed) this.due.add(channel);
       this.appealed.clear();
     }
+    this.askLender();
     if (this.due.size + this.dropped.size === 0) return;
     const serial = ++this.serial;
     const interests = [...this.due].map((channel) => this.ask(channel, serial));
@@ -162,14 +174,17 @@ export class Watches implements Watchlist {
     primary.send({ case: "watch", value: { serial, interests, drops } });
   }
 
-  take(news: News): void {
+  take(news: News, from: Link): void {
+    const fromLender = from !== this.uplink.primary;
+    if (fromLender && from !== this.lender) return;
     const { numbers, ids, posts, previewed, previews } = news;
     if (ids.length !== numbers.length * ID_BYTES || posts.length !== numbers.length) throw new Error("garbled heads");
     const named = (number: number) => {
       const channel = this.byNumber[number];
-      return channel?.firstSerial !== undefined && channel.firstSerial <= news.serial ? channel : undefined;
+      const heeded = (channel?.loan === "lent") === fromLender;
+      return heeded && channel?.firstSerial !== undefined && channel.firstSerial <= news.serial ? channel : undefined;
     };
-    this.wait.hear(news.serial, performance.now());
+    if (!fromLender) this.wait.hear(news.serial, performance.now());
     const previewsByNumber = new Map(previewed.map((number, i) => [number, previews[i]]));
     const [pastGap, lost] = [new Set(news.pastGap), new Set(news.lost)];
     for (const [i, number] of numbers.entries()) {
@@ -190,6 +205,44 @@ export class Watches implements Watchlist {
       this.tell(named(number), new ShardlineError("unavailable", "the bridge has no news from the channel's shard"));
     }
     for (const { number, problem } of news.ended) this.takeRefusal(named(number), news.serial, problem);
+  }
+
+  /** A channel heeds one link at a time, and goes from one to the other as in a failover. */
+  private borrow(now: number): void {
+    const { standby, watchdog, map } = this.uplink;
+    // A silent standby would tell of no stall either.
+    const homes = standby?.welcomed && !watchdog.overdue(standby, now) ? watchdog.borrowedHomes : [];
+    const lender = homes.length > 0 ? standby : undefined;
+    if (!map || (!lender && !this.lender)) return;
+    const wanted = (channel: Channel) => homes.includes(channel.home ?? -1);
+    const all = [...this.channels.values()];
+    for (const channel of all) channel.home ??= map.home(channel.name);
+    this.endLoans(all.filter((channel) => lender !== this.lender || !wanted(channel)));
+    this.lender = lender;
+    for (const channel of all) if (!channel.loan && channel.stall && wanted(channel)) this.move(channel, "lent");
+  }
+
+  private endLoans(channels: Channel[], next?: "refused"): void {
+    const lent = channels.filter(({ loan }) => loan === "lent");
+    const drops = lent.map(({ number }) => number);
+    if (drops.length > 0) this.lender?.send({ case: "watch", value: { serial: ++this.serial, drops } });
+    for (const channel of channels) channel.loan = undefined;
+    for (const channel of lent) if (this.channels.get(channel.name) === channel) this.move(channel, next);
+  }
+
+  private move(channel: Channel, loan: Channel["loan"]): void {
+    // What is still on its way may be older than the head from the other link.
+    [channel.loan, channel.firstSerial] = [loan, undefined];
+    this.due.add(channel);
+  }
+
+  private askLender(): void {
+    const lent = this.lender ? [...this.due].filter(({ loan }) => loan === "lent") : [];
+    if (lent.length === 0) return;
+    const serial = ++this.serial;
+    const interests = lent.map((channel) => this.ask(channel, serial));
+    for (const channel of lent) this.due.delete(channel);
+    this.lender?.send({ case: "watch", value: { serial, interests } });
   }
 
   private create(name: string): Channel {
@@ -246,6 +299,11 @@ export class Watches implements Watchlist {
 
   private takeRefusal(channel: Channel | undefined, serial: bigint, problem?: Problem): void {
     if (!channel || !problem) return;
+    if (channel.loan === "lent") {
+      this.endLoans([channel], "refused");
+      const detail = `${problem.detail}, at the only bridge with news from the channel's shard`;
+      return void this.tell(channel, new ShardlineError("unavailable", detail));
+    }
     if (serial < channel.serial) {
       const detail = `${problem.detail}, and the channel has been asked for again`;
       return void this.tell(channel, new ShardlineError("unavailable", detail));

@@ -116,6 +116,10 @@ export class Home<T extends Draft, L> {
     readonly epoch: number,
   ) {}
 
+  get stalledSince(): number | undefined {
+    return this.lanes.size > 0 ? this.stall?.since : undefined;
+  }
+
   get scouting(): number {
     return this.stall ? this.flying : 0;
   }

@@ -119,6 +119,10 @@ export class Outbox implements Decisions<Entry, Link> {
     return this.entries.size > this.writes;
   }
 
+  awaitsHome(shard: number): boolean {
+    return this.sender.awaitsHome(shard, performance.now());
+  }
+
   /** Those that this client has made. */
   get added(): Post[] {
     return this.unsaved.filter((entry) => !this.restored.has(entry)).map(({ post }) => post);

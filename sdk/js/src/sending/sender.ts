@@ -1,3 +1,4 @@
+import { LATE_MS } from "../connection/timing.js";
 import type { ShardlineError } from "../errors.js";
 import type { Ack } from "../gen/wire_pb.js";
 import type { Draft } from "../protocol/statements.js";
@@ -153,6 +154,11 @@ export class Sender<T extends Draft, L> implements Traffic<T, L> {
   /** A bridge has ended a link, and says that it gave no home the attempts from this one on. */
   unpassed(link: L, from: number): void {
     for (const made of this.attempts.values()) if (made.link === link && made.number >= from) this.close(made, false);
+  }
+
+  /** Whether a home has taken no post for longer than an election lasts. */
+  awaitsHome(shard: number, now: number): boolean {
+    return now - (this.homes.get(shard)?.stalledSince ?? now) > LATE_MS;
   }
 
   /** The bytes in flight to the homes that are stalled. */

@@ -1,6 +1,7 @@
 import { decodeJwt } from "jose";
 import { Code, type Read, Role, type Send } from "../../src/gen/wire_pb.js";
 import type { Incoming } from "../../src/protocol/frames.js";
+import { ID_BYTES } from "../../src/protocol/id.js";
 import { view } from "../../src/util/bytes.js";
 // biome-ignore lint/suspicious/noImportCycles: a session is a part of the model, and sees all of it.
 import type { Model } from "./model.js";
@@ -21,6 +22,8 @@ const ROLLED_BACK = { code: Code.UNAVAILABLE, detail: "the channel's home has be
 export class Session implements FarEnd {
   /** How far each joined channel has been pushed. */
   readonly joined = new Map<string, number | undefined>();
+  private readonly watched = new Map<number, { channel: string; told?: number | "stall" }>();
+  private watchSerial = 0n;
   private readonly beats: ReturnType<typeof setInterval>;
   private role = Role.GUEST;
   private grantEndMs = 0;
@@ -53,6 +56,12 @@ export class Session implements FarEnd {
     if (frame.case === "ping") this.tell(frame.value.stamp);
     if (frame.case === "send") this.save(frame.value);
     if (frame.case === "read") this.read(frame.value);
+    if (frame.case === "watch") {
+      this.watchSerial = frame.value.serial;
+      for (const number of frame.value.drops) this.watched.delete(number);
+      for (const { number, channel } of frame.value.interests) this.watched.set(number, { channel });
+      this.tellHeads();
+    }
     if (frame.case === "leave") for (const channel of frame.value.channels) this.joined.delete(channel);
     if (frame.case === "join") {
       for (const { channel, after, hash } of frame.value.wants) {
@@ -153,7 +162,21 @@ export class Session implements FarEnd {
     this.newestGrant = Math.max(this.newestGrant, Number(decodeJwt(token).number ?? 0));
   }
 
+  private tellHeads(): void {
+    const { model, watchSerial: serial } = this;
+    for (const [number, watch] of this.watched) {
+      const log = model.log(watch.channel);
+      const news = this.waitMs(watch.channel) === Infinity ? "stall" : log.head;
+      if (news === watch.told) continue;
+      watch.told = news;
+      const ids = log.saved.at(-1)?.id ?? new Uint8Array(ID_BYTES);
+      const told = news === "stall" ? { stalled: [number] } : { numbers: [number], ids, posts: [BigInt(news)] };
+      this.socket.give({ case: "watched", value: { serial, ...told } });
+    }
+  }
+
   private beat(): void {
+    this.tellHeads();
     if (this.role !== Role.GUEST && this.expired) this.dismiss();
     else if (this.role === Role.PRIMARY) this.tell(0n);
   }
