@@ -96,6 +96,7 @@ func BenchmarkRetention(b *testing.B) {
 	b.ReportMetric(slices.Max(waits).Seconds()*1000, "apply-wait-max-ms")
 }
 
+// This is expected to fail: tables that a shard has written period by period are never merged.
 func TestQuietPeriodsShareTables(t *testing.T) {
 	t.Parallel()
 	const periods = 100

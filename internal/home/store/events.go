@@ -17,11 +17,11 @@ import (
 
 // events hears from Pebble.
 type events struct {
-	logger   *slog.Logger
-	damage   chan error
-	dying    sync.Once
-	halt     func(cause error)
-	imported importedPeriods
+	logger  *slog.Logger
+	damage  chan error
+	dying   sync.Once
+	halt    func(cause error)
+	volumes *volumes
 
 	// rotten has the file names of damaged tables that can be mended.
 	rotten sync.Map
@@ -41,7 +41,7 @@ var (
 
 func newEvents(logger *slog.Logger, halt func(cause error)) *events {
 	return &events{
-		logger: logger, damage: make(chan error, 1), halt: halt,
+		logger: logger, damage: make(chan error, 1), halt: halt, volumes: newVolumes(),
 		compactions: new(compactions), complaints: rate.Sometimes{Interval: time.Second},
 	}
 }

@@ -80,7 +80,7 @@ func (s *Store) Load(number uint32) (*Shard, replica.Saved, error) {
 	shard.shownEpoch.Store(shard.epoch)
 	shard.shownImport.Store(saved.Progress.Import)
 	shard.lateImport.Store(importsAfterForce(saved.Progress))
-	s.events.imported.note(number, saved.Progress.Import)
+	s.events.volumes.noteImport(number, saved.Progress.Import)
 	shard.uncountedBefore = chain.Stamp(saved.Progress.Cutoff)
 	shard.tails.restart(shard.epoch, saved.Progress)
 	err = s.scan(s.db, shard.logKey(shard.base+1), shard.logKey(math.MaxUint64), func(key, value []byte) (bool, error) {

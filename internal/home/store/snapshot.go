@@ -44,6 +44,7 @@ func (s *Shard) Stage(epoch uint32, name string, run chain.Run) error {
 		return err
 	}
 	current := periodOf(run.Record(run.After() + 1).ID().Stamp())
+	s.store.events.volumes.noteRecords(s.number, current.in(name), periodOf(lastOf(run).ID.Stamp()).in(name), uint64(run.Bytes()))
 	first, err := s.store.get(s.store.db, s.stretchKey(name, current))
 	if err != nil {
 		return err

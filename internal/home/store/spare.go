@@ -88,7 +88,7 @@ func (s *Shard) writeSpareTable(ctx context.Context, name string, from reader, l
 			if table, err = s.newSpareTable(name); err != nil {
 				return false, err
 			}
-			end = tableEnd(key)
+			end = s.store.events.volumes.tableEnd(key)
 		} else if size >= spareTableBytes || end != nil && bytes.Compare(key, end) >= 0 {
 			next = bytes.Clone(key)
 			return false, nil

@@ -110,6 +110,7 @@ func (f *Folder) Open(m *netmap.Map, logger *slog.Logger) (*Store, error) {
 		return nil, damaged("%w", err)
 	}
 	options.EnsureDefaults()
+	events.volumes.noteOpened(db)
 	s := &Store{folder: f, db: db, events: events, disk: disk, tables: options, parts: make([]part, len(m.Shards))}
 	s.uncounted = f.openUncounted(m.Network)
 	orphans, err := s.orphansAmong(names)
@@ -166,7 +167,7 @@ func tuned(disk vfs.FS, events *events) *pebble.Options {
 		options.TargetFileSizes[level] = 16 << 20 << min(level, 1)
 	}
 	options.Experimental.SpanPolicyFunc = func(key []byte) (pebble.SpanPolicy, []byte, error) {
-		return pebble.SpanPolicy{}, events.imported.tableEnd(key), nil
+		return pebble.SpanPolicy{}, events.volumes.tableEnd(key), nil
 	}
 	// Otherwise a mending that cannot be done is logged as done, and every flush fails from then on.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
