@@ -52,7 +52,7 @@ Model-run testers left these suspicions, and others tried them on the real progr
 
 ## Not tried
 
-- `network recover` holds all stranded posts in memory, and nobody has tried a very large recovery or one on a full disk.
+- Nobody has tried a very large recovery or one on a full disk.
 - The trimming of state after 35 days has run only in tests with a moved clock.
 - Near 4,096 shards, `force all` may overflow the map, and `revoke` the decoder's limit. Bridges with so many never answered on four cores.
 - These may be outside the memory budget: a relay's answers to `map`, a feed's catch-up, waiting call-backs, each link's room for tails and sends, and heads behind a slow link.

@@ -64,7 +64,7 @@ func (f recoverFlags) run(ctx context.Context, network *operate.Network, shard u
 	say(fmt.Sprintf("shard %d has %s", shard, operate.CountPosts(len(posts), "stranded")))
 	f.show(posts)
 	for _, user := range f.also {
-		if !slices.ContainsFunc(posts, func(post operate.StrandedPost) bool { return post.User() == user }) {
+		if !slices.ContainsFunc(posts, func(post operate.StrandedPost) bool { return post.User == user }) {
 			say(fmt.Sprintf("warning: --also names %q, who has no stranded post", user))
 		}
 	}
@@ -115,8 +115,8 @@ func (f recoverFlags) show(posts []operate.StrandedPost) {
 	type row struct{ user, channel, fate string }
 	rows := map[row][]time.Time{}
 	for _, post := range posts {
-		of := row{post.User(), wire.ShownName(post.Channel), f.fateOf(post)}
-		rows[of] = append(rows[of], post.Record.FirstID().Time().UTC())
+		of := row{post.User, wire.ShownName(post.Channel), f.fateOf(post)}
+		rows[of] = append(rows[of], post.FirstID.Time().UTC())
 	}
 	t := cli.NewTable(cli.Stdout)
 	if len(rows) > 0 {

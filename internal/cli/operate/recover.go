@@ -169,48 +169,111 @@ func (r *Recovery) listAndJudge(ctx context.Context) ([]StrandedPost, error) {
 	if err := r.persist(ctx, func() error { return r.prepare(ctx) }); err != nil {
 		return nil, err
 	}
-	lists := make([][]StrandedPost, len(r.sources))
-	err := r.atEachSource(func(i int, source netmap.Bridge) (err error) {
-		lists[i], err = r.list(ctx, source)
-		return err
-	})
-	if err != nil {
-		return nil, err
+	var posts []StrandedPost
+	for _, source := range r.sources {
+		for from := []byte(nil); ; {
+			page, err := r.list(ctx, source, from)
+			if err != nil {
+				return nil, err
+			}
+			judged, err := r.judge(ctx, &strandedPage{source, from, slices.Clone(page.Next)}, page.Posts)
+			if err != nil {
+				return nil, err
+			}
+			if posts, from = append(posts, judged...), slices.Clone(page.Next); len(from) == 0 {
+				break
+			}
+		}
 	}
-	posts := slices.Concat(lists...)
-	return posts, r.giveLeader(ctx, wire.Recover_STEP_JUDGE, posts)
+	return posts, nil
 }
 
-func (r *Recovery) list(ctx context.Context, source netmap.Bridge) (posts []StrandedPost, _ error) {
-	for step := (&wire.Recover{Step: wire.Recover_STEP_LIST}); ; {
-		var page *wire.Recovered
-		err := r.persist(ctx, func() (err error) {
-			page, err = r.ask(ctx, source, step)
-			return err
-		})
-		if err != nil {
-			return nil, err
+// strandedPage is a part of one bridge's list: the posts after from, through the place next.
+type strandedPage struct {
+	source     netmap.Bridge
+	from, next []byte
+}
+
+func (r *Recovery) list(ctx context.Context, source netmap.Bridge, from []byte) (page *wire.Recovered, _ error) {
+	err := r.persist(ctx, func() (err error) {
+		page, err = r.ask(ctx, source, &wire.Recover{Step: wire.Recover_STEP_LIST, From: from})
+		return err
+	})
+	return page, err
+}
+
+func (r *Recovery) judge(ctx context.Context, page *strandedPage, listed []*wire.Stranded) ([]StrandedPost, error) {
+	posts, offers := make([]StrandedPost, len(listed)), make([]offer, len(listed))
+	for i, one := range listed {
+		var err error
+		if posts[i], err = parseStranded(one); err != nil {
+			return nil, fmt.Errorf("%s has listed a malformed post: %w", page.source.Name, err)
 		}
-		for _, listed := range page.Posts {
-			post, err := parseStranded(listed)
-			if err != nil {
-				return nil, fmt.Errorf("%s has listed a malformed post: %w", source.Name, err)
-			}
-			posts = append(posts, post)
-		}
-		if step.From = page.Next; len(page.Next) == 0 {
-			return posts, nil
-		}
+		posts[i].listedIn, offers[i] = page, offer{one, &posts[i].Verdict}
 	}
+	return posts, r.giveLeader(ctx, wire.Recover_STEP_JUDGE, offers)
 }
 
 // Save has the leader save posts in their order, and sets their verdicts. After an error, the earlier ones are saved.
-func (r *Recovery) Save(ctx context.Context, posts []StrandedPost) error {
-	return r.giveLeader(ctx, wire.Recover_STEP_SAVE, posts)
+// Each bridge lists its posts in that order too, so one page of each is enough to hold.
+func (r *Recovery) Save(ctx context.Context, posts []StrandedPost) (err error) {
+	held := map[string]fetchedPage{}
+	var offers []offer
+	for i, bytes := 0, 0; i < len(posts); i++ {
+		post, source := &posts[i], posts[i].listedIn.source.Name
+		if held[source].strandedPage != post.listedIn {
+			if held[source], err = r.fetch(ctx, post.listedIn); err != nil {
+				return err
+			}
+		}
+		// A bridge drops a post only if that has been saved, deleted or given up meanwhile.
+		if listed := held[source].posts[post.name()]; listed != nil {
+			offers, bytes = append(offers, offer{listed, &post.Verdict}), bytes+len(listed.Record)
+		}
+		if len(offers) == postsAStep || bytes >= bytesAStep || i == len(posts)-1 {
+			if err := r.giveLeader(ctx, wire.Recover_STEP_SAVE, offers); err != nil {
+				return err
+			}
+			offers, bytes = nil, 0
+		}
+	}
+	return nil
+}
+
+type fetchedPage struct {
+	*strandedPage
+	posts map[postName]*wire.Stranded
+}
+
+// fetch can take several requests, if the bridge has found more posts since it was listed.
+func (r *Recovery) fetch(ctx context.Context, page *strandedPage) (fetchedPage, error) {
+	fetched := fetchedPage{page, map[postName]*wire.Stranded{}}
+	for from := page.from; ; {
+		part, err := r.list(ctx, page.source, from)
+		if err != nil {
+			return fetchedPage{}, err
+		}
+		for _, listed := range part.Posts {
+			post, err := parseStranded(listed)
+			if err != nil {
+				return fetchedPage{}, fmt.Errorf("%s has listed a malformed post: %w", page.source.Name, err)
+			}
+			fetched.posts[post.name()] = listed
+		}
+		if from = part.Next; len(from) == 0 || slices.Compare(from, page.next) >= 0 {
+			return fetched, nil
+		}
+	}
+}
+
+// offer is a post for the leader, and the place for its verdict.
+type offer struct {
+	*wire.Stranded
+	verdict *wire.Recovered_Verdict
 }
 
 // giveLeader sets each post's verdict.
-func (r *Recovery) giveLeader(ctx context.Context, step wire.Recover_Step, posts []StrandedPost) error {
+func (r *Recovery) giveLeader(ctx context.Context, step wire.Recover_Step, posts []offer) error {
 	for len(posts) > 0 {
 		err := r.persist(ctx, func() error {
 			if r.leader == nil {
@@ -228,7 +291,7 @@ func (r *Recovery) giveLeader(ctx context.Context, step wire.Recover_Step, posts
 				return errors.Join(errors.New("the leader has not taken the posts"), err)
 			}
 			for i := range answered {
-				posts[i].Verdict = answer.Verdicts[i]
+				*posts[i].verdict = answer.Verdicts[i]
 			}
 			posts = posts[answered:]
 			return nil
@@ -240,7 +303,7 @@ func (r *Recovery) giveLeader(ctx context.Context, step wire.Recover_Step, posts
 	return nil
 }
 
-func firstStep(posts []StrandedPost) (some []*wire.Stranded) {
+func firstStep(posts []offer) (some []*wire.Stranded) {
 	for bytes := 0; len(some) < min(len(posts), postsAStep) && bytes < bytesAStep; {
 		post := posts[len(some)]
 		some, bytes = append(some, &wire.Stranded{Channel: post.Channel, Record: post.Record}), bytes+len(post.Record)

@@ -2,9 +2,11 @@ package operate
 
 import (
 	"fmt"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
+	"weak"
 
 	"github.com/shardline/shardline/internal/bridge"
 	"github.com/shardline/shardline/internal/home/replica"
@@ -87,22 +89,28 @@ func TestAForceNamesEveryBridgeThatHasOrMayHaveStrandedPosts(t *testing.T) {
 	}
 }
 
-func strandedAt(stamp chain.Stamp, key, text string) StrandedPost {
-	fields := chain.Fields{ID: chain.NewID(stamp, 0, 0, 1), User: "ada", Key: key, Payload: []byte(text)}
-	return StrandedPost{Channel: "club", Record: chain.AppendRecord(nil, fields), Verdict: wire.Recovered_VERDICT_MISSING}
-}
-
 func TestTheBridgesListsMergeIntoOneByFirstID(t *testing.T) {
+	texts := map[digest]string{}
+	recordAt := func(stamp chain.Stamp, key, text string) chain.Record {
+		return chain.AppendRecord(nil, chain.Fields{ID: chain.NewID(stamp, 0, 0, 1), User: "ada", Key: key, Payload: []byte(text)})
+	}
+	missing := func(record chain.Record) StrandedPost {
+		post, err := parseStranded(&wire.Stranded{Channel: "club", Record: record})
+		check(t, err)
+		post.Verdict, texts[post.payload] = wire.Recovered_VERDICT_MISSING, string(record.Payload())
+		return post
+	}
+	strandedAt := func(stamp chain.Stamp, key, text string) StrandedPost { return missing(recordAt(stamp, key, text)) }
 	doubtful := func(post StrandedPost) StrandedPost { post.Doubtful = true; return post }
-	settled, twiceStranded := strandedAt(1, "settled", "settled"), strandedAt(2, "twice", "stranded twice")
-	settled.Verdict, twiceStranded.Record = wire.Recovered_VERDICT_SETTLED, twiceStranded.Record.Displace(chain.NewID(99, 0, 1, 1))
+	settled, twiceStranded := strandedAt(1, "settled", "settled"), missing(recordAt(2, "twice", "stranded twice").Displace(chain.NewID(99, 0, 1, 1)))
+	settled.Verdict = wire.Recovered_VERDICT_SETTLED
 	posts := distinct([]StrandedPost{
 		strandedAt(9, "last", "last"), strandedAt(5, "k", "acknowledged"), doubtful(strandedAt(3, "k", "its key's rival")), settled,
 		strandedAt(9, "last", "last"), doubtful(strandedAt(4, "k", "acknowledged")), doubtful(strandedAt(7, "unsure", "unsure")), twiceStranded,
 	})
 	var got []string
 	for _, post := range posts {
-		got = append(got, fmt.Sprint(string(post.Record.Payload()), ": ", post.Returns(nil), post.Returns([]string{"ada"})))
+		got = append(got, fmt.Sprint(texts[post.payload], ": ", post.Returns(nil), post.Returns([]string{"ada"})))
 	}
 	want := []string{"stranded twice: true true", "its key's rival: false false", "acknowledged: true true", "unsure: false true", "last: true true"}
 	if !slices.Equal(got, want) {
@@ -119,4 +127,18 @@ func TestAnUnsiftedCopyIsOnlyAWarningWhileABridgeIsTooOldToAnswer(t *testing.T) 
 			t.Errorf("upgraded: %v; the check fails: %v; it warns: %v", upgraded, fails, warns)
 		}
 	}
+}
+
+func TestAListedPostHoldsOnToNoneOfItsFrame(t *testing.T) {
+	record := chain.AppendRecord(nil, chain.Fields{ID: chain.NewID(1, 0, 0, 1), User: "ada", Key: "k", Payload: make([]byte, 100<<10)})
+	frame, err := (&wire.Stranded{Channel: "club", Record: record}).MarshalVT()
+	check(t, err)
+	listed, held := new(wire.Stranded), weak.Make(&frame[0])
+	check(t, listed.UnmarshalVTUnsafe(frame))
+	post, err := parseStranded(listed)
+	check(t, err)
+	if runtime.GC(); held.Value() != nil {
+		t.Error("a recovery would hold every post's text")
+	}
+	runtime.KeepAlive(post)
 }

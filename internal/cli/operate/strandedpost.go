@@ -3,6 +3,8 @@ package operate
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 	"strings"
 
@@ -11,28 +13,55 @@ import (
 )
 
 // StrandedPost is a post that some bridge has kept, and what the shard's leader has said of it.
+// Its text stays with the bridge, since a long partition can strand more than the operator's machine holds.
 type StrandedPost struct {
-	Channel string
-	Record  chain.Record
+	Channel, User string
+	FirstID       chain.ID
 	// Doubtful is set if it was only logged, and may never have been saved.
 	Doubtful bool
 	Verdict  wire.Recovered_Verdict
+
+	sendKey, payload digest
+	listedIn         *strandedPage
 }
+
+type digest [16]byte
+
+func digestOf(parts ...[]byte) digest {
+	hash := sha256.New()
+	for _, part := range parts {
+		hash.Write(binary.BigEndian.AppendUint32(nil, uint32(len(part))))
+		hash.Write(part)
+	}
+	return digest(hash.Sum(nil))
+}
+
+// postName stays the same while a bridge learns more about the post.
+type postName struct {
+	firstID          chain.ID
+	sendKey, payload digest
+}
+
+func (p StrandedPost) name() postName { return postName{p.FirstID, p.sendKey, p.payload} }
 
 func parseStranded(listed *wire.Stranded) (StrandedPost, error) {
 	record, err := chain.NextRecord(listed.Record)
-	return StrandedPost{Channel: listed.Channel, Record: record, Doubtful: listed.Doubtful}, cmp.Or(err, chain.CheckChannel(wire.ChannelOf(listed.Channel)))
+	if err = cmp.Or(err, chain.CheckChannel(wire.ChannelOf(listed.Channel))); err != nil {
+		return StrandedPost{}, err
+	}
+	return StrandedPost{
+		// A string of the frame would keep all of that in memory.
+		Channel: strings.Clone(listed.Channel), User: string(record.User()), FirstID: record.FirstID(), Doubtful: listed.Doubtful,
+		sendKey: digestOf([]byte(listed.Channel), record.User(), record.Key()), payload: digestOf(record.Payload()),
+	}, nil
 }
-
-// User returns the post's author.
-func (p StrandedPost) User() string { return string(p.Record.User()) }
 
 // Returns reports whether a recovery saves the post, if the operator has vouched for the given users.
 func (p StrandedPost) Returns(also []string) bool {
 	if p.Verdict != wire.Recovered_VERDICT_MISSING && p.Verdict != wire.Recovered_VERDICT_REVOKED {
 		return false
 	}
-	return p.Verdict == wire.Recovered_VERDICT_MISSING && !p.Doubtful || slices.Contains(also, p.User())
+	return p.Verdict == wire.Recovered_VERDICT_MISSING && !p.Doubtful || slices.Contains(also, p.User)
 }
 
 func (p StrandedPost) settled() bool { return p.Verdict == wire.Recovered_VERDICT_SETTLED }
@@ -41,19 +70,17 @@ func (p StrandedPost) settled() bool { return p.Verdict == wire.Recovered_VERDIC
 // the earliest of those that are not doubtful, or else the earliest.
 func distinct(all []StrandedPost) (posts []StrandedPost) {
 	all = slices.SortedStableFunc(slices.Values(all), byFirstID)
-	type sendKey struct{ channel, user, key string }
-	payloads := map[sendKey][][]byte{}
+	payloads := map[digest][]digest{}
 	for _, doubtful := range []bool{false, true} {
 		for _, post := range all {
-			name := sendKey{post.Channel, post.User(), string(post.Record.Key())}
-			same := func(payload []byte) bool { return bytes.Equal(payload, post.Record.Payload()) }
-			if post.Doubtful != doubtful || post.settled() || slices.ContainsFunc(payloads[name], same) {
+			name := post.sendKey
+			if post.Doubtful != doubtful || post.settled() || slices.Contains(payloads[name], post.payload) {
 				continue
 			}
 			if len(payloads[name]) > 0 {
 				post.Verdict = wire.Recovered_VERDICT_KEY_TAKEN
 			}
-			posts, payloads[name] = append(posts, post), append(payloads[name], post.Record.Payload())
+			posts, payloads[name] = append(posts, post), append(payloads[name], post.payload)
 		}
 	}
 	slices.SortStableFunc(posts, byFirstID)
@@ -61,6 +88,5 @@ func distinct(all []StrandedPost) (posts []StrandedPost) {
 }
 
 func byFirstID(a, b StrandedPost) int {
-	one, other := a.Record.FirstID(), b.Record.FirstID()
-	return cmp.Or(bytes.Compare(one[:], other[:]), strings.Compare(a.Channel, b.Channel))
+	return cmp.Or(bytes.Compare(a.FirstID[:], b.FirstID[:]), strings.Compare(a.Channel, b.Channel))
 }
