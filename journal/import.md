@@ -26,7 +26,7 @@ That was argued for cursors alone, and [IDs, wide streams and followers of state
 
 **Speed.** The first run took 48 s for 500,000 posts of a year, in 4 shards on three cores. We had expected the JSON to be the limit. But a store ends a table at each period of 70 minutes, so each bridge wrote 25,982 files.
 Imported periods now share tables, 256 at most, and the same run took 10.5 s and left 142 files. These are single runs on a busy machine. Mending and purging go by ranges of keys, so nothing else changed.
-A seat that is refilled later still writes a table for each period, as in any [old store](aged-stores.md).
+A seat that is refilled later [shares tables too](bugs/aged-many-shards-start-slowly.md), if the history is thin.
 
 With a dense history, a profile of a bridge had 44% in applying, over half of that in Pebble's memory table, and 29% in flushes and compactions. The command took about as much time as one bridge.
 
