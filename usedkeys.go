@@ -14,6 +14,7 @@ type UsedKey struct {
 	// ID is that of the write or post which used it.
 	ID ID
 	// Held is a hash of the channel, user and key, if a force has lost that write or post. The other fields are then empty.
+	// After an import, it can also stand for an earlier ID of a message that such a key may name.
 	Held string
 
 	Channel, By string

@@ -1,6 +1,6 @@
 # An erasure on the old side of a force missed that user's earlier posts on the forced side
 
-**State:** partly fixed
+**State:** fixed, but for erasures without a date
 
 **Found** by a model-run tester. `erase` had succeeded, and `recover` then saved her post.
 
@@ -8,6 +8,11 @@
 
 **Fix.** The holders judge a stranded post by the same rule.
 
-**What is left.** If the forced side stays, the post was never stranded, and is served until the operator erases again. The forced side holds the same two things in another history: an erasure of the old epoch that is dated after the force, and a post of the new epoch that is dated before the erasure. There, the erasure was made before the force, [under clocks that were ahead](operator-erasure-dated-ahead-deletes-later-posts.md), and the post must stay. When the erasure arrives does not tell them apart, since its only keeper may have been away at the force. So any rule on the stored data either misses the erased post or destroys a confirmed one, and only the miss can be mended afterwards. A fix needs a new fact in each erasure, such as the operator's own time beside the shard's, and that changes the tombstones and the operator's file. It was not built.
+That left the case in which the forced side stays, so that the post was never stranded. An erasure now has the operator's time, and
+[reaches an epoch that began without it](../erasures-across-epochs.md).
 
-**Test.** `TestAClearingOrAnErasureEndsWhatWasStrandedInAHigherEpochOnlyIfThatWasARivals`, and `TestAnErasureOnTheOldSideOfAForceReachesAnEarlierPostThatTheForcedSideServes`, which is expected to fail.
+**What is left.** An erasure that an earlier release has made, or that only an operator's folder still has, lacks that time. Nothing tells it from one
+[under clocks that were ahead](operator-erasure-dated-ahead-deletes-later-posts.md), so it spares the forced side. Erasing the user again mends that.
+
+**Tests.** `TestAClearingOrAnErasureEndsWhatWasStrandedInAHigherEpochOnlyIfThatWasARivals`, `TestAnErasureReachesAHigherEpochOnlyIfThatBeganWithoutItAndAsFarAsAllClocksAgree`
+and `TestAnErasureOnTheOldSideOfAForceReachesWhatTheForcedSideHadSavedByThen`.

@@ -1,6 +1,6 @@
 # After a move, the repeat of a write that a force had stranded overwrites the newer value if it names the new ID
 
-**State:** partly fixed
+**State:** fixed
 
 **Found** by a model-run tester. It takes a force that strands two writes to one entry, a recovery, a move, and a repeat of the first write with its `about` rewritten.
 
@@ -10,6 +10,7 @@
 
 **Cost.** In such an import, one or two more rows for each message with state. In such a network, one to three more look-ups for each write about a message.
 
-**What is left.** An export has no aliases, so a second move forgets the first network's IDs. Mending that needs a new sort of line in the export.
+**A second move** forgot the first network's IDs. An export now lists those aliases as `held` lines, with the former ID. The import finds each one's message by its hash, and leads back from the newest ID.
+An importer of 0.11.0 takes them for held keys, which match nothing.
 
-**Tests.** `TestAHeldKeyStopsARepeatThatNamesItsMessagesIDAfterAMove`. `TestAHeldKeyStopsARepeatAfterASecondMove` is expected to fail.
+**Tests.** `TestAHeldKeyStopsARepeatThatNamesItsMessagesIDAfterAMove`, `TestUsedKeysHaveTheEarlierIDsThatAHeldKeyMayName` and `TestAHeldKeyStopsARepeatAfterASecondMove`.

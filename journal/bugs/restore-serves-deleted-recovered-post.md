@@ -1,6 +1,6 @@
 # A restore under a longer retention served a deleted post for good, if that post had been recovered
 
-**State:** partly fixed
+**State:** fixed
 
 **Found** by a model-run tester. The backup was from when the post's first ID had expired and its new ID had not.
 
@@ -8,6 +8,9 @@
 
 **Fix.** The trace also keeps the last stamp, in bytes that were unused. One method makes the comparison.
 
-**What is left.** A trace that 0.9.0 made lacks that stamp.
+A trace that 0.9.0 made lacks that stamp. So the shard also goes the other way, and looks each of its recovered posts up among the traces.
+It does so at a force, and when an expired trace of another epoch comes. The set's aliases say which periods have such posts.
 
-**Test.** `TestTheTraceOfARecoveredPostCountsUntilItsLastIDHasExpired`, which was written with the fix. The tester's script showed the bug before. `TestAnOldTraceOfARecoveredPostCountsUntilItsLastIDHasExpired` is expected to fail.
+**Cost.** Under retention, a reading of each unexpired period with a recovery or a force. Counting every expired trace would have read the whole shard.
+
+**Tests.** `TestTheTraceOfARecoveredPostCountsUntilItsLastIDHasExpired` and `TestAnOldTraceOfARecoveredPostCountsUntilItsLastIDHasExpired`. The tester's script showed the bug before.

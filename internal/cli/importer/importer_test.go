@@ -217,9 +217,9 @@ func likeOf(about chain.ID, key string) *wire.Content {
 }
 
 // heldKeysAbout imports a message with an entry, and the keys of some writes. It returns whether a key then counts as used.
-func heldKeysAbout(t *testing.T, id, first chain.ID, writes ...*wire.Content) (used func(key string) bool) {
+func heldKeysAbout(t *testing.T, id, first chain.ID, trails string, writes ...*wire.Content) (used func(key string) bool) {
 	file := fmt.Sprintf(`{"id":"%v","first_id":"%v","channel":"c","seq":1,"user":"ada","time":"2020-01-01T00:00:00Z","text":"hi"}`+"\n", id, first)
-	file += strings.Replace(like, `"a"`, fmt.Sprintf(`"%v"`, id), 1)
+	file += strings.Replace(like, `"a"`, fmt.Sprintf(`"%v"`, id), 1) + trails
 	for _, write := range writes {
 		held := apply.NewTombstone(write.Channel, chain.AppendRecord(nil, chain.Fields{ID: first, User: write.User, Key: write.Key}), nil)
 		file += fmt.Sprintf(`{"held":%q,"time":"2020-01-02T00:00:00Z"}`+"\n", held.KeyHash())
@@ -251,7 +251,7 @@ func heldKeysAbout(t *testing.T, id, first chain.ID, writes ...*wire.Content) (u
 
 func TestAHeldKeyStopsARepeatThatNamesItsMessagesIDAfterAMove(t *testing.T) {
 	exported, first := chain.NewID(subjectTime, 3, 1, 1), chain.NewID(subjectTime-9, 3, 0, 1)
-	used := heldKeysAbout(t, exported, first, likeOf(exported, "stranded"), likeOf(first, "stranded with its message"))
+	used := heldKeysAbout(t, exported, first, "", likeOf(exported, "stranded"), likeOf(first, "stranded with its message"))
 	for key, want := range map[string]bool{"stranded": true, "stranded with its message": true, "fresh": false} {
 		if used(key) != want {
 			t.Errorf("the key %q is used: %v", key, !want)
@@ -260,9 +260,13 @@ func TestAHeldKeyStopsARepeatThatNamesItsMessagesIDAfterAMove(t *testing.T) {
 }
 
 func TestAHeldKeyStopsARepeatAfterASecondMove(t *testing.T) {
-	inFirst, inSecond := chain.NewID(subjectTime, 3, 0, 1), chain.NewID(subjectTime, 5, 0, 1)
-	if used := heldKeysAbout(t, inSecond, inSecond, likeOf(inFirst, "stranded")); !used("stranded") {
-		t.Skip("expected to fail, see journal/bugs/move-held-key-misses-rewritten-id.md")
+	inFirst, inSecond := chain.NewID(subjectTime, 3, 1, 1), chain.NewID(subjectTime, 5, 0, 1)
+	trail, listed := apply.ExportedAlias("c", inSecond, inFirst).AsTrail(subjectTime + 1)
+	line := fmt.Sprintf(`{"id":"%v","held":%q,"time":"2020-01-01T00:00:00Z"}`+"\n", trail.Message.ID(), trail.Message.Key())
+	if used := heldKeysAbout(t, inSecond, inSecond, line, likeOf(inFirst, "stranded")); !listed || !used("stranded") || used("fresh") {
+		t.Errorf("with the line %s the held key is used: %v, and a fresh one: %v", line, used("stranded"), used("fresh"))
 	}
-	t.Error("the bug is mended, so make this an ordinary test")
+	if _, listed := apply.ImportAlias("c", inFirst, inSecond).AsTrail(subjectTime + 1); listed {
+		t.Error("an export lists an alias that leads forwards")
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/keyed"
 	"github.com/shardline/shardline/internal/proto/netmap"
@@ -24,6 +25,8 @@ type plan struct {
 	messages, entries, keys uint64
 	// held has the keys that name no channel, so that every shard gets them.
 	held []heldKey
+	// trails has, by apply.TrailOf, the IDs that some messages had before an earlier move.
+	trails map[string][]chain.ID
 	// skipped counts the entries about deleted messages.
 	skipped uint64
 	// records counts each shard's, and latest is its last time.
@@ -65,6 +68,8 @@ type channel struct {
 	// deletions are the lines that name another message, and places has the index of each message that some line names.
 	deletions []deletion
 	places    map[label]int
+	// earlierIDs has the plan's trails by the index of their messages.
+	earlierIDs map[int][]chain.ID
 }
 
 type message struct {
@@ -97,7 +102,10 @@ type entry struct {
 }
 
 func newPlan(m *netmap.Map) *plan {
-	return &plan{netmap: m, channels: map[string]*channel{}, records: make([]uint64, len(m.Shards)), latest: make([]dated, len(m.Shards))}
+	return &plan{
+		netmap: m, channels: map[string]*channel{}, trails: map[string][]chain.ID{},
+		records: make([]uint64, len(m.Shards)), latest: make([]dated, len(m.Shards)),
+	}
 }
 
 func (c *channel) hasAllExpired() bool { return len(c.messages) == 0 && c.firstSeq > 1 }
@@ -119,6 +127,9 @@ func (p *plan) add(l *line) error {
 		return l.errorf("it follows the end line, which is line %d", p.end.number)
 	} else if l.End {
 		p.end = l
+		return nil
+	} else if of, former, isTrail := apply.ParseTrail(l.Held); isTrail {
+		p.trails[of], p.keys = append(p.trails[of], former), p.keys+1
 		return nil
 	} else if l.Held != "" {
 		p.held, p.keys = append(p.held, heldKey{l.Held, l.stamp, max(l.exported.Seq(), 1)}), p.keys+1
@@ -215,7 +226,7 @@ func (p *plan) finish() error {
 		p.skipped += values - c.values()
 		p.records[c.shard] += uint64(len(c.messages) + len(c.entries))
 		if len(p.held) > 0 {
-			p.records[c.shard] += c.traceSubjects()
+			p.records[c.shard] += c.traceSubjects(p.trails)
 		}
 	}
 	p.separateStamps()
@@ -227,10 +238,15 @@ func (p *plan) finish() error {
 
 // traceSubjects marks the messages that a held key may be about, and returns how many aliases they take. A write's key is held
 // because a later write has changed its entry, so that one has a line.
-func (c *channel) traceSubjects() (aliases uint64) {
+func (c *channel) traceSubjects(trails map[string][]chain.ID) (aliases uint64) {
+	c.earlierIDs = map[int][]chain.ID{}
 	for _, e := range c.entries {
 		if place, isAbout := c.places[e.about]; isAbout && !c.messages[place].traced {
-			c.messages[place].traced, aliases = true, aliases+uint64(c.messages[place].formerIDs)
+			m := &c.messages[place]
+			if m.origin != 0 && len(trails) > 0 {
+				c.earlierIDs[place] = trails[apply.TrailOf(c.name, chain.NewID(m.stamp, uint32(m.origin)-1, 0, c.firstSeq+uint64(place)))]
+			}
+			m.traced, aliases = true, aliases+uint64(int(m.formerIDs)+len(c.earlierIDs[place]))
 		}
 	}
 	return aliases

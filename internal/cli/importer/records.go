@@ -69,7 +69,7 @@ func (b *builder) message(c *channel, index int, l *line) error {
 		}
 	}
 	if c.messages[index].traced {
-		for _, former := range l.formerIDs() {
+		for _, former := range append(l.formerIDs(), c.earlierIDs[index]...) {
 			if err := b.take(c.shard, "", apply.ExportedAlias(c.name, id, former).Message); err != nil {
 				return err
 			}

@@ -83,12 +83,13 @@ func (n *Network) eraseEverywhere(ctx context.Context, user string) (deleted uin
 	if err != nil {
 		return 0, err
 	}
+	orderedMs := time.Now().UnixMilli()
 	failures, done := make([]error, len(n.Map.Shards)), make([][]erasure, len(n.Map.Shards))
 	var shards sync.WaitGroup
 	for shard := range uint32(len(n.Map.Shards)) {
 		shards.Go(func() {
 			var last *wire.Erasure
-			if last, failures[shard] = e.eraseIn(ctx, &wire.Erase{User: user, Shard: shard}); last != nil {
+			if last, failures[shard] = e.eraseIn(ctx, &wire.Erase{User: user, Shard: shard, OrderedMs: orderedMs}); last != nil {
 				done[shard] = []erasure{{User: user, Shard: shard, Epoch: last.Epoch, ThroughMs: last.ThroughMs}}
 			}
 		})

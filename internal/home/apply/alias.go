@@ -30,11 +30,50 @@ func AliasesOf(channel string, post chain.Record, now chain.ID) (aliases []Tombs
 			aliases = append(aliases, newAlias(channel, "", former, now))
 		}
 	}
-	// The first ID of a doubtful post is only a time, which two can share.
-	if first != now && first.Seq() > 0 {
-		aliases = append(aliases, aliasMadeAt(now, aliasKey(channel, "", now), first))
+	if first == now {
+		return aliases
+	} else if first.Seq() == 0 {
+		first = standInFor(post)
+		aliases = append(aliases, newAlias(channel, "", first, now))
 	}
-	return aliases
+	return append(aliases, aliasMadeAt(now, aliasKey(channel, "", now), first))
+}
+
+// standInFor returns an ID for all the copies of a doubtful post, whose first ID is only a time that two can share.
+// It is of the first millisecond of 1970, so no message has it.
+func standInFor(post chain.Record) (id chain.ID) {
+	first := post.FirstID()
+	sum := sha256.Sum256(slices.Concat(first[:], []byte{byte(len(post.User()))}, post.User(), post.Key()))
+	copy(id[6:], sum[:])
+	return id
+}
+
+// WaysBack returns the aliases from a recovered post's lost IDs to its present one. Release 0.9.0 noted only the way to those.
+func (j Judge) WaysBack(channel string, post chain.Record) (aliases []Tombstone, _ error) {
+	if !post.Displaced() || post.FirstID().Seq() == 0 || wire.IsStateLog(channel) {
+		return nil, nil
+	}
+	others, err := j.targets(aliasKey(channel, "", post.FirstID()))
+	for _, other := range others {
+		if other != post.ID() {
+			aliases = append(aliases, aliasMadeAt(other, aliasKey(channel, "", other), post.FirstID()))
+		}
+	}
+	return aliases, err
+}
+
+// targets returns the IDs to which the aliases with a key lead.
+func (j Judge) targets(key string) (ids []chain.ID, _ error) {
+	aliases, err := j.Tombstones(Name{User: nobody, Key: key})
+	for _, alias := range aliases {
+		ids = append(ids, alias.target())
+	}
+	return ids, err
+}
+
+func (t Tombstone) target() chain.ID {
+	sender := t.Message.Sender()
+	return chain.ID(sender[:])
 }
 
 // ImportAlias leads from an exported ID to one with another stamp. Only reads follow it, since nobody is its claimant:
@@ -45,16 +84,16 @@ func ImportAlias(channel string, exported, now chain.ID) Tombstone {
 
 // MovedByImport returns the ID to which an ImportAlias leads, or else the one given.
 func MovedByImport(channel string, id chain.ID, tombstones func(Name) ([]Tombstone, error)) (chain.ID, error) {
-	aliases, err := tombstones(Name{User: nobody, Key: aliasKey(channel, nobody, id)})
-	if len(aliases) == 0 {
-		return id, err
-	}
-	now := aliases[0].Message.Sender()
-	return chain.ID(now[:]), err
+	now, err := Judge{Tombstones: tombstones}.targets(aliasKey(channel, nobody, id))
+	return append(now, id)[0], err
 }
 
-// backwards is the claimant of an ExportedAlias, and no valid name.
-const backwards = "\xfe"
+// These claimants are no valid names. Each marks another use of an alias's form, which no deletion follows.
+const (
+	backwards  = "\xfe" // ExportedAlias
+	meeting    = "\xfd" // Meet
+	onlyLogged = "\xfc" // OnlyLogged
+)
 
 // ExportedAlias leads from an imported message back to an ID that it had before. The send key of a write about it has that
 // ID, and a key that is held through a move is a hash, which the import cannot rewrite. Nothing else follows it.
@@ -65,14 +104,11 @@ func ExportedAlias(channel string, now, former chain.ID) Tombstone {
 // exportedIDs returns those to which an ExportedAlias leads from any of a message's IDs.
 func (j Judge) exportedIDs(channel string, ids []chain.ID) (former []chain.ID, _ error) {
 	for _, id := range ids {
-		aliases, err := j.Tombstones(Name{User: nobody, Key: aliasKey(channel, backwards, id)})
+		some, err := j.targets(aliasKey(channel, backwards, id))
 		if err != nil {
 			return nil, err
 		}
-		for _, alias := range aliases {
-			held := alias.Message.Sender()
-			former = append(former, chain.ID(held[:]))
-		}
+		former = append(former, some...)
 	}
 	return former, nil
 }
@@ -161,14 +197,11 @@ func (j Judge) postponedID(id chain.ID, ends []*savepb.End) (chain.ID, error) {
 func (j Judge) laterIDs(deletion *wire.Content, id chain.ID, ends []*savepb.End) (later []chain.ID, _ error) {
 	for _, former := range slices.Compact([]chain.ID{id, j.renamed(id, ends)}) {
 		for _, claimant := range slices.Compact([]string{"", deletion.User}) {
-			aliases, err := j.Tombstones(Name{User: nobody, Key: aliasKey(deletion.Channel, claimant, former)})
+			some, err := j.targets(aliasKey(deletion.Channel, claimant, former))
 			if err != nil {
 				return nil, err
 			}
-			for _, alias := range aliases {
-				held := alias.Message.Sender()
-				later = append(later, chain.ID(held[:]))
-			}
+			later = append(later, some...)
 		}
 	}
 	postponed, err := j.postponedID(id, ends)

@@ -125,8 +125,6 @@ type Force struct {
 	Now chain.Stamp
 	// LoggedStamps has the stamp that each entry had in the log, for as many as came from there.
 	LoggedStamps []chain.Stamp
-	// Unapplied has the IDs that the rest of its log would have given to deletions, also in entries that the force drops.
-	Unapplied map[chain.ID]bool
 }
 
 // Found is Entries for the rest of a survivor's log, which it alone applies, in the epoch that a force begins. It then saves
@@ -144,11 +142,13 @@ func (o *overlay) redelete(survivor Survivor) error {
 		case owed == nil || o.deleted[target] || debts[target].dated:
 		case t.Deletion == nil:
 			debts[target] = debt{owed, o.force.Now, false}
-		case o.force.Unapplied[t.Deletion.ID()]:
-			// The force has dropped its entry, so no reader has had it under that stamp.
-			debts[target] = debt{owed, o.force.Now, false}
 		default:
-			debts[target] = debt{owed, t.Deletion.ID().Stamp(), true}
+			notes, failure := judge.targets(onlyLoggedKey(t))
+			if err = cmp.Or(err, failure); len(notes) == 0 {
+				debts[target] = debt{owed, t.Deletion.ID().Stamp(), true}
+			} else {
+				debts[target] = debt{owed, o.force.Now, false}
+			}
 		}
 		return err
 	})
@@ -166,7 +166,15 @@ func (o *overlay) redelete(survivor Survivor) error {
 	return err
 }
 
-// debt is a deletion that a survivor owes. It keeps its first stamp, if that is known, so a reader that polls by time has it once.
+// OnlyLogged returns the note that a tombstone comes from an entry which may never have been committed. Others may then have
+// told readers that its time was complete without it.
+func OnlyLogged(t Tombstone) Tombstone {
+	return aliasMadeAt(t.Deletion.ID(), onlyLoggedKey(t), t.Deletion.ID())
+}
+
+func onlyLoggedKey(t Tombstone) string { return aliasKey(t.Channel, onlyLogged, t.Deletion.ID()) }
+
+// debt is a deletion that a survivor owes. It keeps its first stamp, if it was committed, so a reader that polls by time has it once.
 // Otherwise it gets the time of the force, since such a reader may have been told that any earlier time is complete.
 type debt struct {
 	*wire.Content

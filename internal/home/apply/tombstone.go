@@ -31,15 +31,6 @@ func NewTombstone(channel string, message, deletion chain.Record) Tombstone {
 	return Tombstone{Channel: channel, Message: chain.AppendErased(nil, message), Deletion: slices.Clone(deletion)}
 }
 
-// NewErasure returns the tombstone of all that a user has posted up to the stamp and the epoch of an ID. It covers
-// the posts that an earlier force had lost, and that a later one can bring back.
-func NewErasure(user string, through chain.ID) Tombstone {
-	return NewTombstone("", chain.AppendRecord(nil, chain.Fields{ID: through, User: user}), nil)
-}
-
-// IsErasure reports whether the tombstone came from NewErasure.
-func (t Tombstone) IsErasure() bool { return t.Channel == "" && !t.IsTrace() }
-
 // IsTrace reports whether this is what retention has left of a tombstone: its message's first ID and a salted hash, which name
 // no user or channel. A restore under a longer retention can bring that message back.
 func (t Tombstone) IsTrace() bool { return t.Channel == "" && string(t.Message.User()) == nobody }
@@ -85,11 +76,6 @@ func fingerprint(record chain.Record) string {
 	_, rest, _ := bytes.Cut(chain.AppendErased(nil, record.AsFirst()), id[:])
 	sum := sha256.Sum256(rest)
 	return base64.RawURLEncoding.EncodeToString(sum[:16])
-}
-
-// ErasuresOutside picks the erasures that were carried out in another epoch, and so have not deleted all of this one's posts.
-func ErasuresOutside(epoch uint32, all []Tombstone) []Tombstone {
-	return slices.DeleteFunc(slices.Clone(all), func(t Tombstone) bool { return !t.IsErasure() || t.Message.ID().Epoch() == epoch })
 }
 
 // Name returns the send key that the tombstone holds.

@@ -1,7 +1,6 @@
 package apply
 
 import (
-	"encoding/binary"
 	"maps"
 	"slices"
 
@@ -69,8 +68,7 @@ func (t Tombstone) TracesAMessage() bool {
 // TracesAMessageFrom is TracesAMessage for one that a cutoff keeps. A recovered post expires by its last ID, whose stamp
 // begins the trace's sender.
 func (t Tombstone) TracesAMessageFrom(cutoff chain.Stamp) bool {
-	sender := t.Message.Sender()
-	return t.TracesAMessage() && max(t.Stamp(), chain.Stamp(binary.BigEndian.Uint64(sender[:]))) >= cutoff
+	return t.TracesAMessage() && max(t.Stamp(), t.stampInSender()) >= cutoff
 }
 
 // LacksClue reports whether this is a trace from a forced shard that a release up to 0.8.3 has made.

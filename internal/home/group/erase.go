@@ -31,7 +31,7 @@ func (h *Host) Erase(ctx context.Context, by string, order *wire.Erase) *wire.Er
 		return s.eraseLost(ctx, by, order.From)
 	}
 	if len(order.From) == 0 {
-		if problem := s.beginErasure(ctx, order.User); problem != nil {
+		if problem := s.beginErasure(ctx, order); problem != nil {
 			return &wire.Erased{Problem: problem}
 		}
 	}
@@ -61,7 +61,7 @@ func (h *Host) Erase(ctx context.Context, by string, order *wire.Erase) *wire.Er
 
 // beginErasure notes the time through which the steps will delete everything. A revocation stops neither the posts in the queue,
 // which must come before that time, nor a recovery, which the note then keeps out.
-func (s *seat) beginErasure(ctx context.Context, user string) *wire.Problem {
+func (s *seat) beginErasure(ctx context.Context, order *wire.Erase) *wire.Problem {
 	busy := unavailable("shard %d is still saving posts from before the order", s.shard)
 	if !s.settle(ctx) {
 		return busy
@@ -69,7 +69,7 @@ func (s *seat) beginErasure(ctx context.Context, user string) *wire.Problem {
 	now, problem := s.await(ctx, 0, confirmTime)
 	if problem == nil {
 		throughMs := max(now.groupMs, chain.Stamp(s.committed.Load()).UnixMilli())
-		problem = s.noteErasure(ctx, &wire.Erasure{User: user, Shard: s.shard, Epoch: now.Epoch, ThroughMs: throughMs})
+		problem = s.noteErasure(ctx, &wire.Erasure{User: order.User, Shard: s.shard, Epoch: now.Epoch, ThroughMs: throughMs}, order.OrderedMs)
 	}
 	if problem == nil && !s.settle(ctx) {
 		return busy
@@ -149,22 +149,26 @@ func (s *seat) eraseLost(ctx context.Context, by string, from []byte) *wire.Eras
 }
 
 // noteErasure first has the erasure's time logged. A restart goes on from the log's time, so later posts could otherwise lie below it.
-func (s *seat) noteErasure(ctx context.Context, erasure *wire.Erasure) *wire.Problem {
+func (s *seat) noteErasure(ctx context.Context, erasure *wire.Erasure, orderedMs int64) *wire.Problem {
 	if _, problem := s.await(ctx, erasure.ThroughMs+1, confirmTime); problem != nil {
 		return problem
 	}
-	return s.host.AddErasures(erasure)
+	return s.host.addErasures(chain.StampAt(time.UnixMilli(orderedMs)), erasure)
 }
 
 // AddErasures puts erasures in the bridge's sets of deletions, with a sync. They cover the posts that a force brings back.
 func (h *Host) AddErasures(erasures ...*wire.Erasure) *wire.Problem {
+	return h.addErasures(0, erasures...)
+}
+
+func (h *Host) addErasures(ordered chain.Stamp, erasures ...*wire.Erasure) *wire.Problem {
 	byShard := map[uint32][]apply.Tombstone{}
 	for _, e := range erasures {
 		if int(e.Shard) >= len(h.netmap.Load().Shards) || e.Epoch > chain.MaxEpoch || e.ThroughMs < 0 || chain.CheckName("user name", e.User) != nil {
 			return wire.Problemf(wire.Code_CODE_INVALID, "an erasure names no user, time or shard of this network")
 		}
 		_, through := chain.StampsIn(e.ThroughMs)
-		byShard[e.Shard] = append(byShard[e.Shard], apply.NewErasure(e.User, chain.NewID(through, e.Shard, e.Epoch, 0)))
+		byShard[e.Shard] = append(byShard[e.Shard], apply.NewDatedErasure(e.User, chain.NewID(through, e.Shard, e.Epoch, 0), ordered))
 	}
 	err := h.withOpenStore(func(s *store.Store) (err error) {
 		for shard, tombstones := range byShard {

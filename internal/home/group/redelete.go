@@ -2,6 +2,8 @@ package group
 
 import (
 	"cmp"
+	"slices"
+	"time"
 
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/home/store"
@@ -20,6 +22,7 @@ func (s *seat) noteSetEnd(end store.Place) {
 }
 
 func (s *seat) keepHonouring() {
+	recovered := s.disk.RecoveredPosts()
 	for {
 		select {
 		case <-s.ctx.Done():
@@ -29,7 +32,7 @@ func (s *seat) keepHonouring() {
 		if !s.status().Cleared {
 			continue
 		}
-		if err := s.honour(); err != nil {
+		if err := s.honour(recovered); err != nil {
 			s.logger.Debug("some deletions have yet to be saved again", "error", err)
 			rest(s.ctx, mergeRest)
 		}
@@ -37,13 +40,13 @@ func (s *seat) keepHonouring() {
 }
 
 // honour goes from where the last pass ended to the end of the set.
-func (s *seat) honour() error {
+func (s *seat) honour(recovered *store.RecoveredPosts) error {
 	set, epoch := s.store.Deletions(s.shard), s.disk.Epoch()
 	repays := s.mayOweSinceImport(epoch) && !s.disk.Import().GetClosed()
 	place, err := set.Honoured()
 	// Erasures and traces wait for the end, where one pass through the messages serves them all.
 	var erasures []apply.Tombstone
-	mayEndValues := false
+	mayEndValues, hasExpiredTraces := false, false
 	for err == nil {
 		page, through, err := set.After(place)
 		if err != nil {
@@ -56,11 +59,22 @@ func (s *seat) honour() error {
 		}
 		erasures, place = append(erasures, apply.ErasuresOutside(epoch, page)...), through
 		for _, t := range page {
-			if t.TracesAMessageFrom(s.disk.Cutoff().All) && t.Message.ID().Epoch() != epoch {
+			switch {
+			case t.Message.ID().Epoch() == epoch:
+			case t.TracesAMessageFrom(s.disk.Cutoff().All):
 				erasures = append(erasures, t)
+			case t.TracesAMessage():
+				hasExpiredTraces = true
+			case t.IsClearing() || t.IsErasure() || t.IsAlias():
+				mayEndValues = true
 			}
-			mayEndValues = mayEndValues || (t.IsClearing() || t.IsErasure() || t.IsAlias()) && t.Message.ID().Epoch() != epoch
 		}
+	}
+	if err == nil {
+		erasures, err = s.meet(epoch, erasures)
+	}
+	if err == nil && hasExpiredTraces {
+		err = recovered.AddTraced(s.ctx)
 	}
 	if err == nil && mayEndValues {
 		err = s.disk.AddWithdrawn(s.ctx)
@@ -80,6 +94,30 @@ func (s *seat) honour() error {
 		s.host.config.Rebuilt(s.shard)
 	}
 	return nil
+}
+
+// meet adds to some erasures those that they make for the epochs which have run beside theirs.
+func (s *seat) meet(epoch uint32, erasures []apply.Tombstone) ([]apply.Tombstone, error) {
+	dated := slices.DeleteFunc(slices.Clone(erasures), func(t apply.Tombstone) bool { return !t.IsDatedBefore(epoch) })
+	if len(dated) == 0 {
+		return erasures, nil
+	}
+	// The survivor has noted which of them came before the force, and its set may have yet to arrive. If it is away, the clocks decide.
+	isNew := func(t apply.Tombstone) bool {
+		met, _ := apply.Judge{Tombstones: s.disk.Tombstones}.Meetings(t)
+		return len(met) == 0
+	}
+	for _, other := range s.others() {
+		if slices.ContainsFunc(dated, isNew) {
+			_ = s.takeDeletions(other)
+		}
+	}
+	now, problem := s.await(s.ctx, 0, confirmTime)
+	if problem != nil {
+		return nil, problem
+	}
+	made, err := s.disk.MeetErasures(dated, max(chain.StampAt(time.UnixMilli(now.groupMs)), chain.Stamp(s.committed.Load())))
+	return append(erasures, made...), err
 }
 
 // redelete judges some tombstones by a copy that is current, with no retry of their messages left in the leader's log.

@@ -124,6 +124,9 @@ func (s *Sifter) keepSifting(ctx context.Context, db *store.Store) {
 	all.Go(func() {
 		s.repeat(ctx, "cannot ask about the posts of replaced log entries yet", func() error { return s.askAboutReplaced(ctx) })
 	})
+	all.Go(func() {
+		s.repeat(ctx, "cannot ask about the posts that were given up yet", func() error { return s.askAboutGivenUp(ctx) })
+	})
 	for rest(ctx, askAgainRest) {
 		for shard := range uint32(len(s.files)) {
 			if err := s.AskAgain(ctx, shard); err != nil && ctx.Err() == nil {
@@ -156,6 +159,18 @@ func (s *Sifter) load() (failures error) {
 	for _, files := range s.files {
 		if _, known := files.Counts(); !known {
 			failures = errors.Join(failures, files.Load())
+		}
+	}
+	return failures
+}
+
+func (s *Sifter) askAboutGivenUp(ctx context.Context) (failures error) {
+	m := s.host.netmap.Load()
+	for shard, files := range s.files {
+		if _, known := files.Counts(); known {
+			holders := &panel{host: s.host, ctx: ctx, netmap: m, shard: uint32(shard)}
+			failures = errors.Join(failures, files.EndServedWaivers(m.Shards[shard].Epoch, holders.holdsPosts))
+			holders.close()
 		}
 	}
 	return failures

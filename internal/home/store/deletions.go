@@ -193,6 +193,14 @@ func (s *Shard) noticeRetry(batch *pebble.Batch, name apply.Name, record chain.R
 	return err
 }
 
+func (s *Shard) addAliases(batch *pebble.Batch, name string, record chain.Record) error {
+	if !record.Displaced() {
+		return nil
+	}
+	back, err := apply.Judge{Tombstones: s.Tombstones}.WaysBack(name, record)
+	return cmp.Or(unlessRotten(err), s.addTombstones(batch, append(back, apply.AliasesOf(name, record, record.ID())...)))
+}
+
 func (s *Shard) addTombstones(batch *pebble.Batch, all []apply.Tombstone) (err error) {
 	all = apply.Distinct(all)
 	for i := 0; err == nil && i < len(all); i++ {

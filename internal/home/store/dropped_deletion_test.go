@@ -21,19 +21,31 @@ func TestADeletionWhoseEntryAForceDropsGetsTheTimeOfTheForce(t *testing.T) {
 	}
 	now := savedAt(20)
 	for name, c := range map[string]struct {
-		kept, retried bool
-		want          chain.Stamp
+		kept, retried, elsewhere, applied bool
+		want                              chain.Stamp
 	}{
 		"dropped":                     {want: now},
 		"committed":                   {kept: true, want: savedAt(3)},
 		"dropped, and saved on retry": {retried: true, want: savedAt(5)},
+		"in another bridge's log":     {elsewhere: true, want: now},
+		"applied by another bridge":   {elsewhere: true, applied: true, want: savedAt(3)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := open(t, vfs.NewMem(), "/data")
 			ids := s.posts(2)
 			entries := []*raftpb.Entry{deletion(3, "ada", false, ids[0])}
-			ok(s.Write([]*replica.Write{{Entries: entries}}))
-			ok(Deletions{s.Shard}.AddLogged(1))
+			logger := s
+			if c.elsewhere {
+				logger = open(t, vfs.NewMem(), "/data")
+				logger.posts(2)
+			}
+			if c.applied {
+				logger.commit(entries[0])
+			} else {
+				ok(logger.Write([]*replica.Write{{Entries: entries}}))
+			}
+			ok(Deletions{logger.Shard}.AddLogged(1))
+			ok(logger.EachTombstone(func(t apply.Tombstone) error { return Deletions{s.Shard}.Add(t) }))
 			force := &replica.Rebuild{Found: true, Now: now}
 			if c.kept {
 				force.Tail = entries

@@ -100,6 +100,9 @@ func (e endedValues) isErased(w judged) (bool, error) {
 		epoch, _, err = e.set.store.Holds(e.set.number)
 		erasures = apply.ErasuresOutside(epoch, erasures)
 	}
+	if err == nil {
+		erasures, err = e.set.asCarriedOut(w.slot.Owner, erasures)
+	}
 	return err == nil && slices.ContainsFunc(erasures, func(t apply.Tombstone) bool { return t.Reaches(w.first) }), err
 }
 

@@ -225,3 +225,57 @@ func TestAnIDThatALostRecoveryGaveLeadsToThePostOfTheNext(t *testing.T) {
 		t.Errorf("%v leads to %v, and not to %v", once.ID(), last.followAliases(once.ID()), again.ID())
 	}
 }
+
+func TestAnIDThatALostRecoveryGaveADoubtfulPostLeadsToThePostOfTheNext(t *testing.T) {
+	t.Parallel()
+	between, last := open(t, vfs.NewMem(), "/data"), open(t, vfs.NewMem(), "/data")
+	between.found(1)
+	last.found(2)
+	last.save("club", "in its place", nil)
+	// They share a first ID.
+	doubtful := func(key string) chain.Record {
+		return chain.AppendWithID(nil, between.strandedAt(0, key), chain.NewID(stampOf(0)+1, between.number, 0, 0))
+	}
+	once := []chain.ID{between.saveAgain(doubtful("a")).ID(), between.saveAgain(doubtful("b")).ID(), between.saveAgain(doubtful("c")).ID()}
+	ok(between.EachTombstone(func(t apply.Tombstone) error { return Deletions{last.Shard}.Add(t) }))
+	for i, want := range []chain.ID{last.saveAgain(doubtful("a")).ID(), last.saveAgain(doubtful("b")).ID(), once[2]} {
+		if got := last.followAliases(once[i]); got != want {
+			t.Errorf("the ID of post %d leads to %v, and not to %v", i, got, want)
+		}
+	}
+}
+
+func TestAnIDThatAnEarlierReleasesLostRecoveryGaveLeadsToThePostOfTheNext(t *testing.T) {
+	t.Parallel()
+	s := open(t, vfs.NewMem(), "/data")
+	s.found(2)
+	first, lost := s.strandedAt(0, "k"), chain.NewID(stampOf(0)+9, s.number, 1, 4)
+	forwards := apply.AliasesOf("club", first, lost)[0]
+	ok(Deletions{s.Shard}.Add(forwards))
+	if again := s.saveAgain(first).ID(); s.followAliases(lost) != again {
+		t.Errorf("%v leads to %v, and not to %v", lost, s.followAliases(lost), again)
+	}
+}
+
+func TestAnOldTraceOfARecoveredPostCountsUntilItsLastIDHasExpired(t *testing.T) {
+	t.Parallel()
+	s := open(t, vfs.NewMem(), "/data")
+	s.save("club", "shared", nil)
+	s.found(1)
+	deleted, kept := s.saveAgain(s.strandedAt(0, "deleted")), s.saveAgain(s.strandedAt(0, "kept"))
+	s.cutoff = stampOf(1)
+	s.save("club", "later", nil)
+	// Release 0.9.0 made the trace from the post's first form alone.
+	trace := apply.NewTombstone("club", deleted.AsFirst(), nil).Under(stampOf(30))
+	if trace.TracesAMessageFrom(s.Cutoff().All) {
+		t.Fatal("its first ID has not expired")
+	}
+	ok(Deletions{s.Shard}.Add(trace))
+	ok(s.RecoveredPosts().AddTraced(t.Context()))
+	s.found(2)
+	for _, post := range []chain.Record{deleted, kept} {
+		if now := must(s.Find(apply.Name{Channel: "club", ID: post.ID()})); now.Erased() != (post.ID() == deleted.ID()) {
+			t.Errorf("after a restore the shard has %q", now)
+		}
+	}
+}

@@ -1,8 +1,6 @@
 package store
 
 import (
-	"errors"
-
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/shardline/shardline/internal/home/apply"
@@ -17,12 +15,10 @@ type survivor struct {
 	apply.Ledger
 	shard *Shard
 	force *replica.Rebuild
-
-	unapplied map[chain.ID]bool
 }
 
 func (s survivor) Force() apply.Force {
-	return apply.Force{LogEpoch: s.shard.epoch, Now: s.force.Now, LoggedStamps: s.force.LoggedStamps, Unapplied: s.unapplied}
+	return apply.Force{LogEpoch: s.shard.epoch, Now: s.force.Now, LoggedStamps: s.force.LoggedStamps}
 }
 
 func (s survivor) EachTombstone(visit func(apply.Tombstone) error) error {
@@ -81,28 +77,11 @@ func (s *Shard) remembered(name apply.Name) (newest chain.Record, err error) {
 	return newest, err
 }
 
-// unappliedDeletions returns the IDs of those that AddLogged takes from the log.
-func (s *Shard) unappliedDeletions(before uint32) (map[chain.ID]bool, error) {
-	runs, err := s.unapplied(before)
-	ids := map[chain.ID]bool{}
-	for _, added := range runs {
-		for seq := added.Run.After() + 1; seq <= added.Run.Through(); seq++ {
-			if record := added.Run.Record(seq); !record.Deletes().IsZero() {
-				ids[record.ID()] = true
-			}
-		}
-	}
-	return ids, err
-}
-
 // foundEpoch is the apply.Func for the rest of a survivor's log.
 func (s survivor) foundEpoch(ledger apply.Ledger, shard, epoch uint32, from *savepb.Progress, entries []*raftpb.Entry) (*apply.Changes, error) {
 	s.Ledger = ledger
 	expired, err := s.shard.expiredBefore()
 	if err != nil {
-		return nil, err
-	}
-	if s.unapplied, err = s.shard.unappliedDeletions(epoch); err != nil && !errors.Is(err, ErrRotten) {
 		return nil, err
 	}
 	changes, err := apply.Found(s, shard, epoch, from, entries)

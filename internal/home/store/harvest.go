@@ -98,11 +98,29 @@ func (s *Shard) addLogged(batch *pebble.Batch, before uint32) error {
 	runs, err := s.unapplied(before)
 	for _, added := range runs {
 		all, err := s.tombstonesIn(added.Channel, added.Run)
-		if err = cmp.Or(err, s.addTombstones(batch, all)); err != nil {
+		notes, notesErr := s.onlyLogged(all)
+		// The notes come first, so that no merge brings a tombstone without its own.
+		if err = cmp.Or(err, notesErr, s.addTombstones(batch, append(notes, all...))); err != nil {
 			return err
 		}
 	}
 	return err
+}
+
+// onlyLogged returns a note for each deletion of a log that the set lacks. Any other came from a seat that had applied it, or has its note.
+func (s *Shard) onlyLogged(logged []apply.Tombstone) (notes []apply.Tombstone, _ error) {
+	for _, t := range logged {
+		if t.Deletion == nil {
+			continue
+		}
+		known, err := s.Tombstones(t.Name())
+		if err = unlessRotten(err); err != nil {
+			return nil, err
+		} else if t.AddsTo(known) {
+			notes = append(notes, apply.OnlyLogged(t))
+		}
+	}
+	return notes, nil
 }
 
 // eachRecord visits all that are stored, and passes over what is left of a table once it has met damage there.
@@ -160,6 +178,12 @@ func (s *Shard) AddErased(ctx context.Context, erasures []apply.Tombstone) error
 	for _, t := range erasures {
 		if traces.Add(t); t.IsErasure() {
 			byUser[t.Name().User] = append(byUser[t.Name().User], t)
+		}
+	}
+	for user, some := range byUser {
+		var err error
+		if byUser[user], err = s.asCarriedOut(user, some); err != nil {
+			return err
 		}
 	}
 	s.changing.Lock()

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/proto/chain"
@@ -20,45 +19,6 @@ func expectToFail(t *testing.T, shows bool, entry string) {
 		t.Skipf("expected to fail, see journal/%s.md", entry)
 	}
 	t.Error("the bug is mended, so make this an ordinary test")
-}
-
-func TestAnOldTraceOfARecoveredPostCountsUntilItsLastIDHasExpired(t *testing.T) {
-	t.Parallel()
-	s := open(t, vfs.NewMem(), "/data")
-	first := s.strandedAt(0, "k")
-	recovered := first.Displace(chain.NewID(stampOf(20), s.number, 1, 1))
-	// Release 0.9.0 made the trace from the post's first form alone.
-	trace := apply.NewTombstone("club", recovered.AsFirst(), nil).Under(stampOf(30))
-	if !trace.TracesAMessageFrom(first.ID().Stamp()) {
-		t.Fatal("it does not even count until its first ID has expired")
-	}
-	expectToFail(t, !trace.TracesAMessageFrom(stampOf(10)), "bugs/restore-serves-deleted-recovered-post")
-}
-
-func TestAnIDThatALostRecoveryGaveADoubtfulPostLeadsToThePostOfTheNext(t *testing.T) {
-	t.Parallel()
-	between, last := open(t, vfs.NewMem(), "/data"), open(t, vfs.NewMem(), "/data")
-	between.found(1)
-	last.found(2)
-	last.save("club", "in its place", nil)
-	doubtful := chain.AppendWithID(nil, between.strandedAt(0, "k"), chain.NewID(stampOf(0)+1, between.number, 0, 0))
-	once := between.saveAgain(doubtful)
-	ok(between.EachTombstone(func(t apply.Tombstone) error { return Deletions{last.Shard}.Add(t) }))
-	again := last.saveAgain(doubtful)
-	expectToFail(t, last.followAliases(once.ID()) != again.ID(), "bugs/twice-recovered-id-cannot-delete")
-}
-
-func TestAForceKeepsAPostThatWasSavedDuringAnOldErasure(t *testing.T) {
-	t.Parallel()
-	s := worldWithoutRetention(t, 0).leader
-	s.deleteIn("club", s.send("eve", &wire.Content{Channel: "club", Key: "before"}).ID)
-	s.send("eve", &wire.Content{Channel: "club", Key: "meanwhile", Payload: []byte("text")})
-	// Release 0.9.0 noted the time of the last step, which was in another channel.
-	note := apply.NewErasure("eve", s.send("ada", &wire.Content{Channel: "other", Key: "last step"}).ID)
-	ok(Deletions{s.Shard}.Add(note))
-	ok(s.AddErased(t.Context(), []apply.Tombstone{note}))
-	deletions := must(s.Tombstones(apply.Name{Channel: "club", User: "eve", Key: "meanwhile"}))
-	expectToFail(t, len(deletions) > 0, "bugs/erase-claims-what-came-meanwhile")
 }
 
 // harmAndTrim does to the first write of a state log what release 0.9.0 did once it had wrongly erased that.

@@ -69,7 +69,9 @@ func (l *listing) addIfEnded(key, value []byte) error {
 func (l *listing) addHeld(_, value []byte) error {
 	all, err := l.shard.decodeTombstones(value)
 	for _, t := range all {
-		if alone, err := l.aloneHoldsKey(t); err != nil {
+		if trail, is := t.AsTrail(chain.Stamp(l.Progress.Import.GetStamp())); is {
+			l.records = chain.AppendNamed(l.records, "", trail.Message)
+		} else if alone, err := l.aloneHoldsKey(t); err != nil {
 			return err
 		} else if alone {
 			l.records = chain.AppendNamed(l.records, "", apply.HoldHashedKey(t.KeyHash(), t.Message.ID()).Message)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/keyed"
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -43,4 +44,29 @@ func TestUsedKeysComeOnceEachInPagesOfAnySizeAndImportIntoASoundStore(t *testing
 		t.Fatalf("the import stands at %v", next.Import())
 	}
 	ok(next.Audit(t.Context(), true))
+}
+
+func TestUsedKeysHaveTheEarlierIDsThatAHeldKeyMayName(t *testing.T) {
+	s := open(t, vfs.NewMem(), "/data")
+	now, former := chain.NewID(apply.EarliestImport, s.number, 0, 1), chain.NewID(apply.EarliestImport, 3, 1, 1)
+	order := &wire.Import{Shard: s.number, Step: wire.ImportStep_IMPORT_STEP_LOAD, File: []byte("file")}
+	for _, held := range []apply.Tombstone{apply.ExportedAlias("club", now, former), apply.HoldHashedKey("!key", now)} {
+		order.Records = chain.AppendNamed(order.Records, "", held.Message)
+	}
+	s.importStep(wire.ImportStep_IMPORT_STEP_CLOSE, 0)
+	s.applyImport(s.entryOfOrder(order))
+	s.importStep(wire.ImportStep_IMPORT_STEP_OPEN, 2)
+	trails := map[string]chain.ID{}
+	for rest := must(s.ListEntries(t.Context(), &wire.Tail{State: new(wire.EntryFilter), Listing: &wire.Listing{UsedKeys: true}, Bytes: 1 << 20})).Messages; len(rest) > 0; {
+		_, record, later, err := chain.NextNamed(rest)
+		ok(err)
+		// A peer refuses a page with another shard's ID.
+		if of, id, isTrail := apply.ParseTrail(string(record.Key())); isTrail && record.ID().Shard() == s.number {
+			trails[of] = id
+		}
+		rest = later
+	}
+	if len(trails) != 1 || trails[apply.TrailOf("club", now)] != former {
+		t.Errorf("the trails are %v", trails)
+	}
 }

@@ -218,7 +218,7 @@ func (p *sparePurge) checkDeleted(channel string, record chain.Record) (bool, er
 	own, err := p.Tombstones(apply.NameOfRecord(channel, record))
 	// Once retention has freed the key, the same text under it is a new post.
 	own = slices.DeleteFunc(own, func(t apply.Tombstone) bool { return t.Stamp() < apply.CutoffOf(&p.copyProgress).In(channel) })
-	erasures, erasuresErr := p.Tombstones(apply.Name{User: string(record.User())})
+	erasures, erasuresErr := p.erasuresOf(string(record.User()))
 	if err = cmp.Or(err, erasuresErr); err != nil || covered(own, record) {
 		return err == nil, err
 	}
@@ -230,8 +230,16 @@ func (p *sparePurge) checkDeleted(channel string, record chain.Record) (bool, er
 	return true, Deletions{p.Shard}.Add(apply.NewTombstone(channel, record, nil))
 }
 
+func (p *sparePurge) erasuresOf(user string) ([]apply.Tombstone, error) {
+	all, err := p.Tombstones(apply.Name{User: user})
+	if err != nil {
+		return nil, err
+	}
+	return p.asCarriedOutIn(&lifetime{View: View{Epoch: p.copyEpoch, Progress: &p.copyProgress}}, user, all)
+}
+
 func (p *sparePurge) erasureReaches(user string, id chain.ID) (bool, error) {
-	erasures, err := p.Tombstones(apply.Name{User: user})
+	erasures, err := p.erasuresOf(user)
 	return slices.ContainsFunc(erasures, func(erasure apply.Tombstone) bool { return erasure.Reaches(id) }), err
 }
 

@@ -27,6 +27,8 @@ type Files struct {
 	// counts is nil while the files are unread.
 	counts    atomic.Pointer[Counts]
 	additions atomic.Uint64
+	// waiversAskedIn is one more than the last epoch in which EndServedWaivers has succeeded.
+	waiversAskedIn atomic.Uint32
 
 	mu sync.Mutex
 	// spans is nil until the files have been read, and again after an error, which leaves unknown what they have.

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/proto/chain"
 )
 
@@ -224,4 +225,50 @@ func TestAPostThatAnEarlierReleaseGaveUpStaysSo(t *testing.T) {
 	post.ServedIn = 1
 	must(t, f.Add([]Post{post}))
 	expectPosts(t, f)
+}
+
+func TestTheRetryOfAPostThatAnEarlierReleaseGaveUpIsStranded(t *testing.T) {
+	disk, post := newDisk(t), postOf(5, Saved)
+	entry := Post{Channel: post.Channel, Record: chain.AppendErased(nil, post.Record), Standing: givenUp}
+	must(t, folder{disk, "/data/stranded/0"}.write("old"+fileSuffix, []Post{entry}))
+	post.Record, post.ServedIn = chain.AppendWithID(nil, post.Record, chain.NewID(7, 0, 2, 1)), 2
+	f := openOn(disk)
+	must(t, f.Add([]Post{post}))
+	post.ServedIn = 0
+	expectPosts(t, f, post)
+}
+
+func TestAPostThatARestoreHasBroughtBackIsNoLongerGivenUp(t *testing.T) {
+	restored, lost, f := postOf(5, Saved), postOf(6, Saved), openOn(newDisk(t))
+	must(t, f.Add([]Post{restored, lost}))
+	_, err := f.GiveUp(1, func(Post) bool { return true })
+	must(t, err)
+	asked, holder := 0, Holder{
+		Erased: func(chain.Record) (bool, error) { return false, nil },
+		Find: func(name apply.Name) (chain.Record, error) {
+			if name.ID == restored.Record.ID() {
+				return restored.Record, nil
+			} else if name == apply.NameOfRecord(lost.Channel, lost.Record) {
+				other := chain.Fields{ID: chain.NewID(9, 0, 2, 1), User: name.User, Key: name.Key, Payload: []byte("another text")}
+				return chain.AppendErased(nil, chain.AppendRecord(nil, other)), nil
+			}
+			return nil, nil
+		},
+	}
+	ask := func(posts []Post) (held []bool, _ error) {
+		for _, post := range posts {
+			has, _, err := holder.Has(post.Question())
+			must(t, err)
+			held, asked = append(held, has), asked+1
+		}
+		return held, nil
+	}
+	for _, epoch := range []uint32{1, 2, 2} {
+		must(t, f.EndServedWaivers(epoch, ask))
+	}
+	// These copies do not say their epoch, as in a damaged-N folder.
+	must(t, f.Add([]Post{restored, lost}))
+	if expectPosts(t, f, restored); asked != 2 {
+		t.Errorf("the holders got %d questions about two posts", asked)
+	}
 }

@@ -1,7 +1,7 @@
 package stranded
 
 import (
-	"math"
+	"maps"
 	"slices"
 
 	"github.com/shardline/shardline/internal/home/marks"
@@ -13,25 +13,28 @@ type waiver struct {
 	id chain.ID
 	// epoch is the shard's at that time. The entry keeps it in the place of its log's.
 	epoch uint32
+	// undated is set for an entry of 0.9.0, whose epoch is only the earliest that it can have been.
+	undated bool
 }
 
 // datedEntry tells an entry with such an epoch from one of 0.9.0, since no log has an index without a term.
 func datedEntry(epoch uint32) Entry { return Entry{Applied: marks.Mark{Epoch: epoch}, Index: 1} }
 
-// waiverOf has one of 0.9.0 cover every copy.
 func waiverOf(post Post) waiver {
-	epoch := post.Entry.Applied.Epoch
-	if post.Entry != datedEntry(epoch) {
-		epoch = math.MaxUint32
+	id := post.Record.ID()
+	if epoch := post.Entry.Applied.Epoch; post.Entry == datedEntry(epoch) {
+		return waiver{id: id, epoch: epoch}
 	}
-	return waiver{post.Record.ID(), epoch}
+	// A post with a whole ID was stranded by the end of its epoch.
+	return waiver{id: id, epoch: id.Epoch() + uint32(min(id.Seq(), 1)), undated: true}
 }
 
 // covers is false for a copy which shows that the shard has had the post since, from a retry or a restore.
 func (w waiver) covers(post Post) bool {
 	id := post.Record.ID()
 	retried := id.Epoch() >= w.epoch && id.Stamp() > w.id.Stamp()
-	return !post.Due() || !retried && post.ServedIn <= max(w.epoch, w.id.Epoch())
+	restored := !w.undated && post.ServedIn > max(w.epoch, w.id.Epoch())
+	return !post.Due() || !retried && !restored
 }
 
 // GiveUp replaces the posts that are picked by erased records, and returns how many those were. It takes the shard's epoch.
@@ -65,4 +68,51 @@ func (f *Files) endWaivers(posts []Post) error {
 		return nil
 	}
 	return f.rewrite(func(post Post) (Post, bool) { return post, !ended[post.digest()] })
+}
+
+// EndServedWaivers drops those of the posts that the holders have in an epoch, as after a restore. Not every copy of
+// such a post says its epoch. It asks once in each epoch, and not about what was given up in it.
+func (f *Files) EndServedWaivers(epoch uint32, ask Ask) error {
+	if f.waiversAskedIn.Load() > epoch {
+		return nil
+	}
+	var names []string
+	if err := f.use(func() error {
+		if len(f.waivers) > 0 {
+			names = slices.Collect(maps.Keys(f.spans))
+		}
+		return nil
+	}); err != nil {
+		return err
+	}
+	served := map[digest]bool{}
+	for _, name := range names {
+		posts, err := f.givenUpBefore(epoch, name)
+		if err == nil {
+			err = ask.noteHeld(posts, served)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if len(served) > 0 {
+		if err := f.Drop(func(post Post) bool { return post.Standing == givenUp && served[post.digest()] }); err != nil {
+			return err
+		}
+	}
+	f.waiversAskedIn.Store(epoch + 1)
+	return nil
+}
+
+func (f *Files) givenUpBefore(epoch uint32, name string) (posts []Post, err error) {
+	err = f.use(func() (err error) {
+		if _, exists := f.spans[name]; exists {
+			posts, err = f.read(name)
+		}
+		return err
+	})
+	return slices.DeleteFunc(posts, func(post Post) bool {
+		w := waiverOf(post)
+		return post.Standing != givenUp || !w.undated && w.epoch >= epoch
+	}), err
 }

@@ -15,9 +15,11 @@ import (
 // Question asks a holder about the post, without its text.
 func (p Post) Question() *savepb.PostQuestion {
 	sum := sha256.Sum256(p.Record.Payload())
+	// A message that was given up is asked about as it was before, so that another text under its key does not pass for it.
+	wasDue := p.Standing == givenUp && p.Record.ID().Seq() > 0 && !wire.IsStateLog(p.Channel)
 	return &savepb.PostQuestion{
-		Channel: p.Channel, Erased: chain.AppendErased(nil, p.Record), PayloadHash: sum[:], Due: p.Due(),
-		Clears: keyed.IsClearing(p.Record), Replaced: p.Record.Erased(),
+		Channel: p.Channel, Erased: chain.AppendErased(nil, p.Record), PayloadHash: sum[:], Due: p.Due() || wasDue,
+		Clears: keyed.IsClearing(p.Record), Replaced: p.Record.Erased() && p.Standing != givenUp,
 	}
 }
 

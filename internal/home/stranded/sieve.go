@@ -13,6 +13,21 @@ const pagePosts, pageBytes = 1024, 4 << 20
 // Ask says of each post whether the shard's holders have it, or have expired it. It fails if too few of them answer.
 type Ask func([]Post) (held []bool, _ error)
 
+func (ask Ask) noteHeld(posts []Post, into map[digest]bool) error {
+	for some := range slices.Chunk(posts, pagePosts) {
+		held, err := ask(some)
+		if err != nil {
+			return err
+		}
+		for i, post := range some {
+			if held[i] {
+				into[post.digest()] = true
+			}
+		}
+	}
+	return nil
+}
+
 // Sieve takes the posts of an idle copy, and keeps those that are not settled. All of them count only once Flush has succeeded.
 type Sieve struct {
 	Ask Ask
@@ -71,16 +86,8 @@ func (f *Files) DropHeld(ask Ask) error {
 		} else if len(page) == 0 {
 			break
 		}
-		for some := range slices.Chunk(page, pagePosts) {
-			held, err := ask(some)
-			if err != nil {
-				return err
-			}
-			for i, post := range some {
-				if held[i] {
-					settled[post.digest()] = true
-				}
-			}
+		if err := ask.noteHeld(page, settled); err != nil {
+			return err
 		}
 		after = page[len(page)-1].Place()
 	}
