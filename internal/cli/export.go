@@ -33,7 +33,9 @@ type export struct {
 	counts *deletionCounts
 	// keys is nil unless an import may follow.
 	keys iter.Seq2[shardline.UsedKey, error]
-	runs channelRuns
+	// firstIDs has those that the messages' own lines give.
+	firstIDs map[shardline.ID]bool
+	runs     channelRuns
 	// stillHeld is nil unless the export reads more after its messages.
 	stillHeld func() error
 	// newest has each shard's last message, whoever posted it.
@@ -88,10 +90,11 @@ func (e *export) run(events iter.Seq2[shardline.TailEvent, error], user string) 
 	defer e.out.Flush()
 	defer e.bar.hide()
 	var line []byte
-	e.newest = map[uint32]shardline.ID{}
+	e.newest, e.firstIDs = map[uint32]shardline.ID{}, map[shardline.ID]bool{}
 	for event, err := range e.patiently(events) {
 		if event.Kind == shardline.EventMessage {
 			e.newest[event.Message.ID.Shard()] = event.Message.ID
+			e.firstIDs[event.Message.FirstID] = true
 			e.counts.note(event.Message)
 			err = e.runs.note(event.Message)
 		}

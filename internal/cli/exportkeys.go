@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/proto/chain"
 )
 
@@ -37,7 +38,9 @@ func (e *export) printKeys() (count uint64, err error) {
 		if err != nil {
 			return 0, err
 		}
-		if key.Held != "" && printed[key.Held] >= key.ID.Stamp() || !e.hasReached(key.About) {
+		if _, former, isTrail := apply.ParseTrail(key.Held); isTrail && e.firstIDs[former] {
+			continue
+		} else if key.Held != "" && printed[key.Held] >= key.ID.Stamp() || !e.hasReached(key.About) {
 			continue
 		} else if key.Held != "" {
 			printed[key.Held] = key.ID.Stamp()

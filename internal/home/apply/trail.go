@@ -13,7 +13,7 @@ func (t Tombstone) AsTrail(imported chain.Stamp) (_ Tombstone, isExportedAlias b
 	made, target := t.Message.ID(), t.target()
 	// An ImportAlias leads to the ID at which it was made.
 	leadsOn := chain.NewID(target.Stamp(), target.Shard(), target.Epoch(), 0) == made
-	if !t.IsAlias() || leadsOn || made.Epoch() > 0 || made.Stamp() > imported {
+	if !t.IsAlias() || leadsOn || made.Epoch() > 0 || made.Stamp() > imported || target.Stamp() < EarliestImport {
 		return Tombstone{}, false
 	}
 	return HoldHashedKey(heldWriteLabel+string(t.Message.Key())+"."+target.String(), chain.NewID(made.Stamp(), made.Shard(), 0, 1)), true
