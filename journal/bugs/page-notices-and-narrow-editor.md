@@ -8,4 +8,4 @@
 
 **Fix.** `describe` words every error that the page shows. The editor has Save, Cancel and its own line for an error.
 
-**Test.** The last three in `page-edits.test.ts`, and the last in `page-unsent.test.ts`, which failed first.
+**Test.** The last two in `page-edits.test.ts`, and the last in `page-unsent.test.ts`, which failed first.

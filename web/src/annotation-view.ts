@@ -1,4 +1,4 @@
-import type { Message } from "@shardline/client";
+import type { Message, Post } from "@shardline/client";
 import type { Notes } from "../../examples/chat-app/src/notes.js";
 import type { Unsent } from "../../examples/chat-app/src/unsent.js";
 import { textOf } from "../../examples/chat-app/src/view.js";
@@ -39,9 +39,16 @@ export class AnnotationView {
     item.querySelector(".cancel")?.toggleAttribute("hidden", notes.waitingEdits(message.id).length === 0);
   }
 
+  private async cancel(edits: Post[]): Promise<void> {
+    const outcomes = await Promise.all(edits.map((edit) => this.unsent.cancel(edit)));
+    if (outcomes.includes("saved")) throw new Error("The edit had already been saved.");
+    if (outcomes.includes("maybe-saved")) throw new Error("The edit is not sent again, but it may have got through.");
+  }
+
   private controls(item: HTMLElement, { channel, id, user }: Message, notes: Notes): HTMLElement {
     const reactions = EMOJI.map((emoji) => {
       const reaction = button("reaction", emoji, () => {
+        notify(undefined);
         const has = notes.wantedReaction(id, emoji) ?? notes.reaction(id, emoji).own;
         (has ? notes.unreact(id, emoji) : notes.react(id, emoji)).then(({ saved }) => saved).catch(notify);
       });
@@ -49,7 +56,7 @@ export class AnnotationView {
       return reaction;
     });
     const edit = () => openEditor(item, (text) => this.unsent.send(channel, text, id), this.changed);
-    const cancel = () => Promise.all(notes.waitingEdits(id).map((post) => this.unsent.cancel(post))).catch(notify);
+    const cancel = () => this.cancel(notes.waitingEdits(id)).catch(notify);
     const own = user === this.user ? [button("edit", "Edit", edit), button("cancel", "Cancel edit", cancel)] : [];
     return html("div", { class: "annotations" }, html("span", { class: "edited" }), ...reactions, ...own);
   }

@@ -156,6 +156,7 @@ export class Chat {
     history.replaceState(null, "", url);
     find("#scroller").scrollTop = 0;
     this.render();
+    this.tabs.get(room)?.scrollIntoView({ block: "nearest", inline: "nearest" });
     this.composer.open(name);
   }
 
@@ -259,19 +260,18 @@ export class Chat {
   }
 
   private changed(): void {
-    // A hidden tab gets no frames.
-    if (document.hidden) this.keepMarkers();
+    if (document.hidden) this.shareWhileHidden();
     this.frame ||= requestAnimationFrame(() => {
       this.frame = 0;
       this.render();
     });
   }
 
-  private keepMarkers(): void {
-    if (!this.open) return;
-    const rooms = [...this.rooms.values()];
-    for (const { name, marker } of rooms) this.roaming.share(name, marker);
-    if (this.loading === 0) this.list.save(rooms);
+  /** A hidden tab gets no frames. It leaves the list of channels alone, of which it may have an old copy. */
+  private shareWhileHidden(): void {
+    for (const room of this.rooms.values()) {
+      if (room === this.open || room.marker.own.length > 0) this.roaming.share(room.name, room.marker);
+    }
   }
 
   private render(): void {
@@ -279,8 +279,9 @@ export class Chat {
     if (!open) return;
     const reading = isScrolledUp() ? undefined : open;
     reading?.marker.pass(reading);
-    this.keepMarkers();
     const rooms = [...this.rooms.values()];
+    for (const { name, marker } of rooms) this.roaming.share(name, marker);
+    if (this.loading === 0) this.list.save(rooms);
     for (const room of rooms) {
       this.mark(room);
       if (room !== reading) room.marker.recountIfDue(this.client, room.name, () => this.changed());

@@ -9,6 +9,7 @@ export function openEditor(item: HTMLElement, save: (text: string) => Promise<vo
   }
   const editor = html("textarea", { class: "editor", "aria-label": "New text" }) as HTMLTextAreaElement;
   const problem = html("p", { role: "alert", hidden: "" });
+  const shownText = () => item.querySelector(".text")?.textContent ?? "";
   const close = () => {
     box.remove();
     closed();
@@ -16,7 +17,7 @@ export function openEditor(item: HTMLElement, save: (text: string) => Promise<vo
   const submit = () => {
     if (editor.readOnly || editor.value.trim() === "") return;
     editor.readOnly = true;
-    save(editor.value).then(close, (error) => {
+    (editor.value === shownText() ? Promise.resolve() : save(editor.value)).then(close, (error) => {
       editor.readOnly = false;
       Object.assign(problem, { hidden: false, textContent: describe(error) });
     });
@@ -24,7 +25,7 @@ export function openEditor(item: HTMLElement, save: (text: string) => Promise<vo
   const cancel = () => editor.readOnly || close();
   const choices = html("div", {}, button("choice", "Save", submit), button("choice", "Cancel", cancel));
   const box = html("div", { class: "editing" }, editor, problem, choices);
-  editor.value = item.querySelector(".text")?.textContent ?? "";
+  editor.value = shownText();
   editor.addEventListener("keydown", (event) => {
     if (event.isComposing) return;
     if (event.key === "Escape") cancel();

@@ -31,7 +31,7 @@ export class LiveState {
   private asked = new Set<string>();
   /** The subjects to read again, whatever their seq. */
   private readonly doubted = new Set<string>();
-  /** Later messages were posted after the first read, so the follower brings all their entries. */
+  /** Later messages were posted after a read, so the follower brings all their entries. */
   private followedAfter = Infinity;
   private cursor?: string;
   private follower?: StateFollower;
@@ -39,6 +39,7 @@ export class LiveState {
   private retry?: ReturnType<typeof setTimeout>;
   private mode: "follow" | "read" | "paused" = "paused";
   private closed = false;
+  private readonly stopListening: () => void;
 
   constructor(
     private readonly client: Client,
@@ -47,7 +48,12 @@ export class LiveState {
     private readonly view: View,
     /** The messages on the screen, if the entries are about messages. */
     private readonly shown: () => readonly Subject[] = () => [NO_MESSAGE],
-  ) {}
+  ) {
+    this.stopListening = client.on("status", ({ state }) => {
+      // A catch-up can bring messages well ahead of their entries.
+      if (state !== "connected" && state !== "stale") this.vouchForNoMore();
+    });
+  }
 
   /** The entries about no message. */
   get all(): StateEntry[] {
@@ -93,16 +99,27 @@ export class LiveState {
 
   /** Stops following. The next read begins anew. */
   pause(): void {
-    for (const subject of this.shown()) if (this.knows(subject)) this.about(subject.id).complete = true;
+    this.vouchForNoMore();
     clearTimeout(this.retry);
     this.follower?.close();
     this.follower = this.cursor = this.retry = undefined;
-    [this.asked, this.followedAfter, this.mode] = [new Set(), Infinity, "paused"];
+    [this.asked, this.mode] = [new Set(), "paused"];
   }
 
   close(): void {
     this.pause();
+    this.stopListening();
     this.closed = true;
+  }
+
+  /** From now on, a new message is unknown until it has been read. */
+  private vouchForNoMore(): void {
+    if (this.followedAfter === Infinity) return;
+    for (const { id } of this.shown().filter(({ seq }) => seq > this.followedAfter)) {
+      this.about(id).complete = true;
+      this.asked.add(id);
+    }
+    this.followedAfter = Infinity;
   }
 
   private missing(): string[] {
@@ -133,10 +150,11 @@ export class LiveState {
     for (const id of ids) asked.add(id);
     try {
       const state = await client.state(channel, { ...this.filter, about });
-      const begins = about && this.cursor === undefined && this.mode === "follow";
+      const begins = about && this.followedAfter === Infinity && this.mode === "follow";
       const head = begins ? (await client.history(channel, { limit: 0 })).head : undefined;
       if (asked !== this.asked) return;
-      if (this.cursor === undefined) this.begin(state.cursor, head?.seq);
+      if (this.cursor === undefined) this.begin(state.cursor);
+      if (head) this.followedAfter = head.seq;
       this.replace(new Set(ids.filter((id) => asked.has(id))), state);
     } catch (error) {
       for (const id of ids) asked.delete(id);
@@ -145,8 +163,8 @@ export class LiveState {
     this.view.redraw();
   }
 
-  private begin(cursor: string, head = Infinity): void {
-    [this.cursor, this.followedAfter] = [cursor, head];
+  private begin(cursor: string): void {
+    this.cursor = cursor;
     const shown = new Set(this.shown().map(({ id }) => id));
     for (const id of this.facts.keys()) if (!shown.has(id)) this.facts.delete(id);
   }

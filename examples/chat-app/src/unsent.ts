@@ -1,4 +1,4 @@
-import type { Client, Message, Post } from "@shardline/client";
+import type { Cancellation, Client, Message, Post, ShardlineError } from "@shardline/client";
 import { forget, recall, recallAll, remember } from "./memory.js";
 import { EDIT } from "./notes.js";
 import { textOf } from "./view.js";
@@ -34,6 +34,10 @@ const failureOf = ({ code, message, name }: Error & { code?: string }, maybeSave
   maybeSaved,
   error: { code, message: message || name },
 });
+
+/** To keep the edit of a deleted message would show its text again. */
+const isEditVoid = ({ code, message }: ShardlineError) =>
+  code === "cancelled" || (code === "invalid" && message.includes("deleted"));
 
 /**
  * Keeps each text in localStorage from Enter until it is saved or given up. The client stores a post only some
@@ -97,9 +101,9 @@ export class Unsent {
     return about ? client.setState(channel, EDIT, text, { key, about }) : client.send(channel, text, { key });
   }
 
-  async cancel(post: Post): Promise<void> {
+  cancel(post: Post): Promise<Cancellation> {
     this.dismiss(post);
-    await this.client.cancel(post);
+    return this.client.cancel(post);
   }
 
   dismiss({ key }: { key: string }): void {
@@ -140,14 +144,16 @@ export class Unsent {
     }
   }
 
-  private hear({ key, state, error, maybeSaved }: Post): void {
+  private hear({ key, state, error, maybeSaved, deletes }: Post): void {
+    const editsOfDeleted = deletes && state === "saved" ? this.failed.filter(({ about }) => about === deletes) : [];
+    for (const edit of editsOfDeleted) this.dismiss(edit);
     const text = this.load(key);
     if (!text) return;
     // With these codes it was saved, and has been deleted or replaced since.
     const wasSaved = state === "saved" || error?.code === "key_deleted" || error?.code === "superseded";
     if (wasSaved) this.succeed(text);
     else if (state !== "failed" || !error) text.failure && this.keep({ ...text, failure: undefined });
-    else if (error.code === "cancelled" && text.about) this.dismiss(text);
+    else if (text.about && isEditVoid(error)) this.dismiss(text);
     else if (error.code === "unavailable") this.handover ??= setTimeout(() => this.resendOrphans());
     else this.fail(key, failureOf(error, maybeSaved));
     this.redraw();

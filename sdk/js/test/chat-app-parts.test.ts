@@ -18,13 +18,20 @@ const edit = (seq: number) => ({
 });
 
 type Entry = { channel: string; name: string; about?: string; user?: string; value: Uint8Array };
-type Kind = "subscribe" | "followState" | "watch" | "listen" | "on";
+type Kind = "subscribe" | "followState" | "watch" | "listen" | "post" | "status";
 type Handler = (event: object) => void;
 
 /** A user's client, on a network that has these messages and entries. */
 function clientOf(user: string, { messages = [] as Message[], entries = [] as Entry[], expiredThrough = 0 }) {
   const newSet = () => new Set<Handler>();
-  const handlers = { subscribe: newSet(), followState: newSet(), watch: newSet(), listen: newSet(), on: newSet() };
+  const handlers = {
+    subscribe: newSet(),
+    followState: newSet(),
+    watch: newSet(),
+    listen: newSet(),
+    post: newSet(),
+    status: newSet(),
+  };
   const watched: string[] = [];
   const opener = (kind: Kind) => (_: unknown, handler: Handler) => {
     handlers[kind].add(handler);
@@ -39,7 +46,7 @@ function clientOf(user: string, { messages = [] as Message[], entries = [] as En
     followState: opener("followState"),
     watch: opener("watch"),
     listen: opener("listen"),
-    on: (name: string, handler: Handler) => (name === "post" ? opener("on")(name, handler).close : () => {}),
+    on: (name: Kind, handler: Handler) => opener(name)(name, handler).close,
     watched,
     tell(kind: Kind, event: { kind?: string; [field: string]: unknown }) {
       const told = [...handlers[kind]];
@@ -165,11 +172,39 @@ test("a user's own post is unread on none of her devices, and its preview has it
     return { client, sidebar };
   };
   const phone = await openDevice();
-  phone.client.tell("on", { channel: "club", state: "saved", saved: Promise.resolve({ seq: 2, epoch: 0, time: 7 }) });
+  phone.client.tell("post", { channel: "club", state: "saved", saved: Promise.resolve({ seq: 2, epoch: 0, time: 7 }) });
   await settled();
   const laptop = await openDevice();
   expect(laptop.sidebar.previews.of("club")).toEqual({ user: "ada" });
   await settled();
   expect([phone, laptop].map(({ sidebar }) => sidebar.unread("club"))).toEqual([1, 1]);
   expect(laptop.sidebar.previews.of("club")).toEqual({ user: "ada", text: "new" });
+});
+
+test("a room reads the edits of the messages that come again after a force", async () => {
+  const messages = Array.from({ length: 80 }, (_, i) => post(i + 1));
+  const client = clientOf("bob", { messages, entries: [edit(1), edit(80)] });
+  const room = new Room(client, "bob", "club", view);
+  await room.open();
+  client.tell("subscribe", { kind: "reset", cursor: { seq: 0 } });
+  client.tell("followState", { kind: "reset" });
+  await settled();
+  client.tell("subscribe", { kind: "messages", messages });
+  await settled();
+  expect([post(1), post(2), post(80)].map((one) => room.text(one))).toEqual(["new", "old", "new"]);
+});
+
+test("a catch-up shows no first text ahead of its edit, and later messages need no read", async () => {
+  const [messages, entries] = [[post(1)], [] as Entry[]];
+  const client = clientOf("bob", { messages, entries });
+  const room = new Room(client, "bob", "club", view);
+  await room.open();
+  client.tell("status", { state: "connecting" });
+  messages.push(post(2));
+  entries.push(edit(2));
+  client.tell("subscribe", { kind: "messages", messages: [post(2)] });
+  expect(room.text(post(2))).toBeUndefined();
+  await settled();
+  client.tell("subscribe", { kind: "messages", messages: [post(3)] });
+  expect(room.timeline.messages.map((one) => room.text(one))).toEqual(["old", "new", "old"]);
 });

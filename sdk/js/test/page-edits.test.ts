@@ -132,6 +132,19 @@ test("a denied edit keeps its text through a reload, and can be sent again", asy
   expect(await savedEdits(channel)).toEqual(["second"]);
 });
 
+test("a waiting edit goes with its message, if that is deleted on another device", async () => {
+  const { page, user, channel } = await posted("first");
+  await toggle(page, "offline");
+  await edit(page, "regretted");
+  await shown(page, '[data-state="queued"] .text').toEqual(["regretted"]);
+  await openChannel(page, "general");
+  const phone = await devices.network.client(user);
+  for (const { id } of (await phone.history(channel)).messages) await (await phone.delete(channel, id)).saved;
+  await toggle(page, "connected");
+  await expect.poll(() => page.evaluate(() => Object.values(localStorage).join())).not.toContain("regretted");
+  await shown(page, "#refused:visible").toEqual([]);
+});
+
 test("an edit that is too long names its limit, until a shorter one is saved", async () => {
   const { page } = await posted("x".repeat(5000));
   await edit(page, "y".repeat(5000));
