@@ -10,11 +10,14 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/internal/base/durable"
+	"github.com/shardline/shardline/internal/base/uptime"
 )
 
 // cursorFormat begins a cursor's bytes. A position and a checksum of both and of the channel's name follow.
@@ -22,6 +25,9 @@ const cursorFormat = 1
 
 // untimedMark comes before a stored cursor whose time is the phone's, and not the network's.
 const untimedMark = "~"
+
+// calledSuffix names the file beside such a cursor. It has the time of the call since the phone's boot, which no setting of its clock moves.
+const calledSuffix = ".called"
 
 func cursorChecksum(channel string, data []byte) uint32 {
 	return crc32.Update(crc32.ChecksumIEEE([]byte(channel)), crc32.IEEETable, data)
@@ -49,12 +55,14 @@ type cursorFolder struct {
 	mu         sync.Mutex
 	lent       map[string]*cursorFile
 	// syncOnce makes the names last that a run had no time to sync before it was killed.
-	syncOnce func() error
+	syncOnce  func() error
+	sinceBoot func() time.Duration
 }
 
 func newCursorFolder(options shardline.Options, user string) *cursorFolder {
 	f := &cursorFolder{dir: filepath.Join(options.Dir, "cursors"), owner: options.Network + "\x00" + user, lent: map[string]*cursorFile{}}
 	f.syncOnce = sync.OnceValue(func() error { return durable.SyncName(f.path("")) })
+	f.sinceBoot = uptime.System().SinceBoot
 	return f
 }
 
@@ -65,7 +73,9 @@ type cursorFile struct {
 	mu         sync.Mutex
 	// stored is what the file has, or "" if that is not known.
 	handled, stored string
-	closed          bool
+	// called is what goes beside an untimed cursor.
+	called time.Duration
+	closed bool
 }
 
 func (f *cursorFolder) path(channel string) string {
@@ -89,6 +99,7 @@ func (f *cursorFolder) forget(channel string) error {
 		return invalidf("close the subscription of %q first", channel)
 	}
 	delete(f.lent, channel)
+	_ = os.Remove(f.path(channel) + calledSuffix) // It means nothing without its cursor.
 	if err := os.Remove(f.path(channel)); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
@@ -126,11 +137,25 @@ func (f *cursorFile) read(channel string) (cursor string, untimed bool, err erro
 	return cursor, untimed, nil
 }
 
-func (f *cursorFile) move(cursor string, untimed bool) {
+// leastAge returns how long ago, at least, the call of a stored untimed cursor was made. If the phone has restarted since, it
+// is older than this says.
+func (f *cursorFile) leastAge(sinceBoot time.Duration) time.Duration {
+	text, _ := os.ReadFile(f.path + calledSuffix)
+	called, err := strconv.ParseInt(string(text), 10, 64)
+	switch {
+	case err != nil:
+		return 0
+	case time.Duration(called) > sinceBoot:
+		return sinceBoot
+	}
+	return sinceBoot - time.Duration(called)
+}
+
+func (f *cursorFile) move(cursor string, untimed *call) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if untimed {
-		cursor = untimedMark + cursor
+	if untimed != nil {
+		cursor, f.called = untimedMark+cursor, untimed.sinceBoot
 	}
 	if !f.closed {
 		f.handled = cursor
@@ -153,8 +178,17 @@ func (f *cursorFile) write() error {
 	if err := os.MkdirAll(filepath.Dir(f.path), 0o700); err != nil {
 		return err
 	}
+	untimed := strings.HasPrefix(f.handled, untimedMark)
+	if untimed {
+		if err := durable.WriteFile(f.path+calledSuffix, fmt.Append(nil, int64(f.called)), 0o600); err != nil {
+			return err
+		}
+	}
 	if err := durable.WriteFile(f.path, []byte(f.handled), 0o600); err != nil {
 		return err
+	}
+	if !untimed && strings.HasPrefix(f.stored, untimedMark) {
+		_ = os.Remove(f.path + calledSuffix) // As in forget.
 	}
 	f.stored = f.handled
 	return nil

@@ -6,8 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardline/shardline"
-	"github.com/shardline/shardline/internal/proto/follow"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/test/rig/testnet"
 )
@@ -21,20 +19,9 @@ func expectToFail(t *testing.T, shows bool, how string) {
 }
 
 // This is expected to fail: journal/bugs/mobile-subscription-starts-late.md.
-func TestKnownAPhoneWhoseClockIsSetBackAfterAKillMissesNoPost(t *testing.T) {
+func TestKnownAPhoneThatRestartsWithItsClockSetBackMissesNoPost(t *testing.T) {
 	onPhone(t, testnet.Config{}, func(t *testing.T, p *phone) {
-		// A run whose clock was a minute ahead has left this start.
-		p.enterTunnel()
-		p.open()
-		file := must(p.cursors.lend("club"))
-		file.move(formatCursor("club", shardline.Now().AsOf(time.Now().Add(time.Minute-follow.CommitReach))), true)
-		check(p.Close())
-		p.say("one")
-		time.Sleep(2 * time.Minute)
-		p.n.Cables.Heal()
-		p.connect()
-		must(p.Subscribe("club", nil, p))
-		expectToFail(t, p.misses("one"), "a post that was made after the call never came")
+		expectToFail(t, p.missesAfterSetBack(time.Hour, 30*time.Second), "a post that was made after the call never came")
 	})
 }
 

@@ -196,5 +196,5 @@ func (s *Subscription) handle(e shardline.Event, after shardline.Position) error
 
 func (s *Subscription) moveTo(place shardline.Position) {
 	s.from = place
-	s.file.move(formatCursor(s.channel, place), s.untimed != nil)
+	s.file.move(formatCursor(s.channel, place), s.untimed)
 }

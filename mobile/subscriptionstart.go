@@ -17,8 +17,8 @@ const stallTime = 4 * time.Second
 // call is a subscription's start from now.
 type call struct {
 	last int
-	// at is by the peer's own time.
-	at time.Duration
+	// at is by the peer's own time, and sinceBoot by the phone's.
+	at, sinceBoot time.Duration
 	// latest is by the phone's clock, if the call was an earlier run's. That clock may have been set back since.
 	latest time.Time
 }
@@ -31,10 +31,10 @@ func (s *Subscription) start(options *SubscribeOptions) (err error) {
 			return err
 		}
 	}
-	place := shardline.Start()
+	place, sinceBoot := shardline.Start(), s.client.cursors.sinceBoot()
 	switch from {
 	case FromStored, FromNow:
-		s.untimed = &call{last: int(options.Last), at: s.client.node.Now()}
+		s.untimed = &call{last: int(options.Last), at: s.client.node.Now(), sinceBoot: sinceBoot}
 		s.tieToCall()
 		return nil
 	case FromStart:
@@ -49,7 +49,8 @@ func (s *Subscription) start(options *SubscribeOptions) (err error) {
 	}
 	start := inside(place)
 	calledAt := start.AsOf.Time().Add(follow.CommitReach)
-	s.untimed = &call{last: int(start.Last), at: s.client.node.Now() - max(time.Since(calledAt), 0), latest: calledAt}
+	age := max(time.Since(calledAt), s.file.leastAge(sinceBoot))
+	s.untimed = &call{last: int(start.Last), at: s.client.node.Now() - age, sinceBoot: sinceBoot - age, latest: calledAt}
 	s.tieToCall()
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/internal/proto/follow"
 	"github.com/shardline/shardline/test/rig/testnet"
 )
@@ -38,7 +39,58 @@ func TestAFastPhoneThatIsKilledBeforeItConnectsMissesNoPost(t *testing.T) {
 	})
 }
 
+// missesAfterSetBack plays two runs that are two minutes apart, at these times since the phone's boot. The first has
+// subscribed offline, with a clock that was a minute ahead.
+func (p *phone) missesAfterSetBack(first, second time.Duration) bool {
+	p.enterTunnel()
+	p.open()
+	file := must(p.cursors.lend("club"))
+	file.move(formatCursor("club", shardline.Now().AsOf(time.Now().Add(time.Minute-follow.CommitReach))), &call{sinceBoot: first})
+	check(p.Close())
+	p.say("one")
+	time.Sleep(2 * time.Minute)
+	p.n.Cables.Heal()
+	p.connect()
+	p.cursors.sinceBoot = func() time.Duration { return second }
+	must(p.Subscribe("club", nil, p))
+	return p.misses("one")
+}
+
+func TestAPhoneWhoseClockIsSetBackAfterAKillMissesNoPost(t *testing.T) {
+	t.Parallel()
+	for name, second := range map[string]time.Duration{"same boot": time.Hour + 2*time.Minute, "restarted at once": 2 * time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			onPhone(t, testnet.Config{}, func(t *testing.T, p *phone) {
+				if p.missesAfterSetBack(time.Hour, second) {
+					t.Error("a post that was made after the call never came")
+				}
+			})
+		})
+	}
+}
+
 func TestASubscriptionMissesNoPostThatAnUntoldStallHeldUp(t *testing.T) {
+	missesNoHeldPost(t, func(*phone) {})
+}
+
+func TestAStallOutlastsARestartOfAllItsBridges(t *testing.T) {
+	missesNoHeldPost(t, func(p *phone) {
+		for _, b := range p.n.Bridges {
+			check(b.Close())
+		}
+		for i := range p.n.Bridges {
+			p.n.Restart(p.t, i)
+		}
+		time.Sleep(30 * time.Second)
+		p.n.PublishURLs(p.t)
+		check(p.Close())
+		p.options.Bridges = []string{p.n.Map.Bridges[0].Web}
+		p.connect()
+		must(p.Subscribe("club", nil, p))
+	})
+}
+
+func missesNoHeldPost(t *testing.T, beforeReturn func(*phone)) {
 	onPhone(t, testnet.Config{}, func(t *testing.T, p *phone) {
 		p.connect()
 		p.Background()
@@ -60,6 +112,7 @@ func TestASubscriptionMissesNoPostThatAnUntoldStallHeldUp(t *testing.T) {
 		if head := must(p.bob.Heads(testnet.Context(t), []string{"club"}))[0]; head.Seq != 2 {
 			t.Fatalf("the held post was not saved: the head is %d", head.Seq)
 		}
+		beforeReturn(p)
 		p.Foreground()
 		if p.misses("held") {
 			t.Error("a post that was saved after the call never came")

@@ -80,6 +80,7 @@ func (d *disk) load(saved Saved) {
 	d.log = &log{base: Position{d.hard.BaseTerm, d.hard.BaseIndex}}
 	d.log.append(saved.Entries)
 	d.tail = d.log.last()
+	d.clock.stalls.told(d.hard.Stalls)
 }
 
 func (d *disk) writeTakes(ticks int) bool {

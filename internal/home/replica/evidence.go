@@ -74,4 +74,7 @@ func (ev *evidence) tick() {
 		ev.disk.hard.Everywhere = ev.everywhere
 		ev.disk.write(&Write{Hard: ev.disk.hard})
 	}
+	if ev.pace.ticks%everywhereTicks == 0 {
+		ev.disk.keepStalls()
+	}
 }

@@ -61,10 +61,23 @@ func (s *Stalls) noteLeap(from, to chain.Stamp) {
 
 func (s Stalls) tell(e *savepb.Envelope, now chain.Stamp) {
 	if last := s.Until(); last != 0 && now < last+span(stallsTold) {
-		e.Stalls = &savepb.Stalls{
-			LateAfter: uint64(s.late.After), LateUntil: uint64(s.late.Until), LeaptTo: uint64(s.leaptTo), Leapt: uint64(s.leapt),
-			CalmAfter: uint64(s.calm.After), CalmUntil: uint64(s.calm.Until),
-		}
+		e.Stalls = s.encode()
+	}
+}
+
+func (s Stalls) encode() *savepb.Stalls {
+	return &savepb.Stalls{
+		LateAfter: uint64(s.late.After), LateUntil: uint64(s.late.Until), LeaptTo: uint64(s.leaptTo), Leapt: uint64(s.leapt),
+		CalmAfter: uint64(s.calm.After), CalmUntil: uint64(s.calm.Until),
+	}
+}
+
+// keepStalls lets them outlast a restart of all the seats.
+func (d *disk) keepStalls() {
+	kept, known := d.hard.Stalls, d.clock.stalls
+	if uint64(known.late.Until) > kept.GetLateUntil() || uint64(known.leaptTo) > kept.GetLeaptTo() {
+		d.hard.Stalls = known.encode()
+		d.write(&Write{Hard: d.hard, Sync: true})
 	}
 }
 

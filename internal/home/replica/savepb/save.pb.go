@@ -758,7 +758,9 @@ type Hard struct {
 	// The key of the bridge that last ran on this data.
 	Owner []byte `protobuf:"bytes,13,opt,name=owner,proto3" json:"owner,omitempty"`
 	// The term that the seat had reached in a later epoch, when it took its copy from before a force back.
-	LaterTerm     uint64 `protobuf:"varint,14,opt,name=later_term,json=laterTerm,proto3" json:"later_term,omitempty"`
+	LaterTerm uint64 `protobuf:"varint,14,opt,name=later_term,json=laterTerm,proto3" json:"later_term,omitempty"`
+	// The latest that the seat knows of. Releases up to 0.11.0 ignore them.
+	Stalls        *Stalls `protobuf:"bytes,230,opt,name=stalls,proto3" json:"stalls,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -889,6 +891,13 @@ func (x *Hard) GetLaterTerm() uint64 {
 		return x.LaterTerm
 	}
 	return 0
+}
+
+func (x *Hard) GetStalls() *Stalls {
+	if x != nil {
+		return x.Stalls
+	}
+	return nil
 }
 
 // Who holds a shard's seats, as of a committed entry. An epoch's first record has index 0, and the map's seats.
@@ -3703,7 +3712,7 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\afounded\x18> \x01(\x06R\afounded\x12\x16\n" +
 	"\x06forked\x18F \x01(\x06R\x06forked\x12\x1a\n" +
 	"\breplaced\x18G \x01(\x06R\breplaced\x12\x19\n" +
-	"\aunheard\x18\xa2\x02 \x01(\x06R\aunheard\"\xb7\x03\n" +
+	"\aunheard\x18\xa2\x02 \x01(\x06R\aunheard\"\xeb\x03\n" +
 	"\x04Hard\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -3725,7 +3734,8 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"seatRecord\x12\x14\n" +
 	"\x05owner\x18\r \x01(\fR\x05owner\x12\x1d\n" +
 	"\n" +
-	"later_term\x18\x0e \x01(\x04R\tlaterTerm\"\xd5\x01\n" +
+	"later_term\x18\x0e \x01(\x04R\tlaterTerm\x122\n" +
+	"\x06stalls\x18\xe6\x01 \x01(\v2\x19.shardline.save.v1.StallsR\x06stalls\"\xd5\x01\n" +
 	"\n" +
 	"SeatRecord\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x12\n" +
@@ -4035,53 +4045,54 @@ var file_home_replica_savepb_save_proto_depIdxs = []int32{
 	4,  // 6: shardline.save.v1.Progress.import:type_name -> shardline.save.v1.Import
 	11, // 7: shardline.save.v1.Hard.seats:type_name -> shardline.save.v1.Tenure
 	8,  // 8: shardline.save.v1.Hard.seat_record:type_name -> shardline.save.v1.SeatRecord
-	10, // 9: shardline.save.v1.SeatRecord.holders:type_name -> shardline.save.v1.Holder
-	12, // 10: shardline.save.v1.Tombstones.all:type_name -> shardline.save.v1.Tombstone
-	26, // 11: shardline.save.v1.Packet.envelope:type_name -> shardline.save.v1.Envelope
-	26, // 12: shardline.save.v1.Packet.offer:type_name -> shardline.save.v1.Envelope
-	35, // 13: shardline.save.v1.Packet.marks:type_name -> shardline.save.v1.Marks
-	5,  // 14: shardline.save.v1.Packet.end:type_name -> shardline.save.v1.Progress
-	21, // 15: shardline.save.v1.Packet.mend:type_name -> shardline.save.v1.Mend
-	25, // 16: shardline.save.v1.Packet.pairs:type_name -> shardline.save.v1.Pairs
-	19, // 17: shardline.save.v1.Packet.recollection:type_name -> shardline.save.v1.Recollection
-	22, // 18: shardline.save.v1.Packet.merge:type_name -> shardline.save.v1.Merge
-	15, // 19: shardline.save.v1.Packet.vouch:type_name -> shardline.save.v1.Vouch
-	16, // 20: shardline.save.v1.Packet.questions:type_name -> shardline.save.v1.Questions
-	18, // 21: shardline.save.v1.Packet.answers:type_name -> shardline.save.v1.Answers
-	17, // 22: shardline.save.v1.Questions.posts:type_name -> shardline.save.v1.PostQuestion
-	34, // 23: shardline.save.v1.Questions.heads:type_name -> shardline.save.v1.Mark
-	20, // 24: shardline.save.v1.Recollection.terms:type_name -> shardline.save.v1.ShardMark
-	20, // 25: shardline.save.v1.Recollection.mark:type_name -> shardline.save.v1.ShardMark
-	8,  // 26: shardline.save.v1.Recollection.seat_record:type_name -> shardline.save.v1.SeatRecord
-	13, // 27: shardline.save.v1.Merge.tombstones:type_name -> shardline.save.v1.Tombstones
-	23, // 28: shardline.save.v1.Merge.loan:type_name -> shardline.save.v1.Loan
-	24, // 29: shardline.save.v1.Loan.wanted:type_name -> shardline.save.v1.LogPlace
-	24, // 30: shardline.save.v1.Loan.trims:type_name -> shardline.save.v1.LogPlace
-	24, // 31: shardline.save.v1.Loan.values:type_name -> shardline.save.v1.LogPlace
-	28, // 32: shardline.save.v1.Envelope.stalls:type_name -> shardline.save.v1.Stalls
-	0,  // 33: shardline.save.v1.Envelope.fitness:type_name -> shardline.save.v1.Fitness
-	1,  // 34: shardline.save.v1.Envelope.space:type_name -> shardline.save.v1.Space
-	8,  // 35: shardline.save.v1.Envelope.seat_record:type_name -> shardline.save.v1.SeatRecord
-	9,  // 36: shardline.save.v1.Envelope.move:type_name -> shardline.save.v1.Move
-	31, // 37: shardline.save.v1.Envelope.call:type_name -> shardline.save.v1.Call
-	32, // 38: shardline.save.v1.Envelope.answer:type_name -> shardline.save.v1.Answer
-	29, // 39: shardline.save.v1.Envelope.application:type_name -> shardline.save.v1.Application
-	27, // 40: shardline.save.v1.Envelope.timing:type_name -> shardline.save.v1.Timing
-	30, // 41: shardline.save.v1.Application.point:type_name -> shardline.save.v1.Point
-	20, // 42: shardline.save.v1.Point.mark:type_name -> shardline.save.v1.ShardMark
-	30, // 43: shardline.save.v1.Call.point:type_name -> shardline.save.v1.Point
-	20, // 44: shardline.save.v1.Answer.mark:type_name -> shardline.save.v1.ShardMark
-	30, // 45: shardline.save.v1.Answer.point:type_name -> shardline.save.v1.Point
-	33, // 46: shardline.save.v1.Answer.copy:type_name -> shardline.save.v1.Copy
-	34, // 47: shardline.save.v1.Marks.marks:type_name -> shardline.save.v1.Mark
-	5,  // 48: shardline.save.v1.Marks.as_of:type_name -> shardline.save.v1.Progress
-	5,  // 49: shardline.save.v1.Manifest.progress:type_name -> shardline.save.v1.Progress
-	34, // 50: shardline.save.v1.Manifest.marks:type_name -> shardline.save.v1.Mark
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	28, // 9: shardline.save.v1.Hard.stalls:type_name -> shardline.save.v1.Stalls
+	10, // 10: shardline.save.v1.SeatRecord.holders:type_name -> shardline.save.v1.Holder
+	12, // 11: shardline.save.v1.Tombstones.all:type_name -> shardline.save.v1.Tombstone
+	26, // 12: shardline.save.v1.Packet.envelope:type_name -> shardline.save.v1.Envelope
+	26, // 13: shardline.save.v1.Packet.offer:type_name -> shardline.save.v1.Envelope
+	35, // 14: shardline.save.v1.Packet.marks:type_name -> shardline.save.v1.Marks
+	5,  // 15: shardline.save.v1.Packet.end:type_name -> shardline.save.v1.Progress
+	21, // 16: shardline.save.v1.Packet.mend:type_name -> shardline.save.v1.Mend
+	25, // 17: shardline.save.v1.Packet.pairs:type_name -> shardline.save.v1.Pairs
+	19, // 18: shardline.save.v1.Packet.recollection:type_name -> shardline.save.v1.Recollection
+	22, // 19: shardline.save.v1.Packet.merge:type_name -> shardline.save.v1.Merge
+	15, // 20: shardline.save.v1.Packet.vouch:type_name -> shardline.save.v1.Vouch
+	16, // 21: shardline.save.v1.Packet.questions:type_name -> shardline.save.v1.Questions
+	18, // 22: shardline.save.v1.Packet.answers:type_name -> shardline.save.v1.Answers
+	17, // 23: shardline.save.v1.Questions.posts:type_name -> shardline.save.v1.PostQuestion
+	34, // 24: shardline.save.v1.Questions.heads:type_name -> shardline.save.v1.Mark
+	20, // 25: shardline.save.v1.Recollection.terms:type_name -> shardline.save.v1.ShardMark
+	20, // 26: shardline.save.v1.Recollection.mark:type_name -> shardline.save.v1.ShardMark
+	8,  // 27: shardline.save.v1.Recollection.seat_record:type_name -> shardline.save.v1.SeatRecord
+	13, // 28: shardline.save.v1.Merge.tombstones:type_name -> shardline.save.v1.Tombstones
+	23, // 29: shardline.save.v1.Merge.loan:type_name -> shardline.save.v1.Loan
+	24, // 30: shardline.save.v1.Loan.wanted:type_name -> shardline.save.v1.LogPlace
+	24, // 31: shardline.save.v1.Loan.trims:type_name -> shardline.save.v1.LogPlace
+	24, // 32: shardline.save.v1.Loan.values:type_name -> shardline.save.v1.LogPlace
+	28, // 33: shardline.save.v1.Envelope.stalls:type_name -> shardline.save.v1.Stalls
+	0,  // 34: shardline.save.v1.Envelope.fitness:type_name -> shardline.save.v1.Fitness
+	1,  // 35: shardline.save.v1.Envelope.space:type_name -> shardline.save.v1.Space
+	8,  // 36: shardline.save.v1.Envelope.seat_record:type_name -> shardline.save.v1.SeatRecord
+	9,  // 37: shardline.save.v1.Envelope.move:type_name -> shardline.save.v1.Move
+	31, // 38: shardline.save.v1.Envelope.call:type_name -> shardline.save.v1.Call
+	32, // 39: shardline.save.v1.Envelope.answer:type_name -> shardline.save.v1.Answer
+	29, // 40: shardline.save.v1.Envelope.application:type_name -> shardline.save.v1.Application
+	27, // 41: shardline.save.v1.Envelope.timing:type_name -> shardline.save.v1.Timing
+	30, // 42: shardline.save.v1.Application.point:type_name -> shardline.save.v1.Point
+	20, // 43: shardline.save.v1.Point.mark:type_name -> shardline.save.v1.ShardMark
+	30, // 44: shardline.save.v1.Call.point:type_name -> shardline.save.v1.Point
+	20, // 45: shardline.save.v1.Answer.mark:type_name -> shardline.save.v1.ShardMark
+	30, // 46: shardline.save.v1.Answer.point:type_name -> shardline.save.v1.Point
+	33, // 47: shardline.save.v1.Answer.copy:type_name -> shardline.save.v1.Copy
+	34, // 48: shardline.save.v1.Marks.marks:type_name -> shardline.save.v1.Mark
+	5,  // 49: shardline.save.v1.Marks.as_of:type_name -> shardline.save.v1.Progress
+	5,  // 50: shardline.save.v1.Manifest.progress:type_name -> shardline.save.v1.Progress
+	34, // 51: shardline.save.v1.Manifest.marks:type_name -> shardline.save.v1.Mark
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_home_replica_savepb_save_proto_init() }
