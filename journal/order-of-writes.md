@@ -37,7 +37,9 @@ We first let the leader set `repeat` in every answer. But a bridge of 0.9.0 drop
 
 The TypeScript client stores its failed writes, and the latest saved write of their entries, with the removal of each from its outbox. So the order outlasts a restart at no further sync.
 
-A Go peer with a folder appends notes to `writes-1.log`. We first meant to leave it out, since a sync before each first attempt would slow every write. But no write needs to wait for the log. We first noted an open write only after a second, and a tester killed the peer within that. The forgotten write's repeat then counted as the newest, so a newer one was called saved and dropped: half a memory was worse than none. Now a write is noted at once, with 10 ms between batches, and only failures are synced, in the background. A write that is noted while open counts as saved with any salt.
+A Go peer with a folder appends notes to `writes-1.log`. We first meant to leave it out, since a sync before each first attempt would slow every write. But few writes need to wait for the log. We first noted an open write only after a second, and a tester killed the peer within that. The forgotten write's repeat then counted as the newest, so a newer one was called saved and dropped: half a memory was worse than none. Now a write is noted at once, with 10 ms between batches, and only failures are synced, in the background. A write that is noted while open counts as saved with any salt.
+
+That still lost the order in a crash [just after an outcome](bugs/crash-after-outcome-forgets-order.md). So two kinds of write do wait for a sync: one that fails, before it says so, and the first that would overtake a failed one, before it leaves.
 
 A peer that has just started does not know its user, and a folder can change users. So its writes are filed under nobody, and wait for the welcome. A first version looked under both names each time, and then missed the writes of the run before.
 
@@ -45,9 +47,7 @@ A peer that has just started does not know its user, and a folder can change use
 
 - Three bytes in each attempt of a write, and about 60 for each later write in doubt. A repeat names at most 128. Of more, it names the first and the last 64, and overwrites a write between those if that alone was saved. `TestARepeatLeavesTheOneSavedWriteAmongManyDoubtfulOnes` shows that, and is expected to fail. Refusing such a repeat would stop a queue that repeats in order. A fix needs an attempt that only looks 128 writes up, and whose "none is saved" counts only once their attempts have lapsed, in both clients. It was not built.
 - A client remembers 50,000 unsaved writes and 10,000 saved ones. The repeat of an unsaved write that it has forgotten counts as new. `TestTheRepeatOfAForgottenWriteLeavesANewerValue` shows that, and is expected to fail.
-- So does one from another device, or from a client that has restarted without a storage or a folder. Between devices, nothing but their clocks says which write was first.
-- No home can mend those cases. Take two histories: in one the first try was made offline and forgotten, and in the other it was never made. The client and the home then hold the same data, and get the same call. It must win in the second history, so it wins in the first. Only the app can tell them apart, and it has no way to say so.
-- A Go peer that is killed within about 10 ms of a write's first call may not have noted it, and a power cut can take the notes that are not yet synced. That write's repeat then counts as the newest, as that of a request which never reached the peer does.
+- So does one from another device, or from a client that has restarted without a storage or a folder. [No home can mend that](bugs/forgotten-write-repeat-wins.md).
 - An occasional write costs a Go peer with a folder two appends of about 200 bytes.
 - On a WebSocket, a Go peer's write no longer leaves ahead of its first welcome, which costs that write one round trip.
 - Through a bridge of 0.9.0, the guesses of 0.9.0's client remain: a later write in doubt counts as unsaved, and any answer counts as a save within its own run. We first let it overtake an earlier run's writes too, which dropped a write that the old client would have saved. So an answer now says whether it is `ordered`.

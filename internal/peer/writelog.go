@@ -2,6 +2,8 @@ package peer
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -9,8 +11,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardline/shardline/internal/base/durable"
@@ -22,11 +24,14 @@ const (
 	writesFile = "writes-1.log"
 	// notePause follows each batch of notes. So an occasional write is noted at once, and most of a busy peer's not at all.
 	notePause = 10 * time.Millisecond
+	// syncPatience is how long a write's failure waits for a slow disk.
+	syncPatience = 500 * time.Millisecond
 	// The file is written afresh once it has spareLines more than twice what it then had.
 	spareLines = 4000
 )
 
-// WriteLog keeps the order of a peer's writes to state in its folder. No write waits for it.
+// WriteLog keeps the order of a peer's writes to state in its folder. A write waits for it only if it fails, or if its
+// entry has a failed write that it is the first to overtake.
 type WriteLog struct {
 	peer *Peer
 	path string
@@ -38,6 +43,10 @@ type WriteLog struct {
 	stopping         sync.Once
 	// unsynced asks for a sync, which must not hold up the next notes.
 	unsynced chan struct{}
+	// written counts the changes that the file has had.
+	written atomic.Uint64
+	// synced is closed and replaced at each sync, under the peer's lock.
+	synced chan struct{}
 }
 
 // KeepWrites must come before the first send. It returns nil for a peer without a folder.
@@ -48,6 +57,7 @@ func (p *Peer) KeepWrites() (*WriteLog, error) {
 	l := &WriteLog{
 		peer: p, path: filepath.Join(p.config.Folder.dir, writesFile),
 		due: make(chan struct{}, 1), stop: make(chan struct{}), ended: make(chan struct{}), unsynced: make(chan struct{}, 1),
+		synced: make(chan struct{}),
 	}
 	text, err := os.ReadFile(l.path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -114,11 +124,40 @@ func (l *WriteLog) run() {
 	close(l.ended)
 }
 
-// syncWhenAsked only shortens the time in which a power cut can take notes.
+// syncWhenAsked lets the writes go on even if the disk fails.
 func (l *WriteLog) syncWhenAsked() {
 	for range l.unsynced {
+		written := l.written.Load()
 		if file, err := os.OpenFile(l.path, os.O_WRONLY, 0); err == nil {
 			_ = errors.Join(file.Sync(), file.Close(), durable.SyncName(l.path))
+		}
+		now := l.peer.hub.Lock()
+		l.peer.core.Outbox.NotesKept(now, written)
+		close(l.synced)
+		l.synced = make(chan struct{})
+		l.peer.hub.Unlock()
+	}
+}
+
+// AwaitFailures returns once the next run would know of the writes that have failed so far. A nil log has none.
+func (l *WriteLog) AwaitFailures(ctx context.Context) {
+	if l == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, syncPatience)
+	defer cancel()
+	for wanted := uint64(0); ; {
+		l.peer.hub.Lock()
+		_, urgent, kept := l.peer.core.Outbox.NoteCounts()
+		synced := l.synced
+		l.peer.hub.Unlock()
+		if wanted = cmp.Or(wanted, urgent); kept >= wanted {
+			return
+		}
+		select {
+		case <-synced:
+		case <-ctx.Done():
+			return
 		}
 	}
 }
@@ -126,7 +165,13 @@ func (l *WriteLog) syncWhenAsked() {
 func (l *WriteLog) store() error {
 	l.peer.hub.Lock()
 	notes, afresh := l.peer.core.Outbox.TakeNotes(l.unsound || l.lines > 2*l.needed+spareLines)
+	changes, urgent, kept := l.peer.core.Outbox.NoteCounts()
 	l.peer.hub.Unlock()
+	defer func() {
+		if l.written.Store(changes); urgent > kept {
+			nudge(l.unsynced)
+		}
+	}()
 	if len(notes) == 0 && (!afresh || l.lines == 0) {
 		return nil
 	}
@@ -140,9 +185,6 @@ func (l *WriteLog) store() error {
 	}
 	err := write(l.path, text, 0o600)
 	l.lines, l.unsound = l.lines+len(notes), err != nil
-	if hasFailed := func(note outbox.Note) bool { return !note.KeyUsed && !note.AnySalt }; slices.ContainsFunc(notes, hasFailed) {
-		nudge(l.unsynced)
-	}
 	return err
 }
 

@@ -333,6 +333,47 @@ func TestTheOrderOfWritesOutlastsACrashAndDamage(t *testing.T) {
 	})
 }
 
+// Answers come faster here than a busy peer notes its writes.
+func TestTheOrderOfWritesOutlastsACrashJustAfterAnOutcome(t *testing.T) {
+	const burst = 3
+	config := testnet.Config{Shards: 1, Bridges: 3, RoundTrip: 100 * time.Microsecond, Limits: func(l *netmap.Limits) {
+		l.UserMessageRate, l.UserMessageBurst = 1, burst
+	}}
+	for _, crashAfter := range []string{"first", "second"} {
+		t.Run(crashAfter, func(t *testing.T) {
+			testnet.OnVirtualTime(t, config, func(t *testing.T, n *testnet.Network) {
+				dir, mood := t.TempDir(), shardline.StateKey{Name: "mood"}
+				peer := openDesktop(t, n, dir, "ada", access.Everything())
+				busy := func(writes int) {
+					time.Sleep(2 * burst * time.Second)
+					for range writes {
+						set(t, peer, shardline.StateKey{Name: "other"}, "busy")
+					}
+				}
+				after := func(write string) {
+					if crashed := t.TempDir(); write == crashAfter {
+						synctest.Wait()
+						must(0, os.CopyFS(crashed, os.DirFS(dir)))(t)
+						must(0, peer.Close())(t)
+						peer = openDesktop(t, n, crashed, "ada", access.Everything())
+					}
+				}
+				busy(burst)
+				if err := peer.SetState(t.Context(), "club", mood, []byte("first"), shardline.WithKey("k")); !errors.As(err, new(*shardline.RefusedError)) {
+					t.Fatal("over the limit, a write gave", err)
+				}
+				after("first")
+				busy(burst - 1)
+				set(t, peer, mood, "second")
+				after("second")
+				busy(0)
+				set(t, peer, mood, "first", shardline.WithKey("k"))
+				wantState(t, peer, shardline.StateQuery{Prefix: "mood"}, "0 mood ada=second")
+			})
+		})
+	}
+}
+
 func TestNamingItsOwnUserDoesNotChangeAWritesPlace(t *testing.T) {
 	withAgent(t, func(t *testing.T, n *testnet.Network, agent *shardline.Peer) {
 		mood := shardline.StateKey{Name: "mood"}

@@ -24,7 +24,7 @@ func TestTheRepeatOfAForgottenWriteLeavesANewerValue(t *testing.T) {
 	}
 	// This client has restarted without a folder.
 	if write(&writeOrder{user: "ada"}, "older"); home.value != "newer" {
-		t.Skip("expected to fail, see journal/order-of-writes.md")
+		t.Skip("expected to fail, see journal/bugs/forgotten-write-repeat-wins.md")
 	}
 	t.Error("the bug is mended, so make this an ordinary test")
 }

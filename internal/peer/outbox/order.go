@@ -42,6 +42,8 @@ type entryName struct {
 type entry struct {
 	// uses counts its remembered writes and its open tries, and unsaved those of the writes that are unsaved.
 	uses, unsaved int
+	// lastUnsaved is the highest number that one of those has had.
+	lastUnsaved uint64
 	// open has its tries in the order of their calls. Of those, acting name their user.
 	open   []*try
 	acting int
@@ -79,13 +81,15 @@ type write struct {
 	anySalt bool
 	// noted is set once the next run may hear of it.
 	noted bool
+	// changedAt numbers its last change among those that need notes.
+	changedAt uint64
 	// inherited is set if an earlier run made it.
 	inherited bool
 }
 
 func (w *write) setUnsaved(unsaved bool) {
 	if unsaved && !w.unsaved {
-		w.entry.unsaved++
+		w.entry.unsaved, w.entry.lastUnsaved = w.entry.unsaved+1, max(w.entry.lastUnsaved, w.number)
 	} else if !unsaved && w.unsaved {
 		w.entry.unsaved--
 	}
@@ -117,6 +121,7 @@ func (e *entry) noteSaved(number uint64) {
 // try is one send of a write.
 type try struct {
 	*write
+	notes  *notes
 	serial uint64
 	// acts is set if it names its user, and so has a lane of its own even if that is the peer's.
 	acts bool
@@ -133,7 +138,7 @@ func (o *writeOrder) begin(send *wire.Content) *try {
 		return nil
 	}
 	o.tries++
-	t := &try{serial: o.tries, acts: send.User != ""}
+	t := &try{notes: &o.notes, serial: o.tries, acts: send.User != ""}
 	t.join(o.writeOf(name, t.serial))
 	o.notes.add(t.write)
 	return t
@@ -284,7 +289,7 @@ func (t *try) held() bool {
 			}
 		}
 	}
-	return t.user == "" || t.overtaken()
+	return t.user == "" || t.overtaken() || t.awaitsNote()
 }
 
 // order names the writes that an attempt must not be saved behind. Of too many it keeps the first and the last,

@@ -141,6 +141,27 @@ func TestACrashLeavesTheWritesThatWereOpenInDoubt(t *testing.T) {
 	}
 }
 
+func TestOnlyAWriteThatOvertakesAnUnsavedOneWaitsForItsNote(t *testing.T) {
+	r := newWritingRig()
+	r.KeepOrder(nil, func() {})
+	if r.write("first"); len(r.sent) != 1 {
+		t.Fatal("the first write waits")
+	}
+	r.Ack(r.now, &wire.Ack{Attempt: 1, Problem: &wire.Problem{Code: wire.Code_CODE_OVERLOADED}})
+	failed, _, _ := r.NoteCounts()
+	r.write("second")
+	r.NotesKept(r.now, failed)
+	changes, urgent, _ := r.NoteCounts()
+	if r.pass(time.Second); len(r.sent) != 1 || urgent != changes {
+		t.Fatalf("there were %d attempts, and %d of %d changes are urgent", len(r.sent), urgent, changes)
+	}
+	r.NotesKept(r.now, changes)
+	r.Ack(r.now, &wire.Ack{Attempt: 2, Ordered: true})
+	if r.write("third"); len(r.sent) != 3 {
+		t.Errorf("there were %d attempts in all", len(r.sent))
+	}
+}
+
 func TestAWriteThatNamesThePeersOwnUserWaitsForAnEarlierOneThatDoesNot(t *testing.T) {
 	r, named := newWritingRig(), contentOfWrite("mood", "second")
 	r.write("first")

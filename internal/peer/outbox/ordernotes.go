@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"maps"
 	"slices"
+	"time"
 )
 
 // Note is what a later run needs to know of a write to state, to repeat it or an earlier one in its right place.
@@ -28,11 +29,27 @@ type notes struct {
 	changed map[*write]bool
 	// outdated is set if notes that were taken are of writes that have gone.
 	outdated bool
+	// changes counts them all. Those up to urgent are waited for, and those up to kept are on disk.
+	changes, urgent, kept uint64
+}
+
+// guards reports whether the next run must know of a write, since the repeat of an unsaved one could else overwrite it.
+func (w *write) guards() bool {
+	e := w.entry
+	return e.lastUnsaved > e.savedThrough && (e.unsaved > 1 || e.unsaved == 1 && !w.unsaved)
+}
+
+// awaitsNote reports whether a try's first attempt is to wait for the disk.
+func (t *try) awaitsNote() bool {
+	return len(t.attempted) == 0 && t.changedAt > t.notes.kept && t.guards()
 }
 
 func (n *notes) add(w *write) {
 	if n.due != nil {
-		n.changed[w] = true
+		n.changes++
+		if n.changed[w], w.changedAt = true, n.changes; w.unsaved || w.guards() {
+			n.urgent = n.changes
+		}
 		n.due()
 	}
 }
@@ -80,6 +97,18 @@ func (o *Outbox) KeepOrder(earlier []Note, due func()) {
 	if o.order.user != "" {
 		o.order.setUser(o.order.user)
 	}
+}
+
+// NoteCounts returns how many changes there have been, through which of them somebody waits, and how many are on disk.
+func (o *Outbox) NoteCounts() (changes, urgent, kept uint64) {
+	n := &o.order.notes
+	return n.changes, n.urgent, n.kept
+}
+
+// NotesKept lets the writes go that have waited for so many changes to be on disk.
+func (o *Outbox) NotesKept(now time.Duration, changes uint64) {
+	o.order.notes.kept = changes
+	o.Release(now)
 }
 
 // TakeNotes returns what has changed since the last call. With all, or if it says so, the notes replace all earlier ones.
