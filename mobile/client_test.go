@@ -391,3 +391,23 @@ func TestASignalWaitsForItsConnectionAndIsHeardOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestAListenerHearsOnlyNewSignalsAfterTheBackground(t *testing.T) {
+	onPhone(t, testnet.Config{}, func(t *testing.T, p *phone) {
+		p.connect()
+		must(p.Listen("club", p))
+		check(p.Signal("club", []byte("ring"), 30_000))
+		p.want("ring")
+		for _, meanwhile := range [][]string{nil, {"nudge"}, nil} {
+			p.Background()
+			for _, text := range meanwhile {
+				check(p.bob.Signal(t.Context(), "club", []byte(text), 30*time.Second))
+			}
+			time.Sleep(time.Second)
+			p.want()
+			p.Foreground()
+			time.Sleep(3 * time.Second)
+			p.want(meanwhile...)
+		}
+	})
+}

@@ -65,20 +65,26 @@ type SignalHandler interface {
 }
 
 // Listener hears a channel's signals.
-type Listener struct{ stream stream }
+type Listener struct {
+	stream  stream
+	channel string
+	handler SignalHandler
+	// inner stays open in the background, where nobody reads it. So it knows which signals the handler has had.
+	inner *shardline.Listener
+}
 
 // Close ends the listener.
 func (l *Listener) Close() { l.stream.stop() }
 
-// Listen starts a listener, without waiting. It begins with the signals that still last, also after each absence.
+// Listen starts a listener, without waiting. It begins with the signals that still last. After an absence it brings those that are new.
 func (c *Client) Listen(channel string, handler SignalHandler) (*Listener, error) {
 	if err := chain.CheckChannel(channel); err != nil {
 		return nil, failure(invalidf("%v", err))
 	} else if handler == nil {
 		return nil, failure(invalidf("a listener needs a handler"))
 	}
-	l := new(Listener)
-	run := func(ctx context.Context) error { return listen(ctx, c.peer, channel, handler) }
+	l := &Listener{channel: channel, handler: handler}
+	run := func(ctx context.Context) error { return l.run(ctx, c.peer) }
 	if err := c.startStream(&l.stream, run, func(why *Failure) {
 		_ = handler.OnSignal(&SignalEvent{Kind: EventEnded, Channel: channel, Failure: why})
 	}); err != nil {
@@ -87,22 +93,23 @@ func (c *Client) Listen(channel string, handler SignalHandler) (*Listener, error
 	return l, nil
 }
 
-func listen(ctx context.Context, peer *shardline.Peer, channel string, handler SignalHandler) error {
-	listener, err := peer.Listen(channel)
-	if err != nil {
-		return err
+func (l *Listener) run(ctx context.Context, peer *shardline.Peer) (err error) {
+	if l.inner == nil {
+		if l.inner, err = peer.Listen(l.channel); err != nil {
+			return err
+		}
+		context.AfterFunc(l.stream.ctx, l.inner.Close)
 	}
-	defer listener.Close()
-	for e, err := range listener.Events(ctx) {
+	for e, err := range l.inner.Events(ctx) {
 		if e.Kind == shardline.EventDenied {
 			err = e.Err
-		} else if err = cmp.Or(err, ctx.Err()); err == nil {
-			err = handled(handler.OnSignal(&SignalEvent{
-				Kind: string(e.Kind), Channel: channel, User: e.User, Payload: e.Payload, LifetimeMs: e.Lifetime.Milliseconds(),
+		} else if err = cmp.Or(err, l.stream.ctx.Err()); err == nil {
+			err = handled(l.handler.OnSignal(&SignalEvent{
+				Kind: string(e.Kind), Channel: l.channel, User: e.User, Payload: e.Payload, LifetimeMs: e.Lifetime.Milliseconds(),
 				Count: int32(e.Count), Failure: FailureOf(e.Err),
 			}))
 		}
-		if err != nil {
+		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return err
 		}
 	}
