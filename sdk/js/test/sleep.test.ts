@@ -85,6 +85,24 @@ test.for([
 });
 
 test.for([
+  { cause: "a sleep", before: false, networkMs: 65_000, restarts: false },
+  { cause: "a sleep", before: false, networkMs: 65_000, restarts: true },
+  { cause: "a step of the clock", before: false, networkMs: 0, restarts: false },
+  { cause: "a step of the clock", before: true, networkMs: 0, restarts: false },
+])("$cause does not age a new post (made before: $before, restart: $restarts)", async (history) => {
+  const device = new Device();
+  [device.retentionMs, device.clockOffsetMs] = [60_000, history.before ? 0 : 65_000];
+  await device.outbox.add("dm/a", "good morning");
+  await device.pass(1);
+  device.clockOffsetMs = 65_000;
+  await device.pass(1);
+  if (history.restarts) await device.restart();
+  [device.steadyOffsetMs, device.clockOffsetMs, device.attempts] = [history.networkMs, history.networkMs, 0];
+  await device.pass(5);
+  expect([device.attempts > 0, device.lastSend?.doubtedMs, device.outbox.posts.length]).toEqual([true, 0n, 1]);
+});
+
+test.for([
   { left: true, restarts: true, awayMs: 3_600_000, repeats: false },
   { left: true, restarts: false, awayMs: 3_600_000, repeats: false },
   { left: true, restarts: true, awayMs: 3_000_000, repeats: true },

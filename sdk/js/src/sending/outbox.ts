@@ -43,6 +43,9 @@ const MAX_BYTES = 64 << 20;
 /** How often a denied post is tried while the backend is asked for a new grant. */
 const APPEAL_MS = 250;
 const HOUR_MS = 3_600_000;
+/** A longer sleep would spoil an attempt's times. */
+const SLEEP_MS = 5000;
+const WAKE_PING_MS = 1000;
 
 export const randomKey = () => base64url.encode(randomBytes(16));
 /** The same on all of a user's devices, and nothing that an app would choose for a post. */
@@ -196,10 +199,12 @@ export class Outbox implements Decisions<Entry, Link> {
       const offline = !this.uplink.primary?.welcomed || this.seemsJustWoken();
       const mayQueue = !fields.keyed && this.posting && Number.isFinite(this.uplink.map?.retentionMs(channel));
       // An earlier host may have sent it at once, so it ages from its call. The salt tells that to the next host too.
-      const ageMs = call?.repeated ? Math.max(Date.now() - call.calledAt, 0) : 0;
+      const madeMs = call?.repeated
+        ? this.uplink.networkMs() - Math.max(Date.now() - call.calledAt, 0)
+        : this.uplink.steadyMs(performance.now());
       const draft = {
         ...fields,
-        salt: this.signer.identity.salts.for(fields, this.uplink.steadyMs(performance.now()) - ageMs),
+        salt: this.signer.identity.salts.for(fields, madeMs),
         unsent: !call?.repeated && (offline || mayQueue),
       };
       entry = this.newEntry(draftKey(++this.lastNumber), draft);
@@ -260,7 +265,9 @@ export class Outbox implements Decisions<Entry, Link> {
         if (denial) this.sender.withdraw(entry, denial, now);
       }
     }
-    if (primary?.welcomed || primary?.postsEarly) {
+    if (this.seemsJustWoken()) {
+      if (this.busy && primary?.welcomed && now - primary.pingedAt > WAKE_PING_MS) primary.ping();
+    } else if (primary?.welcomed || primary?.postsEarly) {
       this.endOldWrites(now);
       this.endExpiredPosts(now);
     }
@@ -280,18 +287,18 @@ export class Outbox implements Decisions<Entry, Link> {
 
   private endExpiredPosts(now: number): void {
     const { map } = this.uplink;
-    // Only the device's clock counts a sleep.
-    for (const entry of map
-      ? this.expiries.due(Math.max(this.uplink.steadyMs(now), this.uplink.networkMs()), map)
-      : []) {
+    for (const entry of map ? this.expiries.due(this.uplink.steadyMs(now), map) : []) {
       const cause = "the post may have been saved and have expired since, so repeating it could publish it twice";
       if (this.sender.mayHaveSaved(entry)) this.sender.withdraw(entry, new ShardlineError("cancelled", cause), now);
     }
   }
 
-  /** The steady clock stands still in a sleep, and only the next beat tells that from a step of the device's clock. */
+  /**
+   * The steady clock stands still in a sleep, and only the next beat tells that from a step of the device's clock.
+   * Until then no age is known, and an attempt would be dated before the sleep. So none is made.
+   */
   private seemsJustWoken(): boolean {
-    return this.uplink.networkMs() - this.uplink.steadyMs(performance.now()) > 24 * HOUR_MS;
+    return this.uplink.networkMs() - this.uplink.steadyMs(performance.now()) > SLEEP_MS;
   }
 
   mapChanged(): void {
@@ -316,12 +323,10 @@ export class Outbox implements Decisions<Entry, Link> {
 
   attempt(entry: Entry, terms: Terms, link: Link): Review {
     const review = entry.appeal.attempt();
-    // A write would be dated before the sleep, and soon seem too old. So this attempt is as one that was lost.
-    const leaves = !entry.keyed || !this.seemsJustWoken();
-    if (leaves) this.ages.attempted(entry, this.uplink.steadyMs(performance.now()));
+    this.ages.attempted(entry, this.uplink.steadyMs(performance.now()));
     this.expiries.attempted(entry, this.uplink.steadyMs(performance.now()), terms.inDoubt);
     if (entry.state !== "sending") this.update(entry, "sending");
-    if (leaves) this.transmit(entry, terms, link);
+    this.transmit(entry, terms, link);
     // With this code only its own channel waits for the backend.
     return (problem, byHome) =>
       review(problem, byHome) === problem ? problem : { ...problem, code: Code.OUT_OF_ORDER, retryMs: APPEAL_MS };
@@ -485,8 +490,9 @@ export class Outbox implements Decisions<Entry, Link> {
   }
 
   private moment(now: number): Moment<Link> {
+    const knowsTime = !this.seemsJustWoken();
     const [primary, standby] = [this.uplink.primary, this.uplink.standby].map((link) =>
-      link?.welcomed || link?.postsEarly ? link : undefined,
+      knowsTime && (link?.welcomed || link?.postsEarly) ? link : undefined,
     );
     const uploadingUntil = Math.max(primary?.upload.slowUntil ?? -Infinity, standby?.upload.slowUntil ?? -Infinity);
     const roomOn = (link: Link, paced: number) => link.upload.room(now, paced) - this.signingBytes;
