@@ -6,10 +6,10 @@
 
 **Cause.** A first dial got less than 15 s only while another seed was untried.
 
-**Fix.** A URL may lead elsewhere next time, so its dials always get 2, 4, 8 and then 15 s.
+**Fix.** A URL may lead elsewhere next time, so its dials always get 2, 4, 8 and then 15 s. TypeScript at first still bore with its first dial for 4.6 s. A client with one URL and no map now gives its first three 2 s each, as one that knows of gateways does.
 
-**Cost.** A first dial that needs over 2 s, as on a very slow link, is made once or twice more.
+**Cost.** A first dial that needs over 2 s, as on a very slow link, is made once or twice more. In a crowd, such a new client can lose its place in line as often.
 
-**What is left.** In a rerun of the tester's script, 11 of 12 Go peers connected within 6.1 s, and one needed 29 s. Each new dial can meet the frozen gateway again. TypeScript dials again only after 4.6 s, since a browser cannot see how far its first dial has come.
+**What is left.** In a rerun of the tester's script, 11 of 12 Go peers connected within 6.1 s, and one needed 29 s. Each new dial can meet the frozen gateway again. No client can choose where the balancer leads it, so only the balancer's own health check ends that. No test shows it, since it is chance.
 
-**Test.** The transcript `gateways-frozen-at-first-start.txt`, in Go and TypeScript. In `known-leftovers.test.ts`, "a new client gets past a frozen gateway within 3 s, as a Go peer does" is expected to fail.
+**Test.** The transcript `gateways-frozen-at-first-start.txt`, in Go and TypeScript. In `known-leftovers.test.ts`, "a new client gets past a frozen gateway within 3 s, as a Go peer does".

@@ -131,8 +131,14 @@ func unconfirmed(*Send) *wire.Problem {
 	return wire.Problemf(wire.Code_CODE_UNKNOWN, "no bridge confirmed the send").WithRetry(retryHint)
 }
 
+// refuseFrom ends a send and all behind it. A deletion need not wait out a post's hint, which may be slow mode's.
 func (h *home) refuseFrom(first *Send, problem *wire.Problem) {
-	h.endFrom(first, func(*Send) *wire.Problem { return problem })
+	h.endFrom(first, func(send *Send) *wire.Problem {
+		if send.Content.Deletes() && !first.Content.Deletes() && problem.Retry() > time.Second {
+			return wire.Problemf(problem.Code, "a post before this deletion was refused").WithRetry(retryHint)
+		}
+		return problem
+	})
 }
 
 // denyFrom ends a send and all behind it, which would overtake its repeat under a new grant.

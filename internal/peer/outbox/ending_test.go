@@ -86,3 +86,14 @@ func TestAWriteThatMustWaitForAnUpgradeHoldsUpNoOtherChannel(t *testing.T) {
 		t.Errorf("the attempts are:\n%s", &p.out)
 	}
 }
+
+func TestADeletionDoesNotWaitOutSlowModeWithThePostBeforeIt(t *testing.T) {
+	r, hints := newRig(0, true), []time.Duration{}
+	for _, kind := range []wire.Kind{wire.Kind_KIND_POST, wire.Kind_KIND_DELETION, wire.Kind_KIND_POST} {
+		r.Add(0, &Send{Content: &wire.Content{Channel: "c", Kind: kind}, Done: func(ack *wire.Ack) { hints = append(hints, ack.Problem.Retry()) }})
+	}
+	r.Ack(0, &wire.Ack{Attempt: 1, Term: 1, Problem: wire.Problemf(wire.Code_CODE_OVERLOADED, "slow mode").WithRetry(time.Minute)})
+	if len(hints) != 3 || hints[0] != time.Minute || hints[1] != retryHint || hints[2] != time.Minute {
+		t.Errorf("the hints are %v", hints)
+	}
+}

@@ -38,11 +38,6 @@ async function attachesWithin(ms: number): Promise<boolean> {
   return attached;
 }
 
-test("a new client gets past a frozen gateway within 6 s", async () => {
-  expect(await attachesWithin(6000)).toBe(true);
-});
-
-// A known issue: see journal/bugs/frozen-gateway-holds-first-start.md.
-test.fails("a new client gets past a frozen gateway within 3 s, as a Go peer does", async () => {
+test("a new client gets past a frozen gateway within 3 s, as a Go peer does", async () => {
   expect(await attachesWithin(3000)).toBe(true);
 });

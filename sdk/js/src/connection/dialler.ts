@@ -336,7 +336,7 @@ export class Dialler {
   private get oneAtATime(): boolean {
     const hosts = new Set(this.targets.map(({ url }) => /^\w+:\/\/(\[.*?\]|[^:/?]*)/.exec(url)?.[1]));
     // A balancer's URL may be the only one, and lead to a frozen gateway first.
-    return this.inFirefox || hosts.size < this.targets.length || (this.viaGateways && hosts.size === 1);
+    return this.inFirefox || hosts.size < this.targets.length || ((this.viaGateways || !this.map) && hosts.size === 1);
   }
 
   private get answerMs(): number {
