@@ -45,7 +45,8 @@ A peer that has just started does not know its user, and a folder can change use
 
 ## What it costs, and where it ends
 
-- Three bytes in each attempt of a write, and about 60 for each later write in doubt. A repeat names at most 128. Of more, it names the first and the last 64, and overwrites a write between those if that alone was saved. `TestARepeatLeavesTheOneSavedWriteAmongManyDoubtfulOnes` shows that, and is expected to fail. Refusing such a repeat would stop a queue that repeats in order. A fix needs an attempt that only looks 128 writes up, and whose "none is saved" counts only once their attempts have lapsed, in both clients. It was not built.
+- Three bytes in each attempt of a write, and about 60 for each later write in doubt. An attempt names at most 128.
+- With more, an attempt only looks 128 up, and the leader says by which committed time none of them was saved. Once that is past the lapse of their attempts, the client drops those doubts, and goes on with the rest. Each round takes 0.25 s, and counts as a write against the user's rate. The wait for the lapse can take 30 s, so a Go repeat can be refused first. A leader of 0.11.0 saves such an attempt, as it did before.
 - A client remembers 50,000 unsaved writes and 10,000 saved ones. The repeat of an unsaved write that it has forgotten counts as new. `TestTheRepeatOfAForgottenWriteLeavesANewerValue` shows that, and is expected to fail.
 - So does one from another device, or from a client that has restarted without a storage or a folder. [No home can mend that](bugs/forgotten-write-repeat-wins.md).
 - An occasional write costs a Go peer with a folder two appends of about 200 bytes.

@@ -2,6 +2,7 @@ package admit
 
 import (
 	"github.com/shardline/shardline/internal/home/apply"
+	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -22,5 +23,13 @@ func (d *Desk) answerIfOvertaken(t *ticket, judge apply.Judge) (answered bool, _
 			return true, nil
 		}
 	}
-	return false, nil
+	if !t.Send.Order.GetMore() {
+		return false, nil
+	}
+	// The sender asks until this time has passed their attempts', and in a quiet shard nothing else moves it.
+	d.log.WantTime(judge.Now.UnixMilli() - vouchLag.Milliseconds())
+	none := wire.Problemf(wire.Code_CODE_OUT_OF_ORDER, "later writes to the entry are being looked up").WithRetry(vouchLag)
+	none.LaterUnsavedMs = chain.Stamp(d.log.Progress().Stamp).UnixMilli()
+	d.answer(t, apply.Outcome{Problem: none}, nil)
+	return true, nil
 }

@@ -185,8 +185,8 @@ func (h *home) attempt(now time.Duration, l *lane, link wire.LinkID, inDoubt boo
 	content.Boot, content.AgeMs, content.MadeMs = h.Boot, uint64((now - h.beganAt).Milliseconds()), h.groupMs(now)
 	h.links.Send(link, &wire.Send{
 		Attempt: made.number, Content: content, Epoch: h.Epoch, Term: h.term, InDoubt: inDoubt, DueMs: dueMs,
-		ToldMs: h.ToldMs(now, link), AliveMs: h.aliveMs, Patient: send.patient && !inDoubt, Order: send.try.order(),
-		DoubtedMs: send.doubtedMs(content.MadeMs),
+		ToldMs: h.ToldMs(now, link), AliveMs: h.aliveMs, Patient: send.patient && !inDoubt,
+		Order: send.try.noteAttempt(made, h.groupMs(h.beganAt)), DoubtedMs: send.doubtedMs(content.MadeMs),
 	})
 	return made
 }
@@ -260,6 +260,7 @@ func (h *home) take(now time.Duration, made *attempt, ack *wire.Ack) {
 	if code := problem.GetCode(); code == wire.Code_CODE_OVERLOADED || code == wire.Code_CODE_DISK_FULL {
 		h.noteRefusal(send, ack)
 	}
+	send.try.ruleOut(made.looksUp, problem.GetLaterUnsavedMs())
 	switch l := send.lane; {
 	case ack.Held:
 	case problem == nil:

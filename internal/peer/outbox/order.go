@@ -54,6 +54,8 @@ type entry struct {
 	answeredThrough uint64
 	// maybeSaved has that write, and the later ones that are in doubt, by their numbers.
 	maybeSaved []*write
+	// lapsesMs is when the last attempt lapses of the tries that have ended unknown.
+	lapsesMs int64
 }
 
 // writeName is the same for a write and its repeats.
@@ -127,6 +129,8 @@ type try struct {
 	acts bool
 	// attempted has the salts of its attempts.
 	attempted [][]byte
+	// expiresMs is when the last of them lapses.
+	expiresMs int64
 }
 
 func (o *writeOrder) begin(send *wire.Content) *try {
@@ -251,6 +255,8 @@ func (o *writeOrder) end(t *try, ack *wire.Ack) {
 		t.doubt(t.attempted)
 	}
 	switch e := t.entry; {
+	case code == wire.Code_CODE_UNKNOWN:
+		e.lapsesMs = max(e.lapsesMs, t.expiresMs)
 	case saved:
 		e.noteSaved(t.number)
 	case keySaved && !ack.Repeat:
@@ -290,21 +296,4 @@ func (t *try) held() bool {
 		}
 	}
 	return t.user == "" || t.overtaken() || t.awaitsNote()
-}
-
-// order names the writes that an attempt must not be saved behind. Of too many it keeps the first and the last,
-// since a cut lets through those before it or those after it.
-func (t *try) order() *wire.WriteOrder {
-	if t == nil {
-		return nil
-	}
-	from, _ := t.entry.placeOf(t.number + 1)
-	later, order := t.entry.maybeSaved[from:], new(wire.WriteOrder)
-	if len(later) > keyed.MaxLater {
-		later = slices.Concat(later[:keyed.MaxLater/2], later[len(later)-keyed.MaxLater/2:])
-	}
-	for _, w := range later {
-		order.Later = append(order.Later, &wire.LaterWrite{Key: w.key, Salts: w.salts})
-	}
-	return order
 }

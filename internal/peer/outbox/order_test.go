@@ -45,6 +45,9 @@ func (h *entryHome) answer(send *wire.Content, order *wire.WriteOrder) *wire.Ack
 			return &wire.Ack{Ordered: true, Overtaken: true}
 		}
 	}
+	if order.More {
+		return &wire.Ack{Problem: &wire.Problem{Code: wire.Code_CODE_OUT_OF_ORDER}}
+	}
 	write, _ := keyed.Parse(send.Key, send.Payload)
 	h.salts[send.Key], h.value = send.Salt, string(write.Value)
 	return &wire.Ack{Ordered: true}

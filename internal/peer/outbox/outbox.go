@@ -104,6 +104,8 @@ type attempt struct {
 	epoch           uint32
 	term            uint64
 	answered        bool
+	// looksUp is set if it can save nothing, and only asks about these later writes.
+	looksUp []*write
 }
 
 // Outbox holds a peer's unsettled sends.

@@ -165,6 +165,24 @@ test.for([{ restarts: false }, { restarts: true }])(
   },
 );
 
+test("a repeat finds the one saved write among more doubtful ones than it can name", { timeout: 300_000 }, async () => {
+  const device = new Device("doubter");
+  await device.restart();
+  for (const channel of ["one saved", "none saved"]) {
+    await device.write(channel, "older", "older", "invalid");
+    for (let i = 0; i < 130; i++) {
+      await device.write(
+        channel,
+        `${i}`,
+        "newer",
+        i === 64 && channel === "one saved" ? "answer lost" : "attempt lost",
+      );
+    }
+  }
+  for (const channel of ["one saved", "none saved"]) await device.write(channel, "older", "older");
+  expect([await moodIn("one saved"), await moodIn("none saved")]).toEqual(["newer", "older"]);
+});
+
 test.for([
   { later: "cancelled", want: "first" },
   { later: "saved", want: "second" },

@@ -13,7 +13,7 @@ import type { PublicKey } from "../protocol/public-key.js";
 import { sha256 } from "../protocol/sha256.js";
 import { type Draft, sendStatement } from "../protocol/statements.js";
 import { WriteAges } from "../state/ages.js";
-import { type Ending, WriteOrder } from "../state/order.js";
+import { type Ending, type Order, WriteOrder } from "../state/order.js";
 import { encodeWrite, isShared, type StateOptions } from "../state/write.js";
 import { randomBytes, utf8, view } from "../util/bytes.js";
 import { sendOf } from "./attempt.js";
@@ -326,10 +326,15 @@ export class Outbox implements Decisions<Entry, Link> {
     this.ages.attempted(entry, this.uplink.steadyMs(performance.now()));
     this.expiries.attempted(entry, this.uplink.steadyMs(performance.now()), terms.inDoubt);
     if (entry.state !== "sending") this.update(entry, "sending");
-    this.transmit(entry, terms, link);
-    // With this code only its own channel waits for the backend.
-    return (problem, byHome) =>
-      review(problem, byHome) === problem ? problem : { ...problem, code: Code.OUT_OF_ORDER, retryMs: APPEAL_MS };
+    const order = this.transmit(entry, terms, link);
+    return (problem, byHome) => {
+      const runBeganMs = Number(terms.madeMs - terms.ageMs);
+      if (order?.more) this.order.ruleOut(entry, order, Number(problem.laterUnsavedMs), runBeganMs);
+      // With this code only its own channel waits for the backend.
+      return review(problem, byHome) === problem
+        ? problem
+        : { ...problem, code: Code.OUT_OF_ORDER, retryMs: APPEAL_MS };
+    };
   }
 
   saved(entry: Entry, { id, savedBy, ends, repeat, overtaken, ordered }: Ack): void {
@@ -390,20 +395,21 @@ export class Outbox implements Decisions<Entry, Link> {
   }
 
   /** A salt that has waited is renewed, or the post could not be repeated once its message is deleted. */
-  private transmit(entry: Entry, terms: Terms, link: Link): void {
+  private transmit(entry: Entry, terms: Terms, link: Link): Order | undefined {
     const { identity, network } = this.signer;
     const renewed = identity.salts.renew(entry, Number(terms.madeMs));
     if (renewed) [entry.salt, entry.signsAnew] = [renewed, true];
     const { salt, payload, signature } = entry;
     const toldMs = BigInt(Math.floor(performance.now() + link.toldOffsetMs));
     const doubtedMs = this.expiries.doubtedMs(entry, this.uplink.steadyMs(performance.now()));
-    const unsigned = { ...sendOf(entry, terms), toldMs, doubtedMs, order: this.order.attempt(entry) };
+    const order = this.order.attempt(entry, Number(terms.expiresMs));
+    const unsigned = { ...sendOf(entry, terms), toldMs, doubtedMs, order };
     const send = (signature?: Uint8Array) => link.send({ case: "send", value: { ...unsigned, signature } });
     // A retention may yet be set.
     const dated = entry.unsent && !entry.deletion ? this.storeAsSent(entry) : undefined;
     if (!entry.signsAnew && !this.signing && !dated) {
       send(signature);
-      return;
+      return order;
     }
     const signed = entry.signsAnew ? identity.sign(sendStatement(network, entry)) : Promise.resolve(signature);
     this.signingBytes += payload.length;
@@ -418,6 +424,7 @@ export class Outbox implements Decisions<Entry, Link> {
       // An attempt that cannot leave is as one that was lost.
       .catch(() => {});
     this.signing = sent;
+    return order;
   }
 
   /** The salt now has the network's time, by which the next client tells its age. */

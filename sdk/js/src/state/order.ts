@@ -33,6 +33,8 @@ interface Book {
   answered?: Saved;
   /** That write, and the later ones that are in doubt. */
   readonly maybeSaved: Set<Write>;
+  /** When the last attempt lapses of the tries that have failed in doubt, in network time. */
+  lapsesMs: number;
 }
 
 /** One stay of a write in the outbox. */
@@ -43,6 +45,14 @@ interface Try {
   /** Set if an earlier run of the program may have sent it, with this salt or with one that it has renewed. */
   readonly restoredSalt?: Uint8Array;
   readonly attempted: Set<Uint8Array>;
+  expiresMs: number;
+}
+
+/** An attempt's `WriteOrder`, and the writes that it names. */
+export interface Order {
+  readonly later: Pick<Write, "key" | "salts">[];
+  readonly more: boolean;
+  readonly named: Write[];
 }
 
 /** How a try has ended. */
@@ -117,6 +127,7 @@ export class WriteOrder {
       serial,
       restoredSalt: restored ? entry.salt : undefined,
       attempted: new Set<Uint8Array>(),
+      expiresMs: 0,
     };
     const book = this.bookOf(write.entry);
     book.writes.set(name, write);
@@ -166,16 +177,26 @@ export class WriteOrder {
   }
 
   /**
-   * Notes an attempt, and names the writes that it must not be saved behind. Of too many it keeps the first and
-   * the last, since a cut lets through those before it or those after it.
+   * Notes an attempt, and names the writes that it must not be saved behind. If there are more, it only looks these up.
+   * They are the first and the last, since a cut lets through those before it or those after it.
    */
-  attempt(entry: Entry): { later: Pick<Write, "key" | "salts">[] } | undefined {
+  attempt(entry: Entry, expiresMs = 0): Order | undefined {
     const made = this.tries.get(entry);
     made?.attempted.add(entry.salt);
-    if (!repeats(made)) return made && { later: [] };
-    const later = this.laterThan(entry, made.write);
-    later.splice(MAX_LATER / 2, later.length - MAX_LATER);
-    return { later: later.map(({ key, salts, anySalt }) => ({ key, salts: anySalt ? [] : salts })) };
+    if (made) made.expiresMs = Math.max(made.expiresMs, expiresMs);
+    if (!repeats(made)) return made && { later: [], more: false, named: [] };
+    const named = this.laterThan(entry, made.write);
+    const more = named.splice(MAX_LATER / 2, named.length - MAX_LATER).length > 0;
+    return { later: named.map(({ key, salts, anySalt }) => ({ key, salts: anySalt ? [] : salts })), more, named };
+  }
+
+  /** Ends the doubt about some writes that were unsaved at a network time, if all their attempts had lapsed by then. */
+  ruleOut(entry: Entry, { named }: Order, atMs: number, runBeganMs: number): void {
+    const books = this.booksOf(entry);
+    if (atMs <= Math.max(runBeganMs + LAPSE_MS, ...books.map(({ lapsesMs }) => lapsesMs))) return;
+    for (const { maybeSaved, saved } of books) {
+      for (const write of named) if (write.number !== saved?.number) maybeSaved.delete(write);
+    }
   }
 
   /** Takes a try's outcome, and returns the repeats that this has overtaken. */
@@ -199,6 +220,7 @@ export class WriteOrder {
       write.salts = write.anySalt ? [] : [...write.salts, ...attempted];
       if (write.number >= (book.saved?.number ?? 0)) book.maybeSaved.add(write);
     }
+    if (inDoubt && !ending.receipt) book.lapsesMs = Math.max(book.lapsesMs, made.expiresMs);
     if (inDoubt && !ending.receipt && this.isOwn(entry))
       this.lapses[entry.as ? "named" : "unnamed"] = performance.now() + LAPSE_MS;
     const books = ending.receipt ? this.takeAnswer(made, ending) : [];
@@ -295,6 +317,7 @@ export class WriteOrder {
       stored: new Set(),
       open: new Set(),
       maybeSaved: new Set(),
+      lapsesMs: 0,
     };
     this.books.set(entry, book);
     return book;
