@@ -23,7 +23,7 @@ const overtakenTries = 3
 
 var (
 	errLoopEnded = errors.New("the loop has ended")
-	errOvertaken = fmt.Errorf("%w: retention overtook the read", ErrUnavailable)
+	errOvertaken = fmt.Errorf("%w: retention or a restore overtook the read", ErrUnavailable)
 )
 
 // Query is a range of one channel. Every bound is optional.
@@ -84,6 +84,8 @@ type History struct {
 	hidden int
 	// first is the span of the loop's first read.
 	first *wire.Span
+	// probe is the answer to whether After is lost, if that was asked before the first read.
+	probe *wire.Span
 }
 
 // History reads a range. The answer holds every message of it that was acknowledged before the
@@ -133,7 +135,7 @@ func (h *History) Messages() iter.Seq2[Message, error] {
 	return func(yield func(Message, error) bool) {
 		err := errOvertaken
 		for tries := 0; errors.Is(err, errOvertaken) && tries < overtakenTries; tries++ {
-			h.rest, h.first = h.query, nil
+			h.rest, h.first, h.probe = h.query, nil, nil
 			err = h.read(yield)
 		}
 		// The home has counted them toward the limit.
@@ -158,7 +160,9 @@ func (h *History) frame() (frame *wire.Query, reset *Cursor, err error) {
 		err = h.node.Fetch(h.ctx, peer.Download{Patience: readPatience, Request: reading.Request{
 			Queries: []*wire.Query{AfterID(q.After).at.Query(q.Channel)},
 			Span: func(_ int, span *wire.Span) error {
-				if span.ResetTo != nil {
+				if h.probe = span; span.Problem != nil {
+					return span.Problem
+				} else if span.ResetTo != nil {
 					reset = new(cursorOf(span.ResetTo))
 				}
 				return nil
@@ -204,17 +208,24 @@ type historyRead struct {
 	unread uint64
 }
 
+// restoredBetween takes two answers, and a seq that the channel had reached by the earlier.
+func restoredBetween(earlier, later *wire.Span, reached uint64) bool {
+	return later.Epoch != earlier.Epoch || later.ResetTo != nil || chain.IDFromBytes(later.HeadId).Seq() < reached
+}
+
 func (r *historyRead) takeSpan(_ int, span *wire.Span) error {
 	switch {
 	case span.Problem != nil:
 		return span.Problem
+	case r.first == nil && r.probe != nil && restoredBetween(r.probe, span, chain.IDFromBytes(r.probe.HeadId).Seq()):
+		return errOvertaken
 	case r.first == nil:
 		r.first = span
 		r.end = End{CompleteUntil: time.UnixMilli(span.CompleteUntilMs).UTC(), Reset: r.reset}
 		if span.ResetTo != nil {
 			r.end.Reset = new(cursorOf(span.ResetTo))
 		}
-	case span.Epoch != r.first.Epoch || span.ResetTo != nil || chain.IDFromBytes(span.HeadId).Seq() < cmp.Or(r.span, r.first).Through:
+	case restoredBetween(r.first, span, cmp.Or(r.span, r.first).Through):
 		return fmt.Errorf("%w: the channel was restored during the read", ErrUnavailable)
 	}
 	resumed := r.span != nil

@@ -43,6 +43,8 @@ type Inspection struct {
 	NotesFrozen bool `json:"notes_frozen,omitempty"`
 	// ExpiredBefore has, for each copy in which messages have expired, the time before which it keeps none.
 	ExpiredBefore map[uint32]time.Time `json:"expired_before,omitempty"`
+	// ExpiredScopes has the same for the channels that have had a shorter retention.
+	ExpiredScopes map[uint32][]group.ExpiredScope `json:"expired_scopes,omitempty"`
 	// Expiring answers the question of that name, for each shard that the bridge leads.
 	Expiring map[uint32]group.Expiring `json:"expiring,omitempty"`
 }
@@ -63,7 +65,8 @@ func (b *Bridge) inspect(l *link.Link, mandated bool, request *wire.Inspect) Ins
 	answer.Unlinked = slices.Compact(slices.Sorted(slices.Values(append(answer.Unlinked, unreached...))))
 	answer.Copies, answer.Purging = b.host.Copies()
 	answer.Stranded, answer.Expiring = recovery{b}.states(), expiring
-	answer.Heard, answer.Emptied, answer.ExpiredBefore = b.heardRecords(), b.host.Emptied(), b.host.ExpiredBefore()
+	answer.Heard, answer.Emptied = b.heardRecords(), b.host.Emptied()
+	answer.ExpiredBefore, answer.ExpiredScopes = b.host.ExpiredBefore()
 	if request.User != "" {
 		answer.User = b.server.UserStatus(request.User)
 	}

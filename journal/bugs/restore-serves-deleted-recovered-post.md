@@ -9,7 +9,7 @@
 **Fix.** The trace also keeps the last stamp, in bytes that were unused. One method makes the comparison.
 
 A trace that 0.9.0 made lacks that stamp. So the shard also goes the other way, and looks each of its recovered posts up among the traces.
-It does so at a force, and when an expired trace of another epoch comes. The set's aliases say which periods have such posts.
+It does so at a force, and when an expired trace comes whose first ID is not of its own history. The set's aliases say which periods have such posts.
 
 **Cost.** Under retention, a reading of each unexpired period with a recovery or a force. Counting every expired trace would have read the whole shard.
 

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -81,4 +82,40 @@ func TestAConnectedReaderGoesBackLittleFurtherThanAForceHasLost(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAHistoryWithTwoLowerBoundsKeepsBothThroughAForceBetweenItsRequests(t *testing.T) {
+	t.Parallel()
+	testnet.OnVirtualTime(t, testnet.Config{Shards: 1, Bridges: 3, RoundTrip: 40 * time.Millisecond}, func(t *testing.T, n *testnet.Network) {
+		peer := n.Peer(t)
+		kept := post(t, peer, "club", 1, 3)
+		time.Sleep(time.Second)
+		isolate(n, "bridge-0")
+		time.Sleep(5 * time.Second)
+		lost := post(t, peer, "club", 4, 5)
+		poll := func(pause time.Duration, since time.Time, afterReset []uint64) {
+			for reset := false; !reset; time.Sleep(pause) {
+				var got []uint64
+				var failure error
+				history := peer.History(t.Context(), shardline.Query{Channel: "club", After: lost[0].ID, Since: since})
+				for message, err := range history.Messages() {
+					got, failure = append(got, message.Seq), err
+				}
+				if failure != nil {
+					time.Sleep(time.Second)
+				} else if reset = history.End().Reset != nil; reset && !slices.Equal(got, afterReset) || !reset && !slices.Equal(got, []uint64{5}) {
+					t.Errorf("since %v: got %v, and the reset %v", since, got, history.End().Reset)
+					return
+				}
+			}
+		}
+		var pollers sync.WaitGroup
+		for i := range time.Duration(8) {
+			pollers.Go(func() { poll(i*7*time.Millisecond, lost[1].ID.Time(), nil) })
+			pollers.Go(func() { poll(i*11*time.Millisecond, kept[1].ID.Time(), []uint64{2, 3}) })
+			time.Sleep(23 * time.Millisecond)
+		}
+		force(t, n, 0, "bridge-0")
+		pollers.Wait()
+	})
 }

@@ -270,3 +270,19 @@ func TestAHeldKeyStopsARepeatAfterASecondMove(t *testing.T) {
 		t.Error("an export lists an alias that leads forwards")
 	}
 }
+
+func TestOnlyAnExportCanHaveMoreEntriesThanTheLimit(t *testing.T) {
+	exported, converted := post, post
+	for i := range uint64(keyed.MaxEntriesAbout + 1) {
+		line := strings.Replace(like, "like", fmt.Sprint("like", i), 1)
+		id := chain.NewID(chain.StampAt(time.Date(2020, 1, 3, 0, 0, 0, 0, time.UTC))+chain.Stamp(i), 0, 1, i+1)
+		exported, converted = exported+strings.Replace(line, "{", fmt.Sprintf(`{"id":"%v",`, id), 1), converted+line
+	}
+	s := new(shard)
+	if _, err := s.run(t, exported+end); err != nil || len(s.records) != keyed.MaxEntriesAbout+2 {
+		t.Errorf("an export gave %d records: %v", len(s.records), err)
+	}
+	if _, err := new(shard).run(t, converted+end); err == nil || !strings.Contains(err.Error(), "can have only") {
+		t.Errorf("another system's file got %v", err)
+	}
+}

@@ -336,7 +336,8 @@ func (c *channel) settleEntries() error {
 			continue
 		case values[slot].number != 0:
 			return e.errorf("line %d sets the same entry; keep only the latest value", values[slot].number)
-		case counts[owner] == limit:
+		case counts[owner] >= limit && e.origin == 0:
+			// An export can have more, since a recovery saves what was acknowledged whatever the limit.
 			return e.errorf("its owner can have only %d such entries in channel %q", limit, c.name)
 		}
 		values[slot], counts[owner] = e.dated, counts[owner]+1

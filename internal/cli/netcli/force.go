@@ -183,6 +183,10 @@ func describeLoss(m *netmap.Map, survey operate.Survey, shard uint32, next netma
 	if cutoff := survey.ExpiredBefore(shard, next.Survivor); !cutoff.IsZero() {
 		say(fmt.Sprintf("  On that disk, messages from before %s have already expired, and the force does not bring them back.", cutoff.Format(time.RFC3339)))
 	}
+	for _, expired := range survey.ExpiredScopes(shard, next.Survivor) {
+		say(fmt.Sprintf("  On that disk, messages from before %s have already expired in %s, and the force does not bring them back.",
+			expired.Before.Format(time.RFC3339), describeScope(expired.Scope)))
+	}
 	for _, name := range survey.Holders(m, shard) {
 		if name == "" {
 			say("  One seat is vacant, so every saved message is on both of the other two.")

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/home/group"
 	"github.com/shardline/shardline/internal/home/marks"
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/proto/netmap"
@@ -94,6 +95,11 @@ func (s Survey) DescribeLoss(shard uint32, survivor string) (sentences []string)
 // ExpiredBefore returns the time before which a bridge's copy of a shard keeps no messages, or zero.
 func (s Survey) ExpiredBefore(shard uint32, name string) time.Time {
 	return s.Of(name).expiredBefore[shard]
+}
+
+// ExpiredScopes returns the channels of which that copy keeps less.
+func (s Survey) ExpiredScopes(shard uint32, name string) []group.ExpiredScope {
+	return s.Of(name).expiredScopes[shard]
 }
 
 // losesMore reports whether a force would give up more than it was seen to when the operator accepted the loss.

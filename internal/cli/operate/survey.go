@@ -54,6 +54,7 @@ type Report struct {
 	notesBehind   bool
 	notesFrozen   bool
 	expiredBefore map[uint32]time.Time
+	expiredScopes map[uint32][]group.ExpiredScope
 }
 
 // Seat returns the bridge's seat in a shard, or nil if it reports none.
@@ -219,6 +220,7 @@ func (v visit) read(text []byte, report *Report) error {
 	report.refusal, report.pastTerms, report.inDoubt, report.digest = answer.Refusal, answer.PastTerms, answer.InDoubt, answer.MapDigest
 	report.awaitedMap, report.emptied, report.heard = answer.AwaitedMap, answer.Emptied, map[uint32]replica.Record{}
 	report.notesBehind, report.notesFrozen, report.expiredBefore = answer.NotesBehind, answer.NotesFrozen, answer.ExpiredBefore
+	report.expiredScopes = answer.ExpiredScopes
 	report.expiring = answer.Expiring
 	for shard, record := range answer.Heard {
 		report.heard[shard], _ = replica.ParseRecord(record)

@@ -98,3 +98,20 @@ func TestTheLimitIsExactWhileWritesFailAndTheIndexLags(t *testing.T) {
 		}
 	}
 }
+
+func TestTheLimitHoldsUnderALeaderThatHasYetToBuildItsIndex(t *testing.T) {
+	// The log has the owner's full count of entries, and the index none.
+	state := stateWrites{&index{has: map[string]bool{}}, newAccounts[recentWrites]()}
+	over := 0
+	for ; over <= keyed.MaxEntries; over++ {
+		w := &recentWrite{slot: keyed.Slot{NameHash: fmt.Sprint("new", over)}}
+		if fits, _ := state.fits("log", w); !fits {
+			break
+		}
+		state.note("log", w)
+	}
+	if over == 0 || over > keyed.MaxEntries {
+		t.Fatalf("%d more fit: either the bug is mended, or the excess has no bound", over)
+	}
+	t.Skip("expected to fail, see journal/bugs/entry-limit-off-after-move.md")
+}

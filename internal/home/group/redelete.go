@@ -46,7 +46,7 @@ func (s *seat) honour(recovered *store.RecoveredPosts) error {
 	place, err := set.Honoured()
 	// Erasures and traces wait for the end, where one pass through the messages serves them all.
 	var erasures []apply.Tombstone
-	mayEndValues, hasExpiredTraces := false, false
+	mayEndValues, mayTraceRecovered := false, false
 	for err == nil {
 		page, through, err := set.After(place)
 		if err != nil {
@@ -64,7 +64,7 @@ func (s *seat) honour(recovered *store.RecoveredPosts) error {
 			case t.TracesAMessageFrom(s.disk.Cutoff().All):
 				erasures = append(erasures, t)
 			case t.TracesAMessage():
-				hasExpiredTraces = true
+				mayTraceRecovered = mayTraceRecovered || recovered.MayHave(t.Message.ID())
 			case t.IsClearing() || t.IsErasure() || t.IsAlias():
 				mayEndValues = true
 			}
@@ -73,7 +73,7 @@ func (s *seat) honour(recovered *store.RecoveredPosts) error {
 	if err == nil {
 		erasures, err = s.meet(epoch, erasures)
 	}
-	if err == nil && hasExpiredTraces {
+	if err == nil && mayTraceRecovered {
 		err = recovered.AddTraced(s.ctx)
 	}
 	if err == nil && mayEndValues {

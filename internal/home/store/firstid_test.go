@@ -260,15 +260,18 @@ func TestAnIDThatAnEarlierReleasesLostRecoveryGaveLeadsToThePostOfTheNext(t *tes
 func TestAnOldTraceOfARecoveredPostCountsUntilItsLastIDHasExpired(t *testing.T) {
 	t.Parallel()
 	s := open(t, vfs.NewMem(), "/data")
-	s.save("club", "shared", nil)
+	shared := s.save("club", "shared", nil)
 	s.found(1)
-	deleted, kept := s.saveAgain(s.strandedAt(0, "deleted")), s.saveAgain(s.strandedAt(0, "kept"))
-	s.cutoff = stampOf(1)
+	deleted, kept := s.saveAgain(s.strandedAt(1, "deleted")), s.saveAgain(s.strandedAt(1, "kept"))
+	s.cutoff = stampOf(2)
 	s.save("club", "later", nil)
 	// Release 0.9.0 made the trace from the post's first form alone.
 	trace := apply.NewTombstone("club", deleted.AsFirst(), nil).Under(stampOf(30))
 	if trace.TracesAMessageFrom(s.Cutoff().All) {
 		t.Fatal("its first ID has not expired")
+	}
+	if recovered := s.RecoveredPosts(); !recovered.MayHave(trace.Message.ID()) || recovered.MayHave(shared) {
+		t.Error("a trace that comes later would be passed over, or every trace would cost a search")
 	}
 	ok(Deletions{s.Shard}.Add(trace))
 	ok(s.RecoveredPosts().AddTraced(t.Context()))

@@ -226,3 +226,31 @@ func TestATombstoneThatAPrefixHasExpiredSparesAStrandedPostWithItsKeyAndText(t *
 		}
 	}
 }
+
+func TestATailThatResumesGetsNothingThatAPrefixHasExpiredBeforeTheSweep(t *testing.T) {
+	t.Parallel()
+	for _, fromLatest := range []bool{true, false} {
+		s := open(t, vfs.NewMem(), "/data")
+		s.applySends(stampOf(1), "club")
+		tail := tailFrom(0).catchUp(s)
+		s.applySends(stampOf(2), "dm/a", "club")
+		s.applySends(stampOf(4), "dm/a")
+		if !fromLatest {
+			s.tails.restart(s.epoch, s.progress)
+		}
+		s.logCutoff(under("dm/", stampOf(3)))
+		if tail.catchUp(s); tail.expired != 1 || len(tail.ids) != 3 {
+			t.Errorf("from the latest messages: %v: it has %d notices and %d messages", fromLatest, tail.expired, len(tail.ids))
+		}
+	}
+}
+
+func TestACopySaysWhatAPrefixHasExpiredInIt(t *testing.T) {
+	t.Parallel()
+	s := open(t, vfs.NewMem(), "/data")
+	s.applySends(stampOf(4), "dm/a")
+	s.logCutoff(under("dm/", stampOf(3)))
+	if got := must(s.store.CutoffOfCopy(s.number)); got != under("dm/", stampOf(3)) {
+		t.Errorf("its cutoff is %#v", got)
+	}
+}

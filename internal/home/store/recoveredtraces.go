@@ -24,6 +24,12 @@ func (s *Shard) RecoveredPosts() *RecoveredPosts {
 	return &RecoveredPosts{shard: s, periods: map[period]bool{}}
 }
 
+// MayHave is false for a first ID of the copy's own history, as nearly every trace has. Only a force looks for those,
+// since only damage displaces such a post.
+func (r *RecoveredPosts) MayHave(first chain.ID) bool {
+	return first.Seq() == 0 || first.Stamp() > r.shard.EndOf(first.Epoch()) || insideGap(r.shard.Gaps(), first.Stamp())
+}
+
 var errPeriodEnds = errors.New("the period ends")
 
 // AddTraced adds a tombstone for each one that has a trace.

@@ -196,7 +196,9 @@ func (v tailView) tail(request *wire.Tail, w *walk, resumed bool) (*wire.Tailed,
 	if shared := v.sharedWith(request.After); shared < chain.Stamp(request.After.Stamp) || v.lostMerged(request.After) {
 		return &wire.Tailed{Next: v.place(shared), More: true, Undone: true}, nil
 	}
-	if w != nil && !resumed {
+	if w != nil && !resumed && v.beginsWithOwnExpired(w) {
+		w = nil
+	} else if w != nil && !resumed {
 		w.spared = v.sparedAt(request.After)
 	}
 	size := int(min(request.Bytes, wire.MaxTailBytes))

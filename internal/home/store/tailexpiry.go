@@ -1,6 +1,8 @@
 package store
 
 import (
+	"slices"
+
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/expiry"
@@ -10,6 +12,7 @@ import (
 
 // A tail that is under way gets what has expired and is yet to be swept, since it could never catch up with a cutoff that
 // moves between its requests. No deletion is saved for such a message, so the tail must be kept from deleted text here.
+// A channel's own retention is for privacy, and holds up no other channel. So only a walk that has begun outlasts that cutoff.
 
 // tailCutoff says which messages a tail at a place does not get.
 func (v *View) tailCutoff(after chain.Stamp) expiry.Cutoff {
@@ -19,7 +22,13 @@ func (v *View) tailCutoff(after chain.Stamp) expiry.Cutoff {
 	if after == 0 || t.epoch != v.Epoch {
 		return apply.CutoffOf(v.Progress)
 	}
-	return t.floor
+	return t.floor.Or(expiry.Of(0, v.Progress.OwnCutoffs))
+}
+
+// beginsWithOwnExpired reports whether a new walk has a message that its channel's own retention has passed.
+func (v *View) beginsWithOwnExpired(w *walk) bool {
+	own := expiry.Of(0, v.Progress.OwnCutoffs)
+	return slices.ContainsFunc(w.strands, func(st *strand) bool { return st.next.Stamp() < own.In(st.name) })
 }
 
 // unlessErased takes the text out of an expired record whose user has been erased.
