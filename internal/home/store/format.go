@@ -12,7 +12,7 @@ import (
 
 // Format is the version of all that is stored: the keys in keys.go, their values, the log's entries and spares.
 // Any change of those raises it. Otherwise the older data would pass for damage, and be set aside.
-const Format = 12
+const Format = 13
 
 // labelKey holds the format (1), the network's key (32) and, from format 2, the number of shards (2). During a migration
 // the format is already the new one, which older releases refuse, and one more byte has the format that has been reached.

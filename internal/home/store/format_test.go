@@ -246,7 +246,7 @@ func TestWhatIsStoredIsStillItsFormat(t *testing.T) {
 	for _, stored := range []proto.Message{new(savepb.Batch), new(savepb.Progress), new(savepb.End), new(savepb.Hard), new(savepb.Tenure), new(savepb.SeatRecord), new(savepb.Holder), new(savepb.Import), new(savepb.ImportStep)} {
 		fields = append(fields, stored.ProtoReflect().Descriptor().Fields().Len())
 	}
-	if want := []int{14, 15, 8, 14, 1, 7, 2, 5, 7}; !slices.Equal(fields, want) {
+	if want := []int{14, 15, 8, 15, 1, 7, 2, 5, 7}; !slices.Equal(fields, want) {
 		t.Errorf("the stored messages have %v fields, and those of format %d have %v", fields, Format, want)
 	}
 }

@@ -61,7 +61,7 @@ func labelOnTheWay(format byte, m *netmap.Map) []byte {
 	return append(labelOf(Format, m), format)
 }
 
-// stepUpFrom takes format 3 or a later one to the current one. Format 4 only lets a channel's state be longer, format 5 only adds spares, and formats 9, 10 and 12 only new values.
+// stepUpFrom takes format 3 or a later one to the current one. Format 4 only lets a channel's state be longer, format 5 only adds spares, and formats 9, 10, 12 and 13 only new values.
 func (s *Store) stepUpFrom(from byte, m *netmap.Map) error {
 	for format := from; ; format++ {
 		if err := s.db.Set(labelKey, labelOnTheWay(format, m), pebble.Sync); err != nil || format == Format {
