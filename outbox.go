@@ -54,6 +54,8 @@ type Post struct {
 	doubtedSince time.Time
 	// markedUnsent is set while its file says that it has never left. Only its lane uses it.
 	markedUnsent bool
+	// unexpiredAt is when a read last showed that retention had not reached doubtedSince. Only its lane uses it.
+	unexpiredAt time.Time
 	// firstSent is nil until this run has sent it. Only its lane uses it.
 	firstSent *renewal.Moment
 	outcome   Pending

@@ -2,6 +2,7 @@ package shardline
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"io/fs"
 	"log/slog"
@@ -12,12 +13,15 @@ import (
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
-// lateArrival is how long after its start a send can reach its home.
-const lateArrival = 45 * time.Second
+const (
+	// lateArrival is how long after its start a send can reach its home.
+	lateArrival = 45 * time.Second
+	// readLasts is how long a read's word stands in for the home's.
+	readLasts = 15 * time.Second
+)
 
 // endOutlived fails a lane's posts that may have been saved and have expired since. Their send keys went with them, so a
-// repeat would publish them again. It comes just before the others are sent. A home knows better than the map, but one of
-// 0.9.0 does not say.
+// repeat would publish them again. It comes just before the others are sent.  The home judges them too, since the map does not show a retention that has come and gone.
 func (o *Outbox) endOutlived(l lane, kept time.Duration) {
 	for _, post := range o.findOutlived(l, kept) {
 		err := o.noteOutlived(post)
@@ -45,6 +49,38 @@ func (o *Outbox) findOutlived(l lane, kept time.Duration) (outlived []*Post) {
 		}
 	}
 	return outlived
+}
+
+// readsAsOutlived stands in for a home that cannot judge a doubt, since a bridge runs 0.9.0. It asks whether any message
+// of the channel has expired that is as young as the post can be. Without the right to read, only the map judges.
+func (o *Outbox) readsAsOutlived(post *Post) bool {
+	if o.now().Sub(post.unexpiredAt) < readLasts {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), readLasts)
+	defer cancel()
+	go func() {
+		select {
+		case <-o.closed:
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
+	history := o.peer.History(ctx, Query{Channel: post.Channel(), Since: post.doubtedSince.Add(-outbox.YoungDoubt), Limit: 1})
+	for _, err := range history.Messages() {
+		if err != nil && !errors.As(err, new(*DeniedError)) {
+			return false
+		}
+	}
+	if history.End().ExpiredThrough > 0 {
+		return true
+	}
+	for _, other := range o.Posts() {
+		if other.lane() == post.lane() && !other.doubtedSince.Before(post.doubtedSince) {
+			other.unexpiredAt = o.now()
+		}
+	}
+	return false
 }
 
 // now is the network's time, since the device's clock can be set back. That stands in until a bridge has welcomed the peer.

@@ -3,6 +3,7 @@ package shardline
 import (
 	"errors"
 	"log/slog"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -124,7 +125,7 @@ func (o *Outbox) launch(l lane, flights []flight, kept time.Duration, offline bo
 		case f.first || !offline && post.doubtedSince.After(now):
 			// A date that is still to come is by a device's clock.
 			o.date(post, now)
-		default:
+		case now.Sub(post.unexpiredAt) > readLasts:
 			stored.DoubtedMs = post.doubtedSince.UnixMilli()
 		}
 		options := []SendOption{WithKey(post.Key()), func(send *Pending) { send.stored = stored }}
@@ -196,6 +197,9 @@ func (o *Outbox) land(f flight) (wait time.Duration) {
 	post, err := f.post, f.send.err
 	unknown, inDoubt := errors.AsType[*UnknownError](err)
 	refused, _ := errors.AsType[*RefusedError](err)
+	if refused != nil && f.send.stored.DoubtedMs != 0 && strings.Contains(refused.Reason, wire.LevelRefusal) && o.readsAsOutlived(post) {
+		refused, f.send.outlived = nil, true
+	}
 	switch {
 	case inDoubt:
 		wait = max(unknown.RetryAfter, time.Millisecond)

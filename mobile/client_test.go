@@ -16,6 +16,7 @@ import (
 	"github.com/shardline/shardline/internal/proto/access"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/follow"
+	keys "github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/test/rig/testnet"
 )
 
@@ -28,6 +29,7 @@ type phone struct {
 	options shardline.Options
 	// grantLife is that of the next grant.
 	grantLife    time.Duration
+	postsOnly    bool
 	backendDown  atomic.Bool
 	asked, dials atomic.Int32
 
@@ -88,6 +90,9 @@ func (p *phone) say(text string) { must(p.bob.Send(testnet.Context(p.t), "club",
 func (p *phone) Grant(identity string) (string, error) {
 	if p.asked.Add(1); p.backendDown.Load() {
 		return "", errors.New("the backend is down")
+	}
+	if p.postsOnly {
+		return access.Issue(p.n.Issuer, "ada", access.Grant{Identity: must(keys.Parse(identity)), Post: access.Everything()}, time.Now(), p.grantLife)
 	}
 	return p.n.Grant("ada", access.Everything(), p.grantLife)(context.Background(), identity)
 }

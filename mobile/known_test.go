@@ -41,3 +41,16 @@ func TestKnownAnUnsentPostOfAnOlderReleaseIsSentAfterTheRetention(t *testing.T) 
 		expectToFail(t, must(p.Outbox()).Size() > 0, "a post that never left has failed as maybe saved")
 	})
 }
+
+// This is expected to fail: journal/bugs/post-repeated-after-its-expiry.md.
+func TestKnownAUserWhoMayNotReadPublishesOnceThroughAnOldBridge(t *testing.T) {
+	onPhone(t, testnet.Config{}, func(t *testing.T, p *phone) {
+		p.postsOnly = true
+		p.returnThroughOldBridges(90)
+		testnet.Eventually(t, "the post has its outcome", func() bool {
+			posts := must(p.Outbox())
+			return posts.Size() == 0 || posts.Get(0).Failure != nil
+		})
+		expectToFail(t, must(p.bob.Heads(testnet.Context(t), []string{"club"}))[0].Seq > 1, "one post has made two messages")
+	})
+}

@@ -3,9 +3,11 @@ package outbox
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/shardline/shardline/internal/base/ordered"
+	"github.com/shardline/shardline/internal/proto/feature"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -183,10 +185,14 @@ func (h *home) attempt(now time.Duration, l *lane, link wire.LinkID, inDoubt boo
 	content := send.Content.Copy()
 	content.ExpiresMs, content.Behind = made.expiresMs, l.behind(now)
 	content.Boot, content.AgeMs, content.MadeMs = h.Boot, uint64((now - h.beganAt).Milliseconds()), h.groupMs(now)
+	doubtedMs := send.doubtedMs(content.MadeMs)
+	if doubtedMs != 0 {
+		content.Level = max(content.Level, feature.Doubts)
+	}
 	h.links.Send(link, &wire.Send{
 		Attempt: made.number, Content: content, Epoch: h.Epoch, Term: h.term, InDoubt: inDoubt, DueMs: dueMs,
 		ToldMs: h.ToldMs(now, link), AliveMs: h.aliveMs, Patient: send.patient && !inDoubt,
-		Order: send.try.noteAttempt(made, h.groupMs(h.beganAt)), DoubtedMs: send.doubtedMs(content.MadeMs),
+		Order: send.try.noteAttempt(made, h.groupMs(h.beganAt)), DoubtedMs: doubtedMs,
 	})
 	return made
 }
@@ -259,6 +265,8 @@ func (h *home) take(now time.Duration, made *attempt, ack *wire.Ack) {
 	}
 	if code := problem.GetCode(); code == wire.Code_CODE_OVERLOADED || code == wire.Code_CODE_DISK_FULL {
 		h.noteRefusal(send, ack)
+	} else if send.DoubtedMs != 0 && strings.HasPrefix(problem.GetDetail(), wire.LevelRefusal) {
+		send.refusal = problem
 	}
 	send.try.ruleOut(made.looksUp, problem.GetLaterUnsavedMs())
 	switch l := send.lane; {

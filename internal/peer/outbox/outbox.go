@@ -57,7 +57,8 @@ type Send struct {
 	// Done gets the outcome once: the ID, or a problem. With CODE_UNKNOWN the message may have been
 	// saved, and with any other problem this send saved nothing.
 	Done func(*wire.Ack)
-	// DoubtedMs is as in wire.Send. An attempt has it only once it is older than YoungDoubt.
+	// DoubtedMs is as in wire.Send. An attempt has it only once it is older than YoungDoubt. The send is then
+	// refused with wire.LevelRefusal if a bridge would drop it.
 	DoubtedMs int64
 	// MayLeave, if set, is asked before the first attempt. If it says no, it is asked again at the next review, or at Release.
 	MayLeave func(now time.Duration) bool

@@ -81,6 +81,9 @@ const OwnRetention = 3
 // HorizonByAges is the level from which retention does not shorten the life of a write's send key.
 const HorizonByAges = 3
 
+// Doubts is the level of the first release whose leaders tell whether a repeated post may have expired.
+const Doubts = 3
+
 // Loans is the level of the first release whose bridges lend each other values of state.
 const Loans = 3
 

@@ -143,7 +143,9 @@ export class Client {
       this.emit("post", post);
       wake();
     };
-    this.posts = new Outbox(this.uplink, writer, { identity, network: settings.network }, changed, leave);
+    const hasExpired = async (channel: string, sinceMs: number) =>
+      (await this.history(channel, { after: new Date(sinceMs), from: "oldest", limit: 1 })).expiredThrough > 0;
+    this.posts = new Outbox(this.uplink, writer, { identity, network: settings.network }, changed, leave, hasExpired);
     const { readers, posts: outbox, uplink } = this;
     internalsOf.set(markOf(this), { readers, writer, outbox, grants: uplink.grants });
   }

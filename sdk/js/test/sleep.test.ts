@@ -21,7 +21,9 @@ class Device {
   steadyOffsetMs = 0;
   clockOffsetMs = MONTH_MS;
   attempts = 0;
-  lastSend?: { attempt?: bigint; doubtedMs?: bigint };
+  lastSend?: { attempt?: bigint; doubtedMs?: bigint; content?: { level?: number } };
+  /** What a read of the channel shows. */
+  hasExpired = async (_: string, __: number) => false;
   retentionMs = Infinity;
   welcomed = true;
   hasMap = true;
@@ -65,7 +67,8 @@ class Device {
       identity: { sign: async () => new Uint8Array(), salts: new Salts(new Uint8Array(32)) },
       network: { bytes: new Uint8Array(32) },
     };
-    return new Outbox(uplink as never, new Writer(this.storage), signer as never, () => {});
+    const hasExpired = (channel: string, sinceMs: number) => this.hasExpired(channel, sinceMs);
+    return new Outbox(uplink as never, new Writer(this.storage), signer as never, () => {}, undefined, hasExpired);
   }
 }
 
@@ -202,4 +205,23 @@ test("an offline post that has left is not repeated under a retention that came 
   [device.steadyOffsetMs, device.clockOffsetMs, device.retentionMs, device.attempts] = [DAY_MS, DAY_MS, 3_600_000, 0];
   await device.pass(10);
   expect(device.attempts).toBe(0);
+});
+
+test.for([true, false])("a read stands in for a bridge of 0.9.0 (the post has expired: %s)", async (expired) => {
+  const device = new Device();
+  [device.steadyOffsetMs, device.clockOffsetMs] = [MONTH_MS, MONTH_MS];
+  const madeMs = performance.now() + MONTH_MS;
+  device.hasExpired = async (_, sinceMs) => expired && sinceMs <= madeMs;
+  const post = await device.outbox.add("dm/a", "pay 100");
+  await device.pass(1);
+  [device.steadyOffsetMs, device.clockOffsetMs, device.lastSend] = [MONTH_MS + DAY_MS, MONTH_MS + DAY_MS, undefined];
+  let taken = false;
+  for (let round = 0; round < 50 && !taken; round++) {
+    await device.pass(0.1);
+    const send = device.lastSend as Device["lastSend"];
+    taken = !!send && (send.content?.level ?? 0) <= 2;
+    const problem = { code: Code.UNAVAILABLE, detail: "the send needs a feature level above 2", retryMs: 1000 };
+    device.outbox.takeAck(create(AckSchema, { attempt: send?.attempt, problem }));
+  }
+  expect([taken, post.maybeSaved]).toEqual([!expired, expired]);
 });

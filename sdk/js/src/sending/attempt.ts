@@ -4,9 +4,11 @@ import type { Terms } from "./decisions.js";
 
 /** A bridge below this feature level would take the post for the sender's own. */
 const ACTING_LEVEL = 2;
+/** One below this would drop the time of a doubt. */
+const DOUBTS_LEVEL = 3;
 
 /** The `Send` of one attempt, less its signature. All the terms but the routing are part of its content. */
-export function sendOf({ channel, key, salt, payload, deletion, keyed, as }: Draft, terms: Terms) {
+export function sendOf({ channel, key, salt, payload, deletion, keyed, as }: Draft, terms: Terms, doubtedMs = 0n) {
   const { attempt, epoch, inDoubt, patient, dueMs, aliveMs, ...logged } = terms;
   const kind = deletion ? Kind.DELETION : keyed ? Kind.STATE : Kind.POST;
   const actor = as === undefined ? {} : { user: as, level: ACTING_LEVEL };
@@ -17,6 +19,7 @@ export function sendOf({ channel, key, salt, payload, deletion, keyed, as }: Dra
     patient,
     dueMs,
     aliveMs,
-    content: { kind, channel, key, salt, payload, ...actor, ...logged },
+    doubtedMs,
+    content: { kind, channel, key, salt, payload, ...actor, ...(doubtedMs > 0n && { level: DOUBTS_LEVEL }), ...logged },
   };
 }

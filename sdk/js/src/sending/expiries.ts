@@ -7,6 +7,11 @@ const LATE_ARRIVAL_MS = 45_000;
 /** However short the retention, a post has this long to get its answer. */
 const LEAST_MS = 15_000;
 const LOOK_EVERY_MS = 1000;
+/** How long a read's word stands in for the home's. */
+const READ_LASTS_MS = 15_000;
+
+/** Whether retention has removed any of a channel's messages from a network time on. */
+export type HasExpired = (channel: string, sinceMs: number) => Promise<boolean>;
 
 /**
  * Finds the posts that would have expired by now, had their first unanswered attempt been saved. A send key goes with
@@ -15,6 +20,11 @@ const LOOK_EVERY_MS = 1000;
 export class Expiries {
   private readonly ages = new Map<Entry, { inherited: boolean; at(networkMs: number): number }>();
   private lookedMs = -Infinity;
+  /** What reads have shown for the posts whose homes cannot judge them: by post, and by channel if it is good news. */
+  private readonly reads = new WeakMap<Entry, "asked" | "expired">();
+  private readonly unexpired = new Map<string, { sinceMs: number; atMs: number }>();
+
+  constructor(private readonly hasExpired?: HasExpired) {}
 
   /** An earlier run of the program may have sent it. */
   restored(entry: Entry): void {
@@ -30,7 +40,23 @@ export class Expiries {
   /** The network time that lets a post's home judge it too, since a retention may have come or gone unseen. It is 0 for a young post. */
   doubtedMs(entry: Entry, networkMs: number): bigint {
     const age = this.ages.get(entry)?.at(networkMs) ?? 0;
+    const read = this.unexpired.get(entry.channel);
+    if (read && networkMs - read.atMs < READ_LASTS_MS && networkMs - age >= read.sinceMs) return 0n;
     return age > LEAST_MS ? BigInt(Math.max(Math.floor(networkMs - age), 1)) : 0n;
+  }
+
+  /** Stands in for a home that cannot judge a doubt, since a bridge runs 0.9.0. Without the right to read, only the map judges. */
+  async read(entry: Entry, networkMs: number): Promise<void> {
+    const doubtedMs = Number(this.doubtedMs(entry, networkMs));
+    if (doubtedMs === 0 || this.reads.has(entry)) return;
+    this.reads.set(entry, "asked");
+    const expired = await this.hasExpired?.(entry.channel, doubtedMs - LEAST_MS).catch(({ code }) =>
+      code === "denied" ? false : undefined,
+    );
+    if (expired) return void this.reads.set(entry, "expired");
+    this.reads.delete(entry);
+    // A post's time is rounded anew at each look.
+    if (expired === false) this.unexpired.set(entry.channel, { sinceMs: doubtedMs - LOOK_EVERY_MS, atMs: networkMs });
   }
 
   /** Has the next call of `due` look, however soon it comes. */
@@ -43,12 +69,14 @@ export class Expiries {
     this.lookedMs = networkMs;
     return [...this.ages].flatMap(([entry, age]) => {
       const keptMs = map.retentionMs(entry.channel);
-      return age.at(networkMs) > Math.max(keptMs - LATE_ARRIVAL_MS, LEAST_MS) ? entry : [];
+      const tooOld = age.at(networkMs) > Math.max(keptMs - LATE_ARRIVAL_MS, LEAST_MS);
+      return tooOld || this.reads.get(entry) === "expired" ? entry : [];
     });
   }
 
   forget(entry: Entry): void {
     this.ages.delete(entry);
+    if (this.ages.size === 0) this.unexpired.clear();
   }
 }
 

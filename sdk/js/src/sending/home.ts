@@ -72,7 +72,7 @@ const overdue = (problem?: Problem) => problem?.code === Code.EXPIRED && problem
 const mayBeLost = ({ link, at }: Attempt<Draft>, { now, primary, standby }: Moment<unknown>) =>
   (link !== primary && link !== standby) || now - at >= LOST_AFTER_MS;
 /** The shard's upgrade is not over. Only the words tell, since the bridge may be of any earlier release. */
-const needsLevel = ({ code, detail }: Problem) =>
+export const needsLevel = ({ code, detail }: Problem) =>
   code === Code.UNAVAILABLE && detail.startsWith("the send needs a feature level");
 /** No leader took the attempt, or the one who did is gone. */
 const leaderless = (problem?: Problem) =>

@@ -20,8 +20,9 @@ import { sendOf } from "./attempt.js";
 import type { Decisions, Moment, Terms } from "./decisions.js";
 import { Doubts } from "./doubts.js";
 import { decodeDraft, draftKey, draftNumber, draftsIn, encodeDraft, type KeptDraft } from "./drafts.js";
-import { Expiries } from "./expiries.js";
+import { Expiries, type HasExpired } from "./expiries.js";
 import { Failures } from "./failures.js";
+import { needsLevel } from "./home.js";
 import {
   type Cancellation,
   Entry,
@@ -66,7 +67,7 @@ export class Outbox implements Decisions<Entry, Link> {
   private readonly overtaken = new Set<Entry>();
   private readonly ages = new WriteAges();
   private agesCheckedMs = -Infinity;
-  private readonly expiries = new Expiries();
+  private readonly expiries: Expiries;
   private readonly doubts = new Doubts(this.riders);
   private readonly failures = new Failures(this.doubts, {
     erase: (entry) => this.erase([entry.storedAs, ...entry.copies], true),
@@ -107,7 +108,10 @@ export class Outbox implements Decisions<Entry, Link> {
     private readonly signer: { identity: Identity; network: PublicKey },
     private readonly changed: (post: Post) => void,
     private readonly leave?: () => Promise<void> | undefined,
-  ) {}
+    hasExpired?: HasExpired,
+  ) {
+    this.expiries = new Expiries(hasExpired);
+  }
 
   get posts(): Post[] {
     return this.unsaved.map(({ post }) => post);
@@ -330,6 +334,7 @@ export class Outbox implements Decisions<Entry, Link> {
     return (problem, byHome) => {
       const runBeganMs = Number(terms.madeMs - terms.ageMs);
       if (order?.more) this.order.ruleOut(entry, order, Number(problem.laterUnsavedMs), runBeganMs);
+      if (needsLevel(problem)) void this.expiries.read(entry, this.uplink.steadyMs(performance.now()));
       // With this code only its own channel waits for the backend.
       return review(problem, byHome) === problem
         ? problem
@@ -403,7 +408,7 @@ export class Outbox implements Decisions<Entry, Link> {
     const toldMs = BigInt(Math.floor(performance.now() + link.toldOffsetMs));
     const doubtedMs = this.expiries.doubtedMs(entry, this.uplink.steadyMs(performance.now()));
     const order = this.order.attempt(entry, Number(terms.expiresMs));
-    const unsigned = { ...sendOf(entry, terms), toldMs, doubtedMs, order };
+    const unsigned = { ...sendOf(entry, terms, doubtedMs), toldMs, order };
     const send = (signature?: Uint8Array) => link.send({ case: "send", value: { ...unsigned, signature } });
     // A retention may yet be set.
     const dated = entry.unsent && !entry.deletion ? this.storeAsSent(entry) : undefined;
