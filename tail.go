@@ -73,7 +73,7 @@ type tailedShard struct {
 	failingSince                time.Time
 	answered, caughtUp, stalled bool
 	left                        uint64
-	// goal is the shard's committed time at its first answer, or at its last reset.
+	// goal is the shard's committed time at its first answer, or at its last reset. With state it is that of its last answer.
 	goal uint64
 	// trimmed is the stamp up to which the caller knows that clearings can be missing.
 	trimmed uint64
@@ -278,7 +278,8 @@ func (t *Tail) step() TailEvent {
 
 func (t *Tail) noteProgress(answer tailAnswer) {
 	shard := &t.shards[answer.shard]
-	if !shard.answered || answer.Undone {
+	// Any answer with state may have passed over a value, for the sake of a write that has come since.
+	if !shard.answered || answer.Undone || answer.WithState {
 		shard.goal = answer.Committed
 	}
 	// A reader that is slower than the posts never gets the last answer.

@@ -180,3 +180,34 @@ func TestATailOfStateHasTheValuesThatAreOlderThanTheRetention(t *testing.T) {
 		}
 	})
 }
+
+func TestATailIsNotCaughtUpWhileItLacksAnEntryThatWasReplacedMeanwhile(t *testing.T) {
+	t.Parallel()
+	limits := func(l *netmap.Limits) { unlimited(l); l.UserByteBurst = 1 << 30 }
+	testnet.OnVirtualTime(t, testnet.Config{Shards: 1, Bridges: 3, RoundTrip: 2 * time.Millisecond, Limits: limits}, func(t *testing.T, n *testnet.Network) {
+		peer, topic := tailer(t, n), shardline.StateKey{Name: "topic"}
+		postThenSet := func(value string) {
+			for i := range 40 {
+				must(peer.Send(t.Context(), fmt.Sprint("club", i), make([]byte, 100<<10)))(t)
+			}
+			must(0, peer.SetState(t.Context(), "club", topic, []byte(value)))(t)
+		}
+		postThenSet("first")
+		tail := must(peer.Tail(t.Context(), shardline.TailStart, shardline.WithState(shardline.StateFilter{})))(t)
+		defer tail.Close()
+		postThenSet("second")
+		// The bridges erase the first value meanwhile.
+		time.Sleep(5 * time.Second)
+		var values []string
+		for event, err := range tail.Events(testnet.Context(t)) {
+			if must(event, err)(t).Kind == shardline.EventState {
+				values = append(values, string(event.Change.Value))
+			} else if event.Kind == shardline.EventCaughtUp {
+				break
+			}
+		}
+		if fmt.Sprint(values) != "[second]" {
+			t.Errorf("it is caught up with the values %q", values)
+		}
+	})
+}
