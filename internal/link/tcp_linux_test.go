@@ -3,8 +3,11 @@ package link
 import (
 	"math"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 func TestARoundTripThatWasNeverTimedIsUnknown(t *testing.T) {
@@ -27,4 +30,21 @@ func TestTCPBacksOffLittleAndGivesUpOnlyLate(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestALinkThatIsUsedLowersACapThatItsRoundTripNoLongerNeeds(t *testing.T) {
+	dialled, _, _ := pair(t, nil)
+	s := dialled.socket
+	limit, _ := s.backOff.follow(time.Minute)
+	capBackOff(s, limit)
+	for range usesPerLook {
+		dialled.Send(&wire.Ping{})
+	}
+	control(s, func(fd int) {
+		if backOff, err := unix.GetsockoptInt(fd, unix.IPPROTO_TCP, tcpRTOMaxMs); err != nil {
+			t.Skip("the kernel has no cap on the back-off:", err)
+		} else if backOff != 1000 {
+			t.Errorf("it backs off to %d ms", backOff)
+		}
+	})
 }
