@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,7 +27,7 @@ type DialFunc func(ctx context.Context, address string) (net.Conn, error)
 
 // within gives a program's own dialler the time that an address needs.
 func (dial DialFunc) within(ctx context.Context, address string) (net.Conn, error) {
-	limit := connectTime
+	limit := cmp.Or(stepsOf(ctx).ConnectTime, connectTime)
 	if _, err := netip.ParseAddrPort(address); err != nil {
 		limit += lookupTime
 	}

@@ -95,3 +95,12 @@ func TestADialDoesNotTimeOutWhileItWaitsForAProcessor(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAPatientDialWaitsForASlowAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began, ctx := time.Now(), WatchSteps(t.Context(), Steps{ConnectTime: 12 * time.Second})
+		if _, err := mockDialler(0, silentHost).within(ctx, "bridge.test:7400"); err == nil || time.Since(began) != 12*time.Second {
+			t.Errorf("got %v after %v", err, time.Since(began))
+		}
+	})
+}

@@ -3,6 +3,7 @@ package link
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/shardline/shardline/internal/link/schedule"
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -63,13 +64,26 @@ func ForHello(ctx context.Context, hello *wire.Hello, inLine func()) context.Con
 
 type stepKey struct{}
 
-// WatchSteps has a dial of TLS under the returned context call advanced once TCP has connected, and again after the handshake.
-func WatchSteps(ctx context.Context, advanced func()) context.Context {
-	return context.WithValue(ctx, stepKey{}, advanced)
+// Steps is how a dial is watched.
+type Steps struct {
+	// ConnectTime, if set, is how long TCP may take.
+	ConnectTime time.Duration
+	// Advanced is called once TCP has connected, and again after the handshake of a TLS link.
+	Advanced func()
+}
+
+// WatchSteps applies to the dials under the returned context.
+func WatchSteps(ctx context.Context, steps Steps) context.Context {
+	return context.WithValue(ctx, stepKey{}, steps)
+}
+
+func stepsOf(ctx context.Context) Steps {
+	steps, _ := ctx.Value(stepKey{}).(Steps)
+	return steps
 }
 
 func noteStep(ctx context.Context) {
-	if advanced, watched := ctx.Value(stepKey{}).(func()); watched {
+	if advanced := stepsOf(ctx).Advanced; advanced != nil {
 		advanced()
 	}
 }

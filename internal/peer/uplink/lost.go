@@ -75,8 +75,16 @@ func (u *Uplink) leaveLoneSeat(now time.Duration) {
 func (u *Uplink) noteCut(now time.Duration, c *conn) {
 	switch silent := now-c.opened > hedgeTime; {
 	case c == &u.guest && silent && u.netmap != nil:
+		if c.awaitsLateAnswer() {
+			// Its wait was its rest.
+			now = min(now, c.opened+connectedTime)
+		}
 		u.search.guestRestUntil = now + seedEvery
 	case c != &u.guest && !silent && c.end == closed:
+		if guest := &u.guest; guest.awaitsLateAnswer() && now-guest.opened > connectedTime {
+			u.hangUp(guest)
+			guest.failures++
+		}
 		u.search.guestRestUntil = 0
 	}
 }

@@ -1,0 +1,63 @@
+package uplink
+
+import (
+	"time"
+
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// A dial gets two seconds to connect, since a new one finds the end of a cut sooner. But peers that share a link or a
+// host can keep its queue longer than that with their dials alone, and then none ever connects. So a lost peer's
+// guest waits for longer. If only that connects, the peer makes one patient dial at a time (journal/jammed-hosts.md).
+const (
+	// patientTime is the longest queue through which a peer can connect.
+	patientTime = 12 * time.Second
+	// jamTime is how long a late connection shows that there is no cut.
+	jamTime = 20 * time.Second
+)
+
+// jam is when the peer takes its way to the bridges for full, and not for cut.
+type jam struct{ from, until time.Duration }
+
+func (u *Uplink) jammed(now time.Duration) bool { return u.jam.from <= now && now < u.jam.until }
+
+// ConnectTime returns how long TCP may take for a dial, or zero for the usual time.
+func (u *Uplink) ConnectTime(link wire.LinkID) time.Duration {
+	if c := u.find(link); c != nil && c.patient {
+		return patientTime
+	}
+	return 0
+}
+
+func (c *conn) awaitsLateAnswer() bool { return c.patient && !c.connected }
+
+// timedFrom returns when a dial's time began. A patient one has it anew for each step.
+func (c *conn) timedFrom() time.Duration {
+	if c.patient {
+		return max(c.opened, c.advancedAt)
+	}
+	return c.opened
+}
+
+// noteConnect follows TCP's handshake, which no bridge's load delays.
+func (u *Uplink) noteConnect(now time.Duration, c *conn) {
+	switch took := now - c.opened; {
+	case c.patient && took > connectedTime && now >= u.jam.until:
+		// The end of a cut looks the same, until the other dials connect too.
+		u.jam = jam{now + connectedTime, now + jamTime}
+	case took < hedgeTime || now < u.jam.from && took <= connectedTime:
+		u.jam = jam{}
+	case c.patient && now < u.jam.until:
+		u.jam.until = now + jamTime
+	}
+}
+
+// jamTurnAt returns the earliest for a new dial.
+func (u *Uplink) jamTurnAt() time.Duration {
+	for _, c := range []*conn{&u.guest, &u.primary, &u.standby, &u.third} {
+		if c.link != 0 && !c.welcomed && c.opened >= u.jam.from {
+			return u.jam.until
+		}
+	}
+	return 0
+}
