@@ -11,7 +11,7 @@ const (
 	// mostBackOffCap is as long as a peer bears a silent link.
 	mostBackOffCap = 10 * time.Second
 	// A socket looks at its round trip in its handshake, and then once in so many reads and writes.
-	usesPerLook = 4
+	handshakeUses, usesPerLook = 2, 8
 )
 
 // backOff is the cap on TCP's wait before it repeats a packet. Below the round trip, it would have every packet
@@ -25,7 +25,7 @@ type backOff struct {
 // due counts a read or a write.
 func (b *backOff) due() bool {
 	uses := b.uses.Add(1)
-	return uses < usesPerLook || uses%usesPerLook == 0
+	return uses <= handshakeUses || uses%usesPerLook == 0
 }
 
 // follow takes the mean round trip. Its spread is left out, since the one long sample after a cut is no queue.
