@@ -8,6 +8,6 @@
 
 **Fix.** Both clients notice [their own link's queue](../patient-dials.md#a-link-that-its-own-dials-keep-full), and put off dials and moves for up to 10 s. All posts then came in 38 and 60 s in TypeScript, and in 33 and 71 s in Go.
 
-**Left.** The link needs only 22 s. A client that has heard nothing late from its primary still moves, and one without any link dials at its usual pace.
+**Left.** The link needs only 22 s. A client that has heard nothing late from its primary still moves, and one without any link dials at its usual pace, unless [the queue outlasts its dials](jammed-host-never-connects.md).
 
 **Tests.** `congestion.test.ts` and `congestion_test.go`. The shared link itself has no test in the suites.

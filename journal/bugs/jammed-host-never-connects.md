@@ -1,0 +1,13 @@
+# Go peers behind a queue of over 2 s never connected, and their dials kept it full
+
+**State:** fixed
+
+**Found** in [the million](../the-million-again.md), where one host was still full 200 s after the last post.
+
+**Cause.** Every dial was given up after 2 s, before its answer came. And TCP's back-off was capped at 1 s, below the round trip, so each packet was sent several times.
+
+**Fix.** A peer that finds a long queue makes one patient dial at a time, and the cap follows the round trip. [Jammed hosts](../jammed-hosts.md) has the figures.
+
+**Cost.** A cut just after such a jam can cost a peer 20 s.
+
+**Tests.** `TestPeersWhoseDialsKeepTheirOwnLinkFullGetIn`, `TestTheEndOfACutIsNotTakenForAFullLink` and `TestTCPsBackOffIsCappedAboveTheRoundTripForAsLongAsThatIsLong`.
