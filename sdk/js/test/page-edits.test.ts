@@ -3,6 +3,8 @@ import { expect, test } from "vitest";
 import { Devices, openChannel, shown, toggle, type } from "./support/chat-page.js";
 
 const devices = new Devices();
+/** A row with an edit that waits has another state. */
+const SAVED = '[data-state="saved"] :is(.text, .edited)';
 
 async function edit(page: Page, text: string): Promise<void> {
   await page.click(".edit");
@@ -33,7 +35,7 @@ test("an edit and reactions stay through an offline change of channel, and the n
   const { page, channel } = await posted("12 Oak St");
   await edit(page, "14 Elm St");
   await page.click('[data-emoji="👍"]');
-  const screen = "#messages :is(.text, .edited, .used)";
+  const screen = '[data-state="saved"] :is(.text, .edited, .used)';
   await shown(page, screen).toEqual(["14 Elm St", "edited", "👍 1"]);
   await openChannel(page, "general");
   await shown(page, "#summary").toEqual(["0 messages"]);
@@ -53,7 +55,7 @@ test("an edit and reactions stay through an offline change of channel, and the n
 test("a page that cannot read the edits neither vouches for a stored text nor offers to edit it", async () => {
   const { page } = await posted("12 Oak St");
   await edit(page, "14 Elm St");
-  await shown(page, ".edited").toEqual(["edited"]);
+  await shown(page, SAVED).toEqual(["14 Elm St", "edited"]);
   await cutOff(page);
   await page.reload();
   await shown(page, "#messages :is(.text, .edited, .edit:visible)").toEqual(["12 Oak St", "edits not loaded"]);
@@ -75,7 +77,7 @@ test("an offline edit shows as waiting through a reload, and a second edit start
   const user = await page.inputValue("#rename input");
   await page.close();
   const again = await devices.visit({ user, channel });
-  await shown(again, '[data-state="saved"] :is(.text, .edited)').toEqual(["second and third", "edited"]);
+  await shown(again, SAVED).toEqual(["second and third", "edited"]);
   expect(await savedEdits(channel)).toEqual(["second and third"]);
 });
 
@@ -99,7 +101,7 @@ test("edits that are cancelled while they wait are never sent, by any tab", asyn
 test("the sidebar shows a post's newest text, and never one that was edited away", async () => {
   const { page, user, channel } = await posted("password is hunter2");
   await edit(page, "never mind");
-  await shown(page, "#messages :is(.text, .edited)").toEqual(["never mind", "edited"]);
+  await shown(page, SAVED).toEqual(["never mind", "edited"]);
   const reader = await devices.visit({ user: `not ${user}`, channel }, devices.phone);
   await openChannel(reader, "general");
   await reader.addInitScript(() => {
@@ -128,7 +130,7 @@ test("a denied edit keeps its text through a reload, and can be sent again", asy
   await page.unroute("**/grant");
   await shown(page, "#state").toEqual(["connected"]);
   await page.click("text=Retry");
-  await shown(page, "#messages :is(.text, .edited)").toEqual(["second", "edited"]);
+  await shown(page, SAVED).toEqual(["second", "edited"]);
   expect(await savedEdits(channel)).toEqual(["second"]);
 });
 
@@ -151,7 +153,7 @@ test("an edit that is too long names its limit, until a shorter one is saved", a
   await shown(page, '[role="alert"]:visible').toEqual([expect.stringContaining("4,096")]);
   await page.fill(".editor", "short");
   await page.keyboard.press("Enter");
-  await shown(page, '[role="alert"]:visible, #messages :is(.text, .edited)').toEqual(["short", "edited"]);
+  await shown(page, `[role="alert"]:visible, ${SAVED}`).toEqual(["short", "edited"]);
 });
 
 test("on a narrow screen a long name takes one line, and an edit can be cancelled without a keyboard", async () => {
