@@ -73,6 +73,7 @@ yet, and those marked **replaced** describe code that another design has replace
 | [Patient phones](patient-phones.md), [the lock's convoy](lock-convoy.md), [the senders' reserve](senders-reserve.md) | Why crowds of phones collapsed; a way past a shut door, which lost |
 | [Weak hosts](weak-hosts.md) | What peers do when their own machine is full |
 | [Starved hosts](starved-hosts.md) | Why such a machine stayed behind, and what no longer feeds that |
+| [Jammed hosts](jammed-hosts.md) | Why one never recovered, even with no load |
 | [Surges](surges.md) | One budget for all channels, against feedback from peers' lag |
 | [Overload](overload.md), [a fault in overload](fault-in-overload.md), [capped disks](capped-disks.md) | The designs that it replaced, and their runs |
 
