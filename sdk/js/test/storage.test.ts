@@ -56,6 +56,13 @@ test("a read that the browser aborts fails only its caller", async () => {
   expect(await sandbox.call("abortRead")).toBe(0);
 });
 
+test("IndexedDB's writes stay whole and fenced while promises are held back", async () => {
+  const sandbox = await Sandbox.open<typeof contract>("test/support/storage-contract.ts");
+  onTestFinished(() => sandbox.close());
+  await sandbox.load(1);
+  expect(await sandbox.call("useWithLatePromises")).toEqual(["stored", "stored", 2, "locked", 2]);
+});
+
 /** Chromium, started again after a sector of its database "contract" was zeroed. */
 async function withCorruptDatabase(): Promise<Sandbox<typeof contract>> {
   let sandbox = await Sandbox.open<typeof contract>("test/support/storage-contract.ts");

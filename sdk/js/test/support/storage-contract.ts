@@ -1,4 +1,5 @@
-import { IndexedDbStorage } from "../../src/storage/browser/indexeddb.js";
+import { draftKey, draftsIn } from "../../src/sending/drafts.js";
+import { fenceOff, IndexedDbStorage } from "../../src/storage/browser/indexeddb.js";
 import { type Change, type Storage, sortable } from "../../src/storage/storage.js";
 import { seeded } from "./talk.js";
 
@@ -80,4 +81,28 @@ export async function askToPersist(
   await storage.write([{ put: "post", value: new Uint8Array(1) }], true);
   for (const reply of replies) reply();
   return [replies.length, await storage.persistent];
+}
+
+/** Uses a storage while each new promise settles only in a later task, as in Firefox during a dialog. */
+export async function useWithLatePromises(): Promise<unknown[]> {
+  const value = new Uint8Array(1);
+  const storage = await IndexedDbStorage.open("late");
+  const late = async <T>(work: () => Promise<T>) => {
+    const Prompt = Promise;
+    const delayed = (settle: (value: unknown) => void) => (value: unknown) => setTimeout(settle, 50, value);
+    globalThis.Promise = new Proxy(Prompt, {
+      construct: (_, [start]) => new Prompt((resolve, reject) => start(delayed(resolve), delayed(reject))),
+    });
+    const outcome = await work().catch((error) => error.code ?? error.name);
+    globalThis.Promise = Prompt;
+    return outcome;
+  };
+  const add = (number: number) =>
+    late(() => storage.write([{ put: draftKey(number), value }], true).then(() => "stored"));
+  const outcomes = [await add(1), await add(2), await late(async () => (await storage.last(draftsIn(0), 9)).length)];
+  await fenceOff("late");
+  outcomes.push(await add(3));
+  await storage.close();
+  const next = await IndexedDbStorage.open("late");
+  return [...outcomes, (await next.last(draftsIn(0), 9)).length];
 }

@@ -1,4 +1,4 @@
-import { deleteDB, type IDBPDatabase, type IDBPObjectStore, openDB } from "idb";
+import { deleteDB, type IDBPDatabase, openDB, unwrap } from "idb";
 import { damagedError, ShardlineError } from "../../errors.js";
 import { Deferred } from "../../util/deferred.js";
 import { handleFor } from "../../util/handle.js";
@@ -8,6 +8,7 @@ import { bounds, isEmpty } from "./idb-range.js";
 import { askToPersist } from "./persistence.js";
 import { amendRoll, dropRoll, missesRoll, resetRoll } from "./roll.js";
 import { extendTally, readTally, resetTally } from "./tally.js";
+import { complete, type Part } from "./transaction.js";
 import { Witness } from "./witness.js";
 
 const STORE = "entries";
@@ -140,47 +141,31 @@ const answers = ({ db }: Connection): Promise<boolean> =>
       () => false,
     );
 
-type Store = IDBPObjectStore<unknown, [typeof STORE], typeof STORE, "readwrite">;
-
-/** A request that throws, unlike one that fails, does not abort its transaction: the earlier ones would commit. */
-async function atomically({ db, fence }: Connection, sync: boolean, ...parts: ((store: Store) => Promise<unknown>)[]) {
-  const transaction = db.transaction(STORE, "readwrite", { durability: sync ? "strict" : "relaxed" });
-  try {
-    const steps = [(store: Store) => checkFence(store, fence), ...parts];
-    await Promise.all([transaction.done, ...steps.map(async (step) => step(transaction.store))]);
-  } catch (error) {
-    try {
-      transaction.abort();
-    } catch {
-      // It has aborted by itself.
-    }
-    throw error;
-  }
+async function atomically({ db, fence }: Connection, sync: boolean, ...parts: Part[]): Promise<void> {
+  const transaction = unwrap(db).transaction(STORE, "readwrite", { durability: sync ? "strict" : "relaxed" });
+  await complete(transaction.objectStore(STORE), (store, after) => checkFence(store, after, fence), ...parts);
 }
 
 /** Keeps a loss from being reported again. It is the tally that gives way, since the witness may be unwritable. */
 function writeOff(connection: Connection): Promise<void> {
   const count = Math.max(connection.count, connection.witness.count);
-  return atomically(connection, true, resetRoll, (store) => Promise.all(resetTally(store, count)));
+  return atomically(connection, true, resetRoll, (store) => resetTally(store, count));
 }
 
-function apply(store: Store, changes: readonly Change[]): Promise<unknown> {
-  const effective = changes.filter((change) => !("clear" in change && isEmpty(change.clear)));
-  return Promise.all(
-    effective.map(async (change) =>
-      "put" in change
-        ? store.put(change.value, change.put)
-        : store.delete("clear" in change ? bounds(change.clear) : change.remove),
-    ),
-  );
+function apply(store: IDBObjectStore, changes: readonly Change[]): void {
+  for (const change of changes) {
+    if ("put" in change) store.put(change.value, change.put);
+    else if ("remove" in change) store.delete(change.remove);
+    else if (!isEmpty(change.clear)) store.delete(bounds(change.clear));
+  }
 }
 
 const transact = (connection: Connection, changes: readonly Change[], sync: boolean, count?: number) =>
   atomically(
     connection,
     sync,
-    (store) => amendRoll(store, changes, () => apply(store, changes)),
-    (store) => Promise.all(count ? extendTally(store, count) : []),
+    (store, after) => amendRoll(store, after, changes, () => apply(store, changes)),
+    (store) => count && extendTally(store, count),
   );
 
 /** A full quota refuses the puts of the tally and the roll, and must not refuse a write that only makes room. */
@@ -240,10 +225,14 @@ export class IndexedDbStorage implements Storage {
     return this.use(async ({ db }) => {
       const entries: Entry[] = [];
       if (isEmpty(range)) return entries;
-      let cursor = await storeToRead(db).openCursor(bounds(range), "prev");
-      for (; cursor && entries.length < limit; cursor = await cursor.continue()) {
-        entries.push([cursor.key as string, cursor.value]);
-      }
+      await complete(unwrap(db).transaction(STORE).objectStore(STORE), (store, after) => {
+        const walk = store.openCursor(bounds(range), "prev");
+        after(walk, () => {
+          if (!walk.result || entries.length >= limit) return;
+          entries.push([walk.result.key as string, walk.result.value]);
+          walk.result.continue();
+        });
+      });
       return entries.reverse();
     });
   }

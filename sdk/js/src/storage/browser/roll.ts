@@ -3,6 +3,7 @@
 import { draftNumber, draftsIn } from "../../sending/drafts.js";
 import { type Change, clearedBy, type KeyRange } from "../storage.js";
 import { bounds, isEmpty } from "./idb-range.js";
+import type { After } from "./transaction.js";
 
 const ROLL = ["posts"];
 const POSTS = draftsIn(0);
@@ -12,41 +13,40 @@ interface Reader {
   getAllKeys(range: IDBKeyRange): Promise<IDBValidKey[]>;
 }
 
-interface Store extends Reader {
-  put(value: number, key: string[]): Promise<unknown>;
-  delete(key: string[]): Promise<void>;
-}
-
 function postsTouchedBy(change: Change): KeyRange {
   const { from, to } = clearedBy("put" in change ? { remove: change.put } : change);
   const [startsLater, endsSooner] = [from > POSTS.from, to < POSTS.to];
   return { from: startsLater ? from : POSTS.from, to: endsSooner ? to : POSTS.to };
 }
 
-async function sumIn(store: Reader, ranges: KeyRange[]): Promise<number> {
-  const keys = await Promise.all(ranges.map((range) => store.getAllKeys(bounds(range))));
-  return [...new Set(keys.flat() as string[])].reduce((sum, key) => sum + draftNumber(key), 0);
-}
+const sumOf = (keys: IDBValidKey[]) => [...new Set(keys as string[])].reduce((sum, key) => sum + draftNumber(key), 0);
 
 export async function missesRoll(store: Reader): Promise<boolean> {
-  const [noted, found] = await Promise.all([store.get(ROLL), sumIn(store, [POSTS])]);
-  return noted !== undefined && noted !== found;
+  const [noted, keys] = await Promise.all([store.get(ROLL), store.getAllKeys(bounds(POSTS))]);
+  return noted !== undefined && noted !== sumOf(keys);
 }
 
-export const resetRoll = async (store: Store): Promise<unknown> => store.put(await sumIn(store, [POSTS]), ROLL);
+export function resetRoll(store: IDBObjectStore, after: After): void {
+  const keys = store.getAllKeys(bounds(POSTS));
+  after(keys, () => store.put(sumOf(keys.result), ROLL));
+}
 
 /** For a write that may put nothing. The next one starts the roll anew. */
-export const dropRoll = (store: Store): Promise<void> => store.delete(ROLL);
+export const dropRoll = (store: IDBObjectStore): void => void store.delete(ROLL);
 
 /** `apply` must make its requests at once, so that they come between the two sums. */
-export async function amendRoll(store: Store, changes: readonly Change[], apply: () => Promise<unknown>) {
+export function amendRoll(store: IDBObjectStore, after: After, changes: readonly Change[], apply: () => void): void {
   const touched = changes.map(postsTouchedBy).filter((range) => !isEmpty(range));
-  if (touched.length === 0) return apply();
-  const [noted, before, , after] = await Promise.all([
-    store.get(ROLL),
-    sumIn(store, touched),
-    apply(),
-    sumIn(store, touched),
-  ]);
-  return noted === undefined ? resetRoll(store) : store.put(noted + after - before, ROLL);
+  const askSum = () => {
+    const asked = touched.map((range) => store.getAllKeys(bounds(range)));
+    return () => sumOf(asked.flatMap(({ result }) => result));
+  };
+  const oldSum = askSum();
+  apply();
+  if (touched.length === 0) return;
+  const [newSum, noted] = [askSum(), store.get(ROLL)];
+  after(noted, () => {
+    if (noted.result === undefined) resetRoll(store, after);
+    else store.put(noted.result + newSum() - oldSum(), ROLL);
+  });
 }

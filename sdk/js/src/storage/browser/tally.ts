@@ -3,10 +3,8 @@
 
 const KEPT = 1000;
 
-interface Store {
+interface Reader {
   getAllKeys(range: IDBKeyRange): Promise<IDBValidKey[]>;
-  put(value: null, key: number): Promise<unknown>;
-  delete(keys: number | IDBKeyRange): Promise<void>;
 }
 
 const numbers = () => IDBKeyRange.upperBound(Number.MAX_SAFE_INTEGER);
@@ -18,18 +16,18 @@ export interface Tally {
   readonly hasGap: boolean;
 }
 
-export async function readTally(store: Pick<Store, "getAllKeys">): Promise<Tally> {
+export async function readTally(store: Reader): Promise<Tally> {
   const found = (await store.getAllKeys(numbers())) as number[];
   const count = found.at(-1) ?? 0;
   return { count, hasGap: keptAt(count).some((number, back) => found.at(-1 - back) !== number) };
 }
 
-export const extendTally = (store: Store, count: number): Promise<unknown>[] => [
-  store.put(null, count),
-  store.delete(count - KEPT),
-];
+export function extendTally(store: IDBObjectStore, count: number): void {
+  store.put(null, count);
+  store.delete(count - KEPT);
+}
 
-export const resetTally = (store: Store, count: number): Promise<unknown>[] => [
-  store.delete(numbers()),
-  ...keptAt(count).map((number) => store.put(null, number)),
-];
+export function resetTally(store: IDBObjectStore, count: number): void {
+  store.delete(numbers());
+  for (const number of keptAt(count)) store.put(null, number);
+}
