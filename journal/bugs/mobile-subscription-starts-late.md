@@ -17,7 +17,7 @@ Four cases were mended later:
 - A clock that was set back between the kill and the next run made the start late by as much. The call's time since the phone's boot is now stored beside the cursor, and the older of the two ages counts.
 - Seats kept their late commits only in memory, so a restart of all three forgot the stall. Each now stores them in its `Hard`.
 
-**Cost.** A subscription without a cursor also brings the messages of the 15 s before the call, and after a stall those of the 15 s before that. At a start of the app it takes one more round trip. There is one more field on the wire, which a home of 0.9.0 ignores. A start without the network's time takes one more small file, and a stall one more sync on each seat. Release 0.11.0 ignores both.
+**Cost.** A subscription without a cursor also brings the messages of the 15 s before the call, and after a stall those of the 15 s before that. At a start of the app it takes one more round trip. There is one more field on the wire, which a home of 0.9.0 ignores. A start without the network's time takes one more small file, and a stall one more sync on each seat. The stored stalls raise the store to format 13, which 0.11.0 cannot open.
 
 **What is left.** If the phone restarts and its clock is set back, both before it next connects, the start can be late by the lesser of that step and the time from the call to the new boot. No fix can be exact there. The phone then holds the same data as one with a right clock that was called that much later. Only a start from the last time that it was connected would miss nothing, and that would bring every such subscription days of old messages.
 
