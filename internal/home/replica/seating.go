@@ -109,6 +109,12 @@ func (r *Replica) adopt(record Record) {
 			r.sender.tellRecord(former)
 		}
 	}
+	for _, wanted := range r.members.wish() {
+		// Until a newcomer has applied under this record and been seated, the shard tolerates no fault.
+		if r.Leads() && record.SeatOf(wanted) == Nobody && before.SeatOf(wanted) == Nobody {
+			r.sender.tellRecord(wanted)
+		}
+	}
 }
 
 // forgetHolder voids all that a seat's last holder has said. The next has none of what that one acknowledged.

@@ -1,6 +1,7 @@
 package groupsim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -20,6 +21,27 @@ func TestAShardOutlivesADeathWhileAnotherSeatChangesHands(t *testing.T) {
 	})
 	if stalled {
 		t.Skip("expected to fail: the shard has no leader until the dead holder returns")
+	}
+}
+
+// That is a few round trips and syncs here. No step may wait for a tick.
+func TestASeatChangesHandsWithinAFewRoundTrips(t *testing.T) {
+	for victim := range 2 {
+		for name, begin := range map[string]func(w *world, from, to *bridge){
+			"by the map": (*world).move,
+			"by healing": func(w *world, from, to *bridge) { to.hear(); w.beginMove(from.key, to) },
+		} {
+			t.Run(fmt.Sprintf("%s, and then b%d dies", name, victim), func(t *testing.T) {
+				script(t, fair, func(w *world, a, _, c *bridge) {
+					begin(w, c, w.bridges[3])
+					w.must(time.Minute, "a Vacate to be logged", func() bool { return a.process.Core.Seating().Vacating != replica.Nobody })
+					w.run(30 * ms)
+					w.bridges[victim].kill()
+					w.must(5*time.Second, "a leader", w.hasLeader)
+					w.save()
+				})
+			})
+		}
 	}
 }
 
