@@ -92,8 +92,8 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "The following backup at {{ $labels.instance }} is down or behind. Its log says why." }
       - alert: ShardlineBackupRestarts
-        # A damaged backup can catch up before each exit, and then never lags for long.
-        expr: changes(process_start_time_seconds{job="shardline-backup"}[1h]) > 3
+        # A damaged backup can catch up before each exit, and then never lags for long. A large one takes hours to meet its damage again.
+        expr: changes(process_start_time_seconds{job="shardline-backup"}[1d]) > 3 and changes(process_start_time_seconds[6h]) > 0
         labels: { severity: ticket }
         annotations: { summary: "The following backup at {{ $labels.instance }} keeps restarting, as a damaged one does. Its log says why." }
       - alert: ShardlineNetworkNearlyFull

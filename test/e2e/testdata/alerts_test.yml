@@ -34,6 +34,18 @@ tests:
         exp_alerts:
           - exp_labels: { severity: ticket, job: shardline-backup, instance: keep }
             exp_annotations: { summary: "The following backup at keep keeps restarting, as a damaged one does. Its log says why." }
+  - name: a large backup meets its damage every four hours, until it is replaced
+    interval: 4m
+    input_series:
+      - series: 'process_start_time_seconds{job="shardline-backup", instance="keep"}'
+        values: "0x59 14400x59 28800x59 43200x59 57600x120"
+    alert_rule_test:
+      - alertname: ShardlineBackupRestarts
+        eval_time: 17h
+        exp_alerts:
+          - exp_labels: { severity: ticket, job: shardline-backup, instance: keep }
+            exp_annotations: { summary: "The following backup at keep keeps restarting, as a damaged one does. Its log says why." }
+      - { alertname: ShardlineBackupRestarts, eval_time: 23h }
   - name: a bridge returns after two hours with proof of a rollback
     interval: 1m
     input_series:
