@@ -37,3 +37,12 @@ func TestAllBytesGoThroughTheWriteOfAWrappedConnection(t *testing.T) {
 		t.Errorf("the wrapper saw %d of %d bytes: %v", conn.written, len(text), err)
 	}
 }
+
+func TestABurstsBufferIsNotKeptForSmallWrites(t *testing.T) {
+	returnBuffer(new(make([]byte, 16<<20)))
+	for range 100 {
+		if buffer := takeBuffer(); cap(*buffer) > pooledBytes {
+			t.Fatalf("the pool has kept %d MiB", cap(*buffer)>>20)
+		}
+	}
+}

@@ -24,8 +24,11 @@ const (
 	// and fresh memory costs more than reading them does.
 	loneBytes = 32 << 20
 	// pageOverhead stands for a cached page's memory besides its records.
-	pageOverhead = 512 + 40*pageMessages
-	maxLoads     = 64
+	pageOverhead         = 512 + 40*pageMessages
+	leastLoads, maxLoads = 4, 64
+	// loadBytes of the cache allow one more load at once. The cache counts none of those, and each is copied
+	// several times on its way from another bridge.
+	loadBytes = 16 * chain.RunBytes
 )
 
 // Home is the way to a channel's home.

@@ -9,6 +9,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/shardline/shardline/internal/base/memory"
+	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/wire"
 	"github.com/shardline/shardline/test/rig/heap"
 )
@@ -70,4 +72,34 @@ func TestPagesThatHaveBeenSentTakeNoRoom(t *testing.T) {
 			t.Errorf("a read got %d pages of 30, and %v", len(pages), problem)
 		}
 	})
+}
+
+// stuckHome counts its fetches, which last until it is freed.
+type stuckHome struct {
+	evenHome
+	fetching *atomic.Int32
+	freed    chan struct{}
+}
+
+func (h stuckHome) Fetch(view View, after, through uint64) (chain.Run, *wire.Problem) {
+	h.fetching.Add(1)
+	<-h.freed
+	return h.evenHome.Fetch(view, after, through)
+}
+
+func TestThePagesThatAreBeingLoadedKeepToTheBudget(t *testing.T) {
+	for budget, want := range map[memory.Budget]int32{memory.Least: 8, memory.Ample: maxLoads} {
+		synctest.Test(t, func(t *testing.T) {
+			home := stuckHome{fetching: new(atomic.Int32), freed: make(chan struct{})}
+			defer close(home.freed)
+			s := NewServer(home)
+			s.LimitCache(budget.Pages())
+			for i := range 2 * maxLoads {
+				s.cache.request(piece{View: View{Channel: fmt.Sprint(i)}, through: 1}, 0)
+			}
+			if synctest.Wait(); home.fetching.Load() != want {
+				t.Errorf("with %d MiB, it loads %d pages at once", budget>>20, home.fetching.Load())
+			}
+		})
+	}
 }

@@ -50,7 +50,10 @@ func NewServer(home Home) *Server {
 }
 
 // LimitCache bounds the shared pages, and gives as much room to those that wait to be sent. Call it before the first read.
-func (s *Server) LimitCache(bytes int) { s.cache.mostBytes, s.holds.mostBytes = bytes, bytes }
+func (s *Server) LimitCache(bytes int) {
+	s.cache.mostBytes, s.holds.mostBytes = bytes, bytes
+	s.cache.loads = make(chan struct{}, min(max(bytes/loadBytes, leastLoads), maxLoads))
+}
 
 // Request is a read in progress.
 type Request struct {

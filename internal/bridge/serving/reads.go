@@ -36,7 +36,9 @@ type readRoom struct {
 
 // admits reports whether a link that has so many reads may begin another.
 func (r *readRoom) admits(ofLink int) bool {
-	return ofLink < assuredReads || int(r.running.Load()) < r.most
+	running := int(r.running.Load())
+	// With thousands of links, their second reads alone would take more than the room.
+	return ofLink == 0 || running < r.most || ofLink < assuredReads && running < 2*r.most
 }
 
 // checksPerTurn keeps a read of many channels from holding the bridge's lock for long.

@@ -71,10 +71,15 @@ func (c *Conn) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
+// pooledBytes is more than any write but a burst's, whose room a busy pool would never let go of.
+const pooledBytes = 2 << 20
+
 // write needs the lock. Any error is final, since the other end may have missed a number.
 func (c *Conn) write(kind byte, content []byte) error {
 	room, _ := sealingRooms.Get().(*[]byte)
-	defer sealingRooms.Put(room)
+	if len(content) <= pooledBytes {
+		defer sealingRooms.Put(room)
+	}
 	*room = (*room)[:0]
 	for part := range slices.Chunk(content, plainBytes) {
 		if c.writeErr == nil {
