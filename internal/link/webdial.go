@@ -117,6 +117,11 @@ type challenged struct {
 	err       error
 }
 
+// UnconnectedError is the failure of a dial that never had a connection, as after a lookup that has timed out.
+type UnconnectedError struct{ error }
+
+func (e UnconnectedError) Unwrap() error { return e.error }
+
 // stepsAfterConnecting are TLS and the upgrade.
 const stepsAfterConnecting = 2
 
@@ -175,7 +180,7 @@ func (e *WebEndpoint) open(ctx context.Context, target *url.URL, want identity.K
 	defer cancel()
 	s, err := e.connect(ctx, target)
 	if err != nil {
-		return challenged{err: fmt.Errorf("no link to %s: %w", target, err)}
+		return challenged{err: fmt.Errorf("no link to %s: %w", target, UnconnectedError{err})}
 	}
 	connected()
 	defer context.AfterFunc(ctx, func() { s.fail(ctx.Err()) })()

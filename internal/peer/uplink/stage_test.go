@@ -244,6 +244,9 @@ func (s *stage) Dial(address string, _ identity.Key) wire.LinkID {
 		s.hangUp(l, stageRTT)
 	case "unreachable":
 		s.hangUp(l, connectTime)
+	case "unresolved":
+		s.after(8400*time.Millisecond, func() { s.uplink.DialUnconnected(l.id) })
+		fallthrough
 	case "swamped":
 		s.hangUp(l, 8400*time.Millisecond+stageRTT)
 	case "frozen":

@@ -48,7 +48,7 @@ func (s *stage) do(t *testing.T, words []string) []timedEvent {
 	case "handover":
 		s.tell(words[1], &wire.Handover{Bridge: s.named(words[2]).Name})
 	case "well", "dead", "frozen", "unreachable", "stale", "electing", "holding", "queueing", "vouching", "quiet", "light", "overloaded", "crowded", "incompatible", "full",
-		"draining", "cutoff", "swamped":
+		"draining", "cutoff", "swamped", "unresolved":
 		for bridge := range strings.SplitSeq(words[1], ",") {
 			s.change(bridge, conduct{words[0], milliseconds(words[2])})
 		}

@@ -25,9 +25,16 @@ type turnaway struct {
 	forPost bool
 }
 
+// DialUnconnected precedes the LinkDown of a dial that never had a connection. A resolver gives up after about as long as a door.
+func (u *Uplink) DialUnconnected(link wire.LinkID) {
+	if c := u.find(link); c != nil {
+		c.web.unconnected = true
+	}
+}
+
 // noteTurnaway takes a link that is about to be dropped.
 func (u *Uplink) noteTurnaway(now time.Duration, c *conn) {
-	unanswered, waited := !c.welcomed && c.web.challengedAt == 0 && c.end == closed, now-c.opened
+	unanswered, waited := !c.welcomed && c.web.challengedAt == 0 && c.end == closed && !c.web.unconnected, now-c.opened
 	if !u.searching() || !unanswered || waited < wire.WebLine || waited > latestTurnaway {
 		return
 	}

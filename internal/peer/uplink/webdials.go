@@ -19,6 +19,8 @@ const (
 type webDial struct {
 	// challengedAt is when the bridge answered, or 0.
 	challengedAt time.Duration
+	// unconnected is whether it has failed before it reached any door.
+	unconnected bool
 	// told is whether that has told a member the time.
 	told bool
 	// hello waits until then, when its role is known.

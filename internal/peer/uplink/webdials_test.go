@@ -95,3 +95,16 @@ func TestANewPostEndsThePauseAfterADoorHasHungUp(t *testing.T) {
 		}
 	}
 }
+
+func TestLookupsThatTimeOutPassForNoCrowd(t *testing.T) {
+	for seed := range uint64(100) {
+		s := newWebStage(seed)
+		s.follow(t, "map")
+		for _, letter := range []string{"A", "B", "C"} {
+			s.follow(t, "unresolved "+letter)
+		}
+		if s.wait(time.Minute); s.uplink.turnaway != (turnaway{}) {
+			t.Fatalf("seed %d: it makes one dial at a time", seed)
+		}
+	}
+}

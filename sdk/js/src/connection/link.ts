@@ -74,6 +74,10 @@ function noLinkError({ url }: Target, { message, error }: { message?: string; er
   return Object.assign(reason, error && { cause: error });
 }
 
+function neverConnected({ error }: { error?: { syscall?: string } } = {}): boolean {
+  return error?.syscall === "getaddrinfo" || error?.syscall === "connect";
+}
+
 /** One WebSocket to a bridge. */
 export class Link {
   readonly dialledAt = performance.now();
@@ -109,7 +113,7 @@ export class Link {
   /** Whether its Hello showed a pass for the shard. */
   hadPass = false;
   closed = false;
-  /** Its socket ended before the client closed it. */
+  /** Its socket had a connection, as far as it tells, and ended before the client closed it. */
   hungUp = false;
   /** The newest grant that has provably reached the bridge. */
   grant?: Grant;
@@ -145,9 +149,12 @@ export class Link {
     this.socket = new WebSocket(urlOf(target));
     this.socket.binaryType = "arraybuffer";
     this.socket.addEventListener("message", ({ data }) => this.arrive(new Uint8Array(data as ArrayBuffer)));
+    let ended = false;
     // A goodbye that came just before the end is still handled first.
     const end = (event?: object) => {
-      this.hungUp ||= !this.closed;
+      // A resolver gives up after about as long as a door. Only Node tells the two apart, and only in the first event.
+      if (!ended) this.hungUp = !this.closed && !neverConnected(event);
+      ended = true;
       this.enqueue(() => this.close(noLinkError(target, event)));
     };
     this.socket.addEventListener("close", end);
