@@ -8,6 +8,6 @@ With 0.11.0 and 1 GB that had been imported with a year's dates, it was [103 s, 
 
 **Cause.** The chosen survivor first reads all of its copy twice, which took 21 of the 99 s. The other seats then discard their copies, equal or not, and nothing commits until one of them has been refilled from nothing.
 
-**Not tried.** A seat could keep the records whose hashes lead to the survivor's heads. That needs a new stored step, which turns a copy into staged records and outlasts a crash. Spares and the recovery of damaged folders would have to understand it.
+**Tried, and not in.** [The unreleased work](../forced-copies.md) built what follows, and its forces took 2.4 s. It also caused three bugs of its own around the spares, and has not been brought over to a store that has since gained sifting and state. A seat could keep the records whose hashes lead to the survivor's heads. That needs a new stored step, which turns a copy into staged records and outlasts a crash. Spares and the recovery of damaged folders would have to understand it.
 
 **Test.** `TestAForceFromEqualCopiesSavesPostsWithoutAWholeRefill` is expected to fail. It counts the bytes that are copied before the first post, so it needs no large store.

@@ -96,7 +96,7 @@ func dialAtOneMegabit(ctx context.Context, address string) (net.Conn, error) {
 
 func TestSlowReadersKeepABridgeToItsMemoryBudget(t *testing.T) {
 	if *slowReaders == 0 {
-		t.Skip("it would take the timed tests' processors, so test/known runs it")
+		t.Skip("it would take the timed tests' processors, so it runs only with -slow-readers")
 	}
 	c, rooms := fillSmallBridges(t)
 	channels, readers := slices.Sorted(maps.Keys(rooms)), make([]*shardline.Peer, *slowReaders)
@@ -122,6 +122,6 @@ func TestSlowReadersKeepABridgeToItsMemoryBudget(t *testing.T) {
 		peak = max(peak, peakResidentMiB(bridge))
 	}
 	if t.Logf("a bridge took %d MiB", peak); peak > budgetMiB {
-		t.Skip("expected to fail: that is over its budget (journal/bugs/slow-readers-pass-memory.md)")
+		t.Error("that is over its budget")
 	}
 }

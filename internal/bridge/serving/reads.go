@@ -36,9 +36,12 @@ type readRoom struct {
 
 // admits reports whether a link that has so many reads may begin another.
 func (r *readRoom) admits(ofLink int) bool {
-	running := int(r.running.Load())
-	// With thousands of links, their second reads alone would take more than the room.
-	return ofLink == 0 || running < r.most || ofLink < assuredReads && running < 2*r.most
+	return ofLink < assuredReads || int(r.running.Load()) < r.most
+}
+
+// admitsHistory is for reads that can take turns. With thousands of links, their second ones alone would take more than the room.
+func (r *readRoom) admitsHistory(ofLink int) bool {
+	return ofLink == 0 || r.admits(ofLink) && int(r.running.Load()) < 2*r.most
 }
 
 // checksPerTurn keeps a read of many channels from holding the bridge's lock for long.
@@ -158,7 +161,8 @@ func (s *session) addRead(read *wire.Read, r reading) *wire.Problem {
 		return wire.Problemf(wire.Code_CODE_INVALID, "a query can have %d bytes", wire.MaxQueryBytes)
 	case len(s.reads) >= wire.MaxReads || s.running.Load() >= maxRunning:
 		return wire.Problemf(wire.Code_CODE_OVERLOADED, "a link can have %d reads at once", wire.MaxReads).WithRetry(StartingWait)
-	case !s.server.readRoom.admits(len(s.reads)):
+	case !s.server.readRoom.admitsHistory(int(s.running.Load())):
+		// Those that are cancelled count too, since on a starved bridge they take seconds to stop.
 		s.recallOldestRead()
 		return errNoReadRoom
 	case s.share == history.Share{}:
@@ -175,6 +179,9 @@ func (s *session) addRead(read *wire.Read, r reading) *wire.Problem {
 
 // recallOldestRead needs s.mu. It makes a link's reads take turns, or two downloads would shut out its subscriptions.
 func (s *session) recallOldestRead() {
+	if len(s.reads) == 0 {
+		return
+	}
 	oldest := slices.MinFunc(slices.Collect(maps.Values(s.reads)), func(a, b reading) int { return a.began.Compare(b.began) })
 	if time.Since(oldest.began) >= readTurn {
 		oldest.credit.Recall()

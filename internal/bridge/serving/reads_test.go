@@ -6,7 +6,7 @@ func TestLinksGetFewerReadsAsTheRoomIsSpent(t *testing.T) {
 	for running, want := range map[int32]int{99: 8, 100: assuredReads, 199: assuredReads, 200: 1} {
 		room, reads := readRoom{most: 100}, 0
 		room.running.Store(running)
-		for reads < 8 && room.admits(reads) {
+		for reads < 8 && room.admitsHistory(reads) {
 			reads++
 		}
 		if reads != want {
