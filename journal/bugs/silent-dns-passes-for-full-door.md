@@ -8,4 +8,6 @@
 
 **Fix.** A dial that never had a connection was not turned away. The Go driver tells the uplink so, and the TypeScript client goes by Node's error. A browser does not say why a dial has failed, so it can still be misled.
 
+In one run of the tester's script, the slowest peer then needed 3.5 s, since a lookup that is under way must still time out.
+
 **Tests.** `TestLookupsThatTimeOutPassForNoCrowd` and `hung-up.test.ts`.
