@@ -42,6 +42,8 @@ type Status struct {
 	NotesWeakness string `json:"notes_weakness,omitempty"`
 	// RolledBack lists the shards that, in their present epoch, have lost messages which they had fed it.
 	RolledBack []uint32 `json:"rolled_back,omitempty"`
+	// Importing lists the shards that it leads, and that an unfinished import keeps closed.
+	Importing []uint32 `json:"importing,omitempty"`
 	// Copies says how far its log of each shard goes. Purging is set while deleted text is still on its disk.
 	// Only an operator's Inspect has them.
 	Copies  map[uint32]replica.Copy `json:"copies,omitzero"`
@@ -95,7 +97,7 @@ func (b *Bridge) Status(channel string) Status {
 	m, seats := b.server.Maps.Current(), b.host.Status()
 	status := Status{Name: b.name, Process: b.process, MapVersion: m.Version, Shards: []ShardStatus{}, Unlinked: b.host.Unlinked()}
 	status.DiskLow, status.RolledBack, status.Kept = b.host.DiskLow(), b.marks.rollbacks.provenIn(m), b.host.Kept()
-	status.Unvouched = b.host.Unvouched()
+	status.Unvouched, status.Importing = b.host.Unvouched(), b.host.Importing()
 	status.LostMap, status.NotesWeakness = b.maps.lostMap(), b.maps.notesWeakness()
 	status.Marks, status.Disk, status.Damaged = b.marks.book.All(), b.host.DiskID(), b.host.HoldsDamaged()
 	status.Healing, status.LendsValues = b.healing.status(), true

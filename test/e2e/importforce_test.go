@@ -61,10 +61,15 @@ func (f forcedImport) backUp() (restore func()) {
 	}
 }
 
+// awaitSoundButClosed waits for what the check says only once it has found no fault in any bridge.
+func (f forcedImport) awaitSoundButClosed() {
+	cluster.Eventually(f.t, func() error { return containing(networkIn(f.t, f.Dir, "check").Stderr, "an import keeps the shards") })
+}
+
 // leaveBehind stops a bridge, from which force then restarts the shard. The other two have what it lacks.
-func (f forcedImport) leaveBehind() (force func()) {
+func (f forcedImport) leaveBehind(awaitSound func()) (force func()) {
 	seats := []*cluster.Node{f.Bridges[0], f.AddBridge("one"), f.AddBridge("other")}
-	f.AwaitHealthy()
+	awaitSound()
 	seats[0].Kill()
 	return func() {
 		eachNode(slices.Concat(f.Bridges[1:3], seats[1:]), (*cluster.Node).Kill)
@@ -120,6 +125,7 @@ func TestAnImportGoesOnAfterARestoreOfABackupFromItsMiddle(t *testing.T) {
 			}
 			restore()
 			wantClosed(t, f.Cluster, "room-1")
+			f.awaitSoundButClosed()
 			f.Operate("import", f.path)
 			f.wantWhole()
 			f.AwaitHealthy()
@@ -146,7 +152,7 @@ func TestAnImportGoesOnAfterAForceThatLosesSomeOfIt(t *testing.T) {
 	t.Parallel()
 	f := newForcedImport(t)
 	f.loadThrough(1000)
-	force := f.leaveBehind()
+	force := f.leaveBehind(f.awaitSoundButClosed)
 	f.loadThrough(3000)
 	force()
 	wantClosed(t, f.Cluster, "room-1")
@@ -163,7 +169,7 @@ func TestAnImportThatAForceHasReopenedBringsNoDeletedTextBack(t *testing.T) {
 	t.Parallel()
 	f := newForcedImport(t)
 	f.loadThrough(1000)
-	force := f.leaveBehind()
+	force := f.leaveBehind(f.awaitSoundButClosed)
 	f.Operate("import", f.path)
 	ada := f.Open(moderator(f.Cluster))
 	messages, _ := cluster.History(t, f.Peers[0], url.Values{"channel": {"room-0"}})
@@ -229,7 +235,7 @@ func TestNoReadGetsDeletedTextAsAForcedImportOpens(t *testing.T) {
 func TestAnImportThatAForceHasLostWholeIsRefused(t *testing.T) {
 	t.Parallel()
 	f := newForcedImport(t)
-	force := f.leaveBehind()
+	force := f.leaveBehind(f.AwaitHealthy)
 	leaders := cluster.Must(f.Network().Leaders(t.Context()))
 	defer leaders.Close()
 	run := importer.Import{Map: f.Map(), Table: f.path + ".ids", Progress: func(string, uint64, uint64) {}}

@@ -47,6 +47,9 @@ func checkCommand() *cobra.Command {
 		say(fmt.Sprintf("all %d bridges hold map version %d and are cleared, and every shard has a leader", len(survey), network.Map.Version))
 		// Stranded posts do not put that record off, since they may wait long for a decision.
 		settle(cmd.Context(), network, survey)
+		if closed := survey.Importing(); len(closed) > 0 {
+			return errors.New("the network runs, but is not open:\n" + strings.Join(append(closed, survey.Stranded()...), "\n"))
+		}
 		if stranded := survey.Stranded(); len(stranded) > 0 {
 			return errors.New("the network runs, but posts may be missing from it:\n" + strings.Join(append(stranded, survey.LostValues()...), "\n"))
 		}

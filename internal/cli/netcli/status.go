@@ -78,7 +78,7 @@ func showSurvey(ctx context.Context, dir, channel, user string, asJSON bool) err
 		showHealing(t, survey)
 		showBusiest(t, survey)
 	}
-	if faults := slices.Concat(survey.Faults(network.Map), survey.Stranded(), survey.LostValues(), survey.Doubtful(), survey.SlowSeats(), gatewayFaults(gateways)); len(faults) > 0 && !asJSON {
+	if faults := slices.Concat(survey.Faults(network.Map), survey.Importing(), survey.Stranded(), survey.LostValues(), survey.Doubtful(), survey.SlowSeats(), gatewayFaults(gateways)); len(faults) > 0 && !asJSON {
 		t.Row()
 		for _, fault := range faults {
 			t.Row(fault)

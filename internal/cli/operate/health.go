@@ -160,3 +160,17 @@ func (s Survey) Faults(m *netmap.Map) (faults []string) {
 	}
 	return slices.Concat(faults, s.twins(m), s.lockouts(m))
 }
+
+// Importing names the shards that an import keeps closed.
+func (s Survey) Importing() []string {
+	var shards []uint32
+	for _, report := range s {
+		if report.Status != nil {
+			shards = append(shards, report.Status.Importing...)
+		}
+	}
+	if slices.Sort(shards); len(shards) == 0 {
+		return nil
+	}
+	return []string{fmt.Sprintf("an import keeps the shards %v closed: unless `shardline import` is still running, run it again with the same file", slices.Compact(shards))}
+}

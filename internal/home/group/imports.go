@@ -3,6 +3,7 @@ package group
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/home/apply"
@@ -122,4 +123,15 @@ func (s *seat) readForClient(epoch uint32, read func() error) *wire.Problem {
 		}
 		return read()
 	})
+}
+
+// Importing lists the shards that this bridge leads, and that are closed for an import. A follower may have yet to hear of its end.
+func (h *Host) Importing() (shards []uint32) {
+	for shard, s := range *h.seats.Load() {
+		if s.status().leads && s.disk.Import().GetClosed() {
+			shards = append(shards, shard)
+		}
+	}
+	slices.Sort(shards)
+	return shards
 }
