@@ -8,6 +8,8 @@
 
 **Fix.** In both clients, a post or a read that has waited for longer than an election now has the third seat dialled, if both bridges lack its home. The rule that keeps crowds from dialling is kept in two ways: the primary must say that another seat may have the home, and neither bridge may have announced a queue. The rest of 8 to 16 s between tries holds too.
 
+A second model-run tester then had peers use homes on both sides. Each moved to its standby for a late request, and so closed its only link to the other side: reads and posts failed after 12 s. A peer now stays while each of its two bridges has a home that the other lacks, and its requests use both. That tester's script then had no failure (`TestAPeerKeepsUsingHomesOnBothSidesOfASplit`).
+
 **Cost.** A late post now makes its home count against the primary, as a late read does. A peer whose third seat is frozen can dial it once in vain.
 
 **Tests.** `TestAPeerReachesAHomeBeyondASplitThatItDoesNotFollow` was expected to fail. It and `TestAPeerReadsAHomeBeyondASplitThatItDoesNotFollow` now allow 5 s, on real bridges. `TestALateRequestTriesTheThirdSeatOnlyIfThatMayHelp` has the crowd's rules, and `split.test.ts` the TypeScript client.

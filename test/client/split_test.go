@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -95,6 +96,31 @@ func TestAPeerReadsAHomeBeyondASplitThatItDoesNotFollow(t *testing.T) {
 		if wantHistory(t, peer, shardline.Query{Channel: channel}, 1); time.Since(began) > 5*time.Second {
 			t.Errorf("a read took %v", time.Since(began))
 		}
+	})
+}
+
+func TestAPeerKeepsUsingHomesOnBothSidesOfASplit(t *testing.T) {
+	t.Parallel()
+	testnet.OnVirtualTime(t, fourBridges, func(t *testing.T, n *testnet.Network) {
+		channels, peers := channelsInEveryHome(n), []*shardline.Peer{n.Peer(t, inShard(0)), n.Peer(t, inShard(1)), n.Peer(t, inShard(2))}
+		time.Sleep(10 * time.Second)
+		splitOff(n, n.Map.Bridges[0].Name, n.Map.Bridges[1].Name)
+		time.Sleep(7 * time.Second)
+		var users sync.WaitGroup
+		for i := range len(peers) * len(channels) {
+			peer, channel := peers[i%len(peers)], channels[i/len(peers)]
+			users.Go(func() {
+				for round := range 10 {
+					began := time.Now()
+					_, unread := peer.Heads(t.Context(), []string{channel})
+					if _, unsent := peer.Send(t.Context(), channel, nil); unread != nil || unsent != nil || time.Since(began) > 8*time.Second {
+						t.Errorf("round %d in %s took %v: %v, %v", round, channel, time.Since(began), unread, unsent)
+					}
+					time.Sleep(time.Second)
+				}
+			})
+		}
+		users.Wait()
 	})
 }
 

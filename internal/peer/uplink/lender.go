@@ -21,6 +21,16 @@ func (u *Uplink) split() bool {
 	return slices.ContainsFunc(u.standby.lacks, u.primary.has)
 }
 
+// straddles reports whether each bridge has a home that the other lacks. Reads and sends can use both, so a move for
+// their sake would only give up the way to one side.
+func (u *Uplink) straddles() bool {
+	return u.primary.lacksMoreThan(&u.standby) && u.standby.lacksMoreThan(&u.primary)
+}
+
+func (c *conn) lacksMoreThan(other *conn) bool {
+	return slices.ContainsFunc(c.allStale, func(home uint32) bool { return !slices.Contains(other.allStale, home) })
+}
+
 func (u *Uplink) bothLackAHome() bool {
 	return slices.ContainsFunc(u.standby.lacks, func(home uint32) bool { return !u.primary.has(home) })
 }

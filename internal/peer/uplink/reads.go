@@ -83,7 +83,7 @@ func (u *Uplink) fetchStandby(now time.Duration) {
 
 // ReadLink returns the link for a read. It passes over a standby that is known to be no better.
 func (u *Uplink) ReadLink(preferStandby bool) wire.LinkID {
-	if preferStandby && u.standby.welcomed && !u.standby.awaited && !u.standby.staleForReads {
+	if preferStandby && u.standby.welcomed && !u.standby.awaited && (!u.standby.staleForReads || u.straddles()) {
 		return u.standby.link
 	}
 	return u.primary.link

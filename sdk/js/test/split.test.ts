@@ -74,3 +74,22 @@ test.each([0, 1, 2, 3, 4, 5])("a client posts and reads in homes that it does no
     }
   }),
 );
+
+test.each([0, 1, 2, 3])("a client keeps using homes on both sides (seed %i)", (seed) =>
+  Model.play({ seed }, async (model) => {
+    const client = await model.client("writer");
+    await until(() => client.status.standby !== undefined);
+    model.split();
+    await sleep(7000);
+    const use = async (channel: string) => {
+      for (let round = 0; round < 6; round++) {
+        const began = performance.now();
+        await client.history(channel, { limit: 1 });
+        await say(client, channel, ["hello"]);
+        expect(performance.now() - began).toBeLessThan(10_000);
+        await sleep(1000);
+      }
+    };
+    await Promise.all(channels.slice(0, 6).map(use));
+  }),
+);

@@ -559,6 +559,7 @@ export class Uplink implements LinkOwner {
       if (!link.backlogged) this.setClock(beat.timeMs);
       this.client.newsless(stale);
       watchdog.primaryReported(stale, now, beat.everywhere);
+      watchdog.allStale = beat.stale;
       watchdog.noteSlack(beat.slackMs, beat.echo > 0n);
       if (beat.echo > 0n) return;
       const stray = this.standby?.welcomed && this.dialler.gateways.isStray(link.target, this.standby.target);
@@ -577,6 +578,8 @@ export class Uplink implements LinkOwner {
       watchdog.standbyAnswered(beat, now, this.congestion.late.has(link.target.name));
       // A move would put open attempts in doubt, or lengthen a queue. The bridge then asks another member.
       if (this.client.sending() || beat.slackMs > 0) this.handover = undefined;
+      const forRequests = !watchdog.staleHomes.some((home) => this.client.followsHome(home));
+      watchdog.straddles = forRequests && beat.stale.some((home) => !watchdog.allStale.includes(home));
       this.compare(primary, link, stale, beat.slackMs === 0 && watchdog.slackMs === 0, now);
     }
   }

@@ -25,6 +25,10 @@ const THIRD_SEAT_REST_MS = 8000;
 export class Watchdog {
   /** Homes of this client's channels of which the primary has had no news, if another seat may have one of them. */
   staleHomes: number[] = [];
+  /** These include the homes that the client does not need now. */
+  allStale: number[] = [];
+  /** Only requests wait for the primary, and the standby lacks other homes. They can use both, so a switch would only lose a side. */
+  straddles = false;
   /** Those whose channels come from the standby, until the primary has them again. */
   borrowedHomes: number[] = [];
   /** The primary has had no news of such a home, whether or not another seat has. */
@@ -145,7 +149,7 @@ export class Watchdog {
   /** The standby has answered a probe, with those of this client's homes that are stale there. */
   shouldSwitch(primary: Timings, standbyStale: number[], now: number): boolean {
     if (this.gone(primary, now)) return true;
-    const fresher = standbyStale.length < this.staleHomes.length && !this.split(standbyStale);
+    const fresher = standbyStale.length < this.staleHomes.length && !this.split(standbyStale) && !this.straddles;
     return fresher && now - this.switchedAt > STALE_SWITCH_GAP_MS;
   }
 
