@@ -13,10 +13,14 @@ the client would be a feature. So the shared classes live in the example, and th
 | --- | --- |
 | No copy beside the outbox | The client stores a post some milliseconds after Enter, and removes a failed one before it says so. Both gaps lose text. |
 | A copy of the outbox at `pagehide`, in one list, as before | It gave two bugs. The tab that writes is gone, and another that holds the list in memory writes over it. |
-| One key for each text, from Enter until it is saved | Chosen. Only the first tab creates the key, so no tab that is behind brings a text back. |
+| One key for each text, from Enter until it is saved | Chosen. A text is written once, and its failure under another key, so no tab that is behind brings a text back. |
 
-A copy that has left the outbox with no outcome proves nothing, and the old page called it "not sent". The new one sends it again
-under its send key, so the network decides. [An earlier entry](bugs/page-loses-denied-post.md) turned this option down for putting
+A copy that is in no outbox, and whose tab has ended, is shown as "not sent, unless an earlier try got through". It goes by itself if
+its message is on the screen. The first form sent it again under its send key, so that the network would decide. A tester broke that
+within the hour: browsers write `localStorage` seconds late, so after a kill the page published a cancelled edit and an expired post.
+A mark for "the outbox has had it" would be lost in the same way, only more rarely, so the resend went.
+
+[An earlier entry](bugs/page-loses-denied-post.md) turned this option down for putting
 all text in a second place. It is there only until it is saved, and `localStorage` is the only store that takes a write at once.
 
 ## Edits

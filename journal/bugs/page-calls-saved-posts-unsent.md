@@ -6,8 +6,8 @@
 
 **Cause.** A tab that ended wrote all waiting posts into one list, and nobody took them out of it when they were saved. Nothing held a text before the client had stored it, or held an edit at all.
 
-**Fix.** `Unsent` writes each text under a key of its own at Enter, and any tab removes it when it is saved. A text that is neither in the outbox nor failed is sent again under its send key. [The design](../the-page-and-the-example.md) has the alternatives.
+**Fix.** `Unsent` writes each text under a key of its own at Enter, and any tab removes it when it is saved. A text whose tab has ended before the outbox had it is shown with Retry. [The design](../the-page-and-the-example.md) has the alternatives.
 
-**Cost.** One write to `localStorage` for each post, and one removal. Waiting texts share its 5 MB. A text that finds no tab within an hour is shown with Retry instead of being sent. An edit that the client gives up after 29 days is dropped.
+**Cost.** One write to `localStorage` for each post, and one removal. Waiting texts share its 5 MB. After the browser is killed, a text of its last seconds can show as perhaps not sent, though it was saved or cancelled. An edit that the client gives up after 29 days is dropped.
 
 **Test.** The first four in `page-unsent.test.ts`, "a denied edit…" in `page-edits.test.ts`, and the end of `chat-app.test.ts`. The page's failed first.

@@ -6,8 +6,8 @@
 
 **Cause.** The shared marker left out the user's own posts after it. A marker was saved at most once a second, and only from an animation frame, which a hidden tab does not get.
 
-**Fix.** The shared value goes on with the last 100 own posts, and the other device checks them against the history. A marker is saved at once, ten times in a row, and then once a second.
+**Fix.** A second entry has the last 100 own posts, and the other device checks them against the history. A marker is saved at once, ten times in a row, and then once a second.
 
-**Cost.** Up to ten more writes in a burst. A tab of 0.11.0 takes the longer value for none. What is shown in the last moment before a tab closes, or the last second in a busy channel, is shared only when that device next opens the page. A tab that was closed as soon as a post showed missed it in 3 of 4 tries, and none of 4 did after 50 or 150 ms.
+**Cost.** Up to ten more writes in a burst. A channel whose name has all 128 bytes gets no second entry. What is shown in the last moment before a tab closes, or the last second in a busy channel, is shared only when that device next opens the page. A tab that was closed as soon as a post showed missed it in 3 of 4 tries, and none of 4 did after 50 or 150 ms.
 
 **Test.** Three in `page-unsent.test.ts`, which failed first.

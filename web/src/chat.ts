@@ -3,7 +3,7 @@ import { ReadMarker } from "../../examples/chat-app/src/marker.js";
 import { recall, remember } from "../../examples/chat-app/src/memory.js";
 import { Previews } from "../../examples/chat-app/src/previews.js";
 import { RoamingMarkers } from "../../examples/chat-app/src/roaming-markers.js";
-import { Unsent } from "../../examples/chat-app/src/unsent.js";
+import type { Unsent } from "../../examples/chat-app/src/unsent.js";
 import { CatchUpBar } from "./catch-up.js";
 import { ChannelList, markersChannelOf } from "./channel-list.js";
 import { formatChannels, type MarkedChannel, parseChannels } from "./channels.js";
@@ -11,7 +11,6 @@ import { Composer } from "./composer.js";
 import { arrange, count, describe, find, html, onSubmit } from "./dom.js";
 import { withdrawUnsentNotice } from "./name.js";
 import { notify, withdraw } from "./notice.js";
-import { takeOverRefused } from "./refused.js";
 import { Room, SCREENFUL } from "./room.js";
 import { unsent } from "./stranded.js";
 import { Timeline } from "./timeline.js";
@@ -62,10 +61,9 @@ export class Chat {
     private readonly user: string,
     /** The key in localStorage for the joined channels and how far each has been read. */
     private readonly memoryKey: string,
+    texts: Unsent,
   ) {
     const redraw = () => this.changed();
-    const texts = new Unsent(client, memoryKey, redraw);
-    takeOverRefused(texts, memoryKey);
     this.timeline = new Timeline(user, client, texts, redraw);
     // The status line and the rows say what is held up.
     const quiet = { redraw, showError() {} };
@@ -259,7 +257,7 @@ export class Chat {
     this.changed();
   }
 
-  private changed(): void {
+  changed(): void {
     if (document.hidden) this.shareWhileHidden();
     this.frame ||= requestAnimationFrame(() => {
       this.frame = 0;

@@ -1,10 +1,12 @@
 import { type Client, openShared } from "@shardline/client";
+import { Unsent } from "../../examples/chat-app/src/unsent.js";
 import { Chat } from "./chat.js";
 import { openClient } from "./device.js";
 import { ignoreRepeatedPresses } from "./dom.js";
 import { chooseUser, offerRename } from "./name.js";
 import { NetworkView } from "./network.js";
 import { notify } from "./notice.js";
+import { takeOverRefused } from "./refused.js";
 import { trackUnsent, unsent } from "./stranded.js";
 
 async function ask<T>(path: string, body?: object): Promise<T> {
@@ -25,12 +27,17 @@ async function start(): Promise<void> {
   const grant = async (identity: string) => (await ask<{ grant: string }>("grant", { user, identity })).grant;
   const options = { network, bridges, user, grant };
   client = await openShared(device, options, () => openClient(device, options));
+  let chat: Chat | undefined;
+  const texts = new Unsent(client, device, () => chat?.changed());
+  takeOverRefused(texts, device);
   // Each name has had a storage of its own in every release.
   await client.claim();
+  texts.copyOutbox();
   trackUnsent(client, network, user);
   notify(undefined);
   client.on("status", () => view.draw());
-  await new Chat(client, user, device).start();
+  chat = new Chat(client, user, device, texts);
+  await chat.start();
 }
 
 start().catch(notify);

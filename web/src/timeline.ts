@@ -134,7 +134,7 @@ export class Timeline {
     return failed
       .filter(({ channel }) => channel === name)
       .map((text) => {
-        const doubt = text.failure?.maybeSaved ? ", unless an earlier try got through" : "";
+        const doubt = (text.failure?.maybeSaved ?? true) ? ", unless an earlier try got through" : "";
         const warning = unsent.isStored(text) ? "" : " (copy it, since this browser cannot keep it)";
         const item = this.rowOf(text, () => this.refusedRow(text));
         return mark(item, "failed", doubt + reasonOf(text.failure?.error) + warning, !!text.about);

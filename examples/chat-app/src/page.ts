@@ -20,13 +20,14 @@ function failedLine(text: Text): HTMLElement {
   const [retry, dismiss] = [element("button", "Retry"), element("button", "Dismiss")];
   retry.onclick = () => unsent.retry(text).catch(view.showError);
   dismiss.onclick = () => unsent.dismiss(text);
-  const line = element("li", `Not sent: ${text.text} `);
+  const line = element("li", `${text.failure?.maybeSaved === false ? "Not sent" : "Perhaps not sent"}: ${text.text} `);
   line.append(retry, dismiss);
   return line;
 }
 
 const view: View = {
   redraw() {
+    unsent.noteShown(room.timeline.records);
     const saved = room.timeline.messages.map((message) => `${message.user}: ${room.text(message) ?? "…"}`);
     const posts = client.outbox.filter(({ writes, deletes }) => !writes && !deletes);
     const lines = [...saved, ...posts.map(({ payload }) => `Sending: ${textOf(payload)}`)];

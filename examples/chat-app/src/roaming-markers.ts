@@ -10,38 +10,56 @@ const SAVE_GAP_MS = 1000;
 const ECHO_MS = 5000;
 /** As many as fit in an entry. */
 const MOST_OWN = 100;
+const MAX_NAME_BYTES = 128;
 
-/** The seq, posts, epoch and time of the place, and then the seq, epoch and time of each own post after it. */
-function parse(value: Uint8Array): ReadMarker | undefined {
+function numbersIn(value: Uint8Array): number[] {
   const numbers = textOf(value).split(" ").map(Number);
-  const [seq = 0, posts = 0, epoch = 0, time, ...rest] = numbers;
-  const sound = time !== undefined && rest.length % 3 === 0 && numbers.every((n) => Number.isSafeInteger(n) && n >= 0);
-  const own = Array.from({ length: rest.length / 3 }, (_, i) => {
-    const [seq = 0, epoch = 0, time] = rest.slice(3 * i);
-    return { seq, epoch, time };
-  });
-  return sound && posts <= seq ? new ReadMarker(seq, posts, { epoch: epoch >>> 0, time }, own) : undefined;
+  return numbers.every((n) => Number.isSafeInteger(n) && n >= 0) ? numbers : [];
 }
 
-/** Unset if the saved marker says all that this one does. */
-function formatNews(marker: ReadMarker, saved: ReadMarker | undefined): string | undefined {
-  const place = marker.seq === 0 ? { seq: 0, posts: 0, epoch: 0, time: 0 } : marker.place;
-  if (!place || marker.posts === undefined) return undefined;
-  const bySeq = new Map<number, OwnPost>([...(saved?.own ?? []), ...marker.own].map((post) => [post.seq, post]));
-  const after = [...bySeq.values()].filter(({ seq }) => seq > place.seq);
+/** A place is its seq, posts, epoch and time. */
+function parsePlace(value: Uint8Array): ReadMarker | undefined {
+  const numbers = numbersIn(value);
+  const [seq = 0, posts = 0, epoch = 0, time] = numbers;
+  return numbers.length === 4 && posts <= seq ? new ReadMarker(seq, posts, { epoch: epoch >>> 0, time }) : undefined;
+}
+
+/** Each own post is its seq, epoch and time. */
+function parseOwn(value: Uint8Array): OwnPost[] {
+  const numbers = numbersIn(value);
+  return Array.from({ length: Math.floor(numbers.length / 3) }, (_, i) => {
+    const [seq = 0, epoch = 0, time] = numbers.slice(3 * i);
+    return { seq, epoch, time };
+  });
+}
+
+/** Unset if the saved place is the same. */
+function newPlace({ place, posts }: ReadMarker, saved: ReadMarker | undefined): string | undefined {
+  if (!place || posts === undefined || place.seq === saved?.seq) return undefined;
+  return [place.seq, place.posts, place.epoch, place.time].join(" ");
+}
+
+/** Unset if the saved posts include the marker's. */
+function newOwn(marker: ReadMarker, saved: readonly OwnPost[]): string | undefined {
+  const bySeq = new Map([...saved, ...marker.own].map((post) => [post.seq, post]));
+  const after = [...bySeq.values()].filter(({ seq }) => seq > marker.seq);
   const own = after.sort((a, b) => a.seq - b.seq).slice(-MOST_OWN);
-  const isSaved = ({ seq }: OwnPost) => saved?.own.some((post) => post.seq === seq);
-  if (place.seq === (saved?.seq ?? 0) && own.every(isSaved)) return undefined;
-  const ownNumbers = own.flatMap(({ seq, epoch, time = 0 }) => [seq, epoch, time]);
-  return [place.seq, place.posts, place.epoch, place.time, ...ownNumbers].join(" ");
+  if (own.every(({ seq }) => saved.some((post) => post.seq === seq))) return undefined;
+  return own.flatMap(({ seq, epoch, time = 0 }) => [seq, epoch, time]).join(" ");
+}
+
+/** What an entry says, if it is of either kind. */
+interface Saved {
+  readonly place?: ReadMarker;
+  readonly own: readonly OwnPost[];
 }
 
 /** Carries read markers between a user's devices. They are the state of a channel of the user's own. */
 export class RoamingMarkers {
   readonly entries: LiveState;
   /** What the network has, by name. */
-  private saved = new Map<string, ReadMarker | undefined>();
-  private readonly parsed = new WeakMap<StateEntry, ReadMarker | undefined>();
+  private saved = new Map<string, Saved>();
+  private readonly parsed = new WeakMap<StateEntry, Saved>();
   /** The saved marker that each of the page's has last caught up with. */
   private readonly heeded = new WeakMap<ReadMarker, ReadMarker>();
   /** What is on its way to the network, by name. */
@@ -52,7 +70,7 @@ export class RoamingMarkers {
   constructor(
     private readonly client: Client,
     private readonly channel: string,
-    /** An entry's name is the prefix and the marked channel's name. */
+    /** An entry's name is the prefix and the marked channel's name, with a space between for the own posts. */
     private readonly filter: { user: string; prefix?: string },
     private readonly view: View,
   ) {
@@ -62,16 +80,22 @@ export class RoamingMarkers {
 
   /** Moves a channel's marker up to the user's other devices, or saves it for them. */
   share(channel: string, marker: ReadMarker): void {
-    const name = (this.filter.prefix ?? "") + channel;
-    const saved = this.saved.get(name);
+    const { prefix = "" } = this.filter;
+    const [placeName, ownName] = [prefix + channel, `${prefix} ${channel}`];
+    const [place, own] = [this.saved.get(placeName)?.place, this.saved.get(ownName)?.own ?? []];
     // Only once, since a reset may then take it back.
-    if (saved && this.heeded.get(marker) !== saved) marker.catchUpWith(saved);
-    if (saved) this.heeded.set(marker, saved);
-    marker.hearOwn(saved?.own ?? []);
+    if (place && this.heeded.get(marker) !== place) marker.catchUpWith(place);
+    if (place) this.heeded.set(marker, place);
+    marker.hearOwn(own);
     // Until the network's markers are known, a device could save an older one over them.
-    if (!this.entries.knows() || this.client.status.state !== "connected" || this.allowance === 0) return;
-    const value = formatNews(marker, saved);
-    if (value !== undefined && value !== this.written.get(name)) void this.write(name, value);
+    if (!this.entries.knows() || this.client.status.state !== "connected") return;
+    this.offer(placeName, newPlace(marker, place));
+    this.offer(ownName, newOwn(marker, own));
+  }
+
+  private offer(name: string, value: string | undefined): void {
+    if (value === undefined || value === this.written.get(name) || this.allowance === 0) return;
+    if (new TextEncoder().encode(name).length <= MAX_NAME_BYTES) void this.write(name, value);
   }
 
   private async write(name: string, value: string): Promise<void> {
@@ -90,9 +114,12 @@ export class RoamingMarkers {
   }
 
   private take(): void {
-    const { all } = this.entries;
-    for (const entry of all) if (!this.parsed.has(entry)) this.parsed.set(entry, parse(entry.value));
-    this.saved = new Map(all.map((entry) => [entry.name, this.parsed.get(entry)]));
+    this.saved = new Map();
+    for (const entry of this.entries.all) {
+      const saved = this.parsed.get(entry) ?? { place: parsePlace(entry.value), own: parseOwn(entry.value) };
+      this.parsed.set(entry, saved);
+      this.saved.set(entry.name, saved);
+    }
     this.view.redraw();
   }
 }

@@ -3,11 +3,6 @@ import { forget, recall, recallAll, remember } from "./memory.js";
 import { EDIT } from "./notes.js";
 import { textOf } from "./view.js";
 
-/** How long a tab has to bring a text into the outbox, before another does. */
-const HANDOVER_MS = 2000;
-/** An older text is left to the user. Its send key may have expired with its message, and it would be saved twice. */
-const RESEND_WITHIN_MS = 3_600_000;
-
 /** A post or an edit that is not known to be saved. */
 export interface Text {
   readonly channel: string;
@@ -16,6 +11,8 @@ export interface Text {
   /** The ID of the message that it edits. */
   readonly about?: string;
   readonly writtenAt: number;
+  /** The name of a lock that its tab holds while it lives. */
+  readonly tab: string;
   readonly failure?: Failure;
 }
 
@@ -27,7 +24,7 @@ interface Failure {
 
 function parse(json: string): Text | undefined {
   const text: Text = JSON.parse(json);
-  return [text.channel, text.key, text.text].every((field) => typeof field === "string") ? text : undefined;
+  return [text.channel, text.key, text.text, text.tab].every((field) => typeof field === "string") ? text : undefined;
 }
 
 const failureOf = ({ code, message, name }: Error & { code?: string }, maybeSaved: boolean): Failure => ({
@@ -43,41 +40,54 @@ const isEditVoid = ({ code, message }: ShardlineError) =>
  * Keeps each text in localStorage from Enter until it is saved or given up. The client stores a post only some
  * milliseconds later, and forgets one that has failed.
  *
- * Each text has a key of its own there, which only its first tab creates. So a tab that is behind cannot bring one back.
+ * A text is written once, and its failure under another key, so a tab that is behind cannot bring it back. Only the user
+ * sends one again: a browser that is killed loses its last removals, so the text may have been cancelled or saved.
  */
 export class Unsent {
   private readonly texts = new Map<string, Text>();
   /** The keys of those that the browser would not store. */
   private readonly unstored = new Set<string>();
-  private readonly prefix: string;
+  private readonly textPrefix: string;
+  private readonly failurePrefix: string;
+  private readonly tab = `unsent ${crypto.randomUUID()}`;
+  private readonly hasEnded = new Map<string, boolean>();
   private lastWrittenAt = 0;
-  private handover?: ReturnType<typeof setTimeout>;
 
+  /** Make it as soon as the client is open, with no `await` between, or it may miss that a post has been saved. */
   constructor(
     private readonly client: Client,
     device: string,
     private readonly redraw: () => void,
   ) {
-    this.prefix = `text ${JSON.stringify(device)} `;
-    for (const [key] of recallAll(this.prefix)) this.load(key);
-    for (const { channel, key, payload, deletes, writes } of client.outbox) {
+    this.textPrefix = `text ${JSON.stringify(device)} `;
+    this.failurePrefix = `failure ${JSON.stringify(device)} `;
+    void navigator.locks.request(this.tab, () => new Promise(() => {}));
+    for (const [key] of recallAll(this.textPrefix)) this.load(key);
+    for (const [key] of recallAll(this.failurePrefix)) if (!this.texts.has(key)) forget(this.failurePrefix + key);
+    this.copyOutbox();
+    client.on("post", (post) => this.hear(post));
+    addEventListener("storage", ({ key }) => {
+      const prefix = [this.textPrefix, this.failurePrefix].find((one) => key?.startsWith(one));
+      if (!key || !prefix) return;
+      this.load(key.slice(prefix.length));
+      redraw();
+    });
+  }
+
+  /** For posts that came into it in another way. */
+  copyOutbox(): void {
+    for (const { channel, key, payload, deletes, writes } of this.client.outbox) {
       const isText = writes ? writes.name === EDIT : !deletes;
       if (!isText || this.texts.has(key)) continue;
       this.add({ channel, key, text: textOf(writes?.value ?? payload), about: writes?.about });
     }
-    client.on("post", (post) => this.hear(post));
-    addEventListener("storage", ({ key }) => {
-      if (!key?.startsWith(this.prefix)) return;
-      this.load(key.slice(this.prefix.length));
-      this.handover ??= setTimeout(() => this.resendOrphans(), HANDOVER_MS);
-      redraw();
-    });
-    this.resendOrphans();
   }
 
-  /** Those that wait for the user to retry or dismiss them, oldest first. */
+  /** Those that wait for the user to retry or dismiss them, oldest first. One without a `failure` has lost its tab. */
   get failed(): Text[] {
-    return this.outsideOutbox.filter(({ failure }) => failure);
+    const ended = [...this.texts.values()].filter(({ failure, tab }) => failure || this.hasEnded.get(tab));
+    const inOutbox = new Set(ended.length > 0 ? this.client.outbox.map(({ key }) => key) : []);
+    return ended.filter(({ key }) => !inOutbox.has(key)).sort((a, b) => a.writtenAt - b.writtenAt);
   }
 
   isStored({ key }: Text): boolean {
@@ -89,7 +99,7 @@ export class Unsent {
     const added = this.add({ channel, key: crypto.randomUUID(), text, about });
     await this.retry(added).catch((error) => {
       // Only a repeat under its key is safe.
-      if (error.maybeSaved) return this.fail(added.key, failureOf(error, true));
+      if (error.maybeSaved) return this.setFailure(added.key, failureOf(error, true));
       this.dismiss(added);
       throw error;
     });
@@ -109,7 +119,7 @@ export class Unsent {
   dismiss({ key }: { key: string }): void {
     this.texts.delete(key);
     this.unstored.delete(key);
-    forget(this.prefix + key);
+    for (const prefix of [this.textPrefix, this.failurePrefix]) forget(prefix + key);
     this.redraw();
   }
 
@@ -122,26 +132,13 @@ export class Unsent {
     }
   }
 
-  add(fields: Omit<Text, "writtenAt">): Text {
+  add({ failure, ...fields }: Omit<Text, "writtenAt" | "tab">): Text {
     this.lastWrittenAt = Math.max(Date.now(), this.lastWrittenAt + 1);
-    return this.keep({ ...fields, writtenAt: this.lastWrittenAt });
-  }
-
-  private get outsideOutbox(): Text[] {
-    if (this.texts.size === 0) return [];
-    const inOutbox = new Set(this.client.outbox.map(({ key }) => key));
-    return [...this.texts.values()].filter(({ key }) => !inOutbox.has(key)).sort((a, b) => a.writtenAt - b.writtenAt);
-  }
-
-  /** Their tabs ended before the outbox had them, or before they heard the outcome. A repeat finds out which. */
-  private resendOrphans(): void {
-    this.handover = undefined;
-    for (const { key } of this.outsideOutbox) {
-      const text = this.load(key);
-      if (!text || text.failure) continue;
-      if (Date.now() - text.writtenAt > RESEND_WITHIN_MS) this.fail(key, { maybeSaved: true });
-      else this.retry(text).catch((error) => this.fail(key, failureOf(error, true)));
-    }
+    const text = { ...fields, writtenAt: this.lastWrittenAt, tab: this.tab };
+    this.texts.set(text.key, text);
+    if (!remember(this.textPrefix + text.key, JSON.stringify(text))) this.unstored.add(text.key);
+    if (failure) this.setFailure(text.key, failure);
+    return text;
   }
 
   private hear({ key, state, error, maybeSaved, deletes }: Post): void {
@@ -151,44 +148,53 @@ export class Unsent {
     if (!text) return;
     // With these codes it was saved, and has been deleted or replaced since.
     const wasSaved = state === "saved" || error?.code === "key_deleted" || error?.code === "superseded";
+    const cause = state === "failed" ? error : undefined;
     if (wasSaved) this.succeed(text);
-    else if (state !== "failed" || !error) text.failure && this.keep({ ...text, failure: undefined });
-    else if (text.about && isEditVoid(error)) this.dismiss(text);
-    else if (error.code === "unavailable") this.handover ??= setTimeout(() => this.resendOrphans());
-    else this.fail(key, failureOf(error, maybeSaved));
-    this.redraw();
+    else if (cause && text.about && isEditVoid(cause)) this.dismiss(text);
+    else if (cause || text.failure) this.setFailure(key, cause && failureOf(cause, maybeSaved));
   }
 
   private succeed(saved: Text): void {
     this.dismiss(saved);
-    for (const text of this.texts.values()) {
+    for (const text of this.failed) {
       const { key, channel, about, writtenAt, failure } = text;
-      if (channel !== saved.channel || !failure) continue;
+      if (channel !== saved.channel) continue;
       // Its retry would undo the later edit.
       if (about && about === saved.about && writtenAt < saved.writtenAt) this.dismiss(text);
-      else if (failure.error) this.fail(key, { maybeSaved: failure.maybeSaved });
+      else if (failure?.error) this.setFailure(key, { maybeSaved: failure.maybeSaved });
     }
   }
 
-  private fail(key: string, failure: Failure): void {
+  private setFailure(key: string, failure: Failure | undefined): void {
     const text = this.load(key);
-    if (text) this.keep({ ...text, failure });
+    if (!text) return;
+    this.texts.set(key, { ...text, failure });
+    if (!failure) forget(this.failurePrefix + key);
+    else if (!remember(this.failurePrefix + key, JSON.stringify(failure))) this.unstored.add(key);
     this.redraw();
   }
 
   /** Another tab may have changed it. */
   private load(key: string): Text | undefined {
     const known = this.texts.get(key);
-    const text = this.unstored.has(key) ? known : recall(this.prefix + key, parse);
-    if (!text) this.texts.delete(key);
-    else if (JSON.stringify(text) !== JSON.stringify(known)) this.texts.set(key, text);
+    if (this.unstored.has(key)) return known;
+    const stored = recall(this.textPrefix + key, parse);
+    if (!stored) {
+      this.texts.delete(key);
+      return undefined;
+    }
+    const text = { ...stored, failure: recall<Failure>(this.failurePrefix + key, JSON.parse) };
+    if (JSON.stringify(text) !== JSON.stringify(known)) this.texts.set(key, text);
+    this.awaitEnd(text.tab);
     return text;
   }
 
-  private keep(text: Text): Text {
-    this.texts.set(text.key, text);
-    if (remember(this.prefix + text.key, JSON.stringify(text))) this.unstored.delete(text.key);
-    else this.unstored.add(text.key);
-    return text;
+  private awaitEnd(tab: string): void {
+    if (tab === this.tab || this.hasEnded.has(tab)) return;
+    this.hasEnded.set(tab, false);
+    void navigator.locks.request(tab, { mode: "shared" }, () => {
+      this.hasEnded.set(tab, true);
+      this.redraw();
+    });
   }
 }

@@ -118,5 +118,6 @@ test("the guide's commands run the example outside the checkout", { timeout: 180
   await hasty.getByLabel("Message").press("Enter");
   await hasty.close();
   await later.goto(address.href);
+  await later.locator("li", { hasText: "Last words" }).getByText("Retry").click();
   await newest(later).toBe("bob: Last words");
 });

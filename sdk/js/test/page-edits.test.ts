@@ -98,6 +98,24 @@ test("edits that are cancelled while they wait are never sent, by any tab", asyn
   expect(await savedEdits(channel)).toEqual([]);
 });
 
+test("a cancelled edit is not sent although the browser has lost the removal of its copy", async () => {
+  const { page, channel } = await posted("first");
+  await toggle(page, "offline");
+  await edit(page, "taken back");
+  await shown(page, '[data-state="queued"] .text').toEqual(["taken back"]);
+  const onDisk = await page.evaluate(() => Object.entries(localStorage));
+  await page.click("text=Cancel edit");
+  await shown(page, "#messages .text").toEqual(["first"]);
+  await page.addInitScript((entries) => {
+    for (const [key, text] of entries) localStorage.setItem(key, text);
+  }, onDisk);
+  await page.reload();
+  await shown(page, '[data-state="failed"] .text').toEqual(["taken back"]);
+  await page.click('[data-emoji="👍"]');
+  await shown(page, '[data-state="saved"] :is(.text, .used)').toEqual(["first", "👍 1"]);
+  expect(await savedEdits(channel)).toEqual([]);
+});
+
 test("the sidebar shows a post's newest text, and never one that was edited away", async () => {
   const { page, user, channel } = await posted("password is hunter2");
   await edit(page, "never mind");

@@ -24,7 +24,19 @@ test("posts that waited while a tab closed do not come back as unsent, and delet
   expect(await page.evaluate(() => Object.values(localStorage).join())).not.toContain("regretted");
 });
 
-test.each(["the next visit", "another tab"])("a post whose tab ends at Enter is sent once by %s", async (heir) => {
+test("a post that the next visit sends from a closed channel does not show as unsent", async () => {
+  const names = devices.newNames();
+  const page = await devices.visit(names);
+  await toggle(page, "offline");
+  await type(page, "left behind");
+  await shown(page, '[data-state="queued"] .text').toEqual(["left behind"]);
+  await page.close();
+  const later = await devices.visit({ ...names, channel: "general" });
+  await shown(later, `[data-preview="${names.user}: left behind"]`).toEqual([names.channel]);
+  await shown(later, "#refused:visible").toEqual([]);
+});
+
+test.each(["the next visit", "another tab"])("a post whose tab ends at Enter is kept for %s", async (heir) => {
   const names = devices.newNames();
   const other = heir === "another tab" ? await devices.visit(names) : undefined;
   const page = await devices.visit(names);
@@ -34,7 +46,10 @@ test.each(["the next visit", "another tab"])("a post whose tab ends at Enter is 
   });
   await type(page, "last words");
   await page.close();
-  await shown(other ?? (await devices.visit(names)), '[data-state="saved"] .text').toEqual(["last words"]);
+  const tab = other ?? (await devices.visit(names));
+  await shown(tab, '[data-state="failed"] .text').toEqual(["last words"]);
+  await tab.click("text=Retry");
+  await shown(tab, '[data-state="saved"] .text').toEqual(["last words"]);
   expect(await devices.network.texts(names.channel)).toEqual(["last words"]);
 });
 
@@ -61,10 +76,14 @@ test.each([0, 1])("a user's offline posts are not unread on her other device, be
   await type(phone, "one", "two");
   await shown(phone, '[data-state="queued"] .text').toEqual(["one", "two"]);
   await openChannel(phone, "general");
-  await say(await devices.network.client("neighbour"), names.channel, numbered("theirs", theirs));
+  const neighbour = await devices.network.client("neighbour");
+  await say(neighbour, names.channel, numbered("theirs", theirs));
   await toggle(phone, "connected");
   const tab = laptop.locator(`#channels li:has([data-preview="${names.user}: two"])`);
   await expect.poll(() => tab.getAttribute("data-unread")).toBe(theirs ? "1" : null);
+  // A page of 0.11.0 would overwrite a marker that it cannot parse, again and again.
+  const { entries } = await neighbour.state(`read-markers/${names.user}`);
+  expect(entries.map(({ name }) => name)).toEqual([` ${names.channel}`]);
 });
 
 test("what is read just before a tab closes is read on the other device", async () => {

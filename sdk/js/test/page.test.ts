@@ -236,10 +236,6 @@ test.each([
   await browser.close();
   await harmFiles(join(network.dir, "profile"), DATABASE_LOG, harm);
   browser = await launch(join(network.dir, "profile"));
-  // The page would send them again from its own copy.
-  await browser.addInitScript(() => {
-    for (const key of Object.keys(localStorage)) if (key.startsWith("text ")) localStorage.removeItem(key);
-  });
   for (const user of users) {
     const page = await visit(user);
     await type(page, user);
@@ -680,13 +676,13 @@ test("the user's own posts are not unread, although another's came before them",
   await page.click("#toggle");
   await preview(page, "general").toBe("traveller: mine 2");
   await unread(page, "general").toBe("1");
-  // The marker that the page shares ends with the seq, epoch and time of the last.
+  // The page shares them in an entry of their own, which ends with the seq, epoch and time of the last.
   const shared = async () =>
     (await neighbour.state("read-markers/traveller")).entries.map(({ value }) => fromUtf8(value));
   await expect.poll(shared).toEqual([expect.stringMatching(/ 4 0 \d+$/)]);
   await page.reload();
   await unread(page, "general").toBe("1");
-  await closeAndUnshare(page, "traveller", "general");
+  await closeAndUnshare(page, "traveller", " general");
   // As if a rollback had lost the last of them, and another post had taken its seq.
   await browser.addInitScript(() => {
     for (const [key, text] of Object.entries(localStorage)) {
