@@ -7,7 +7,8 @@ In the other, it was made before the force under clocks that were ahead ([and th
 **The rule.** An erasure reaches a higher epoch only if that began without knowing of it, and only up to the earliest of three times: its shard's, the operator's, and the shard's when it first met the erasure.
 
 - The command sends its own time, and the leader keeps that in the erasure's unused sender.
-- A survivor notes in the set, for each erasure that it has, the epoch of its copy. A running seat notes its place when a dated erasure of a lower epoch first comes. The earliest note counts.
+- A survivor notes in the set, for each erasure that it has, where its copy ends. A running seat notes its place when a dated erasure of a lower epoch first comes. The earliest note in the copy's own history counts.
+  At first any note did. A model-run tester then forced the old side too, whose note hid the erasure from the other side.
 - Whoever finds that an erasure reaches further adds an ordinary erasure of the higher epoch. So purges, siftings and earlier releases need no new rule.
 
 The notes have the form of aliases, which every release keeps and passes on. No format number changes.
@@ -22,6 +23,7 @@ The notes have the form of aliases, which every release keeps and passes on. No 
 None of these was built.
 
 **What it cannot do.** An erasure by 0.11.0 or earlier has no date, nor has the copy in the operator's folder, whose format is unchanged. Those reach no higher epoch, as before.
+Nor does one whose own side was then restored from a backup from before the two sides parted, since that side's note fits both histories.
 A later post is wrongly deleted only if three things meet: the force is run from a folder that lacks the erasure, every bridge that has it is away then and returns, and either the new epoch's clocks are behind, or the operator's and the old epoch's were all ahead.
 
 **Cost.** One row in a shard's set for each erasure, at the first force after it.

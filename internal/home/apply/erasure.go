@@ -41,32 +41,46 @@ func ErasuresOutside(epoch uint32, all []Tombstone) []Tombstone {
 	return slices.DeleteFunc(slices.Clone(all), func(t Tombstone) bool { return !t.IsErasure() || t.Message.ID().Epoch() == epoch })
 }
 
-// Meet takes an erasure, and the place that a copy has reached. It returns what the set must gain: a note of that place, unless
-// the shard has met the erasure before, and the erasure of what higher epochs had saved by the first such place.
-func (j Judge) Meet(erasure Tombstone, at chain.ID) (gained []Tombstone, _ error) {
-	own, user := erasure.Message.ID(), erasure.Name().User
-	met, err := j.Meetings(erasure)
-	if err != nil {
-		return nil, err
-	} else if len(met) == 0 {
-		met, gained = []chain.ID{at}, []Tombstone{meetingOf(erasure, at)}
-	}
-	first := slices.MinFunc(met, func(a, b chain.ID) int { return cmp.Or(cmp.Compare(a.Epoch(), b.Epoch()), a.Compare(b)) })
-	if erasure.IsDatedBefore(first.Epoch()) {
-		ordered := erasure.stampInSender()
-		made := NewDatedErasure(user, chain.NewID(min(own.Stamp(), ordered, first.Stamp()), own.Shard(), first.Epoch(), 0), ordered)
-		gained = append(gained, meetingOf(made, first), made)
-	}
-	return gained, nil
+// Meeting is where a copy of the shard stood when it first knew of an erasure.
+type Meeting struct {
+	chain.End
+	// AtForce is set if its epoch ended there, so that the rest of its log came earlier too.
+	AtForce bool
 }
 
-// Meetings returns the places at which copies of the shard have first known of an erasure.
-func (j Judge) Meetings(erasure Tombstone) ([]chain.ID, error) {
-	return j.targets(meetingKey(erasure))
+// Meet takes the meetings of an erasure that lie in a copy's own history, and where that copy stands. It returns what the set must gain:
+// a note of the present one if there is no other, and the erasure of what higher epochs had saved by the first.
+func (t Tombstone) Meet(earlier []Meeting, now Meeting) (gained []Tombstone) {
+	if len(earlier) == 0 {
+		earlier, gained = []Meeting{now}, []Tombstone{meetingOf(t, now)}
+	}
+	first := slices.MinFunc(earlier, func(a, b Meeting) int { return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Stamp, b.Stamp)) })
+	if !t.IsDatedBefore(first.Epoch) {
+		return gained
+	}
+	through := min(t.Stamp(), t.stampInSender())
+	if !first.AtForce {
+		through = min(through, first.Stamp)
+	}
+	made := NewDatedErasure(t.Name().User, chain.NewID(through, t.Message.ID().Shard(), first.Epoch, 0), t.stampInSender())
+	return append(gained, meetingOf(made, first), made)
 }
 
-func meetingOf(erasure Tombstone, at chain.ID) Tombstone {
-	return aliasMadeAt(erasure.Message.ID(), meetingKey(erasure), at)
+// Meetings returns those of an erasure, in any history.
+func (j Judge) Meetings(erasure Tombstone) (all []Meeting, _ error) {
+	places, err := j.targets(meetingKey(erasure))
+	for _, at := range places {
+		all = append(all, Meeting{chain.End{Epoch: at.Epoch(), Stamp: at.Stamp()}, at.Seq() > 0})
+	}
+	return all, err
+}
+
+func meetingOf(erasure Tombstone, at Meeting) Tombstone {
+	own, atForce := erasure.Message.ID(), uint64(0)
+	if at.AtForce {
+		atForce = 1
+	}
+	return aliasMadeAt(own, meetingKey(erasure), chain.NewID(at.Stamp, own.Shard(), at.Epoch, atForce))
 }
 
 func meetingKey(erasure Tombstone) string {

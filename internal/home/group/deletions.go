@@ -240,7 +240,7 @@ func (s *seat) takeAllDeletions() error {
 	if err != nil {
 		return err
 	}
-	made, err := s.disk.MeetErasures(erasures, store.EndOfCopy)
+	made, err := s.disk.MeetErasures(erasures, true)
 	if err != nil {
 		return err
 	}

@@ -3,7 +3,6 @@ package group
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/home/store"
@@ -103,20 +102,15 @@ func (s *seat) meet(epoch uint32, erasures []apply.Tombstone) ([]apply.Tombstone
 		return erasures, nil
 	}
 	// The survivor has noted which of them came before the force, and its set may have yet to arrive. If it is away, the clocks decide.
-	isNew := func(t apply.Tombstone) bool {
-		met, _ := apply.Judge{Tombstones: s.disk.Tombstones}.Meetings(t)
-		return len(met) == 0
-	}
 	for _, other := range s.others() {
-		if slices.ContainsFunc(dated, isNew) {
+		if slices.ContainsFunc(dated, func(t apply.Tombstone) bool { return !s.disk.HasMet(t) }) {
 			_ = s.takeDeletions(other)
 		}
 	}
-	now, problem := s.await(s.ctx, 0, confirmTime)
-	if problem != nil {
+	if _, problem := s.await(s.ctx, 0, confirmTime); problem != nil {
 		return nil, problem
 	}
-	made, err := s.disk.MeetErasures(dated, max(chain.StampAt(time.UnixMilli(now.groupMs)), chain.Stamp(s.committed.Load())))
+	made, err := s.disk.MeetErasures(dated, false)
 	return append(erasures, made...), err
 }
 

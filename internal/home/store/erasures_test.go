@@ -12,11 +12,11 @@ import (
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
-// meet does what a seat does with an erasure that comes at a time.
-func (s *seat) meet(t *testing.T, erasure apply.Tombstone, now chain.Stamp) {
+// meet does what a seat does with an erasure.
+func (s *seat) meet(t *testing.T, erasure apply.Tombstone, atForce bool) {
 	ok(Deletions{s.Shard}.Add(erasure))
 	erasures := []apply.Tombstone{erasure}
-	ok(s.AddErased(t.Context(), append(erasures, must(s.MeetErasures(erasures, now))...)))
+	ok(s.AddErased(t.Context(), append(erasures, must(s.MeetErasures(erasures, atForce))...)))
 	ok(s.AddWithdrawn(t.Context()))
 }
 
@@ -29,30 +29,41 @@ func TestAnErasureReachesAHigherEpochOnlyIfThatBeganWithoutItAndAsFarAsAllClocks
 	// The forced side has posts at the times 2, 3 and 4.
 	between, ahead := stampOf(3)+100, stampOf(1000)
 	for name, c := range map[string]struct {
-		through, ordered, met chain.Stamp
-		knownAtForce          bool
-		want                  int
+		through, ordered                           chain.Stamp
+		knownAtForce, knownAtRivalsForce, metEarly bool
+		want                                       int
 	}{
-		"made on the old side":             {through: between, ordered: between, met: ahead, want: 2},
-		"with the old side's clocks ahead": {through: ahead, ordered: between, met: ahead, want: 2},
-		"with the operator's clock ahead":  {through: between, ordered: ahead, met: ahead, want: 2},
-		"met before its own time":          {through: ahead, ordered: ahead, met: between, want: 2},
-		"made before, by wrong clocks":     {through: ahead, ordered: stampOf(0), met: ahead},
-		"known at the force":               {through: ahead, ordered: ahead, met: ahead, knownAtForce: true},
-		"of an earlier release":            {through: ahead, met: ahead},
+		"made on the old side":              {through: between, ordered: between, want: 2},
+		"with the old side's clocks ahead":  {through: ahead, ordered: between, want: 2},
+		"with the operator's clock ahead":   {through: between, ordered: ahead, want: 2},
+		"met before its own time":           {through: ahead, ordered: ahead, metEarly: true, want: 2},
+		"known at the old side's own force": {through: between, ordered: between, knownAtRivalsForce: true, want: 2},
+		"made before, by wrong clocks":      {through: ahead, ordered: stampOf(0)},
+		"known at the force":                {through: ahead, ordered: ahead, knownAtForce: true},
+		"of an earlier release":             {through: ahead},
 	} {
 		s := open(t, vfs.NewMem(), "/data")
-		through := chain.NewID(c.through, s.number, 0, 0)
+		erasure := apply.NewDatedErasure("ada", chain.NewID(c.through, s.number, 0, 0), c.ordered)
 		if c.knownAtForce {
 			// The operator's folder gives it without the operator's time.
-			s.meet(t, apply.NewErasure("ada", through), EndOfCopy)
+			s.meet(t, apply.NewErasure("ada", erasure.Message.ID()), true)
 		}
 		s.found(1)
-		ids := []chain.ID{s.save("club", "a", nil), s.save("club", "b", nil), s.save("club", "c", nil)}
-		// A refill and the next force meet it again, with all that it has made.
-		s.meet(t, apply.NewDatedErasure("ada", through, c.ordered), c.met)
+		ids := []chain.ID{s.save("club", "a", nil), s.save("club", "b", nil)}
+		if c.metEarly {
+			s.meet(t, erasure, false)
+		}
+		ids = append(ids, s.save("club", "c", nil))
+		if c.knownAtRivalsForce {
+			rival := open(t, vfs.NewMem(), "/data")
+			rival.applySends(c.through + 1)
+			rival.meet(t, erasure, true)
+			ok(rival.EachTombstone(func(t apply.Tombstone) error { return Deletions{s.Shard}.Add(t) }))
+		}
+		s.meet(t, erasure, false)
+		// The next force meets it again, with all that it has made.
 		for _, erasure := range must(s.Tombstones(apply.Name{User: "ada"})) {
-			s.meet(t, erasure, EndOfCopy)
+			s.meet(t, erasure, true)
 		}
 		for i, id := range ids {
 			if got := s.owesDeletionOf("club", id); got != (i < c.want) {
@@ -82,7 +93,7 @@ func TestAForceKeepsWhatWasSavedDuringAnOldErasure(t *testing.T) {
 			ok(Deletions{s.Shard}.Add(apply.NewDatedErasure("eve", end, end.Stamp())))
 		}
 		for _, erasure := range append(must(s.Tombstones(apply.Name{User: "eve"})), apply.NewErasure("eve", end)) {
-			s.meet(t, erasure, EndOfCopy)
+			s.meet(t, erasure, true)
 		}
 		if !s.owesDeletionOf("club", before) || s.owesDeletionOf("club", post) == c.spared || s.owesDeletionOf(clubLog, value) == c.spared {
 			t.Errorf("%s: a force deletes the first post: %v, the second: %v, and the value: %v",
