@@ -25,7 +25,7 @@ repeated long after they had been made.
 | Store `disconnect` | Two tabs that a browser restores together would take it for their own, and stay offline. |
 | Give a closed subscription's event up at once | A handler that closes its own subscription would get the event again after a reload. |
 
-**What it costs.** Three small puts and a removal with each write to state, in transactions that it had anyway, and one write for each failed post. Calls go by the device's
+**What it costs.** Four small puts and two removals with each write to state, of which one each is for hosts of 0.11.0, and one write for each failed post. Calls go by the device's
 clock, so a step of that during a pause can make a late write win or yield wrongly. Posts of two tabs have an order only once a
 host has stored them.
 

@@ -117,7 +117,9 @@ func (p *phone) OnEvent(e *Event) error {
 func (p *phone) OnWatch(e *WatchEvent) error { return p.note(e.Kind, e.Seq) }
 
 func (p *phone) OnSignal(e *SignalEvent) error {
-	if e.Kind != EventSignal {
+	if e.Kind == EventStalled {
+		return p.note(e.Kind)
+	} else if e.Kind != EventSignal {
 		return nil
 	}
 	return p.note(e.Text())
@@ -408,7 +410,8 @@ func TestAListenerHearsOnlyNewSignalsAfterTheBackground(t *testing.T) {
 			for _, text := range meanwhile {
 				check(p.bob.Signal(t.Context(), "club", []byte(text), 30*time.Second))
 			}
-			time.Sleep(time.Second)
+			// This outlasts the wait for a stall.
+			time.Sleep(6 * time.Second)
 			p.want()
 			p.Foreground()
 			time.Sleep(3 * time.Second)

@@ -8,6 +8,8 @@
 
 **Fix.** It stays open and unread in the background, as a watch does. Subscriptions and followers go on from their cursors, and so had no such bug.
 
+That first made it tell of a stall at each return, since its wait for an answer ran on in the background. The wait now begins anew.
+
 **Cost.** None.
 
 **Test.** `TestAListenerHearsOnlyNewSignalsAfterTheBackground`.

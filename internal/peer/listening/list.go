@@ -47,6 +47,15 @@ func (l *List) SetBridge(now time.Duration, link wire.LinkID) {
 	l.ask(now, l.channels.Values())
 }
 
+// Resume follows a time in which nobody read or asked. A stall that no reader has had begins its count anew.
+func (l *List) Resume(now time.Duration) {
+	for c := range l.unanswered.All {
+		if c.askedAt, l.reviewAt = now, min(l.reviewAt, now+reviewEvery); c.untoldProblem != nil && c.untoldProblem.Problem == Unanswered {
+			c.stalled, c.untoldProblem = false, nil
+		}
+	}
+}
+
 func (l *List) ask(now time.Duration, channels []*channel) {
 	request := &wire.Listen{}
 	for _, c := range channels {

@@ -147,7 +147,13 @@ export class Client {
       (await this.history(channel, { after: new Date(sinceMs), from: "oldest", limit: 1 })).expiredThrough > 0;
     this.posts = new Outbox(this.uplink, writer, { identity, network: settings.network }, changed, leave, hasExpired);
     const { readers, posts: outbox, uplink } = this;
-    internalsOf.set(markOf(this), { readers, writer, outbox, grants: uplink.grants });
+    internalsOf.set(markOf(this), {
+      readers,
+      writer,
+      outbox,
+      grants: uplink.grants,
+      networkMs: () => uplink.networkMs(),
+    });
   }
 
   /**

@@ -9,6 +9,7 @@ export interface Internals {
   readonly writer: Writer;
   readonly outbox: Outbox;
   readonly grants: Grants;
+  networkMs(): number;
 }
 
 /** By a client's mark. */

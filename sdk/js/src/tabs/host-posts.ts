@@ -6,6 +6,7 @@ import type { Cancellation, Hosted, Post, SendOptions } from "../sending/post.js
 import type { StateOptions } from "../state/write.js";
 import { type Bar, Ledger } from "./ledger.js";
 import type { Timing } from "./messages.js";
+import { OldHosts } from "./old-hosts.js";
 import { packEnded } from "./pack.js";
 
 type Content = Uint8Array | string;
@@ -27,6 +28,7 @@ function writeOf(channel: string, name: string, options: StateOptions, value?: U
  */
 export class HostPosts {
   private readonly ledger: Ledger;
+  private readonly oldHosts: OldHosts;
   private turn: Promise<unknown> = Promise.resolve();
   private noted = Promise.resolve();
 
@@ -36,6 +38,7 @@ export class HostPosts {
     alone: boolean,
   ) {
     this.ledger = new Ledger(internals.writer);
+    this.oldHosts = new OldHosts(internals.writer, internals.networkMs);
     if (alone) {
       this.ledger.clear();
       internals.outbox.forgetCalls();
@@ -75,27 +78,32 @@ export class HostPosts {
     return outcome;
   }
 
-  /** Calls enter in their order, though a repeated one first reads the ledger. */
+  /** Calls enter in their order, though a late one first reads the ledger. */
   private async enter(timing: Timing, call: Call, add: () => Promise<Post>): Promise<unknown> {
     const entered = this.turn.then(async () => {
-      const bar = timing.repeated && (await this.barTo(call, timing));
+      const bar = timing.late && (await this.barTo(call, timing));
       if (bar) return { post: this.ended(call, bar) };
-      return { post: timing.repeated ? this.addInDoubt(call, add) : add() };
+      const post = timing.repeated ? this.addInDoubt(call, add) : add();
+      if (call.writes) void this.oldHosts.note(call, subjectOf(call), timing.calledAt, post);
+      return { post };
     });
     this.turn = entered.catch(() => {});
     return (await entered).post;
   }
 
-  private async barTo(call: Call, { calledAt }: Timing): Promise<Bar | undefined> {
-    const failure = await this.ledger.find(subjectOf(call));
-    const bar = failure && failure.at >= calledAt ? failure : undefined;
+  private async barTo(call: Call, { calledAt, repeated }: Timing): Promise<Bar | undefined> {
+    const failure = repeated ? await this.ledger.find(subjectOf(call)) : undefined;
+    const overtaken = call.writes && (await this.oldHosts.tookLater(call, calledAt));
+    const superseded = overtaken ? ({ at: calledAt, code: "superseded", maybeSaved: repeated } as const) : undefined;
+    const bar = failure && failure.at >= calledAt ? failure : superseded;
     const subject = JSON.stringify(subjectOf(call));
     // One that is in the outbox has its place there.
     return bar && !this.client.outbox.some((post) => JSON.stringify(subjectOf(post)) === subject) ? bar : undefined;
   }
 
   private ended(call: Call, { code, maybeSaved }: Bar): unknown {
-    const error = new ShardlineError(code, "the post has ended while this tab was paused");
+    const cause = code === "superseded" ? "a later write has changed the entry" : "the post has ended";
+    const error = new ShardlineError(code, `${cause} while this tab was paused`);
     return packEnded({ ...call, maybeSaved, error });
   }
 

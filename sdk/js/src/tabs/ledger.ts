@@ -14,7 +14,8 @@ export interface Bar {
   readonly maybeSaved: boolean;
 }
 
-const keyOf = (subject: unknown[]) => PREFIX + base64url.encode(sha256(utf8(JSON.stringify(subject))).subarray(0, 16));
+export const keyOf = (subject: unknown[]) =>
+  PREFIX + base64url.encode(sha256(utf8(JSON.stringify(subject))).subarray(0, 16));
 
 /** What hosts leave in the storage for a tab that was paused in mid-call. It holds only digests of names. */
 export class Ledger {
