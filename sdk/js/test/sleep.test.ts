@@ -225,3 +225,16 @@ test.for([true, false])("a read stands in for a bridge of 0.9.0 (the post has ex
   }
   expect([taken, post.maybeSaved]).toEqual([!expired, expired]);
 });
+
+test("a restored post that has only been refused outlasts a short retention", async () => {
+  const device = new Device();
+  [device.clockOffsetMs, device.retentionMs, device.welcomed] = [0, 60_000, false];
+  await device.outbox.add("dm/a", "hello");
+  await device.restart();
+  device.welcomed = true;
+  while (!device.lastSend) await device.pass(0.1);
+  const problem = { code: Code.OVERLOADED, retryMs: 30_000 };
+  device.outbox.takeAck(create(AckSchema, { attempt: device.lastSend.attempt, term: 1n, problem }));
+  await device.pass(25);
+  expect(device.outbox.posts.map(({ state }) => state)).toEqual(["waiting"]);
+});

@@ -59,6 +59,10 @@ export class Expiries {
     if (expired === false) this.unexpired.set(entry.channel, { sinceMs: doubtedMs - LOOK_EVERY_MS, atMs: networkMs });
   }
 
+  isInherited(entry: Entry): boolean {
+    return !!this.ages.get(entry)?.inherited;
+  }
+
   /** Has the next call of `due` look, however soon it comes. */
   review(): void {
     this.lookedMs = -Infinity;

@@ -293,7 +293,8 @@ export class Outbox implements Decisions<Entry, Link> {
     const { map } = this.uplink;
     for (const entry of map ? this.expiries.due(this.uplink.steadyMs(now), map) : []) {
       const cause = "the post may have been saved and have expired since, so repeating it could publish it twice";
-      if (this.sender.mayHaveSaved(entry)) this.sender.withdraw(entry, new ShardlineError("cancelled", cause), now);
+      if (this.expiries.isInherited(entry) || this.sender.mayHaveSaved(entry))
+        this.sender.withdraw(entry, new ShardlineError("cancelled", cause), now);
     }
   }
 

@@ -76,9 +76,10 @@ export class Sender<T extends Draft, L> implements Traffic<T, L> {
     this.homeFor(post.channel).withdraw(post, error, now);
   }
 
+  /** By an attempt of this run. */
   mayHaveSaved(post: T): boolean {
     const slot = this.homeFor(post.channel).slotOf(post);
-    return !!slot && (inDoubt(slot) || slot.inheritsDoubt);
+    return !!slot && inDoubt(slot);
   }
 
   dismiss(post: T, now: number): boolean {
