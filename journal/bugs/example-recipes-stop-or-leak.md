@@ -10,4 +10,4 @@
 
 **Cost.** A device that stays shut out asks again every 2 to 5 s. The example's markers have another form, so those that it saved earlier count as none.
 
-**Test.** The last five in `chat-app-parts.test.ts`, the tour, and `TestBobFindsTheConversationInHisInbox`.
+**Test.** Five in `chat-app-parts.test.ts`, from "a stranger with a long name…" on, the tour, and `TestBobFindsTheConversationInHisInbox`.

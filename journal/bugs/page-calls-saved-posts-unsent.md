@@ -10,4 +10,4 @@
 
 **Cost.** One write to `localStorage` for each post, and one removal. Waiting texts share its 5 MB. After the browser is killed, a text of its last seconds can show as perhaps not sent, though it was saved or cancelled. An edit that the client gives up after 29 days is dropped.
 
-**Test.** The first four in `page-unsent.test.ts`, "a denied edit…" in `page-edits.test.ts`, and the end of `chat-app.test.ts`. The page's failed first.
+**Test.** The first five in `page-unsent.test.ts`, "a denied edit…" in `page-edits.test.ts`, and the end of `chat-app.test.ts`. The page's failed first, but for the one of a closed channel, which guards the new code.

@@ -10,4 +10,4 @@
 
 **Cost.** A room's first texts show one read of state later. One more read comes after a catch-up, and after each of the user's own edits and reactions. For each previewed channel one read, and for the ten newest a query of history and a follower. An edit in any other channel reaches the sidebar within a minute. A page that starts with no network still shows the stored first text, marked "edits not loaded".
 
-**Test.** The first five in `page-edits.test.ts`, which failed first.
+**Test.** The first four and "the sidebar shows…" in `page-edits.test.ts`, which failed first.
