@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/keyed"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -43,8 +44,8 @@ func parseMissing(key, value []byte) (Post, error) {
 
 // noteLatest takes a write to a slot, in place of any erased one.
 func (st *indexStep) noteLatest(log string, slot keyed.Slot, write chain.Record) error {
-	// An import brings erased writes only to hold their send keys.
-	if !write.Erased() || uint64(write.ID().Stamp()) <= st.view.Progress.Import.GetStamp() {
+	// An import brings erased writes only to hold their send keys. Those have no sender.
+	if !write.Erased() || uint64(write.ID().Stamp()) <= st.view.Progress.Import.GetStamp() && write.Sender() == (identity.Key{}) {
 		return st.setMissing(log, st.missingKey(log, slot), chain.ID{})
 	}
 	fate, err := st.view.fateOf(log, slot.About)

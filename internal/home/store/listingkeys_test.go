@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/keyed"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -68,5 +69,24 @@ func TestUsedKeysHaveTheEarlierIDsThatAHeldKeyMayName(t *testing.T) {
 	}
 	if len(trails) != 1 || trails[apply.TrailOf("club", now)] != former {
 		t.Errorf("the trails are %v", trails)
+	}
+}
+
+func TestAnImportedValueThatACopyHasErasedIsReportedAsLostAndAnEndedKeyIsNot(t *testing.T) {
+	s := &stateSeat{seat: open(t, vfs.NewMem(), "/data")}
+	order := &wire.Import{Shard: s.number, Step: wire.ImportStep_IMPORT_STEP_LOAD, File: []byte("file")}
+	write := func(seq uint64, name string, sender identity.Key) chain.Record {
+		send := keyed.Write{Name: name, Value: []byte("chess")}.Content(clubLog, "k")
+		id := chain.NewID(apply.EarliestImport+chain.Stamp(seq), s.number, 0, seq)
+		return chain.AppendRecord(nil, chain.Fields{Kind: send.Kind, ID: id, Sender: sender, User: "ada", Key: send.Key, Payload: send.Payload})
+	}
+	ended, value := chain.AppendErased(nil, write(1, "cleared", identity.Key{})), write(2, "n", identity.Key{1})
+	order.Records = chain.AppendNamed(chain.AppendNamed(nil, clubLog, ended), clubLog, value)
+	s.importStep(wire.ImportStep_IMPORT_STEP_CLOSE, 0)
+	s.applyImport(s.entryOfOrder(order))
+	s.importStep(wire.ImportStep_IMPORT_STEP_OPEN, 2)
+	s.harm(value.ID())
+	if lost := s.mendValues(t, noLender); !slices.Equal(lost, []Post{{clubLog, value.ID()}}) {
+		t.Errorf("these count as lost: %v", lost)
 	}
 }
