@@ -123,7 +123,7 @@ func (p *Peer) readToShelve() (chosen *read, busy bool) {
 func (p *Peer) sendRead(request *wire.Read, paged, preferStandby bool) (*read, <-chan struct{}) {
 	p.hub.Lock()
 	defer p.hub.Unlock()
-	via := p.core.Uplink.ReadLink(preferStandby)
+	via := p.core.Uplink.LinkToHomes(request.Queries, preferStandby)
 	if !p.hub.Has(via) {
 		return nil, p.changed
 	}

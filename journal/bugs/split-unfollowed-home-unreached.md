@@ -10,6 +10,8 @@
 
 A second model-run tester then had peers use homes on both sides. Each moved to its standby for a late request, and so closed its only link to the other side: reads and posts failed after 12 s. A peer now stays while each of its two bridges has a home that the other lacks, and its requests use both. That tester's script then had no failure (`TestAPeerKeepsUsingHomesOnBothSidesOfASplit`).
 
+A soak then had one read in 100 take 6.8 s, since a Go read tried its two bridges in turn and could miss the right one's. It now goes straight to the bridge that has its homes, and the slowest of 100 took 3.5 s.
+
 **Cost.** A late post now makes its home count against the primary, as a late read does. A peer whose third seat is frozen can dial it once in vain.
 
 **Tests.** `TestAPeerReachesAHomeBeyondASplitThatItDoesNotFollow` was expected to fail. It and `TestAPeerReadsAHomeBeyondASplitThatItDoesNotFollow` now allow 5 s, on real bridges. `TestALateRequestTriesTheThirdSeatOnlyIfThatMayHelp` has the crowd's rules, and `split.test.ts` the TypeScript client.

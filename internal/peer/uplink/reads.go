@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -87,6 +88,22 @@ func (u *Uplink) ReadLink(preferStandby bool) wire.LinkID {
 		return u.standby.link
 	}
 	return u.primary.link
+}
+
+// LinkToHomes is ReadLink, except that in a split it goes straight to the bridge that has the queries' homes.
+func (u *Uplink) LinkToHomes(queries []*wire.Query, preferStandby bool) wire.LinkID {
+	if u.straddles() && u.standby.welcomed {
+		lacksOne := func(c *conn) bool {
+			return slices.ContainsFunc(queries, func(q *wire.Query) bool { return slices.Contains(c.allStale, u.netmap.Home(q.Channel)) })
+		}
+		switch primary, standby := lacksOne(&u.primary), lacksOne(&u.standby); {
+		case primary && !standby:
+			return u.standby.link
+		case standby && !primary:
+			return u.primary.link
+		}
+	}
+	return u.ReadLink(preferStandby)
 }
 
 // BusyUntil returns until when an answer that has not come over a link may only be queued behind others. A bridge
