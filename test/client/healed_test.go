@@ -199,15 +199,20 @@ func TestEmptiedFoundersThatStartFirstAfterAPowerCutBeginNoNewShard(t *testing.T
 
 func TestAFormerHolderDeletesItsCopiesOverLongRoundTrips(t *testing.T) {
 	t.Parallel()
-	config := testnet.Config{Shards: 4, Bridges: 4, RoundTrip: 500 * time.Millisecond, Limits: healingSoon}
-	testnet.OnVirtualTime(t, config, func(t *testing.T, n *testnet.Network) {
-		must(0, n.Bridges[0].Close())(t)
-		time.Sleep(time.Minute)
-		n.Restart(t, 0)
-		// Its probation lasts twice as long, so it has no seat back yet.
-		time.Sleep(20 * time.Second)
-		if copies := n.Visit(t, "bridge-0").Inspect(t, "").Copies; len(copies) > 0 {
-			t.Errorf("it still has %v", copies)
-		}
-	})
+	// A follower needs two round trips to prove itself current, which is all that a client's read allows it, or more.
+	for _, roundTrip := range []time.Duration{500 * time.Millisecond, 600 * time.Millisecond} {
+		t.Run(roundTrip.String(), func(t *testing.T) {
+			config := testnet.Config{Shards: 4, Bridges: 4, RoundTrip: roundTrip, Limits: healingSoon}
+			testnet.OnVirtualTime(t, config, func(t *testing.T, n *testnet.Network) {
+				must(0, n.Bridges[0].Close())(t)
+				time.Sleep(time.Minute)
+				n.Restart(t, 0)
+				// Its probation lasts twice as long, so it has no seat back yet.
+				time.Sleep(20 * time.Second)
+				if copies := n.Visit(t, "bridge-0").Inspect(t, "").Copies; len(copies) > 0 {
+					t.Errorf("it still has %v", copies)
+				}
+			})
+		})
+	}
 }

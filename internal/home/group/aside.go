@@ -177,7 +177,7 @@ func (h *Host) proveWhole(ctx context.Context, shard, epoch uint32) error {
 		return notSeated(shard)
 	}
 	defer s.users.Done()
-	if _, problem := s.await(ctx, 0, confirmTime); problem != nil {
+	if _, problem := s.await(ctx, 0, upkeepConfirmTime); problem != nil {
 		return problem
 	}
 	if !s.othersAreSound(epoch) {

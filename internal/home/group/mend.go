@@ -177,7 +177,7 @@ func (s *seat) helpMend(l *link.Link, mend *savepb.Mend) {
 		}
 		return
 	}
-	_, problem := s.await(s.ctx, 0, confirmTime)
+	_, problem := s.await(s.ctx, 0, upkeepConfirmTime)
 	if problem == nil {
 		problem = s.read(mend.Epoch, func() error { return t.supply(mend) })
 	}

@@ -229,7 +229,7 @@ func (h *Host) answererOf(shard uint32, opening *savepb.Vouch) (answerer, error)
 			return answers, err
 		}, nil
 	}
-	if _, problem := s.await(s.ctx, 0, confirmTime); problem != nil {
+	if _, problem := s.await(s.ctx, 0, upkeepConfirmTime); problem != nil {
 		return nil, problem
 	}
 	return func(q *savepb.Questions) (answers *savepb.Answers, _ error) {

@@ -15,6 +15,9 @@ import (
 
 const (
 	confirmTime = time.Second
+	// upkeepConfirmTime is for work between bridges, which no client waits for and no other seat can do instead.
+	// A follower needs two round trips.
+	upkeepConfirmTime = 3 * time.Second
 	// nearFuture is how far ahead a query's end may lie and still be waited for.
 	nearFuture = time.Second
 	// recentTime is how old the committed time may be before an open-ended query renews it.

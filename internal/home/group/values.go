@@ -182,7 +182,7 @@ func (c *valueCheck) takeTrimmed(logs []store.Post) (trims []store.Post) {
 
 // compareTrims first catches up, so that it has every write for which the other copy may have trimmed an earlier one.
 func (s *seat) compareTrims(epoch uint32, theirs []store.Post) (current []store.OldValue, further []store.Post, _ error) {
-	_, problem := s.await(s.ctx, 0, confirmTime)
+	_, problem := s.await(s.ctx, 0, upkeepConfirmTime)
 	if problem == nil {
 		problem = s.read(epoch, func() (err error) {
 			current, further, err = s.disk.CompareTrims(s.ctx, theirs)

@@ -149,7 +149,7 @@ func (h *Host) vouch(l *link.Link, shard uint32, question *savepb.Vouch) {
 		return
 	}
 	defer context.AfterFunc(s.ctx, l.Close)()
-	if _, problem := s.await(s.ctx, 0, confirmTime); problem != nil {
+	if _, problem := s.await(s.ctx, 0, upkeepConfirmTime); problem != nil {
 		return
 	}
 	var packet *savepb.Packet
