@@ -127,3 +127,21 @@ The same model-run reader that compared the tests up to 7f5d7d96 then read the c
 | `TestAFirstAnswerWaitsOnlyForWhatWasAskedWithIt` | A send behind a read no longer ends the wait, and that case's read now answers. | Looser on purpose: a return is one write. No case is left for a send behind a read whose home is electing. |
 | `TestOnlyAQueueOfItsOwnThatStands…` | One late parent can make a peer rest, unless its bridge answers at once. | Changed on purpose. A new test has both cases. |
 | The tests of a Go peer that was cut off | The missed posts come in several runs, and the peer must report its progress. | Stricter. |
+
+## The changes of 0.11.1
+
+A model-run reader, which wrote none of these changes, read every change to an existing test since 0.11.0 (8e133e05). The verdicts rest on reading unless they name a run.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `TestARevocationBesideAStalledShardVoidsNoLaterGrant` (cd37a323, in 0.11.0) | It reads the clock when the call first uses its context. | As strict. That is before any bridge is asked, and a call that never uses it fails. With `Revoke` following the bridges' clocks, it failed in 2 runs of 2. |
+| "closing another tab shows no waiting post as unsent" | It no longer waits for the closing tab's write, which is gone. | It alone would miss a late write. The first test of `page-unsent.test.ts` reloads after such a close and wants no failed post, so the two are as strict. |
+| "each user is told once of posts that were lost…", "the user's own posts are not unread…" | Their set-ups remove the page's new copies, and the shared marker. | As strict. The second also wants that marker saved. |
+| "a woken tab's write does not yield to…" | It no longer waits 1.5 s for the clocks' error. | Stricter. |
+| `TestAWaitingReadMovesThePeerOnlyToABetterBridge` | A stalled home allows 2 pings, not 11. The old scene, in which the third seat has the home, now wants a move. | Changed on purpose, and stricter. |
+| `TestASlicedPageArrivesWhileItsFirstMessagesAreDeleted` | It has 2 tries on one link, not 10 on several, and no skip. | Stricter on one link. A reader that has a new link for each try is no longer played, and the fix does not reach it. |
+| `TestAHeldKeyStopsARepeatAfterASecondMove`, and the store's tests of an erasure on the old side of a force, of an old erasure and of an old trace | They were expected to fail. They now assert, with the facts that the fixes add. | Stricter, but for other inputs. An export without the new line and an erasure without the operator's time get no fix, and a case asserts the latter. |
+| `TestKnownAPhoneWhoseClockIsSetBack…` | It is an ordinary test for one boot or a quick restart, and is still expected to fail after a later restart. | Stricter. |
+| The tests of splits, of a stepped clock, of a silent holder, of an emptied holder, of many doubtful writes, of a frozen gateway and of offline posts | They were expected to fail, and now assert, most with more cases. | Stricter. The stepped clock has 7 s in place of 60, and the frozen gateway 3 s in place of 6. |
+| `TestTheBridgesListsMergeIntoOneByFirstID`, `room.test.ts`, `chat-app-parts.test.ts`, `trail.test.ts`, `waiting.test.ts` | Their mocks follow new signatures. | As strict. |
+| `TestWhatIsStoredIsStillItsFormat` | It counts one more field. | As strict: the format is now 13. |
