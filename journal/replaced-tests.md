@@ -136,7 +136,7 @@ A model-run reader, which wrote none of these changes, read every change to an e
 | --- | --- | --- |
 | `TestARevocationBesideAStalledShardVoidsNoLaterGrant` (cd37a323, in 0.11.0) | It reads the clock when the call first uses its context. | As strict. That is before any bridge is asked, and a call that never uses it fails. With `Revoke` following the bridges' clocks, it failed in 2 runs of 2. |
 | "closing another tab shows no waiting post as unsent" | It no longer waits for the closing tab's write, which is gone. | It alone would miss a late write. The first test of `page-unsent.test.ts` reloads after such a close and wants no failed post, so the two are as strict. |
-| "each user is told once of posts that were lost…", "the user's own posts are not unread…" | Their set-ups remove the page's new copies, and the shared marker. | As strict. The second also wants that marker saved. |
+| "the user's own posts are not unread…" | Its set-up removes the shared entry that now has those posts. | As strict, and it wants that entry saved. |
 | "a woken tab's write does not yield to…" | It no longer waits 1.5 s for the clocks' error. | Stricter. |
 | `TestAWaitingReadMovesThePeerOnlyToABetterBridge` | A stalled home allows 2 pings, not 11. The old scene, in which the third seat has the home, now wants a move. | Changed on purpose, and stricter. |
 | `TestASlicedPageArrivesWhileItsFirstMessagesAreDeleted` | It has 2 tries on one link, not 10 on several, and no skip. | Stricter on one link. A reader that has a new link for each try is no longer played, and the fix does not reach it. |
@@ -145,3 +145,5 @@ A model-run reader, which wrote none of these changes, read every change to an e
 | The tests of splits, of a stepped clock, of a silent holder, of an emptied holder, of many doubtful writes, of a frozen gateway and of offline posts | They were expected to fail, and now assert, most with more cases. | Stricter. The stepped clock has 7 s in place of 60, and the frozen gateway 3 s in place of 6. |
 | `TestTheBridgesListsMergeIntoOneByFirstID`, `room.test.ts`, `chat-app-parts.test.ts`, `trail.test.ts`, `waiting.test.ts` | Their mocks follow new signatures. | As strict. |
 | `TestWhatIsStoredIsStillItsFormat` | It counts one more field. | As strict: the format is now 13. |
+| `leaveBehind`, in the e2e tests of imports | In mid-import it waits for the check's line on the closed shard, not for a passing check. | Changed on purpose, and stricter: a check now names that shard. |
+| `TestSlowReadersKeepABridgeToItsMemoryBudget` | It fails where it skipped, but `test/known` no longer runs it. | Stricter when run, but **CI no longer runs it.** Only tests of the parts guard the budget there. |
