@@ -12,8 +12,8 @@ With a queue of 4,000 packets, which is 4 s each way, the host stayed full to th
 
 ## What was kept
 
-1. **A lost peer's guest waits 12 s for TCP,** where it waited 2 s and rested for 10. If it connects late, and no other dial connects in the next 2 s, the way is full and not cut. The peer then makes one dial at a time, as patient, until one connects within a second.
-   A cut is searched just as before. The TypeScript client needs nothing, since it already keeps its oldest dial.
+1. **A lost peer's guest waits 12 s for TCP,** where it waited 2 s and rested for 10. If the kernel has timed that handshake at over 2 s, the way is full and not cut. The peer then makes one dial at a time, as patient, until a handshake takes under a second.
+   A cut is searched just as before. This needs Linux and TCP's timestamps. The TypeScript client is unchanged and was not run: it keeps its oldest dial, for 12 s in all.
 2. **The cap on TCP's back-off stays above twice the link's round trip.** It was always 1 s, so behind a longer queue each packet went several times. A cut yields no samples, so it leaves the cap at 1 s.
 
 The slowest delivery in seconds, with seeds 1 to 3, in turn with 0.11.0 on an idle machine. No run lost, repeated or misordered a message.
@@ -29,13 +29,27 @@ The slowest delivery in seconds, with seeds 1 to 3, in turn with 0.11.0 on an id
 
 Twenty of those seconds are the choke itself. With a queue of 4,000 the first change alone had let only some peers in after 90 s, and the second cannot help where nothing connects. The gain with 1,000 is the second's, since dials connect within 2 s there. Those were single runs on a busy machine.
 
+Real hosts are short of processor time, so `jam` also ran with `--short-of processor --packet-cost 65us` and 700 peers a host. Over 110 s means that only the lifting of the limit ended it.
+
+| the host's share; its queue | 0.11.0 | both changes |
+| --- | --- | --- |
+| 40%; 4,000 | 112, 111, 111 | 72, 78, 87 |
+| 60%; 16,000 | 117, 117, 116 | 67, 74, 79 |
+| The same with Go phones | 124, 121, 120 | 89, **117, 121** |
+| 40%; 16,000 | 120, 119, 119 | **120, 119, 119** |
+
+**So the deepest queues still jam for good.** I did not trace those runs. I expect that their round trips pass the 12 s. In these cases 65 to 230 sends or reads of each run, in both builds, had no answer in time.
+
+Fifty seconds of `commonhall` on bridges of 0.85 cores had 231,296, 53,793 and 6,557 late before, and 2,983, 56,736 and 9,485 after, so that collapse is no different.
+
 **Costs.** A cut that begins within 20 s of a jam can cost a peer 20 s, as one in a crowd does. A link whose round trip is over 0.5 s resumes later after a cut.
 Asking the kernel for the round trip at every fourth read or write seemed to cost 5% of the rig's processor time. At every eighth, by a raw call, the cost did not show (653 against 664 s).
 
 ## Wrong guesses, and what is left
 
 - I first followed the kernel's own timeout, which is the mean and four times the spread. By my reading, one long sample after a one-way cut would raise that for many seconds, so the mean alone is used.
-- The first form gained little, because a guest was given up after 2 and 4 s while other seeds were untried.
+- I first took any late connection for a jam, unless another followed within 2 s. A tester showed that [a cut which blinks](bugs/flap-passes-for-jam.md) does that too. The tables are of that form. With the kernel's round trip in its place, single runs of their first two rows gave 75 and 69 s.
+- An earlier form gained little, because a guest was given up after 2 and 4 s while other seeds were untried.
 - The host needs 50 s after the choke to get all its peers in. Each of a dial's round trips takes up to 8 s, and they all learn of the jam together.
 - A peer that has no map yet makes no patient dial. It has only one under way.
-- This was not run again on real hosts, where the queue is for a processor.
+- This was not run again on real hosts.

@@ -2,6 +2,7 @@ package link
 
 import (
 	"context"
+	"net"
 	"slices"
 	"time"
 
@@ -68,8 +69,10 @@ type stepKey struct{}
 type Steps struct {
 	// ConnectTime, if set, is how long TCP may take.
 	ConnectTime time.Duration
-	// Advanced is called once TCP has connected, and again after the handshake of a TLS link.
-	Advanced func()
+	// Connected is called once TCP has, with the round trip of that, or zero if it is not known.
+	Connected func(roundTrip time.Duration)
+	// Secured is called after the handshake of a TLS link.
+	Secured func()
 }
 
 // WatchSteps applies to the dials under the returned context.
@@ -82,9 +85,9 @@ func stepsOf(ctx context.Context) Steps {
 	return steps
 }
 
-func noteStep(ctx context.Context) {
-	if advanced := stepsOf(ctx).Advanced; advanced != nil {
-		advanced()
+func noteConnected(ctx context.Context, conn net.Conn) {
+	if connected := stepsOf(ctx).Connected; connected != nil {
+		connected(pathOf(conn).Mean)
 	}
 }
 

@@ -216,7 +216,7 @@ func (e *WebEndpoint) connect(ctx context.Context, target *url.URL) (*socket, er
 	if err != nil {
 		return nil, err
 	}
-	noteStep(ctx)
+	noteConnected(ctx, conn)
 	s := newSocket(conn)
 	if delayAcks(s.plain); proxy != nil {
 		defer context.AfterFunc(ctx, func() { s.fail(ctx.Err()) })()

@@ -9,7 +9,7 @@ A peer now sees its own queue within a second, and [rests](../weak-hosts.md). Th
 It now needs only one late parent to check its link, and its bridge tells its children. [That entry](../one-deadline.md#starved-peers) has the figures: 4.9 to 6.3 s short of packets, and 4.1 to 5.0 s short of processor time.
 
 On real hosts it still fed itself: senders moved and dialled, posts were repeated three times each, and rests ended together. [Those loops are cut](../starved-hosts.md), for phones too. A host that stays well below its need is still late for as long as that lasts.
-One whose queue had once passed 2 s [never recovered](jammed-host-never-connects.md), which is mended.
+One whose queue had once passed 2 s [never recovered](jammed-host-never-connects.md), which is mended but for far longer queues.
 
 Tests: `TestTheMachineThatIsStarvedKeepsItsOwnPeersOnTime` in `test/sim/seeds` failed before. `TestKnownShortages/K28` is expected to fail. It plays the one seed of 85 that is late, with 5.05 s.
 The simulator has no TCP repeats, so only `shardline-lab rig weak-host` shows all that is left.

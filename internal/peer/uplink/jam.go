@@ -8,18 +8,16 @@ import (
 
 // A dial gets two seconds to connect, since a new one finds the end of a cut sooner. But peers that share a link or a
 // host can keep its queue longer than that with their dials alone, and then none ever connects. So a lost peer's
-// guest waits for longer. If only that connects, the peer makes one patient dial at a time (journal/jammed-hosts.md).
+// guest waits for longer. If that meets such a queue, the peer makes one patient dial at a time (journal/jammed-hosts.md).
 const (
 	// patientTime is the longest queue through which a peer can connect.
 	patientTime = 12 * time.Second
-	// jamTime is how long a late connection shows that there is no cut.
+	// jamTime is how long such a connection shows that there is no cut.
 	jamTime = 20 * time.Second
 )
 
 // jam is when the peer takes its way to the bridges for full, and not for cut.
 type jam struct{ from, until time.Duration }
-
-func (u *Uplink) jammed(now time.Duration) bool { return u.jam.from <= now && now < u.jam.until }
 
 // ConnectTime returns how long TCP may take for a dial, or zero for the usual time.
 func (u *Uplink) ConnectTime(link wire.LinkID) time.Duration {
@@ -39,16 +37,23 @@ func (c *conn) timedFrom() time.Duration {
 	return c.opened
 }
 
-// noteConnect follows TCP's handshake, which no bridge's load delays.
-func (u *Uplink) noteConnect(now time.Duration, c *conn) {
-	switch took := now - c.opened; {
-	case c.patient && took > connectedTime && now >= u.jam.until:
-		// The end of a cut looks the same, until the other dials connect too.
-		u.jam = jam{now + connectedTime, now + jamTime}
-	case took < hedgeTime || now < u.jam.from && took <= connectedTime:
+// DialConnected follows TCP's handshake, with its round trip if the kernel has timed that. The dial's own time would
+// not do, since a lost SYN makes that long too.
+func (u *Uplink) DialConnected(now time.Duration, link wire.LinkID, roundTrip time.Duration) {
+	c := u.find(link)
+	if c == nil {
+		return
+	}
+	switch {
+	case roundTrip < hedgeTime:
 		u.jam = jam{}
-	case c.patient && now < u.jam.until:
+	case now < u.jam.until:
 		u.jam.until = now + jamTime
+	case roundTrip >= connectedTime:
+		u.jam = jam{now, now + jamTime}
+	}
+	if c.connected = true; !u.Web || c.patient {
+		c.advancedAt = now
 	}
 }
 

@@ -19,9 +19,9 @@ type sharedWay struct {
 	perStep, length int
 	queue           []func()
 	peers           []*wayPeer
-	// cutUntil ends a time in which all is lost. dead never answers.
-	cutUntil time.Duration
-	dead     string
+	// cutUntil ends a time in which all is lost, but for the SYNs of a moment. dead never answers.
+	cutUntil, blinkAt time.Duration
+	dead              string
 }
 
 type wayPeer struct {
@@ -74,7 +74,7 @@ func (p *wayPeer) handshake(d *wayDial, steps ...func()) {
 	})
 }
 
-func (p *wayPeer) answered(d *wayDial) {
+func (p *wayPeer) answered(d *wayDial, sentAt time.Duration) {
 	give := func(message wire.Message) func() {
 		return func() { p.uplink.Receive(p.way.now, d.id, wire.Wrap(message)) }
 	}
@@ -87,8 +87,13 @@ func (p *wayPeer) answered(d *wayDial) {
 		return
 	}
 	d.connected = true
-	p.uplink.DialAdvanced(p.way.now, d.id)
-	p.handshake(d, secured, give(&wire.Welcome{}))
+	p.uplink.DialConnected(p.way.now, d.id, p.way.now-sentAt)
+	if p.way.now >= p.way.cutUntil {
+		p.handshake(d, secured, give(&wire.Welcome{}))
+	} else {
+		d.ended = true
+		p.uplink.LinkDown(p.way.now, d.id)
+	}
 }
 
 func (p *wayPeer) step() {
@@ -103,9 +108,10 @@ func (p *wayPeer) step() {
 		case waited >= cmp.Or(p.uplink.ConnectTime(d.id), connectTime):
 			d.ended = true
 			defer p.uplink.LinkDown(w.now, d.id)
-		case w.now < w.cutUntil || d.address == w.dead || len(w.queue) >= w.length:
+		case w.now < w.cutUntil && (w.now < w.blinkAt || w.now > w.blinkAt+300*time.Millisecond) || d.address == w.dead || len(w.queue) >= w.length:
 		case waited%time.Second == step && slices.Contains([]int{0, 1, 2, 3, 4, 5, 7, 11}, int(waited/time.Second)):
-			w.queue = append(w.queue, func() { p.answered(d) })
+			sentAt := w.now
+			w.queue = append(w.queue, func() { p.answered(d, sentAt) })
 		}
 	}
 }
@@ -138,10 +144,18 @@ func TestPeersWhoseDialsKeepTheirOwnLinkFullGetIn(t *testing.T) {
 func TestTheEndOfACutIsNotTakenForAFullLink(t *testing.T) {
 	for _, web := range []bool{false, true} {
 		for ends := 5 * time.Second; ends < 35*time.Second; ends += 170 * time.Millisecond {
-			w := &sharedWay{perStep: 1000, length: 1000, cutUntil: ends, dead: "b"}
+			w := &sharedWay{perStep: 1000, length: 1000, cutUntil: ends, blinkAt: ends - 4*time.Second, dead: "b"}
 			if w.join(12, web); w.run(ends+3*time.Second) > 0 {
 				t.Errorf("web %v: %d peers are not back 3 s after a cut of %v", web, len(w.peers), ends)
 			}
 		}
 	}
+}
+
+func TestKnownPeersGetInThroughAQueueThatOutlastsAPatientDial(t *testing.T) {
+	w := &sharedWay{perStep: 2, length: 3000, queue: slices.Repeat([]func(){func() {}}, 3000)}
+	if w.join(100, false); w.run(3*time.Minute) > 0 {
+		t.Skipf("expected to fail: %d peers have no bridge (journal/bugs/jammed-host-never-connects.md)", len(w.peers))
+	}
+	t.Error("the bug no longer shows, so make this an ordinary test")
 }
