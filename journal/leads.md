@@ -14,7 +14,10 @@ Model-run testers left these suspicions, and others tried them on the real progr
   data folder too, and `revoke` says so.
 - A bridge with damaged large blocks can be silent for over 7 s at its start, while Pebble searches for a flipped bit. Once it took over 30 s.
 - For some seconds after a shard has lost its leader, `status` still says that another bridge gets a vacant seat.
-- In Go, a deletion waits behind its sender's post that slow mode or a low disk holds back. In TypeScript it passes.
+- With all gateways frozen, a mobile client took 75 s to fall back on the bridges, and a TypeScript one 15 to 31 s.
+- Two `network recover` commands at once reported 2,952 posts saved, of 2,672. None was saved twice.
+- Once, on idle shards, an export still had expired messages 15 s after `network limit --retention`.
+- With a retention of 8 s, one run had seven repeated or reordered posts. An outbox repeats a post for 15 s, however short the retention.
 - During an upgrade, healing tries a spare of 0.8.4 for an upgraded shard, and `status` says only that it is copying. Through
   such a bridge a watch gets no count of online users, and no error.
 - A client behind a path that drops large packets stalls, and a proxy that compresses holds events back.

@@ -14,19 +14,14 @@ One report has no entry. Among 192 bridges on one machine, [one peer of 1,536 ne
 | [K32](K32.md) | A force over long round trips delays delivery past 5 s |
 | [K34](K34.md) | A catch-up can take far longer than seconds |
 | [aged-force-stalls-for-whole-refill](aged-force-stalls-for-whole-refill.md) | After a force, a shard stays down until all of its history has been copied |
-| [aged-many-shards-start-slowly](aged-many-shards-start-slowly.md) | 128 shards on three bridges make 79,000 files a month, and a replaced bridge then starts and stops slowly |
-| [bans-replace-waits-beside-old-holders](bans-replace-waits-beside-old-holders.md) | `network replace` waits without a reason while a holder runs 0.8.1 |
 | [both-paths-broken](both-paths-broken.md) | A far peer whose paths to both its bridges break is late |
 | [clients-rollback-to-0.8.4-damages-storage](clients-rollback-to-0.8.4-damages-storage.md) | The 0.8.4 client takes a storage with an unsent write to state for damaged |
-| [clock-step-beside-frozen-bridge-stalls](clock-step-beside-frozen-bridge-stalls.md) | A forward step of one clock stalls a shard whose other bridge has just frozen |
-| [compressed-page-restarts-at-each-deletion](compressed-page-restarts-at-each-deletion.md) | On a slow link, each deletion starts a compressed page again |
 | [crowd-blinks](crowd-blinks.md) | When most peers return after a moment away, their first posts are late |
 | [dead-bridge-counts-in-cold-starts](dead-bridge-counts-in-cold-starts.md) | A dead bridge holds up a cold start, although healing has replaced it |
-| [emptied-holder-waits-for-two-witnesses](emptied-holder-waits-for-two-witnesses.md) | A holder that has lost all its files waits for two bridges that know of the healing |
+| [entry-limit-off-after-move](entry-limit-off-after-move.md) | A user can pass the limit of entries while a new leader builds its index |
 | [far-faults-miss-by-a-little](far-faults-miss-by-a-little.md) | Over 300 ms round trips, one fault can make a delivery a little late |
+| [forgotten-write-repeat-wins](forgotten-write-repeat-wins.md) | The repeat of a write that its client has forgotten overwrites a newer value |
 | [late-after-a-force-on-busy-cores](late-after-a-force-on-busy-cores.md) | On a swamped machine, readers are late after a force, and so are TypeScript clients that store in files |
-| [split-stalls-watches](split-stalls-watches.md) | In a split, a watch of homes on both sides stalls for one side |
-| [split-unfollowed-home-unreached](split-unfollowed-home-unreached.md) | In a split, a peer cannot reach a home that it does not follow |
 | [write-waits-when-near-peers-vanish](write-waits-when-near-peers-vanish.md) | A write waits 1.5 s when all of a bridge's near peers vanish |
 
 ## Partly fixed
@@ -43,6 +38,7 @@ One report has no entry. Among 192 bridges on one machine, [one peer of 1,536 ne
 | [K28](K28.md) | Peers on a host that is short of packets or processor time fall far behind |
 | [K33](K33.md) | Deliveries are late when four bridges split two and two |
 | [K35](K35.md) | Several tests had been loosened, or could not fail for what they name |
+| [aged-many-shards-start-slowly](aged-many-shards-start-slowly.md) | 128 shards on three bridges make 79,000 files a month, and a replaced bridge then starts and stops slowly |
 | [apps-tail-of-many-shards-late](apps-tail-of-many-shards-late.md) | A live tail of many shards is late over long round trips |
 | [channels-compare-bursts-memory](channels-compare-bursts-memory.md) | With many channels, one restart takes all three bridges over their memory at once |
 | [choked-bridges-recover-more-slowly](choked-bridges-recover-more-slowly.md) | Full bridges recover from a choke or a freeze more slowly than in 0.9.0 |
@@ -50,30 +46,23 @@ One report has no entry. Among 192 bridges on one machine, [one peer of 1,536 ne
 | [copy-under-retention-erases-state](copy-under-retention-erases-state.md) | Under retention, a slow copy of a shard erased every value of state older than the retention |
 | [delivery-catch-up-delays-live](delivery-catch-up-delays-live.md) | On a slow link a catch-up makes other channels' live messages 12 s late |
 | [dials-jam-shared-link](dials-jam-shared-link.md) | Clients that share a narrow link keep it full with their own dials |
-| [erase-claims-what-came-meanwhile](erase-claims-what-came-meanwhile.md) | A force deleted posts that had been saved while `shardline erase` ran, and that it had left |
-| [erasure-misses-higher-epoch](erasure-misses-higher-epoch.md) | An erasure on the old side of a force missed that user's earlier posts on the forced side |
 | [flaky-on-a-starved-machine](flaky-on-a-starved-machine.md) | Four tests failed once each on a starved machine |
 | [flaky-second-soak](flaky-second-soak.md) | Tests that raced a background write, a new leader or a busy machine |
+| [flaky-stalled-and-crowded-tests](flaky-stalled-and-crowded-tests.md) | Tests that a stall or their own neighbours could fail |
 | [flaky-typescript-reads](flaky-typescript-reads.md) | The TypeScript test of reads through one fault failed beside other tests |
-| [force-backdates-a-deletion](force-backdates-a-deletion.md) | After a force, a deletion could appear before a `complete_until`, and a reader by time missed it |
 | [frozen-gateway-holds-first-start](frozen-gateway-holds-first-start.md) | With one of three gateways frozen, a new Go peer needed 15 to 60 s to connect |
 | [frozen-subscribers-fill-kernel-buffers](frozen-subscribers-fill-kernel-buffers.md) | The kernel's buffers for frozen subscribers lie outside a bridge's `--memory` |
-| [given-up-post-drops-its-retry](given-up-post-drops-its-retry.md) | Once a stranded post was given up, its acknowledged retry was dropped uncounted by a later force |
-| [go-offline-post-fails-as-maybe-saved](go-offline-post-fails-as-maybe-saved.md) | A Go post that never left the device failed as maybe saved |
+| [imported-value-passes-for-cleared](imported-value-passes-for-cleared.md) | An imported value that a copy had erased passed for cleared |
+| [jammed-host-never-connects](jammed-host-never-connects.md) | Go peers behind a queue of over 2 s never connected, and their dials kept it full |
 | [lead-alerts-miss-restarts](lead-alerts-miss-restarts.md) | Two alerts never fired for a process that restarts |
 | [mobile-subscription-starts-late](mobile-subscription-starts-late.md) | A mobile subscription missed posts until the phone connected, and was silent in a stall |
-| [move-held-key-misses-rewritten-id](move-held-key-misses-rewritten-id.md) | After a move, the repeat of a write that a force had stranded overwrites the newer value if it names the new ID |
 | [phones-busy-channel-hides-deaf-bridge](phones-busy-channel-hides-deaf-bridge.md) | Live messages of over 8 KiB hid a deaf bridge |
 | [post-repeated-after-its-expiry](post-repeated-after-its-expiry.md) | An outbox published a post again after it had expired |
-| [restore-serves-deleted-recovered-post](restore-serves-deleted-recovered-post.md) | A restore under a longer retention served a deleted post for good, if that post had been recovered |
 | [seats-death-during-a-move-stalls-shard](seats-death-during-a-move-stalls-shard.md) | One death stalls a shard while another seat changes hands |
-| [slow-readers-pass-memory](slow-readers-pass-memory.md) | Slow readers still take a small bridge past its `--memory` |
 | [state-purge-rewrites-old-writes](state-purge-rewrites-old-writes.md) | Replacing a few old values rewrites all the writes of their hours |
 | [store-full-disk-behind-log-stops-reads](store-full-disk-behind-log-stops-reads.md) | Beside a full disk that was behind the log, the loss of a second bridge stopped reads |
 | [stress-many-shards-overload-unknown](stress-many-shards-overload-unknown.md) | With 128 shards on three bridges, an overload ends many sends unknown |
 | [surges-flooders-doubts-are-late](surges-flooders-doubts-are-late.md) | A flooder's sends that a fault puts in doubt are late, or end unknown |
-| [tab-repeat-supersedes-newer-write](tab-repeat-supersedes-newer-write.md) | A busy tab's write was dropped because another tab had repeated an old write, or cancelled one |
-| [twice-recovered-id-cannot-delete](twice-recovered-id-cannot-delete.md) | An acknowledged ID no longer deleted a post that was recovered twice from copies of its first form |
 
 ## Limits
 
@@ -98,6 +87,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [emptied-holders-fail-a-revocation](emptied-holders-fail-a-revocation.md) | A revocation failed beside two emptied holders, though every bridge had saved it |
 | [force-cannot-know](force-cannot-know.md) | What a force cannot know from the disks that are left |
 | [force-follower-keeps-back-last-posts](force-follower-keeps-back-last-posts.md) | A follower that returned alone after a force kept back the last acknowledged posts |
+| [force-repeats-a-post](force-repeats-a-post.md) | After a force, a reader that polls by time can get a post twice |
 | [force-returned-post-escapes-deletion](force-returned-post-escapes-deletion.md) | A post that is saved again after a force cannot be deleted by the ID of its ack |
 | [former-holders-confirm-revocation](former-holders-confirm-revocation.md) | Bridges without a seat could confirm a revocation |
 | [late-force-bad-block-takes-whole-shard](late-force-bad-block-takes-whole-shard.md) | One bad block on a force's survivor stalled the whole shard, and left its messages only in `damaged-N` |
@@ -186,6 +176,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [bans-prefix-at-earlier-bridge](bans-prefix-at-earlier-bridge.md) | During an upgrade, a revocation under a prefix could ban the user from everything |
 | [bans-read-only-notes-confirm-a-drop](bans-read-only-notes-confirm-a-drop.md) | A change is confirmed by a bridge whose read-only notes keep an older map |
 | [bans-rejecting-firewall-excuses-shard](bans-rejecting-firewall-excuses-shard.md) | `revoke` succeeded while a running shard behind a rejecting firewall went on serving the user |
+| [bans-replace-waits-beside-old-holders](bans-replace-waits-beside-old-holders.md) | `network replace` waits without a reason while a holder runs 0.8.1 |
 | [bans-revoke-skips-needed-bridges](bans-revoke-skips-needed-bridges.md) | A revocation failed though its caller could reach every bridge |
 | [bans-shared-file-loses-lines](bans-shared-file-loses-lines.md) | A bridge and `shardline revoke` that shared a file of revocations lost each other's lines |
 | [bans-stale-bridge-denies-an-open-link](bans-stale-bridge-denies-an-open-link.md) | A stranded bridge denied an open link by a pending ban |
@@ -197,6 +188,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [browser-tests-time-out-in-ci](browser-tests-time-out-in-ci.md) | Two browser tests each ran out of their 60 s once in CI |
 | [cached-grant-keeps-client-out](cached-grant-keeps-client-out.md) | A backend that caches grants kept a TypeScript client out for up to 18 s |
 | [cancelled-text-stays-in-tmpdir](cancelled-text-stays-in-tmpdir.md) | A crash could leave a Go outbox post's text in `TMPDIR` |
+| [check-passes-closed-network](check-passes-closed-network.md) | `network check` passed while an unfinished import kept the network closed |
 | [ci-example-misses-interrupt](ci-example-misses-interrupt.md) | The manual's first TypeScript example could die of an interrupt |
 | [ci-post-crosses-goodbye](ci-post-crosses-goodbye.md) | A post that crossed a bridge's goodbye ended unknown, not denied |
 | [clearings-pile-up](clearings-pile-up.md) | Every clear of an entry leaves a row for good |
@@ -237,6 +229,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [clients-user-change-saves-post-twice](clients-user-change-saves-post-twice.md) | After a renewal named another user, a failover saved one post under both names |
 | [clients-watched-head-cursor-lacks-ends](clients-watched-head-cursor-lacks-ends.md) | A watched head's cursor lacked its shard's ends |
 | [clients-woken-peer-cannot-repeat-deleted-post](clients-woken-peer-cannot-repeat-deleted-post.md) | A Go peer that posted as it woke from a pause could not repeat that post once it was deleted |
+| [clock-step-beside-frozen-bridge-stalls](clock-step-beside-frozen-bridge-stalls.md) | A forward step of one clock stalls a shard whose other bridge has just frozen |
 | [clock-step-forgets-write-keys](clock-step-forgets-write-keys.md) | Under a short retention, clocks that stepped 30 days ahead let a repeated write overwrite a newer value |
 | [clocks-N1-force-drops-post-behind-expired](clocks-N1-force-drops-post-behind-expired.md) | A force from a damaged-N folder dropped a sound post behind an expired one |
 | [clocks-cut-manifest-missed-tables-deleted](clocks-cut-manifest-missed-tables-deleted.md) | About one start in ten missed a cut manifest, and deleted the sound tables |
@@ -262,6 +255,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [closed-peer-tail-waits](closed-peer-tail-waits.md) | `Tail` on a closed peer that never had a map waited 12 s |
 | [closed-subscription-blocks-other-tabs](closed-subscription-blocks-other-tabs.md) | A tab's subscription got nothing while another tab's closed one was still in its handler |
 | [comparison-waits-for-cutoff](comparison-waits-for-cutoff.md) | Under retention, a wrong seat was never found out |
+| [compressed-page-restarts-at-each-deletion](compressed-page-restarts-at-each-deletion.md) | On a slow link, each deletion starts a compressed page again |
 | [connectors-export-never-ends](connectors-export-never-ends.md) | `export` never ended if its output was slower than the network's posts |
 | [connectors-failed-deletes-use-up-limit](connectors-failed-deletes-use-up-limit.md) | Deletions that failed were sent again and again, and used up the user's limit |
 | [connectors-key-of-deleted-message-swallows-post](connectors-key-of-deleted-message-swallows-post.md) | New text under a deleted message's key was acknowledged and dropped |
@@ -276,8 +270,10 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [core-leader-clock-under-a-second](core-leader-clock-under-a-second.md) | A leader's clock that was wrong by under a second disturbed queries by time |
 | [core-posts-after-sleep-expire-early](core-posts-after-sleep-expire-early.md) | Posts that were saved just after the hosts woke were deleted after half the retention |
 | [core-restart-with-skew-stays-behind](core-restart-with-skew-stays-behind.md) | After an outage, clocks that were 1.2 s apart left a shard behind by the whole outage |
+| [core-tail-caught-up-lacks-entries](core-tail-caught-up-lacks-entries.md) | A tail of state said `caught_up` while it lacked entries that were older than itself |
 | [core-wide-resume-after-force-misses](core-wide-resume-after-force-misses.md) | After a force, a reader after another channel's ID was reset too little, and kept a lost message in place of a saved one |
 | [core-woken-bridge-admits-ended-grants](core-woken-bridge-admits-ended-grants.md) | A bridge whose host had slept admitted ended grants for 10 s |
+| [crash-after-outcome-forgets-order](crash-after-outcome-forgets-order.md) | A Go peer that crashed just after a write's outcome let an older write win |
 | [crash-at-start-forgets-lost-map](crash-at-start-forgets-lost-map.md) | A crash just after an old store opens makes its bridge forget that its map was lost |
 | [cursors-export-blames-retention-after-stall](cursors-export-blames-retention-after-stall.md) | `export` fails, and blames retention, if a shard is 5 s late at its start |
 | [cut-manifest-hides-all-tables](cut-manifest-hides-all-tables.md) | A manifest that was cut after an idle start hid all the data, and the bridge later panicked |
@@ -323,17 +319,23 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [disks-tombstones-multiply-stall-shard](disks-tombstones-multiply-stall-shard.md) | After a repeated erase, tombstones multiplied at each new bridge until seats hung |
 | [disks-two-bad-tables-wedge-bridge](disks-two-bad-tables-wedge-bridge.md) | Two damaged tables wedged a bridge, which then no longer started |
 | [disks-unstored-map-keeps-expiring](disks-unstored-map-keeps-expiring.md) | A bridge that could not store a new map went on by the old one |
+| [distant-followers-never-vouch](distant-followers-never-vouch.md) | Over long round trips, followers vouched for no copy |
 | [doubtful-first-id-deletes-nothing](doubtful-first-id-deletes-nothing.md) | The first ID of a post that was recovered in doubt deleted nothing |
 | [downloads-starve-subscription](downloads-starve-subscription.md) | On a bridge that is full of reads, two downloads shut a TypeScript client's subscription out |
 | [dropped-issuer-revokes-through-healed-holders](dropped-issuer-revokes-through-healed-holders.md) | A dropped issuer could revoke a user through holders that healing had replaced |
 | [dropped-issuer-revokes-through-stale-bridge](dropped-issuer-revokes-through-stale-bridge.md) | A dropped issuer can revoke a user through a bridge that has missed the new map |
+| [emptied-holder-waits-for-two-witnesses](emptied-holder-waits-for-two-witnesses.md) | A holder that has lost all its files waits for two bridges that know of the healing |
 | [empty-disk-ends-doubt](empty-disk-ends-doubt.md) | A seat that came back empty ended the doubt that it had caused |
 | [erase-beside-trim-keeps-counting](erase-beside-trim-keeps-counting.md) | A trim beside `shardline erase` left the erased user's entries counted |
+| [erase-claims-what-came-meanwhile](erase-claims-what-came-meanwhile.md) | A force deleted posts that had been saved while `shardline erase` ran, and that it had left |
 | [erase-ends-values-that-it-has-not-logged](erase-ends-values-that-it-has-not-logged.md) | A seat that lagged during `shardline erase` erased values whose deletions were never logged |
 | [erase-takes-invalid-for-expiry](erase-takes-invalid-for-expiry.md) | `erase` took any invalid deletion for a message that had expired |
+| [erasure-misses-higher-epoch](erasure-misses-higher-epoch.md) | An erasure on the old side of a force missed that user's earlier posts on the forced side |
 | [example-block-stops-backup](example-block-stops-backup.md) | With the manual's recipe, any user could stop the following backup by blocking it |
 | [example-expired-posts-stay-unread](example-expired-posts-stay-unread.md) | In the example app, posts that had expired unread kept their badge |
+| [example-force-shows-edited-away-text](example-force-shows-edited-away-text.md) | After a force, the example app showed text that had been edited away |
 | [example-pin-shows-old-text](example-pin-shows-old-text.md) | The example app showed an older pin without its edit |
+| [example-recipes-stop-or-leak](example-recipes-stop-or-leak.md) | The example app stopped for good, opened blank, or let a blocked user through |
 | [example-reset-undoes-edits](example-reset-undoes-edits.md) | In the example app, one account's erasure brought back text that others had edited away |
 | [example-retention-hides-direct-messages](example-retention-hides-direct-messages.md) | Under a retention, the manual's recipe lost conversations that still had messages |
 | [fact-passed-off-as-old-map](fact-passed-off-as-old-map.md) | A signed fact can be passed off as a map of an earlier format |
@@ -345,6 +347,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [final-reseated-copy-drops-deletions](final-reseated-copy-drops-deletions.md) | A second force that seated the first one's unseated bridges again discarded their deletions |
 | [final-star-matches-nothing](final-star-matches-nothing.md) | `network limit 'club/*'` and `grant --member 'dm/*'` succeeded, and matched nothing |
 | [final-unseated-spare-keeps-deletions](final-unseated-spare-keeps-deletions.md) | A bridge that is unseated in mid-refill never returned the deletions in its spare |
+| [firefox-dialog-breaks-storage-write](firefox-dialog-breaks-storage-write.md) | In Firefox, a dialog during a write failed a post, and the storage was then called damaged |
 | [firefox-slow-to-reconnect](firefox-slow-to-reconnect.md) | In Firefox, a client stayed cut off for 20 s after an outage |
 | [first-deletion-after-force-republishes](first-deletion-after-force-republishes.md) | Deleting one's own stranded post can publish it again, and fail as invalid |
 | [flaky-bursts-and-neighbours](flaky-bursts-and-neighbours.md) | Tests failed beside busy neighbours, or only under the race detector |
@@ -358,15 +361,19 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [flaky-second-ends-before-a-revocation](flaky-second-ends-before-a-revocation.md) | A revocation's test failed if a second ended just before the call |
 | [flaky-set-ups](flaky-set-ups.md) | Tests failed now and then because of their set-up |
 | [flaky-tests-that-refused-releases](flaky-tests-that-refused-releases.md) | Four unsteady tests, three of which failed CI |
+| [flap-passes-for-jam](flap-passes-for-jam.md) | A cut that blinked passed for a jammed link, and the peer needed up to 15 s to return |
 | [folder-keeps-only-deletion](folder-keeps-only-deletion.md) | A deletion that existed only in a `damaged-N` folder could be lost |
 | [follow-runs-on-with-damaged-spare](follow-runs-on-with-damaged-spare.md) | A following backup ran on with a damaged spare |
 | [following-backup-stops-after-recovery](following-backup-stops-after-recovery.md) | A following backup stopped for good after a force, if anyone had taken a reaction back |
 | [force-back-after-split-undoes-deletion](force-back-after-split-undoes-deletion.md) | A force back to the other side of a split undid a deletion that a seat had |
+| [force-backdates-a-deletion](force-backdates-a-deletion.md) | After a force, a deletion could appear before a `complete_until`, and a reader by time missed it |
 | [force-bad-log-block-crash-loop](force-bad-log-block-crash-loop.md) | One bad block in the log's table made a bridge exit at every start |
+| [force-between-two-halves-of-a-query](force-between-two-halves-of-a-query.md) | A query with both `after` and `since` lost its `reset`, or its `since`, if it met a force |
 | [force-drops-post-under-later-grant](force-drops-post-under-later-grant.md) | An acknowledged post under a later grant was not saved again after a force |
 | [force-from-backup-ignores-newer-folder](force-from-backup-ignores-newer-folder.md) | A force from an older backup gave up the posts in newer damaged folders |
 | [force-gives-up-sound-messages](force-gives-up-sound-messages.md) | A force gave up messages of which a sound copy was at hand |
 | [force-gives-up-what-a-lenders-log-has](force-gives-up-what-a-lenders-log-has.md) | A force gives up messages that another seat's log has |
+| [force-hides-prefix-expiry](force-hides-prefix-expiry.md) | The preview of a force did not say what a prefix's retention had expired on the survivor |
 | [force-hides-rollback-from-other-shards](force-hides-rollback-from-other-shards.md) | A later force hid a rollback from readers after that shard's ID |
 | [force-late-erasure-misses-unapplied](force-late-erasure-misses-unapplied.md) | An erasure that came back after a force missed the posts that the force had saved |
 | [force-lost-deleted-post-frees-key](force-lost-deleted-post-frees-key.md) | A restore that lost a post and its deletion freed its send key, so a retry brought the text back |
@@ -389,6 +396,9 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [gateways-cycle-devices-over-limit](gateways-cycle-devices-over-limit.md) | Gateways let a user's returning devices in to twice the limit, and then threw live ones off, again and again |
 | [gateways-shed-user-within-limit](gateways-shed-user-within-limit.md) | When a phone changed its address, gateways sent its user's live devices away for 5 to 25 s |
 | [gathering-holds-a-probe](gathering-holds-a-probe.md) | A busy leader kept a returning follower waiting |
+| [given-up-post-drops-its-retry](given-up-post-drops-its-retry.md) | Once a stranded post was given up, its acknowledged retry was dropped uncounted by a later force |
+| [go-deletion-waits-out-slow-mode](go-deletion-waits-out-slow-mode.md) | A Go deletion was told to wait out slow mode |
+| [go-offline-post-fails-as-maybe-saved](go-offline-post-fails-as-maybe-saved.md) | A Go post that never left the device failed as maybe saved |
 | [go-outbox-posts-as-the-next-user](go-outbox-posts-as-the-next-user.md) | A Go outbox saved one user's post as another's |
 | [go-peer-slow-after-no-route](go-peer-slow-after-no-route.md) | A Go peer was slow to return after its dials had failed at once |
 | [grants-bad-renewal-costs-posts](grants-bad-renewal-costs-posts.md) | A renewal that bridges had turned down cost a TypeScript client its stored posts |
@@ -412,6 +422,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [import-forgets-keys-of-replaced-writes](import-forgets-keys-of-replaced-writes.md) | After a move to a new network, the repeat of a replaced write overwrites the later value |
 | [import-keeps-old-epoch-of-value](import-keeps-old-epoch-of-value.md) | After an import, a cleared value returned at a restore, or stayed stranded for good |
 | [import-old-ids-repeat-or-skip](import-old-ids-repeat-or-skip.md) | After an import, an ID or a place from the old network repeated or skipped messages |
+| [import-refuses-true-export](import-refuses-true-export.md) | `import` refused a true export in which a user had more entries than the limit |
 | [import-takes-repeated-names](import-takes-repeated-names.md) | An import took two messages with one ID or one send key |
 | [inflating-frames-burst-memory](inflating-frames-burst-memory.md) | One user's malformed frames take a bridge far past its `--memory` |
 | [input-held-follow-keeps-frame](input-held-follow-keeps-frame.md) | Padded requests for changes of state held 512 MB for each link |
@@ -507,9 +518,11 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [mending-brings-back-swept-records](mending-brings-back-swept-records.md) | A mending brought expired records back to the disk |
 | [mismatched-certificate-stops-bridge](mismatched-certificate-stops-bridge.md) | A certificate that did not match its key ended the bridge at its next start |
 | [mobile-forgets-with-each-peer](mobile-forgets-with-each-peer.md) | The mobile client forgot what its last peer knew |
+| [mobile-listener-repeats-signals](mobile-listener-repeats-signals.md) | A mobile listener heard the same signal again at each return from the background |
 | [mobile-old-posts-after-one-bridge-returns](mobile-old-posts-after-one-bridge-returns.md) | After one bridge had returned, a new mobile subscription got old posts |
 | [mobile-old-posts-between-two-stalls](mobile-old-posts-between-two-stalls.md) | A mobile subscription after a stall got every post since an earlier stall |
 | [move-and-rollback-lose-message](move-and-rollback-lose-message.md) | A move and one host that went back lost an acknowledged message |
+| [move-held-key-misses-rewritten-id](move-held-key-misses-rewritten-id.md) | After a move, the repeat of a write that a force had stranded overwrites the newer value if it names the new ID |
 | [moved-watcher-gets-deleted-preview](moved-watcher-gets-deleted-preview.md) | A watcher that changed its bridge could be shown a text that had long been deleted |
 | [mtu-hole-stalls-clients](mtu-hole-stalls-clients.md) | A path that silently drops full-size packets stopped all deliveries |
 | [narrow-link-vacates-waiting-seat](narrow-link-vacates-waiting-seat.md) | A seat that was catching up behind a narrow link was vacated, and sent its entries again |
@@ -579,14 +592,19 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [ops-erasure-note-blocks-upgrade](ops-erasure-note-blocks-upgrade.md) | After `erase` and a force on bridges of 0.4.0, `network check` blocked the upgrade |
 | [ops-unmarked-files-lock-out-sound-shard](ops-unmarked-files-lock-out-sound-shard.md) | One bridge that was down at the first start after 0.4.0 locked every peer out |
 | [overload-large-sidebar-escapes-audience](overload-large-sidebar-escapes-audience.md) | A user's 65th channel counted toward no audience |
+| [page-calls-saved-posts-unsent](page-calls-saved-posts-unsent.md) | The chat page called saved posts unsent, and lost a post whose tab closed at once |
 | [page-calls-waiting-post-unsent](page-calls-waiting-post-unsent.md) | Closing a second tab made the chat page show a waiting post as not sent |
 | [page-counts-and-blank-channel](page-counts-and-blank-channel.md) | The chat page took deletion records for messages |
 | [page-counts-scrolling-and-deleted-text](page-counts-scrolling-and-deleted-text.md) | The chat page showed deleted text and wrong counts, and stopped scrolling at deletions |
 | [page-double-click-deletes-two](page-double-click-deletes-two.md) | On the chat page, a double click on Delete also deleted the message above |
+| [page-first-fixes-resent-and-fought](page-first-fixes-resent-and-fought.md) | The first form of the page's fixes sent a cancelled edit, and fought with an older page |
 | [page-keeps-deleted-text-after-force](page-keeps-deleted-text-after-force.md) | After a force, the chat page kept text that was deleted in a closed channel |
 | [page-loses-denied-post](page-loses-denied-post.md) | The chat page lost the text of a post that was denied later |
 | [page-marker-never-learns-count](page-marker-never-learns-count.md) | The chat page counted deletions as unread |
 | [page-name-and-double-click](page-name-and-double-click.md) | The chat page forgot a chosen name, and a double click passed its question |
+| [page-notices-and-narrow-editor](page-notices-and-narrow-editor.md) | The chat page's notices were for programmers, and its editor did not fit a phone |
+| [page-own-posts-unread-elsewhere](page-own-posts-unread-elsewhere.md) | A user's own posts, and those that she had just read, were unread on her other device |
+| [page-shows-old-text-as-current](page-shows-old-text-as-current.md) | The chat page showed an edited-away text as current, and hid edits that were waiting |
 | [page-uncounted-marker-counts-deletions](page-uncounted-marker-counts-deletions.md) | The chat page counted deletions as unread behind a marker that had no count (N16) |
 | [paused-tab-misses-messages](paused-tab-misses-messages.md) | A tab that had been paused reordered other tabs' posts |
 | [peers-frozen-bridge-delays-tail-denial](peers-frozen-bridge-delays-tail-denial.md) | With its primary frozen, a lapsed Go peer's tail was denied after 11 to 13 s |
@@ -613,6 +631,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [phones-stale-denial-ends-subscription](phones-stale-denial-ends-subscription.md) | An old join's denial ended a new subscription that a fresh grant allowed |
 | [phones-standby-without-pass](phones-standby-without-pass.md) | A TypeScript client whose first welcome was slow lost its place in a full shard at its first failover |
 | [phones-watch-silent-on-deaf-bridge](phones-watch-silent-on-deaf-bridge.md) | A channel that was added on a deaf bridge got no event for 35 s |
+| [post-after-sleep-given-up](post-after-sleep-given-up.md) | A TypeScript post that was written just after a sleep was given up as expired |
 | [postponed-post-has-no-alias](postponed-post-has-no-alias.md) | A post that a force had saved at the present time could not be deleted by the ID of its ack |
 | [prefix-expiry-goes-untold](prefix-expiry-goes-untold.md) | An export ended whole, and a tail was not told, after a prefix's retention had overtaken it |
 | [prefix-force-invents-deletions](prefix-force-invents-deletions.md) | Under a prefix's retention, a force from a `damaged-N` folder saved deletions of posts that had only expired |
@@ -669,6 +688,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [record-two-bad-renewals-lose-good-grant](record-two-bad-renewals-lose-good-grant.md) | Two bad renewals with no link cost a Go peer its good grant |
 | [record-unbanned-post-denied-unasked](record-unbanned-post-denied-unasked.md) | A revoked user whom the backend had let back in had a post denied |
 | [recover-erase-misses-recovering-post](recover-erase-misses-recovering-post.md) | `erase` beside `network recover` left some of the posts served |
+| [recover-holds-all-stranded-posts](recover-holds-all-stranded-posts.md) | `network recover` held every bridge's stranded posts in memory |
 | [recovered-write-undoes-later-clearing](recovered-write-undoes-later-clearing.md) | `network recover` brought back a value that a later write had cleared in a lower epoch |
 | [recovery-drops-channels-without-heads](recovery-drops-channels-without-heads.md) | A recovery dropped whole channels that other seats had |
 | [recovery-fork-drops-added-issuer](recovery-fork-drops-added-issuer.md) | A fork of the map locks out the users of an issuer that an older release had added |
@@ -683,6 +703,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [relays-miss-a-late-ban](relays-miss-a-late-ban.md) | Relays were not told of a late ban, or forgot a ban before its user's tickets ended |
 | [relief-sinks-full-bridges](relief-sinks-full-bridges.md) | A full bridge's peers were called to one that was just as full |
 | [repeat-about-other-id-overwrites](repeat-about-other-id-overwrites.md) | The repeat of a saved write overwrote a newer value, if it named another ID of its message |
+| [repeat-behind-many-doubts-overwrites](repeat-behind-many-doubts-overwrites.md) | A repeat overwrote the one saved write among over 128 in doubt |
 | [repeat-republishes-deleted-post](repeat-republishes-deleted-post.md) | A sender's repeat can publish a deleted post again |
 | [repeated-clears-stall-shard](repeated-clears-stall-shard.md) | A burst of clears of one entry stalls all three seats |
 | [repeated-force-loses-last-posts](repeated-force-loses-last-posts.md) | A repeated force gave up the last posts of a running shard, and a preview called some lost that were not |
@@ -711,6 +732,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [restart-beside-vacancy-takes-slow-clock](restart-beside-vacancy-takes-slow-clock.md) | One slow clock could set a shard's time after a restart beside a vacant seat |
 | [restore-change-keeps-check-from-revoking](restore-change-keeps-check-from-revoking.md) | A change of the map kept the first check from giving its folder's revocations |
 | [restore-repeated-force-resets-too-far](restore-repeated-force-resets-too-far.md) | After a restore's force was cut short and repeated, a reader is reset to its channel's start |
+| [restore-serves-deleted-recovered-post](restore-serves-deleted-recovered-post.md) | A restore under a longer retention served a deleted post for good, if that post had been recovered |
 | [restore-trace-damages-older-seat](restore-trace-damages-older-seat.md) | A trace made a seat of an earlier release set its sound database aside |
 | [restore-trace-leaves-text-in-former-seat](restore-trace-leaves-text-in-former-seat.md) | A former seat kept deleted text of which it had only the trace |
 | [restore-trace-misses-first-copy-of-retry](restore-trace-misses-first-copy-of-retry.md) | Deleted text is served during a slow search, if a trace of 0.8.2 or 0.8.3 arrives only after the force |
@@ -749,6 +771,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [shard-goes-on-after-two-emptied-disks](shard-goes-on-after-two-emptied-disks.md) | A shard went on after two of its disks were emptied |
 | [shedding-deletes-last-sound-copy](shedding-deletes-last-sound-copy.md) | A bridge that is short of disk can delete the last sound copy of a message |
 | [sifting-keeps-text-of-deleted-retry](sifting-keeps-text-of-deleted-retry.md) | After one leader's death, a deleted post's text stayed among the stranded ones |
+| [silent-dns-passes-for-full-door](silent-dns-passes-for-full-door.md) | A lookup that timed out passed for a full door's hang-up |
 | [sleeper-searches-for-healed-shard](sleeper-searches-for-healed-shard.md) | A peer that was away while healing replaced all three of its bridges is slow to return |
 | [slices-serve-deleted-text](slices-serve-deleted-text.md) | The rest of a sliced page had a text that was deleted meanwhile |
 | [slow-bridge-takes-expired-operator-grant](slow-bridge-takes-expired-operator-grant.md) | A slow bridge without a quorum takes an operator's expired grant |
@@ -756,6 +779,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [slow-link-fails-over](slow-link-fails-over.md) | Behind a burst of live messages, a TypeScript client on a slow link left a sound bridge |
 | [slow-mode-forgets-posters](slow-mode-forgets-posters.md) | Slow mode forgets a user once 65,536 others have posted |
 | [slow-newcomer-replaces-sound-holder](slow-newcomer-replaces-sound-holder.md) | A newcomer that was too slow for the load replaced a sound holder |
+| [slow-readers-pass-memory](slow-readers-pass-memory.md) | Slow readers took a small bridge past its `--memory` |
 | [slow-tab-stores-deleted-text](slow-tab-stores-deleted-text.md) | A slow tab stored a message's text after another tab had been told of its deletion |
 | [snapshot-crawls-behind-a-queue](snapshot-crawls-behind-a-queue.md) | A snapshot of many small channels took minutes on a busy network |
 | [spare-drain-finds-no-heir](spare-drain-finds-no-heir.md) | A drain found no heir beside a sound first seat |
@@ -764,6 +788,8 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [spare-keeps-deleted-text](spare-keeps-deleted-text.md) | Deleted text stayed in a spare while its seat was refilled |
 | [spare-refounding-undoes-deletions](spare-refounding-undoes-deletions.md) | An epoch that was begun a second time lacked the spares' deletions |
 | [spare-stays-after-going-back](spare-stays-after-going-back.md) | Going back to 0.5.0 during a refill left a spare with deleted text |
+| [split-stalls-watches](split-stalls-watches.md) | In a split, a watch of homes on both sides stalls for one side |
+| [split-unfollowed-home-unreached](split-unfollowed-home-unreached.md) | In a split, a peer cannot reach a home that it does not follow |
 | [stale-copy-stops-hand-in-of-folders](stale-copy-stops-hand-in-of-folders.md) | A former holder's old copy kept a recovery from taking later posts |
 | [state-clearing-misses-logged-value](state-clearing-misses-logged-value.md) | A late clearing missed a value that a force had taken from the log |
 | [state-copy-erases-former-seats-value](state-copy-erases-former-seats-value.md) | Copying a value forward erased it in data that a force could begin from |
@@ -824,6 +850,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [suspected-wrong-answers](suspected-wrong-answers.md) | A watch had no reset, and the chat page could count deletions as unread |
 | [tab-cancel-says-cancelled-yet-saved](tab-cancel-says-cancelled-yet-saved.md) | In shared tabs, `cancel` said "cancelled" of a post that was in the channel |
 | [tab-forget-skips-other-tabs-messages](tab-forget-skips-other-tabs-messages.md) | `forget` in one tab made another skip what it had yet to catch up on |
+| [tab-repeat-supersedes-newer-write](tab-repeat-supersedes-newer-write.md) | A busy tab's write was dropped because another tab had repeated an old write, or cancelled one |
 | [tab-stored-skips-messages](tab-stored-skips-messages.md) | A tab that had found nothing stored later subscribed from now, past messages that no tab had handled |
 | [tab-switch-drops-grant](tab-switch-drops-grant.md) | While the backend was down, looking at another tab disconnected the device |
 | [tab-switch-silences-followers](tab-switch-silences-followers.md) | A change of host silently ended working followers, when tabs had asked for over 200 |
@@ -835,6 +862,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [tail-blanks-live-post](tail-blanks-live-post.md) | Tails and exports gave a live post as deleted |
 | [tail-cursor-refused-after-four-forces](tail-cursor-refused-after-four-forces.md) | After a shard's fourth force, no tail could resume |
 | [tail-gets-expired-post-without-entries](tail-gets-expired-post-without-entries.md) | A tail of state could get a post without its edit, and no `expired` |
+| [tail-gets-expired-text](tail-gets-expired-text.md) | A tail that resumed from a cursor got text that a prefix's retention had expired |
 | [tail-keeps-erased-entry](tail-keeps-erased-entry.md) | A tail of state kept an erased user's earlier value |
 | [thin-spare-beside-damage](thin-spare-beside-damage.md) | One bad block beside a thin spare stopped its bridge |
 | [thin-spare-loses-pinned-records](thin-spare-loses-pinned-records.md) | Replacing a damaged table dropped records that a thin spare needed |
@@ -851,6 +879,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [tools-restore-from-stale-folder](tools-restore-from-stale-folder.md) | A restore from a colleague's copy of the folder trusted a dropped issuer key again |
 | [tools-up-peers-join-other-copy](tools-up-peers-join-other-copy.md) | While a copy of its folder ran, `up`'s peers saved their posts in the copy |
 | [ts-rival-turns-away-saved-payload](ts-rival-turns-away-saved-payload.md) | The TypeScript client said `key_reused` of the payload that the key did name |
+| [twice-recovered-id-cannot-delete](twice-recovered-id-cannot-delete.md) | An acknowledged ID no longer deleted a post that was recovered twice from copies of its first form |
 | [twin-goes-unnamed](twin-goes-unnamed.md) | `status` did not name a second process with a bridge's key |
 | [two-forces-lose-first-id](two-forces-lose-first-id.md) | A post that two forces strand loses its first ID |
 | [typescript-K3-stalled-start-moves](typescript-K3-stalled-start-moves.md) | A TypeScript subscription from "now" that was told `stalled` missed what was saved before its next read |
@@ -918,4 +947,5 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [woken-host-deafens-new-host-tab](woken-host-deafens-new-host-tab.md) | When a frozen host woke, the tab that had taken over went deaf |
 | [woken-tab-overwrites-later-write](woken-tab-overwrites-later-write.md) | A tab that woke overwrote a value that the device had saved long after its call |
 | [woken-tab-publishes-cancelled-post](woken-tab-publishes-cancelled-post.md) | A tab that woke published a post that the user had cancelled in another |
+| [woken-tab-repeats-expired-post](woken-tab-repeats-expired-post.md) | A tab that woke published its saved and expired post again |
 | [ws-path-shortens-answers](ws-path-shortens-answers.md) | Over `ws://`, whoever is on the path can cut messages out of an answer |
