@@ -1,6 +1,6 @@
 # An erasure on the old side of a force missed that user's earlier posts on the forced side
 
-**State:** fixed, but for erasures without a date
+**State:** partly fixed
 
 **Found** by a model-run tester. `erase` had succeeded, and `recover` then saved her post.
 
