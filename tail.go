@@ -283,7 +283,7 @@ func (t *Tail) noteProgress(answer tailAnswer) {
 		shard.goal = answer.Committed
 	}
 	// A reader that is slower than the posts never gets the last answer.
-	reached := !answer.More || answer.Next.Stamp >= shard.goal
+	reached := !answer.More && !answer.Next.IsBehindMerged() || answer.Next.Stamp >= shard.goal
 	shard.answered, shard.left, shard.caughtUp = true, answer.Left, shard.caughtUp || reached
 	if t.caughtUp || slices.ContainsFunc(t.shards, func(s tailedShard) bool { return !s.answered }) {
 		return

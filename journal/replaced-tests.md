@@ -147,3 +147,6 @@ A model-run reader, which wrote none of these changes, read every change to an e
 | `TestWhatIsStoredIsStillItsFormat` | It counts one more field. | As strict: the format is now 13. |
 | `leaveBehind`, in the e2e tests of imports | In mid-import it waits for the check's line on the closed shard, not for a passing check. | Changed on purpose, and stricter: a check now names that shard. |
 | `TestSlowReadersKeepABridgeToItsMemoryBudget` | It fails where it skipped, but `test/known` no longer runs it. | Stricter when run, but **CI no longer runs it.** Only tests of the parts guard the budget there. |
+
+Another model-run reader compared that reader's own two changes. `TestASendIsAnsweredInTimeWhileThePeersLockIsHeld` sleeps the same 13 s in three steps, and so excuses only a stop of the whole process.
+`TestAFormerHolderDeletesItsCopiesOverLongRoundTrips` keeps its case and gains a longer round trip. Both are as strict.
