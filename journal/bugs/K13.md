@@ -59,3 +59,4 @@ It held that the other three were delays which a design could shorten: a backup 
 A key for each message would end both, since a deletion would then destroy only the key. That is a new format of the whole store. In both cases the text is not served, and it goes once the purge can finish.
 
 The reader has since checked that argument. It still agrees for stopped disks and destroyed IDs, but calls these two delays trade-offs and not limits: a key for each message would end both, and a preallocated file could secure room. Neither has been built, so the entry is only partly fixed.
+`TestAFolderIsPurgedOnADiskThatSomethingElseHasFilled` is expected to fail.

@@ -1,6 +1,6 @@
 # After a rollback, retention turned a reader's reset into one to the channel's start
 
-**State:** limit
+**State:** open
 
 **Found** by a model-run tester. The reader had six messages, of which only the last was lost.
 
@@ -12,4 +12,9 @@ That was an inference from times. A copy that was put back can have left the rea
 **The limit.** A stored cursor or ID that is lost proves nothing, so its reader is reset to the channel's start, with or without retention. Under retention, a reader that obeys drops sound messages which no bridge can give back.
 The tester's script [shows that again](../the-last-sweep.md). An archive should set such messages aside, and not delete them.
 
-**Test.** `TestALostCursorIsResetThoughRetentionHasPassedIt` demands the reset to the start.
+**Why a lone cursor cannot do better.** Take a home that has #1 to #3, and a reader at a lost #4. The reader may have had those three. Or the hosts went back to #1, saved the reader's #2 to #4, and were then put back to a copy with the first three.
+The home's disk and the reader's request are the same in both, so any reset past #1 leaves some reader with lost messages. The same holds for every earlier place.
+
+**What is open.** A running subscription or watch also sends its earlier places. The home passes over those that have expired, so that reader can go to the start too.
+
+**Tests.** `TestALostCursorIsResetThoughRetentionHasPassedIt` demands the reset to the start. `TestALostCursorKeepsTheExpiredMessagesThatItShares` is expected to fail.

@@ -1,6 +1,6 @@
 # After an import, an ID or a place from the old network repeated or skipped messages
 
-**State:** fixed, apart from two limits
+**State:** partly fixed
 
 **Found** by a model-run tester: history after an ID that the import had renamed gave that message again. A test of every use of an old ID then showed more.
 
@@ -37,6 +37,7 @@ The reader does hold old IDs, which later deletions do not name, so the procedur
 **Cost.** A read after another channel's imported ID asks that ID's home first. Where that channel's message has expired under a prefix's retention, the reader gets a `reset` that it did not need.
 
 **Limits.** A peer of 0.9.0 itself checks no wide stream's id, so upgrade the peers before a move. A file whose messages were renumbered by hand can give a cursor another message of the same millisecond.
+`TestAnOldCursorNamesNoOtherMessageOfARenumberedExport` shows that, and is expected to fail.
 
 **Tests.** `TestAnIDFromBeforeAnImportGivesTheRightAnswerAResetOrAnError`, `TestPlacesThatOnlyTheOldNetworkCanReadAreRefusedAfterAMove`, `TestAWideStreamsIDOfRelease090IsResetAfterAMoveAndOnlyThen` and `TestACursorAtTheLastMessageThatExpiredBeforeAnImportGoesOn` failed first.
 `TestAMarkerFromBeforeAnImportCountsRightOrIsReset` passed before too. `import.test.ts` has the TypeScript client, which needed no change.

@@ -1,6 +1,6 @@
 # Hosts that went back to before a bridge was added ignored its mark
 
-**State:** fixed, but for a limit that no design can end
+**State:** partly fixed
 
 A model-run tester took snapshots of three hosts, added a fourth bridge, saved 20 posts, and put the snapshots back. In 7 of 21 starts the shard used their numbers again.
 
@@ -17,5 +17,6 @@ Posts that are saved before the fourth is heard use numbers again. The late stop
 
 **Tests.** `TestAColdStartWaitsToHearOfABridgeThatWasAddedSince`, `TestABridgeThatIsHeardOfAfterTheColdStartStillStopsTheShard` and `TestAddingABridgeAfterAColdStartCostsNoElection`.
 `TestAnAddedBridgeThatWasOutOfReachStopsTheShardOnceItIsHeardOf` has what is promised, in place of the test that was expected to fail.
+`TestAShardThatAnAddedBridgeHasStoppedStaysSoThroughARestart` is expected to fail.
 
 **A second reader,** a model, agrees. All three disks have lost the posts, and nothing that the seats hold names the fourth bridge. Storing the late stop would keep a shard stopped through a restart, but would save no post.
