@@ -28,9 +28,9 @@ With [the trim of malloc's heaps](stress-malloc-arenas-pass-memory.md), and [rea
 - Pages on their way between bridges were counted nowhere. Each bridge could ask for 64 at once, whatever its budget, and the home copied such a burst three times. The pools then kept those buffers for every small write, 62 MB in all. Loads now follow the budget, and the pools keep nothing over 2 MiB. That gave 238 MiB.
 - Each link was assured of two reads, and its cancelled ones did not count while they waited for a starved bridge. They now do, and with twice as many reads as fit, a link gets one read of history at a time. Runs with the latter and with both gave 233 and 240 MiB, so this gained nothing that was measured.
 
-That costs small bridges some speed from far homes: they load 8 pages at once at 256 MiB, and 64 only from 2 GiB. More than 3,600 readers were not tried.
+The fewer loads [made another bug far worse](given-up-reads-hold-the-loads.md), so they now apply only while pages are large. Small bridges then lose some speed from far homes: they load 8 such pages at once at 256 MiB, and 64 only from 2 GiB. More than 3,600 readers were not tried.
 
 **Not measured.** No bridge was run under a cgroup's limit, which also counts the kernel's socket buffers. `prlimit --data` at 256 MiB is no stand-in: it counts memory that is only reserved, and a bridge died of it before any peer came.
 
-**Test.** `TestABridgeKeepsNoMoreReadsWaitingThanItsMemoryAllows` fails without the fix. So do `TestThePagesThatAreBeingLoadedKeepToTheBudget`, `TestABurstsBufferIsNotKeptForSmallWrites` and `TestLinksGetFewerReadsAsTheRoomIsSpent`.
+**Test.** `TestABridgeKeepsNoMoreReadsWaitingThanItsMemoryAllows` fails without the fix. So do `TestTheLargePagesThatAreBeingLoadedKeepToTheBudget`, `TestABurstsBufferIsNotKeptForSmallWrites` and `TestLinksGetFewerReadsAsTheRoomIsSpent`.
 `TestSlowReadersKeepABridgeToItsMemoryBudget -slow-readers 3600` repeats the run on the real programs. It takes four minutes, so CI leaves it out.

@@ -5,6 +5,7 @@ package history
 import (
 	"context"
 	"math"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -26,9 +27,9 @@ const (
 	// pageOverhead stands for a cached page's memory besides its records.
 	pageOverhead         = 512 + 40*pageMessages
 	leastLoads, maxLoads = 4, 64
-	// loadBytes of the cache allow one more load at once. The cache counts none of those, and each is copied
+	// While pages have had largePage bytes, loadBytes of the cache allow one more load at once. The cache counts none of those, and each is copied
 	// several times on its way from another bridge.
-	loadBytes = 16 * chain.RunBytes
+	largePage, loadBytes = 32 << 10, 16 * chain.RunBytes
 )
 
 // Home is the way to a channel's home.
@@ -88,7 +89,9 @@ type page struct {
 	// through is as far as it was asked to reach.
 	through uint64
 	loaded  chan struct{}
-	bytes   int
+	// askers are the reads that want it, until its load has begun.
+	askers []context.Context
+	bytes  int
 	// records is its memory as the holds count it.
 	records block
 
@@ -108,7 +111,10 @@ type cache struct {
 	mostBytes int
 	home      Home
 	loads     chan struct{}
-	deflaters deflaters
+	// A load also takes one of largeLoads while the last page was large, since its own size is not known before.
+	largeLoads chan struct{}
+	lastLarge  atomic.Bool
+	deflaters  deflaters
 	// readers counts the reads that are taking pages.
 	readers atomic.Int32
 
@@ -120,23 +126,26 @@ type cache struct {
 }
 
 func newCache(home Home) *cache {
-	c := &cache{home: home, mostBytes: cacheBytes, loads: make(chan struct{}, maxLoads), deflaters: newDeflaters()}
+	c := &cache{home: home, mostBytes: cacheBytes, loads: make(chan struct{}, maxLoads), largeLoads: make(chan struct{}, maxLoads), deflaters: newDeflaters()}
 	// The size is positive, so there is no error.
 	c.pages, _ = simplelru.NewLRU(math.MaxInt, func(_ pageKey, evicted *page) { c.bytes -= evicted.bytes })
 	return c
 }
 
 // request returns the page that begins after start, and loads it unless it reaches far enough.
-func (c *cache) request(want piece, start uint64) *page {
+func (c *cache) request(ctx context.Context, want piece, start uint64) *page {
 	key := pageKey{want.View, start}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if cached, ok := c.pages.Get(key); ok && cached.through >= want.through {
+		if cached.askers != nil {
+			cached.askers = append(cached.askers, ctx)
+		}
 		return cached
 	}
 	c.pages.Remove(key)
 	key.Channel = strings.Clone(key.Channel)
-	p := &page{through: min(pageStart(start)+pageMessages, max(want.head.Seq(), want.through)), loaded: make(chan struct{})}
+	p := &page{through: min(pageStart(start)+pageMessages, max(want.head.Seq(), want.through)), loaded: make(chan struct{}), askers: []context.Context{ctx}}
 	c.pages.Add(key, p)
 	c.fetched++
 	go c.load(key, p)
@@ -148,13 +157,11 @@ func pageStart(after uint64) uint64 { return after - after%pageMessages }
 func (c *cache) load(key pageKey, p *page) {
 	defer close(p.loaded)
 	c.loads <- struct{}{}
-	if p.Run, p.problem = c.home.Fetch(key.View, key.after, p.through); p.problem == nil {
-		p.Seal, p.records.size = c.home.Seal(key.Channel, key.Epoch, p.Run), p.Bytes()
-	}
+	c.fetch(key, p)
 	<-c.loads
 	if p.problem == nil && p.Through() < p.through && key.after == pageStart(key.after) {
 		// Large payloads have cut it short. Left until it is due, the rest would cost a round trip.
-		c.request(piece{View: key.View, through: p.through}, p.Through())
+		c.request(context.Background(), piece{View: key.View, through: p.through}, p.Through())
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -166,6 +173,31 @@ func (c *cache) load(key pageKey, p *page) {
 	} else {
 		c.grow(p, p.Bytes()+pageOverhead)
 	}
+}
+
+func (c *cache) fetch(key pageKey, p *page) {
+	if c.lastLarge.Load() {
+		c.largeLoads <- struct{}{}
+		defer func() { <-c.largeLoads }()
+	}
+	if !c.beginLoad(key, p) {
+		p.problem = errCancelled
+	} else if p.Run, p.problem = c.home.Fetch(key.View, key.after, p.through); p.problem == nil {
+		p.Seal, p.records.size = c.home.Seal(key.Channel, key.Epoch, p.Run), p.Bytes()
+		c.lastLarge.Store(p.Bytes() >= largePage)
+	}
+}
+
+// beginLoad reports whether anybody still wants a page. If not, the next to ask for it gets a new load.
+func (c *cache) beginLoad(key pageKey, p *page) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	wanted := slices.ContainsFunc(p.askers, func(ctx context.Context) bool { return ctx.Err() == nil })
+	p.askers = nil
+	if cached, _ := c.pages.Peek(key); !wanted && cached == p {
+		c.pages.Remove(key)
+	}
+	return wanted
 }
 
 // grow counts more bytes for a cached page, and evicts what then does not fit.
@@ -197,10 +229,10 @@ func (c *cache) recall(want piece) (excerpt, bool) {
 
 // get returns the first records of a piece, sealed.
 func (c *cache) get(ctx context.Context, want piece) (excerpt, *wire.Problem) {
-	p, problem := c.request(want, pageStart(want.after)).await(ctx)
+	p, problem := c.request(ctx, want, pageStart(want.after)).await(ctx)
 	if problem != nil && want.after != pageStart(want.after) || problem == nil && p.Through() <= want.after {
 		// Large payloads cut the aligned page short, or retention has removed its start.
-		p, problem = c.request(want, want.after).await(ctx)
+		p, problem = c.request(ctx, want, want.after).await(ctx)
 	}
 	if problem != nil {
 		return excerpt{}, problem

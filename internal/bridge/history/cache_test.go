@@ -73,7 +73,7 @@ func (h cuttingHome) Fetch(view View, after, through uint64) (chain.Run, *wire.P
 func TestTheRestOfAShortPageIsLoadedBeforeItIsDue(t *testing.T) {
 	home := cuttingHome{asked: make(chan uint64, 3)}
 	c := newCache(home)
-	<-c.request(piece{View: View{Channel: "club"}, through: pageMessages}, 0).loaded
+	<-c.request(t.Context(), piece{View: View{Channel: "club"}, through: pageMessages}, 0).loaded
 	if c.fetched != 2 || <-home.asked != 0 || <-home.asked != 100 {
 		t.Fatalf("%d pages were asked for", c.fetched)
 	}

@@ -87,19 +87,45 @@ func (h stuckHome) Fetch(view View, after, through uint64) (chain.Run, *wire.Pro
 	return h.evenHome.Fetch(view, after, through)
 }
 
-func TestThePagesThatAreBeingLoadedKeepToTheBudget(t *testing.T) {
+func TestTheLargePagesThatAreBeingLoadedKeepToTheBudget(t *testing.T) {
 	for budget, want := range map[memory.Budget]int32{memory.Least: 8, memory.Ample: maxLoads} {
 		synctest.Test(t, func(t *testing.T) {
 			home := stuckHome{fetching: new(atomic.Int32), freed: make(chan struct{})}
 			defer close(home.freed)
 			s := NewServer(home)
 			s.LimitCache(budget.Pages())
+			s.cache.lastLarge.Store(true)
 			for i := range 2 * maxLoads {
-				s.cache.request(piece{View: View{Channel: fmt.Sprint(i)}, through: 1}, 0)
+				s.cache.request(t.Context(), piece{View: View{Channel: fmt.Sprint(i)}, through: 1}, 0)
 			}
 			if synctest.Wait(); home.fetching.Load() != want {
 				t.Errorf("with %d MiB, it loads %d pages at once", budget>>20, home.fetching.Load())
 			}
 		})
 	}
+}
+
+func TestSmallPagesTakeAllLoadsAndNoneIsLoadedForReadsThatHaveGone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		home := stuckHome{fetching: new(atomic.Int32), freed: make(chan struct{})}
+		s := NewServer(home)
+		s.LimitCache(memory.Least.Pages())
+		givenUp, giveUp := context.WithCancel(t.Context())
+		ask := func(ctx context.Context, channel int) *page {
+			defer synctest.Wait()
+			return s.cache.request(ctx, piece{View: View{Channel: fmt.Sprint(channel)}, through: 1}, 0)
+		}
+		for channel := range 1000 {
+			ask(givenUp, channel)
+		}
+		shared := ask(t.Context(), 500)
+		giveUp()
+		close(home.freed)
+		if synctest.Wait(); home.fetching.Load() != maxLoads+1 || shared.problem != nil {
+			t.Errorf("it has loaded %d pages, and one that is still wanted has %v", home.fetching.Load(), shared.problem)
+		}
+		if again := ask(t.Context(), 600); again.problem != nil || again.Len() != 1 {
+			t.Errorf("a page that had been dropped has %v", again.problem)
+		}
+	})
 }

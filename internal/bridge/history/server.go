@@ -52,7 +52,7 @@ func NewServer(home Home) *Server {
 // LimitCache bounds the shared pages, and gives as much room to those that wait to be sent. Call it before the first read.
 func (s *Server) LimitCache(bytes int) {
 	s.cache.mostBytes, s.holds.mostBytes = bytes, bytes
-	s.cache.loads = make(chan struct{}, min(max(bytes/loadBytes, leastLoads), maxLoads))
+	s.cache.largeLoads = make(chan struct{}, min(max(bytes/loadBytes, leastLoads), maxLoads))
 }
 
 // Request is a read in progress.
@@ -124,7 +124,7 @@ func (a *answer) sendRanges(ctx context.Context) *wire.Problem {
 		}
 		for depth := min(lookAhead, 2+sharedLookAhead/(s.places()+1)); loading < depth && len(ahead.left) > 0; loading++ {
 			if next := ahead.next(); !next.recent {
-				s.cache.request(next.piece, pageStart(next.after))
+				s.cache.request(ctx, next.piece, pageStart(next.after))
 			}
 		}
 		if problem := a.sendPiece(ctx, ranges.next(), priority); problem != nil {
