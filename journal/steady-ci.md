@@ -89,3 +89,23 @@ A lesson for the next soak: a few runs of `internal/home/group` with `-race` tak
 ## Whole runs
 
 Two runs of `.ci/run` in fresh clones followed those soaks, and both passed. The first took 34 minutes, with light work beside it. The second, at 5d8826b0, took 31.
+
+## The soak before 0.11.1
+
+It had eight crowded cores for about an hour and a half, on 0.11.0 and on trees after it. **The large packages are still short of ten clean runs of one tree.**
+
+| whole packages | plain runs | with `-race` | failed |
+| --- | --- | --- | --- |
+| `test/e2e` | 4 | | none |
+| `test/client` | 2 | | one test, for [a bug of the product](bugs/distant-followers-never-vouch.md) |
+| `internal/home/group` | 3 | | none |
+| `internal/home/store` | 4 | | none |
+| `cmd/shardline-lab`, `test/audit` | | 2 each | none |
+| `mobile` | 1 | | none |
+| TypeScript | 2 | | none |
+| The files of the page's edits and unsent posts, and of tabs' turns | 11 more | | none |
+| The README's `go test ./...`, on two cores | 1, in under ten minutes with compiling | | none |
+
+A run of CI also failed [the deep mesh's test](bugs/flaky-mesh-test.md). Both failures were on virtual time, where keys and jitter still differ from run to run.
+Such tests are cheap to repeat, and a log of the figure that they bound shows a long tail well before a failure does.
+[One entry](bugs/flaky-stalled-and-crowded-tests.md) has the causes that the earlier soaks had left open.

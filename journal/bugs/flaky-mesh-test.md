@@ -1,6 +1,6 @@
 # The deep mesh's test failed on a busy machine
 
-**State:** fixed
+**State:** partly fixed
 
 **Found** by a model-run reviewer: `TestALargeChannelFormsADeepMeshThatRepairsItself` failed 3 of 26 runs beside other tests. Three copies on three cores failed 2 of 9.
 
@@ -11,3 +11,14 @@ The test measured the machine. The first guess, that it depends on which relays 
 **Fix.** The same peers, faults, posts and limits run on virtual time, with real bridges in the test's process and round trips of 2 ms. In 23 runs on loaded cores the share was 84 to 91%.
 
 **Cost.** Its bridges are no longer processes of their own. A second reader found that narrower, so `TestRelaysOnRealSocketsDieAndNothingIsMissed` keeps the faults on real processes, without the shares.
+
+## It failed once more, on virtual time
+
+**Found** by a run of CI before 0.11.1: it counted 31 peers without a parent, and allows 30.
+
+**Cause,** as far as traces of passing runs show. It counted them at the instant when the last peer had heard the last post. Laggards hear it by leaving their parents for their bridges, so that instant can fall
+in the middle of a change of parents. In 160 traced runs, the four highest counts were 24, 23, 21 and 21, and one post later they were 4, 7, 3 and 4. The test of 0.11.0 has the same tail, with a count of 22 in 14 runs.
+
+**Fix.** It counts those who have no parent then and still have none 100 ms later. The limit, the posts and the faults are the same.
+
+**What is left.** Some counts last: one run had 21, and 22 a post later. By reading, those peers were offered a relay that had vanished, and wait 2 s for it. The failure itself was not reproduced, so it may have been of that kind.

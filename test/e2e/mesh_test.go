@@ -226,11 +226,18 @@ func formAndRepairMesh(t *testing.T, network *testnet.Network) {
 	healed := totalsOf(survivors)
 	share = float64(healed.fromPeers-before.fromPeers) / float64(len(survivors)*posts)
 	t.Logf("after %d relays died: %.0f%% from peers, %+v", size-len(survivors), 100*share, healed)
-	if size-len(survivors) < 4 || healed.repairs == before.repairs || share < 0.8 || healed.roots > size/10 {
+	if size-len(survivors) < 4 || healed.repairs == before.repairs || share < 0.8 {
 		t.Error("neighbours, and not the bridges, must take over from dead relays")
 	}
+	// The wait has ended just as the last laggards left their parents for their bridges, which name new ones at once.
+	fed := slices.DeleteFunc(slices.Clone(survivors), func(m *member) bool { return m.Status().Channels[0].Parent != "" })
+	crier.post(t, 1)
+	stillFed := totalsOf(fed).roots
+	if t.Logf("%d of those %d roots are still roots one post later", stillFed, len(fed)); stillFed > size/10 {
+		t.Error("orphans must find new parents")
+	}
 
-	crier.post(t, posts)
+	crier.post(t, posts-1)
 	crier.awaitHeard(t, survivors)
 	settled := totalsOf(survivors)
 	if share = float64(settled.fromPeers-healed.fromPeers) / float64(len(survivors)*posts); share < 0.9 || settled.roots > size/10 {
