@@ -10,4 +10,4 @@
 
 **What is safe.** Open a watch, give it the markers, and close it once each channel has a head.
 
-**Test.** None yet, since a test has no way to give these calls a marker.
+**Test.** `TestHeadsCountUnreadPostsAfterAForceHasLostAMarker` is expected to fail.
