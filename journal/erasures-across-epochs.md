@@ -1,5 +1,8 @@
 # How far an erasure reaches across epochs
 
+**This design was undone before its release,** and is kept as [a patch](erasures-across-epochs.patch). A model-run tester showed three ways in which it [deleted saved posts](bugs/erasure-fix-deleted-later-posts.md).
+One of them has no mend that I can see, and a missed erasure can be repeated, while a deleted post is gone. Erasures keep the operator's time, which tells them from the notes of 0.9.0.
+
 **The problem.** An erasure reached its own epoch and the lower ones. Two histories leave the same data: an erasure of epoch 0, and a post of epoch 1 that is dated before it.
 In one, the erasure was made on the old side of a partition, after the post ([which must go](bugs/erasure-misses-higher-epoch.md)).
 In the other, it was made before the force under clocks that were ahead ([and the post must stay](bugs/operator-erasure-dated-ahead-deletes-later-posts.md)). So a fix needed new facts.

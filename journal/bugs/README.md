@@ -15,13 +15,16 @@ One report has no entry. Among 192 bridges on one machine, [one peer of 1,536 ne
 | [K34](K34.md) | A catch-up can take far longer than seconds |
 | [aged-force-stalls-for-whole-refill](aged-force-stalls-for-whole-refill.md) | After a force, a shard stays down until all of its history has been copied |
 | [both-paths-broken](both-paths-broken.md) | A far peer whose paths to both its bridges break is late |
+| [clients-retention-resets-to-start](clients-retention-resets-to-start.md) | After a rollback, retention turned a reader's reset into one to the channel's start |
 | [clients-rollback-to-0.8.4-damages-storage](clients-rollback-to-0.8.4-damages-storage.md) | The 0.8.4 client takes a storage with an unsent write to state for damaged |
 | [crowd-blinks](crowd-blinks.md) | When most peers return after a moment away, their first posts are late |
 | [dead-bridge-counts-in-cold-starts](dead-bridge-counts-in-cold-starts.md) | A dead bridge holds up a cold start, although healing has replaced it |
 | [entry-limit-off-after-move](entry-limit-off-after-move.md) | A user can pass the limit of entries while a new leader builds its index |
 | [far-faults-miss-by-a-little](far-faults-miss-by-a-little.md) | Over 300 ms round trips, one fault can make a delivery a little late |
 | [forgotten-write-repeat-wins](forgotten-write-repeat-wins.md) | The repeat of a write that its client has forgotten overwrites a newer value |
+| [heads-check-no-marker](heads-check-no-marker.md) | After a force, an unread count from `Heads` can be too low |
 | [late-after-a-force-on-busy-cores](late-after-a-force-on-busy-cores.md) | On a swamped machine, readers are late after a force, and so are TypeScript clients that store in files |
+| [state-from-beyond-a-cursor](state-from-beyond-a-cursor.md) | A reader that holds state from beyond its cursor is not reset when that is lost |
 | [write-waits-when-near-peers-vanish](write-waits-when-near-peers-vanish.md) | A write waits 1.5 s when all of a bridge's near peers vanish |
 
 ## Partly fixed
@@ -46,12 +49,15 @@ One report has no entry. Among 192 bridges on one machine, [one peer of 1,536 ne
 | [copy-under-retention-erases-state](copy-under-retention-erases-state.md) | Under retention, a slow copy of a shard erased every value of state older than the retention |
 | [delivery-catch-up-delays-live](delivery-catch-up-delays-live.md) | On a slow link a catch-up makes other channels' live messages 12 s late |
 | [dials-jam-shared-link](dials-jam-shared-link.md) | Clients that share a narrow link keep it full with their own dials |
+| [erasure-misses-higher-epoch](erasure-misses-higher-epoch.md) | An erasure on the old side of a force missed that user's earlier posts on the forced side |
+| [flaky-mesh-test](flaky-mesh-test.md) | The deep mesh's test failed on a busy machine |
 | [flaky-on-a-starved-machine](flaky-on-a-starved-machine.md) | Four tests failed once each on a starved machine |
 | [flaky-second-soak](flaky-second-soak.md) | Tests that raced a background write, a new leader or a busy machine |
 | [flaky-stalled-and-crowded-tests](flaky-stalled-and-crowded-tests.md) | Tests that a stall or their own neighbours could fail |
 | [flaky-typescript-reads](flaky-typescript-reads.md) | The TypeScript test of reads through one fault failed beside other tests |
 | [frozen-gateway-holds-first-start](frozen-gateway-holds-first-start.md) | With one of three gateways frozen, a new Go peer needed 15 to 60 s to connect |
 | [frozen-subscribers-fill-kernel-buffers](frozen-subscribers-fill-kernel-buffers.md) | The kernel's buffers for frozen subscribers lie outside a bridge's `--memory` |
+| [import-old-ids-repeat-or-skip](import-old-ids-repeat-or-skip.md) | After an import, an ID or a place from the old network repeated or skipped messages |
 | [imported-value-passes-for-cleared](imported-value-passes-for-cleared.md) | An imported value that a copy had erased passed for cleared |
 | [jammed-host-never-connects](jammed-host-never-connects.md) | Go peers behind a queue of over 2 s never connected, and their dials kept it full |
 | [lead-alerts-miss-restarts](lead-alerts-miss-restarts.md) | Two alerts never fired for a process that restarts |
@@ -59,6 +65,7 @@ One report has no entry. Among 192 bridges on one machine, [one peer of 1,536 ne
 | [phones-busy-channel-hides-deaf-bridge](phones-busy-channel-hides-deaf-bridge.md) | Live messages of over 8 KiB hid a deaf bridge |
 | [post-repeated-after-its-expiry](post-repeated-after-its-expiry.md) | An outbox published a post again after it had expired |
 | [seats-death-during-a-move-stalls-shard](seats-death-during-a-move-stalls-shard.md) | One death stalls a shard while another seat changes hands |
+| [seats-rollback-skips-bridge-added-since](seats-rollback-skips-bridge-added-since.md) | Hosts that went back to before a bridge was added ignored its mark |
 | [state-purge-rewrites-old-writes](state-purge-rewrites-old-writes.md) | Replacing a few old values rewrites all the writes of their hours |
 | [store-full-disk-behind-log-stops-reads](store-full-disk-behind-log-stops-reads.md) | Beside a full disk that was behind the log, the loss of a second bridge stopped reads |
 | [stress-many-shards-overload-unknown](stress-many-shards-overload-unknown.md) | With 128 shards on three bridges, an overload ends many sends unknown |
@@ -81,7 +88,6 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [K9](K9.md) | Wrong clocks expired messages early, and two that are wrong alike give messages wrong times |
 | [bans-dropped-issuer-lasts-through-forgetful-holder](bans-dropped-issuer-lasts-through-forgetful-holder.md) | A dropped issuer's revocation lasts if two former holders both go by a map from before the network grew |
 | [bans-lost-bans-count-as-most](bans-lost-bans-count-as-most.md) | A bridge that had lost its bans counted towards the "most" that a starting bridge must hear |
-| [clients-retention-resets-to-start](clients-retention-resets-to-start.md) | After a rollback, retention turned a reader's reset into one to the channel's start |
 | [core-K9-two-fast-clocks-at-start](core-K9-two-fast-clocks-at-start.md) | Two clocks that were ahead for a moment at a restart left messages' times ahead for a day |
 | [dropped-issuer-revokes-at-bridge-without-map](dropped-issuer-revokes-at-bridge-without-map.md) | A bridge that has missed a drop honours that issuer's revocations |
 | [emptied-holders-fail-a-revocation](emptied-holders-fail-a-revocation.md) | A revocation failed beside two emptied holders, though every bridge had saved it |
@@ -93,8 +99,6 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [late-force-bad-block-takes-whole-shard](late-force-bad-block-takes-whole-shard.md) | One bad block on a force's survivor stalled the whole shard, and left its messages only in `damaged-N` |
 | [old-salt-cannot-prove-repeat](old-salt-cannot-prove-repeat.md) | The repeat of a deleted post that a release before 0.4.0 sent gets `key_deleted` |
 | [relay-lies-about-its-path](relay-lies-about-its-path.md) | A relay that lies about its path hides depth and cycles |
-| [seats-rollback-skips-bridge-added-since](seats-rollback-skips-bridge-added-since.md) | Hosts that went back to before a bridge was added ignored its mark |
-| [state-from-beyond-a-cursor](state-from-beyond-a-cursor.md) | A reader that holds state from beyond its cursor is not reset when that is lost |
 | [two-stolen-keys-misdirect-a-shard](two-stolen-keys-misdirect-a-shard.md) | Two stolen bridge keys can misdirect a shard |
 
 ## Fixed
@@ -330,7 +334,6 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [erase-claims-what-came-meanwhile](erase-claims-what-came-meanwhile.md) | A force deleted posts that had been saved while `shardline erase` ran, and that it had left |
 | [erase-ends-values-that-it-has-not-logged](erase-ends-values-that-it-has-not-logged.md) | A seat that lagged during `shardline erase` erased values whose deletions were never logged |
 | [erase-takes-invalid-for-expiry](erase-takes-invalid-for-expiry.md) | `erase` took any invalid deletion for a message that had expired |
-| [erasure-misses-higher-epoch](erasure-misses-higher-epoch.md) | An erasure on the old side of a force missed that user's earlier posts on the forced side |
 | [example-block-stops-backup](example-block-stops-backup.md) | With the manual's recipe, any user could stop the following backup by blocking it |
 | [example-expired-posts-stay-unread](example-expired-posts-stay-unread.md) | In the example app, posts that had expired unread kept their badge |
 | [example-force-shows-edited-away-text](example-force-shows-edited-away-text.md) | After a force, the example app showed text that had been edited away |
@@ -353,7 +356,6 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [flaky-bursts-and-neighbours](flaky-bursts-and-neighbours.md) | Tests failed beside busy neighbours, or only under the race detector |
 | [flaky-crowd-test](flaky-crowd-test.md) | The test of a crowd at one bridge failed under the race detector |
 | [flaky-grant-added-by-hand](flaky-grant-added-by-hand.md) | A grant that came during a dial could wait out the old grant's back-off |
-| [flaky-mesh-test](flaky-mesh-test.md) | The deep mesh's test failed on a busy machine |
 | [flaky-mixed-seeds](flaky-mixed-seeds.md) | The simulator's check for leftover traffic failed on seats that were evening out |
 | [flaky-ports](flaky-ports.md) | Jobs on one machine took each other's ports |
 | [flaky-publish-behind-a-wall](flaky-publish-behind-a-wall.md) | `network publish` gave up on a bridge that was only slow |
@@ -397,6 +399,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [gateways-shed-user-within-limit](gateways-shed-user-within-limit.md) | When a phone changed its address, gateways sent its user's live devices away for 5 to 25 s |
 | [gathering-holds-a-probe](gathering-holds-a-probe.md) | A busy leader kept a returning follower waiting |
 | [given-up-post-drops-its-retry](given-up-post-drops-its-retry.md) | Once a stranded post was given up, its acknowledged retry was dropped uncounted by a later force |
+| [given-up-reads-hold-the-loads](given-up-reads-hold-the-loads.md) | One user's given-up reads held up everybody's history |
 | [go-deletion-waits-out-slow-mode](go-deletion-waits-out-slow-mode.md) | A Go deletion was told to wait out slow mode |
 | [go-offline-post-fails-as-maybe-saved](go-offline-post-fails-as-maybe-saved.md) | A Go post that never left the device failed as maybe saved |
 | [go-outbox-posts-as-the-next-user](go-outbox-posts-as-the-next-user.md) | A Go outbox saved one user's post as another's |
@@ -421,7 +424,6 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [import-and-force](import-and-force.md) | A force in the middle of an import closed the network for good, or brought deleted text back |
 | [import-forgets-keys-of-replaced-writes](import-forgets-keys-of-replaced-writes.md) | After a move to a new network, the repeat of a replaced write overwrites the later value |
 | [import-keeps-old-epoch-of-value](import-keeps-old-epoch-of-value.md) | After an import, a cleared value returned at a restore, or stayed stranded for good |
-| [import-old-ids-repeat-or-skip](import-old-ids-repeat-or-skip.md) | After an import, an ID or a place from the old network repeated or skipped messages |
 | [import-refuses-true-export](import-refuses-true-export.md) | `import` refused a true export in which a user had more entries than the limit |
 | [import-takes-repeated-names](import-takes-repeated-names.md) | An import took two messages with one ID or one send key |
 | [inflating-frames-burst-memory](inflating-frames-burst-memory.md) | One user's malformed frames take a bridge far past its `--memory` |

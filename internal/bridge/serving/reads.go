@@ -30,8 +30,9 @@ var errNoReadRoom = wire.Problemf(wire.Code_CODE_OVERLOADED, "the bridge has no 
 
 // readRoom bounds the reads of all links together, since each takes memory while it waits.
 type readRoom struct {
-	most    int
-	running atomic.Int32
+	most int
+	// histories are those of the running that read history. The others may be held for ever, and so cannot take turns.
+	running, histories atomic.Int32
 }
 
 // admits reports whether a link that has so many reads may begin another.
@@ -41,7 +42,7 @@ func (r *readRoom) admits(ofLink int) bool {
 
 // admitsHistory is for reads that can take turns. With thousands of links, their second ones alone would take more than the room.
 func (r *readRoom) admitsHistory(ofLink int) bool {
-	return ofLink == 0 || r.admits(ofLink) && int(r.running.Load()) < 2*r.most
+	return ofLink == 0 || r.admits(ofLink) && int(r.histories.Load()) < 2*r.most
 }
 
 // checksPerTurn keeps a read of many channels from holding the bridge's lock for long.
@@ -103,10 +104,12 @@ func (s *session) startRead(id wire.LinkID, read *wire.Read) {
 	request.Over = func() { s.endRead(read.Id) }
 	s.running.Add(1)
 	s.server.readRoom.running.Add(1)
+	s.server.readRoom.histories.Add(1)
 	joined := s.joins.passed()
 	go func() {
 		defer s.running.Add(-1)
 		defer s.server.readRoom.running.Add(-1)
+		defer s.server.readRoom.histories.Add(-1)
 		// A subscription is ready once its read is answered, so that must not pass its join.
 		if joined != nil {
 			select {

@@ -91,7 +91,6 @@ func MovedByImport(channel string, id chain.ID, tombstones func(Name) ([]Tombsto
 // These claimants are no valid names. Each marks another use of an alias's form, which no deletion follows.
 const (
 	backwards  = "\xfe" // ExportedAlias
-	meeting    = "\xfd" // Meet
 	onlyLogged = "\xfc" // OnlyLogged
 )
 

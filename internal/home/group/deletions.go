@@ -240,11 +240,7 @@ func (s *seat) takeAllDeletions() error {
 	if err != nil {
 		return err
 	}
-	made, err := s.disk.MeetErasures(erasures, true)
-	if err != nil {
-		return err
-	}
-	if err := cmp.Or(s.disk.AddErased(s.ctx, append(erasures, made...)), s.disk.AddWithdrawn(s.ctx), s.disk.RecoveredPosts().AddTraced(s.ctx)); err != nil {
+	if err := cmp.Or(s.disk.AddErased(s.ctx, erasures), s.disk.AddWithdrawn(s.ctx), s.disk.RecoveredPosts().AddTraced(s.ctx)); err != nil {
 		return err
 	}
 	return s.searchBeforeEpoch()

@@ -297,22 +297,3 @@ func TestADeletionThatOnlyDamagedDataHasOutlastsAForce(t *testing.T) {
 	c.forceOnto(survivor, victim, c.nodes[3])
 	c.await("the deletion", func() bool { return c.history(survivor, "club")[0].Erased() })
 }
-
-func TestAnErasureOnTheOldSideOfAForceReachesWhatTheForcedSideHadSavedByThen(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 1)
-	c.stop(c.nodes...)
-	c.forceOnto(c.nodes...)
-	earlier := c.save("club", "before the erasure", []byte("secret"))
-	later := c.save("club", "after the erasure", []byte("text"))
-	erasure := apply.NewDatedErasure("ada", chain.NewID(later.Stamp(), 0, 0, 0), earlier.Stamp())
-	// A follower hears of it first, as when a bridge of the old side returns.
-	follower := c.followers(c.awaitLeader())[0]
-	if err := follower.host.Load().store.Deletions(0).Add(erasure); err != nil {
-		t.Fatal(err)
-	}
-	c.await("the deletion", func() bool { return len(c.history(follower, "club")) > 2 })
-	if got := c.history(follower, "club"); len(got) != 3 || !got[0].Erased() || got[1].Erased() {
-		t.Errorf("the channel has %q", got)
-	}
-}

@@ -2,7 +2,6 @@ package group
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/home/store"
@@ -69,9 +68,6 @@ func (s *seat) honour(recovered *store.RecoveredPosts) error {
 			}
 		}
 	}
-	if err == nil {
-		erasures, err = s.meet(epoch, erasures)
-	}
 	if err == nil && mayTraceRecovered {
 		err = recovered.AddTraced(s.ctx)
 	}
@@ -93,25 +89,6 @@ func (s *seat) honour(recovered *store.RecoveredPosts) error {
 		s.host.config.Rebuilt(s.shard)
 	}
 	return nil
-}
-
-// meet adds to some erasures those that they make for the epochs which have run beside theirs.
-func (s *seat) meet(epoch uint32, erasures []apply.Tombstone) ([]apply.Tombstone, error) {
-	dated := slices.DeleteFunc(slices.Clone(erasures), func(t apply.Tombstone) bool { return !t.IsDatedBefore(epoch) })
-	if len(dated) == 0 {
-		return erasures, nil
-	}
-	// The survivor has noted which of them came before the force, and its set may have yet to arrive. If it is away, the clocks decide.
-	for _, other := range s.others() {
-		if slices.ContainsFunc(dated, func(t apply.Tombstone) bool { return !s.disk.HasMet(t) }) {
-			_ = s.takeDeletions(other)
-		}
-	}
-	if _, problem := s.await(s.ctx, 0, confirmTime); problem != nil {
-		return nil, problem
-	}
-	made, err := s.disk.MeetErasures(dated, false)
-	return append(erasures, made...), err
 }
 
 // redelete judges some tombstones by a copy that is current, with no retry of their messages left in the leader's log.

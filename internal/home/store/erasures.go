@@ -2,50 +2,11 @@ package store
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
 )
-
-// MeetErasures notes that the copy knows of some erasures, while it runs or as a force's survivor. It returns those that they make for
-// the higher epochs which began without them.
-func (s *Shard) MeetErasures(all []apply.Tombstone, atForce bool) (made []apply.Tombstone, _ error) {
-	for _, erasure := range all {
-		if !erasure.IsErasure() {
-			continue
-		}
-		earlier, now, err := s.meetings(erasure)
-		gained := erasure.Meet(earlier, apply.Meeting{End: now, AtForce: atForce})
-		if err == nil && len(gained) > 0 {
-			err = Deletions{s}.Add(gained...)
-		}
-		if err != nil {
-			return nil, err
-		}
-		made = append(made, slices.DeleteFunc(gained, apply.Tombstone.IsAlias)...)
-	}
-	return made, nil
-}
-
-// HasMet reports whether the copy's history is known to have met an erasure.
-func (s *Shard) HasMet(erasure apply.Tombstone) bool {
-	earlier, _, _ := s.meetings(erasure)
-	return len(earlier) > 0
-}
-
-// meetings leaves out a rival's, which say nothing of how this copy's epochs began. It also returns where the copy stands.
-func (s *Shard) meetings(erasure apply.Tombstone) (own []apply.Meeting, now chain.End, _ error) {
-	s.changing.Lock()
-	history := &View{Epoch: s.epoch, Progress: s.progress}
-	s.changing.Unlock()
-	all, err := apply.Judge{Tombstones: s.Tombstones}.Meetings(erasure)
-	return slices.DeleteFunc(all, func(at apply.Meeting) bool {
-		end, had := history.endOf(at.Epoch)
-		return !had || end < at.Stamp
-	}), chain.End{Epoch: history.Epoch, Stamp: chain.Stamp(history.Progress.Stamp)}, err
-}
 
 // lifetime is what a copy has been through.
 type lifetime struct {
