@@ -106,6 +106,6 @@ It had eight crowded cores for about an hour and a half, on 0.11.0 and on trees 
 | The files of the page's edits and unsent posts, and of tabs' turns | 11 more | | none |
 | The README's `go test ./...`, on two cores | 1, in under ten minutes with compiling | | none |
 
-A run of CI also failed [the deep mesh's test](bugs/flaky-mesh-test.md). Both failures were on virtual time, where keys and jitter still differ from run to run.
+A run of CI, and a fifth run of `test/e2e` that was cut short, failed [the deep mesh's test](bugs/flaky-mesh-test.md). All these failures were on virtual time, where keys and jitter still differ from run to run.
 Such tests are cheap to repeat, and a log of the figure that they bound shows a long tail well before a failure does.
 [One entry](bugs/flaky-stalled-and-crowded-tests.md) has the causes that the earlier soaks had left open.

@@ -14,11 +14,11 @@ The test measured the machine. The first guess, that it depends on which relays 
 
 ## It failed once more, on virtual time
 
-**Found** by a run of CI before 0.11.1: it counted 31 peers without a parent, and allows 30.
+**Found** by a run of CI before 0.11.1: it counted 31 peers without a parent, and allows 30. A soak of its package then counted 32.
 
 **Cause,** as far as traces of passing runs show. It counted them at the instant when the last peer had heard the last post. Laggards hear it by leaving their parents for their bridges, so that instant can fall
 in the middle of a change of parents. In 160 traced runs, the four highest counts were 24, 23, 21 and 21, and one post later they were 4, 7, 3 and 4. The test of 0.11.0 has the same tail, with a count of 22 in 14 runs.
 
 **Fix.** It counts those who have no parent then and still have none 100 ms later. The limit, the posts and the faults are the same. It then passed 200 runs of 200, in which the old count reached 30 and the new one 12.
 
-**What is left.** Some counts last: one run had 21, and 22 a post later. By reading, those peers were offered a relay that had vanished, and wait 2 s for it. The failure itself was not reproduced, so it may have been of that kind.
+**What is left.** Some counts last: one run had 21, and 22 a post later. By reading, those peers were offered a relay that had vanished, and wait 2 s for it. Neither failure was traced, so they may have been of that kind. Both came in runs of the whole package, and the old count never passed 30 in about 480 runs of the test alone. That difference is not explained.
