@@ -55,7 +55,7 @@ Model-run testers left these suspicions, and others tried them on the real progr
 
 ## Not tried
 
-- By reading, a force between two imports may drop a trail.
+- By reading, a force between two imports may drop a trail. One small page may let pages of mixed sizes pass the limit on large loads.
 - TypeScript clients were up to 17 s late in two recorded runs on crowded cores, once with no fault. One frozen home may take all of a bridge's loads of history.
 - The trimming of state after 35 days has run only in tests with a moved clock.
 - Near 4,096 shards, `force all` may overflow the map, and `revoke` the decoder's limit. Bridges with so many never answered on four cores.

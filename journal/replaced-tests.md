@@ -140,7 +140,7 @@ A model-run reader, which wrote none of these changes, read every change to an e
 | "a woken tab's write does not yield to…" | It no longer waits 1.5 s for the clocks' error. | Stricter. |
 | `TestAWaitingReadMovesThePeerOnlyToABetterBridge` | A stalled home allows 2 pings, not 11. The old scene, in which the third seat has the home, now wants a move. | Changed on purpose, and stricter. |
 | `TestASlicedPageArrivesWhileItsFirstMessagesAreDeleted` | It has 2 tries on one link, not 10 on several, and no skip. | Stricter on one link. A reader that has a new link for each try is no longer played, and the fix does not reach it. |
-| `TestAHeldKeyStopsARepeatAfterASecondMove`, and the store's tests of an erasure on the old side of a force, of an old erasure and of an old trace | They were expected to fail. They now assert, with the facts that the fixes add. | Stricter, but for other inputs. An export without the new line and an erasure without the operator's time get no fix, and a case asserts the latter. |
+| `TestAHeldKeyStopsARepeatAfterASecondMove`, and the store's tests of an old erasure and of an old trace | They were expected to fail. They now assert, with the facts that the fixes add. | Stricter, but for other inputs. An export without the new line and an erasure without the operator's time get no fix, and a case asserts the latter. |
 | `TestKnownAPhoneWhoseClockIsSetBack…` | It is an ordinary test for one boot or a quick restart, and is still expected to fail after a later restart. | Stricter. |
 | The tests of splits, of a stepped clock, of a silent holder, of an emptied holder, of many doubtful writes, of a frozen gateway and of offline posts | They were expected to fail, and now assert, most with more cases. | Stricter. The stepped clock has 7 s in place of 60, and the frozen gateway 3 s in place of 6. |
 | `TestTheBridgesListsMergeIntoOneByFirstID`, `room.test.ts`, `chat-app-parts.test.ts`, `trail.test.ts`, `waiting.test.ts` | Their mocks follow new signatures. | As strict. |
@@ -150,3 +150,4 @@ A model-run reader, which wrote none of these changes, read every change to an e
 
 Another model-run reader compared that reader's own two changes. `TestASendIsAnsweredInTimeWhileThePeersLockIsHeld` sleeps the same 13 s in three steps, and so excuses only a stop of the whole process.
 `TestAFormerHolderDeletesItsCopiesOverLongRoundTrips` keeps its case and gains a longer round trip. Both are as strict.
+It also read `TestALargeChannelFormsADeepMeshThatRepairsItself`. Its count of peers without a parent could fall in the middle of a change of parents, which no promise forbids. The new count is **looser by 100 ms,** and the shares and the last count are unchanged.

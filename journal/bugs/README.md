@@ -334,6 +334,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [erase-claims-what-came-meanwhile](erase-claims-what-came-meanwhile.md) | A force deleted posts that had been saved while `shardline erase` ran, and that it had left |
 | [erase-ends-values-that-it-has-not-logged](erase-ends-values-that-it-has-not-logged.md) | A seat that lagged during `shardline erase` erased values whose deletions were never logged |
 | [erase-takes-invalid-for-expiry](erase-takes-invalid-for-expiry.md) | `erase` took any invalid deletion for a message that had expired |
+| [erasure-fix-deleted-later-posts](erasure-fix-deleted-later-posts.md) | An unreleased fix let an erasure delete its user's later posts |
 | [example-block-stops-backup](example-block-stops-backup.md) | With the manual's recipe, any user could stop the following backup by blocking it |
 | [example-expired-posts-stay-unread](example-expired-posts-stay-unread.md) | In the example app, posts that had expired unread kept their badge |
 | [example-force-shows-edited-away-text](example-force-shows-edited-away-text.md) | After a force, the example app showed text that had been edited away |
@@ -366,6 +367,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [flap-passes-for-jam](flap-passes-for-jam.md) | A cut that blinked passed for a jammed link, and the peer needed up to 15 s to return |
 | [folder-keeps-only-deletion](folder-keeps-only-deletion.md) | A deletion that existed only in a `damaged-N` folder could be lost |
 | [follow-runs-on-with-damaged-spare](follow-runs-on-with-damaged-spare.md) | A following backup ran on with a damaged spare |
+| [followers-cut-history-to-one-read](followers-cut-history-to-one-read.md) | Idle followers of state held a small bridge to one history read a link |
 | [following-backup-stops-after-recovery](following-backup-stops-after-recovery.md) | A following backup stopped for good after a force, if anyone had taken a reaction back |
 | [force-back-after-split-undoes-deletion](force-back-after-split-undoes-deletion.md) | A force back to the other side of a split undid a deletion that a seat had |
 | [force-backdates-a-deletion](force-backdates-a-deletion.md) | After a force, a deletion could appear before a `complete_until`, and a reader by time missed it |
