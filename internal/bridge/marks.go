@@ -28,6 +28,7 @@ type markKeeper struct {
 	book          *markbook.Book
 	rollbacks     *rollbackSigns
 	pastTerms     *pastTerms
+	stops         *seatStops
 	lastApplied   lastApplied
 	messageChecks *messageChecks
 	// markedAt is when each shard's mark last rose. It needs the hub's lock.
@@ -39,6 +40,7 @@ func recallMarks(server *serving.Server, config Config, notes notebook, registry
 	k := &markKeeper{
 		server: server, notes: notes, book: notes.openMarks(m), rollbacks: newRollbackSigns(config, notes, registry),
 		pastTerms: recallPastTerms(notes, m.Network), lastApplied: make(lastApplied, len(m.Shards)), markedAt: make([]time.Duration, len(m.Shards)),
+		stops: recallStops(notes, m.Network),
 	}
 	k.messageChecks = k.newMessageChecks(len(m.Shards))
 	return k

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/internal/bridge"
 	"github.com/shardline/shardline/internal/cli/localnet"
 	"github.com/shardline/shardline/internal/cli/operate"
@@ -167,4 +168,66 @@ func TestABridgeThatMissedTheColdStartProvesTheRollbackByItsMark(t *testing.T) {
 	awaitMarks(t, r.Cluster, 0)
 	r.restore(len(r.seats))
 	awaitFault(t, r.Cluster, "has proof that shard 0 was rolled back")
+}
+
+func TestAShardThatAnAddedBridgeHasStoppedStaysSoUntilItIsForced(t *testing.T) {
+	t.Parallel()
+	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1})
+	// A peer with the newer map would bring it to the seats.
+	c.Peers[0].Kill()
+	seats, withOldMap := slices.Clone(c.Bridges), c.Options("ada")
+	post := func(name string, posts int) {
+		peer := c.Open(withOldMap)
+		defer peer.Close()
+		for i := range posts {
+			cluster.Eventually(t, func() error {
+				_, err := peer.Send(patient(t), "talk", nil, shardline.WithKey(fmt.Sprint(name, i)))
+				return err
+			})
+		}
+	}
+	restart := func() {
+		eachNode(seats, (*cluster.Node).Pause)
+		eachNode(seats, (*cluster.Node).Kill)
+		eachNode(seats, (*cluster.Node).Launch)
+	}
+	awaitStop := func() {
+		for _, seat := range seats {
+			cluster.Eventually(t, func() error {
+				status, _ := seat.Get("/status")
+				return containing(status, "from before fourth was added")
+			})
+		}
+	}
+	post("kept", 1)
+	c.AwaitHealthy()
+	eachNode(seats, (*cluster.Node).Pause)
+	oldMap, putBack := c.Map().Signed, snapshotHosts(t, c)
+	eachNode(seats, (*cluster.Node).Launch)
+	fourth := c.AddBridge("fourth")
+	post("lost", 20)
+	awaitMarks(t, c, 0)
+	fourth.Terminate()
+	eachNode(seats, (*cluster.Node).Kill)
+	c.Bridges = seats
+	putBack()
+	c.Bridges = append(c.Bridges, fourth)
+	eachNode(seats, func(n *cluster.Node) { cluster.WriteFile(filepath.Join(c.Dir, "config", n.Name+".map"), oldMap) })
+	eachNode(seats, (*cluster.Node).Launch)
+	post("new", 1)
+	// The log is then of a later term than the mark, and longer.
+	restart()
+	post("later", 60)
+	fourth.Launch()
+	awaitStop()
+	for _, seat := range seats {
+		cluster.Eventually(t, func() error {
+			_, err := os.Stat(filepath.Join(seat.Dir, "stops.1"))
+			return err
+		})
+	}
+	restart()
+	awaitStop()
+	c.Operate("network", "force", "0", "--survivor", strings.Join(c.Map().Shards[0].Seats[:], ","), "--yes")
+	post("forced", 1)
 }

@@ -113,6 +113,9 @@ func startSeat(h *Host, m *netmap.Map, shard uint32) (*seat, error) {
 		return nil, err
 	}
 	saved.Witnessed, saved.Unvouched = h.witness.Of(shard), !h.isRedundant(shard)
+	if h.config.StopOf != nil {
+		saved.Stop = h.config.StopOf(shard)
+	}
 	s := &seat{
 		host: h, shard: shard, logger: h.config.Logger.With("shard", shard), store: h.store, disk: disk, spareOrders: orders,
 		events: newQueue[func()](), requests: newQueue[admit.Request](), answers: newQueue[func()](), setGrew: make(chan struct{}, 1),
@@ -289,6 +292,9 @@ func (s *seat) perform(out replica.Output) {
 		if tell := s.host.config.Undone; tell != nil {
 			tell(s.shard, lost)
 		}
+	}
+	if store := s.host.config.Stopped; out.Stop != nil && store != nil {
+		store(s.shard, *out.Stop)
 	}
 	s.followTransfers(out)
 	for _, inquiry := range out.Inquiries {

@@ -71,6 +71,9 @@ type Config struct {
 	RolledBack func(shard uint32) bool
 	// Undone reports a committed entry that a shard has gone on without. It must return quickly, and may be nil.
 	Undone func(shard uint32, lost marks.Mark)
+	// Stopped is to store a seat's stop, and StopOf returns the last. They must return quickly, and may be nil.
+	Stopped func(shard uint32, stop replica.Stop)
+	StopOf  func(shard uint32) replica.Stop
 	// Fatal reports an error for which the Host has closed itself.
 	Fatal func(error)
 	// Halt is that of store.Folder.

@@ -17,6 +17,12 @@ var proofTicks = []int{10, 30, 100, 250}
 
 const keptTerms = 16
 
+// Stop is an added bridge's word that an epoch was rolled back. The zero value is none.
+type Stop struct {
+	By    identity.Key
+	Epoch uint32
+}
+
 type addedBridge struct {
 	key identity.Key
 	// ticks have passed since its first answer.
@@ -37,9 +43,7 @@ type addedBridges struct {
 	out     *Output
 
 	heeded []addedBridge
-	// prover has shown that the epoch provenIn was rolled back.
-	prover   identity.Key
-	provenIn uint32
+	stop   Stop
 	// terms has a mark of each of the first terms since the cold start. A later one can begin past the entry that was lost.
 	terms []marks.Mark
 }
@@ -63,8 +67,9 @@ func (ab *addedBridges) noteMap(before []netmap.Bridge) {
 
 // noteRollback takes a bridge's word that the epoch of its mark was rolled back.
 func (ab *addedBridges) noteRollback(from identity.Key, mark marks.Mark) {
-	if slices.ContainsFunc(ab.heeded, func(b addedBridge) bool { return b.key == from }) {
-		ab.prover, ab.provenIn = from, mark.Epoch
+	if ab.obstacle() == "" && slices.ContainsFunc(ab.heeded, func(b addedBridge) bool { return b.key == from }) {
+		ab.stop = Stop{By: from, Epoch: mark.Epoch}
+		ab.out.Stop = new(ab.stop)
 	}
 }
 
@@ -109,8 +114,8 @@ func (ab *addedBridges) fallsShortOf(mark marks.Mark) bool {
 
 // obstacle says what the seat must wait for, if anything. Removing the bridge takes its word back.
 func (ab *addedBridges) obstacle() string {
-	name := ab.name(ab.prover)
-	if name == "" || ab.provenIn != ab.members.layout.Epoch {
+	name := ab.name(ab.stop.By)
+	if name == "" || ab.stop.Epoch != ab.members.layout.Epoch {
 		return ""
 	}
 	return fmt.Sprintf("%sits hosts have gone back to old copies, from before %s was added, and it has gone on without messages that it had saved, so force the shard",

@@ -48,6 +48,8 @@ type Saved struct {
 	Unvouched bool
 	// Witnessed comes from outside the data folder, and so outlasts an old or empty one.
 	Witnessed Witnessed
+	// Stop is the last that an Output had.
+	Stop Stop
 }
 
 // Output is the work that a Replica asks for.
@@ -66,6 +68,8 @@ type Output struct {
 	Losses []Loss
 	// Undone are marks that the applied log contradicts. The bridge keeps that as proof of a rollback.
 	Undone []marks.Mark
+	// Stop, if set, is to be stored.
+	Stop *Stop
 }
 
 // Message is an envelope for another bridge. It may be lost, delayed or reordered.
@@ -141,7 +145,7 @@ func New(config Config, layout Layout, saved Saved) *Replica {
 	r := &Replica{config: config}
 	r.connectParts()
 	r.copies.setAside, r.copies.unvouched = saved.SetAside, saved.Unvouched
-	r.clock.unpolled = true
+	r.clock.unpolled, r.added.stop = true, saved.Stop
 	r.disk.load(saved)
 	r.members.load(config.Self, saved)
 	r.disk.mostBytes = patience * config.KeepBytes

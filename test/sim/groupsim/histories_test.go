@@ -179,6 +179,32 @@ func TestASeatThatAnAddedBridgeStopsGivesItsOwnBridgeTheProof(t *testing.T) {
 	})
 }
 
+func TestAShardThatAnAddedBridgeHasStoppedStaysSoThroughARestart(t *testing.T) {
+	for name, end := range map[string]func(forked){
+		"a force": func(f forked) {
+			f.publish(func(l *replica.Layout) { l.Epoch, l.Survivor, l.Begun = l.Epoch+1, 0, false })
+			for _, b := range f.seated() {
+				b.learn(f.layout)
+			}
+		},
+		"the bridge's removal": func(f forked) { f.remove(f.d) },
+	} {
+		afterRollback(t, func(f forked) {
+			f.saveEverywhere(1)
+			f.cutPower(f.a, f.b, f.c)
+			f.saveEverywhere(60)
+			f.addFourth(f.a, f.b, f.c)
+			f.run(5 * time.Second)
+			f.never(5*time.Second, "the shard goes on", f.hasLeader)
+			f.cutPower(f.a, f.b, f.c)
+			f.never(time.Minute, "the shard goes on after the restart", f.hasLeader)
+			f.must(0, "a call for an operator", f.a.waitsForOperator)
+			end(f)
+			f.must(time.Minute, "a leader after "+name, f.hasLeader)
+		})
+	}
+}
+
 func TestAddingABridgeAfterAColdStartCostsNoElection(t *testing.T) {
 	afterRollback(t, func(f forked) {
 		f.saveEverywhere(1)

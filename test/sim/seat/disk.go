@@ -102,6 +102,8 @@ type Disk struct {
 	Synced int
 	// Witnessed lies outside the data folder, and so outlasts a rollback.
 	Witnessed replica.Witnessed
+	// Stop lies there too.
+	Stop replica.Stop
 	// Forgetful drops the images that no crash can bring back.
 	Forgetful bool
 }
@@ -131,7 +133,7 @@ func (d *Disk) sync(upTo int) {
 
 func (d *Disk) saved() replica.Saved {
 	im := d.Now()
-	return replica.Saved{Hard: proto.CloneOf(im.Hard), Entries: im.Entries, Progress: im.Progress, Witnessed: d.Witnessed}
+	return replica.Saved{Hard: proto.CloneOf(im.Hard), Entries: im.Entries, Progress: im.Progress, Witnessed: d.Witnessed, Stop: d.Stop}
 }
 
 // Seats reports whether a bridge with this disk runs a seat from its start: the map wants it, or the stored record names it.

@@ -178,6 +178,9 @@ func (p *Process) Turn(event func()) []replica.Loss {
 	p.writes, p.applies = append(p.writes, out.Writes...), append(p.applies, out.Applies...)
 	p.work()
 	p.Undone = append(p.Undone, out.Undone...)
+	if out.Stop != nil {
+		p.disk.Stop = *out.Stop
+	}
 	return out.Losses
 }
 
