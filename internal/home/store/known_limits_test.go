@@ -47,6 +47,11 @@ func TestALostCursorKeepsTheExpiredMessagesThatItShares(t *testing.T) {
 	expectToFail(t, got == "reset to 0", "bugs/clients-retention-resets-to-start")
 }
 
+func TestARunningReaderDropsAnExpiredMessageThatWasLostAsTheClocksWentBack(t *testing.T) {
+	t.Parallel()
+	expectToFail(t, resetAmongExpired(t, false, []uint64{17, 30}, []uint64{16, 19}) == "reset to 6", "bugs/clients-retention-resets-to-start")
+}
+
 func TestAFolderIsPurgedOnADiskThatSomethingElseHasFilled(t *testing.T) {
 	t.Parallel()
 	a := newAsideOn(t, filledUp{vfs.Default})
