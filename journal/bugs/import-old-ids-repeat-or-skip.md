@@ -36,8 +36,12 @@ The reader does hold old IDs, which later deletions do not name, so the procedur
 
 **Cost.** A read after another channel's imported ID asks that ID's home first. Where that channel's message has expired under a prefix's retention, the reader gets a `reset` that it did not need.
 
-**Limits.** A peer of 0.9.0 itself checks no wide stream's id, so upgrade the peers before a move. A file whose messages were renumbered by hand can give a cursor another message of the same millisecond.
-`TestAnOldCursorNamesNoOtherMessageOfARenumberedExport` shows that, and is expected to fail.
+**Renumbered files.** If lines are taken out of an export or added, an old cursor can name another message of the same millisecond. The command now refuses a file whose IDs show that, and says what to do
+(`TestARenumberedExportIsRefusedIfAnOldCursorWouldNameAnotherMessage`). That costs an operator whose clients keep no cursors one more edit, to change the IDs.
+
+**Limits.** A file does not say when a line that was taken out had been saved, and one without its IDs says nothing. The same file then comes from a network in which an old cursor is right, and from one in which it skips a message.
+Moving each renumbered message by a millisecond would reset that cursor, and break the promise that an import keeps times. `TestAnOldCursorNamesNoOtherMessageOfARenumberedExport` is expected to fail.
+A peer of 0.9.0 itself checks no wide stream's id, and no new release changes what it does with one. So upgrade the peers before a move.
 
 **Tests.** `TestAnIDFromBeforeAnImportGivesTheRightAnswerAResetOrAnError`, `TestPlacesThatOnlyTheOldNetworkCanReadAreRefusedAfterAMove`, `TestAWideStreamsIDOfRelease090IsResetAfterAMoveAndOnlyThen` and `TestACursorAtTheLastMessageThatExpiredBeforeAnImportGoesOn` failed first.
 `TestAMarkerFromBeforeAnImportCountsRightOrIsReset` passed before too. `import.test.ts` has the TypeScript client, which needed no change.

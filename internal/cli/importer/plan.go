@@ -70,6 +70,7 @@ type channel struct {
 	places    map[label]int
 	// earlierIDs has the plan's trails by the index of their messages.
 	earlierIDs map[int][]chain.ID
+	lastMs     millisecond
 }
 
 type message struct {
@@ -180,6 +181,9 @@ func (c *channel) addMessage(l *line) error {
 	if index > 0 && l.stamp < c.messages[index-1].stamp {
 		return l.errorf("it is earlier than the message before it in channel %q, of %s; sort each channel's messages by time",
 			c.name, c.messages[index-1].stamp.Time().Format(time.RFC3339Nano))
+	}
+	if err := c.lastMs.add(l, c.firstSeq+uint64(index)); err != nil {
+		return err
 	}
 	if l.Deletes != "" {
 		c.deletions = append(c.deletions, deletion{l.span, index, l.Deletes})
