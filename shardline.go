@@ -98,7 +98,8 @@ type Peer struct {
 	network identity.Key
 	log     logqueue.Handler
 	// followers counts the calls of FollowState that run.
-	followers atomic.Int32
+	followers  atomic.Int32
+	stateReads stateReads
 
 	// keeping guards what follows it.
 	keeping sync.Mutex

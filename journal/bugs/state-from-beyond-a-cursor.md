@@ -1,19 +1,31 @@
 # A reader that holds state from beyond its cursor is not reset when that is lost
 
-**State:** open
+**State:** partly fixed
 
-**Found** by a model-run tester in two forms, each in 2 of 2 runs on real processes.
+**Found** by a model-run tester, in 2 of 2 runs on real processes.
 
-| what the reader did | what lost the write |
+**Cause.** A home checks only the place that a reader names. This entry once called that a limit, but whoever gave the reader the later values can name their place too.
+
+| what the reader did | what lost the write | now |
+| --- | --- | --- |
+| It read entries, and followed from an older cursor, as the manual advises for scrolling back | A rollback that no bridge detects | A reset. Both clients remember the cursors of their last 8 reads in each of 200 channels. A follower asks the home about those beyond its own, after each page, until it has passed them. |
+| It applied a part of an HTTP batch, and was cut off | The same | A reset. The batch begins with an id that has the old `seq` and the new stamp, as a read of many pages has. |
+| After a tail's `reset` it took the entries from an export, as the manual then advised | A second force | As before. The manual says to drop the shard's entries and tail from the start. |
+
+The check comes after the follower's page. Before it, a rollback between the two would pass.
+
+| option | why not |
 | --- | --- |
-| After a tail's `reset` it took the entries from an export, as the manual then advised | A second force |
-| It applied a follower's changes from a batch whose last event, which has the id, never came. Or it read entries and followed from an older cursor. | A rollback that no bridge detects. A force resets every follower. |
+| One cursor with the older `seq` and the read's stamp | If the read came after the rollback, its stamp would hide that the older cursor is lost. |
+| Each read names the one before | A crowd's equal reads would no longer share a request. |
+| Checking reads that are made while a follower runs | On a peer that many users share, each read would cost one more request for each follower. |
+| The home resets every cursor from before a cold start | This alone covers every reader. It needs the cold start in the log and the store, so a new format and feature level. Every follower would then read again after each power cut, just as the crowd returns. |
 
-**Why it is open.** A home checks only the place that a reader names. This entry once called that a limit, since the home would otherwise have to reset every reader at every election.
-That was too strong. Such a rollback looks like a power cut, which is far rarer than an election. And a client could name the later place too, since it gave that out itself. Neither has been built.
-A reset of each tail of state at every force would cover half of the first form, and cost every backend a reload for nothing.
+None of those was built.
 
-**What is safe.** After a `reset`, drop the shard's entries and tail from the start. Reading the tail on to a new `caught_up` after the export is not enough, since the force can come between the two.
-A follower over HTTP applies a batch once its id has come. The manual now gives this advice.
+**Cost.** One more request for each remembered read, unless the follower's first page ends at the same write. A batch of several events has 32 more bytes. Until the network's feature level allows such cursors, a client that is cut off in a batch gets a needless reset.
 
-**Test.** `TestAFollowerFromAnOlderCursorIsResetIfALaterReadIsLost` is expected to fail.
+**Left.** The later read was made by another peer or process, while the follower ran, or over 8 reads ago. A client also forgets a channel's reads at its first reset, so a second follower that starts afterwards gets none. The last option above would end all of these.
+
+**Tests.** `TestAFollowerFromAnOlderCursorIsResetIfARollbackTakesWhatALaterReadHad`, `TestAnHTTPFollowerIsResetIfARollbackTakesThePartOfABatchThatItHad` and `state-pages.test.ts`.
+`TestAFollowerFromAnOlderCursorIsResetIfALaterReadIsLost` asks the home alone, and is expected to fail.

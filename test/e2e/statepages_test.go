@@ -4,6 +4,8 @@ import (
 	"bufio"
 	"errors"
 	"fmt"
+	"net/http"
+	"net/url"
 	"os/exec"
 	"strings"
 	"sync"
@@ -82,6 +84,70 @@ func TestAFollowerIsResetIfARollbackTakesWhatOnlyALaterPageOfItsReadHad(t *testi
 			t.Errorf("a follower with the value %q gets %v", last.Entries[len(last.Entries)-1].Value[0], err)
 		}
 		break
+	}
+}
+
+func TestAFollowerFromAnOlderCursorIsResetIfARollbackTakesWhatALaterReadHad(t *testing.T) {
+	t.Parallel()
+	s := newPagedState(t, 1)
+	quiet, overtaken, rereader := s.open(0, nil), s.open(0, nil), s.open(0, nil)
+	read := func(peer *shardline.Peer) shardline.StateCursor {
+		return cluster.Must(peer.State(patient(t), s.query)).Cursor
+	}
+	follow := func(name string, peer *shardline.Peer, from shardline.StateCursor, want error) {
+		for _, err := range peer.FollowState(patient(t), s.query, from) {
+			if !errors.Is(err, want) {
+				t.Errorf("%s gets %v, not %v", name, err, want)
+			}
+			break
+		}
+	}
+	older := read(quiet)
+	s.set(1, 'l')
+	for _, peer := range []*shardline.Peer{quiet, overtaken, rereader} {
+		read(peer)
+	}
+	s.set(2, 'l')
+	follow("a follower before the rollback", rereader, older, nil)
+	s.restore(3)
+	follow("a follower", quiet, older, shardline.ErrStateReset)
+	follow("one that has read again", quiet, read(quiet), nil)
+	s.set(3, 'n')
+	read(overtaken)
+	follow("one that has also read a later write", overtaken, older, shardline.ErrStateReset)
+	follow("one that has read nothing lost", s.open(0, nil), older, nil)
+}
+
+func TestAnHTTPFollowerIsResetIfARollbackTakesThePartOfABatchThatItHad(t *testing.T) {
+	t.Parallel()
+	s := newPagedState(t, 1)
+	older := cluster.Must(s.writer.State(patient(t), s.query)).Cursor
+	s.set(1, 'l')
+	s.set(2, 'l')
+	// resume returns the first event after ready, and the id that a browser has by then.
+	resume := func(from string) (event, id string) {
+		address := s.Peers[0].Client.API + "/v1/state/changes?" + url.Values{"channel": {s.query.Channel}, "after": {from}}.Encode()
+		request := cluster.Must(http.NewRequestWithContext(patient(t), http.MethodGet, address, nil))
+		request.Header.Set("Authorization", "Bearer "+s.Peers[0].Client.Token)
+		response := cluster.Must(http.DefaultClient.Do(request))
+		defer response.Body.Close()
+		for lines := bufio.NewScanner(response.Body); lines.Scan(); {
+			if field, value, _ := strings.Cut(lines.Text(), ": "); field == "id" {
+				id = value
+			} else if field == "event" && value != "ready" {
+				return value, id
+			}
+		}
+		return response.Status, id
+	}
+	_, amid := resume(string(older))
+	if event, _ := resume(amid); event != "entry" {
+		t.Errorf("before the rollback it gets %s", event)
+	}
+	s.restore(3)
+	s.set(3, 'n')
+	if event, _ := resume(amid); event != "reset" {
+		t.Errorf("after the rollback it gets %s", event)
 	}
 }
 

@@ -116,6 +116,9 @@ func (e *Events) Next() (event Event, err error) {
 		line := e.lines.Bytes()
 		if len(line) == 0 && event.Kind != "" {
 			return event, nil
+		} else if len(line) == 0 {
+			// An id without an event is none of the next one's.
+			event.ID = ""
 		}
 		switch field, value, _ := bytes.Cut(line, []byte(": ")); string(field) {
 		case "event":

@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"net/http"
 	"strings"
 	"time"
 	"unicode/utf8"
 
 	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/proto/chain"
 )
 
 // The kinds of server-sent event whose data are a StateEntry and a StateCount.
@@ -188,8 +190,7 @@ func (s *Server) followState(w http.ResponseWriter, r *http.Request) error {
 		case denied:
 			out.notice(EventDenied, false, Notice{Channel: query.Channel, Detail: err.Error()})
 		case err == nil:
-			cursor = changes.Cursor
-			out.changes(changes)
+			out.changes(changes, &cursor)
 		}
 	}
 	return nil
@@ -202,10 +203,18 @@ func (s *stream) notice(kind string, withID bool, notice Notice) {
 	s.flush()
 }
 
-// changes gives only the last event an id, so a client that is cut off among them gets them all again.
-func (s *stream) changes(changes shardline.ChannelState) {
+// changes moves the stream's cursor. Only the last event has the new one, so a client that is cut off among them gets them all again.
+// An id without an event comes first, by which that client is also reset if a rollback loses what it has had of them.
+func (s *stream) changes(changes shardline.ChannelState, cursor *shardline.StateCursor) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if len(changes.Counts)+len(changes.Entries) > 1 {
+		// The peer has checked both.
+		from, _ := chain.ParseID(string(*cursor))
+		to, _ := chain.ParseID(string(changes.Cursor))
+		fmt.Fprintf(s.pending(), "id: %v\n\n", chain.NewID(to.Stamp(), from.Shard(), from.Epoch(), from.Seq()))
+	}
+	*cursor = changes.Cursor
 	for i, count := range changes.Counts {
 		s.write(EventCount, len(changes.Entries) == 0 && i == len(changes.Counts)-1, StateCount(count))
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
+// The clients make up for this only if they have made the later read themselves.
 func TestAFollowerFromAnOlderCursorIsResetIfALaterReadIsLost(t *testing.T) {
 	t.Parallel()
 	var seats [2]*stateSeat

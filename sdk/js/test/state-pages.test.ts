@@ -31,3 +31,47 @@ test("a read of state fails if the shard has lost what an earlier page had", asy
   const { reader } = readerOf({ cursor: cursorAt(10, 1), more: true }, { lost: true });
   await expect(reader.read("club", {})).rejects.toMatchObject({ code: "unavailable" });
 });
+
+/** Returns the kinds of a follower's events until it has asked for more pages than there are, or has ended. */
+async function follow({ reader, ask }: ReturnType<typeof readerOf>, after: Uint8Array): Promise<string[]> {
+  const kinds: string[] = [];
+  await new Promise<void>((resolve) => {
+    ask.mockImplementation(() => {
+      resolve();
+      return new Promise(() => {});
+    });
+    reader.follow("club", { after: formatId(after) }, ({ kind }) => {
+      kinds.push(kind);
+      if (kind !== "changes") resolve();
+    });
+  });
+  return kinds;
+}
+
+test.each([10, 30])(
+  "a follower from an older cursor is reset once if a later read is lost (stamp %i)",
+  async (stamp) => {
+    const [older, lost, now] = [cursorAt(10, 1), cursorAt(20, 2), cursorAt(stamp, stamp / 10)];
+    const rig = readerOf({ cursor: lost }, { cursor: now }, { lost: true }, { cursor: now });
+    await rig.reader.read("club", {});
+    expect(await follow(rig, older)).toEqual(["reset"]);
+    expect(await follow(rig, older)).toEqual(["changes"]);
+    expect(rig.ask.mock.calls.map(([, frame]) => frame.after)).toEqual([undefined, older, lost, older, now]);
+  },
+);
+
+test("a follower asks about a later read until it has reached it", async () => {
+  const [older, read, past] = [cursorAt(10, 1), cursorAt(20, 2), cursorAt(30, 3)];
+  const rig = readerOf(...[read, older, read, past, past, past].map((cursor) => ({ cursor })));
+  await rig.reader.read("club", {});
+  expect(await follow(rig, older)).toEqual(["changes"]);
+  expect(rig.ask.mock.calls.map(([, frame]) => frame.after)).toEqual([undefined, older, read, older, read, past, past]);
+});
+
+test("a follower whose first page has just what a later read had asks nothing more", async () => {
+  const [older, read] = [cursorAt(10, 1), cursorAt(20, 2)];
+  const rig = readerOf({ cursor: read }, { cursor: read });
+  await rig.reader.read("club", {});
+  expect(await follow(rig, older)).toEqual(["changes"]);
+  expect(rig.ask.mock.calls.map(([, frame]) => frame.prefix)).toEqual(["", "", ""]);
+});

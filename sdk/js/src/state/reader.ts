@@ -4,12 +4,14 @@ import { checkKind } from "../limits.js";
 import { epochAt, formatId, parseId } from "../protocol/id.js";
 import { view } from "../util/bytes.js";
 import { Deferred } from "../util/deferred.js";
+import { compareStamps, PastReads, STAMP_BYTES } from "./past-reads.js";
 import { type ChannelState, frameOf, type QueryFrame, type StateFilter, type StateQuery, stateOf } from "./query.js";
 import { Asker, StateRequests } from "./requests.js";
 
 const PATIENCE_MS = 12_000;
 const MAX_FOLLOWERS = 200;
-const STAMP_BYTES = 8;
+/** No name has a NUL. */
+const NO_NAME = "\0";
 
 export interface FollowStateOptions extends StateFilter {
   /** The cursor of a read, or of earlier changes. */
@@ -30,11 +32,12 @@ export interface StateFollower {
   close(): void;
 }
 
-/** Reads and follows channels' state. It stores nothing. */
+/** Reads and follows channels' state. It stores no entry. */
 export class StateReader {
   readonly requests = new StateRequests();
   private readonly loops = new Set<Promise<void>>();
   private readonly following = new Set<Asker>();
+  private readonly pastReads = new PastReads();
   private closed = false;
 
   constructor(
@@ -44,8 +47,8 @@ export class StateReader {
 
   async read(channel: string, query: StateQuery): Promise<ChannelState> {
     const frame = frameOf(channel, query);
-    // An empty screen has no entries, and needs only the cursor. No name has a NUL.
-    if (query.about?.length === 0) frame.prefix = "\0";
+    // An empty screen has no entries, and needs only the cursor.
+    if (query.about?.length === 0) frame.prefix = NO_NAME;
     const asker = new Asker(this.newAppeal(channel), PATIENCE_MS);
     let page = await this.ask(asker, frame);
     const [whole, cursor] = [stateOf(page), page.cursor.slice()];
@@ -58,6 +61,7 @@ export class StateReader {
       whole.entries.push(...entries);
       whole.counts.push(...counts);
     }
+    this.pastReads.note(channel, page.cursor);
     // A follower needs the changes since the first page, and a reset if the shard loses any of the last.
     if (page.cursorsMaySpan) cursor.set(page.cursor.subarray(0, STAMP_BYTES));
     return { ...whole, cursor: formatId(cursor) };
@@ -87,7 +91,7 @@ export class StateReader {
       ready.resolve();
     };
     this.following.add(asker);
-    const loop = this.keepAsking(asker, frame, tell)
+    const loop = this.keepAsking(asker, frame, this.pastReads.beyond(channel, frame.after), tell)
       .catch((error) => tell({ kind: "ended", error }))
       .finally(() => {
         close();
@@ -105,13 +109,39 @@ export class StateReader {
     await Promise.all(this.loops);
   }
 
-  private async keepAsking(asker: Asker, frame: QueryFrame, tell: (event: StateEvent) => Promise<void>): Promise<void> {
-    for (let first = true; this.following.has(asker); first = false) {
-      const page = await this.ask(asker, frame);
-      if (page.lost) return tell({ kind: "reset" });
+  private async keepAsking(
+    asker: Asker,
+    frame: QueryFrame & { after: Uint8Array },
+    laterReads: Set<Uint8Array>,
+    tell: (event: StateEvent) => Promise<void>,
+  ): Promise<void> {
+    for (let first = true, { after } = frame; this.following.has(asker); first = false) {
+      const page = await this.ask(asker, { ...frame, after });
+      if (page.lost || (laterReads.size > 0 && (await this.hasLost(asker, frame.channel, laterReads, page.cursor)))) {
+        this.pastReads.forget(frame.channel);
+        return tell({ kind: "reset" });
+      }
       if (first || page.entries.length + page.counts.length > 0) await tell({ kind: "changes", ...stateOf(page) });
-      frame.after = page.cursor;
+      after = page.cursor;
     }
+  }
+
+  /**
+   * Asks whether the shard still has some reads, and leaves those that a follower has yet to reach. It comes after the
+   * follower's page, whose cursor vouches from then on for those that it has passed.
+   */
+  private async hasLost(asker: Asker, channel: string, reads: Set<Uint8Array>, reached: Uint8Array): Promise<boolean> {
+    const { settled } = asker;
+    for (const read of reads) {
+      const order = compareStamps(read, reached);
+      if (order <= 0) reads.delete(read);
+      if (order === 0 || !this.following.has(asker)) continue;
+      // No bridge may hold this request.
+      asker.settled = undefined;
+      if ((await this.ask(asker, { ...frameOf(channel, {}), prefix: NO_NAME, after: read })).lost) return true;
+    }
+    asker.settled = settled;
+    return false;
   }
 
   private ask(asker: Asker, frame: QueryFrame) {
