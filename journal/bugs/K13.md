@@ -60,3 +60,11 @@ A key for each message would end both, since a deletion would then destroy only 
 
 The reader has since checked that argument. It still agrees for stopped disks and destroyed IDs, but calls these two delays trade-offs and not limits: a key for each message would end both, and a preallocated file could secure room. Neither has been built, so the entry is only partly fixed.
 `TestAFolderIsPurgedOnADiskThatSomethingElseHasFilled` is expected to fail.
+
+**Three more designs for a full disk** were weighed by reading, and none was built.
+
+| design | what stands in the way |
+| --- | --- |
+| Overwriting blocks of a `damaged-N` file in place, behind a small redo file | Older backups share those files by links. And the running database on that disk has the same text, which only Pebble can rewrite. |
+| A file of about 100 MiB that a purge deletes to get room | It helps if what filled the disk has stopped, and is the one to try next. Every data folder grows by that much, and a filler that goes on takes the room. |
+| Writing each new table into a preallocated file | Pebble's log and manifest need new blocks too, and a file system that copies on write reserves nothing. |
