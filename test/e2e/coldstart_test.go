@@ -204,6 +204,7 @@ func TestAShardThatAnAddedBridgeHasStoppedStaysSoUntilItIsForced(t *testing.T) {
 	eachNode(seats, (*cluster.Node).Pause)
 	oldMap, putBack := c.Map().Signed, snapshotHosts(t, c)
 	eachNode(seats, (*cluster.Node).Launch)
+	eachNode(seats, (*cluster.Node).AwaitReady)
 	fourth := c.AddBridge("fourth")
 	post("lost", 20)
 	awaitMarks(t, c, 0)

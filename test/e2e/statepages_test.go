@@ -129,7 +129,8 @@ func TestAnHTTPFollowerIsResetIfARollbackTakesThePartOfABatchThatItHad(t *testin
 		address := s.Peers[0].Client.API + "/v1/state/changes?" + url.Values{"channel": {s.query.Channel}, "after": {from}}.Encode()
 		request := cluster.Must(http.NewRequestWithContext(patient(t), http.MethodGet, address, nil))
 		request.Header.Set("Authorization", "Bearer "+s.Peers[0].Client.Token)
-		response := cluster.Must(http.DefaultClient.Do(request))
+		response, err := http.DefaultClient.Do(request)
+		must(err)
 		defer response.Body.Close()
 		for lines := bufio.NewScanner(response.Body); lines.Scan(); {
 			if field, value, _ := strings.Cut(lines.Text(), ": "); field == "id" {
