@@ -89,7 +89,7 @@ func (b *Bridge) heardRecords() map[uint32][]byte {
 }
 
 // marksBesides returns the past terms and the witness's entry. Until an epoch is about to end, only those past the told marks are news,
-// unless they show that the shard has been rolled back.
+// unless the shard is known to have been rolled back.
 func (b *Bridge) marksBesides(told []marks.Mark) map[uint32][]marks.Mark {
 	past, byShard := b.marks.pastTerms.all(), map[uint32][]marks.Mark{}
 	for number, shard := range b.server.Maps.Current().Shards {
@@ -97,7 +97,8 @@ func (b *Bridge) marksBesides(told []marks.Mark) map[uint32][]marks.Mark {
 		forked := slices.ContainsFunc(all, func(m marks.Mark) bool {
 			return m.Term > 0 && (m.Contradicts(told[number]) || slices.ContainsFunc(all, m.Contradicts))
 		})
-		whole := forked || told[number].Epoch < shard.Epoch
+		// Only the bridges' marks together may show where the histories part.
+		whole := forked || told[number].Epoch < shard.Epoch || b.marks.rolledBack(uint32(number)) || b.marks.stops.holds(uint32(number), shard.Epoch)
 		all = slices.DeleteFunc(all, func(m marks.Mark) bool { return m.Term == 0 || !whole && m.Compare(told[number]) <= 0 })
 		if len(all) > 0 {
 			byShard[uint32(number)] = all

@@ -50,6 +50,11 @@ func (s *seatStops) of(shard uint32) replica.Stop {
 	return stop
 }
 
+func (s *seatStops) holds(shard, epoch uint32) bool {
+	stop := s.of(shard)
+	return stop != replica.Stop{} && stop.Epoch == epoch
+}
+
 // store needs the data folder's lock.
 func (s *seatStops) store() {
 	s.writing.Lock()
