@@ -264,7 +264,9 @@ func (c *followedCopy) takeDeletions(st stream) (none expiry.Cutoff, _ error) {
 }
 
 func (c *followedCopy) takeSnapshot(st stream, record *savepb.SeatRecord) error {
-	manifest, err := st.readTurn(func(packet *savepb.Packet) error {
+	marks := c.disk.NewMarkList()
+	defer marks.Close()
+	manifest, err := st.readManifest(func(packet *savepb.Packet) error {
 		if c.config.Folder.Space() == savepb.Space_SPACE_EXHAUSTED {
 			return errors.New("the backup's disk is full")
 		}
@@ -273,7 +275,7 @@ func (c *followedCopy) takeSnapshot(st stream, record *savepb.SeatRecord) error 
 			return err
 		}
 		return c.disk.Stage(record.Epoch, name, run)
-	})
+	}, marks)
 	if err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/home/store"
 	"github.com/shardline/shardline/internal/proto/netmap"
@@ -27,7 +28,7 @@ func TestAFollowingBackupEndsOnADamagedSpare(t *testing.T) {
 			f := must(OpenFollower(FollowerConfig{Folder: folder, Map: func() *netmap.Map { return m }, Logger: slog.New(slog.DiscardHandler)}))
 			defer f.Close()
 			disk := f.copies[0].disk
-			must(0, disk.Advance(&savepb.Manifest{Progress: &savepb.Progress{Index: 1, Term: 1}}, &savepb.Hard{Version: 1, BaseIndex: 1, BaseTerm: 1}))
+			must(0, disk.Advance(&replica.Manifest{Progress: &savepb.Progress{Index: 1, Term: 1}}, &savepb.Hard{Version: 1, BaseIndex: 1, BaseTerm: 1}))
 			must(disk.WriteSpare(t.Context()))
 			must(0, damage(must(filepath.Glob(disk.SpareFolder() + "/*.sst"))[0]))
 			ctx, cancel := context.WithTimeout(t.Context(), patience)

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/home/store"
 	"github.com/shardline/shardline/internal/link"
@@ -140,22 +141,24 @@ func (s *seat) stopReceiving() bool {
 }
 
 func (s *seat) mendFrom(other *netmap.Bridge, rot store.Rot) error {
+	marks := s.disk.NewMarkList()
+	defer marks.Close()
 	return s.consult(other, func(t transfer) error {
-		return s.disk.Mend(s.ctx, rot, func(epoch uint32, span store.Rot, take func(*savepb.Pairs) error) ([]*savepb.Mark, error) {
-			answer, err := t.request(&savepb.Mend{Epoch: epoch, Lower: span.Lower, Upper: span.Upper}, func(pairs *savepb.Pairs) error {
+		return s.disk.Mend(s.ctx, rot, func(epoch uint32, span store.Rot, take func(*savepb.Pairs) error) (replica.MarkPages, error) {
+			return marks.Pages, t.request(&savepb.Mend{Epoch: epoch, Lower: span.Lower, Upper: span.Upper}, func(pairs *savepb.Pairs) error {
 				s.do(s.core.Ail)
 				return take(pairs)
-			})
-			return answer.GetMarks(), err
+			}, marks.Add)
 		})
 	})
 }
 
-func (t transfer) request(mend *savepb.Mend, take func(*savepb.Pairs) error) (*savepb.Manifest, error) {
+func (t transfer) request(mend *savepb.Mend, take func(*savepb.Pairs) error, takeMarks func([]*savepb.Mark) error) error {
 	if err := t.send(&savepb.Packet{Kind: &savepb.Packet_Mend{Mend: mend}}); err != nil {
-		return nil, err
+		return err
 	}
-	return t.readTurn(func(packet *savepb.Packet) error { return take(packet.GetPairs()) })
+	_, err := t.readTurn(func(packet *savepb.Packet) error { return take(packet.GetPairs()) }, takeMarks)
+	return err
 }
 
 // helpMend answers only once it has all that the asker can have applied.

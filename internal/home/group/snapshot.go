@@ -120,7 +120,7 @@ func (t transfer) offer(epoch uint32, offer replica.Transfer) error {
 		err = t.finish(epoch, refill, func() bool { return t.ask(func(identity.Key) bool { return t.core.MayFinish(offer) }) })
 	}
 	if err == nil {
-		_, err = t.readTurn(nil)
+		_, err = t.readTurn(nil, nil)
 	}
 	return err
 }
@@ -129,10 +129,11 @@ func (t transfer) offer(epoch uint32, offer replica.Transfer) error {
 func (t transfer) beginRefill(send func(channel string, run chain.Run) error) (*store.Refill, error) {
 	refill := t.disk.BeginRefill(send)
 	var refused error
-	_, err := t.readTurnInPages(nil, func(marks []*savepb.Mark) {
+	_, err := t.readTurn(nil, func(marks []*savepb.Mark) error {
 		if refused == nil {
 			refused = refill.Learn(marks)
 		}
+		return nil
 	})
 	if err = cmp.Or(err, refused); err != nil {
 		refill.Close()
@@ -224,7 +225,9 @@ func (t transfer) accept(epoch uint32, offer *savepb.Envelope) error {
 	// A leader offers a full disk a snapshot only if the shard's reads wait for that.
 	needed := t.ask(func(identity.Key) bool { return t.core.Status().Space == savepb.Space_SPACE_EXHAUSTED })
 	unsynced := 0
-	manifest, err := t.readTurn(func(packet *savepb.Packet) error {
+	marks := t.disk.NewMarkList()
+	defer t.closeOnceUnread(marks)
+	manifest, err := t.readManifest(func(packet *savepb.Packet) error {
 		if folder := t.host.folder; folder.Space() == savepb.Space_SPACE_EXHAUSTED && (!needed || !folder.HasReserve()) {
 			return errors.New("the disk is full")
 		}
@@ -239,7 +242,7 @@ func (t transfer) accept(epoch uint32, offer *savepb.Envelope) error {
 		}
 		t.noteCopied()
 		return nil
-	})
+	}, marks)
 	if err == nil && epoch > 0 {
 		// The records do not show the keys of deleted posts that a force has lost.
 		err = t.takeDeletions(t.host.netmap.Load().WithKey(t.link.Remote))
@@ -262,6 +265,18 @@ func (t transfer) accept(epoch uint32, offer *savepb.Envelope) error {
 	case <-t.ctx.Done():
 		return t.ctx.Err()
 	}
+}
+
+// closeOnceUnread lets a seat that is stopping finish the Rebuild which it may have begun.
+func (s *seat) closeOnceUnread(marks *store.MarkList) {
+	if s.ctx.Err() == nil {
+		marks.Close()
+		return
+	}
+	go func() {
+		s.users.Wait()
+		marks.Close()
+	}()
 }
 
 func (t transfer) stage(epoch uint32, encoded []byte) error {

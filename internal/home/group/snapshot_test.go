@@ -41,7 +41,7 @@ func sendNarrowly(t *testing.T, untilCut int) (pieces int, err error) {
 		defer close(received)
 		l := must(must(link.NewEndpoint(key, nil)).Accept(ctx, &narrow{far, ctx, untilCut}))
 		defer l.Close()
-		if _, err := s.over(l).readTurn(func(*savepb.Packet) error { pieces++; return nil }); err == nil {
+		if _, err := s.over(l).readTurn(func(*savepb.Packet) error { pieces++; return nil }, nil); err == nil {
 			_ = s.over(l).endTurn(&savepb.Progress{})
 		}
 	}()
@@ -52,7 +52,7 @@ func sendNarrowly(t *testing.T, untilCut int) (pieces int, err error) {
 	}
 	if err == nil {
 		err = sender.endTurn(&savepb.Progress{})
-		_, unread := sender.readTurn(nil)
+		_, unread := sender.readTurn(nil, nil)
 		err = errors.Join(err, unread)
 	}
 	sender.link.Close()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/home/store"
 	"github.com/shardline/shardline/internal/link"
@@ -98,18 +99,17 @@ func (st stream) sendPaced(w *window, packet *savepb.Packet) error {
 	return err
 }
 
-// readTurn reads up to the other side's end. It passes runs and pairs to take, unless that is nil.
-func (st stream) readTurn(take func(*savepb.Packet) error) (*savepb.Manifest, error) {
-	var marks []*savepb.Mark
-	end, err := st.readTurnInPages(take, func(page []*savepb.Mark) { marks = append(marks, page...) })
+// readManifest is readTurn for a snapshot or a mending, whose marks it keeps in a list.
+func (st stream) readManifest(take func(*savepb.Packet) error, marks *store.MarkList) (*replica.Manifest, error) {
+	end, err := st.readTurn(take, marks.Add)
 	if err != nil {
 		return nil, err
 	}
-	return &savepb.Manifest{Marks: marks, Progress: end}, nil
+	return &replica.Manifest{Progress: end, Marks: marks.Pages, MarkBytes: marks.Bytes()}, nil
 }
 
-// readTurnInPages is readTurn for marks that are too many to hold at once.
-func (st stream) readTurnInPages(take func(*savepb.Packet) error, takeMarks func([]*savepb.Mark)) (end *savepb.Progress, _ error) {
+// readTurn reads up to the other side's end. It passes runs and pairs to take, and marks to takeMarks. Either may be nil.
+func (st stream) readTurn(take func(*savepb.Packet) error, takeMarks func([]*savepb.Mark) error) (end *savepb.Progress, _ error) {
 	if take != nil {
 		st.link.WatchSlowFrames(func() {})
 	}
@@ -129,7 +129,11 @@ func (st stream) readTurnInPages(take func(*savepb.Packet) error, takeMarks func
 				return nil, errors.New("the backup names far more channels than the shard has")
 			}
 		}
-		takeMarks(packet.GetMarks().GetMarks())
+		if takeMarks != nil {
+			if err := takeMarks(packet.GetMarks().GetMarks()); err != nil {
+				return nil, err
+			}
+		}
 		end = packet.GetEnd()
 	}
 	return end, nil

@@ -206,11 +206,10 @@ func (c *check) lenders() (all []store.Fetch) {
 }
 
 func (c *check) fetchFrom(other *netmap.Bridge) store.Fetch {
-	return func(_ uint32, span store.Rot, take func(*savepb.Pairs) error) ([]*savepb.Mark, error) {
+	return func(_ uint32, span store.Rot, take func(*savepb.Pairs) error) (replica.MarkPages, error) {
 		err := c.consult(other, func(t transfer) error {
 			defer context.AfterFunc(c.ctx, t.link.Close)()
-			_, err := t.request(&savepb.Mend{Epoch: c.epoch, Lower: span.Lower, Upper: span.Upper, AnyCopy: true}, take)
-			return err
+			return t.request(&savepb.Mend{Epoch: c.epoch, Lower: span.Lower, Upper: span.Upper, AnyCopy: true}, take, nil)
 		})
 		if err != nil {
 			err = fmt.Errorf("%w: %s: %w", errUnanswered, other.Name, err)

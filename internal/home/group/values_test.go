@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardline/shardline/internal/home/apply"
+	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/home/store"
 	"github.com/shardline/shardline/internal/link"
@@ -38,7 +39,7 @@ func (c *cluster) harm(id chain.ID, trims bool, nodes ...*node) {
 func (c *cluster) harmCopy(disk *store.Shard, id chain.ID, trims bool) {
 	const hashBytes = len(chain.Hash{})
 	records := store.Rot{Lower: []byte("m\x00\x00"), Upper: []byte("m\x00\x01")}
-	must(0, disk.Mend(c.t.Context(), records, func(_ uint32, span store.Rot, take func(*savepb.Pairs) error) ([]*savepb.Mark, error) {
+	must(0, disk.Mend(c.t.Context(), records, func(_ uint32, span store.Rot, take func(*savepb.Pairs) error) (replica.MarkPages, error) {
 		view := must(disk.View())
 		defer view.Close()
 		var gone []byte
@@ -54,7 +55,7 @@ func (c *cluster) harmCopy(disk *store.Shard, id chain.ID, trims bool) {
 		if trims {
 			marks[len(marks)-1].Gone = gone
 		}
-		return marks, err
+		return replica.OnePage(marks), err
 	}))
 }
 

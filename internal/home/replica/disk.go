@@ -36,8 +36,8 @@ type Write struct {
 
 // Rebuild moves the applied state to the base of its Write's Hard. With nothing set, it discards the state.
 type Rebuild struct {
-	// Manifest is an encoded savepb.Manifest, whose records have been staged.
-	Manifest []byte
+	// Manifest is that of a snapshot whose records have been staged.
+	Manifest *Manifest
 	// Found keeps the state for a new epoch, and applies Tail to it under that epoch.
 	Found bool
 	Tail  []*raftpb.Entry
@@ -64,6 +64,8 @@ type disk struct {
 	writing  []*Write
 	applying []func()
 	backlog  backlog
+	// offered belongs to the last snapshot that Raft was given.
+	offered *Manifest
 	// mostBytes is how far the log may grow for a seat that is behind.
 	mostBytes int
 }

@@ -82,7 +82,7 @@ func (l *learner) receive(seat int, e *savepb.Envelope) {
 }
 
 // install takes a copy whose records have all been staged, unless the disk has come as far already.
-func (l *learner) install(manifest *savepb.Manifest) {
+func (l *learner) install(manifest *Manifest) {
 	hard, at := l.disk.hard, Position{manifest.Progress.Term, manifest.Progress.Index}
 	if at.Index <= l.disk.handed {
 		return
@@ -90,5 +90,5 @@ func (l *learner) install(manifest *savepb.Manifest) {
 	l.disk.tail, l.members.pending = at, nil
 	hard.Term, hard.BaseTerm, hard.BaseIndex = max(hard.Term, at.Term), at.Term, at.Index
 	hard.ClearedAt, hard.Leftover = l.members.layout.Version, false
-	l.disk.write(&Write{Rebuild: &Rebuild{Manifest: savepb.Encode(manifest)}, Hard: hard, Sync: true})
+	l.disk.write(&Write{Rebuild: &Rebuild{Manifest: manifest}, Hard: hard, Sync: true})
 }

@@ -44,7 +44,7 @@ func (r *Replica) store(m *raftpb.Message) {
 	if m.Snapshot != nil {
 		r.disk.tail = Position{m.Snapshot.Metadata.GetTerm(), m.Snapshot.Metadata.GetIndex()}
 		r.disk.hard.BaseTerm, r.disk.hard.BaseIndex = r.disk.tail.Term, r.disk.tail.Index
-		w.Hard, w.Rebuild = r.disk.hard, &Rebuild{Manifest: m.Snapshot.Data}
+		w.Hard, w.Rebuild = r.disk.hard, &Rebuild{Manifest: r.disk.offered}
 	}
 	if n := len(m.Entries); n > 0 {
 		r.disk.tail = Position{m.Entries[n-1].GetTerm(), m.Entries[n-1].GetIndex()}

@@ -21,7 +21,7 @@ func (r *Replica) WantsSnapshot(from identity.Key, offer *savepb.Envelope) bool 
 
 // InstallSnapshot follows an offer whose records have all been staged, and calls installed once the
 // disk has it. It reports false if the offer has gone stale.
-func (r *Replica) InstallSnapshot(from identity.Key, offer *savepb.Envelope, manifest *savepb.Manifest, installed func()) bool {
+func (r *Replica) InstallSnapshot(from identity.Key, offer *savepb.Envelope, manifest *Manifest, installed func()) bool {
 	r.needLevel(manifest.Progress.Level)
 	// No log may be of a term that its seat is not in. MayFinish is the sender's guard.
 	if !r.WantsSnapshot(from, offer) || manifest.Progress.Term > offer.GetOffer() {
@@ -29,7 +29,7 @@ func (r *Replica) InstallSnapshot(from identity.Key, offer *savepb.Envelope, man
 	}
 	if r.members.seated() {
 		snapshot := describeSnapshot(Position{manifest.Progress.Term, manifest.Progress.Index})
-		snapshot.Data = savepb.Encode(manifest)
+		r.disk.offered = manifest
 		_ = r.raft.node.Step(&raftpb.Message{
 			Type: raftpb.MsgSnap.Enum(), From: new(raftID(r.members.record.SeatOf(from))), To: new(raftID(r.peers.self)),
 			Term: new(offer.GetOffer()), Snapshot: snapshot,

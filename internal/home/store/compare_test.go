@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/shardline/shardline/internal/home/apply"
+	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/test/rig/slow"
@@ -182,7 +183,7 @@ func TestASnapshotIsNotInstalledOverRecordsThatNeverCame(t *testing.T) {
 		whole          bool
 	}{{0, 4, false}, {6, uint64(len(ids)), false}, {0, uint64(len(ids)), true}} {
 		ok(s.Stage(0, "club", must(leader.Page("club", step.after, step.through))))
-		if err := s.CheckStaged(marks); (err == nil) != step.whole {
+		if err := s.CheckStaged(replica.OnePage(marks)); (err == nil) != step.whole {
 			t.Errorf("after %+v: %v", step, err)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
@@ -68,7 +69,7 @@ func (s *Shard) cut(ctx context.Context, rot Rot) error {
 	if err != nil {
 		return err
 	}
-	return s.replace(ctx, rot, func(_ uint32, _ Rot, take func(*savepb.Pairs) error) ([]*savepb.Mark, error) {
+	return s.replace(ctx, rot, func(_ uint32, _ Rot, take func(*savepb.Pairs) error) (replica.MarkPages, error) {
 		holes, err := s.holes(ctx, []Rot{rot})
 		if err == nil {
 			err = s.sendOwn(ctx, rot, holes, take)
@@ -79,7 +80,7 @@ func (s *Shard) cut(ctx context.Context, rot Rot) error {
 		if err != nil {
 			return nil, err
 		}
-		return s.tips()
+		return s.tips, nil
 	})
 }
 

@@ -54,7 +54,7 @@ func TestAResetKeepsWhatAForceKeptThoughThatHasExpired(t *testing.T) {
 	marks := must(must(s.Refill(nil, func(channel string, run chain.Run) error { return refilled.Stage(2, channel, run) })).Finish(view))
 	must(refilled.Rebuild(&replica.Write{
 		Hard:    &savepb.Hard{Epoch: 2, BaseIndex: view.Progress.Index, BaseTerm: view.Progress.Term},
-		Rebuild: &replica.Rebuild{Manifest: savepb.Encode(&savepb.Manifest{Progress: view.Progress, Marks: marks})},
+		Rebuild: &replica.Rebuild{Manifest: &replica.Manifest{Progress: view.Progress, Marks: replica.OnePage(marks)}},
 	}))
 	refilled.wantResets(t, "after a refill", lost)
 }

@@ -55,12 +55,12 @@ func (f *Folder) checkFollowing() (marked bool, err error) {
 }
 
 // Advance installs a snapshot in a copy that has no log. A Rebuild would have the newest period purged each time.
-func (s *Shard) Advance(manifest *savepb.Manifest, hard *savepb.Hard) error {
+func (s *Shard) Advance(manifest *replica.Manifest, hard *savepb.Hard) error {
 	s.changing.Lock()
 	defer s.changing.Unlock()
 	batch := s.store.db.NewBatch()
 	defer batch.Close()
-	if err := s.putMarks(batch, manifest.Marks); err != nil {
+	if err := s.putMarks(batch, manifest); err != nil {
 		return err
 	}
 	s.putProgress(batch, manifest.Progress)

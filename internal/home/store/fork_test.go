@@ -148,7 +148,7 @@ func TestGapsOutlastARestartAndComeWithASnapshot(t *testing.T) {
 	marks := must(must(leader.Refill(nil, func(channel string, run chain.Run) error { return refilled.Stage(0, channel, run) })).Finish(view))
 	must(refilled.Rebuild(&replica.Write{
 		Hard:    &savepb.Hard{BaseIndex: view.Progress.Index, BaseTerm: view.Progress.Term},
-		Rebuild: &replica.Rebuild{Manifest: savepb.Encode(&savepb.Manifest{Progress: view.Progress, Marks: marks})},
+		Rebuild: &replica.Rebuild{Manifest: &replica.Manifest{Progress: view.Progress, Marks: replica.OnePage(marks)}},
 	}))
 	ok(leader.store.Sync())
 	restarted := open(t, files.CrashClone(vfs.CrashCloneCfg{}), "/data")

@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/shardline/shardline/internal/home/apply"
+	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/expiry"
@@ -58,7 +59,7 @@ func (s *stateSeat) catchUpWith(leader *stateSeat) {
 	defer view.Close()
 	stage := func(channel string, run chain.Run) error { return s.Stage(0, channel, run) }
 	marks := must(must(leader.Refill(must(own.Marks()), stage)).Finish(view))
-	ok(s.Advance(&savepb.Manifest{Progress: view.Progress, Marks: marks}, &savepb.Hard{BaseIndex: view.Progress.Index}))
+	ok(s.Advance(&replica.Manifest{Progress: view.Progress, Marks: replica.OnePage(marks)}, &savepb.Hard{BaseIndex: view.Progress.Index}))
 }
 
 // picture is what a reader knows: values by message, name and user, and counts under the user "#".

@@ -33,8 +33,8 @@ func (s *seat) refillBeside(leader *seat, between func()) {
 		defer between()
 		return s.Stage(0, channel, run)
 	})).Finish(view))
-	ok(s.CheckStaged(marks))
-	manifest := savepb.Encode(&savepb.Manifest{Progress: view.Progress, Marks: marks})
+	ok(s.CheckStaged(replica.OnePage(marks)))
+	manifest := &replica.Manifest{Progress: view.Progress, Marks: replica.OnePage(marks)}
 	must(s.Rebuild(&replica.Write{Hard: &savepb.Hard{BaseIndex: view.Progress.Index, BaseTerm: 1}, Rebuild: &replica.Rebuild{Manifest: manifest}}))
 }
 

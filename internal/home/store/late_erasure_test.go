@@ -93,7 +93,7 @@ func (s *seat) refillInEpoch(survivor *seat, epoch uint32) []*savepb.Mark {
 	marks := must(must(survivor.Refill(nil, func(channel string, run chain.Run) error { return s.Stage(epoch, channel, run) })).Finish(view))
 	must(s.Rebuild(&replica.Write{
 		Hard:    &savepb.Hard{Epoch: epoch, BaseIndex: view.Progress.Index, BaseTerm: view.Progress.Term},
-		Rebuild: &replica.Rebuild{Manifest: savepb.Encode(&savepb.Manifest{Progress: view.Progress, Marks: marks})},
+		Rebuild: &replica.Rebuild{Manifest: &replica.Manifest{Progress: view.Progress, Marks: replica.OnePage(marks)}},
 	}))
 	return marks
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/time/rate"
 
+	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/home/store/blank"
 	"github.com/shardline/shardline/internal/home/store/rawfile"
@@ -80,7 +81,7 @@ func (v *View) Lend(ctx context.Context, m *netmap.Map, lower, upper []byte, sen
 
 // lenderOf has some files of this bridge's own damaged data answer as another seat does.
 func (s *Shard) lenderOf(ctx context.Context, paths []string) Fetch {
-	return func(_ uint32, span Rot, take func(*savepb.Pairs) error) ([]*savepb.Mark, error) {
+	return func(_ uint32, span Rot, take func(*savepb.Pairs) error) (replica.MarkPages, error) {
 		l := s.newLoan(span, take)
 		return nil, cmp.Or(l.addAsides(ctx, paths), l.out.flush())
 	}

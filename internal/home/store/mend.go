@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
 )
@@ -134,7 +135,7 @@ func (p *pieces) flush() error {
 }
 
 // Fetch passes take what another seat has in a range, and returns that seat's marks of the same moment.
-type Fetch func(epoch uint32, span Rot, take func(*savepb.Pairs) error) ([]*savepb.Mark, error)
+type Fetch func(epoch uint32, span Rot, take func(*savepb.Pairs) error) (replica.MarkPages, error)
 
 func (s *Store) mendingPath() string { return s.folder.fs.PathJoin(s.folder.dir, mendingName) }
 
@@ -166,7 +167,7 @@ func (s *Store) DropDiscarded(ctx context.Context, rot Rot) error {
 	if _, held, err := s.Holds(rot.Shard); err != nil || held {
 		return err
 	}
-	return s.shard(rot.Shard).Mend(ctx, rot, func(uint32, Rot, func(*savepb.Pairs) error) ([]*savepb.Mark, error) { return nil, nil })
+	return s.shard(rot.Shard).Mend(ctx, rot, func(uint32, Rot, func(*savepb.Pairs) error) (replica.MarkPages, error) { return nil, nil })
 }
 
 // Refilling reports whether the shard has nothing but what is staged.
@@ -196,10 +197,6 @@ func (s *Shard) DropRefill() error {
 func (s *Shard) replace(ctx context.Context, rot Rot, fetch Fetch) error {
 	s.changing.Lock()
 	defer s.changing.Unlock()
-	channels := map[string]channel{}
-	if err := s.eachChannel(s.store.db, func(name string, c channel) error { channels[name] = c; return nil }); err != nil {
-		return err
-	}
 	files, path, db := s.store.folder.fs, s.store.mendingPath(), s.store.db
 	file, err := files.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
@@ -207,9 +204,9 @@ func (s *Shard) replace(ctx context.Context, rot Rot, fetch Fetch) error {
 	}
 	defer files.Remove(path) //nolint:errcheck // Pebble removes a file that it has taken.
 	table := sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.store.tables.MakeWriterOptions(0, db.TableFormat()))
-	theirs, err := fetch(s.epoch, rot, func(pairs *savepb.Pairs) error { return writePairs(table, rot, pairs, channels) })
+	theirs, err := fetch(s.epoch, rot, func(pairs *savepb.Pairs) error { return s.writePairs(table, rot, pairs) })
 	if err = errors.Join(err, table.Close()); err == nil {
-		err = s.adoptGone(channels, theirs)
+		err = s.adoptGone(theirs)
 	}
 	if err == nil {
 		// An ingest that must wait for a flush holds up every write.
@@ -233,13 +230,25 @@ func (s *Shard) replace(ctx context.Context, rot Rot, fetch Fetch) error {
 }
 
 // writePairs leaves out the records that are past their channel's tip here, and those that have been swept, since no sweep may follow.
-func writePairs(table *sstable.Writer, rot Rot, pairs *savepb.Pairs, channels map[string]channel) error {
+func (s *Shard) writePairs(table *sstable.Writer, rot Rot, pairs *savepb.Pairs) error {
+	var lastName string
+	var c channel
 	for i, key := range pairs.GetKeys() {
 		if i >= len(pairs.Values) || bytes.Compare(key, rot.Lower) < 0 || bytes.Compare(key, rot.Upper) >= 0 {
 			return errors.New("the other seat sent what was not asked for")
 		}
 		if key[0] == kindRecord {
-			if _, name, seq, err := parseRecordKey(key); err != nil || seq > channels[name].tip().ID.Seq() || seq <= channels[name].gone.ID.Seq() {
+			_, name, seq, err := parseRecordKey(key)
+			if err != nil {
+				continue
+			}
+			if name != lastName {
+				if c, err = s.channel(s.store.db, name); err != nil {
+					return err
+				}
+				lastName = name
+			}
+			if seq > c.tip().ID.Seq() || seq <= c.gone.ID.Seq() {
 				continue
 			}
 		}
@@ -251,15 +260,11 @@ func writePairs(table *sstable.Writer, rot Rot, pairs *savepb.Pairs, channels ma
 }
 
 // adoptGone checks that the other seat had all that this one needs, and gives up what that one has swept.
-func (s *Shard) adoptGone(channels map[string]channel, marks []*savepb.Mark) error {
-	theirs, err := parseMarks(marks)
-	if err != nil {
-		return err
-	}
+func (s *Shard) adoptGone(theirs replica.MarkPages) error {
 	batch := s.store.db.NewBatch()
 	defer batch.Close()
-	for name, c := range channels {
-		switch other := theirs[name]; {
+	err := s.eachChannelBeside(theirs, func(name string, c, other channel) error {
+		switch {
 		case other.head.ID.Seq() < c.tip().ID.Seq():
 			return fmt.Errorf("the other seat is behind in channel %q", name)
 		case other.gone.ID.Seq() <= c.gone.ID.Seq():
@@ -269,6 +274,40 @@ func (s *Shard) adoptGone(channels map[string]channel, marks []*savepb.Mark) err
 			c.takeGone(other)
 			s.putChannel(batch, name, c)
 		}
+		return nil
+	})
+	if err != nil {
+		return err
 	}
 	return s.commitState(batch, pebble.Sync)
+}
+
+// eachChannelBeside visits each channel with another seat's mark of it, or zeros. Those come in the order of their names.
+func (s *Shard) eachChannelBeside(theirs replica.MarkPages, visit func(name string, c, other channel) error) error {
+	after := ""
+	pair := func(page []*savepb.Mark) error {
+		others, err := parseMarks(page)
+		if err != nil {
+			return err
+		}
+		return s.eachChannelAfter(s.store.db, after, func(name string, c channel) (bool, error) {
+			if len(page) > 0 && name > page[len(page)-1].Channel {
+				return false, nil
+			}
+			after = name
+			return true, visit(name, c, others[name])
+		})
+	}
+	if theirs != nil {
+		err := theirs(func(page []*savepb.Mark) error {
+			if len(page) == 0 {
+				return nil
+			}
+			return pair(page)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return pair(nil)
 }

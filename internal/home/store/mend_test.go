@@ -95,10 +95,10 @@ func (p *pair) restart(at int, injector errorfs.InjectorFunc, paths ...string) {
 	p.seat = open(p.t, errorfs.Wrap(p.files, injector), "/data")
 }
 
-func (p *pair) fetch(_ uint32, span Rot, take func(*savepb.Pairs) error) ([]*savepb.Mark, error) {
+func (p *pair) fetch(_ uint32, span Rot, take func(*savepb.Pairs) error) (replica.MarkPages, error) {
 	view := must(p.helper.View())
 	defer view.Close()
-	return must(view.Marks()), view.Range(span.Lower, span.Upper, take)
+	return replica.OnePage(must(view.Marks())), view.Range(span.Lower, span.Upper, take)
 }
 
 func (p *pair) mend(rot Rot) error { return p.Mend(p.t.Context(), rot, p.fetch) }
@@ -232,7 +232,7 @@ func TestANeighbourThatGoesBadDuringAMendIsNotDropped(t *testing.T) {
 		s.scrubNow(filepath.Base(bad))
 		shard, _, err := s.Load(7)
 		ok(err)
-		return shard.Mend(t.Context(), must(s.Rots())[0], func(epoch uint32, span Rot, take func(*savepb.Pairs) error) ([]*savepb.Mark, error) {
+		return shard.Mend(t.Context(), must(s.Rots())[0], func(epoch uint32, span Rot, take func(*savepb.Pairs) error) (replica.MarkPages, error) {
 			failing.Store(true)
 			return p.fetch(epoch, span, take)
 		})

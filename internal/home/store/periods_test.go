@@ -78,7 +78,7 @@ func (s *seat) refillFrom(leader *seat, runs int) {
 	if err := refill.Approach(); errors.Is(err, errCut) {
 		return
 	}
-	manifest := savepb.Encode(&savepb.Manifest{Progress: view.Progress, Marks: must(refill.Finish(view))})
+	manifest := &replica.Manifest{Progress: view.Progress, Marks: replica.OnePage(must(refill.Finish(view)))}
 	must(s.Rebuild(&replica.Write{Hard: &savepb.Hard{BaseIndex: view.Progress.Index, BaseTerm: 1}, Rebuild: &replica.Rebuild{Manifest: manifest}}))
 }
 

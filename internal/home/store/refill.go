@@ -29,7 +29,7 @@ func (s *Shard) BeginRefill(send func(channel string, run chain.Run) error) *Ref
 }
 
 func (s *Shard) refillInGroups(atOnce int, send func(channel string, run chain.Run) error) *Refill {
-	return &Refill{shard: s, send: send, atOnce: atOnce, theirs: standings{folder: s.store.folder, mostBytes: atOnce * standingBytes / 4}}
+	return &Refill{shard: s, send: send, atOnce: atOnce, theirs: standings{scratch{folder: s.store.folder, mostBytes: atOnce * standingBytes / 4}}}
 }
 
 // Close frees its scratch file.
@@ -57,7 +57,7 @@ func (r *Refill) Learn(marks []*savepb.Mark) error {
 func (r *Refill) revise(work func(*pairing) error) error {
 	old := r.theirs
 	defer old.close()
-	r.theirs = standings{folder: old.folder, mostBytes: old.mostBytes}
+	r.theirs = standings{scratch{folder: old.folder, mostBytes: old.mostBytes}}
 	return work(&pairing{shard: r.shard, theirs: old.read()})
 }
 

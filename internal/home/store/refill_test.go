@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
 )
@@ -60,8 +61,8 @@ func TestARefillInGroupsSendsEachRecordOnce(t *testing.T) {
 			view := must(leader.View())
 			marks := must(refill.Finish(view))
 			view.Close()
-			ok(behind.CheckStaged(marks))
-			ok(behind.Advance(&savepb.Manifest{Progress: view.Progress, Marks: marks}, &savepb.Hard{BaseIndex: view.Progress.Index}))
+			ok(behind.CheckStaged(replica.OnePage(marks)))
+			ok(behind.Advance(&replica.Manifest{Progress: view.Progress, Marks: replica.OnePage(marks)}, &savepb.Hard{BaseIndex: view.Progress.Index}))
 			behind.wantSameMessages(t, leader)
 		}
 		if refill.Close(); sent != 800 {
@@ -70,20 +71,21 @@ func TestARefillInGroupsSendsEachRecordOnce(t *testing.T) {
 	}
 }
 
+func liveHeap() int {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.GC() // This one frees what pools held.
+	runtime.ReadMemStats(&stats)
+	return int(stats.HeapAlloc)
+}
+
 // The heap is shared, so this test runs by itself.
 func TestARefillsSenderHoldsOnlyAGroupOfMarks(t *testing.T) {
 	const channels = 20_000
-	heap := func() int {
-		var stats runtime.MemStats
-		runtime.GC()
-		runtime.GC() // This one frees what pools held.
-		runtime.ReadMemStats(&stats)
-		return int(stats.HeapAlloc)
-	}
 	leader := open(t, vfs.Default, t.TempDir())
 	refill := leader.refillInGroups(MarksPerPage, nil)
 	defer refill.Close()
-	before := heap()
+	before := liveHeap()
 	for i := range channels {
 		ok(refill.Learn([]*savepb.Mark{channel{}.mark(fmt.Sprintf("dm/%0200d", i))}))
 	}
@@ -91,7 +93,7 @@ func TestARefillsSenderHoldsOnlyAGroupOfMarks(t *testing.T) {
 	view := must(leader.View())
 	defer view.Close()
 	ok(refill.Conclude(view, func([]*savepb.Mark) error {
-		if held := heap() - before; held > 2<<20 {
+		if held := liveHeap() - before; held > 2<<20 {
 			t.Errorf("the sender holds %d bytes for %d channels", held, channels)
 		}
 		return nil
@@ -119,7 +121,7 @@ func TestARefillsReceiverHoldsOnlyAPageOfMarks(t *testing.T) {
 	defer view.Close()
 	marks := must(leader.BeginRefill(func(name string, run chain.Run) error { return refilled.Stage(0, name, run) }).Finish(view))
 	before := refilled.batons[stateWriter]
-	ok(refilled.Advance(&savepb.Manifest{Progress: view.Progress, Marks: marks}, &savepb.Hard{BaseIndex: view.Progress.Index}))
+	ok(refilled.Advance(&replica.Manifest{Progress: view.Progress, Marks: replica.OnePage(marks)}, &savepb.Hard{BaseIndex: view.Progress.Index}))
 	if refilled.wantSameMessages(t, leader); refilled.batons[stateWriter] == before+1 {
 		t.Skipf("expected to fail: one batch holds all %d marks", len(marks))
 	}
@@ -135,7 +137,7 @@ func TestARefillsSenderWritesNothingToAFullDisk(t *testing.T) {
 	defer refill.Close()
 	view := must(leader.View())
 	defer view.Close()
-	ok(refilled.Advance(&savepb.Manifest{Progress: view.Progress, Marks: must(refill.Finish(view))}, &savepb.Hard{BaseIndex: view.Progress.Index}))
+	ok(refilled.Advance(&replica.Manifest{Progress: view.Progress, Marks: replica.OnePage(must(refill.Finish(view)))}, &savepb.Hard{BaseIndex: view.Progress.Index}))
 	if refilled.wantSameMessages(t, leader); refill.theirs.file != nil {
 		t.Error("the sender began a scratch file on a full disk")
 	}

@@ -21,7 +21,7 @@ func TestOnlyTheUnappliedPostsThatAWriteTakesAwayCountAsReplaced(t *testing.T) {
 	}{
 		"the next entry":              {&replica.Write{Entries: []*raftpb.Entry{s.entry(1, 4, "club", "d", nil)}}, ""},
 		"a later term's entry":        {&replica.Write{Entries: []*raftpb.Entry{s.entry(2, 3, "club", "d", nil)}}, "c"},
-		"a snapshot":                  {&replica.Write{Rebuild: &replica.Rebuild{Manifest: []byte{}}}, "bc"},
+		"a snapshot":                  {&replica.Write{Rebuild: &replica.Rebuild{Manifest: &replica.Manifest{}}}, "bc"},
 		"a force that saves the tail": {&replica.Write{Rebuild: &replica.Rebuild{Found: true, Tail: logged}}, ""},
 		"a force that drops its end":  {&replica.Write{Rebuild: &replica.Rebuild{Found: true, Tail: logged[:1]}}, "c"},
 	} {

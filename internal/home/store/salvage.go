@@ -10,6 +10,7 @@ import (
 	"sort"
 
 	"github.com/shardline/shardline/internal/home/apply"
+	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
 )
@@ -176,11 +177,11 @@ func (s *Shard) recordAt(name string, seq uint64) (chain.Record, apply.Mark, err
 
 // Rewrite replaces a Rot that has no holes by the records that it holds. It drops send keys and tombstones, which Prove restores.
 func (s *Shard) Rewrite(ctx context.Context, rot Rot) error {
-	return s.Mend(ctx, rot, func(_ uint32, span Rot, take func(*savepb.Pairs) error) ([]*savepb.Mark, error) {
+	return s.Mend(ctx, rot, func(_ uint32, span Rot, take func(*savepb.Pairs) error) (replica.MarkPages, error) {
 		if err := s.sendOwn(ctx, span, nil, take); err != nil {
 			return nil, err
 		}
-		return s.tips()
+		return s.tips, nil
 	})
 }
 
@@ -216,7 +217,9 @@ func (s *Shard) Prove(ctx context.Context) error {
 
 // checkHasHeads finds a copy from a spare that had lost its table of heads, and whose note is too old to list that.
 func (s *Shard) checkHasHeads() error {
-	if tips, err := s.tips(); err != nil || len(tips) > 0 {
+	hasHeads := false
+	err := s.eachChannelAfter(s.store.db, "", func(string, channel) (bool, error) { hasHeads = true; return false, nil })
+	if err != nil || hasHeads {
 		return err
 	}
 	lower, upper := s.bounds(kindStretch)
@@ -239,19 +242,25 @@ func (s *Shard) Renew(ctx context.Context, rot Rot) error {
 	if err := own(rot, func(*savepb.Pairs) error { return ctx.Err() }); err != nil {
 		return err
 	}
-	return s.Mend(ctx, rot, func(_ uint32, span Rot, take func(*savepb.Pairs) error) ([]*savepb.Mark, error) {
+	return s.Mend(ctx, rot, func(_ uint32, span Rot, take func(*savepb.Pairs) error) (replica.MarkPages, error) {
 		if err := own(span, take); err != nil {
 			return nil, err
 		}
-		return s.tips()
+		return s.tips, nil
 	})
 }
 
-// tips returns the marks of a seat that mends itself, and so has all that it needs.
-func (s *Shard) tips() (marks []*savepb.Mark, err error) {
-	err = s.eachChannel(s.store.db, func(name string, c channel) error {
-		marks = append(marks, channel{head: c.tip(), gone: c.gone}.mark(name))
-		return nil
+// tips is the marks of a seat that mends itself, and so has all that it needs.
+func (s *Shard) tips(take func([]*savepb.Mark) error) error {
+	var page []*savepb.Mark
+	err := s.eachChannel(s.store.db, func(name string, c channel) (err error) {
+		if page = append(page, channel{head: c.tip(), gone: c.gone}.mark(name)); len(page) == MarksPerPage {
+			err, page = take(page), nil
+		}
+		return err
 	})
-	return marks, err
+	if err != nil {
+		return err
+	}
+	return take(page)
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 )
 
@@ -27,7 +28,7 @@ func killedFollower() (_ *vfs.MemFS, log string, beforeLast int) {
 	}
 	for index := uint64(1); index <= 3; index++ {
 		beforeLast = len(readFile(files, log))
-		ok(shard.Advance(&savepb.Manifest{Progress: &savepb.Progress{Index: index, Term: 1}}, &savepb.Hard{Version: 1, BaseIndex: index, BaseTerm: 1}))
+		ok(shard.Advance(&replica.Manifest{Progress: &savepb.Progress{Index: index, Term: 1}}, &savepb.Hard{Version: 1, BaseIndex: index, BaseTerm: 1}))
 	}
 	killed := files.CrashClone(vfs.CrashCloneCfg{RNG: rand.New(rand.NewPCG(1, 1))})
 	ok(errors.Join(opened.Close(), folder.Close()))

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
 )
@@ -64,31 +65,33 @@ func (s *Shard) Stage(epoch uint32, name string, run chain.Run) error {
 }
 
 // CheckStaged checks, before a snapshot is installed, that what is stored leads to each of its heads.
-func (s *Shard) CheckStaged(marks []*savepb.Mark) error {
+func (s *Shard) CheckStaged(marks replica.MarkPages) error {
 	s.changing.Lock()
 	defer s.changing.Unlock()
-	for _, mark := range marks {
-		if mark.Channel == gapsMark {
-			continue
-		}
-		c, err := s.channel(s.store.db, mark.Channel)
-		theirs, markErr := parseMark(mark)
-		if err := errors.Join(err, markErr); err != nil {
+	return marks.Each(s.checkStagedFor)
+}
+
+func (s *Shard) checkStagedFor(mark *savepb.Mark) error {
+	if mark.Channel == gapsMark {
+		return nil
+	}
+	c, err := s.channel(s.store.db, mark.Channel)
+	theirs, markErr := parseMark(mark)
+	if err := errors.Join(err, markErr); err != nil {
+		return err
+	}
+	head := theirs.head
+	if head == c.head || head == theirs.gone || head.ID.Seq() < c.head.ID.Seq() {
+		return nil
+	}
+	hash := c.staged.Hash
+	if head.ID.Seq() < c.staged.ID.Seq() {
+		if _, hash, err = s.record(mark.Channel, head.ID); err != nil {
 			return err
 		}
-		head := theirs.head
-		if head == c.head || head == theirs.gone || head.ID.Seq() < c.head.ID.Seq() {
-			continue
-		}
-		hash := c.staged.Hash
-		if head.ID.Seq() < c.staged.ID.Seq() {
-			if _, hash, err = s.record(mark.Channel, head.ID); err != nil {
-				return err
-			}
-		}
-		if hash != head.Hash || c.stagedAfter != pastLastSeq && c.stagedAfter > max(c.head.ID.Seq(), theirs.gone.ID.Seq()) {
-			return s.dispute(mark.Channel, head.ID.Seq())
-		}
+	}
+	if hash != head.Hash || c.stagedAfter != pastLastSeq && c.stagedAfter > max(c.head.ID.Seq(), theirs.gone.ID.Seq()) {
+		return s.dispute(mark.Channel, head.ID.Seq())
 	}
 	return nil
 }
@@ -104,39 +107,48 @@ func (s *Shard) redoStagedDeletions(batch *pebble.Batch, name string, after, thr
 	})
 }
 
-func (s *Shard) putMarks(batch *pebble.Batch, marks []*savepb.Mark) error {
+// putMarks takes an empty batch, which it gives its whole size at once: one that grows by doubling takes up to three times that.
+func (s *Shard) putMarks(batch *pebble.Batch, manifest *replica.Manifest) error {
+	const slack = 64 << 10
+	if err := batch.SetRepr(append(make([]byte, 0, manifest.MarkBytes+slack), batch.Repr()...)); err != nil {
+		return err
+	}
 	var encodedPostponements []byte
-	for _, mark := range marks {
-		if mark.Channel == gapsMark && len(mark.Gone) > 0 {
+	return manifest.Marks.Each(func(mark *savepb.Mark) error {
+		if mark.Channel != gapsMark {
+			return s.putMark(batch, mark)
+		} else if len(mark.Gone) > 0 {
 			encodedPostponements = append(encodedPostponements, mark.Gone...)
-			continue
-		} else if mark.Channel == gapsMark {
-			gaps, err := decodeGaps(mark.Head)
-			if err != nil {
-				return err
-			}
-			postponed, err := decodePostponements(encodedPostponements)
-			if err != nil {
-				return err
-			}
-			s.putGaps(batch, gaps)
-			s.putPostponements(batch, postponed)
-			continue
+			return nil
 		}
-		c, err := s.channel(s.store.db, mark.Channel)
-		theirs, markErr := parseMark(mark)
-		if err := errors.Join(err, markErr); err != nil {
+		gaps, err := decodeGaps(mark.Head)
+		if err != nil {
 			return err
 		}
-		if c.takeGone(theirs); c.stagedAfter == pastLastSeq {
-			if err := s.redoStagedDeletions(batch, mark.Channel, max(c.head.ID.Seq(), c.gone.ID.Seq()), theirs.head.ID.Seq()); err != nil {
-				return err
-			}
+		postponed, err := decodePostponements(encodedPostponements)
+		if err != nil {
+			return err
 		}
-		if theirs.head.ID.Seq() > c.head.ID.Seq() || theirs.head == c.head {
-			c.moveHead(theirs.head, theirs.tally)
-		}
-		s.putChannel(batch, mark.Channel, c)
+		s.putGaps(batch, gaps)
+		s.putPostponements(batch, postponed)
+		return nil
+	})
+}
+
+func (s *Shard) putMark(batch *pebble.Batch, mark *savepb.Mark) error {
+	c, err := s.channel(s.store.db, mark.Channel)
+	theirs, markErr := parseMark(mark)
+	if err := errors.Join(err, markErr); err != nil {
+		return err
 	}
+	if c.takeGone(theirs); c.stagedAfter == pastLastSeq {
+		if err := s.redoStagedDeletions(batch, mark.Channel, max(c.head.ID.Seq(), c.gone.ID.Seq()), theirs.head.ID.Seq()); err != nil {
+			return err
+		}
+	}
+	if theirs.head.ID.Seq() > c.head.ID.Seq() || theirs.head == c.head {
+		c.moveHead(theirs.head, theirs.tally)
+	}
+	s.putChannel(batch, mark.Channel, c)
 	return nil
 }

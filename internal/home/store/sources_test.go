@@ -14,7 +14,7 @@ import (
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
-func (c *onlyCopy) lend(_ uint32, span Rot, take func(*savepb.Pairs) error) ([]*savepb.Mark, error) {
+func (c *onlyCopy) lend(_ uint32, span Rot, take func(*savepb.Pairs) error) (replica.MarkPages, error) {
 	view := must(c.View())
 	defer view.Close()
 	return nil, view.Lend(c.t.Context(), forced(), span.Lower, span.Upper, take)

@@ -2,17 +2,11 @@ package store
 
 import (
 	"bufio"
-	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"hash/crc32"
 	"io"
-	"math"
-	"math/rand/v2"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardline/shardline/internal/home/apply"
 )
@@ -50,7 +44,7 @@ func readStanding(from *bufio.Reader) (standing, error) {
 	nameEnd := 1 + int(nameBytes[0])
 	data, err := from.Peek(nameEnd + standingBytes)
 	if sumAt := len(data) - crc32.Size; err != nil || crc32.ChecksumIEEE(data[:sumAt]) != binary.BigEndian.Uint32(data[sumAt:]) {
-		return standing{}, cmp.Or(err, errors.New("a refill's scratch file is garbled"))
+		return standing{}, cmp.Or(err, errGarbledScratch)
 	}
 	number := func(i int) uint64 { return binary.BigEndian.Uint64(data[nameEnd+markBytes+8*i:]) }
 	head, _ := decodeMark(data[nameEnd : nameEnd+markBytes])
@@ -59,49 +53,12 @@ func readStanding(from *bufio.Reader) (standing, error) {
 	return st, err
 }
 
-// standings is a list that is written once and then read in order. Beyond mostBytes it goes to a file without a name, if the disk has room.
-type standings struct {
-	folder    *Folder
-	mostBytes int
-	file      vfs.File
-	unwritten []byte
-	// unspilt is how much of that found no room on the disk.
-	unspilt int
-}
+// standings is a list of those.
+type standings struct{ scratch }
 
-func (l *standings) add(st standing) (err error) {
-	if l.unwritten = st.appendTo(l.unwritten); len(l.unwritten) < l.unspilt+l.mostBytes {
-		return nil
-	}
-	// A full disk is when its shards most need another copy, and its last room is for the log.
-	if freeBytes(l.folder.fs, l.folder.dir) < leastReserve {
-		l.unspilt = len(l.unwritten)
-		return nil
-	}
-	if l.file == nil {
-		path := l.folder.fs.PathJoin(l.folder.dir, fmt.Sprintf("refill-%x", rand.Uint64()))
-		if l.file, err = l.folder.fs.Create(path, vfs.WriteCategoryUnspecified); err == nil {
-			err = l.folder.fs.Remove(path)
-		}
-	}
-	if err == nil {
-		_, err = l.file.Write(l.unwritten)
-	}
-	l.unwritten, l.unspilt = l.unwritten[:0], 0
-	return err
-}
-
-func (l *standings) read() *bufio.Reader {
-	if l.file == nil {
-		return bufio.NewReader(bytes.NewReader(l.unwritten))
-	}
-	return bufio.NewReader(io.MultiReader(io.NewSectionReader(l.file, 0, math.MaxInt64), bytes.NewReader(l.unwritten)))
-}
-
-func (l *standings) close() {
-	if l.file != nil {
-		_ = l.file.Close()
-	}
+func (l *standings) add(st standing) error {
+	l.unwritten = st.appendTo(l.unwritten)
+	return l.spill()
 }
 
 // pairing goes through the channels of both ends of a Refill, in the order of their names.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
 )
@@ -18,7 +19,7 @@ func refilledWithPeriods(t *testing.T, files vfs.FS, periods period) (*seat, per
 	view := must(leader.View())
 	defer view.Close()
 	marks := must(leader.BeginRefill(func(name string, run chain.Run) error { return refilled.Stage(0, name, run) }).Finish(view))
-	ok(refilled.Advance(&savepb.Manifest{Progress: view.Progress, Marks: marks}, &savepb.Hard{BaseIndex: view.Progress.Index}))
+	ok(refilled.Advance(&replica.Manifest{Progress: view.Progress, Marks: replica.OnePage(marks)}, &savepb.Hard{BaseIndex: view.Progress.Index}))
 	refilled.last = leader.last
 	return refilled, first
 }

@@ -200,7 +200,7 @@ func (p *Process) EndTransfer(transfer replica.Transfer) {
 
 // Install takes a whole snapshot. The manifest's one mark says which it is. It is for an event.
 func (p *Process) Install(from identity.Key, offer *savepb.Envelope, im Image) {
-	manifest := &savepb.Manifest{Progress: im.Progress, Marks: []*savepb.Mark{{Channel: strconv.Itoa(len(p.staged))}}}
+	manifest := &replica.Manifest{Progress: im.Progress, Marks: replica.OnePage([]*savepb.Mark{{Channel: strconv.Itoa(len(p.staged))}})}
 	p.staged = append(p.staged, im)
 	p.Core.InstallSnapshot(from, offer, manifest, func() {})
 }
@@ -265,9 +265,10 @@ func (p *Process) rebuilt(w *replica.Write) Image {
 	case w.Rebuild.Found:
 		im = im.withChanges(must(apply.Found(im, p.shard, w.Hard.Epoch, im.Progress, w.Rebuild.Tail)))
 	case w.Rebuild.Manifest != nil:
-		var manifest savepb.Manifest
-		must(0, manifest.UnmarshalVTUnsafe(w.Rebuild.Manifest))
-		im = p.staged[must(strconv.Atoi(manifest.Marks[0].Channel))]
+		must(0, w.Rebuild.Manifest.Marks.Each(func(mark *savepb.Mark) error {
+			im = p.staged[must(strconv.Atoi(mark.Channel))]
+			return nil
+		}))
 	default:
 		im = im.Emptied()
 	}

@@ -3584,59 +3584,6 @@ func (x *Marks) GetAsOf() *Progress {
 	return nil
 }
 
-// The data of a Raft snapshot: what makes the records that were streamed ahead of it visible.
-type Manifest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Progress      *Progress              `protobuf:"bytes,1,opt,name=progress,proto3" json:"progress,omitempty"`
-	Marks         []*Mark                `protobuf:"bytes,2,rep,name=marks,proto3" json:"marks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Manifest) Reset() {
-	*x = Manifest{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[34]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Manifest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Manifest) ProtoMessage() {}
-
-func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[34]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
-func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{34}
-}
-
-func (x *Manifest) GetProgress() *Progress {
-	if x != nil {
-		return x.Progress
-	}
-	return nil
-}
-
-func (x *Manifest) GetMarks() []*Mark {
-	if x != nil {
-		return x.Marks
-	}
-	return nil
-}
-
 var File_home_replica_savepb_save_proto protoreflect.FileDescriptor
 
 const file_home_replica_savepb_save_proto_rawDesc = "" +
@@ -3967,10 +3914,7 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\x05tally\x18\x06 \x01(\fR\x05tally\"h\n" +
 	"\x05Marks\x12-\n" +
 	"\x05marks\x18\x01 \x03(\v2\x17.shardline.save.v1.MarkR\x05marks\x120\n" +
-	"\x05as_of\x18\x02 \x01(\v2\x1b.shardline.save.v1.ProgressR\x04asOf\"r\n" +
-	"\bManifest\x127\n" +
-	"\bprogress\x18\x01 \x01(\v2\x1b.shardline.save.v1.ProgressR\bprogress\x12-\n" +
-	"\x05marks\x18\x02 \x03(\v2\x17.shardline.save.v1.MarkR\x05marks*H\n" +
+	"\x05as_of\x18\x02 \x01(\v2\x1b.shardline.save.v1.ProgressR\x04asOf*H\n" +
 	"\aFitness\x12\x11\n" +
 	"\rFITNESS_UNFIT\x10\x00\x12\x15\n" +
 	"\x11FITNESS_RELUCTANT\x10\x01\x12\x13\n" +
@@ -3993,7 +3937,7 @@ func file_home_replica_savepb_save_proto_rawDescGZIP() []byte {
 }
 
 var file_home_replica_savepb_save_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_home_replica_savepb_save_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_home_replica_savepb_save_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_home_replica_savepb_save_proto_goTypes = []any{
 	(Fitness)(0),         // 0: shardline.save.v1.Fitness
 	(Space)(0),           // 1: shardline.save.v1.Space
@@ -4031,16 +3975,15 @@ var file_home_replica_savepb_save_proto_goTypes = []any{
 	(*Copy)(nil),         // 33: shardline.save.v1.Copy
 	(*Mark)(nil),         // 34: shardline.save.v1.Mark
 	(*Marks)(nil),        // 35: shardline.save.v1.Marks
-	(*Manifest)(nil),     // 36: shardline.save.v1.Manifest
-	nil,                  // 37: shardline.save.v1.ImportStep.ExpiredDeletionsEntry
-	nil,                  // 38: shardline.save.v1.ImportStep.ExpiredChannelsEntry
+	nil,                  // 36: shardline.save.v1.ImportStep.ExpiredDeletionsEntry
+	nil,                  // 37: shardline.save.v1.ImportStep.ExpiredChannelsEntry
 }
 var file_home_replica_savepb_save_proto_depIdxs = []int32{
 	8,  // 0: shardline.save.v1.Batch.seat_record:type_name -> shardline.save.v1.SeatRecord
 	3,  // 1: shardline.save.v1.Batch.import:type_name -> shardline.save.v1.ImportStep
-	37, // 2: shardline.save.v1.ImportStep.expired_deletions:type_name -> shardline.save.v1.ImportStep.ExpiredDeletionsEntry
+	36, // 2: shardline.save.v1.ImportStep.expired_deletions:type_name -> shardline.save.v1.ImportStep.ExpiredDeletionsEntry
 	13, // 3: shardline.save.v1.ImportStep.held:type_name -> shardline.save.v1.Tombstones
-	38, // 4: shardline.save.v1.ImportStep.expired_channels:type_name -> shardline.save.v1.ImportStep.ExpiredChannelsEntry
+	37, // 4: shardline.save.v1.ImportStep.expired_channels:type_name -> shardline.save.v1.ImportStep.ExpiredChannelsEntry
 	6,  // 5: shardline.save.v1.Progress.ends:type_name -> shardline.save.v1.End
 	4,  // 6: shardline.save.v1.Progress.import:type_name -> shardline.save.v1.Import
 	11, // 7: shardline.save.v1.Hard.seats:type_name -> shardline.save.v1.Tenure
@@ -4086,13 +4029,11 @@ var file_home_replica_savepb_save_proto_depIdxs = []int32{
 	33, // 47: shardline.save.v1.Answer.copy:type_name -> shardline.save.v1.Copy
 	34, // 48: shardline.save.v1.Marks.marks:type_name -> shardline.save.v1.Mark
 	5,  // 49: shardline.save.v1.Marks.as_of:type_name -> shardline.save.v1.Progress
-	5,  // 50: shardline.save.v1.Manifest.progress:type_name -> shardline.save.v1.Progress
-	34, // 51: shardline.save.v1.Manifest.marks:type_name -> shardline.save.v1.Mark
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_home_replica_savepb_save_proto_init() }
@@ -4135,7 +4076,7 @@ func file_home_replica_savepb_save_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_home_replica_savepb_save_proto_rawDesc), len(file_home_replica_savepb_save_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   37,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
