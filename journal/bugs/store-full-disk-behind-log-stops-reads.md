@@ -12,8 +12,14 @@ On the real programs, with 480 MiB free and 30 MB missed, reads were back after 
 **A seat that is heard but syncs nothing** stopped reads in the same way, for as long as its disk hung, since only silence counted. A model-run tester suspected that from the code, and the simulator showed it.
 Beside a full disk, a follower that has lacked an entry for 2 s and synced none now counts as absent, and sends are refused meanwhile (`TestAFullDiskLetsReadsOutliveASeatThatIsHeardButSyncsNothing`).
 
-**What is left.** A disk that has less than that beyond what it lacks is not refilled, and reads then wait for space or for the third bridge. A write that fails would end the bridge, with its reads of other shards.
-Nor can reads always do without the commit: the new leader cannot tell whether the end of its log was acknowledged, so it may neither serve that nor leave it out.
+**A disk that is too full to refill** has less than that beyond what it lacks. A write that fails would end its bridge. Reads now do without the commit where that is safe. A leader's log has all that was ever committed.
+So if it knows every entry with content to be committed, it needs only to hear that it still leads. It asks the full seat with a heartbeat of its own, which a seat of any release echoes. Only the leader answers such reads, and their `complete_until` stands still.
+
+**What is left.** A leader that died between a post's commit and telling of it leaves its successor in doubt, which is likely on a busy shard. Reads then still wait for space or for the third bridge.
+Leaving the post out could hide one that was acknowledged, and serving it could show one that only this disk has, and that a later leader replaces. Two designs were weighed and not built:
+
+- The full seat logs the end of the log without the state before it. That is a new stored form, and the post would not count on that bridge until it had been refilled.
+- Reads go on for the channels that the doubtful entries do not touch. A confirmation is for a whole shard, and feeds, tails and upkeep all rest on that.
 
 [Healing](../healing.md) now ends that state where another bridge has room: a disk that has been low for `--heal-after` gives up a seat, and again after each such time. On three bridges, and until then, it is a limit.
 
@@ -21,4 +27,5 @@ Nor can reads always do without the commit: the new leader cannot tell whether t
 The purge that follows a refill takes more for a moment. It took the disk to 0 until it [went in pieces](keep-purge-outgrows-ample-disk.md). With 480 MiB free and 1,200 MB stored, the lowest is now 246 MiB (one run).
 
 **Test.** `TestAFullDiskThatIsBehindTheLogLetsReadsOutliveTheLeader`, which failed before, and `TestAFullDiskBehindTheLogIsRefilledFromItsReserveOnceReadsNeedIt`, which also checks that the last 256 MiB stay free.
-`TestReadsOutliveABridgeBesideADiskThatIsTooFullToRefill` shows what is left, and is expected to fail.
+`TestReadsOutliveABridgeBesideADiskThatIsTooFullToRefill` and `TestALeaderThatKnowsAllItsLogToBeCommittedNeedsNoRefillForReads` cover reads without a commit, which have not been run on the real programs.
+`TestALeaderWithAPostThatMayBeSavedConfirmsNoReadWithoutACommit` shows what is left. Without the check of the log's end, its read misses a saved post.

@@ -79,10 +79,16 @@ func loseABridgeBesideAFullDisk(t *testing.T) (c *cluster, sound, full *node, id
 
 func TestReadsOutliveABridgeBesideADiskThatIsTooFullToRefill(t *testing.T) {
 	t.Parallel()
-	_, sound, _, _ := loseABridgeBesideAFullDisk(t)
-	time.Sleep(2500 * time.Millisecond)
-	if _, problem := sound.host.Load().Locate(t.Context(), 0, []*wire.Query{{Channel: "club"}}); problem != nil {
-		t.Skipf("expected to fail: %v (journal/bugs/store-full-disk-behind-log-stops-reads.md)", problem)
+	c, sound, full, ids := loseABridgeBesideAFullDisk(t)
+	c.await("a read", func() bool {
+		spans, problem := sound.host.Load().Locate(t.Context(), 0, []*wire.Query{{Channel: "club"}})
+		if problem == nil && spans[0].Through != ids[0].Seq() {
+			t.Fatalf("the read found %v", spans[0])
+		}
+		return problem == nil
+	})
+	if full.rebuilt.Load() > 0 {
+		t.Fatal("it was refilled from the last of its reserve")
 	}
 }
 

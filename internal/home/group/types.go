@@ -114,6 +114,8 @@ type Confirmation struct {
 
 	// groupMs is an estimate of group time, which differs only after a step of the clocks.
 	groupMs int64
+	// unsettled is set by a leader whose term has no commit, and which so cannot renew the committed time.
+	unsettled bool
 }
 
 // Status describes one seat.

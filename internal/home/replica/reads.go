@@ -8,14 +8,19 @@ import (
 
 // reads batches Raft's ReadIndex. Requests are numbered, and an answer to one covers all before it.
 type reads struct {
-	disk *disk
-	raft *consensus
-	roll *rollCall
+	disk   *disk
+	peers  *peers
+	raft   *consensus
+	roll   *rollCall
+	sender *sender
 
 	requested, asked, answered, confirmed uint64
 	// applying are answers whose index has not been applied yet.
 	applying []read
 }
+
+// readContextBytes are a boot and a request. Raft's own heartbeats carry 8.
+const readContextBytes = 16
 
 type read struct{ request, index uint64 }
 
@@ -49,21 +54,24 @@ func (rs *reads) ask() {
 	}
 	rs.asked = rs.requested
 	// The boot keeps an answer to an earlier process from passing for this one's.
-	rs.raft.node.ReadIndex(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, rs.roll.boot), rs.asked))
+	context := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, rs.roll.boot), rs.asked)
+	rs.raft.node.ReadIndex(context)
+	rs.askFullSeats(context)
 }
 
 func (rs *reads) note(states []raft.ReadState) {
-	const maxApplying = 1024
 	for _, state := range states {
-		context := state.RequestCtx
-		if len(context) != 16 || binary.BigEndian.Uint64(context) != rs.roll.boot {
-			continue
-		}
-		request := binary.BigEndian.Uint64(context[8:])
-		if request <= rs.answered {
-			continue
-		}
+		rs.noteAnswer(state.RequestCtx, state.Index)
+	}
+}
+
+func (rs *reads) noteAnswer(context []byte, index uint64) {
+	const maxApplying = 1024
+	if len(context) != readContextBytes || binary.BigEndian.Uint64(context) != rs.roll.boot {
+		return
+	}
+	if request := binary.BigEndian.Uint64(context[8:]); request > rs.answered {
 		rs.answered = request
-		rs.applying = append(rs.applying[:min(len(rs.applying), maxApplying)], read{request, state.Index})
+		rs.applying = append(rs.applying[:min(len(rs.applying), maxApplying)], read{request, index})
 	}
 }

@@ -170,7 +170,7 @@ func (r *Replica) connectParts() {
 		members: &r.members, disk: &r.disk, roll: &r.roll, vote: &r.vote, out: &r.out,
 	}
 	r.strain = strain{clock: &r.clock, pace: &r.pace, disk: &r.disk, peers: &r.peers, raft: &r.raft}
-	r.reads = reads{disk: &r.disk, raft: &r.raft, roll: &r.roll}
+	r.reads = reads{disk: &r.disk, peers: &r.peers, raft: &r.raft, roll: &r.roll, sender: &r.sender}
 	r.backing = backing{clock: &r.clock, raft: &r.raft, reads: &r.reads}
 	r.roll = rollCall{
 		config: &r.config, clock: &r.clock, pace: &r.pace, disk: &r.disk, peers: &r.peers,

@@ -116,6 +116,7 @@ func (r *Replica) step(from int, e *savepb.Envelope, m *raftpb.Message) {
 	if m.GetType() == raftpb.MsgHeartbeatResp || m.GetType() == raftpb.MsgAppResp {
 		r.peers.of[from].repliedAt = r.pace.ticks
 	}
+	r.reads.takeEcho(e, m)
 	// A seat that applies more slowly than it logs must not grow without end. The leader sends again.
 	swamped := len(m.Entries) > 0 && m.GetType() == raftpb.MsgApp && len(r.disk.applying) > 0 &&
 		r.disk.log.bytes > r.disk.mostBytes

@@ -104,6 +104,60 @@ func TestAFullDiskThatIsBehindTheLogLetsReadsOutliveTheLeader(t *testing.T) {
 	})
 }
 
+// outrunFullDisk leaves b full and behind c's log, with no refill for 20 s.
+func (w *world) outrunFullDisk(b, c *bridge) {
+	b.setSpace(savepb.Space_SPACE_EXHAUSTED)
+	w.run(time.Second)
+	w.save()
+	w.confirm(c)
+	forgotten := false
+	c.process.Core.ForgetLog(c.process.Core.Progress().Index, func(dropped bool) { forgotten = dropped })
+	w.must(5*time.Second, "b2 to drop its log", func() bool { return forgotten })
+	c.transferTime = 20 * time.Second
+}
+
+func (w *world) wantNoRead(b *bridge, reason string) {
+	confirmed := false
+	b.read(func() { confirmed = true })
+	if w.run(10 * time.Second); confirmed {
+		broken("%v confirmed a read %s", b, reason)
+	}
+}
+
+func TestALeaderThatKnowsAllItsLogToBeCommittedNeedsNoRefillForReads(t *testing.T) {
+	script(t, fair, func(w *world, a, b, c *bridge) {
+		w.outrunFullDisk(b, c)
+		a.kill()
+		began := w.now
+		if w.confirm(c); w.now-began > 2500*ms || c.process.Core.Status().Settled {
+			broken("a read took %v", w.now-began)
+		}
+		w.blocked[c.number][b.number] = true
+		w.wantNoRead(c, "that no other seat has heard of")
+		w.blocked[c.number][b.number] = false
+		c.transferTime = 0
+		b.setSpace(savepb.Space_SPACE_AMPLE)
+	})
+}
+
+func TestALeaderWithAPostThatMayBeSavedConfirmsNoReadWithoutACommit(t *testing.T) {
+	script(t, fair, func(w *world, a, b, c *bridge) {
+		w.outrunFullDisk(b, c)
+		w.run(time.Second)
+		s, logged := w.newSend(0, nil), c.process.Core.LogBytes()
+		w.attempt(a, s)
+		w.must(time.Second, "b2 to log the post", func() bool { return c.process.Core.LogBytes() > logged })
+		w.blocked[a.number][c.number] = true
+		w.must(time.Second, "the post to be saved", func() bool { return s.acked })
+		a.kill()
+		w.must(5*time.Second, "b2 to be elected", c.process.Core.Leads)
+		w.wantNoRead(c, "although it cannot tell whether its last entry was committed")
+		w.blocked[a.number][c.number] = false
+		c.transferTime = 0
+		b.setSpace(savepb.Space_SPACE_AMPLE)
+	})
+}
+
 func TestAFullDiskLetsReadsOutliveASeatThatIsHeardButSyncsNothing(t *testing.T) {
 	for _, spaceOfHung := range []savepb.Space{savepb.Space_SPACE_AMPLE, savepb.Space_SPACE_EXHAUSTED} {
 		script(t, fair, func(w *world, a, b, c *bridge) {
