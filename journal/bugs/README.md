@@ -13,7 +13,6 @@ One report has no entry. Among 192 bridges on one machine, [one peer of 1,536 ne
 | [K31](K31.md) | Phones are late in the audit's `phones`, `phones-flooded` and `throttled` |
 | [K32](K32.md) | A force over long round trips delays delivery past 5 s |
 | [K34](K34.md) | A catch-up can take far longer than seconds |
-| [aged-force-stalls-for-whole-refill](aged-force-stalls-for-whole-refill.md) | After a force, a shard stays down until all of its history has been copied |
 | [both-paths-broken](both-paths-broken.md) | A far peer whose paths to both its bridges break is late |
 | [clients-retention-resets-to-start](clients-retention-resets-to-start.md) | After a rollback, retention turned a reader's reset into one to the channel's start |
 | [clients-rollback-to-0.8.4-damages-storage](clients-rollback-to-0.8.4-damages-storage.md) | The 0.8.4 client takes a storage with an unsent write to state for damaged |
@@ -41,6 +40,7 @@ One report has no entry. Among 192 bridges on one machine, [one peer of 1,536 ne
 | [K28](K28.md) | Peers on a host that is short of packets or processor time fall far behind |
 | [K33](K33.md) | Deliveries are late when four bridges split two and two |
 | [K35](K35.md) | Several tests had been loosened, or could not fail for what they name |
+| [aged-force-stalls-for-whole-refill](aged-force-stalls-for-whole-refill.md) | After a force, a shard stayed down until all of its history had been copied |
 | [aged-many-shards-start-slowly](aged-many-shards-start-slowly.md) | 128 shards on three bridges make 79,000 files a month, and a replaced bridge then starts and stops slowly |
 | [apps-tail-of-many-shards-late](apps-tail-of-many-shards-late.md) | A live tail of many shards is late over long round trips |
 | [channels-compare-bursts-memory](channels-compare-bursts-memory.md) | With many channels, one restart takes all three bridges over their memory at once |

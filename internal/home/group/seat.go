@@ -59,6 +59,7 @@ type seat struct {
 	disarmPulses func()
 	// stopSparing is set from when a spare's job is queued, for as long as one is due.
 	stopSparing context.CancelFunc
+	ownCheck    atomic.Pointer[ownCheck]
 	spareOrders spareOrders
 
 	seating atomic.Pointer[replica.Seating]
@@ -237,6 +238,7 @@ func (s *seat) loop() {
 		s.perform(s.core.Take())
 		s.queueCheck()
 		s.followSpare()
+		s.followOwnCheck()
 		s.followRecovery()
 		s.gatherDeletions()
 		s.show()

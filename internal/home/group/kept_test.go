@@ -13,6 +13,7 @@ func TestAForceFromEqualCopiesSavesPostsWithoutAWholeRefill(t *testing.T) {
 	c.start(c.nodes...)
 	c.save("ants", "after the force", nil)
 	if sent := int(counted(c.survivor.host.Load().metrics.snapshotBytes)); sent >= history {
-		t.Skipf("expected to fail: the first post waited for a copy of all %d bytes (journal/bugs/aged-force-stalls-for-whole-refill.md)", sent)
+		t.Errorf("the first post waited for a copy of all %d bytes", sent)
 	}
+	c.wantHistory("bees", c.ids["bees"], c.nodes...)
 }
