@@ -1,4 +1,4 @@
-# docker build --build-arg VERSION=0.11.1 --tag shardline .
+# docker build --build-arg VERSION=0.11.2 --tag shardline .
 FROM --platform=$BUILDPLATFORM golang:1.26 AS build
 WORKDIR /src
 COPY go.mod go.sum ./

@@ -12,4 +12,4 @@ resources:
 images:
   - name: shardline
     newName: registry.example.org/shardline
-    newTag: 0.11.1
+    newTag: 0.11.2
