@@ -2,7 +2,7 @@
 
 Each entry is one design decision: the problem, the options with their numbers, the choice, and what failed. An entry
 describes the code of its day, so later ones can overrule it. [The manual](../docs/README.md) describes the present.
-[Bugs](bugs/README.md) have entries of their own, and [the leads](leads.md) have their results.
+[Bugs](bugs/README.md) have entries of their own, [rare cases](rare-cases.md) share one, and [the leads](leads.md) have their results.
 
 Some entries come from [a line of work that was never released](unreleased-work.md). [The port](port.md) brought most of
 that back, and [state was redone](state-on-main.md). Entries marked **not in** describe code that is not in the product
