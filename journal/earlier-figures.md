@@ -36,7 +36,7 @@ The report's slowest figure for the first two is about 30 s, because it counts a
 
 ## Crowds on the rig
 
-[`shardline-lab rig`](../docs/lab.md#hosts-that-are-nearly-full) plays 4,500 peers on three bridges that are about 80% full. Five rigs ran side by side, on six cores each.
+[`shardline-lab rig`](../docs/testing.md#hosts-that-are-nearly-full) plays 4,500 peers on three bridges that are about 80% full. Five rigs ran side by side, on six cores each.
 These are seeds 5400 to 5402, with 76a08a6 in turn with 0.7.0. Other work took up to a third of the machine during the runs of 0.7.0, and up to a tenth during the others.
 
 | case; what is short | the slowest delivery, s | 0.7.0 |
@@ -63,7 +63,7 @@ In single runs on a busy machine, **`freeze`, short of packets, took 10.5 s, and
 
 ## Phones against Centrifuge
 
-These are the [baselines'](../docs/baselines.md) rows. Each is three runs in turn, on six cores of a busy machine, except that 16,000 phones ran once, on an idle one. The servers shared their cores with their clients.
+These are the [baselines'](../docs/testing.md#baselines) rows. Each is three runs in turn, on six cores of a busy machine, except that 16,000 phones ran once, on an idle one. The servers shared their cores with their clients.
 [The journal](phone-costs.md) has the floor and the worse runs.
 
 | row | a delivery's CPU; Centrifuge's | ratio | KB a link | targets |
@@ -125,7 +125,7 @@ The million's waits by the second of the post, as median (blue), p99 (purple) an
 | 27,000 peers, two of whose twelve hosts have half the cores; the `million` script, twice | **1.5% late, by up to 23 and 36 s; 19 and 38 sends unanswered** | none late |
 | `slice-frozen` (6ed9032) | **133,214 late, by up to 12.9 s; caught up in 15.2 s** | none; 15 s |
 | One shard of 10,000, `shard-faults`, twice (release 0.2.0) | The slowest 0.84 and 1.15 s | 2 s: met |
-| The [audit](../docs/audit.md) on seven machines: power loss on one bridge and on all, a freeze, two cuts, an emptied disk (e0d0e3b) | Every promise held over 1.9 million deliveries; the slowest 3.2 s | met |
+| The [audit](../docs/testing.md#the-audit) on seven machines: power loss on one bridge and on all, a freeze, two cuts, an emptied disk (e0d0e3b) | Every promise held over 1.9 million deliveries; the slowest 3.2 s | met |
 
 ## One machine
 
@@ -195,7 +195,7 @@ The lab's three runs were at 41373be, on a machine whose host was busy, so they 
 
 ## Against other systems
 
-`go -C test/baselines run .` at 5a688c0, three runs on one machine whose host was busy; [baselines](../docs/baselines.md) has the method. A ratio is of the medians.
+`go -C test/baselines run .` at 5a688c0, three runs on one machine whose host was busy; [baselines](../docs/testing.md#baselines) has the method. A ratio is of the medians.
 
 | measure | Shardline | the other | ratio | target |
 | --- | --- | --- | --- | --- |
@@ -309,7 +309,7 @@ A phone's return costs a bridge **0.85 to 0.98 ms** in `BenchmarkReturn`, agains
 
 ## Slow machines
 
-These are from [the rig](../docs/lab.md#hosts-that-are-nearly-full), with `--regions --short-of processor`, on three seeds.
+These are from [the rig](../docs/testing.md#hosts-that-are-nearly-full), with `--regions --short-of processor`, on three seeds.
 Commit 78637748 is a build of 0.10.0.
 
 | the slowest delivery, in seconds | 0.9.0 | 78637748 | target |

@@ -44,3 +44,22 @@ It [stopped all compactions](bugs/store-unmended-table-stops-compactions.md). Ch
 So each missing record gets a value of one byte, which nothing can decode. Nothing says which send keys a table had, so all of that shard's fail until the table is mended.
 
 None of this was timed on a large store.
+
+## What other damage costs
+
+A lost record has the latest time that the message can have had. So a query by time can return it although the message
+lay just outside the range. The channel's later hashes are computed again, which takes as much free disk as those
+messages do.
+
+If the survivor's whole database was set aside and no seat holds anything, the force first recovers the shard from the
+survivor's `damaged-N` folder. Up to the time that this copy had reached, the other folders and seats supply what it lacks, even whole
+channels. Later posts are stranded. That needs free disk of twice the shard's size. Damage that no other source makes up
+for can cost more than single messages:
+
+| what was in the damaged part | result |
+| --- | --- |
+| Log entries that had not been applied | Their posts and deletions are lost, like any that a survivor lacks. |
+| The last writes of the newest write-ahead log | That looks like a power cut in mid-write, so the copy ends before them. |
+| A channel's head, and its last messages too | The channel ends earlier, and a reader that had more gets a `reset`. |
+| A channel's head, and its first messages too | Under retention, readers can be told that those have expired. |
+| A table's index, and one of its blocks too | The rest of that table is lost. |

@@ -55,3 +55,13 @@ The new build without the patch removed all three sorts within 135 s.
 ## The two gatherers
 
 `admit` has `Gathering` for posts and `gathering` for patient writes, and they were not merged. The first holds requests before the desk has judged them, with a timer and a limit of bytes. The second holds judged writes in the desk's queue until a tick. One type would have changed when either is refused or sent.
+
+## When a value is late
+
+To remove a value, a bridge rewrites all the writes to state of its period. That is about 200 MB for 8,000 users who each
+write a read marker every 30 s. So a value [can be late](bugs/state-purge-rewrites-old-writes.md) to go:
+
+- A replaced one is late once the bridge needs over about 4 minutes for all such periods. At 50 MB/s, that is three days
+  of those markers (calculated, not measured).
+- A cleared one is late if clearings reach more periods at once than the bridge rewrites in a minute, as when a user with
+  entries from many days is erased. After a bridge's start, those that were still to go wait with the replaced ones.

@@ -33,7 +33,7 @@ them with earlier builds.
 ## Forces and rollbacks
 
 - After an undetected rollback, the operator can still recover
-  [a post that a third disk had only logged](../docs/sifting.md#due-and-doubtful-posts).
+  [a post that a third disk had only logged](../docs/recovery.md#due-and-doubtful-posts).
 - If the hosts' clocks went back too, a reader that resumes after another shard's ID can get no `reset` though that ID is
   lost. If retention has also removed a reader's last message, it gets only `expired`.
 - After a force, a reader that resumes after another shard's ID can be reset to the start, if the ID is lost or is from the

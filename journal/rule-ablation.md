@@ -64,3 +64,21 @@ None of these was played on the rig, so this says what guards a rule, and not wh
 The three that no test missed are the first to try on the rig. The simulations and the tests of whole networks were not run without them, so they stay.
 
 **Not reached:** a leader's handover for its disk, the warning to a relay's other children, the probes of late homes, and the rules under Overload, The disk, Snapshot transfers, Rounds, Balance, History, Sending, Reading and Tails. Nor were the ticks of large networks' feeds, or any rule in TypeScript.
+
+## Where the adaptive rules are
+
+Each file explains its rule and its constants. Paths are under `internal/`.
+
+| what adapts | where |
+| --- | --- |
+| Which sends a leader [refuses](../docs/overload.md) | `home/admit`, `home/intake`, `proto/surge` |
+| When a starved or slow seat [gives up the lead](../docs/replication.md#elections) | `home/jury`, and `pace.go`, `pulse.go` and `election.go` in `home/replica` |
+| How flushes and snapshot transfers give way to the log | `home/store/share.go`, `home/group/window.go` |
+| Which messages wait for a [round](../docs/architecture.md#rounds) | `proto/follow/thrift.go`, `proto/timing/holds.go`, `bridge/feed/source.go`, and `large.go` and `cadence.go` in `bridge/roster` |
+| How fast parents and standbys are offered | `pace.go`, `parents.go` and `spares.go` in `bridge/roster` |
+| When a bridge slows its heartbeats, or sends peers elsewhere | `strain.go`, `handover.go`, `relief.go`, `hint.go` and `outage.go` in `bridge/roster` |
+| How history and tails share a connection | `bridge/history/slices.go`, `bridge/crowd`, `bridge/serving/tailpace.go`, `peer/credit.go` |
+| When a crowd's reads wait to ask all homes together | `bridge/feed/inrush.go` |
+| When an overloaded peer leaves its meshes | `peer/mesh/rest.go` |
+| How long a peer waits for a bridge, and how often it connects | `peer/uplink`, and `connection` in the TypeScript client |
+| How many sends a peer keeps in flight | `peer/outbox`, and `sending` in the TypeScript client |

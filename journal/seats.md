@@ -72,3 +72,10 @@ Each rule was weakened in a copy of the code, and the scripted cases of `test/si
 ## Splitting the core
 `Replica` had 147 methods, and each could touch any field. It is now a set of parts, such as `disk`, `election` and `rollCall`, each with its own state and a list of the parts that it uses.
 Separate packages would enforce that better. But the roll call, the election and the sender call each other, so they would have needed an interface at every joint.
+
+## Whose seat record a bridge takes
+
+Under [rule 3](../docs/seats.md#the-rules), a bridge takes a newer record from a holder, from a bridge that is wanted in the shard, or from one that
+rule 4 has it ask. A seat without a leader also takes the record that its bridge has
+[heard of](../docs/healing.md#how-the-new-holders-are-found). If a handshake finds no log at all of an epoch that has begun, the
+seat takes any bridge's record. A learner copies only committed state, and installs no copy once it has a seat.

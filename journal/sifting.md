@@ -7,7 +7,7 @@ Each earlier fix had added a guess about which copies matter, and had only two o
 
 ## The design
 
-Every deletion of an idle copy now waits for one procedure, which [the manual](../docs/sifting.md) describes. It has a third outcome: keep only the posts that the holders lack. So it need not guess, and a wrong "lacks" costs a few bytes and no post.
+Every deletion of an idle copy now waits for one procedure, which [the manual](../docs/recovery.md#sifting) describes. It has a third outcome: keep only the posts that the holders lack. So it need not guess, and a wrong "lacks" costs a few bytes and no post.
 
 | part | job |
 | --- | --- |

@@ -12,6 +12,6 @@
 
 **Cost.** The bridge reads its copy twice, and sends each such channel whole, again at each start until it is removed. A post comes back with a new ID, behind later ones, and its lost record stays. So a reader that had it before the force gets it again, with the same user and key and no `reset`.
 
-**The last fix.** The hand-in is gone. [Sifting](../../docs/sifting.md) finds such a post, and `network recover` saves it with [its first ID](../first-id.md). A reader that had it before the damage knows it by that ID, which also deletes it.
+**The last fix.** The hand-in is gone. [Sifting](../../docs/recovery.md#sifting) finds such a post, and `network recover` saves it with [its first ID](../first-id.md). A reader that had it before the damage knows it by that ID, which also deletes it.
 
 **Tests.** `TestEverySeatLeadsFromAFirstIDToTheRecoveredPost`, and `TestARecoveryBringsBackWhatAForceGaveUpForDamage`.

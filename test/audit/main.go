@@ -1,5 +1,5 @@
 // Command audit records what clients send and get back while nodes fail under load, and checks
-// that record against Shardline's promises. See docs/audit.md.
+// that record against Shardline's promises. See docs/testing.md.
 package main
 
 import (

@@ -1,5 +1,5 @@
 // Package sim runs the real delivery cores in a seeded, simulated network, and checks the
-// promises while it fails. docs/simulation.md says what is real and what is modelled.
+// promises while it fails. docs/testing.md says what is real and what is modelled.
 package sim
 
 import (
