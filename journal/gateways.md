@@ -59,3 +59,15 @@ These are single runs on three shared cores over loopback, to see that it works.
 | The same with three, and with four | 1.1 s, and 1.0 s |
 
 None of those runs lost, repeated or refused anything. With one of four bridges still on the last release, and leading a shard, 60 posts through a gateway took at most 47 ms each.
+
+## What a gateway tells the bridges
+
+- Once a second it sends its **card**, with its addresses and partners, to the three bridges of shard 0. They answer with
+  all gateways' cards, from which each picks its own partners. While none of the three answers, the groups stay as they are.
+- It goes by a [healed](../docs/healing.md) shard's new holders once two bridges have named the same ones.
+- It reports each user's devices and spending to the leader of the shard that the user's name hashes to.
+- It shows the bridges any grant that is [dated ahead](../docs/access.md#clocks-that-differ), and they check it themselves.
+
+A gateway that has heard no bridge for 3 s asks its phones to look for another server, about 600 of them a second. A phone
+moves if it finds a bridge, or a gateway that is in touch with them. In simulation, one could post again after 3 to 5 s at
+another gateway, or 7 to 14 s at a bridge. By arithmetic, 50,000 phones need at least 80 s to leave.

@@ -30,3 +30,8 @@ A link takes **19 KB.** These are its live bytes, from one heap profile of 32,00
 
 Thirty percent of room would make that 14 KB. My guess for the rest is that a crowd's garbage lies between the objects that last, so their pages cannot be given back. That was not measured.
 No part is large, so 15 KB would need most of them to shrink by a quarter.
+
+## How many reads a bridge holds
+
+A connection's third and further reads are told to come back while the bridge has as many as fit, which is 1,024 at 256 MiB and about 42,000
+at 4 GiB. With twice as many, so is its second read of history.

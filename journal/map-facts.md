@@ -51,3 +51,11 @@ Commands still reserve the bridges and need a majority. Merging makes any two ch
 - A guarded fact was first named by its signature. The property test found two folders that signed the same retention under the same serial, which gives the same signature. Replacing the one then replaced the other unseen. IDs are now random.
 - News was first only the facts above the peer's version. A peer that had missed an older, crossing fact could then be told of a seat on a bridge that it did not know, by a bridge that refuses its link and reads no answer. News now includes what it relies on.
 - The first plan for rival forces kept the later one's epoch, halted. The other side's data has the same epoch's number, and could have passed for a spare copy. The shard now waits in the next epoch, which no order can begin.
+
+## How many bridges a command needs
+
+- All commands but `add` and `force` need answers from over half of the seated bridges, and from two whose seats have
+  not been vacated. That keeps one lost disk from undoing a change. If too few then take the change, the command fails,
+  and `network publish` finishes it. Any one bridge with read-only notes is left out of that count, so beside a dead
+  bridge a command can fail although its change takes effect.
+- Only `add` keeps its change in the folder when no bridge answers, so that you can start bridges with that map.

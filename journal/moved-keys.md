@@ -30,3 +30,12 @@ An export lists the keys before the entries. Otherwise a busy entry's ended writ
 - The answer is `superseded` even where the old network would have acknowledged, since prints do not move.
 - Writes about a message that has gone are left out. Their repeats are refused as invalid, and write nothing.
 - A held key's hash covers the ID by which a stranded write named its message. Sent under another ID it is a new write, as in the old network.
+
+## The lines of an export
+
+A line with `ended` or `held` is a send key alone, which only an export writes. It has hashes and no text. `ended` stands
+for a write that was replaced or cleared, and `held` for a write or a deleted post that a force has lost, or for an ID from an earlier move that such a key may name. The new network
+holds these keys for at least as long as the old one would have. There, the repeat of such a write gets `superseded`, and
+that of a deleted post `key_deleted`. A write about a message that has gone, or by its old ID, is refused.
+
+The event id of an HTTP stream of over 32 channels that 0.9.0 wrote gets a `reset` after a move.

@@ -29,3 +29,11 @@ With nine bridges and three shards under light load on one machine, each third o
 ## Readiness
 
 A bridge with a stalled shard already served its others, also after a restart. Only a load balancer that went by `/readyz` would have cut it off. The meaning of `/readyz` is documented, and a rolling restart needs it, so the narrower questions got a parameter.
+
+## The rules of the answer, and of a stop
+
+- To answer `/safe-to-stop`, a bridge asks the other bridges of its shards, and gives them 2 s. In each shard, two of
+  them must keep up, admit peers, have room on their disks, reach each other and not be stopping. Each first syncs its
+  store, so a hung disk shows even in a quiet shard.
+- A stop fails any backup that is running. The bridge waits at most 3 s for its disks, and exits within half a second of
+  `--drain-time`.

@@ -89,3 +89,18 @@ At 37b54d8, on six cores of a machine at a load of 30 to 80. The slowest deliver
 | `throttled` | 501 and 502: **19.2, 14.6** | 2.7, **6.3**, 3.5, 2.0, 2.7 |
 
 These networks of a few dozen peers are far under the budget, so nothing answers to their processors being full. That is the likely cause of the late runs, but they were not traced. Feedback from lag, beside the budget, is what could refuse there.
+
+## How the shared budget counts
+
+The cost is a message's bytes plus an overhead. That is counted in two ways: as 32 KiB for each packet, and as 12 KiB
+for each message. The default budget allows at least ten posts of 1 KB a second, where the target load is seven. A network
+of under 2,000 peers gets a larger one.
+
+| the budget is exceeded | what happens |
+| --- | --- |
+| When counted by packets | Every channel's messages wait for the bridge's next [round](../docs/architecture.md#rounds), so that they share packets. |
+| When counted in both ways | Each channel is held to a little more than its usual rate. What is left goes to the cheapest channels first. |
+
+One channel counts for at most a quarter of the budget, so a flood in it cannot hold the others back. Within a channel, a
+flooder gets only what the other users leave. A shard's occasional users are not refused for the budget, as long as they
+together keep to their usual rate.
