@@ -25,7 +25,8 @@ type ownCheck struct {
 // followOwnCheck belongs to the loop.
 func (s *seat) followOwnCheck() {
 	last := s.ownCheck.Load()
-	if last != nil && last.epoch == s.layout.Epoch || !s.core.DiscardIsDue() || s.core.Rebuilding() {
+	// The survivor may have left its seat since, and there is then nobody to ask for heads.
+	if last != nil && last.epoch == s.layout.Epoch || s.layout.Survivor == replica.Nobody || !s.core.DiscardIsDue() || s.core.Rebuilding() {
 		return
 	} else if last != nil {
 		last.cancel()

@@ -1,0 +1,13 @@
+# A bridge with a copy from before a force crashed when it took the survivor's seat
+
+**State:** fixed
+
+**Found** by a model-run tester, on the real programs. After a force, `network move` gave the survivor's seat to a bridge that still had the old epoch. That bridge panicked, and again at every start. No release had it.
+
+**Cause.** [A seat that may keep its posts](aged-force-stalls-for-whole-refill.md) looked up the survivor's seat, and the map no longer gave it one.
+
+**Fix.** Without a survivor to ask, the seat keeps nothing.
+
+**Cost.** Such a bridge is sent the whole shard, as in 0.11.1. The shard runs meanwhile.
+
+**Test.** `TestABridgeWithACopyFromBeforeAForceTakesTheSurvivorsSeat` panicked first.
