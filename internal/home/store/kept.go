@@ -29,7 +29,25 @@ func (s *Shard) CheckForKeeping(ctx context.Context) error {
 	if lacking := len(a.erased) + a.lost; lacking > 0 {
 		return fmt.Errorf("the copy lacks the text of %d messages that it has not deleted", lacking)
 	}
-	return s.checkNoRots()
+	return cmp.Or(s.checkStretchesHaveHeads(), s.checkNoRots())
+}
+
+// checkStretchesHaveHeads finds the records of a spare that has lost heads. Nothing would check or drop those.
+func (s *Shard) checkStretchesHaveHeads() error {
+	lower, upper := s.bounds(kindStretch)
+	checked := ""
+	return s.store.scan(s.store.db, lower, upper, func(key, _ []byte) (bool, error) {
+		name := string(key[prefixBytes+1 : len(key)-periodBytes])
+		if name == checked {
+			return true, nil
+		}
+		checked = name
+		c, err := s.channel(s.store.db, name)
+		if err == nil && c.tip().ID.IsZero() {
+			err = fmt.Errorf("channel %q has messages and no head", name)
+		}
+		return true, err
+	})
 }
 
 func (s *Shard) checkNoRots() error {

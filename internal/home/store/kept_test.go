@@ -141,6 +141,21 @@ func TestASeatKeepsNothingOfACopyThatIsNotTheSurvivors(t *testing.T) {
 	}
 }
 
+// A spare with an old note can have lost a table of heads.
+func TestASeatKeepsNoRecordOfAChannelWhoseHeadItHasLost(t *testing.T) {
+	t.Parallel()
+	survivor, other := open(t, vfs.NewMem(), "/data"), open(t, vfs.NewMem(), "/data")
+	for _, s := range []*seat{survivor, other} {
+		s.save("bar", "a", []byte("text"))
+		s.save("club", "b", []byte("text"))
+	}
+	other.save("club", "c", []byte("lost by the force"))
+	ok(other.repair(func(batch *pebble.Batch) error { return batch.Delete(other.channelKey("club"), nil) }))
+	survivor.force(1)
+	other.followForce(t, survivor)
+	other.wantSameRecords(t, survivor)
+}
+
 func TestASeatKeepsNoValueThroughAForce(t *testing.T) {
 	t.Parallel()
 	var survivor, other *stateSeat
