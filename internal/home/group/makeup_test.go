@@ -35,6 +35,10 @@ func TestAForceKeepsTheDeletionsOfTheCopiesThatItGivesUp(t *testing.T) {
 	if first.Problem != nil || ofLost.Problem != nil {
 		t.Fatal(first, ofLost)
 	}
+	// A seat that had only logged the deletion would have it dated at the force.
+	for _, n := range c.nodes {
+		c.history(n, "club")
+	}
 	c.restoreFrom(survivor, "/backup", time.Now())
 	again := chain.NewID(chain.IDFromBytes(first.Id).Stamp(), 0, 1, 3)
 	c.wantHistory("club", []chain.ID{secret, kept, again}, c.nodes...)
