@@ -90,7 +90,7 @@ func (s *seat) release(now time.Duration) {
 	confirmation := Confirmation{Epoch: status.Epoch, TimeMs: s.core.Trusted().UnixMilli(), Leader: status.Leader, groupMs: s.core.Now().UnixMilli()}
 	confirmation.Level, confirmation.Verdict = s.core.Progress().Level, s.verdict
 	confirmation.Mark, confirmation.Cutoff = marks.Of(status.Epoch, s.core.Progress()), apply.CutoffOf(s.core.Progress())
-	confirmation.Gaps, confirmation.unsettled = s.disk.Gaps(), status.leads && s.core.Progress().Term != status.Term
+	confirmation.Gaps = s.disk.Gaps()
 	s.lateCommit.share(s.core.Stalls(), s.core.StallsThrough())
 	s.confirmedMs.Store(confirmation.groupMs)
 	s.waiters = slices.DeleteFunc(s.waiters, func(w waiter) bool {
@@ -149,7 +149,7 @@ func (h *Host) Resolve(ctx context.Context, shard uint32, confirmation Confirmat
 		return nil, notSeated(shard)
 	}
 	needMs, wantMs := timeWanted(queries, s.confirmedMs.Load(), chain.Stamp(s.committed.Load()))
-	if needMs != 0 || wantMs != 0 && !confirmation.unsettled {
+	if needMs != 0 || wantMs != 0 && !s.status().unsettled {
 		// An open-ended answer is right with any committed time, so only a bounded one can fail here.
 		// The other leaves its caller time to take the answer.
 		if deadline, ok := ctx.Deadline(); ok && needMs == 0 {

@@ -315,6 +315,7 @@ func (s *seat) show() {
 		Shard: s.shard, Epoch: core.Epoch, Cleared: core.Cleared, Term: core.Term, Waiting: s.waitingFor(core.Waiting),
 		Applied: s.core.Progress().Index, DiskLow: core.Space != savepb.Space_SPACE_AMPLE, leads: s.core.Leads(),
 	}
+	status.unsettled = status.leads && !core.Settled
 	status.OutOfTouch = !s.keepContact() && core.Cleared
 	s.showHolders(&status)
 	if s.verdict != nil {

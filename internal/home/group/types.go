@@ -114,8 +114,6 @@ type Confirmation struct {
 
 	// groupMs is an estimate of group time, which differs only after a step of the clocks.
 	groupMs int64
-	// unsettled is set by a leader whose term has no commit, and which so cannot renew the committed time.
-	unsettled bool
 }
 
 // Status describes one seat.
@@ -154,6 +152,8 @@ type Status struct {
 	Values    ValuesStatus  `json:"values,omitzero"`
 
 	leads bool
+	// unsettled is set on a leader whose term has no commit, and which so cannot renew the committed time.
+	unsettled bool
 }
 
 // ValuesStatus says whether a seat has every current value of its shard's state.

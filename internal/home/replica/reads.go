@@ -17,6 +17,8 @@ type reads struct {
 	requested, asked, answered, confirmed uint64
 	// applying are answers whose index has not been applied yet.
 	applying []read
+	// ledTerms are those that this seat has led since its roll call, without applying any entry of theirs.
+	ledTerms []uint64
 }
 
 // readContextBytes are a boot and a request. Raft's own heartbeats carry 8.
@@ -26,7 +28,7 @@ type read struct{ request, index uint64 }
 
 // forget drops answers, since a new epoch numbers its log afresh.
 func (rs *reads) forget() {
-	rs.asked, rs.answered, rs.applying = rs.confirmed, rs.confirmed, nil
+	rs.asked, rs.answered, rs.applying, rs.ledTerms = rs.confirmed, rs.confirmed, nil, nil
 }
 
 // Confirm asks for proof that this seat has applied all that its group has committed by now.

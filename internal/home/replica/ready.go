@@ -19,6 +19,7 @@ func (r *Replica) drain() {
 		r.vote.watchLeader()
 		if ready.SoftState != nil {
 			r.vote.leaderChanged()
+			r.reads.noteLead()
 		}
 		for _, m := range ready.Messages {
 			switch m.GetTo() {

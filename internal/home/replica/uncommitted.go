@@ -10,15 +10,26 @@ import (
 
 // Raft confirms no read before a term's first commit, since a new leader does not know how much of its log is committed.
 // A full disk that is behind the log may never help to that commit. But the leader's log has all that was ever committed,
-// so if it knows that of every entry with content, it needs only to hear that it still leads. It asks with a heartbeat of its own.
+// so if it knows how much of that is, it needs only to hear that it still leads. It asks with a heartbeat of its own.
 
-// knowsAllCommitted reports whether this seat leads, and only empty entries follow those that it knows to be committed.
+// noteLead follows each change of this seat's role.
+func (rs *reads) noteLead() {
+	if rs.raft.leads() {
+		unsettled := slices.DeleteFunc(rs.ledTerms, func(term uint64) bool { return term <= rs.disk.progress.Term })
+		rs.ledTerms = append(unsettled, rs.raft.node.BasicStatus().GetTerm())
+	}
+}
+
+// knowsAllCommitted reports whether this seat leads, and only the first entries of its own terms follow those that it knows
+// to be committed. Another leader may have told of its first, and a confirmation without that would pass for a rollback.
 // A founder's state is on no other disk, whatever its log says.
 func (rs *reads) knowsAllCommitted() bool {
 	if !rs.raft.leads() || !rs.roll.cleared || rs.disk.hard.Founding || rs.disk.tail != rs.disk.log.last() || rs.disk.rebuilding() {
 		return false
 	}
-	return !slices.ContainsFunc(rs.disk.log.after(rs.raft.committed()), func(entry *raftpb.Entry) bool { return len(entry.Data) > 0 })
+	return !slices.ContainsFunc(rs.disk.log.after(rs.raft.committed()), func(entry *raftpb.Entry) bool {
+		return len(entry.Data) > 0 || !slices.Contains(rs.ledTerms, entry.GetTerm())
+	})
 }
 
 // askFullSeats sends that heartbeat, if the first commit waits for a full disk.

@@ -158,6 +158,49 @@ func TestALeaderWithAPostThatMayBeSavedConfirmsNoReadWithoutACommit(t *testing.T
 	})
 }
 
+// A confirmation with a lower mark than an earlier one is proof of a rollback, even if only an empty entry lies between.
+func TestALeaderThatMissedTheCommitOfAnEmptyEntryConfirmsNoReadWithoutIt(t *testing.T) {
+	script(t, fair, func(w *world, a, b, c *bridge) {
+		w.outrunFullDisk(b, c)
+		a.kill()
+		w.must(5*time.Second, "b2 to be elected", c.process.Core.Leads)
+		a.start()
+		w.must(time.Minute, "b0 to lead again", func() bool { return a.process.Core.Leads() })
+		logged := c.process.Core.LogBytes()
+		w.must(time.Second, "b2 to log the term's first entry", func() bool { return c.process.Core.LogBytes() > logged })
+		w.block(a, c, true)
+		w.must(time.Second, "that entry to be committed", func() bool { return a.status().Settled })
+		committed := a.process.Core.Progress().Index
+		a.kill()
+		w.must(5*time.Second, "b2 to be elected", c.process.Core.Leads)
+		c.read(func() {
+			if applied := c.process.Core.Progress().Index; applied < committed {
+				broken("b2 confirmed entry %d, after b0 had committed entry %d", applied, committed)
+			}
+		})
+		w.run(10 * time.Second)
+		w.reconnect()
+		c.transferTime = 0
+		b.setSpace(savepb.Space_SPACE_AMPLE)
+	})
+}
+
+func TestALeaderThatIsElectedAgainBesideAFullDiskStillNeedsNoRefillForReads(t *testing.T) {
+	script(t, fair, func(w *world, a, b, c *bridge) {
+		w.outrunFullDisk(b, c)
+		a.kill()
+		w.must(5*time.Second, "b2 to be elected", c.process.Core.Leads)
+		w.separate(b, c)
+		w.must(10*time.Second, "b2 to step down", func() bool { return !c.process.Core.Leads() })
+		w.reconnect()
+		if w.confirm(c); c.status().Settled {
+			broken("the read waited for a commit")
+		}
+		c.transferTime = 0
+		b.setSpace(savepb.Space_SPACE_AMPLE)
+	})
+}
+
 func TestAFullDiskLetsReadsOutliveASeatThatIsHeardButSyncsNothing(t *testing.T) {
 	for _, spaceOfHung := range []savepb.Space{savepb.Space_SPACE_AMPLE, savepb.Space_SPACE_EXHAUSTED} {
 		script(t, fair, func(w *world, a, b, c *bridge) {
