@@ -332,6 +332,7 @@ func compare(query *wire.Query, span *wire.Span, ids []chain.ID, gone uint64) st
 
 func FuzzValues(f *testing.F) {
 	f.Add(channel{staged: apply.Mark{ID: chain.NewID(1, 0, 0, 1)}}.encode())
+	f.Add(append(channel{}.encode(), make([]byte, tallyBytes)...))
 	f.Add(chain.AppendRecord(make([]byte, hashBytes), chain.Fields{User: "ada", Key: "a"}))
 	f.Fuzz(func(t *testing.T, value []byte) {
 		if c, err := decodeChannel(value); err == nil && value != nil && !bytes.Equal(c.encode(), value) {

@@ -63,7 +63,11 @@ func cutTally(state []byte) (rest []byte, t tally) {
 	count := func(data []byte) uint64 {
 		return binary.BigEndian.Uint64(append(make([]byte, 8-countBytes, 8), data[:countBytes]...))
 	}
-	return state[:at], tally{count(state[at:]), count(state[at+countBytes:])}
+	// An empty tally is never stored.
+	if t = (tally{count(state[at:]), count(state[at+countBytes:])}); t == (tally{}) {
+		return state, t
+	}
+	return state[:at], t
 }
 
 // uncount takes the stored records that an earlier format's entries are about to expire out of the tallies.
