@@ -450,7 +450,7 @@ components:
     after:
       name: after
       in: query
-      description: Only messages after this ID.
+      description: Only messages after this ID, or with `start` all of them.
       schema: { $ref: "#/components/schemas/After" }
     entryName: { name: name, in: query, required: true, description: "1 to 128 bytes of UTF-8, without NUL.", schema: { type: string, minLength: 1, maxLength: 128 } }
     entryAbout: { name: about, in: query, description: The message to which the entry belongs., schema: { $ref: "#/components/schemas/ID" } }
@@ -499,7 +499,7 @@ components:
       description: "`denied`: no current grant allows it. `foreign_origin`: the request came from a web page."
       content: *problem
     TooLarge:
-      description: "`too_large`: a payload over 128 KiB, a signal over 256 bytes, or another body over 2 MiB."
+      description: "`too_large`: a payload over 128 KiB, a value of state over 4 KiB, a signal over 256 bytes, or another body over 2 MiB."
       content: *problem
     KeyReused:
       description: "`key_reused`: the send key already names another payload. `key_deleted`: it names a message that has been deleted, and this peer cannot prove that it sent that one with this payload."
@@ -578,7 +578,7 @@ components:
         end: { type: boolean, enum: [true] }
         more: { type: boolean, description: The limit left some of the range out. }
         complete_until: { type: string, format: date-time, description: No message saved later will have an earlier time. }
-        expired_through: { type: integer, format: int64, description: Retention has removed the messages up to this seq. }
+        expired_through: { type: integer, format: int64, description: Retention may have removed messages of the range up to this seq. }
         reset: { $ref: "#/components/schemas/Cursor", description: "The shard has lost the message that after names. Discard what you held beyond this, where the answer begins." }
     Head:
       type: object
@@ -653,6 +653,7 @@ components:
         about: { $ref: "#/components/schemas/ID" }
         first_id: { $ref: "#/components/schemas/ID" }
         deletes: { $ref: "#/components/schemas/ID" }
+        name_hash: { type: string, description: "In an erasure's removal with an empty name: the first 12 bytes of the name's SHA-256, in unpadded base64url." }
         text: { type: string, description: "The value, if it is UTF-8." }
         base64: { type: string, format: byte, description: Any other value. }
         cleared: { type: boolean }

@@ -34,3 +34,11 @@ is 4.25 s and two waits, or 9.25 s.
 `BenchmarkBackend` in `test/e2e`, run once, with four bridges and 500 peers on the same three cores. The medians for one
 user and for 1,000 are 0.4 and 1.7 ms in Go, and 0.6 and 4.0 ms over HTTP. TypeScript took 1.2 and 4.8 ms with two peers.
 Nothing has been measured with many servers.
+
+## The design in short, as of 0.11.2
+
+Nothing is stored, so presence costs nothing until somebody asks. Each server then looks through its own connections. If a
+device has been silent for over 4 s, its server asks it to answer. However often you ask, an idle phone wakes its radio
+under 1,000 times an hour.
+
+A client from before 0.11.0 counts as online for 12 s after it vanishes.

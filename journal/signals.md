@@ -42,3 +42,11 @@ Each row was played three times in turn, for 6 s, with signals of 256 bytes. No 
 
 One bridge's memory rose from 52 to 160 MB by the end of the backends' first flood, and was 176 MB after their third. The audit's `floods` and `overload` scenarios held with signals, at 60 posts a second.
 Signals have not been measured under the lab's load, or on real machines.
+
+## The design in short, as of 0.11.2
+
+A bridge passes its peers' signals to all three seats of the channel's home, which keep the latest in memory. One seat
+sends each bridge what has changed, and that adds it to each listener's next heartbeat. Peers do not relay signals.
+A bridge that starts or gains a seat copies the signals that still last from the other seats, 4,000 a second from each.
+
+A signal of a small channel usually takes under a second. At a bridge with 2,000 phones or more, small means up to four listeners there.

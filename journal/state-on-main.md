@@ -36,3 +36,24 @@ and no released store before 11 has one. So a folder of format 8 or 9 with a lev
 ## Left out
 
 The store's speed work, the waiting line's rewrite and the tail that asks ahead. Their entries are marked.
+
+## The design in short, as of 0.11.2
+
+Each channel has a **state log** beside its messages. A write is a record in that log, so it is saved, copied and backed
+up as posts are. Each seat builds its own **index** from the log, and erases the values that have been replaced.
+
+A replaced value leaves a **print**, by which the leader tells a repeat from another value. That is a short hash under a
+secret that only the entry's current value unlocks. So once the entry is cleared, nobody can test a guess against it.
+
+Seats delete the records from before the **horizon**, which lies about 35 days back. The leader first saves again any
+value there that is still current, so followers can get it again, unchanged.
+
+For all followers of one prefix, a bridge asks the channel's home at most once a tick (400 ms by default). The more
+followers there are, the longer each waits, up to 2.4 s, and the more changes merge into its answer.
+
+Equal reads at one bridge share a request to the home, and so do followers that catch up from the same place. A seat that
+is still building a channel's index, as after a refill, has the other seats answer.
+
+Changes come in batches of up to 128 KiB, or up to 1 MiB over a link that takes them quickly. Over HTTP, an id without an
+event can come before a batch, so that a client which is cut off in the batch is reset if that is lost. A busy home serves first the
+users whose reads have lately cost it least, in rows and bytes. It tells a read that has waited for a second to retry.

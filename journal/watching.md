@@ -86,3 +86,10 @@ The hard part was the upgrade. Earlier formats had no count, and under retention
 | **Records from before the last cutoff that an earlier format logged count as posts** | Chosen. It depends only on the log. |
 
 New entries log their cutoff under another field number, so a seat that lagged can tell the old ones, and takes what they expire out of its counts. A seeded test upgrades seats at every lag and state of sweeping.
+
+## The design in short, as of 0.11.2
+
+A channel's home sends its head, count and preview to each bridge whose peers watch it, at most once a tick (400 ms by
+default). The bridge adds what has changed to each peer's regular heartbeat, at about 20 bytes a channel. So a post causes
+no work for each watcher, and watchers do not count toward the audience by which
+[a channel's rate is limited](../docs/overload.md#limits).
