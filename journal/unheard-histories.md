@@ -78,7 +78,7 @@ A running tail sends its last places in up to 8 earlier terms. HTTP streams have
 None of these was built. The places take about 3 bytes each, and fit the 256 bytes that earlier bridges allow a query. With a long channel name there are fewer.
 After 100,000 messages, a loss of any length goes back at most three times as far (`TestFootprintsReachBackToAnyLossAndFitAQuery`).
 
-Places that retention has removed were later [judged by their times](bugs/clients-retention-resets-to-start.md), since no replay brings those back.
+Judging the places that retention has removed [by their times](bugs/clients-retention-resets-to-start.md) was tried and taken out.
 
 **What it costs.** A reader goes to the start if it resumes from a stored cursor, ID or marker that a force has lost, unless the survivor's log had that message. So does one that began at a lost place.
 A watch proves only the heads that it was told. Clients of earlier releases send no places.

@@ -1,6 +1,6 @@
 # After a rollback, retention turned a reader's reset into one to the channel's start
 
-**State:** partly fixed
+**State:** open
 
 **Found** by a model-run tester. The reader had six messages, of which only the last was lost.
 
@@ -15,12 +15,11 @@ The tester's script [shows that again](../the-last-sweep.md). An archive should 
 **Why a lone cursor cannot do better.** Take a home that has #1 to #3, and a reader at a lost #4. The reader may have had those three. Or the hosts went back to #1, saved the reader's #2 to #4, and were then put back to a copy with the first three.
 The home's disk and the reader's request are the same in both, so any reset past #1 leaves some reader with lost messages. The same holds for every earlier place.
 
-**Fix for a running reader.** A subscription or watch also sends its earlier places, and the home passed over those that had expired. It now takes the latest whose whole millisecond lies outside every gap, and before its epoch's end.
-The reader has had that very message, and only this history ran then. So the two readers above get different answers, which the fix that was taken out could not give.
-The home trusts no time if the lost place's own passes that test, if the epoch may have had a rival, or from before its last 64 gaps.
+**What is open.** A running subscription or watch also sends its earlier places. The home passes over those that have expired, so that reader can go to the start too.
 
-**Cost.** This trusts the clocks, as the home already does for a cursor among expired messages. If they went back with an unnoticed rollback, and a running reader was away for longer than the retention, it can now keep lost messages that have expired.
-It used to drop those, with all the sound ones. We chose this because the old harm took only one force, and could not be undone. Keeping the IDs of expired messages would prove both, and would undo what retention is for.
+**A second fix that was taken out.** [This patch](../resets-among-expired-places.patch) took the latest of those places whose time lay outside every gap, since only the home's history ran then.
+If the clocks go back with a rollback, two histories have such a time. The reader then kept a lost message for good, which is worse than setting sound ones aside. A force's recorded end does not help, since such a rollback can precede it.
+Only the IDs of expired messages would prove a place, and keeping those undoes what retention is for.
 
-**Tests.** `TestARunningReaderKeepsTheExpiredMessagesFromBeforeALoss` has the fix, and `TestALostCursorIsResetThoughRetentionHasPassedIt` demands the start for a lone cursor.
-`TestALostCursorKeepsTheExpiredMessagesThatItShares` and `TestARunningReaderDropsAnExpiredMessageThatWasLostAsTheClocksWentBack` are expected to fail. Stored cursors that had earlier places too would mend the first, and need a new format in each client.
+**Tests.** `TestALostCursorIsResetThoughRetentionHasPassedIt` demands the reset to the start, and `TestARunningReaderDropsAnExpiredMessageThatWasLostAsTheClocksWentBack` fails with the patch.
+`TestALostCursorKeepsTheExpiredMessagesThatItShares` and `TestARunningReaderKeepsTheExpiredMessagesFromBeforeALoss` are expected to fail.

@@ -117,12 +117,6 @@ func (g Gaps) Cover(first, last chain.Stamp) bool {
 	return slices.ContainsFunc(g, func(gap Gap) bool { return gap.After < first && last <= gap.Until })
 }
 
-// Miss reports whether no gap holds any stamp from first to last, not even one that has been dropped.
-func (g Gaps) Miss(first, last chain.Stamp) bool {
-	sure := g.sure()
-	return (len(sure) == len(g) || sure[0].Until < first) && !slices.ContainsFunc(sure, func(gap Gap) bool { return gap.After < last && first <= gap.Until })
-}
-
 // SurelyCommitted moves a guess at the committed time back past each gap that it may lie in.
 func (g Gaps) SurelyCommitted(guess chain.Stamp) chain.Stamp {
 	reach, _ := chain.StampsIn(follow.CommitReach.Milliseconds())

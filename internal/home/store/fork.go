@@ -34,36 +34,6 @@ func (f *finder) mayPrecede(cursor *wire.Cursor, id chain.ID) bool {
 	return cursor.Epoch <= id.Epoch() && !f.gaps.Cover(first, last) && (!had || first <= end)
 }
 
-// resetOf returns where a reader goes whose cursor is off the chain.
-func (f *finder) resetOf(cursor *wire.Cursor, earlier []byte) *wire.Cursor {
-	proved := max(f.fork(cursor), f.lastShared(earlier, cursor.Seq))
-	if removed := f.lastRemoved(cursor, earlier); removed.GetSeq() > proved {
-		return removed
-	}
-	return chain.CursorAt(f.idAt(proved))
-}
-
-// lastRemoved returns the last of a reader's earlier places that retention has removed, and at whose time this history was
-// the one that ran. It takes those on trust as onChain does, since the reader could never get them again. It may return nil.
-func (f *finder) lastRemoved(lost *wire.Cursor, earlier []byte) *wire.Cursor {
-	epoch, places := chain.ParseFootprints(earlier)
-	end, had := f.view.endOf(epoch)
-	ranAt := func(timeMs int64) bool {
-		first, last := chain.StampsIn(timeMs)
-		return last <= end && f.gaps.Miss(first, last)
-	}
-	// If this history ran at the time of the lost place too, times tell nothing.
-	if !had || epoch != lost.Epoch || epoch > f.gone.ID.Epoch() || f.mayBeRival(epoch, lost.Ends) || ranAt(lost.TimeMs) {
-		return nil
-	}
-	for _, place := range slices.Backward(places) {
-		if place.Seq < min(lost.Seq, f.gone.ID.Seq()) && place.TimeMs <= f.gone.ID.Stamp().UnixMilli() && ranAt(place.TimeMs) {
-			return &wire.Cursor{Seq: place.Seq, Epoch: epoch, TimeMs: place.TimeMs}
-		}
-	}
-	return nil
-}
-
 // fork returns the last seq that the chain is proved to share with a cursor that is off it.
 func (f *finder) fork(cursor *wire.Cursor) uint64 {
 	if cut := f.view.cutOf(cursor.Epoch); cut != nil && !f.mayBeRival(cursor.Epoch, cursor.Ends) {

@@ -48,9 +48,13 @@ func TestALostCursorKeepsTheExpiredMessagesThatItShares(t *testing.T) {
 	expectToFail(t, got == "reset to 0", "bugs/clients-retention-resets-to-start")
 }
 
-func TestARunningReaderDropsAnExpiredMessageThatWasLostAsTheClocksWentBack(t *testing.T) {
+func TestARunningReaderKeepsTheExpiredMessagesFromBeforeALoss(t *testing.T) {
 	t.Parallel()
-	expectToFail(t, resetAmongExpired(t, false, []uint64{17, 30}, []uint64{16, 19}) == "reset to 6", "bugs/clients-retention-resets-to-start")
+	got := resetAmongExpired(t, []uint64{20, 22}, []uint64{30, 32, 34, 36})
+	if got != "reset to 0" && got != "reset to 4" {
+		t.Fatalf("got %s", got)
+	}
+	expectToFail(t, got == "reset to 0", "bugs/clients-retention-resets-to-start")
 }
 
 func TestAFolderIsPurgedOnADiskThatSomethingElseHasFilled(t *testing.T) {

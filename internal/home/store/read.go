@@ -156,8 +156,8 @@ func (f *finder) span(query *wire.Query, lastGone chain.ID) *wire.Span {
 	}
 	if cursor := query.After; cursor.GetSeq() > 0 {
 		if after = cursor.Seq; !f.onChain(cursor) {
-			span.ResetTo = f.resetOf(cursor, query.Earlier)
-			after = span.ResetTo.Seq
+			after = max(f.fork(cursor), f.lastShared(query.Earlier, cursor.Seq))
+			span.ResetTo = chain.CursorAt(f.idAt(after))
 		}
 	}
 	if len(query.AfterId) > 0 {
