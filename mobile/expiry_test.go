@@ -229,3 +229,35 @@ func TestAPostThatIsWrittenBesideASilentLinkIsSentAfterALaterRetention(t *testin
 		p.want("saved hello")
 	})
 }
+
+func TestAShortRetentionHasNoPostPublishedTwice(t *testing.T) {
+	t.Parallel()
+	for name, absence := range map[string]func(*phone){
+		"lost answers": func(p *phone) {
+			p.NetworkChanged()
+			time.Sleep(5 * time.Second)
+		},
+		"a restart": func(p *phone) {
+			p.kill()
+			time.Sleep(7 * time.Second)
+			p.n.Cables.Heal()
+			p.open()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onPhone(t, testnet.Config{Limits: func(l *netmap.Limits) { l.RetentionSeconds = 5 }}, func(t *testing.T, p *phone) {
+				p.connect()
+				p.n.Cables.Cut(func(_, to string) bool { return to == "phone" })
+				must(p.SendText("club", "pay"))
+				time.Sleep(time.Second)
+				absence(p)
+				p.n.Cables.Heal()
+				time.Sleep(20 * time.Second)
+				if head := must(p.bob.Heads(testnet.Context(t), []string{"club"}))[0]; head.Seq != 1 {
+					t.Errorf("one post has made %d messages", head.Seq)
+				}
+				p.want("failed pay unknown")
+			})
+		})
+	}
+}

@@ -54,3 +54,16 @@ func TestKnownAUserWhoMayNotReadPublishesOnceThroughAnOldBridge(t *testing.T) {
 		expectToFail(t, must(p.bob.Heads(testnet.Context(t), []string{"club"}))[0].Seq > 1, "one post has made two messages")
 	})
 }
+
+// This is expected to fail: journal/bugs/short-retention-repeats-post.md.
+func TestKnownAShortRetentionHasNoPostPublishedTwiceThroughAnOldBridge(t *testing.T) {
+	onPhone(t, testnet.Config{Limits: func(l *netmap.Limits) { l.RetentionSeconds = 5 }}, func(t *testing.T, p *phone) {
+		p.leaveInDoubt()
+		time.Sleep(7 * time.Second)
+		p.n.Cables.Heal()
+		p.useOldBridges()
+		p.open()
+		time.Sleep(20 * time.Second)
+		expectToFail(t, must(p.bob.Heads(testnet.Context(t), []string{"club"}))[0].Seq > 1, "one post has made two messages")
+	})
+}

@@ -4,17 +4,13 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/peer/uplink"
-	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 // Retention returns how long a channel keeps its messages, or 0 if that is for ever or the peer has no map.
 func (p *Peer) Retention(channel string) time.Duration {
 	p.hub.Lock()
 	defer p.hub.Unlock()
-	if p.core.Map == nil {
-		return 0
-	}
-	return time.Duration(min(p.core.Map.RetentionOf(channel), int64(wire.Never/time.Second))) * time.Second
+	return p.core.Retention(channel)
 }
 
 // Offline returns a channel that is closed when the peer may have connected. It returns nil if a send can get its

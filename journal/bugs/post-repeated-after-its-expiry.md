@@ -24,6 +24,8 @@ TypeScript also failed a restored post that had never left, while slow mode held
 
 **Through a bridge of 0.9.0,** which drops `doubted_ms`, the post was still published twice. An attempt with that field now asks for feature level 3, so such a bridge refuses it. The client then reads the channel from the time of the doubt. If any of that has expired, the post fails as maybe saved, and otherwise it goes again without the field. That costs such a repeat a second and two round trips, only while a bridge runs 0.9.0. Reading first in every case would have slowed the repeats on upgraded networks too.
 
+A retention under those 15 s has [an entry of its own](short-retention-repeats-post.md).
+
 **What is left.** A post that 0.9.0 stored has no mark, so it fails as maybe saved after the retention, though it may never have left. Nothing in its file could tell. Through a bridge of 0.9.0, a user who may post but not read can still publish twice, since nothing that such a user may ask tells of the expiry. Failing all such repeats would end every post that an outage of 15 s had left in doubt.
 
 **Tests.** `mobile/expiry_test.go`, `mobile/oldbridge_test.go` and `sleep.test.ts`. `TestKnownAnUnsentPostOfAnOlderReleaseIsSentAfterTheRetention` and `TestKnownAUserWhoMayNotReadPublishesOnceThroughAnOldBridge` are expected to fail.

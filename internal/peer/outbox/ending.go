@@ -25,6 +25,9 @@ func (h *home) fail(now time.Duration, made *attempt, ack *wire.Ack) bool {
 		return false
 	}
 	switch certain := len(send.open) == 0 || h.befallsAll(send, ack); {
+	case certain && ack.Problem.Outlived && send.DoubtedMs == 0:
+		// The attempts that were in doubt have turned out not to be saved.
+		return false
 	case certain && code == wire.Code_CODE_DENIED && !send.Content.Deletes():
 		h.denyFrom(send, ack.Problem)
 	case certain:
@@ -39,10 +42,11 @@ func (h *home) fail(now time.Duration, made *attempt, ack *wire.Ack) bool {
 }
 
 // mayPass reports whether a problem that ends a send could spare another of its attempts. Retention can free a key that is taken,
-// and a user at the limit of entries can clear one.
+// a user at the limit of entries can clear one, and a post's first attempt names no doubt.
 func mayPass(send *Send, ack *wire.Ack) bool {
 	code := ack.Problem.Code
-	return code == wire.Code_CODE_KEY_REUSED || code == wire.Code_CODE_INVALID && send.writesState() && ack.Term != 0 && !ack.Problem.Superseded
+	return code == wire.Code_CODE_KEY_REUSED || ack.Problem.Outlived && send.DoubtedMs == 0 ||
+		code == wire.Code_CODE_INVALID && send.writesState() && ack.Term != 0 && !ack.Problem.Superseded
 }
 
 // problemOutlasts reports whether all of this epoch's attempts with a send's key had lapsed by a time at which such a problem held.
@@ -61,6 +65,8 @@ func (h *home) befallsAll(send *Send, ack *wire.Ack) bool {
 	case len(ack.Problem.Deleted) > 0:
 		// A tombstone holds its key in every epoch.
 		return true
+	case ack.Problem.Outlived && send.DoubtedMs == 0:
+		return false
 	case ack.Problem.Code != wire.Code_CODE_DENIED:
 		// Another epoch had other messages, so it may have decided otherwise.
 		return !h.openInOtherEpoch(send)

@@ -175,7 +175,7 @@ func (h *home) attempt(now time.Duration, l *lane, link wire.LinkID, inDoubt boo
 	send.try.noteSalt(send.Content.Salt)
 	made := &attempt{
 		number: h.lastAttempt, send: send, link: link, at: now, ahead: h.flying, allAhead: h.allFlying,
-		expiresMs: h.groupMs(now + life), dueAt: h.dueAt(now, send), epoch: h.Epoch, term: h.term,
+		madeMs: h.groupMs(now), expiresMs: h.groupMs(now + life), dueAt: h.dueAt(now, send), epoch: h.Epoch, term: h.term,
 	}
 	if send.bytes() > leastFlightBytes {
 		h.lastLarge.number, h.lastLarge.at, h.lastLarge.allAhead = made.number, now, made.allAhead
@@ -184,10 +184,12 @@ func (h *home) attempt(now time.Duration, l *lane, link wire.LinkID, inDoubt boo
 	h.attempts[made.number], send.open = made, append(send.open, made)
 	content := send.Content.Copy()
 	content.ExpiresMs, content.Behind = made.expiresMs, l.behind(now)
-	content.Boot, content.AgeMs, content.MadeMs = h.Boot, uint64((now - h.beganAt).Milliseconds()), h.groupMs(now)
+	content.Boot, content.AgeMs, content.MadeMs = h.Boot, uint64((now - h.beganAt).Milliseconds()), made.madeMs
 	doubtedMs := send.doubtedMs(content.MadeMs)
 	if doubtedMs != 0 {
 		content.Level = max(content.Level, feature.Doubts)
+	} else {
+		doubtedMs = h.youngDoubtMs(made)
 	}
 	h.links.Send(link, &wire.Send{
 		Attempt: made.number, Content: content, Epoch: h.Epoch, Term: h.term, InDoubt: inDoubt, DueMs: dueMs,

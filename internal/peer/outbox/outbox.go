@@ -20,7 +20,7 @@ import (
 const (
 	// Patience is how long a send is attempted before its outcome is unknown.
 	Patience = 12 * time.Second
-	// YoungDoubt is how long a post has to get its answer, however short the retention.
+	// YoungDoubt is how long a post has to get its answer. Under a retention that is about as short, its home judges each repeat.
 	YoungDoubt = 15 * time.Second
 	// maxSends and maxBytes bound the unsettled sends.
 	maxSends  = 1 << 15
@@ -57,8 +57,7 @@ type Send struct {
 	// Done gets the outcome once: the ID, or a problem. With CODE_UNKNOWN the message may have been
 	// saved, and with any other problem this send saved nothing.
 	Done func(*wire.Ack)
-	// DoubtedMs is as in wire.Send. An attempt has it only once it is older than YoungDoubt. The send is then
-	// refused with wire.LevelRefusal if a bridge would drop it.
+	// DoubtedMs is as in wire.Send. Once it is older than YoungDoubt, the send is refused with wire.LevelRefusal if a bridge would drop it.
 	DoubtedMs int64
 	// MayLeave, if set, is asked before the first attempt. If it says no, it is asked again at the next review, or at Release.
 	MayLeave func(now time.Duration) bool
@@ -101,6 +100,7 @@ type attempt struct {
 	at, dueAt time.Duration
 	// ahead is the bytes that were in flight to its home, with its own, and allAhead those to all homes.
 	ahead, allAhead int
+	madeMs          int64
 	expiresMs       int64
 	epoch           uint32
 	term            uint64
@@ -120,6 +120,8 @@ type Outbox struct {
 	Backlog func(wire.LinkID) int
 	// ToldMs returns the time as a link's bridge has told it, or 0.
 	ToldMs func(now time.Duration, link wire.LinkID) int64
+	// Retention returns a channel's, or 0 if it has none.
+	Retention func(channel string) time.Duration
 	// User returns the peer's own user, or "" while that is not known.
 	User    func() string
 	beganAt time.Duration
@@ -163,6 +165,7 @@ func New(links wire.Links, uplink Uplink) *Outbox {
 		links: links, uplink: uplink, homeOf: func(string) Home { return Home{} },
 		Backlog: func(wire.LinkID) int { return 0 }, ToldMs: func(time.Duration, wire.LinkID) int64 { return 0 },
 		User: func() string { return "someone" }, homes: map[uint32]*home{}, attempts: map[uint64]*attempt{},
+		Retention: func(string) time.Duration { return 0 },
 	}
 }
 

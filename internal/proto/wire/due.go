@@ -6,6 +6,9 @@ import "time"
 // The rest of the 5 s is left for the commit and the delivery.
 const DueTime = 2500 * time.Millisecond
 
+// DoubtSlack is how far a home takes a post's stamp to lie before its Send.DoubtedMs, at most.
+const DoubtSlack = 15 * time.Second
+
 // Overdue reports whether an attempt was turned away for its Send.DueMs.
 func (p *Problem) Overdue() bool { return p.GetCode() == Code_CODE_EXPIRED && p.RetryMs > 0 }
 

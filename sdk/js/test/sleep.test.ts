@@ -238,3 +238,48 @@ test("a restored post that has only been refused outlasts a short retention", as
   await device.pass(25);
   expect(device.outbox.posts.map(({ state }) => state)).toEqual(["waiting"]);
 });
+
+/** Returns the times at which a home saves a post, if none of its answers arrives. */
+async function savedTimes(retentionMs: number, history: { restarts?: boolean; firstComesMs?: number } = {}) {
+  const device = new Device();
+  [device.steadyOffsetMs, device.clockOffsetMs, device.retentionMs] = [MONTH_MS, MONTH_MS, retentionMs];
+  const [began, saved] = [performance.now(), [] as number[]];
+  const judge = ({ doubtedMs = 0n }: NonNullable<Device["lastSend"]>) => {
+    const cutoff = performance.now() - retentionMs;
+    const outlived = doubtedMs > 0n && cutoff + MONTH_MS > Number(doubtedMs) - 15_000;
+    if (!outlived && !saved.some((time) => began + time >= cutoff)) saved.push(performance.now() - began);
+  };
+  await device.outbox.add("dm/a", "pay 100");
+  while (!device.lastSend) await device.pass(0.1);
+  let [first, last]: Device["lastSend"][] = [device.lastSend, device.lastSend];
+  if (history.restarts) await device.restart();
+  for (; performance.now() - began < 20_000; await device.pass(0.1)) {
+    if (first && performance.now() - began >= (history.firstComesMs ?? 0)) first = void judge(first);
+    if (device.lastSend !== last) judge(device.lastSend);
+    last = device.lastSend;
+  }
+  return saved;
+}
+
+test.for([1000, 5000, 10_000, 14_000])("a retention of %i ms has no post saved twice", async (retentionMs) => {
+  for (const history of [{}, { restarts: true }, { firstComesMs: 14_900 }])
+    expect(await savedTimes(retentionMs, history), JSON.stringify(history)).toHaveLength(1);
+});
+
+test("a repeat is saved under a short retention, if the first attempt is lost", async () => {
+  expect(await savedTimes(10_000, { firstComesMs: Infinity })).toHaveLength(1);
+});
+
+test.for([true, false])("a young post that may have expired waits for its first attempt (saved: %s)", async (saved) => {
+  const device = new Device();
+  [device.steadyOffsetMs, device.clockOffsetMs, device.retentionMs] = [MONTH_MS, MONTH_MS, 2000];
+  const post = await device.outbox.add("dm/a", "pay 100");
+  while (device.attempts < 2) await device.pass(0.1);
+  expect([Number(device.lastSend?.doubtedMs) > 0, device.lastSend?.content?.level]).toEqual([true, undefined]);
+  const problem = { code: Code.INVALID, outlived: true };
+  device.outbox.takeAck(create(AckSchema, { attempt: device.lastSend?.attempt, term: 1n, problem }));
+  await device.pass(1);
+  if (saved) device.outbox.takeAck(create(AckSchema, { attempt: 1n, term: 1n, id: new Uint8Array(26) }));
+  await device.pass(16);
+  expect(post).toMatchObject(saved ? { state: "saved" } : { state: "failed", maybeSaved: true });
+});

@@ -7,8 +7,14 @@ const ACTING_LEVEL = 2;
 /** One below this would drop the time of a doubt. */
 const DOUBTS_LEVEL = 3;
 
+/** Since when a post may have been saved, or 0. A young doubt does not wait for bridges that can judge it. */
+export interface Doubt {
+  readonly sinceMs: bigint;
+  readonly young?: boolean;
+}
+
 /** The `Send` of one attempt, less its signature. All the terms but the routing are part of its content. */
-export function sendOf({ channel, key, salt, payload, deletion, keyed, as }: Draft, terms: Terms, doubtedMs = 0n) {
+export function sendOf({ channel, key, salt, payload, deletion, keyed, as }: Draft, terms: Terms, doubt?: Doubt) {
   const { attempt, epoch, inDoubt, patient, dueMs, aliveMs, ...logged } = terms;
   const kind = deletion ? Kind.DELETION : keyed ? Kind.STATE : Kind.POST;
   const actor = as === undefined ? {} : { user: as, level: ACTING_LEVEL };
@@ -19,7 +25,16 @@ export function sendOf({ channel, key, salt, payload, deletion, keyed, as }: Dra
     patient,
     dueMs,
     aliveMs,
-    doubtedMs,
-    content: { kind, channel, key, salt, payload, ...actor, ...(doubtedMs > 0n && { level: DOUBTS_LEVEL }), ...logged },
+    doubtedMs: doubt?.sinceMs ?? 0n,
+    content: {
+      kind,
+      channel,
+      key,
+      salt,
+      payload,
+      ...actor,
+      ...(doubt && !doubt.young && { level: DOUBTS_LEVEL }),
+      ...logged,
+    },
   };
 }

@@ -1,11 +1,19 @@
 import type { NetworkMap } from "../protocol/netmap.js";
 import { msSinceSalt } from "../protocol/salts.js";
+import type { Terms } from "./decisions.js";
 import type { Entry } from "./post.js";
 
 /** How long after it is made an attempt can reach its home, with the time between two looks. */
 const LATE_ARRIVAL_MS = 45_000;
 /** However short the retention, a post has this long to get its answer. */
 const LEAST_MS = 15_000;
+/** A retention of up to this can remove a post before the last attempt of that time has arrived. */
+const SHORT_RETENTION_MS = LEAST_MS + 28_000;
+/** How far a home takes a post's stamp to lie before the time of its doubt, and how far ahead that may really be. */
+const HOME_SLACK_MS = 15_000;
+const CLOCK_ERROR_MS = 1000;
+/** A time of doubt with which an attempt can only look its key up. */
+const LONG_AGO_MS = 1n;
 const LOOK_EVERY_MS = 1000;
 /** How long a read's word stands in for the home's. */
 const READ_LASTS_MS = 15_000;
@@ -43,6 +51,16 @@ export class Expiries {
     const read = this.unexpired.get(entry.channel);
     if (read && networkMs - read.atMs < READ_LASTS_MS && networkMs - age >= read.sinceMs) return 0n;
     return age > LEAST_MS ? BigInt(Math.max(Math.floor(networkMs - age), 1)) : 0n;
+  }
+
+  /** The time of doubt that keeps a short retention from having a young post saved twice, or 0. */
+  youngDoubtMs(entry: Entry, terms: Terms, networkMs: number, keptMs: number, mayHaveSaved: () => boolean): bigint {
+    const age = this.ages.get(entry);
+    if (!age || keptMs > SHORT_RETENTION_MS || !(age.inherited || mayHaveSaved())) return 0n;
+    const ageMs = Math.max(Math.ceil(age.at(networkMs)), 0);
+    // The first attempt names no doubt, so it must lapse before what this one saves can expire.
+    if (Number(terms.expiresMs - terms.madeMs) - ageMs > keptMs) return LONG_AGO_MS;
+    return terms.madeMs + BigInt(HOME_SLACK_MS - CLOCK_ERROR_MS - ageMs);
   }
 
   /** Stands in for a home that cannot judge a doubt, since a bridge runs 0.9.0. Without the right to read, only the map judges. */

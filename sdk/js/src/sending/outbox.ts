@@ -16,7 +16,7 @@ import { WriteAges } from "../state/ages.js";
 import { type Ending, type Order, WriteOrder } from "../state/order.js";
 import { encodeWrite, isShared, type StateOptions } from "../state/write.js";
 import { randomBytes, utf8, view } from "../util/bytes.js";
-import { sendOf } from "./attempt.js";
+import { type Doubt, sendOf } from "./attempt.js";
 import type { Decisions, Moment, Terms } from "./decisions.js";
 import { Doubts } from "./doubts.js";
 import { decodeDraft, draftKey, draftNumber, draftsIn, encodeDraft, type KeptDraft } from "./drafts.js";
@@ -43,6 +43,8 @@ const MAX_POSTS = 10_000;
 const MAX_BYTES = 64 << 20;
 /** How often a denied post is tried while the backend is asked for a new grant. */
 const APPEAL_MS = 250;
+/** How often a post that may have expired looks for its key, while its first attempt can still be saved. */
+const OUTLIVED_MS = 500;
 const HOUR_MS = 3_600_000;
 /** A longer sleep would spoil an attempt's times. */
 const SLEEP_MS = 5000;
@@ -331,8 +333,11 @@ export class Outbox implements Decisions<Entry, Link> {
     this.ages.attempted(entry, this.uplink.steadyMs(performance.now()));
     this.expiries.attempted(entry, this.uplink.steadyMs(performance.now()), terms.inDoubt);
     if (entry.state !== "sending") this.update(entry, "sending");
-    const order = this.transmit(entry, terms, link);
+    const doubt = this.doubtOf(entry, terms);
+    const order = this.transmit(entry, terms, link, doubt);
     return (problem, byHome) => {
+      if (problem.outlived && doubt.young)
+        return { ...problem, outlived: false, code: Code.OUT_OF_ORDER, retryMs: OUTLIVED_MS };
       const runBeganMs = Number(terms.madeMs - terms.ageMs);
       if (order?.more) this.order.ruleOut(entry, order, Number(problem.laterUnsavedMs), runBeganMs);
       if (needsLevel(problem)) void this.expiries.read(entry, this.uplink.steadyMs(performance.now()));
@@ -400,16 +405,24 @@ export class Outbox implements Decisions<Entry, Link> {
     return this.unsaved.find((candidate) => isSamePost(candidate, post));
   }
 
+  private doubtOf(entry: Entry, terms: Terms): Doubt {
+    const networkMs = this.uplink.steadyMs(performance.now());
+    const sinceMs = this.expiries.doubtedMs(entry, networkMs);
+    if (sinceMs > 0n) return { sinceMs };
+    const keptMs = this.uplink.map?.retentionMs(entry.channel) ?? Infinity;
+    const mayHaveSaved = () => this.sender.mayHaveSaved(entry);
+    return { sinceMs: this.expiries.youngDoubtMs(entry, terms, networkMs, keptMs, mayHaveSaved), young: true };
+  }
+
   /** A salt that has waited is renewed, or the post could not be repeated once its message is deleted. */
-  private transmit(entry: Entry, terms: Terms, link: Link): Order | undefined {
+  private transmit(entry: Entry, terms: Terms, link: Link, doubt: Doubt): Order | undefined {
     const { identity, network } = this.signer;
     const renewed = identity.salts.renew(entry, Number(terms.madeMs));
     if (renewed) [entry.salt, entry.signsAnew] = [renewed, true];
     const { salt, payload, signature } = entry;
     const toldMs = BigInt(Math.floor(performance.now() + link.toldOffsetMs));
-    const doubtedMs = this.expiries.doubtedMs(entry, this.uplink.steadyMs(performance.now()));
     const order = this.order.attempt(entry, Number(terms.expiresMs));
-    const unsigned = { ...sendOf(entry, terms, doubtedMs), toldMs, order };
+    const unsigned = { ...sendOf(entry, terms, doubt), toldMs, order };
     const send = (signature?: Uint8Array) => link.send({ case: "send", value: { ...unsigned, signature } });
     // A retention may yet be set.
     const dated = entry.unsent && !entry.deletion ? this.storeAsSent(entry) : undefined;
