@@ -18,3 +18,5 @@ There are two leads, both from reading. A bridge that says it is late names no b
 **A third attempt** started busy threads at the moment of the fault, for 5 s, on the test's three cores. Behind a deaf bridge, the slowest read took 1.7 s with none, 2.0 to 3.6 s with 30, and 4.9 s with 60 or 100.
 In two traced runs, neither lead showed: no beat that we read said that its bridge was late, or told of an election. The processes were not running. A sound bridge took 1.8 s to answer a ping, and up to 3 s to greet a client that had moved to it.
 So the test fails when its machine is starved, and we found no rule to mend.
+
+**Test.** None is expected to fail for these reads. `test/known/run K31` is, for a TypeScript client that is starved in the same way.

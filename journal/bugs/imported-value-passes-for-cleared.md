@@ -8,6 +8,6 @@
 
 **Fix.** Those have no sender. One that has a sender now counts as [missing](../missing-values.md), and is borrowed or reported.
 
-**What is left.** A value whose line has no `sender`, as from another chat system, looks like such a key once it is erased. Reporting both would fail the reads of sound channels. No test shows that.
+**What is left.** A value whose line has no `sender`, as from another chat system, looks like such a key once it is erased. Reporting both would fail the reads of sound channels. `TestKnownAnImportedValueWithoutASenderIsReportedAsLost` is expected to fail.
 
 **Cost.** None. **Test.** `TestAnImportedValueThatACopyHasErasedIsReportedAsLostAndAnEndedKeyIsNot`, which failed first.

@@ -9,4 +9,4 @@
 
 **Cause.** Not traced. The clients' own syncs on a shared disk are a suspect.
 
-**Test.** None.
+**Test.** None has a force. `test/known/run K31` shows a TypeScript client that is late on a swamped core, and is expected to fail.

@@ -1,6 +1,6 @@
 # A busy tab's write was dropped because another tab had repeated an old write, or cancelled one
 
-**State:** fixed
+**State:** partly fixed
 
 **Found** by a model-run tester that was trying to break the fix of [woken-tab-overwrites-later-write](woken-tab-overwrites-later-write.md), in Chromium.
 
@@ -14,9 +14,10 @@ It then waits for later writes, and names those in doubt to its home, as any rep
 A write that a new host finds in the outbox had counted as saved with any salt. So the repeat of a long-saved write passed for a new one.
 Now it counts only with the salts that it can have had, if its record is older than any renewal of them.
 
-We first deleted the ledger's rows of writes. A reviewer then had a late write overwrite a later one when the host changed release. So a host still writes those rows, and heeds the ones that a host of 0.11.0 has left. Beside such a host the old bug remains.
+We first deleted the ledger's rows of writes. A reviewer then had a late write overwrite a later one when the host changed release. So a host still writes those rows, and heeds the ones that a host of 0.11.0 has left. Beside such a host the old bug remains, since its row does not say what became of the write. That ends once its tab has reloaded.
 
 **Cost.** Three more small puts for each of a tab's writes. A new host loads two rows for each entry that the tabs
 have written since one was last alone. A row has one more field, which 0.11.0 ignores.
 
 **Tests.** Those that begin "a woken tab's write" in `tab-turns.test.ts`, `old-hosts.test.ts`, and "a restored repeat of an old write …" in `write-order.test.ts`.
+The last in `old-hosts.test.ts` is expected to fail. It has the row that a host of 0.11.0 leaves, and does not run that host.

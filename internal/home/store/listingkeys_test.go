@@ -72,7 +72,8 @@ func TestUsedKeysHaveTheEarlierIDsThatAHeldKeyMayName(t *testing.T) {
 	}
 }
 
-func TestAnImportedValueThatACopyHasErasedIsReportedAsLostAndAnEndedKeyIsNot(t *testing.T) {
+// lostOfAnImport has a copy erase an imported value, beside an ended key. It returns what then counts as lost, and the value.
+func lostOfAnImport(t *testing.T, sender identity.Key) ([]Post, Post) {
 	s := &stateSeat{seat: open(t, vfs.NewMem(), "/data")}
 	order := &wire.Import{Shard: s.number, Step: wire.ImportStep_IMPORT_STEP_LOAD, File: []byte("file")}
 	write := func(seq uint64, name string, sender identity.Key) chain.Record {
@@ -80,13 +81,22 @@ func TestAnImportedValueThatACopyHasErasedIsReportedAsLostAndAnEndedKeyIsNot(t *
 		id := chain.NewID(apply.EarliestImport+chain.Stamp(seq), s.number, 0, seq)
 		return chain.AppendRecord(nil, chain.Fields{Kind: send.Kind, ID: id, Sender: sender, User: "ada", Key: send.Key, Payload: send.Payload})
 	}
-	ended, value := chain.AppendErased(nil, write(1, "cleared", identity.Key{})), write(2, "n", identity.Key{1})
+	ended, value := chain.AppendErased(nil, write(1, "cleared", identity.Key{})), write(2, "n", sender)
 	order.Records = chain.AppendNamed(chain.AppendNamed(nil, clubLog, ended), clubLog, value)
 	s.importStep(wire.ImportStep_IMPORT_STEP_CLOSE, 0)
 	s.applyImport(s.entryOfOrder(order))
 	s.importStep(wire.ImportStep_IMPORT_STEP_OPEN, 2)
 	s.harm(value.ID())
-	if lost := s.mendValues(t, noLender); !slices.Equal(lost, []Post{{clubLog, value.ID()}}) {
+	return s.mendValues(t, noLender), Post{clubLog, value.ID()}
+}
+
+func TestAnImportedValueThatACopyHasErasedIsReportedAsLostAndAnEndedKeyIsNot(t *testing.T) {
+	if lost, value := lostOfAnImport(t, identity.Key{1}); !slices.Equal(lost, []Post{value}) {
 		t.Errorf("these count as lost: %v", lost)
 	}
+}
+
+func TestKnownAnImportedValueWithoutASenderIsReportedAsLost(t *testing.T) {
+	lost, _ := lostOfAnImport(t, identity.Key{})
+	expectToFail(t, len(lost) == 0, "bugs/imported-value-passes-for-cleared")
 }

@@ -33,3 +33,11 @@ test.for([
   expect(await hosts.tookLater(call, 0)).toBe(false);
   expect(await writer.storage.last(under(prefix()), 9)).toHaveLength(rows);
 });
+
+// A known issue: see journal/bugs/tab-repeat-supersedes-newer-write.md.
+test.fails("a late write does not yield to a later one that a host of 0.11.0 has noted, and that was never saved", async () => {
+  const writer = new Writer(new MemoryStorage());
+  // Such a host leaves the row of a write that is cancelled only under the next host, so the outbox is empty.
+  await writer.write([{ put: `${prefix()}${sortable(2000)}tabs/cancelled`, value: new Uint8Array(1) }]);
+  expect(await new OldHosts(writer, Date.now).tookLater(call, 1999)).toBe(false);
+});
