@@ -2,6 +2,8 @@ package serving
 
 import (
 	"context"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardline/shardline/internal/bridge/feed"
@@ -21,9 +23,32 @@ const (
 type stateHomes struct {
 	server *Server
 	sizes  pageSizes
+	eras   eras
 	// watches need the hub's lock. They are nil while nothing polls them.
 	watches map[*stateWatch]bool
 }
+
+// eras counts the links over which seats have answered. Hosts that have gone back to old copies answer only over new ones.
+type eras struct {
+	count atomic.Uint64
+
+	mu     sync.Mutex
+	bySeat map[string]wire.LinkID
+}
+
+func (e *eras) noteAnswer(seat string, via wire.LinkID) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.bySeat == nil {
+		e.bySeat = map[string]wire.LinkID{}
+	}
+	if e.bySeat[seat] != via {
+		e.bySeat[seat] = via
+		e.count.Add(1)
+	}
+}
+
+func (h *stateHomes) Era() uint64 { return h.eras.count.Load() }
 
 type stateWatch struct {
 	head   *feed.Watched
@@ -90,12 +115,17 @@ func askOthers(ctx context.Context, unindexed string, seats []string, ask askSea
 
 func (h *stateHomes) ask(ctx context.Context, shard uint32, seat string, request *wire.Fetch, prompt bool) (*wire.StatePage, *wire.Problem) {
 	began, pageBytes := time.Now(), h.sizes.fit(seat, int(request.PageBytes))
+	var via wire.LinkID
 	frame, problem := h.server.call(ctx, shard, seat, wire.Role_ROLE_PAGES, func(id uint64) wire.Message {
+		via = h.server.Trunks.To(seat, wire.Role_ROLE_PAGES).Link
 		return &wire.Fetch{
 			Id: id, Channel: request.State.Channel, Epoch: h.server.Maps.Current().Shards[shard].Epoch,
 			State: request.State, Payer: request.Payer, PageBytes: uint32(pageBytes), Prompt: prompt,
 		}
 	})
+	if frame.GetStatePage() != nil {
+		h.eras.noteAnswer(seat, via)
+	}
 	if pageBytes > 0 {
 		h.sizes.note(seat, frame.GetStatePage().SizeVT(), time.Since(began))
 	}

@@ -30,6 +30,7 @@ type given struct {
 
 type givenCursor struct {
 	channel string
+	era     uint64
 	cursor  chain.ID
 }
 
@@ -46,12 +47,12 @@ func newGiven(reads int) given {
 	return given{cursors}
 }
 
-func (g given) note(channel string, cursor []byte, kind cursorKind) {
-	g.cursors.Add(givenCursor{strings.Clone(channel), chain.IDFromBytes(cursor)}, givenAs{kind, time.Now()})
+func (g given) note(of subject, cursor []byte, kind cursorKind) {
+	g.cursors.Add(givenCursor{strings.Clone(of.channel), of.era, chain.IDFromBytes(cursor)}, givenAs{kind, time.Now()})
 }
 
-func (g given) kindOf(channel string, cursor chain.ID) cursorKind {
-	if as, found := g.cursors.Peek(givenCursor{channel, cursor}); found && time.Since(as.at) <= windowTime {
+func (g given) kindOf(of subject, cursor chain.ID) cursorKind {
+	if as, found := g.cursors.Peek(givenCursor{of.channel, of.era, cursor}); found && time.Since(as.at) <= windowTime {
 		return as.kind
 	}
 	return foreign

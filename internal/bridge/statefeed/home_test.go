@@ -74,6 +74,8 @@ func (h *logHome) tick() {
 	}
 }
 
+func (*logHome) Era() uint64 { return 0 }
+
 func (h *logHome) WatchState(_ string, signal chan<- struct{}) (stop func()) {
 	h.locked(func() { h.signals[signal] = true })
 	signal <- struct{}{}

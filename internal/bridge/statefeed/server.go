@@ -24,6 +24,8 @@ type Home interface {
 	State(context.Context, *wire.Fetch) (*wire.StatePage, *wire.Problem)
 	// WatchState signals soon, and then whenever the channel's state may have changed, until stop is called.
 	WatchState(channel string, signal chan<- struct{}) (stop func())
+	// Era rises before State returns a page that may be of another history than those before it.
+	Era() uint64
 }
 
 // Server serves one bridge.
@@ -40,7 +42,11 @@ type Server struct {
 	feeds map[subject]*feed
 }
 
-type subject struct{ channel, prefix string }
+// subject has the era in which a request came, so that no cursor shares a feed or a page with those of another history.
+type subject struct {
+	channel, prefix string
+	era             uint64
+}
 
 // Request is a query that has passed keyed.CheckQuery.
 type Request struct {
@@ -67,20 +73,20 @@ func (s *Server) Serve(ctx context.Context, request Request) (*wire.StatePage, *
 	if len(request.After) == 0 {
 		return s.read(ctx, request)
 	}
-	of, cursor := subject{request.Channel, request.Prefix}, chain.IDFromBytes(request.After)
-	known := s.given.kindOf(of.channel, cursor)
+	of, cursor := subject{request.Channel, request.Prefix, s.home.Era()}, chain.IDFromBytes(request.After)
+	known := s.given.kindOf(of, cursor)
 	if !request.FromHome && (request.Wait && known != foreign || known == amidWindow) {
 		if f := s.join(of, cursor, known == latest, request.payer()); f != nil {
 			page, kind := f.await(ctx, cursor, request)
 			if s.leave(f, request.payer()); ctx.Err() != nil {
 				return nil, errGivenUp
 			} else if page != nil {
-				s.given.note(of.channel, page.Cursor, kind)
+				s.given.note(of, page.Cursor, kind)
 				return page, nil
 			}
 		}
 	}
-	return s.catchUp(ctx, request, known != foreign)
+	return s.catchUp(ctx, of, request, known != foreign)
 }
 
 func (s *Server) read(ctx context.Context, request Request) (*wire.StatePage, *wire.Problem) {
@@ -105,8 +111,8 @@ type catchUpKey struct {
 
 // catchUp asks the home for the changes after a follower's cursor. Only the home can tell whether a cursor is of its history,
 // but those that it has just given share a request with all others at their place.
-func (s *Server) catchUp(ctx context.Context, request Request, vouched bool) (*wire.StatePage, *wire.Problem) {
-	of, cursor := subject{request.Channel, request.Prefix}, chain.IDFromBytes(request.After)
+func (s *Server) catchUp(ctx context.Context, of subject, request Request, vouched bool) (*wire.StatePage, *wire.Problem) {
+	cursor := chain.IDFromBytes(request.After)
 	key := catchUpKey{of, cursor, vouched, request.PageBytes}
 	if vouched {
 		key.cursor = chain.NewID(0, cursor.Shard(), cursor.Epoch(), cursor.Seq())
@@ -117,7 +123,7 @@ func (s *Server) catchUp(ctx context.Context, request Request, vouched bool) (*w
 	}
 	answer := s.calls.share(ctx, key, &wire.Fetch{State: of.after(cursor), PageBytes: uint32(key.pageBytes)}, request.payer())
 	if answer.page.GetLost() && vouched {
-		return s.catchUp(ctx, request, false)
+		return s.catchUp(ctx, of, request, false)
 	} else if answer.changes == nil {
 		return answer.page, answer.problem
 	}
@@ -129,7 +135,7 @@ func (s *Server) catchUp(ctx context.Context, request Request, vouched bool) (*w
 	if page.More = page.More || changes.more; page.More {
 		kind = behind
 	}
-	s.given.note(of.channel, page.Cursor, kind)
+	s.given.note(of, page.Cursor, kind)
 	return page, nil
 }
 
@@ -153,7 +159,7 @@ func (s *Server) join(of subject, cursor chain.ID, mayBegin bool, user uint64) *
 			return nil
 		}
 		ctx, stop := context.WithCancel(s.ctx)
-		f = newFeed(subject{strings.Clone(of.channel), strings.Clone(of.prefix)}, cursor, &s.room, stop)
+		f = newFeed(subject{strings.Clone(of.channel), strings.Clone(of.prefix), of.era}, cursor, &s.room, stop)
 		s.feeds[f.subject] = f
 		go func() {
 			defer s.end(f)

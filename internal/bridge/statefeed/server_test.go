@@ -1,7 +1,9 @@
 package statefeed
 
 import (
+	"bytes"
 	"context"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -37,6 +39,8 @@ func (l *likes) WatchState(_ string, signal chan<- struct{}) (stop func()) {
 	l.signal.Store(&signal)
 	return func() { l.signal.Store(nil) }
 }
+
+func (*likes) Era() uint64 { return 0 }
 
 func TestACrowdSharesOneRequestATickAndItsFeedEndsAfterIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -74,4 +78,53 @@ func TestACrowdSharesOneRequestATickAndItsFeedEndsAfterIt(t *testing.T) {
 			t.Error("the feed outlives its followers")
 		}
 	})
+}
+
+// twoHistories is a home that has given out one write, and after a rollback has another in its place.
+type twoHistories struct {
+	era atomic.Uint64
+}
+
+func (h *twoHistories) cursorAt(seq uint64) []byte {
+	cursor := chain.NewID(chain.Stamp(seq*(h.era.Load()+1)), 0, 0, seq)
+	return cursor[:]
+}
+
+func (h *twoHistories) State(_ context.Context, request *wire.Fetch) (*wire.StatePage, *wire.Problem) {
+	time.Sleep(time.Millisecond)
+	if after := request.State.After; !bytes.Equal(after, h.cursorAt(chain.IDFromBytes(after).Seq())) {
+		return &wire.StatePage{Lost: true}, nil
+	}
+	return &wire.StatePage{Cursor: h.cursorAt(1), Entries: []*wire.StateEntry{{Name: fmt.Sprint(h.era.Load()), Seq: 1}}}, nil
+}
+
+func (*twoHistories) WatchState(string, chan<- struct{}) (stop func()) { return func() {} }
+
+func (h *twoHistories) Era() uint64 { return h.era.Load() }
+
+func TestACursorThatWasJustGivenIsNotTrustedAcrossARollback(t *testing.T) {
+	for _, waits := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, end := context.WithCancel(t.Context())
+			defer time.Sleep(time.Minute)
+			defer end()
+			home := new(twoHistories)
+			s := NewServer(ctx, home, memory.Least)
+			after := func(cursor []byte) *wire.StatePage {
+				page, _ := s.Serve(ctx, by("ada", &wire.StateQuery{After: cursor, Wait: waits}))
+				return page
+			}
+			lost := after(home.cursorAt(0)).Cursor
+			home.era.Add(1)
+			sound := after(home.cursorAt(0)).Cursor
+			// These begin a feed, or a request and the next, which any equal one shares.
+			for range 2 {
+				go after(sound)
+				synctest.Wait()
+			}
+			if page := after(lost); !page.GetLost() {
+				t.Errorf("a lost cursor (waiting: %v) got %v", waits, page)
+			}
+		})
+	}
 }
