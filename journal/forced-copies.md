@@ -1,6 +1,6 @@
 # A force that sends only what differs
 
-> **Not in.** Thin spares belong to [the unreleased work](unreleased-work.md), and are not in the product. [A simpler form](bugs/aged-force-stalls-for-whole-refill.md) keeps the shared records beside a whole spare.
+> **Not in.** Thin spares belong to [the unreleased work](unreleased-work.md), and are not in the product. [A simpler form](kept-posts.md) was built and undone too.
 
 ## The problem
 

@@ -1,12 +1,12 @@
 # A second reading of four late fixes in the store
 
-A model that had not written them read four changes of 0.11.2 for losses and wrong answers, and ran the tests of `internal/home` and `test/sim` on them. All four stay.
+A model that had not written them read four changes of 0.11.2 for losses and wrong answers, and ran the tests of `internal/home` and `test/sim` on them. Three stay, and one was undone.
 
 | change | what was wrong |
 | --- | --- |
 | [Marks in a scratch file](bugs/channels-compare-bursts-memory.md) | Nothing was found. |
 | [Reads without a commit](bugs/store-full-disk-behind-log-stops-reads.md) | [A confirmation could pass for a rollback](bugs/full-disk-read-passes-for-rollback.md). |
-| [Posts kept through a force](bugs/aged-force-stalls-for-whole-refill.md) | [Records without a head stayed](bugs/force-keeps-records-without-a-head.md). A tester found [a crash](bugs/operator-crash-when-survivor-has-left.md) that the reader had missed. |
+| [Posts kept through a force](kept-posts.md) | Undone. The reader found one bug, and a tester two that the reader had missed. |
 | [The stored stop](bugs/seats-rollback-skips-bridge-added-since.md) | Its note had no fixture. `TestStoredStopsStillRead` has one now. |
 
 ## What held, by reading
@@ -14,18 +14,14 @@ A model that had not written them read four changes of 0.11.2 for losses and wro
 - **Scratch marks.** Each page has a checksum, and the heads still move in one batch, so a crash leaves staged records as before. The list is closed only after the rebuild that reads it. A full disk keeps it in memory.
   The wire is the same, and every release sends marks in the order of their names, which a mending now relies on.
 - **Reads.** The echo carries the boot, the request and the term, and counts only from a cleared seat. Entries that change the seats have content, so none can be in doubt. A read with an end in time, and an erasure, still wait for a commit.
-- **Kept posts.** A hash covers all records before it, and a survivor that gives messages up hashes the rest again, so nothing that differs is kept. Hashes do not show erased texts. But a copy with a text that it has not
-  deleted keeps nothing, a channel is cut before any message whose deletion the survivor may lack, and the survivor's later deletions come with the refill. The step is one batch, and what it leaves is what any release knows from an unfinished refill.
 - **The stop.** No release refuses a data folder for a file that it does not know.
-
-One behaviour is new. A seat whose chain is broken now finds that in its check at a force, and its bridge sets its data aside, as after an audit. Before, the force discarded that copy unread.
 
 ## The rewritten tests
 
 | test | verdict |
 | --- | --- |
 | Those that only took on `Manifest` and `MarkPages` | Their assertions are the same. |
-| `TestAForceFromEqualCopiesSavesPostsWithoutAWholeRefill` | Stricter: it fails where it skipped, and reads a history from all seats. |
+| `TestAForceFromEqualCopiesSavesPostsWithoutAWholeRefill` | It was stricter, and is now as in 0.11.1 again. |
 | `TestReadsOutliveABridgeBesideADiskThatIsTooFullToRefill` | It could only skip. It now waits for a read, checks the answer, and checks that no refill made it possible. The bound of 2.5 s went to a test in the simulator. |
 | `TestAShardThatAnAddedBridgeHasStoppedStaysSoThroughARestart` | Stricter: the same scene, and both ways to end the stop. |
 

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/shardline/shardline/internal/home/healer"
+	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
@@ -28,4 +29,23 @@ func TestAnOrderThatWasPlannedBeforeARequestIsVoid(t *testing.T) {
 	c.await("a current order to be obeyed", func() bool {
 		return begins(c.nodes[0], asked) || begins(c.nodes[1], asked) || begins(c.nodes[2], asked)
 	})
+}
+
+func TestABridgeWithACopyFromBeforeAForceTakesTheSurvivorsSeat(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4, 1)
+	c.start(c.nodes...)
+	survivor, other, returning, added := c.nodes[0], c.nodes[1], c.nodes[2], c.nodes[3]
+	ids := []chain.ID{c.save("club", "before", nil)}
+	c.wantHistory("club", ids, survivor, other, returning)
+	c.stop(c.nodes...)
+	c.forceOnto(survivor, other, added)
+	ids = append(ids, c.save("club", "after", nil))
+	c.publish(func(m *netmap.Map) {
+		shard := &m.Shards[0]
+		shard.Seats[0], shard.Since[0] = returning.name, m.Version
+	})
+	c.start(returning)
+	c.awaitCleared(returning)
+	c.wantHistory("club", ids, returning)
 }

@@ -59,7 +59,6 @@ type seat struct {
 	disarmPulses func()
 	// stopSparing is set from when a spare's job is queued, for as long as one is due.
 	stopSparing context.CancelFunc
-	ownCheck    atomic.Pointer[ownCheck]
 	spareOrders spareOrders
 
 	seating atomic.Pointer[replica.Seating]
@@ -238,7 +237,6 @@ func (s *seat) loop() {
 		s.perform(s.core.Take())
 		s.queueCheck()
 		s.followSpare()
-		s.followOwnCheck()
 		s.followRecovery()
 		s.gatherDeletions()
 		s.show()

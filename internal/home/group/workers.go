@@ -137,10 +137,8 @@ func (s *seat) run(job stateJob) error {
 		if !s.siftBeforeRebuild(job.rebuild) {
 			return nil
 		}
-		progress, err := s.rebuild(job.rebuild)
-		if errors.Is(err, errStopped) {
-			return nil
-		} else if err == nil {
+		progress, err := s.disk.Rebuild(job.rebuild)
+		if err == nil {
 			err = s.dropSpare(job.rebuild)
 		}
 		if err != nil {

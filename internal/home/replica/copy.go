@@ -52,8 +52,6 @@ type copies struct {
 	// setAside and unvouched are as in Saved, and withheld as in Withhold.
 	setAside, unvouched bool
 	withheld            string
-	// held is as in HoldDiscard.
-	held bool
 }
 
 // barsHealing reports whether a seat would cost a copy that may have what a force has lost. Only an operator can give that up.
@@ -96,15 +94,9 @@ func (cs *copies) refillsFirst() int {
 
 // SpareIsDue reports whether a force will have this seat discard a copy of which it has no spare. With one, it need not
 // wait for the other seat's refill.
-func (r *Replica) SpareIsDue() bool { return r.DiscardIsDue() && r.copies.spare.Index == 0 }
-
-// DiscardIsDue reports whether a force will have this seat give its copy up.
-func (r *Replica) DiscardIsDue() bool {
-	return r.members.seated() && !r.members.survivor() && r.disk.hard.Epoch < r.members.layout.Epoch && r.disk.tail.Index > 0
+func (r *Replica) SpareIsDue() bool {
+	return r.members.seated() && !r.members.survivor() && r.disk.hard.Epoch < r.members.layout.Epoch && r.disk.tail.Index > 0 && r.copies.spare.Index == 0
 }
-
-// HoldDiscard has that wait while the copy is being read. The seat still answers the others' calls.
-func (r *Replica) HoldDiscard(held bool) { r.copies.held = held }
 
 // SetSpare says what copy lies beside the seat's data, or that none does.
 func (r *Replica) SetSpare(spare Copy) { r.copies.spare = spare }

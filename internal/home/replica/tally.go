@@ -96,8 +96,6 @@ func (rc *rollCall) obstacle(t tally) string {
 		return WaitingForOperator + "a disk has gone back to an old copy, and a second is old or new too, so put one's latest data back, or force the shard"
 	case !t.blank && rc.copies.spare.Index == 0 && rc.copies.refillsFirst() != Nobody:
 		return rc.members.name(rc.copies.refillsFirst()) + " to refill, before this seat gives up its copy from before the force"
-	case !t.blank && rc.copies.held && rc.disk.hard.Epoch < rc.members.layout.Epoch:
-		return "the check of its own copy, which may spare it a whole refill"
 	}
 	return ""
 }

@@ -27,8 +27,6 @@ type audit struct {
 	owed      []owedKey
 	// erased, unless it is nil, collects the erased messages whose deletions have yet to come.
 	erased map[Post]apply.Tombstone
-	// lost counts the records that a force has given up.
-	lost int
 }
 
 // owedKey is an ID that the index of send keys must have.
@@ -83,7 +81,6 @@ func (a *audit) follow(l leg) error {
 		for after = run.After(); after < run.Through(); after++ {
 			record := run.Record(after + 1)
 			if record.Lost() {
-				a.lost++
 				continue
 			}
 			a.owed = append(a.owed, owedKey{hashName(apply.NameOfRecord(l.name, record)), record.ID(), l.name})

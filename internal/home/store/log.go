@@ -159,15 +159,9 @@ func (s *Shard) clear(batch *pebble.Batch, kinds ...byte) {
 }
 
 func (s *Shard) clearMessages(batch *pebble.Batch) {
-	s.clearHeads(batch)
-	s.clear(batch, kindStretch, kindName, kindRecord)
-	s.noteResidue(batch, everyPeriod)
-}
-
-// clearHeads leaves no record that counts.
-func (s *Shard) clearHeads(batch *pebble.Batch) {
 	s.clearings.Add(1)
-	s.clear(batch, kindChannel, kindIndex)
+	s.clear(batch, kindChannel, kindStretch, kindName, kindRecord, kindIndex)
 	s.clearCopyCursors(batch)
 	s.putUnproven(batch, false)
+	s.noteResidue(batch, everyPeriod)
 }
