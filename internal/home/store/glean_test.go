@@ -167,3 +167,26 @@ func TestSiftingFindsThePartOfAHoleThatOnlyTheLogHas(t *testing.T) {
 		}
 	}
 }
+
+func TestTheKeyOfARecordThatAForceHasDroppedVouchesForNothing(t *testing.T) {
+	t.Parallel()
+	survivor, ahead := open(t, vfs.NewMem(), "/data"), open(t, vfs.NewMem(), "/data")
+	for _, s := range []*seat{survivor, ahead} {
+		s.save("club", "shared", []byte("text"))
+	}
+	cutOff := ahead.save("club", "cut off", []byte("text"))
+	ok(survivor.Stage(0, "club", must(ahead.Page("club", 1, 2))))
+	survivor.force(1)
+	for _, key := range []string{"damaged", "damaged too", "sound"} {
+		survivor.save("club", key, []byte("text"))
+	}
+	lend := func(_ uint32, span Rot, take func(*savepb.Pairs) error) (replica.MarkPages, error) {
+		view := must(ahead.View())
+		defer view.Close()
+		return nil, view.Lend(t.Context(), network, span.Lower, span.Upper, take)
+	}
+	hole := Hole{leg{"club", periodOf(cutOff.Stamp()), 2, 3}}
+	if record := must(survivor.Glean(t.Context(), forced(), []Hole{hole}, lend))[slot{"club", 2}]; record == nil || record.ID() == cutOff {
+		t.Errorf("the damaged post, which the log still has, has become %q", record)
+	}
+}
