@@ -28,7 +28,7 @@ them with earlier builds.
   queue twice.
 - After an outage of over about 15 s, Chromium delays each new connection by a random 1 to 5 s. In simulation, up to 5 in 100
   reconnections then missed the 3 s. On Linux before 6.15, TCP's back-off cannot be capped.
-- A force without a second sound copy took 103 s for an imported 1 GB.
+- A force took 103 s for an imported 1 GB.
 
 ## Forces and rollbacks
 
