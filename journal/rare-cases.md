@@ -35,7 +35,7 @@ them with earlier builds.
 - After an undetected rollback, the operator can still recover
   [a post that a third disk had only logged](../docs/recovery.md#due-and-doubtful-posts).
 - If the hosts' clocks went back too, a reader that resumes after another shard's ID can get no `reset` though that ID is
-  lost. If retention has also removed a reader's last message, it gets only `expired`.
+  lost.
 - After a force, a reader that resumes after another shard's ID can be reset to the start, if the ID is lost or is from the
   time that a restore has cut off. One that resumes after another channel's ID can get a `reset` that drops nothing.
 - A reader that polls by time can get a deletion twice, as it can a post.
