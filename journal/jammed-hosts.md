@@ -12,7 +12,7 @@ With a queue of 4,000 packets, which is 4 s each way, the host stayed full to th
 
 ## What was kept
 
-1. **A lost peer's guest waits 12 s for TCP,** where it waited 2 s and rested for 10. If the kernel has timed that handshake at over 2 s, the way is full and not cut. The peer then makes one dial at a time, as patient, until a handshake takes under a second.
+1. **A lost peer's guest waits 12 s for TCP,** where it waited 2 s and rested for 10. If the kernel has timed that handshake at over 2 s, the way is full and not cut. The peer then makes one dial at a time, as patient, until a handshake, or [the step after it](bugs/one-way-cut-passes-for-jam.md), takes under a second.
    A cut is searched just as before. This needs Linux and TCP's timestamps. The TypeScript client is unchanged and was not run: it keeps its oldest dial, for 12 s in all.
 2. **The cap on TCP's back-off stays above twice the link's round trip.** It was always 1 s, so behind a longer queue each packet went several times. A cut yields no samples, so it leaves the cap at 1 s.
 

@@ -52,8 +52,16 @@ func (u *Uplink) DialConnected(now time.Duration, link wire.LinkID, roundTrip ti
 	case roundTrip >= connectedTime:
 		u.jam = jam{now, now + jamTime}
 	}
-	if c.connected = true; !u.Web || c.patient {
+	if c.connected, c.connectedAt = true, now; !u.Web || c.patient {
 		c.advancedAt = now
+	}
+}
+
+// notePromptStep ends a jam if a dial's next step follows TCP's at once. The kernel also times a handshake as long if
+// only its answers were lost, since their repeats echo the first SYN's time.
+func (u *Uplink) notePromptStep(now time.Duration, c *conn) {
+	if c.connected && now-c.connectedAt < hedgeTime {
+		u.jam = jam{}
 	}
 }
 

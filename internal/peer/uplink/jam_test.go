@@ -22,6 +22,8 @@ type sharedWay struct {
 	// cutUntil ends a time in which all is lost, but for the SYNs of a moment. dead never answers.
 	cutUntil, blinkAt time.Duration
 	dead              string
+	// onlyReplies are lost in the cut, so an answer's repeats echo the time of the dial's first SYN.
+	onlyReplies bool
 }
 
 type wayPeer struct {
@@ -111,6 +113,9 @@ func (p *wayPeer) step() {
 		case w.now < w.cutUntil && (w.now < w.blinkAt || w.now > w.blinkAt+300*time.Millisecond) || d.address == w.dead || len(w.queue) >= w.length:
 		case waited%time.Second == step && slices.Contains([]int{0, 1, 2, 3, 4, 5, 7, 11}, int(waited/time.Second)):
 			sentAt := w.now
+			if w.onlyReplies {
+				sentAt = d.opened
+			}
 			w.queue = append(w.queue, func() { p.answered(d, sentAt) })
 		}
 	}
@@ -150,6 +155,35 @@ func TestTheEndOfACutIsNotTakenForAFullLink(t *testing.T) {
 			}
 		}
 	}
+}
+
+// lateAfterLostReplies returns the cuts after which some peer is not back in 3 s.
+func lateAfterLostReplies(web, blinks bool) (cuts []time.Duration) {
+	for ends := 5 * time.Second; ends < 35*time.Second; ends += 170 * time.Millisecond {
+		w := &sharedWay{perStep: 1000, length: 1000, cutUntil: ends, blinkAt: ends, dead: "b", onlyReplies: true}
+		if blinks {
+			w.blinkAt -= 4 * time.Second
+		}
+		if w.join(12, web); w.run(ends+3*time.Second) > 0 {
+			cuts = append(cuts, ends)
+		}
+	}
+	return cuts
+}
+
+func TestTheEndOfACutOfRepliesIsNotTakenForAFullLink(t *testing.T) {
+	for _, web := range []bool{false, true} {
+		if cuts := lateAfterLostReplies(web, false); len(cuts) > 0 {
+			t.Errorf("web %v: peers are not back 3 s after cuts of %v", web, cuts)
+		}
+	}
+}
+
+func TestKnownACutOfRepliesThatLetsOnlyOneThroughIsNotTakenForAFullLink(t *testing.T) {
+	if cuts := lateAfterLostReplies(false, true); len(cuts) > 0 {
+		t.Skipf("expected to fail: peers are late after %d cuts (journal/bugs/one-way-cut-passes-for-jam.md)", len(cuts))
+	}
+	t.Error("the bug no longer shows, so make this an ordinary test")
 }
 
 func TestKnownPeersGetInThroughAQueueThatOutlastsAPatientDial(t *testing.T) {
