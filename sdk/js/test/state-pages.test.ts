@@ -75,3 +75,15 @@ test("a follower whose first page has just what a later read had asks nothing mo
   expect(await follow(rig, older)).toEqual(["changes"]);
   expect(rig.ask.mock.calls.map(([, frame]) => frame.prefix)).toEqual(["", "", ""]);
 });
+
+test("a follower asks about all later reads at once, and withdraws those requests when it is closed", async () => {
+  const reads = [2, 3, 4].map((seq) => cursorAt(10 * seq, seq));
+  const { reader, ask } = readerOf(...[...reads, cursorAt(50, 5)].map((cursor) => ({ cursor })));
+  for (const _ of reads) await reader.read("club", {});
+  const follower = reader.follow("club", { after: formatId(cursorAt(10, 1)) }, () => {});
+  await new Promise((resolve) => setImmediate(resolve));
+  const checks = ask.mock.results.slice(reads.length + 1).map(({ value }) => value);
+  expect(ask.mock.calls.slice(reads.length + 1).map(([, frame]) => frame.after)).toEqual(reads);
+  follower.close();
+  for (const check of checks) await expect(check).rejects.toMatchObject({ code: "closed" });
+});

@@ -131,17 +131,13 @@ export class StateReader {
    * follower's page, whose cursor vouches from then on for those that it has passed.
    */
   private async hasLost(asker: Asker, channel: string, reads: Set<Uint8Array>, reached: Uint8Array): Promise<boolean> {
-    const { settled } = asker;
-    for (const read of reads) {
-      const order = compareStamps(read, reached);
-      if (order <= 0) reads.delete(read);
-      if (order === 0 || !this.following.has(asker)) continue;
-      // No bridge may hold this request.
-      asker.settled = undefined;
-      if ((await this.ask(asker, { ...frameOf(channel, {}), prefix: NO_NAME, after: read })).lost) return true;
-    }
-    asker.settled = settled;
-    return false;
+    if (!this.following.has(asker)) return false;
+    const asked = [...reads].filter((read) => compareStamps(read, reached) !== 0);
+    for (const read of reads) if (compareStamps(read, reached) <= 0) reads.delete(read);
+    const check = (after: Uint8Array) => this.ask(asker.aside(), { ...frameOf(channel, {}), prefix: NO_NAME, after });
+    const pages = await Promise.all(asked.map(check));
+    asker.asides.length = 0;
+    return pages.some(({ lost }) => lost);
   }
 
   private ask(asker: Asker, frame: QueryFrame) {

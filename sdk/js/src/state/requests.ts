@@ -26,6 +26,8 @@ export class Asker {
   tryStandby = false;
   /** The link whose last page left no more changes, so that the next request there may be held. */
   settled?: Link;
+  /** They end with it. */
+  readonly asides: Asker[] = [];
 
   constructor(
     readonly appeal: Appeal,
@@ -33,6 +35,14 @@ export class Asker {
     readonly patienceMs: number,
     readonly answerMs = ANSWER_MS,
   ) {}
+
+  /** Returns an asker for one more request at the same time, which no bridge holds. */
+  aside(): Asker {
+    const aside = new Asker(this.appeal, this.patienceMs);
+    aside.tryStandby = this.tryStandby;
+    this.asides.push(aside);
+    return aside;
+  }
 }
 
 type Question =
@@ -72,6 +82,7 @@ export class StateRequests {
     this.open.delete(asker);
     if (request) withdraw(request);
     request?.answer.reject(error);
+    for (const aside of asker.asides) this.fail(aside, error);
   }
 
   failAll(error: ShardlineError): void {
