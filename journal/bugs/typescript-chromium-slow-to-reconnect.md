@@ -1,6 +1,6 @@
 # After an outage of a minute, Chromium delayed the client's return past the 3 s
 
-**State:** fixed
+**State:** partly fixed
 
 **Found** by a model-run tester of the TypeScript client, on the real programs.
 
@@ -21,3 +21,5 @@ If such a dial is refused only after a second, the browser is scattering them, a
 | Loses them; with one seat still dead | 131; 272 | 0; 0 |
 
 The find's script, with 40 real pages and an outage of a minute, held. The slowest page took 2.3 s, and 1.0 s in a run whose firewall dropped the dials.
+
+**Left.** Those 2 in 1,000. "Chromium is always back within 3 s …" in `dialler.test.ts` is expected to fail.

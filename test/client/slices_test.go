@@ -55,3 +55,16 @@ func TestACatchUpAt64KbitMakesNoLiveMessageLate(t *testing.T) {
 		}
 	})
 }
+
+// The link needs 16 s. A median phone's two days are 65 times as much.
+func TestKnownACatchUpOnASlowLinkEndsWithinSeconds(t *testing.T) {
+	onRoomyShard(t, func(t *testing.T, n *testnet.Network) {
+		stock(t, n.Peer(t), "club", 20, 100_000)
+		peer, began := n.Peer(t, downlink(1000)), time.Now()
+		wantHistory(t, peer, shardline.Query{Channel: "club"}, 20)
+		if took := time.Since(began); took > 10*time.Second {
+			t.Skipf("expected to fail: 2 MB took %v at 1 Mbit/s (journal/bugs/K34.md)", took)
+		}
+		t.Error("the bug no longer shows, so make this an ordinary test")
+	})
+}

@@ -142,6 +142,11 @@ test.each([
   }
 });
 
+// A known issue: see journal/bugs/typescript-chromium-slow-to-reconnect.md.
+test.fails("Chromium is always back within 3 s of an outage that refuses its dials, though one seat stays dead", () => {
+  for (const { need } of CLIENTS) expect(shareLate({ browser: chromium, need }, refusedUntil, "ws://a")).toBe(0);
+});
+
 test.each([
   { name: "Chromium", browser: chromium, sendersPort: "open", fate: refusedUntil },
   { name: "Chromium", browser: chromium, sendersPort: "refused", fate: throughCut },
