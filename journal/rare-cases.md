@@ -21,12 +21,12 @@ them with earlier builds.
 - A bridge that freezes while another of its shard [cannot carry its own peers](weak-bridges.md#what-is-left) has delayed
   deliveries by up to 13 s. In simulation, peers that return from a partition just as a bridge fails have waited up to 9 s.
 - Over 300 ms round trips, an election can be late if it meets a lost relay or a post of over about 32 KB.
-- The TypeScript client erases its own copy of a message before it delivers the deletion. So slow storage holds its channel up.
+- The TypeScript client erases its own copy of a message before it delivers the deletion. So slow storage [holds its channel up](bugs/typescript-slow-storage-holds-channel.md).
 - In Go, a post ends unknown if a slow link needs over 12 s to carry it. A repeat is saved once the first copy has crossed.
 - A client whose own link has a queue of 0.4 s or more bears with silent bridges for up to 10 s. So does one that has
   twice in a row seen over 0.2 s and a round trip. A post ends that wait, unless the client has a standby and has seen the
   queue twice.
-- After an outage of over about 15 s, Chromium delays each new connection by a random 1 to 5 s. In simulation, up to 5 in 100
+- After an outage of over about 15 s, Chromium delays each new connection by a random 1 to 5 s. In simulation, 2 in 1,000
   reconnections then missed the 3 s. On Linux before 6.15, TCP's back-off cannot be capped.
 - A force took 103 s for an imported 1 GB.
 
