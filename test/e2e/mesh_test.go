@@ -12,6 +12,7 @@ import (
 
 	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/internal/link"
+	"github.com/shardline/shardline/internal/proto/wire"
 	"github.com/shardline/shardline/test/e2e/cluster"
 	"github.com/shardline/shardline/test/rig/testnet"
 )
@@ -141,7 +142,7 @@ func (s *speaker) awaitHeard(t *testing.T, members []*member) {
 	})
 }
 
-type totals struct{ received, fromPeers, repairs, checks, deepest, mostChildren, mostLinks, roots int }
+type totals struct{ received, fromPeers, repairs, handovers, deepest, mostChildren, mostLinks, roots int }
 
 func totalsOf(members []*member) (sum totals) {
 	for _, m := range members {
@@ -149,7 +150,7 @@ func totalsOf(members []*member) (sum totals) {
 		sum.received += int(status.Counters.Received)
 		sum.fromPeers += int(status.Counters.FromPeers)
 		sum.repairs += int(status.Counters.RepairsFromPeers + status.Counters.RepairsFromBridge)
-		sum.checks += int(status.Counters.SignatureChecks)
+		sum.handovers += int(status.Counters.MovesHandover)
 		sum.deepest = max(sum.deepest, status.Channels[0].Depth)
 		sum.mostChildren = max(sum.mostChildren, status.Channels[0].Children)
 		sum.mostLinks = max(sum.mostLinks, status.Links)
@@ -158,6 +159,23 @@ func totalsOf(members []*member) (sum totals) {
 		}
 	}
 	return sum
+}
+
+// withTags leaves out the peers that were handed over to another bridge, and those below them. No bridge knows their edges.
+// Peers pick their seats at random, and in a few runs so unevenly that the bridges hand some over.
+func withTags(members []*member) []*member {
+	statuses := map[string]shardline.Status{}
+	for _, m := range members {
+		status := m.Status()
+		statuses[status.Identity.String()] = status
+	}
+	return slices.DeleteFunc(slices.Clone(members), func(m *member) bool {
+		status := m.Status()
+		for hops := 0; hops < wire.MaxDepth && status.Counters.MovesHandover == 0 && status.Channels[0].Parent != ""; hops++ {
+			status = statuses[status.Channels[0].Parent]
+		}
+		return status.Counters.MovesHandover > 0
+	})
 }
 
 // killRelays ends a third of the relays. Half of those crash, and half vanish, so that their
@@ -203,7 +221,10 @@ func formAndRepairMesh(t *testing.T, network *testnet.Network) {
 	crier.post(t, posts)
 	crier.awaitHeard(t, members)
 
-	before := totalsOf(members)
+	before, checkedBefore := totalsOf(members), map[*member]uint64{}
+	for _, m := range members {
+		checkedBefore[m] = m.Status().Counters.SignatureChecks
+	}
 	crier.post(t, posts)
 	crier.awaitHeard(t, members)
 	steady := totalsOf(members)
@@ -215,8 +236,12 @@ func formAndRepairMesh(t *testing.T, network *testnet.Network) {
 		t.Error("want at most 1.1 copies, 80% from peers, a depth of 3, few roots and a bounded fan-out")
 	}
 	// A repair has no tags, and may be passed on to a whole tree. A late edge costs the check of its ticket.
-	if checks := steady.checks - before.checks; checks > size*(1+steady.repairs-before.repairs) {
-		t.Errorf("the peers checked %d signatures, for which they should have had tags", checks)
+	tagged, checks := withTags(members), 0
+	for _, m := range tagged {
+		checks += int(m.Status().Counters.SignatureChecks - checkedBefore[m])
+	}
+	if checks > len(tagged)*(1+steady.repairs-before.repairs) || steady.handovers > size/10 {
+		t.Errorf("%d peers checked %d signatures, for which they should have had tags", len(tagged), checks)
 	}
 
 	survivors := killRelays(members, cables)
@@ -226,18 +251,11 @@ func formAndRepairMesh(t *testing.T, network *testnet.Network) {
 	healed := totalsOf(survivors)
 	share = float64(healed.fromPeers-before.fromPeers) / float64(len(survivors)*posts)
 	t.Logf("after %d relays died: %.0f%% from peers, %+v", size-len(survivors), 100*share, healed)
-	if size-len(survivors) < 4 || healed.repairs == before.repairs || share < 0.8 {
+	if size-len(survivors) < 4 || healed.repairs == before.repairs || share < 0.8 || healed.roots > size/10 {
 		t.Error("neighbours, and not the bridges, must take over from dead relays")
 	}
-	// The wait has ended just as the last laggards left their parents for their bridges, which name new ones at once.
-	fed := slices.DeleteFunc(slices.Clone(survivors), func(m *member) bool { return m.Status().Channels[0].Parent != "" })
-	crier.post(t, 1)
-	stillFed := totalsOf(fed).roots
-	if t.Logf("%d of those %d roots are still roots one post later", stillFed, len(fed)); stillFed > size/10 {
-		t.Error("orphans must find new parents")
-	}
 
-	crier.post(t, posts-1)
+	crier.post(t, posts)
 	crier.awaitHeard(t, survivors)
 	settled := totalsOf(survivors)
 	if share = float64(settled.fromPeers-healed.fromPeers) / float64(len(survivors)*posts); share < 0.9 || settled.roots > size/10 {
