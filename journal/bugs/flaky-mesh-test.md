@@ -1,6 +1,6 @@
 # The deep mesh's test failed on a busy machine
 
-**State:** partly fixed
+**State:** fixed
 
 **Found** by a model-run reviewer: `TestALargeChannelFormsADeepMeshThatRepairsItself` failed 3 of 26 runs beside other tests. Three copies on three cores failed 2 of 9.
 
@@ -16,9 +16,19 @@ The test measured the machine. The first guess, that it depends on which relays 
 
 **Found** by a run of CI before 0.11.1: it counted 31 peers without a parent, and allows 30. A soak of its package then counted 32.
 
-**Cause,** as far as traces of passing runs show. It counted them at the instant when the last peer had heard the last post. Laggards hear it by leaving their parents for their bridges, so that instant can fall
-in the middle of a change of parents. In 160 traced runs, the four highest counts were 24, 23, 21 and 21, and one post later they were 4, 7, 3 and 4. The test of 0.11.0 has the same tail, with a count of 22 in 14 runs.
+**A first try loosened the test.** It took the count for an unlucky instant, and counted again 100 ms later. It guessed that lasting counts came from a wait of 2 s for a vanished relay, and that only whole packages failed.
+The product was at fault, and the old count is back. On crowded cores the test alone counted 36 and 44 in 80 traced runs, so it needs no other test. Why about 480 earlier runs never passed 30 is still not known.
 
-**Fix.** It counts those who have no parent then and still have none 100 ms later. The limit, the posts and the faults are the same. It then passed 200 runs of 200, in which the old count reached 30 and the new one 12.
+**Cause.** [Bridges gave orphans parents that could not carry their subtrees](orphans-offered-their-own-subtrees.md), and dozens of peers then lost their parents at once.
+An offer rides on a beat, and a beat on a push, so that often came within milliseconds of the last post.
 
-**What is left.** Some counts last: one run had 21, and 22 a post later. By reading, those peers were offered a relay that had vanished, and wait 2 s for it. Neither failure was traced, so they may have been of that kind. Both came in runs of the whole package, and the old count never passed 30 in about 480 runs of the test alone. That difference is not explained.
+**What is left.** The orphans of a vanished root may be offered a relay that still hangs from it. They refuse, and wait 1.5 s or more for the next offer, while the bridge feeds them. That made most of the counts over 10 that were traced after the fix.
+
+## Its count of signatures failed too
+
+**Found** in those 80 runs: once, the peers checked 454 signatures in the steady 30 posts, against a limit of 300.
+
+**Cause.** Peers pick their seats at random. In a few runs in a hundred the seats are so uneven that the bridges hand some peers over, in the middle of those posts.
+A peer that has moved keeps its edges, and it and those below it [have no tags, by design](../seal-tags.md). A later trace of 100 such checks showed peers that had dropped their tag keys, as a move makes them do. The failed run had no such trace, but 454 fits 15 peers for 30 posts.
+
+**Fix.** The test leaves out those peers, and allows each of the others what it did before. Without a handover that is the same check. It also fails if over a tenth of the peers are handed over.
