@@ -74,40 +74,3 @@ With bridges of 0.8.0 beside new ones, forces from either release sent whole cop
 - If no other seat has a copy, nothing commits until one has been sent the whole shard.
 - A copy that was ever mended, or came from a spare, keeps nothing.
 - The hash, the thin spare and the marks each take one pass over the channels, and beginning an epoch takes one over the deletions.
-
-## Rare cases of a force
-
-The survivor needs `--empty` in each of these cases:
-
-- The survivor holds nothing of the shard. Even with the flag, it waits while another seat holds something.
-- Its copy is from before another bridge held its seat, unless the force itself gives that seat back.
-- Another seat's copy is later, by epoch, term and index, and one of the two is a restored backup.
-- Its seat had been vacated, and a running bridge has a later copy.
-- It is [quarantined](../docs/recovery.md#seats-that-differ), and a sound holder exists.
-- An earlier force was cut short, and this survivor has less than that one's, or is that one and lacks entries that a
-  running bridge has saved.
-- Its copy has [damage that no seat can mend](../docs/recovery.md#damage-in-an-only-copy).
-
-**The survivor**
-
-- Messages that it had logged and not yet applied get IDs of the new epoch. It drops any that the bridges'
-  [marks](../docs/marks.md) show were never committed. If nobody can tell, they get the time of the force, so that no reader misses them.
-- If it was receiving a snapshot, it keeps what had arrived in a `damaged-N` folder, which is sifted and stays until you
-  delete it.
-- The command compares the copies again once the shard has stopped, and starts from another disk if that has gone further
-  by then. If it would still lose more than it said, it fails and the shard stays stopped, unless you have accepted a
-  survivor that a running shard had left behind.
-- Under retention, the epoch begins without what has expired by then. That goes by the earlier of the operator's clock
-  and the seats' middle clock.
-
-**Fallback copies**
-
-- No seat gives up its copy before the survivor has begun the epoch. The seat with the better copy also waits until it
-  has a fallback copy, or the other seat's transfer has ended.
-- A seat keeps no fallback copy of damaged data, or if that would leave less than 1 GiB or 1% of the disk free. If the
-  disk fills later, the seat with the lesser copy deletes its fallback copy, and the other waits for that seat's transfer.
-
-**Cursors**
-
-- A cursor carries the ends of the last four epochs, and a tail's of the last three. Those can place it even if a
-  restored backup never had its epoch. A bare ID from such an epoch is reset to the channel's start.
