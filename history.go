@@ -23,6 +23,7 @@ const overtakenTries = 3
 
 var (
 	errLoopEnded = errors.New("the loop has ended")
+	errRestored  = fmt.Errorf("%w: the channel was restored during the read", ErrUnavailable)
 	errOvertaken = fmt.Errorf("%w: retention or a restore overtook the read", ErrUnavailable)
 )
 
@@ -226,7 +227,7 @@ func (r *historyRead) takeSpan(_ int, span *wire.Span) error {
 			r.end.Reset = new(cursorOf(span.ResetTo))
 		}
 	case restoredBetween(r.first, span, cmp.Or(r.span, r.first).Through):
-		return fmt.Errorf("%w: the channel was restored during the read", ErrUnavailable)
+		return errRestored
 	}
 	resumed := r.span != nil
 	if !resumed {
@@ -249,6 +250,12 @@ func (r *historyRead) takeSpan(_ int, span *wire.Span) error {
 }
 
 func (r *historyRead) takeRun(_ int, run chain.Run) error {
+	// The read has resumed after a rollback, and new messages have taken the seqs that were left of its range.
+	if restored := run.Record(run.Through()).ID().Stamp() > chain.IDFromBytes(r.span.HeadId).Stamp(); restored && r.begun {
+		return errRestored
+	} else if restored {
+		return errOvertaken
+	}
 	r.begun = true
 	for i := range uint64(run.Len()) {
 		record := run.Record(run.After() + 1 + i)

@@ -22,6 +22,8 @@ export interface HistoryPage {
   readonly reset?: Cursor;
 }
 
+const stampOf = (id: Uint8Array) => view(id).getBigUint64(0);
+
 /** One channel's answer to a query. It checks that the pages form a chain that covers the span. It does no IO. */
 export class Gathering {
   /** Why the last read had no span for it. */
@@ -84,12 +86,15 @@ export class Gathering {
     if (!span || this.complete) return;
     const fits = run.after <= seq && seq <= run.through;
     if (!fits || (this.hash && !equal(this.hash, run.hashAt(seq)))) throw new Error("a page is off the chain");
+    const last = run.cursorAt(Math.min(run.through, Number(span.through)));
+    // It has resumed after a rollback, and new messages have taken the seqs that were left of its span.
+    if (last && stampOf(last.id) > stampOf(span.headId)) return void this.startOver();
     for (const message of run.messagesSince(seq)) {
       if (message.seq <= span.through) this.messages.push(withEnds(message, span.ends));
     }
     this.hash = run.hashAt(run.through);
     this.first ??= run.cursorAt(seq + 1);
-    this.last = run.cursorAt(Math.min(run.through, Number(span.through))) ?? this.last;
+    this.last = last ?? this.last;
     if (this.complete && span.more) this.fillLimit(span);
   }
 
