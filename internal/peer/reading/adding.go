@@ -98,6 +98,7 @@ func (s *Subscription) Add(live Live, names []string, from map[string]Position) 
 	a.awaitsGrant = true
 	for _, name := range names {
 		s.channels[name] = &channel{name: name, from: from[name]}
+		s.channels[name].noteAsking(live)
 		// Early pages would bring all that the position names.
 		a.channels, a.Early = append(a.channels, s.channels[name]), a.Early && !from[name].limited()
 	}
@@ -145,8 +146,6 @@ func (s *Subscription) Place(live Live, a *Adding, began time.Time, early Fetch)
 
 func (s *Subscription) place(live Live, c *channel, span *wire.Span, fetching bool) {
 	s.watchAgain(live, c)
-	window, _ := live.Window(c.name)
-	c.checking = window.Start
 	c.confirm(span)
 	c.placed, c.cursor, c.target, c.fetching = true, CursorOf(span.After), c.proof.Head.Seq(), fetching
 	// The cursor moves over a reset or an expiry only when the reader is told of it.

@@ -48,6 +48,7 @@ func (t *Stall) Request(live Live, interrupt func(), enter func(func(Live))) Req
 		},
 	}
 	for _, c := range asked {
+		c.noteAsking(live)
 		from := c.from
 		if scouting[c] {
 			from = Position{From: FromHead}

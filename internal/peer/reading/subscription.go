@@ -199,6 +199,12 @@ func (c *channel) position() Position {
 	return Position{From: FromCursor, Cursor: c.cursor, Newest: c.from.Newest}
 }
 
+// noteAsking comes before a search for the channel's place. A window that starts later may follow a rollback, of which the answer knows nothing.
+func (c *channel) noteAsking(live Live) {
+	window, _ := live.Window(c.name)
+	c.checking = window.Start
+}
+
 // confirm takes the home's word that the channel is on its chain.
 func (c *channel) confirm(span *wire.Span) {
 	c.epoch, c.ends, c.checked, c.proof = span.Epoch, strings.Clone(span.Ends), c.checking, follow.ProofOf(span)
