@@ -13,3 +13,6 @@ But in every release, a survivor whose refill a force has cut short keeps the ke
 **Cost.** A force [waits for a whole copy](aged-force-stalls-for-whole-refill.md), as in 0.11.1.
 
 **Test.** `TestTheKeyOfARecordThatAForceHasDroppedVouchesForNothing` has the staged records. It failed first: the cut-off post displaced the right one, which the log still had.
+
+**The same in a recovery from a folder.** The tester then showed that case on the real programs, with a damaged manifest too. The first fix had missed that path, which now goes by the same rule.
+`TestARecoveryFromAFolderTakesNoRecordThatAForceHasDropped` failed first.

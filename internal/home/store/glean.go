@@ -68,28 +68,16 @@ func (s *Shard) gleanLogs(ctx context.Context, m *netmap.Map, holes []Hole, lend
 	if err != nil {
 		return nil, err
 	}
+	history := lineage{epoch: s.epoch, ends: s.progress.Ends, imported: chain.Stamp(s.progress.Import.GetStamp())}
 	g := s.newGleaning(holes, func(nameKey []byte) ([]byte, error) {
 		if ids, err := s.store.get(s.store.db, nameKey); (ids != nil || err != nil) && !errors.Is(err, ErrRotten) {
-			return s.withoutCutOff(ids), err
+			return history.withoutCutOff(ids), err
 		}
 		return lent.idsOf(nameKey)
 	})
 	lower, upper := s.bounds(kindLog)
 	err = s.store.scan(s.store.db, lower, upper, func(key, value []byte) (bool, error) { return true, cmp.Or(g.takeEntry(key, value), ctx.Err()) })
 	return g, cmp.Or(err, g.borrowLogs(from))
-}
-
-// withoutCutOff drops the IDs from past the end of their epochs. A survivor keeps the send keys of what it had only staged.
-// Imported IDs are of epoch 0, whenever that ended.
-func (s *Shard) withoutCutOff(ids []byte) (kept []byte) {
-	history := View{Epoch: s.epoch, Progress: s.progress}
-	for raw := range slices.Chunk(ids, idBytes) {
-		id := chain.IDFromBytes(raw)
-		if end, had := history.endOf(id.Epoch()); !had || id.Stamp() <= max(end, chain.Stamp(s.progress.Import.GetStamp())) {
-			kept = append(kept, raw...)
-		}
-	}
-	return kept
 }
 
 // sendKeys has IDs, end to end, by the key under which a database keeps them.

@@ -190,3 +190,37 @@ func TestTheKeyOfARecordThatAForceHasDroppedVouchesForNothing(t *testing.T) {
 		t.Errorf("the damaged post, which the log still has, has become %q", record)
 	}
 }
+
+func TestARecoveryFromAFolderTakesNoRecordThatAForceHasDropped(t *testing.T) {
+	t.Parallel()
+	c, ahead := newOnlyCopy(t), newOnlyCopy(t)
+	c.post(1, "ants")
+	ahead.post(1, "ants")
+	entry := changeSends(ahead.logged("ants"), func(_ int, send *wire.Content) { send.Key, send.Payload = "cut off", []byte("cut off") })
+	ahead.commit(entry)
+	ok(c.Stage(0, "ants", must(ahead.Page("ants", 1, 2))))
+	ok(c.store.db.Flush())
+	ok(c.endRefill())
+	c.seat.force(1)
+	for range 3 {
+		c.ids["ants"] = append(c.ids["ants"], c.commit(c.logged("ants")).ID)
+	}
+	lower, upper := c.bounds(kindLog)
+	ok(c.store.db.DeleteRange(lower, upper, nil))
+	for _, id := range c.ids["ants"][1:3] {
+		ok(c.store.db.Delete(c.keyOf("ants", id), nil))
+	}
+	ok(c.store.db.Flush())
+	ok(errors.Join(c.store.wipeLogs(), syncDir(c.files, "/data/db")))
+	c.crash()
+	ok(c.files.Rename("/data/db", "/data/damaged-2"))
+	c.restart()
+
+	m := forced()
+	m.Shards[c.number].Epoch = 2
+	must(c.Recover(t.Context(), m))
+	must(c.store.SettleSpare(c.number, 2))
+	if record, _, err := c.recordAt("ants", 2); err != nil || !record.Lost() {
+		t.Errorf("the destroyed post has become %.100q: %v", record, err)
+	}
+}

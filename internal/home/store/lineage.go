@@ -17,6 +17,8 @@ type lineage struct {
 	ends    []*savepb.End
 	cutoff  expiry.Cutoff
 	through chain.Stamp
+	// imported is the time of the shard's import, whose IDs are of epoch 0, whenever that ended.
+	imported chain.Stamp
 }
 
 // has takes the message's channel, or "" if that is not known.
@@ -26,11 +28,26 @@ func (l lineage) has(channel string, id chain.ID) bool {
 		(id.Epoch() == l.epoch || id.Epoch() < l.epoch && slices.ContainsFunc(l.ends, within))
 }
 
+// withoutCutOff drops a send key's IDs from past the end of their epochs. A survivor keeps the keys of what it had only staged.
+func (l lineage) withoutCutOff(ids []byte) (kept []byte) {
+	for raw := range slices.Chunk(ids, idBytes) {
+		id := chain.IDFromBytes(raw)
+		endsBefore := func(end *savepb.End) bool { return end.Epoch == id.Epoch() && end.Stamp < uint64(id.Stamp()) }
+		if id.Epoch() >= l.epoch || id.Stamp() <= l.imported || !slices.ContainsFunc(l.ends, endsBefore) {
+			kept = append(kept, raw...)
+		}
+	}
+	return kept
+}
+
 // lineageOf turns to some sources for what a reconciled copy no longer says of itself.
 func (s *Shard) lineageOf(r *reconciliation, from []Fetch) (lineage, error) {
 	hard, progress := new(savepb.Hard), new(savepb.Progress)
 	err := errors.Join(s.read(s.store.db, kindHard, hard), s.read(s.store.db, kindProgress, progress))
-	l := lineage{max(hard.Epoch, r.newest.Epoch()), progress.Ends, apply.CutoffOf(progress), max(chain.Stamp(progress.Stamp), r.newest.Stamp())}
+	l := lineage{
+		epoch: max(hard.Epoch, r.newest.Epoch()), ends: progress.Ends,
+		cutoff: apply.CutoffOf(progress), through: max(chain.Stamp(progress.Stamp), r.newest.Stamp()),
+	}
 	lacksEnds := chain.Stamp(progress.Stamp) < l.through
 	lacksEpoch := hard.Version == 0 && r.newest.IsZero() || slices.ContainsFunc(l.ends, func(end *savepb.End) bool { return end.Epoch >= l.epoch })
 	for i := 0; err == nil && lacksEpoch && i < len(from); i++ {
@@ -51,6 +68,7 @@ func (s *Shard) lineageOf(r *reconciliation, from []Fetch) (lineage, error) {
 			return nil
 		})
 	}
+	l.imported = chain.Stamp(progress.Import.GetStamp())
 	return l, err
 }
 

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"maps"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -112,7 +111,11 @@ func (s *Shard) offersOf(ctx context.Context, from sources, holes []Hole) (*offe
 func (s *Shard) recoverSendKeys(ctx context.Context, found *remains, from sources, wanted func(chain.ID) bool) (sendKeys, error) {
 	own, ownErr := s.sendKeysIn(ctx, found, wanted)
 	keys, err := s.borrowSendKeys(from.kin, func(id chain.ID) bool { return wanted(id) && from.lineage.has("", id) })
-	maps.Copy(keys, own)
+	for key, ids := range own {
+		if ids = from.lineage.withoutCutOff(ids); len(ids) > 0 {
+			keys[key] = ids
+		}
+	}
 	return keys, cmp.Or(ownErr, err)
 }
 
