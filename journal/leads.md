@@ -15,8 +15,8 @@ Model-run testers left these suspicions, and others tried them on the real progr
 - A bridge with damaged large blocks can be silent for over 7 s at its start, while Pebble searches for a flipped bit. Once it took over 30 s.
 - For some seconds after a shard has lost its leader, `status` still says that another bridge gets a vacant seat.
 - With all gateways frozen, a mobile client took 75 s to fall back on the bridges, and a TypeScript one 15 to 31 s.
-- Two `network recover` commands at once reported 2,952 posts saved, of 2,672. None was saved twice.
-- Once, on idle shards, an export still had expired messages 15 s after `network limit --retention`.
+- Once, on idle shards, an export still had expired messages 15 s after `network limit --retention`. An idle shard logs its cutoff only after a tenth of
+  the retention, and up to 30 s, which may explain it. With a retention of 10 s they were gone after 2.3 s, in two runs, one of them after an outage.
 - With a retention of 8 s, one run had seven repeated or reordered posts. An outbox repeats a post for 15 s, however short the retention.
 - During an upgrade, healing tries a spare of 0.8.4 for an upgraded shard, and `status` says only that it is copying. Through
   such a bridge a watch gets no count of online users, and no error.

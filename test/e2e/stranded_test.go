@@ -93,6 +93,27 @@ func TestStrandedPostsAreShownEverywhereAndKeepTheirBridgesInTheMap(t *testing.T
 	}
 }
 
+func TestTwoRecoveriesAtOnceCountEachPostOnce(t *testing.T) {
+	t.Parallel()
+	const count = 40
+	c, unseated, _ := forceWithout(t, func(c *cluster.Cluster) {
+		peer := c.Open(c.Options("ada"))
+		for i := range count {
+			cluster.Eventually(t, func() error {
+				_, err := peer.Send(patient(t), "aside", []byte("text"), shardline.WithKey(fmt.Sprint(i)))
+				return err
+			})
+		}
+	})
+	eachNode(unseated, (*cluster.Node).Launch)
+	wantText(t, recoverIn(c), "has 40 stranded posts")
+	other := make(chan cluster.Result, 1)
+	go func() { other <- networkIn(t, c.Dir, "recover", "0", "--yes") }()
+	said := recoverIn(c, "--yes") + (<-other).Stdout
+	wantText(t, said, "saved 40 stranded posts")
+	wantText(t, said, "saved no stranded posts")
+}
+
 func TestARecoveryAfterASecondForceWaitsForEveryBridgeThatIsNotLeftOut(t *testing.T) {
 	t.Parallel()
 	c, unseated, _ := forceWithoutAPost(t)

@@ -50,6 +50,13 @@ func recoverCommand() *cobra.Command {
 }
 
 func (f recoverFlags) run(ctx context.Context, network *operate.Network, shard uint32) error {
+	if f.yes {
+		end, err := network.TakeRecoveryTurn(ctx, shard, say)
+		if err != nil {
+			return err
+		}
+		defer end()
+	}
 	recovery, err := network.BeginRecovery(ctx, shard, f.without, say)
 	if err != nil {
 		return err

@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/gofrs/flock"
 
 	"github.com/shardline/shardline/internal/proto/access"
 	"github.com/shardline/shardline/internal/proto/netmap"
@@ -30,6 +33,19 @@ type Recovery struct {
 	// sources are the bridges that are asked for posts. Each has merged its deletions with leader, if that is set.
 	sources []netmap.Bridge
 	leader  *netmap.Bridge
+}
+
+// TakeRecoveryTurn waits for another command of this folder that is changing the shard's stranded posts, since each
+// would report the other's as its own. A folder that cannot be written has no turns.
+func (n *Network) TakeRecoveryTurn(ctx context.Context, shard uint32, say func(string)) (end func(), _ error) {
+	lock := flock.New(filepath.Join(n.Dir, fmt.Sprintf("%s.recover-%d.lock", MapFile, shard)))
+	if free, err := lock.TryLock(); !free && err == nil {
+		say("waiting for another `shardline network recover` of this shard")
+		if _, err := lock.TryLockContext(ctx, pollTime); err != nil {
+			return nil, err
+		}
+	}
+	return func() { _ = lock.Close() }, nil
 }
 
 // BeginRecovery waits until every bridge but those in without has compared its idle copies with the shard.
