@@ -11,4 +11,10 @@
 **What is left** is the case in which the forced side stays, so that the post was never stranded. Erasing the user again mends that.
 [A fix was built and undone](../erasures-across-epochs.md), since under wrong clocks it deleted posts that were made after the erasure.
 
-**Tests.** `TestAClearingOrAnErasureEndsWhatWasStrandedInAHigherEpochOnlyIfThatWasARivals`. `TestKnownAnErasureOnTheOldSideOfAForceReachesTheForcedSidesEarlierPosts` is expected to fail.
+**`network check` no longer passes meanwhile.** It fails in a folder that has an erasure dated after the force which ended that epoch, until the user has been erased again. That only tells the operator, and deletes nothing.
+A force notes the erasures that its own folder already has, so one that wrong clocks have dated ahead is not reported. On the real programs, the tester's scene with the forced side staying now fails that check.
+
+It says nothing in another copy of the folder, or once the shard has been forced again, since the map has only the last force's time. `erase` itself succeeds, since on the old side nothing shows the force.
+An erasure that is dated ahead of a force from another folder is reported wrongly, and erasing again then also deletes the user's later posts.
+
+**Tests.** `TestAnErasureOnTheOldSideOfAForceIsAFaultUntilItIsRepeated`. `TestAClearingOrAnErasureEndsWhatWasStrandedInAHigherEpochOnlyIfThatWasARivals`. `TestKnownAnErasureOnTheOldSideOfAForceReachesTheForcedSidesEarlierPosts` is expected to fail.

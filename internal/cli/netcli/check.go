@@ -53,6 +53,9 @@ func checkCommand() *cobra.Command {
 		if stranded := survey.Stranded(); len(stranded) > 0 {
 			return errors.New("the network runs, but posts may be missing from it:\n" + strings.Join(append(stranded, survey.LostValues()...), "\n"))
 		}
+		if late := network.LateErasures(); len(late) > 0 {
+			return errors.New("the network runs, but may have posts that were to be erased:\n" + strings.Join(append(late, survey.LostValues()...), "\n"))
+		}
 		missing := survey.LostValues()
 		// Every seat needs a moment for its check.
 		if *wait > 0 {

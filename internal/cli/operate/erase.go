@@ -103,7 +103,7 @@ func (n *Network) eraseEverywhere(ctx context.Context, user string) (deleted uin
 func (n *Network) GiveErasures(ctx context.Context, m *netmap.Map, to func(shard uint32) string) error {
 	all, err := n.readErasures()
 	byBridge := map[*netmap.Bridge][]*wire.Erasure{}
-	for _, one := range slices.DeleteFunc(all, func(one erasure) bool { return !one.due(m) }) {
+	for _, one := range slices.DeleteFunc(all, func(one erasure) bool { return !one.due(m) || one.ThroughMs == 0 }) {
 		if bridge := m.Named(to(one.Shard)); bridge != nil {
 			byBridge[bridge] = append(byBridge[bridge], one.encode())
 		}

@@ -29,7 +29,7 @@ func (n *Network) reinstateBefore(ctx context.Context, draft *netmap.Map) error 
 	for _, shard := range forcedBy(draft) {
 		survivors[shard] = draft.Shards[shard].Survivor
 	}
-	if err := n.reinstate(ctx, draft, survivors, survivors); err != nil {
+	if err := errors.Join(n.reinstate(ctx, draft, survivors, survivors), n.excuseErasures(draft)); err != nil {
 		return fmt.Errorf("the force has not begun, so repeat it:\n%w", err)
 	}
 	return nil
