@@ -94,17 +94,21 @@ func (b *Bridge) marksBesides(told []marks.Mark) map[uint32][]marks.Mark {
 	past, byShard := b.marks.pastTerms.all(), map[uint32][]marks.Mark{}
 	for number, shard := range b.server.Maps.Current().Shards {
 		all := slices.Concat(past[uint32(number)], []marks.Mark{b.host.Witnessed(uint32(number))})
-		forked := slices.ContainsFunc(all, func(m marks.Mark) bool {
-			return m.Term > 0 && (m.Contradicts(told[number]) || slices.ContainsFunc(all, m.Contradicts))
-		})
 		// Only the bridges' marks together may show where the histories part.
-		whole := forked || told[number].Epoch < shard.Epoch || b.marks.rolledBack(uint32(number)) || b.marks.stops.holds(uint32(number), shard.Epoch)
-		all = slices.DeleteFunc(all, func(m marks.Mark) bool { return m.Term == 0 || !whole && m.Compare(told[number]) <= 0 })
-		if len(all) > 0 {
+		whole := told[number].Epoch < shard.Epoch || b.marks.rolledBack(uint32(number)) || b.marks.stops.holds(uint32(number), shard.Epoch)
+		if all = worthTelling(all, told[number], whole); len(all) > 0 {
 			byShard[uint32(number)] = all
 		}
 	}
 	return byShard
+}
+
+// worthTelling also keeps all of the marks if they show two histories.
+func worthTelling(all []marks.Mark, told marks.Mark, whole bool) []marks.Mark {
+	whole = whole || slices.ContainsFunc(all, func(m marks.Mark) bool {
+		return m.Term > 0 && (m.Contradicts(told) || slices.ContainsFunc(all, m.Contradicts))
+	})
+	return slices.DeleteFunc(all, func(m marks.Mark) bool { return m.Term == 0 || !whole && m.Compare(told) <= 0 })
 }
 
 // obey answers at once, with only what a force needs to know.

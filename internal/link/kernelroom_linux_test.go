@@ -8,9 +8,9 @@ import (
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
-func TestWhatTheKernelHoldsForFrozenReadersKeepsToTheirRoom(t *testing.T) {
-	const room = 4 << 20
-	backlogs, held := NewBacklogs(room), 0
+// heldForFrozenReaders fills eight links that share some room, and returns what their kernel has.
+func heldForFrozenReaders(t *testing.T, room int) (held int) {
+	backlogs := NewBacklogs(room)
 	for range 8 {
 		sender, _, _ := pair(t, nil)
 		sender.CountAgainst(backlogs)
@@ -22,7 +22,19 @@ func TestWhatTheKernelHoldsForFrozenReadersKeepsToTheirRoom(t *testing.T) {
 		}
 		held += sender.Unacknowledged()
 	}
-	if held > room/2 {
+	return held
+}
+
+func TestWhatTheKernelHoldsForFrozenReadersKeepsToTheirRoom(t *testing.T) {
+	const room = 4 << 20
+	if held := heldForFrozenReaders(t, room); held > room/2 {
 		t.Errorf("links with %d MiB of room hold %d MiB", room>>20, held>>20)
+	}
+}
+
+func TestWhatTheKernelTakesAheadCountsAgainstTheRoom(t *testing.T) {
+	const room = 256 << 10
+	if held := heldForFrozenReaders(t, room); held > room {
+		t.Skipf("expected to fail: the kernel holds %d KiB (journal/bugs/frozen-subscribers-fill-kernel-buffers.md)", held>>10)
 	}
 }

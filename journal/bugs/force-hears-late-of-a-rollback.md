@@ -13,4 +13,4 @@ Only the seats knew that term 3 had begun at entry 7. So the command saw the los
 
 **Left.** If the seats have neither, as when a bridge that was always in the map brings the proof, they can still keep back the term between. The force must then be repeated. Asking for all terms in a force's first survey would end that.
 
-**Test.** The test above meets the case only when an election falls between the stops of two seats. It passed 90 of 90 runs with the fix. None forces the case yet.
+**Test.** The test above meets the case only when an election falls between the stops of two seats. It passed 90 of 90 runs with the fix. `TestASeatWithoutProofTellsTheTermThatShowsARollback` has those marks, and is expected to fail for what is left.

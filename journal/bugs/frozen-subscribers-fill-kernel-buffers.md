@@ -15,4 +15,4 @@ That is 1.5 MiB for each subscriber. It was all free again after 33 s. A cgroup 
 
 **Tried:** letting the kernel take less ahead. On loopback a frozen link's kernel held 83 KB with the limit at 64 KiB, and 41 KB with it at 16 KiB or 4 KiB. So no setting bounds it, and halving it would move sound phones' pictures into the backlogs. A charge only for links that have been stuck for a second would come after the peak.
 
-**Test.** `TestWhatTheKernelHoldsForFrozenReadersKeepsToTheirRoom` failed first: eight links held 29 MiB, and must now hold under 2.
+**Test.** `TestWhatTheKernelHoldsForFrozenReadersKeepsToTheirRoom` failed first: eight links held 29 MiB, and must now hold under 2. `TestWhatTheKernelTakesAheadCountsAgainstTheRoom` shows what is left, and is expected to fail.

@@ -16,4 +16,4 @@
 
 The cure for all three is to keep current values apart from ended writes, or to [trim ended writes within hours](../cheap-markers.md#what-an-overwrite-leaves).
 
-**Tests.** `TestADeletedPostWaitsForNoReplacedValues` and `TestAllValuesOfAWithdrawnEntryGoBeforeReplacedOnes` came with the fix, and fail if a turn has no end. `TestTurnsReachEveryReplacedValue` checks that nothing is left out. No test in CI has a bridge's purge last more than one turn. Only the run on real bridges did.
+**Tests.** `TestADeletedPostWaitsForNoReplacedValues` and `TestAllValuesOfAWithdrawnEntryGoBeforeReplacedOnes` came with the fix, and fail if a turn has no end. `TestTurnsReachEveryReplacedValue` checks that nothing is left out. `TestThePurgeOfAReplacedValueSparesTheOtherWritesOfItsHour` shows the rewriting, and is expected to fail. No test in CI has a bridge's purge last more than one turn. Only the run on real bridges did.

@@ -13,7 +13,7 @@ On the real programs, with 480 MiB free and 30 MB missed, reads were back after 
 Beside a full disk, a follower that has lacked an entry for 2 s and synced none now counts as absent, and sends are refused meanwhile (`TestAFullDiskLetsReadsOutliveASeatThatIsHeardButSyncsNothing`).
 
 **A disk that is too full to refill** has less than that beyond what it lacks. A write that fails would end its bridge. Reads now do without the commit where that is safe. A leader's log has all that was ever committed.
-So if it knows every entry with content to be committed, it needs only to hear that it still leads. It asks the full seat with a heartbeat of its own, which a seat of any release echoes. Only the leader answers such reads, and their `complete_until` stands still.
+So if it knows every entry to be committed, [but for the first of its own terms](full-disk-read-passes-for-rollback.md), it needs only to hear that it still leads. It asks the full seat with a heartbeat of its own, which a seat of any release echoes. Only the leader answers such reads, and their `complete_until` stands still.
 
 **What is left.** A leader that died between a post's commit and telling of it leaves its successor in doubt, which is likely on a busy shard. Reads then still wait for space or for the third bridge.
 Leaving the post out could hide one that was acknowledged, and serving it could show one that only this disk has, and that a later leader replaces. Two designs were weighed and not built:
@@ -28,4 +28,4 @@ The purge that follows a refill takes more for a moment. It took the disk to 0 u
 
 **Test.** `TestAFullDiskThatIsBehindTheLogLetsReadsOutliveTheLeader`, which failed before, and `TestAFullDiskBehindTheLogIsRefilledFromItsReserveOnceReadsNeedIt`, which also checks that the last 256 MiB stay free.
 `TestReadsOutliveABridgeBesideADiskThatIsTooFullToRefill` and `TestALeaderThatKnowsAllItsLogToBeCommittedNeedsNoRefillForReads` cover reads without a commit, which have not been run on the real programs.
-`TestALeaderWithAPostThatMayBeSavedConfirmsNoReadWithoutACommit` shows what is left. Without the check of the log's end, its read misses a saved post.
+`TestALeaderWithAPostThatMayBeSavedConfirmsNoReadWithoutACommit` misses a saved post without the check of the log's end. `TestReadsOutliveALeaderThatLeftAPostInDoubtBesideAFullDisk` shows what is left, and is expected to fail.

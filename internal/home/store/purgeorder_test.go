@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -164,5 +165,31 @@ func TestTheOrderForgetsOnlyWhatAPurgeHasSeen(t *testing.T) {
 	}
 	if order.forget(order.stepsSoFar(), func(shardPeriod) bool { return true }); len(order.waiting[7]) > 0 {
 		t.Errorf("it still knows of %v", order.waiting[7])
+	}
+}
+
+func TestThePurgeOfAReplacedValueSparesTheOtherWritesOfItsHour(t *testing.T) {
+	t.Parallel()
+	const others, valueBytes = 64, 1 << 10
+	s := &stateSeat{seat: open(t, vfs.NewMem(), "/data"), level: 2}
+	purge := func() {
+		ok(s.TendIndex(t.Context()))
+		ok(s.store.Purge(t.Context(), must(s.store.Residue())))
+	}
+	random := rand.NewChaCha8([32]byte{})
+	for user := range others + 1 {
+		value := make([]byte, valueBytes)
+		must(random.Read(value))
+		s.write(fmt.Sprint("user-", user), keyed.Write{Name: "read", Value: value})
+	}
+	s.passed += 3 * time.Hour
+	purge()
+	ok(s.store.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
+	lower, upper := s.bounds(kindLog)
+	ok(s.store.db.DeleteRange(lower, upper, nil))
+	before := s.store.RewrittenBytes()
+	s.write("user-0", keyed.Write{Name: "read", Value: []byte("later")})
+	if purge(); s.store.RewrittenBytes()-before >= others*valueBytes {
+		t.Skipf("expected to fail: it rewrote %d bytes (journal/bugs/state-purge-rewrites-old-writes.md)", s.store.RewrittenBytes()-before)
 	}
 }

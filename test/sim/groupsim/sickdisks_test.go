@@ -140,17 +140,38 @@ func TestALeaderThatKnowsAllItsLogToBeCommittedNeedsNoRefillForReads(t *testing.
 	})
 }
 
+// leaveAPostInDoubt has c lead beside a full b, without word of its last post's commit.
+func (w *world) leaveAPostInDoubt(a, b, c *bridge) {
+	w.outrunFullDisk(b, c)
+	w.run(time.Second)
+	s, logged := w.newSend(0, nil), c.process.Core.LogBytes()
+	w.attempt(a, s)
+	w.must(time.Second, "b2 to log the post", func() bool { return c.process.Core.LogBytes() > logged })
+	w.blocked[a.number][c.number] = true
+	w.must(time.Second, "the post to be saved", func() bool { return s.acked })
+	a.kill()
+	w.must(5*time.Second, "b2 to be elected", c.process.Core.Leads)
+}
+
+func TestReadsOutliveALeaderThatLeftAPostInDoubtBesideAFullDisk(t *testing.T) {
+	stalls := false
+	script(t, fair, func(w *world, a, b, c *bridge) {
+		w.leaveAPostInDoubt(a, b, c)
+		confirmed := false
+		c.read(func() { confirmed = true })
+		stalls = !w.runUntil(5*time.Second, func() bool { return confirmed }) || stalls
+		w.reconnect()
+		c.transferTime = 0
+		b.setSpace(savepb.Space_SPACE_AMPLE)
+	})
+	if stalls {
+		t.Skip("expected to fail, see journal/bugs/store-full-disk-behind-log-stops-reads.md")
+	}
+}
+
 func TestALeaderWithAPostThatMayBeSavedConfirmsNoReadWithoutACommit(t *testing.T) {
 	script(t, fair, func(w *world, a, b, c *bridge) {
-		w.outrunFullDisk(b, c)
-		w.run(time.Second)
-		s, logged := w.newSend(0, nil), c.process.Core.LogBytes()
-		w.attempt(a, s)
-		w.must(time.Second, "b2 to log the post", func() bool { return c.process.Core.LogBytes() > logged })
-		w.blocked[a.number][c.number] = true
-		w.must(time.Second, "the post to be saved", func() bool { return s.acked })
-		a.kill()
-		w.must(5*time.Second, "b2 to be elected", c.process.Core.Leads)
+		w.leaveAPostInDoubt(a, b, c)
 		w.wantNoRead(c, "although it cannot tell whether its last entry was committed")
 		w.blocked[a.number][c.number] = false
 		c.transferTime = 0
