@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/bridge/feed"
+	"github.com/shardline/shardline/internal/proto/access"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -54,6 +55,30 @@ func TestAHeadIsInDoubtIfTheHomesGapsAreNotThoseThatItKnew(t *testing.T) {
 			if lost := len(news.Lost) > 0 && len(news.PastGap) > 0; lost != c.lost {
 				t.Errorf("after %s, link %d has %v", name, link, news)
 			}
+		}
+	}
+}
+
+func TestAHeadThatWasOnItsWayWhenThePeerAskedAgainIsInDoubt(t *testing.T) {
+	for name, c := range map[string]struct {
+		again *wire.Interest
+		lost  bool
+	}{
+		"for a second watch":  {&wire.Interest{Channel: "club", Had: 500}, true},
+		"for a preview":       {&wire.Interest{Channel: "club", Has: new(uint64(500))}, true},
+		"for another channel": {&wire.Interest{Channel: "other", Had: 500}, false},
+	} {
+		home, w := watchAt(&wire.Interest{})
+		home.tell(w, 500)
+		home.tell(w, 600)
+		rights, _ := access.Rights{}.With(grant(c.again.Channel, 1000), 0)
+		peer := &member{primary: true, Arrival: Arrival{Rights: rights}, watchlist: watchlist{byNumber: []watch{*w}}}
+		ws := watches{surroundings: &surroundings{Config: Config{Feeds: home.Reader}}}
+		// The peer waits for an answer already, so the test gives the next one.
+		ws.unanswered.Put(peer, peer)
+		ws.change(time.Second, peer, &wire.Watch{Interests: []*wire.Interest{c.again}})
+		if news := home.tell(&peer.watchlist.byNumber[0], 900, 550, 800); len(news.Lost) > 0 != c.lost {
+			t.Errorf("%s: the peer gets %v", name, news)
 		}
 	}
 }

@@ -22,6 +22,8 @@ const (
 	recentTime = 4 * time.Second
 	// gatherTime is how long the first answers from some homes wait for the others'.
 	gatherTime = 250 * time.Millisecond
+
+	noHead = chain.Stamp(math.MaxUint64)
 )
 
 // watches tells peers the heads of the channels that they watch.
@@ -58,7 +60,7 @@ type watch struct {
 	previewBytes uint8
 	// resumes is set if the peer only goes on from another link.
 	resumes bool
-	// has is the stamp of the peer's last head. Without one it is the greatest.
+	// has is the stamp of the peer's last head. Without one it is noHead.
 	has chain.Stamp
 	// gapEnd is that of the home's last gap when that head was told, or 0.
 	gapEnd chain.Stamp
@@ -150,6 +152,7 @@ func (ws *watches) change(now time.Duration, peer *member, request *wire.Watch) 
 	list.byNumber = slices.Grow(list.byNumber, max(len(request.Interests)-len(list.byNumber), 0))
 	var refused []*wire.Unwatched
 	for _, interest := range request.Interests {
+		sent := list.lastSent(interest)
 		list.drop(interest.Number)
 		untilMs, problem := checkWatch(peer, interest, networkMs)
 		if problem != nil {
@@ -159,7 +162,12 @@ func (ws *watches) change(now time.Duration, peer *member, request *wire.Watch) 
 		if missing := int(interest.Number) + 1 - len(list.byNumber); missing > 0 {
 			list.byNumber = append(list.byNumber, make([]watch, missing)...)
 		}
-		list.byNumber[interest.Number], list.allowedMs = ws.begin(now, interest), min(list.allowedMs, untilMs)
+		w := ws.begin(now, interest)
+		if sent.has > w.has && sent.has != noHead {
+			// That head was on its way when the peer asked again, and a rollback may yet lose it.
+			w.has, w.gapEnd = sent.has, sent.gapEnd
+		}
+		list.byNumber[interest.Number], list.allowedMs = w, min(list.allowedMs, untilMs)
 	}
 	ws.tellEnded(peer, refused)
 	if len(request.Interests) > 0 && ws.unanswered.Get(peer) == nil {
@@ -167,6 +175,16 @@ func (ws *watches) change(now time.Duration, peer *member, request *wire.Watch) 
 		ws.unanswered.Put(peer, peer)
 		ws.answer(now, peer)
 	}
+}
+
+// lastSent returns the watch that an interest replaces, if that is of the same channel.
+func (l *watchlist) lastSent(interest *wire.Interest) watch {
+	if number := interest.Number; number < uint32(len(l.byNumber)) {
+		if w := l.byNumber[number]; w.channel != nil && w.channel.Channel == interest.Channel {
+			return w
+		}
+	}
+	return watch{}
 }
 
 func (l *watchlist) drop(number uint32) {
@@ -195,7 +213,7 @@ func (ws *watches) begin(now time.Duration, interest *wire.Interest) watch {
 	w.previewBytes = uint8(min(interest.PreviewBytes, follow.PreviewBytes))
 	w.resumes = interest.Has != nil
 	if w.has, w.gapEnd = has, chain.Stamp(interest.GapEnd); !w.resumes {
-		w.has = cmp.Or(chain.Stamp(interest.Had), math.MaxUint64)
+		w.has = cmp.Or(chain.Stamp(interest.Had), noHead)
 	}
 	switch {
 	case !w.resumes || !c.Has(w.preview) || c.ID.Stamp() < has || now-c.ConfirmedAt() > recentTime:
