@@ -33,4 +33,4 @@ The fewer loads [made another bug far worse](given-up-reads-hold-the-loads.md), 
 **Not measured.** No bridge was run under a cgroup's limit, which also counts the kernel's socket buffers. `prlimit --data` at 256 MiB is no stand-in: it counts memory that is only reserved, and a bridge died of it before any peer came.
 
 **Test.** `TestABridgeKeepsNoMoreReadsWaitingThanItsMemoryAllows` fails without the fix. So do `TestTheLargePagesThatAreBeingLoadedKeepToTheBudget`, `TestABurstsBufferIsNotKeptForSmallWrites` and `TestLinksGetFewerReadsAsTheRoomIsSpent`.
-`TestSlowReadersKeepABridgeToItsMemoryBudget -slow-readers 3600` repeats the run on the real programs. It takes four minutes, so CI leaves it out.
+`TestSlowReadersKeepABridgeToItsMemoryBudget -slow-readers 3600` repeats the run on the real programs. That takes four minutes. CI runs it with 900 readers, alone, as it did while the bug was open.
