@@ -69,6 +69,7 @@ yet, and those marked **replaced** describe code that another design has replace
 | [Headroom](headroom.md) | Writing to each phone every other tick |
 | [The collapse](the-collapse.md) | The smallest network in which `commonhall` collapses; a door that hangs up |
 | [The million again](the-million-again.md), [its tables](the-million-again-tables.md) | An eighth and the whole after those changes, beside a bare program |
+| [The last million](the-last-million.md), [its tables](the-last-million-tables.md) | An eighth against 0.11.0, and the whole with 0.11.2 |
 | [Full bridges](full-bridges.md) | What fed itself in `commonhall`; one write a heartbeat on a full host |
 | [Patient phones](patient-phones.md), [the lock's convoy](lock-convoy.md), [the senders' reserve](senders-reserve.md) | Why crowds of phones collapsed; a way past a shut door, which lost |
 | [Weak hosts](weak-hosts.md) | What peers do when their own machine is full |

@@ -357,3 +357,55 @@ The first three rows were [measured](polled-links.md) on loopback, and all but t
 The last row's hosts had three cores each, were in three regions, and were 56 to 63% busy. Each phone watched 50 more
 channels, and 1% of the phones reconnected every second. The memory is the peak while many reconnected at once.
 With one core each, three bridges have carried 21,000 phones through one bridge's freeze on time, and were late with 24,000.
+
+## Real machines with 0.11.0
+
+The method is that of [the manual](../docs/performance.md#on-real-machines). This is `million`.
+
+| peers | 31,250 | 125,000 | 1,000,000 | target |
+| --- | --- | --- | --- | --- |
+| Shards; bridges | 4; 6 | 16; 24 | 128; 192 | |
+| Commit | e28c2637 | e77254f4 | 5d8826b0 | |
+| Most stolen from a host: of a bridge; of peers | 7; 20% | 28; 46% | 62; 60% | |
+| Deliveries | 29 million | 113 million | 911 million | |
+| Late deliveries | 0 | **20,853** | **9,304,440** | 0 |
+| Attempts that were refused | 0 | 0 | **6,937** | 0 |
+| All peers have started | 11.5 | **23** | **76** | 12 to 20, by size |
+| Before the first fault | 1.8 | 3.2 | **353** | 5 |
+| A bridge is killed | 1.3 | **3.1** | **293** | 1.5 |
+| A bridge is frozen | 1.7 | **2.8** | **279** | 2 |
+| A fifth of the peers return after 20 s | 2.9 | **9.9** | **246** | 5 |
+| They have all caught up | 3.0 | **13.6** | **246** | 4 |
+| Without faults: the cores that a bridge uses | **0.29** | **0.41** | **0.51** | 0.25 |
+| Without faults: how busy its host is | 29% | 46% | 59% | |
+
+Before the million's first fault, the median delivery took 0.59 s, and 99% took at most 6.3 s. Most of the median is the
+wait for [a shared packet](../docs/sizing.md#trading-time-for-packets). One host of peers with 56% stolen never caught up, and was
+stopped with 841,016 deliveries still due. It set the slowest times. Nine hosts in ten had their fifth back after 13.5 s.
+[The journal](the-million-again.md) shows where the time went.
+
+This is `commonhall`.
+
+| peers | 15,625 | 62,500 | 125,000 | target |
+| --- | --- | --- | --- | --- |
+| Shards; bridges; hosts of peers | 2; 3; 6 | 16; 24; 46 | 16; 24; 46 | |
+| Most stolen from a host: of a bridge; of peers | 21; 18% | 43; 63% | 39; 61% | |
+| Deliveries | 16 million | 78 million | 140 million | |
+| Late deliveries | **504** | **869,660** | **9,240,315** | 0 |
+| Attempts that were refused | 0 | **38** | **88** | 0 |
+| All peers have started | **17** | **40** | **93** | 12 to 20, by size |
+| Posts from before the first fault | 4.3 | **11.6** | **211** | 5 |
+| A zone's bridges are frozen for 20 s | **5.2** | **135** | **195** | 3.5 |
+| A fifth return after 20 s, and have all caught up | **7.7** | **89** | **82** | 4.5 |
+| Four in five return after 1 s, and have all caught up | **13.4** | **67** | **59** | 5 |
+| The slowest delivery of the run | **6.9** | **135** | **211** | 5 |
+| Without faults: the cores that a bridge uses | 0.95 | 0.66 | 0.95 | |
+| Without faults: how busy its host is | 70% | 61% | 74% | |
+
+These builds are from shortly before 5d8826b0. The first column has `--duration 145s`, and is the best of three networks
+that played side by side. The other two had hosts of peers with 45 and 56% stolen, and were up to **94 and 167 s** late. The last
+column's run was stopped after 400 s, and a tenth of its peers left no record.
+
+A host of peers with over half of its time stolen falls minutes behind, and its posts are late for everybody. The servers'
+hosts have too little room for a crowd, and congested bridges refuse many read markers. A gateway on each bridge's host
+makes that worse, and so do two-core bridges. So this load was not played with a million peers.

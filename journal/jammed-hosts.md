@@ -52,4 +52,4 @@ Asking the kernel for the round trip at every fourth read or write seemed to cos
 - An earlier form gained little, because a guest was given up after 2 and 4 s while other seeds were untried.
 - The host needs 50 s after the choke to get all its peers in. Each of a dial's round trips takes up to 8 s, and they all learn of the jam together.
 - A peer that has no map yet makes no patient dial. It has only one under way.
-- This was not run again on real hosts.
+- [On real hosts](the-last-million.md) a jam could not be made on purpose, and an eighth showed no gain. In the whole, a host with 72% stolen caught up.
