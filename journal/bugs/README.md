@@ -13,6 +13,7 @@ One report has no entry. Among 192 bridges on one machine, [one peer of 1,536 ne
 | [K31](K31.md) | Phones are late in the audit's `phones`, `phones-flooded` and `throttled` |
 | [K32](K32.md) | A force over long round trips delays delivery past 5 s |
 | [K34](K34.md) | A catch-up can take far longer than seconds |
+| [aged-force-stalls-for-whole-refill](aged-force-stalls-for-whole-refill.md) | After a force, a shard stays down until all of its history has been copied |
 | [both-paths-broken](both-paths-broken.md) | A far peer whose paths to both its bridges break is late |
 | [clients-retention-resets-to-start](clients-retention-resets-to-start.md) | After a rollback, retention turned a reader's reset into one to the channel's start |
 | [clients-rollback-to-0.8.4-damages-storage](clients-rollback-to-0.8.4-damages-storage.md) | The 0.8.4 client takes a storage with an unsent write to state for damaged |
@@ -23,7 +24,9 @@ One report has no entry. Among 192 bridges on one machine, [one peer of 1,536 ne
 | [forgotten-write-repeat-wins](forgotten-write-repeat-wins.md) | The repeat of a write that its client has forgotten overwrites a newer value |
 | [heads-check-no-marker](heads-check-no-marker.md) | After a force, an unread count from `Heads` can be too low |
 | [late-after-a-force-on-busy-cores](late-after-a-force-on-busy-cores.md) | On a swamped machine, readers are late after a force, and so are TypeScript clients that store in files |
-| [state-from-beyond-a-cursor](state-from-beyond-a-cursor.md) | A reader that holds state from beyond its cursor is not reset when that is lost |
+| [operator-recovered-post-loses-its-state](operator-recovered-post-loses-its-state.md) | A post that is recovered a second time can come back without its state |
+| [state-follower-not-told-of-stall](state-follower-not-told-of-stall.md) | A follower of state is not told that its shard has stalled |
+| [typescript-slow-storage-holds-channel](typescript-slow-storage-holds-channel.md) | Slow storage holds a TypeScript client's channel up behind a deletion |
 | [write-waits-when-near-peers-vanish](write-waits-when-near-peers-vanish.md) | A write waits 1.5 s when all of a bridge's near peers vanish |
 
 ## Partly fixed
@@ -40,7 +43,6 @@ One report has no entry. Among 192 bridges on one machine, [one peer of 1,536 ne
 | [K28](K28.md) | Peers on a host that is short of packets or processor time fall far behind |
 | [K33](K33.md) | Deliveries are late when four bridges split two and two |
 | [K35](K35.md) | Several tests had been loosened, or could not fail for what they name |
-| [aged-force-stalls-for-whole-refill](aged-force-stalls-for-whole-refill.md) | After a force, a shard stayed down until all of its history had been copied |
 | [aged-many-shards-start-slowly](aged-many-shards-start-slowly.md) | 128 shards on three bridges make 79,000 files a month, and a replaced bridge then starts and stops slowly |
 | [apps-tail-of-many-shards-late](apps-tail-of-many-shards-late.md) | A live tail of many shards is late over long round trips |
 | [channels-compare-bursts-memory](channels-compare-bursts-memory.md) | With many channels, one restart takes all three bridges over their memory at once |
@@ -50,11 +52,11 @@ One report has no entry. Among 192 bridges on one machine, [one peer of 1,536 ne
 | [delivery-catch-up-delays-live](delivery-catch-up-delays-live.md) | On a slow link a catch-up makes other channels' live messages 12 s late |
 | [dials-jam-shared-link](dials-jam-shared-link.md) | Clients that share a narrow link keep it full with their own dials |
 | [erasure-misses-higher-epoch](erasure-misses-higher-epoch.md) | An erasure on the old side of a force missed that user's earlier posts on the forced side |
-| [flaky-mesh-test](flaky-mesh-test.md) | The deep mesh's test failed on a busy machine |
 | [flaky-on-a-starved-machine](flaky-on-a-starved-machine.md) | Four tests failed once each on a starved machine |
 | [flaky-second-soak](flaky-second-soak.md) | Tests that raced a background write, a new leader or a busy machine |
 | [flaky-stalled-and-crowded-tests](flaky-stalled-and-crowded-tests.md) | Tests that a stall or their own neighbours could fail |
 | [flaky-typescript-reads](flaky-typescript-reads.md) | The TypeScript test of reads through one fault failed beside other tests |
+| [force-hears-late-of-a-rollback](force-hears-late-of-a-rollback.md) | A force first said that nothing was known to be lost, and then refused |
 | [frozen-gateway-holds-first-start](frozen-gateway-holds-first-start.md) | With one of three gateways frozen, a new Go peer needed 15 to 60 s to connect |
 | [frozen-subscribers-fill-kernel-buffers](frozen-subscribers-fill-kernel-buffers.md) | The kernel's buffers for frozen subscribers lie outside a bridge's `--memory` |
 | [import-old-ids-repeat-or-skip](import-old-ids-repeat-or-skip.md) | After an import, an ID or a place from the old network repeated or skipped messages |
@@ -62,14 +64,21 @@ One report has no entry. Among 192 bridges on one machine, [one peer of 1,536 ne
 | [jammed-host-never-connects](jammed-host-never-connects.md) | Go peers behind a queue of over 2 s never connected, and their dials kept it full |
 | [lead-alerts-miss-restarts](lead-alerts-miss-restarts.md) | Two alerts never fired for a process that restarts |
 | [mobile-subscription-starts-late](mobile-subscription-starts-late.md) | A mobile subscription missed posts until the phone connected, and was silent in a stall |
+| [one-way-cut-passes-for-jam](one-way-cut-passes-for-jam.md) | A cut that dropped only the replies passed for a jam, and a Go peer needed up to 20 s to return |
+| [page-calls-saved-posts-unsent](page-calls-saved-posts-unsent.md) | The chat page called saved posts unsent, and lost a post whose tab closed at once |
+| [page-own-posts-unread-elsewhere](page-own-posts-unread-elsewhere.md) | A user's own posts, and those that she had just read, were unread on her other device |
 | [phones-busy-channel-hides-deaf-bridge](phones-busy-channel-hides-deaf-bridge.md) | Live messages of over 8 KiB hid a deaf bridge |
 | [post-repeated-after-its-expiry](post-repeated-after-its-expiry.md) | An outbox published a post again after it had expired |
+| [repeat-behind-many-doubts-overwrites](repeat-behind-many-doubts-overwrites.md) | A repeat overwrote the one saved write among over 128 in doubt |
 | [seats-death-during-a-move-stalls-shard](seats-death-during-a-move-stalls-shard.md) | One death stalls a shard while another seat changes hands |
-| [seats-rollback-skips-bridge-added-since](seats-rollback-skips-bridge-added-since.md) | Hosts that went back to before a bridge was added ignored its mark |
+| [short-retention-repeats-post](short-retention-repeats-post.md) | Under a retention of a few seconds, a post was published twice |
+| [state-from-beyond-a-cursor](state-from-beyond-a-cursor.md) | A reader that holds state from beyond its cursor is not reset when that is lost |
 | [state-purge-rewrites-old-writes](state-purge-rewrites-old-writes.md) | Replacing a few old values rewrites all the writes of their hours |
 | [store-full-disk-behind-log-stops-reads](store-full-disk-behind-log-stops-reads.md) | Beside a full disk that was behind the log, the loss of a second bridge stopped reads |
 | [stress-many-shards-overload-unknown](stress-many-shards-overload-unknown.md) | With 128 shards on three bridges, an overload ends many sends unknown |
 | [surges-flooders-doubts-are-late](surges-flooders-doubts-are-late.md) | A flooder's sends that a fault puts in doubt are late, or end unknown |
+| [tab-repeat-supersedes-newer-write](tab-repeat-supersedes-newer-write.md) | A busy tab's write was dropped because another tab had repeated an old write, or cancelled one |
+| [typescript-chromium-slow-to-reconnect](typescript-chromium-slow-to-reconnect.md) | After an outage of a minute, Chromium delayed the client's return past the 3 s |
 
 ## Limits
 
@@ -193,6 +202,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [cached-grant-keeps-client-out](cached-grant-keeps-client-out.md) | A backend that caches grants kept a TypeScript client out for up to 18 s |
 | [cancelled-text-stays-in-tmpdir](cancelled-text-stays-in-tmpdir.md) | A crash could leave a Go outbox post's text in `TMPDIR` |
 | [check-passes-closed-network](check-passes-closed-network.md) | `network check` passed while an unfinished import kept the network closed |
+| [checks-of-past-reads-delay-follower](checks-of-past-reads-delay-follower.md) | A follower of state from an older cursor got its first changes after up to 10 s |
 | [ci-example-misses-interrupt](ci-example-misses-interrupt.md) | The manual's first TypeScript example could die of an interrupt |
 | [ci-post-crosses-goodbye](ci-post-crosses-goodbye.md) | A post that crossed a bridge's goodbye ended unknown, not denied |
 | [clearings-pile-up](clearings-pile-up.md) | Every clear of an entry leaves a row for good |
@@ -271,6 +281,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [copies-larger-network-skips-added-bridge](copies-larger-network-skips-added-bridge.md) | A network of over three bridges does not wait for one that was added since its snapshots |
 | [copies-restart-forgets-proven-rollback](copies-restart-forgets-proven-rollback.md) | A restart made the network forget a rollback that an added bridge had shown |
 | [copies-returning-mark-proves-nothing](copies-returning-mark-proves-nothing.md) | A bridge that missed a cold start came back, and its mark proved nothing |
+| [core-gateway-follower-misses-quick-rollback](core-gateway-follower-misses-quick-rollback.md) | Through a gateway, a follower of state got no reset after a quick rollback |
 | [core-leader-clock-under-a-second](core-leader-clock-under-a-second.md) | A leader's clock that was wrong by under a second disturbed queries by time |
 | [core-posts-after-sleep-expire-early](core-posts-after-sleep-expire-early.md) | Posts that were saved just after the hosts woke were deleted after half the retention |
 | [core-restart-with-skew-stays-behind](core-restart-with-skew-stays-behind.md) | After an outage, clocks that were 1.2 s apart left a shard behind by the whole outage |
@@ -330,6 +341,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [dropped-issuer-revokes-through-stale-bridge](dropped-issuer-revokes-through-stale-bridge.md) | A dropped issuer can revoke a user through a bridge that has missed the new map |
 | [emptied-holder-waits-for-two-witnesses](emptied-holder-waits-for-two-witnesses.md) | A holder that has lost all its files waits for two bridges that know of the healing |
 | [empty-disk-ends-doubt](empty-disk-ends-doubt.md) | A seat that came back empty ended the doubt that it had caused |
+| [empty-tally-is-read](empty-tally-is-read.md) | A channel's state with an empty tally was read as sound |
 | [erase-beside-trim-keeps-counting](erase-beside-trim-keeps-counting.md) | A trim beside `shardline erase` left the erased user's entries counted |
 | [erase-claims-what-came-meanwhile](erase-claims-what-came-meanwhile.md) | A force deleted posts that had been saved while `shardline erase` ran, and that it had left |
 | [erase-ends-values-that-it-has-not-logged](erase-ends-values-that-it-has-not-logged.md) | A seat that lagged during `shardline erase` erased values whose deletions were never logged |
@@ -357,6 +369,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [flaky-bursts-and-neighbours](flaky-bursts-and-neighbours.md) | Tests failed beside busy neighbours, or only under the race detector |
 | [flaky-crowd-test](flaky-crowd-test.md) | The test of a crowd at one bridge failed under the race detector |
 | [flaky-grant-added-by-hand](flaky-grant-added-by-hand.md) | A grant that came during a dial could wait out the old grant's back-off |
+| [flaky-mesh-test](flaky-mesh-test.md) | The deep mesh's test failed on a busy machine |
 | [flaky-mixed-seeds](flaky-mixed-seeds.md) | The simulator's check for leftover traffic failed on seats that were evening out |
 | [flaky-ports](flaky-ports.md) | Jobs on one machine took each other's ports |
 | [flaky-publish-behind-a-wall](flaky-publish-behind-a-wall.md) | `network publish` gave up on a bridge that was only slow |
@@ -379,6 +392,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [force-gives-up-what-a-lenders-log-has](force-gives-up-what-a-lenders-log-has.md) | A force gives up messages that another seat's log has |
 | [force-hides-prefix-expiry](force-hides-prefix-expiry.md) | The preview of a force did not say what a prefix's retention had expired on the survivor |
 | [force-hides-rollback-from-other-shards](force-hides-rollback-from-other-shards.md) | A later force hid a rollback from readers after that shard's ID |
+| [force-keeps-records-without-a-head](force-keeps-records-without-a-head.md) | A seat kept, through a force, the records of a channel whose head it had lost |
 | [force-late-erasure-misses-unapplied](force-late-erasure-misses-unapplied.md) | An erasure that came back after a force missed the posts that the force had saved |
 | [force-lost-deleted-post-frees-key](force-lost-deleted-post-frees-key.md) | A restore that lost a post and its deletion freed its send key, so a retry brought the text back |
 | [force-remove-cuts-hand-in-short](force-remove-cuts-hand-in-short.md) | Retiring a bridge that had returned after a force lost the posts that it was handing in |
@@ -392,6 +406,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [format3-erasure-not-noted-by-older-leader](format3-erasure-not-noted-by-older-leader.md) | An `erase` during a rolling upgrade was not repeated after a restore |
 | [former-seats-log-deleted-uncompared](former-seats-log-deleted-uncompared.md) | A former seat's data was deleted although its log had posts that the holders lacked |
 | [frozen-lone-url-holds-browsers](frozen-lone-url-holds-browsers.md) | When a shard's only bridge with a URL freezes, its browsers take up to 40 s to leave |
+| [full-disk-read-passes-for-rollback](full-disk-read-passes-for-rollback.md) | A read without a commit could pass for a rollback |
 | [gate-balancer-waits-behind-a-dead-group](gate-balancer-waits-behind-a-dead-group.md) | A client whose gateways had all gone tried its balancer too seldom |
 | [gate-cut-off-gateway-keeps-phones](gate-cut-off-gateway-keeps-phones.md) | A gateway that has lost the bridges keeps its phones, unless a partner is better off |
 | [gate-presence-forgets-cut-gateway](gate-presence-forgets-cut-gateway.md) | Presence called a connected user offline, once their gateway had been cut off from shard 0 for 30 s |
@@ -420,6 +435,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [healing-takes-last-url](healing-takes-last-url.md) | Healing could leave browsers no bridge at all, for good |
 | [healthy-start-reports-unavailable](healthy-start-reports-unavailable.md) | A healthy TypeScript start briefly reported `unavailable` |
 | [higher-version-taken-for-newer-map](higher-version-taken-for-newer-map.md) | A map with a higher version is taken to have every earlier change |
+| [history-across-rollback-passes-its-head](history-across-rollback-passes-its-head.md) | A history query that resumed across a rollback had messages from after its `until` |
 | [history-denied-late](history-denied-late.md) | A Go peer's history was denied 12 s after its grant had ended |
 | [hosts-file-drops-options](hosts-file-drops-options.md) | `network add` dropped a known bridge's URL and zone |
 | [idle-connections-shut-out-cookies](idle-connections-shut-out-cookies.md) | Plain GETs at the web port shut out browsers with large cookies |
@@ -550,6 +566,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [operator-backup-success-but-empty](operator-backup-success-but-empty.md) | `backup` printed success for a folder that the bridge then emptied |
 | [operator-check-passes-full-newcomer](operator-check-passes-full-newcomer.md) | `network check` passed with an added bridge's disk full, and `replace` retired a sound bridge for it |
 | [operator-check-passes-shards-cut](operator-check-passes-shards-cut.md) | `network check` passed while no message could cross between two shards |
+| [operator-crash-when-survivor-has-left](operator-crash-when-survivor-has-left.md) | A bridge with a copy from before a force crashed when it took the survivor's seat |
 | [operator-cut-force-with-move-cannot-repeat](operator-cut-force-with-move-cannot-repeat.md) | A force with `--move` could not be repeated once it was cut short |
 | [operator-cut-table-loses-posts-that-log-has](operator-cut-table-loses-posts-that-log-has.md) | A restore with a table cut short gave up posts that its log had |
 | [operator-damaged-backup-restores-short](operator-damaged-backup-restores-short.md) | A backup with one bad bit in its manifest restored short, and nothing said so |
@@ -568,6 +585,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [operator-healing-overrides-replace](operator-healing-overrides-replace.md) | Healing overrode `network replace`, which then failed |
 | [operator-healing-reseats-bridge-being-replaced](operator-healing-reseats-bridge-being-replaced.md) | Healing gave seats back to a bridge that `network replace` was about to retire |
 | [operator-interrupted-change-stays-pending](operator-interrupted-change-stays-pending.md) | An interrupted change of the map stayed pending unseen, and `rebalance` then reported success |
+| [operator-kept-keys-vouch-for-lost-history](operator-kept-keys-vouch-for-lost-history.md) | A damaged survivor filled its holes with posts that an earlier force had cut off |
 | [operator-move-beside-full-disk-stalls](operator-move-beside-full-disk-stalls.md) | With one bridge's disk full, `rebalance` moved a sound seat and stalled the shard |
 | [operator-old-backup-changes-counts](operator-old-backup-changes-counts.md) | Restoring a backup from before the upgrade gave the same `seq` another count of posts |
 | [operator-old-tool-hides-dropped-issuer](operator-old-tool-hides-dropped-issuer.md) | A fork trusted a dropped issuer again if 0.3.0's tool had signed one of the maps |
@@ -595,8 +613,8 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [ops-check-skips-erasures-beside-a-fault](ops-check-skips-erasures-beside-a-fault.md) | `network check` repeated no erasures while anything else was at fault |
 | [ops-erasure-note-blocks-upgrade](ops-erasure-note-blocks-upgrade.md) | After `erase` and a force on bridges of 0.4.0, `network check` blocked the upgrade |
 | [ops-unmarked-files-lock-out-sound-shard](ops-unmarked-files-lock-out-sound-shard.md) | One bridge that was down at the first start after 0.4.0 locked every peer out |
+| [orphans-offered-their-own-subtrees](orphans-offered-their-own-subtrees.md) | A bridge hung an orphaned relay below its own children, or too deep |
 | [overload-large-sidebar-escapes-audience](overload-large-sidebar-escapes-audience.md) | A user's 65th channel counted toward no audience |
-| [page-calls-saved-posts-unsent](page-calls-saved-posts-unsent.md) | The chat page called saved posts unsent, and lost a post whose tab closed at once |
 | [page-calls-waiting-post-unsent](page-calls-waiting-post-unsent.md) | Closing a second tab made the chat page show a waiting post as not sent |
 | [page-counts-and-blank-channel](page-counts-and-blank-channel.md) | The chat page took deletion records for messages |
 | [page-counts-scrolling-and-deleted-text](page-counts-scrolling-and-deleted-text.md) | The chat page showed deleted text and wrong counts, and stopped scrolling at deletions |
@@ -607,7 +625,6 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [page-marker-never-learns-count](page-marker-never-learns-count.md) | The chat page counted deletions as unread |
 | [page-name-and-double-click](page-name-and-double-click.md) | The chat page forgot a chosen name, and a double click passed its question |
 | [page-notices-and-narrow-editor](page-notices-and-narrow-editor.md) | The chat page's notices were for programmers, and its editor did not fit a phone |
-| [page-own-posts-unread-elsewhere](page-own-posts-unread-elsewhere.md) | A user's own posts, and those that she had just read, were unread on her other device |
 | [page-shows-old-text-as-current](page-shows-old-text-as-current.md) | The chat page showed an edited-away text as current, and hid edits that were waiting |
 | [page-uncounted-marker-counts-deletions](page-uncounted-marker-counts-deletions.md) | The chat page counted deletions as unread behind a marker that had no count (N16) |
 | [paused-tab-misses-messages](paused-tab-misses-messages.md) | A tab that had been paused reordered other tabs' posts |
@@ -707,7 +724,6 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [relays-miss-a-late-ban](relays-miss-a-late-ban.md) | Relays were not told of a late ban, or forgot a ban before its user's tickets ended |
 | [relief-sinks-full-bridges](relief-sinks-full-bridges.md) | A full bridge's peers were called to one that was just as full |
 | [repeat-about-other-id-overwrites](repeat-about-other-id-overwrites.md) | The repeat of a saved write overwrote a newer value, if it named another ID of its message |
-| [repeat-behind-many-doubts-overwrites](repeat-behind-many-doubts-overwrites.md) | A repeat overwrote the one saved write among over 128 in doubt |
 | [repeat-republishes-deleted-post](repeat-republishes-deleted-post.md) | A sender's repeat can publish a deleted post again |
 | [repeated-clears-stall-shard](repeated-clears-stall-shard.md) | A burst of clears of one entry stalls all three seats |
 | [repeated-force-loses-last-posts](repeated-force-loses-last-posts.md) | A repeated force gave up the last posts of a running shard, and a preview called some lost that were not |
@@ -757,6 +773,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [seats-mostly-frozen-holder-keeps-seat](seats-mostly-frozen-holder-keeps-seat.md) | A holder that was frozen nearly all the time kept its seat |
 | [seats-power-cut-in-restart-voids-sound-store](seats-power-cut-in-restart-voids-sound-store.md) | A power cut during a restart made a sound database pass for damaged |
 | [seats-remove-newcomer-crashes-bridges](seats-remove-newcomer-crashes-bridges.md) | Retiring a spare that healing was copying to crashed the other bridges |
+| [seats-rollback-skips-bridge-added-since](seats-rollback-skips-bridge-added-since.md) | Hosts that went back to before a bridge was added ignored its mark |
 | [seats-slow-follower-vacated-for-ever](seats-slow-follower-vacated-for-ever.md) | A follower behind a narrow link lost its seat every 2 s, and never caught up |
 | [seats-status-forgets-healed-holders](seats-status-forgets-healed-holders.md) | With a healed shard's holders down, `status` named the wrong bridges |
 | [seats-stuck-copy-blocks-healing](seats-stuck-copy-blocks-healing.md) | Healing never gave up a newcomer whose copy was stuck |
@@ -764,6 +781,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [second-force-accepts-vacated-copy](second-force-accepts-vacated-copy.md) | After a force was cut short, the next accepted a vacated bridge's old copy |
 | [second-hand-move-forgets-first-bridge](second-hand-move-forgets-first-bridge.md) | Moving a seat by hand twice lets healing give its first holder seats again |
 | [second-recovery-takes-older-folder](second-recovery-takes-older-folder.md) | A second recovery began from the first one's folder |
+| [second-watch-hides-rollback](second-watch-hides-rollback.md) | A watch got no reset for a lost head, if a second watch began while that head was on its way |
 | [senders-delete-key-collides](senders-delete-key-collides.md) | A post under the key `delete ID` kept its user from deleting that message |
 | [senders-failed-owner-write-strands-posts](senders-failed-owner-write-strands-posts.md) | One failed write at a device's first start stranded its later posts, and left the storage to any user |
 | [senders-many-runs-take-turns](senders-many-runs-take-turns.md) | A dozen short-lived clients of one user made a send take over 5 s |
@@ -846,6 +864,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [stress-tail-stays-on-standby](stress-tail-stays-on-standby.md) | After a brief loss of its links, a tail stayed on the standby bridge |
 | [stress-user-places-failover](stress-user-places-failover.md) | A failover took a connected device's place, and locked it out while one bridge was down |
 | [stuck-leader-shuns-both-heirs](stuck-leader-shuns-both-heirs.md) | A leader with a stuck disk kept the lead, because both followers had lately been slow |
+| [subscription-across-rollback-skips-posts](subscription-across-rollback-skips-posts.md) | A Go subscription that started across a rollback skipped new posts, with no reset |
 | [surges-neighbours-pay-for-doubts-and-large-posts](surges-neighbours-pay-for-doubts-and-large-posts.md) | Beside a flood, a light user's large post starves, and the flooder's sends in doubt get neighbours refused |
 | [surges-restarted-leader-knows-no-habits](surges-restarted-leader-knows-no-habits.md) | A bridge that restarts in a surge and then leads refuses light users |
 | [survivor-deletes-its-thin-spare](survivor-deletes-its-thin-spare.md) | A survivor deleted the spare that held its copy |
@@ -854,7 +873,6 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [suspected-wrong-answers](suspected-wrong-answers.md) | A watch had no reset, and the chat page could count deletions as unread |
 | [tab-cancel-says-cancelled-yet-saved](tab-cancel-says-cancelled-yet-saved.md) | In shared tabs, `cancel` said "cancelled" of a post that was in the channel |
 | [tab-forget-skips-other-tabs-messages](tab-forget-skips-other-tabs-messages.md) | `forget` in one tab made another skip what it had yet to catch up on |
-| [tab-repeat-supersedes-newer-write](tab-repeat-supersedes-newer-write.md) | A busy tab's write was dropped because another tab had repeated an old write, or cancelled one |
 | [tab-stored-skips-messages](tab-stored-skips-messages.md) | A tab that had found nothing stored later subscribed from now, past messages that no tab had handled |
 | [tab-switch-drops-grant](tab-switch-drops-grant.md) | While the backend was down, looking at another tab disconnected the device |
 | [tab-switch-silences-followers](tab-switch-silences-followers.md) | A change of host silently ended working followers, when tabs had asked for over 200 |
@@ -886,11 +904,11 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [twice-recovered-id-cannot-delete](twice-recovered-id-cannot-delete.md) | An acknowledged ID no longer deleted a post that was recovered twice from copies of its first form |
 | [twin-goes-unnamed](twin-goes-unnamed.md) | `status` did not name a second process with a bridge's key |
 | [two-forces-lose-first-id](two-forces-lose-first-id.md) | A post that two forces strand loses its first ID |
+| [two-recoveries-miscount](two-recoveries-miscount.md) | Two `network recover` commands at once reported more posts than there were |
 | [typescript-K3-stalled-start-moves](typescript-K3-stalled-start-moves.md) | A TypeScript subscription from "now" that was told `stalled` missed what was saved before its next read |
 | [typescript-K6-history-after-other-homes-id](typescript-K6-history-after-other-homes-id.md) | After a rollback, a TypeScript `history` call after one ID reset only the channels of that ID's home |
 | [typescript-background-cuts-progress](typescript-background-cuts-progress.md) | In the background, the TypeScript client drops its links after 15 s of progress |
 | [typescript-catch-ups-lock-out-subscribe](typescript-catch-ups-lock-out-subscribe.md) | In TypeScript, 15 catch-ups lock every other subscription out |
-| [typescript-chromium-slow-to-reconnect](typescript-chromium-slow-to-reconnect.md) | After an outage of a minute, Chromium delayed the client's return past the 3 s |
 | [typescript-clock-step-cancel-blocks-channel](typescript-clock-step-cancel-blocks-channel.md) | After a forward step of the device's clock, one cancel blocked the channel for the length of the step |
 | [typescript-deleted-text-stays](typescript-deleted-text-stays.md) | Deleted text stayed in the storage of the very client that deleted it |
 | [typescript-denied-repeats-are-overtaken](typescript-denied-repeats-are-overtaken.md) | A TypeScript client's denied repeats are overtaken by its later posts |
