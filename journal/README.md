@@ -19,6 +19,8 @@ yet, and those marked **replaced** describe code that another design has replace
 | [Marks](marks.md) | Other bridges remember how far a shard has come |
 | [The online force](online-force.md) | A map only stops an epoch, and an order begins the next |
 | [One set of deletions](deletions.md) | How a deletion outlasts a force |
+| [Erasures across epochs](erasures-across-epochs.md), [kept posts](kept-posts.md) | Two changes to forces that caused bugs, and were undone (**not in**) |
+| [A second reading of late fixes](second-reading-of-late-store-fixes.md) | What a reader found in four changes of the store |
 | [Lost records](lost-records.md) | Damage in an only copy costs only its own messages |
 | [Sifting](sifting.md) | A bridge proves that the shard has a post before it deletes its own copy |
 | [The first ID](first-id.md), [the recover command](recover-command.md) | A displaced post keeps one identity; the operator brings stranded posts back |
@@ -126,6 +128,7 @@ yet, and those marked **replaced** describe code that another design has replace
 | [Watching](watching.md), [compressed pages](compressed-pages.md), [pages in slices](sliced-pages.md) | Unread counts without messages; smaller catch-ups, which live messages can pass |
 | [Tabs](tabs.md), [where clients run](where-clients-run.md) | One client for all of a user's tabs; frameworks and engines |
 | [Paused tabs](paused-tabs.md) | Terms for hosts, and a ledger for late calls |
+| [The page and the example](the-page-and-the-example.md) | The chat page and the example app share their logic |
 | [The order of writes](order-of-writes.md) | The home decides whether a repeat has been overtaken |
 | [Go's outbox](go-outbox.md), [lanes for deletions](deletion-lanes.md) | Unsent posts on disk; what waits for what (**not in**) |
 | [Signals](signals.md) | Typing and presence, unsaved |
