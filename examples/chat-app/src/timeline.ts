@@ -70,7 +70,11 @@ export class Timeline {
   }
 
   private hear(event: ChannelEvent): void {
-    if (event.kind === "messages") this.records = [...this.records, ...event.messages];
+    if (event.kind === "messages") {
+      // If a reset had emptied the list, `scrollBack` may have read the newest page, which the subscription brings again.
+      const next = event.messages[0]?.seq ?? Infinity;
+      this.records = [...this.records.filter(({ seq }) => seq < next), ...event.messages];
+    }
     if (event.kind === "reset") this.records = this.records.filter(({ seq }) => seq <= event.cursor.seq);
     if (event.kind === "reset") this.expiredThrough = Math.min(this.expiredThrough, event.cursor.seq);
     if (event.kind === "expired") {
