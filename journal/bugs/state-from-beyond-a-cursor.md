@@ -25,7 +25,7 @@ None of those was built.
 
 **Cost.** One more request for each remembered read, unless the follower's first page ends at the same write. A batch of several events has 32 more bytes. Until the network's feature level allows such cursors, a client that is cut off in a batch gets a needless reset.
 
-**Left.** The later read was made by another peer or process, while the follower ran, or over 8 reads ago. A client also forgets a channel's reads at its first reset, so a second follower that starts afterwards gets none. The last option above would end all of these.
+**Left.** The later read was made by another peer or process, while the follower ran, or over 8 reads ago. A read also resets only one of the followers that have the same filter, as two users' on one HTTP peer can. The last option above would end all of these.
 
 **Tests.** `TestAFollowerFromAnOlderCursorIsResetIfARollbackTakesWhatALaterReadHad`, `TestAnHTTPFollowerIsResetIfARollbackTakesThePartOfABatchThatItHad` and `state-pages.test.ts`.
 `TestAFollowerFromAnOlderCursorIsResetIfALaterReadIsLost` asks the home alone, and is expected to fail.

@@ -33,14 +33,14 @@ test("a read of state fails if the shard has lost what an earlier page had", asy
 });
 
 /** Returns the kinds of a follower's events until it has asked for more pages than there are, or has ended. */
-async function follow({ reader, ask }: ReturnType<typeof readerOf>, after: Uint8Array): Promise<string[]> {
+async function follow({ reader, ask }: ReturnType<typeof readerOf>, after: Uint8Array, prefix = ""): Promise<string[]> {
   const kinds: string[] = [];
   await new Promise<void>((resolve) => {
     ask.mockImplementation(() => {
       resolve();
       return new Promise(() => {});
     });
-    reader.follow("club", { after: formatId(after) }, ({ kind }) => {
+    reader.follow("club", { after: formatId(after), prefix }, ({ kind }) => {
       kinds.push(kind);
       if (kind !== "changes") resolve();
     });
@@ -59,6 +59,15 @@ test.each([10, 30])(
     expect(rig.ask.mock.calls.map(([, frame]) => frame.after)).toEqual([undefined, older, lost, older, now]);
   },
 );
+
+test("one follower's reset leaves a lost read for the channel's other followers", async () => {
+  const [older, lost] = [cursorAt(10, 1), cursorAt(20, 2)];
+  const reset = [{ cursor: older }, { lost: true }];
+  const rig = readerOf({ cursor: lost }, ...reset, ...reset, { cursor: older });
+  await rig.reader.read("club", { prefix: "m/" });
+  for (const prefix of ["topic", "m/"]) expect(await follow(rig, older, prefix)).toEqual(["reset"]);
+  expect(await follow(rig, older, "m/")).toEqual(["changes"]);
+});
 
 test("a follower asks about a later read until it has reached it", async () => {
   const [older, read, past] = [cursorAt(10, 1), cursorAt(20, 2), cursorAt(30, 3)];

@@ -91,7 +91,7 @@ export class StateReader {
       ready.resolve();
     };
     this.following.add(asker);
-    const loop = this.keepAsking(asker, frame, this.pastReads.beyond(channel, frame.after), tell)
+    const loop = this.keepAsking(asker, frame, this.pastReads.beyond(frame, frame.after), tell)
       .catch((error) => tell({ kind: "ended", error }))
       .finally(() => {
         close();
@@ -118,7 +118,7 @@ export class StateReader {
     for (let first = true, { after } = frame; this.following.has(asker); first = false) {
       const page = await this.ask(asker, { ...frame, after });
       if (page.lost || (laterReads.size > 0 && (await this.hasLost(asker, frame.channel, laterReads, page.cursor)))) {
-        this.pastReads.forget(frame.channel);
+        this.pastReads.spend(frame);
         return tell({ kind: "reset" });
       }
       if (first || page.entries.length + page.counts.length > 0) await tell({ kind: "changes", ...stateOf(page) });
