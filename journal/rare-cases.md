@@ -29,6 +29,7 @@ them with earlier builds.
 - After an outage of over about 15 s, Chromium delays each new connection by a random 1 to 5 s. In simulation, 2 in 1,000
   reconnections then missed the 3 s. On Linux before 6.15, TCP's back-off cannot be capped.
 - A force took 103 s for an imported 1 GB.
+- In the scheduler's model, [a write waits 1.5 s](bugs/write-waits-when-near-peers-vanish.md) when all of a bridge's near peers vanish.
 
 ## Forces and rollbacks
 
@@ -72,6 +73,21 @@ them with earlier builds.
   length of that pause.
 - A mobile subscription without a cursor can bring the 15 s before a stall that came between its call and its first
   connection. Stalls that are under 10 minutes apart count as one.
+
+## Files
+
+- A quiet shard [leaves a file for each 70 minutes](bugs/aged-many-shards-start-slowly.md) in which it has a post, so many
+  shards on few bridges make tens of thousands of files a month.
+
+## Tests
+
+- A few of the project's tests can fail on [a machine that is short of processor time](bugs/flaky-on-a-starved-machine.md),
+  and some [are looser than they were](bugs/K35.md).
+
+## Values that 0.9.0 has wrongly erased
+
+- A backup that is restored on only one seat [may not bring such a value back](bugs/copy-under-retention-erases-state.md), and a
+  follower that read from a harmed seat gets a mended value only with its next read.
 
 ## Releases before 0.9.0
 

@@ -28,5 +28,5 @@ No bridge can tell them apart either, since the three posts were never sent. A t
 **Cost.** If both copies are lost and the database is whole, `open` rejects once with `damaged`, and nothing is lost. A first opening waits for the file. A `send` in a browser waits for one more file to be written, and for three more reads in its transaction. A removal on a full quota drops the sum until the next write to the outbox.
 If an older release settles posts in between, the next opening reports `damaged` once, with nothing lost.
 
-**Test.** `witness.test.ts`, "a loss is reported though the browser was killed as soon as the post had returned" and "a database that has lost posts says so once, however many writes have followed them". For the third form, the four cases of "a loss is reported once though the witness's note is gone". All failed first, and the find's script now holds in that form.
+**Test.** `witness.test.ts`, "a loss is reported though the browser was killed as soon as the post had returned" and "a database that has lost those posts says so once". For the third form, the four cases of "a loss is reported once though the witness's note is gone". All failed first, and the find's script now holds in that form.
 Two older tests that hold the witness's file back now do so without waiting for the post. The limit has no test of its own: one that demanded a report would contradict "a witness that is cut short stops nothing".

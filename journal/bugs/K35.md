@@ -121,7 +121,7 @@ Nobody but their author has checked these.
 | The scheduler could hold 1 write in 200, and one for 2 s | It is 1 in 1,000 and 1 s again. [One case](write-waits-when-near-peers-vanish.md) is expected to fail |
 
 The list under "Still loose" stands, with the WebSocket door's pace, `holding.txt`, the TypeScript sender's 3.2 s and the simulator's cost test.
-The far peer's test cannot come back without its rule. `TestKnownLateness/jammed-follower` holds its case to 5 s, and is expected to fail.
+The far peer's test cannot come back without its rule. Its case is now held to 5 s by `follower-jammed` in `TestFaultsBetweenBridgesDelayNobody`, which has been an ordinary test since fdb97931.
 
 `TestACrowdDelaysNobodyOnSmallBridges` was suspected of passing only by its choice of seeds. Its scenario was on time with each of the seeds 1 to 30. Its one failure, of 5.2 s, was not traced.
 The [two seeds of `mixed`](flaky-mixed-seeds.md) that had leftover traffic showed none with 160 peers and 40 s of posts. Nothing was done about its cause.

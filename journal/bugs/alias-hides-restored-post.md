@@ -12,3 +12,5 @@ That was served under its first ID, and the deletions of its author and of a mod
 **Cost.** One more read for each alias that a deletion meets.
 
 **Test.** `TestARestoredPostIsDeletedByItsOwnIDWhateverItsAliases`.
+
+**Since then.** That test went in 006ff058, when [senders stopped repeating acknowledged posts](../first-id.md).

@@ -11,4 +11,6 @@ Taking the cutoff back would be kinder, but sweeps, tombstones and tails all rel
 
 **Left.** A retention that is lifted while the command loads still takes its messages, as it would have a moment later.
 
+**Cost.** Each shard's answer to the command also has its cutoffs. Such an import now needs a new network.
+
 **Test.** `TestAnImportIsRefusedIfAnEarlierRetentionWouldRemoveWhatTheMapKeeps`.

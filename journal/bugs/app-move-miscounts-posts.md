@@ -10,4 +10,6 @@
 
 A channel whose messages had all expired was not exported at all, so its count fell to 0, and an old marker hid new posts. The homes now list such channels, and the import gives each a head without a record.
 
+**Cost.** An export reads a head for each such channel, and its file and the import's step carry one more number. The time was not measured.
+
 **Tests.** `TestAMoveFrom2ShardsTo128KeepsTheExportAndTheBans` and `TestAChannelWhoseMessagesHaveAllExpiredKeepsItsCountsThroughMoves`.

@@ -9,3 +9,5 @@ Seven files ran at once on eight cores, each with a network and a browser. The t
 It takes 8 to 10 s alone, 20 to 34 s beside four busy loops on two cores, and took up to 52 s beside a build. None of 76 runs hung or failed.
 
 **Fix.** Half as many files run at once, and those two files run after the others. The tests and their limits are unchanged.
+
+**Cost.** The browser tests run with less overlap, and the time that this adds was not measured. The product is unchanged.

@@ -8,4 +8,6 @@
 
 **Fix.** Every draft lies beside its file, where the outbox's next start removes it.
 
+**Cost.** None is known, and nothing was measured.
+
 **Test.** `TestNoDraftIsMadeInTheTemporaryFolder`.

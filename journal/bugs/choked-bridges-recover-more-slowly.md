@@ -46,4 +46,8 @@ No change was aimed at this case, so the earlier gap may have been chance. Both 
 
 **Left.** `commonhall`'s frozen zone was not shown to be mended, and a choke with phones was not played.
 
+**Cost.** Neighbours send each other word of a silence. That traffic was not measured by itself.
+
 **Tests.** `TestAPeerKeepsItsSilentStandbyIfANeighbourIsInDoubtToo`, `TestStandbysGoAtThePaceOfTheSeatThatTakesThem` and `TestASeatHintsAgainAsSoonAsItsOwnWritesArePrompt`.
+
+No test is expected to fail for what is left, which only the rig has shown.

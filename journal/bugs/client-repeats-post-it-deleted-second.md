@@ -9,3 +9,5 @@
 **Fix.** The client forgets the post at any ack of its deletion, as the Go peer does.
 
 **Test.** "a client does not repeat a post that it has deleted after another device" in `stranded.test.ts`.
+
+**Since then.** "a client does not repeat a post that it has deleted after another device" went in 006ff058, when [senders stopped repeating acknowledged posts](../first-id.md).

@@ -8,4 +8,6 @@
 
 **Fix.** The place stays taken until that handler returns. The new subscription begins before its event.
 
+**Cost.** No other tab takes the storing place until that handler returns. Nothing was measured.
+
 **Test.** "a closed subscription that is still in its handler holds up no other tab's", in `tab-turns.test.ts`.

@@ -14,4 +14,6 @@
 
 [The collapse](../the-collapse.md) has the figures.
 
+**Cost.** In a model, the rule for phones' dials takes a crowd of about 9 s a third longer. The linked entries have the other fixes' costs.
+
 **Tests.** `TestKnownShortages/K28` and [the test of K26](K26.md) are expected to fail. They show a starved host and accepted overload among native peers. The simulator has no phones, so only `shardline-lab rig` or real hosts show the rest.

@@ -13,3 +13,5 @@ Under retention every entry moves the cutoff. A seat that can apply no more neve
 **Fix.** A comparison waits for no cutoff. It takes a count under another cutoff too, if both seats have applied the entry that raises the feature level, since no old entry follows that.
 
 **Tests.** `TestAWrongSeatBehindTheLogIsFoundOutUnderRetention` and `TestACountIsMendedWhileTheCutoffMoves`. Both failed first.
+
+**Since then.** Those tests went in 518c9a57, with [the unreleased work](../unreleased-work.md). Commit f05bfba8 has that tree.

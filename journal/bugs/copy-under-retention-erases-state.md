@@ -18,4 +18,5 @@ kept. Copies that are harmed already are [found and mended](../missing-values.md
 **Test.** `TestACopyThatHearsOfTheCutoffKeepsTheValuesFromBeforeIt`.
 For the mending: `TestAHarmedCopyBorrowsItsValuesAndReportsTheRestAsLost`, `TestNoValueCountsAsLostInASoundCopy`, `TestHarmedSeatsMendEachOthersValues`,
 `TestAValueThatSomeSeatsHaveWronglyTrimmedIsSavedAgain` and `TestAValueThatNoSeatHasIsLostUntilItIsWrittenAgain`.
-[What the mending cannot do](../missing-values.md#what-it-cannot-do) is left, and has tests that are expected to fail.
+[What the mending cannot do](../missing-values.md#what-it-cannot-do) is left, and has tests that are expected to fail: `TestAValueThatEveryCopyHasErasedAndTrimmedIsReportedAsLost`,
+`TestARestoredCopyKeepsAValueThatItsSenderHasWronglyTrimmed` and `TestAFollowerThatReadFromAHarmedCopyHearsOfABorrowedValue`.

@@ -8,4 +8,6 @@
 
 **Fix.** The table says so.
 
+**Cost.** None, since only the manual changed.
+
 **Test.** None, since the product is unchanged.

@@ -13,3 +13,5 @@
 **Cost.** A force's fact has one more field in this case, which a reader may ignore. A bridge that ignores it behaves as before.
 
 **Test.** `TestADeadBridgeOpensNoAbandonedFolderOfAnother`, which failed first.
+
+**Since then.** That test went in 293086f7, when `network recover` replaced the automatic hand-in.

@@ -10,4 +10,6 @@
 
 **Left.** The link needs only 22 s. A client that has heard nothing late from its primary still moves, and one without any link dials at its usual pace, unless [the queue outlasts its dials](jammed-host-never-connects.md).
 
+**Cost.** If a cut follows such a queue and the old links do not survive it, the client is up to 10 s late.
+
 **Tests.** `congestion.test.ts` and `congestion_test.go`. `TestKnownPeersOnANarrowLinkNeedLittleMoreThanItsTime` is expected to fail: in its model of a link of 100 packets a second, 150 Go peers without a link need 13.5 s, where their packets need 4.5 s. With 200, half had no bridge after 3 minutes.

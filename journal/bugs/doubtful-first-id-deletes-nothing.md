@@ -9,4 +9,6 @@
 **Fix.** Go leaves that judgment to the shard. Two doubtful posts can have the same time, so the leader follows such an ID only if it leads to just one message of the channel. Otherwise the deletion is invalid, and the present ID still serves.
 Entries of state must still name the post by its present ID, and get an error otherwise.
 
+**Cost.** Go no longer refuses such an ID by itself, so a wrong one takes a round trip to the shard. That was not measured.
+
 **Tests.** `TestADoubtfulPostsFirstIDLeadsToItUnlessAnotherHasTheSame` failed first, by choosing one of two. `TestPostsThatOnlyTheLogOfADamagedCopyHasComeBackOnRequest` now deletes by such an ID.

@@ -17,4 +17,6 @@ A force notes the erasures that its own folder already has, so one that wrong cl
 It says nothing in another copy of the folder, or once the shard has been forced again, since the map has only the last force's time. `erase` itself succeeds, since on the old side nothing shows the force.
 An erasure that is dated ahead of a force from another folder is reported wrongly, and erasing again then also deletes the user's later posts.
 
+**Cost.** A force notes its folder's erasures. The check can also fail wrongly, as said above. No time was measured.
+
 **Tests.** `TestAnErasureOnTheOldSideOfAForceIsAFaultUntilItIsRepeated`. `TestAClearingOrAnErasureEndsWhatWasStrandedInAHigherEpochOnlyIfThatWasARivals`. `TestKnownAnErasureOnTheOldSideOfAForceReachesTheForcedSidesEarlierPosts` is expected to fail.

@@ -2,10 +2,12 @@
 
 **State:** fixed
 
-**Found** by by a model-run tester.
+**Found** by a model-run tester.
 
 **Cause.** `markRead` did nothing for a timeline without records.
 
 **Fix.** If all has expired, the head becomes the marker.
+
+**Cost.** The example writes a marker for such a channel. The product is unchanged.
 
 **Test.** "with 3 posts expired…", in `chat-app-parts.test.ts`.

@@ -8,4 +8,6 @@
 
 **Fix.** `LiveState` is asked at each redraw, and reads for every shown message that is older than its follower. That came with [the shared classes](../the-page-and-the-example.md).
 
+**Cost.** The example reads state for the messages that come again. That was not measured.
+
 **Test.** "a room reads the edits of the messages that come again after a force", in `chat-app-parts.test.ts`. The tester's script holds.

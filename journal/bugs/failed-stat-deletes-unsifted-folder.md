@@ -8,4 +8,6 @@
 
 **Fix.** Only ENOENT means free. The same went for a backup's folder, a following backup's, a new data folder, notes and the wiping of logs. See [the design](../failed-reads.md).
 
+**Cost.** A step that used to go on after such an error now fails. Nothing was measured.
+
 **Test.** `TestNoFailedReadLetsANewFolderReplaceAnOldOne`.

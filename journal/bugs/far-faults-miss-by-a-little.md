@@ -6,4 +6,4 @@
 
 **Cause.** In the first run, a shard's election after a cut took two terms and 2.2 s, and the heads came about a second after the acknowledgments. The second was not traced. [Earlier seeds](../audit-seeds.md) showed the same kind.
 
-**Test.** `go run ./test/audit run far --seed 11073`. CI does not run it.
+**Test.** `go run ./test/audit run far --seed 11073`. CI does not run it, and no test is expected to fail.

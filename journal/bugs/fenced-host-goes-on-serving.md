@@ -8,4 +8,6 @@
 
 **Fix.** It closes its sessions and makes way. See [the design](../paused-tabs.md).
 
+**Cost.** The tabs repeat their unanswered calls with the next host. That was not measured.
+
 **Test.** "a host that meets the fence makes way, and ends no subscription and no call", in `tab-turns.test.ts`.

@@ -14,3 +14,5 @@ and a stranded post's ID is that until the new epoch logs a time. The deletion w
 **Cost.** Such a deletion takes one more attempt, as it already did in a shard that had had a post.
 
 **Test.** `TestADeletionBehindItsPostsRepeatFindsItInAQuietShard`.
+
+**Since then.** That test went in 006ff058, when [senders stopped repeating acknowledged posts](../first-id.md).

@@ -12,3 +12,5 @@
 | `reads.test.ts`, for a deaf bridge | [Its own entry](flaky-typescript-reads.md) has the runs. | The same. | Nothing. |
 
 The last two need processors of their own, which CI gives them. Nobody but their author has checked the two new forms.
+
+No test is expected to fail for this entry. What is left shows only on a machine that is short of processor time.

@@ -38,3 +38,5 @@ The longest single waits in `test/e2e` were 37 s of their 90 (a command on 128 s
 The slowest read through one bridge's fault took 1.8 s of its 2.5, and the bridge with a budget of 256 MiB took at most 209.
 
 A whole CI run with the new lanes passed, in 34 minutes. Its lanes ended after 1,564, 1,581 and 1,821 s, the last being the client's tests under the race detector.
+
+No test is expected to fail for this entry.

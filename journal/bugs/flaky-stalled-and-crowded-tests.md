@@ -12,3 +12,5 @@
 | "a client subscribes to 2,000 channels" and "a new client resumes from the stored cursor" | They are bound by the client's one thread. A profile shows about 10 s of processor time in each, and no wait. Sending takes most of it, with no one costly step. A quarter of the first goes to looking over all subscriptions at each tick. | Nothing. They would fail again on a machine seven times slower than CI's. |
 
 **Cost.** About 10 s for the lab's package.
+
+No test is expected to fail for this entry. What is left shows only on a machine that is short of processor time.

@@ -8,4 +8,6 @@
 
 **Fix.** It counts only reads of history.
 
+**Cost.** Followers no longer count towards that limit. Nothing was measured.
+
 **Test.** `TestHeldFollowersLeaveALinkItsAssuredReads`.

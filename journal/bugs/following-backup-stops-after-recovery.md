@@ -8,4 +8,6 @@
 
 **Fix.** A write that the backup's set shows to be cleared or erased need not survive. A clearing lives on in its tombstone.
 
+**Cost.** None is known, and nothing was measured.
+
 **Test.** `TestASpareWithAValueAndItsClearingIsRedundantThoughAForceHasLostBoth`.

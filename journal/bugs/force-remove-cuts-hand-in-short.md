@@ -11,3 +11,6 @@
 **Cost.** To give such posts up, the operator must stop the bridge first. That also goes for a bridge of 0.8.1, which hands nothing in until it is upgraded. The commands of 0.8.1 make no such check.
 
 **Tests.** `TestABridgeIsNotRetiredWhileItHasPostsToHandIn` and `TestARunningBridgeIsRemovedOnlyOnceItHasHandedItsPostsIn`.
+
+**Since then.** In place of `TestABridgeIsNotRetiredWhileItHasPostsToHandIn` there is now `TestABridgeIsNotRetiredWhileItMayHaveStrandedPosts`.
+In place of `TestARunningBridgeIsRemovedOnlyOnceItHasHandedItsPostsIn` there is now `TestStrandedPostsAreShownEverywhereAndKeepTheirBridgesInTheMap`.

@@ -21,3 +21,5 @@ If that was newer than the first backup, a reader after another shard's ID was r
 **A limit.** All hosts can go back to snapshots from before a force that `network check` has not recorded. They are then exactly as if that force had been cut short. If the next one begins from a later copy than the first, a reader after another shard's ID is reset too little.
 
 **Tests.** `TestRivalForcesStopTheirShardWhenTheyMeet`, `TestReadersOfEveryEpochOutlastRestoresFromAnOlderAndThenANewerBackup`, `TestAReaderWhoseEpochBeganElsewhereThanTheShardsGoesBackToWhatBothShare` and `TestAMergeStopsAShardThatBothSidesHaveForcedHoweverOften`.
+
+**Since then.** `TestAMergeStopsAShardThatBothSidesHaveForcedHoweverOften` went in 8b6b76a7, when the map became [facts that merge](../map-facts.md).

@@ -11,3 +11,5 @@
 **Cost.** The text is still served during that one pass, which grows with the shard.
 
 **Test.** `TestAllErasuresAreRepeatedInOneOrder`.
+
+**Since then.** That test went in a8dfc1a6, when [one set of deletions](../deletions.md) replaced this code.

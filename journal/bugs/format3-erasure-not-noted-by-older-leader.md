@@ -11,3 +11,5 @@
 **Cost.** That one order goes by the operator's clock.
 
 **Test.** `TestAnErasureIsNotedThoughItsLeaderDoesNotSayWhatItHasDone`.
+
+**Since then.** That test went in a8dfc1a6, when [one set of deletions](../deletions.md) replaced this code.

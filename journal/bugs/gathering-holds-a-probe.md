@@ -12,3 +12,5 @@ But the repeat of a large probe is an empty append as well, and that follower ge
 **Fix.** What is held back leaves when the next entry is due, whether or not more sends are gathered then. Fifteen refills of the same size then took 2.1 to 3.0 s. The held probe was found by reading, and was not observed in a slow run itself.
 
 **Test.** `TestAnEmptyAppendLeavesThoughTheShardIsNeverIdle`, which failed first.
+
+**Since then.** That test went in 518c9a57, with [the unreleased work](../unreleased-work.md). Commit f05bfba8 has that tree.

@@ -12,4 +12,6 @@ In one run of the tester's script, no read then failed, and the slowest took 1.5
 
 **Left.** Loads still go in the order of their arrival, and not lightest user first.
 
+**Cost.** A small bridge again runs up to 64 loads at once while pages are small. The memory for that was not measured.
+
 **Test.** `TestSmallPagesTakeAllLoadsAndNoneIsLoadedForReadsThatHaveGone`.

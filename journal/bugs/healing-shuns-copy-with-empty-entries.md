@@ -9,4 +9,6 @@ The entry was probably the feature level, which a leader logs as soon as all thr
 
 **Fix.** Such entries count only if they hold a record (`HasMoreThanHeads` in `store/vouch.go`). A spare still counts, and a copy of an earlier epoch is still never deleted by itself.
 
+**Cost.** The check looks at what those entries hold. That was not measured.
+
 **Test.** `TestEntriesWithoutRecordsLeaveNothingBeyondACopysHeads`. The test that failed is unchanged.

@@ -6,4 +6,6 @@
 
 **Fix.** A link that the client ends because it is no longer needed has a reason of its own kind, which is never shown. That also covers a seed's dial that the map has overtaken, and a dial that another has beaten. The Go peer shows only refusals, and did not have the bug.
 
+**Cost.** None is known, and nothing was measured.
+
 **Test.** "a healthy start … reports no error", in `guest.test.ts`, failed first.

@@ -17,6 +17,8 @@ The first force also saves a deletion by `operator` for each message that the fi
 
 As after any force, a deletion that only an absent bridge knows of is honoured once that is back.
 
+**Cost.** After an import that follows a force, a seat serves clients later, once it has honoured its deletions. The command checks each shard's count once more. Neither was measured.
+
 **Tests.** `TestAnImportThatAForceHasReopenedBringsNoDeletedTextBack` failed first for each of the first two causes, `TestAnImportThatAForceHasLostWholeIsRefused` for the fourth, and `TestAnImportGoesOnAfterAForceThatLosesSomeOfIt` for the fifth.
 `TestNoReadGetsDeletedTextAsAForcedImportOpens` failed first for the third, in 2 of 4 runs.
 `TestAnImportGoesOnAfterARestoreOfABackupFromItsMiddle` and `TestABackupFromAfterAnImportRestoresItWhole` have the restores.

@@ -12,4 +12,6 @@ A deleted post that is still in its channel and a recovered one always took thei
 
 **Fix.** `export --state` [prints those keys, and the import holds them](../moved-keys.md).
 
+**Cost.** An export has two more kinds of line, `ended` and `held`, and with read markers there are far more keys than entries. A shard that has imported held keys looks for them before a send. Nothing was timed.
+
 **Tests.** `TestARepeatAfterTwoMovesWritesNothing` and `TestTwoMovesKeepTheSendKeysOfWhatAForceHasLost` in `test/e2e`.

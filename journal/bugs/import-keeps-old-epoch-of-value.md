@@ -8,4 +8,6 @@
 
 **Fix.** A value's first ID gets epoch 0. A post's stays, and an erasure reaches it by its present ID.
 
+**Cost.** An imported value's first ID differs from the exported one, in its epoch.
+
 **Test.** `TestAValuesFirstIDLosesTheOldNetworksEpoch`.

@@ -21,3 +21,6 @@ If clocks had gone back with the first force, a retry could get its lost message
 **Limit.** A call that has ended unknown stays unknown after a force. A repeat of it gets `invalid` while the channel lacks the message, and that answer speaks only for the repeat. No bridge can tell whether one that is away has logged the first call.
 
 **Tests.** `TestANewEpochsVerdictDoesNotCoverAnAttemptThatTheOldOneMayHaveSaved`, `TestASecondForceDoesNotTurnAnInvalidDeletionOnARetry`, and "a new epoch's code leaves open what the old one did" in TypeScript. All failed first.
+
+**Since then.** `TestASecondForceDoesNotTurnAnInvalidDeletionOnARetry` and "a new epoch's code leaves open what the old one did" went in 518c9a57, with [the unreleased work](../unreleased-work.md). Commit f05bfba8 has that tree.
+The product has [the released fix of the same bug](disks-N11-invalid-deletion-removes-retry.md), with `TestANewEpochsVerdictDoesNotCoverAnAttemptThatTheOldOneMayHaveSaved`.

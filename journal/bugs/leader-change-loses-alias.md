@@ -11,3 +11,5 @@
 **Cost.** One more trace for each such post. A leader that dies within a quarter of a second of its ack can still take the alias with it.
 
 **Test.** `TestARepeatThatFindsItsPostSavedStillGetsOneAlias`.
+
+**Since then.** That test went in 006ff058, when [senders stopped repeating acknowledged posts](../first-id.md).

@@ -13,3 +13,5 @@
 **Cost.** A deposed leader's last sends are saved if no bridge in reach remembers the next term.
 
 **Test.** `TestALostPostThatIsOnlyLoggedIsHandedInUnlessItWasReplaced`, which failed first.
+
+**Since then.** That test went in 8addd497, when [sifting](../sifting.md) replaced this code.

@@ -11,3 +11,5 @@
 **Cost.** One more survey.
 
 **Test.** `TestAnErasureIsRepeatedInAShardThatIsForcedWhileItWaitsForAnother`, which failed first. The find holds.
+
+**Since then.** That test went in a8dfc1a6, when [one set of deletions](../deletions.md) replaced this code.

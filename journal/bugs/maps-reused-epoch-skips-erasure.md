@@ -11,3 +11,5 @@
 **Cost.** An optional field in the file of erasures.
 
 **Test.** `TestAnErasureOfAnEpochThatIsGivenUpIsRepeated`, which failed first. The find holds.
+
+**Since then.** In place of `TestAnErasureOfAnEpochThatIsGivenUpIsRepeated` there is now `TestAnErasureOfAnEpochThatWasGivenUpStillCounts`.

@@ -8,4 +8,6 @@
 
 **Fix.** An offline host holds a lock that says so. See [the design](../paused-tabs.md).
 
+**Cost.** One more Web Lock while the device is offline.
+
 **Test.** "a new tab that takes over from a frozen host stays offline if the device is", in `tab-turns.test.ts`.

@@ -11,3 +11,5 @@
 **Cost.** None. The bug still shows while both the sender and the leader are of 0.8.3.
 
 **Tests.** `TestNoPostFromBeforeARestoreIsRepeated`, and "no epoch from before a restore counts as stranded" in `netmap.test.ts`.
+
+**Since then.** Those tests went in 006ff058, when [senders stopped repeating acknowledged posts](../first-id.md).

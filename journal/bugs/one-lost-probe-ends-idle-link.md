@@ -6,4 +6,6 @@
 
 **Fix.** The timeout is now the idle time plus a minute, which allows four probes. A link with unacknowledged data is therefore kept by the kernel for three minutes instead of one. The nodes' own limits on silence end it long before.
 
+**Cost.** The kernel keeps a link with unacknowledged data for two minutes longer. Nothing was measured.
+
 **Test.** `TestTCPBacksOffLittleAndGivesUpOnlyLate` reads both options from a socket and compares them. No outage was played after the fix, since that takes over two minutes.

@@ -25,3 +25,5 @@ The folder stays until the operator deletes it, and is read again at each start.
 A record does not name its grant, so a post under an issuer that was dropped meanwhile does come back.
 
 **Tests.** `TestStrandedPostsOutlastTheCopyThatHadThem`, `TestPostsThatUnseatedBridgesAcknowledgedAreSavedAgainWhenTheSidesMeet`, `TestRivalForcesStopTheirShardWhenTheyMeet`, `TestStrandedPostsAreSavedOnceAndInOrderWhateverTheLimits` and `TestNoStrandedPostReturnsThatWasDeletedOrErased`.
+
+**Since then.** `TestPostsThatUnseatedBridgesAcknowledgedAreSavedAgainWhenTheSidesMeet` went in 293086f7, when `network recover` replaced the automatic hand-in.

@@ -15,3 +15,6 @@ Now a shard changes its holders only through its own log, and has one history wh
 **Cost.** During the fork that shard has two bridges, and stalls if one more is down.
 
 **Tests.** `TestABridgeShutsOutASpareKeyThatARivalMapHasRetired`, `TestABridgeShutsOutASeatedKeyThatARivalMapHasRetired` and `TestAMergeTrustsNoRetiredKeyEvenIfNoBridgeCanTakeItsSeat`.
+
+**Since then.** In place of `TestABridgeShutsOutASeatedKeyThatARivalMapHasRetired` there is now `TestASeatedKeyStaysRetiredThoughALaterChangeStillSeatsIt`.
+`TestABridgeShutsOutASpareKeyThatARivalMapHasRetired` and `TestAMergeTrustsNoRetiredKeyEvenIfNoBridgeCanTakeItsSeat` went in 8b6b76a7, when the map became [facts that merge](../map-facts.md).

@@ -8,3 +8,5 @@ A survey now works out the map in force: the bridges', if most answer and none h
 `publish` and `force` put the pending moves to the same test as new ones, and `publish` waits for them. `reconcile --yes` drops the change. `rebalance` first waits for seats that are still moving.
 
 With most bridges down a pending map cannot be told from one that they hold, and `add` and `force` go on. Test: `TestAChangeThatReachedNoBridgeIsFinishedOrDroppedOnlyOnPurpose`.
+
+**Since then.** That test went in 8b6b76a7, when the map became [facts that merge](../map-facts.md).

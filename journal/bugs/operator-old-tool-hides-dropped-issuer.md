@@ -13,3 +13,6 @@ The first fix wanted proof of the drop instead, which a key of 0.4.0's tool neve
 The old tool also leaves out `tuned`, so `reconcile` may propose the other side's limits, which it says and `--keep` overrules.
 
 **Test.** `TestAnIssuerStaysDroppedThoughAnOldToolHasLeftOutTheRecordOfThat`, and `TestNoMixOfToolsHidesADroppedIssuerAndTodaysHidesNoAddedOne`, of whose 300 histories 40 trusted the dropped key before.
+
+**Since then.** In place of `TestAnIssuerStaysDroppedThoughAnOldToolHasLeftOutTheRecordOfThat` there is now `TestAnIssuerStaysDroppedThoughAnOldToolHasLeftNoRecordOfThat`.
+`TestNoMixOfToolsHidesADroppedIssuerAndTodaysHidesNoAddedOne` went in 8b6b76a7, when the map became [facts that merge](../map-facts.md).

@@ -9,3 +9,5 @@
 **Fix.** The failures count as that one only if they all are.
 
 **Test.** `TestAnOlderLeaderExcusesNoOtherShardsFailure`, which failed first.
+
+**Since then.** That test went in a8dfc1a6, when [one set of deletions](../deletions.md) replaced this code.

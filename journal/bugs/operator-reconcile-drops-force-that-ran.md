@@ -12,3 +12,6 @@ No message was seen to be lost by that alone: the old seats could not begin with
 **Fix.** `reconcile` names the force's seats and refuses, unless `--keep` says that they are given up.
 
 **Test.** `TestReconcileDoesNotDropAForceThatHasRun`, which failed first, and `TestAForceThatOnlyTheFolderHasIsDroppedOnlyOnPurpose`.
+
+**Since then.** In place of `TestReconcileDoesNotDropAForceThatHasRun` there is now `TestBridgesThatMissedAForceDoNotUndoIt`.
+`TestAForceThatOnlyTheFolderHasIsDroppedOnlyOnPurpose` went in 8b6b76a7, when the map became [facts that merge](../map-facts.md).

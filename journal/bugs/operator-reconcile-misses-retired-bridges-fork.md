@@ -9,3 +9,5 @@
 **Fix.** A bridge shows its map to every caller that asks for a feed with a key that the map lacks. A retired bridge that is down or reaches none of the others still goes unseen.
 
 **Test.** `TestReconcileSeesAForkThatOnlyARetiredBridgeHolds`.
+
+**Since then.** That test went in 8b6b76a7, when the map became [facts that merge](../map-facts.md).

@@ -11,3 +11,5 @@
 **Cost.** Text that a force has brought back is served until then.
 
 **Test.** `TestARepeatNamesAnOlderLeaderAtOnce`.
+
+**Since then.** That test went in a8dfc1a6, when [one set of deletions](../deletions.md) replaced this code.

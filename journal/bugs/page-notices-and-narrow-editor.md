@@ -8,4 +8,6 @@
 
 **Fix.** `describe` words every error that the page shows. The editor has Save, Cancel and its own line for an error.
 
+**Cost.** None is known, and nothing was measured.
+
 **Test.** The last two in `page-edits.test.ts`, and the last in `page-unsent.test.ts`, which failed first.

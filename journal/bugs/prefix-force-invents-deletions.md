@@ -8,4 +8,6 @@
 
 **Fix.** It counts as expired in the widest prefix of its channel's name that has no earlier text.
 
+**Cost.** A recovery from such a folder looks at each prefix of a channel's name. That was not measured.
+
 **Test.** `TestARecoveryInventsNoDeletionsOfPostsThatAPrefixHasExpiredInTheFolder`.

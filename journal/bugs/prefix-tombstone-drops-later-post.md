@@ -8,4 +8,6 @@
 
 **Fix.** All three use `CoversUnder`.
 
+**Cost.** None is known, and nothing was measured.
+
 **Test.** `TestATombstoneThatAPrefixHasExpiredSparesAStrandedPostWithItsKeyAndText`.

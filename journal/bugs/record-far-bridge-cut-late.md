@@ -24,3 +24,6 @@ A level of 5 s was tried first, and took the even queue of `TestAQueueLowersWhat
 A longer way with over 10 ms of jitter passed for a queue for minutes, which is [a bug of its own](regress-far-cut-late-with-jitter.md). A Go peer whose own way has just grown keeps its old patience for as long.
 
 **Tests.** `TestAFarPeerLeavesAStaleBridgeInTimeForItsMove`, `TestAWayThatHasGrownLongerIsNoQueue`, and "a far client leaves a primary that keeps turning stale in time for its move". The TypeScript client was not run over a long way.
+
+**Since then.** In place of `TestAQueueLowersWhatASeatSendsAndAllows` there is now `TestAQueueLowersWhatASeatSendsAndCallsBack`.
+`TestAFarPeerLeavesAStaleBridgeInTimeForItsMove` and "a far client leaves a primary that keeps turning stale in time for its move" went in ba78df10, when the seats began to say whether a bridge is slow or gone.

@@ -11,4 +11,6 @@
 The first fix judged all that was stranded by stamps alone. A model-run tester then showed a loss: a clearing that wrong clocks had dated ahead,
 and that a restore had lost, destroyed later values once a second force stranded them. A descendant's stamps lie after that end, so it is now spared.
 
+**Cost.** A rival's stranded write is judged by its stamp, and so by the two sides' clocks. No time was measured.
+
 **Test.** `TestAClearingOrAnErasureEndsWhatWasStrandedInAHigherEpochOnlyIfThatWasARivals`.

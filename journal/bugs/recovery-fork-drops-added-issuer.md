@@ -14,3 +14,5 @@ The first attempt only let `reconcile --keep` settle the key, and wrongly held t
 **Older tools.** Only tools that can no longer talk to a bridge leave the record out. If such tools have signed both sides of a fork, the key is untrusted until `reconcile --keep`. No fix is possible there: a key that one side added and a leaked key that the other dropped give the same two maps.
 
 **Test.** `TestNoMixOfToolsHidesADroppedIssuerAndTodaysHidesNoAddedOne` and `TestTheKeptSideSettlesAnIssuerOfWhichNoSideHasARecord`, which failed first. `TestAnAddedIssuerOutlastsAForkThatIsOlderThanTheMapsLineages` covers a long fork.
+
+**Since then.** Those tests went in 8b6b76a7, when the map became [facts that merge](../map-facts.md).

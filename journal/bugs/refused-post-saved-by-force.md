@@ -12,3 +12,5 @@ After a force the peer puts repeats of its acknowledged posts at the front. A re
 **Test.** `TestASendThatAForceMayHaveSavedEndsUnknownBehindAFailedRepeat`, seen failing in all three cases.
 
 **Cost.** A few sends that were rightly refused now end unknown.
+
+**Since then.** That test went in 006ff058, when [senders stopped repeating acknowledged posts](../first-id.md).

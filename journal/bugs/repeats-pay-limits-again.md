@@ -13,3 +13,5 @@ That alone left one refusal in slow mode, since a new seat read the repeats back
 Those beyond the allowance pay as before. A follower cannot tell a repeat from a new post, so an election just after one can cost its user one wait in slow mode.
 
 **Tests.** `TestASendersRepeatsDoNotWaitOutSlowMode`, `TestRepeatsDoNotUseUpTheNextPostsTurnInSlowMode` and `TestEachForceGivesAUserABoundedAllowanceOfRepeats`.
+
+**Since then.** Those tests went in 006ff058, when [senders stopped repeating acknowledged posts](../first-id.md).

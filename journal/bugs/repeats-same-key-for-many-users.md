@@ -8,4 +8,6 @@
 
 **Fix.** Salts need to differ only among one user's sends, so both clients now count the used ticks for each user. Putting the user into the stem would have made every earlier deleted post of a backend unprovable.
 
+**Cost.** A client counts the used ticks for each user, and no longer once for all. That was not measured. Salts are made as before.
+
 **Tests.** `TestOneSendForManyUsersCanBeProvedForEach`, and "one send for many users has a salt of its time for each" in `write-order.test.ts`.

@@ -10,3 +10,5 @@ With 600 erased posts, a TypeScript client's next one took 60 s.
 **Fix.** The leader says that a repeat must stay out even if it is out of order. The Go peer's send now takes 0.1 s.
 
 **Test.** `TestARepeatThatMustStayOutIsToldSoBehindAnother`.
+
+**Since then.** That test went in 006ff058, when [senders stopped repeating acknowledged posts](../first-id.md).

@@ -24,3 +24,5 @@ A force writes its survivor's ID into the map, as `survivor_disk`. The next forc
 | Have the disk note the map's version at its restore | New hosts can start from the backup's old map, and get the force's map afterwards. |
 
 **Tests.** `TestARestoreWhoseForceWasCutShortSendsNoReaderBackToTheStart` has the first history, and failed before the fix. `TestReadersOfEveryEpochOutlastRestoresFromAnOlderAndThenANewerBackup` has the second.
+
+**Since then.** In place of `TestARestoreWhoseForceWasCutShortSendsNoReaderBackToTheStart` there is now `TestARestoreWhoseForceWasCutShortResetsAReaderAfterAnotherShardsLostID`.

@@ -11,3 +11,5 @@
 **Cost.** If that bridge had really not finished, the rest stays in its folders and is not saved again.
 
 **Test.** `TestARollbackGivesUpTheLaterCopyOfABridgeThatAnEarlierForceNamed`, which failed first.
+
+**Since then.** That test went in 293086f7, when `network recover` replaced the automatic hand-in.

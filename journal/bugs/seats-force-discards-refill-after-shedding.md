@@ -29,3 +29,7 @@ Every seat [sifts](../sifting.md) its staged records before it discards them. On
 
 **Tests.** `TestASeatThatTheForceHasNotNamedKeepsItsUnfinishedRefill` failed before that fix. `TestASeatKeepsOfTheCopyThatAForceReplacesWhatTheSurvivorLacksAndNoMore` replaces it, and checks the very posts that are kept.
 `TestARefillThatIsGivenUpIsKeptUntilItHasBeenSifted` and `TestASurvivorWithNothingButAnUnfinishedRefillHasThatSifted` cover the other ways in which a refill ends.
+
+**Since then.** In place of `TestASeatWithNothingButAnUnfinishedRefillHandsThatIn` there is now `TestASurvivorWithNothingButAnUnfinishedRefillHasThatSifted`.
+`TestAForceNamesTheBridgesWhoseDamagedDataMayHaveMore` went in 293086f7, when `network recover` replaced the automatic hand-in.
+`TestASeatThatTheForceHasNotNamedKeepsItsUnfinishedRefill` went in 8addd497, when [sifting](../sifting.md) replaced this code.

@@ -10,4 +10,6 @@
 
 In one run of the tester's script, the slowest peer then needed 3.5 s, since a lookup that is under way must still time out.
 
+**Cost.** A peer whose lookups time out goes on dialling at its usual pace. Those dials were not counted.
+
 **Tests.** `TestLookupsThatTimeOutPassForNoCrowd` and `hung-up.test.ts`.

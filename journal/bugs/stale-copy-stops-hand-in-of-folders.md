@@ -9,3 +9,5 @@
 **Fix.** Beside such a survivor, only a copy of the latest epoch counts as passed over.
 
 **Test.** `TestAFormerHoldersOldCopyDoesNotMakeARecoveryARollback`, which failed first.
+
+**Since then.** That test went in 293086f7, when `network recover` replaced the automatic hand-in.

@@ -16,3 +16,5 @@
 - A `damaged-N` folder lost the original, since its records are looked up by their times. The original's tombstone leads from that time to the send key, and so to the end of the last copy. So the folder now keeps the value, and its bridge keeps the tombstone of every copying for as long as it has such a folder. If damage destroys one of those after the other bridges have let it go, ended text can stay in the folder.
 
 **Tests.** `TestAFormerSeatKeepsAValueUntilItsCopyEnds`, `TestAFormerSeatKeepsACopiedValueAboutARenamedMessage` and `TestDamagedDataKeepsAValueUntilItsCopyEnds`, which all failed first.
+
+**Since then.** `TestAFormerSeatKeepsACopiedValueAboutARenamedMessage` and `TestDamagedDataKeepsAValueUntilItsCopyEnds` went in 518c9a57, with [the unreleased work](../unreleased-work.md). Commit f05bfba8 has that tree.

@@ -9,4 +9,6 @@ The audit's records fit that, but do not say where a request waited.
 
 **Fix.** In both clients, a request that the standby has held for 1.5 s goes back to the primary. While the primary cannot answer, a follower therefore asks about three times in 2 s.
 
+**Cost.** A follower that its primary cannot serve asks about three times in 2 s, where one request used to be held for up to 20 s. The load on a bridge was not measured.
+
 **Tests.** `TestAFollowerThatAFaultHasSentToItsStandbyOutlastsTheLossOfThatLink` and `state-standby.test.ts` failed first.

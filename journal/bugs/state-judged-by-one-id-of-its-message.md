@@ -11,3 +11,5 @@
 Another tester then stranded a post under two IDs, with a value about one and its clearing about the other. Aliases lead only forward, so the two never met, and `recover` brought the value back. A stranded clearing now waits for its message, and is then noted under that message's present ID.
 
 **Test.** `TestAStrandedClearingWaitsForItsMessage`, `TestAStrandedClearingWithNothingToClearHoldsUnderItsMessagesNewID`, `TestAClearingReachesAValueThatNamesAnEarlierIDOfItsMessage` and `TestAValueAboutARecoveredMessageEndsWithItsLatestID`, seen failing first.
+
+**Since then.** In place of `TestAStrandedClearingWaitsForItsMessage` there is now `TestAStrandedClearingThatIsSettledBeforeItsMessageReturnsEndsAValueAboutAnyOfItsIDs`.

@@ -13,3 +13,5 @@
 **Fix.** They now ask for the cutoff of the log in question, as the rules for applying an entry do.
 
 **Tests.** `TestEraseReportsAFailureForAValueThatIsOlderThanTheRetention`, `TestADamagedTableCostsNoValueAndLetsNoRetryOverwriteOne` and `TestASpareWithAnOldValueThatAForceHasLostIsNotRedundant`.
+
+**Since then.** In place of `TestASpareWithAnOldValueThatAForceHasLostIsNotRedundant` there is now `TestASpareWithAValueThatAForceHasLostIsRedundantOnceThatIsReplaced`.

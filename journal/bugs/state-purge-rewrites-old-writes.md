@@ -16,4 +16,6 @@
 
 The cure for all three is to keep current values apart from ended writes, or to [trim ended writes within hours](../cheap-markers.md#what-an-overwrite-leaves).
 
+**Cost.** Replaced values now wait for posts and cleared values. The store keeps in memory which entries have a replaced value in which period, and that memory was not measured.
+
 **Tests.** `TestADeletedPostWaitsForNoReplacedValues` and `TestAllValuesOfAWithdrawnEntryGoBeforeReplacedOnes` came with the fix, and fail if a turn has no end. `TestTurnsReachEveryReplacedValue` checks that nothing is left out. `TestThePurgeOfAReplacedValueSparesTheOtherWritesOfItsHour` shows the rewriting, and is expected to fail. No test in CI has a bridge's purge last more than one turn. Only the run on real bridges did.

@@ -21,3 +21,5 @@
 **Limit.** A copy's record does not say that it is one. So if all seats lose that tombstone to damage, an erasure from before a restore misses the copy. Erasing the user again reaches it.
 
 **Tests.** `TestARestoreBringsNoValueBackThatWasReplacedAndThenCleared`, `TestALateClearingOrErasureReachesAValueThatHasBeenCopiedForward`, `TestALateClearingOrErasureReachesACopyAboutARenamedMessage` and `TestAnErasureReachesACopyHoweverLateItComes`, which all failed first.
+
+**Since then.** `TestALateClearingOrErasureReachesACopyAboutARenamedMessage` and `TestAnErasureReachesACopyHoweverLateItComes` went in 518c9a57, with [the unreleased work](../unreleased-work.md). Commit f05bfba8 has that tree.

@@ -17,5 +17,7 @@ A home of 0.9.0 acknowledged all 3, as it always has.
 
 **Limit.** Another device's true repeat also gets `superseded` after a clearing or an erasure, and for a value that was replaced before a force, a refill or the upgrade.
 
+**Cost.** A print of 12 bytes in the index for each replaced value, until its record is trimmed, and a locked secret for each entry that has been overwritten. On the wire, `superseded` is a new flag on `CODE_INVALID`. An overwrite's time was not measured.
+
 **Tests.** `TestTheLastWriteWinsAndARetryWritesNothing`, `TestTheRepeatOfAStrandedWriteThatHasBeenReplacedOrClearedWritesNothing`, `TestAReplacedValueCanBeComparedOnlyWhileItsEntryLasts`,
 and "another device's value under a used key is never acknowledged" for TypeScript and HTTP.

@@ -8,4 +8,6 @@
 
 **Fix.** Aliases now lead both ways, so the tombstone reaches every ID. The clearing is settled at once.
 
+**Cost.** It rests on the aliases that lead both ways, and adds nothing else. Nothing was measured.
+
 **Test.** `TestAStrandedClearingThatIsSettledBeforeItsMessageReturnsEndsAValueAboutAnyOfItsIDs`.

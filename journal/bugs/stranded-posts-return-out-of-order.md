@@ -1,6 +1,6 @@
 # A post that is saved again after a force can follow its sender's later one
 
-**State:** fixed
+**State:** partly fixed
 
 **Found** by the audit's scenario `force-alive`, once [cut-off bridges handed their posts in](operator-N2-cut-off-bridges-ack-lost-posts.md). Of 9,638 saved posts, it reported `sender-order` 95 times, and nothing else. Its checker is unchanged, so that scenario now fails.
 
@@ -56,5 +56,7 @@ So a bridge or leader of 0.8.2 takes a repeat for a plain retry, and would save 
 **The last fix.** Senders [no longer repeat](../first-id.md) acknowledged posts, and the code above is gone. A stranded post returns only by `network recover`. It is marked with its first ID, which sorts before its sender's later posts. By `seq` it still follows them, for the reason in the first argument, and the promises now say so.
 
 **Its cost.** An app that wants the order of writing must sort by the first ID. That order is wrong if the two sides' clocks differed by more than the time between two posts.
+
+**Left.** By `seq`, a recovered post still follows its sender's later ones. A second epoch that merges both histories would mend that, and was not built. No test is expected to fail for it.
 
 **Tests.** `TestRecoveredPostsAreMarkedAndSortBeforeTheirSendersLaterOnes`, `TestEveryInterfaceMarksARecoveredPostAndNoOther` and `stranded.test.ts`.

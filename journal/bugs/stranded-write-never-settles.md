@@ -8,4 +8,6 @@
 
 **Fix.** A holder that has another attempt at the write settles it. The leader now asks the holders' own rule, so a post that they would keep is always listed.
 
+**Cost.** None is known, and nothing was measured.
+
 **Test.** `TestAWriteIsSettledByAnEarlierAttemptOfItsOwn`.

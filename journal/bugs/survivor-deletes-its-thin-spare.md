@@ -12,3 +12,5 @@ With one shard the restart nearly always came first, so the test of this case pa
 **Fix.** A seat whose copy is only in its spare queues no check. The seat that starts in its place does that.
 
 **Test.** `TestASurvivorKeepsItsThinSpareUntilItHasTakenItBack` holds the restart back, and failed first.
+
+**Since then.** That test went in 518c9a57, with [the unreleased work](../unreleased-work.md). Commit f05bfba8 has that tree.

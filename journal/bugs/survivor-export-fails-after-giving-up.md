@@ -17,3 +17,6 @@ For each deleted message that it gives up, the survivor saves a new deletion und
 Both are within promise 3, which holds a key for as long as its message is kept.
 
 **Test.** `TestAnExportGoesOnPastWhatAForceHasGivenUp`, `TestReadersAreToldOfWhatIsGivenUpAndMissNothingElse` and `TestADeletedMessageThatIsGivenUpKeepsItsSendKeyAtEverySeat`. The find's script passes, also with `--key`.
+
+**Since then.** In place of `TestADeletedMessageThatIsGivenUpKeepsItsSendKeyAtEverySeat` there is now `TestADeletedMessageThatIsGivenUpKeepsItsSendKey`.
+In place of `TestReadersAreToldOfWhatIsGivenUpAndMissNothingElse` there is now `TestReadersAreToldOfAChannelsStartThatIsGivenUpAndMissNothingElse`.

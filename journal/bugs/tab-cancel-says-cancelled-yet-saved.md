@@ -8,4 +8,6 @@
 
 **Fix.** A repeat is in doubt. See [the design](../paused-tabs.md).
 
+**Cost.** After a change of host, a repeated post can end as maybe saved although it never was.
+
 **Test.** "a post that was saved while its tab was away is never called cancelled", in `tab-turns.test.ts`.

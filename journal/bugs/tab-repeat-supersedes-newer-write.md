@@ -20,4 +20,4 @@ We first deleted the ledger's rows of writes. A reviewer then had a late write o
 have written since one was last alone. A row has one more field, which 0.11.0 ignores.
 
 **Tests.** Those that begin "a woken tab's write" in `tab-turns.test.ts`, `old-hosts.test.ts`, and "a restored repeat of an old write …" in `write-order.test.ts`.
-The last in `old-hosts.test.ts` is expected to fail. It has the row that a host of 0.11.0 leaves, and does not run that host.
+"a late write does not yield to a later one that a host of 0.11.0 has noted, and that was never saved", in `old-hosts.test.ts`, is expected to fail. It has the row that a host of 0.11.0 leaves, and does not run that host.

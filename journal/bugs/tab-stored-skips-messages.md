@@ -8,4 +8,6 @@
 
 **Fix.** Unless it names another start, it begins at the stored cursor.
 
+**Cost.** None is known, and nothing was measured.
+
 **Test.** "a tab that once found nothing stored begins at the cursor that another has stored since", in `tab-turns.test.ts`.

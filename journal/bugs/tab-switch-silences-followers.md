@@ -8,4 +8,6 @@
 
 **Fix.** A refused stream is dropped. One that a new host refuses gets `ended`, watches and listeners too.
 
+**Cost.** An app can get `ended` for a stream after a change of host. Nothing was measured.
+
 **Test.** "a follower that was refused takes no working one's place, and one that a new host refuses is told", in `tab-turns.test.ts`.

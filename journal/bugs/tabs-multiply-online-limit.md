@@ -8,4 +8,6 @@
 
 **Fix.** They share one.
 
+**Cost.** None is known, and nothing was measured.
+
 **Test.** "a channel that many tabs count takes one of the device's places", in `tab-turns.test.ts`.

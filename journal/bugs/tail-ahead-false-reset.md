@@ -12,3 +12,5 @@ A place beyond all that a current seat has means a rollback, and this seat took 
 **Fix.** A seat that has not reached the place gets the quorum's word again.
 
 **Test.** `TestASeatThatFallsBehindATailsPlaceDoesNotResetIt`, which failed first.
+
+**Since then.** That test went in 518c9a57, with [the unreleased work](../unreleased-work.md). Commit f05bfba8 has that tree.

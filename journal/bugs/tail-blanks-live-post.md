@@ -9,4 +9,6 @@ A post that is saved during its user's erasure can stay, though the erasure's ti
 
 **Fix.** The tail goes by the cutoff of the post's own channel. The other uses of the latest cutoff were read, and none of them changes a record.
 
+**Cost.** None is known, and nothing was measured.
+
 **Test.** `TestAnotherPrefixsRetentionBlanksNoPostInATail` failed first.

@@ -13,3 +13,5 @@
 **What remains.** A refill stops if it brings the deletion of a message in the damaged block. The table can be mended only once the third seat has refilled, so the shard waits for that, as it does when damage keeps a seat from writing a whole spare.
 
 **Tests.** `TestAThinSpareComesBackBesideDamageInWhatItPins`, which failed first, and `TestARefillGetsPastDamageInWhatASeatHasKept`. `TestForcesRefillsAndRetentionInAnyOrder` takes spares back after random histories and partial refills, and has passed with 1,000 seeds.
+
+**Since then.** Those tests went in 518c9a57, with [the unreleased work](../unreleased-work.md). Commit f05bfba8 has that tree.

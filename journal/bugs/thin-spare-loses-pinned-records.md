@@ -11,3 +11,5 @@
 **Fix.** A mending or a renewal keeps every record that the spare pins. Only the spare can say which of those a bad block has taken, so the seat takes it back before a cut.
 
 **Tests.** `TestACutDropsNothingThatAThinSparePins` and `TestRenewingATableDropsNothingThatAThinSparePins`, which both failed first.
+
+**Since then.** Those tests went in 518c9a57, with [the unreleased work](../unreleased-work.md). Commit f05bfba8 has that tree.

@@ -10,3 +10,5 @@ Each envelope tells the sender's retention, and the leader goes by the longest a
 The cost: expiry waits while any seat or rival keeps more, and `network check` fails for such a rival. A leader of 0.3.0 does neither. Bridges that are all stale, and cut off from every node that knows better, cannot know.
 
 Tests: `TestNoSeatDeletesByARetentionThatItsMapDoesNotHave`, `TestAMapHeedsWhatItsRivalsHaveGivenUp`.
+
+**Since then.** `TestAMapHeedsWhatItsRivalsHaveGivenUp` went in 8b6b76a7, when the map became [facts that merge](../map-facts.md).

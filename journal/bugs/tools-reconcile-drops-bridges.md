@@ -11,3 +11,6 @@ The test of addresses found one more: bridges that started with two maps of the 
 That tester's third lead stays: `reconcile` says that the map has not forked if only a retired bridge holds the rival. No current map has that bridge's address, nothing trusts it, and any peer that takes its map shows it to the others.
 
 Tests: `TestAMergeUnseatsNoBridgeForItsName`, `TestReconcileKeepsTheAddressAtWhichABridgeAnswers`.
+
+**Since then.** In place of `TestReconcileKeepsTheAddressAtWhichABridgeAnswers` there is now `TestALaterChangeDoesNotUndoAnAddressThatItsFolderMissed`.
+`TestAMergeUnseatsNoBridgeForItsName` went in 8b6b76a7, when the map became [facts that merge](../map-facts.md).

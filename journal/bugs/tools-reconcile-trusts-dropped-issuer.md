@@ -12,3 +12,6 @@ The cost: two optional fields in the map. Changes that 0.3.0 signed have no coun
 those bridges may know no other key, and the fork could then never be found.
 
 Tests: `TestAMergeTrustsNoIssuerThatEitherSideHasDropped`, `TestAMergeKeepsTheSettingsThatWereMadeLast`, `TestAFolderWhoseIssuerAnotherSideHasDroppedCanEndTheFork`.
+
+**Since then.** In place of `TestAFolderWhoseIssuerAnotherSideHasDroppedCanEndTheFork` there is now `TestAFolderWhoseIssuerAnotherHasDroppedCannotBringItBack`.
+`TestAMergeKeepsTheSettingsThatWereMadeLast` and `TestAMergeTrustsNoIssuerThatEitherSideHasDropped` went in 8b6b76a7, when the map became [facts that merge](../map-facts.md).

@@ -8,3 +8,5 @@ The test then showed worse: had that side missed a force, a new epoch would have
 Only a leader counted as evidence. Without one, the later force decides, then a move since the fork that has settled, then any move since the fork. `--keep` settles what is left, and can take back a force that is not known to have begun.
 
 Test: `TestAMergeGivesAStalledShardItsLatestLayout`.
+
+**Since then.** That test went in 8b6b76a7, when the map became [facts that merge](../map-facts.md).

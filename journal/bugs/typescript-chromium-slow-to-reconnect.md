@@ -22,4 +22,4 @@ If such a dial is refused only after a second, the browser is scattering them, a
 
 The find's script, with 40 real pages and an outage of a minute, held. The slowest page took 2.3 s, and 1.0 s in a run whose firewall dropped the dials.
 
-**Left.** Those 2 in 1,000. "Chromium is always back within 3 s …" in `dialler.test.ts` is expected to fail.
+**Left.** Those 2 in 1,000. "Chromium is always back within 3 s of an outage that refuses its dials, though one seat stays dead" in `dialler.test.ts` is expected to fail.

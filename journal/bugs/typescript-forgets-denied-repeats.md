@@ -9,3 +9,5 @@
 **Fix.** It also puts back one that is denied, as the Go peer does.
 
 **Test.** "a repeat that was denied goes first again under the next grant", in `stranded.test.ts`.
+
+**Since then.** "a repeat that was denied goes first again under the next grant" went in 006ff058, when [senders stopped repeating acknowledged posts](../first-id.md).

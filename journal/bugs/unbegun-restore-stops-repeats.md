@@ -14,3 +14,5 @@ The sender never repeated the post, in 2 of 2 runs. The fix for [repeats after a
 A restore that began unseen, and whose every witness is silent, is passed over too. The next force is then a plain one from a seat that lags.
 
 **Test.** `TestARestoreThatNeverBeganStopsNoRepeats`.
+
+**Since then.** That test went in 293086f7, when `network recover` replaced the automatic hand-in.

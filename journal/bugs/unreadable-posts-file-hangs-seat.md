@@ -8,4 +8,6 @@
 
 **Fix.** The other files are loaded, added to and purged. Every other call still fails with the file's name, and the shard counts as unsifted.
 
+**Cost.** The shard counts as unsifted for as long as the file cannot be read. Nothing was measured.
+
 **Test.** `TestAFileThatCannotBeReadHoldsUpNeitherAnAdditionNorAPurge`.

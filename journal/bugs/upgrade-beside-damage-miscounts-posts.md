@@ -15,3 +15,6 @@ The set of deletions no longer stands in. It also holds deletions that a force h
 **Limit.** If damage hid the same deletion from all three seats, or from a survivor, all of them count it as a post. They agree, so the difference between two counts is still right.
 
 **Tests.** `TestSeatsCountAlikeThoughTheUpgradeMetDamage`, which failed first, and `TestACountThatAnEarlierUpgradeGotWrongIsMended`.
+
+**Since then.** Those tests went in 518c9a57, with [the unreleased work](../unreleased-work.md). Commit f05bfba8 has that tree.
+The product has [the released fix of the same bug](disks-N15-upgrade-counts-differ.md), with `TestSeatsComeToTheCountThatNoDamageHasShortened`.

@@ -8,4 +8,6 @@
 
 **Fix.** While any bridge is that old, the check warns and says why. Retiring the bridge is still refused.
 
+**Cost.** While a bridge of 0.8.4 runs, the check passes beside an unsifted copy, with a warning.
+
 **Test.** `TestAnUnsiftedCopyIsOnlyAWarningWhileABridgeIsTooOldToAnswer`.

@@ -14,4 +14,4 @@ Two other fixes were weighed. A count that never falls cannot work, since the su
 
 **What remains.** The home stores a count only for the head, so the reset's count is worked back from both the lost marker and the new head. With deletions on both ways, the unread count is a little too high. A running watch can also overlook a rollback that the seats missed. To notice that, every phone would have to ask about every channel that has moved at each reconnect, which is the load that a storm can least bear.
 
-**Tests.** `TestAWatchResetsAMarkerThatAForceHasLost`, which failed first; "a watch resets a read marker" in `faults.test.ts`; "a stored read marker that the network has lost" in `page.test.ts`; and `checkWatchReset` for HTTP.
+**Tests.** `TestAWatchResetsAMarkerThatAForceHasLost`, which failed first; "a watch resets a read marker" in `faults.test.ts`; "a lost read marker that is … hides no unread post" in `page.test.ts`; and `checkWatchReset` for HTTP.

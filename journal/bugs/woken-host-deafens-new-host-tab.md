@@ -8,4 +8,6 @@
 
 **Fix.** Messages name their term. See [the design](../paused-tabs.md).
 
+**Cost.** One more field in the messages between tabs. A tab of 0.9.0 names no term.
+
 **Test.** "a deposed host that answers an old hello does not deafen the tab that took over", in `tab-turns.test.ts`.

@@ -8,4 +8,6 @@
 
 **Fix.** It keeps the place of its call. See [the design](../paused-tabs.md).
 
+**Cost.** Four small puts and two removals with each write to state. Calls go by the device's clock, so a step of that can misplace a late write. The time was not measured.
+
 **Test.** "a woken tab's write that reached no host yields to a later one", in `tab-turns.test.ts`.

@@ -8,4 +8,6 @@
 
 **Fix.** The ledger says that the post has ended. See [the design](../paused-tabs.md).
 
+**Cost.** One write to the storage for each failed post. That was not measured.
+
 **Test.** "a post that was cancelled while its tab was away ends as cancelled there too", in `tab-turns.test.ts`.
