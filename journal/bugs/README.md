@@ -63,6 +63,7 @@ One report has no entry. Among 192 bridges on one machine, [one peer of 1,536 ne
 | [imported-value-passes-for-cleared](imported-value-passes-for-cleared.md) | An imported value that a copy had erased passed for cleared |
 | [jammed-host-never-connects](jammed-host-never-connects.md) | Go peers behind a queue of over 2 s never connected, and their dials kept it full |
 | [lead-alerts-miss-restarts](lead-alerts-miss-restarts.md) | Two alerts never fired for a process that restarts |
+| [lost-records-never-handed-in](lost-records-never-handed-in.md) | Returning holders did not hand in the posts that a force had given up for damage |
 | [mobile-subscription-starts-late](mobile-subscription-starts-late.md) | A mobile subscription missed posts until the phone connected, and was silent in a stall |
 | [one-way-cut-passes-for-jam](one-way-cut-passes-for-jam.md) | A cut that dropped only the replies passed for a jam, and a Go peer needed up to 20 s to return |
 | [page-calls-saved-posts-unsent](page-calls-saved-posts-unsent.md) | The chat page called saved posts unsent, and lost a post whose tab closed at once |
@@ -75,6 +76,7 @@ One report has no entry. Among 192 bridges on one machine, [one peer of 1,536 ne
 | [state-from-beyond-a-cursor](state-from-beyond-a-cursor.md) | A reader that holds state from beyond its cursor is not reset when that is lost |
 | [state-purge-rewrites-old-writes](state-purge-rewrites-old-writes.md) | Replacing a few old values rewrites all the writes of their hours |
 | [store-full-disk-behind-log-stops-reads](store-full-disk-behind-log-stops-reads.md) | Beside a full disk that was behind the log, the loss of a second bridge stopped reads |
+| [stranded-posts-return-out-of-order](stranded-posts-return-out-of-order.md) | A post that is saved again after a force can follow its sender's later one |
 | [stress-many-shards-overload-unknown](stress-many-shards-overload-unknown.md) | With 128 shards on three bridges, an overload ends many sends unknown |
 | [surges-flooders-doubts-are-late](surges-flooders-doubts-are-late.md) | A flooder's sends that a fault puts in doubt are late, or end unknown |
 | [tab-repeat-supersedes-newer-write](tab-repeat-supersedes-newer-write.md) | A busy tab's write was dropped because another tab had repeated an old write, or cancelled one |
@@ -108,6 +110,9 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [late-force-bad-block-takes-whole-shard](late-force-bad-block-takes-whole-shard.md) | One bad block on a force's survivor stalled the whole shard, and left its messages only in `damaged-N` |
 | [old-salt-cannot-prove-repeat](old-salt-cannot-prove-repeat.md) | The repeat of a deleted post that a release before 0.4.0 sent gets `key_deleted` |
 | [relay-lies-about-its-path](relay-lies-about-its-path.md) | A relay that lies about its path hides depth and cycles |
+| [seats-rollback-skips-bridge-added-since](seats-rollback-skips-bridge-added-since.md) | Hosts that went back to before a bridge was added ignored its mark |
+| [sifting-keeps-text-of-deleted-retry](sifting-keeps-text-of-deleted-retry.md) | After one leader's death, a deleted post's text stayed among the stranded ones |
+| [two-recoveries-miscount](two-recoveries-miscount.md) | Two `network recover` commands at once reported more posts than there were |
 | [two-stolen-keys-misdirect-a-shard](two-stolen-keys-misdirect-a-shard.md) | Two stolen bridge keys can misdirect a shard |
 
 ## Fixed
@@ -354,6 +359,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [example-recipes-stop-or-leak](example-recipes-stop-or-leak.md) | The example app stopped for good, opened blank, or let a blocked user through |
 | [example-reset-undoes-edits](example-reset-undoes-edits.md) | In the example app, one account's erasure brought back text that others had edited away |
 | [example-retention-hides-direct-messages](example-retention-hides-direct-messages.md) | Under a retention, the manual's recipe lost conversations that still had messages |
+| [example-timeline-repeats-after-reset](example-timeline-repeats-after-reset.md) | After a reset to the start, the example app showed messages twice and out of order |
 | [fact-passed-off-as-old-map](fact-passed-off-as-old-map.md) | A signed fact can be passed off as a map of an earlier format |
 | [failed-listing-deletes-unsifted-folder](failed-listing-deletes-unsifted-folder.md) | A failed listing made a bridge take a `damaged-N` folder for empty, and delete it |
 | [failed-stat-deletes-unsifted-folder](failed-stat-deletes-unsifted-folder.md) | A failed `stat` made a bridge delete a `damaged-N` folder |
@@ -366,6 +372,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [firefox-dialog-breaks-storage-write](firefox-dialog-breaks-storage-write.md) | In Firefox, a dialog during a write failed a post, and the storage was then called damaged |
 | [firefox-slow-to-reconnect](firefox-slow-to-reconnect.md) | In Firefox, a client stayed cut off for 20 s after an outage |
 | [first-deletion-after-force-republishes](first-deletion-after-force-republishes.md) | Deleting one's own stranded post can publish it again, and fail as invalid |
+| [first-reset-forgets-other-followers-reads](first-reset-forgets-other-followers-reads.md) | One follower's reset left another follower of the channel with lost values |
 | [flaky-bursts-and-neighbours](flaky-bursts-and-neighbours.md) | Tests failed beside busy neighbours, or only under the race detector |
 | [flaky-crowd-test](flaky-crowd-test.md) | The test of a crowd at one bridge failed under the race detector |
 | [flaky-grant-added-by-hand](flaky-grant-added-by-hand.md) | A grant that came during a dial could wait out the old grant's back-off |
@@ -520,7 +527,6 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [load-refused-listener-stays-deaf](load-refused-listener-stays-deaf.md) | A listener that a full seat had refused stayed deaf |
 | [logged-post-not-handed-in](logged-post-not-handed-in.md) | A returning holder kept back a lost post that it had only logged |
 | [long-absence-keeps-cleared-value](long-absence-keeps-cleared-value.md) | A bridge that returned after 35 days kept cleared values on its disk for over 10 minutes |
-| [lost-records-never-handed-in](lost-records-never-handed-in.md) | Returning holders did not hand in the posts that a force had given up for damage |
 | [manual-grant-on-full-disk-succeeds](manual-grant-on-full-disk-succeeds.md) | Commands exited 0 when their output could not be written |
 | [manual-low-disks-refuse-erase](manual-low-disks-refuse-erase.md) | Once a flood had made the disks low, nothing could be deleted |
 | [manual-removed-limits-fill-the-map](manual-removed-limits-fill-the-map.md) | Removed channel limits filled the map, until no shard could be forced |
@@ -773,7 +779,6 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [seats-mostly-frozen-holder-keeps-seat](seats-mostly-frozen-holder-keeps-seat.md) | A holder that was frozen nearly all the time kept its seat |
 | [seats-power-cut-in-restart-voids-sound-store](seats-power-cut-in-restart-voids-sound-store.md) | A power cut during a restart made a sound database pass for damaged |
 | [seats-remove-newcomer-crashes-bridges](seats-remove-newcomer-crashes-bridges.md) | Retiring a spare that healing was copying to crashed the other bridges |
-| [seats-rollback-skips-bridge-added-since](seats-rollback-skips-bridge-added-since.md) | Hosts that went back to before a bridge was added ignored its mark |
 | [seats-slow-follower-vacated-for-ever](seats-slow-follower-vacated-for-ever.md) | A follower behind a narrow link lost its seat every 2 s, and never caught up |
 | [seats-status-forgets-healed-holders](seats-status-forgets-healed-holders.md) | With a healed shard's holders down, `status` named the wrong bridges |
 | [seats-stuck-copy-blocks-healing](seats-stuck-copy-blocks-healing.md) | Healing never gave up a newcomer whose copy was stuck |
@@ -792,7 +797,6 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [sends-watch-appeal-panics](sends-watch-appeal-panics.md) | A Go peer panicked when it asked again for several denied channels of a watch |
 | [shard-goes-on-after-two-emptied-disks](shard-goes-on-after-two-emptied-disks.md) | A shard went on after two of its disks were emptied |
 | [shedding-deletes-last-sound-copy](shedding-deletes-last-sound-copy.md) | A bridge that is short of disk can delete the last sound copy of a message |
-| [sifting-keeps-text-of-deleted-retry](sifting-keeps-text-of-deleted-retry.md) | After one leader's death, a deleted post's text stayed among the stranded ones |
 | [silent-dns-passes-for-full-door](silent-dns-passes-for-full-door.md) | A lookup that timed out passed for a full door's hang-up |
 | [sleeper-searches-for-healed-shard](sleeper-searches-for-healed-shard.md) | A peer that was away while healing replaced all three of its bridges is slow to return |
 | [slices-serve-deleted-text](slices-serve-deleted-text.md) | The rest of a sliced page had a text that was deleted meanwhile |
@@ -827,7 +831,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [state-repeat-overwrites-after-recovery](state-repeat-overwrites-after-recovery.md) | After a complete recovery, the repeat of a saved write overwrote a newer value |
 | [state-restore-revives-cleared-value](state-restore-revives-cleared-value.md) | A restore brought back a value that had been cleared or erased |
 | [state-retry-of-unsaved-write-wins](state-retry-of-unsaved-write-wins.md) | The retry of an unsaved write overwrote a later one |
-| [state-reused-key-of-replaced-write](state-reused-key-of-replaced-write.md) | Another device's different value under the send key of a replaced write is acknowledged and dropped |
+| [state-reused-key-of-replaced-write](state-reused-key-of-replaced-write.md) | Another device's different value under the send key of a replaced write was acknowledged and dropped |
 | [state-stranded-entries-outlast-their-message](state-stranded-entries-outlast-their-message.md) | Stranded entries about an erased message stayed, and failed `network check` |
 | [store-bad-sector-crash-loop](store-bad-sector-crash-loop.md) | A table that gave read errors put its bridge in a crash loop |
 | [store-deleted-text-returns-after-pause](store-deleted-text-returns-after-pause.md) | After a pause of 4 s, a seat served deleted messages' text for good |
@@ -844,7 +848,6 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [store-two-full-disks-kill-reads](store-two-full-disks-kill-reads.md) | With two full disks a shard hands its lead over, and then answers no read |
 | [store-unmended-table-stops-compactions](store-unmended-table-stops-compactions.md) | A damaged table that waited for its mending stopped every shard's purges on its bridge, and in the end its writes |
 | [stranded-clearing-waits-for-expired-message](stranded-clearing-waits-for-expired-message.md) | A stranded clearing about a post that had expired in every copy failed the check until it was given up |
-| [stranded-posts-return-out-of-order](stranded-posts-return-out-of-order.md) | A post that is saved again after a force can follow its sender's later one |
 | [stranded-write-never-settles](stranded-write-never-settles.md) | A stranded write that both sides of a force had saved failed the check for good, and `recover` listed nothing |
 | [strangers-burst-memory](strangers-burst-memory.md) | Strangers' unfinished headers and certificates take a bridge far past its `--memory` |
 | [stress-cut-crowd-bursts-memory](stress-cut-crowd-bursts-memory.md) | A partition of 900 peers takes all three bridges to four times their `--memory` |
@@ -904,7 +907,6 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [twice-recovered-id-cannot-delete](twice-recovered-id-cannot-delete.md) | An acknowledged ID no longer deleted a post that was recovered twice from copies of its first form |
 | [twin-goes-unnamed](twin-goes-unnamed.md) | `status` did not name a second process with a bridge's key |
 | [two-forces-lose-first-id](two-forces-lose-first-id.md) | A post that two forces strand loses its first ID |
-| [two-recoveries-miscount](two-recoveries-miscount.md) | Two `network recover` commands at once reported more posts than there were |
 | [typescript-K3-stalled-start-moves](typescript-K3-stalled-start-moves.md) | A TypeScript subscription from "now" that was told `stalled` missed what was saved before its next read |
 | [typescript-K6-history-after-other-homes-id](typescript-K6-history-after-other-homes-id.md) | After a rollback, a TypeScript `history` call after one ID reset only the channels of that ID's home |
 | [typescript-background-cuts-progress](typescript-background-cuts-progress.md) | In the background, the TypeScript client drops its links after 15 s of progress |

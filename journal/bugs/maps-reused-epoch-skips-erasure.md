@@ -12,4 +12,4 @@
 
 **Test.** `TestAnErasureOfAnEpochThatIsGivenUpIsRepeated`, which failed first. The find holds.
 
-**Since then.** In place of `TestAnErasureOfAnEpochThatIsGivenUpIsRepeated` there is now `TestAnErasureOfAnEpochThatWasGivenUpStillCounts`.
+**Since then.** That test went in a8dfc1a6, when [one set of deletions](../deletions.md) replaced this code. See `TestAnErasureOfAnEpochThatWasGivenUpStillCounts`.
