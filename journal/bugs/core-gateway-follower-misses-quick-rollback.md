@@ -9,6 +9,8 @@
 **Fix.** Hosts that have gone back answer only over new links. Each new link that brings a page of state begins an era, and cursors, feeds and shared pages each belong to one.
 A cursor from an earlier era goes to the home, which checks it. Forgetting cursors when a request fails was weighed, but none need fail during the rollback.
 
+A second tester showed that this left a feed which had been idle: its own cursor was in both histories, so it took the new history's page for its old era. A feed now ends if the era has changed.
+
 **Cost.** When a seat first answers over a new link, each follower behind that gateway or bridge gets one answer that no feed has paced. Those with equal cursors share its request.
 
-**Test.** `TestACursorThatWasJustGivenIsNotTrustedAcrossARollback` failed first.
+**Tests.** `TestACursorThatWasJustGivenIsNotTrustedAcrossARollback` and `TestAnIdleFeedTakesNoPageOfAnotherHistory` failed first.

@@ -70,7 +70,7 @@ func (f *feed) run(ctx context.Context, home Home, cursor chain.ID) {
 			page, problem := home.State(ctx, &wire.Fetch{State: f.after(cursor), Payer: payer, PageBytes: keyed.LargestPageBytes})
 			switch {
 			case problem.GetCode() == wire.Code_CODE_OVERLOADED && rest(ctx, problem.Retry()):
-			case problem != nil || page.Lost:
+			case problem != nil || page.Lost || home.Era() != f.era:
 				return
 			default:
 				cursor, behind = chain.IDFromBytes(page.Cursor), page.More

@@ -128,3 +128,65 @@ func TestACursorThatWasJustGivenIsNotTrustedAcrossARollback(t *testing.T) {
 		})
 	}
 }
+
+// rolledBack is a home whose writes after the first differ once it has gone back. Its era rises only at the next request.
+type rolledBack struct {
+	head, history, era atomic.Uint64
+	signal             atomic.Pointer[chan<- struct{}]
+}
+
+func (h *rolledBack) cursorAt(seq uint64) []byte {
+	stamp := seq
+	if seq > 1 {
+		stamp += 100 * h.history.Load()
+	}
+	cursor := chain.NewID(chain.Stamp(stamp), 0, 0, seq)
+	return cursor[:]
+}
+
+func (h *rolledBack) State(_ context.Context, request *wire.Fetch) (*wire.StatePage, *wire.Problem) {
+	h.era.Store(h.history.Load())
+	after, page := chain.IDFromBytes(request.State.After).Seq(), &wire.StatePage{Cursor: h.cursorAt(h.head.Load())}
+	if !bytes.Equal(request.State.After, h.cursorAt(after)) {
+		return &wire.StatePage{Lost: true}, nil
+	}
+	for seq := after + 1; seq <= h.head.Load(); seq++ {
+		page.Entries = append(page.Entries, &wire.StateEntry{Name: fmt.Sprint(seq), Seq: seq})
+	}
+	return page, nil
+}
+
+func (h *rolledBack) WatchState(_ string, signal chan<- struct{}) (stop func()) {
+	h.signal.Store(&signal)
+	return func() {}
+}
+
+func (h *rolledBack) Era() uint64 { return h.era.Load() }
+
+func TestAnIdleFeedTakesNoPageOfAnotherHistory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, end := context.WithCancel(t.Context())
+		defer time.Sleep(time.Minute)
+		defer end()
+		home := new(rolledBack)
+		s := NewServer(ctx, home, memory.Least)
+		after := func(cursor []byte, waits bool) *wire.StatePage {
+			brief, cancel := context.WithTimeout(ctx, time.Second)
+			defer cancel()
+			page, _ := s.Serve(brief, by("ada", &wire.StateQuery{After: cursor, Wait: waits}))
+			return page
+		}
+		home.head.Store(1)
+		sound := after(home.cursorAt(0), false).Cursor
+		// This follower leaves its feed idle.
+		after(sound, true)
+		home.head.Store(2)
+		*home.signal.Load() <- struct{}{}
+		lost := after(sound, false).Cursor
+		home.history.Store(1)
+		home.head.Store(3)
+		if page := after(lost, true); !page.GetLost() {
+			t.Errorf("a lost cursor got %v", page)
+		}
+	})
+}
