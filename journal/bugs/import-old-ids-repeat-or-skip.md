@@ -45,3 +45,6 @@ A peer of 0.9.0 itself checks no wide stream's id, and no new release changes wh
 
 **Tests.** `TestAnIDFromBeforeAnImportGivesTheRightAnswerAResetOrAnError`, `TestPlacesThatOnlyTheOldNetworkCanReadAreRefusedAfterAMove`, `TestAWideStreamsIDOfRelease090IsResetAfterAMoveAndOnlyThen` and `TestACursorAtTheLastMessageThatExpiredBeforeAnImportGoesOn` failed first.
 `TestAMarkerFromBeforeAnImportCountsRightOrIsReset` passed before too. `import.test.ts` has the TypeScript client, which needed no change.
+
+**Cost of the refusal.** A model-run tester found that it also meets the repeat of such an import that 0.11.1 had begun, so that the network stays closed. The earlier command finishes it against new bridges.
+The changelog has that step, and no code was added for it.
