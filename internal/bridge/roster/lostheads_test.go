@@ -61,16 +61,19 @@ func TestAHeadIsInDoubtIfTheHomesGapsAreNotThoseThatItKnew(t *testing.T) {
 
 func TestAHeadThatWasOnItsWayWhenThePeerAskedAgainIsInDoubt(t *testing.T) {
 	for name, c := range map[string]struct {
+		sent  chain.Stamp
 		again *wire.Interest
 		lost  bool
 	}{
-		"for a second watch":  {&wire.Interest{Channel: "club", Had: 500}, true},
-		"for a preview":       {&wire.Interest{Channel: "club", Has: new(uint64(500))}, true},
-		"for another channel": {&wire.Interest{Channel: "other", Had: 500}, false},
+		"for a second watch": {600, &wire.Interest{Channel: "club", Had: 500}, true},
+		"for a preview":      {600, &wire.Interest{Channel: "club", Has: new(uint64(500))}, true},
+		// The lender has told it a lost head, and it has ignored one of the new history.
+		"after a loan":        {850, &wire.Interest{Channel: "club", Has: new(uint64(600))}, true},
+		"for another channel": {600, &wire.Interest{Channel: "other", Had: 500}, false},
 	} {
 		home, w := watchAt(&wire.Interest{})
 		home.tell(w, 500)
-		home.tell(w, 600)
+		home.tell(w, c.sent)
 		rights, _ := access.Rights{}.With(grant(c.again.Channel, 1000), 0)
 		peer := &member{primary: true, Arrival: Arrival{Rights: rights}, watchlist: watchlist{byNumber: []watch{*w}}}
 		ws := watches{surroundings: &surroundings{Config: Config{Feeds: home.Reader}}}

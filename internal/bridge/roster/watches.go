@@ -62,6 +62,8 @@ type watch struct {
 	resumes bool
 	// has is the stamp of the peer's last head. Without one it is noHead.
 	has chain.Stamp
+	// mayHave is that of a later one, which was sent before the peer asked again, or 0. The peer takes that unless the channel was lent.
+	mayHave chain.Stamp
 	// gapEnd is that of the home's last gap when that head was told, or 0.
 	gapEnd chain.Stamp
 	// epoch is that of the last head that was told here.
@@ -78,6 +80,10 @@ func (w *watch) ready() bool {
 func (w *watch) appendTo(news *wire.Watched, number uint32, summary follow.Summary) {
 	breaks, id := w.channel.Breaks(), summary.ID
 	past, lost := breaks.Gaps.Between(w.has, id.Stamp())
+	if w.mayHave != 0 {
+		alsoPast, alsoLost := breaks.Gaps.Between(w.mayHave, id.Stamp())
+		past, lost, w.mayHave = past || alsoPast, lost || alsoLost, 0
+	}
 	if breaks.Gaps.Disown(w.has, w.gapEnd) {
 		past, lost = true, true
 	}
@@ -163,9 +169,8 @@ func (ws *watches) change(now time.Duration, peer *member, request *wire.Watch) 
 			list.byNumber = append(list.byNumber, make([]watch, missing)...)
 		}
 		w := ws.begin(now, interest)
-		if sent.has > w.has && sent.has != noHead {
-			// That head was on its way when the peer asked again, and a rollback may yet lose it.
-			w.has, w.gapEnd = sent.has, sent.gapEnd
+		if sent > w.has {
+			w.mayHave = sent
 		}
 		list.byNumber[interest.Number], list.allowedMs = w, min(list.allowedMs, untilMs)
 	}
@@ -177,14 +182,14 @@ func (ws *watches) change(now time.Duration, peer *member, request *wire.Watch) 
 	}
 }
 
-// lastSent returns the watch that an interest replaces, if that is of the same channel.
-func (l *watchlist) lastSent(interest *wire.Interest) watch {
+// lastSent returns the latest head of the watch that an interest replaces, if that is of the same channel, or 0.
+func (l *watchlist) lastSent(interest *wire.Interest) chain.Stamp {
 	if number := interest.Number; number < uint32(len(l.byNumber)) {
-		if w := l.byNumber[number]; w.channel != nil && w.channel.Channel == interest.Channel {
-			return w
+		if w := &l.byNumber[number]; w.channel != nil && w.channel.Channel == interest.Channel && w.has != noHead {
+			return max(w.has, w.mayHave)
 		}
 	}
-	return watch{}
+	return 0
 }
 
 func (l *watchlist) drop(number uint32) {
