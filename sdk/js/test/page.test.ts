@@ -537,6 +537,7 @@ async function leaveUnsent(page: Page, text: string): Promise<void> {
 test("deletions fill no screen and count as no messages", async () => {
   const neighbour = await network.client("neighbour");
   const page = await visit("regular");
+  await shown(page, "#summary").toEqual(["0 messages"]);
   await say(neighbour, "book-swap", ["regretted"]);
   await say(neighbour, "general", [...numbered("kept", 5), ...numbered("gone", 50)]);
   for (const channel of ["book-swap", "general"]) {
