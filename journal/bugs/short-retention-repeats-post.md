@@ -22,6 +22,8 @@ None of those was built.
 
 **Cost.** Only under such a retention, and only for a post whose attempt gets no answer. Go can save a repeat from 3 s less the retention after the first attempt, until a second before the retention is over. TypeScript's attempts live for 15 s, so it starts 12 s later.
 So under 2 s or less in Go, and 8 s or less in TypeScript, a post whose first attempt is lost always needs the user's decision.
+A TypeScript post also keeps its place while it waits, so the channel's later posts wait too. A model-run tester killed one bridge: the slowest took 15 s under a retention of 2 or 5 s, and 5.7 s under one of 10 s, where it had been 1.7 s.
+A frozen bridge made that up to 41 s. From 20 s up nothing changed. The old bug was a repeated post, so the fix stays. Shorter lives for TypeScript's attempts under such a retention were not tried.
 
 **Left.** A bridge of 0.9.0 drops the time. Asking for a feature level would stop even the repeats that only fetch an acknowledgment. The client also goes by its map, so it tells no time if the retention is lifted within those 15 s.
 
