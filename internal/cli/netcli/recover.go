@@ -144,6 +144,8 @@ func (f recoverFlags) fateOf(post operate.StrandedPost) string {
 		return "erased"
 	case post.Returns(f.also):
 		return "saved"
+	case post.Verdict == wire.Recovered_VERDICT_KEY_TAKEN && wire.IsStateLog(post.Channel):
+		return "kept back: its send key names another write, or a later one may have replaced it"
 	case post.Verdict == wire.Recovered_VERDICT_KEY_TAKEN:
 		return "kept back: its send key names another message, or a deleted one"
 	case post.Verdict == wire.Recovered_VERDICT_REVOKED:

@@ -172,6 +172,11 @@ func (r Recovery) judge(s *seat, post *wire.Stranded) (send *wire.Content, verdi
 		if send, err = judge.SendAgain(post.Channel, record); send == nil || err != nil {
 			return err
 		}
+		if send.Kind == wire.Kind_KIND_STATE {
+			if send.Key, err = s.disk.KeyToRecover(post.Channel, record); send.Key == "" || err != nil {
+				return err
+			}
+		}
 		outcome, err = judge.UsedKey(send)
 		return err
 	})
@@ -180,7 +185,7 @@ func (r Recovery) judge(s *seat, post *wire.Stranded) (send *wire.Content, verdi
 		return nil, 0, problem
 	case send == nil:
 		return nil, wire.Recovered_VERDICT_SETTLED, nil
-	case outcome.Decided():
+	case outcome.Decided() || send.Kind == wire.Kind_KIND_STATE && send.Key == "":
 		return nil, wire.Recovered_VERDICT_KEY_TAKEN, nil
 	}
 	return send, wire.Recovered_VERDICT_MISSING, nil

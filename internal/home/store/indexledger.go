@@ -75,14 +75,18 @@ func (s *Shard) Outdates(ctx context.Context, log string, write chain.Record, cl
 	if !isWrite || err != nil {
 		return false, err
 	}
-	if fate, err := v.fateOf(log, slot.About); fate == messageGone || err != nil {
+	if fate, err := v.fateOfStranded(log, slot, write.FirstID()); fate == messageGone || err != nil {
 		return err == nil, err
 	} else if named, _ := keyed.SlotOfRecord(write); clears && (fate == messageUnknown || named.About.Stamp() != slot.About.Stamp()) {
 		if err := (Deletions{s}).Add(apply.NewClearing(log, slot, write.FirstID())); err != nil {
 			return false, err
 		}
 	}
-	latest, err := v.firstOfValue(log, slot)
+	var latest chain.ID
+	// The index may have yet to drop the entries about an ID that has expired.
+	if !v.hasExpired(log, slot.About) {
+		latest, err = v.firstOfValue(log, slot)
+	}
 	if latest.IsZero() && !clears && err == nil {
 		return endedValues{set: s}.withdrawn(log, slot, write.FirstID())
 	}

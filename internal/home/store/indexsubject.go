@@ -6,6 +6,7 @@ import (
 
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/expiry"
 	"github.com/shardline/shardline/internal/proto/keyed"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -60,14 +61,31 @@ func (v *View) presentID(log string, about chain.ID) (chain.ID, error) {
 	}
 	message, err := v.recordAt(wire.ChannelOf(log), about)
 	if message == nil && err == nil {
-		s := v.shard
-		judge := apply.Judge{Find: s.Find, Tombstones: s.Tombstones, PostponedTo: s.PostponedTo, Epoch: v.Epoch}
-		message, err = judge.Subject(log, about, v.Progress.Ends)
+		message, err = v.subject(log, about, expiry.Cutoff{})
 	}
 	if message == nil {
 		return about, err
 	}
+	// An expired copy that has yet to be swept must not hide a recovered one.
+	if len(v.Progress.Ends) > 0 && v.hasExpired(log, message.ID()) {
+		if kept, err := v.subject(log, about, apply.CutoffOf(v.Progress)); err != nil {
+			return about, err
+		} else if kept != nil {
+			message = kept
+		}
+	}
 	return message.ID(), nil
+}
+
+// hasExpired is false for the ID of no message.
+func (v *View) hasExpired(log string, about chain.ID) bool {
+	return !about.IsZero() && about.Stamp() < apply.CutoffOf(v.Progress).In(wire.ChannelOf(log))
+}
+
+func (v *View) subject(log string, about chain.ID, cutoff expiry.Cutoff) (chain.Record, error) {
+	s := v.shard
+	judge := apply.Judge{Find: s.Find, Tombstones: s.Tombstones, PostponedTo: s.PostponedTo, Epoch: v.Epoch, Cutoff: cutoff}
+	return judge.Subject(log, about, v.Progress.Ends)
 }
 
 // recordAt returns the record with an ID's stamp and seq, or nil.

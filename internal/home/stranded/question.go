@@ -94,7 +94,14 @@ func (h Holder) hasWrite(q *savepb.PostQuestion, asked chain.Record) (outdated b
 			return false, nil, err
 		}
 	}
-	if outdated = q.Replaced || own != nil && isRetry(q, asked, own); !outdated && err == nil {
+	switch retried := own != nil && isRetry(q, asked, own); {
+	case err != nil:
+	case retried && q.Due && !q.Replaced && keyed.NamesExpired(q.Channel, own, h.Cutoff):
+		// The value may have ended here with an ID that its message has outlived.
+		outdated, err = h.Outdates(q.Channel, own, q.Clears)
+	case retried || q.Replaced:
+		outdated = true
+	default:
 		outdated, err = h.Outdates(q.Channel, asked, q.Clears)
 	}
 	if err != nil || !outdated {

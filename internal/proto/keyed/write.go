@@ -156,6 +156,12 @@ func SlotOfRecord(record chain.Record) (Slot, bool) {
 	return SlotOf(string(record.User()), string(record.Key()))
 }
 
+// NamesExpired reports whether a write names its message by an ID that has expired. A recovered message can have a later one.
+func NamesExpired(log string, write chain.Record, cutoff expiry.Cutoff) bool {
+	slot, isWrite := SlotOfRecord(write)
+	return isWrite && !slot.About.IsZero() && slot.About.Stamp() < cutoff.In(wire.ChannelOf(log))
+}
+
 // WithAbout returns a write's record as if it had named a message by another ID.
 func WithAbout(record chain.Record, about chain.ID) chain.Record {
 	key := string(record.Key())
