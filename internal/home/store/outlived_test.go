@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -172,4 +173,23 @@ func TestAnIndexThatLagsTheCutoffSettlesNoStrandedValue(t *testing.T) {
 	post := c.recoverPost()
 	c.recoverWrite(write)
 	c.wantAbout(post, picture{{about: post, name: "react", owner: "ada"}: "value"})
+}
+
+// No bridge has the write with its value, so only the post is recovered.
+func TestAValueThatEndedWithAPostsFirstIDReadsAlikeInEveryIndex(t *testing.T) {
+	t.Parallel()
+	c := newOutlivedCopy(t)
+	c.react("react", "value")
+	c.restoreAfterExpiry(true)
+	post := c.recoverPost()
+	isMissing := func() bool {
+		_, err := c.State(t.Context(), &wire.StateQuery{Channel: "club", About: [][]byte{post[:]}})
+		if !errors.Is(err, ErrValueMissing) {
+			ok(err)
+		}
+		return err != nil
+	}
+	before := isMissing()
+	c.found(3)
+	expectToFail(t, isMissing() != before, "bugs/expired-values-are-missed-late")
 }
