@@ -24,7 +24,6 @@ One report has no entry. Among 192 bridges on one machine, [one peer of 1,536 ne
 | [forgotten-write-repeat-wins](forgotten-write-repeat-wins.md) | The repeat of a write that its client has forgotten overwrites a newer value |
 | [heads-check-no-marker](heads-check-no-marker.md) | After a force, an unread count from `Heads` can be too low |
 | [late-after-a-force-on-busy-cores](late-after-a-force-on-busy-cores.md) | On a swamped machine, readers are late after a force, and so are TypeScript clients that store in files |
-| [operator-recovered-post-loses-its-state](operator-recovered-post-loses-its-state.md) | A post that is recovered a second time can come back without its state |
 | [state-follower-not-told-of-stall](state-follower-not-told-of-stall.md) | A follower of state is not told that its shard has stalled |
 | [typescript-slow-storage-holds-channel](typescript-slow-storage-holds-channel.md) | Slow storage holds a TypeScript client's channel up behind a deletion |
 | [write-waits-when-near-peers-vanish](write-waits-when-near-peers-vanish.md) | A write waits 1.5 s when all of a bridge's near peers vanish |
@@ -52,6 +51,7 @@ One report has no entry. Among 192 bridges on one machine, [one peer of 1,536 ne
 | [delivery-catch-up-delays-live](delivery-catch-up-delays-live.md) | On a slow link a catch-up makes other channels' live messages 12 s late |
 | [dials-jam-shared-link](dials-jam-shared-link.md) | Clients that share a narrow link keep it full with their own dials |
 | [erasure-misses-higher-epoch](erasure-misses-higher-epoch.md) | An erasure on the old side of a force missed that user's earlier posts on the forced side |
+| [expired-values-are-missed-late](expired-values-are-missed-late.md) | Values that expired with a post's first ID are reported as lost only later |
 | [flaky-on-a-starved-machine](flaky-on-a-starved-machine.md) | Four tests failed once each on a starved machine |
 | [flaky-second-soak](flaky-second-soak.md) | Tests that raced a background write, a new leader or a busy machine |
 | [flaky-stalled-and-crowded-tests](flaky-stalled-and-crowded-tests.md) | Tests that a stall or their own neighbours could fail |
@@ -378,6 +378,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [flaky-grant-added-by-hand](flaky-grant-added-by-hand.md) | A grant that came during a dial could wait out the old grant's back-off |
 | [flaky-mesh-test](flaky-mesh-test.md) | The deep mesh's test failed on a busy machine |
 | [flaky-mixed-seeds](flaky-mixed-seeds.md) | The simulator's check for leftover traffic failed on seats that were evening out |
+| [flaky-page-count](flaky-page-count.md) | A test of the chat page posted before the page had subscribed |
 | [flaky-ports](flaky-ports.md) | Jobs on one machine took each other's ports |
 | [flaky-publish-behind-a-wall](flaky-publish-behind-a-wall.md) | `network publish` gave up on a bridge that was only slow |
 | [flaky-rollback-of-two-hosts](flaky-rollback-of-two-hosts.md) | The test of a rollback of two hosts stalled once on an overloaded machine |
@@ -600,6 +601,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [operator-reconcile-acts-without-yes](operator-reconcile-acts-without-yes.md) | `network reconcile` overwrote the folder's map without `--yes` |
 | [operator-reconcile-drops-force-that-ran](operator-reconcile-drops-force-that-ran.md) | `reconcile --yes` dropped a force that had run, on the word of one unseated bridge |
 | [operator-reconcile-misses-retired-bridges-fork](operator-reconcile-misses-retired-bridges-fork.md) | `reconcile` said "the map has not forked" while a retired bridge ran with a rival map |
+| [operator-recovered-post-loses-its-state](operator-recovered-post-loses-its-state.md) | A post that was recovered a second time could come back without its state |
 | [operator-refills-of-many-seats-never-end](operator-refills-of-many-seats-never-end.md) | A bridge with many seats on a narrow link never refilled |
 | [operator-repeated-replace-misleads](operator-repeated-replace-misleads.md) | Repeating an interrupted `replace` of a dead bridge said only that the map has no such bridge |
 | [operator-replace-keeps-old-copy](operator-replace-keeps-old-copy.md) | A running bridge that was replaced never deleted its copy of the messages |
