@@ -46,3 +46,9 @@ These ran at 68604a6c with seed 112407. A scenario needs six cores, and the test
 - No check of loss, repeats, history or resets failed, in 20,494 posts, 625,694 deliveries and 882 resets.
 
 The tester stopped `gateways-rolled-back` soon after its start, since the cores were still starved.
+
+`quick` and `force-alive` held with `--rate 40`, a fifth of the usual load, in 608 and 3,113 posts. No other scenario ran.
+
+## Later changes
+
+The store, the roster and `network recover` changed between these runs and 634ff18b. A second upgrade from 0.9.0, 0.11.0 and 0.11.1 was begun there, but the tester's time ran out before it had a verdict.
