@@ -109,3 +109,32 @@ It had eight crowded cores for about an hour and a half, on 0.11.0 and on trees 
 A run of CI, and a fifth run of `test/e2e` that was cut short, failed [the deep mesh's test](bugs/flaky-mesh-test.md). All these failures were on virtual time, where keys and jitter still differ from run to run.
 Such tests are cheap to repeat, and a log of the figure that they bound shows a long tail well before a failure does.
 [One entry](bugs/flaky-stalled-and-crowded-tests.md) has the causes that the earlier soaks had left open.
+
+## The soak before 0.11.2
+
+It had eight crowded cores for one hour, on four trees of that day, and then paused for a run of CI. **No package had ten runs, and nothing ran with `-race`.** Later commits were not soaked.
+
+| whole packages | runs | failed |
+| --- | --- | --- |
+| `test/e2e`, `test/client`, `test/sim`, `test/sim/seeds`, `cmd/shardline-lab`, `test/audit` | 2 each | none |
+| `internal/home/...`, `internal/cli/operate`, `mobile`, the root package | 2 each | none |
+| `internal/bridge` | 3 | none |
+| The other simulations, the rest of `internal/cli/...`, `internal/peer/...`, `internal/link`, `internal/gateway`, `test/returns` | 1 each | none |
+| `page.test.ts` | 3 | none |
+| Seven TypeScript files with new tests | 13 | none |
+
+| single tests | runs of each | failed |
+| --- | --- | --- |
+| The three new e2e tests of a stored stop and of followers' resets | 84 | none |
+| Seven of `internal/home/group`, on forces and full disks | 134 | none |
+| The two new ones of `mobile`, on a short retention | 77 | none |
+| The three new ones of `test/client` | 26 | none |
+| The slow readers' test, with 900 readers | 22 | none, at 202 to 222 MiB of 256 |
+| The deep mesh's, before [its fixes](bugs/flaky-mesh-test.md) | 80 | 1 for its signatures, and 2 more passed the old limit on roots |
+| The deep mesh's, after them | 335 | none |
+
+**The slow readers' test** had left CI with the checks of open bugs, when its bug was closed, and not for being unsteady. It is back, alone on a quarter of the processors.
+
+**Two rename tests of `page.test.ts`** always fail in a network that has only loopback. Chromium's `navigator.onLine` is false there, and the page then refuses a new name, as designed. CI runs them in the machine's network.
+
+**A lesson.** The mesh's count passed its limit in 2 runs of 80, but the event behind it showed in over half. A trace of why each peer left its parent found in minutes what the counts alone had not.
