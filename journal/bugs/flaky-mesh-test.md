@@ -32,3 +32,6 @@ An offer rides on a beat, and a beat on a push, so that often came within millis
 A peer that has moved keeps its edges, and it and those below it [have no tags, by design](../seal-tags.md). A later trace of 100 such checks showed peers that had dropped their tag keys, as a move makes them do. The failed run had no such trace, but 454 fits 15 peers for 30 posts.
 
 **Fix.** The test leaves out those peers, and allows each of the others what it did before. Without a handover that is the same check. It also fails if over a tenth of the peers are handed over.
+
+**A second reader found that looser** in a run with a handover, since nothing bounds the peers that are left out, or their checks. [A patch](../mesh-test-bounds.patch) bounds both. It has been neither compiled nor soaked, so it is not applied.
+It wants a third of the peers to keep their tags. Three quarters would fail by chance, since the handover of one root takes the tags from over a third.
