@@ -76,3 +76,17 @@ Model-run testers left these suspicions, and others tried them on the real progr
 
 No test failed when these were taken out of 0.8.3: `Bridge.checkDate`, a send's warrant on its way to the desk, the withholding of watch summaries in a recount, the guard in `publishSkews`, a tail's call to its backend, the guards of `Judge.Return`,
 the epoch filter for stranded posts in `damaged-N` folders, the calls of `termsWith` and `LoggedHeads`, `Qualify`, the delay of `Deposed`, the bans that go to borrowers, and the guard for splits in `shouldSwitch`.
+
+## Left by the testers of 0.11.2
+
+None of these has a script that shows it on an idle machine.
+
+- If a force loses a deletion, a reader can keep that message blank while the shard serves its text again. It was seen twice in one run.
+- 200 TypeScript followers of one client, each with 8 past reads, send 1,600 checks against a link's limit of 256. On a swamped machine the slowest took 3.9 to 13.8 s, where one check at a time took 3.7 to 5.1. One run printed nothing for 200 s.
+- Restoring one bridge from a following backup needlessly reset followers of state in another shard, which had once been forced.
+- Two stored TypeScript posts were never saved after a kill. Cancels that the harness had not recorded may explain that.
+- Under retention, a quiet shard's reset goes one message too far.
+- Beside a full disk and a dead leader, queries up to the present fail, and a send ended unknown where it could have been refused.
+- A TypeScript listener that never had a link got no `stalled` for 8 s.
+- At 200 ms round trips, a recovery and its check took about 110 s.
+- One run of the operators' harness, with weeks passing under a retention, found posts that had not expired. That was taken for the documented lateness after an outage, and not confirmed.
