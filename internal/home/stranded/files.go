@@ -33,9 +33,9 @@ type Files struct {
 	mu sync.Mutex
 	// spans is nil until the files have been read, and again after an error, which leaves unknown what they have.
 	spans map[string]span
-	// standings has the highest of each post. An entry with a lower one has been superseded.
-	standings map[digest]Standing
-	waivers   map[digest]waiver
+	// ranks has the highest of each post. An entry with a lower one has been superseded.
+	ranks   map[digest]rank
+	waivers map[digest]waiver
 	// unread is the failure of some files that the rest leaves out.
 	unread error
 	// enrolled is what the roll has.
@@ -94,8 +94,8 @@ func (f *Files) use(work func() error) (err error) {
 		return nil
 	}
 	counts := Counts{Vanished: slices.ContainsFunc(f.enrolled, f.hasVanished)}
-	for _, standing := range f.standings {
-		switch standing {
+	for _, best := range f.ranks {
+		switch best.standing {
 		case Logged, Saved:
 			counts.Due++
 		case Doubtful:
@@ -112,7 +112,7 @@ func (f *Files) load() (err error) {
 		f.logger.Error("cannot read which files had stranded posts", "error", err)
 	}
 	names, err := f.folder.list()
-	f.spans, f.standings, f.waivers, f.unread = map[string]span{}, map[digest]Standing{}, map[digest]waiver{}, err
+	f.spans, f.ranks, f.waivers, f.unread = map[string]span{}, map[digest]rank{}, map[digest]waiver{}, err
 	for _, name := range names {
 		posts, damagedBytes, err := f.folder.read(name)
 		if err != nil {
@@ -141,7 +141,9 @@ func (f *Files) note(name string, posts []Post) {
 	var places []Place
 	for _, post := range posts {
 		digest := post.digest()
-		f.standings[digest], places = max(f.standings[digest], post.Standing), append(places, post.Place())
+		if places = append(places, post.Place()); f.ranks[digest].isBelow(post.rank()) {
+			f.ranks[digest] = post.rank()
+		}
 		if post.Standing == givenUp {
 			f.waivers[digest] = waiverOf(post)
 		}
@@ -173,7 +175,7 @@ func (f *Files) write(name string, posts []Post) error {
 	return nil
 }
 
-// Add makes one file of those posts that are new or have a higher standing. They are durable when it returns.
+// Add makes one file of those posts that are new or have a higher rank. They are durable when it returns.
 // Files that cannot be read do not hold it up, since a running seat waits for it.
 func (f *Files) Add(posts []Post) error {
 	added := false
@@ -194,8 +196,8 @@ func (f *Files) add(posts []Post) error {
 	}
 	var fresh []Post
 	for _, post := range posts {
-		if digest := post.digest(); post.Standing > f.standings[digest] {
-			f.standings[digest], fresh = post.Standing, append(fresh, post)
+		if digest := post.digest(); f.ranks[digest].isBelow(post.rank()) {
+			f.ranks[digest], fresh = post.rank(), append(fresh, post)
 		}
 	}
 	if len(fresh) == 0 {
@@ -210,7 +212,7 @@ func (f *Files) Additions() uint64 { return f.additions.Load() }
 
 // Doubts reports whether a post is kept as doubtful.
 func (f *Files) Doubts(post Post) (doubts bool, err error) {
-	err = f.use(func() error { doubts = f.standings[post.digest()] == Doubtful; return nil })
+	err = f.use(func() error { doubts = f.ranks[post.digest()].standing == Doubtful; return nil })
 	return doubts, err
 }
 
@@ -232,7 +234,7 @@ func (f *Files) Page(after Place, bytes int) (page []Post, err error) {
 				return err
 			}
 			for _, post := range posts {
-				if at := post.Place(); at.compare(after) > 0 && post.Standing != givenUp && post.Standing == f.standings[post.digest()] {
+				if at := post.Place(); at.compare(after) > 0 && post.Standing != givenUp && post.rank() == f.ranks[post.digest()] {
 					post.Record = slices.Clone(post.Record)
 					best = append(best, placed{post, at})
 				}
@@ -262,7 +264,7 @@ func (f *Files) revise(change func(Post) (_ Post, keep bool)) error {
 
 // rewrite replaces each file's entries by what change makes of them. change must keep none of their memory.
 func (f *Files) rewrite(change func(Post) (_ Post, keep bool)) error {
-	standings := maps.Clone(f.standings)
+	ranks := maps.Clone(f.ranks)
 	for _, name := range slices.Collect(maps.Keys(f.spans)) {
 		posts, err := f.read(name)
 		if err != nil {
@@ -271,13 +273,13 @@ func (f *Files) rewrite(change func(Post) (_ Post, keep bool)) error {
 		kept, changed := posts[:0], false
 		for _, post := range posts {
 			digest := post.digest()
-			if post.Standing < standings[digest] {
+			if post.rank().isBelow(ranks[digest]) {
 				changed = true
 			} else if now, keep := change(post); keep {
-				kept, changed, f.standings[digest] = append(kept, now), changed || now.Standing != post.Standing, now.Standing
+				kept, changed, f.ranks[digest] = append(kept, now), changed || now.Standing != post.Standing, now.rank()
 			} else {
 				changed = true
-				delete(f.standings, digest)
+				delete(f.ranks, digest)
 				delete(f.waivers, digest)
 			}
 		}

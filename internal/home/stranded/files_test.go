@@ -272,3 +272,25 @@ func TestAPostThatARestoreHasBroughtBackIsNoLongerGivenUp(t *testing.T) {
 		t.Errorf("the holders got %d questions about two posts", asked)
 	}
 }
+
+// Retention goes by a post's present ID, so the first one may have expired while the post has not.
+func TestOfTwoSavedCopiesOfAPostTheLaterIsKept(t *testing.T) {
+	first := postOf(1, Saved)
+	recovered := first
+	recovered.Record = first.Record.Displace(chain.NewID(9, 0, 1, 2))
+	for _, additions := range [][][]Post{{{first, recovered}}, {{first}, {recovered}}, {{recovered}, {first}}} {
+		disk := newDisk(t)
+		f := openOn(disk)
+		for _, posts := range additions {
+			must(t, f.Add(posts))
+		}
+		for _, f := range []*Files{f, openOn(disk)} {
+			expectPosts(t, f, recovered)
+		}
+		must(t, f.Drop(func(post Post) bool { return post.Record.ID() == first.Record.ID() }))
+		expectPosts(t, f, recovered)
+		must(t, f.Drop(func(Post) bool { return true }))
+		must(t, f.Add([]Post{first}))
+		expectPosts(t, f, first)
+	}
+}

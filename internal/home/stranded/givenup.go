@@ -60,7 +60,7 @@ func (f *Files) GiveUp(epoch uint32, pick func(Post) bool) (count int, err error
 func (f *Files) endWaivers(posts []Post) error {
 	ended := map[digest]bool{}
 	for _, post := range posts {
-		if digest := post.digest(); f.standings[digest] == givenUp && !f.waivers[digest].covers(post) {
+		if digest := post.digest(); f.ranks[digest].standing == givenUp && !f.waivers[digest].covers(post) {
 			ended[digest] = true
 		}
 	}

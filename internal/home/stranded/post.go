@@ -80,6 +80,23 @@ func (p Post) Remains() []apply.Tombstone {
 	}
 }
 
+// rank says which of a post's entries counts. A message that has been recovered expires by its later stamp.
+type rank struct {
+	standing Standing
+	stamp    chain.Stamp
+}
+
+func (p Post) rank() rank {
+	if p.Standing == Saved && !wire.IsStateLog(p.Channel) {
+		return rank{Saved, p.Record.ID().Stamp()}
+	}
+	return rank{standing: p.Standing}
+}
+
+func (r rank) isBelow(other rank) bool {
+	return r.standing < other.standing || r.standing == other.standing && r.stamp < other.stamp
+}
+
 // digest is the same for a post under any ID, and with or without its text.
 type digest [16]byte
 
