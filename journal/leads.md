@@ -90,3 +90,4 @@ None of these has a script that shows it on an idle machine.
 - A TypeScript listener that never had a link got no `stalled` for 8 s.
 - At 200 ms round trips, a recovery and its check took about 110 s.
 - One run of the operators' harness, with weeks passing under a retention, found posts that had not expired. That was taken for the documented lateness after an outage, and not confirmed.
+- By reading, an expired record of a post still outranks its recovered copy if that is only in an unapplied log. And `DropHeld` can drop a later copy that is added while it asks about the expired one.

@@ -11,4 +11,6 @@ The last one did not list the post, which the shard had served 8 s before.
 
 **Cost.** Eight more bytes of memory, and their padding, for each stranded post. No format changes.
 
+A second reading found no harm in it, and left [two narrow suspicions](../leads.md#left-by-the-testers-of-0112).
+
 **Tests.** `TestOfTwoSavedCopiesOfAPostTheLaterIsKept` failed first. The tester's script failed 3 of 3 runs before, and holds.

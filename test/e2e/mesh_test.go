@@ -142,7 +142,7 @@ func (s *speaker) awaitHeard(t *testing.T, members []*member) {
 	})
 }
 
-type totals struct{ received, fromPeers, repairs, handovers, deepest, mostChildren, mostLinks, roots int }
+type totals struct{ received, fromPeers, repairs, checks, handovers, deepest, mostChildren, mostLinks, roots int }
 
 func totalsOf(members []*member) (sum totals) {
 	for _, m := range members {
@@ -150,6 +150,7 @@ func totalsOf(members []*member) (sum totals) {
 		sum.received += int(status.Counters.Received)
 		sum.fromPeers += int(status.Counters.FromPeers)
 		sum.repairs += int(status.Counters.RepairsFromPeers + status.Counters.RepairsFromBridge)
+		sum.checks += int(status.Counters.SignatureChecks)
 		sum.handovers += int(status.Counters.MovesHandover)
 		sum.deepest = max(sum.deepest, status.Channels[0].Depth)
 		sum.mostChildren = max(sum.mostChildren, status.Channels[0].Children)
@@ -240,8 +241,16 @@ func formAndRepairMesh(t *testing.T, network *testnet.Network) {
 	for _, m := range tagged {
 		checks += int(m.Status().Counters.SignatureChecks - checkedBefore[m])
 	}
-	if checks > len(tagged)*(1+steady.repairs-before.repairs) || steady.handovers > size/10 {
+	excused := 1 + steady.repairs - before.repairs
+	if checks > len(tagged)*excused {
 		t.Errorf("%d peers checked %d signatures, for which they should have had tags", len(tagged), checks)
+	}
+	if others, theirs := size-len(tagged), steady.checks-before.checks-checks; theirs > others*(posts+excused) {
+		t.Errorf("%d peers without tags checked %d signatures, which is more than one a post", others, theirs)
+	}
+	// The handover of a root takes the tags from all of its bridge's peers.
+	if steady.handovers > size/10 || len(tagged) < size/3 {
+		t.Errorf("the bridges handed %d peers over, which left only %d with tags", steady.handovers, len(tagged))
 	}
 
 	survivors := killRelays(members, cables)
