@@ -161,6 +161,7 @@ yet, and those marked **replaced** describe code that another design has replace
 | [The last check](last-check.md) | Every run that checked 0.8.4, and what the fixes cost |
 | [The last check of 0.11.0](the-last-check.md) | Each promise, what checked it, and what was not checked |
 | [The last sweep](the-last-sweep.md) | Old finds, power cuts, upgrades, fuzzing and installs, checked on 0.11.0 |
+| [The check of 0.11.2](the-check-of-0.11.2.md) | Each promise, what checked it, and what was not checked |
 | [The sweep of 0.11.2](the-sweep-of-0.11.2.md) | Upgrades from every format, installs and the manual, checked on 0.11.2 |
 | [The lab's table](phase-table.md) | How a run shows where its time goes |
 | [A second reading](second-reading-of-changed-tests.md) | Whether changed tests are as strict as before |

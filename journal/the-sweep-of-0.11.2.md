@@ -52,3 +52,28 @@ The tester stopped `gateways-rolled-back` soon after its start, since the cores 
 ## Later changes
 
 The store, the roster and `network recover` changed between these runs and 634ff18b. A second upgrade from 0.9.0, 0.11.0 and 0.11.1 was begun there, but the tester's time ran out before it had a verdict.
+It was run again at e09435d5, which has the release's last change to the product, and all three opened whole.
+
+## The audit again
+
+The developer ran these at e09435d5, with the same seed, on six to eight cores each. `quick` and `force-alive` held at their full load.
+
+**`rollbacks` and `gateways-rolled-back` failed in three runs each, by their time limits alone.** Between 16,806 and 43,735 deliveries a run were late, and so were some watched heads and answers. `sender-order` did not fail again, and nor did any other check.
+Every printed late delivery had a TypeScript client at one end, and some came before any fault. The last runs had their files in memory and a mostly idle machine, so the disk is not the whole cause.
+0.11.1 failed `rollbacks` in the same way, with 39,827 late. That is [an open bug](bugs/late-after-a-force-on-busy-cores.md). The other scenarios were not run.
+
+## The testers' earlier scripts
+
+The 262 from before 0.9.0, but for the three of aged stores, ran at 1cfd2b8b, eight at a time on five cores and mostly beside a CI. **232 held, 7 showed their bug and 23 gave no verdict.**
+
+- Six of those 30 held when they were run again at 064f3e2e: `disks-damaged-folder-blocks-own-refill`, `record-far-bridge-cut-late`, `stress-lossy-bridge-delays-posts`, `stress-malloc-arenas-pass-memory` and the two of spares.
+- Three show open bugs: [frozen subscribers](bugs/frozen-subscribers-fill-kernel-buffers.md), with peaks of up to 363 MiB under `--memory 256MiB` on starved cores, [resets under retention](bugs/clients-retention-resets-to-start.md) and [Chromium's delay](bugs/typescript-chromium-slow-to-reconnect.md).
+- 18 [had not passed at first with 0.11.0 either](the-last-sweep.md#the-testers-earlier-scripts). Their copies were not run this time, so they have not passed.
+- These gave no verdict, and that was not traced: `reports-dials-jam-shared-link`, `aged-retention-misses-five-minutes`, `reports-next-server-never-connects`.
+
+Of the 90 that were written for 0.9.0, nine of recovery held at a1d0e27a, and five of the clients and apps at 064f3e2e. Four more ran out of time on starved cores, and the rest had not been run when this was written.
+
+## Fuzzing
+
+All 31 targets ran for 40 s each at 65e67581. Only `FuzzValues` failed, [as it had before](bugs/empty-tally-is-read.md), and it passes now. Six new targets ran for 30 s each, with 52,166 to 773,437 inputs, and found nothing.
+They cover the notes of writes, the file of erased posts, the index's rows, trails, WebSocket addresses and the note of stops. TypeScript has two new seeded tests, for writes to state and their stored order.

@@ -893,6 +893,7 @@ These are limits of the design, or are fixed except for such a limit. Each entry
 | [tail-keeps-erased-entry](tail-keeps-erased-entry.md) | A tail of state kept an erased user's earlier value |
 | [thin-spare-beside-damage](thin-spare-beside-damage.md) | One bad block beside a thin spare stopped its bridge |
 | [thin-spare-loses-pinned-records](thin-spare-loses-pinned-records.md) | Replacing a damaged table dropped records that a thin spare needed |
+| [third-restore-loses-recovered-post](third-restore-loses-recovered-post.md) | A third restore under a retention lost a post that had just been recovered |
 | [tombstone-deletes-another-message](tombstone-deletes-another-message.md) | A tombstone could delete a message that nobody had deleted |
 | [tools-check-passes-unready-newcomer](tools-check-passes-unready-newcomer.md) | `network check` passed with an added bridge cut off from the others, and `replace` retired a sound bridge for it |
 | [tools-erase-skips-unswept](tools-erase-skips-unswept.md) | `erase` exited 0 while history still returned the user's text |
